@@ -1,0 +1,165 @@
+package wire
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/codec"
+)
+
+// A call is a frame whose body starts with an 8-byte number. Its answer is a
+// frame of one of these kinds that starts with the same number.
+const (
+	kindResult Kind = iota
+	kindRefusal
+)
+
+// A Refusal is an error that the peer reported. Nothing proves that it is true.
+type Refusal string
+
+func (r Refusal) Error() string { return fmt.Sprintf("the peer refused: %.300q", string(r)) }
+
+type numbered struct {
+	id   [8]byte
+	body codec.Value
+}
+
+func (n *numbered) Code(c *codec.Coder) {
+	c.Fixed(n.id[:])
+	if n.body != nil {
+		n.body.Code(c)
+	}
+}
+
+type answer struct {
+	kind Kind
+	body []byte
+}
+
+// A Caller makes concurrent calls over one connection.
+type Caller struct {
+	conn *Conn
+	done chan struct{}
+	err  error // why done was closed
+
+	mu      sync.Mutex
+	last    uint64
+	waiting map[[8]byte]chan answer
+}
+
+// NewCaller takes over conn.
+func NewCaller(conn *Conn) *Caller {
+	c := &Caller{conn: conn, done: make(chan struct{}), waiting: map[[8]byte]chan answer{}}
+	go c.receive()
+	return c
+}
+
+func (c *Caller) receive() {
+	defer close(c.done)
+	defer c.conn.Close()
+	for {
+		kind, body, err := c.conn.Recv()
+		if err == nil && len(body) < 8 {
+			err = fmt.Errorf("%w: an answer without a number", codec.ErrMalformed)
+		}
+		if c.err = err; err != nil {
+			return
+		}
+		if ch := c.forget([8]byte(body)); ch != nil {
+			ch <- answer{kind, body[8:]}
+		}
+	}
+}
+
+func (c *Caller) forget(id [8]byte) chan answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ch := c.waiting[id]
+	delete(c.waiting, id)
+	return ch
+}
+
+// Call sends request and decodes the answer into result. Either may be nil.
+func (c *Caller) Call(ctx context.Context, kind Kind, request, result codec.Value) error {
+	call, ch := &numbered{body: request}, make(chan answer, 1)
+	c.mu.Lock()
+	c.last++
+	binary.BigEndian.PutUint64(call.id[:], c.last)
+	c.waiting[call.id] = ch
+	c.mu.Unlock()
+	defer c.forget(call.id)
+
+	// Sending blocks if the peer has stopped reading, and ctx must still count.
+	failed := make(chan error, 1)
+	go func() {
+		if err := c.conn.Send(kind, call); err != nil {
+			failed <- err
+		}
+	}()
+	var a answer
+	select {
+	case a = <-ch:
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.done:
+		select {
+		case a = <-ch:
+		default:
+			return c.err
+		}
+	}
+	if a.kind != kindResult {
+		return Refusal(a.body)
+	}
+	if result == nil {
+		return nil
+	}
+	return codec.Decode(a.body, result)
+}
+
+// Broken reports whether the connection has ended.
+func (c *Caller) Broken() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Close ends the connection and fails the calls under way.
+func (c *Caller) Close() error { return c.conn.Close() }
+
+// A Handler answers one call. An error reaches the caller as a Refusal.
+type Handler func(kind Kind, request []byte) (codec.Value, error)
+
+// ServeCalls answers the calls on conn, at most limit at once, until it ends.
+// It returns when every handler has.
+func ServeCalls(conn *Conn, limit int, handle Handler) {
+	slots := make(chan struct{}, limit)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer conn.Close()
+	for {
+		kind, body, err := conn.Recv()
+		if err != nil || len(body) < 8 {
+			return
+		}
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			result, err := handle(kind, body[8:])
+			if err == nil {
+				err = conn.Send(kindResult, &numbered{[8]byte(body), result})
+			}
+			if err != nil {
+				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(err.Error())) })
+				conn.Send(kindRefusal, &numbered{[8]byte(body), text})
+			}
+		})
+	}
+}
