@@ -5,6 +5,7 @@ package format
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -30,6 +31,8 @@ const (
 	DomainNote
 	DomainLink
 	DomainKeyCheck
+	DomainProbe
+	DomainRecord
 )
 
 // A Hash is a SHA-256 digest.
@@ -45,10 +48,15 @@ func Sum(d Domain, data []byte) Hash {
 		small[0] = byte(d)
 		return sha256.Sum256(small[:1+copy(small[1:], data)])
 	}
-	h := sha256.New()
-	h.Write([]byte{byte(d)})
+	h := newHasher(d)
 	h.Write(data)
 	return Hash(h.Sum(nil))
+}
+
+func newHasher(d Domain) hash.Hash {
+	h := sha256.New()
+	h.Write([]byte{byte(d)})
+	return h
 }
 
 // SumOf hashes the encoding of v in a domain.

@@ -36,3 +36,209 @@ func (n *Node) Code(c *codec.Coder) {
 	c.String(&n.Addr, 300)
 	codec.Uint(c, &n.State)
 }
+
+// Limits of the policy.
+const (
+	MaxNodes     = 1024
+	MaxDevices   = 1 << 20
+	MaxProtected = 128
+	maxLabel     = 255
+	maxSealedKey = 256
+)
+
+// A User is a person or a build account.
+type User struct {
+	ID      UserID
+	Name    string
+	Admin   bool
+	NoVouch bool // this user's vouches do not count
+	Groups  []GroupID
+}
+
+func (u *User) Code(c *codec.Coder) {
+	codec.Uint(c, &u.ID)
+	c.String(&u.Name, maxLabel)
+	c.Bool(&u.Admin)
+	c.Bool(&u.NoVouch)
+	codec.Each(c, &u.Groups, 1024, codec.Uint)
+}
+
+// A Device is one key with one counter.
+type Device struct {
+	ID      DeviceID
+	User    UserID
+	Name    string
+	Key     PublicKey
+	WrapKey [32]byte // X25519: content keys are wrapped to it
+	Revoked bool
+}
+
+func (d *Device) Code(c *codec.Coder) {
+	codec.Uint(c, &d.ID)
+	codec.Uint(c, &d.User)
+	c.String(&d.Name, maxLabel)
+	d.Key.Code(c)
+	c.Fixed(d.WrapKey[:])
+	c.Bool(&d.Revoked)
+}
+
+// A Group names a set of users. Each user lists its own groups, so that one
+// more member is a small amendment.
+type Group struct {
+	ID   GroupID
+	Name string
+}
+
+func (g *Group) Code(c *codec.Coder) {
+	codec.Uint(c, &g.ID)
+	c.String(&g.Name, maxLabel)
+}
+
+// A Set is some of the users.
+type Set struct {
+	Everyone bool
+	Users    []UserID
+	Groups   []GroupID
+}
+
+func (s *Set) Code(c *codec.Coder) {
+	c.Bool(&s.Everyone)
+	codec.Each(c, &s.Users, MaxDevices, codec.Uint)
+	codec.Each(c, &s.Groups, MaxDevices, codec.Uint)
+}
+
+// A Rule governs everything inside a directory, down to the next rule. Rule 0
+// is the root's. A ruled directory and its ancestors cannot move.
+type Rule struct {
+	ID      RuleID
+	Path    Path
+	Writers Set
+	// Readers, if set, makes the directory a zone: it has keys of its own.
+	Readers *Set
+	// Chain, from 1, marks a protected directory and is its place in the vector.
+	Chain uint32
+	// Anchor is a link of the chain that an administrator accepted. It stands
+	// in for the signature of someone who is no longer a writer.
+	Anchor  Hash
+	Removed bool
+}
+
+func (r *Rule) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	r.Path.Code(c)
+	r.Writers.Code(c)
+	codec.Option(c, &r.Readers)
+	codec.Uint(c, &r.Chain)
+	r.Anchor.Code(c)
+	c.Bool(&r.Removed)
+}
+
+// A Key announces a zone's next secret without revealing it.
+type Key struct {
+	ID       KeyID
+	Zone     RuleID
+	Check    Hash   // of the secret, so that a grant needs no signature
+	Previous []byte // the zone's previous secret, encrypted with this one
+}
+
+func (k *Key) Code(c *codec.Coder) {
+	codec.Uint(c, &k.ID)
+	codec.Uint(c, &k.Zone)
+	k.Check.Code(c)
+	c.Bytes(&k.Previous, maxSealedKey)
+}
+
+// A Grant is a secret wrapped to one device. Grants travel beside an
+// amendment, not in it, so each device fetches only its own.
+type Grant struct {
+	Device  DeviceID
+	Key     KeyID
+	Wrapped []byte
+}
+
+func (g *Grant) Code(c *codec.Coder) {
+	codec.Uint(c, &g.Device)
+	codec.Uint(c, &g.Key)
+	c.Bytes(&g.Wrapped, maxSealedKey)
+}
+
+// ApplyVersion is the version of the rules of apply that this code follows.
+const ApplyVersion = 1
+
+// Settings are the policy's single values.
+type Settings struct {
+	Apply    uint32 // the version of apply in force
+	Vouchers uint32 // how many distinct users must vouch for a head
+	// Generation counts the times that an administrator chose a head to go on
+	// from, and Resume is the last such head.
+	Generation uint32
+	Resume     Head
+}
+
+func (s *Settings) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Apply)
+	codec.Uint(c, &s.Vouchers)
+	codec.Uint(c, &s.Generation)
+	s.Resume.Code(c)
+}
+
+// Edits change the policy. Each element replaces the one with its ID, or is
+// added if its ID is the next one.
+type Edits struct {
+	Settings *Settings
+	Nodes    []Node
+	Groups   []Group
+	Users    []User
+	Devices  []Device
+	Rules    []Rule
+	Keys     []Key
+}
+
+func (e *Edits) Code(c *codec.Coder) {
+	codec.Option(c, &e.Settings)
+	codec.List(c, &e.Nodes, MaxNodes)
+	codec.List(c, &e.Groups, MaxDevices)
+	codec.List(c, &e.Users, MaxDevices)
+	codec.List(c, &e.Devices, MaxDevices)
+	codec.List(c, &e.Rules, 1<<16)
+	codec.List(c, &e.Keys, 1<<16)
+}
+
+// An Amendment is one step in the policy's chain, signed by an administrator.
+// The hash of amendment 0 is the file system's id.
+type Amendment struct {
+	Number uint64
+	Prev   Hash // random in amendment 0
+	Admin  DeviceID
+	Edits
+	Signature Signature
+}
+
+func (a *Amendment) body(c *codec.Coder) {
+	codec.Uint(c, &a.Number)
+	a.Prev.Code(c)
+	codec.Uint(c, &a.Admin)
+	a.Edits.Code(c)
+}
+
+func (a *Amendment) Code(c *codec.Coder) {
+	a.body(c)
+	a.Signature.Code(c)
+}
+
+// Hash names the policy as it stands after a.
+func (a *Amendment) Hash() Hash { return SumOf(DomainAmendment, codec.Func(a.body)) }
+
+// Claim returns what the administrator signs.
+func (a *Amendment) Claim(fs Hash) Claim { return Claim{DomainAmendment, fs, a.Hash()} }
+
+// A Genesis is what the first nodes start from. It holds no secret.
+type Genesis struct {
+	Amendment Amendment
+	Grants    []Grant
+}
+
+func (g *Genesis) Code(c *codec.Coder) {
+	g.Amendment.Code(c)
+	codec.List(c, &g.Grants, MaxDevices)
+}

@@ -1,0 +1,187 @@
+package format
+
+import (
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/codec"
+)
+
+// An Action is what a change does.
+type Action uint8
+
+const (
+	WriteFile    Action = iota // create a file, or replace the contents of one
+	WriteSymlink               // the same for a symlink
+	MakeDir                    // create a directory
+	EnsureDir                  // create a directory unless there is one
+	SetAttr
+	Rename      // replace a file, or an empty directory, at the new path
+	RenameFresh // refuse if the new path exists
+	Remove      // a file, a symlink or an empty directory
+	RemoveFile  // refuse a directory
+	RemoveDir   // refuse anything but an empty directory
+	RemoveTree  // anything, with all that it holds
+	Check       // change nothing, but refuse the update unless the condition holds
+	actions
+)
+
+// Creates reports whether the action can make a new entry at its path.
+func (a Action) Creates() bool { return a <= EnsureDir }
+
+// Moves reports whether the action has a second path.
+func (a Action) Moves() bool { return a == Rename || a == RenameFresh }
+
+// A Condition is what must hold at a change's path.
+type Condition uint8
+
+const (
+	Always    Condition = iota
+	IfAbsent            // exclusive create
+	IfVersion           // compare and swap
+	IfID                // it is still the same file, whatever was written to it
+	conditions
+)
+
+// A Change is one step of an update.
+type Change struct {
+	Action Action
+	Path   Path
+	If     Condition
+	Stamp  Stamp // what IfVersion and IfID compare with
+	To     Path
+	Name   []byte // encrypted: the last name of Path or, in a rename, of To
+	// A new entry takes all of Attr, and an old one the parts named by Fields.
+	Fields  Fields
+	Attr    Attr
+	Content Content
+}
+
+func (h *Change) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Action)
+	h.Path.Code(c)
+	codec.Uint(c, &h.If)
+	if h.Action >= actions || h.If >= conditions {
+		c.Fail("unknown change")
+	}
+	if h.If >= IfVersion {
+		codec.Uint(c, &h.Stamp)
+	}
+	if h.Action.Moves() {
+		h.To.Code(c)
+	}
+	if h.Action.Creates() || h.Action.Moves() {
+		c.Bytes(&h.Name, MaxSealedName)
+	}
+	if h.Action <= SetAttr {
+		codec.Uint(c, &h.Fields)
+		h.Attr.Code(c)
+	}
+	if h.Action <= WriteSymlink {
+		h.Content.Code(c)
+	}
+}
+
+// A Status is how an operation ended. Refusals come out of apply like
+// successes, so a server cannot invent one.
+type Status uint8
+
+const (
+	OK   Status = iota
+	Void        // it used up its counter, but was not saved
+	NotFound
+	Exists
+	NotDir
+	IsDir
+	NotEmpty
+	Conflict // a condition did not hold
+	Denied
+	Invalid
+	Pinned    // the directory has a rule, or one lies below it
+	CrossZone // it spans directories with different keys or protection
+	StaleLink // the protected directory has changed since the link was made
+)
+
+var statusNames = [...]string{
+	"ok", "not saved", "no such file or directory", "already exists", "not a directory",
+	"is a directory", "directory not empty", "changed meanwhile", "permission denied",
+	"invalid request", "held in place by a rule", "crosses into other keys or protection",
+	"the protected directory changed meanwhile",
+}
+
+func (s Status) String() string {
+	if int(s) < len(statusNames) {
+		return statusNames[s]
+	}
+	return fmt.Sprintf("status %d", uint8(s))
+}
+
+// A Result is the outcome of a counted structure.
+type Result struct {
+	Status Status
+	Change uint16 // which change was refused
+}
+
+func (r *Result) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Change)
+}
+
+// An Update is a list of changes, applied all or not at all.
+type Update struct {
+	Time int64 // by the writer's clock, in Unix nanoseconds
+	// Secrecy is the policy's count of key changes when the update was
+	// encrypted. If keys have changed since, the update is void.
+	Secrecy uint32
+	Changes []Change
+	Link    *Link // needed inside a protected directory
+}
+
+func (u *Update) Code(c *codec.Coder) {
+	codec.Int(c, &u.Time)
+	codec.Uint(c, &u.Secrecy)
+	codec.List(c, &u.Changes, MaxChanges)
+	codec.Option(c, &u.Link)
+}
+
+// A Link is a writer's own word on what a protected directory now holds. It
+// names its predecessor, so it fits at one place in the chain and no other.
+type Link struct {
+	Rule      RuleID
+	Length    uint32 // of the chain, with this link
+	Prev      Hash
+	Root      Hash // of the directory's trie
+	Device    DeviceID
+	Signature Signature
+}
+
+func (l *Link) body(c *codec.Coder) {
+	codec.Uint(c, &l.Rule)
+	codec.Uint(c, &l.Length)
+	l.Prev.Code(c)
+	l.Root.Code(c)
+	codec.Uint(c, &l.Device)
+}
+
+func (l *Link) Code(c *codec.Coder) {
+	l.body(c)
+	l.Signature.Code(c)
+}
+
+// Claim returns what the writer signs.
+func (l *Link) Claim(fs Hash) Claim {
+	return Claim{DomainLink, fs, SumOf(DomainLink, codec.Func(l.body))}
+}
+
+// A PlacedLink is a link with the epoch that ordered it.
+type PlacedLink struct {
+	Link
+	Epoch uint64
+}
+
+func (p *PlacedLink) Code(c *codec.Coder) {
+	p.Link.Code(c)
+	codec.Uint(c, &p.Epoch)
+}
+
+// Hash is what the next link holds as Prev. The first link holds zeros.
+func (p *PlacedLink) Hash() Hash { return SumOf(DomainRecord, p) }

@@ -1,0 +1,138 @@
+package format
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+)
+
+// Limits of the tree.
+const (
+	MaxDepth      = 256
+	MaxSealedName = 400
+	MaxSecret     = 4200 // room for a symlink's target
+	MaxXattrs     = 8 << 10
+	MaxFanout     = 1 << 14
+)
+
+// A Tag is a keyed hash of a name. Servers find entries by it.
+type Tag [16]byte
+
+func (t *Tag) Code(c *codec.Coder) { c.Fixed(t[:]) }
+
+// A Path leads from the root to an entry. The empty path is the root.
+type Path []Tag
+
+func (p *Path) Code(c *codec.Coder) { codec.List(c, (*[]Tag)(p), MaxDepth) }
+
+// Within reports whether p is dir or lies below it.
+func (p Path) Within(dir Path) bool { return len(p) >= len(dir) && slices.Equal(p[:len(dir)], dir) }
+
+// A Stamp names one change of one update, and so is unique for ever.
+type Stamp uint64
+
+// MaxChanges is how many changes one update may hold.
+const MaxChanges = 1 << 12
+
+// NewStamp returns the stamp of an update's change-th change.
+func NewStamp(d DeviceID, counter uint32, change int) Stamp {
+	return Stamp(d)<<44 | Stamp(counter)<<12 | Stamp(change)
+}
+
+func (s Stamp) Device() DeviceID { return DeviceID(s >> 44) }
+func (s Stamp) Counter() uint32  { return uint32(s >> 12) }
+
+// A Kind says what an entry is.
+type Kind uint8
+
+const (
+	File Kind = iota
+	Dir
+	Symlink
+)
+
+// Content names the bytes of a file, or a symlink's target.
+type Content struct {
+	Size uint64
+	// Levels is 0 if there are no blocks, 1 if Root is the only one, and one
+	// more for each level of Index blocks.
+	Levels uint8
+	Root   Hash
+	Secret []byte // encrypted: the key of Root, or the target
+}
+
+func (n *Content) Code(c *codec.Coder) {
+	codec.Uint(c, &n.Size)
+	codec.Uint(c, &n.Levels)
+	if n.Levels > 0 {
+		n.Root.Code(c)
+	}
+	c.Bytes(&n.Secret, MaxSecret)
+}
+
+// An Index is a block that lists blocks. The names are in the clear so that
+// servers can tell which blocks are still in use.
+type Index struct {
+	Children []Hash
+	Secret   []byte // encrypted: each child's key and length
+}
+
+func (x *Index) Code(c *codec.Coder) {
+	codec.List(c, &x.Children, MaxFanout)
+	c.Bytes(&x.Secret, MaxBlock)
+}
+
+// Attr is what chmod, chown, utimes and setxattr change.
+type Attr struct {
+	Mode     uint16 // the low twelve bits of st_mode
+	UID, GID uint32
+	Mtime    int64  // Unix nanoseconds
+	Atime    int64  // 0 if it was never set
+	Xattrs   []byte // encrypted
+}
+
+func (a *Attr) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Mode)
+	codec.Uint(c, &a.UID)
+	codec.Uint(c, &a.GID)
+	codec.Int(c, &a.Mtime)
+	codec.Int(c, &a.Atime)
+	c.Bytes(&a.Xattrs, MaxXattrs)
+}
+
+// Fields selects parts of an Attr.
+type Fields uint8
+
+const (
+	FieldMode Fields = 1 << iota
+	FieldUID
+	FieldGID
+	FieldMtime
+	FieldAtime
+	FieldXattrs
+	AllFields = FieldXattrs<<1 - 1
+)
+
+// An Entry is what a directory holds under a tag. A directory's children hang
+// beside its entry in the trie, so a change below leaves the entry as it is.
+type Entry struct {
+	Kind    Kind
+	ID      Stamp  // the change that made it; stays through writes and renames
+	Version Stamp  // the last change to it, and so its last writer
+	Ctime   int64  // when that was, by the writer's clock
+	Name    []byte // encrypted
+	Attr
+	Content Content
+}
+
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Kind)
+	codec.Uint(c, &e.ID)
+	codec.Uint(c, &e.Version)
+	codec.Int(c, &e.Ctime)
+	c.Bytes(&e.Name, MaxSealedName)
+	e.Attr.Code(c)
+	if e.Kind != Dir {
+		e.Content.Code(c)
+	}
+}

@@ -1,0 +1,150 @@
+package format
+
+import "forkguard.dev/forkguard/internal/codec"
+
+// Limits of a read.
+const (
+	MaxQueries = 256
+	MaxPage    = 4096
+)
+
+// An Ask is what a query wants to know.
+type Ask uint8
+
+const (
+	Stat     Ask = iota // the entry at Path
+	List                // that, and a page of its children in the order of their tags
+	Rehearse            // what Update would make of the protected directory at Path
+	Links               // the links of the protected directory at Path, from Since
+	asks
+)
+
+// A Query is one question about the tree.
+type Query struct {
+	Ask    Ask
+	Path   Path
+	After  *Tag   // List: start after this tag
+	Limit  uint16 // List and Links: at most this many, up to MaxPage
+	Since  uint32 // Links: the length of chain that the asker knows
+	Update Update // Rehearse
+	Stamp  Stamp  // Rehearse: that of the update's first change
+}
+
+func (q *Query) Code(c *codec.Coder) {
+	codec.Uint(c, &q.Ask)
+	q.Path.Code(c)
+	switch q.Ask {
+	case List:
+		codec.Option(c, &q.After)
+		codec.Uint(c, &q.Limit)
+	case Links:
+		codec.Uint(c, &q.Since)
+		codec.Uint(c, &q.Limit)
+	case Rehearse:
+		q.Update.Code(c)
+		codec.Uint(c, &q.Stamp)
+	}
+	if q.Ask >= asks || q.Limit > MaxPage {
+		c.Fail("unknown query")
+	}
+}
+
+// An Op is what a version structure asks for.
+type Op uint8
+
+const (
+	OpRead Op = iota
+	OpSeal    // change nothing, but put the view into the history
+	OpUpdate
+	OpAmend
+	ops
+)
+
+// A Structure is a version structure: one operation, signed by a device
+// together with what that device had seen.
+type Structure struct {
+	Device DeviceID
+	Nonce  [16]byte
+	View   Head
+	Op     Op
+
+	// Reads are not counted. Everything else takes the device's next counter.
+	Counter uint32
+	Prev    Hash   // of the device's previous counted structure, or zeros
+	Settled uint32 // the last counter whose result the device knew
+
+	Queries   []Query    // OpRead
+	Update    Update     // OpUpdate
+	Amendment *Amendment // OpAmend
+
+	Signature Signature
+}
+
+func (s *Structure) body(c *codec.Coder) {
+	codec.Uint(c, &s.Device)
+	c.Fixed(s.Nonce[:])
+	s.View.Code(c)
+	codec.Uint(c, &s.Op)
+	if s.Op == OpRead {
+		codec.List(c, &s.Queries, MaxQueries)
+		return
+	}
+	codec.Uint(c, &s.Counter)
+	s.Prev.Code(c)
+	codec.Uint(c, &s.Settled)
+	switch s.Op {
+	case OpUpdate:
+		s.Update.Code(c)
+	case OpAmend:
+		if c.Reading() {
+			s.Amendment = new(Amendment)
+		}
+		s.Amendment.Code(c)
+	}
+	if s.Op >= ops {
+		c.Fail("unknown operation")
+	}
+}
+
+func (s *Structure) Code(c *codec.Coder) {
+	s.body(c)
+	s.Signature.Code(c)
+}
+
+// Hash names the structure. For a read it is also the ticket.
+func (s *Structure) Hash() Hash { return SumOf(DomainStructure, codec.Func(s.body)) }
+
+// StructureClaim returns what a device signs for the structure with hash h.
+func StructureClaim(fs, h Hash) Claim { return Claim{DomainStructure, fs, h} }
+
+// A Counted is a structure as an epoch holds it.
+type Counted struct {
+	Structure Structure
+	Result    Result
+}
+
+func (n *Counted) Code(c *codec.Coder) {
+	n.Structure.Code(c)
+	n.Result.Code(c)
+}
+
+// CountedLeaf returns the element of an epoch's list for the structure with
+// hash h. It covers the signature, so a node answers for a bad one.
+func CountedLeaf(h Hash, sig Signature, r Result) Hash {
+	return SumOf(DomainListLeaf, codec.Func(func(c *codec.Coder) {
+		h.Code(c)
+		sig.Code(c)
+		r.Code(c)
+	}))
+}
+
+// A DeviceRecord is what the state remembers of a device beside its counter.
+type DeviceRecord struct {
+	Last Hash   // of its latest counted structure
+	Void uint32 // the counter of its latest void one
+}
+
+func (d *DeviceRecord) Code(c *codec.Coder) {
+	d.Last.Code(c)
+	codec.Uint(c, &d.Void)
+}
