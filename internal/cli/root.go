@@ -1,0 +1,152 @@
+// Package cli is the forkguard command: flags in, words out.
+//
+// Each file holds one group of commands and registers it from init. A command
+// reaches the outside only through its app, never through os.Stdout or the
+// working directory, because it may be running inside another process: the
+// one that holds the home (see home.go).
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+)
+
+// An app is one run of one command.
+type app struct {
+	args           []string
+	dir            string // the working directory
+	stdin          io.Reader
+	stdout, stderr io.Writer
+	columns        int // of the terminal behind stderr, or 0 if there is none
+
+	home    string
+	timeout time.Duration
+}
+
+// A builder makes a command for one run.
+type builder func(*app) *cobra.Command
+
+// The sections of the help, in order.
+const (
+	groupFiles   = "Files:"
+	groupTrust   = "Keeping the servers honest:"
+	groupPeople  = "People and devices:"
+	groupServers = "Servers:"
+	groupDev     = "Trying it out:"
+)
+
+var (
+	groups      = []string{groupFiles, groupTrust, groupPeople, groupServers, groupDev}
+	commands    = map[string][]builder{}
+	subcommands = map[string][]builder{}
+)
+
+// register adds top-level commands to a section of the help.
+func register(group string, b ...builder) { commands[group] = append(commands[group], b...) }
+
+// registerUnder adds subcommands to the top-level command with the given name.
+func registerUnder(parent string, b ...builder) {
+	subcommands[parent] = append(subcommands[parent], b...)
+}
+
+// Main runs the command that the process was started with, and returns its
+// exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop) // so that a second signal kills
+	// A closed pipe must not end the process before it has sealed its work.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+
+	a := &app{args: os.Args[1:], stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	a.dir, _ = os.Getwd()
+	a.columns, _, _ = term.GetSize(int(os.Stderr.Fd()))
+	return a.run(ctx)
+}
+
+func (a *app) run(ctx context.Context) int {
+	root := a.newRoot()
+	started := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if a.timeout <= 0 {
+			return usagef("--timeout must be positive, such as 5s")
+		}
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		started = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil && !started { // cobra refused the flags or the arguments
+		err = usageError{err}
+	}
+	return a.report(cmd, err)
+}
+
+func (a *app) newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "forkguard",
+		Short: "A shared file system that catches its servers when they lie",
+		Long: `Forkguard is a shared file system that catches its servers when they lie.
+Every answer is verified before it is shown. To see it at work: forkguard demo
+
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
+4 tampering or a fork, 5 unproven (compare only).`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetArgs(append([]string{}, a.args...)) // given nil, cobra would read os.Args
+	root.SetIn(a.stdin)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.home, "home", "", "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $XDG_DATA_HOME)")
+	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "how long to wait for each answer from the servers")
+	root.MarkPersistentFlagDirname("home")
+
+	for _, group := range groups {
+		if len(commands[group]) > 0 {
+			root.AddGroup(&cobra.Group{ID: group, Title: group})
+		}
+		for _, build := range commands[group] {
+			cmd := build(a)
+			cmd.GroupID = group
+			for _, sub := range subcommands[cmd.Name()] {
+				cmd.AddCommand(sub(a))
+			}
+			root.AddCommand(cmd)
+		}
+	}
+	root.InitDefaultCompletionCmd()
+	requireSubcommand(root)
+	return root
+}
+
+// requireSubcommand makes a missing or unknown subcommand wrong usage. Left to
+// itself, cobra prints the help and reports success.
+func requireSubcommand(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		requireSubcommand(sub)
+	}
+	if cmd.Runnable() {
+		return
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return usagef("unknown command %q", args[0])
+		}
+		cmd.SetOut(cmd.ErrOrStderr())
+		cmd.Help()
+		return exitCode(exitUsage)
+	}
+}
+
+// say prints a line for the person at the terminal. Data goes to a.stdout.
+func (a *app) say(format string, args ...any) { fmt.Fprintf(a.stderr, format+"\n", args...) }

@@ -1,0 +1,139 @@
+// Package netcut is a network that can be cut from inside a process, with no
+// privileges. A cut is silent, like a pulled cable: nothing arrives, nothing
+// fails, and what was held up goes through when the cut ends.
+package netcut
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Cuts says what one process cannot do.
+type Cuts struct {
+	All bool // reach or be reached by anybody
+	// To and From hold addresses. They act on the connections that this process
+	// dialled, since nobody knows who is behind one that it accepted. To part
+	// two processes, tell both.
+	To, From []string
+}
+
+// A Network wraps the sockets of one process. While nothing is cut, it costs
+// one atomic load for each read or write.
+type Network struct{ now atomic.Pointer[period] }
+
+// A period is the time between two calls to Set.
+type period struct {
+	Cuts
+	over chan struct{}
+}
+
+// Set replaces the cuts in force.
+func (n *Network) Set(c Cuts) {
+	if old := n.now.Swap(&period{c, make(chan struct{})}); old != nil {
+		close(old.over)
+	}
+}
+
+type direction bool
+
+const in, out direction = false, true
+
+// pass waits until traffic with peer can flow, and reports false if done is
+// closed first.
+func (n *Network) pass(peer string, d direction, done <-chan struct{}) bool {
+	for {
+		p := n.now.Load()
+		if p == nil || !p.holds(peer, d) {
+			return true
+		}
+		select {
+		case <-p.over:
+		case <-done:
+			return false
+		}
+	}
+}
+
+func (c *Cuts) holds(peer string, d direction) bool {
+	if d == out {
+		return c.All || slices.Contains(c.To, peer)
+	}
+	return c.All || slices.Contains(c.From, peer)
+}
+
+// Dial connects to a TCP address.
+func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if !n.pass(addr, out, ctx.Done()) || !n.pass(addr, in, ctx.Done()) {
+		return nil, ctx.Err()
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return n.wrap(socket, addr), nil
+}
+
+// Listener puts the connections that l accepts on the network.
+func (n *Network) Listener(l net.Listener) net.Listener { return listener{l, n} }
+
+type listener struct {
+	net.Listener
+	network *Network
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.network.wrap(socket, ""), nil
+}
+
+// A conn that is held up is released by Close, but not by a deadline.
+type conn struct {
+	net.Conn
+	network *Network
+	peer    string
+	closing sync.Once
+	closed  chan struct{}
+}
+
+func (n *Network) wrap(socket net.Conn, peer string) net.Conn {
+	return &conn{Conn: socket, network: n, peer: peer, closed: make(chan struct{})}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if !c.network.pass(c.peer, in, c.closed) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if !c.network.pass(c.peer, out, c.closed) {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}
+
+// Close takes effect here at once, but the peer hears of it only after the cut.
+func (c *conn) Close() (err error) {
+	c.closing.Do(func() {
+		close(c.closed)
+		if c.network.pass(c.peer, out, c.closed) {
+			err = c.Conn.Close()
+			return
+		}
+		c.Conn.SetDeadline(time.Unix(1, 0))
+		go func() {
+			c.network.pass(c.peer, out, nil)
+			c.Conn.Close()
+		}()
+	})
+	return err
+}
