@@ -1,0 +1,186 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+// censusLimit is how long Missing waits when several nodes are silent. Calling
+// a block missing is always safe: it is then uploaded again.
+const censusLimit = 3 * time.Second
+
+// Missing returns those of hs that lack enough durable copies. The others are
+// from then on as safe from Sweep as if they had just been put.
+func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
+	// The answer decides the fate of an update, so give absent nodes a moment.
+	began := time.Now()
+	err := s.pool.Retry(ctx, func() (done bool, err error) {
+		hs, err = s.missing(ctx, hs)
+		return err != nil || len(hs) == 0 || s.down() == 0 || time.Since(began) > censusLimit, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return hs, nil
+}
+
+// down counts the nodes that have not been answering.
+func (s *Store) down() (count int) {
+	for _, n := range s.view.Load().others {
+		if s.pool.Down(&n) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Store) missing(ctx context.Context, hs []format.Hash) (missing []format.Hash, err error) {
+	for batch := range slices.Chunk(hs, bulk.MaxBatch) {
+		names := make(bulk.Names, len(batch))
+		for i, h := range batch {
+			names[i].Hash = h
+		}
+		held, err := s.held(ctx, names)
+		if err != nil {
+			return nil, err
+		}
+		for i, h := range batch {
+			if !held[i] {
+				missing = append(missing, h)
+			}
+		}
+	}
+	return missing, nil
+}
+
+// held says which blocks are durable. Those that have a copy, but too few, are
+// replicated on the spot.
+func (s *Store) held(ctx context.Context, names bulk.Names) ([]bool, error) {
+	var v *view
+	if err := s.pool.Retry(ctx, func() (bool, error) { v = s.view.Load(); return v.active > 0, nil }); err != nil {
+		return nil, err
+	}
+	copies, err := s.census(ctx, v, names)
+	if err != nil {
+		return nil, err
+	}
+	held := make([]bool, len(names))
+	rescue, cancel := context.WithTimeout(ctx, censusLimit)
+	defer cancel()
+	for i, n := range copies {
+		held[i] = n >= v.need() || n > 0 && s.replicate(rescue, names[i].Hash) == nil
+	}
+	return held, errors.Join(ctx.Err(), s.ctx.Err())
+}
+
+func (s *Store) replicate(ctx context.Context, h format.Hash) error {
+	data, err := s.Get(ctx, h)
+	if err != nil {
+		return err
+	}
+	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}})
+}
+
+// A tally is the state of the search for one block's copies.
+type tally struct {
+	name            bulk.Name
+	unasked         []*format.Node
+	copies, awaited int
+	started         bool
+}
+
+// census counts each block's copies, up to the number needed: at its owners,
+// and if that is not enough then everywhere. It waits for no node whose answer
+// could not matter.
+func (s *Store) census(ctx context.Context, v *view, names bulk.Names) ([]int, error) {
+	type reply struct {
+		about []*tally
+		held  []bool // nil if the call failed
+	}
+	tallies, need := make([]tally, len(names)), v.need()
+	for i, name := range names {
+		tallies[i] = tally{name: name, unasked: bulk.Prefer(bulk.Rank(name.Hash, v.nodes), s.pool.Down)}
+	}
+	replies, over := make(chan reply), make(chan struct{})
+	defer close(over)
+	limit := time.NewTimer(censusLimit)
+	defer limit.Stop()
+	for open := true; open; {
+		var questions map[*format.Node][]*tally
+		if questions, open = plan(tallies, need, s.pool.Down); !open {
+			break
+		}
+		for node, about := range questions {
+			go func() {
+				asked := make(bulk.Names, len(about))
+				for i, t := range about {
+					asked[i] = t.name
+				}
+				answer, _ := s.haveAt(node, asked)
+				select {
+				case replies <- reply{about, answer.Held}:
+				case <-over:
+				}
+			}()
+		}
+		select {
+		case r := <-replies:
+			for i, t := range r.about {
+				if t.awaited--; r.held != nil && r.held[i] {
+					t.copies++
+				}
+			}
+		case <-limit.C:
+			open = false
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	copies := make([]int, len(names))
+	for i := range tallies {
+		copies[i] = tallies[i].copies
+	}
+	return copies, nil
+}
+
+// plan decides whom to ask next, and whether any block's count is still open.
+func plan(tallies []tally, need int, down func(*format.Node) bool) (questions map[*format.Node][]*tally, open bool) {
+	questions = map[*format.Node][]*tally{}
+	for i := range tallies {
+		t := &tallies[i]
+		if t.copies >= need {
+			continue
+		}
+		var next []*format.Node
+		if !t.started {
+			next, t.started = top(t.unasked), true
+			t.unasked = t.unasked[len(next):]
+		} else if t.awaited < need {
+			next, t.unasked = slices.DeleteFunc(t.unasked, down), nil
+		}
+		for _, n := range next {
+			questions[n] = append(questions[n], t)
+		}
+		t.awaited += len(next)
+		open = open || t.copies+t.awaited >= need
+	}
+	return questions, open
+}
+
+// haveAt asks one node what is on its disk. If that fails the answer is empty.
+func (s *Store) haveAt(n *format.Node, names bulk.Names) (bulk.Holdings, error) {
+	if s.isSelf(n) {
+		return *s.have(names), nil
+	}
+	h, err := s.pool.Ask(n, bulk.KindHave, names)
+	if err != nil {
+		return bulk.Holdings{}, err
+	}
+	return h, nil
+}

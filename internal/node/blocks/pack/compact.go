@@ -1,0 +1,122 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// An Info describes a stored block.
+type Info struct {
+	Hash format.Hash
+	Size int
+	Used time.Time
+}
+
+// All lists the blocks, newest pack first. It misses none that is there from
+// start to end, unless Compact runs meanwhile or a pack cannot be read.
+func (s *Store) All() iter.Seq[Info] {
+	return func(yield func(Info) bool) {
+		for _, f := range s.allFiles() {
+			rows, _ := s.rows(f)
+			for _, r := range rows {
+				e := s.index.get(r.hash)
+				if e.at == (place{f.number, r.offset}) && !yield(Info{r.hash, int(r.size), s.time(e.used)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Drop forgets a block unless it was used after the given time, and reports
+// whether it did. Until Compact has taken its space, a restart brings it back.
+func (s *Store) Drop(h format.Hash, unusedAfter time.Time) (dropped bool) {
+	s.update(h, func(at *place, used *tick) {
+		if at.pack != 0 && !s.time(*used).After(unusedAfter) {
+			*at, dropped = place{}, true
+		}
+	})
+	return dropped
+}
+
+// Compact rewrites every pack of which a quarter or more is garbage, so at
+// most three bytes are copied for each that is freed. It calls pace with the
+// size of each block before it copies it.
+func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) error) error {
+	s.compacting.Lock()
+	defer s.compacting.Unlock()
+	if s.closed {
+		return errClosed
+	}
+	for _, f := range s.allFiles() {
+		rows, err := s.rows(f)
+		if err != nil {
+			return err
+		}
+		var live, all uint32
+		for _, r := range rows {
+			all += headerSize + r.size
+			if s.index.get(r.hash).at == (place{f.number, r.offset}) {
+				live += headerSize + r.size
+			}
+		}
+		if live <= all-all/4 {
+			err = s.evacuate(ctx, f, pace)
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// evacuate copies a pack's blocks to the lanes, and deletes it.
+func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context, int) error) error {
+	// Wait out the writers that have appended to f but not yet told the index.
+	s.writing.Lock()
+	s.retireLanes(func(current *file) bool { return current == f })
+	s.writing.Unlock()
+	f.sealing.Wait()
+
+	rows, err := s.rows(f)
+	if err != nil {
+		return err
+	}
+	var moved []row
+	var places []place
+	for _, r := range rows {
+		from := place{f.number, r.offset}
+		if s.index.get(r.hash).at != from {
+			continue
+		}
+		if err := pace(ctx, int(r.size)); err != nil {
+			return err
+		}
+		data, err := f.read(r.offset, r.hash)
+		if err != nil {
+			s.move(r.hash, from, place{})
+			continue
+		}
+		to, err := s.append(Block{Hash: r.hash, Data: data})
+		if err != nil {
+			return err
+		}
+		moved, places = append(moved, r), append(places, to)
+	}
+	// Some block's only other copy may be one that a writer has not yet synced.
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	for i, r := range moved {
+		s.move(r.hash, place{f.number, r.offset}, places[i])
+	}
+	s.mu.Lock()
+	delete(s.files, f.number)
+	s.mu.Unlock()
+	s.fs.Remove(s.tablePath(f.number))
+	return errors.Join(f.close(), s.fs.Remove(s.path(f.number)))
+}

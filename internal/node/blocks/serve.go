@@ -1,0 +1,140 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Services are those that Serve answers.
+var Services = []wire.Service{bulk.Service}
+
+const (
+	// How many calls are served at once on one connection. More wait in the socket.
+	clientCalls, nodeCalls = 16, 256
+	// intakeBytes bounds the uploads that a node is passing on.
+	intakeBytes = 64 << 20
+	// workLimit is how long a node works on one call before it lets the caller try another.
+	workLimit = 10 * time.Second
+)
+
+var errLeaving = errors.New("this node is being drained")
+
+// Serve answers a node or an enrolled client until the connection ends.
+func (s *Store) Serve(conn *wire.Conn) {
+	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
+	limit := clientCalls
+	nodes := s.view.Load().nodes
+	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n format.Node) bool { return n.Key == conn.Peer }) {
+		limit = nodeCalls
+	}
+	wire.ServeCalls(conn, limit, func(kind wire.Kind, request []byte) (codec.Value, error) {
+		result, err := s.answer(kind, request)
+		for _, known := range bulk.Refusals {
+			if errors.Is(err, known) {
+				return nil, known
+			}
+		}
+		return result, err
+	})
+}
+
+func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
+	switch kind {
+	case bulk.KindPing:
+		return &bulk.Pong{Generation: s.generation.Load()}, nil
+	case bulk.KindFetch:
+		var h format.Hash
+		if err := codec.Decode(request, &h); err != nil {
+			return nil, err
+		}
+		block, _ := s.Peek(h)
+		return &bulk.Block{Data: block}, s.ctx.Err() // a closed disk must not pass for an empty one
+	case bulk.KindPut, bulk.KindHold:
+		blocks, err := decodeBlocks(request)
+		if err != nil {
+			return nil, err
+		}
+		if kind == bulk.KindHold {
+			return nil, s.hold(blocks)
+		}
+		return nil, s.upload(blocks, int64(len(request)))
+	case bulk.KindMissing, bulk.KindHave:
+		var names bulk.Names
+		if err := codec.Decode(request, &names); err != nil {
+			return nil, err
+		}
+		if kind == bulk.KindHave {
+			return s.have(names), nil
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+		defer cancel()
+		held, err := s.held(ctx, names)
+		return &bulk.Holdings{Held: held}, err
+	}
+	return nil, fmt.Errorf("unknown call %d", kind)
+}
+
+func decodeBlocks(request []byte) ([]pack.Block, error) {
+	var batch bulk.Blocks
+	if err := codec.Decode(request, &batch); err != nil {
+		return nil, err
+	}
+	blocks := make([]pack.Block, len(batch))
+	for i, b := range batch {
+		if err := bulk.CheckSize(b.Data); err != nil {
+			return nil, err
+		}
+		blocks[i] = pack.Block{Hash: format.BlockHash(b.Data), Data: b.Data, Used: b.Age.Time()}
+	}
+	return blocks, nil
+}
+
+// upload stores a client's blocks. It waits its turn for a short while only, so
+// that under overload the excess is refused and not kept in memory.
+func (s *Store) upload(blocks []pack.Block, size int64) error {
+	turn, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	if s.intake.Acquire(turn, size) != nil {
+		return bulk.ErrBusy
+	}
+	defer s.intake.Release(size)
+	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+	defer cancel()
+	return s.put(ctx, blocks)
+}
+
+// hold puts blocks on this node's disk.
+func (s *Store) hold(blocks []pack.Block) error {
+	if s.view.Load().leaving {
+		return errLeaving
+	}
+	if !s.fits(sizeOf(blocks)) {
+		return bulk.ErrFull
+	}
+	return diskError(s.disk.Put(blocks))
+}
+
+// have says which blocks are durably on this node's disk.
+func (s *Store) have(names bulk.Names) *bulk.Holdings {
+	h := &bulk.Holdings{Members: s.view.Load().digest, Held: make([]bool, len(names))}
+	for i, n := range names {
+		h.Held[i] = s.disk.Claim(n.Hash, n.Age.Time())
+	}
+	return h
+}
+
+func sizeOf(blocks []pack.Block) (n int) {
+	for i := range blocks {
+		n += len(blocks[i].Data)
+	}
+	return n
+}

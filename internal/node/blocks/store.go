@@ -1,0 +1,249 @@
+// Package blocks is a node's part in storing the contents of files. Blocks are
+// immutable and named by their hash, so they need no consensus: any copy that
+// matches its name is right. docs/storage.md describes the whole.
+package blocks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// ErrNotFound means that every node that could hold a block denies having it.
+var ErrNotFound = bulk.ErrMissing
+
+const (
+	cacheBytes = 32 << 20
+	// A tenth of the disk, and at most this much, is left to the Raft log.
+	maxReserve = 2 << 30
+)
+
+// Config says where a Store lives.
+type Config struct {
+	Dir      string
+	Self     format.NodeID
+	Endpoint *wire.Endpoint
+	Logger   *slog.Logger
+}
+
+// A Store gives one node access to all of the cluster's blocks. It is safe for
+// concurrent use. Nobody may change a block that was passed to it or returned.
+type Store struct {
+	Config
+	fs      vfs.FS
+	disk    *pack.Store
+	cache   *otter.Cache[format.Hash, []byte]
+	fetcher *bulk.Client
+	pool    *bulk.Pool
+	view    atomic.Pointer[view]
+	intake  *semaphore.Weighted // bytes of clients' uploads in progress
+
+	generation atomic.Uint64 // see bulk.Pong
+	keepErr    atomic.Pointer[error]
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// A view is one version of the list of nodes.
+type view struct {
+	nodes, others []format.Node
+	digest        format.Hash
+	active        int
+	leaving       bool // this node is draining or removed
+}
+
+// need is the number of copies that make a block durable.
+func (v *view) need() int { return max(1, min(bulk.Durable, v.active)) }
+
+// homes returns the nodes that may take the block h, best first.
+func (v *view) homes(h format.Hash) []*format.Node { return bulk.Rank(h, v.nodes)[:v.active] }
+
+func top(nodes []*format.Node) []*format.Node { return nodes[:min(len(nodes), bulk.Replicas)] }
+
+func (s *Store) isSelf(n *format.Node) bool { return n.ID == s.Self }
+
+// Open opens or creates the store in c.Dir. Calls that need other nodes wait
+// for the first SetMembers.
+func Open(c Config) (*Store, error) { return open(c, vfs.Default) }
+
+func open(c Config, fs vfs.FS) (*Store, error) {
+	disk, err := pack.Open(fs, c.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{Config: c, fs: fs, disk: disk, intake: semaphore.NewWeighted(intakeBytes)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
+		MaximumWeight: cacheBytes,
+		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
+	})
+	s.view.Store(&view{})
+	s.generation.Store(rand.Uint64())
+	s.fetcher = bulk.NewClient(c.Endpoint, func() []format.Node { return s.view.Load().others })
+	s.fetcher.OnBad = func(id format.NodeID, h format.Hash) {
+		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
+	}
+	s.pool = s.fetcher.Pool()
+	return s, nil
+}
+
+// SetMembers tells the store who the nodes are. It never blocks.
+func (s *Store) SetMembers(nodes []format.Node) {
+	v := &view{nodes: slices.Clone(nodes)}
+	v.digest = format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &v.nodes, len(nodes)) })))
+	for _, n := range nodes {
+		if n.State == format.NodeActive {
+			v.active++
+		}
+		if n.ID == s.Self {
+			v.leaving = n.State != format.NodeActive
+		} else if n.State != format.NodeRemoved {
+			v.others = append(v.others, n)
+		}
+	}
+	s.view.Store(v)
+}
+
+// Close stops all work and makes what was kept durable.
+func (s *Store) Close() error {
+	s.stop()
+	s.pool.Close()
+	s.running.Wait()
+	s.cache.StopAllGoroutines()
+	return s.disk.Close()
+}
+
+// Peek returns a block if it is in this node's memory or on its disk.
+func (s *Store) Peek(h format.Hash) ([]byte, bool) {
+	if block, ok := s.cache.GetIfPresent(h); ok {
+		return block, true
+	}
+	block, err := s.read(h)
+	if err == nil {
+		s.remember(h, block)
+	}
+	return block, err == nil
+}
+
+// read returns a block from the disk, and calls for a new copy of a bad one.
+func (s *Store) read(h format.Hash) ([]byte, error) {
+	block, err := s.disk.Get(h)
+	if errors.Is(err, pack.ErrDamaged) && s.ctx.Err() == nil {
+		s.Logger.Warn("dropped a block", "block", h, "error", err)
+		s.Refill()
+	}
+	return block, err
+}
+
+// Refill asks the other nodes to look for blocks that this one lacks. Call it
+// after skipping part of the Raft log, and so some calls to Keep.
+func (s *Store) Refill() { s.generation.Add(1) }
+
+func (s *Store) remember(h format.Hash, block []byte) {
+	if len(block) <= pack.Small {
+		s.cache.Set(h, bytes.Clone(block)) // it may be a slice of a much larger message
+	}
+}
+
+// Get returns the block named h from wherever it is. While some node that
+// could have it is silent, Get keeps trying until ctx ends.
+func (s *Store) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
+	block, ok := s.Peek(h)
+	if ok {
+		return block, nil
+	}
+	if v := s.view.Load(); len(v.nodes) > 0 && len(v.others) == 0 {
+		return nil, ErrNotFound
+	}
+	if block, err = s.fetcher.Get(ctx, h); err == nil {
+		s.remember(h, block)
+	} else if block, ok = s.Peek(h); ok { // it was on its way here
+		err = nil
+	}
+	return block, err
+}
+
+// Keep takes small blocks that every node is being handed, and writes those
+// that belong here without waiting for the disk. It may use the reserve, since
+// they are already promised: check Full before promising more.
+func (s *Store) Keep(blocks [][]byte) {
+	v, now := s.view.Load(), time.Now()
+	var mine []pack.Block
+	for _, data := range blocks {
+		if bulk.CheckSize(data) != nil {
+			continue
+		}
+		h := format.BlockHash(data)
+		s.remember(h, data)
+		if v.active == 0 || s.belongs(v.homes(h)) {
+			mine = append(mine, pack.Block{Hash: h, Data: data, Used: now})
+		}
+	}
+	if err := s.disk.Write(mine); err != nil {
+		err = diskError(err)
+		s.keepErr.Store(&err)
+	}
+}
+
+// belongs reports whether this node is an owner, or stands in for one that is down.
+func (s *Store) belongs(homes []*format.Node) bool {
+	ahead := 0
+	for _, n := range homes {
+		if s.isSelf(n) {
+			return true
+		}
+		if !s.pool.Down(n) {
+			if ahead++; ahead == bulk.Replicas {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// Sync makes all earlier Keeps durable. Once one has failed so does every Sync,
+// because the log that they came from has to be replayed.
+func (s *Store) Sync() error {
+	if err := s.keepErr.Load(); err != nil {
+		return *err
+	}
+	return diskError(s.disk.Sync())
+}
+
+// Full reports whether the disk is down to its reserve.
+func (s *Store) Full() bool { return !s.fits(0) }
+
+func (s *Store) fits(size int) bool {
+	usage, err := s.fs.GetDiskUsage(s.Dir)
+	return err != nil || usage.AvailBytes >= uint64(size)+min(usage.TotalBytes/10, maxReserve)
+}
+
+func diskError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return bulk.ErrFull
+	}
+	return err
+}
