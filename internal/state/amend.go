@@ -1,0 +1,176 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// ErrOutOfTurn means that an amendment was made for another version of the policy.
+var ErrOutOfTurn = errors.New("the amendment does not follow the current policy")
+
+// Founding returns the policy that amendment 0 sets up. The caller compares
+// its FS with the id that it has pinned.
+func Founding(a *format.Amendment) (*Policy, error) {
+	if a.Number != 0 {
+		return nil, ErrOutOfTurn
+	}
+	p := &Policy{FS: a.Hash(), Hash: a.Hash()}
+	if err := p.edit(&a.Edits); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(p.check(), p.authorised(a)); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Amend returns the policy after some amendments, each of which must follow
+// the last and be signed by one of the administrators that it left.
+func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
+	if len(amendments) == 0 {
+		return p, nil
+	}
+	next := *p
+	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
+	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
+	for i := range amendments {
+		a := &amendments[i]
+		if a.Number != next.Number+1 || a.Prev != next.Hash {
+			return nil, ErrOutOfTurn
+		}
+		if err := next.authorised(a); err != nil {
+			return nil, err
+		}
+		if err := next.edit(&a.Edits); err != nil {
+			return nil, err
+		}
+		next.Number, next.Hash = a.Number, a.Hash()
+	}
+	if err := next.check(); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+// ErrNotAdmin means that no administrator signed an amendment.
+var ErrNotAdmin = errors.New("the amendment is not signed by an administrator")
+
+func (p *Policy) authorised(a *format.Amendment) error {
+	d := p.Device(a.Admin)
+	if d == nil || !p.Users[d.User].Admin || !d.Key.Signed(a.Claim(p.FS), a.Signature) {
+		return ErrNotAdmin
+	}
+	return nil
+}
+
+// edit changes p, which is not yet shared.
+func (p *Policy) edit(e *format.Edits) error {
+	if s := e.Settings; s != nil {
+		if s.Generation < p.Settings.Generation {
+			return errors.New("the generation cannot go back")
+		}
+		p.Settings = *s
+	}
+	endsZone := func(r format.Rule) bool { return r.Removed && r.Readers != nil }
+	if len(e.Keys) > 0 || slices.ContainsFunc(e.Rules, endsZone) {
+		p.Secrecy++
+	}
+	return cmp.Or(
+		upsert(&p.Nodes, e.Nodes, "node", func(old, n *format.Node) (uint32, bool) {
+			return uint32(n.ID), n.ID < format.MaxNodes && n.State <= format.NodeRemoved &&
+				(old == nil || old.Key == n.Key && old.State != format.NodeRemoved)
+		}),
+		upsert(&p.Groups, e.Groups, "group", func(_, g *format.Group) (uint32, bool) { return uint32(g.ID), true }),
+		upsert(&p.Users, e.Users, "user", func(_, u *format.User) (uint32, bool) { return uint32(u.ID), true }),
+		upsert(&p.Devices, e.Devices, "device", func(old, d *format.Device) (uint32, bool) {
+			return uint32(d.ID), d.ID < format.MaxDevices && int(d.User) < len(p.Users) &&
+				(old == nil || old.Key == d.Key && old.User == d.User && !old.Revoked)
+		}),
+		upsert(&p.Rules, e.Rules, "rule", func(old, r *format.Rule) (uint32, bool) {
+			return uint32(r.ID), r.Chain <= format.MaxProtected && (old == nil || !old.Removed &&
+				slices.Equal(old.Path, r.Path) && old.Chain == r.Chain && (old.Readers == nil) == (r.Readers == nil))
+		}),
+		upsert(&p.Keys, e.Keys, "key", func(old, k *format.Key) (uint32, bool) {
+			return uint32(k.ID), old == nil && int(k.Zone) < len(p.Rules)
+		}),
+	)
+}
+
+// upsert puts each edit in its place. judge returns an edit's ID and whether
+// it may replace old, which is nil if there is nothing to replace.
+func upsert[T any](list *[]T, edits []T, what string, judge func(old, edit *T) (uint32, bool)) error {
+	for i := range edits {
+		id, ok := judge(nil, &edits[i])
+		if int(id) < len(*list) {
+			_, ok = judge(&(*list)[id], &edits[i])
+		}
+		switch {
+		case !ok || int(id) > len(*list):
+			return fmt.Errorf("%s %d cannot be set so", what, id)
+		case int(id) == len(*list):
+			*list = append(*list, edits[i])
+		default:
+			(*list)[id] = edits[i]
+		}
+	}
+	return nil
+}
+
+// check indexes p and rejects a policy that nobody could work under.
+func (p *Policy) check() error {
+	isAdmin := func(d format.Device) bool { return !d.Revoked && p.Users[d.User].Admin }
+	isActive := func(n format.Node) bool { return n.State == format.NodeActive }
+	switch {
+	case p.Settings.Apply != format.ApplyVersion:
+		return fmt.Errorf("the policy asks for version %d of apply, and this program has version %d", p.Settings.Apply, format.ApplyVersion)
+	case p.Settings.Vouchers == 0:
+		return errors.New("at least one voucher is needed")
+	case !slices.ContainsFunc(p.Devices, isAdmin):
+		return errors.New("the last administrator cannot be removed")
+	case !slices.ContainsFunc(p.Nodes, isActive):
+		return errors.New("the last node cannot be removed")
+	case repeats(p.Users, func(u *format.User) string { return u.Name }):
+		return errors.New("two users have one name")
+	case repeats(p.Groups, func(g *format.Group) string { return g.Name }):
+		return errors.New("two groups have one name")
+	case repeats(p.Devices, func(d *format.Device) format.PublicKey { return d.Key }):
+		return errors.New("two devices have one key")
+	case repeats(p.Nodes, func(n *format.Node) format.PublicKey { return n.Key }):
+		return errors.New("two nodes have one key")
+	}
+	if err := p.index(); err != nil {
+		return err
+	}
+	return p.checkRules()
+}
+
+func (p *Policy) checkRules() error {
+	var used [format.MaxProtected + 1]bool
+	for i := range p.Rules {
+		r := &p.Rules[i]
+		if r.Chain > 0 && used[r.Chain] {
+			return errors.New("two protected directories have one chain")
+		}
+		used[r.Chain] = true
+		switch {
+		case r.Removed:
+		case r.Readers != nil && p.Key(r.ID) == nil:
+			return errors.New("a directory with its own readers needs a key")
+		case len(r.Path) > 0 && p.Rule(r.Path[:len(r.Path)-1]).Chain > 0:
+			return errors.New("a protected directory can hold no other rule")
+		}
+	}
+	return nil
+}
+
+func repeats[T any, K comparable](list []T, key func(*T) K) bool {
+	seen := make(map[K]struct{}, len(list))
+	for i := range list {
+		seen[key(&list[i])] = struct{}{}
+	}
+	return len(seen) < len(list)
+}

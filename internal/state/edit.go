@@ -1,0 +1,256 @@
+package state
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// An editor applies the changes of one update to a root of its own, which is
+// thrown away if any of them is refused.
+type editor struct {
+	walk   *tree.Walk
+	policy *Policy
+	root   *tree.Node
+	time   int64
+	stamp  format.Stamp // of the change under way
+
+	wrote     bool
+	protected *format.Rule // the protected directory that it wrote in, if any
+}
+
+func (s *State) edit(w *tree.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
+	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+	for i := range u.Changes {
+		ed.stamp = first + format.Stamp(i)
+		if status := ed.change(&u.Changes[i]); status != format.OK {
+			return ed, format.Result{Status: status, Change: uint16(i)}
+		}
+	}
+	return ed, format.Result{}
+}
+
+// descend returns the trie of the directory at path. If above is not nil, it
+// gathers the hash of each trie on the way, that one included.
+func descend(w *tree.Walk, dir *tree.Node, path format.Path, above *[]format.Hash) (*tree.Node, format.Status) {
+	for i := 0; ; i++ {
+		if above != nil {
+			*above = append(*above, dir.Hash())
+		}
+		if i == len(path) {
+			return dir, format.OK
+		}
+		leaf := w.Get(dir, path[i])
+		if leaf == nil {
+			return nil, format.NotFound
+		}
+		if !leaf.IsDir() {
+			return nil, format.NotDir
+		}
+		dir = leaf.Children()
+	}
+}
+
+func split(p format.Path) (format.Path, format.Tag) { return p[:len(p)-1], p[len(p)-1] }
+
+// decodeEntry ignores errors: apply wrote the value, or else the walk has
+// failed or the state is one that no honest replay would accept.
+func decodeEntry(value []byte) (e format.Entry) {
+	_ = codec.Decode(value, &e)
+	return e
+}
+
+// find returns the leaf at path, or nil if only its last name is missing.
+func (ed *editor) find(path format.Path) (*tree.Node, format.Status) {
+	if len(path) == 0 {
+		return nil, format.Invalid
+	}
+	parent, tag := split(path)
+	dir, status := descend(ed.walk, ed.root, parent, nil)
+	return ed.walk.Get(dir, tag), status
+}
+
+func (ed *editor) change(c *format.Change) format.Status {
+	leaf, status := ed.find(c.Path)
+	if status != format.OK {
+		return status
+	}
+	if c.Action == format.EnsureDir && leaf != nil && leaf.IsDir() && c.If == format.Always {
+		return format.OK
+	}
+	var entry format.Entry
+	if leaf != nil {
+		entry = decodeEntry(ed.walk.Value(leaf))
+	}
+	switch {
+	case leaf == nil && c.If == format.IfAbsent && c.Action == format.Check:
+		return format.OK
+	case leaf == nil && (!c.Action.Creates() || c.If > format.IfAbsent):
+		return format.NotFound
+	case leaf != nil && (c.If == format.IfAbsent || c.Action == format.MakeDir || c.Action == format.EnsureDir):
+		return format.Exists
+	case c.If == format.IfVersion && entry.Version != c.Stamp, c.If == format.IfID && entry.ID != c.Stamp:
+		return format.Conflict
+	case c.Action == format.Check:
+		return format.OK
+	}
+	if status := ed.permit(c.Path); status != format.OK {
+		return status
+	}
+	switch {
+	case c.Action <= format.SetAttr:
+		return ed.write(c, leaf, &entry)
+	case c.Action.Moves():
+		return ed.rename(c, leaf, &entry)
+	}
+	return ed.remove(c, leaf)
+}
+
+// permit checks that the update may write at path. One that writes in a
+// protected directory writes nowhere else, so that its link tells all.
+func (ed *editor) permit(path format.Path) format.Status {
+	parent, _ := split(path)
+	rule := ed.policy.Rule(parent)
+	if !ed.policy.Writes(ed.stamp.Device(), rule) {
+		return format.Denied
+	}
+	if rule.Chain == 0 {
+		rule = nil
+	}
+	if ed.wrote && rule != ed.protected {
+		return format.CrossZone
+	}
+	ed.wrote, ed.protected = true, rule
+	return format.OK
+}
+
+func (ed *editor) write(c *format.Change, leaf *tree.Node, e *format.Entry) format.Status {
+	kind := format.Dir
+	switch c.Action {
+	case format.WriteFile:
+		kind = format.File
+	case format.WriteSymlink:
+		kind = format.Symlink
+	case format.SetAttr:
+		kind = e.Kind
+	}
+	switch {
+	case leaf != nil && e.Kind == kind:
+		setFields(&e.Attr, &c.Attr, c.Fields)
+	case leaf != nil && leaf.IsDir():
+		return format.IsDir
+	default:
+		*e = format.Entry{Kind: kind, ID: ed.stamp, Name: c.Name, Attr: c.Attr}
+	}
+	if c.Action <= format.WriteSymlink {
+		e.Content = c.Content
+	}
+	ed.put(c.Path, e, leaf, leaf == nil)
+	return format.OK
+}
+
+func setFields(to, from *format.Attr, fields format.Fields) {
+	if fields&format.FieldMode != 0 {
+		to.Mode = from.Mode
+	}
+	if fields&format.FieldUID != 0 {
+		to.UID = from.UID
+	}
+	if fields&format.FieldGID != 0 {
+		to.GID = from.GID
+	}
+	if fields&format.FieldMtime != 0 {
+		to.Mtime = from.Mtime
+	}
+	if fields&format.FieldAtime != 0 {
+		to.Atime = from.Atime
+	}
+	if fields&format.FieldXattrs != 0 {
+		to.Xattrs = from.Xattrs
+	}
+}
+
+func (ed *editor) rename(c *format.Change, leaf *tree.Node, e *format.Entry) format.Status {
+	target, status := ed.find(c.To)
+	switch {
+	case status != format.OK:
+		return status
+	case target != nil && c.Action == format.RenameFresh:
+		return format.Exists
+	case slices.Equal(c.Path, c.To):
+		return format.OK
+	case c.To.Within(c.Path):
+		return format.Invalid
+	case ed.policy.pinned(c.Path), ed.policy.pinned(c.To):
+		return format.Pinned
+	case target == nil:
+	case leaf.IsDir() && !target.IsDir():
+		return format.NotDir
+	case !leaf.IsDir() && target.IsDir():
+		return format.IsDir
+	case target.Children() != nil:
+		return format.NotEmpty
+	}
+	if status := ed.permit(c.To); status != format.OK {
+		return status
+	}
+	if ed.policy.Zone(c.Path) != ed.policy.Zone(c.To) {
+		return format.CrossZone
+	}
+	e.Name = c.Name
+	ed.root = ed.set(ed.root, c.Path, nil, true)
+	ed.put(c.To, e, leaf, true)
+	return format.OK
+}
+
+func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
+	switch {
+	case c.Action == format.RemoveFile && leaf.IsDir():
+		return format.IsDir
+	case c.Action == format.RemoveDir && !leaf.IsDir():
+		return format.NotDir
+	case c.Action != format.RemoveTree && leaf.Children() != nil:
+		return format.NotEmpty
+	case ed.policy.pinned(c.Path):
+		return format.Pinned
+	}
+	ed.root = ed.set(ed.root, c.Path, nil, true)
+	return format.OK
+}
+
+// put stamps an entry and stores it, with the children of old if there is one.
+func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName bool) {
+	e.Version, e.Ctime = ed.stamp, ed.time
+	_, tag := split(path)
+	leaf := tree.Leaf(tag, codec.Encode(e))
+	if e.Kind == format.Dir {
+		var children *tree.Node
+		if old != nil {
+			children = old.Children()
+		}
+		leaf = tree.Dir(tag, ed.walk.Value(leaf), children)
+	}
+	ed.root = ed.set(ed.root, path, leaf, newName)
+}
+
+// set returns dir with leaf at path. If a name comes or goes, the parent's
+// times move, as programs expect.
+func (ed *editor) set(dir *tree.Node, path format.Path, leaf *tree.Node, namesChange bool) *tree.Node {
+	if len(path) > 1 {
+		parent := ed.walk.Get(dir, path[0])
+		if parent == nil {
+			return dir // the walk has failed
+		}
+		children := ed.set(parent.Children(), path[1:], leaf, namesChange)
+		if len(path) == 2 && namesChange {
+			e := decodeEntry(ed.walk.Value(parent))
+			e.Mtime, e.Ctime = ed.time, ed.time
+			leaf = tree.Dir(path[0], codec.Encode(&e), children)
+		} else {
+			leaf = ed.walk.WithChildren(parent, children)
+		}
+	}
+	return ed.walk.Set(dir, path[0], leaf)
+}

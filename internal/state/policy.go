@@ -1,0 +1,165 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A Policy says who is who, and who may do what: the sum of a chain of
+// amendments. It is immutable. Each slice is indexed by its elements' IDs.
+type Policy struct {
+	FS      format.Hash
+	Hash    format.Hash // of the last amendment
+	Number  uint64      // of the last amendment
+	Secrecy uint32      // rises whenever the keys for some path change
+
+	Settings format.Settings
+	Nodes    []format.Node
+	Groups   []format.Group
+	Users    []format.User
+	Devices  []format.Device
+	Rules    []format.Rule
+	Keys     []format.Key
+
+	ruled *ruledDir
+}
+
+// A ruledDir is a directory with a rule in it or below it.
+type ruledDir struct {
+	rule  *format.Rule
+	below map[format.Tag]*ruledDir
+}
+
+// Code stores a policy that was already checked, on the holder's own disk.
+func (p *Policy) Code(c *codec.Coder) {
+	p.FS.Code(c)
+	p.Hash.Code(c)
+	codec.Uint(c, &p.Number)
+	codec.Uint(c, &p.Secrecy)
+	p.Settings.Code(c)
+	codec.List(c, &p.Nodes, format.MaxNodes)
+	codec.List(c, &p.Groups, format.MaxDevices)
+	codec.List(c, &p.Users, format.MaxDevices)
+	codec.List(c, &p.Devices, format.MaxDevices)
+	codec.List(c, &p.Rules, format.MaxDevices)
+	codec.List(c, &p.Keys, format.MaxDevices)
+	if c.Reading() && p.index() != nil {
+		c.Fail("bad rules")
+	}
+}
+
+// Device returns a device that is enrolled and not revoked, or nil.
+func (p *Policy) Device(id format.DeviceID) *format.Device {
+	if int(id) >= len(p.Devices) || p.Devices[id].Revoked {
+		return nil
+	}
+	return &p.Devices[id]
+}
+
+// DeviceName returns "user/device", for people to read.
+func (p *Policy) DeviceName(id format.DeviceID) string {
+	if int(id) >= len(p.Devices) {
+		return fmt.Sprintf("device %d", id)
+	}
+	return p.Users[p.Devices[id].User].Name + "/" + p.Devices[id].Name
+}
+
+// Contains reports whether a user is in a set.
+func (p *Policy) Contains(s *format.Set, u format.UserID) bool {
+	return s.Everyone || slices.Contains(s.Users, u) ||
+		slices.ContainsFunc(p.Users[u].Groups, func(g format.GroupID) bool { return slices.Contains(s.Groups, g) })
+}
+
+// Writes reports whether a device may write where a rule governs.
+func (p *Policy) Writes(id format.DeviceID, r *format.Rule) bool {
+	d := p.Device(id)
+	return d != nil && p.Contains(&r.Writers, d.User)
+}
+
+// Rule returns the rule that governs what is inside dir.
+func (p *Policy) Rule(dir format.Path) *format.Rule {
+	rule, _ := p.governing(dir)
+	return rule
+}
+
+// Zone returns the rule whose keys name and encrypt what is inside dir.
+func (p *Policy) Zone(dir format.Path) *format.Rule {
+	_, zone := p.governing(dir)
+	return zone
+}
+
+func (p *Policy) governing(dir format.Path) (rule, zone *format.Rule) {
+	for d, i := p.ruled, 0; d != nil; d, i = d.below[dir[i]], i+1 {
+		if d.rule != nil {
+			if rule = d.rule; rule.Readers != nil {
+				zone = rule
+			}
+		}
+		if i == len(dir) {
+			break
+		}
+	}
+	return rule, zone
+}
+
+// pinned reports whether there is a rule at or below path.
+func (p *Policy) pinned(path format.Path) bool {
+	d := p.ruled
+	for _, tag := range path {
+		if d = d.below[tag]; d == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Key returns a zone's newest key.
+func (p *Policy) Key(zone format.RuleID) *format.Key {
+	for i := len(p.Keys) - 1; i >= 0; i-- {
+		if p.Keys[i].Zone == zone {
+			return &p.Keys[i]
+		}
+	}
+	return nil
+}
+
+// Backs reports whether the last link of a protected directory, which is nil
+// if it has none, has the word of someone who may still speak for it.
+func (p *Policy) Backs(r *format.Rule, tip *format.PlacedLink) bool {
+	if tip == nil {
+		return r.Anchor == format.Hash{}
+	}
+	return tip.Hash() == r.Anchor || tip.Rule == r.ID && p.Writes(tip.Device, r) &&
+		p.Devices[tip.Device].Key.Signed(tip.Claim(p.FS), tip.Signature)
+}
+
+func (p *Policy) index() error {
+	p.ruled = &ruledDir{}
+	for i := range p.Rules {
+		r, d := &p.Rules[i], p.ruled
+		if r.Removed {
+			continue
+		}
+		for _, tag := range r.Path {
+			if d.below == nil {
+				d.below = map[format.Tag]*ruledDir{}
+			}
+			if d.below[tag] == nil {
+				d.below[tag] = &ruledDir{}
+			}
+			d = d.below[tag]
+		}
+		if d.rule != nil {
+			return errors.New("two rules for one directory")
+		}
+		d.rule = r
+	}
+	if root := p.ruled.rule; root == nil || root.ID != 0 || root.Readers == nil || root.Chain != 0 {
+		return errors.New("rule 0 must be the root's, with readers and not protected")
+	}
+	return nil
+}

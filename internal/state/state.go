@@ -1,0 +1,204 @@
+// Package state defines the file system: what an operation does to it, and
+// what a query finds in it. Servers run this code on the whole state and
+// clients on witnesses, so neither can disagree with the other unnoticed.
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A State is the file system between two epochs. It is immutable.
+type State struct {
+	Files    *tree.Node
+	Registry *tree.Node // each device's record, and each protected directory's links
+	Vector   format.Vector
+	Policy   *Policy
+}
+
+// Genesis returns the header of epoch 0, in which only the policy exists.
+func Genesis(p *Policy) format.Header {
+	return format.Header{Vector: format.Vector{}.Hash(), Policy: p.Hash}
+}
+
+// recordTag returns a place in the registry.
+func recordTag(kind byte, a, b uint32) format.Tag {
+	key := [9]byte{kind}
+	binary.BigEndian.PutUint32(key[1:], a)
+	binary.BigEndian.PutUint32(key[5:], b)
+	h := format.Sum(format.DomainRecord, key[:])
+	return format.Tag(h[:])
+}
+
+func deviceTag(d format.DeviceID) format.Tag { return recordTag('d', uint32(d), 0) }
+
+// linkTag returns the place of a chain's n-th link. Place 0 repeats the last.
+func linkTag(r format.RuleID, n uint32) format.Tag { return recordTag('l', uint32(r), n) }
+
+// record reads what the registry holds under a tag, if anything.
+func (s *State) record(w *tree.Walk, tag format.Tag, v codec.Value) bool {
+	leaf := w.Get(s.Registry, tag)
+	return leaf != nil && codec.Decode(w.Value(leaf), v) == nil
+}
+
+func (s *State) setRecord(w *tree.Walk, tag format.Tag, v codec.Value) {
+	s.Registry = w.Set(s.Registry, tag, tree.Leaf(tag, codec.Encode(v)))
+}
+
+// Device returns what the state remembers of a device.
+func (s *State) Device(w *tree.Walk, d format.DeviceID) (r format.DeviceRecord) {
+	s.record(w, deviceTag(d), &r)
+	return r
+}
+
+// link returns the n-th link of a chain, the last if n is 0, or nil.
+func (s *State) link(w *tree.Walk, r format.RuleID, n uint32) *format.PlacedLink {
+	var l format.PlacedLink
+	if !s.record(w, linkTag(r, n), &l) {
+		return nil
+	}
+	return &l
+}
+
+// An Epoch applies structures, one after another, to a copy of a state.
+// Nothing that it returns holds unless its walk ends without an error.
+type Epoch struct {
+	State
+	Raised []format.Slot // each rise of the vector, in order
+
+	walk   *tree.Walk
+	header format.Header
+	leaves []format.Hash
+}
+
+// Begin starts the epoch that follows s, whose header is last.
+func (s *State) Begin(w *tree.Walk, last *format.Header) *Epoch {
+	e := &Epoch{State: *s, walk: w, header: *last}
+	e.header.Number++
+	return e
+}
+
+// The reasons why a structure has no place in an epoch.
+var (
+	ErrNotEnrolled = errors.New("its device is not enrolled")
+	ErrNotNext     = errors.New("it is not its device's next structure")
+)
+
+// Apply applies a counted structure, whose hash is h. The caller checks its
+// signature and its view. With void, the structure only uses up its counter.
+// An error means that it cannot stand here, and changes nothing.
+func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Result, error) {
+	if e.Policy.Device(s.Device) == nil {
+		return format.Result{}, ErrNotEnrolled
+	}
+	record, counter := e.Device(e.walk, s.Device), e.Vector.At(s.Device.Slot())
+	if s.Op == format.OpRead || counter == math.MaxUint32 || s.Counter != counter+1 || s.Prev != record.Last {
+		return format.Result{}, ErrNotNext
+	}
+	var result format.Result
+	switch {
+	case s.Op == format.OpSeal:
+	// What was signed in ignorance of a void update may have depended on it.
+	case void, record.Void > s.Settled, s.Op == format.OpUpdate && s.Update.Secrecy != e.Policy.Secrecy:
+		result.Status, record.Void = format.Void, s.Counter
+	case s.Op == format.OpUpdate:
+		result = e.update(s)
+	default:
+		result.Status = e.amend(s.Amendment)
+	}
+	record.Last = h
+	e.setRecord(e.walk, deviceTag(s.Device), &record)
+	e.raise(s.Device.Slot())
+	e.leaves = append(e.leaves, format.CountedLeaf(h, s.Signature, result))
+	return result, nil
+}
+
+func (e *Epoch) raise(slot format.Slot) {
+	if len(e.Raised) == 0 {
+		e.Vector = slices.Clone(e.Vector)
+	}
+	e.Vector.Add(slot, 1)
+	e.Raised = append(e.Raised, slot)
+}
+
+// End returns the epoch's header and its list of counted structures. After it,
+// e.State is the new state.
+func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
+	list, h := format.NewHashList(e.leaves), e.header
+	h.Counted, h.Tickets = list.Root(), tickets
+	if len(e.leaves) > 0 {
+		h.Files, h.Registry, h.Vector, h.Policy = e.Files.Hash(), e.Registry.Hash(), e.Vector.Hash(), e.Policy.Hash
+	}
+	return h, list
+}
+
+func (e *Epoch) update(s *format.Structure) format.Result {
+	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
+	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
+		result.Status = e.extendChain(ed, s)
+	}
+	if result.Status == format.OK {
+		e.Files = ed.root
+	}
+	return result
+}
+
+// extendChain adds an update's link, if it says truly what the update did.
+func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
+	r, l := ed.protected, s.Update.Link
+	if r == nil || l == nil || l.Rule != r.ID {
+		return format.StaleLink
+	}
+	var prev format.Hash
+	if tip := e.link(e.walk, r.ID, 0); tip != nil {
+		prev = tip.Hash()
+	}
+	if l.Length != e.Vector.At(r.Slot())+1 || l.Prev != prev {
+		return format.StaleLink
+	}
+	dir, _ := descend(e.walk, ed.root, r.Path, nil)
+	if l.Root != dir.Hash() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+		return format.Invalid
+	}
+	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}
+	e.setRecord(e.walk, linkTag(r.ID, l.Length), placed)
+	e.setRecord(e.walk, linkTag(r.ID, 0), placed)
+	e.raise(r.Slot())
+	return format.OK
+}
+
+func (e *Epoch) amend(a *format.Amendment) format.Status {
+	p, err := e.Policy.Amend(*a)
+	switch {
+	case errors.Is(err, ErrOutOfTurn):
+		return format.Conflict
+	case errors.Is(err, ErrNotAdmin):
+		return format.Denied
+	case err != nil:
+		return format.Invalid
+	}
+	for _, r := range a.Rules {
+		dir, status := descend(e.walk, e.Files, r.Path, nil)
+		if status != format.OK {
+			return status
+		}
+		// Names that are there were made with other keys, or under no chain.
+		begins := int(r.ID) >= len(e.Policy.Rules)
+		if dir != nil && (begins && r.Chain > 0 || (begins || r.Removed) && r.Readers != nil) {
+			return format.NotEmpty
+		}
+	}
+	for i := range p.Rules {
+		if r := &p.Rules[i]; r.Chain > 0 && !r.Removed && !p.Backs(r, e.link(e.walk, r.ID, 0)) {
+			return format.StaleLink
+		}
+	}
+	e.Policy = p
+	return format.OK
+}

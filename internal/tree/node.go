@@ -1,0 +1,134 @@
+// Package tree is the nested hash trie that holds the file system, and the
+// witnesses that prove parts of it.
+//
+// A trie maps tags to values. It branches on one bit of the tag at each level,
+// and a leaf sits as high as it can, so its shape and hash depend only on what
+// it holds. A directory's leaf carries the trie of its children.
+//
+// Tries are immutable. Servers hold whole ones. Clients hold witnesses, in
+// which the parts that nobody looked at are replaced by their hashes, and run
+// the same code on them.
+package tree
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+type kind uint8
+
+const (
+	kindEmpty  kind = iota // only in witnesses: in memory, the empty trie is nil
+	kindStub               // a hash alone; data may tell a Loader where the rest is
+	kindBranch             //
+	kindPack               // a few plain leaves in one byte slice: see pack.go
+	kindLeaf               // with the flags below
+	flagDir    kind = 1    // the leaf carries a trie
+	flagClosed kind = 2    // data is the hash of the value, not the value
+)
+
+// A Node is the root of a trie, or a leaf found in one. Nil is the empty trie.
+// Nodes may be shared between goroutines once Hash has been called.
+type Node struct {
+	child  [2]*Node // a directory's leaf keeps its trie in child[0]
+	data   []byte
+	hash   format.Hash
+	tag    format.Tag
+	kind   kind
+	weight uint8 // how many leaves, if they could be packed; otherwise heavy
+	hashed bool
+}
+
+// Leaf returns a plain leaf.
+func Leaf(tag format.Tag, value []byte) *Node {
+	return &Node{kind: kindLeaf, tag: tag, data: value, weight: 1}
+}
+
+// Dir returns a leaf that carries the trie children.
+func Dir(tag format.Tag, value []byte, children *Node) *Node {
+	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children}, weight: heavy}
+}
+
+// Stub stands for the trie with hash h, which a Loader can fetch by ref.
+func Stub(h format.Hash, ref []byte) *Node {
+	if h == (format.Hash{}) {
+		return nil
+	}
+	return &Node{kind: kindStub, hash: h, hashed: true, data: ref, weight: heavy}
+}
+
+func branch(child [2]*Node) *Node {
+	return &Node{kind: kindBranch, child: child, weight: min(weigh(child[0])+weigh(child[1]), heavy)}
+}
+
+// Build returns the trie of leaves, which are sorted by tag and distinct.
+func Build(leaves []*Node) *Node { return build(leaves, 0) }
+
+func build(leaves []*Node, depth int) *Node {
+	switch len(leaves) {
+	case 0:
+		return nil
+	case 1:
+		return leaves[0]
+	}
+	split, _ := slices.BinarySearchFunc(leaves, 1, func(n *Node, one int) int { return bit(&n.tag, depth) - one })
+	return branch([2]*Node{build(leaves[:split], depth+1), build(leaves[split:], depth+1)})
+}
+
+const tagBits = 8 * len(format.Tag{})
+
+func bit(t *format.Tag, depth int) int { return int(t[depth/8] >> (7 - depth%8) & 1) }
+
+func (n *Node) isLeaf() bool { return n != nil && n.kind >= kindLeaf }
+
+// Tag returns a leaf's tag.
+func (n *Node) Tag() format.Tag { return n.tag }
+
+// IsDir reports whether a leaf carries a trie.
+func (n *Node) IsDir() bool { return n.kind&flagDir != 0 }
+
+// Children returns the trie that a leaf carries.
+func (n *Node) Children() *Node { return n.child[0] }
+
+// Hash returns the hash of the trie, which is zeros if it is empty. It also
+// packs the parts that are new.
+func (n *Node) Hash() format.Hash { return *n.sum(true) }
+
+var emptyHash format.Hash
+
+func (n *Node) sum(pack bool) *format.Hash {
+	if n == nil {
+		return &emptyHash
+	}
+	if n.hashed {
+		return &n.hash
+	}
+	if n.kind == kindBranch {
+		small := pack && n.weight < heavy
+		n.hash = format.SumPair(format.DomainTrieBranch, n.child[0].sum(pack && !small), n.child[1].sum(pack && !small))
+		if small {
+			n.pack()
+		}
+	} else {
+		var buf [80]byte
+		value := n.valueHash()
+		b := append(append(buf[:0], n.tag[:]...), value[:]...)
+		if n.IsDir() {
+			b = append(b, n.child[0].sum(pack)[:]...)
+		}
+		n.hash = format.Sum(format.DomainTrieLeaf, b)
+		if pack {
+			n.data = slices.Clone(n.data) // or it would keep a whole pack or message alive
+		}
+	}
+	n.hashed = true
+	return &n.hash
+}
+
+func (n *Node) valueHash() format.Hash {
+	if n.kind&flagClosed != 0 {
+		return format.Hash(n.data)
+	}
+	return format.Sum(format.DomainTrieValue, n.data)
+}

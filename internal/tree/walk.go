@@ -1,0 +1,233 @@
+package tree
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// ErrMissing means that a witness lacks a part that was needed.
+var ErrMissing = errors.New("the proof leaves out a part that is needed")
+
+// A Loader fetches the trie that a stub stands for, already hashed.
+type Loader func(ref []byte, h format.Hash) (*Node, error)
+
+// A Walk reads and edits tries. If it meets a part that is not there it goes on
+// as if that were empty, and nothing it returned may be used unless Err is nil.
+// The zero value is ready to use.
+type Walk struct {
+	Load Loader
+
+	seen   map[*Node]visit
+	copies map[*Node]*Node // from a leaf to the one whose value it shares
+	err    error
+}
+
+type visit struct {
+	inside *Node // the node itself, or what a stub or a pack turned out to hold
+	whole  bool  // the value of a leaf was read, or all the values in a pack
+}
+
+// Record makes w remember what it looks at from now on, for Witness.
+func (w *Walk) Record() {
+	if w.seen == nil {
+		w.seen, w.copies = make(map[*Node]visit, 96), map[*Node]*Node{}
+	}
+	clear(w.seen)
+	clear(w.copies)
+}
+
+// Err returns the first failure to find a part.
+func (w *Walk) Err() error { return w.err }
+
+// open returns the branch or leaf that n is, at a depth in its trie.
+func (w *Walk) open(n *Node, depth int) *Node {
+	if n == nil {
+		return nil
+	}
+	v := w.seen[n]
+	if v.inside != nil {
+		return v.inside
+	}
+	switch v.inside = n; n.kind {
+	case kindStub:
+		v.inside = w.open(w.load(n), depth)
+	case kindPack:
+		v.inside = build(n.leaves(), depth)
+		if w.seen != nil {
+			v.inside.sum(false)
+		}
+	}
+	if w.seen != nil {
+		w.seen[n] = v
+		if v.inside != n {
+			w.seen[v.inside] = visit{v.inside, w.seen[v.inside].whole}
+		}
+	}
+	return v.inside
+}
+
+func (w *Walk) load(stub *Node) (n *Node) {
+	err := ErrMissing
+	if w.Load != nil && stub.data != nil {
+		n, err = w.Load(stub.data, stub.hash)
+	}
+	if w.err == nil {
+		w.err = err
+	}
+	return n
+}
+
+// Get returns the leaf with a tag, or nil.
+func (w *Walk) Get(n *Node, tag format.Tag) *Node {
+	for depth := 0; ; depth++ {
+		switch n = w.open(n, depth); {
+		case n == nil:
+			return nil
+		case !n.isLeaf():
+			n = n.child[bit(&tag, depth)]
+		case n.tag == tag:
+			return n
+		default:
+			return nil
+		}
+	}
+}
+
+// Value returns the value of a leaf that w found.
+func (w *Walk) Value(leaf *Node) []byte {
+	if leaf.kind&flagClosed != 0 {
+		w.err = ErrMissing
+		return nil
+	}
+	if w.seen != nil {
+		for n := leaf; n != nil; n = w.copies[n] {
+			w.seen[n] = visit{n, true}
+		}
+	}
+	return leaf.data
+}
+
+// WithChildren returns a directory's leaf with another trie. It does not read
+// the value, so a witness need not hold those of a path's ancestors.
+func (w *Walk) WithChildren(dir, children *Node) *Node {
+	n := &Node{kind: dir.kind, tag: dir.tag, data: dir.data, child: [2]*Node{children}, weight: heavy}
+	if w.seen != nil {
+		w.copies[n] = cmp.Or(w.copies[dir], dir)
+	}
+	return n
+}
+
+// Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
+func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node { return w.set(n, 0, &tag, leaf) }
+
+func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
+	n = w.open(n, depth)
+	if n == nil || n.isLeaf() && n.tag == *tag {
+		return leaf
+	}
+	if depth == tagBits { // only in a trie whose leaves are out of place
+		w.err = ErrMissing
+		return nil
+	}
+	child := n.child
+	if n.isLeaf() {
+		child = [2]*Node{}
+		child[bit(&n.tag, depth)] = n
+	}
+	side := bit(tag, depth)
+	child[side] = w.set(child[side], depth+1, tag, leaf)
+	if leaf == nil {
+		// A leaf that is left alone moves up.
+		for side, other := range child {
+			if child[1-side] != nil {
+				continue
+			}
+			if other = w.open(other, depth+1); other == nil || other.isLeaf() {
+				return other
+			}
+		}
+	}
+	return branch(child)
+}
+
+// Range visits, in order, the leaves whose tags come after a tag (all, if it
+// is nil) with their values, until visit returns false.
+func (w *Walk) Range(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
+	w.rangeFrom(n, 0, after, visit)
+}
+
+func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node, []byte) bool) bool {
+	if n != nil && n.kind == kindPack {
+		// Sending a pack as it is saves hashing what is in it.
+		if w.seen != nil {
+			w.seen[n] = visit{w.seen[n].inside, true}
+		}
+		for _, leaf := range n.leaves() {
+			if follows(leaf, after) && !yield(leaf, leaf.data) {
+				return false
+			}
+		}
+		return true
+	}
+	switch n = w.open(n, depth); {
+	case n == nil:
+		return true
+	case n.isLeaf():
+		return !follows(n, after) || yield(n, w.Value(n))
+	case after != nil && bit(after, depth) == 1:
+		return w.rangeFrom(n.child[1], depth+1, after, yield)
+	}
+	return w.rangeFrom(n.child[0], depth+1, after, yield) && w.rangeFrom(n.child[1], depth+1, nil, yield)
+}
+
+func follows(leaf *Node, after *format.Tag) bool {
+	return after == nil || bytes.Compare(leaf.tag[:], after[:]) > 0
+}
+
+// Diff visits, in order, each tag whose leaf differs between two hashed tries,
+// with nil for the side that lacks it. Its cost follows what changed.
+func (w *Walk) Diff(before, after *Node, visit func(before, after *Node)) {
+	w.diff(before, after, 0, visit)
+}
+
+func (w *Walk) diff(a, b *Node, depth int, visit func(a, b *Node)) {
+	if a == b || a != nil && b != nil && a.hashed && b.hashed && a.hash == b.hash {
+		return
+	}
+	a, b = w.open(a, depth), w.open(b, depth)
+	switch {
+	case a == nil && b == nil:
+	case a == nil && b.isLeaf(), b == nil && a.isLeaf():
+		visit(a, b)
+	case a.isLeaf() && b.isLeaf() && a.tag == b.tag:
+		if a.IsDir() != b.IsDir() || a.child[0].Hash() != b.child[0].Hash() || !sameValue(a, b) {
+			visit(a, b)
+		}
+	case depth == tagBits:
+		w.err = ErrMissing
+	default:
+		left, right := a.halves(depth), b.halves(depth)
+		w.diff(left[0], right[0], depth+1, visit)
+		w.diff(left[1], right[1], depth+1, visit)
+	}
+}
+
+func sameValue(a, b *Node) bool {
+	if (a.kind|b.kind)&flagClosed != 0 {
+		return a.valueHash() == b.valueHash()
+	}
+	return bytes.Equal(a.data, b.data)
+}
+
+// halves returns what an opened node holds on each side of a depth.
+func (n *Node) halves(depth int) (child [2]*Node) {
+	if n.isLeaf() {
+		child[bit(&n.tag, depth)] = n
+	} else if n != nil {
+		child = n.child
+	}
+	return child
+}
