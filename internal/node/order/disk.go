@@ -1,0 +1,213 @@
+package order
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/node/order/wal"
+)
+
+// maxUnwritten is how far the disk may fall behind before entries are refused.
+const maxUnwritten = 64 << 20
+
+type hardState struct{ term, vote, commit uint64 }
+
+// A step is one change to the log on disk.
+type step struct {
+	base    *base // a new base, if any
+	reset   bool  // the entries after that base go too
+	entries []*pb.Entry
+}
+
+func (s *step) Code(c *codec.Coder) {
+	codec.Option(c, &s.base)
+	c.Bool(&s.reset)
+	codeEntries(c, &s.entries)
+}
+
+// A record is what one write adds to the disk.
+type record struct {
+	hard  hardState
+	steps []step
+}
+
+func (r *record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.hard.term)
+	codec.Uint(c, &r.hard.vote)
+	codec.Uint(c, &r.hard.commit)
+	codec.List(c, &r.steps, math.MaxInt32)
+}
+
+// mark is the index to which the log must be compacted before r is needless.
+func (r *record) mark() (index uint64) {
+	for _, s := range r.steps {
+		if n := len(s.entries); n > 0 {
+			index = max(index, s.entries[n-1].GetIndex())
+		}
+	}
+	return index
+}
+
+// A write is the work that waits for the disk.
+type write struct {
+	steps    []step
+	size     int
+	sync     bool
+	repaired bool          // whatever damage had taken is back
+	replies  []*pb.Message // votes and acknowledgements, which need a sync first
+}
+
+type disk struct {
+	wal   *wal.Log
+	wake  signal
+	close func() error
+
+	// Under Log.mu:
+	next    write
+	failing bool
+
+	// For writeLoop alone:
+	written  hardState
+	buf      []byte
+	deleting sync.WaitGroup
+}
+
+func (d *disk) add(s step) {
+	d.next.steps = append(d.next.steps, s)
+	d.next.size += sizeOf(s.entries...)
+	d.wake.raise()
+}
+
+func (d *disk) force() {
+	d.next.sync = true
+	d.wake.raise()
+}
+
+func (d *disk) jammed() bool { return d.failing || d.next.size > maxUnwritten }
+
+// load reads the disk into memory.
+func (l *Log) load() error {
+	var list []*pb.Entry
+	w, err := wal.Open(l.cfg.Dir, func(body []byte) (uint64, error) {
+		var r record
+		err := codec.Decode(body, &r)
+		l.hard = r.hard
+		for _, s := range r.steps {
+			if list = s.replay(list); s.base != nil {
+				l.entries.base = *s.base
+			}
+		}
+		return r.mark(), err
+	})
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	l.disk = &disk{wal: w, wake: newSignal(), close: sync.OnceValue(w.Close), written: l.hard}
+	if len(list) == 0 || list[0].GetIndex() == l.entries.base.index+1 {
+		l.entries.put(list)
+	} else { // the record with their base is lost
+		l.disk.add(step{base: new(l.entries.base), reset: true})
+		err = w.SetDamaged(true)
+	}
+	if l.cfg.TrustDisk && l.machine.durable > l.entries.last().index {
+		l.entries.compact(l.entries.last().index, 0)
+		l.hard.term++
+		l.entries.base.position = position{l.hard.term, l.machine.durable}
+		l.disk.add(step{base: new(l.entries.base), reset: true})
+	}
+	l.hard.commit = max(l.entries.base.index, min(l.hard.commit, l.entries.last().index))
+	l.rejoin.blank, l.rejoin.damaged = l.entries.last().index == 0, w.Damaged()
+	if l.rejoin.damaged {
+		l.cfg.Logger.Warn("the log on disk is damaged; what is missing will be fetched from the other nodes")
+	}
+	return err
+}
+
+// replay returns what s makes of list, a run of entries whose start may be gone.
+func (s step) replay(list []*pb.Entry) []*pb.Entry {
+	for s.base != nil && len(list) > 0 && (s.reset || list[0].GetIndex() <= s.base.index) {
+		list = list[1:]
+	}
+	if len(list) == 0 || len(s.entries) == 0 {
+		return append(list, s.entries...)
+	}
+	if kept := s.entries[0].GetIndex() - list[0].GetIndex(); kept <= uint64(len(list)) {
+		return append(list[:kept], s.entries...)
+	}
+	return s.entries
+}
+
+func (l *Log) writeLoop() {
+	d := l.disk
+	defer d.deleting.Wait()
+	for running := true; running; {
+		running = l.await(d.wake)
+		l.mu.Lock()
+		w, hard := d.next, l.hard
+		d.next = write{}
+		l.mu.Unlock()
+
+		// A full disk only delays: nothing is promised until it takes the write.
+		for err := l.persist(w, hard); err != nil; err = l.persist(w, hard) {
+			l.mu.Lock()
+			if !d.failing {
+				l.cfg.Logger.Error("cannot write the log; trying again", "error", err)
+			}
+			d.failing = true
+			l.mu.Unlock()
+			if !l.sleep(100 * time.Millisecond) {
+				return
+			}
+		}
+
+		l.mu.Lock()
+		d.failing = false
+		for _, m := range w.replies {
+			l.sendRaft(m)
+		}
+		l.unlock()
+	}
+}
+
+func (l *Log) persist(w write, hard hardState) error {
+	d := l.disk
+	var newBase *base
+	for _, s := range w.steps {
+		if s.base != nil {
+			newBase = s.base
+		}
+	}
+	// A commit index alone is not worth a write: it goes with the next one.
+	news := len(w.steps) > 0 || hard.term != d.written.term || hard.vote != d.written.vote || w.sync
+	sync := len(w.replies) > 0 || w.sync
+	if news || sync && d.wal.Dirty() {
+		r := record{hard, w.steps}
+		d.buf = codec.Append(d.buf[:0], &r)
+		if err := d.wal.Append(d.buf, r.mark(), sync); err != nil {
+			return err
+		}
+		if d.written = hard; cap(d.buf) > 1<<20 {
+			d.buf = nil
+		}
+	}
+	if newBase != nil && sync {
+		d.deleting.Wait()
+		remove := d.wal.Drop(newBase.index)
+		d.deleting.Go(func() {
+			if err := remove(); err != nil {
+				l.cfg.Logger.Warn("cannot delete old parts of the log", "error", err)
+			}
+		})
+	}
+	if w.repaired {
+		if err := d.wal.SetDamaged(false); err != nil {
+			l.cfg.Logger.Warn("cannot record that the log is whole again", "error", err)
+		}
+	}
+	return nil
+}

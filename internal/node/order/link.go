@@ -1,0 +1,216 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const (
+	maxLinkQueue   = 64 << 20
+	maxLinkFrame   = 1 << 20 // unless one message is larger
+	dialTimeout    = time.Second
+	redialInterval = 20 * time.Millisecond
+	probeInterval  = 200 * time.Millisecond
+	probeTimeout   = 1500 * time.Millisecond
+)
+
+// A peer is another member.
+type peer struct {
+	id   format.NodeID
+	node atomic.Pointer[format.Node]
+	// Entries and items have links of their own, so that a large one does not
+	// hold up the heartbeats.
+	bulk, control link
+
+	// Under Log.mu:
+	heard    int // the tick of its last Raft message, or 0
+	promoted int // the tick at which this node made it a voter
+	report   *report
+	reported int // the tick of that report
+}
+
+// A link is a connection in each direction, on which messages arrive in order
+// and at most once, or not at all.
+type link struct {
+	service wire.Service
+	wake    signal     // nil until something is sent
+	inbound *wire.Conn // under Log.mu
+
+	mu     sync.Mutex
+	queue  []message
+	queued int
+}
+
+func newPeer(n format.Node) *peer {
+	p := &peer{id: n.ID, bulk: link{service: serviceBulk}, control: link{service: serviceControl}}
+	p.node.Store(&n)
+	return p
+}
+
+// send queues m, unless too much is waiting for that peer.
+func (l *Log) send(to format.NodeID, m message) bool {
+	p := l.peers[to]
+	if p == nil || l.ctx.Err() != nil {
+		return false
+	}
+	k := &p.control
+	if m.bulky() {
+		k = &p.bulk
+	}
+	if k.wake == nil {
+		k.wake = newSignal()
+		l.running.Go(func() { l.linkLoop(p, k) })
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.queued+m.size() > maxLinkQueue {
+		return false
+	}
+	k.queue, k.queued = append(k.queue, m), k.queued+m.size()
+	k.wake.raise()
+	return true
+}
+
+// take removes a frame's worth of messages from the queue.
+func (k *link) take() (ms messages, size int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	n := 0
+	for ; n < len(k.queue) && size < maxLinkFrame; n++ {
+		size += k.queue[n].size()
+	}
+	ms, k.queue, k.queued = k.queue[:n], k.queue[n:], k.queued-size
+	if len(k.queue) == 0 {
+		k.queue = nil
+	} else {
+		k.wake.raise()
+	}
+	return ms, size
+}
+
+func (l *Log) dial(p *peer, s wire.Service) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+	defer cancel()
+	n := p.node.Load()
+	return l.cfg.Endpoint.Dial(ctx, n.Addr, n.Key, s)
+}
+
+func (l *Log) linkLoop(p *peer, k *link) {
+	for l.await(k.wake) {
+		if conn, err := l.dial(p, k.service); err == nil {
+			k.wake.raise()
+			l.pump(k, conn)
+		}
+		k.mu.Lock()
+		k.queue, k.queued = nil, 0
+		k.mu.Unlock()
+		l.mu.Lock()
+		l.raft.ReportUnreachable(raftID(p.id))
+		l.unlock()
+		l.sleep(redialInterval)
+	}
+}
+
+// pump writes k's queue to conn until that breaks. After a partition TCP can
+// take many seconds to try again, so a link that confirms nothing is given up.
+func (l *Log) pump(k *link, conn *wire.Conn) {
+	ctx, broken := context.WithCancel(l.ctx)
+	defer broken()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	watchdog := time.AfterFunc(time.Hour, broken)
+	defer watchdog.Stop()
+	var probing atomic.Bool
+	l.running.Go(func() {
+		defer broken()
+		for _, err := receive(conn, nothing); err == nil; _, err = receive(conn, nothing) {
+			watchdog.Stop()
+			probing.Store(false)
+		}
+	})
+	var probed time.Time
+	unconfirmed := 0
+	for {
+		select {
+		case <-k.wake:
+		case <-ctx.Done():
+			return
+		}
+		ms, size := k.take()
+		if len(ms) == 0 {
+			continue
+		}
+		kind := kindData
+		unconfirmed += size
+		if (size > maxLinkFrame || time.Since(probed) > probeInterval) && probing.CompareAndSwap(false, true) {
+			watchdog.Reset(probeTimeout + transferTime(unconfirmed))
+			kind, probed, unconfirmed = kindProbe, time.Now(), 0
+		}
+		if conn.Send(kind, &ms) != nil {
+			return
+		}
+	}
+}
+
+// transferTime is how long size bytes may take on the slowest network expected.
+func transferTime(size int) time.Duration { return time.Duration(size) * time.Second / (2 << 20) }
+
+func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
+	l.mu.Lock()
+	if k.inbound != nil {
+		k.inbound.Close()
+	}
+	k.inbound = conn
+	l.mu.Unlock()
+	for {
+		var ms messages
+		kind, err := receive(conn, &ms)
+		if err != nil {
+			l.linkLost(p, k, conn)
+			return err
+		}
+		if !l.deliver(p, k, conn, ms) {
+			return errors.New("superseded")
+		}
+		if kind == kindProbe {
+			conn.Send(kindDone, nothing)
+		}
+	}
+}
+
+func (l *Log) deliver(p *peer, k *link, conn *wire.Conn, ms messages) bool {
+	l.mu.Lock()
+	defer l.unlock()
+	if k.inbound != conn || !l.isPeer(*p.node.Load()) {
+		return false
+	}
+	for _, m := range ms {
+		switch {
+		case m.raft != nil:
+			l.receiveRaft(p, m.raft)
+		case m.question != nil:
+			l.answer(p, m.question)
+		case m.report != nil:
+			l.receiveReport(p, m.report)
+		case l.leading():
+			l.batch.add(m.item)
+		}
+	}
+	return true
+}
+
+// linkLost starts an election at once if it was the leader that hung up. If the
+// leader lives, the other voters still hear it and refuse.
+func (l *Log) linkLost(p *peer, k *link, conn *wire.Conn) {
+	l.mu.Lock()
+	defer l.unlock()
+	if k.inbound == conn && l.leader.known && l.leader.id == p.id && l.source == nil {
+		l.forgetLeader()
+		l.hurry = electionTicks
+	}
+}

@@ -1,0 +1,120 @@
+package order
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+const (
+	compactInterval = 200 * time.Millisecond
+	// maxHeld is how much more than Keep the log may hold: for a Machine that
+	// lags, or, half of it, for a peer that is being sent a snapshot.
+	maxHeld = 1 << 30
+	// holdTicks is the time that such a peer has to ask for the entries after it.
+	holdTicks = int(30 * time.Second / tickInterval)
+	// stallTimeout ends a feed or a snapshot that does not move.
+	stallTimeout  = 20 * time.Second
+	snapshotChunk = 256 << 10
+)
+
+// machine is how far the Machine has got. It need not be in step with the log:
+// ahead, it skips entries; behind the base, it is restored from a peer.
+type machine struct {
+	applied, durable uint64
+	wake             signal
+
+	offered uint64        // the base that a leader has in place of the entries needed
+	donor   format.NodeID // that leader
+	broken  bool          // a Restore has failed
+
+	sending   int // snapshots on their way out
+	holdUntil int // a tick
+}
+
+// full reports whether the log takes no more entries for now.
+func (l *Log) full() bool { return l.disk.jammed() || l.entries.size > l.cfg.Keep+maxHeld }
+
+// awaitingSnapshot reports whether the log cannot go on before the Machine has.
+func (l *Log) awaitingSnapshot() bool {
+	return l.machine.offered > max(l.hard.commit, l.machine.applied)
+}
+
+func (l *Log) needsSnapshot() bool {
+	return l.machine.broken || l.machine.applied < l.entries.base.index || l.awaitingSnapshot()
+}
+
+// offerBase puts b into m, unless the Machine must first get that far: a voter
+// may not claim entries whose effect it does not have on disk.
+func (l *Log) offerBase(b base, from format.NodeID, m *pb.Message) bool {
+	if b.index > max(l.hard.commit, l.machine.durable) {
+		l.machine.offered, l.machine.donor = b.index, from
+		l.machine.wake.raise()
+		return false
+	}
+	m.Snapshot = b.snapshot()
+	if !b.voters.has(l.cfg.Self) { // Raft takes no snapshot that leaves it out
+		m.Snapshot.Metadata.ConfState.Learners = []uint64{raftID(l.cfg.Self)}
+	}
+	return true
+}
+
+func (l *Log) applyLoop() {
+	for l.ctx.Err() == nil {
+		l.mu.Lock()
+		restore := l.needsSnapshot()
+		var list []*pb.Entry
+		if !restore && l.machine.applied < l.hard.commit {
+			list = l.entries.after(l.machine.applied, l.hard.commit, maxAppend)
+		}
+		l.mu.Unlock()
+		switch {
+		case restore:
+			l.restore()
+		case len(list) > 0:
+			l.apply(list)
+		default:
+			l.await(l.machine.wake)
+		}
+	}
+}
+
+func (l *Log) apply(list []*pb.Entry) {
+	for _, e := range list {
+		var it items
+		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && codec.Decode(e.Data, &it) == nil && len(it) > 0 {
+			l.cfg.Machine.Apply(e.GetIndex(), it)
+		}
+		l.mu.Lock()
+		l.machine.applied = e.GetIndex()
+		if l.unlock(); l.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// compact drops the entries that neither the Machine nor a peer should need.
+func (l *Log) compact() {
+	durable := l.cfg.Machine.Durable()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m, keep := &l.machine, l.cfg.Keep
+	if m.broken {
+		return
+	}
+	m.durable = max(m.durable, durable)
+	if m.sending > 0 || l.ticks < m.holdUntil {
+		keep += maxHeld / 2
+	} else if !l.voters.has(l.cfg.Self) {
+		keep /= 8
+	}
+	upTo := min(m.durable, m.applied, l.hard.commit)
+	if l.entries.size > keep+keep/16 && upTo > l.entries.base.index {
+		l.entries.compact(upTo, keep)
+		l.disk.add(step{base: new(l.entries.base)})
+		l.disk.force()
+	}
+}

@@ -1,0 +1,223 @@
+package order
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+const maxVoters = 5
+
+// A voterSet is never modified, and never empty.
+type voterSet struct {
+	ids   []format.NodeID // sorted
+	since uint64          // the index of the entry that made it
+}
+
+func (v *voterSet) Code(c *codec.Coder) {
+	codec.Each(c, &v.ids, maxVoters, codec.Uint)
+	codec.Uint(c, &v.since)
+	if len(v.ids) == 0 {
+		c.Fail("no voters")
+	}
+}
+
+func foundingVoters(founders []format.Node) (v voterSet) {
+	for _, n := range founders {
+		if n.State == format.NodeActive {
+			v.ids = append(v.ids, n.ID)
+		}
+	}
+	slices.Sort(v.ids)
+	v.ids = v.ids[:min(len(v.ids), maxVoters)]
+	return v
+}
+
+func (v voterSet) has(id format.NodeID) bool { return slices.Contains(v.ids, id) }
+func (v voterSet) quorum() int               { return len(v.ids)/2 + 1 }
+
+func (v voterSet) confState() *pb.ConfState {
+	cs := &pb.ConfState{AutoLeave: new(false)}
+	for _, id := range v.ids {
+		cs.Voters = append(cs.Voters, raftID(id))
+	}
+	return cs
+}
+
+// after returns the voters once e is committed, and the change if there is one.
+func (v voterSet) after(e *pb.Entry) (voterSet, *pb.ConfChange) {
+	if e.GetType() != pb.EntryConfChange {
+		return v, nil
+	}
+	change := new(pb.ConfChange)
+	if proto.Unmarshal(e.Data, change) != nil {
+		return v, nil
+	}
+	id, ids := nodeID(change.GetNodeId()), slices.Clone(v.ids)
+	switch at, found := slices.BinarySearch(ids, id); {
+	case change.GetType() == pb.ConfChangeAddNode && !found && len(ids) < maxVoters:
+		ids = slices.Insert(ids, at, id)
+	case change.GetType() == pb.ConfChangeRemoveNode && found && len(ids) > 1:
+		ids = slices.Delete(ids, at, at+1)
+	default:
+		return v, nil
+	}
+	return voterSet{ids, e.GetIndex()}, change
+}
+
+func (l *Log) changeVoters(e *pb.Entry) {
+	if voters, change := l.voters.after(e); change != nil {
+		l.voters = voters
+		l.raft.ApplyConfChange(change)
+		l.disk.force() // or a restart might wait for a voter that has left
+		l.cfg.Logger.Info("the voters have changed", "voters", voters.ids)
+	}
+}
+
+// SetMembers gives the log the current list of nodes. It never waits, and may
+// be called from Apply. The leader moves the votes to active nodes that work.
+func (l *Log) SetMembers(nodes []format.Node) {
+	l.mu.Lock()
+	defer l.unlock()
+	l.learnMembers(nodes)
+	for _, n := range nodes {
+		l.members[l.memberIndex(n.ID)] = n
+		if p := l.peers[n.ID]; p != nil {
+			p.node.Store(&n)
+		}
+	}
+	if !l.current {
+		l.current = true
+		l.seek()
+		l.campaignEarly()
+	}
+}
+
+// learnMembers adds the nodes not yet known. None is ever forgotten, as a node
+// that replays history is given old lists, and still needs the present leader.
+func (l *Log) learnMembers(nodes []format.Node) {
+	for _, n := range nodes {
+		if l.memberIndex(n.ID) >= 0 {
+			continue
+		}
+		l.members = append(l.members, n)
+		if n.ID != l.cfg.Self {
+			l.peers[n.ID] = newPeer(n)
+		}
+	}
+}
+
+func (l *Log) memberIndex(id format.NodeID) int {
+	return slices.IndexFunc(l.members, func(n format.Node) bool { return n.ID == id })
+}
+
+// isPeer reports whether to talk to n. A removed voter is needed until its vote
+// has been taken away.
+func (l *Log) isPeer(n format.Node) bool {
+	return n.ID != l.cfg.Self && (n.State != format.NodeRemoved || l.voters.has(n.ID))
+}
+
+func (l *Log) active(id format.NodeID) bool {
+	i := l.memberIndex(id)
+	return i >= 0 && l.members[i].State == format.NodeActive
+}
+
+// answering reports whether the voter id has lately been heard by this leader.
+func (l *Log) answering(id format.NodeID) bool {
+	p := l.peers[id]
+	return id == l.cfg.Self || p != nil && p.heard > 0 && l.ticks-p.heard < electionTicks/2
+}
+
+func (l *Log) dead(id format.NodeID) bool {
+	silentSince := l.leader.heard // for a leader, when it took office
+	if p := l.peers[id]; p != nil {
+		silentSince = max(silentSince, p.heard, p.promoted)
+	}
+	return id != l.cfg.Self && l.ticks-silentSince > int(l.cfg.ReplaceAfter/tickInterval)
+}
+
+// reconcile is the leader taking one step towards the right voters.
+func (l *Log) reconcile() {
+	if l.disk.failing || l.needsSnapshot() || !l.active(l.cfg.Self) {
+		if l.handOver() {
+			return
+		}
+	}
+	// Only a Machine that is up to date has passed on the present members.
+	if !l.caughtUp() || l.machine.applied < l.leader.from || l.handingOver() || l.changePending() {
+		return
+	}
+	spare := l.spare()
+	if spare != nil && len(l.voters.ids) < maxVoters {
+		spare.promoted = l.ticks
+		l.proposeChange(pb.ConfChangeAddNode, spare.id)
+		return
+	}
+	for _, id := range l.voters.ids {
+		if id != l.cfg.Self && (!l.active(id) || spare != nil && l.dead(id)) && l.canSpare(id) {
+			l.proposeChange(pb.ConfChangeRemoveNode, id)
+			return
+		}
+	}
+}
+
+func (l *Log) changePending() bool {
+	return slices.ContainsFunc(l.entries.list[l.hard.commit-l.entries.base.index:], func(e *pb.Entry) bool {
+		return e.GetType() == pb.EntryConfChange
+	})
+}
+
+func (l *Log) proposeChange(kind pb.ConfChangeType, id format.NodeID) {
+	l.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(id))})
+}
+
+// spare returns a learner that could vote at once, if there is one.
+func (l *Log) spare() *peer {
+	for _, n := range l.members {
+		p := l.peers[n.ID]
+		if p == nil || p.report == nil || n.State != format.NodeActive || l.voters.has(n.ID) {
+			continue
+		}
+		if r := p.report; r.fit && l.ticks-p.reported <= reportTicks+1 && r.applied+1000 >= l.hard.commit {
+			return p
+		}
+	}
+	return nil
+}
+
+// canSpare reports whether the voters without id would have a quorum at work.
+func (l *Log) canSpare(id format.NodeID) bool {
+	working := 0
+	for _, other := range l.voters.ids {
+		if other != id && l.answering(other) {
+			working++
+		}
+	}
+	return working > (len(l.voters.ids)-1)/2
+}
+
+func (l *Log) handingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
+
+// handOver asks a voter that is up to date to lead, and reports whether there is one.
+func (l *Log) handOver() bool {
+	if l.handingOver() {
+		return true
+	}
+	var able []uint64
+	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if n := nodeID(id); n != l.cfg.Self && l.answering(n) && l.active(n) && pr.Match >= l.hard.commit {
+			able = append(able, id)
+		}
+	})
+	if len(able) > 0 {
+		l.raft.TransferLeader(able[rand.IntN(len(able))]) // any, in case one declines
+	}
+	return len(able) > 0
+}

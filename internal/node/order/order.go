@@ -1,0 +1,283 @@
+// Package order is a replicated log of opaque items.
+//
+// Up to five voters run Raft (raft.go, propose.go). Every other node is a
+// learner: it takes no part in Raft, and is fed committed entries by the leader
+// (feed.go). No node can tell that its disk is old, so each starts as a learner
+// and takes part only once that is safe (rejoin.go).
+//
+// One mutex guards all state. Whichever goroutine brings an event also runs Raft
+// on it, and nothing under the mutex waits for a disk, a peer or the Machine.
+package order
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A Machine is the state that the log drives.
+type Machine interface {
+	// Apply is called in order, from one goroutine, for each committed entry
+	// that has items and lies after Durable as it was at the start. It may keep
+	// the items but not change them.
+	Apply(index uint64, items [][]byte)
+	// Durable returns the index of the last Apply whose effect is on disk.
+	Durable() uint64
+	// Snapshot writes a state at least as new as Durable was before the call.
+	// It runs concurrently with Apply.
+	Snapshot(w io.Writer) error
+	// Restore replaces all state with a snapshot, and Durable with its index.
+	// After an error nothing is applied until another Restore has succeeded.
+	Restore(r io.Reader) error
+}
+
+// Config describes one node's part in the log.
+type Config struct {
+	Dir      string
+	Self     format.NodeID
+	Founders []format.Node // the first members, the same on every node
+	Endpoint *wire.Endpoint
+	Machine  Machine
+	Logger   *slog.Logger
+
+	// Pace is the least time between entries while proposals overlap. With
+	// zero, an entry is made as soon as the one before is committed.
+	Pace time.Duration
+	// Keep is how many bytes of entries a voter holds, in memory and on disk,
+	// to spare a returning node a snapshot. The default is 128 MiB.
+	Keep int
+	// ReplaceAfter is how long a voter may be silent before a learner takes
+	// its place. The default is ten seconds.
+	ReplaceAfter time.Duration
+	// TrustDisk is an operator's word that this disk is as new as any that is
+	// left, so that the node votes without asking. If it is wrong, committed
+	// entries can be lost.
+	TrustDisk bool
+}
+
+// Status is a node's view of the log.
+type Status struct {
+	Leader    format.NodeID
+	HasLeader bool
+	Voter     bool
+	Ready     bool // caught up since its start, and in touch with a leader
+	Term      uint64
+	Commit    uint64
+	Applied   uint64
+	Voters    []format.NodeID // shared: do not modify
+}
+
+const (
+	serviceControl  wire.Service = "forkguard-order-control/1"
+	serviceBulk     wire.Service = "forkguard-order-bulk/1"
+	serviceFeed     wire.Service = "forkguard-order-feed/1"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/1"
+)
+
+// Services are those whose connections Serve takes.
+var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceSnapshot}
+
+// A Log is one node's replica.
+type Log struct {
+	cfg     Config
+	ctx     context.Context // ends when the log stops
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	changed signal
+	status  atomic.Pointer[Status]
+	disk    *disk
+
+	mu      sync.Mutex
+	raft    *raft.RawNode
+	entries *entries
+	hard    hardState
+	voters  voterSet // as of the commit index
+	ticks   int      // the clock of timeouts, which stands while the process does
+	closing bool
+
+	members []format.Node
+	current bool // SetMembers has been called
+	peers   map[format.NodeID]*peer
+
+	leader leadership
+	acked  position // the last one acknowledged since the leader's heartbeat
+	hurry  int      // ticks left in which to campaign without a timeout
+
+	batch   batch
+	rejoin  rejoin
+	machine machine
+	feeds   map[signal]bool // wake the feeds that this node serves
+	source  *source         // the feed that it follows, if any
+}
+
+// Open starts the replica in cfg.Dir. It joins the others once SetMembers has
+// been called.
+func Open(cfg Config) (*Log, error) {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.Keep = cmp.Or(cfg.Keep, 128<<20)
+	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
+	founding := foundingVoters(cfg.Founders)
+	if len(founding.ids) == 0 {
+		return nil, errors.New("the log needs at least one active founder")
+	}
+	durable := cfg.Machine.Durable()
+	l := &Log{
+		cfg:     cfg,
+		changed: newSignal(),
+		entries: &entries{base: base{voters: founding}},
+		peers:   map[format.NodeID]*peer{},
+		feeds:   map[signal]bool{},
+		rejoin:  rejoin{boot: rand.Uint64() | 1},
+		machine: machine{applied: durable, durable: durable, wake: newSignal()},
+	}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.status.Store(&Status{})
+	if err := l.load(); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.unlock()
+	l.learnMembers(cfg.Founders)
+	l.startRaft()
+	l.running.Go(l.writeLoop)
+	l.running.Go(l.applyLoop)
+	l.running.Go(func() { l.every(tickInterval, l.tick) })
+	l.running.Go(func() { l.every(compactInterval, l.compact) })
+	return l, nil
+}
+
+// Serve handles a connection for one of Services, and returns when it ends.
+func (l *Log) Serve(conn *wire.Conn) {
+	defer conn.Close()
+	p := l.admit(conn.Peer)
+	if p == nil {
+		return
+	}
+	defer l.running.Done()
+	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
+	var err error
+	switch conn.Service {
+	case serviceControl:
+		err = l.serveLink(p, &p.control, conn)
+	case serviceBulk:
+		err = l.serveLink(p, &p.bulk, conn)
+	case serviceFeed:
+		err = l.serveFeed(conn)
+	case serviceSnapshot:
+		err = l.serveSnapshot(conn)
+	}
+	l.cfg.Logger.Debug("a connection ended", "peer", p.id, "service", conn.Service, "why", err)
+}
+
+// admit returns the member who holds key, and counts its handler as running.
+func (l *Log) admit(key format.PublicKey) *peer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.members {
+		if n.Key == key && l.isPeer(n) && l.ctx.Err() == nil {
+			l.running.Add(1)
+			return l.peers[n.ID]
+		}
+	}
+	return nil
+}
+
+// Status returns the node's present view.
+func (l *Log) Status() Status { return *l.status.Load() }
+
+// Changed is signalled when the leader, the term or Ready changes. It is for
+// one receiver.
+func (l *Log) Changed() <-chan struct{} { return l.changed }
+
+func (l *Log) publish() {
+	s := Status{
+		Leader:    l.leader.id,
+		HasLeader: l.leader.known,
+		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
+		Ready:     l.leader.known && l.caughtUp() && l.ctx.Err() == nil,
+		Term:      l.leader.term,
+		Commit:    l.hard.commit,
+		Applied:   l.machine.applied,
+		Voters:    l.voters.ids,
+	}
+	old := l.status.Load()
+	news := s.Leader != old.Leader || s.HasLeader != old.HasLeader || s.Term != old.Term || s.Ready != old.Ready
+	if news || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || !slices.Equal(s.Voters, old.Voters) {
+		l.status.Store(new(s))
+	}
+	if news {
+		l.changed.raise()
+	}
+}
+
+// Close hands the leadership over, if this node has it, and stops. The Machine
+// is not called after Close has returned.
+func (l *Log) Close() error {
+	for range electionTicks * tickInterval / time.Millisecond {
+		l.mu.Lock()
+		l.closing = true
+		leaving := l.leading() && l.handOver()
+		l.unlock()
+		if !leaving {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return l.halt()
+}
+
+func (l *Log) halt() error {
+	l.mu.Lock()
+	l.stop()
+	l.unlock()
+	l.running.Wait()
+	return l.disk.close()
+}
+
+func (l *Log) every(interval time.Duration, do func()) {
+	for l.sleep(interval) {
+		do()
+	}
+}
+
+// sleep reports whether the log still runs after d.
+func (l *Log) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-l.ctx.Done():
+	}
+	return l.ctx.Err() == nil
+}
+
+// await reports whether the log still runs once s is raised.
+func (l *Log) await(s signal) bool {
+	select {
+	case <-s:
+	case <-l.ctx.Done():
+	}
+	return l.ctx.Err() == nil
+}
+
+// A signal wakes one goroutine, without making the waker wait.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

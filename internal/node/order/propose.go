@@ -1,0 +1,113 @@
+package order
+
+import (
+	"errors"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+)
+
+const (
+	// MaxItem is the size of the largest item.
+	MaxItem = 24 << 20
+
+	maxEntry   = 4 << 20 // unless one item is larger
+	maxPending = 64 << 20
+	// maxUnapplied is how many entries a leader may be ahead of its Machine.
+	// Beyond that, items wait and so make fewer and larger entries.
+	maxUnapplied = 64
+)
+
+// Errors of Propose.
+var (
+	ErrBusy     = errors.New("too many proposals are waiting")
+	ErrTooLarge = errors.New("the item is too large")
+)
+
+// A batch is what the leader has gathered for its next entries.
+type batch struct {
+	items items
+	size  int
+	fence bool // an entry is wanted even without items
+
+	made    time.Time // when the last entry was
+	crowded bool      // it had several items, or another came while it was in flight
+	timer   bool      // one is set for the end of the pause
+}
+
+func (b *batch) add(item []byte) bool {
+	if b.size+len(item) > maxPending || len(b.items) >= 4*maxList {
+		return false
+	}
+	b.items, b.size = append(b.items, item), b.size+len(item)
+	return true
+}
+
+// take removes an entry's worth of items.
+func (b *batch) take() (taken items, size int) {
+	n := 0
+	for ; n < min(len(b.items), maxList) && (n == 0 || size+len(b.items[n]) <= maxEntry); n++ {
+		size += len(b.items[n])
+	}
+	taken, b.items, b.size = b.items[:n], b.items[n:], b.size-size
+	if len(b.items) == 0 {
+		b.items = nil
+	}
+	return taken, size
+}
+
+// Propose passes item to the leader, and keeps the slice. It never waits. The
+// items of one node are ordered at most once each, and in the order given while
+// the leader stays. Any may be lost, certainly while there is no leader.
+func (l *Log) Propose(item []byte) error {
+	if len(item) > MaxItem {
+		return ErrTooLarge
+	}
+	l.mu.Lock()
+	defer l.unlock()
+	switch {
+	case !l.leader.known:
+	case l.leading() && l.batch.add(item):
+	case !l.leading() && l.send(l.leader.id, message{item: item}):
+	default:
+		return ErrBusy
+	}
+	return nil
+}
+
+// proposeBatch makes the next entry if it is time, and reports whether it did.
+func (l *Log) proposeBatch() bool {
+	b := &l.batch
+	if len(b.items) == 0 && !b.fence || !l.leading() {
+		return false
+	}
+	if l.hard.commit < l.entries.last().index {
+		b.crowded = true
+		return false
+	}
+	if l.hard.commit > l.machine.applied+maxUnapplied || l.full() || l.handingOver() || l.pausing() {
+		return false
+	}
+	taken, size := b.take()
+	b.fence, b.made, b.crowded = false, time.Now(), len(taken) > 1
+	return l.raft.Propose(codec.Append(make([]byte, 0, size+4*len(taken)+4), &taken)) == nil
+}
+
+// pausing reports whether Pace holds the next entry back. A lone proposer gains
+// nothing from waiting for company, and is never held.
+func (l *Log) pausing() bool {
+	b := &l.batch
+	pause := l.cfg.Pace - time.Since(b.made)
+	if pause <= 0 || !b.crowded || b.size >= maxEntry {
+		return false
+	}
+	if !b.timer {
+		b.timer = true
+		time.AfterFunc(pause, func() {
+			l.mu.Lock()
+			defer l.unlock()
+			b.timer = false
+		})
+	}
+	return true
+}

@@ -1,0 +1,289 @@
+package order
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+const (
+	tickInterval   = 25 * time.Millisecond
+	heartbeatTicks = 2
+	electionTicks  = 14 // Raft waits for up to twice this
+	maxAppend      = 1 << 20
+)
+
+// Raft has no node 0. feedID is the sender of everything that comes by a feed,
+// so that Raft's acknowledgements of it reach nobody.
+const feedID = math.MaxUint32 + 2
+
+func raftID(id format.NodeID) uint64 { return uint64(id) + 1 }
+func nodeID(id uint64) format.NodeID { return format.NodeID(id - 1) }
+
+// leadership is who leads, as far as this node knows.
+type leadership struct {
+	known bool
+	id    format.NodeID
+	term  uint64
+	heard int    // a tick
+	from  uint64 // on the leader, the index of its first entry
+}
+
+func (l *Log) leading() bool { return l.leader.known && l.leader.id == l.cfg.Self }
+
+func (l *Log) startRaft() {
+	l.voters = l.entries.base.voters
+	l.raft, _ = raft.NewRawNode(&raft.Config{
+		ID:                 raftID(l.cfg.Self),
+		ElectionTick:       electionTicks,
+		HeartbeatTick:      heartbeatTicks,
+		Storage:            storage{l.entries, l.hard},
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      maxAppend,
+		MaxInflightMsgs:    256,
+		MaxInflightBytes:   16 << 20,
+		CheckQuorum:        true,
+		PreVote:            true,
+		StepDownOnRemoval:  true,
+		Logger:             &raft.DefaultLogger{Logger: slog.NewLogLogger(l.cfg.Logger.Handler(), slog.LevelDebug)},
+	})
+}
+
+// unlock carries out whatever follows from the changes made under l.mu.
+func (l *Log) unlock() {
+	defer l.mu.Unlock()
+	defer l.publish()
+	defer l.contain()
+	for again := true; again && l.ctx.Err() == nil; again = l.proposeBatch() {
+		for l.raft.HasReady() {
+			l.handle(l.raft.Ready())
+		}
+	}
+}
+
+// contain stops the log, not the process, if Raft panics. It does that when a
+// peer contradicts it, after which nothing that it says can be relied on.
+func (l *Log) contain() {
+	if why := recover(); why != nil {
+		l.cfg.Logger.Error("the log has stopped until the node is restarted", "why", fmt.Sprint(why))
+		l.stop()
+	}
+}
+
+func (l *Log) step(m *pb.Message) {
+	defer l.contain()
+	if l.ctx.Err() == nil {
+		l.raft.Step(m)
+	}
+}
+
+func (l *Log) handle(rd raft.Ready) {
+	if !raft.IsEmptyHardState(rd.HardState) {
+		committed := rd.GetCommit() > l.hard.commit
+		l.hard = hardState{rd.GetTerm(), rd.GetVote(), rd.GetCommit()}
+		if committed {
+			defer l.wakeFeeds() // last, so that voters are served first
+			l.machine.wake.raise()
+		}
+	}
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case pb.MsgStorageAppend:
+			l.store(m)
+		case pb.MsgStorageApply:
+			for _, e := range m.Entries {
+				l.changeVoters(e)
+			}
+			l.step(m.Responses[0])
+		default:
+			l.sendRaft(m)
+		}
+	}
+	l.noteLeader()
+	l.noteProgress()
+}
+
+// store adds to the log in memory at once, and queues the same for the disk.
+// An entry that others have committed can thus be applied before it is synced
+// here. Only votes and acknowledgements wait, the leader's own among them.
+func (l *Log) store(m *pb.Message) {
+	if m.Snapshot != nil {
+		var b base
+		codec.Decode(m.Snapshot.Data, &b) // offerBase made it
+		*l.entries = entries{base: b}
+		l.voters = b.voters
+		l.disk.add(step{base: &b, reset: true})
+		l.disk.force()
+	}
+	if len(m.Entries) > 0 {
+		l.entries.put(m.Entries)
+		l.disk.add(step{entries: m.Entries})
+	}
+	for _, r := range m.Responses {
+		switch {
+		case r.GetType() == pb.MsgStorageAppendResp:
+			l.step(r)
+		case r.GetTo() != feedID && !l.repeats(r) && len(l.disk.next.replies) < maxList:
+			l.disk.next.replies = append(l.disk.next.replies, r)
+			l.disk.wake.raise()
+		}
+	}
+}
+
+// repeats spots the needless answer to a message that only brought a new commit
+// index. One is let through after each heartbeat, in case another was lost.
+func (l *Log) repeats(m *pb.Message) bool {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	before := l.acked
+	l.acked = position{m.GetTerm(), m.GetIndex()}
+	return l.acked == before
+}
+
+func (l *Log) sendRaft(m *pb.Message) {
+	switch to := m.GetTo(); {
+	case to == raftID(l.cfg.Self):
+		l.step(m)
+	case to == feedID:
+	case !l.send(nodeID(to), message{raft: (*raftMessage)(m)}):
+		l.raft.ReportUnreachable(to)
+	}
+	if m.GetType() == pb.MsgSnap {
+		// It is only an offer, to be repeated until the peer has the state.
+		l.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (l *Log) receiveRaft(p *peer, r *raftMessage) {
+	m := (*pb.Message)(r)
+	if !l.rejoin.trusted || m.GetTerm() == 0 {
+		return
+	}
+	m.From, m.To = new(raftID(p.id)), new(raftID(l.cfg.Self))
+	p.heard = l.ticks
+	if l.leader.id == p.id && l.leader.term == m.GetTerm() && slices.Contains(leaderMessages, m.GetType()) {
+		l.leader.heard = l.ticks
+	}
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		l.acked = position{}
+		if m.GetCommit() > l.entries.last().index {
+			m.Commit = nil
+		}
+	case pb.MsgApp:
+		if l.full() {
+			m.Entries = nil
+		}
+	case pb.MsgSnap:
+		var b base
+		if codec.Decode(m.GetSnapshot().GetData(), &b) != nil || !l.offerBase(b, p.id, m) {
+			return
+		}
+	case pb.MsgVote, pb.MsgPreVote:
+		if (position{m.GetLogTerm(), m.GetIndex()}).before(l.rejoin.floor) {
+			return
+		}
+	case pb.MsgTimeoutNow:
+		if !l.mayLead() {
+			return
+		}
+	case pb.MsgHeartbeatResp:
+		m.Context = nil // it would be taken for a read, and there are none
+	case pb.MsgAppResp:
+		if !m.GetReject() && m.GetIndex() > l.entries.last().index {
+			return
+		}
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+	default:
+		return
+	}
+	l.step(m)
+}
+
+var leaderMessages = []pb.MessageType{pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap}
+
+// noteLeader brings l.leader in line with Raft. A feed sets it by itself.
+func (l *Log) noteLeader() {
+	s := l.raft.BasicStatus()
+	switch {
+	case s.Lead == feedID:
+	case s.Lead == raft.None:
+		l.leader.known = l.leader.known && l.source != nil
+	case !l.leader.known || l.leader.term != s.GetTerm() || l.leader.id != nodeID(s.Lead):
+		l.leader = leadership{known: true, id: nodeID(s.Lead), term: s.GetTerm(), heard: l.ticks}
+		l.hurry = 0
+		if l.leading() {
+			l.takeOffice()
+		}
+	}
+	if !l.leading() {
+		l.batch = batch{}
+		l.wakeFeeds() // to end them
+	}
+}
+
+func (l *Log) takeOffice() {
+	l.cfg.Logger.Info("leading", "term", l.leader.term)
+	l.unfollow()
+	l.batch, l.leader.from = batch{}, l.entries.last().index
+	for _, n := range l.members {
+		if l.isPeer(n) {
+			l.send(n.ID, message{report: l.report()})
+		}
+	}
+}
+
+func (l *Log) forgetLeader() {
+	l.leader.known = false
+	l.unfollow()
+	l.raft.ForgetLeader()
+}
+
+// mayLead reports whether this node may campaign.
+func (l *Log) mayLead() bool {
+	return l.rejoin.trusted && !l.closing && !l.disk.failing && !l.entries.last().before(l.rejoin.floor)
+}
+
+func (l *Log) tick() {
+	l.mu.Lock()
+	defer l.unlock()
+	l.ticks++
+	if l.leading() || l.mayLead() {
+		l.raft.Tick()
+	}
+	switch {
+	case l.leading():
+		if l.ticks%heartbeatTicks == 0 {
+			l.wakeFeeds()
+			l.reconcile()
+		}
+	case !l.leader.known:
+		l.seek()
+		l.campaignEarly()
+	case l.ticks-l.leader.heard > 2*electionTicks:
+		l.forgetLeader()
+	case l.source != nil:
+		l.watchFeed()
+	}
+}
+
+// campaignEarly lets the voters take turns when they know that nobody leads.
+func (l *Log) campaignEarly() {
+	if l.hurry == 0 {
+		return
+	}
+	l.hurry--
+	turn := l.voters.ids[(electionTicks-1-l.hurry)%len(l.voters.ids)]
+	if turn == l.cfg.Self && l.mayLead() && l.raft.BasicStatus().RaftState != raft.StateCandidate {
+		l.raft.Campaign()
+	}
+}

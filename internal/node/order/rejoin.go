@@ -1,0 +1,262 @@
+package order
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// rejoin is the way of a node that has just started to being trusted with Raft.
+// Its disk may have forgotten votes and acknowledgements, so until then it gives
+// none. There are two ways.
+//
+// The fence. If there is a leader, the node follows its feed until it holds an
+// entry that was made after the node started. A quorum committed that entry
+// without this node. So it comes after all that the node once acknowledged, and
+// no candidate that the node once voted for can still win.
+//
+// The survey. If nobody leads, the node asks the others how far their logs and
+// terms reach. Once enough have answered (see tally.wait) it moves to a term that
+// none has used, and from then on votes for no log that ends before the floor,
+// the furthest that it was told of.
+type rejoin struct {
+	boot    uint64 // tells answers to this process from those to an earlier one
+	blank   bool   // the disk had no entries
+	damaged bool   // the disk is known to have lost some
+
+	trusted bool
+	floor   position
+	term    uint64 // after a survey, the first term whose entries are newer than the node's start
+	fence   uint64 // an index committed since the start, or 0
+
+	leaderless int // the tick since which no answer has named a leader
+	complained int // the tick of the last message about waiting
+}
+
+const (
+	reportTicks = int(250 * time.Millisecond / tickInterval)
+	// staleTicks is how long an answer counts.
+	staleTicks = int(time.Second / tickInterval)
+	// graceTicks is how long a survey waits for a voter that it can do without.
+	graceTicks = int(3 * time.Second / tickInterval)
+	// termMargin skips the terms in which such a voter may be campaigning with
+	// a vote that this node has forgotten.
+	termMargin = 64
+)
+
+// A question asks for a report.
+type question struct {
+	boot    uint64
+	members uint32 // how many the asker knows
+}
+
+func (q *question) Code(c *codec.Coder) {
+	codec.Uint(c, &q.boot)
+	codec.Uint(c, &q.members)
+}
+
+func (l *Log) question() *question { return &question{l.rejoin.boot, uint32(len(l.members))} }
+
+// A report answers a question. A new leader also sends one to all, and learners
+// send them to the leader.
+type report struct {
+	boot     uint64 // from the question, if there was one
+	term     uint64
+	last     position
+	applied  uint64
+	voters   voterSet
+	members  []format.Node // if the asker knew fewer
+	leading  bool
+	led      bool // it knows of a leader
+	doubtful bool // its log may lack entries that it once acknowledged
+	damaged  bool
+	fit      bool // it could vote at once
+}
+
+func (r *report) Code(c *codec.Coder) {
+	codec.Uint(c, &r.boot)
+	codec.Uint(c, &r.term)
+	r.last.Code(c)
+	codec.Uint(c, &r.applied)
+	r.voters.Code(c)
+	codec.List(c, &r.members, maxList)
+	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit} {
+		c.Bool(flag)
+	}
+}
+
+func (l *Log) report() *report {
+	j, last := &l.rejoin, l.entries.last()
+	r := &report{
+		term: l.hard.term, last: last, applied: l.machine.applied, voters: l.voters,
+		leading:  l.leading(),
+		led:      l.leader.known,
+		doubtful: (j.blank || j.damaged) && (!j.trusted || last.before(j.floor)),
+		damaged:  j.damaged,
+		fit:      l.caughtUp() && l.mayLead(),
+	}
+	if !l.voters.has(l.cfg.Self) {
+		// It cannot be elected, so an uncommitted tail must not set the floor.
+		r.last = l.entries.at(l.hard.commit)
+	}
+	return r
+}
+
+func (l *Log) answer(p *peer, q *question) {
+	r := l.report()
+	if r.boot = q.boot; int(q.members) < len(l.members) {
+		r.members = slices.Clone(l.members)
+	}
+	l.send(p.id, message{report: r})
+}
+
+func (l *Log) receiveReport(p *peer, r *report) {
+	l.learnMembers(r.members)
+	p.report, p.reported = r, l.ticks
+	if s := l.source; s != nil && r.leading && s.leader == p && s.term == r.term {
+		l.leader.heard = l.ticks // its feed may be busy with a large entry
+	}
+	if r.led {
+		l.rejoin.leaderless = l.ticks
+	}
+	byRaft := l.rejoin.trusted && r.voters.has(l.cfg.Self)
+	if r.leading && !byRaft && (!l.leader.known || r.term > l.leader.term) {
+		l.follow(p, r.term)
+	}
+}
+
+// seek is called at every tick without a leader.
+func (l *Log) seek() {
+	if !l.current {
+		return
+	}
+	if l.source != nil && l.ticks-l.source.moved > staleTicks {
+		l.unfollow()
+	}
+	t := l.tally()
+	if l.ticks%heartbeatTicks == 0 {
+		// Voters ask everyone. A learner asks one more than the voters, in case
+		// those have all changed.
+		q, extra := l.question(), rand.IntN(len(l.members))
+		for i, n := range l.members {
+			if l.isPeer(n) && (t.voters.has(n.ID) || i == extra || !l.rejoin.trusted && t.voters.has(l.cfg.Self)) {
+				l.send(n.ID, message{question: q})
+			}
+		}
+	}
+	switch j := &l.rejoin; {
+	case !j.trusted && l.cfg.TrustDisk:
+		l.trust(position{}, t.term+1)
+	case !t.voters.has(l.cfg.Self) || t.led:
+	case !j.trusted || l.entries.last().before(j.floor):
+		l.survey(t)
+	}
+}
+
+// A tally sums up the recent answers, and this node's own.
+type tally struct {
+	voters   voterSet // the newest
+	floor    position
+	term     uint64
+	applied  uint64
+	led      bool
+	damaged  bool
+	unheard  []format.NodeID // voters
+	doubtful int             // voters
+}
+
+func (l *Log) tally() (t tally) {
+	reports := map[format.NodeID]*report{l.cfg.Self: l.report()}
+	for id, p := range l.peers {
+		if p.report != nil && p.report.boot == l.rejoin.boot && l.ticks-p.reported < staleTicks {
+			reports[id] = p.report
+		}
+	}
+	t.voters = l.voters
+	for _, r := range reports {
+		if r.voters.since > t.voters.since {
+			t.voters = r.voters
+		}
+		if t.floor.before(r.last) {
+			t.floor = r.last
+		}
+		t.term, t.applied = max(t.term, r.term), max(t.applied, r.applied)
+		t.led, t.damaged = t.led || r.led, t.damaged || r.damaged
+	}
+	for _, id := range t.voters.ids {
+		if r := reports[id]; r == nil {
+			t.unheard = append(t.unheard, id)
+		} else if r.doubtful {
+			t.doubtful++
+		}
+	}
+	return t
+}
+
+// wait says why the floor may miss a committed entry, or "" if it cannot. Such an
+// entry is on a quorum, and one good disk of that quorum must be among the
+// answers. If all voters answer, no better disk is to be had. If not, there must
+// be room for one disk that is old without showing it.
+func (t tally) wait(graceOver, grown bool) string {
+	firstStart := t.applied == 0 && !t.damaged && !grown
+	switch quorum := t.voters.quorum(); {
+	case len(t.unheard) > 0 && (!graceOver || len(t.unheard)+max(1, t.doubtful) >= quorum):
+		return "a voter that does not answer may hold entries that the others lack"
+	case t.doubtful >= quorum && !firstStart:
+		return "a quorum of the voters has empty or damaged logs"
+	case t.applied > t.floor.index:
+		return "entries were applied that no log holds"
+	}
+	return ""
+}
+
+func (l *Log) survey(t tally) {
+	j := &l.rejoin
+	why := t.wait(l.ticks-j.leaderless > graceTicks, len(l.members) > len(l.cfg.Founders))
+	switch {
+	case why != "":
+		if l.ticks-j.complained > 2*graceTicks {
+			j.complained = l.ticks
+			l.cfg.Logger.Warn("not voting yet: "+why, "unheard", t.unheard)
+		}
+	case j.trusted: // whoever set the floor may have lost that entry since
+		j.floor = t.floor
+	case len(t.unheard) > 0:
+		l.trust(t.floor, t.term+termMargin)
+	default:
+		l.trust(t.floor, t.term+1)
+	}
+}
+
+// trust lets the node take part in Raft from term on. The new term also deposes
+// any leader that remembers more of this node's log than there is.
+func (l *Log) trust(floor position, term uint64) {
+	l.rejoin.trusted, l.rejoin.floor, l.rejoin.term = true, floor, term
+	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	l.hurry = electionTicks
+}
+
+// noteProgress checks whether the commit index has passed a fence.
+func (l *Log) noteProgress() {
+	j, s := &l.rejoin, l.source
+	fed := s != nil && s.fence > 0 && l.hard.commit >= s.fence
+	if j.fence == 0 && (fed || j.trusted && l.entries.at(l.hard.commit).term >= j.term) {
+		j.trusted, j.floor, j.fence = true, position{}, l.hard.commit
+		if j.damaged {
+			j.damaged, l.disk.next.repaired = false, true
+			l.disk.force()
+		}
+	}
+	if fed && l.voters.has(l.cfg.Self) {
+		l.unfollow() // Raft takes over
+	}
+}
+
+func (l *Log) caughtUp() bool {
+	return l.rejoin.fence > 0 && l.machine.applied >= l.rejoin.fence && !l.needsSnapshot()
+}

@@ -1,0 +1,118 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// damagedName is a file that remembers damage after the log was cut at it.
+const damagedName = "damaged"
+
+// Open passes every record to replay, which may keep it and returns its mark,
+// up to the first one that is not whole. It discards the rest.
+func Open(dir string, replay func(body []byte) (mark uint64, err error)) (*Log, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{dir: dir}
+	for _, file := range files {
+		var s segment
+		if _, err := fmt.Sscanf(file.Name(), nameFormat, &s.number, &s.salt); err != nil {
+			continue
+		}
+		if err := l.load(s, replay); err != nil {
+			return nil, fmt.Errorf("%s: %w", l.path(s), err)
+		}
+	}
+	return l, errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)))
+}
+
+func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
+	data, err := os.ReadFile(l.path(s))
+	if err != nil {
+		return err
+	}
+	rest := data
+	for {
+		r, ok := parse(rest, s.salt)
+		if !ok || l.serial > 0 && r.serial != l.serial+1 {
+			break
+		}
+		mark, err := replay(bytes.Clone(r.body))
+		if err != nil {
+			return err
+		}
+		s.mark, l.serial = max(s.mark, mark), r.serial
+		rest = rest[headerSize+len(r.body):]
+	}
+	if provesDamage(rest, s.salt) {
+		if err := l.SetDamaged(true); err != nil {
+			return err
+		}
+	}
+	if len(rest) == len(data) {
+		return os.Remove(l.path(s))
+	}
+	l.segments = append(l.segments, s)
+	// What was read may so far be only in the system's cache.
+	return errors.Join(os.Truncate(l.path(s), int64(len(data)-len(rest))), syncPath(l.path(s)))
+}
+
+type record struct {
+	serial    uint64
+	afterSync bool
+	body      []byte
+}
+
+func parse(data []byte, salt uint32) (record, bool) {
+	if len(data) < headerSize || string(data[:4]) != magic {
+		return record{}, false
+	}
+	end := headerSize + uint64(binary.BigEndian.Uint32(data[8:]))
+	if end > uint64(len(data)) || crc32.Update(salt, castagnoli, data[8:end]) != binary.BigEndian.Uint32(data[4:]) {
+		return record{}, false
+	}
+	return record{binary.BigEndian.Uint64(data[12:]), data[headerSize-1] == 1, data[headerSize:end]}, true
+}
+
+// provesDamage reports whether the part of a segment that cannot be used holds
+// a record which was written after everything before it had been synced.
+func provesDamage(rest []byte, salt uint32) bool {
+	for {
+		at := bytes.Index(rest, []byte(magic))
+		if at < 0 {
+			return false
+		}
+		if r, ok := parse(rest[at:], salt); ok && r.afterSync {
+			return true
+		}
+		rest = rest[at+1:]
+	}
+}
+
+// Damaged reports whether synced records are known to have been lost.
+func (l *Log) Damaged() bool {
+	_, err := os.Stat(filepath.Join(l.dir, damagedName))
+	return err == nil
+}
+
+// SetDamaged sets what Damaged reports, also after a restart.
+func (l *Log) SetDamaged(damaged bool) (err error) {
+	path := filepath.Join(l.dir, damagedName)
+	if damaged {
+		err = os.WriteFile(path, nil, 0o600)
+	} else if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, syncPath(l.dir))
+}
