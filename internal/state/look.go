@@ -66,7 +66,7 @@ func (s *State) Look(w *tree.Walk, q *format.Query) Found {
 		var ed *editor
 		ed, f.Rehearsal = s.edit(w, &q.Update, q.Stamp)
 		after, _ := descend(w, ed.root, q.Path, nil)
-		f.Rehearsed = after.Hash()
+		f.Rehearsed = after.HashSoFar()
 	}
 	return f
 }

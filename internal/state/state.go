@@ -163,7 +163,7 @@ func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
 		return format.StaleLink
 	}
 	dir, _ := descend(e.walk, ed.root, r.Path, nil)
-	if l.Root != dir.Hash() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+	if l.Root != dir.HashSoFar() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
 		return format.Invalid
 	}
 	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}

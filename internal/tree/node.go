@@ -95,6 +95,10 @@ func (n *Node) Children() *Node { return n.child[0] }
 // packs the parts that are new.
 func (n *Node) Hash() format.Hash { return *n.sum(true) }
 
+// HashSoFar is Hash without the packing, for a trie that a walk will go on
+// editing: the walk could not tell which old leaves a new pack holds.
+func (n *Node) HashSoFar() format.Hash { return *n.sum(false) }
+
 var emptyHash format.Hash
 
 func (n *Node) sum(pack bool) *format.Hash {

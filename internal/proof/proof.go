@@ -1,0 +1,208 @@
+// Package proof holds what servers say. Nothing in it is to be believed: only
+// package verify turns these types into answers.
+package proof
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// Limits of a reply.
+const (
+	MaxEpochs  = 1024
+	MaxAnswers = 1024
+	MaxCounted = 4096
+	maxWitness = 32 << 20
+)
+
+// A Reply moves a client's head forward and answers operations at the new head.
+// Each starts from where the last one on its connection ended, so a client's
+// heads are on one line by construction.
+//
+// The head first jumps along Steps, on the word of Vouches, and then goes
+// through Epochs, which the client replays. Either part may be missing.
+type Reply struct {
+	Amendments []format.Amendment // those made between the old head and the last step
+	Steps      []Step
+	Vouches    []Vouched
+	// Vector, if not empty, brings the client's vector to the last step.
+	Vector format.Delta
+	Epochs []Epoch
+	// The node that signed the new head, if the head moved.
+	Node      format.NodeID
+	Signature format.Signature
+
+	Past  []Past // older epochs that answers refer to
+	Reads []Read
+	Saves []Save
+	// Latest is the device's last structure, if it is not one that the client
+	// knows: its home was restored from a backup, or copied.
+	Latest *format.Structure
+	Witness
+}
+
+func (r *Reply) Code(c *codec.Coder) {
+	codec.List(c, &r.Amendments, format.MaxDevices)
+	codec.List(c, &r.Steps, MaxAnswers+1)
+	codec.List(c, &r.Vouches, 64)
+	c.Bytes((*[]byte)(&r.Vector), format.MaxDelta)
+	codec.List(c, &r.Epochs, MaxEpochs)
+	if len(r.Steps)+len(r.Epochs) > 0 {
+		codec.Uint(c, &r.Node)
+		r.Signature.Code(c)
+	}
+	codec.List(c, &r.Past, MaxAnswers)
+	codec.List(c, &r.Reads, MaxAnswers)
+	codec.List(c, &r.Saves, MaxAnswers)
+	codec.Option(c, &r.Latest)
+	r.Witness.Code(c)
+}
+
+// A Witness shows parts of a state.
+type Witness struct{ Files, Registry []byte }
+
+func (w *Witness) Code(c *codec.Coder) {
+	c.Bytes(&w.Files, maxWitness)
+	c.Bytes(&w.Registry, maxWitness)
+}
+
+// A Step extends a history to just before a header, and then by that header.
+type Step struct {
+	Gap    []format.Hash
+	Header format.Header
+}
+
+func (s *Step) Code(c *codec.Coder) {
+	format.CodeSpan(c, &s.Gap)
+	s.Header.Code(c)
+}
+
+// Vouched is a vouch for the last step's head, or for one that extends it.
+type Vouched struct {
+	format.Vouch
+	Ahead []format.Hash
+}
+
+func (v *Vouched) Code(c *codec.Coder) {
+	v.Vouch.Code(c)
+	format.CodeSpan(c, &v.Ahead)
+}
+
+// An Epoch is all that it takes to replay one.
+type Epoch struct {
+	Header  format.Header
+	Counted []format.Counted
+	// Views extends the empty history through each of ViewSizes in turn.
+	Views   []format.Hash
+	Witness // of the state before
+}
+
+func (e *Epoch) Code(c *codec.Coder) {
+	e.Header.Code(c)
+	codec.List(c, &e.Counted, MaxCounted)
+	codec.List(c, &e.Views, 128*MaxCounted)
+	e.Witness.Code(c)
+}
+
+// ViewSizes returns, in order, the sizes of the structures' views and of the
+// history before the epoch.
+func (e *Epoch) ViewSizes() []uint64 {
+	sizes := append(make([]uint64, 0, len(e.Counted)+1), e.Header.Number)
+	for i := range e.Counted {
+		sizes = append(sizes, e.Counted[i].Structure.View.Size)
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// A Prefix shows that one history is the start of a longer one.
+type Prefix struct {
+	format.Frontier
+	After []format.Hash
+}
+
+func (p *Prefix) Code(c *codec.Coder) {
+	p.Frontier.Code(c)
+	format.CodeSpan(c, &p.After)
+}
+
+// Of reports whether p is the start of the history at head.
+func (p *Prefix) Of(head format.Head) bool { return p.Reaches(head, p.After) }
+
+// A Past shows that a header is in a history.
+type Past struct {
+	Before format.Frontier
+	Header format.Header
+	After  []format.Hash
+}
+
+func (p *Past) Code(c *codec.Coder) {
+	p.Before.Code(c)
+	p.Header.Code(c)
+	format.CodeSpan(c, &p.After)
+}
+
+// In reports whether the header is in the history at head, in its place.
+func (p *Past) In(head format.Head) bool {
+	f := p.Before.Clone()
+	f.Append(&p.Header)
+	return p.Before.Size == p.Header.Number && f.Reaches(head, p.After)
+}
+
+// A Read says where a read's ticket is. Its answer is in the reply's witness.
+type Read struct {
+	ID     uint64 // the client's number for the read
+	Epoch  uint64
+	Ticket format.Inclusion
+}
+
+func (r *Read) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Epoch)
+	r.Ticket.Code(c)
+}
+
+// A Save says where a counted structure is, and how it ended.
+type Save struct {
+	Counter uint32
+	Epoch   uint64
+	Result  format.Result
+	Place   format.Inclusion
+}
+
+func (s *Save) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Counter)
+	codec.Uint(c, &s.Epoch)
+	s.Result.Code(c)
+	s.Place.Code(c)
+}
+
+// An Archived answers queries at an epoch that the client's head covers.
+type Archived struct {
+	Past
+	Witness
+}
+
+func (a *Archived) Code(c *codec.Coder) {
+	a.Past.Code(c)
+	a.Witness.Code(c)
+}
+
+// A Divergence is a node's account of a head that is not in its history. If
+// its own history is at least as long, Prefix is what it has at that size.
+// Otherwise Probed is an epoch too early to hold the head's probe, yet does.
+type Divergence struct {
+	Head   format.Checkpoint
+	Prefix *Prefix
+	Probed *Past
+	Ticket format.Inclusion
+}
+
+func (d *Divergence) Code(c *codec.Coder) {
+	d.Head.Code(c)
+	codec.Option(c, &d.Prefix)
+	codec.Option(c, &d.Probed)
+	d.Ticket.Code(c)
+}

@@ -1,0 +1,171 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// An Alarm is signed data that contradicts itself. No honest cluster causes
+// one, so it lasts until a person resolves it.
+type Alarm struct {
+	Reason   string
+	Evidence Evidence
+}
+
+func (a *Alarm) Error() string { return a.Reason }
+
+func (a *Alarm) Code(c *codec.Coder) {
+	c.String(&a.Reason, 4096)
+	a.Evidence.Code(c)
+}
+
+// Evidence has one of its fields set.
+type Evidence struct {
+	Split      *Split
+	Clash      *Clash
+	FalseEpoch *FalseEpoch
+	// FalseState is a vouched head whose state cannot be right. A replay of
+	// its history finds the false epoch, and who vouched for it.
+	FalseState *format.Checkpoint
+}
+
+func (e *Evidence) Code(c *codec.Coder) {
+	codec.Option(c, &e.Split)
+	codec.Option(c, &e.Clash)
+	codec.Option(c, &e.FalseEpoch)
+	codec.Option(c, &e.FalseState)
+}
+
+// A Split is a signed head, and a signed history that it is no part of.
+type Split struct {
+	Head format.Checkpoint
+	From proof.Divergence
+}
+
+func (s *Split) Code(c *codec.Coder) {
+	s.Head.Code(c)
+	s.From.Code(c)
+}
+
+func (s *Split) holds() bool {
+	lost, d, other := s.Head.Head(), &s.From, s.From.Head.Head()
+	if d.Prefix != nil {
+		return d.Prefix.Size == lost.Size && d.Prefix.Head() != lost && d.Prefix.Of(other)
+	}
+	return d.Probed != nil && d.Probed.Header.Number < lost.Size && d.Probed.In(other) &&
+		d.Ticket.Root(lost.Probe()) == d.Probed.Header.Tickets
+}
+
+// A Clash is two signed heads that cannot be on one history: they are of one
+// size and differ, or a counter is higher in the earlier. A vector may be left
+// out where it is not needed.
+type Clash [2]Standing
+
+func (x *Clash) Code(c *codec.Coder) {
+	x[0].Code(c)
+	x[1].Code(c)
+}
+
+func (x *Clash) holds() bool {
+	early, late := &x[0], &x[1]
+	if early.Size() > late.Size() {
+		early, late = late, early
+	}
+	if early.Size() == late.Size() {
+		return early.Head() != late.Head()
+	}
+	return !late.Vector.Covers(early.Vector) &&
+		early.Vector.Hash() == early.Header.Vector && late.Vector.Hash() == late.Header.Vector
+}
+
+// A FalseEpoch is an epoch that fails its replay, in a signed history.
+type FalseEpoch struct {
+	Before format.Frontier // the history up to Base
+	Base   format.Header   // of the epoch before
+	Vector format.Delta    // its vector
+	Epoch  proof.Epoch
+	Later  []format.Header // from there to the signed head
+	Signed format.Checkpoint
+}
+
+func (f *FalseEpoch) Code(c *codec.Coder) {
+	f.Before.Code(c)
+	f.Base.Code(c)
+	c.Bytes((*[]byte)(&f.Vector), format.MaxDelta)
+	f.Epoch.Code(c)
+	codec.List(c, &f.Later, proof.MaxEpochs)
+	f.Signed.Code(c)
+}
+
+func (f *FalseEpoch) holds(p *state.Policy) bool {
+	vector, err := format.Vector{}.Plus(f.Vector)
+	if p == nil || err != nil || len(f.Epoch.Counted) > 0 && vector.Hash() != f.Base.Vector {
+		return false
+	}
+	r := Replayer{f.Before, f.Base, p, vector}
+	line := r.line()
+	line.Append(&f.Epoch.Header)
+	for i := range f.Later {
+		line.Append(&f.Later[i])
+	}
+	return line.Head() == f.Signed.Head() && errors.Is(r.Replay(&f.Epoch), ErrFalseEpoch)
+}
+
+func (c *Client) falseState(reason string) error {
+	head := c.Head
+	return &Alarm{reason + ", so the servers and the users who vouched have made up a state", Evidence{FalseState: &head}}
+}
+
+// Diverged judges a node's claim that a head, the client's own or a floor, is
+// not in its history. It returns an *Alarm or an error that wraps ErrProof.
+func (c *Client) Diverged(lost *format.Checkpoint, d *proof.Divergence) error {
+	split := &Split{*lost, *d}
+	if !split.holds() || !signedBy(&d.Head, c.Policy.FS, c.Policy.Nodes) {
+		return badProof("a node denies a head that was signed earlier, and proves nothing")
+	}
+	had, has := lost.Header.Number+1, d.Head.Header.Number+1
+	reason := fmt.Sprintf("the servers signed a history of %d epochs, and now show a different one: they have forked it or rewritten it", had)
+	switch {
+	case d.Head.Generation > lost.Generation:
+		reason = "the servers say that an administrator has gone on from another branch of the history than this device's"
+	case d.Prefix == nil:
+		reason = fmt.Sprintf("the servers signed a history of %d epochs, and now have only %d: they have rolled it back", had, has)
+	}
+	return &Alarm{reason, Evidence{Split: split}}
+}
+
+// Check says whether evidence proves that nodes of a file system lied, and
+// returns them. It needs only what is public: the newest policy, and a
+// way to find an earlier one by its hash.
+func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *state.Policy) ([]format.NodeID, error) {
+	var heads []*format.Checkpoint
+	switch {
+	case e.Split != nil && e.Split.holds():
+		heads = append(heads, &e.Split.Head, &e.Split.From.Head)
+	case e.Clash != nil && e.Clash.holds():
+		heads = append(heads, &e.Clash[0].Checkpoint, &e.Clash[1].Checkpoint)
+	case e.FalseEpoch != nil && e.FalseEpoch.holds(policies(e.FalseEpoch.Base.Policy)):
+		heads = append(heads, &e.FalseEpoch.Signed)
+	case e.FalseState != nil:
+		return nil, errors.New("this evidence names a false state, which only an audit of the history can confirm")
+	default:
+		return nil, errors.New("the evidence shows no contradiction")
+	}
+	first, last := heads[0].Generation, heads[len(heads)-1].Generation
+	if first != last && max(first, last) <= newest.Settings.Generation {
+		return nil, errors.New("the heads are of different generations, which an administrator allowed")
+	}
+	var liars []format.NodeID
+	for _, h := range heads {
+		if !signedBy(h, newest.FS, newest.Nodes) {
+			return nil, errors.New("the evidence holds a head that no node signed")
+		}
+		liars = append(liars, h.Node)
+	}
+	return liars, nil
+}

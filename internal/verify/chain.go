@@ -1,0 +1,159 @@
+package verify
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A Chain is what a client has been shown of a protected directory. Vouches
+// count for nothing there: a writer must have signed the directory's hash, in a
+// link that continues this chain.
+type Chain struct {
+	Rule   format.RuleID
+	Length uint32
+	Tip    format.Hash // of the last link, or zeros
+	Shown  uint64      // the size of the last head at which it was no longer
+}
+
+func (n *Chain) Code(c *codec.Coder) {
+	codec.Uint(c, &n.Rule)
+	codec.Uint(c, &n.Length)
+	n.Tip.Code(c)
+	codec.Uint(c, &n.Shown)
+}
+
+func (p *Progress) chain(r format.RuleID) int {
+	return slices.IndexFunc(p.Chains, func(n Chain) bool { return n.Rule == r })
+}
+
+// withLinks adds a query for the new links of each known chain that is touched.
+func (c *Client) withLinks(queries []format.Query) []format.Query {
+	var asked []format.RuleID
+	for _, q := range queries {
+		rule := c.Policy.Rule(q.Path)
+		if i := c.chain(rule.ID); i >= 0 && !slices.Contains(asked, rule.ID) {
+			asked = append(asked, rule.ID)
+			links := format.Query{Ask: format.Links, Path: rule.Path, Since: c.Chains[i].Length, Limit: format.MaxPage}
+			queries = append(slices.Clip(queries), links)
+		}
+	}
+	return queries
+}
+
+// followChains checks what a read found in protected directories. It reports
+// whether links are lacking, so that the read must be made again.
+func (k *check) followChains(queries []format.Query, found []state.Found) (again bool, err error) {
+	// Backwards, for the query that brings the links comes last.
+	for i := len(queries) - 1; i >= 0; i-- {
+		rule := k.Policy.Rule(queries[i].Path)
+		if rule.Chain == 0 {
+			continue
+		}
+		if !signedRoot(k.Policy, rule, &found[i]) {
+			return false, k.falseState("a protected directory holds what none of its writers signed")
+		}
+		reached, err := k.followChain(rule, &found[i])
+		if err != nil {
+			return false, err
+		}
+		again = again || !reached
+	}
+	return again, nil
+}
+
+// signedRoot reports whether the protected directory that a query passed
+// through is the one in its last link, and a writer signed that link.
+func signedRoot(p *state.Policy, rule *format.Rule, f *state.Found) bool {
+	var shown, signed format.Hash
+	switch depth := len(rule.Path); {
+	case len(f.Above) > depth:
+		shown = f.Above[depth]
+	case len(f.Above) == depth && f.Status == format.OK && f.Entry.Kind == format.Dir:
+		shown = f.Tree
+	default:
+		return false
+	}
+	if f.Tip != nil {
+		signed = f.Tip.Root
+	}
+	return shown == signed && p.Backs(rule, f.Tip)
+}
+
+func tipOf(f *state.Found) (length uint32, h format.Hash) {
+	if f.Tip == nil {
+		return 0, h
+	}
+	return f.Tip.Length, f.Tip.Hash()
+}
+
+// followChain moves the known chain along the links found, and reports whether
+// that reached the tip.
+func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
+	length, tip := tipOf(f)
+	k.Chains = slices.Clone(k.Chains)
+	i := k.chain(rule.ID)
+	if i < 0 {
+		i, k.Chains = len(k.Chains), append(k.Chains, Chain{Rule: rule.ID, Length: length, Tip: tip})
+	}
+	known := &k.Chains[i]
+	for _, l := range f.Links {
+		if l.Length != known.Length+1 {
+			continue
+		}
+		if l.Prev != known.Tip {
+			return false, k.falseState("a protected directory's history was rewritten")
+		}
+		if l.Epoch < known.Shown {
+			return false, k.falseState("an update to a protected directory was hidden, and is now shown")
+		}
+		known.Length, known.Tip = l.Length, l.Hash()
+	}
+	if length > known.Length {
+		return false, nil
+	}
+	if tip != known.Tip {
+		return false, k.falseState("a protected directory was rolled back or rewritten")
+	}
+	known.Shown = k.Size()
+	return true, nil
+}
+
+// OnChain checks what was found in a protected directory at an earlier size of
+// the history, under the policy of that time. links answers a later fresh read
+// of the directory's links from one before then.Tip, and so ends on the chain
+// that this client knows.
+func (c *Client) OnChain(p *state.Policy, rule *format.Rule, size uint64, then, links *state.Found) error {
+	length, h := tipOf(then)
+	_, tip := tipOf(links)
+	ok := signedRoot(p, rule, then)
+	for _, l := range links.Links {
+		if l.Length > length {
+			ok = ok && l.Prev == h && l.Epoch >= size
+			h = l.Hash()
+		}
+	}
+	if !ok || h != tip {
+		return c.falseState("an earlier state of a protected directory is not on its chain")
+	}
+	return nil
+}
+
+// Linked reports whether a link is on the chain, given a fresh read of the
+// directory's links from just before it. That, and not the result which others
+// vouched for, tells a writer whether its update was saved.
+func (c *Client) Linked(own *format.Link, claimed format.Status, links *state.Found) (bool, error) {
+	var h format.Hash
+	linked, ok := false, true
+	for i, l := range links.Links {
+		linked = linked || l.Link == *own
+		ok = ok && (i == 0 && l.Length == own.Length || i > 0 && l.Prev == h)
+		h = l.Hash()
+	}
+	if length, tip := tipOf(links); !ok || length >= own.Length && h != tip || linked != (claimed == format.OK) {
+		return false, c.falseState("the result of an update to a protected directory contradicts its chain")
+	}
+	return linked, nil
+}

@@ -1,0 +1,159 @@
+// Package verify decides what a client accepts. It is the only code that turns
+// a server's bytes into answers, and it knows no network, disk or clock.
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// ErrProof is wrapped by errors about a reply that proves nothing. It changed
+// nothing, and another node may give a good one. Compare Alarm.
+var ErrProof = errors.New("a server's answer failed verification")
+
+func badProof(why string) error { return fmt.Errorf("%w: %s", ErrProof, why) }
+
+// A Standing is a vector with the signed head that it belongs to.
+type Standing struct {
+	format.Checkpoint
+	Vector format.Vector
+}
+
+func (s *Standing) Code(c *codec.Coder) {
+	s.Checkpoint.Code(c)
+	var delta format.Delta
+	if !c.Reading() {
+		delta = s.Vector.Delta()
+	}
+	c.Bytes((*[]byte)(&delta), format.MaxDelta)
+	if c.Reading() {
+		var err error
+		if s.Vector, err = (format.Vector{}).Plus(delta); err != nil {
+			c.Fail(err.Error())
+		}
+	}
+}
+
+// Size returns that of the history that the vector belongs to.
+func (s *Standing) Size() uint64 { return s.Header.Number + 1 }
+
+// Progress is the part of a client's memory that every operation changes.
+type Progress struct {
+	Head format.Checkpoint // the newest accepted
+
+	// The device's latest counted structure whose result is known.
+	Settled uint32
+	Last    format.Hash
+
+	// Finished is the size of the head when an operation last finished, and
+	// Covered that of the largest view in an acknowledged counted structure.
+	Finished, Covered uint64
+
+	Chains []Chain
+}
+
+func (p *Progress) Code(c *codec.Coder) {
+	p.Head.Code(c)
+	codec.Uint(c, &p.Settled)
+	p.Last.Code(c)
+	codec.Uint(c, &p.Finished)
+	codec.Uint(c, &p.Covered)
+	codec.List(c, &p.Chains, format.MaxProtected)
+}
+
+// Memory is all that a client must keep across restarts. Its parts are
+// replaced, never changed in place, so a copy is a snapshot.
+type Memory struct {
+	Progress
+	Policy   *state.Policy // that of Head
+	Standing Standing
+	Pending  []*Op  // counted structures without a result, in order
+	Floors   []Note // others' heads, not yet proved to be on this history
+}
+
+// NewMemory returns the memory of a device that has seen only the genesis of
+// the file system fs.
+func NewMemory(fs format.Hash, genesis *format.Amendment) (Memory, error) {
+	p, err := state.Founding(genesis)
+	if err != nil || p.FS != fs {
+		return Memory{}, badProof("this is the genesis of another file system")
+	}
+	start := format.Checkpoint{Header: state.Genesis(p)}
+	return Memory{Progress: Progress{Head: start}, Policy: p, Standing: Standing{Checkpoint: start}}, nil
+}
+
+// An Op is a signed structure that awaits its answer.
+type Op struct {
+	format.Structure
+	Hash format.Hash
+}
+
+// A Client is one device's side of the protocol. It is not safe for
+// concurrent use.
+type Client struct {
+	Memory
+	Device    format.DeviceID
+	Key       format.PrivateKey
+	NoVouches bool // accept only what it has replayed itself
+
+	reads map[uint64]*Op
+}
+
+// Size returns that of the accepted head.
+func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
+
+// Signer returns what signs a read at the present head. The nonce must be
+// fresh and random, for the ticket must not exist before the read begins.
+// Signing needs no lock, and the result is then given to Expect.
+func (c *Client) Signer(nonce [16]byte, queries []format.Query) func() *Op {
+	s := format.Structure{Device: c.Device, Nonce: nonce, View: c.Head.Head(), Queries: c.withLinks(queries)}
+	key, fs := c.Key, c.Policy.FS
+	return func() *Op { return sign(s, key, fs) }
+}
+
+func sign(s format.Structure, key format.PrivateKey, fs format.Hash) *Op {
+	op := &Op{s, s.Hash()}
+	op.Signature = key.Sign(format.StructureClaim(fs, op.Hash))
+	return op
+}
+
+// Expect makes c accept one answer to a read, under a number of the caller's.
+func (c *Client) Expect(id uint64, read *Op) {
+	if c.reads == nil {
+		c.reads = map[uint64]*Op{}
+	}
+	c.reads[id] = read
+}
+
+// NextCounter returns the counter that Count would use.
+func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)) + 1 }
+
+// Count completes and signs a seal, update or amendment, of which the caller
+// has set the nonce and the operation. It must be on disk before it is sent.
+func (c *Client) Count(s format.Structure) *Op {
+	s.Device, s.View = c.Device, c.Head.Head()
+	s.Counter, s.Prev, s.Settled = c.NextCounter(), c.Last, c.Settled
+	if n := len(c.Pending); n > 0 {
+		s.Prev = c.Pending[n-1].Hash
+	}
+	op := sign(s, c.Key, c.Policy.FS)
+	c.Pending = append(slices.Clip(c.Pending), op)
+	return op
+}
+
+// Finish records that an operation's result is about to be given to a user.
+func (c *Client) Finish() { c.Finished = c.Size() }
+
+// Sealed reports whether every finished operation is covered by the view of an
+// acknowledged counted structure.
+func (c *Client) Sealed() bool { return c.Finished <= c.Covered }
+
+// signedBy reports whether one of the nodes signed a checkpoint.
+func signedBy(p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
+	return int(p.Node) < len(nodes) && nodes[p.Node].Key.Signed(p.Head().Claim(fs, p.Generation), p.Signature)
+}

@@ -1,0 +1,165 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+)
+
+// A Note is a device's signed statement of where it stands.
+type Note struct {
+	FS     format.Hash
+	Author format.PublicKey
+	Head   format.Checkpoint
+	// A device that has seen no more than the genesis has zero values here and
+	// in Head: no node needs to have signed those.
+	Standing  Standing
+	Sealed    bool
+	Signature format.Signature
+}
+
+func (n *Note) body(c *codec.Coder) {
+	n.FS.Code(c)
+	n.Author.Code(c)
+	n.Head.Code(c)
+	n.Standing.Code(c)
+	c.Bool(&n.Sealed)
+}
+
+func (n *Note) Code(c *codec.Coder) {
+	n.body(c)
+	n.Signature.Code(c)
+}
+
+func (n *Note) claim() format.Claim {
+	return format.Claim{Domain: format.DomainNote, FS: n.FS, Digest: format.SumOf(format.DomainNote, codec.Func(n.body))}
+}
+
+// Note returns the client's note. The caller names the file system, for a
+// device that has never met a server has no policy.
+func (c *Client) Note(fs format.Hash) *Note {
+	n := &Note{FS: fs, Author: c.Key.Public(), Sealed: c.Sealed()}
+	if c.Head.Header.Number > 0 {
+		n.Head = c.Head
+	}
+	if c.Standing.Header.Number > 0 {
+		n.Standing = c.Standing
+	}
+	n.Signature = c.Key.Sign(n.claim())
+	return n
+}
+
+// A Verdict is the outcome of comparing two notes.
+type Verdict uint8
+
+const (
+	Unproven Verdict = iota
+	Consistent
+	Forked
+)
+
+func (v Verdict) String() string { return [...]string{"unproven", "consistent", "forked"}[v] }
+
+// The reasons why a note cannot be used. None of them is an alarm.
+var (
+	ErrBadNote     = errors.New("the note cannot be used")
+	ErrUnknownNode = fmt.Errorf("%w: it names a node that this device has not heard of yet", ErrBadNote)
+	ErrStaleNote   = fmt.Errorf("%w: it is of another generation of the history", ErrBadNote)
+)
+
+// check makes sure that all of a note hashes to heads that nodes signed, so
+// that its author can neither frame the servers nor block a colleague.
+func (n *Note) check(fs format.Hash, nodes []format.Node) error {
+	if n.FS != fs {
+		return fmt.Errorf("%w: it is about another file system", ErrBadNote)
+	}
+	if !n.Author.Signed(n.claim(), n.Signature) {
+		return fmt.Errorf("%w: its author's signature is wrong", ErrBadNote)
+	}
+	for _, p := range []*format.Checkpoint{&n.Head, &n.Standing.Checkpoint} {
+		switch {
+		case p.Header.Number == 0:
+		case int(p.Node) >= len(nodes):
+			return ErrUnknownNode
+		case !signedBy(p, fs, nodes):
+			return fmt.Errorf("%w: it holds a head that no node signed", ErrBadNote)
+		}
+	}
+	s := &n.Standing
+	if s.Size() > n.Head.Header.Number+1 || s.Size() > 1 && s.Vector.Hash() != s.Header.Vector {
+		return fmt.Errorf("%w: its vector does not belong to its head", ErrBadNote)
+	}
+	return nil
+}
+
+// clash returns what shows two notes to be of different histories, or nil.
+func clash(a, b *Note) *Clash {
+	for _, x := range []Standing{a.Standing, {Checkpoint: a.Head}} {
+		for _, y := range []Standing{b.Standing, {Checkpoint: b.Head}} {
+			if c := (Clash{x, y}); x.Size() > 1 && y.Size() > 1 && c.holds() {
+				return &c
+			}
+		}
+	}
+	return nil
+}
+
+// maxFloors bounds the notes that can wait for a server's proof.
+const maxFloors = 256
+
+// Compare judges another device's note with no help from a server, and makes
+// it a floor. Both sides reach the same verdict. Forked comes with an *Alarm.
+func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Verdict, error) {
+	if err := theirs.check(fs, nodes); err != nil {
+		return Unproven, err
+	}
+	mine := c.Note(fs)
+	if mine.Head.Header.Number > 0 && theirs.Head.Header.Number > 0 && mine.Head.Generation != theirs.Head.Generation {
+		return Unproven, ErrStaleNote
+	}
+	if x := clash(mine, theirs); x != nil {
+		return Forked, forkAlarm(x)
+	}
+	if theirs.Head.Header.Number > 0 && !slices.ContainsFunc(c.Floors, func(f Note) bool { return f.Signature == theirs.Signature }) {
+		if len(c.Floors) == maxFloors {
+			return Unproven, errors.New("too many notes await the servers' proof")
+		}
+		c.Floors = append(slices.Clip(c.Floors), *theirs)
+	}
+	// The later vector holds the other device's seal, and that was ordered only
+	// after a check that all its device had finished lies on the same history.
+	if mine.Sealed && theirs.Sealed {
+		return Consistent, nil
+	}
+	return Unproven, nil
+}
+
+func forkAlarm(x *Clash) *Alarm {
+	return &Alarm{"the servers have shown this device and another one different histories: they have forked the file system", Evidence{Clash: x}}
+}
+
+// PassFloor removes the first floor, given proof of what this client's history
+// was at the floor's size. The client's vector must be at least that new.
+// The proof is against head, which the client has accepted.
+func (c *Client) PassFloor(head *format.Checkpoint, p *proof.Prefix) error {
+	floor := &c.Floors[0]
+	if floor.Head.Generation < c.Head.Generation {
+		c.Floors = c.Floors[1:]
+		return nil
+	}
+	if p.Size != floor.Head.Header.Number+1 || p.Size > c.Standing.Size() || !p.Of(head.Head()) {
+		return badProof("a colleague's head is not shown to be in the history")
+	}
+	if p.Head() != floor.Head.Head() {
+		return c.Diverged(&floor.Head, &proof.Divergence{Head: *head, Prefix: p})
+	}
+	if x := (&Clash{floor.Standing, c.Standing}); floor.Standing.Size() > 1 && x.holds() {
+		return forkAlarm(x)
+	}
+	c.Floors = c.Floors[1:]
+	return nil
+}

@@ -1,0 +1,137 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// ErrFalseEpoch is wrapped by errors that show an epoch's header to be wrong,
+// whatever proof might come with it. Whoever signed the header answers for it.
+var ErrFalseEpoch = errors.New("the epoch is false")
+
+func falseEpoch(why string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrFalseEpoch, fmt.Sprintf(why, args...))
+}
+
+// A Replayer works through epochs from a state that it has reason to accept.
+type Replayer struct {
+	Before format.Frontier // the history up to Header
+	Header format.Header   // of the last epoch accepted
+	Policy *state.Policy
+	Vector format.Vector // not needed for epochs that hold only tickets
+}
+
+func (r *Replayer) line() format.Frontier {
+	line := r.Before.Clone()
+	line.Append(&r.Header)
+	return line
+}
+
+// Replay checks the next epoch and moves past it. An error wraps ErrProof or
+// ErrFalseEpoch, and leaves r as it was.
+func (r *Replayer) Replay(e *proof.Epoch) error {
+	hashes, leaves := make([]format.Hash, len(e.Counted)), make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		hashes[i] = n.Structure.Hash()
+		leaves[i] = format.CountedLeaf(hashes[i], n.Structure.Signature, n.Result)
+	}
+	line := r.line()
+	if e.Header.Number != line.Size || format.NewHashList(leaves).Root() != e.Header.Counted {
+		return badProof("these are not the epoch's structures")
+	}
+	if err := r.checkViews(e, line); err != nil {
+		return err
+	}
+	parser := tree.NewParser()
+	defer parser.Release()
+	before, err := open(parser, &e.Witness, &r.Header, r.Policy)
+	if err != nil {
+		return err
+	}
+	before.Vector = r.Vector
+
+	var walk tree.Walk
+	epoch := before.Begin(&walk, &r.Header)
+	err = applyAll(epoch, e.Counted, hashes)
+	if walk.Err() != nil {
+		return badProof(walk.Err().Error())
+	}
+	if err != nil {
+		return err
+	}
+	if header, _ := epoch.End(e.Header.Tickets); header != e.Header {
+		return falseEpoch("its structures do not lead to its results and its state")
+	}
+	*r = Replayer{line, e.Header, epoch.Policy, epoch.Vector}
+	return nil
+}
+
+func applyAll(epoch *state.Epoch, counted []format.Counted, hashes []format.Hash) error {
+	var signatures format.Batch
+	for i := range counted {
+		s := &counted[i].Structure
+		if _, err := epoch.Apply(s, hashes[i], counted[i].Result.Status == format.Void); err != nil {
+			return falseEpoch("it holds structure %d of %s, but %v", s.Counter, epoch.Policy.DeviceName(s.Device), err)
+		}
+		signatures.Add(epoch.Policy.Devices[s.Device].Key, format.StructureClaim(epoch.Policy.FS, hashes[i]), s.Signature)
+	}
+	if !signatures.Valid() {
+		return falseEpoch("it holds a structure that its device did not sign")
+	}
+	return nil
+}
+
+// checkViews makes sure that each structure was signed on this history. That is
+// what keeps forks from merging.
+func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
+	if len(e.Counted) == 0 {
+		return nil
+	}
+	var line format.Frontier
+	span, roots := e.Views, make(map[uint64]format.Hash, len(e.Counted)+1)
+	for _, size := range e.ViewSizes() {
+		if size > history.Size {
+			return falseEpoch("it holds a structure that was signed on a longer history")
+		}
+		var ok bool
+		if span, ok = line.Extend(size, span); !ok {
+			return badProof("the views' proof is cut short")
+		}
+		roots[size] = line.Head().Root
+	}
+	if len(span) > 0 || roots[history.Size] != history.Head().Root {
+		return badProof("the views' proof is of another history")
+	}
+	for i := range e.Counted {
+		if s := &e.Counted[i].Structure; roots[s.View.Size] != s.View.Root {
+			return falseEpoch("it holds a structure that %s signed on another history", r.Policy.DeviceName(s.Device))
+		}
+	}
+	return nil
+}
+
+// blame turns a failed replay into an alarm, if the first of the epochs is
+// false and a node signed the head that they lead to.
+func (k *check) blame(err error, from *Replayer, epochs []proof.Epoch) error {
+	if !errors.Is(err, ErrFalseEpoch) {
+		return err
+	}
+	k.Head.Generation = from.Policy.Settings.Generation
+	if !signedBy(&k.Head, from.Policy.FS, from.Policy.Nodes) {
+		return badProof(err.Error())
+	}
+	lie := &FalseEpoch{Before: from.Before, Base: from.Header, Vector: from.Vector.Delta(), Epoch: epochs[0], Signed: k.Head}
+	for _, e := range epochs[1:] {
+		lie.Later = append(lie.Later, e.Header)
+	}
+	return &Alarm{
+		Reason:   fmt.Sprintf("the servers signed a history that cannot be true, for epoch %d fails its replay (%v)", from.Before.Size+1, err),
+		Evidence: Evidence{FalseEpoch: lie},
+	}
+}

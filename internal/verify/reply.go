@@ -1,0 +1,326 @@
+package verify
+
+import (
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// Accepted is what a good reply established.
+type Accepted struct {
+	Reads []ReadResult
+	Saves []SaveResult
+	// Restored means that another copy of this device's home has used its
+	// counter. Dropped are the pending structures, which can now never apply.
+	Restored bool
+	Dropped  []*Op
+	// Vouch, if the client replayed anything, is its word on the new head.
+	Vouch *format.Vouch
+}
+
+// A ReadResult answers a read's queries, at the new head.
+type ReadResult struct {
+	ID    uint64
+	Found []state.Found
+	Again bool // a protected directory's chain needs more links: ask anew
+}
+
+// A SaveResult is how a counted structure ended.
+type SaveResult struct {
+	Op     *Op
+	Result format.Result
+	Epoch  uint64
+}
+
+// A check is a reply being verified against a copy of the client's memory.
+type check struct {
+	Client
+	reply  *proof.Reply
+	out    Accepted
+	line   format.Frontier
+	parser *tree.Parser
+}
+
+// Accept verifies a reply. If all of it holds, the client moves on. Otherwise
+// nothing changes, and the error is an *Alarm or wraps ErrProof.
+func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
+	k := &check{Client: *c, reply: r, line: c.Head.Frontier(), parser: tree.NewParser()}
+	defer k.parser.Release()
+	for _, step := range []func() error{k.advance, k.answerSaves, k.answerReads} {
+		if err := step(); err != nil {
+			return Accepted{}, err
+		}
+	}
+	for _, read := range k.out.Reads {
+		delete(c.reads, read.ID)
+	}
+	c.Memory = k.Memory
+	return k.out, nil
+}
+
+// advance moves the head, the policy and the vector.
+func (k *check) advance() error {
+	r, old := k.reply, k.Standing
+	if err := k.jump(); err != nil {
+		return err
+	}
+	vector, vectorHash := old.Vector, old.Header.Vector
+	if len(r.Vector) > 0 {
+		// A delta only raises counters, so none can go back.
+		var err error
+		if vector, err = vector.Plus(r.Vector); err != nil {
+			return badProof(err.Error())
+		}
+		if vectorHash = vector.Hash(); vectorHash != k.Head.Header.Vector {
+			return badProof("the vector does not match the head")
+		}
+	}
+	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector}
+	for i := range r.Epochs {
+		if !k.append(&r.Epochs[i].Header) {
+			return badProof("an epoch is out of place")
+		}
+	}
+	if len(r.Steps)+len(r.Epochs) > 0 {
+		k.Head.Node, k.Head.Signature = r.Node, r.Signature
+	}
+	if len(r.Epochs) > 0 {
+		if err := k.replay(from, vectorHash == base.Vector); err != nil {
+			return err
+		}
+		if vectorHash == base.Vector {
+			vector, vectorHash = from.Vector, from.Header.Vector
+		}
+	}
+	if len(r.Steps)+len(r.Epochs) > 0 {
+		k.Head.Generation = k.Policy.Settings.Generation
+		if !signedBy(&k.Head, k.Policy.FS, k.Policy.Nodes) {
+			return badProof("no node signed the head")
+		}
+	}
+	if vectorHash == k.Head.Header.Vector {
+		k.Standing = Standing{k.Head, vector}
+	}
+	return nil
+}
+
+// append extends the line by the header that comes next.
+func (k *check) append(h *format.Header) bool {
+	k.Head = format.Checkpoint{Before: k.line.Clone(), Header: *h}
+	k.line.Append(h)
+	return h.Number == k.Head.Before.Size
+}
+
+// jump follows the steps, if enough users vouch for where they lead.
+func (k *check) jump() error {
+	r := k.reply
+	for i := range r.Steps {
+		step := &r.Steps[i]
+		if rest, ok := k.line.Extend(step.Header.Number, step.Gap); !ok || len(rest) > 0 {
+			return badProof("the new head does not extend the old one")
+		}
+		k.append(&step.Header)
+	}
+	policy, err := k.Policy.Amend(r.Amendments...)
+	if err != nil {
+		return badProof(err.Error())
+	}
+	if policy.Hash != k.Head.Header.Policy {
+		return badProof("the policy does not match the head")
+	}
+	k.Policy = policy
+	if len(r.Steps) > 0 && (k.NoVouches || !k.vouched()) {
+		return badProof("too few users vouch for the head")
+	}
+	return nil
+}
+
+// vouched reports whether enough distinct users vouch for the line, or for
+// histories that extend it.
+func (k *check) vouched() bool {
+	users := make(map[format.UserID]bool, 4)
+	for i := range k.reply.Vouches {
+		v := &k.reply.Vouches[i]
+		device, line := k.Policy.Device(v.Device), k.line.Clone()
+		if device == nil || k.Policy.Users[device.User].NoVouch {
+			return false
+		}
+		if rest, ok := line.Extend(v.Size, v.Ahead); !ok || len(rest) > 0 {
+			return false
+		}
+		if !device.Key.Signed(v.Claim(k.Policy.FS, line.Head().Root), v.Signature) {
+			return false
+		}
+		users[device.User] = true
+	}
+	return len(users) >= int(k.Policy.Settings.Vouchers)
+}
+
+// replay checks the reply's epochs, and vouches for them.
+func (k *check) replay(from *Replayer, haveVector bool) error {
+	base := from.Header.Number + 1
+	for i := range k.reply.Epochs {
+		epoch := &k.reply.Epochs[i]
+		if len(epoch.Counted) > 0 && !haveVector {
+			return badProof("epochs came without the vector")
+		}
+		if err := from.Replay(epoch); err != nil {
+			return k.blame(err, from, k.reply.Epochs[i:])
+		}
+	}
+	k.Policy = from.Policy
+	v := &format.Vouch{Device: k.Device, Base: base, Size: k.line.Size}
+	v.Signature = k.Key.Sign(v.Claim(k.Policy.FS, k.line.Head().Root))
+	k.out.Vouch = v
+	return nil
+}
+
+// header returns that of an epoch, if the reply shows it to be in the history.
+func (k *check) header(number uint64) *format.Header {
+	r := k.reply
+	if number == k.Head.Header.Number {
+		return &k.Head.Header
+	}
+	for i := range r.Steps {
+		if h := &r.Steps[i].Header; h.Number == number {
+			return h
+		}
+	}
+	for i := range r.Epochs {
+		if h := &r.Epochs[i].Header; h.Number == number {
+			return h
+		}
+	}
+	for i := range r.Past {
+		if p := &r.Past[i]; p.Header.Number == number && p.In(k.line.Head()) {
+			return &p.Header
+		}
+	}
+	return nil
+}
+
+func (k *check) answerSaves() error {
+	r := k.reply
+	if (len(r.Saves) > 0 || r.Latest != nil) && k.Standing.Size() != k.Size() {
+		return badProof("an acknowledgement came without the vector")
+	}
+	for _, save := range r.Saves {
+		if len(k.Pending) == 0 || k.Pending[0].Counter != save.Counter {
+			return badProof("an acknowledgement is out of turn")
+		}
+		op, h := k.Pending[0], k.header(save.Epoch)
+		if h == nil || save.Place.Root(format.CountedLeaf(op.Hash, op.Signature, save.Result)) != h.Counted {
+			return badProof("an acknowledged update is not in the history")
+		}
+		if k.Standing.Vector.At(k.Device.Slot()) < op.Counter {
+			return k.falseState("the vector leaves out an update that its own history holds")
+		}
+		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
+		k.Covered = max(k.Covered, op.View.Size)
+		k.out.Saves = append(k.out.Saves, SaveResult{op, save.Result, save.Epoch})
+	}
+	if r.Latest != nil {
+		return k.adopt(r.Latest)
+	}
+	return nil
+}
+
+// adopt goes on from a structure that another copy of this device signed.
+func (k *check) adopt(latest *format.Structure) error {
+	h := latest.Hash()
+	if latest.Device != k.Device || !k.Key.Public().Signed(format.StructureClaim(k.Policy.FS, h), latest.Signature) {
+		return badProof("a structure said to be this device's is not")
+	}
+	if latest.Counter <= k.Settled || latest.Counter != k.Standing.Vector.At(k.Device.Slot()) {
+		return badProof("a structure said to be this device's latest is not")
+	}
+	for _, op := range k.Pending {
+		if op.Hash == h {
+			return badProof("a pending structure was passed off as another's")
+		}
+	}
+	s, err := open(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	if err != nil {
+		return err
+	}
+	var w tree.Walk
+	if s.Device(&w, k.Device).Last != h {
+		return badProof("a structure said to be this device's latest is not in the state")
+	}
+	k.out.Restored, k.out.Dropped = true, k.Pending
+	k.Pending, k.Settled, k.Last = nil, latest.Counter, h
+	return nil
+}
+
+func (k *check) answerReads() error {
+	if len(k.reply.Reads) == 0 {
+		return nil
+	}
+	s, err := open(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	if err != nil {
+		return err
+	}
+	for _, read := range k.reply.Reads {
+		// The ticket did not exist before the read began, so a head that holds
+		// it is fresh, or else on a branch that nobody else can ever join.
+		op, h := k.reads[read.ID], k.header(read.Epoch)
+		if op == nil || h == nil || read.Ticket.Root(op.Hash) != h.Tickets {
+			return badProof("a read's ticket is not in the history")
+		}
+		found, err := look(s, op.Queries)
+		if err != nil {
+			return err
+		}
+		again, err := k.followChains(op.Queries, found)
+		if err != nil {
+			return err
+		}
+		k.out.Reads = append(k.out.Reads, ReadResult{read.ID, found, again})
+	}
+	return nil
+}
+
+// open returns as much of the state at a header as a witness shows.
+func open(p *tree.Parser, w *proof.Witness, h *format.Header, policy *state.Policy) (*state.State, error) {
+	files, err := p.Parse(w.Files, h.Files)
+	if err != nil {
+		return nil, badProof(err.Error())
+	}
+	registry, err := p.Parse(w.Registry, h.Registry)
+	if err != nil {
+		return nil, badProof(err.Error())
+	}
+	return &state.State{Files: files, Registry: registry, Policy: policy}, nil
+}
+
+func look(s *state.State, queries []format.Query) ([]state.Found, error) {
+	var w tree.Walk
+	found := make([]state.Found, len(queries))
+	for i := range queries {
+		found[i] = s.Look(&w, &queries[i])
+	}
+	if err := w.Err(); err != nil {
+		return nil, badProof(err.Error())
+	}
+	return found, nil
+}
+
+// Archived verifies answers about an earlier state, that of the given size in
+// the history at head, under the policy of that time. What it finds inside a
+// protected directory must still pass Client.OnChain.
+func Archived(a *proof.Archived, head format.Head, size uint64, policy *state.Policy, queries []format.Query) ([]state.Found, error) {
+	if a.Header.Number+1 != size || !a.In(head) {
+		return nil, badProof("an old epoch is not in the history")
+	}
+	if a.Header.Policy != policy.Hash {
+		return nil, badProof("an old policy does not match its epoch")
+	}
+	parser := tree.NewParser()
+	defer parser.Release()
+	s, err := open(parser, &a.Witness, &a.Header, policy)
+	if err != nil {
+		return nil, err
+	}
+	return look(s, queries)
+}

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+)
+
+// Archive is the service for questions that need no place in the order.
+const Archive Service = "forkguard1/archive"
+
+// Its calls. Only the first is open to a key that is not enrolled.
+const (
+	CallStatus Kind = iota // nothing -> NodeStatus
+	CallPolicy             // Range of amendments -> Amendments
+	CallGrants             // nothing -> Grants
+	CallLook               // Look -> proof.Archived
+	CallPrefix             // Range of history -> proof.Prefix
+	CallProbe              // format.Head -> proof.Divergence
+	CallEpochs             // Range of history -> Epochs
+)
+
+// NodeStatus is a node's own, unverified, account of itself.
+type NodeStatus struct {
+	ID                   format.NodeID
+	Ready, Leader, Voter bool
+	Size                 uint64 // of its history
+	Vouched              uint64 // how much of that enough users have vouched for
+	Sessions             uint32
+}
+
+func (s *NodeStatus) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	c.Bool(&s.Ready)
+	c.Bool(&s.Leader)
+	c.Bool(&s.Voter)
+	codec.Uint(c, &s.Size)
+	codec.Uint(c, &s.Vouched)
+	codec.Uint(c, &s.Sessions)
+}
+
+// A Range includes From and not To. A node may send only the start of a long one.
+type Range struct{ From, To uint64 }
+
+func (r *Range) Code(c *codec.Coder) {
+	codec.Uint(c, &r.From)
+	codec.Uint(c, &r.To)
+}
+
+// A Look asks queries of the state at one size of the history, with proof
+// against a larger size.
+type Look struct {
+	At, Head uint64
+	Queries  []format.Query
+}
+
+func (l *Look) Code(c *codec.Coder) {
+	codec.Uint(c, &l.At)
+	codec.Uint(c, &l.Head)
+	codec.List(c, &l.Queries, format.MaxQueries)
+}
+
+type (
+	// Amendments are consecutive ones.
+	Amendments []format.Amendment
+	// Grants are those of the device that asks.
+	Grants []format.Grant
+	// Epochs are consecutive ones.
+	Epochs []proof.Epoch
+)
+
+func (a *Amendments) Code(c *codec.Coder) { codec.List(c, (*[]format.Amendment)(a), format.MaxDevices) }
+func (g *Grants) Code(c *codec.Coder)     { codec.List(c, (*[]format.Grant)(g), format.MaxDevices) }
+func (e *Epochs) Code(c *codec.Coder)     { codec.List(c, (*[]proof.Epoch)(e), proof.MaxEpochs) }

@@ -1,0 +1,138 @@
+package wire
+
+import (
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+)
+
+// Session is the service that carries a device's operations. The client sends
+// a Hello and then requests; the node sends replies whenever it has any.
+const Session Service = "forkguard1/session"
+
+// The frames of a session.
+const (
+	KindHello   Kind = iota // Hello
+	KindRequest             // Request
+	KindVouch               // format.Vouch
+
+	KindReply    // Reply
+	KindBlock    // Block: one that was not at hand when its read was answered
+	KindDiverged // proof.Divergence, which ends the session
+	KindRefuse   // Refuse, which ends the session
+	KindBeat     // nothing: the node is alive and in touch with the others
+)
+
+// Limits of a request.
+const (
+	MaxRequest = 16 << 20
+	MaxCarried = 1 << 20  // blocks that travel with an update, in all
+	MaxFetched = 65 << 10 // a block that comes with a read
+	MaxWindow  = 256      // counted structures in flight
+	MaxReads   = 4096     // reads in flight
+)
+
+// A Hello says where a client stands.
+type Hello struct {
+	FS        format.Hash
+	Device    format.DeviceID
+	Head      format.Head
+	Standing  uint64 // the size of history that its vector belongs to
+	NoVouches bool
+}
+
+func (h *Hello) Code(c *codec.Coder) {
+	h.FS.Code(c)
+	codec.Uint(c, &h.Device)
+	h.Head.Code(c)
+	codec.Uint(c, &h.Standing)
+	c.Bool(&h.NoVouches)
+}
+
+// A Request is a signed structure with what goes along unsigned.
+type Request struct {
+	Structure format.Structure
+
+	// For a read: the client's number for it, and whether to send the only
+	// block of the first query's file, unless its hash starts with Cached.
+	ID     uint64
+	Fetch  bool
+	Cached uint32
+
+	Blocks [][]byte       // of an update
+	Grants []format.Grant // of an amendment
+}
+
+func (r *Request) Code(c *codec.Coder) {
+	r.Structure.Code(c)
+	switch r.Structure.Op {
+	case format.OpRead:
+		codec.Uint(c, &r.ID)
+		c.Bool(&r.Fetch)
+		codec.Uint(c, &r.Cached)
+	case format.OpUpdate:
+		codec.Each(c, &r.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, MaxCarried) })
+	case format.OpAmend:
+		codec.List(c, &r.Grants, format.MaxDevices)
+	}
+}
+
+// Short returns the start of a block's hash, for Request.Cached.
+func Short(h format.Hash) uint32 {
+	return uint32(h[0])<<24 | uint32(h[1])<<16 | uint32(h[2])<<8 | uint32(h[3])
+}
+
+// Wants reports whether a block goes with the answer to r, given what it found.
+func (r *Request) Wants(found *format.Entry) bool {
+	n := &found.Content
+	return r.Fetch && n.Levels == 1 && n.Size <= 64<<10 && Short(n.Root) != r.Cached
+}
+
+// A Reply is a proof with the blocks that its reads asked for. Those that it
+// lacks follow in frames of their own.
+type Reply struct {
+	proof.Reply
+	Blocks []Block
+}
+
+func (r *Reply) Code(c *codec.Coder) {
+	r.Reply.Code(c)
+	codec.List(c, &r.Blocks, proof.MaxAnswers)
+}
+
+// A Block belongs to a read. It is empty if the node could not get it.
+type Block struct {
+	ID   uint64
+	Data []byte
+}
+
+func (b *Block) Code(c *codec.Coder) {
+	codec.Uint(c, &b.ID)
+	c.Bytes(&b.Data, MaxFetched)
+}
+
+// A Reason is why a node ends a session.
+type Reason uint8
+
+const (
+	NotReady    Reason = iota // it is catching up or cut off: try another
+	Busy                      // its queues are full: wait, then try again
+	NotEnrolled               // the policy does not know the device, or has revoked it
+	BadRequest
+)
+
+// A Refuse ends a session. Nothing proves that it is true.
+type Refuse struct {
+	Reason Reason
+	Detail string
+}
+
+func (r *Refuse) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Reason)
+	c.String(&r.Detail, 1024)
+}
+
+func (r *Refuse) Error() string { return Refusal(r.Detail).Error() }
+
+// Nothing is the body of a frame that needs none.
+var Nothing = codec.Func(func(*codec.Coder) {})
