@@ -24,6 +24,7 @@ type cluster struct {
 	ctx     context.Context
 	nodes   []*testNode
 	members atomic.Pointer[[]format.Node]
+	timing  timing
 	newDisk func() (vfs.FS, string)
 }
 
@@ -57,6 +58,7 @@ func newCluster(t testing.TB, size int, options ...func(*cluster)) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{TB: t, ctx: ctx, newDisk: func() (vfs.FS, string) { return vfs.NewCrashableMem(), "/blocks" }}
+	c.timing = timing{ping: 250 * time.Millisecond, dead: time.Hour, rest: 20 * time.Millisecond, scrub: time.Hour, review: time.Hour}
 	for _, option := range options {
 		option(c)
 	}
@@ -93,7 +95,7 @@ func (c *cluster) add() *testNode {
 
 func (c *cluster) start(n *testNode) {
 	var err error
-	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint}, n.fs)
+	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint}, n.fs, c.timing)
 	c.must(err)
 	n.serving.Store(n.Store)
 	c.announce()

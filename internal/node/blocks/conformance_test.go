@@ -10,6 +10,8 @@ import (
 
 // conformance is what every kind of storage must do.
 var conformance = map[string]func(*cluster){
+	"a sweep frees only garbage":       sweepFreesOnlyGarbage,
+	"a sweep races with deduplication": sweepRacesWithDeduplication,
 	"blocks of every size come back": func(c *cluster) {
 		for _, writer := range []service{c.nodes[0], c.client()} {
 			blocks, names := someBlocks(100, 300)

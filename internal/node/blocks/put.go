@@ -125,6 +125,9 @@ func (sp *spread) deliver(n *format.Node, share []*spreading) {
 		blocks[i] = b.Block
 	}
 	err := sp.store.holdAt(n, blocks)
+	if err != nil && !sp.store.pool.Down(n) {
+		sp.store.Refill() // no ping will tell the others that it lacks these
+	}
 	select {
 	case sp.receipts <- receipt{n, share, err}:
 	case <-sp.over:

@@ -114,13 +114,19 @@ func (s *Store) upload(blocks []pack.Block, size int64) error {
 
 // hold puts blocks on this node's disk.
 func (s *Store) hold(blocks []pack.Block) error {
-	if s.view.Load().leaving {
+	v := s.view.Load()
+	if v.leaving {
 		return errLeaving
 	}
 	if !s.fits(sizeOf(blocks)) {
 		return bulk.ErrFull
 	}
-	return diskError(s.disk.Put(blocks))
+	err := s.disk.Put(blocks)
+	stray := func(b pack.Block) bool { return !slices.ContainsFunc(top(v.homes(b.Hash)), s.isSelf) }
+	if s.view.Load() != v || slices.ContainsFunc(blocks, stray) {
+		s.wantRepair()
+	}
+	return diskError(err)
 }
 
 // have says which blocks are durably on this node's disk.

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/codec"
@@ -59,6 +60,13 @@ type Store struct {
 	generation atomic.Uint64 // see bulk.Pong
 	keepErr    atomic.Pointer[error]
 
+	timing       timing
+	watcher      watcher
+	budget       *rate.Limiter
+	repairWanted chan struct{}
+	walking      sync.Mutex // keeps compaction from moving blocks past a round of repair
+	counts       counts
+
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -84,9 +92,9 @@ func (s *Store) isSelf(n *format.Node) bool { return n.ID == s.Self }
 
 // Open opens or creates the store in c.Dir. Calls that need other nodes wait
 // for the first SetMembers.
-func Open(c Config) (*Store, error) { return open(c, vfs.Default) }
+func Open(c Config) (*Store, error) { return open(c, vfs.Default, usualTiming) }
 
-func open(c Config, fs vfs.FS) (*Store, error) {
+func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	disk, err := pack.Open(fs, c.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
@@ -94,7 +102,13 @@ func open(c Config, fs vfs.FS) (*Store, error) {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{Config: c, fs: fs, disk: disk, intake: semaphore.NewWeighted(intakeBytes)}
+	s := &Store{
+		Config: c, fs: fs, disk: disk, timing: t,
+		intake:       semaphore.NewWeighted(intakeBytes),
+		watcher:      watcher{peers: map[format.NodeID]*health{}},
+		budget:       rate.NewLimiter(choreBytesPerSecond, 4*(format.MaxBlock+readCost)),
+		repairWanted: make(chan struct{}, 1),
+	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
 		MaximumWeight: cacheBytes,
@@ -107,6 +121,9 @@ func open(c Config, fs vfs.FS) (*Store, error) {
 		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
 	}
 	s.pool = s.fetcher.Pool()
+	s.every(t.ping, s.pingAll)
+	s.running.Go(s.repairLoop)
+	s.running.Go(s.scrubLoop)
 	return s, nil
 }
 
@@ -124,7 +141,10 @@ func (s *Store) SetMembers(nodes []format.Node) {
 			v.others = append(v.others, n)
 		}
 	}
-	s.view.Store(v)
+	if s.view.Load().digest != v.digest {
+		s.view.Store(v)
+		s.wantRepair()
+	}
 }
 
 // Close stops all work and makes what was kept durable.
@@ -153,14 +173,18 @@ func (s *Store) read(h format.Hash) ([]byte, error) {
 	block, err := s.disk.Get(h)
 	if errors.Is(err, pack.ErrDamaged) && s.ctx.Err() == nil {
 		s.Logger.Warn("dropped a block", "block", h, "error", err)
+		s.counts.damaged.Add(1)
 		s.Refill()
 	}
 	return block, err
 }
 
-// Refill asks the other nodes to look for blocks that this one lacks. Call it
+// Refill starts a round of repair on every node. Call it
 // after skipping part of the Raft log, and so some calls to Keep.
-func (s *Store) Refill() { s.generation.Add(1) }
+func (s *Store) Refill() {
+	s.generation.Add(1)
+	s.wantRepair()
+}
 
 func (s *Store) remember(h format.Hash, block []byte) {
 	if len(block) <= pack.Small {

@@ -1,0 +1,179 @@
+package blocks
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+// All work in the background draws on one budget, so that users keep the rest.
+const (
+	choreBytesPerSecond = 64 << 20
+	lookCost            = 1 << 10 // for asking about a block, which makes 65,000 a second
+	readCost            = 4 << 10 // for reading one, on top of its size
+	repairBatch         = 1024
+)
+
+func (s *Store) pace(ctx context.Context, bytes int) error { return s.budget.WaitN(ctx, bytes) }
+
+func (s *Store) wantRepair() {
+	select {
+	case s.repairWanted <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) repairLoop() {
+	for rest := s.timing.rest; s.sleep(rest); {
+		select {
+		case <-s.repairWanted:
+		case <-time.After(s.timing.review):
+		case <-s.ctx.Done():
+			return
+		}
+		if s.repair() {
+			rest = s.timing.rest
+		} else {
+			rest = min(2*rest, 16*s.timing.rest)
+			s.wantRepair()
+		}
+	}
+}
+
+// repair goes once over this node's blocks. It sends each to those of its
+// owners that lack it, and drops those that belong elsewhere and are there.
+// It reports whether all is then as it should be.
+func (s *Store) repair() bool {
+	s.walking.Lock()
+	defer s.walking.Unlock()
+	v := s.view.Load()
+	if v.active == 0 {
+		return false
+	}
+	unsettled, dropped := 0, s.counts.handedOff.Load()
+	batch := make([]pack.Info, 0, repairBatch)
+	for info := range s.disk.All() {
+		if batch = append(batch, info); len(batch) < repairBatch {
+			continue
+		}
+		if s.pace(s.ctx, len(batch)*lookCost) != nil || s.view.Load() != v {
+			return false
+		}
+		unsettled += s.settle(v, batch)
+		batch = batch[:0]
+	}
+	unsettled += s.settle(v, batch)
+	s.counts.unsettled.Store(int64(unsettled))
+	s.counts.rounds.Add(1)
+	if s.counts.handedOff.Load() != dropped {
+		if err := s.disk.Compact(s.ctx, s.pace); err != nil && s.ctx.Err() == nil {
+			s.Logger.Warn("could not free the space of blocks that were handed over", "error", err)
+		}
+	}
+	return unsettled == 0
+}
+
+// A stock is a local block under repair.
+type stock struct {
+	pack.Info
+	surplus bool
+	waiting int  // other owners that are not yet known to hold it
+	doubted bool // an owner goes by another list of nodes, and might hand it back
+}
+
+// settle repairs some blocks, and returns how many it could not.
+func (s *Store) settle(v *view, batch []pack.Info) (unsettled int) {
+	stocks := make([]stock, len(batch))
+	shares := map[*format.Node][]*stock{}
+	for i, info := range batch {
+		// A node defers only to those ranked above it, so two never defer to each other.
+		owners := top(slices.DeleteFunc(v.homes(info.Hash), s.dead))
+		stocks[i] = stock{Info: info, surplus: !slices.ContainsFunc(owners, s.isSelf)}
+		stocks[i].doubted = len(owners) < min(bulk.Replicas, v.active)
+		for _, n := range slices.DeleteFunc(owners, s.isSelf) {
+			shares[n] = append(shares[n], &stocks[i])
+			stocks[i].waiting++
+		}
+	}
+	for n, share := range shares {
+		if !s.pool.Down(n) {
+			s.supply(v, n, share)
+		}
+	}
+	for _, b := range stocks {
+		switch {
+		case b.waiting == 0 && !b.surplus:
+		// A use since the listing has yet to be passed on, so Drop refuses.
+		case b.waiting == 0 && !b.doubted && s.view.Load() == v && s.disk.Drop(b.Hash, b.Used):
+			s.counts.handedOff.Add(1)
+		default:
+			unsettled++
+		}
+	}
+	return unsettled
+}
+
+// supply makes sure that one node holds its share.
+func (s *Store) supply(v *view, n *format.Node, share []*stock) {
+	names := make(bulk.Names, len(share))
+	for i, b := range share {
+		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(b.Used)}
+	}
+	answer, err := s.haveAt(n, names)
+	if err != nil {
+		return
+	}
+	var lacking []*stock
+	for i, b := range share {
+		b.doubted = b.doubted || answer.Members != v.digest
+		if answer.Held[i] {
+			b.waiting--
+		} else {
+			lacking = append(lacking, b)
+		}
+	}
+	for batch := range bulk.Batches(lacking, func(b *stock) int { return b.Size }) {
+		if s.copyTo(n, batch) != nil {
+			return
+		}
+	}
+}
+
+func (s *Store) copyTo(n *format.Node, batch []*stock) error {
+	var blocks []pack.Block
+	var sent []*stock
+	for _, b := range batch {
+		if err := s.pace(s.ctx, b.Size+readCost); err != nil {
+			return err
+		}
+		if data, err := s.read(b.Hash); err == nil {
+			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: b.Used}), append(sent, b)
+		}
+	}
+	if err := s.holdAt(n, blocks); err != nil {
+		return err
+	}
+	for _, b := range sent {
+		b.waiting--
+	}
+	s.counts.copied.Add(int64(len(sent)))
+	return nil
+}
+
+// scrubLoop reads every block, soon after a start and then daily, since read
+// drops the bad ones. It takes a quarter of the budget.
+func (s *Store) scrubLoop() {
+	for pause := min(s.timing.scrub, 5*time.Minute); s.sleep(pause); pause = s.timing.scrub {
+		for info := range s.disk.All() {
+			if s.pace(s.ctx, 4*(info.Size+readCost)) != nil {
+				return
+			}
+			s.read(info.Hash)
+			s.counts.scrubbed.Add(1)
+		}
+	}
+}

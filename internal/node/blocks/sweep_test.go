@@ -1,0 +1,127 @@
+package blocks
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+func nothingLives(format.Hash) bool { return false }
+
+// age lets what has happened so far become clearly older than the time returned.
+func age() time.Time {
+	time.Sleep(1500 * time.Millisecond)
+	return time.Now()
+}
+
+func (c *cluster) sweep(live func(format.Hash) bool, unusedSince time.Time) {
+	for _, n := range c.nodes {
+		if err := n.Sweep(c.ctx, live, unusedSince); err != nil {
+			c.Error(err)
+		}
+	}
+}
+
+func sweepFreesOnlyGarbage(c *cluster) {
+	blocks, names := someBlocks(80, 100<<10) // too large for the caches
+	client := c.client()
+	c.must(client.Put(c.ctx, blocks))
+	live, asked, putAgain, garbage := names[:10], names[10:20], blocks[20:30], names[30:]
+
+	c.eventually("the garbage is gone", func() bool {
+		since := age()
+		c.wantMissing(client, asked, nil)
+		c.must(client.Put(c.ctx, putAgain))
+		c.sweep(func(h format.Hash) bool { return slices.Contains(live, h) }, since)
+		c.wantBlocks(client, blocks[:30])
+		var swept int64
+		for _, n := range c.nodes {
+			swept += n.Stats().Swept
+		}
+		return swept >= int64(len(garbage)) && !slices.ContainsFunc(garbage, func(h format.Hash) bool { return c.holders(h) != nil })
+	})
+	c.wantMissing(client, names, garbage)
+	if _, err := client.Get(c.ctx, garbage[0]); !errors.Is(err, ErrNotFound) {
+		c.Errorf("got %v for a block that was swept", err)
+	}
+	var bytes int64
+	for _, n := range c.nodes {
+		bytes += n.Stats().Bytes
+	}
+	if most := int64(min(3, len(c.nodes)) * 41 * len(blocks[0])); bytes > most {
+		c.Errorf("the packs still take %d bytes, over %d", bytes, most)
+	}
+	c.powerCycle()
+	c.wantBlocks(client, blocks[:30])
+}
+
+func sweepRacesWithDeduplication(c *cluster) {
+	blocks, names := someBlocks(200, 100)
+	client := c.client()
+	c.must(client.Put(c.ctx, blocks))
+	since := age()
+
+	// Each block is used just as a sweep has judged it.
+	var users sync.WaitGroup
+	var mu sync.Mutex
+	var promised [][]byte
+	seen := map[format.Hash]bool{}
+	c.sweep(func(h format.Hash) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if seen[h] {
+			return false
+		}
+		seen[h] = true
+		i := slices.Index(names, h)
+		users.Go(func() {
+			time.Sleep(time.Duration(i%20) * time.Millisecond)
+			var missing []format.Hash
+			var err error
+			if i%3 == 0 {
+				err = client.Put(c.ctx, blocks[i:i+1])
+			} else {
+				missing, err = client.Missing(c.ctx, names[i:i+1])
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && missing == nil {
+				promised = append(promised, blocks[i])
+			}
+		})
+		return false
+	}, since)
+	users.Wait()
+	c.sweep(nothingLives, since)
+	if len(promised) < 20 {
+		c.Fatalf("only %d blocks were promised", len(promised))
+	}
+	c.powerCycle()
+	c.wantBlocks(client, promised)
+}
+
+func TestAUseFollowsABlockToItsNewOwners(t *testing.T) {
+	c, blocks, names := filled(t, 1)
+	for range 3 {
+		c.add()
+	}
+	c.settles(names)
+	// Node 0 alone hears of this use, and then leaves.
+	since := age()
+	var used [][]byte
+	for i, h := range names {
+		if c.nodes[0].disk.Claim(h, time.Now()) {
+			used = append(used, blocks[i])
+		}
+	}
+	c.nodes[0].State = format.NodeDraining
+	c.announce()
+	c.eventually("drained", func() bool { return c.nodes[0].Stats().Drained })
+	c.sweep(nothingLives, since)
+	c.powerCycle()
+	c.wantBlocks(c.client(), used)
+}
