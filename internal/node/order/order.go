@@ -206,7 +206,7 @@ func (l *Log) publish() {
 		Leader:    l.leader.id,
 		HasLeader: l.leader.known,
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
-		Ready:     l.leader.known && l.caughtUp() && l.ctx.Err() == nil,
+		Ready:     l.leader.known && l.caughtUp() && !l.disk.failing && l.ctx.Err() == nil,
 		Term:      l.leader.term,
 		Commit:    l.hard.commit,
 		Applied:   l.machine.applied,

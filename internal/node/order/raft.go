@@ -165,7 +165,8 @@ func (l *Log) sendRaft(m *pb.Message) {
 
 func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	m := (*pb.Message)(r)
-	if !l.rejoin.trusted || m.GetTerm() == 0 {
+	// A follower that cannot write plays dead, so that it gets replaced.
+	if !l.rejoin.trusted || l.disk.failing && !l.leading() || m.GetTerm() == 0 {
 		return
 	}
 	m.From, m.To = new(raftID(p.id)), new(raftID(l.cfg.Self))
