@@ -1,0 +1,118 @@
+// Package content turns a stream of bytes into a tree of encrypted blocks, and
+// back. Leaves are cut where the contents say, so an edit changes few of them.
+// Each block has its own key, held by the index above it.
+package content
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/secret"
+)
+
+const (
+	// Small is the size of the largest file that travels with an update or a read.
+	Small = 64 << 10
+
+	minLeaf     = 768 << 10
+	maxLeaf     = 4 << 20
+	averageBits = 18 // a cut comes 256 KiB after minLeaf, on average
+	fanout      = 1024
+	maxLevels   = 8 // more than any size needs
+)
+
+// A Ref is all that it takes to read a file, or the part below one block.
+type Ref struct {
+	Size   uint64
+	Levels uint8 // as in format.Content
+	Root   format.Hash
+	Key    secret.BlockKey
+}
+
+// A Getter returns the block with a hash, already checked against it. The
+// block is not modified.
+type Getter func(context.Context, format.Hash) ([]byte, error)
+
+// A Putter stores a block, and returns once it is safe.
+type Putter func(ctx context.Context, hash format.Hash, block []byte) error
+
+func garbled(what string) error { return fmt.Errorf("%s: %w", what, secret.ErrGarbled) }
+
+func (r *Ref) check() error {
+	if r.Levels > maxLevels || r.Size > math.MaxInt64 || (r.Size == 0) != (r.Levels == 0) || (r.Levels == 1 && r.Size > maxLeaf) {
+		return garbled("a file of an impossible shape")
+	}
+	return nil
+}
+
+// sealLeaf encrypts plain in place.
+func sealLeaf(g *secret.Generation, plain []byte) (Ref, []byte) {
+	ref := Ref{Size: uint64(len(plain)), Levels: 1, Key: g.BlockKey(1, plain)}
+	block := ref.Key.Seal(plain)
+	ref.Root = format.BlockHash(block)
+	return ref, block
+}
+
+// OpenLeaf decrypts the block of a Ref with one level.
+func (r *Ref) OpenLeaf(block []byte) ([]byte, error) {
+	plain, err := r.Key.Open(block)
+	if err != nil || r.Levels != 1 || uint64(len(plain)) != r.Size {
+		return nil, garbled("a block of the file")
+	}
+	return plain, nil
+}
+
+// keysAndSizes is the layout of what an index hides.
+func keysAndSizes(children []Ref) codec.Func {
+	return func(c *codec.Coder) {
+		for i := range children {
+			c.Fixed(children[i].Key[:])
+			codec.Uint(c, &children[i].Size)
+		}
+	}
+}
+
+func sealIndex(g *secret.Generation, children []Ref) (Ref, []byte) {
+	ref := Ref{Levels: children[0].Levels + 1}
+	var index format.Index
+	for _, child := range children {
+		ref.Size += child.Size
+		index.Children = append(index.Children, child.Root)
+	}
+	plain := codec.Encode(keysAndSizes(children))
+	ref.Key = g.BlockKey(ref.Levels, plain)
+	index.Secret = ref.Key.Seal(plain)
+	block := codec.Encode(&index)
+	ref.Root = format.BlockHash(block)
+	return ref, block
+}
+
+// openIndex returns the children of r. They are not empty and add up to r's
+// size, so no index can make a reader do more work than the bytes it asks for.
+func (r *Ref) openIndex(block []byte) ([]Ref, error) {
+	var index format.Index
+	if codec.Decode(block, &index) != nil {
+		return nil, garbled("an index of the file")
+	}
+	children := make([]Ref, len(index.Children))
+	plain, err := r.Key.Open(index.Secret)
+	if err != nil || codec.Decode(plain, keysAndSizes(children)) != nil {
+		return nil, garbled("an index of the file")
+	}
+	left := r.Size
+	for i := range children {
+		child := &children[i]
+		child.Levels, child.Root = r.Levels-1, index.Children[i]
+		if child.check() != nil || child.Size > left {
+			return nil, garbled("a size in an index of the file")
+		}
+		left -= child.Size
+	}
+	if left > 0 {
+		return nil, garbled("a short index of the file")
+	}
+	return children, nil
+}

@@ -1,0 +1,170 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/restic/chunker"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/internal/secret"
+)
+
+// writeWindow bounds the bytes that one Writer has cut but not yet stored.
+const writeWindow = 32 << 20
+
+// A Writer stores files. Any number may be under way, in one bound on memory.
+type Writer struct {
+	put    Putter
+	window *semaphore.Weighted
+	fanout int
+}
+
+// NewWriter returns a writer that hands its blocks to put, several at once.
+func NewWriter(put Putter) *Writer {
+	return &Writer{put, semaphore.NewWeighted(writeWindow), fanout}
+}
+
+// Write encrypts and stores all of r. The only block of a Small file is not
+// stored but returned, to travel with its update.
+func (w *Writer) Write(ctx context.Context, g *secret.Generation, r io.Reader) (ref Ref, small []byte, err error) {
+	head, err := readHead(r)
+	switch {
+	case err != nil || len(head) == 0:
+		return Ref{}, nil, err
+	case len(head) > minLeaf:
+		ref, err = w.writeLarge(ctx, g, io.MultiReader(bytes.NewReader(head), r))
+		return ref, nil, err
+	}
+	ref, block := sealLeaf(g, head)
+	if ref.Size <= Small {
+		return ref, block, nil
+	}
+	return ref, nil, w.put(ctx, ref.Root, block)
+}
+
+// readHead reads until it is clear whether r fits in one leaf.
+func readHead(r io.Reader) ([]byte, error) {
+	guess := 0
+	if sized, ok := r.(interface{ Len() int }); ok {
+		guess = min(sized.Len(), minLeaf)
+	}
+	head := bytes.NewBuffer(make([]byte, 0, guess+bytes.MinRead))
+	_, err := head.ReadFrom(io.LimitReader(r, minLeaf+1))
+	return head.Bytes(), err
+}
+
+// The chunker takes io.ErrUnexpectedEOF for the end, which would pass off a
+// truncated stream as whole. A strictReader disguises that error.
+type strictReader struct{ io.Reader }
+
+func (s strictReader) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	if err == io.ErrUnexpectedEOF {
+		err = errors.Join(err)
+	}
+	return n, err
+}
+
+var leafBuffers = sync.Pool{New: func() any { return new([maxLeaf]byte) }}
+
+// writeLarge cuts r in this goroutine, encrypts and stores each leaf in one of
+// its own, and builds the indexes in another.
+func (w *Writer) writeLarge(ctx context.Context, g *secret.Generation, r io.Reader) (root Ref, err error) {
+	work, ctx := errgroup.WithContext(ctx)
+	leaves := make(chan chan Ref, writeWindow/minLeaf)
+	work.Go(func() (err error) {
+		root, err = w.buildIndexes(ctx, g, leaves)
+		return err
+	})
+	err = w.cut(ctx, g, r, func(plain []byte) error {
+		size := int64(len(plain))
+		if err := w.window.Acquire(ctx, size); err != nil {
+			return err
+		}
+		plain = append(make([]byte, 0, size+secret.BlockOverhead), plain...)
+		sealed := make(chan Ref, 1)
+		work.Go(func() error {
+			defer w.window.Release(size)
+			ref, block := sealLeaf(g, plain)
+			sealed <- ref
+			return w.put(ctx, ref.Root, block)
+		})
+		select {
+		case leaves <- sealed:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	if err == nil {
+		close(leaves)
+	} else {
+		work.Go(func() error { return err }) // stops the others, unless one failed first
+	}
+	err = work.Wait()
+	return root, err
+}
+
+// cut calls leaf with each piece of r, in a buffer that it then reuses.
+func (w *Writer) cut(ctx context.Context, g *secret.Generation, r io.Reader, leaf func([]byte) error) error {
+	buffer := leafBuffers.Get().(*[maxLeaf]byte)
+	defer leafBuffers.Put(buffer)
+	cutter := chunker.NewWithBoundaries(strictReader{r}, g.Polynomial(), minLeaf, maxLeaf)
+	cutter.SetAverageBits(averageBits)
+	for ctx.Err() == nil {
+		chunk, err := cutter.Next(buffer[:])
+		if err == io.EOF {
+			return nil
+		}
+		if err == nil {
+			err = leaf(chunk.Data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// buildIndexes keeps one unfinished index for each level, and returns the root.
+func (w *Writer) buildIndexes(ctx context.Context, g *secret.Generation, leaves <-chan chan Ref) (Ref, error) {
+	var open [maxLevels + 1][]Ref
+	finish := func(level int) error {
+		ref, block := sealIndex(g, open[level])
+		open[level], open[level+1] = open[level][:0], append(open[level+1], ref)
+		return w.put(ctx, ref.Root, block)
+	}
+	for more := true; more; {
+		var sealed chan Ref
+		select {
+		case sealed, more = <-leaves:
+		case <-ctx.Done():
+			return Ref{}, ctx.Err()
+		}
+		if more {
+			open[1] = append(open[1], <-sealed)
+		}
+		for level := 1; len(open[level]) == w.fanout; level++ {
+			if err := finish(level); err != nil {
+				return Ref{}, err
+			}
+		}
+	}
+	for level := 1; ; level++ {
+		top := !slices.ContainsFunc(open[level+1:], func(refs []Ref) bool { return len(refs) > 0 })
+		if top && len(open[level]) == 1 {
+			return open[level][0], nil
+		}
+		if len(open[level]) > 0 {
+			if err := finish(level); err != nil {
+				return Ref{}, err
+			}
+		}
+	}
+}

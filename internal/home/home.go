@@ -1,0 +1,185 @@
+// Package home knows the folder in which a device keeps its things:
+//
+//	key            the private key, under a passphrase if its owner wishes
+//	settings.json  who the device is, and which file system it trusts
+//	grants         the zones' secrets, each wrapped to the key
+//	lock           held by the one process that uses the home
+//	state/         the journal, the newest head and any alarm
+//	cache/         blocks, which may be deleted at any time
+//
+// Only the owner can read any of it.
+package home
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// What can be wrong with a home.
+var (
+	ErrEmpty      = errors.New("no device has been set up here")
+	ErrBroken     = errors.New("the home is damaged")
+	ErrBusy       = errors.New("another process is using the home")
+	ErrPassphrase = errors.New("wrong passphrase")
+)
+
+// A Dir is the path of a home.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+// State returns the folder for the journal.
+func (d Dir) State() string { return d.path("state") }
+
+// Cache returns the folder for blocks.
+func (d Dir) Cache() string { return d.path("cache") }
+
+func (d Dir) broken(name string, why any) error {
+	return fmt.Errorf("%w: %s: %v", ErrBroken, d.path(name), why)
+}
+
+// Settings are what a home knows that is not secret.
+type Settings struct {
+	// Identity is the device's names and public keys, encoded.
+	Identity []byte
+	// FS and Nodes are empty until the device founds or joins a file system.
+	FS    []byte `json:",omitempty"`
+	Nodes []Node `json:",omitempty"`
+}
+
+// A Node is a server to ask first. The policy then names the others.
+type Node struct {
+	ID   format.NodeID
+	Key  []byte
+	Addr string
+}
+
+// Pin makes s trust one file system.
+func (s *Settings) Pin(fs format.Hash, nodes []format.Node) {
+	s.FS, s.Nodes = fs[:], nil
+	for _, n := range nodes {
+		s.Nodes = append(s.Nodes, Node{n.ID, n.Key[:], n.Addr})
+	}
+}
+
+// Pinned returns what Pin was given, or zeros.
+func (s *Settings) Pinned() (fs format.Hash, nodes []format.Node) {
+	copy(fs[:], s.FS)
+	for _, n := range s.Nodes {
+		nodes = append(nodes, format.Node{ID: n.ID, Key: format.PublicKey(n.Key), Addr: n.Addr})
+	}
+	return fs, nodes
+}
+
+const settingsFile = "settings.json"
+
+// Settings reads the settings.
+func (d Dir) Settings() (*Settings, error) {
+	data, err := os.ReadFile(d.path(settingsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(d.path(keyFile)); err == nil {
+			return nil, d.broken(settingsFile, "it is missing")
+		}
+		return nil, fmt.Errorf("%s: %w", d, ErrEmpty)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := new(Settings)
+	if err := json.Unmarshal(data, s); err != nil {
+		return nil, d.broken(settingsFile, err)
+	}
+	whole := len(s.Identity) > 0 && (len(s.FS) == 0 || len(s.FS) == len(format.Hash{}))
+	for _, n := range s.Nodes {
+		whole = whole && len(n.Key) == len(format.PublicKey{})
+	}
+	if !whole {
+		return nil, d.broken(settingsFile, "a key in it is missing or cut short")
+	}
+	return s, nil
+}
+
+// SetSettings replaces the settings.
+func (d Dir) SetSettings(s *Settings) error {
+	data, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return d.replace(settingsFile, append(data, '\n'))
+}
+
+func codeGrants(grants *[]format.Grant) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, grants, 1<<16) }
+}
+
+// Grants returns the grants that were kept. The servers have them too, so any
+// trouble only means that there are none.
+func (d Dir) Grants() (grants []format.Grant) {
+	data, err := os.ReadFile(d.path("grants"))
+	if err != nil || codec.Decode(data, codeGrants(&grants)) != nil {
+		return nil
+	}
+	return grants
+}
+
+// SetGrants replaces the grants.
+func (d Dir) SetGrants(grants []format.Grant) error {
+	return d.replace("grants", codec.Encode(codeGrants(&grants)))
+}
+
+// replace changes a file all at once and durably.
+func (d Dir) replace(name string, data []byte) error {
+	f, err := os.CreateTemp(string(d), name+".new*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), d.path(name)); err != nil {
+		return err
+	}
+	dir, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Lock waits until no other process or Client uses the home. Closing the file,
+// or dying, releases it.
+func (d Dir) Lock(ctx context.Context) (*os.File, error) {
+	f, err := os.OpenFile(d.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// A blocking flock cannot be cancelled.
+	for pause := time.Millisecond; ; pause = min(2*pause, 20*time.Millisecond) {
+		err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return f, nil
+		}
+		if err == syscall.EWOULDBLOCK || err == syscall.EINTR {
+			select {
+			case <-time.After(pause):
+				continue
+			case <-ctx.Done():
+				err = fmt.Errorf("%w: %w", ErrBusy, ctx.Err())
+			}
+		}
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", d, err)
+	}
+}

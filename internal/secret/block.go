@@ -1,0 +1,68 @@
+package secret
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+
+	"github.com/restic/chunker"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A BlockKey encrypts one plaintext and no other, so its nonce can be fixed.
+type BlockKey [32]byte
+
+// BlockOverhead is what encryption adds to a block.
+const BlockOverhead = 16
+
+var zeroNonce [12]byte
+
+// BlockKey returns the key for a block's plaintext. Equal blocks of one
+// generation get equal keys and so are stored once, yet without the secret
+// nobody can confirm a guess. level is 1 for data, and more for indexes.
+func (g *Generation) BlockKey(level uint8, plain []byte) BlockKey {
+	mac := hmac.New(sha256.New, g.blocks())
+	mac.Write([]byte{level})
+	mac.Write(plain)
+	return BlockKey(mac.Sum(nil))
+}
+
+// Polynomial decides where files are cut. It is secret so that the sizes of
+// blocks are not a ready fingerprint of a known file.
+func (g *Generation) Polynomial() chunker.Pol { return g.polynomial() }
+
+func (k *BlockKey) aead() cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(k[:])))) }
+
+// Seal encrypts plain in place, if it has room for BlockOverhead more bytes.
+func (k *BlockKey) Seal(plain []byte) []byte {
+	return k.aead().Seal(plain[:0], zeroNonce[:], plain, nil)
+}
+
+// Open decrypts a block into new memory.
+func (k *BlockKey) Open(block []byte) ([]byte, error) {
+	plain, err := k.aead().Open(nil, zeroNonce[:], block, nil)
+	if err != nil {
+		return nil, ErrGarbled
+	}
+	return plain, nil
+}
+
+// SealRoot encrypts the key of a file's root block. The block's hash is the
+// nonce: it repeats only when the key does. The entry's signature vouches for
+// the result, and a wrong key would not open the block.
+func (z *Zone) SealRoot(key BlockKey, root format.Hash) []byte {
+	cipher.NewCTR(z.newest.roots(), root[:aes.BlockSize]).XORKeyStream(key[:], key[:])
+	return append(z.newest.prefix(len(key)), key[:]...)
+}
+
+// OpenRoot undoes SealRoot, and says which generation did it.
+func (z *Zone) OpenRoot(sealed []byte, root format.Hash) (key BlockKey, g *Generation, err error) {
+	g, body := z.split(sealed)
+	if g == nil || len(body) != len(key) {
+		return key, nil, ErrGarbled
+	}
+	cipher.NewCTR(g.roots(), root[:aes.BlockSize]).XORKeyStream(key[:], body)
+	return key, g, nil
+}

@@ -1,0 +1,105 @@
+// Package secret holds the keys that hide names and contents from servers.
+//
+// A zone is a directory with its own readers. It has a chain of secrets: each
+// new one encrypts the one before, so whoever is granted the newest can read
+// everything, and whoever is left with an old one can read nothing newer.
+// docs/keys.md gives the exact formats.
+package secret
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// ErrGarbled means that something does not decrypt. Whoever wrote it signed it
+// that way, so it is no fault of the servers.
+var ErrGarbled = errors.New("its writer encrypted it wrongly")
+
+// A Secret is what all keys of one generation of a zone are derived from.
+type Secret [32]byte
+
+// New returns a random secret.
+func New() (s Secret) {
+	rand.Read(s[:])
+	return s
+}
+
+// must is for errors that only a key of the wrong length could cause.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (s Secret) derive(purpose string) []byte {
+	return must(hkdf.Expand(sha256.New, s[:], "forkguard1 "+purpose, 32))
+}
+
+func (s Secret) cipher(purpose string) cipher.Block { return must(aes.NewCipher(s.derive(purpose))) }
+
+func (s Secret) box(purpose string) cipher.AEAD {
+	return must(cipher.NewGCMWithRandomNonce(s.cipher(purpose)))
+}
+
+func (s Secret) check() format.Hash { return format.Sum(format.DomainKeyCheck, s[:]) }
+
+// Announce returns the policy's record of s. previous is nil for a new zone.
+func (s Secret) Announce(id format.KeyID, zone format.RuleID, previous *Zone) format.Key {
+	key := format.Key{ID: id, Zone: zone, Check: s.check()}
+	if previous != nil {
+		key.Previous = s.box("previous").Seal(nil, nil, previous.newest.secret[:], nil)
+	}
+	return key
+}
+
+// matching returns raw as a secret if it is the one that key announces.
+func matching(key *format.Key, raw []byte) (Secret, bool) {
+	if len(raw) != len(Secret{}) || Secret(raw).check() != key.Check {
+		return Secret{}, false
+	}
+	return Secret(raw), true
+}
+
+const grantInfo = "forkguard1 grant"
+
+// Grant wraps s, which the policy knows as id, to a device.
+func (s Secret) Grant(id format.KeyID, to *format.Device) (format.Grant, error) {
+	public := must(hpke.DHKEM(ecdh.X25519()).NewPublicKey(to.WrapKey[:]))
+	wrapped, err := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(grantInfo), s[:])
+	if err != nil {
+		return format.Grant{}, fmt.Errorf("the device %q has an unusable key: %w", to.Name, err)
+	}
+	return format.Grant{Device: to.ID, Key: id, Wrapped: wrapped}, nil
+}
+
+// An Identity opens the grants of one device.
+type Identity struct{ key *ecdh.PrivateKey }
+
+// NewIdentity derives a device's X25519 key from the seed of its signing key.
+func NewIdentity(device format.PrivateKey) Identity {
+	return Identity{must(ecdh.X25519().NewPrivateKey(Secret(device.Seed()).derive("wrap")))}
+}
+
+// Public returns the key that grants are wrapped to.
+func (i Identity) Public() [32]byte { return [32]byte(i.key.PublicKey().Bytes()) }
+
+// Open unwraps a grant. Anyone can make one, so it counts only if it holds the
+// secret that an administrator announced as key.
+func (i Identity) Open(grant format.Grant, key *format.Key) (Secret, bool) {
+	private := must(hpke.NewDHKEMPrivateKey(i.key))
+	raw, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(grantInfo), grant.Wrapped)
+	if err != nil {
+		return Secret{}, false
+	}
+	return matching(key, raw)
+}
