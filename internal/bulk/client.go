@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -74,15 +73,7 @@ func (c *Client) Get(ctx context.Context, h format.Hash) (block []byte, err erro
 		}
 		return b.Data, nil
 	}
-	denials := 0
-	block, err = r.run(ctx, func(errs []error, nodes int) (bool, error) {
-		if nodes > 0 && count(errs, ErrMissing)+count(errs, ErrCorrupt) == nodes {
-			// A block that is changing hands can slip past one round.
-			denials++
-			return denials > 1, ErrMissing
-		}
-		return verdict(errs, nodes)
-	})
+	block, err = r.run(ctx)
 	if err != nil && corrupt.Load() {
 		err = ErrCorrupt
 	}
@@ -90,29 +81,6 @@ func (c *Client) Get(ctx context.Context, h format.Hash) (block []byte, err erro
 		return nil, fmt.Errorf("block %.12s: %w", h, err)
 	}
 	return block, nil
-}
-
-func count(errs []error, kind error) (n int) {
-	for _, err := range errs {
-		if errors.Is(err, kind) {
-			n++
-		}
-	}
-	return n
-}
-
-// verdict judges a round that nobody won. It gives up when
-// most nodes report the same lasting trouble.
-func verdict(errs []error, nodes int) (bool, error) {
-	for _, trouble := range []error{ErrFull, ErrBackend} {
-		if count(errs, trouble) > nodes/2 {
-			return true, trouble
-		}
-	}
-	if len(errs) == 0 {
-		return false, nil
-	}
-	return false, errs[len(errs)-1]
 }
 
 // Put stores blocks durably. It sends each once, to an owner, which makes the
@@ -150,7 +118,7 @@ func (c *Client) put(ctx context.Context, near format.Hash, batch Blocks) error 
 	r.ask = func(n *format.Node) (struct{}, error) {
 		return struct{}{}, c.pool.Call(context.Background(), n, KindPut, batch.Size(), &batch, nil)
 	}
-	_, err := r.run(ctx, verdict)
+	_, err := r.run(ctx)
 	return err
 }
 
@@ -164,7 +132,7 @@ func (c *Client) Missing(ctx context.Context, hs []format.Hash) (missing []forma
 		}
 		r := race[Holdings]{client: c, near: batch[0], watch: &c.queries, least: missingPatience}
 		r.ask = func(n *format.Node) (Holdings, error) { return c.pool.Ask(n, KindMissing, names) }
-		answer, err := r.run(ctx, verdict)
+		answer, err := r.run(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -70,6 +71,7 @@ type race[T any] struct {
 
 	outcomes chan outcome[T]
 	running  []format.NodeID // calls carry over from round to round
+	troubled []format.NodeID
 }
 
 type outcome[T any] struct {
@@ -77,28 +79,58 @@ type outcome[T any] struct {
 	value T
 	err   error
 	took  time.Duration
+	final bool
 }
 
-// run starts round after round until one has a winner, ctx ends, or judge
-// makes a final verdict of a round's errors.
-func (r *race[T]) run(ctx context.Context, judge func(errs []error, nodes int) (bool, error)) (value T, err error) {
+// run starts round after round until one has a winner, ctx ends, or enough
+// nodes report the same lasting trouble. It also gives up, with ErrMissing,
+// once no node has a good copy.
+func (r *race[T]) run(ctx context.Context) (value T, err error) {
 	r.outcomes = make(chan outcome[T], maxRunning)
+	denials := 0
 	err = r.client.pool.Retry(ctx, func() (bool, error) {
 		nodes := r.client.order(r.near)
-		winner, errs := r.round(ctx, nodes)
-		if winner == nil {
-			return judge(errs, len(nodes))
+		last, denied := r.round(ctx, nodes)
+		if last.final {
+			value = last.value
+			return true, last.err
 		}
-		r.watch.observe(winner.took)
-		value = winner.value
-		return true, nil
+		mayHave := func(n *format.Node) bool { return !slices.Contains(denied, n.ID) }
+		if len(nodes) > 0 && !slices.ContainsFunc(nodes, mayHave) {
+			denials++ // a block that is changing hands can slip past one round
+		}
+		if denials > 1 {
+			return true, ErrMissing
+		}
+		if last.denies() {
+			return false, errors.New("some nodes do not answer")
+		}
+		return false, last.err
 	})
 	return value, err
 }
 
+func (o *outcome[T]) denies() bool { return o.err == ErrMissing || o.err == ErrCorrupt }
+
+// judge decides whether an outcome ends the race.
+func (r *race[T]) judge(o *outcome[T], nodes int) {
+	r.running = slices.DeleteFunc(r.running, func(id format.NodeID) bool { return id == o.node })
+	if o.final = o.err == nil; o.final {
+		r.watch.observe(o.took)
+	} else if errors.Is(o.err, ErrFull) || errors.Is(o.err, ErrBackend) {
+		if !slices.Contains(r.troubled, o.node) {
+			r.troubled = append(r.troubled, o.node)
+		}
+		o.final = len(r.troubled) >= min(Replicas, nodes/2+1)
+	}
+}
+
 const maxRunning = 8
 
-func (r *race[T]) round(ctx context.Context, nodes []*format.Node) (winner *outcome[T], errs []error) {
+// round asks each node once. It returns the last outcome, and the nodes that
+// had no good copy.
+func (r *race[T]) round(ctx context.Context, nodes []*format.Node) (last outcome[T], denied []format.NodeID) {
+	all := len(nodes)
 	patience := r.watch.patience(r.least)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
@@ -117,22 +149,23 @@ func (r *race[T]) round(ctx context.Context, nodes []*format.Node) (winner *outc
 			break
 		}
 		select {
-		case o := <-r.outcomes:
-			if o.err == nil {
-				return &o, nil
+		case last = <-r.outcomes:
+			if r.judge(&last, all); last.final {
+				return last, denied
 			}
-			r.running = slices.DeleteFunc(r.running, func(id format.NodeID) bool { return id == o.node })
-			errs = append(errs, o.err)
+			if last.denies() {
+				denied = append(denied, last.node)
+			}
 		case <-timer.C:
 			if asked == nil { // only silent nodes are left, and the others may have news by now
-				return nil, errs
+				return last, denied
 			}
 			r.client.pool.peer(asked).outrun.mark()
 			patience *= 2 // if all are slow, more calls only make it worse
 		case <-ctx.Done():
 		}
 	}
-	return nil, errs
+	return last, denied
 }
 
 func (r *race[T]) start(n *format.Node) {
@@ -140,6 +173,6 @@ func (r *race[T]) start(n *format.Node) {
 	go func() {
 		began := time.Now()
 		value, err := r.ask(n)
-		r.outcomes <- outcome[T]{n.ID, value, err, time.Since(began)}
+		r.outcomes <- outcome[T]{node: n.ID, value: value, err: err, took: time.Since(began)}
 	}()
 }

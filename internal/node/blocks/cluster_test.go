@@ -25,6 +25,7 @@ type cluster struct {
 	nodes   []*testNode
 	members atomic.Pointer[[]format.Node]
 	timing  timing
+	s3      *S3Config
 	newDisk func() (vfs.FS, string)
 }
 
@@ -95,7 +96,7 @@ func (c *cluster) add() *testNode {
 
 func (c *cluster) start(n *testNode) {
 	var err error
-	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint}, n.fs, c.timing)
+	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint, S3: c.s3}, n.fs, c.timing)
 	c.must(err)
 	n.serving.Store(n.Store)
 	c.announce()

@@ -55,9 +55,11 @@ var conformance = map[string]func(*cluster){
 	},
 }
 
+// powerCycle also empties the caches, so that they cannot hide a loss.
 func (c *cluster) powerCycle() {
 	c.cutPower(c.nodes...)
 	for _, n := range c.nodes {
+		c.must(n.fs.RemoveAll(n.fs.PathJoin(n.dir, "cache")))
 		c.start(n)
 	}
 }

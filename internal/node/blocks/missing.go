@@ -76,7 +76,10 @@ func (s *Store) held(ctx context.Context, names bulk.Names) ([]bool, error) {
 	for i, n := range copies {
 		held[i] = n >= v.need() || n > 0 && s.replicate(rescue, names[i].Hash) == nil
 	}
-	return held, errors.Join(ctx.Err(), s.ctx.Err())
+	if s.remote != nil { // second, because that is where blocks move to
+		err = s.claimRemote(ctx, names, held)
+	}
+	return held, errors.Join(err, ctx.Err(), s.ctx.Err())
 }
 
 func (s *Store) replicate(ctx context.Context, h format.Hash) error {

@@ -15,7 +15,8 @@ import (
 const spareAfter = 500 * time.Millisecond
 
 // Put returns once every block is on two disks, or on the only one. The third
-// copies follow. It fails with bulk.ErrFull, or when ctx ends.
+// copies follow. With S3, it returns once they are in the object store. It
+// fails with bulk.ErrFull or bulk.ErrBackend, or when ctx ends.
 func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
 	named, now := make([]pack.Block, len(blocks)), time.Now()
 	for i, data := range blocks {
@@ -29,6 +30,9 @@ func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
 }
 
 func (s *Store) put(ctx context.Context, blocks []pack.Block) error {
+	if s.remote != nil {
+		return s.putRemote(ctx, blocks)
+	}
 	for batch := range bulk.Batches(blocks, func(b pack.Block) int { return len(b.Data) }) {
 		err := s.pool.Retry(ctx, func() (bool, error) {
 			err := s.spread(ctx, batch)

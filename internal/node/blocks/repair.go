@@ -28,6 +28,10 @@ func (s *Store) wantRepair() {
 }
 
 func (s *Store) repairLoop() {
+	round := s.repair
+	if s.remote != nil {
+		round = s.offload
+	}
 	for rest := s.timing.rest; s.sleep(rest); {
 		select {
 		case <-s.repairWanted:
@@ -35,7 +39,7 @@ func (s *Store) repairLoop() {
 		case <-s.ctx.Done():
 			return
 		}
-		if s.repair() {
+		if round() {
 			rest = s.timing.rest
 		} else {
 			rest = min(2*rest, 16*s.timing.rest)

@@ -56,8 +56,11 @@ func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 		if err := codec.Decode(request, &h); err != nil {
 			return nil, err
 		}
-		block, _ := s.Peek(h)
-		return &bulk.Block{Data: block}, s.ctx.Err() // a closed disk must not pass for an empty one
+		block, err := s.fetch(s.ctx, h)
+		if errors.Is(err, ErrNotFound) {
+			err = nil
+		}
+		return &bulk.Block{Data: block}, err
 	case bulk.KindPut, bulk.KindHold:
 		blocks, err := decodeBlocks(request)
 		if err != nil {

@@ -24,6 +24,7 @@ import (
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/bucket"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -43,6 +44,7 @@ type Config struct {
 	Self     format.NodeID
 	Endpoint *wire.Endpoint
 	Logger   *slog.Logger
+	S3       *S3Config // nil keeps the blocks on the nodes' disks
 }
 
 // A Store gives one node access to all of the cluster's blocks. It is safe for
@@ -51,6 +53,7 @@ type Store struct {
 	Config
 	fs      vfs.FS
 	disk    *pack.Store
+	remote  *remote // nil without S3
 	cache   *otter.Cache[format.Hash, []byte]
 	fetcher *bulk.Client
 	pool    *bulk.Pool
@@ -95,6 +98,13 @@ func (s *Store) isSelf(n *format.Node) bool { return n.ID == s.Self }
 func Open(c Config) (*Store, error) { return open(c, vfs.Default, usualTiming) }
 
 func open(c Config, fs vfs.FS, t timing) (*Store, error) {
+	var b *bucket.Bucket
+	if c.S3 != nil {
+		var err error
+		if b, err = bucket.New(c.S3.Config); err != nil {
+			return nil, err
+		}
+	}
 	disk, err := pack.Open(fs, c.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
@@ -121,6 +131,11 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
 	}
 	s.pool = s.fetcher.Pool()
+	if b != nil {
+		if err := s.openRemote(b); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
 	s.every(t.ping, s.pingAll)
 	s.running.Go(s.repairLoop)
 	s.running.Go(s.scrubLoop)
@@ -153,6 +168,9 @@ func (s *Store) Close() error {
 	s.pool.Close()
 	s.running.Wait()
 	s.cache.StopAllGoroutines()
+	if s.remote != nil {
+		return errors.Join(s.disk.Close(), s.remote.cache.Close())
+	}
 	return s.disk.Close()
 }
 
@@ -162,6 +180,9 @@ func (s *Store) Peek(h format.Hash) ([]byte, bool) {
 		return block, true
 	}
 	block, err := s.read(h)
+	if err != nil && s.remote != nil {
+		block, err = s.remote.cache.Get(h)
+	}
 	if err == nil {
 		s.remember(h, block)
 	}
@@ -194,18 +215,15 @@ func (s *Store) remember(h format.Hash, block []byte) {
 
 // Get returns the block named h from wherever it is. While some node that
 // could have it is silent, Get keeps trying until ctx ends.
-func (s *Store) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
-	block, ok := s.Peek(h)
-	if ok {
-		return block, nil
-	}
-	if v := s.view.Load(); len(v.nodes) > 0 && len(v.others) == 0 {
-		return nil, ErrNotFound
+func (s *Store) Get(ctx context.Context, h format.Hash) ([]byte, error) {
+	block, err := s.fetch(ctx, h)
+	if v := s.view.Load(); err == nil || len(v.nodes) > 0 && len(v.others) == 0 {
+		return block, err
 	}
 	if block, err = s.fetcher.Get(ctx, h); err == nil {
 		s.remember(h, block)
-	} else if block, ok = s.Peek(h); ok { // it was on its way here
-		err = nil
+	} else if block, ok := s.Peek(h); ok { // it was on its way here
+		return block, nil
 	}
 	return block, err
 }
@@ -229,6 +247,9 @@ func (s *Store) Keep(blocks [][]byte) {
 	if err := s.disk.Write(mine); err != nil {
 		err = diskError(err)
 		s.keepErr.Store(&err)
+	}
+	if s.remote != nil && len(mine) > 0 {
+		s.wantRepair()
 	}
 }
 

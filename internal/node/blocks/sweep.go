@@ -12,12 +12,16 @@ import (
 // Every node must run it. A restart counts as a use of all that is on the disk.
 //
 // live must hold for every block that an update refers to, unless that block
-// passed through Put, Keep or Missing after unusedSince.
+// passed through Put, Keep or Missing after unusedSince. It may be called
+// concurrently.
 func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
+	if s.remote != nil {
+		return s.sweepRemote(ctx, live, unusedSince)
+	}
 	s.walking.Lock()
 	defer s.walking.Unlock()
 	seen := 0

@@ -1,7 +1,6 @@
 package blocks
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -45,9 +44,6 @@ func sweepFreesOnlyGarbage(c *cluster) {
 		return swept >= int64(len(garbage)) && !slices.ContainsFunc(garbage, func(h format.Hash) bool { return c.holders(h) != nil })
 	})
 	c.wantMissing(client, names, garbage)
-	if _, err := client.Get(c.ctx, garbage[0]); !errors.Is(err, ErrNotFound) {
-		c.Errorf("got %v for a block that was swept", err)
-	}
 	var bytes int64
 	for _, n := range c.nodes {
 		bytes += n.Stats().Bytes

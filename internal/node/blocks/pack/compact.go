@@ -74,15 +74,39 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	return nil
 }
 
-// evacuate copies a pack's blocks to the lanes, and deletes it.
-func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context, int) error) error {
+// Trim deletes the oldest packs until the rest fit in limit, for a store that
+// is only a cache.
+func (s *Store) Trim(limit int64) error {
+	s.compacting.Lock()
+	defer s.compacting.Unlock()
+	for _, f := range s.allFiles() {
+		if limit -= int64(f.length()); limit >= 0 {
+			continue
+		}
+		rows, err := s.finalRows(f)
+		for _, r := range rows {
+			s.move(r.hash, place{f.number, r.offset}, place{})
+		}
+		if err = errors.Join(err, s.remove(f)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finalRows ends all writing to a pack, and lists it.
+func (s *Store) finalRows(f *file) ([]row, error) {
 	// Wait out the writers that have appended to f but not yet told the index.
 	s.writing.Lock()
 	s.retireLanes(func(current *file) bool { return current == f })
 	s.writing.Unlock()
 	f.sealing.Wait()
+	return s.rows(f)
+}
 
-	rows, err := s.rows(f)
+// evacuate copies a pack's blocks to the lanes, and deletes it.
+func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context, int) error) error {
+	rows, err := s.finalRows(f)
 	if err != nil {
 		return err
 	}
@@ -114,6 +138,10 @@ func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context
 	for i, r := range moved {
 		s.move(r.hash, place{f.number, r.offset}, places[i])
 	}
+	return s.remove(f)
+}
+
+func (s *Store) remove(f *file) error {
 	s.mu.Lock()
 	delete(s.files, f.number)
 	s.mu.Unlock()

@@ -1,0 +1,158 @@
+package blocks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/bucket"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+// S3Config puts the blocks in an object store. It must be the same on all nodes.
+type S3Config struct {
+	bucket.Config
+	CacheBytes int64 // of each node's disk; 0 means 10 GiB
+}
+
+// A remote is an object store and this node's cache of it. With one, the
+// store's own disk holds only what Keep was given, until that is uploaded.
+type remote struct {
+	*bucket.Bucket
+	cache *pack.Store
+}
+
+// requestsAtOnce is how many blocks one call has under way in the object store.
+const requestsAtOnce = 16
+
+func (s *Store) openRemote(b *bucket.Bucket) error {
+	cache, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "cache"))
+	if err != nil {
+		return err
+	}
+	s.remote = &remote{b, cache}
+	s.every(s.timing.rest, func() {
+		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
+		if _, size := cache.Usage(); s.Full() {
+			limit = min(limit, size/2)
+		}
+		if err := cache.Trim(limit); err != nil {
+			s.Logger.Warn("could not trim the cache of blocks", "error", err)
+		}
+	})
+	return nil
+}
+
+// stash caches a block on disk, if that works.
+func (s *Store) stash(h format.Hash, block []byte) {
+	if s.fits(len(block)) {
+		s.remote.cache.Write([]pack.Block{{Hash: h, Data: block}})
+	}
+}
+
+// fetch returns a block without asking other nodes.
+func (s *Store) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
+	if block, ok := s.Peek(h); ok {
+		return block, nil
+	}
+	if s.remote == nil {
+		return nil, cmp.Or(s.ctx.Err(), ErrNotFound) // a closed disk must not pass for an empty one
+	}
+	block, err := s.remote.Get(ctx, h)
+	if errors.Is(err, bulk.ErrCorrupt) {
+		s.Logger.Error("the object store holds a damaged block", "block", h)
+		s.counts.damaged.Add(1)
+		return nil, ErrNotFound
+	}
+	if err == nil {
+		s.remember(h, block)
+		s.stash(h, block)
+	}
+	return block, err
+}
+
+func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, b := range blocks {
+		group.Go(func() error {
+			err := s.remote.Put(ctx, b.Hash, b.Data)
+			if err == nil {
+				s.stash(b.Hash, b.Data)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// claimRemote adds to held the blocks that are in the object store.
+func (s *Store) claimRemote(ctx context.Context, names bulk.Names, held []bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for i, name := range names {
+		if !held[i] {
+			group.Go(func() (err error) {
+				held[i], err = s.remote.Claim(ctx, name.Hash)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// offload takes the place of repair: it moves this node's blocks to the object
+// store, and reports whether that worked.
+func (s *Store) offload() bool {
+	s.walking.Lock()
+	defer s.walking.Unlock()
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(requestsAtOnce)
+	for info := range s.disk.All() {
+		if s.pace(ctx, info.Size+readCost) != nil {
+			break
+		}
+		group.Go(func() error {
+			block, err := s.read(info.Hash)
+			if err != nil {
+				return nil // the other owners will upload theirs
+			}
+			err = s.putRemote(ctx, []pack.Block{{Hash: info.Hash, Data: block}})
+			if err == nil && s.disk.Drop(info.Hash, info.Used) {
+				s.counts.handedOff.Add(1)
+			}
+			return err
+		})
+	}
+	err := errors.Join(group.Wait(), s.disk.Compact(s.ctx, s.pace))
+	if err != nil && s.ctx.Err() == nil {
+		s.Logger.Warn("could not move blocks to the object store", "error", err)
+	}
+	left, _ := s.disk.Usage()
+	s.counts.unsettled.Store(left)
+	s.counts.rounds.Add(1)
+	return err == nil
+}
+
+// sweepRemote sweeps this node's share of the 256 parts of the object store.
+func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince}
+	sweep.Freed = func(h format.Hash) {
+		s.cache.Invalidate(h)
+		s.remote.cache.Drop(h, time.Now())
+		s.counts.swept.Add(1)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(4)
+	for part := range 256 {
+		if homes := s.view.Load().homes(format.Hash{byte(part)}); len(homes) > 0 && s.isSelf(homes[0]) {
+			group.Go(func() error { return sweep.Run(ctx, byte(part)) })
+		}
+	}
+	return group.Wait()
+}

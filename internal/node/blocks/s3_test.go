@@ -1,0 +1,145 @@
+package blocks
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/node/blocks/bucket"
+)
+
+var testBucket = sync.OnceValues(func() (bucket.Config, error) {
+	u, err := url.Parse(os.Getenv("FORKGUARD_TEST_S3"))
+	if err != nil {
+		return bucket.Config{}, err
+	}
+	c := bucket.Config{Endpoint: u.Scheme + "://" + u.Host, Bucket: strings.ToLower(rand.Text()), AccessKey: u.User.Username()}
+	c.SecretKey, _ = u.User.Password()
+	client, err := minio.New(u.Host, &minio.Options{Creds: credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""), Secure: u.Scheme == "https"})
+	if err != nil {
+		return c, err
+	}
+	return c, client.MakeBucket(context.Background(), c.Bucket, minio.MakeBucketOptions{})
+})
+
+func onS3(t testing.TB) func(*cluster) {
+	if os.Getenv("FORKGUARD_TEST_S3") == "" {
+		t.Skip("S3 IS NOT TESTED: there is no store. Run: .ci/ceph go test ./internal/node/blocks")
+	}
+	return func(c *cluster) {
+		config, err := testBucket()
+		c.must(err)
+		config.Prefix = rand.Text()
+		c.s3 = &S3Config{Config: config}
+	}
+}
+
+func TestConformanceOfS3(t *testing.T) { conform(t, onS3(t)) }
+
+// A gate sees each request to the object store first, and may turn it away.
+type gate = atomic.Pointer[func(*http.Request) bool]
+
+func through(g *gate) func(*cluster) {
+	return func(c *cluster) {
+		target, err := url.Parse(c.s3.Endpoint)
+		c.must(err)
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if pass := g.Load(); pass != nil && !(*pass)(r) {
+				panic(http.ErrAbortHandler)
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		c.Cleanup(server.Close)
+		c.s3.Endpoint = server.URL
+	}
+}
+
+func TestWhenS3IsDownSavesFailClearlyAndNothingIsLost(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 3, onS3(t), through(&g))
+	client := c.client()
+	blocks, names := someBlocks(30, 1000)
+	put, kept, refused := blocks[:10], blocks[10:20], blocks[20:]
+	c.must(client.Put(c.ctx, put))
+
+	g.Store(new(func(*http.Request) bool { return false }))
+	for _, n := range c.nodes {
+		n.Keep(kept)
+		c.must(n.Sync())
+	}
+	c.wantBlocks(client, blocks[:20])
+	c.powerCycle()
+	c.wantBlocks(client, kept)
+	for _, s := range []service{client, c.nodes[0]} {
+		_, getErr := s.Get(c.ctx, names[0])
+		_, missingErr := s.Missing(c.ctx, names)
+		for _, err := range []error{s.Put(c.ctx, refused), getErr, missingErr} {
+			if !errors.Is(err, bulk.ErrBackend) {
+				t.Errorf("got %v with the store down", err)
+			}
+		}
+	}
+
+	g.Store(nil)
+	for _, n := range c.nodes {
+		c.eventually("the kept blocks are uploaded", func() bool { return n.Stats().Bytes == 0 })
+	}
+	c.powerCycle()
+	c.wantBlocks(client, blocks[:20])
+	c.wantMissing(client, names, names[20:])
+}
+
+func TestAUseJustBeforeTheDeleteSavesABlockInS3(t *testing.T) {
+	t.Parallel()
+	for _, sweepDies := range []bool{false, true} {
+		var g gate
+		c := newCluster(t, 1, onS3(t), through(&g))
+		n := c.nodes[0]
+		blocks, names := someBlocks(1, 1000)
+		c.must(n.Put(c.ctx, blocks))
+		since := time.Now()
+
+		var promised atomic.Bool
+		g.Store(new(func(r *http.Request) bool {
+			if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/blocks/") {
+				missing, err := n.Missing(c.ctx, names)
+				promised.Store(err == nil && missing == nil)
+				return true
+			}
+			return !(sweepDies && promised.Load() && r.Method == http.MethodPut)
+		}))
+		if err := n.Sweep(c.ctx, nothingLives, since); (err != nil) != sweepDies || !promised.Load() {
+			t.Fatalf("the sweep gave %v; the race took place: %v", err, promised.Load())
+		}
+		g.Store(nil)
+		c.powerCycle()
+		c.wantBlocks(n, blocks)
+		c.must(n.Sweep(c.ctx, nothingLives, since))
+		c.wantMissing(n, names, nil)
+	}
+}
+
+func TestTheCacheOfS3IsBounded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, onS3(t), func(c *cluster) { c.s3.CacheBytes = 1 << 20 })
+	blocks, _ := someBlocks(8, 256<<10)
+	c.must(c.nodes[0].Put(c.ctx, blocks))
+	c.eventually("a trim", func() bool { _, size := c.nodes[0].remote.cache.Usage(); return size <= 1<<20 })
+	c.wantBlocks(c.nodes[0], blocks)
+}
