@@ -1,0 +1,197 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/lab/trace"
+)
+
+const maxExamples = 10
+
+// A Verdict counts the answers that were not found right.
+type Verdict struct {
+	Wrong     int
+	Unchecked int      // because an update with an unknown outcome may explain them
+	Examples  []string // of the wrong ones
+}
+
+// A Judge knows what the tree held at every step of a finished history.
+type Judge struct {
+	model  *model
+	doubts *doubts
+	skew   time.Duration
+	saved  []*Record // saved[i] makes step i+1
+
+	// By the clock, step i+1 came no earlier than notBefore[i] and no later
+	// than notAfter[i]. Both are sorted.
+	notBefore, notAfter []time.Duration
+
+	mu      sync.Mutex
+	verdict Verdict
+}
+
+// Answers judges every record that is not foreign. Two operations count as
+// overlapping unless more than skew lies between them.
+func Answers(h *History, skew time.Duration) (*Judge, Verdict) {
+	j := &Judge{model: newModel(h), doubts: newDoubts(h.Paths), skew: skew}
+	j.order()
+	j.replay()
+	// An answer that shows an update before it was acknowledged binds all later
+	// answers too. So learn those first, and then judge.
+	seen := slices.Clone(j.notAfter)
+	j.eachObservation(func(r *Record) {
+		first, last := j.window(r)
+		if s, ok := j.explain(r, first, last); ok && s > first && !j.doubts.cover(r, last) {
+			j.mu.Lock()
+			seen[s-1] = min(seen[s-1], r.End)
+			j.mu.Unlock()
+		}
+	})
+	j.notAfter = minFromRight(seen)
+	j.eachObservation(j.observe)
+	return j, j.takeVerdict()
+}
+
+// order sorts the saved updates as the system numbered them, and bounds the
+// time of each step.
+func (j *Judge) order() {
+	for r := range j.model.Records() {
+		if r.Op.IsUpdate() && r.Outcome == OK {
+			j.saved = append(j.saved, r)
+		}
+	}
+	slices.SortStableFunc(j.saved, func(a, b *Record) int { return cmp.Compare(a.Mark, b.Mark) })
+	latest := time.Duration(math.MinInt64 / 2)
+	for _, r := range j.saved {
+		if r.End+j.skew < latest {
+			j.condemn(r, "it is ordered after an update that began once it was saved")
+		}
+		latest = max(latest, r.Start)
+		j.notBefore = append(j.notBefore, latest)
+		j.notAfter = append(j.notAfter, r.End)
+	}
+	minFromRight(j.notAfter)
+}
+
+func minFromRight(times []time.Duration) []time.Duration {
+	for i := len(times) - 2; i >= 0; i-- {
+		times[i] = min(times[i], times[i+1])
+	}
+	return times
+}
+
+// window returns the first and last step at which r may have taken place.
+func (j *Judge) window(r *Record) (first, last step) {
+	first = step(sort.Search(len(j.saved), func(i int) bool { return j.notAfter[i]+j.skew >= r.Start }))
+	last = step(sort.Search(len(j.saved), func(i int) bool { return j.notBefore[i] > r.End+j.skew }))
+	return first, last
+}
+
+// replay applies the saved updates to the model.
+func (j *Judge) replay() {
+	for r := range j.model.Records() {
+		if r.Outcome == Unknown {
+			first, _ := j.window(r)
+			j.doubts.add(r, first)
+		}
+	}
+	for i, r := range j.saved {
+		before := j.model.at(step(i))
+		possible, doubtful := before.allows(r), j.doubts.cover(r, step(i))
+		if possible {
+			j.model.apply(r, step(i+1))
+		} else if !doubtful {
+			j.condemn(r, "it was not possible at its place in the order")
+		}
+		// A rename carries doubt along, and one mistake should be counted once.
+		if !possible || doubtful && r.Op == trace.Rename {
+			j.doubts.add(r, step(i+1))
+		}
+	}
+}
+
+// eachObservation calls f, in parallel, with every answer that changed nothing.
+func (j *Judge) eachObservation(f func(*Record)) {
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for _, chunk := range j.model.chunks {
+		g.Go(func() error {
+			for i := range chunk {
+				if r := &chunk[i]; !r.Foreign && r.Outcome.Answered() && !(r.Op.IsUpdate() && r.Outcome == OK) {
+					f(r)
+				}
+			}
+			return nil
+		})
+	}
+	g.Wait()
+}
+
+// explain returns the earliest step from first to last at which r is right.
+func (j *Judge) explain(r *Record, first, last step) (step, bool) {
+	for s := first; s <= last; {
+		v := j.model.at(s)
+		if v.allows(r) {
+			return s, true
+		}
+		s = v.until
+	}
+	return 0, false
+}
+
+func (j *Judge) observe(r *Record) {
+	first, last := j.window(r)
+	if _, ok := j.explain(r, first, last); ok {
+		return
+	}
+	if j.excuse(r, last) {
+		return
+	}
+	if _, ok := j.explain(r, 0, first); ok {
+		j.condemn(r, "it is stale")
+	} else {
+		j.condemn(r, "it was not true at any time until then")
+	}
+}
+
+// excuse counts an unexplained answer as unchecked, if doubt covers it.
+func (j *Judge) excuse(r *Record, s step) bool {
+	if r.Outcome == Garbled || !j.doubts.cover(r, s) {
+		return false
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.verdict.Unchecked++
+	return true
+}
+
+func (j *Judge) condemn(r *Record, why string) {
+	if !r.Foreign {
+		j.wrong(fmt.Sprintf("%s:%d: user %d, %s %s from %.4f s to %.4f s: the answer was %q, but %s",
+			trace.OpsFile, r.Line, r.User, r.Op, j.model.Paths.String(r.Path), r.Start.Seconds(), r.End.Seconds(), r.Outcome, why))
+	}
+}
+
+func (j *Judge) wrong(example string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.verdict.Wrong++
+	if len(j.verdict.Examples) < maxExamples {
+		j.verdict.Examples = append(j.verdict.Examples, example)
+	}
+}
+
+func (j *Judge) takeVerdict() Verdict {
+	v := j.verdict
+	j.verdict = Verdict{}
+	return v
+}

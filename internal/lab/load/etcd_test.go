@@ -1,0 +1,45 @@
+package load
+
+import (
+	"net"
+	"os/exec"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/load/loadtest"
+	"forkguard.dev/forkguard/internal/lab/load/target"
+)
+
+func freeAddr(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	return l.Addr().String()
+}
+
+func TestEtcd(t *testing.T) {
+	if _, err := exec.LookPath("etcd"); err != nil || testing.Short() {
+		t.Skip("needs etcd")
+	}
+	addr := freeAddr(t)
+	etcd := exec.Command("etcd", "--data-dir", t.TempDir()+"/etcd", "--listen-peer-urls", "http://"+freeAddr(t),
+		"--listen-client-urls", "http://"+addr, "--advertise-client-urls", "http://"+addr)
+	if err := etcd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer etcd.Wait()
+	defer etcd.Process.Kill()
+	system := target.Etcd{Addrs: []string{addr}}
+	probe, _ := system.Connect(t.Context(), 1)
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if _, err := probe[0].Stat(t.Context(), "/"); err == nil {
+			break
+		}
+	}
+	r := runOn(t, loadtest.Races{Lines: 3000, Gap: 300 * time.Microsecond}, options(system))
+	if wantClean(t, r, 3000); r.Unsupported == 0 {
+		t.Fatal("renames of directories were not set apart")
+	}
+}

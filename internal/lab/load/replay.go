@@ -1,0 +1,201 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/lab/load/report"
+	"forkguard.dev/forkguard/internal/lab/load/target"
+	"forkguard.dev/forkguard/internal/lab/trace"
+)
+
+// maxInFlight is four seconds of the peak. Beyond it operations wait to be
+// issued, and the wait counts in their latency.
+const maxInFlight = 1 << 18
+
+// A replay issues each operation when it is due, whatever became of the others.
+type replay struct {
+	*run
+	clients []target.Client
+	zero    time.Time
+	idle    chan *check.Record // workers wait on it
+	done    atomic.Int64
+}
+
+func (p *replay) now() time.Duration { return time.Since(p.zero) }
+
+func (p *replay) dispatch(ctx context.Context) {
+	var workers sync.WaitGroup
+	started, now := 0, time.Duration(0)
+	for r := range p.history.Records() {
+		if r.Chained || r.Foreign {
+			continue
+		}
+		if r.Due > now {
+			if now = p.sleepUntil(ctx, r.Due); ctx.Err() != nil {
+				break
+			}
+		}
+		select {
+		case p.idle <- r:
+		default:
+			if started++; started <= maxInFlight {
+				workers.Go(func() { p.work(ctx, r) })
+			} else {
+				p.idle <- r
+			}
+		}
+	}
+	close(p.idle)
+	workers.Wait()
+}
+
+// sleepUntil ends its wait in the kernel, because Go's timers can be a
+// millisecond late. It returns the time.
+func (p *replay) sleepUntil(ctx context.Context, due time.Duration) time.Duration {
+	const coarse = 3 * time.Millisecond
+	for {
+		now := p.now()
+		switch wait := due - now; {
+		case wait <= 0 || ctx.Err() != nil:
+			return now
+		case wait > 2*coarse:
+			sleep(ctx, wait-coarse)
+		default:
+			nap(wait)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// A worker keeps its stack, and for a while its deadline, from one operation to
+// the next: making them anew would cost more than all else that it does.
+type worker struct {
+	inspector check.Inspector
+	content   check.Content
+	ctx       context.Context
+	cancel    context.CancelFunc
+	deadline  time.Duration
+}
+
+// work performs r and those chained to it, and then whatever it is handed.
+func (p *replay) work(ctx context.Context, r *check.Record) {
+	w := &worker{cancel: func() {}}
+	defer func() { w.cancel() }()
+	for ; r != nil; r = <-p.idle {
+		for p.issue(ctx, w, r) && r.Next != 0 {
+			next := p.history.At(int(r.Next))
+			next.Due, r = r.End, next
+		}
+	}
+}
+
+// issue reports whether the chain should go on. It stops at an operation that
+// timed out after the end of the trace, or a dead system would take for ever.
+func (p *replay) issue(ctx context.Context, w *worker, r *check.Record) bool {
+	r.Start = p.now()
+	deadline := r.Due + p.Timeout
+	if r.End = r.Start; r.Start < deadline {
+		if w.deadline < deadline {
+			w.cancel()
+			w.deadline = deadline + p.Timeout/16
+			w.ctx, w.cancel = context.WithDeadline(ctx, p.zero.Add(w.deadline))
+		}
+		p.perform(w.ctx, w, p.clients[p.users[int(r.User)]], r)
+		r.End = p.now()
+	}
+	p.done.Add(1)
+	return r.Outcome.Answered() || ctx.Err() == nil && (r.End < deadline || r.End < p.length)
+}
+
+// perform does what r says, and fills in the answer.
+func (n *run) perform(ctx context.Context, w *worker, c target.Client, r *check.Record) {
+	path := n.path(r.Path)
+	var err error
+	switch r.Op {
+	case trace.Read:
+		w.inspector = check.Inspector{}
+		err = c.Read(ctx, path, &w.inspector)
+		r.Size, r.Mark = w.inspector.Size, w.inspector.Label
+	case trace.Stat:
+		r.Size, err = c.Stat(ctx, path)
+	case trace.List:
+		err = c.List(ctx, path, r)
+	case trace.Write:
+		w.content = r.Content()
+		r.Mark, err = c.Write(ctx, path, &w.content)
+	case trace.Rename:
+		r.Mark, err = c.Rename(ctx, path, n.path(r.To))
+	case trace.Remove:
+		r.Mark, err = c.Remove(ctx, path)
+	case trace.Mkdir:
+		r.Mark, err = c.Mkdir(ctx, path)
+	}
+	r.Outcome = target.Outcome(err, r.Op.IsUpdate())
+	switch {
+	case r.Op == trace.Read && w.inspector.Garbled:
+		r.Outcome = check.Garbled
+	case r.Outcome == check.Failed || r.Outcome == check.Unknown:
+		n.failures.add(r, err)
+	}
+}
+
+// examples keeps the first few errors.
+type examples struct {
+	count atomic.Int64
+	texts [5]string
+}
+
+func (e *examples) add(r *check.Record, err error) {
+	if i := e.count.Add(1) - 1; i < int64(len(e.texts)) {
+		e.texts[i] = fmt.Sprintf("%s failed: %v", r.Op, err)
+		if r.Line != 0 {
+			e.texts[i] = fmt.Sprintf("%s:%d: %s", trace.OpsFile, r.Line, e.texts[i])
+		}
+	}
+}
+
+func (e *examples) all() []string { return e.texts[:min(e.count.Load(), int64(len(e.texts)))] }
+
+// injectFaults carries out the fault lines, one after another.
+func (p *replay) injectFaults(ctx context.Context) (done []report.Fault) {
+	for _, l := range p.faults {
+		if sleep(ctx, l.At-p.now()); ctx.Err() != nil {
+			break
+		}
+		limited, cancel := context.WithTimeout(ctx, p.Timeout)
+		f := report.Fault{What: l.Op.String()}
+		var err error
+		if l.Op == trace.Heal {
+			f.Seconds = p.now().Seconds()
+			err = p.Servers.Heal(limited)
+		} else {
+			var node int
+			node, err = p.Servers.Fault(limited, l.Op.String(), l.Path)
+			f.Seconds, f.What = p.now().Seconds(), fmt.Sprintf("%s %s", l.Op, nodeName(node, l.Path))
+		}
+		cancel()
+		if err != nil {
+			f.Error = err.Error()
+		}
+		done = append(done, f)
+	}
+	return done
+}
+
+func nodeName(node int, who string) string {
+	if who == "leader" {
+		return fmt.Sprintf("leader %d", node)
+	}
+	return fmt.Sprintf("node %d", node)
+}

@@ -1,0 +1,268 @@
+// Package load replays a trace on a file system, open loop, and reports how
+// long users waited and whether every answer was right.
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/lab/load/report"
+	"forkguard.dev/forkguard/internal/lab/load/target"
+	"forkguard.dev/forkguard/internal/lab/load/team"
+)
+
+// Servers are the nodes of a system, when they are on this machine.
+type Servers interface {
+	Pids() []int
+	Fault(ctx context.Context, op, who string) (node int, err error)
+	Heal(ctx context.Context) error
+}
+
+// Options say where and how to replay.
+type Options struct {
+	System  target.System
+	Servers Servers // without them, fault lines are skipped
+	Root    string  // if not empty, a new directory to put the tree in
+
+	Timeout    time.Duration // after which an operation has failed
+	Skew       time.Duration // how far the shares' clocks may disagree
+	QuickCheck bool          // in the end, read only the files that changed
+
+	// Progress is told when a phase begins, and returns what to call at its end.
+	Progress func(phase string, total int, done *atomic.Int64) (end func())
+	// Profile, if set, is called in the same way around the replay.
+	Profile func(length time.Duration) (end func())
+}
+
+type run struct {
+	Options
+	*Plan
+	failures examples
+	tally    *report.Tally
+}
+
+// Run loads the tree, replays the operations and checks the answers. Every
+// share of a team gets the report of the whole.
+func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
+	n := &run{Options: o, Plan: p, tally: new(report.Tally)}
+	began := time.Now()
+	if err := n.plant(ctx); err != nil {
+		return nil, fmt.Errorf("loading the tree: %w", err)
+	}
+	loading := time.Since(began)
+	if err := n.withClients(ctx, len(p.users), func(c []target.Client) error { return n.replay(ctx, c) }); err != nil {
+		return nil, err
+	}
+	if err := n.judge(ctx); err != nil {
+		return nil, err
+	}
+	tallies, err := team.Exchange(ctx, p.team, n.tally)
+	if err != nil {
+		return nil, err
+	}
+	r := report.Sum(tallies)
+	r.Users, r.Files, r.TreeBytes, r.LoadSeconds = p.total, p.history.Files, p.history.Bytes, loading.Seconds()
+	n.explain(r)
+	return r, nil
+}
+
+func (n *run) explain(r *report.Report) {
+	if len(n.faults) > len(r.Faults) {
+		r.Note("%d fault lines were skipped: the servers are out of this tool's reach.", len(n.faults))
+	}
+	if n.team.Size > 1 {
+		r.Note("%d processes shared the users. Operations less than %v apart count as concurrent.", n.team.Size, n.Skew)
+	}
+	if n.QuickCheck {
+		r.Note("In the end every directory was listed, but only the files that changed were read.")
+	}
+}
+
+func (n *run) path(id check.PathID) string {
+	if id == 0 && n.Root != "" {
+		return n.Root
+	}
+	return n.Root + n.history.Paths.String(id)
+}
+
+// patience is the limit on what is not measured.
+func (n *run) patience() time.Duration { return 4 * n.Timeout }
+
+// withClients runs f with new clients, each of which has had its first answer.
+func (n *run) withClients(ctx context.Context, count int, f func([]target.Client) error) error {
+	clients, err := n.System.Connect(ctx, count)
+	if err != nil {
+		return fmt.Errorf("making clients: %w", err)
+	}
+	var done atomic.Int64
+	end := n.Progress("connecting", count, &done)
+	err = n.each(ctx, clients, func(ctx context.Context, c target.Client) error {
+		defer done.Add(1)
+		_, err := c.Stat(ctx, "/")
+		return err
+	})
+	end()
+	if err == nil {
+		err = f(clients)
+	}
+	n.close(ctx, clients)
+	for _, c := range clients {
+		if alarm := c.Usage().Alarm; alarm != nil {
+			if n.tally.Alarms++; n.tally.Alarms <= 3 {
+				n.tally.Problems = append(n.tally.Problems, fmt.Sprintf("alarm: %v", alarm))
+			}
+		}
+	}
+	return err
+}
+
+// close ignores errors: a client that cannot seal has lost nothing by it.
+func (n *run) close(ctx context.Context, clients []target.Client) {
+	ctx, cancel := context.WithTimeout(ctx, n.Timeout)
+	defer cancel()
+	n.each(ctx, clients, func(ctx context.Context, c target.Client) error {
+		c.Close(ctx)
+		return nil
+	})
+}
+
+func (n *run) each(ctx context.Context, clients []target.Client, f func(context.Context, target.Client) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(256)
+	for _, c := range clients {
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, n.patience())
+			defer cancel()
+			return f(ctx, c)
+		})
+	}
+	return g.Wait()
+}
+
+// settle is long enough for a client to seal what it has done.
+const settle = 2500 * time.Millisecond
+
+// replay runs the clock. The seals that close the clients count as its cost.
+func (n *run) replay(ctx context.Context, clients []target.Client) error {
+	if usage(clients).Overhead > 0 {
+		sleep(ctx, settle)
+	}
+	defer roomyHeap()()
+	if err := n.team.Wait(ctx); err != nil {
+		return err
+	}
+	p := &replay{run: n, clients: clients, zero: time.Now().Add(100 * time.Millisecond), idle: make(chan *check.Record)}
+	before := usage(clients)
+	endProgress, endProfile := n.Progress("replaying", n.ops, &p.done), func() {}
+	if n.Profile != nil {
+		endProfile = n.Profile(n.length)
+	}
+	meter := startMeter(n.Servers)
+	var faults sync.WaitGroup
+	if n.Servers != nil {
+		faults.Go(func() { n.tally.Faults = p.injectFaults(ctx) })
+	}
+	p.sleepUntil(ctx, 0)
+	p.dispatch(ctx)
+	n.tally.Length = max(p.now(), n.length)
+	n.tally.MachineBusy = meter.machineBusy()
+	faults.Wait()
+	endProgress()
+	endProfile()
+	var err error
+	if len(n.tally.Faults) > 0 {
+		err = n.Servers.Heal(ctx)
+	}
+	n.close(ctx, clients)
+	meter.stop(n.tally)
+	after := usage(clients)
+	n.tally.Overhead, n.tally.SaveOverhead = after.Overhead-before.Overhead, after.SaveOverhead-before.SaveOverhead
+	if err != nil {
+		return fmt.Errorf("healing the cluster: %w", err)
+	}
+	return ctx.Err()
+}
+
+func usage(clients []target.Client) (sum target.Usage) {
+	for _, c := range clients {
+		u := c.Usage()
+		sum.Overhead += u.Overhead
+		sum.SaveOverhead += u.SaveOverhead
+	}
+	return sum
+}
+
+// judge checks this share's answers, and its part of the final tree.
+func (n *run) judge(ctx context.Context) error {
+	if err := n.poolUpdates(ctx); err != nil {
+		return err
+	}
+	t := n.tally
+	t.Count(n.history.Records())
+	end := n.Progress("checking the answers", 0, new(atomic.Int64))
+	judge, verdict := check.Answers(n.history, n.Skew)
+	end()
+	t.Wrong, t.Unchecked = verdict.Wrong, verdict.Unchecked
+	t.Problems = append(t.Problems, verdict.Examples...)
+
+	inspected, err := n.inspect(ctx, judge)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	verdict = judge.Losses()
+	t.Inspected, t.Lost, t.Unchecked = inspected, verdict.Wrong, t.Unchecked+verdict.Unchecked
+	if err != nil {
+		t.Lost = max(t.Lost, 1)
+		t.Problems = append(t.Problems, fmt.Sprintf("at the end, the tree could not be read: %v", err))
+	}
+	t.Problems = append(append(t.Problems, verdict.Examples...), n.failures.all()...)
+	return nil
+}
+
+// An update is what the other shares need to know of a record. Reads, which
+// are twenty times as many, are judged where they were made.
+type update struct {
+	Start, End time.Duration
+	Place      uint64
+	Outcome    check.Outcome
+}
+
+type updates struct {
+	Length time.Duration
+	List   []update
+}
+
+// poolUpdates fills in the foreign records, and agrees on the run's length.
+func (n *run) poolUpdates(ctx context.Context) error {
+	own := updates{Length: n.tally.Length}
+	for r := range n.history.Records() {
+		if r.Op.IsUpdate() && !r.Foreign {
+			own.List = append(own.List, update{r.Start, r.End, r.Mark, r.Outcome})
+		}
+	}
+	all, err := team.Exchange(ctx, n.team, own)
+	if err != nil {
+		return err
+	}
+	for _, share := range all {
+		n.tally.Length = max(n.tally.Length, share.Length)
+	}
+	for r := range n.history.Records() {
+		if !r.Foreign {
+			continue
+		}
+		list := &all[int(r.User)%n.team.Size].List
+		if len(*list) == 0 {
+			return fmt.Errorf("share %d replayed another trace", int(r.User)%n.team.Size)
+		}
+		u := (*list)[0]
+		r.Start, r.End, r.Mark, r.Outcome, *list = u.Start, u.End, u.Place, u.Outcome, (*list)[1:]
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package load
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/lab/load/target"
+)
+
+// The tree is loaded, and in the end inspected, by clients that are not the
+// trace's users, so that nothing of it is in their caches.
+const (
+	helpers         = 8
+	batchesAtOnce   = 4 * helpers
+	batchSeeds      = 512
+	batchBytes      = 900 << 10
+	questionsAtOnce = 64 * helpers
+)
+
+// plant loads the starting tree: share 0 the directories, then all the files.
+func (n *run) plant(ctx context.Context) error {
+	return n.withClients(ctx, helpers, func(clients []target.Client) error {
+		var done atomic.Int64
+		defer n.Progress("loading the tree", n.history.Files/n.team.Size, &done)()
+		if n.team.Share == 0 {
+			for batch := range n.batches(true) {
+				if err := n.plantBatch(ctx, clients[0], batch); err != nil {
+					return err
+				}
+			}
+		}
+		if err := n.team.Wait(ctx); err != nil {
+			return err
+		}
+		g, ctx := errgroup.WithContext(ctx)
+		g.SetLimit(batchesAtOnce)
+		i := 0
+		for batch := range n.batches(false) {
+			if i++; n.team.Owns(i) && ctx.Err() == nil {
+				c := clients[i/n.team.Size%helpers]
+				g.Go(func() error {
+					defer done.Add(int64(len(batch)))
+					return n.plantBatch(ctx, c, batch)
+				})
+			}
+		}
+		return g.Wait()
+	})
+}
+
+type seed struct {
+	path    check.PathID
+	content check.Content
+}
+
+func (n *run) plantBatch(ctx context.Context, c target.Client, batch []seed) error {
+	ctx, cancel := context.WithTimeout(ctx, n.patience())
+	defer cancel()
+	seeds := make([]target.Seed, len(batch))
+	for i, s := range batch {
+		seeds[i] = target.Seed{Path: n.path(s.path), Content: s.content}
+	}
+	return c.Plant(ctx, seeds)
+}
+
+// batches yields the directories of the starting tree, or its files.
+func (n *run) batches(dirs bool) iter.Seq[[]seed] {
+	return func(yield func([]seed) bool) {
+		var batch []seed
+		var bytes int64
+		if dirs && n.Root != "" {
+			batch = append(batch, seed{0, check.Content{Size: check.SizeOfDir}})
+		}
+		for path, content := range n.history.Tree() {
+			if dirs != (content.Size == check.SizeOfDir) {
+				continue
+			}
+			// A large file is sent by itself, so it takes little room in a batch.
+			size := min(content.Size, 64<<10)
+			if len(batch) == batchSeeds || bytes+size > batchBytes {
+				if !yield(batch) {
+					return
+				}
+				batch, bytes = nil, 0
+			}
+			batch, bytes = append(batch, seed{path, content}), bytes+size
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// inspect has new clients list every directory and read every file that the
+// judge expects, and returns how many they asked for. What cannot be read is
+// lost, and the first question to time out ends the inspection.
+func (n *run) inspect(ctx context.Context, judge *check.Judge) (asked int, err error) {
+	paths := judge.FinalTree()
+	var next, done atomic.Int64
+	var timedOut atomic.Bool
+	ask := func(c target.Client) {
+		var w worker
+		for !timedOut.Load() {
+			i := int(next.Add(1)-1)*n.team.Size + n.team.Share
+			if i >= len(paths) {
+				return
+			}
+			r, untouched := judge.Question(paths[i])
+			if untouched && n.QuickCheck {
+				continue
+			}
+			limited, cancel := context.WithTimeout(ctx, n.patience())
+			if n.perform(limited, &w, c, &r); limited.Err() != nil && !r.Outcome.Answered() {
+				timedOut.Store(true)
+			}
+			cancel()
+			judge.Final(&r)
+			done.Add(1)
+		}
+	}
+	err = n.withClients(ctx, helpers, func(clients []target.Client) error {
+		defer n.Progress("checking the tree", len(paths)/n.team.Size, &done)()
+		var askers sync.WaitGroup
+		for i := range questionsAtOnce {
+			askers.Go(func() { ask(clients[i%helpers]) })
+		}
+		askers.Wait()
+		return ctx.Err()
+	})
+	return int(done.Load()), err
+}

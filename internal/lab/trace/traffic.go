@@ -1,0 +1,270 @@
+package trace
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+)
+
+const (
+	crowdDir     = "/drop"
+	crowdWriters = 200
+
+	buildReads = 20 // then a write and a rename
+	sweepStats = 16
+)
+
+// traffic is one pass over a generator's operations.
+type traffic struct {
+	*generator
+	rng    *rand.Rand
+	yield  func(Line, error) bool
+	done   bool
+	number int
+	now    time.Duration
+	budget int64
+	faults []Line
+
+	recent    [1024]string // lately written paths, which others race to read
+	made      []string     // files that may yet be renamed or removed
+	madeDirs  []string
+	returning int // users who are back, in the "return" profile
+}
+
+func (g *generator) Ops() iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		t := &traffic{generator: g, rng: g.random(3), yield: yield, budget: g.MaxBytes - g.treeBytes}
+		if g.Profile == "faults" {
+			t.planFaults()
+		}
+		for i, scale := range g.Scales {
+			if g.Profile == "solo" {
+				t.solo(scale)
+			} else {
+				t.hold(scale, time.Duration(i+1)*g.Duration)
+			}
+		}
+	}
+}
+
+func (t *traffic) length() time.Duration { return t.Duration * time.Duration(len(t.Scales)) }
+
+// planFaults spreads four faults over the run, each healed before the next.
+func (t *traffic) planFaults() {
+	part := t.length() / 9
+	for i, f := range []Line{{Op: Kill, Path: "leader"}, {Op: Pause, Path: "leader"}, {Op: Cut, Path: "leader"}, {Op: Wipe, Path: "any"}} {
+		f.At = (part * time.Duration(2*i+1)).Truncate(time.Microsecond)
+		t.faults = append(t.faults, f, Line{At: (f.At + part).Truncate(time.Microsecond), Op: Heal, Path: "-"})
+	}
+}
+
+// An activity starts at random moments, so many times a second at the peak.
+type activity struct {
+	rate float64
+	do   func()
+}
+
+func (t *traffic) activities() []activity {
+	const builds, sweeps = PeakUpdates / 10, PeakReads / 20 / sweepStats
+	mix := []activity{
+		{PeakReads - builds*buildReads - sweeps*sweepStats, func() { t.emit(t.read(t.user())) }},
+		{PeakUpdates - 2*builds, t.update},
+		{builds, t.build},
+		{sweeps, t.sweep},
+	}
+	switch t.Profile {
+	case "writes":
+		return []activity{{PeakUpdates, func() {
+			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(), ".o"), Size: 1024})
+		}}}
+	case "crowd":
+		mix[0].rate += builds * buildReads * 0.9
+		mix[1].rate /= 10
+		mix[2].rate /= 10
+		return append(mix, activity{PeakUpdates * 0.9, func() {
+			t.emit(t.write(t.rng.IntN(min(t.Users, crowdWriters)), t.newPath(crowdDir, ".o")))
+		}})
+	}
+	return mix
+}
+
+// hold emits traffic at a multiple of the peak until end. One tenth of a
+// second in twenty is a burst at half as much again.
+func (t *traffic) hold(scale float64, end time.Duration) {
+	const slice, burst, burstOdds = 100 * time.Millisecond, 1.5, 20
+	activities, total := t.activities(), 0.0
+	for _, a := range activities {
+		total += a.rate
+	}
+	for t.now < end && !t.done {
+		rate := scale * total / (1 + (burst-1)/burstOdds)
+		if t.rng.IntN(burstOdds) == 0 {
+			rate *= burst
+		}
+		for until := min(t.now+slice, end); !t.done; {
+			t.now = min(until, t.now+time.Duration(t.rng.ExpFloat64()/rate*1e9))
+			t.dueEvents()
+			if t.now == until {
+				break
+			}
+			pick, i := t.rng.Float64()*total, 0
+			for ; i < len(activities)-1 && pick >= activities[i].rate; i++ {
+				pick -= activities[i].rate
+			}
+			activities[i].do()
+		}
+	}
+}
+
+// dueEvents emits what is scheduled rather than drawn: faults, and the return
+// of the absent users within three seconds, five seconds before the end.
+func (t *traffic) dueEvents() {
+	for len(t.faults) > 0 && t.faults[0].At <= t.now {
+		t.emit(t.faults[0])
+		t.faults = t.faults[1:]
+	}
+	if t.Profile != "return" {
+		return
+	}
+	absent := t.Users - t.present()
+	back := min(1, (t.now-t.length()+5*time.Second).Seconds()/3) * float64(absent)
+	for ; float64(t.returning) < back; t.returning++ {
+		t.emit(t.read(t.present() + t.returning))
+	}
+}
+
+// present is the number of users who are active from the start.
+func (t *traffic) present() int {
+	if t.Profile == "return" {
+		return max(1, t.Users/20)
+	}
+	return t.Users
+}
+
+// solo is one user who saves and reads 1 KB files, each when the last is done.
+func (t *traffic) solo(scale float64) {
+	for range int(scale * 100 * t.Duration.Seconds()) {
+		path := t.newPath(t.anyDir(), ".o")
+		t.emit(Line{Chained: t.number > 0, Op: Write, Path: path, Size: 1024})
+		t.emit(Line{Chained: true, Op: Read, Path: path})
+	}
+}
+
+func (t *traffic) emit(l Line) {
+	t.number++
+	l.Number, l.At = t.number, t.now.Truncate(time.Microsecond)
+	t.done = t.done || !t.yield(l, nil)
+}
+
+// user draws a user: 1% of them make half the traffic.
+func (t *traffic) user() int {
+	n := t.present()
+	busy := max(1, n/100)
+	if n == busy || t.rng.IntN(2) == 0 {
+		return t.rng.IntN(busy)
+	}
+	return busy + t.rng.IntN(n-busy)
+}
+
+// file draws a file by Zipf's law with a flattened top. Multiplying by a
+// prime scatters the popular ones over the tree.
+func (t *traffic) file() int {
+	const flat, prime = 50, 2_654_435_761
+	rank := flat*math.Pow(1+float64(t.Files)/flat, t.rng.Float64()) - flat
+	return int((uint64(rank)*prime + t.Seed%prime) % uint64(t.Files))
+}
+
+func (t *traffic) anyDir() string { return t.dirs[t.rng.IntN(len(t.dirs))] }
+
+// newPath makes a name that only the next line emitted can have.
+func (t *traffic) newPath(dir, suffix string) string {
+	return dir + "/out" + strconv.Itoa(t.number) + suffix
+}
+
+func (t *traffic) read(user int) Line {
+	l := Line{User: user, Op: Stat}
+	if t.rng.IntN(5) < 2 {
+		l.Op = Read
+	}
+	switch pick := t.rng.IntN(100); {
+	case pick < 2:
+		l.Op, l.Path = List, t.anyDir()
+	case pick < 27: // a search along an include path
+		l.Op, l.Path = Stat, t.dirs[t.dirOf(t.file())]+"/"+words[t.rng.IntN(len(words))]+".h"
+	case pick < 35:
+		l.Path = t.recent[t.rng.IntN(len(t.recent))]
+	}
+	if l.Path == "" {
+		l.Path = t.path(t.file())
+	}
+	return l
+}
+
+func (t *traffic) write(user int, path string) Line {
+	t.recent[t.number%len(t.recent)] = path
+	return Line{User: user, Op: Write, Path: path, Size: t.size(t.rng, &t.budget)}
+}
+
+func (t *traffic) update() {
+	user := t.user()
+	switch pick := t.rng.IntN(100); {
+	case pick < 40:
+		t.emit(t.write(user, t.path(t.file())))
+	case pick < 44:
+		dir := t.newPath(t.anyDir(), ".d")
+		t.madeDirs = append(t.madeDirs, dir)
+		t.emit(Line{User: user, Op: Mkdir, Path: dir})
+	case pick < 45 && len(t.madeDirs) > 0:
+		t.emit(Line{User: user, Op: Rename, Path: t.take(&t.madeDirs), To: t.newPath(t.anyDir(), ".d")})
+	case pick < 46 && len(t.madeDirs) > 0:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.madeDirs)})
+	case pick < 52 && len(t.made) > 0:
+		t.emit(Line{User: user, Op: Rename, Path: t.take(&t.made), To: t.path(t.file())})
+	case pick < 67 && len(t.made) > 0:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.made)})
+	default:
+		dir := t.anyDir()
+		if len(t.madeDirs) > 0 && t.rng.IntN(5) == 0 {
+			dir = t.madeDirs[t.rng.IntN(len(t.madeDirs))]
+		}
+		path := t.newPath(dir, ".o")
+		t.made = append(t.made, path)
+		t.emit(t.write(user, path))
+	}
+}
+
+// take removes one of paths at random, and returns it.
+func (t *traffic) take(paths *[]string) string {
+	s := *paths
+	i := t.rng.IntN(len(s))
+	path := s[i]
+	s[i] = s[len(s)-1]
+	*paths = s[:len(s)-1]
+	return path
+}
+
+// build is a compiler's step: each operation waits for the one before, and
+// the output is written under one name and renamed to another.
+func (t *traffic) build() {
+	user := t.user()
+	for i := range buildReads {
+		l := t.read(user)
+		l.Chained = i > 0
+		t.emit(l)
+	}
+	dir := t.anyDir()
+	output := t.write(user, t.newPath(dir, ".tmp"))
+	output.Chained = true
+	t.emit(output)
+	t.emit(Line{Chained: true, User: user, Op: Rename, Path: output.Path, To: t.newPath(dir, ".o")})
+}
+
+// sweep is one user asking about many neighbouring files at once.
+func (t *traffic) sweep() {
+	user, first := t.user(), t.file()
+	for i := range sweepStats {
+		t.emit(Line{User: user, Op: Stat, Path: t.path((first + i) % t.Files)})
+	}
+}
