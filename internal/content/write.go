@@ -73,42 +73,68 @@ func (s strictReader) Read(p []byte) (int, error) {
 
 var leafBuffers = sync.Pool{New: func() any { return new([maxLeaf]byte) }}
 
-// writeLarge cuts r in this goroutine, encrypts and stores each leaf in one of
-// its own, and builds the indexes in another.
-func (w *Writer) writeLarge(ctx context.Context, g *secret.Generation, r io.Reader) (root Ref, err error) {
+func (w *Writer) writeLarge(ctx context.Context, g *secret.Generation, r io.Reader) (Ref, error) {
+	return w.build(ctx, g, func(ctx context.Context, b *builder) error { return b.addBytes(ctx, r) })
+}
+
+// A builder takes the leaves of one file, in order. It encrypts and stores each
+// in a goroutine of its own, and builds the indexes in another.
+type builder struct {
+	*Writer
+	generation *secret.Generation
+	work       *errgroup.Group
+	leaves     chan chan Ref
+}
+
+// build returns the root above the leaves that feed adds: at least one.
+func (w *Writer) build(ctx context.Context, g *secret.Generation, feed func(context.Context, *builder) error) (root Ref, err error) {
 	work, ctx := errgroup.WithContext(ctx)
-	leaves := make(chan chan Ref, writeWindow/minLeaf)
+	b := &builder{w, g, work, make(chan chan Ref, writeWindow/minLeaf)}
 	work.Go(func() (err error) {
-		root, err = w.buildIndexes(ctx, g, leaves)
+		root, err = w.buildIndexes(ctx, g, b.leaves)
 		return err
 	})
-	err = w.cut(ctx, g, r, func(plain []byte) error {
-		size := int64(len(plain))
-		if err := w.window.Acquire(ctx, size); err != nil {
-			return err
-		}
-		plain = append(make([]byte, 0, size+secret.BlockOverhead), plain...)
-		sealed := make(chan Ref, 1)
-		work.Go(func() error {
-			defer w.window.Release(size)
-			ref, block := sealLeaf(g, plain)
-			sealed <- ref
-			return w.put(ctx, ref.Root, block)
-		})
-		select {
-		case leaves <- sealed:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
-	if err == nil {
-		close(leaves)
+	if err := feed(ctx, b); err == nil {
+		close(b.leaves)
 	} else {
 		work.Go(func() error { return err }) // stops the others, unless one failed first
 	}
 	err = work.Wait()
 	return root, err
+}
+
+func (b *builder) addBytes(ctx context.Context, r io.Reader) error {
+	return b.cut(ctx, b.generation, r, func(plain []byte) error {
+		size := int64(len(plain))
+		if err := b.window.Acquire(ctx, size); err != nil {
+			return err
+		}
+		plain = append(make([]byte, 0, size+secret.BlockOverhead), plain...)
+		sealed := make(chan Ref, 1)
+		b.work.Go(func() error {
+			defer b.window.Release(size)
+			ref, block := sealLeaf(b.generation, plain)
+			sealed <- ref
+			return b.put(ctx, ref.Root, block)
+		})
+		return b.add(ctx, sealed)
+	})
+}
+
+// addStored adds a leaf that the servers have already.
+func (b *builder) addStored(ctx context.Context, leaf Ref) error {
+	sealed := make(chan Ref, 1)
+	sealed <- leaf
+	return b.add(ctx, sealed)
+}
+
+func (b *builder) add(ctx context.Context, sealed chan Ref) error {
+	select {
+	case b.leaves <- sealed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // cut calls leaf with each piece of r, in a buffer that it then reuses.
