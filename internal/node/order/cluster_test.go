@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -23,6 +24,12 @@ import (
 
 // patience is how long a test waits for what must happen in the end.
 const patience = 30 * time.Second
+
+// These tests mostly wait, so many can share few cores.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", "12")
+	m.Run()
+}
 
 // A state sums up all that a machine has applied.
 type state struct {
@@ -73,7 +80,6 @@ type testMachine struct {
 	mu           sync.Mutex
 	now, durable state
 	saved        time.Time
-	restores     int
 }
 
 func (m *testMachine) Apply(index uint64, items [][]byte) {
@@ -112,6 +118,9 @@ func (m *testMachine) states() (now, durable state) {
 func (m *testMachine) Snapshot(w io.Writer) error {
 	_, durable := m.states()
 	_, err := w.Write(make([]byte, 3*snapshotChunk+1))
+	if m.node.c.badSnapshots.Add(-1) >= 0 {
+		return errors.New("broken off")
+	}
 	return errors.Join(err, binary.Write(w, binary.BigEndian, durable))
 }
 
@@ -127,7 +136,6 @@ func (m *testMachine) Restore(r io.Reader) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.now, m.durable = s, s
-	m.restores++
 	return nil
 }
 
@@ -148,6 +156,8 @@ type cluster struct {
 	oracle   *oracle
 	founders []format.Node
 	serial   atomic.Uint64
+	// badSnapshots is how many more snapshots will break off half way.
+	badSnapshots atomic.Int64
 
 	mu    sync.Mutex
 	nodes []*testNode

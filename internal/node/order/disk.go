@@ -70,6 +70,10 @@ type disk struct {
 	// Under Log.mu:
 	next    write
 	failing bool
+	// A learner promises nothing, so it writes no entries, only a base now and
+	// then. While it skips them, the disk has the log up to reach.
+	skipping bool
+	reach    uint64
 
 	// For writeLoop alone:
 	written  hardState
@@ -89,6 +93,41 @@ func (d *disk) force() {
 }
 
 func (d *disk) jammed() bool { return d.failing || d.next.size > maxUnwritten }
+
+// saveEntries queues entries that were just put in memory.
+func (l *Log) saveEntries(list []*pb.Entry) {
+	d := l.disk
+	if !d.skipping && l.source != nil && !l.voters.has(l.cfg.Self) {
+		d.skipping, d.reach = true, list[0].GetIndex()-1
+	}
+	if !d.skipping {
+		d.add(step{entries: list})
+	}
+}
+
+// saveBase queues the base that compaction has left.
+func (l *Log) saveBase() {
+	switch d, b := l.disk, l.entries.base; {
+	case !d.skipping:
+		d.add(step{base: &b})
+	case b.index > d.reach:
+		d.add(step{base: &b, reset: true})
+		d.reach = b.index
+	}
+}
+
+// saveSkipped queues whatever the disk lacks, before a promise is made.
+func (l *Log) saveSkipped() {
+	if l.disk.skipping {
+		l.saveAll()
+	}
+}
+
+func (l *Log) saveAll() {
+	l.disk.skipping = false
+	l.disk.add(step{base: new(l.entries.base), reset: true, entries: l.entries.list})
+	l.disk.force()
+}
 
 // load reads the disk into memory.
 func (l *Log) load() error {
@@ -111,14 +150,8 @@ func (l *Log) load() error {
 	if len(list) == 0 || list[0].GetIndex() == l.entries.base.index+1 {
 		l.entries.put(list)
 	} else { // the record with their base is lost
-		l.disk.add(step{base: new(l.entries.base), reset: true})
+		l.saveAll()
 		err = w.SetDamaged(true)
-	}
-	if l.cfg.TrustDisk && l.machine.durable > l.entries.last().index {
-		l.entries.compact(l.entries.last().index, 0)
-		l.hard.term++
-		l.entries.base.position = position{l.hard.term, l.machine.durable}
-		l.disk.add(step{base: new(l.entries.base), reset: true})
 	}
 	l.hard.commit = max(l.entries.base.index, min(l.hard.commit, l.entries.last().index))
 	l.rejoin.blank, l.rejoin.damaged = l.entries.last().index == 0, w.Damaged()
@@ -149,7 +182,9 @@ func (l *Log) writeLoop() {
 		running = l.await(d.wake)
 		l.mu.Lock()
 		w, hard := d.next, l.hard
-		d.next = write{}
+		if d.next = (write{}); d.skipping {
+			hard.commit = min(hard.commit, d.reach)
+		}
 		l.mu.Unlock()
 
 		// A full disk only delays: nothing is promised until it takes the write.
@@ -184,7 +219,8 @@ func (l *Log) persist(w write, hard hardState) error {
 	}
 	// A commit index alone is not worth a write: it goes with the next one.
 	news := len(w.steps) > 0 || hard.term != d.written.term || hard.vote != d.written.vote || w.sync
-	sync := len(w.replies) > 0 || w.sync
+	drop := newBase != nil && d.wal.CanDrop(newBase.index)
+	sync := len(w.replies) > 0 || w.sync || drop
 	if news || sync && d.wal.Dirty() {
 		r := record{hard, w.steps}
 		d.buf = codec.Append(d.buf[:0], &r)
@@ -195,7 +231,7 @@ func (l *Log) persist(w write, hard hardState) error {
 			d.buf = nil
 		}
 	}
-	if newBase != nil && sync {
+	if drop {
 		d.deleting.Wait()
 		remove := d.wal.Drop(newBase.index)
 		d.deleting.Go(func() {

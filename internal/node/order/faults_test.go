@@ -177,6 +177,7 @@ var leaderFaults = map[string]func(*cluster, *testNode) (undo func()){
 }
 
 func TestStalledPeersBlockNobody(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 6, Config{Keep: 1 << 20})
 	leader := c.leader()
 	stalled := []*testNode{c.except(leader)[0], c.nodes[5]}
@@ -188,6 +189,7 @@ func TestStalledPeersBlockNobody(t *testing.T) {
 
 // A directory that is gone refuses the next segment, as a full disk does.
 func TestDiskThatRefusesWrites(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, Config{})
 	n := c.leader()
 	others := c.except(n)
@@ -209,6 +211,28 @@ func TestDiskThatRefusesWrites(t *testing.T) {
 	c.kill(c.nodes...)
 	c.start(c.nodes...)
 	c.settle(c.nodes...)
+}
+
+func TestSnapshotThatBreaksOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{Keep: 8 << 10})
+	n := c.nodes[0]
+	c.kill(n)
+	c.nodes[1].save(30, 1000)
+	for _, other := range c.nodes[1:] {
+		l := other.log.Load()
+		c.eventually("the log is compacted", func() bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return l.entries.base.index > 10
+		})
+	}
+	c.badSnapshots.Store(3)
+	c.start(n)
+	n.save(1, 100)
+	if c.badSnapshots.Load() >= 0 {
+		t.Error("it caught up without a whole snapshot")
+	}
 }
 
 func TestStrangersAreTurnedAway(t *testing.T) {

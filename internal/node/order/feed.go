@@ -40,7 +40,7 @@ func (l *Log) wakeFeeds() {
 	}
 }
 
-func (l *Log) serveFeed(conn *wire.Conn) error {
+func (l *Log) serveFeed(learner *peer, conn *wire.Conn) error {
 	watchdog := time.AfterFunc(stallTimeout, func() { conn.Close() })
 	defer watchdog.Stop()
 	var from position
@@ -58,7 +58,7 @@ func (l *Log) serveFeed(conn *wire.Conn) error {
 		delete(l.feeds, wake)
 	}()
 	for sent := from.index; ; {
-		p, err := l.nextPortion(term, sent, fence, wake)
+		p, err := l.nextPortion(learner, term, sent, fence, wake)
 		if err != nil {
 			return err
 		}
@@ -91,13 +91,15 @@ func (l *Log) openFeed(from position, wake signal) (term, fence uint64, err erro
 	return l.leader.term, last + 1, nil
 }
 
-func (l *Log) nextPortion(term, sent, fence uint64, wake signal) (portion, error) {
+func (l *Log) nextPortion(learner *peer, term, sent, fence uint64, wake signal) (portion, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p := portion{term: term}
 	switch {
 	case !l.leading() || l.leader.term != term:
 		return p, errNotLeading
+	case !l.isPeer(*learner.node.Load()):
+		return p, errors.New("the node was removed")
 	case sent < l.entries.base.index:
 		p.base = new(l.entries.base)
 	case sent < l.hard.commit:

@@ -114,7 +114,6 @@ func (l *Log) compact() {
 	upTo := min(m.durable, m.applied, l.hard.commit)
 	if l.entries.size > keep+keep/16 && upTo > l.entries.base.index {
 		l.entries.compact(upTo, keep)
-		l.disk.add(step{base: new(l.entries.base)})
-		l.disk.force()
+		l.saveBase()
 	}
 }

@@ -13,7 +13,13 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 )
 
-const maxVoters = 5
+const (
+	maxVoters  = 5
+	maxMembers = 4096
+	// maxSpareLag is how many entries a learner may have been behind at its last
+	// report and still be made a voter.
+	maxSpareLag = 1000
+)
 
 // A voterSet is never modified, and never empty.
 type voterSet struct {
@@ -76,6 +82,9 @@ func (l *Log) changeVoters(e *pb.Entry) {
 	if voters, change := l.voters.after(e); change != nil {
 		l.voters = voters
 		l.raft.ApplyConfChange(change)
+		if voters.has(l.cfg.Self) {
+			l.saveSkipped()
+		}
 		l.disk.force() // or a restart might wait for a voter that has left
 		l.cfg.Logger.Info("the voters have changed", "voters", voters.ids)
 	}
@@ -185,7 +194,7 @@ func (l *Log) spare() *peer {
 		if p == nil || p.report == nil || n.State != format.NodeActive || l.voters.has(n.ID) {
 			continue
 		}
-		if r := p.report; r.fit && l.ticks-p.reported <= reportTicks+1 && r.applied+1000 >= l.hard.commit {
+		if r := p.report; r.fit && l.ticks-p.reported <= reportTicks+1 && r.applied+maxSpareLag >= l.hard.commit {
 			return p
 		}
 	}

@@ -61,9 +61,9 @@ type Config struct {
 	// ReplaceAfter is how long a voter may be silent before a learner takes
 	// its place. The default is ten seconds.
 	ReplaceAfter time.Duration
-	// TrustDisk is an operator's word that this disk is as new as any that is
-	// left, so that the node votes without asking. If it is wrong, committed
-	// entries can be lost.
+	// TrustDisk is an operator's word that the voters which answer have all that
+	// was committed, so that the node does not wait for the rest for more than a
+	// few seconds. If it is wrong, committed entries are lost.
 	TrustDisk bool
 }
 
@@ -174,7 +174,7 @@ func (l *Log) Serve(conn *wire.Conn) {
 	case serviceBulk:
 		err = l.serveLink(p, &p.bulk, conn)
 	case serviceFeed:
-		err = l.serveFeed(conn)
+		err = l.serveFeed(p, conn)
 	case serviceSnapshot:
 		err = l.serveSnapshot(conn)
 	}

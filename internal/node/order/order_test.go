@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -35,6 +37,30 @@ func TestLargeItems(t *testing.T) {
 	if err := c.nodes[0].log.Load().Propose(make([]byte, MaxItem+1)); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("an oversized item got %v", err)
 	}
+}
+
+func TestOnlyVotersWriteEntriesAndTheyCompact(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6, Config{Keep: 1 << 20})
+	voter, learner := c.nodes[0], c.nodes[5]
+	learner.save(40, 1<<20)
+	written := func(n *testNode) (size int) {
+		paths, _ := filepath.Glob(filepath.Join(n.dir, "*.log"))
+		for _, path := range paths {
+			data, _ := os.ReadFile(path)
+			size += len(data)
+		}
+		return size
+	}
+	if size := written(learner); size > 9<<20 { // one segment may have been zeroed
+		t.Errorf("the learner wrote %d bytes", size)
+	}
+	c.eventually("the voter compacts", func() bool { return written(voter) < 20<<20 })
+
+	c.kill(learner)
+	voter.save(1, 100)
+	c.start(learner)
+	c.settle(c.nodes...)
 }
 
 func TestIdleMakesNoEntries(t *testing.T) {

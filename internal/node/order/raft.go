@@ -120,18 +120,18 @@ func (l *Log) store(m *pb.Message) {
 		codec.Decode(m.Snapshot.Data, &b) // offerBase made it
 		*l.entries = entries{base: b}
 		l.voters = b.voters
-		l.disk.add(step{base: &b, reset: true})
-		l.disk.force()
+		l.saveAll()
 	}
 	if len(m.Entries) > 0 {
 		l.entries.put(m.Entries)
-		l.disk.add(step{entries: m.Entries})
+		l.saveEntries(m.Entries)
 	}
 	for _, r := range m.Responses {
 		switch {
 		case r.GetType() == pb.MsgStorageAppendResp:
 			l.step(r)
 		case r.GetTo() != feedID && !l.repeats(r) && len(l.disk.next.replies) < maxList:
+			l.saveSkipped()
 			l.disk.next.replies = append(l.disk.next.replies, r)
 			l.disk.wake.raise()
 		}

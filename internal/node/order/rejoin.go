@@ -84,7 +84,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.last.Code(c)
 	codec.Uint(c, &r.applied)
 	r.voters.Code(c)
-	codec.List(c, &r.members, maxList)
+	codec.List(c, &r.members, maxMembers)
 	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit} {
 		c.Bool(flag)
 	}
@@ -116,7 +116,9 @@ func (l *Log) answer(p *peer, q *question) {
 }
 
 func (l *Log) receiveReport(p *peer, r *report) {
-	l.learnMembers(r.members)
+	if len(l.members) < maxMembers {
+		l.learnMembers(r.members)
+	}
 	p.report, p.reported = r, l.ticks
 	if s := l.source; s != nil && r.leading && s.leader == p && s.term == r.term {
 		l.leader.heard = l.ticks // its feed may be busy with a large entry
@@ -149,11 +151,7 @@ func (l *Log) seek() {
 			}
 		}
 	}
-	switch j := &l.rejoin; {
-	case !j.trusted && l.cfg.TrustDisk:
-		l.trust(position{}, t.term+1)
-	case !t.voters.has(l.cfg.Self) || t.led:
-	case !j.trusted || l.entries.last().before(j.floor):
+	if t.voters.has(l.cfg.Self) && !t.led && (!l.rejoin.trusted || l.entries.last().before(l.rejoin.floor)) {
 		l.survey(t)
 	}
 }
@@ -217,20 +215,30 @@ func (t tally) wait(graceOver, grown bool) string {
 
 func (l *Log) survey(t tally) {
 	j := &l.rejoin
-	why := t.wait(l.ticks-j.leaderless > graceTicks, len(l.members) > len(l.cfg.Founders))
+	graceOver := l.ticks-j.leaderless > graceTicks
+	why := t.wait(graceOver, len(l.members) > len(l.cfg.Founders))
 	switch {
-	case why != "":
-		if l.ticks-j.complained > 2*graceTicks {
-			j.complained = l.ticks
-			l.cfg.Logger.Warn("not voting yet: "+why, "unheard", t.unheard)
-		}
+	case why != "" && !(graceOver && l.cfg.TrustDisk):
 	case j.trusted: // whoever set the floor may have lost that entry since
-		j.floor = t.floor
-	case len(t.unheard) > 0:
-		l.trust(t.floor, t.term+termMargin)
-	default:
+		j.floor, why = t.floor, "the node with the furthest log has not been elected"
+	case why == "" && len(t.unheard) == 0:
 		l.trust(t.floor, t.term+1)
+	case t.applied <= t.floor.index:
+		l.trust(t.floor, t.term+termMargin)
+	case t.applied == l.machine.durable: // only with TrustDisk
+		l.restartFromMachine(t)
 	}
+	if why != "" && l.ticks-max(j.complained, j.leaderless) > graceTicks+staleTicks {
+		j.complained = l.ticks
+		l.cfg.Logger.Warn("waiting: "+why, "unheard", t.unheard)
+	}
+}
+
+// restartFromMachine gives up the log, and goes on from the Machine's state.
+func (l *Log) restartFromMachine(t tally) {
+	b := base{position{t.term + termMargin, t.applied}, t.voters}
+	l.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(feedID)), Term: new(b.term), Snapshot: b.snapshot()})
+	l.trust(b.position, b.term+1)
 }
 
 // trust lets the node take part in Raft from term on. The new term also deposes
@@ -247,10 +255,8 @@ func (l *Log) noteProgress() {
 	fed := s != nil && s.fence > 0 && l.hard.commit >= s.fence
 	if j.fence == 0 && (fed || j.trusted && l.entries.at(l.hard.commit).term >= j.term) {
 		j.trusted, j.floor, j.fence = true, position{}, l.hard.commit
-		if j.damaged {
-			j.damaged, l.disk.next.repaired = false, true
-			l.disk.force()
-		}
+		j.damaged, l.disk.next.repaired = false, j.damaged
+		l.disk.force()
 	}
 	if fed && l.voters.has(l.cfg.Self) {
 		l.unfollow() // Raft takes over

@@ -25,25 +25,25 @@ func (l *Log) restore() {
 	}
 	donors := []*peer{l.peers[m.donor], l.peers[l.members[rand.IntN(len(l.members))].ID]}
 	l.mu.Unlock()
+	err := errors.New("there is no other node")
 	for _, p := range donors {
-		if p == nil {
-			continue
+		if p != nil && err != nil {
+			err = l.fetchSnapshot(p, need)
 		}
-		err := l.fetchSnapshot(p, need)
-		if err == nil {
-			durable := l.cfg.Machine.Durable()
-			l.cfg.Logger.Info("restored a snapshot", "from", p.id, "index", durable)
-			l.mu.Lock()
-			defer l.unlock()
-			m.applied, m.durable, m.broken = durable, durable, false
-			return
-		}
-		l.cfg.Logger.Warn("cannot get a snapshot", "from", p.id, "error", err)
 	}
+	if err != nil {
+		l.cfg.Logger.Warn("cannot get a snapshot", "index", need, "error", err)
+		l.mu.Lock()
+		m.offered = 0 // if it is still needed, it will be offered again
+		l.unlock()
+		l.sleep(500 * time.Millisecond)
+		return
+	}
+	durable := l.cfg.Machine.Durable()
+	l.cfg.Logger.Info("restored a snapshot", "index", durable)
 	l.mu.Lock()
-	m.offered = 0 // if it is still needed, it will be offered again
-	l.unlock()
-	l.sleep(250 * time.Millisecond)
+	defer l.unlock()
+	m.applied, m.durable, m.broken = durable, durable, false
 }
 
 func (l *Log) fetchSnapshot(p *peer, need uint64) error {

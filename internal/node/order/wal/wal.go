@@ -160,11 +160,14 @@ func (l *Log) closeSegment() error {
 	return f.Close()
 }
 
+// CanDrop reports whether Drop would free anything.
+func (l *Log) CanDrop(mark uint64) bool { return len(l.segments) > 1 && l.segments[0].mark <= mark }
+
 // Drop gives up the oldest segments, as far as no record in them has a higher
 // mark. Deleting takes long, so it returns the work for any goroutine to do.
 func (l *Log) Drop(mark uint64) func() error {
 	var paths []string
-	for len(l.segments) > 1 && l.segments[0].mark <= mark {
+	for l.CanDrop(mark) {
 		paths = append(paths, l.path(l.segments[0]))
 		l.segments = l.segments[1:]
 	}
