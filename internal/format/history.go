@@ -267,3 +267,6 @@ func (p Inclusion) Root(leaf Hash) Hash {
 	}
 	return leaf
 }
+
+// Rank returns a number below 1<<24 that orders the leaves of one short list.
+func (p Inclusion) Rank() uint32 { return uint32(p.Sides << (64 - len(p.Siblings)) >> 40) }

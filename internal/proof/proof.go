@@ -28,7 +28,9 @@ type Reply struct {
 	Steps      []Step
 	Vouches    []Vouched
 	// Vector, if not empty, brings the client's vector to the last step.
+	// With Whole, it starts from zeros.
 	Vector format.Delta
+	Whole  bool
 	Epochs []Epoch
 	// The node that signed the new head, if the head moved.
 	Node      format.NodeID
@@ -48,6 +50,9 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, &r.Steps, MaxAnswers+1)
 	codec.List(c, &r.Vouches, 64)
 	c.Bytes((*[]byte)(&r.Vector), format.MaxDelta)
+	if len(r.Vector) > 0 {
+		c.Bool(&r.Whole)
+	}
 	codec.List(c, &r.Epochs, MaxEpochs)
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		codec.Uint(c, &r.Node)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
 )
@@ -20,10 +21,16 @@ type Loader func(ref []byte, h format.Hash) (*Node, error)
 type Walk struct {
 	Load Loader
 
+	record
+	err error
+}
+
+type record struct {
 	seen   map[*Node]visit
 	copies map[*Node]*Node // from a leaf to the one whose value it shares
-	err    error
 }
+
+var records = sync.Pool{New: func() any { return &record{map[*Node]visit{}, map[*Node]*Node{}} }}
 
 type visit struct {
 	inside *Node // the node itself, or what a stub or a pack turned out to hold
@@ -31,12 +38,16 @@ type visit struct {
 }
 
 // Record makes w remember what it looks at from now on, for Witness.
-func (w *Walk) Record() {
-	if w.seen == nil {
-		w.seen, w.copies = make(map[*Node]visit, 96), map[*Node]*Node{}
+func (w *Walk) Record() { w.record = *records.Get().(*record) }
+
+// Release ends the recording, and lets another walk reuse its memory.
+func (w *Walk) Release() {
+	if r := w.record; len(r.seen) < 1024 {
+		clear(r.seen)
+		clear(r.copies)
+		records.Put(&r)
 	}
-	clear(w.seen)
-	clear(w.copies)
+	w.record = record{}
 }
 
 // Err returns the first failure to find a part.

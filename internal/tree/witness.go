@@ -8,7 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 )
 
-// Witness appends the parts of the hashed trie n that w has looked at since
+// Witness returns the parts of the hashed trie n that w has looked at since
 // Record, with hashes for the rest. Each node is its kind and then:
 //
 //	stub     its hash
@@ -16,7 +16,16 @@ import (
 //	pack     a count, a length, and for each leaf a tag, a length and a value
 //	leaf     its tag; the value's hash if closed, or else a length and the
 //	         value; and its trie if it is a directory
-func (w *Walk) Witness(b []byte, n *Node) []byte {
+//
+// It is empty if w has not looked at n at all.
+func (w *Walk) Witness(n *Node) []byte {
+	if _, looked := w.seen[n]; !looked {
+		return nil
+	}
+	return w.appendWitness(make([]byte, 0, 48*len(w.seen)), n)
+}
+
+func (w *Walk) appendWitness(b []byte, n *Node) []byte {
 	if n == nil {
 		return append(b, byte(kindEmpty))
 	}
@@ -27,9 +36,9 @@ func (w *Walk) Witness(b []byte, n *Node) []byte {
 	case v.inside == nil:
 		return append(append(b, byte(kindStub)), n.hash[:]...)
 	case v.inside != n:
-		return w.Witness(b, v.inside)
+		return w.appendWitness(b, v.inside)
 	case n.kind == kindBranch:
-		return w.Witness(w.Witness(append(b, byte(kindBranch)), n.child[0]), n.child[1])
+		return w.appendWitness(w.appendWitness(append(b, byte(kindBranch)), n.child[0]), n.child[1])
 	case v.whole:
 		b = appendValue(append(append(b, byte(n.kind)), n.tag[:]...), n.data)
 	default:
@@ -37,7 +46,7 @@ func (w *Walk) Witness(b []byte, n *Node) []byte {
 		b = append(append(append(b, byte(n.kind|flagClosed)), n.tag[:]...), value[:]...)
 	}
 	if n.IsDir() {
-		b = w.Witness(b, n.child[0])
+		b = w.appendWitness(b, n.child[0])
 	}
 	return b
 }

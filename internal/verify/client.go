@@ -130,6 +130,9 @@ func (c *Client) Expect(id uint64, read *Op) {
 	c.reads[id] = read
 }
 
+// Forget undoes Expect.
+func (c *Client) Forget(id uint64) { delete(c.reads, id) }
+
 // NextCounter returns the counter that Count would use.
 func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)) + 1 }
 

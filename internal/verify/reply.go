@@ -31,6 +31,7 @@ type SaveResult struct {
 	Op     *Op
 	Result format.Result
 	Epoch  uint64
+	Place  uint32 // orders the structures of one epoch
 }
 
 // A check is a reply being verified against a copy of the client's memory.
@@ -67,13 +68,18 @@ func (k *check) advance() error {
 	}
 	vector, vectorHash := old.Vector, old.Header.Vector
 	if len(r.Vector) > 0 {
-		// A delta only raises counters, so none can go back.
+		if r.Whole {
+			vector = nil
+		}
 		var err error
 		if vector, err = vector.Plus(r.Vector); err != nil {
 			return badProof(err.Error())
 		}
 		if vectorHash = vector.Hash(); vectorHash != k.Head.Header.Vector {
 			return badProof("the vector does not match the head")
+		}
+		if r.Whole && !vector.Covers(old.Vector) {
+			return k.falseState("a device's counter has gone back")
 		}
 	}
 	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector}
@@ -218,7 +224,7 @@ func (k *check) answerSaves() error {
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
 		k.Covered = max(k.Covered, op.View.Size)
-		k.out.Saves = append(k.out.Saves, SaveResult{op, save.Result, save.Epoch})
+		k.out.Saves = append(k.out.Saves, SaveResult{op, save.Result, save.Epoch, save.Place.Rank()})
 	}
 	if r.Latest != nil {
 		return k.adopt(r.Latest)

@@ -12,6 +12,7 @@ const Archive Service = "forkguard1/archive"
 // Its calls. Only the first is open to a key that is not enrolled.
 const (
 	CallStatus Kind = iota // nothing -> NodeStatus
+	CallWho                // nothing -> Who
 	CallPolicy             // Range of amendments -> Amendments
 	CallGrants             // nothing -> Grants
 	CallLook               // Look -> proof.Archived
@@ -38,6 +39,20 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Vouched)
 	codec.Uint(c, &s.Sessions)
 }
+
+// Who is what a new device needs before its first operation.
+type Who struct {
+	Genesis format.Amendment
+	Device  format.DeviceID
+}
+
+func (w *Who) Code(c *codec.Coder) {
+	w.Genesis.Code(c)
+	codec.Uint(c, &w.Device)
+}
+
+// ErrNotEnrolled refuses a call from a key that is not enrolled.
+const ErrNotEnrolled = Refusal("this device is not enrolled, or has been revoked")
 
 // A Range includes From and not To. A node may send only the start of a long one.
 type Range struct{ From, To uint64 }

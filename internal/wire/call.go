@@ -157,7 +157,11 @@ func ServeCalls(conn *Conn, limit int, handle Handler) {
 				err = conn.Send(kindResult, &numbered{[8]byte(body), result})
 			}
 			if err != nil {
-				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(err.Error())) })
+				refusal, relayed := err.(Refusal)
+				if !relayed {
+					refusal = Refusal(err.Error())
+				}
+				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(refusal)) })
 				conn.Send(kindRefusal, &numbered{[8]byte(body), text})
 			}
 		})

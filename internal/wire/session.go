@@ -35,7 +35,6 @@ const (
 // A Hello says where a client stands.
 type Hello struct {
 	FS        format.Hash
-	Device    format.DeviceID
 	Head      format.Head
 	Standing  uint64 // the size of history that its vector belongs to
 	NoVouches bool
@@ -43,7 +42,6 @@ type Hello struct {
 
 func (h *Hello) Code(c *codec.Coder) {
 	h.FS.Code(c)
-	codec.Uint(c, &h.Device)
 	h.Head.Code(c)
 	codec.Uint(c, &h.Standing)
 	c.Bool(&h.NoVouches)
@@ -93,11 +91,13 @@ func (r *Request) Wants(found *format.Entry) bool {
 type Reply struct {
 	proof.Reply
 	Blocks []Block
+	Full   bool // why updates are void, if any are
 }
 
 func (r *Reply) Code(c *codec.Coder) {
 	r.Reply.Code(c)
 	codec.List(c, &r.Blocks, proof.MaxAnswers)
+	c.Bool(&r.Full)
 }
 
 // A Block belongs to a read. It is empty if the node could not get it.

@@ -1,0 +1,49 @@
+// Package durable changes files so that a crash leaves the old or the new.
+package durable
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces the file at path with one that only its owner can read.
+func WriteFile(path string, data []byte) error {
+	f, err := Replace(path, data)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// Replace is WriteFile that leaves the file open, at its end.
+func Replace(path string, data []byte) (*os.File, error) {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		err = Rename(f.Name(), path)
+	}
+	if err != nil {
+		f.Close()
+		os.Remove(f.Name())
+		return nil, err
+	}
+	return f, nil
+}
+
+// Rename moves a file or a folder within its folder.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(dir.Sync(), dir.Close())
+}

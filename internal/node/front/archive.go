@@ -1,0 +1,122 @@
+package front
+
+import (
+	"errors"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const archiveCalls = 16 // at once, on one connection
+
+var errRange = errors.New("the history is not that long")
+
+func (f *Front) serveArchive(conn *wire.Conn) {
+	wire.ServeCalls(conn, archiveCalls, func(kind wire.Kind, request []byte) (codec.Value, error) {
+		if kind == wire.CallStatus {
+			return f.status(), nil
+		}
+		device, err := f.Enrolled(conn.Peer)
+		if err != nil {
+			return nil, err
+		}
+		result, err := f.call(device, kind, request)
+		return result, errors.Join(err, f.Ledger.Err())
+	})
+}
+
+func (f *Front) status() *wire.NodeStatus {
+	order, stats := f.Order.Status(), f.Stats()
+	return &wire.NodeStatus{
+		ID: f.Self, Ready: order.Ready, Leader: order.Leader, Voter: order.Voter,
+		Size: stats.Size, Vouched: stats.Vouched, Sessions: uint32(stats.Sessions),
+	}
+}
+
+// reach makes sure that a range is within the history, catching up if need be.
+func (f *Front) reach(from, to uint64) error {
+	if to > f.Ledger.Tip().Size() {
+		if _, err := f.barrier(randomHash()); err != nil {
+			return err
+		}
+	}
+	if from == 0 || from > to || to > f.Ledger.Tip().Size() {
+		return errRange
+	}
+	return nil
+}
+
+func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (codec.Value, error) {
+	l := f.Ledger
+	switch kind {
+	case wire.CallWho:
+		return &wire.Who{Genesis: l.Amendments(0, 1)[0], Device: device}, nil
+	case wire.CallGrants:
+		// A grant can be newer than this node, though the client has seen its key.
+		if _, err := f.barrier(randomHash()); err != nil {
+			return nil, err
+		}
+		grants, err := l.Grants(device)
+		return (*wire.Grants)(&grants), err
+	case wire.CallLook:
+		return f.look(request)
+	case wire.CallProbe:
+		return f.probe(request)
+	}
+	var r wire.Range
+	if err := codec.Decode(request, &r); err != nil {
+		return nil, err
+	}
+	if kind == wire.CallPolicy {
+		return f.amendments(r)
+	}
+	if err := f.reach(r.From, r.To); err != nil {
+		return nil, err
+	}
+	switch kind {
+	case wire.CallPrefix:
+		return l.Prefix(r.From, r.To), nil
+	case wire.CallEpochs:
+		epochs, err := l.Replays(r.From, r.To)
+		return (*wire.Epochs)(&epochs), err
+	}
+	return nil, errors.New("unknown call")
+}
+
+func (f *Front) amendments(r wire.Range) (codec.Value, error) {
+	if r.To > f.Ledger.Tip().State.Policy.Number+1 {
+		if _, err := f.barrier(randomHash()); err != nil {
+			return nil, err
+		}
+	}
+	amendments := f.Ledger.Amendments(r.From, r.To)
+	return (*wire.Amendments)(&amendments), nil
+}
+
+func (f *Front) look(request []byte) (codec.Value, error) {
+	var look wire.Look
+	if err := codec.Decode(request, &look); err != nil {
+		return nil, err
+	}
+	if ledger.Cost(look.Queries) > maxReadCost {
+		return nil, errors.New("the read asks for too much")
+	}
+	if err := f.reach(look.At, look.Head); err != nil {
+		return nil, err
+	}
+	return f.Ledger.Archived(look.At, look.Head, look.Queries)
+}
+
+func (f *Front) probe(request []byte) (codec.Value, error) {
+	var head format.Head
+	if err := codec.Decode(request, &head); err != nil {
+		return nil, err
+	}
+	d, err := f.divergence(head)
+	if err == nil && d == nil {
+		err = errors.New("the head is in the history")
+	}
+	return d, err
+}

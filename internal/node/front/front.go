@@ -1,0 +1,287 @@
+// Package front is a node's front door. It takes clients' operations, has them
+// ordered, finds users to vouch for the outcome, and answers.
+//
+// One mutex guards the front and its sessions. Nothing under it waits for a
+// disk or a socket: each session builds and sends its replies by itself.
+package front
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Order puts items in the log. What it commits comes back through Applied.
+type Order interface {
+	Propose(item []byte) error // may lose it
+	Status() Status
+}
+
+// Status is how a node stands in the log.
+type Status struct {
+	Ready, Leader, Voter bool
+	Reign                uint64 // changes with the leader, which is when items get lost
+}
+
+// Blocks is the cluster's block store.
+type Blocks interface {
+	Put(ctx context.Context, blocks [][]byte) error
+	Get(ctx context.Context, h format.Hash) ([]byte, error)
+	Peek(h format.Hash) ([]byte, bool)
+	Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error)
+	Full() bool
+}
+
+// Config is what a front works with.
+type Config struct {
+	Self   format.NodeID
+	Key    format.PrivateKey
+	Ledger *ledger.Ledger
+	Order  Order
+	Blocks Blocks
+	Spread func(Word) // tells the other nodes, without waiting
+	Logger *slog.Logger
+}
+
+// Stats count what a front has done.
+type Stats struct {
+	Sessions, Followers           int
+	Size, Vouched                 uint64
+	Reads, Saves, Replayed, Voids uint64
+}
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// A session that awaits an answer hears from the node at least this often.
+	beatEvery = 100 * time.Millisecond
+	// Sessions sit out an election, but not a node that is cut off.
+	unreadyFor = 600 * time.Millisecond
+)
+
+// A Front serves one ledger.
+type Front struct {
+	Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	signed  [256]atomic.Pointer[signedHead]
+
+	mu       sync.Mutex
+	tip      *ledger.Epoch
+	devices  map[format.PublicKey]format.DeviceID
+	sessions map[format.DeviceID][]*session
+	guests   map[*wire.Conn]struct{}
+	busy     map[*session]struct{} // those that await any answer
+	waiting  map[*session]struct{} // those whose answer awaits only a vouch
+	proposer
+	panel
+	lastReady time.Time
+	stats     Stats
+}
+
+// New starts a front.
+func New(c Config) *Front {
+	f := &Front{
+		Config: c, tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
+		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
+		panel: panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
+	}
+	f.ctx, f.stop = context.WithCancel(context.Background())
+	f.policyChanged()
+	for _, v := range c.Ledger.Vouches() {
+		f.Hear(Word{Vouch: v})
+	}
+	f.running.Go(f.tick)
+	return f
+}
+
+// Close ends every connection, and returns when the ledger is no longer in use.
+func (f *Front) Close() {
+	f.mu.Lock()
+	f.stop()
+	f.mu.Unlock()
+	f.running.Wait()
+}
+
+// Closed reports whether Close has been called.
+func (f *Front) Closed() bool { return f.ctx.Err() != nil }
+
+// Services are those whose connections Serve takes.
+var Services = []wire.Service{wire.Session, wire.Archive}
+
+// Serve handles a connection, and returns when it ends.
+func (f *Front) Serve(conn *wire.Conn) {
+	f.mu.Lock()
+	if f.ctx.Err() != nil {
+		f.mu.Unlock()
+		return
+	}
+	f.running.Add(1)
+	f.mu.Unlock()
+	defer f.running.Done()
+	defer context.AfterFunc(f.ctx, func() { conn.Close() })()
+	if conn.Service == wire.Session {
+		f.serveSession(conn)
+	} else {
+		f.serveArchive(conn)
+	}
+}
+
+// Applied takes the epochs that the ledger has just made.
+func (f *Front) Applied(epochs []*ledger.Epoch) {
+	now := time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range epochs {
+		old := f.tip
+		if f.tip = e; e.Header.Policy != old.Header.Policy {
+			f.policyChanged()
+		}
+		for i := range e.Counted {
+			s := &e.Counted[i].Structure
+			for _, session := range f.sessions[s.Device] {
+				session.counted(s.Counter, now)
+			}
+		}
+		f.landed(e, now)
+	}
+	f.hearEarly(now)
+	f.review(now)
+	f.propose(now)
+}
+
+func (f *Front) policyChanged() {
+	p := f.tip.State.Policy
+	f.devices = make(map[format.PublicKey]format.DeviceID, len(p.Devices))
+	for _, d := range p.Devices {
+		if !d.Revoked {
+			f.devices[d.Key] = d.ID
+			continue
+		}
+		for _, s := range f.sessions[d.ID] {
+			s.refuse(wire.NotEnrolled, string(wire.ErrNotEnrolled))
+		}
+	}
+	for conn := range f.guests {
+		if _, enrolled := f.devices[conn.Peer]; !enrolled {
+			conn.Close()
+		}
+	}
+}
+
+// Enrolled returns the device with a key. It catches up before it says no.
+func (f *Front) Enrolled(key format.PublicKey) (format.DeviceID, error) {
+	for caughtUp := false; ; caughtUp = true {
+		f.mu.Lock()
+		id, ok := f.devices[key]
+		f.mu.Unlock()
+		if ok {
+			return id, nil
+		}
+		if caughtUp {
+			return 0, wire.ErrNotEnrolled
+		}
+		if _, err := f.barrier(randomHash()); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// Admit checks that a connection for another service is an enrolled device's,
+// and closes it if that is revoked before done is called.
+func (f *Front) Admit(conn *wire.Conn) (done func(), err error) {
+	if _, err := f.Enrolled(conn.Peer); err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.guests[conn] = struct{}{}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.guests, conn)
+	}, nil
+}
+
+// Stats returns the counts so far.
+func (f *Front) Stats() Stats {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := f.stats
+	s.Followers, s.Size, s.Vouched = len(f.followers), f.tip.Size(), f.vouched.Size
+	return s
+}
+
+func (f *Front) tick() {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-ticker.C:
+			f.Tend()
+		}
+	}
+}
+
+// Tend does what has come due. It runs by itself, but calling it when the
+// order's status changes saves a little time.
+func (f *Front) Tend() {
+	status, now := f.Order.Status(), time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if status.Ready {
+		f.lastReady = now
+	}
+	for s := range f.busy {
+		if now.Sub(f.lastReady) > unreadyFor {
+			s.refuse(wire.NotReady, errNotReady.Error())
+		} else if now.Sub(s.heard) > beatEvery {
+			s.heard, s.beat = now, true
+			s.wakeUp()
+		}
+	}
+	f.retry(status.Reign, now)
+	f.sample(now)
+	f.review(now)
+	f.loseOnePatience(now)
+	f.propose(now)
+}
+
+type signedHead struct {
+	size      uint64
+	signature func() format.Signature
+}
+
+// sign returns the node's signature of a head. Many sessions want the same one
+// at once, and share the work.
+func (f *Front) sign(size uint64) format.Signature {
+	slot := &f.signed[size%uint64(len(f.signed))]
+	for {
+		old := slot.Load()
+		if old != nil && old.size == size {
+			return old.signature()
+		}
+		slot.CompareAndSwap(old, &signedHead{size, sync.OnceValue(func() format.Signature {
+			return f.checkpoint(size).Signature
+		})})
+	}
+}
+
+// checkpoint signs the head at a size. If that fails, the ledger's Err says why.
+func (f *Front) checkpoint(size uint64) format.Checkpoint {
+	h, _ := f.Ledger.Header(size - 1)
+	p := format.Checkpoint{Before: f.Ledger.Frontier(size - 1), Header: h, Node: f.Self}
+	if policy, err := f.Ledger.Policy(&h); err == nil && f.Ledger.Err() == nil {
+		p.Generation = policy.Settings.Generation
+		p.Signature = f.Key.Sign(p.Head().Claim(policy.FS, p.Generation))
+	}
+	return p
+}

@@ -1,0 +1,180 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const (
+	// Blocks go through the log, which spares a save one wait for disks, as
+	// long as sending them to every node costs no more than this.
+	logBlockBytes = 64 << 10
+	// One session has no more than this in the log's hands, so that a bulk
+	// load leaves room between its updates for everyone else's.
+	sessionWeight = 1024
+	sessionBytes  = 64 << 20
+	storeTimeout  = 5 * time.Second
+)
+
+// A save is a counted structure that awaits its answer.
+type save struct {
+	session *session
+	entry   ledger.Entry
+	hash    format.Hash
+	size    int
+
+	stored   bool   // its blocks are safe, or will be with the log
+	released bool   // to the proposer
+	at       uint64 // a size of the history that holds its counter, once there is one
+}
+
+// settled reports whether there is no more point in proposing s.
+func (s *save) settled() bool { return s.at > 0 || s.session.closed || s.session.refusal != nil }
+
+func (s *session) save(r *wire.Request, size int) error {
+	f, structure := s.front, &r.Structure
+	v := &save{session: s, entry: ledger.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
+	policy := f.Ledger.Tip().State.Policy
+	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
+		return refusal(wire.BadRequest, "the structure's signature is wrong")
+	}
+	if structure.View.Size == 0 || !f.Ledger.Holds(structure.View) {
+		return refusal(wire.BadRequest, "the structure was signed on another history")
+	}
+	carried, absent := 0, uncarried(r)
+	for _, b := range r.Blocks {
+		carried += len(b)
+	}
+	switch {
+	case f.Blocks.Full() && grows(structure):
+		v.entry.Void, v.stored = true, true
+	case carried*len(policy.Nodes) <= logBlockBytes:
+		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0
+	}
+	needsStoring, err := s.admit(v)
+	if needsStoring {
+		s.helpers.Go(func() { s.store(v, r.Blocks, absent) })
+	}
+	return err
+}
+
+// grows reports whether a structure can need more room. A full node still takes
+// the rest, or nobody could make any.
+func grows(s *format.Structure) bool {
+	return slices.ContainsFunc(s.Update.Changes, func(c format.Change) bool { return c.Action.Creates() })
+}
+
+// uncarried returns the root blocks that a request names but does not bring.
+func uncarried(r *wire.Request) (roots []format.Hash) {
+	carried := make(map[format.Hash]bool, len(r.Blocks))
+	for _, b := range r.Blocks {
+		carried[format.BlockHash(b)] = true
+	}
+	for i := range r.Structure.Update.Changes {
+		if n := &r.Structure.Update.Changes[i].Content; n.Levels > 0 && !carried[n.Root] {
+			roots = append(roots, n.Root)
+		}
+	}
+	return roots
+}
+
+// admit queues a save if it can follow those before it, so that none is ever
+// proposed in vain. It reports whether its blocks are still to be seen to.
+func (s *session) admit(v *save) (bool, error) {
+	f, structure, now := s.front, &v.entry.Structure, time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	held := v.size
+	for _, other := range s.saves {
+		held += other.size
+	}
+	if len(s.saves) > wire.MaxWindow || held > sessionBytes || f.heldBytes+v.size > maxHeldBytes {
+		return false, refusal(wire.Busy, "too many updates are waiting")
+	}
+	counter := f.tip.State.Vector.At(s.device.Slot())
+	follows := structure.Counter > 0 && structure.Counter <= counter
+	if n := len(s.saves); n > 0 {
+		follows = structure.Counter == s.saves[n-1].entry.Structure.Counter+1 && structure.Prev == s.saves[n-1].hash
+	} else if structure.Counter == counter+1 {
+		follows = structure.Prev == f.tip.State.Device(new(tree.Walk), s.device).Last
+	}
+	if !follows {
+		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")
+	}
+	s.saves, f.heldBytes = append(s.saves, v), f.heldBytes+v.size
+	f.stats.Saves++
+	s.begin(now)
+	s.counted(counter, now)
+	if v.at > 0 {
+		f.review(now)
+	}
+	f.propose(now)
+	return v.at == 0 && !v.stored, nil
+}
+
+// store makes an update's blocks safe before it is ordered. If some never came,
+// or there is no room, the update is void.
+func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
+	f := s.front
+	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	defer cancel()
+	var (
+		missing []format.Hash
+		err     error
+	)
+	if len(blocks) > 0 {
+		err = f.Blocks.Put(ctx, blocks)
+	}
+	if err == nil && len(others) > 0 {
+		missing, err = f.Blocks.Missing(ctx, others)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if ctx.Err() != nil {
+		s.refuse(wire.NotReady, "too few nodes are storing blocks")
+		return
+	}
+	v.stored, v.entry.Void = true, err != nil || len(missing) > 0
+	if v.entry.Void {
+		f.stats.Voids++
+		f.Logger.Warn("an update is void", "device", s.device, "missing", len(missing), "error", err)
+	}
+	s.release()
+	f.propose(time.Now())
+}
+
+// counted notes that the device's counter has reached a value.
+func (s *session) counted(counter uint32, now time.Time) {
+	for _, v := range s.saves {
+		if v.entry.Structure.Counter > counter {
+			break
+		}
+		if v.at == 0 {
+			v.at = s.front.tip.Size()
+			s.await(now)
+		}
+	}
+	s.release()
+}
+
+// release hands the proposer those saves that are ready, in order.
+func (s *session) release() {
+	weight := 0
+	for _, v := range s.saves {
+		if v.at > 0 {
+			continue
+		}
+		if !v.stored || weight >= sessionWeight {
+			return
+		}
+		if weight += ledger.Weight(&v.entry.Structure); !v.released {
+			v.released, s.front.saves = true, append(s.front.saves, v)
+		}
+	}
+}

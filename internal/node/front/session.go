@@ -1,0 +1,328 @@
+package front
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const (
+	maxReadCost  = 2048
+	blockTimeout = 2 * time.Second
+	// A client that stops reading keeps its replies from being sent, and its
+	// own session from ending politely, for no longer than this.
+	lingerFor = time.Second
+)
+
+// A session is one device's connection. One goroutine takes its requests and
+// another answers them.
+type session struct {
+	front   *Front
+	conn    *wire.Conn
+	ctx     context.Context
+	helpers sync.WaitGroup // those that fetch or store blocks
+	fetches chan struct{}
+	wake    chan struct{}
+
+	device    format.DeviceID
+	key       format.PublicKey
+	user      format.UserID
+	noVouches bool
+
+	// The rest is guarded by the front's mutex.
+	cursor  ledger.Cursor
+	open    int     // reads not yet answered
+	reads   []*read // those of them whose tickets are in the history
+	saves   []*save // not yet answered, in order
+	since   time.Time
+	heard   time.Time
+	beat    bool
+	refusal *wire.Refuse
+	closed  bool
+	duty
+}
+
+type read struct {
+	ledger.Read
+	request *wire.Request
+	block   atomic.Pointer[fetched]
+}
+
+type fetched struct {
+	hash format.Hash
+	data []byte
+}
+
+func refusal(reason wire.Reason, detail string) error {
+	return &wire.Refuse{Reason: reason, Detail: detail}
+}
+
+func (f *Front) serveSession(conn *wire.Conn) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	s := &session{front: f, conn: conn, ctx: ctx, key: conn.Peer, wake: make(chan struct{}, 1), fetches: make(chan struct{}, 256)}
+	defer s.helpers.Wait()
+	defer conn.Close()
+	defer cancel()
+
+	var refuse *wire.Refuse
+	if err := s.greet(); err != nil {
+		if errors.As(err, &refuse) {
+			conn.Send(wire.KindRefuse, refuse)
+			s.drain()
+		}
+		return
+	}
+	defer s.leave()
+	s.helpers.Go(s.answer)
+	if err := s.receive(); errors.As(err, &refuse) {
+		f.mu.Lock()
+		s.refuse(refuse.Reason, refuse.Detail)
+		f.mu.Unlock()
+		s.drain()
+	}
+}
+
+// drain waits for the client to hang up. Closing on unread requests would
+// reset the connection, and could take the last frame with it.
+func (s *session) drain() {
+	defer time.AfterFunc(lingerFor, func() { s.conn.Close() }).Stop()
+	for {
+		if _, _, err := s.conn.Recv(); err != nil {
+			return
+		}
+	}
+}
+
+func (s *session) greet() error {
+	f := s.front
+	var err error
+	if s.device, err = f.Enrolled(s.key); errors.Is(err, wire.ErrNotEnrolled) {
+		return refusal(wire.NotEnrolled, string(wire.ErrNotEnrolled))
+	}
+	if err != nil || !f.Order.Status().Ready {
+		return refusal(wire.NotReady, errNotReady.Error())
+	}
+	kind, body, err := s.conn.Recv()
+	if err != nil {
+		return err
+	}
+	var hello wire.Hello
+	policy := f.Ledger.Tip().State.Policy
+	if kind != wire.KindHello || codec.Decode(body, &hello) != nil || hello.FS != policy.FS ||
+		hello.Standing == 0 || hello.Standing > hello.Head.Size {
+		return refusal(wire.BadRequest, "a session starts with a hello for this file system")
+	}
+	d, err := f.divergence(hello.Head)
+	if err != nil {
+		return refusal(wire.NotReady, err.Error())
+	}
+	if d != nil {
+		s.conn.Send(wire.KindDiverged, d)
+		s.drain()
+		return errors.New("diverged")
+	}
+	s.user, s.noVouches = policy.Devices[s.device].User, hello.NoVouches
+	s.cursor = ledger.Cursor{Device: s.device, Size: hello.Head.Size, Standing: hello.Standing}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if others := f.sessions[s.device]; len(others) >= 4 {
+		others[0].conn.Close()
+	}
+	f.sessions[s.device] = append(f.sessions[s.device], s)
+	f.stats.Sessions++
+	f.lastReady = time.Now()
+	return nil
+}
+
+// divergence returns nil if a head is in the history, and otherwise proof that
+// it is not. The node catches up first, so that being behind never looks so.
+func (f *Front) divergence(head format.Head) (*proof.Divergence, error) {
+	var probe landing
+	l := f.Ledger
+	if head.Size > l.Tip().Size() {
+		var err error
+		if probe, err = f.barrier(head.Probe()); err != nil {
+			return nil, err
+		}
+	}
+	if l.Holds(head) {
+		return nil, nil
+	}
+	size := l.Tip().Size()
+	d := &proof.Divergence{Head: f.checkpoint(size)}
+	if head.Size <= size {
+		d.Prefix = l.Prefix(head.Size, size)
+		return d, l.Err()
+	}
+	past, err := l.Past(probe.epoch, size)
+	d.Probed, d.Ticket = &past, probe.place
+	return d, cmp.Or(err, l.Err())
+}
+
+func (s *session) leave() {
+	f := s.front
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s.closed = true
+	if f.sessions[s.device] = slices.DeleteFunc(f.sessions[s.device], func(o *session) bool { return o == s }); len(f.sessions[s.device]) == 0 {
+		delete(f.sessions, s.device)
+	}
+	for _, save := range s.saves {
+		f.heldBytes -= save.size
+	}
+	s.saves = nil
+	delete(f.busy, s)
+	delete(f.waiting, s)
+	f.dismiss(s)
+	f.stats.Sessions--
+}
+
+// refuse ends the session with a reason. The front's mutex is held.
+func (s *session) refuse(reason wire.Reason, detail string) {
+	if s.refusal == nil {
+		s.refusal = &wire.Refuse{Reason: reason, Detail: detail}
+		s.wakeUp()
+		time.AfterFunc(lingerFor, func() { s.conn.Close() })
+	}
+}
+
+func (s *session) wakeUp() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *session) receive() error {
+	for {
+		kind, body, err := s.conn.Recv()
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case wire.KindRequest:
+			err = s.request(body)
+		case wire.KindVouch:
+			err = s.vouch(body)
+		default:
+			err = refusal(wire.BadRequest, "unknown frame")
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) request(body []byte) error {
+	r := new(wire.Request)
+	if len(body) > wire.MaxRequest {
+		return refusal(wire.BadRequest, "the request is too large")
+	}
+	if err := codec.Decode(body, r); err != nil {
+		return refusal(wire.BadRequest, err.Error())
+	}
+	if r.Structure.Device != s.device {
+		return refusal(wire.BadRequest, "the request is another device's")
+	}
+	if r.Structure.Op == format.OpRead {
+		return s.read(r)
+	}
+	return s.save(r, len(body))
+}
+
+// read has a ticket ordered. Its signature is not checked: the connection has
+// already proved who is asking, and a read changes nothing.
+func (s *session) read(request *wire.Request) error {
+	f, queries := s.front, request.Structure.Queries
+	if len(queries) == 0 || ledger.Cost(queries) > maxReadCost {
+		return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
+	}
+	r := &read{request: request}
+	r.ID, r.Queries = request.ID, queries
+	t := ticket{request.Structure.Hash(), func(epoch uint64, place format.Inclusion, now time.Time) {
+		r.Epoch, r.Ticket = epoch, place
+		s.reads = append(s.reads, r)
+		s.await(now)
+	}}
+	now := time.Now()
+	f.mu.Lock()
+	tip, full := f.tip, s.open >= wire.MaxReads || len(f.tickets) >= maxQueuedReads
+	if !full {
+		s.open++
+		s.begin(now)
+		f.tickets = append(f.tickets, t)
+		f.stats.Reads++
+		f.propose(now)
+	}
+	f.mu.Unlock()
+	if full {
+		return refusal(wire.Busy, "too many reads are waiting")
+	}
+	if request.Fetch {
+		s.prefetch(r, tip)
+	}
+	return nil
+}
+
+// prefetch gets the block that a read will most likely want, while its ticket
+// is being ordered.
+func (s *session) prefetch(r *read, tip *ledger.Epoch) {
+	found := tip.State.Look(new(tree.Walk), &format.Query{Path: r.Queries[0].Path})
+	if !r.request.Wants(&found.Entry) {
+		return
+	}
+	h := found.Entry.Content.Root
+	if data, ok := s.front.Blocks.Peek(h); ok {
+		r.block.Store(&fetched{h, data})
+		return
+	}
+	s.fetch(h, func(data []byte) { r.block.Store(&fetched{h, data}) })
+}
+
+// fetch gets a block in the background. It gives nil if that fails.
+func (s *session) fetch(h format.Hash, done func([]byte)) {
+	s.fetches <- struct{}{}
+	s.helpers.Go(func() {
+		defer func() { <-s.fetches }()
+		ctx, cancel := context.WithTimeout(s.ctx, blockTimeout)
+		defer cancel()
+		data, _ := s.front.Blocks.Get(ctx, h)
+		done(data)
+	})
+}
+
+// begin notes that the client now awaits an answer.
+func (s *session) begin(now time.Time) {
+	if _, busy := s.front.busy[s]; !busy {
+		s.front.busy[s], s.heard = struct{}{}, now
+	}
+}
+
+// await notes that something of the session's has been ordered.
+func (s *session) await(now time.Time) {
+	if _, waiting := s.front.waiting[s]; !waiting && !s.closed {
+		s.front.waiting[s], s.since = struct{}{}, now
+	}
+}
+
+// need returns the smallest head that answers anything, or 0.
+func (s *session) need() (size uint64) {
+	if len(s.saves) > 0 {
+		size = s.saves[0].at
+	}
+	if len(s.reads) > 0 && (size == 0 || s.reads[0].Epoch < size) {
+		size = s.reads[0].Epoch + 1
+	}
+	return size
+}

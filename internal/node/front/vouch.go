@@ -1,0 +1,168 @@
+package front
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A Word is a vouch on its way between nodes, with what they need in order to
+// keep the right number of followers among them.
+type Word struct {
+	format.Vouch
+	LeaseMs uint32 // how much longer its device will follow
+	Lot     uint32
+}
+
+func (w *Word) Code(c *codec.Coder) {
+	w.Vouch.Code(c)
+	codec.Uint(c, &w.LeaseMs)
+	codec.Uint(c, &w.Lot)
+}
+
+// A voucher is the best that one user has vouched for.
+type voucher struct {
+	Word
+	until time.Time
+}
+
+// The panel is what a node knows of the cluster's vouchers.
+type panel struct {
+	best    map[format.UserID]*voucher
+	early   []Word // for epochs that this node has yet to apply
+	vouched *ledger.Vouched
+	roster
+}
+
+const (
+	keptVouchers = 64
+	maxEarly     = 4096
+)
+
+// vouch takes one from a client.
+func (s *session) vouch(body []byte) error {
+	f, tip := s.front, s.front.Ledger.Tip()
+	var v format.Vouch
+	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() ||
+		!s.key.Signed(v.Claim(tip.State.Policy.FS, f.Ledger.Head(v.Size).Root), v.Signature) {
+		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
+	}
+	now := time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s.unvouched, s.reached, s.last = max(s.unvouched-1, 0), max(s.reached, v.Size), v
+	w := Word{Vouch: v}
+	if s.following() {
+		w.LeaseMs, w.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
+	}
+	f.Spread(w)
+	f.hear(w, now)
+	f.review(now)
+	return nil
+}
+
+// Hear takes a vouch that another node has checked.
+func (f *Front) Hear(w Word) {
+	now := time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.Closed() && f.hear(w, now) {
+		f.review(now)
+	}
+}
+
+// Words returns the best vouches, for a node that has been away.
+func (f *Front) Words() (words []Word) {
+	for _, v := range f.Ledger.Vouches() {
+		words = append(words, Word{Vouch: v})
+	}
+	return words
+}
+
+// voucherOf returns the user for whom a device's vouch counts, if it does.
+func voucherOf(p *state.Policy, id format.DeviceID) (format.UserID, bool) {
+	d := p.Device(id)
+	if d == nil {
+		return 0, false
+	}
+	return d.User, !p.Users[d.User].NoVouch
+}
+
+// hear reports whether more of the history is now vouched for.
+func (f *Front) hear(w Word, now time.Time) bool {
+	if w.Size > f.tip.Size() {
+		if len(f.early) == maxEarly {
+			f.early = slices.Delete(f.early, 0, maxEarly/2)
+		}
+		f.early = append(f.early, w)
+		return false
+	}
+	user, counts := voucherOf(f.tip.State.Policy, w.Device)
+	if old := f.best[user]; !counts || old != nil && old.Size > w.Size {
+		return false
+	}
+	f.best[user] = &voucher{w, now.Add(time.Duration(w.LeaseMs) * time.Millisecond)}
+	return f.tally(now)
+}
+
+func (f *Front) hearEarly(now time.Time) {
+	early := f.early
+	f.early = nil
+	for _, w := range early {
+		f.hear(w, now)
+	}
+}
+
+// tally finds the largest head that enough users have reached. A vouch for a
+// head is also one for every head before it.
+func (f *Front) tally(now time.Time) bool {
+	policy := f.tip.State.Policy
+	need := int(policy.Settings.Vouchers)
+	var ahead []format.Vouch
+	for user, v := range f.best {
+		_, counts := voucherOf(policy, v.Device)
+		switch {
+		case counts && v.Size > f.vouched.Size:
+			ahead = append(ahead, v.Vouch)
+		case !counts, now.After(v.until):
+			delete(f.best, user)
+		}
+	}
+	slices.SortFunc(ahead, func(a, b format.Vouch) int { return cmp.Compare(b.Size, a.Size) })
+	grown := len(ahead) >= need && f.accept(ahead[:need])
+	kept := ahead[:min(len(ahead), keptVouchers)]
+	for _, v := range f.vouched.Vouches {
+		kept = append(kept, v.Vouch)
+	}
+	f.Ledger.KeepVouches(kept)
+	return grown
+}
+
+// accept makes the smallest of some vouches' heads the vouched one, if clients
+// would accept them under the policy at that head.
+func (f *Front) accept(vouches []format.Vouch) bool {
+	vouched := &ledger.Vouched{Size: vouches[len(vouches)-1].Size}
+	h, err := f.Ledger.Header(vouched.Size - 1)
+	if err != nil {
+		return false
+	}
+	policy, err := f.Ledger.Policy(&h)
+	if err != nil || len(vouches) < int(policy.Settings.Vouchers) {
+		return false
+	}
+	for _, v := range vouches {
+		if _, counts := voucherOf(policy, v.Device); !counts {
+			return false
+		}
+		vouched.Vouches = append(vouched.Vouches, proof.Vouched{Vouch: v, Ahead: f.Ledger.Span(vouched.Size, v.Size)})
+	}
+	f.vouched = vouched
+	return true
+}

@@ -1,0 +1,331 @@
+// Package ledger is a node's copy of the file system and its history, and
+// makes the proofs that clients ask for. It knows nothing of the network.
+//
+// The whole current state is in memory, so applying an epoch and proving a
+// read touch no disk. Checkpoint writes what changed to Pebble in the
+// background; until then the replicated log is what makes an epoch durable.
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+const (
+	// The newest epochs keep their structures and states in memory, as long as
+	// they are few and light enough. Many more keep what vector deltas need.
+	wholeEpochs = 1024
+	wholeWeight = 20_000
+	lightEpochs = 16_384
+	// An entry of the log that is heavier than this becomes several epochs, so
+	// that each witness fits in a message.
+	epochWeight = format.MaxChanges
+)
+
+// An Item is what a node proposes for the log.
+type Item struct {
+	Tickets format.Hash // the root of a list of them, which also names the item
+	Entries []Entry
+}
+
+func (it *Item) Code(c *codec.Coder) {
+	it.Tickets.Code(c)
+	codec.List(c, &it.Entries, 1<<20)
+}
+
+// An Entry is a counted structure whose signature the proposer has checked.
+type Entry struct {
+	Structure format.Structure
+	Void      bool
+	Blocks    [][]byte // small ones, which the log then makes durable
+	Grants    []format.Grant
+}
+
+func (e *Entry) Code(c *codec.Coder) {
+	e.Structure.Code(c)
+	c.Bool(&e.Void)
+	codec.Each(c, &e.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxBlock) })
+	codec.List(c, &e.Grants, format.MaxDevices)
+}
+
+// Weight estimates the work of applying a structure.
+func Weight(s *format.Structure) int { return max(len(s.Update.Changes), 1) }
+
+// An Epoch is one that has been applied. It is immutable.
+type Epoch struct {
+	Header  format.Header
+	Counted []format.Counted
+	List    format.HashList // over Counted
+
+	// Only the newest epochs have these.
+	State   *state.State
+	Tickets format.HashList // over the items' roots
+
+	raised []format.Slot
+	grants []format.Grant
+	weight int
+	replay func() (*proof.Epoch, error)
+}
+
+// Size returns that of the history which ends with e.
+func (e *Epoch) Size() uint64 { return e.Header.Number + 1 }
+
+// A Ledger is safe for concurrent use, but only one goroutine may Apply.
+type Ledger struct {
+	db      *pebble.DB
+	genesis format.Amendment
+	views   views
+	failure failure
+
+	saving sync.Mutex // held for the whole of a checkpoint
+
+	mu         sync.RWMutex
+	recent     []*Epoch // the newest epochs; those from firstWhole on are whole
+	firstWhole uint64
+	weight     int // of the whole ones
+	places     map[format.Stamp]uint64
+	subtrees   subtrees
+	amendments []format.Amendment
+	index      uint64 // of the log's last applied entry
+	saved      *Epoch // the last checkpoint
+	savedIndex uint64
+	vouches    []format.Vouch
+	newVouches bool
+}
+
+// Tip returns the newest epoch.
+func (l *Ledger) Tip() *Epoch {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.tip()
+}
+
+func (l *Ledger) tip() *Epoch { return l.recent[len(l.recent)-1] }
+
+// inMemory returns a recent epoch, perhaps a light one, or nil.
+func (l *Ledger) inMemory(number uint64) *Epoch {
+	if i := number - l.recent[0].Header.Number; i < uint64(len(l.recent)) {
+		return l.recent[i]
+	}
+	return nil
+}
+
+// Apply makes epochs of one entry of the log, and returns them. Structures
+// that have no place are left out: most are ones that were proposed twice.
+func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
+	var (
+		made    []*Epoch
+		tickets = make([]format.Hash, len(items))
+		b       = l.begin(l.Tip())
+	)
+	for i := range items {
+		tickets[i] = items[i].Tickets
+		for j := range items[i].Entries {
+			entry := &items[i].Entries[j]
+			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
+				made = append(made, b.end(nil))
+				b = l.begin(made[len(made)-1])
+			}
+			b.add(entry)
+		}
+	}
+	made = append(made, b.end(tickets))
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range made {
+		l.publish(e)
+	}
+	l.index = index
+	l.trim()
+	return made
+}
+
+type builder struct {
+	*Epoch
+	ledger *Ledger
+	before *Epoch
+	apply  *state.Epoch
+}
+
+func (l *Ledger) begin(before *Epoch) builder {
+	return builder{new(Epoch), l, before, before.State.Begin(new(tree.Walk), &before.Header)}
+}
+
+func (b builder) add(entry *Entry) {
+	s := &entry.Structure
+	result, err := b.apply.Apply(s, s.Hash(), entry.Void)
+	if err != nil {
+		return
+	}
+	b.Counted, b.weight = append(b.Counted, format.Counted{Structure: *s, Result: result}), b.weight+Weight(s)
+	if s.Op == format.OpAmend && result.Status == format.OK {
+		b.grants = append(b.grants, entry.Grants...)
+	}
+}
+
+func (b builder) end(tickets []format.Hash) *Epoch {
+	e, l := b.Epoch, b.ledger
+	e.Tickets = format.NewHashList(tickets)
+	e.Header, e.List = b.apply.End(e.Tickets.Root())
+	after := b.apply.State
+	e.State, e.raised = &after, b.apply.Raised
+	before := View{Header: b.before.Header, State: b.before.State}
+	e.replay = sync.OnceValues(func() (*proof.Epoch, error) {
+		replay, _, err := l.witness(&before, e)
+		return replay, err
+	})
+	return e
+}
+
+func placeOf(s *format.Structure) format.Stamp { return format.NewStamp(s.Device, s.Counter, 0) }
+
+func (l *Ledger) publish(e *Epoch) {
+	l.recent, l.weight = append(l.recent, e), l.weight+e.weight
+	l.subtrees.append(e.Header.Leaf())
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		l.places[placeOf(&n.Structure)] = e.Header.Number
+		if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
+			l.amendments = append(l.amendments, *n.Structure.Amendment)
+		}
+	}
+}
+
+// trim lets go of what is old and safely on disk.
+func (l *Ledger) trim() {
+	first := l.recent[0].Header.Number
+	for l.firstWhole < l.saved.Header.Number && (l.tip().Size()-l.firstWhole > wholeEpochs || l.weight > wholeWeight) {
+		e := l.recent[l.firstWhole-first]
+		for i := range e.Counted {
+			delete(l.places, placeOf(&e.Counted[i].Structure))
+		}
+		l.recent[l.firstWhole-first] = &Epoch{Header: e.Header, raised: e.raised}
+		l.firstWhole, l.weight = l.firstWhole+1, l.weight-e.weight
+	}
+	for ; len(l.recent) > lightEpochs && first < l.firstWhole; first++ {
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
+	l.subtrees.trim(l.saved.Size())
+}
+
+// Backlog estimates how much is not yet in a checkpoint, in units of Weight.
+func (l *Ledger) Backlog() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.weight + int(l.tip().Size()-l.saved.Size())
+}
+
+// Header returns that of an epoch.
+func (l *Ledger) Header(number uint64) (format.Header, error) {
+	l.mu.RLock()
+	e := l.inMemory(number)
+	l.mu.RUnlock()
+	if e != nil {
+		return e.Header, nil
+	}
+	var h format.Header
+	return h, l.get(key(keyHeader, number), &h)
+}
+
+// Epoch returns an epoch with its structures.
+func (l *Ledger) Epoch(number uint64) (*Epoch, error) {
+	l.mu.RLock()
+	e := l.inMemory(number)
+	l.mu.RUnlock()
+	if e != nil && e.State != nil {
+		return e, nil
+	}
+	return l.readEpoch(number)
+}
+
+func (l *Ledger) readEpoch(number uint64) (*Epoch, error) {
+	e := new(Epoch)
+	err := l.get(key(keyHeader, number), &e.Header)
+	if err == nil && e.Header.Counted != (format.Hash{}) {
+		err = l.get(key(keyCounted, number), countedList(&e.Counted))
+	}
+	leaves := make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		leaves[i] = format.CountedLeaf(n.Structure.Hash(), n.Structure.Signature, n.Result)
+	}
+	e.List = format.NewHashList(leaves)
+	return e, err
+}
+
+func countedList(list *[]format.Counted) codec.Value {
+	return codec.Func(func(c *codec.Coder) { codec.List(c, list, proof.MaxCounted) })
+}
+
+// Find returns the epoch that holds a device's counted structure, and where.
+func (l *Ledger) Find(d format.DeviceID, counter uint32) (*Epoch, int, error) {
+	place := format.NewStamp(d, counter, 0)
+	l.mu.RLock()
+	number, ok := l.places[place]
+	l.mu.RUnlock()
+	if !ok {
+		if err := l.get(key(keyPlace, uint64(place)), integer(&number)); err != nil {
+			return nil, 0, err
+		}
+	}
+	e, err := l.Epoch(number)
+	for i := 0; err == nil && i < len(e.Counted); i++ {
+		if placeOf(&e.Counted[i].Structure) == place {
+			return e, i, nil
+		}
+	}
+	return nil, 0, cmp.Or(err, fmt.Errorf("epoch %d lacks structure %d of device %d", number, counter, d))
+}
+
+// Amendments returns those numbered from from up to, and without, to.
+func (l *Ledger) Amendments(from, to uint64) []format.Amendment {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	to = min(to, uint64(len(l.amendments)))
+	return l.amendments[min(from, to):to:to]
+}
+
+// Grants returns the keys that were wrapped to a device.
+func (l *Ledger) Grants(d format.DeviceID) (grants []format.Grant, err error) {
+	l.mu.RLock()
+	for _, e := range l.unsaved() {
+		for _, g := range e.grants {
+			if g.Device == d {
+				grants = append(grants, g)
+			}
+		}
+	}
+	l.mu.RUnlock()
+	err = l.scan(l.db, key(keyGrant, uint64(d)), func(_, value []byte) error {
+		grants = append(grants, format.Grant{})
+		return codec.Decode(append([]byte(nil), value...), &grants[len(grants)-1])
+	})
+	return grants, err
+}
+
+func (l *Ledger) unsaved() []*Epoch { return l.recent[l.saved.Size()-l.recent[0].Header.Number:] }
+
+// Vouches returns what was last given to KeepVouches.
+func (l *Ledger) Vouches() []format.Vouch {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.vouches
+}
+
+// KeepVouches has the next checkpoint hold the best vouches, so that clients
+// need not replay more after a restart than before it.
+func (l *Ledger) KeepVouches(vouches []format.Vouch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.vouches, l.newVouches = vouches, true
+}

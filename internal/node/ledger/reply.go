@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A Cursor is where a client stands, and so where its next reply starts.
+type Cursor struct {
+	Device   format.DeviceID
+	Size     uint64 // of its head
+	Standing uint64 // the size that its vector belongs to
+}
+
+// Vouched is a size of the history, and enough vouches for it or for larger ones.
+type Vouched struct {
+	Size    uint64
+	Vouches []proof.Vouched
+}
+
+// A Read is one whose ticket is in an epoch.
+type Read struct {
+	proof.Read
+	Queries []format.Query
+	Found   state.Found // set by Reply: the answer to the first query
+}
+
+// A Save is a counted structure whose counter has been used.
+type Save struct {
+	Counter uint32
+	Hash    format.Hash
+}
+
+// A Plan says how far a reply goes, and what it may answer.
+type Plan struct {
+	Jump     *Vouched // nil, or beyond the cursor
+	ReplayTo uint64   // a reply may stop short of this if it grows large
+	Reads    []*Read  // in the order of their epochs
+	Saves    []Save   // in the order of their counters
+}
+
+const (
+	replyEpochs = 256
+	replyBytes  = 1 << 20
+)
+
+// Reply builds the next reply for a client and moves its cursor. It answers as
+// many of the plan's first reads and saves as the new head covers. The caller
+// signs the head.
+func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
+	b := reply{Ledger: l, Reply: new(proof.Reply), old: *c, base: c.Size}
+	if plan.Jump != nil {
+		b.base, b.Reply.Vouches = plan.Jump.Size, plan.Jump.Vouches
+	}
+	err := cmp.Or(b.replay(plan.ReplayTo), b.saves(plan.Saves))
+	if err == nil {
+		err = cmp.Or(b.reads(plan.Reads), b.steps(), b.vector(c), l.Err())
+	}
+	c.Size = b.size()
+	return b.Reply, err
+}
+
+type reply struct {
+	*Ledger
+	*proof.Reply
+	old        Cursor
+	base       uint64   // the size after the jump
+	named      []uint64 // the epochs that answers refer to
+	wantVector bool
+}
+
+func (b *reply) size() uint64 { return b.base + uint64(len(b.Epochs)) }
+
+// Replays returns the epochs from one size of the history to another, or as
+// many of the first as suit one message.
+func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
+	for bytes := 0; from < to && len(epochs) < replyEpochs && bytes < replyBytes; from++ {
+		e, err := l.Replay(from)
+		if err != nil {
+			return nil, err
+		}
+		epochs, bytes = append(epochs, *e), bytes+len(e.Files)+len(e.Registry)
+		for i := range e.Counted {
+			s := &e.Counted[i].Structure
+			if bytes += 400 * Weight(s); s.Op == format.OpAmend {
+				bytes += replyBytes
+			}
+		}
+	}
+	return epochs, nil
+}
+
+func (b *reply) replay(to uint64) (err error) {
+	b.Epochs, err = b.Replays(b.base, to)
+	b.wantVector = slices.ContainsFunc(b.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 })
+	return err
+}
+
+func (b *reply) saves(saves []Save) error {
+	for _, save := range saves {
+		e, i, err := b.Find(b.old.Device, save.Counter)
+		if err != nil || e.Size() > b.size() {
+			return err
+		}
+		b.wantVector = true
+		n := &e.Counted[i]
+		if format.CountedLeaf(save.Hash, n.Structure.Signature, n.Result) != e.List[0][i] {
+			return b.latest()
+		}
+		b.named = append(b.named, e.Header.Number)
+		b.Saves = append(b.Saves, proof.Save{
+			Counter: save.Counter, Epoch: e.Header.Number, Result: n.Result, Place: e.List.Prove(format.Inclusion{}, i),
+		})
+	}
+	return nil
+}
+
+// latest shows a client that another copy of its device has moved on.
+func (b *reply) latest() error {
+	v, err := b.View(b.size())
+	if err != nil {
+		return err
+	}
+	e, i, err := b.Find(b.old.Device, v.Vector.At(b.old.Device.Slot()))
+	if err == nil {
+		b.Latest = &e.Counted[i].Structure
+	}
+	return err
+}
+
+// Cost estimates the size of the answer to some queries, in single lookups.
+func Cost(queries []format.Query) (cost int) {
+	for i := range queries {
+		cost += 1 + int(queries[i].Limit)/32 + len(queries[i].Update.Changes)/4
+	}
+	return cost
+}
+
+func (b *reply) reads(reads []*Read) error {
+	if b.Latest == nil && (len(reads) == 0 || reads[0].Epoch >= b.size()) {
+		return nil
+	}
+	v, err := b.View(b.size())
+	if err != nil {
+		return err
+	}
+	w, cost := v.Walk(), 0
+	w.Record()
+	defer w.Release()
+	if b.Latest != nil {
+		v.Device(w, b.old.Device)
+	}
+	for _, r := range reads {
+		if r.Epoch >= b.size() || cost >= proof.MaxAnswers/2 {
+			break
+		}
+		for i := len(r.Queries) - 1; i >= 0; i-- {
+			r.Found = v.Look(w, &r.Queries[i])
+		}
+		if r.Found.More {
+			b.views.keep(v, nil) // the next page will be asked for
+		}
+		cost += 1 + Cost(r.Queries)
+		b.Reads, b.named = append(b.Reads, r.Read), append(b.named, r.Epoch)
+	}
+	b.Reply.Witness = v.Witness(w)
+	return w.Err()
+}
+
+// steps leads the client to the base by way of every epoch that an answer names.
+func (b *reply) steps() error {
+	if b.base > b.old.Size {
+		b.named = append(b.named, b.base-1)
+	}
+	slices.Sort(b.named)
+	at := b.old.Size
+	for _, number := range slices.Compact(b.named) {
+		switch {
+		case number >= b.base, number+1 == b.size() && b.size() == b.old.Size:
+			// The client has that header anyway.
+		case number < b.old.Size:
+			past, err := b.Ledger.Past(number, b.size())
+			if err != nil {
+				return err
+			}
+			b.Reply.Past = append(b.Reply.Past, past)
+		default:
+			h, err := b.Header(number)
+			if err != nil {
+				return err
+			}
+			b.Steps, at = append(b.Steps, proof.Step{Gap: b.Span(at, number), Header: h}), number+1
+		}
+	}
+	if len(b.Steps) == 0 {
+		return nil
+	}
+	old, err := b.Header(b.old.Size - 1)
+	if policy := b.Steps[len(b.Steps)-1].Header.Policy; err == nil && policy != old.Policy {
+		b.Reply.Amendments = b.Ledger.Amendments(b.policyNumber(old.Policy)+1, b.policyNumber(policy)+1)
+	}
+	return err
+}
+
+func (b *reply) vector(c *Cursor) error {
+	if !b.wantVector {
+		return nil
+	}
+	c.Standing = b.size()
+	var recent bool
+	if b.Vector, recent = b.delta(b.old.Standing, b.base); recent || b.old.Standing == b.base {
+		return nil
+	}
+	v, err := b.View(b.base)
+	if err == nil {
+		b.Vector, b.Whole = v.Vector.Delta(), true
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// isSystemError tells trouble that can pass, such as a full disk, from damage.
+func isSystemError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
+}
+
+// Snapshot writes the last checkpoint and all history: each key and value after
+// its length, and then an empty key.
+func (l *Ledger) Snapshot(w io.Writer) error {
+	out := bufio.NewWriterSize(w, 1<<20)
+	write := func(b []byte) error {
+		out.Write(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(b))))
+		_, err := out.Write(b)
+		return err
+	}
+	err := l.scan(l.db, nil, func(k, value []byte) error { return cmp.Or(write(k), write(value)) })
+	if err != nil {
+		return err
+	}
+	return cmp.Or(write(nil), out.Flush())
+}
+
+// Receive writes a snapshot to a new directory, which Open can then load.
+func Receive(o Options, r io.Reader) (err error) {
+	db, err := openDB(o, func(err error) error { return err })
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, db.Close()) }()
+	in, b := bufio.NewReaderSize(r, 1<<20), db.NewBatch()
+	var k, value []byte
+	for {
+		if k, err = readField(in, k); err != nil || len(k) == 0 {
+			return cmp.Or(err, b.Commit(pebble.Sync), db.Flush())
+		}
+		if value, err = readField(in, value); err != nil {
+			return err
+		}
+		if b.Set(k, value, nil); b.Len() > 8<<20 {
+			if err := b.Commit(pebble.NoSync); err != nil {
+				return err
+			}
+			b.Reset()
+		}
+	}
+}
+
+func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
+	size, err := binary.ReadUvarint(in)
+	if err != nil || size > 256<<20 {
+		return nil, cmp.Or(err, errors.New("a malformed snapshot"))
+	}
+	buf = slices.Grow(buf[:0], int(size))[:size]
+	_, err = io.ReadFull(in, buf)
+	return buf, err
+}

@@ -1,0 +1,355 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A key is one of these letters and then big-endian numbers.
+const (
+	keyMeta       = 'm' // -> meta
+	keyHeader     = 'h' // epoch -> Header
+	keyCounted    = 'e' // epoch -> its structures and results, if it has any
+	keySubtree    = 't' // height, index -> Hash
+	keyPlace      = 's' // a structure's stamp -> epoch
+	keyAmendment  = 'a' // number -> Amendment
+	keyGrant      = 'g' // device, key -> Grant
+	keyCheckpoint = 'k' // size -> the vector
+	keyLeaf       = 'l' // directory, tag -> record
+	keyOldLeaf    = 'o' // directory, tag, size of the checkpoint that replaced it -> record, or nothing
+)
+
+func key(kind byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 33), kind)
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
+
+func integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { codec.Uint(c, n) }) }
+
+const storeVersion = 1
+
+// meta says where the last checkpoint stands.
+type meta struct {
+	Version     uint8
+	FS          format.Hash
+	Index, Size uint64
+	Vouches     []format.Vouch
+}
+
+func (m *meta) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Version)
+	m.FS.Code(c)
+	codec.Uint(c, &m.Index)
+	codec.Uint(c, &m.Size)
+	codec.List(c, &m.Vouches, 1024)
+}
+
+// ErrDamaged is wrapped by errors that mean the data on disk is wrong.
+var ErrDamaged = errors.New("the node's data is damaged")
+
+// failure is the first damage that was noticed. It ends the ledger's use.
+type failure struct {
+	once sync.Once
+	err  error
+	done chan struct{}
+}
+
+func (f *failure) set(err error) error {
+	f.once.Do(func() {
+		f.err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		close(f.done)
+	})
+	return f.err
+}
+
+// Failed is closed once the ledger has found its data damaged.
+func (l *Ledger) Failed() <-chan struct{} { return l.failure.done }
+
+// Err returns that damage. Nothing may be sent unless it is nil.
+func (l *Ledger) Err() error {
+	select {
+	case <-l.failure.done:
+		return l.failure.err
+	default:
+		return nil
+	}
+}
+
+// Options say where a ledger is kept.
+type Options struct {
+	Dir    string
+	FS     vfs.FS // nil means the real disk
+	Logger *slog.Logger
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any)        {}
+func (p pebbleLogger) Errorf(f string, a ...any) { p.Warn(fmt.Sprintf(f, a...)) }
+func (pebbleLogger) Fatalf(f string, a ...any)   { panic(fmt.Sprintf(f, a...)) }
+
+func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS:                    o.FS,
+		Logger:                pebbleLogger{cmp.Or(o.Logger, slog.Default())},
+		FormatMajorVersion:    pebble.FormatNewest,
+		CacheSize:             32 << 20,
+		MemTableSize:          64 << 20,
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: 100,
+		LBaseMaxBytes:         512 << 20,
+		EventListener:         &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { damaged(i.Details) }},
+	}
+	// Hashes and ciphertext do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Levels[0].BlockSize = 16 << 10
+	options.TargetFileSizes[0] = 16 << 20
+	db, err := pebble.Open(o.Dir, options)
+	if err != nil && !isSystemError(err) {
+		return nil, damaged(err)
+	}
+	return db, err
+}
+
+// Open loads the ledger of a file system, or starts it from its genesis.
+func Open(o Options, genesis *format.Genesis) (*Ledger, error) {
+	founding, err := state.Founding(&genesis.Amendment)
+	if err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	l := &Ledger{genesis: genesis.Amendment, places: map[format.Stamp]uint64{}, failure: failure{done: make(chan struct{})}}
+	if l.db, err = openDB(o, l.failure.set); err != nil {
+		return nil, err
+	}
+	var m meta
+	if err = l.get(key(keyMeta), &m); errors.Is(err, pebble.ErrNotFound) {
+		m = meta{Version: storeVersion, FS: founding.FS, Size: 1}
+		err = l.found(genesis, state.Genesis(founding), &m)
+	}
+	switch {
+	case err != nil:
+	case m.Version != storeVersion:
+		err = fmt.Errorf("%s has version %d of the format, and this program reads version %d", o.Dir, m.Version, storeVersion)
+	case m.FS != founding.FS:
+		err = fmt.Errorf("%s belongs to another file system than the genesis names", o.Dir)
+	default:
+		if err = l.load(founding, &m); err != nil && !isSystemError(err) {
+			err = l.failure.set(err)
+		}
+	}
+	if err != nil {
+		l.db.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Ledger) found(genesis *format.Genesis, header format.Header, m *meta) error {
+	b, leaf := l.newBatch(), header.Leaf()
+	b.put(key(keyAmendment, 0), &genesis.Amendment)
+	b.putEpoch(&Epoch{Header: header, grants: genesis.Grants})
+	b.put(key(keySubtree, 0, 0), &leaf)
+	b.Set(key(keyCheckpoint, 1), nil, nil)
+	return b.commit(m)
+}
+
+// load brings the last checkpoint into memory, checking it against its header.
+func (l *Ledger) load(founding *state.Policy, m *meta) error {
+	err := l.scan(l.db, key(keyAmendment), func(_, value []byte) error {
+		l.amendments = append(l.amendments, format.Amendment{})
+		return codec.Decode(bytes.Clone(value), &l.amendments[len(l.amendments)-1])
+	})
+	if err != nil || len(l.amendments) == 0 {
+		return cmp.Or(err, errors.New("no genesis"))
+	}
+	tip, err := l.readEpoch(m.Size - 1)
+	if err != nil {
+		return err
+	}
+	tip.State = new(state.State)
+	s, loader := tip.State, newLoader(l)
+	var errs [4]error
+	s.Policy, errs[0] = founding.Amend(l.amendments[1:]...)
+	_, s.Vector, errs[1] = l.vectorBefore(m.Size)
+	s.Files, errs[2] = loader.dir(rootDir, tip.Header.Files)
+	s.Registry, errs[3] = loader.dir(registryDir, tip.Header.Registry)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	if s.Policy.Hash != tip.Header.Policy || s.Vector.Hash() != tip.Header.Vector {
+		return errors.New("the policy or the vector does not match the last header")
+	}
+	for level := range bits.Len64(m.Size) {
+		count := m.Size >> level
+		row := subtreeRow{first: count - min(count, 64)}
+		row.hashes = make([]format.Hash, count-row.first)
+		for i := range row.hashes {
+			err = cmp.Or(err, l.get(key(keySubtree, uint64(level), row.first+uint64(i)), &row.hashes[i]))
+		}
+		l.subtrees = append(l.subtrees, row)
+	}
+	l.recent, l.firstWhole, l.saved = []*Epoch{tip}, tip.Header.Number, tip
+	l.index, l.savedIndex, l.vouches = m.Index, m.Index, m.Vouches
+	return err
+}
+
+// vectorBefore returns the last checkpoint of at most a size, and its vector.
+func (l *Ledger) vectorBefore(size uint64) (uint64, format.Vector, error) {
+	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: key(keyCheckpoint), UpperBound: key(keyCheckpoint, size+1)})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer it.Close()
+	if !it.Last() {
+		return 0, nil, cmp.Or(it.Error(), fmt.Errorf("no checkpoint before epoch %d", size))
+	}
+	vector, err := format.Vector{}.Plus(it.Value())
+	return binary.BigEndian.Uint64(it.Key()[1:]), vector, err
+}
+
+// checkpointBefore returns a view of the last checkpoint of at most a size.
+func (l *Ledger) checkpointBefore(size uint64) (*View, error) {
+	size, vector, err := l.vectorBefore(size)
+	if err != nil {
+		return nil, err
+	}
+	h, err := l.Header(size - 1)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := l.Policy(&h)
+	s := &state.State{
+		Files: tree.Stub(h.Files, dirRef(rootDir)), Registry: tree.Stub(h.Registry, dirRef(registryDir)),
+		Vector: vector, Policy: policy,
+	}
+	return &View{Header: h, State: s, load: l.oldDirs(size)}, err
+}
+
+func (l *Ledger) get(k []byte, v codec.Value) error {
+	value, closer, err := l.db.Get(k)
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if err := codec.Decode(bytes.Clone(value), v); err != nil {
+		return l.failure.set(err)
+	}
+	return nil
+}
+
+func prefixed(prefix []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: prefix, UpperBound: append(bytes.Clone(prefix), bytes.Repeat([]byte{0xff}, 40)...)}
+}
+
+// scan visits each key that starts with prefix. visit must not keep the slices.
+func (l *Ledger) scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) error {
+	it, err := r.NewIter(prefixed(prefix))
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		err = visit(it.Key()[len(prefix):], it.Value())
+	}
+	return cmp.Or(it.Close(), err)
+}
+
+// Durable returns the log index of the last checkpoint.
+func (l *Ledger) Durable() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.savedIndex
+}
+
+// Checkpoint writes all that was applied since the last one. It first calls
+// sync, which makes durable whatever else came from those entries of the log.
+func (l *Ledger) Checkpoint(sync func() error) error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	l.mu.Lock()
+	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), !l.newVouches && l.index == l.savedIndex
+	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), l.vouches}
+	l.newVouches = false
+	l.mu.Unlock()
+	if idle {
+		return nil
+	}
+	b := l.newBatch()
+	for _, e := range epochs {
+		b.putEpoch(e)
+	}
+	for i, a := range l.Amendments(from.State.Policy.Number+1, to.State.Policy.Number+1) {
+		b.put(key(keyAmendment, from.State.Policy.Number+1+uint64(i)), &a)
+	}
+	for level := range bits.Len64(m.Size) {
+		for index := from.Size() >> level; index < m.Size>>level; index++ {
+			b.put(key(keySubtree, uint64(level), index), &l.Span(index<<level, (index+1)<<level)[0])
+		}
+	}
+	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
+	b.putLeaves(from.State, to.State, m.Size)
+	if err := cmp.Or(sync(), l.Err()); err != nil {
+		b.Close()
+		return err
+	}
+	if err := b.commit(&m); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.saved, l.savedIndex = to, m.Index
+	l.trim()
+	return nil
+}
+
+type batch struct {
+	*pebble.Batch
+	buf []byte
+}
+
+func (l *Ledger) newBatch() *batch { return &batch{Batch: l.db.NewBatch()} }
+
+func (b *batch) put(k []byte, v codec.Value) {
+	b.buf = codec.Append(b.buf[:0], v)
+	b.Set(k, b.buf, nil)
+}
+
+func (b *batch) putEpoch(e *Epoch) {
+	number := e.Header.Number
+	b.put(key(keyHeader, number), &e.Header)
+	if len(e.Counted) > 0 {
+		b.put(key(keyCounted, number), countedList(&e.Counted))
+	}
+	for i := range e.Counted {
+		b.put(key(keyPlace, uint64(placeOf(&e.Counted[i].Structure))), integer(&number))
+	}
+	for i, g := range e.grants {
+		b.put(key(keyGrant, uint64(g.Device), uint64(g.Key)), &e.grants[i])
+	}
+}
+
+func (b *batch) commit(m *meta) error {
+	defer b.Close()
+	b.put(key(keyMeta), m)
+	return b.Commit(pebble.Sync)
+}
+
+// Close releases the disk, once nothing else is using the ledger. What was
+// applied after the last checkpoint will be applied again.
+func (l *Ledger) Close() error { return l.db.Close() }

@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A View is the state after some epoch. An old one is rebuilt from the
+// checkpoint before it, and reads directories from disk as they are needed.
+type View struct {
+	Header format.Header
+	*state.State
+	load tree.Loader
+	work int // applied since that checkpoint: it stands for the memory held
+}
+
+// Walk returns a walk that can reach all of the view.
+func (v *View) Walk() *tree.Walk { return &tree.Walk{Load: v.load} }
+
+// views are the old ones used last. A client that replays or lists asks for the
+// same one, or the next, many times.
+type views struct {
+	mu   sync.Mutex
+	used []*View
+}
+
+const (
+	keptViews   = 8
+	maxViewWork = 200_000
+)
+
+// nearest returns the latest view at or before an epoch, or nil.
+func (vs *views) nearest(number uint64) (best *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	for _, v := range vs.used {
+		if v.Header.Number <= number && (best == nil || v.Header.Number > best.Header.Number) {
+			best = v
+		}
+	}
+	return best
+}
+
+// keep remembers v in place of the view that it grew from.
+func (vs *views) keep(v, from *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = slices.DeleteFunc(vs.used, func(u *View) bool { return u == from || u.Header.Number == v.Header.Number })
+	if v.work < maxViewWork {
+		vs.used = append(vs.used, v)
+	}
+	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
+}
+
+// View returns the state at a size of the history, from 1 up to the tip's.
+func (l *Ledger) View(size uint64) (*View, error) {
+	l.mu.RLock()
+	e := l.inMemory(size - 1)
+	l.mu.RUnlock()
+	if e != nil && e.State != nil {
+		return &View{Header: e.Header, State: e.State}, nil
+	}
+	start := l.views.nearest(size - 1)
+	if start == nil || start.Header.Number != size-1 {
+		checkpoint, err := l.checkpointBefore(size)
+		if err != nil {
+			return nil, err
+		}
+		if start == nil || start.Header.Number < checkpoint.Header.Number {
+			start = checkpoint
+		}
+	}
+	v := start
+	for v.Header.Number+1 < size {
+		e, err := l.Epoch(v.Header.Number + 1)
+		if err == nil {
+			v, err = l.step(v, v.Walk(), e)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	l.views.keep(v, start)
+	return v, nil
+}
+
+// step applies an epoch once more.
+func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
+	apply, work := v.Begin(w, &v.Header), v.work
+	for i := range e.Counted {
+		s := &e.Counted[i].Structure
+		apply.Apply(s, s.Hash(), e.Counted[i].Result.Status == format.Void) // the header tells if it failed
+		work += Weight(s)
+	}
+	if header, _ := apply.End(e.Header.Tickets); w.Err() != nil || header != e.Header {
+		return nil, cmp.Or(w.Err(), l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number)))
+	}
+	after := apply.State
+	return &View{e.Header, &after, v.load, work}, nil
+}
+
+// Replay returns what a client needs to replay an epoch after the genesis.
+func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
+	e, err := l.Epoch(number)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(e.Counted) == 0:
+		return &proof.Epoch{Header: e.Header}, nil
+	case e.replay != nil:
+		return e.replay()
+	}
+	before, err := l.View(number)
+	if err != nil {
+		return nil, err
+	}
+	replay, after, err := l.witness(before, e)
+	if err == nil {
+		l.views.keep(after, before)
+	}
+	return replay, err
+}
+
+// witness applies e to the state before it, and records what that looks at.
+func (l *Ledger) witness(before *View, e *Epoch) (*proof.Epoch, *View, error) {
+	w := before.Walk()
+	w.Record()
+	after, err := l.step(before, w, e)
+	if err != nil {
+		return nil, nil, err
+	}
+	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Witness: before.Witness(w)}
+	from := uint64(0)
+	for _, size := range replay.ViewSizes() {
+		replay.Views, from = l.appendSpan(replay.Views, from, size), size
+	}
+	return replay, after, nil
+}
+
+// Witness returns the parts of v that a recording walk has looked at.
+func (v *View) Witness(w *tree.Walk) proof.Witness {
+	return proof.Witness{Files: w.Witness(v.Files), Registry: w.Witness(v.Registry)}
+}
+
+// Archived answers queries at one size of the history, with proof against another.
+func (l *Ledger) Archived(at, head uint64, queries []format.Query) (*proof.Archived, error) {
+	v, err := l.View(at)
+	if err != nil {
+		return nil, err
+	}
+	w := v.Walk()
+	w.Record()
+	for i := range queries {
+		v.Look(w, &queries[i])
+	}
+	past, err := l.Past(at-1, head)
+	return &proof.Archived{Past: past, Witness: v.Witness(w)}, cmp.Or(err, w.Err(), l.Err())
+}
+
+// policyNumber returns the number of the amendment with a hash.
+func (l *Ledger) policyNumber(h format.Hash) uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	n := len(l.amendments) - 1
+	for n > 0 && h != l.tip().Header.Policy {
+		if n--; l.amendments[n+1].Prev == h {
+			break
+		}
+	}
+	return uint64(n)
+}
+
+// Policy returns the policy in force after an epoch.
+func (l *Ledger) Policy(h *format.Header) (*state.Policy, error) {
+	if tip := l.Tip(); tip.Header.Policy == h.Policy {
+		return tip.State.Policy, nil
+	}
+	p, err := state.Founding(&l.genesis)
+	if err != nil {
+		return nil, err
+	}
+	return p.Amend(l.Amendments(1, l.policyNumber(h.Policy)+1)...)
+}

@@ -1,0 +1,217 @@
+// Package node is the server. It joins the parts: order (the replicated log),
+// ledger (the state and its history), blocks, front (the clients' door) and
+// mesh (vouches between nodes).
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks"
+	"forkguard.dev/forkguard/internal/node/front"
+	"forkguard.dev/forkguard/internal/node/mesh"
+	"forkguard.dev/forkguard/internal/node/order"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Config describes a node.
+type Config struct {
+	KeyFile, DataDir string
+	Genesis          []byte
+	Listener         net.Listener // the node closes it
+	Dial             wire.DialFunc
+	// Join lists the cluster's nodes, this one among them, if it was enrolled
+	// after the genesis. It serves until the node has caught up with the policy.
+	Join []format.Node
+	// TrustDisk lets the node vote without asking its peers: see order.Config.
+	TrustDisk bool
+	Logger    *slog.Logger
+}
+
+// A Node is a running server.
+type Node struct {
+	config   Config
+	key      format.PrivateKey
+	self     format.NodeID
+	genesis  format.Genesis
+	endpoint *wire.Endpoint
+	members  atomic.Pointer[[]format.Node]
+
+	blocks *blocks.Store
+	mesh   *mesh.Mesh
+	// The replica is replaced if its ledger turns out to be damaged.
+	replica atomic.Pointer[replica]
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	failed  chan error
+}
+
+// Start opens a node's data and serves until Close.
+func Start(c Config) (_ *Node, err error) {
+	defer func() {
+		if err != nil {
+			c.Listener.Close()
+		}
+	}()
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{config: c, failed: make(chan error, 1)}
+	if err := n.identify(); err != nil {
+		return nil, err
+	}
+	n.blocks, err = blocks.Open(blocks.Config{Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, Logger: c.Logger})
+	if err != nil {
+		return nil, err
+	}
+	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Hear: n.hear, Greeting: n.greeting}
+	r, err := n.openReplica()
+	if err != nil {
+		n.mesh.Close()
+		return nil, errors.Join(err, n.blocks.Close())
+	}
+	n.replica.Store(r)
+
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	services := slices.Concat(front.Services, order.Services, blocks.Services, []wire.Service{mesh.Service})
+	n.running.Go(func() { n.endpoint.Serve(ctx, c.Listener, services, n.serve) })
+	n.running.Go(func() { n.watch(ctx) })
+	return n, nil
+}
+
+func (n *Node) path(name string) string { return filepath.Join(n.config.DataDir, name) }
+
+// identify finds this node among those that it has been told of.
+func (n *Node) identify() (err error) {
+	if n.key, err = ReadKey(n.config.KeyFile); err != nil {
+		return err
+	}
+	if err := codec.Decode(n.config.Genesis, &n.genesis); err != nil {
+		return fmt.Errorf("the genesis: %w", err)
+	}
+	known := n.genesis.Amendment.Nodes
+	if len(n.config.Join) > len(known) {
+		known = n.config.Join
+	}
+	i := slices.IndexFunc(known, func(m format.Node) bool { return m.Key == n.key.Public() })
+	if i < 0 {
+		return errors.New("this node's key is neither in the genesis nor in the list of nodes to join")
+	}
+	n.self, n.endpoint = known[i].ID, wire.NewEndpoint(n.key, n.config.Dial)
+	n.members.Store(&known)
+	return nil
+}
+
+// setMembers passes on the policy's nodes, unless they are older than those known.
+func (n *Node) setMembers(nodes []format.Node) []format.Node {
+	if known := *n.members.Load(); len(known) > len(nodes) {
+		nodes = known
+	}
+	n.members.Store(&nodes)
+	n.blocks.SetMembers(nodes)
+	n.mesh.SetMembers(nodes)
+	return nodes
+}
+
+func (n *Node) front() *front.Front {
+	if r := n.replica.Load(); r != nil {
+		return r.current.Load().front
+	}
+	return nil
+}
+
+func (n *Node) serve(conn *wire.Conn) {
+	isNode := slices.ContainsFunc(*n.members.Load(), func(m format.Node) bool {
+		return m.Key == conn.Peer && m.State != format.NodeRemoved
+	})
+	switch {
+	case slices.Contains(front.Services, conn.Service):
+		n.front().Serve(conn)
+	case slices.Contains(order.Services, conn.Service):
+		n.replica.Load().log.Load().Serve(conn)
+	case isNode && conn.Service == mesh.Service:
+		n.mesh.Serve(conn)
+	case isNode:
+		n.blocks.Serve(conn)
+	case conn.Service != mesh.Service:
+		if done, err := n.front().Admit(conn); err == nil {
+			defer done()
+			n.blocks.Serve(conn)
+		}
+	}
+}
+
+func (n *Node) hear(message []byte) {
+	var w front.Word
+	if codec.Decode(message, &w) == nil {
+		n.front().Hear(w)
+	}
+}
+
+func (n *Node) greeting() (messages [][]byte) {
+	if f := n.front(); f != nil {
+		for _, w := range f.Words() {
+			messages = append(messages, codec.Encode(&w))
+		}
+	}
+	return messages
+}
+
+// watch starts afresh from the other nodes whenever the ledger proves damaged.
+func (n *Node) watch(ctx context.Context) {
+	for {
+		r := n.replica.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case cause := <-r.damaged:
+			r.close()
+			err := n.discardLedger(cause)
+			if err == nil {
+				r, err = n.openReplica()
+			}
+			if err != nil {
+				n.failed <- err
+				return
+			}
+			n.replica.Store(r)
+		}
+	}
+}
+
+// Failed gives the error if the node stops by itself. It must still be closed.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Stats are a node's own account of itself.
+type Stats struct {
+	Order  order.Status
+	Front  front.Stats
+	Blocks blocks.Stats
+}
+
+// Stats returns the present figures.
+func (n *Node) Stats() Stats {
+	return Stats{n.replica.Load().log.Load().Status(), n.front().Stats(), n.blocks.Stats()}
+}
+
+// Close hands over what it can and stops.
+func (n *Node) Close() error {
+	// First, while the others can still be heard.
+	err := n.replica.Load().close()
+	n.stop()
+	n.config.Listener.Close()
+	n.running.Wait()
+	err = errors.Join(err, n.replica.Load().close())
+	n.mesh.Close()
+	return errors.Join(err, n.blocks.Close())
+}

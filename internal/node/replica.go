@@ -1,0 +1,242 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/durable"
+	"forkguard.dev/forkguard/internal/node/front"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/node/order"
+)
+
+const (
+	checkpointEvery = 2 * time.Second
+	// Applying waits for a checkpoint rather than hold more than this in memory.
+	maxBacklog = 400_000
+)
+
+// A replica is the state machine that the log drives.
+type replica struct {
+	node    *Node
+	log     atomic.Pointer[order.Log]
+	current atomic.Pointer[books]
+	damaged chan error
+	closing chan struct{}
+	running sync.WaitGroup
+	close   func() error
+
+	// using is held, shared, by whatever works on the ledger in the background.
+	using sync.RWMutex
+}
+
+// books are a ledger and its front. A snapshot replaces both.
+type books struct {
+	ledger *ledger.Ledger
+	front  *front.Front
+	close  func() error
+}
+
+func (n *Node) openReplica() (*replica, error) {
+	r := &replica{node: n, damaged: make(chan error, 1), closing: make(chan struct{})}
+	r.close = sync.OnceValue(r.shutDown)
+	err := r.openBooks()
+	if errors.Is(err, ledger.ErrDamaged) {
+		if err = n.discardLedger(err); err == nil {
+			err = r.openBooks()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	log, err := order.Open(order.Config{
+		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
+		Machine: r, Logger: n.config.Logger, Pace: time.Millisecond, TrustDisk: n.config.TrustDisk,
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.current.Load().close())
+	}
+	r.log.Store(log)
+	r.membersChanged()
+	r.running.Go(r.checkpoints)
+	r.running.Go(r.reigns)
+	return r, nil
+}
+
+func (n *Node) ledgerOptions(name string) ledger.Options {
+	return ledger.Options{Dir: n.path(name), Logger: n.config.Logger}
+}
+
+// discardLedger sets a damaged ledger aside, if other nodes can replace it.
+func (n *Node) discardLedger(cause error) error {
+	if len(*n.members.Load()) == 1 {
+		return fmt.Errorf("%w; there is no other node to get it from, so restore %s from a backup", cause, n.config.DataDir)
+	}
+	n.config.Logger.Error("starting afresh from the other nodes", "error", cause)
+	return cmp.Or(os.RemoveAll(n.path("ledger.damaged")), durable.Rename(n.path("ledger"), n.path("ledger.damaged")))
+}
+
+func (r *replica) openBooks() error {
+	n := r.node
+	l, err := ledger.Open(n.ledgerOptions("ledger"), &n.genesis)
+	if err != nil {
+		return err
+	}
+	f := front.New(front.Config{
+		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
+		Spread: func(w front.Word) { n.mesh.Send(codec.Encode(&w)) },
+	})
+	r.current.Store(&books{l, f, sync.OnceValue(func() error {
+		f.Close()
+		return l.Close()
+	})})
+	return nil
+}
+
+func (r *replica) membersChanged() {
+	r.log.Load().SetMembers(r.node.setMembers(r.current.Load().ledger.Tip().State.Policy.Nodes))
+}
+
+// Propose and Status are the front's view of the log.
+func (r *replica) Propose(item []byte) error {
+	if log := r.log.Load(); log != nil {
+		return log.Propose(item)
+	}
+	return order.ErrBusy
+}
+
+func (r *replica) Status() front.Status {
+	log := r.log.Load()
+	if log == nil {
+		return front.Status{}
+	}
+	s := log.Status()
+	status := front.Status{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
+	if s.HasLeader {
+		status.Reign = s.Term
+	}
+	return status
+}
+
+// Apply, Durable, Snapshot and Restore are the log's view of the ledger.
+func (r *replica) Apply(index uint64, encoded [][]byte) {
+	b := r.current.Load()
+	items := make([]ledger.Item, 0, len(encoded))
+	var carried [][]byte
+	for _, data := range encoded {
+		var item ledger.Item
+		if codec.Decode(data, &item) != nil {
+			continue // as every node does
+		}
+		items = append(items, item)
+		for i := range item.Entries {
+			carried = append(carried, item.Entries[i].Blocks...)
+		}
+	}
+	if len(carried) > 0 {
+		r.node.blocks.Keep(carried)
+	}
+	policy := b.ledger.Tip().Header.Policy
+	b.front.Applied(b.ledger.Apply(index, items))
+	if b.ledger.Tip().Header.Policy != policy {
+		r.membersChanged()
+	}
+	if b.ledger.Backlog() > maxBacklog {
+		r.checkpoint()
+	}
+}
+
+func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
+
+func (r *replica) Snapshot(w io.Writer) error {
+	r.using.RLock()
+	defer r.using.RUnlock()
+	b := r.current.Load()
+	if b.front.Closed() {
+		return errors.New("the ledger is closed")
+	}
+	return b.ledger.Snapshot(w)
+}
+
+func (r *replica) Restore(snapshot io.Reader) error {
+	n := r.node
+	if err := os.RemoveAll(n.path("ledger.new")); err != nil {
+		return err
+	}
+	if err := ledger.Receive(n.ledgerOptions("ledger.new"), snapshot); err != nil {
+		return err
+	}
+	r.using.Lock()
+	defer r.using.Unlock()
+	r.current.Load().close()
+	// A crash between the renames leaves no ledger, which is as good as an old one.
+	os.RemoveAll(n.path("ledger.old"))
+	os.Rename(n.path("ledger"), n.path("ledger.old"))
+	if err := durable.Rename(n.path("ledger.new"), n.path("ledger")); err != nil {
+		return err
+	}
+	os.RemoveAll(n.path("ledger.old"))
+	if err := r.openBooks(); err != nil {
+		return err
+	}
+	r.membersChanged()
+	n.blocks.Refill()
+	return nil
+}
+
+func (r *replica) checkpoint() error {
+	r.using.RLock()
+	defer r.using.RUnlock()
+	b := r.current.Load()
+	if b.front.Closed() {
+		return nil
+	}
+	err := b.ledger.Checkpoint(r.node.blocks.Sync)
+	if err != nil {
+		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)
+	}
+	return err
+}
+
+func (r *replica) checkpoints() {
+	ticker := time.NewTicker(checkpointEvery)
+	defer ticker.Stop()
+	for {
+		l := r.current.Load().ledger
+		select {
+		case <-r.closing:
+			return
+		case <-l.Failed():
+			r.damaged <- l.Err()
+			return
+		case <-ticker.C:
+			r.checkpoint()
+		}
+	}
+}
+
+// reigns tells the front of a new leader at once.
+func (r *replica) reigns() {
+	for {
+		select {
+		case <-r.closing:
+			return
+		case <-r.log.Load().Changed():
+			r.current.Load().front.Tend()
+		}
+	}
+}
+
+func (r *replica) shutDown() error {
+	err := r.log.Load().Close()
+	close(r.closing)
+	r.running.Wait()
+	return errors.Join(err, r.checkpoint(), r.current.Load().close())
+}
