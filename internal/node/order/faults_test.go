@@ -177,6 +177,9 @@ var leaderFaults = map[string]func(*cluster, *testNode) (undo func()){
 }
 
 func TestStalledPeersBlockNobody(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves tens of megabytes")
+	}
 	t.Parallel()
 	c := newCluster(t, 6, Config{Keep: 1 << 20})
 	leader := c.leader()

@@ -40,6 +40,9 @@ func TestLargeItems(t *testing.T) {
 }
 
 func TestOnlyVotersWriteEntriesAndTheyCompact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves tens of megabytes")
+	}
 	t.Parallel()
 	c := newCluster(t, 6, Config{Keep: 1 << 20})
 	voter, learner := c.nodes[0], c.nodes[5]

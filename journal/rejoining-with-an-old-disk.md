@@ -1,0 +1,61 @@
+# When a restarted node may vote
+
+Raft assumes that a disk keeps what it was given. Ours may come back empty, old, torn or with flipped
+bits, and a lost entry looks to clients like an attack. An old copy of a disk is a valid disk, so no check
+on the node can find it. Every start is therefore treated alike: the node gives no vote and no
+acknowledgement until one of two things has happened (`internal/node/order/rejoin.go`).
+
+- **The fence.** With a leader at work, the node follows as a learner until it holds an entry that was made
+  after it started and committed without it. That also settles the leader's stale idea of the node's log, on
+  which etcd's library panics or stalls: the node is past anything that it once acknowledged.
+- **The survey.** With no leader, it asks the others for their terms and last entries, moves to an unused
+  term, and votes for no log that ends before the furthest that it was told of (the floor).
+
+## Exactly when the cluster waits
+
+A survey needs an answer from every voter. After three seconds it makes do with fewer, if the silent voters
+plus the bad disks (those known to be empty or damaged, and at least one) are fewer than a quorum.
+
+| voters | goes on | waits |
+| --- | --- | --- |
+| 1, 2 | all restart | while one is down |
+| 3 | one restarts while the others run; all restart | one is down and another restarts |
+| 4, 5 | any restart with at most one down | two are down and another restarts |
+
+It also waits if a quorum of the disks is empty or damaged, or if some node has applied more than any log
+holds. The first start needs all founding voters. `TrustDisk` lets an operator end a wait, at the risk of
+losing entries. A dead voter is replaced after ten seconds if there is a learner, and no longer counts.
+
+What is not survived:
+
+- Every copy of an entry going back at once, as when all disks are restored. Clients catch that.
+- Two old disks at once, while the third holder of an entry is silent for three seconds. Always waiting for
+  all voters would close this, but then five voters could not recover from a power cut that killed one.
+- A wiped sole founder that is given only the founding list of nodes. It takes itself for a new cluster.
+- On a single node, a flipped bit in the very last record. It cannot be told from a torn write.
+
+## Options
+
+Rejoining under a new identity only helps with a disk that is visibly empty. Asking a mere majority is the
+obvious rule, and is wrong. These were built by editing one condition, and run against the package's tests:
+
+| rule | tests that fail |
+| --- | --- |
+| vote at once, as plain Raft does | bare majority (4 of 4), random faults (3 of 3) |
+| a survey of any majority | bare majority (4 of 4), four of five restart |
+| a full survey, but no floor | floor outlasts its holder, four of five restart |
+
+A wrong guess: the first version counted each node below its floor as a bad disk. Two of three such nodes
+then kept the one good node from finishing its survey for ever. The floor test found that.
+
+The first `TrustDisk` skipped the survey altogether (commit 9ec1e80). Left on by mistake, it would have made
+any old disk dangerous. Now it only cuts the wait short, and still respects whoever answers.
+
+## What was run
+
+    go test ./internal/node/order -run Random -fault-runs 45 -faults 100
+
+Clusters of 4, 5 and 7 nodes in one process, over TCP, under load: 3,764 overlapping faults (1,139 bad disks,
+one at a time; 1,110 kills and restarts; 780 partitions; 365 pauses; 370 drains), which caused 1,639 elections
+and 1,182 snapshots. In 225,771 entries none was lost or contradicted. A kill here does not drop unsynced
+writes; cutting the log short stands in for that.
