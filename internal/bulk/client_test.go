@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +90,19 @@ func TestGet(t *testing.T) {
 				t.Errorf("got %q, %v; want %v", got, err, test.want)
 			}
 		})
+	}
+}
+
+func TestGetWaitsForOwnersThatAreBehind(t *testing.T) {
+	var asked atomic.Int32
+	c, _ := clientOf(t, func(k wire.Kind, b []byte) (codec.Value, error) {
+		if asked.Add(1) < 4 {
+			return sends(nil)(k, b)
+		}
+		return sends(block)(k, b)
+	})
+	if _, err := c.Get(t.Context(), name); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -84,10 +85,10 @@ type outcome[T any] struct {
 
 // run starts round after round until one has a winner, ctx ends, or enough
 // nodes report the same lasting trouble. It also gives up, with ErrMissing,
-// once no node has a good copy.
+// once no node has had a good copy for a while.
 func (r *race[T]) run(ctx context.Context) (value T, err error) {
 	r.outcomes = make(chan outcome[T], maxRunning)
-	denials := 0
+	var deniedSince time.Time
 	err = r.client.pool.Retry(ctx, func() (bool, error) {
 		nodes := r.client.order(r.near)
 		last, denied := r.round(ctx, nodes)
@@ -97,10 +98,8 @@ func (r *race[T]) run(ctx context.Context) (value T, err error) {
 		}
 		mayHave := func(n *format.Node) bool { return !slices.Contains(denied, n.ID) }
 		if len(nodes) > 0 && !slices.ContainsFunc(nodes, mayHave) {
-			denials++ // a block that is changing hands can slip past one round
-		}
-		if denials > 1 {
-			return true, ErrMissing
+			deniedSince = cmp.Or(deniedSince, time.Now())
+			return time.Since(deniedSince) > denialGrace, ErrMissing
 		}
 		if last.denies() {
 			return false, errors.New("some nodes do not answer")
@@ -125,7 +124,12 @@ func (r *race[T]) judge(o *outcome[T], nodes int) {
 	}
 }
 
-const maxRunning = 8
+const (
+	maxRunning = 8
+	// denialGrace lets a block arrive: it may be changing hands, or its owners
+	// may be behind in the log that brings it. A false ErrMissing is an accusation.
+	denialGrace = 2 * time.Second
+)
 
 // round asks each node once. It returns the last outcome, and the nodes that
 // had no good copy.

@@ -122,7 +122,7 @@ func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
 			c.must(s.Put(c.ctx, [][]byte{b}))
 		}
 		c.wantMissing(s, names, nil)
-		ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
 		if _, err := s.Get(ctx, format.Hash{1}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("got %v for a block that a silent node may have", err)
 		}

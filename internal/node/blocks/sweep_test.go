@@ -101,23 +101,21 @@ func sweepRacesWithDeduplication(c *cluster) {
 }
 
 func TestAUseFollowsABlockToItsNewOwners(t *testing.T) {
-	c, blocks, names := filled(t, 1)
+	c, _, names := filled(t, 1)
 	for range 3 {
 		c.add()
 	}
 	c.settles(names)
 	// Node 0 alone hears of this use, and then leaves.
 	since := age()
-	var used [][]byte
-	for i, h := range names {
-		if c.nodes[0].disk.Claim(h, time.Now()) {
-			used = append(used, blocks[i])
-		}
-	}
+	used := slices.DeleteFunc(names, func(h format.Hash) bool { return !c.nodes[0].disk.Claim(h, time.Now()) })
 	c.nodes[0].State = format.NodeDraining
 	c.announce()
 	c.eventually("drained", func() bool { return c.nodes[0].Stats().Drained })
-	c.sweep(nothingLives, since)
-	c.powerCycle()
-	c.wantBlocks(c.client(), used)
+	for _, n := range c.nodes {
+		c.must(n.Sweep(c.ctx, nothingLives, since))
+		if !c.placed(used) {
+			t.Fatalf("node %d swept a block that was used", n.ID)
+		}
+	}
 }

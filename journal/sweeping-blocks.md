@@ -1,0 +1,24 @@
+# Sweeping blocks without losing one
+
+An uploader is told "I have that block", skips it, and then saves a file that refers to it. A sweep that
+worked out the live blocks a moment earlier takes the same block for garbage.
+
+**On disks**, each entry in the index has a time of last use. Answering "present" raises it, and freeing
+checks it under the same lock. Writing those times down would turn every such answer into a synced write,
+so they stay in memory, and a start counts as a use of everything.
+
+Repair made this harder. If a repaired copy counted as new, two nodes could keep garbage alive by handing
+it back and forth. If it counted as old, a node that alone had heard of a use could drain, and the use
+would be forgotten. So repair passes each block's age along. The first test of that still passed with the
+ages removed from repair's questions, since one fresh copy was enough for it; it now demands all three.
+
+**In S3** the nodes share the objects and no lock, and we cannot count on a conditional delete. Going by an
+object's modification time fails: a put between the sweep's look and its delete leaves no trace. So a user
+first writes a marker, and then writes or finds the block. A sweep copies the block to a trash folder,
+deletes it, and only then looks for markers; if there is one it puts the block back. Whichever way they
+interleave, the user sees that the block is gone or the sweep sees the marker. Reads look in the trash, so
+a sweep may die at any step. `TestAUseJustBeforeTheDeleteSavesABlockInS3` forces both cases on Ceph.
+
+The price is two requests for each put, one after the other: a put of 2 KB takes 9.7 ms on a local Ceph,
+against 1.2 ms on the nodes' disks. With 16 readers at once, one in a hundred small reads from that Ceph
+took 100 ms. It is not the S3 library's retries, as it stayed with them off; the cause was not found.
