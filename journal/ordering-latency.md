@@ -48,3 +48,5 @@ election in 20 s at 5,000 items a second.
 
 With one connection per peer, a 16 MB item held up the heartbeats behind it, and under the race detector it
 deposed the leader each time. Entries now have a connection of their own.
+That is enough in an ordinary build (no election in three runs). Under the race detector such an item can
+still cause one, probably because the leader copies it twice while it holds the log's mutex.

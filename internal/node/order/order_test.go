@@ -31,6 +31,9 @@ func TestEveryNodeSavesAndAllRestartAtOnce(t *testing.T) {
 }
 
 func TestLargeItems(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves tens of megabytes")
+	}
 	c := newCluster(t, 6, Config{})
 	c.nodes[5].save(1, 16<<20)
 	c.settle(c.nodes...)
