@@ -16,7 +16,9 @@ var conformance = map[string]func(*cluster){
 		for _, writer := range []service{c.nodes[0], c.client()} {
 			blocks, names := someBlocks(100, 300)
 			for _, size := range []int{2, 4083, 4084, 4085, 64 << 10, 1 << 20, format.MaxBlock} {
-				blocks = append(blocks, random(size))
+				if size < 1<<20 || !testing.Short() {
+					blocks = append(blocks, random(size))
+				}
 			}
 			c.wantMissing(writer, names, names)
 			c.must(writer.Put(c.ctx, blocks))

@@ -26,7 +26,7 @@ func (c *cluster) sweep(live func(format.Hash) bool, unusedSince time.Time) {
 }
 
 func sweepFreesOnlyGarbage(c *cluster) {
-	blocks, names := someBlocks(80, 100<<10) // too large for the caches
+	blocks, names := someBlocks(80, 65<<10) // too large for the caches
 	client := c.client()
 	c.must(client.Put(c.ctx, blocks))
 	live, asked, putAgain, garbage := names[:10], names[10:20], blocks[20:30], names[30:]

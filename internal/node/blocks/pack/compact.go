@@ -1,9 +1,12 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -52,9 +55,10 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	if s.closed {
 		return errClosed
 	}
+	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
 		rows, err := s.rows(f)
-		if err != nil {
+		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		var live, all uint32
@@ -65,9 +69,13 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 			}
 		}
 		if live <= all-all/4 {
-			err = s.evacuate(ctx, f, pace)
+			kept[f] = live
 		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	}
+	// The emptiest go first: on a full disk they make the room for the rest.
+	emptier := func(a, b *file) int { return cmp.Compare(kept[a], kept[b]) }
+	for _, f := range slices.SortedFunc(maps.Keys(kept), emptier) {
+		if err := s.evacuate(ctx, f, pace); err != nil {
 			return err
 		}
 	}
