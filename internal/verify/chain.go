@@ -141,10 +141,9 @@ func (c *Client) OnChain(p *state.Policy, rule *format.Rule, size uint64, then, 
 	return nil
 }
 
-// Linked reports whether a link is on the chain, given a fresh read of the
-// directory's links from just before it. That, and not the result which others
-// vouched for, tells a writer whether its update was saved.
-func (c *Client) Linked(own *format.Link, claimed format.Status, links *state.Found) (bool, error) {
+// Linked checks the result of an update to a protected directory, which others
+// vouched for, against a fresh read of the links from just before its own.
+func (c *Client) Linked(own *format.Link, claimed format.Status, links *state.Found) error {
 	var h format.Hash
 	linked, ok := false, true
 	for i, l := range links.Links {
@@ -153,7 +152,7 @@ func (c *Client) Linked(own *format.Link, claimed format.Status, links *state.Fo
 		h = l.Hash()
 	}
 	if length, tip := tipOf(links); !ok || length >= own.Length && h != tip || linked != (claimed == format.OK) {
-		return false, c.falseState("the result of an update to a protected directory contradicts its chain")
+		return c.falseState("the result of an update to a protected directory contradicts its chain")
 	}
-	return linked, nil
+	return nil
 }

@@ -142,15 +142,21 @@ func forkAlarm(x *Clash) *Alarm {
 	return &Alarm{"the servers have shown this device and another one different histories: they have forked the file system", Evidence{Clash: x}}
 }
 
+// DropStaleFloor removes the first floor if an administrator has since chosen
+// a head to go on from, and reports whether it did.
+func (c *Client) DropStaleFloor() bool {
+	stale := c.Floors[0].Head.Generation < c.Head.Generation
+	if stale {
+		c.Floors = c.Floors[1:]
+	}
+	return stale
+}
+
 // PassFloor removes the first floor, given proof of what this client's history
 // was at the floor's size. The client's vector must be at least that new.
 // The proof is against head, which the client has accepted.
 func (c *Client) PassFloor(head *format.Checkpoint, p *proof.Prefix) error {
 	floor := &c.Floors[0]
-	if floor.Head.Generation < c.Head.Generation {
-		c.Floors = c.Floors[1:]
-		return nil
-	}
 	if p.Size != floor.Head.Header.Number+1 || p.Size > c.Standing.Size() || !p.Of(head.Head()) {
 		return badProof("a colleague's head is not shown to be in the history")
 	}

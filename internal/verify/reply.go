@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
@@ -329,4 +331,22 @@ func Archived(a *proof.Archived, head format.Head, size uint64, policy *state.Po
 		return nil, err
 	}
 	return look(s, queries)
+}
+
+// OldPolicy returns the version of a file system's policy that has a hash,
+// given its amendments from the genesis on.
+func OldPolicy(amendments []format.Amendment, fs, h format.Hash) (*state.Policy, error) {
+	last := slices.IndexFunc(amendments, func(a format.Amendment) bool { return a.Hash() == h })
+	if last < 0 {
+		return nil, badProof("no amendment leads to an old epoch's policy")
+	}
+	memory, err := NewMemory(fs, &amendments[0])
+	if err != nil {
+		return nil, err
+	}
+	p, err := memory.Policy.Amend(amendments[1 : last+1]...)
+	if err != nil {
+		return nil, badProof(err.Error())
+	}
+	return p, nil
 }

@@ -1,0 +1,64 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/durable"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+const alarmFile = "alarm"
+
+// An Alarm means that the servers were caught in a lie. It is kept on disk, and
+// the device does no more work until a person resolves it.
+type Alarm struct {
+	Reason   string
+	Path     string          // of the file with the evidence
+	Evidence verify.Evidence `json:"-"`
+}
+
+func (a *Alarm) Error() string        { return "alarm: " + a.Reason }
+func (a *Alarm) Is(target error) bool { return target == ErrTampering }
+
+func readAlarm(dir string) (*Alarm, error) {
+	path := filepath.Join(dir, alarmFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var a verify.Alarm
+	if codec.Decode(data, &a) != nil {
+		a = verify.Alarm{Reason: "an alarm was raised, and its evidence has since been damaged"}
+	}
+	return &Alarm{a.Reason, path, a.Evidence}, nil
+}
+
+// judge raises the alarm if err is one, and returns what callers should see.
+// d.mu is held.
+func (d *Device) judge(err error) error {
+	var found *verify.Alarm
+	if !errors.As(err, &found) {
+		return err
+	}
+	if d.fatal != nil {
+		return d.fatal
+	}
+	a := &Alarm{found.Reason, filepath.Join(d.config.Dir, alarmFile), found.Evidence}
+	if err := durable.WriteFile(a.Path, codec.Encode(found)); err != nil {
+		a.Reason += fmt.Sprintf(" (the evidence could not be saved: %v)", err)
+	}
+	d.config.Logger.Error("alarm", "reason", a.Reason, "evidence", a.Path)
+	d.die(a)
+	if d.config.OnAlarm != nil {
+		d.running.Go(func() { d.config.OnAlarm(a) })
+	}
+	return a
+}

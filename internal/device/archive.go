@@ -1,0 +1,259 @@
+package device
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const (
+	callTimeout = 1500 * time.Millisecond
+	archiveIdle = 10 * time.Second
+)
+
+// archive is the connection for questions that need no place in the order.
+type archive struct {
+	mu        sync.Mutex
+	caller    *wire.Caller
+	node      int
+	idle      *time.Timer
+	oldPolicy *state.Policy // the last that a read of the past needed
+}
+
+// drop closes a connection that has failed, or whichever there is if it is nil.
+func (a *archive) drop(caller *wire.Caller) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.caller != nil && (caller == nil || caller == a.caller) {
+		a.caller.Close()
+		a.idle.Stop()
+		a.caller = nil
+	}
+}
+
+// dial returns the connection. A new one goes to the session's node at first,
+// which remembers the states that it has just answered from.
+func (d *Device) dial(ctx context.Context, attempt int, timeout time.Duration) (*wire.Caller, error) {
+	a := &d.archive
+	d.mu.Lock()
+	if d.node == 0 {
+		d.node = 1 + mathrand.N(1<<20)
+	}
+	home, nodes, err := d.node, d.nodes(), d.fatal
+	d.mu.Unlock()
+	a.mu.Lock()
+	caller := a.caller
+	if caller != nil {
+		a.idle.Reset(archiveIdle + timeout)
+	} else if a.node++; attempt == 0 {
+		a.node = home
+	}
+	node := nodes[a.node%len(nodes)]
+	a.mu.Unlock()
+	if caller != nil || err != nil {
+		return caller, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stretch(silentFor, attempt))
+	defer cancel()
+	conn, err := d.config.Endpoint.Dial(ctx, node.Addr, node.Key, wire.Archive)
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.caller != nil {
+		conn.Close()
+		return a.caller, nil
+	}
+	made := wire.NewCaller(conn)
+	a.caller, a.idle = made, time.AfterFunc(archiveIdle+timeout, func() { a.drop(made) })
+	return made, nil
+}
+
+// call asks one node after another until check accepts an answer.
+func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.Kind, request codec.Value, check func(P) error) (P, error) {
+	var lie error
+	for attempt, liars, deniers := 0, 0, 0; ctx.Err() == nil; attempt++ {
+		result, timeout := P(new(T)), stretch(callTimeout, 2*attempt)
+		caller, err := d.dial(ctx, attempt, timeout)
+		if err == nil {
+			limit, cancel := context.WithTimeout(ctx, timeout)
+			err = caller.Call(limit, kind, request, result)
+			cancel()
+		}
+		if err == nil {
+			if err = check(result); err == nil {
+				return result, nil
+			}
+		}
+		d.mu.Lock()
+		fatal, nodes := d.fatal, len(d.nodes())
+		if isLie(err) {
+			d.config.Logger.Warn("a node's answer failed verification", "error", err)
+			lie, liars, d.badAnswers = err, liars+1, d.badAnswers+1
+		} else if errors.Is(err, wire.ErrNotEnrolled) {
+			deniers++
+		}
+		d.mu.Unlock()
+		if caller != nil && ctx.Err() == nil {
+			d.archive.drop(caller)
+		}
+		switch {
+		case fatal != nil:
+			return nil, fatal
+		case liars >= nodes:
+			return nil, tampering(lie)
+		case deniers >= min(nodes, 3):
+			return nil, ErrNotEnrolled
+		case attempt+1 >= min(nodes, 3):
+			pause(ctx, attempt+1)
+		}
+	}
+	return nil, noAnswer(ctx, lie)
+}
+
+// Grants returns the keys that a node holds for this device, unverified.
+func (d *Device) Grants(ctx context.Context) ([]format.Grant, error) {
+	grants, err := call(ctx, d, wire.CallGrants, nil, func(*wire.Grants) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return *grants, nil
+}
+
+// archived answers a read of an earlier state.
+func (d *Device) archived(ctx context.Context, r Read) (*Reading, error) {
+	d.mu.Lock()
+	head := d.v.Head.Head()
+	d.mu.Unlock()
+	if r.At > head.Size {
+		return nil, fmt.Errorf("this device has seen only %d epochs", head.Size)
+	}
+	reading := &Reading{Size: r.At}
+	_, err := call(ctx, d, wire.CallLook, &wire.Look{At: r.At, Head: head.Size, Queries: r.Queries}, func(a *proof.Archived) (err error) {
+		if reading.Policy, err = d.policyWith(ctx, a.Header.Policy); err == nil {
+			reading.Found, err = verify.Archived(a, head, r.At, reading.Policy, r.Queries)
+		}
+		return err
+	})
+	for i := 0; err == nil && i < len(r.Queries); i++ {
+		if rule := reading.Policy.Rule(r.Queries[i].Path); rule.Chain > 0 {
+			err = d.onChain(ctx, reading, rule, &reading.Found[i])
+		}
+	}
+	return reading, err
+}
+
+func (d *Device) onChain(ctx context.Context, reading *Reading, rule *format.Rule, then *state.Found) error {
+	var since uint32
+	if then.Tip != nil {
+		since = then.Tip.Length
+	}
+	links, err := d.linksSince(ctx, rule, since)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.judge(d.v.OnChain(reading.Policy, rule, reading.Size, then, links))
+}
+
+// linksSince reads a protected directory's links after the first since, up to a fresh tip.
+func (d *Device) linksSince(ctx context.Context, rule *format.Rule, since uint32) (*state.Found, error) {
+	var links []format.PlacedLink
+	for {
+		q := format.Query{Ask: format.Links, Path: rule.Path, Since: since + uint32(len(links)), Limit: format.MaxPage}
+		r, err := d.fresh(ctx, Read{Queries: []format.Query{q}})
+		if err != nil {
+			return nil, err
+		}
+		if r.Policy.Rules[rule.ID].Removed {
+			return nil, errors.New("the directory is no longer protected, so its earlier states cannot be checked")
+		}
+		f := &r.Found[0]
+		if links = append(links, f.Links...); !f.More {
+			f.Links = links
+			return f, nil
+		}
+	}
+}
+
+// policyWith returns the version of the policy that has a hash.
+func (d *Device) policyWith(ctx context.Context, h format.Hash) (*state.Policy, error) {
+	d.archive.mu.Lock()
+	now, old := d.Known(), d.archive.oldPolicy
+	d.archive.mu.Unlock()
+	if now.Hash == h {
+		return now, nil
+	}
+	if old != nil && old.Hash == h {
+		return old, nil
+	}
+	_, err := call(ctx, d, wire.CallPolicy, &wire.Range{To: now.Number + 1}, func(all *wire.Amendments) (err error) {
+		old, err = verify.OldPolicy(*all, now.FS, h)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.archive.mu.Lock()
+	defer d.archive.mu.Unlock()
+	d.archive.oldPolicy = old
+	return old, nil
+}
+
+// NodeStatus is what a node says of itself. Nothing verifies it.
+type NodeStatus struct {
+	wire.NodeStatus
+	Addr  string
+	State format.NodeState
+	Up    bool
+}
+
+// AskNode asks whoever is at addr. It needs no enrolment.
+func AskNode(ctx context.Context, addr string) (NodeStatus, error) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	conn, err := wire.NewEndpoint(format.NewPrivateKey(seed), nil).DialAny(ctx, addr, wire.Archive)
+	return askStatus(ctx, addr, conn, err)
+}
+
+func askStatus(ctx context.Context, addr string, conn *wire.Conn, err error) (NodeStatus, error) {
+	s := NodeStatus{Addr: addr}
+	if err == nil {
+		caller := wire.NewCaller(conn)
+		defer caller.Close()
+		err = caller.Call(ctx, wire.CallStatus, nil, &s.NodeStatus)
+	}
+	s.Up = err == nil
+	return s, err
+}
+
+// Nodes asks every node at once.
+func (d *Device) Nodes(ctx context.Context) []NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	nodes := d.nodes()
+	statuses := make([]NodeStatus, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			conn, err := d.config.Endpoint.Dial(ctx, n.Addr, n.Key, wire.Archive)
+			statuses[i], _ = askStatus(ctx, n.Addr, conn, err)
+			statuses[i].ID, statuses[i].State = n.ID, n.State
+		})
+	}
+	asking.Wait()
+	return statuses
+}

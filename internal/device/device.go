@@ -1,0 +1,325 @@
+// Package device runs one device's side of the protocol: it keeps the journal,
+// talks to a node and fails over, seals on time, vouches when asked, and holds
+// alarms. What to accept is left to package verify, and names and contents
+// reach it already encrypted.
+package device
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// The errors that callers tell apart.
+var (
+	ErrNoAnswer    = errors.New("the servers did not answer")
+	ErrMayApply    = errors.New("the update may still apply")
+	ErrTampering   = errors.New("tampering")
+	ErrNotSaved    = errors.New("the update was not saved")
+	ErrNoSpace     = errors.New("the servers have no space left")
+	ErrNotEnrolled = errors.New("this device is not enrolled, or has been revoked")
+	ErrClosed      = errors.New("the client is closed")
+)
+
+// Config describes a device.
+type Config struct {
+	Dir       string
+	Key       format.PrivateKey
+	FS        format.Hash
+	Nodes     []format.Node // to start from: the policy's take over
+	Endpoint  *wire.Endpoint
+	Window    int // updates in flight; the default is 64
+	NoVouches bool
+	OnAlarm   func(*Alarm)
+	Logger    *slog.Logger
+}
+
+// A Device is safe for concurrent use.
+type Device struct {
+	config    Config
+	ctx       context.Context // ends with Close
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+	journal   *journal
+	archive   archive
+	known     atomic.Pointer[state.Policy]
+	saveBytes atomic.Int64
+
+	// Each of these is held for as long as a few round trips.
+	starting, submitting, flooring turn
+	readSlots                      turn
+
+	mu        sync.Mutex
+	v         verify.Client
+	enrolled  bool          // the policy has confirmed v.Device
+	fatal     error         // an alarm, a journal that cannot be written, or ErrClosed
+	changed   chan struct{} // closed when something that callers wait for happens
+	reads     map[uint64]*readCall
+	lastRead  uint64
+	blocksDue map[uint64]chan []byte
+	pipeline
+	sealing
+	link
+}
+
+// A turn is a lock, or a few, that can be waited for with a context.
+type turn chan struct{}
+
+func (t turn) take(ctx context.Context) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	default:
+	}
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return noAnswer(ctx, nil)
+	}
+}
+
+func (t turn) give() { <-t }
+
+// Open reads a device's journal. It needs no server. The caller holds the lock
+// on the folder.
+func Open(c Config) (*Device, error) {
+	c.Window = min(cmp.Or(c.Window, 64), wire.MaxWindow-8)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	d := &Device{
+		config: c, reads: map[uint64]*readCall{},
+		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
+	}
+	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches}
+	alarm, err := readAlarm(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	var unsettled []*wire.Request
+	if d.journal, d.v.Memory, unsettled, err = openJournal(c.Dir); err != nil {
+		return nil, err
+	}
+	if alarm != nil {
+		d.fatal = alarm
+	}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.timer = time.AfterFunc(time.Hour, d.tend)
+	for i, r := range unsettled {
+		d.inFlight = append(d.inFlight, &flight{op: d.v.Pending[i], request: r})
+	}
+	if !d.v.Sealed() {
+		d.unsealedSince = time.Now().Add(-sealOverdue)
+	}
+	d.policyChanged()
+	return d, nil
+}
+
+// policyChanged is called with d.mu held.
+func (d *Device) policyChanged() {
+	p, key := d.v.Policy, d.config.Key.Public()
+	if d.known.Swap(p) == p || d.enrolled {
+		return
+	}
+	if i := slices.IndexFunc(p.Devices, func(e format.Device) bool { return e.Key == key }); i >= 0 {
+		d.v.Device, d.enrolled = format.DeviceID(i), true
+	}
+}
+
+// Known returns the policy at the accepted head, or nil before the first contact.
+func (d *Device) Known() *state.Policy { return d.known.Load() }
+
+// Policy returns the policy at the accepted head, and this device's place in
+// it. Only a device that has never worked needs a server for that.
+func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
+	for {
+		d.mu.Lock()
+		p, me, enrolled, err := d.v.Policy, d.v.Device, d.enrolled, d.fatal
+		d.mu.Unlock()
+		if err != nil || enrolled {
+			return p, me, err
+		}
+		if err := d.start(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// start fetches the genesis, and then follows the history until the policy
+// shows this device's key.
+func (d *Device) start(ctx context.Context) error {
+	if err := d.starting.take(ctx); err != nil {
+		return err
+	}
+	defer d.starting.give()
+	d.mu.Lock()
+	done := d.enrolled
+	d.mu.Unlock()
+	if done {
+		return nil
+	}
+	var memory verify.Memory
+	who, err := call(ctx, d, wire.CallWho, nil, func(w *wire.Who) (err error) {
+		memory, err = verify.NewMemory(d.config.FS, &w.Genesis)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	if d.v.Device = who.Device; d.v.Policy == nil {
+		memory.Floors = d.v.Floors
+		d.v.Memory = memory
+		d.policyChanged()
+	}
+	d.mu.Unlock()
+	if _, err := d.fresh(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.enrolled {
+		return ErrNotEnrolled
+	}
+	return nil
+}
+
+// nodes returns those to try.
+func (d *Device) nodes() []format.Node {
+	if p := d.Known(); p != nil && (p.Number > 0 || len(d.config.Nodes) == 0) {
+		if nodes := serving(p.Nodes); len(p.Nodes) >= len(d.config.Nodes) {
+			return nodes
+		}
+	}
+	return serving(d.config.Nodes)
+}
+
+func serving(nodes []format.Node) []format.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n format.Node) bool { return n.State == format.NodeRemoved })
+}
+
+// await waits, with d.mu held before and after, until done holds.
+func (d *Device) await(ctx context.Context, done func() bool) error {
+	for d.fatal == nil && !done() {
+		if ctx.Err() != nil {
+			return noAnswer(ctx, d.suspicion)
+		}
+		if d.changed == nil {
+			d.changed = make(chan struct{})
+		}
+		changed := d.changed
+		d.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		d.mu.Lock()
+	}
+	return d.fatal
+}
+
+func (d *Device) announce() {
+	if d.changed != nil {
+		close(d.changed)
+		d.changed = nil
+	}
+}
+
+// noAnswer is the error for a context that ended. If a false answer came in
+// place of a good one, that is no mere timeout.
+func noAnswer(ctx context.Context, lie error) error {
+	if lie != nil {
+		return tampering(lie)
+	}
+	return fmt.Errorf("%w: %w", ErrNoAnswer, context.Cause(ctx))
+}
+
+func tampering(lie error) error {
+	return fmt.Errorf("%w: no node gave a good answer: %w", ErrTampering, lie)
+}
+
+// die stops all work for good. d.mu is held.
+func (d *Device) die(err error) {
+	if d.fatal != nil {
+		return
+	}
+	d.fatal = err
+	d.failAll(err)
+	d.hangUp()
+	d.announce()
+}
+
+func nonce() (n [16]byte) {
+	rand.Read(n[:])
+	return n
+}
+
+// Close waits for updates under way and seals, as long as ctx allows, and stops.
+// What is unsettled stays in the journal for the next time.
+func (d *Device) Close(ctx context.Context) error {
+	d.mu.Lock()
+	var err error
+	if d.fatal == nil {
+		if err = d.await(ctx, func() bool { return !d.awaited() }); err == nil {
+			err = d.sealAll(ctx)
+		}
+		if d.fatal == nil {
+			d.record()
+		}
+	}
+	d.die(ErrClosed)
+	d.timer.Stop()
+	d.mu.Unlock()
+	d.stop()
+	d.archive.drop(nil)
+	d.running.Wait()
+	return errors.Join(err, d.journal.close())
+}
+
+// Status is how a device stands.
+type Status struct {
+	FS           format.Hash
+	User, Device string // empty before the first contact
+	Head         format.Head
+	Generation   uint32
+	Sealed       bool
+	Pending      int    // signed, and their outcome not yet known
+	Floors       int    // colleagues' notes that await the servers' proof
+	Node         string // the address in use, if connected
+	Alarm        *Alarm
+	// Since Open: nodes' answers that failed verification, and epochs replayed.
+	BadAnswers, Replayed uint64
+}
+
+// Status needs no server.
+func (d *Device) Status() Status {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := Status{
+		FS: d.config.FS, Sealed: d.v.Sealed(), Pending: len(d.v.Pending), Floors: len(d.v.Floors),
+		BadAnswers: d.badAnswers, Replayed: d.replayed, Generation: d.v.Head.Generation,
+	}
+	if d.enrolled {
+		me := d.v.Policy.Devices[d.v.Device]
+		s.User, s.Device, s.Head = d.v.Policy.Users[me.User].Name, me.Name, d.v.Head.Head()
+	}
+	if d.conn != nil {
+		s.Node = d.addr
+	}
+	errors.As(d.fatal, &s.Alarm)
+	return s
+}
+
+// SaveBytes returns the bytes of updates and of their share of replies, so far.
+func (d *Device) SaveBytes() int64 { return d.saveBytes.Load() }

@@ -1,0 +1,254 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A node is given up when it says nothing for silentFor, or answers nothing for
+// stalledFor. Each failure in a row adds as much again, up to maxStretch times,
+// so that a slow network or an overloaded cluster is not made worse.
+const (
+	silentFor  = 500 * time.Millisecond
+	stalledFor = 4 * time.Second
+	maxStretch = 8
+	maxBackoff = 250 * time.Millisecond
+)
+
+// link is the state of the session with a node.
+type link struct {
+	connecting bool // the goroutine that keeps a session is running
+	conn       *wire.Conn
+	addr       string
+	node       int // counts up through the nodes, from a random start
+	failures   int // sessions in a row that answered nothing
+
+	heard, answered time.Time
+	suspicion       error // the last false answer, until a good one comes
+	liars, deniers  int   // how many sessions in a row ended so
+
+	badAnswers, replayed uint64
+}
+
+func stretch(d time.Duration, failures int) time.Duration {
+	return d * time.Duration(min(1+failures/3, maxStretch))
+}
+
+func (d *Device) outstanding() bool { return len(d.reads)+len(d.inFlight) > 0 }
+
+// expect is called, with d.mu held, before a request is added.
+func (d *Device) expect(now time.Time) {
+	if !d.outstanding() {
+		d.heard, d.answered = now, now
+	}
+	d.arm(now.Add(silentFor / 2))
+	if !d.connecting {
+		d.connecting = true
+		d.running.Go(d.connect)
+	}
+}
+
+func (d *Device) hangUp() {
+	if d.conn != nil {
+		d.conn.Close()
+		d.conn = nil
+	}
+}
+
+// watch gives up a node that keeps the device waiting.
+func (d *Device) watch(now time.Time) {
+	if !d.outstanding() {
+		return
+	}
+	if now.Sub(d.heard) > stretch(silentFor, d.failures) || now.Sub(d.answered) > stretch(stalledFor, 3*d.failures) {
+		d.hangUp()
+	}
+	d.arm(now.Add(silentFor / 4))
+}
+
+// connect tries one node after another, for as long as there is work.
+func (d *Device) connect() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.node == 0 {
+		d.node = 1 + rand.N(1<<20)
+	}
+	for d.dropAbandoned(); d.fatal == nil && d.outstanding(); d.dropAbandoned() {
+		nodes, failures := d.nodes(), d.failures
+		node := nodes[d.node%len(nodes)]
+		d.mu.Unlock()
+		if failures >= min(len(nodes), 3) {
+			pause(d.ctx, failures)
+		}
+		err := d.session(node, failures)
+		d.mu.Lock()
+		d.hangUp()
+		d.sessionEnded(node, len(nodes), err)
+	}
+	d.connecting = false
+}
+
+func pause(ctx context.Context, failures int) {
+	limit := min(time.Duration(failures)*20*time.Millisecond, maxBackoff)
+	select {
+	case <-ctx.Done():
+	case <-time.After(limit/2 + rand.N(limit/2+1)):
+	}
+}
+
+func isLie(err error) bool {
+	return errors.Is(err, verify.ErrProof) || errors.Is(err, codec.ErrMalformed)
+}
+
+func (d *Device) sessionEnded(node format.Node, nodes int, err error) {
+	// Neighbours of a dead node would get all its clients, if all stepped by one.
+	if d.node++; d.failures == 0 && nodes > 2 && !isLie(err) {
+		d.node += rand.N(nodes - 1)
+	}
+	d.failures++
+	var refuse *wire.Refuse
+	switch {
+	case d.fatal != nil:
+	case isLie(err):
+		d.config.Logger.Warn("a node's answer failed verification", "node", node.Addr, "error", err)
+		d.suspicion, d.badAnswers = fmt.Errorf("%s: %w", node.Addr, err), d.badAnswers+1
+		if d.liars++; d.liars >= nodes {
+			d.liars = 0
+			d.failAll(tampering(d.suspicion))
+		}
+	case errors.As(err, &refuse) && refuse.Reason == wire.NotEnrolled:
+		if d.deniers++; d.deniers >= min(nodes, 3) {
+			d.deniers = 0
+			d.failAll(ErrNotEnrolled)
+		}
+	default:
+		d.config.Logger.Debug("changing nodes", "node", node.Addr, "error", err)
+	}
+}
+
+// session works with one node until that fails.
+func (d *Device) session(node format.Node, failures int) error {
+	ctx, cancel := context.WithTimeout(d.ctx, stretch(silentFor, failures))
+	conn, err := d.config.Endpoint.Dial(ctx, node.Addr, node.Key, wire.Session)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+
+	d.mu.Lock()
+	hello := wire.Hello{FS: d.config.FS, Head: d.v.Head.Head(), Standing: d.v.Standing.Size(), NoVouches: d.v.NoVouches}
+	if err = d.fatal; err == nil {
+		err = conn.Send(wire.KindHello, &hello) // first on a new socket, so it cannot block
+	}
+	if err == nil {
+		now := time.Now()
+		d.conn, d.addr, d.heard, d.answered, d.sent = conn, node.Addr, now, now, 0
+		d.resendReads(conn)
+		d.push()
+	}
+	d.mu.Unlock()
+
+	for err == nil {
+		kind, body, err := conn.Recv()
+		if err == nil {
+			err = d.receive(conn, kind, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (d *Device) receive(conn *wire.Conn, kind wire.Kind, body []byte) error {
+	switch kind {
+	case wire.KindReply:
+		var reply wire.Reply
+		if err := codec.Decode(body, &reply); err != nil {
+			return err
+		}
+		vouch, err := d.accept(&reply, len(body))
+		if vouch != nil {
+			return conn.Send(wire.KindVouch, vouch)
+		}
+		return err
+	case wire.KindBlock:
+		var block wire.Block
+		err := codec.Decode(body, &block)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.deliverBlock(&block)
+		return err
+	case wire.KindBeat:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.heard = time.Now()
+		return nil
+	case wire.KindDiverged:
+		var divergence proof.Divergence
+		if err := codec.Decode(body, &divergence); err != nil {
+			return err
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.judge(d.v.Diverged(&d.v.Head, &divergence))
+	case wire.KindRefuse:
+		refuse := new(wire.Refuse)
+		if err := codec.Decode(body, refuse); err != nil {
+			return err
+		}
+		return refuse
+	}
+	return fmt.Errorf("%w: a frame of unknown kind %d", codec.ErrMalformed, kind)
+}
+
+// accept verifies a reply and hands out what it answers.
+func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fatal != nil {
+		return nil, d.fatal
+	}
+	accepted, err := d.v.Accept(&reply.Reply)
+	if err != nil {
+		return nil, d.judge(err)
+	}
+	now := time.Now()
+	d.policyChanged()
+	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
+	answers := len(accepted.Reads) + len(accepted.Saves)
+	if answers > 0 || accepted.Restored {
+		d.failures, d.liars, d.deniers, d.suspicion, d.answered = 0, 0, 0, nil, now
+	} else if len(reply.Epochs) > 0 && d.v.NoVouches || len(reply.Epochs) > 16 || size > 1<<20 {
+		d.answered = now // a long replay is progress too
+	}
+	if len(accepted.Saves) > 0 || accepted.Restored {
+		d.settle(&accepted, reply, size)
+	}
+	d.deliver(accepted.Reads, reply.Blocks)
+	return accepted.Vouch, nil
+}
+
+// failAll ends the wait of every caller. Counted structures stay pending: they
+// are signed, and only a server's answer can settle them.
+func (d *Device) failAll(err error) {
+	for _, r := range d.reads {
+		r.fail(err)
+	}
+	for _, f := range d.inFlight {
+		f.update.finish(Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply))
+	}
+	d.failSlow(err)
+	d.failed, d.failure = d.failed+1, err
+	d.announce()
+}

@@ -1,0 +1,186 @@
+package device
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+const (
+	noteBegin = "BEGIN FORKGUARD NOTE 1"
+	noteEnd   = "END FORKGUARD NOTE"
+)
+
+// FormatNote returns a note as text.
+func FormatNote(n *verify.Note) string {
+	var b strings.Builder
+	b.WriteString("-----" + noteBegin + "-----\n")
+	for line := range slices.Chunk([]byte(base64.RawStdEncoding.EncodeToString(codec.Encode(n))), 64) {
+		b.Write(line)
+		b.WriteByte('\n')
+	}
+	b.WriteString("-----" + noteEnd + "-----\n")
+	return b.String()
+}
+
+// ParseNote finds a note in text, however it was wrapped, indented or quoted on
+// the way. It does not verify it.
+func ParseNote(text string) (*verify.Note, error) {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+	squeeze := func(s string) string {
+		return strings.Map(func(r rune) rune {
+			if strings.ContainsRune(alphabet, r) {
+				return r
+			}
+			return -1
+		}, s)
+	}
+	_, text, begins := strings.Cut(squeeze(text), squeeze(noteBegin))
+	text, _, ends := strings.Cut(text, squeeze(noteEnd))
+	data, err := base64.RawStdEncoding.Strict().DecodeString(text)
+	n := new(verify.Note)
+	if !begins || !ends || err != nil || codec.Decode(data, n) != nil {
+		return nil, fmt.Errorf("%w: it is damaged, cut short or no note at all", verify.ErrBadNote)
+	}
+	return n, nil
+}
+
+// Note returns the device's note. It seals first, if the servers answer in time.
+func (d *Device) Note(ctx context.Context) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sealAll(ctx) // if that fails, the note says so
+	return FormatNote(d.v.Note(d.config.FS))
+}
+
+// Compare judges a colleague's note. Forked comes with the *Alarm. Servers are
+// only asked if the notes alone prove nothing, and only until ctx ends.
+func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, error) {
+	theirs, err := ParseNote(text)
+	if err != nil {
+		return verify.Unproven, err
+	}
+	verdict, err := d.compare(ctx, theirs)
+	if errors.Is(err, verify.ErrUnknownNode) || errors.Is(err, verify.ErrStaleNote) {
+		// It may be this device that is behind.
+		if _, readErr := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); readErr == nil {
+			verdict, err = d.compare(ctx, theirs)
+		}
+	}
+	if err == nil && verdict == verify.Unproven {
+		verdict, err = d.prove(ctx)
+	}
+	if alarm := new(Alarm); errors.As(err, &alarm) {
+		verdict = verify.Forked
+	}
+	return verdict, err
+}
+
+func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdict, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	nodes := d.config.Nodes
+	if p := d.v.Policy; p != nil && len(p.Nodes) >= len(nodes) {
+		nodes = p.Nodes
+	}
+	verdict, err := d.v.Compare(d.config.FS, nodes, theirs)
+	if err != nil || d.fatal != nil {
+		return verdict, errors.Join(d.judge(err), d.fatal)
+	}
+	if verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
+		verdict, err = d.v.Compare(d.config.FS, nodes, theirs)
+	}
+	if err != nil {
+		return verdict, d.judge(err)
+	}
+	if err := d.write(&entry{Floors: (*floors)(&d.v.Floors)}); err != nil {
+		return verdict, err
+	}
+	return verdict, d.journal.sync()
+}
+
+// prove asks the servers to show that every floor is on this history.
+func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
+	_, _, err := d.Policy(ctx)
+	if err == nil {
+		d.mu.Lock()
+		err = d.passFloors(ctx)
+		d.mu.Unlock()
+	}
+	if err == nil {
+		return verify.Consistent, nil
+	}
+	if errors.Is(err, ErrNoAnswer) {
+		err = nil
+	}
+	return verify.Unproven, err
+}
+
+// passFloors makes sure that the history extends each colleague's head. d.mu is
+// held before and after.
+func (d *Device) passFloors(ctx context.Context) error {
+	d.mu.Unlock()
+	err := d.flooring.take(ctx)
+	if d.mu.Lock(); err != nil {
+		return err
+	}
+	defer d.flooring.give()
+	for len(d.v.Floors) > 0 && d.fatal == nil {
+		if err := d.passFloor(ctx); err != nil {
+			return err
+		}
+		d.write(&entry{Floors: (*floors)(&d.v.Floors)})
+	}
+	return d.fatal
+}
+
+func (d *Device) passFloor(ctx context.Context) error {
+	floor := d.v.Floors[0].Head
+	size := floor.Header.Number + 1
+	if d.v.Standing.Size() < size {
+		// A new seal brings a fresh head, and its vector.
+		f, err := d.count(format.Structure{Op: format.OpSeal}, &Draft{})
+		if err == nil {
+			err = d.awaitSeals(ctx, func() bool { return f.settled })
+		}
+		if err != nil || f.saved.Size == 0 {
+			return err
+		}
+	}
+	if d.v.DropStaleFloor() {
+		return nil
+	}
+	head := d.v.Head
+	d.mu.Unlock()
+	defer d.mu.Lock()
+	judged := func(check func() error) error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.judge(check())
+	}
+	if head.Header.Number+1 >= size {
+		_, err := call(ctx, d, wire.CallPrefix, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Prefix) error {
+			return judged(func() error { return d.v.PassFloor(&head, p) })
+		})
+		return err
+	}
+	// A fresh head is shorter than one that was signed before: what is left to
+	// get is the evidence.
+	probe := floor.Head()
+	_, err := call(ctx, d, wire.CallProbe, &probe, func(v *proof.Divergence) error {
+		return judged(func() error { return d.v.Diverged(&floor, v) })
+	})
+	if errors.Is(err, ErrNoAnswer) {
+		err = fmt.Errorf("%w: the servers' newest head is older than one that they signed for a colleague", ErrTampering)
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A block that is this much later than its read's answer is not waited for.
+const blockPatience = 100 * time.Millisecond
+
+// A Read is some queries, answered at one head.
+type Read struct {
+	Queries []format.Query
+	At      uint64 // 0 for a fresh read, or a size of history that the head covers
+	// Fetch asks for the only block of the first query's file, if it is small
+	// and not the one named by Cached.
+	Fetch  bool
+	Cached format.Hash
+}
+
+// A Reading is a verified answer.
+type Reading struct {
+	Size   uint64        // of the history that it holds for
+	Policy *state.Policy // at that size
+	Found  []state.Found // one for each query
+	Block  []byte        // nil if it did not come
+}
+
+type readCall struct {
+	request wire.Request
+	done    chan struct{}
+	block   chan []byte // made if the block is to follow
+
+	// Guarded by the device's mutex, and fixed once done is closed.
+	reading   Reading
+	again     bool
+	err       error
+	finished  bool
+	abandoned bool
+}
+
+func (r *readCall) fail(err error) {
+	if r.abandoned = true; !r.finished {
+		r.finished, r.err = true, err
+		close(r.done)
+	}
+}
+
+// Read answers queries.
+func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
+	if len(r.Queries) == 0 || len(r.Queries) > format.MaxQueries/2 {
+		return nil, errors.New("a read holds no queries, or too many")
+	}
+	if _, _, err := d.Policy(ctx); err != nil {
+		return nil, err
+	}
+	if r.At > 0 {
+		return d.archived(ctx, r)
+	}
+	return d.fresh(ctx, r)
+}
+
+func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
+	for {
+		call, err := d.ask(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		if call.again {
+			continue
+		}
+		reading := &call.reading
+		reading.Found = reading.Found[:len(r.Queries)]
+		if call.block != nil {
+			select {
+			case reading.Block = <-call.block:
+			case <-time.After(blockPatience):
+			case <-ctx.Done():
+			}
+			d.mu.Lock()
+			delete(d.blocksDue, call.request.ID)
+			d.mu.Unlock()
+		}
+		if reading.Block != nil && format.BlockHash(reading.Block) != reading.Found[0].Entry.Content.Root {
+			d.config.Logger.Warn("a node sent a block that does not match its hash")
+			reading.Block = nil
+		}
+		return reading, d.finish(ctx)
+	}
+}
+
+// ask sends one read and waits for its answer.
+func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
+	if err := d.readSlots.take(ctx); err != nil {
+		return nil, err
+	}
+	n := nonce()
+	d.mu.Lock()
+	sign := d.v.Signer(n, r.Queries)
+	d.mu.Unlock()
+	op := sign()
+	call := &readCall{done: make(chan struct{})}
+	call.request = wire.Request{Structure: op.Structure, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
+
+	d.mu.Lock()
+	if err := d.fatal; err != nil {
+		d.mu.Unlock()
+		d.readSlots.give()
+		return nil, err
+	}
+	d.expect(time.Now())
+	d.lastRead++
+	call.request.ID, d.reads[d.lastRead] = d.lastRead, call
+	d.v.Expect(d.lastRead, op)
+	conn := d.conn
+	d.mu.Unlock()
+	if conn != nil {
+		conn.Send(wire.KindRequest, &call.request) // if it fails, the next session sends it
+	}
+
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		call.fail(noAnswer(ctx, d.suspicion))
+	}
+	return call, call.err
+}
+
+// resendReads sends a new node the reads that the last one left unanswered.
+func (d *Device) resendReads(conn *wire.Conn) {
+	var requests []*wire.Request
+	for _, r := range d.reads {
+		requests = append(requests, &r.request)
+	}
+	d.running.Go(func() {
+		for _, r := range requests {
+			conn.Send(wire.KindRequest, r)
+		}
+	})
+}
+
+// dropAbandoned forgets the reads that nobody waits for. It is called between
+// sessions, when no answer to them can be on its way.
+func (d *Device) dropAbandoned() {
+	for id, r := range d.reads {
+		if r.abandoned {
+			delete(d.reads, id)
+			d.v.Forget(id)
+			d.readSlots.give()
+		}
+	}
+}
+
+func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
+	for _, result := range results {
+		r := d.reads[result.ID]
+		if r == nil {
+			continue // answered twice in one reply
+		}
+		delete(d.reads, result.ID)
+		d.readSlots.give()
+		if r.finished {
+			continue
+		}
+		r.reading, r.again = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found}, result.Again
+		if i := slices.IndexFunc(blocks, func(b wire.Block) bool { return b.ID == result.ID }); i >= 0 {
+			r.reading.Block = blocks[i].Data
+		} else if !r.again && r.request.Wants(&result.Found[0].Entry) {
+			if r.block = make(chan []byte, 1); d.blocksDue == nil {
+				d.blocksDue = map[uint64]chan []byte{}
+			}
+			d.blocksDue[result.ID] = r.block
+		}
+		r.finished = true
+		close(r.done)
+	}
+}
+
+func (d *Device) deliverBlock(b *wire.Block) {
+	if due := d.blocksDue[b.ID]; due != nil {
+		delete(d.blocksDue, b.ID)
+		due <- b.Data
+	}
+}

@@ -1,0 +1,298 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A Draft is an update, or an amendment, before it is signed.
+type Draft struct {
+	Changes []format.Change
+	Blocks  [][]byte // travel with it; any others must be stored already
+
+	Edits  *format.Edits
+	Grants []format.Grant
+
+	size int
+}
+
+// Saved is the verified outcome of an update. A refusal is an outcome too.
+type Saved struct {
+	Result format.Result
+	Size   uint64       // of the history that ends with its epoch
+	Place  uint64       // its place in the one order of all updates
+	First  format.Stamp // that of its first change
+}
+
+// A Pending is an update that has its place in the device's order. Its caller
+// must Wait for it: if it is void, no later update is taken until then.
+type Pending struct {
+	device *Device
+	build  func(*state.Policy) (Draft, error)
+	draft  Draft
+	policy *state.Policy // that draft was made for
+	number uint64
+
+	done     chan struct{}
+	finished bool
+	saved    Saved
+	err      error
+	seen     atomic.Bool // a call of Wait has returned
+}
+
+func (p *Pending) finish(saved Saved, err error) {
+	if p != nil && !p.finished {
+		p.finished, p.saved, p.err = true, saved, err
+		close(p.done)
+	}
+}
+
+// A flight is a counted structure that is signed, in the journal, and unsettled.
+type flight struct {
+	op      *verify.Op
+	request *wire.Request
+	size    int
+	signed  time.Time // zero if an earlier run signed it
+	update  *Pending  // nil for a seal, and in the slow lane
+
+	settled bool
+	saved   Saved
+	full    bool
+}
+
+// The pipeline is the device's updates, in order.
+type pipeline struct {
+	inFlight  []*flight // parallel to v.Pending
+	sent      int       // how many of them the present session has been sent
+	pushing   bool
+	submitted uint64
+
+	slow       []*Pending // see slow.go
+	slowBusy   bool
+	slowSigned bool       // its first update is signed, and the outcome not yet known
+	unseen     []*Pending // void, and their callers do not know yet
+
+	// failed counts the times that every caller was given up on, with failure.
+	failed  int
+	failure error
+}
+
+var errAfterVoid = fmt.Errorf("%w, because an earlier one was not", ErrNotSaved)
+
+// Submit gives an update its place in the device's order. build is called
+// again if the policy changes before the update is applied.
+func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, error)) (*Pending, error) {
+	if err := d.submitting.take(ctx); err != nil {
+		return nil, err
+	}
+	defer d.submitting.give()
+	policy, _, err := d.Policy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pending{device: d, build: build, policy: policy, done: make(chan struct{})}
+	if p.draft, err = build(policy); err != nil {
+		return nil, err
+	}
+	if err := p.draft.check(); err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.await(ctx, func() bool { return len(d.inFlight)+len(d.slow) < d.config.Window && d.heldBytes() < wire.MaxRequest }); err != nil {
+		return nil, err
+	}
+	if d.unseen = slices.DeleteFunc(d.unseen, func(p *Pending) bool { return p.seen.Load() }); len(d.unseen) > 0 {
+		return nil, errAfterVoid
+	}
+	d.submitted++
+	if p.number = d.submitted; len(d.slow) > 0 || p.draft.Edits != nil || protectedBy(policy, p.draft.Changes) != nil {
+		d.goSlow(p)
+		return p, nil
+	}
+	f, err := d.count(p.draft.structure(policy), &p.draft)
+	if err != nil {
+		return nil, err
+	}
+	f.update = p
+	return p, nil
+}
+
+func (d *Device) heldBytes() (n int) {
+	for _, f := range d.inFlight {
+		n += f.size
+	}
+	return n
+}
+
+// check keeps out of the journal what no node would take, and would block it.
+func (t *Draft) check() error {
+	r := wire.Request{Structure: format.Structure{Op: format.OpUpdate, Update: format.Update{Changes: t.Changes}}, Blocks: t.Blocks}
+	if t.Edits != nil {
+		r = wire.Request{Structure: format.Structure{Op: format.OpAmend, Amendment: &format.Amendment{Edits: *t.Edits}}, Grants: t.Grants}
+	}
+	data := codec.Encode(&r)
+	if t.size = len(data); t.size > wire.MaxRequest-64<<10 || codec.Decode(data, new(wire.Request)) != nil {
+		return errors.New("the update is too large")
+	}
+	return nil
+}
+
+func (t *Draft) structure(p *state.Policy) format.Structure {
+	return format.Structure{Op: format.OpUpdate, Update: format.Update{Time: time.Now().UnixNano(), Secrecy: p.Secrecy, Changes: t.Changes}}
+}
+
+// count signs a structure, journals it and has it sent. d.mu is held.
+func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
+	now := time.Now()
+	d.expect(now)
+	s.Nonce = nonce()
+	op := d.v.Count(s)
+	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}
+	d.inFlight = append(d.inFlight, f)
+	if err := d.write(&entry{Signed: []wire.Request{*f.request}}); err != nil {
+		return nil, err
+	}
+	d.push()
+	return f, nil
+}
+
+// push sends, in order and in the background, what the session has not had.
+// Nothing leaves before it is on disk, or a crash could make the device sign
+// two structures with one counter.
+func (d *Device) push() {
+	if d.pushing || d.conn == nil || d.sent == len(d.inFlight) {
+		return
+	}
+	d.pushing = true
+	d.running.Go(func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for d.conn != nil && d.sent < len(d.inFlight) {
+			conn, flights := d.conn, d.inFlight[d.sent:]
+			d.sent = len(d.inFlight)
+			d.mu.Unlock()
+			err := d.journal.sync()
+			for i := 0; err == nil && i < len(flights); i++ {
+				conn.Send(wire.KindRequest, flights[i].request) // if it fails, the next session sends it
+			}
+			d.mu.Lock()
+			d.journalFailed(err)
+		}
+		d.pushing = false
+	})
+}
+
+// settle takes the outcomes of counted structures. d.mu is held.
+func (d *Device) settle(a *verify.Accepted, reply *wire.Reply, size int) {
+	for _, block := range reply.Blocks {
+		size -= len(block.Data)
+	}
+	share := (size - len(reply.Files)) / max(len(a.Saves)+len(a.Reads), 1)
+	settled := d.inFlight[:len(a.Saves)]
+	d.inFlight, d.sent = d.inFlight[len(a.Saves):], max(d.sent-len(a.Saves), 0)
+	var dropped []*flight
+	if a.Restored {
+		dropped, d.inFlight, d.sent = d.inFlight, nil, 0
+	}
+	defer d.announce()
+	d.write(&entry{Standing: &d.v.Standing, Dropped: a.Restored})
+	for i, f := range settled {
+		r := a.Saves[i]
+		f.settled, f.full = true, reply.Full
+		f.saved = Saved{r.Result, r.Epoch + 1, r.Epoch<<24 | uint64(r.Place), format.NewStamp(f.op.Device, f.op.Counter, 0)}
+		if d.acknowledged(f); f.op.Op != format.OpSeal {
+			d.saveBytes.Add(int64(f.size + share + framing))
+			d.conclude(f)
+		}
+	}
+	if a.Restored {
+		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
+	}
+	for _, f := range dropped {
+		f.settled, f.saved.Result.Status = true, format.Void
+		if f.op.Op != format.OpSeal {
+			d.notSaved(f, fmt.Errorf("%w: another copy of this device has used its counter", ErrNotSaved))
+		}
+	}
+}
+
+// framing is what a save costs beyond its draft and its reply: counters, view,
+// frame headers and TLS.
+const framing = 70
+
+func (d *Device) conclude(f *flight) {
+	p := f.update
+	switch status := f.saved.Result.Status; {
+	case status == format.Void && p != nil && !p.finished && (f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p)):
+		d.goSlow(p)
+	case status == format.Void:
+		d.notSaved(f, voidError(f))
+	case status == format.StaleLink && p != nil && !p.finished:
+		d.goSlow(p) // its directory has just been protected
+	default:
+		p.finish(f.saved, nil)
+	}
+}
+
+func voidError(f *flight) error {
+	if f.full {
+		return fmt.Errorf("%w: %w", ErrNotSaved, ErrNoSpace)
+	}
+	return fmt.Errorf("%w: the servers ordered it as void", ErrNotSaved)
+}
+
+// notSaved fails an update, and with it all that were submitted after it.
+func (d *Device) notSaved(f *flight, err error) {
+	if f.signed.IsZero() {
+		d.config.Logger.Warn("an update from an earlier run was not saved", "error", err)
+	}
+	if p := f.update; p != nil {
+		p.finish(Saved{}, err)
+		d.unseen = append(d.unseen, p)
+		d.failSlow(errAfterVoid)
+	}
+}
+
+// awaited reports whether any caller may yet ask for an update's outcome.
+func (d *Device) awaited() bool {
+	wanted := func(p *Pending) bool { return p != nil && !p.finished && !p.seen.Load() }
+	return slices.ContainsFunc(d.slow, wanted) || slices.ContainsFunc(d.inFlight, func(f *flight) bool { return wanted(f.update) })
+}
+
+// Wait returns the update's outcome, once that is on the device's disk.
+func (p *Pending) Wait(ctx context.Context) (Saved, error) {
+	d := p.device
+	defer p.seen.Store(true)
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		d.mu.Lock()
+		finished, lie := p.finished, d.suspicion
+		d.mu.Unlock()
+		if !finished {
+			return Saved{}, fmt.Errorf("%w; %w", noAnswer(ctx, lie), ErrMayApply)
+		}
+	}
+	if p.err != nil {
+		return Saved{}, p.err
+	}
+	err := d.finish(ctx)
+	if err == nil {
+		err = d.journal.sync()
+	}
+	if err != nil {
+		return Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply)
+	}
+	return p.saved, nil
+}

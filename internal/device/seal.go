@@ -1,0 +1,164 @@
+package device
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+const (
+	// A seal is sent a little before it is due, so that it is rarely waited for.
+	sealAfter   = 1700 * time.Millisecond
+	sealOverdue = 2 * time.Second
+	// Heads that only reads have seen are forced to disk this often.
+	syncEvery = time.Second
+)
+
+// sealing is what the device does by the clock.
+type sealing struct {
+	unsealedSince time.Time // when the oldest unsealed operation finished, or zero
+	noting        int       // callers that want all operations sealed
+	unrecorded    bool      // the memory has moved since the journal's last entry
+	unsynced      time.Time // when the journal was first left unsynced, or zero
+
+	timer *time.Timer
+	due   time.Time
+}
+
+// arm has tend called no later than at.
+func (d *Device) arm(at time.Time) {
+	if d.due.IsZero() || at.Before(d.due) {
+		d.due = at
+		d.timer.Reset(time.Until(at))
+	}
+}
+
+func (d *Device) tend() {
+	now := time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.due = (time.Time{}); d.fatal != nil {
+		return
+	}
+	d.watch(now)
+	if !d.unsealedSince.IsZero() {
+		if due := d.unsealedSince.Add(sealAfter); now.Before(due) {
+			d.arm(due)
+		} else {
+			d.sealSoon()
+		}
+	}
+	if !d.unsynced.IsZero() {
+		if due := d.unsynced.Add(syncEvery * 9 / 10); now.Before(due) {
+			d.arm(due)
+			return
+		}
+		d.unsynced = time.Time{}
+		d.mu.Unlock()
+		err := d.journal.sync()
+		d.mu.Lock()
+		d.journalFailed(err)
+	}
+}
+
+// sealSoon sends a seal, unless a structure that will do is on its way.
+func (d *Device) sealSoon() {
+	covers := func(f *flight) bool { return !f.signed.Before(d.unsealedSince) && f.op.View.Size > d.v.Covered }
+	if d.enrolled && d.fatal == nil && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
+		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure is in d.fatal
+	}
+}
+
+// acknowledged notes that all which finished before f was signed is sealed.
+func (d *Device) acknowledged(f *flight) {
+	if d.v.Sealed() {
+		d.unsealedSince = time.Time{}
+		return
+	}
+	if f.signed.After(d.unsealedSince) {
+		d.unsealedSince = f.signed.Add(1)
+	}
+	d.arm(d.unsealedSince.Add(sealAfter))
+}
+
+// awaitSeals waits until done holds, sealing as needed, and gives up if the
+// nodes' answers are false. d.mu is held.
+func (d *Device) awaitSeals(ctx context.Context, done func() bool) error {
+	failed := d.failed
+	err := d.await(ctx, func() bool {
+		if done() || d.failed != failed {
+			return true
+		}
+		if d.sealSoon(); d.outstanding() {
+			d.expect(time.Now()) // it may be an earlier run's
+		}
+		return false
+	})
+	if err == nil && !done() {
+		return d.failure
+	}
+	return err
+}
+
+// sealAll seals every finished operation, and lets no more finish meanwhile.
+func (d *Device) sealAll(ctx context.Context) error {
+	d.noting++
+	defer d.announce()
+	defer func() { d.noting-- }()
+	return d.awaitSeals(ctx, func() bool { return d.v.Sealed() || !d.enrolled })
+}
+
+// finish is called before an operation's result is given out. It waits for
+// what must come first, and writes down the head.
+func (d *Device) finish(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free := func() bool {
+		return !d.enrolled || d.noting == 0 && (d.unsealedSince.IsZero() || time.Since(d.unsealedSince) < sealOverdue)
+	}
+	for {
+		if err := d.awaitSeals(ctx, free); err != nil {
+			return err
+		}
+		if len(d.v.Floors) == 0 || !d.enrolled {
+			break
+		}
+		if err := d.passFloors(ctx); err != nil {
+			return err
+		}
+	}
+	before := d.v.Finished
+	if d.v.Finish(); d.unsealedSince.IsZero() && !d.v.Sealed() {
+		d.unsealedSince = time.Now()
+		d.arm(d.unsealedSince.Add(sealAfter))
+	}
+	d.unrecorded = d.unrecorded || d.v.Finished != before
+	return d.record()
+}
+
+func (d *Device) record() error {
+	if !d.unrecorded {
+		return nil
+	}
+	return d.write(new(entry))
+}
+
+// write adds an entry to the journal, with the present head. d.mu is held.
+func (d *Device) write(e *entry) error {
+	d.journalFailed(d.journal.write(e, &d.v.Memory, d.inFlight))
+	if d.unrecorded = false; d.unsynced.IsZero() {
+		d.unsynced = time.Now()
+		d.arm(d.unsynced.Add(syncEvery * 9 / 10))
+	}
+	return d.fatal
+}
+
+// journalFailed stops the device: one that cannot remember must not go on.
+func (d *Device) journalFailed(err error) {
+	if err != nil {
+		d.die(fmt.Errorf("cannot write the journal: %w", err))
+	}
+}

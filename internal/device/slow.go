@@ -1,0 +1,207 @@
+package device
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// The slow lane takes the updates that cannot be pipelined, and all that follow
+// them, one at a time: amendments and updates to protected directories, which
+// name the exact state that they follow and are made again if it has moved, and
+// updates that were void because keys changed under them.
+
+// goSlow is called with d.mu held.
+func (d *Device) goSlow(p *Pending) {
+	i, _ := slices.BinarySearchFunc(d.slow, p.number, func(q *Pending, n uint64) int { return cmp.Compare(q.number, n) })
+	if d.slow = slices.Insert(d.slow, i, p); !d.slowBusy {
+		d.slowBusy = true
+		d.running.Go(d.runSlow)
+	}
+}
+
+// redoing reports whether an update before p is to be made again.
+func (d *Device) redoing(p *Pending) bool { return len(d.slow) > 0 && d.slow[0].number < p.number }
+
+func (d *Device) failSlow(err error) {
+	for i, p := range d.slow {
+		if i == 0 && d.slowSigned {
+			p.finish(Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply))
+		}
+		p.finish(Saved{}, err)
+	}
+}
+
+func (d *Device) runSlow() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isUpdate := func(f *flight) bool { return f.op.Op != format.OpSeal }
+	for len(d.slow) > 0 {
+		err := d.await(d.ctx, func() bool { return !slices.ContainsFunc(d.inFlight, isUpdate) })
+		p, saved := d.slow[0], Saved{}
+		if err == nil && !p.finished {
+			d.mu.Unlock()
+			saved, err = d.attempt(p)
+			d.mu.Lock()
+		}
+		if err != nil && d.slowSigned {
+			err = fmt.Errorf("%w; %w", err, ErrMayApply)
+		}
+		if d.slowSigned = false; errors.Is(err, errAgain) {
+			continue
+		}
+		p.finish(saved, err)
+		d.slow = d.slow[1:]
+		if errors.Is(err, ErrNotSaved) {
+			d.unseen = append(d.unseen, p)
+			d.failSlow(errAfterVoid)
+		}
+		d.announce()
+	}
+	d.slowBusy = false
+}
+
+var errAgain = errors.New("the update must be made again")
+
+// attempt makes an update for the state as it is now, and sees it through.
+func (d *Device) attempt(p *Pending) (saved Saved, err error) {
+	if policy := d.Known(); policy != p.policy {
+		if p.draft, err = p.build(policy); err != nil {
+			return saved, err
+		}
+		if p.policy, err = policy, p.draft.check(); err != nil {
+			return saved, err
+		}
+	}
+	d.mu.Lock()
+	me, counter := d.v.Device, d.v.NextCounter()
+	d.mu.Unlock()
+	s, rule := p.draft.structure(p.policy), protectedBy(p.policy, p.draft.Changes)
+	switch {
+	case p.draft.Edits != nil:
+		s, err = d.amendment(p.policy, me, *p.draft.Edits)
+	case rule != nil:
+		s.Update.Link, saved, err = d.rehearse(p.policy, rule, s.Update, format.NewStamp(me, counter, 0))
+	}
+	if err != nil || saved.Size > 0 {
+		return saved, err
+	}
+	f, err := d.fly(s, p, counter)
+	if err != nil {
+		return saved, err
+	}
+	status := f.saved.Result.Status
+	if s.Update.Link != nil {
+		if err := d.confirm(rule, s.Update.Link, status); err != nil {
+			return saved, err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.slowSigned = false
+	switch {
+	case status == format.StaleLink && (s.Update.Link != nil || s.Op == format.OpAmend || d.v.Policy != p.policy),
+		status == format.Conflict && s.Op == format.OpAmend,
+		status == format.Void && s.Op == format.OpUpdate && s.Update.Secrecy != d.v.Policy.Secrecy:
+		return saved, errAgain
+	case status == format.Void:
+		return saved, voidError(f)
+	}
+	return f.saved, nil
+}
+
+// fly signs s and waits for its outcome. A link is only good for the counter
+// that it was rehearsed with, which a seal may have taken since.
+func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fatal != nil {
+		return nil, d.fatal
+	}
+	if p.finished || s.Update.Link != nil && d.v.NextCounter() != counter {
+		return nil, errAgain
+	}
+	f, err := d.count(s, &p.draft)
+	if err != nil {
+		return nil, err
+	}
+	d.slowSigned = true
+	return f, d.await(d.ctx, func() bool { return f.settled })
+}
+
+// protectedBy returns the rule of the protected directory that changes write in.
+func protectedBy(p *state.Policy, changes []format.Change) *format.Rule {
+	for i := range changes {
+		if c := &changes[i]; len(c.Path) > 0 && c.Action != format.Check {
+			if rule := p.Rule(c.Path[:len(c.Path)-1]); rule.Chain > 0 {
+				return rule
+			}
+		}
+	}
+	return nil
+}
+
+// rehearse works out what an update makes of a protected directory, and signs
+// that as the next link. If the update would be refused, that is its outcome.
+func (d *Device) rehearse(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (*format.Link, Saved, error) {
+	r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Rehearse, Path: rule.Path, Update: u, Stamp: first}}})
+	if err != nil {
+		return nil, Saved{}, err
+	}
+	if r.Policy != p {
+		return nil, Saved{}, errAgain
+	}
+	f := &r.Found[0]
+	if f.Rehearsal.Status != format.OK || f.Rehearsed == f.Tree {
+		// Nothing would change, so the read stands for the update.
+		return nil, Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}, nil
+	}
+	link := &format.Link{Rule: rule.ID, Length: 1, Root: f.Rehearsed, Device: first.Device()}
+	if f.Tip != nil {
+		link.Length, link.Prev = f.Tip.Length+1, f.Tip.Hash()
+	}
+	link.Signature = d.config.Key.Sign(link.Claim(p.FS))
+	return link, Saved{}, nil
+}
+
+// confirm holds the vouched outcome of an update against the chain itself.
+func (d *Device) confirm(rule *format.Rule, link *format.Link, status format.Status) error {
+	links, err := d.linksSince(d.ctx, rule, link.Length-1)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.judge(d.v.Linked(link, status, links))
+}
+
+// amendment signs edits. It anchors each protected directory whose last writer
+// they take away, or readers would have nobody's word for it.
+func (d *Device) amendment(p *state.Policy, me format.DeviceID, edits format.Edits) (format.Structure, error) {
+	sign := func() *format.Amendment {
+		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: me, Edits: edits}
+		a.Signature = d.config.Key.Sign(a.Claim(p.FS))
+		return a
+	}
+	edits.Rules = slices.Clone(edits.Rules)
+	next, err := p.Amend(*sign())
+	for i := 0; err == nil && i < len(p.Rules); i++ {
+		rule := next.Rules[i]
+		if rule.Chain == 0 || rule.Removed {
+			continue
+		}
+		r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Stat, Path: rule.Path}}})
+		if err != nil {
+			return format.Structure{}, err
+		}
+		if tip := r.Found[0].Tip; tip != nil && !next.Backs(&rule, tip) {
+			rule.Anchor = tip.Hash()
+			edits.Rules = append(edits.Rules, rule)
+		}
+	}
+	return format.Structure{Op: format.OpAmend, Amendment: sign()}, nil
+}
