@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -115,7 +116,7 @@ func (d Dir) SetSettings(s *Settings) error {
 	if err != nil {
 		return err
 	}
-	return d.replace(settingsFile, append(data, '\n'))
+	return durable.WriteFile(d.path(settingsFile), append(data, '\n'))
 }
 
 func codeGrants(grants *[]format.Grant) codec.Func {
@@ -134,28 +135,7 @@ func (d Dir) Grants() (grants []format.Grant) {
 
 // SetGrants replaces the grants.
 func (d Dir) SetGrants(grants []format.Grant) error {
-	return d.replace("grants", codec.Encode(codeGrants(&grants)))
-}
-
-// replace changes a file all at once and durably.
-func (d Dir) replace(name string, data []byte) error {
-	f, err := os.CreateTemp(string(d), name+".new*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), d.path(name)); err != nil {
-		return err
-	}
-	dir, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.WriteFile(d.path("grants"), codec.Encode(codeGrants(&grants)))
 }
 
 // Lock waits until no other process or Client uses the home. Closing the file,

@@ -10,6 +10,7 @@ import (
 
 	"filippo.io/age"
 
+	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -43,7 +44,7 @@ func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error
 func (d Dir) SetKey(key format.PrivateKey, passphrase []byte) error {
 	text := fmt.Appendf(nil, "%s%x\n", keyPrefix, key.Seed())
 	if len(passphrase) == 0 {
-		return d.replace(keyFile, text)
+		return durable.WriteFile(d.path(keyFile), text)
 	}
 	recipient, err := age.NewScryptRecipient(string(passphrase))
 	if err != nil {
@@ -59,7 +60,7 @@ func (d Dir) SetKey(key format.PrivateKey, passphrase []byte) error {
 	if err := errors.Join(err, w.Close()); err != nil {
 		return err
 	}
-	return d.replace(keyFile, sealed.Bytes())
+	return durable.WriteFile(d.path(keyFile), sealed.Bytes())
 }
 
 // Key reads the key. It calls passphrase, which may be nil, only if it must.

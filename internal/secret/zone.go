@@ -33,6 +33,7 @@ type Zone struct {
 type Generation struct {
 	id     format.KeyID
 	secret Secret
+	check  format.Hash
 	// Each is derived when it is first needed: most generations never are.
 	names, roots func() cipher.Block
 	values       func() cipher.AEAD
@@ -44,6 +45,7 @@ func newGeneration(id format.KeyID, s Secret) *Generation {
 	return &Generation{
 		id:     id,
 		secret: s,
+		check:  s.check(),
 		names:  sync.OnceValue(func() cipher.Block { return s.cipher("names") }),
 		roots:  sync.OnceValue(func() cipher.Block { return s.cipher("roots") }),
 		values: sync.OnceValue(func() cipher.AEAD { return s.box("values") }),
@@ -74,6 +76,12 @@ func NewZone(keys []format.Key, s Secret) (*Zone, error) {
 	}
 	z.tagger = hmac.New(sha256.New, s.derive("tags"))
 	return z, nil
+}
+
+// Holds reports whether z has the secret that key announces.
+func (z *Zone) Holds(key *format.Key) bool {
+	g := z.generations[key.ID]
+	return g != nil && g.check == key.Check
 }
 
 // Newest returns the generation that encrypts whatever is written now.

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"io/fs"
+	"math"
+	"strings"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Limits of a change.
+const (
+	MaxName   = secret.MaxName
+	MaxTarget = 4095
+	// MaxXattrs is for all of an entry's names and values, and a few bytes each.
+	MaxXattrs = format.MaxXattrs - secret.Overhead
+)
+
+// Attr holds what a change sets. What is nil stays as it is, except that
+// writing a file or symlink sets ModTime to now. A new entry starts with owner
+// 0, the present time, and mode 644, 755 or 777, by its kind.
+type Attr struct {
+	Mode                *fs.FileMode
+	UID, GID            *uint32
+	ModTime, AccessTime *time.Time
+	Xattrs              map[string][]byte // replaces them all
+}
+
+// A Change is one step of an update. It does nothing until it is given to
+// [Client.Apply] or [Client.Submit].
+type Change struct {
+	op       string
+	path, to string
+	// plain is complete but for what needs keys.
+	plain   format.Change
+	content Content
+	target  string
+	xattrs  []byte
+}
+
+func newChange(op string, action format.Action, path string) Change {
+	return Change{op: op, path: path, plain: format.Change{Action: action}}
+}
+
+// with sets attributes. mode is the default for a new entry.
+func (h Change) with(attr Attr, mode uint16) Change {
+	fields, to := &h.plain.Fields, &h.plain.Attr
+	if to.Mode = mode; attr.Mode != nil {
+		*fields, to.Mode = *fields|format.FieldMode, posixMode(*attr.Mode)
+	}
+	if attr.UID != nil {
+		*fields, to.UID = *fields|format.FieldUID, *attr.UID
+	}
+	if attr.GID != nil {
+		*fields, to.GID = *fields|format.FieldGID, *attr.GID
+	}
+	if to.Mtime = time.Now().UnixNano(); attr.ModTime != nil {
+		*fields, to.Mtime = *fields|format.FieldMtime, nanoseconds(*attr.ModTime)
+	}
+	if h.plain.Action <= format.WriteSymlink {
+		*fields |= format.FieldMtime
+	}
+	if attr.AccessTime != nil {
+		*fields, to.Atime = *fields|format.FieldAtime, nanoseconds(*attr.AccessTime)
+	}
+	if attr.Xattrs != nil {
+		*fields, h.xattrs = *fields|format.FieldXattrs, encodeXattrs(attr.Xattrs)
+	}
+	return h
+}
+
+// nanoseconds clamps t to the years 1678 to 2262.
+func nanoseconds(t time.Time) int64 {
+	switch {
+	case t.Before(time.Unix(0, math.MinInt64)):
+		return math.MinInt64
+	case t.After(time.Unix(0, math.MaxInt64)):
+		return math.MaxInt64
+	}
+	return t.UnixNano()
+}
+
+// Write creates a file, or replaces the bytes of one. A nil content is empty.
+func Write(path string, content *Content, attr Attr) Change {
+	h := newChange("write", format.WriteFile, path).with(attr, 0o644)
+	if content != nil {
+		h.content = *content
+	}
+	return h
+}
+
+// Symlink creates a symlink, or replaces the target of one.
+func Symlink(path, target string, attr Attr) Change {
+	h := newChange("symlink", format.WriteSymlink, path).with(attr, 0o777)
+	h.target = target
+	return h
+}
+
+// Mkdir creates a directory.
+func Mkdir(path string, attr Attr) Change {
+	return newChange("mkdir", format.MakeDir, path).with(attr, 0o755)
+}
+
+// EnsureDir creates a directory unless there is one.
+func EnsureDir(path string, attr Attr) Change {
+	return newChange("mkdir", format.EnsureDir, path).with(attr, 0o755)
+}
+
+// SetAttr changes attributes.
+func SetAttr(path string, attr Attr) Change {
+	return newChange("setattr", format.SetAttr, path).with(attr, 0)
+}
+
+// Rename moves anything, and replaces a file or an empty directory in its way.
+func Rename(from, to string) Change {
+	h := newChange("rename", format.Rename, from)
+	h.to = to
+	return h
+}
+
+// RenameNoReplace is Rename that is refused if anything is in its way.
+func RenameNoReplace(from, to string) Change {
+	h := Rename(from, to)
+	h.plain.Action = format.RenameFresh
+	return h
+}
+
+// Remove removes a file, a symlink or an empty directory.
+func Remove(path string) Change { return newChange("remove", format.Remove, path) }
+
+// Unlink removes a file or a symlink.
+func Unlink(path string) Change { return newChange("remove", format.RemoveFile, path) }
+
+// Rmdir removes an empty directory.
+func Rmdir(path string) Change { return newChange("remove", format.RemoveDir, path) }
+
+// RemoveAll removes anything, with all that it holds.
+func RemoveAll(path string) Change { return newChange("remove", format.RemoveTree, path) }
+
+// Check changes nothing. Give it a condition for the whole update to rest on.
+func Check(path string) Change { return newChange("check", format.Check, path) }
+
+// IfAbsent refuses the update if something is at the path.
+func (h Change) IfAbsent() Change { return h.when(format.IfAbsent, 0) }
+
+// IfVersion refuses the update unless the entry at the path has that Version.
+func (h Change) IfVersion(version uint64) Change { return h.when(format.IfVersion, version) }
+
+// IfID refuses the update unless the entry at the path has that ID.
+func (h Change) IfID(id uint64) Change { return h.when(format.IfID, id) }
+
+func (h Change) when(condition format.Condition, stamp uint64) Change {
+	h.plain.If, h.plain.Stamp = condition, format.Stamp(stamp)
+	return h
+}
+
+func (h *Change) check() error {
+	symlink := h.plain.Action == format.WriteSymlink
+	switch {
+	case symlink && len(h.target) > MaxTarget:
+		return ErrNameTooLong
+	case symlink && (h.target == "" || strings.Contains(h.target, "\x00")):
+		return because(ErrInvalid, "a target cannot be empty or hold NUL")
+	case len(h.xattrs) > MaxXattrs:
+		return because(ErrNoSpace, "extended attributes can take at most %d bytes", MaxXattrs)
+	}
+	return nil
+}
+
+// seal encrypts a change with the newest keys of a policy.
+func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.Change, error) {
+	sealed := h.plain
+	if err := h.check(); err != nil {
+		return sealed, err
+	}
+	at, err := k.locate(ctx, p, h.path)
+	if sealed.Path = at.tags; err == nil && sealed.Action.Moves() {
+		at, err = k.locate(ctx, p, h.to)
+		sealed.To = at.tags
+	}
+	if err != nil {
+		return sealed, err
+	}
+	if (sealed.Action.Creates() || sealed.Action.Moves()) && len(at.tags) > 0 {
+		sealed.Name = at.zone.SealName(at.name, at.tags[len(at.tags)-1])
+	}
+	if h.xattrs != nil {
+		sealed.Attr.Xattrs = at.zone.Seal(secret.Xattrs, h.xattrs)
+	}
+	if ref := &h.content.ref; ref.Levels > 0 {
+		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root, Secret: at.zone.SealRoot(ref.Key, ref.Root)}
+	} else if sealed.Action == format.WriteSymlink {
+		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Seal(secret.Target, []byte(h.target))}
+	}
+	return sealed, nil
+}

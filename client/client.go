@@ -1,0 +1,147 @@
+// Package client reads and saves files in a Forkguard file system, and checks
+// every answer that the servers give.
+//
+// A [Client] is one device. It is safe for concurrent use, and concurrent calls
+// share its connection without waiting for each other. Every call that needs a
+// server keeps trying, on other nodes if need be, until its context ends.
+//
+// Paths are absolute and slash-separated. Symlinks are never followed. Names,
+// contents, symlink targets and extended attributes are encrypted before they
+// leave the device.
+//
+// Test errors with [errors.Is]. [ErrNoAnswer] means that the servers were
+// silent, and [ErrTampering] that they lied.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/cache"
+	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Options say which device to be, and how. Only Home is needed.
+type Options struct {
+	// Home is the folder that [NewDevice] made.
+	Home string
+	// Passphrase is called if the device's key has one.
+	Passphrase func() ([]byte, error)
+	// CacheBytes bounds the blocks kept in the home: 1 GiB if zero, none if negative.
+	CacheBytes int64
+	// MemoryBytes bounds the blocks kept in memory: 32 MiB if zero, none if negative.
+	MemoryBytes int64
+	// Window is how many updates may be in flight, if not zero.
+	Window int
+	// NoVouches makes the client replay all of the history itself.
+	NoVouches bool
+	// OnAlarm is called when the servers are proved to have lied.
+	OnAlarm func(*Alarm)
+	// Logger is told of trouble that fails no call.
+	Logger *slog.Logger
+	// Dial replaces plain TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// A Client is a device's way into its file system.
+type Client struct {
+	key     format.PrivateKey
+	fs      format.Hash
+	seeds   []format.Node // from the invitation
+	lock    *os.File
+	log     *slog.Logger
+	traffic meter
+
+	device *device.Device
+	keys   keyring
+	bulk   *bulk.Client
+	cache  *cache.Cache
+	hints  hints
+	writer *content.Writer
+
+	closing sync.Once
+}
+
+// Open starts a client. One client at a time can use a home, so it waits for
+// any other until ctx ends. It needs no server.
+func Open(ctx context.Context, o Options) (*Client, error) {
+	dir := home.Dir(o.Home)
+	settings, key, err := unlock(o)
+	if err != nil {
+		return nil, fail("open", "", err)
+	}
+	c := &Client{key: key, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler))}
+	if c.fs, c.seeds = settings.Pinned(); c.fs == (format.Hash{}) {
+		return nil, fail("open", "", fmt.Errorf("%s: %w", dir, ErrNotJoined))
+	}
+	if c.lock, err = dir.Lock(ctx); err != nil {
+		return nil, fail("open", "", err)
+	}
+	endpoint := wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
+	c.device, err = device.Open(device.Config{
+		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: endpoint,
+		Window: o.Window, NoVouches: o.NoVouches, OnAlarm: o.OnAlarm, Logger: c.log,
+	})
+	if err != nil {
+		c.lock.Close()
+		return nil, fail("open", "", err)
+	}
+	c.keys = keyring{home: dir, device: c.device, identity: secret.NewIdentity(key)}
+	c.bulk = bulk.NewClient(endpoint, c.nodes)
+	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
+		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)
+	}
+	memory := cmp.Or(o.MemoryBytes, 32<<20)
+	c.cache = cache.New(dir.Cache(), memory, cmp.Or(o.CacheBytes, 1<<30))
+	c.hints.limit = int(memory / bytesPerHint)
+	c.writer = content.NewWriter(c.putBlock)
+	return c, nil
+}
+
+// unlock reads a home's settings and key, and sees that they belong together.
+func unlock(o Options) (*home.Settings, format.PrivateKey, error) {
+	settings, err := home.Dir(o.Home).Settings()
+	if err != nil {
+		return nil, format.PrivateKey{}, err
+	}
+	key, err := home.Dir(o.Home).Key(o.Passphrase)
+	if err != nil {
+		return nil, key, err
+	}
+	if request, err := requestOf(settings); err != nil || request.key != key.Public() {
+		return nil, key, fmt.Errorf("%w: %s: its key does not fit its settings", ErrBrokenHome, o.Home)
+	}
+	return settings, key, nil
+}
+
+// nodes returns the servers, as far as they are known without asking.
+func (c *Client) nodes() []format.Node {
+	if policy := c.device.Known(); policy != nil {
+		return policy.Nodes
+	}
+	return c.seeds
+}
+
+// Close seals this device's operations, if the servers answer before ctx ends.
+// It releases the home in any case.
+func (c *Client) Close(ctx context.Context) (err error) {
+	c.closing.Do(func() {
+		err = c.device.Close(ctx)
+		c.bulk.Close()
+		c.cache.Close()
+		err = errors.Join(err, c.lock.Close())
+	})
+	return fail("close", "", err)
+}

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/secret"
+)
+
+// Refusals. They are verified like any other answer, and nothing was changed.
+var (
+	ErrNotExist    = fs.ErrNotExist
+	ErrExist       = fs.ErrExist
+	ErrPermission  = fs.ErrPermission
+	ErrInvalid     = fs.ErrInvalid
+	ErrNotDir      = errors.New(format.NotDir.String())
+	ErrIsDir       = errors.New(format.IsDir.String())
+	ErrNotEmpty    = errors.New(format.NotEmpty.String())
+	ErrConflict    = errors.New(format.Conflict.String())  // IfVersion or IfID did not hold
+	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule, or holds one that does
+	ErrCrossZone   = errors.New(format.CrossZone.String()) // copy and remove instead
+	ErrNameTooLong = secret.ErrLongName
+	// ErrGarbled means that a file's writer signed something unreadable.
+	ErrGarbled = secret.ErrGarbled
+)
+
+// Trouble with the servers.
+var (
+	// ErrNoAnswer means that the context ended first, or that no node had a block.
+	ErrNoAnswer = device.ErrNoAnswer
+	// ErrMayApply comes with ErrNoAnswer if an update was sent: it may still be saved.
+	ErrMayApply = device.ErrMayApply
+	// ErrNotSaved means that an update was not applied, and never will be.
+	ErrNotSaved = device.ErrNotSaved
+	// ErrNoSpace means that a disk is full, here or on the servers.
+	ErrNoSpace = device.ErrNoSpace
+	// ErrNotEnrolled means that the servers do not admit this device.
+	ErrNotEnrolled = device.ErrNotEnrolled
+	// ErrClosed means that Close was called.
+	ErrClosed = device.ErrClosed
+	// ErrTampering means a false answer. If it lasts, errors.As finds an *Alarm.
+	ErrTampering = device.ErrTampering
+)
+
+// Trouble with the home.
+var (
+	ErrNoDevice   = home.ErrEmpty
+	ErrNotJoined  = errors.New("this device has not joined a file system")
+	ErrBrokenHome = home.ErrBroken
+	ErrBusy       = home.ErrBusy
+	ErrPassphrase = home.ErrPassphrase
+)
+
+// An Alarm is proof that the servers lied. It is kept in the home, and fails
+// every call until a person resolves it.
+type Alarm = device.Alarm
+
+// An Error says what failed, where and why.
+type Error struct {
+	Op   string
+	Path string
+	Kind error // one of this package's Err values, or nil if none fits
+	Err  error // more detail, or nil
+	// Change is which of an update's changes was refused.
+	Change int
+}
+
+func (e *Error) Error() string {
+	text := strings.TrimSpace(e.Op + " " + e.Path)
+	switch {
+	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind)):
+		return text + ": " + e.Err.Error()
+	case e.Err != nil:
+		return text + ": " + e.Kind.Error() + ": " + e.Err.Error()
+	case e.Kind == ErrNotExist:
+		return text + ": " + format.NotFound.String()
+	}
+	return text + ": " + e.Kind.Error()
+}
+
+func (e *Error) Unwrap() []error {
+	switch {
+	case e.Kind == nil:
+		return []error{e.Err}
+	case e.Err == nil:
+		return []error{e.Kind}
+	}
+	return []error{e.Kind, e.Err}
+}
+
+var refusals = map[format.Status]error{
+	format.Void: ErrNotSaved, format.NotFound: ErrNotExist, format.Exists: ErrExist,
+	format.NotDir: ErrNotDir, format.IsDir: ErrIsDir, format.NotEmpty: ErrNotEmpty,
+	format.Conflict: ErrConflict, format.Denied: ErrPermission, format.Invalid: ErrInvalid,
+	format.Pinned: ErrPinned, format.CrossZone: ErrCrossZone, format.StaleLink: ErrNotSaved,
+}
+
+// kinds are tried in order, so that nothing milder hides tampering.
+var kinds = []error{
+	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrClosed,
+	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
+	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
+	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled,
+}
+
+// causes are the errors of lower layers that have a kind without being one.
+var causes = []struct{ cause, kind error }{
+	{bulk.ErrCorrupt, ErrTampering},
+	{bulk.ErrMissing, ErrNoAnswer},
+	{bulk.ErrBackend, ErrNoAnswer},
+	{bulk.ErrFull, ErrNoSpace},
+	{syscall.ENOSPC, ErrNoSpace},
+	{secret.ErrBadName, ErrInvalid},
+	{context.DeadlineExceeded, ErrNoAnswer},
+	{context.Canceled, ErrNoAnswer},
+}
+
+// fail gives err, unless it is nil, the shape of an *Error.
+func fail(op, path string, err error) error {
+	if _, done := err.(*Error); done || err == nil {
+		return err
+	}
+	for _, kind := range kinds {
+		if err == kind {
+			return &Error{Op: op, Path: path, Kind: kind}
+		} else if errors.Is(err, kind) {
+			return &Error{Op: op, Path: path, Kind: kind, Err: err}
+		}
+	}
+	for _, c := range causes {
+		if errors.Is(err, c.cause) {
+			return &Error{Op: op, Path: path, Kind: c.kind, Err: err}
+		}
+	}
+	return &Error{Op: op, Path: path, Err: err}
+}
+
+// A reason is an error of a kind, in words of its own.
+type reason struct {
+	kind error
+	text string
+}
+
+func (r reason) Error() string { return r.text }
+func (r reason) Unwrap() error { return r.kind }
+
+func because(kind error, text string, args ...any) error {
+	return reason{kind, fmt.Sprintf(text, args...)}
+}

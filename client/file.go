@@ -1,0 +1,192 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// MaxReadFile is the size of the largest file that ReadFile holds in memory.
+const MaxReadFile = 1 << 30
+
+// A File is one version of a file, whatever happens to its path later. It is
+// safe for concurrent use, and needs no closing.
+type File struct {
+	client *Client
+	path   string
+	info   Info
+	block  []byte // the only one, if it came with the entry
+
+	start  sync.Once
+	reader *content.Reader
+}
+
+// OpenInfo returns the version that a Stat or a listing showed. It asks no server.
+func (c *Client) OpenInfo(info Info) *File { return &File{client: c, path: info.Name, info: info} }
+
+// Info describes the file.
+func (f *File) Info() Info { return f.info }
+
+func (f *File) regular() error {
+	switch {
+	case f.info.IsDir():
+		return ErrIsDir
+	case !f.info.Mode.IsRegular():
+		return because(ErrInvalid, "is a symlink")
+	}
+	return nil
+}
+
+// ReadAt is like io.ReaderAt's. It fetches only the blocks that it needs, and
+// reads ahead once the calls look like a stream.
+func (f *File) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
+	if err := f.regular(); err != nil {
+		return 0, fail("read", f.path, err)
+	}
+	if off < 0 {
+		return 0, fail("read", f.path, because(ErrInvalid, "negative offset"))
+	}
+	f.start.Do(func() { f.reader = content.NewReader(f.info.ref, f.getter(true)) })
+	n, err := f.reader.ReadAt(ctx, p, uint64(off))
+	if err == io.EOF {
+		return n, err
+	}
+	return n, fail("read", f.path, err)
+}
+
+// Streaming a file larger than this would only push all else out of the cache.
+const maxCachedStream = 16 << 20
+
+// WriteTo copies the file to w, many blocks at a time and in constant memory.
+func (f *File) WriteTo(ctx context.Context, w io.Writer) (n int64, err error) {
+	if err = f.regular(); err == nil {
+		n, err = content.NewReader(f.info.ref, f.getter(f.info.Size <= maxCachedStream)).Copy(ctx, w)
+	}
+	return n, fail("read", f.path, err)
+}
+
+func (f *File) readAll(ctx context.Context) ([]byte, error) {
+	if f.block != nil {
+		return f.info.ref.OpenLeaf(f.block)
+	}
+	if f.info.Size > MaxReadFile {
+		return nil, because(ErrInvalid, "%d bytes are too many to hold in memory", f.info.Size)
+	}
+	// The size is only its writer's word until the blocks bear it out.
+	data := bytes.NewBuffer(make([]byte, 0, min(f.info.Size, maxCachedStream)))
+	if _, err := f.WriteTo(ctx, data); err != nil {
+		return nil, err
+	}
+	return data.Bytes(), nil
+}
+
+func (f *File) getter(keep bool) content.Getter {
+	return func(ctx context.Context, h format.Hash) ([]byte, error) {
+		if f.block != nil {
+			return f.block, nil
+		}
+		if block := f.client.cache.Get(h); block != nil {
+			return block, nil
+		}
+		block, err := f.client.bulk.Get(ctx, h)
+		if f.client.traffic.countBlock(block); err == nil && keep {
+			f.client.cache.Put(h, block)
+		}
+		return block, err
+	}
+}
+
+// Matches reports whether r holds the same bytes as the file. It asks no
+// server: it encrypts r as the file was and compares hashes. So it is sure when
+// it says yes, but says no to a copy made under other keys.
+func (f *File) Matches(ctx context.Context, r io.Reader) (bool, error) {
+	if f.regular() != nil {
+		return false, nil
+	}
+	if f.info.generation == nil {
+		n, err := io.Copy(io.Discard, io.LimitReader(r, 1))
+		return n == 0 && f.info.Size == 0 && err == nil, fail("compare", f.path, err)
+	}
+	discard := func(context.Context, format.Hash, []byte) error { return nil }
+	ref, _, err := content.NewWriter(discard).Write(ctx, f.info.generation, r)
+	return err == nil && ref == f.info.ref, fail("compare", f.path, err)
+}
+
+// Content returns the file's bytes in the form that [Write] takes, for a copy
+// that uploads nothing.
+func (f *File) Content() *Content { return &Content{ref: f.info.ref} }
+
+// A Content is the bytes of a file, encrypted and ready to be put at any number
+// of paths. Servers drop blocks that no file uses, so do not keep one for hours.
+type Content struct {
+	ref   content.Ref
+	block []byte // the only one, if it has not been stored
+}
+
+// Size returns the number of bytes.
+func (n *Content) Size() int64 { return int64(n.ref.Size) }
+
+// Upload encrypts and stores all of r, in constant memory, with the keys that
+// path would have. Nothing shows in the tree until a [Write] is applied. Up to
+// 64 KB are not sent now, but with that update.
+func (c *Client) Upload(ctx context.Context, path string, r io.Reader) (*Content, error) {
+	at, err := c.locate(ctx, path)
+	if err != nil {
+		return nil, fail("upload", path, err)
+	}
+	ref, block, err := c.writer.Write(ctx, at.zone.Newest(), r)
+	if err != nil {
+		return nil, fail("upload", path, err)
+	}
+	return &Content{ref, block}, nil
+}
+
+// Asking if the servers have a block costs a round trip, which a smaller one is
+// not worth.
+const minAsked = 256 << 10
+
+func (c *Client) putBlock(ctx context.Context, h format.Hash, block []byte) error {
+	if len(block) >= minAsked {
+		if missing, err := c.bulk.Missing(ctx, []format.Hash{h}); err != nil || len(missing) == 0 {
+			return err
+		}
+	}
+	c.traffic.countBlock(block)
+	return c.bulk.Put(ctx, [][]byte{block})
+}
+
+// bytesPerHint is how much of the memory cache there is for each hint.
+const bytesPerHint = 2 << 10
+
+// hints remember which block a small file last had, so that a read can tell the
+// server not to send it again.
+type hints struct {
+	limit  int
+	mu     sync.Mutex
+	blocks map[string]format.Hash
+}
+
+func (h *hints) get(path string) format.Hash {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.blocks[path]
+}
+
+// remember caches the only block of the file at path.
+func (c *Client) remember(path string, hash format.Hash, block []byte) {
+	h := &c.hints
+	if h.limit <= 0 {
+		return
+	}
+	c.cache.Put(hash, bytes.Clone(block)) // or it would pin the message that it came in
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.blocks == nil || len(h.blocks) >= h.limit {
+		h.blocks = map[string]format.Hash{}
+	}
+	h.blocks[path] = hash
+}

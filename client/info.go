@@ -1,0 +1,155 @@
+package client
+
+import (
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Info describes one version of a file, directory or symlink.
+type Info struct {
+	Name string
+	// ID stays the same through writes and renames, and is never reused.
+	// Version is new after every change to the entry.
+	ID, Version uint64
+	Mode        fs.FileMode
+	Size        int64
+	// AccessTime is ModTime unless it was set. Reading does not change it.
+	ModTime, AccessTime, ChangeTime time.Time
+	UID, GID                        uint32
+	Writer                          string // the user who changed it last
+	Target                          string // of a symlink
+	Xattrs                          map[string][]byte
+	// If Tree is the same for two directories, so is everything below them. If
+	// it is for two files, they hold the same bytes.
+	Tree [32]byte
+	// Epoch is the size of the history at which this was read.
+	Epoch uint64
+
+	ref        content.Ref
+	generation *secret.Generation // that ref's key was under
+}
+
+// IsDir reports whether i describes a directory.
+func (i Info) IsDir() bool { return i.Mode.IsDir() }
+
+// A decoder turns the entries of one answer and one zone into Infos.
+type decoder struct {
+	client *Client
+	policy *state.Policy
+	zone   *secret.Zone
+	epoch  uint64
+}
+
+// info does not fail on a part that its writer garbled, or nobody could list
+// the directory or remove the entry. Reading such a file does fail.
+func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
+	info := Info{
+		Name: name, ID: uint64(e.ID), Version: uint64(e.Version), Mode: fileMode(e.Mode),
+		Size:    int64(min(e.Content.Size, math.MaxInt64)),
+		ModTime: time.Unix(0, e.Mtime), AccessTime: time.Unix(0, e.Mtime), ChangeTime: time.Unix(0, e.Ctime),
+		UID: e.UID, GID: e.GID, Tree: e.Content.Root, Epoch: d.epoch,
+	}
+	if e.Atime != 0 {
+		info.AccessTime = time.Unix(0, e.Atime)
+	}
+	if writer := int(e.Version.Device()); writer < len(d.policy.Devices) {
+		info.Writer = d.policy.Users[d.policy.Devices[writer].User].Name
+	}
+	if name == "/" { // it has no entry of its own
+		info.Mode, info.Writer = 0o755, ""
+	}
+	var err error
+	switch e.Kind {
+	case format.Dir:
+		info.Mode, info.Tree = info.Mode|fs.ModeDir, tree
+	case format.Symlink:
+		var target []byte
+		target, err = d.zone.Open(secret.Target, e.Content.Secret)
+		info.Mode, info.Target, info.Size = info.Mode|fs.ModeSymlink, string(target), int64(len(target))
+	default:
+		info.ref = content.Ref{Size: e.Content.Size, Levels: e.Content.Levels, Root: e.Content.Root}
+		if e.Content.Levels > 0 {
+			info.ref.Key, info.generation, err = d.zone.OpenRoot(e.Content.Secret, e.Content.Root)
+		}
+	}
+	if len(e.Xattrs) > 0 && err == nil {
+		info.Xattrs, err = openXattrs(d.zone, e.Xattrs)
+	}
+	if err != nil {
+		d.client.log.Warn("part of an entry is unreadable", "name", name, "writer", info.Writer, "error", err)
+	}
+	return info
+}
+
+var specialBits = [...]struct {
+	posix uint16
+	mode  fs.FileMode
+}{{0o4000, fs.ModeSetuid}, {0o2000, fs.ModeSetgid}, {0o1000, fs.ModeSticky}}
+
+func fileMode(posix uint16) fs.FileMode {
+	mode := fs.FileMode(posix).Perm()
+	for _, bit := range specialBits {
+		if posix&bit.posix != 0 {
+			mode |= bit.mode
+		}
+	}
+	return mode
+}
+
+func posixMode(mode fs.FileMode) uint16 {
+	posix := uint16(mode.Perm())
+	for _, bit := range specialBits {
+		if mode&bit.mode != 0 {
+			posix |= bit.posix
+		}
+	}
+	return posix
+}
+
+type xattr struct {
+	name  string
+	value []byte
+}
+
+func codeXattrs(list *[]xattr) codec.Func {
+	return func(c *codec.Coder) {
+		codec.Each(c, list, format.MaxXattrs, func(c *codec.Coder, x *xattr) {
+			c.String(&x.name, format.MaxXattrs)
+			c.Bytes(&x.value, format.MaxXattrs)
+		})
+	}
+}
+
+// encodeXattrs returns nil for none.
+func encodeXattrs(xattrs map[string][]byte) []byte {
+	if len(xattrs) == 0 {
+		return nil
+	}
+	var list []xattr
+	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+		list = append(list, xattr{name, xattrs[name]})
+	}
+	return codec.Encode(codeXattrs(&list))
+}
+
+func openXattrs(zone *secret.Zone, sealed []byte) (map[string][]byte, error) {
+	plain, err := zone.Open(secret.Xattrs, sealed)
+	var list []xattr
+	if err != nil || codec.Decode(plain, codeXattrs(&list)) != nil {
+		return nil, ErrGarbled
+	}
+	xattrs := make(map[string][]byte, len(list))
+	for _, x := range list {
+		xattrs[x.name] = append([]byte{}, x.value...)
+	}
+	return xattrs, nil
+}

@@ -1,0 +1,287 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"net"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A Request asks an administrator to enrol a device. It holds nothing secret,
+// and nothing that proves who made it.
+type Request struct {
+	User, Device string
+
+	key     format.PublicKey
+	wrapKey [32]byte
+	fs      format.Hash // that the device has pinned, or zeros
+}
+
+const maxLabel = 64
+
+func (r *Request) identity(c *codec.Coder) {
+	c.String(&r.User, maxLabel)
+	c.String(&r.Device, maxLabel)
+	r.key.Code(c)
+	c.Fixed(r.wrapKey[:])
+}
+
+func (r *Request) code(c *codec.Coder) {
+	r.identity(c)
+	r.fs.Code(c)
+}
+
+// String returns the request as one word that survives chat and mail.
+func (r Request) String() string { return armor("request", r.code) }
+
+// Fingerprint is short enough to read aloud, to check whose request this is.
+func (r Request) Fingerprint() string { return fingerprint(r.key, r.wrapKey) }
+
+func fingerprint(key format.PublicKey, wrapKey [32]byte) string {
+	sum := sha256.Sum256(append(key[:], wrapKey[:]...))
+	var groups []string
+	for i := 0; i < 12; i += 2 {
+		groups = append(groups, hex.EncodeToString(sum[i:i+2]))
+	}
+	return strings.Join(groups, "-")
+}
+
+// ParseRequest undoes [Request.String].
+func ParseRequest(text string) (r Request, err error) {
+	err = unarmor("request", text, r.code)
+	return r, fail("read", "request", err)
+}
+
+func (r Request) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+func (r *Request) UnmarshalText(text []byte) (err error) {
+	*r, err = ParseRequest(string(text))
+	return err
+}
+
+const checksumSize = 8
+
+func checksum(kind string, body []byte) []byte {
+	sum := sha256.Sum256(append([]byte(kind), body...))
+	return sum[:checksumSize]
+}
+
+func armor(kind string, layout codec.Func) string {
+	body := codec.Encode(layout)
+	return "forkguard-" + kind + "-1:" + base64.RawURLEncoding.EncodeToString(append(body, checksum(kind, body)...))
+}
+
+func unarmor(kind, text string, layout codec.Func) error {
+	text, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), "forkguard-"+kind+"-1:")
+	if !ok {
+		return because(ErrInvalid, `it does not start with "forkguard-%s-1:"`, kind)
+	}
+	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	end := len(data) - checksumSize
+	if err != nil || end < 0 || !bytes.Equal(data[end:], checksum(kind, data[:end])) || codec.Decode(data[:end], layout) != nil {
+		return because(ErrInvalid, "the %s was altered or cut short; ask for it again", kind)
+	}
+	return nil
+}
+
+// checkLabel keeps the names of users, devices and groups safe to print, and
+// to list with commas.
+func checkLabel(what, label string) error {
+	odd := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("._-+@", r)
+	}
+	first, _ := utf8.DecodeRuneInString(label)
+	if label == "" || len(label) > maxLabel || strings.ContainsFunc(label, odd) || strings.ContainsRune("-@", first) || label == Everyone {
+		return because(ErrInvalid, "%q cannot name a %s: use up to %d letters, digits and ._-+@", label, what, maxLabel)
+	}
+	return nil
+}
+
+func (r *Request) check() error {
+	if err := checkLabel("user", r.User); err != nil {
+		return err
+	}
+	return checkLabel("device", r.Device)
+}
+
+// NewDevice makes a home with new keys, under a passphrase unless that is
+// empty. The device then needs [Found], or [Accept] and [Client.Enrol].
+func NewDevice(dir, user, name string, passphrase []byte) (Request, error) {
+	key := format.NewPrivateKey(secret.New())
+	r := Request{User: user, Device: name, key: key.Public(), wrapKey: secret.NewIdentity(key).Public()}
+	err := r.check()
+	if err == nil {
+		err = home.Dir(dir).Create(key, passphrase, &home.Settings{Identity: codec.Encode(codec.Func(r.identity))})
+	}
+	return r, fail("create", "device", err)
+}
+
+func requestOf(s *home.Settings) (r Request, err error) {
+	r.fs, _ = s.Pinned()
+	if codec.Decode(s.Identity, codec.Func(r.identity)) != nil {
+		return r, ErrBrokenHome
+	}
+	return r, nil
+}
+
+// ReadRequest returns the request of the device in a home. After [Accept] it
+// names the file system too, and no other will enrol it.
+func ReadRequest(dir string) (Request, error) {
+	settings, err := home.Dir(dir).Settings()
+	if err != nil {
+		return Request{}, fail("read", "request", err)
+	}
+	r, err := requestOf(settings)
+	return r, fail("read", "request", err)
+}
+
+// SetPassphrase changes the passphrase of a device's key. An empty one removes it.
+func SetPassphrase(o Options, passphrase []byte) error {
+	_, key, err := unlock(o)
+	if err == nil {
+		err = home.Dir(o.Home).SetKey(key, passphrase)
+	}
+	return fail("set", "passphrase", err)
+}
+
+// An Invite is what an invitation says.
+type Invite struct {
+	FS    [32]byte // the file system's id, which pins its administrators
+	nodes []format.Node
+}
+
+// An invitation names only a few servers, to stay short.
+const maxInvited = 8
+
+func (i *Invite) code(c *codec.Coder) {
+	c.Fixed(i.FS[:])
+	if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
+		c.Fail("empty invitation")
+	}
+}
+
+// Invitation returns one word that tells a newcomer which file system to trust,
+// and where its servers are. It is not secret and admits nobody, but it must
+// reach the newcomer unchanged.
+func (c *Client) Invitation() string {
+	invite := Invite{FS: c.fs}
+	for _, n := range c.nodes() {
+		if n.State == format.NodeActive && len(invite.nodes) < maxInvited {
+			invite.nodes = append(invite.nodes, n)
+		}
+	}
+	return armor("invitation", invite.code)
+}
+
+// ParseInvitation checks an invitation without acting on it.
+func ParseInvitation(text string) (i Invite, err error) {
+	err = unarmor("invitation", text, i.code)
+	return i, fail("read", "invitation", err)
+}
+
+// Accept pins the file system of an invitation in a home. It asks no server.
+// A later invitation can bring new servers, but never another file system.
+func Accept(dir, invitation string) error {
+	invite, err := ParseInvitation(invitation)
+	if err != nil {
+		return err
+	}
+	settings, err := home.Dir(dir).Settings()
+	if err != nil {
+		return fail("accept", "invitation", err)
+	}
+	if pinned, _ := settings.Pinned(); pinned != (format.Hash{}) && pinned != invite.FS {
+		return fail("accept", "invitation", because(ErrInvalid,
+			"it is for file system %.16x, but this device belongs to %.16x", invite.FS[:], pinned[:]))
+	}
+	settings.Pin(invite.FS, invite.nodes)
+	return fail("accept", "invitation", home.Dir(dir).SetSettings(settings))
+}
+
+// NodeInfo is how to find a server and know it.
+type NodeInfo struct {
+	Key  [32]byte
+	Addr string // host:port
+}
+
+func (n NodeInfo) node(id int) (format.Node, error) {
+	if _, _, err := net.SplitHostPort(n.Addr); err != nil || len(n.Addr) > 255 {
+		return format.Node{}, because(ErrInvalid, "%q is not a host:port", n.Addr)
+	}
+	return format.Node{ID: format.NodeID(id), Key: n.Key, Addr: n.Addr}, nil
+}
+
+// Found starts a new file system, with the device in o.Home as its
+// administrator. It asks no server: each of nodes is then started from the
+// genesis, which holds nothing secret.
+func Found(ctx context.Context, o Options, nodes []NodeInfo) (genesis []byte, err error) {
+	genesis, err = found(ctx, o, nodes)
+	return genesis, fail("found", "a file system", err)
+}
+
+func found(ctx context.Context, o Options, nodes []NodeInfo) ([]byte, error) {
+	_, key, err := unlock(o)
+	if err != nil {
+		return nil, err
+	}
+	dir := home.Dir(o.Home)
+	lock, err := dir.Lock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	settings, err := dir.Settings()
+	if err != nil {
+		return nil, err
+	}
+	founder, err := requestOf(settings)
+	if err != nil {
+		return nil, err
+	}
+	if founder.fs != (format.Hash{}) {
+		return nil, because(ErrExist, "this device already belongs to one")
+	}
+	genesis, err := newGenesis(&founder, key, nodes)
+	if err != nil {
+		return nil, err
+	}
+	settings.Pin(genesis.Amendment.Hash(), genesis.Amendment.Nodes)
+	return codec.Encode(genesis), dir.SetSettings(settings)
+}
+
+func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*format.Genesis, error) {
+	everyone, first := format.Set{Everyone: true}, secret.New()
+	a := format.Amendment{Edits: format.Edits{
+		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2},
+		Users:    []format.User{{Name: founder.User, Admin: true}},
+		Devices:  []format.Device{{Name: founder.Device, Key: founder.key, WrapKey: founder.wrapKey}},
+		Rules:    []format.Rule{{Writers: everyone, Readers: &everyone}},
+		Keys:     []format.Key{first.Announce(0, 0, nil)},
+	}}
+	rand.Read(a.Prev[:])
+	for id, info := range nodes {
+		n, err := info.node(id)
+		if err != nil {
+			return nil, err
+		}
+		a.Nodes = append(a.Nodes, n)
+	}
+	a.Signature = key.Sign(a.Claim(a.Hash()))
+	if _, err := state.Founding(&a); err != nil {
+		return nil, because(ErrInvalid, "%v", err)
+	}
+	grant, err := first.Grant(0, &a.Devices[0])
+	return &format.Genesis{Amendment: a, Grants: []format.Grant{grant}}, err
+}

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A Node is a server that the policy names.
+type Node struct {
+	ID int
+	NodeInfo
+	State NodeState
+}
+
+// A NodeState says what part a node plays.
+type NodeState uint8
+
+const (
+	Active   = NodeState(format.NodeActive)
+	Draining = NodeState(format.NodeDraining) // it answers, but hands its blocks and its vote to others
+	Removed  = NodeState(format.NodeRemoved)  // for good
+)
+
+func (s NodeState) String() string {
+	return [...]string{"active", "draining", "removed"}[min(s, Removed)]
+}
+
+// AddNode admits a server, or gives one a new address, and returns its ID. For
+// administrators.
+func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
+	same := func(n format.Node) bool { return n.Key == info.Key }
+	err := c.amend(ctx, "add node", info.Addr, func(d *draft) error {
+		id := slices.IndexFunc(d.Nodes, same)
+		if id < 0 {
+			id, d.Nodes = len(d.Nodes), append(d.Nodes, format.Node{})
+		}
+		state := d.Nodes[id].State
+		if state == format.NodeRemoved {
+			return because(ErrInvalid, "node %d had that key and was removed; it needs a new one", id)
+		}
+		n, err := info.node(id)
+		n.State = state
+		d.Nodes[id] = n
+		return err
+	})
+	return slices.IndexFunc(c.nodes(), same), err
+}
+
+// SetNodeState drains a node, makes it active again or removes it. Remove a
+// node that works only once it has drained. For administrators.
+func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) error {
+	return c.amend(ctx, "change node", strconv.Itoa(id), func(d *draft) error {
+		if id < 0 || id >= len(d.Nodes) {
+			return because(ErrNotExist, "there is no such node")
+		}
+		d.Nodes[id].State = format.NodeState(state)
+		return nil
+	})
+}

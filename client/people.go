@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// Policy is who is who. Only administrators can change it, with the methods of
+// Client that say so. Each such change is atomic, and doing it twice is harmless.
+type Policy struct {
+	Number   uint64 // of changes so far
+	Vouchers int    // how many users must vouch for a state
+	Users    []User
+	Groups   []string
+	Nodes    []Node
+}
+
+// A User is a person or a build account.
+type User struct {
+	Name    string
+	Admin   bool // can change the policy, and read everything
+	Vouches bool // counts as a voucher
+	Groups  []string
+	Devices []Device
+}
+
+// A Device is one key of a user.
+type Device struct {
+	Name        string
+	Fingerprint string // as in [Request.Fingerprint]
+	Revoked     bool
+}
+
+// Policy returns the policy as it is now.
+func (c *Client) Policy(ctx context.Context) (*Policy, error) {
+	p, err := c.freshPolicy(ctx)
+	if err != nil {
+		return nil, fail("read", "policy", err)
+	}
+	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers)}
+	for _, g := range p.Groups {
+		policy.Groups = append(policy.Groups, g.Name)
+	}
+	for _, u := range p.Users {
+		user := User{Name: u.Name, Admin: u.Admin, Vouches: !u.NoVouch}
+		for _, g := range u.Groups {
+			if int(g) < len(p.Groups) {
+				user.Groups = append(user.Groups, p.Groups[g].Name)
+			}
+		}
+		policy.Users = append(policy.Users, user)
+	}
+	for _, d := range p.Devices {
+		user := &policy.Users[d.User]
+		user.Devices = append(user.Devices, Device{d.Name, fingerprint(d.Key, d.WrapKey), d.Revoked})
+	}
+	for _, n := range p.Nodes {
+		policy.Nodes = append(policy.Nodes, Node{int(n.ID), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
+	}
+	return policy, nil
+}
+
+// Enrol admits any number of devices at once, and adds the users that are new.
+// A request that names an existing user gets all of that user's rights, so be
+// sure whose it is. For administrators.
+func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
+	return c.amend(ctx, "enrol", "", func(d *draft) error {
+		byKey, taken := map[format.PublicKey]format.DeviceID{}, map[string]bool{}
+		for _, device := range d.Devices {
+			byKey[device.Key] = device.ID
+			if !device.Revoked {
+				taken[d.DeviceName(device.ID)] = true
+			}
+		}
+		for _, r := range requests {
+			name := r.User + "/" + r.Device
+			id, known := byKey[r.key]
+			switch err := r.check(); {
+			case err != nil:
+				return err
+			case r.fs != format.Hash{} && r.fs != d.FS:
+				return because(ErrInvalid, "%s was invited to file system %.16s, and this is %.16s: its invitation was forged or is for another", name, r.fs, d.FS)
+			case known && d.Devices[id].Revoked:
+				return because(ErrInvalid, "the key of %s was revoked; it needs a new home", name)
+			case known && d.DeviceName(id) == name:
+				continue
+			case known:
+				return because(ErrExist, "%s has the key of %s", name, d.DeviceName(id))
+			case taken[name]:
+				return because(ErrExist, "there is already a device %s", name)
+			}
+			byKey[r.key], taken[name] = d.addDevice(&r), true
+		}
+		return nil
+	})
+}
+
+func (d *draft) addDevice(r *Request) format.DeviceID {
+	user, known := d.users[r.User]
+	if !known {
+		user = format.UserID(len(d.Users))
+		d.Users, d.users[r.User] = append(d.Users, format.User{ID: user, Name: r.User}), user
+	}
+	id := format.DeviceID(len(d.Devices))
+	d.Devices = append(d.Devices, format.Device{ID: id, User: user, Name: r.Device, Key: r.key, WrapKey: r.wrapKey})
+	return id
+}
+
+// Revoke shuts out devices of a user for good, or all of them if none is named.
+// Every zone that they could read gets a new key for what is written from now
+// on. For administrators.
+func (c *Client) Revoke(ctx context.Context, user string, devices ...string) error {
+	return c.amend(ctx, "revoke", user, func(d *draft) error {
+		u, err := d.user(user)
+		if err != nil {
+			return err
+		}
+		found := map[string]bool{}
+		for i := range d.Devices {
+			if device := &d.Devices[i]; device.User == u.ID && (len(devices) == 0 || slices.Contains(devices, device.Name)) {
+				device.Revoked, found[device.Name] = true, true
+			}
+		}
+		if i := slices.IndexFunc(devices, func(name string) bool { return !found[name] }); i >= 0 {
+			return because(ErrNotExist, "there is no device %s/%s", user, devices[i])
+		}
+		return nil
+	})
+}
+
+func (c *Client) editUser(ctx context.Context, name string, edit func(*format.User)) error {
+	return c.amend(ctx, "change user", name, func(d *draft) error {
+		u, err := d.user(name)
+		if err == nil {
+			edit(u)
+		}
+		return err
+	})
+}
+
+// SetAdmin says whether a user is an administrator. The last one cannot be
+// removed. For administrators.
+func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
+	return c.editUser(ctx, user, func(u *format.User) { u.Admin = admin })
+}
+
+// SetVouching says whether a user's vouches count. For administrators.
+func (c *Client) SetVouching(ctx context.Context, user string, vouches bool) error {
+	return c.editUser(ctx, user, func(u *format.User) { u.NoVouch = !vouches })
+}
+
+// SetVouchers says how many users must vouch for a state before others accept
+// it without replaying. For administrators.
+func (c *Client) SetVouchers(ctx context.Context, n int) error {
+	return c.amend(ctx, "set", "vouchers", func(d *draft) error {
+		if n < 1 || n > maxVouchers {
+			return because(ErrInvalid, "it must be from 1 to %d", maxVouchers)
+		}
+		d.Settings.Vouchers = uint32(n)
+		return nil
+	})
+}
+
+const (
+	maxVouchers = 16
+	maxGroups   = 1024 // of one user, as the format has it
+)
+
+// AddToGroup puts users in a group, which it makes if need be. For administrators.
+func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) error {
+	return c.amend(ctx, "add to group", group, func(d *draft) error {
+		if err := checkLabel("group", group); err != nil {
+			return err
+		}
+		id, err := d.group(group)
+		if err != nil {
+			id = format.GroupID(len(d.Groups))
+			d.Groups = append(d.Groups, format.Group{ID: id, Name: group})
+		}
+		for _, name := range users {
+			switch u, err := d.user(name); {
+			case err != nil:
+				return err
+			case slices.Contains(u.Groups, id):
+			case len(u.Groups) == maxGroups:
+				return because(ErrInvalid, "%s is in too many groups", name)
+			default:
+				u.Groups = append(slices.Clip(u.Groups), id)
+			}
+		}
+		return nil
+	})
+}
+
+// RemoveFromGroup takes users out of a group. A zone that they could read only
+// through it gets a new key. For administrators.
+func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...string) error {
+	return c.amend(ctx, "remove from group", group, func(d *draft) error {
+		id, err := d.group(group)
+		if err != nil {
+			return err
+		}
+		for _, name := range users {
+			u, err := d.user(name)
+			if err != nil {
+				return err
+			}
+			u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), func(g format.GroupID) bool { return g == id })
+		}
+		return nil
+	})
+}

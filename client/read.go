@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Stat describes what is at path. Like every read of a Client it is fresh: it
+// reflects each update that was saved, anywhere, before the call.
+func (c *Client) Stat(ctx context.Context, path string) (Info, error) {
+	return c.fresh().Stat(ctx, path)
+}
+
+// Lookup is Stat that also returns, even with ErrNotExist, the Tree of the root
+// and of each ancestor that was reached, and the Epoch.
+func (c *Client) Lookup(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
+	return c.fresh().Lookup(ctx, path)
+}
+
+// ReadFile returns all of a file of up to [MaxReadFile] bytes. A small one
+// takes one round trip.
+func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
+	return c.fresh().ReadFile(ctx, path)
+}
+
+// OpenFile returns the present version of a file.
+func (c *Client) OpenFile(ctx context.Context, path string) (*File, error) {
+	return c.fresh().OpenFile(ctx, path)
+}
+
+// List yields the entries of a directory as it was at one moment, in no useful
+// order. It fetches them in pages, and stops after an error.
+func (c *Client) List(ctx context.Context, path string) iter.Seq2[Info, error] {
+	return c.fresh().List(ctx, path)
+}
+
+// ReadDir returns a directory and all its entries, sorted by name.
+func (c *Client) ReadDir(ctx context.Context, path string) (dir Info, entries []Info, err error) {
+	return c.fresh().ReadDir(ctx, path)
+}
+
+// A View is the whole tree at one moment. Its methods are like those of Client,
+// but nothing that is saved later shows in them. Servers keep old states only
+// for a while.
+type View struct {
+	client *Client
+	epoch  uint64 // 0 makes every read fresh
+}
+
+func (c *Client) fresh() *View { return &View{client: c} }
+
+// View returns the tree as it is now.
+func (c *Client) View(ctx context.Context) (*View, error) {
+	reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat}}})
+	if err != nil {
+		return nil, fail("view", "", err)
+	}
+	return &View{c, reading.Size}, nil
+}
+
+// Epoch returns the size of the history that v shows.
+func (v *View) Epoch() uint64 { return v.epoch }
+
+// An answer is what one verified query found.
+type answer struct {
+	*state.Found
+	decoder
+	name  string
+	tags  format.Path
+	block []byte
+}
+
+func (a *answer) refusal() error { return refusals[a.Status] }
+func (a *answer) entry() Info    { return a.info(a.name, &a.Entry, a.Tree) }
+
+// ask sends r with one query about path.
+func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Read) (a answer, err error) {
+	c := v.client
+	err = c.withPolicy(ctx, func(policy *state.Policy) error {
+		for {
+			at, err := c.keys.locate(ctx, policy, path)
+			if err != nil {
+				return err
+			}
+			q.Path = at.tags
+			r.Queries, r.At = []format.Query{q}, v.epoch
+			reading, err := c.device.Read(ctx, r)
+			if err != nil {
+				return err
+			}
+			if reading.Policy.Secrecy == policy.Secrecy {
+				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size}, at.name, at.tags, reading.Block}
+				return nil
+			}
+			policy = reading.Policy // the keys have changed, and perhaps the tags
+		}
+	})
+	return a, err
+}
+
+func (v *View) Stat(ctx context.Context, path string) (Info, error) {
+	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	if err == nil {
+		err = a.refusal()
+	}
+	if err != nil {
+		return Info{}, fail("stat", path, err)
+	}
+	return a.entry(), nil
+}
+
+func (v *View) Lookup(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
+	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	if err != nil {
+		return Info{}, nil, 0, fail("stat", path, err)
+	}
+	trees = make([][32]byte, len(a.Above))
+	for i, tree := range a.Above {
+		trees[i] = tree
+	}
+	if err = a.refusal(); err == nil {
+		info = a.entry()
+	}
+	return info, trees, a.epoch, fail("stat", path, err)
+}
+
+func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
+	c := v.client
+	hint := c.hints.get(path)
+	cached, r := c.cache.Peek(hint), device.Read{Fetch: true}
+	if cached != nil {
+		r.Cached = hint
+	}
+	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, r)
+	if err == nil {
+		err = a.refusal()
+	}
+	if err != nil {
+		return nil, fail("open", path, err)
+	}
+	f := &File{client: c, path: path, info: a.entry(), block: a.block}
+	if root := f.info.ref.Root; a.block != nil {
+		c.traffic.countBlock(a.block)
+		c.remember(path, root, a.block)
+	} else if root == hint {
+		f.block = cached
+	}
+	if err := f.regular(); err != nil {
+		return nil, fail("open", path, err)
+	}
+	return f, nil
+}
+
+func (v *View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
+	f, err := v.OpenFile(ctx, path)
+	if err != nil {
+		return nil, Info{}, err
+	}
+	data, err := f.readAll(ctx)
+	return data, f.info, fail("read", path, err)
+}
+
+// list calls each with the entries of a directory, until it returns false.
+func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, err error) {
+	q := format.Query{Ask: format.List, Limit: format.MaxPage}
+	for {
+		a, err := v.ask(ctx, path, q, device.Read{})
+		if err == nil {
+			err = a.refusal()
+		}
+		if err == nil && a.Entry.Kind != format.Dir {
+			err = ErrNotDir
+		}
+		if err != nil {
+			return dir, err
+		}
+		v.client.traffic.countListing(a.Children)
+		dir = a.entry()
+		inside := a.decoder
+		if inside.zone, err = v.client.keys.zone(ctx, a.policy, a.policy.Zone(a.tags)); err != nil {
+			return dir, err
+		}
+		for i := range a.Children {
+			child := &a.Children[i]
+			name, err := inside.zone.OpenName(child.Entry.Name, child.Tag)
+			if err != nil {
+				v.client.log.Warn("left out an entry with a false name", "directory", path, "device", child.Entry.Version.Device())
+			} else if !each(inside.info(name, &child.Entry, child.Tree)) {
+				return dir, nil
+			}
+		}
+		if !a.More {
+			return dir, nil
+		}
+		v, q.After = &View{v.client, a.epoch}, &a.Children[len(a.Children)-1].Tag
+	}
+}
+
+func (v *View) List(ctx context.Context, path string) iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		if _, err := v.list(ctx, path, func(i Info) bool { return yield(i, nil) }); err != nil {
+			yield(Info{}, fail("list", path, err))
+		}
+	}
+}
+
+func (v *View) ReadDir(ctx context.Context, path string) (dir Info, entries []Info, err error) {
+	dir, err = v.list(ctx, path, func(i Info) bool {
+		entries = append(entries, i)
+		return true
+	})
+	if err != nil {
+		return Info{}, nil, fail("list", path, err)
+	}
+	slices.SortFunc(entries, func(a, b Info) int { return strings.Compare(a.Name, b.Name) })
+	return dir, entries, nil
+}

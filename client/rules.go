@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Everyone stands for all users in a Rule.
+const Everyone = "everyone"
+
+// A Rule governs what is inside a directory, down to the next rule. Its lists
+// hold names of users, names of groups after "@", and [Everyone]. A directory
+// with a rule, and its ancestors, cannot be moved or removed.
+type Rule struct {
+	Path string
+	// Writers may change what is inside. They need to be readers too.
+	Writers []string
+	// Readers, unless nil, makes the directory a zone: it has keys of its own,
+	// which only they and the administrators get. They need to be readers of
+	// the zones above too.
+	Readers []string
+	// Protected means that what is inside is accepted only on the word of its
+	// writers, never on vouches. There can be no other rule inside.
+	Protected bool
+}
+
+// SetRule gives a directory a rule, or replaces the one it has. Only an empty
+// directory can become a zone or protected, or cease to be a zone. If someone is
+// no longer a reader, the zone gets a new key. For administrators.
+func (c *Client) SetRule(ctx context.Context, rule Rule) error {
+	return c.amend(ctx, "set rule", rule.Path, func(d *draft) error {
+		at, err := c.keys.locate(ctx, d.before, rule.Path)
+		if err != nil {
+			return err
+		}
+		next := format.Rule{ID: format.RuleID(len(d.Rules)), Path: at.tags}
+		if next.Writers, err = d.set(rule.Writers); err != nil {
+			return err
+		}
+		if rule.Readers != nil {
+			next.Readers = new(format.Set)
+			if *next.Readers, err = d.set(rule.Readers); err != nil {
+				return err
+			}
+		}
+		return d.putRule(next, rule.Protected)
+	})
+}
+
+func (d *draft) putRule(next format.Rule, protected bool) error {
+	old := d.ruleAt(next.Path)
+	if old != nil && (old.Readers == nil) == (next.Readers == nil) && (old.Chain > 0) == protected {
+		old.Writers, old.Readers = next.Writers, next.Readers
+		return nil
+	}
+	if len(next.Path) == 0 {
+		return because(ErrInvalid, "the root always has readers, and cannot be protected")
+	}
+	if old != nil {
+		old.Removed = true
+	}
+	if protected {
+		for _, r := range d.Rules {
+			next.Chain = max(next.Chain, r.Chain)
+		}
+		if next.Chain++; next.Chain > format.MaxProtected {
+			return because(ErrInvalid, "at most %d directories can ever be protected", format.MaxProtected)
+		}
+	}
+	d.Rules = append(d.Rules, next)
+	return nil
+}
+
+// RemoveRule puts a directory back under the rule above it. For administrators.
+func (c *Client) RemoveRule(ctx context.Context, path string) error {
+	return c.amend(ctx, "remove rule", path, func(d *draft) error {
+		at, err := c.keys.locate(ctx, d.before, path)
+		if err != nil {
+			return err
+		}
+		switch rule := d.ruleAt(at.tags); {
+		case rule == nil:
+			return because(ErrNotExist, "it has no rule of its own")
+		case rule.ID == 0:
+			return because(ErrInvalid, "the root always has a rule")
+		default:
+			rule.Removed = true
+			return nil
+		}
+	})
+}
+
+func (d *draft) ruleAt(dir format.Path) *format.Rule {
+	if rule := d.before.Rule(dir); len(rule.Path) == len(dir) {
+		return &d.Rules[rule.ID]
+	}
+	return nil
+}
+
+func (d *draft) set(names []string) (s format.Set, err error) {
+	for _, name := range names {
+		switch group, isGroup := strings.CutPrefix(name, "@"); {
+		case name == Everyone:
+			s.Everyone = true
+		case isGroup:
+			id, err := d.group(group)
+			if err != nil {
+				return s, err
+			}
+			s.Groups = append(s.Groups, id)
+		default:
+			u, err := d.user(name)
+			if err != nil {
+				return s, err
+			}
+			s.Users = append(s.Users, u.ID)
+		}
+	}
+	return s, nil
+}
+
+func namesOf(p *state.Policy, s *format.Set) []string {
+	names := []string{}
+	if s.Everyone {
+		names = append(names, Everyone)
+	}
+	for _, id := range s.Groups {
+		if int(id) < len(p.Groups) {
+			names = append(names, "@"+p.Groups[id].Name)
+		}
+	}
+	for _, id := range s.Users {
+		if int(id) < len(p.Users) {
+			names = append(names, p.Users[id].Name)
+		}
+	}
+	return names
+}
+
+// Rules returns all rules, sorted by path. A name that this device may not
+// read shows as "?".
+func (c *Client) Rules(ctx context.Context) ([]Rule, error) {
+	p, err := c.freshPolicy(ctx)
+	if err != nil {
+		return nil, fail("read", "rules", err)
+	}
+	var rules []Rule
+	for _, r := range p.Rules {
+		if r.Removed {
+			continue
+		}
+		rule := Rule{Writers: namesOf(p, &r.Writers), Protected: r.Chain > 0}
+		if r.Readers != nil {
+			rule.Readers = namesOf(p, r.Readers)
+		}
+		if rule.Path, err = c.spell(ctx, p, r.Path); err != nil {
+			return nil, fail("read", "rules", err)
+		}
+		rules = append(rules, rule)
+	}
+	slices.SortFunc(rules, func(a, b Rule) int { return strings.Compare(a.Path, b.Path) })
+	return rules, nil
+}
+
+// spell turns tags back into names, by reading each entry on the way.
+func (c *Client) spell(ctx context.Context, p *state.Policy, tags format.Path) (string, error) {
+	spelt := "/"
+	for i, tag := range tags {
+		name := "?"
+		zone, err := c.keys.zone(ctx, p, p.Zone(tags[:i]))
+		if err == nil {
+			reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat, Path: tags[:i+1]}}})
+			if err != nil {
+				return "", err
+			}
+			if opened, err := zone.OpenName(reading.Found[0].Entry.Name, tag); err == nil {
+				name = opened
+			}
+		} else if err != errNotReader {
+			return "", err
+		}
+		spelt = path.Join(spelt, name)
+	}
+	return spelt, nil
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// MaxChanges is how many changes one update may hold.
+const MaxChanges = format.MaxChanges
+
+// maxCarried is how many bytes of blocks may travel with one update.
+const maxCarried = 1 << 20
+
+// Saved describes an update that was applied and is durable.
+type Saved struct {
+	// Epoch is a size of the history that includes the update.
+	Epoch uint64
+	// Place is larger for each later update, whoever made it.
+	Place uint64
+	first format.Stamp
+}
+
+// Version returns the Version of the entry that the i-th change wrote, which is
+// also its ID if that change created it.
+func (s Saved) Version(i int) uint64 { return uint64(s.first) + uint64(i) }
+
+// WriteFile creates or replaces a file in a directory that exists.
+func (c *Client) WriteFile(ctx context.Context, path string, data []byte) (Saved, error) {
+	content, err := c.Upload(ctx, path, bytes.NewReader(data))
+	if err != nil {
+		return Saved{}, err
+	}
+	return c.Apply(ctx, Write(path, content, Attr{}))
+}
+
+// Apply makes changes in order, all of them or none, and returns once they are
+// saved. If it fails with ErrMayApply they may be saved yet, but never twice.
+func (c *Client) Apply(ctx context.Context, changes ...Change) (Saved, error) {
+	pending, err := c.Submit(ctx, changes...)
+	if err != nil {
+		return Saved{}, err
+	}
+	return pending.Wait(ctx)
+}
+
+// A Pending is an update on its way.
+type Pending struct {
+	client  *Client
+	update  *device.Pending
+	changes []Change
+}
+
+// Submit is Apply that returns as soon as the update has its place in line:
+// nothing that this client submits later can be applied before it. Always Wait:
+// after ErrNotSaved, later updates are refused until that has been seen.
+func (c *Client) Submit(ctx context.Context, changes ...Change) (*Pending, error) {
+	if len(changes) == 0 || len(changes) > MaxChanges {
+		return nil, fail("save", "", because(ErrInvalid, "an update holds 1 to %d changes", MaxChanges))
+	}
+	p := &Pending{client: c, changes: slices.Clone(changes)}
+	var (
+		draft  device.Draft
+		sealed *state.Policy
+		failed int
+	)
+	build := func(ctx context.Context, policy *state.Policy) (err error) {
+		draft.Changes, sealed = make([]format.Change, len(p.changes)), policy
+		for i := range p.changes {
+			if draft.Changes[i], err = c.keys.seal(ctx, policy, &p.changes[i]); err != nil {
+				failed = i
+				return err
+			}
+		}
+		return nil
+	}
+	err := c.withPolicy(ctx, func(policy *state.Policy) error { return build(ctx, policy) })
+	if err == nil {
+		draft.Blocks, err = c.carry(ctx, changes)
+	}
+	if err != nil {
+		return nil, p.fail(failed, err)
+	}
+	building := ctx
+	p.update, err = c.device.Submit(ctx, func(policy *state.Policy) (_ device.Draft, err error) {
+		if policy.Secrecy != sealed.Secrecy {
+			err = build(building, policy)
+		}
+		building = context.WithoutCancel(ctx) // the next call may come long after Submit has returned
+		return draft, err
+	})
+	if err != nil {
+		return nil, p.fail(0, err)
+	}
+	return p, nil
+}
+
+// carry returns the small blocks that fit in an update, and stores the others.
+func (c *Client) carry(ctx context.Context, changes []Change) (carried [][]byte, err error) {
+	var spilled [][]byte
+	room := maxCarried
+	for i := range changes {
+		block := changes[i].content.block
+		c.traffic.countBlock(block)
+		switch {
+		case block == nil:
+		case len(block) <= room:
+			carried, room = append(carried, block), room-len(block)
+		default:
+			spilled = append(spilled, block)
+		}
+	}
+	if len(spilled) > 0 {
+		err = c.bulk.Put(ctx, spilled)
+	}
+	return carried, err
+}
+
+// Wait returns once the update is saved or refused. It can be called again.
+func (p *Pending) Wait(ctx context.Context) (Saved, error) {
+	saved, err := p.update.Wait(ctx)
+	if err != nil {
+		return Saved{}, p.fail(0, err)
+	}
+	if saved.Result.Status != format.OK {
+		return Saved{}, p.fail(min(int(saved.Result.Change), len(p.changes)-1), refusals[saved.Result.Status])
+	}
+	if h := &p.changes[len(p.changes)-1]; h.content.block != nil {
+		p.client.remember(h.path, h.content.ref.Root, h.content.block)
+	}
+	return Saved{saved.Size, saved.Place, saved.First}, nil
+}
+
+// fail blames the i-th change.
+func (p *Pending) fail(i int, err error) error {
+	e := *fail(p.changes[i].op, p.changes[i].path, err).(*Error)
+	e.Change = i
+	return &e
+}

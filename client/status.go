@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A Verdict is what two notes show together.
+type Verdict = verify.Verdict
+
+const (
+	Consistent = verify.Consistent // both devices are on one history
+	Forked     = verify.Forked     // the servers have shown them different ones
+	Unproven   = verify.Unproven   // some operations are not sealed yet
+)
+
+// Note returns this device's signed statement of what it has seen, as text. It
+// first seals the device's operations, if the servers answer before ctx ends.
+func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }
+
+// Compare checks another device's note against this one's history. It needs no
+// server. A fork raises the alarm.
+func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
+	verdict, err := c.device.Compare(ctx, note)
+	return verdict, fail("compare", "", err)
+}
+
+// Status is what a device knows of itself.
+type Status struct {
+	device.Status
+	// ContentBytes counts the bytes of files that were really sent or fetched,
+	// and ListingBytes those of the entries in listings.
+	ContentBytes, ListingBytes int64
+}
+
+// Status asks no server.
+func (c *Client) Status() Status {
+	return Status{c.device.Status(), c.traffic.content.Load(), c.traffic.listings.Load()}
+}
+
+// NodeStatus is what a node says of itself. Nothing proves it.
+type NodeStatus = device.NodeStatus
+
+// Nodes asks every node how it is.
+func (c *Client) Nodes(ctx context.Context) []NodeStatus { return c.device.Nodes(ctx) }
+
+// Traffic returns the bytes on all of this client's sockets, and how many of
+// them, both ways, were for updates.
+func (c *Client) Traffic() (sent, received, saveBytes int64) {
+	return c.traffic.sent.Load(), c.traffic.received.Load(), c.device.SaveBytes()
+}
+
+type meter struct{ sent, received, content, listings atomic.Int64 }
+
+func (m *meter) countBlock(block []byte) {
+	m.content.Add(int64(max(len(block)-secret.BlockOverhead, 0)))
+}
+
+func (m *meter) countListing(children []state.Child) {
+	size, buffer := 0, make([]byte, 0, 256)
+	for i := range children {
+		buffer = codec.Append(buffer[:0], &children[i].Entry)
+		size += len(buffer)
+	}
+	m.listings.Add(int64(size))
+}
+
+func (m *meter) dialer(dial wire.DialFunc) wire.DialFunc {
+	return func(ctx context.Context, addr string) (conn net.Conn, err error) {
+		if dial != nil {
+			conn, err = dial(ctx, addr)
+		} else {
+			conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return meteredConn{conn, m}, nil
+	}
+}
+
+type meteredConn struct {
+	net.Conn
+	meter *meter
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.meter.received.Add(int64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.meter.sent.Add(int64(n))
+	return n, err
+}
