@@ -1,0 +1,178 @@
+// Package inproc runs a real cluster inside a test's process: real nodes, with
+// real disks and loopback sockets, and a home for each user.
+package inproc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/node"
+)
+
+// patience is how long setting up or shutting down may take on a busy machine.
+const patience = 2 * time.Minute
+
+// A Cluster lasts until its test ends. Its methods fail the test on an error.
+type Cluster struct {
+	// Genesis is what the nodes were started from.
+	Genesis []byte
+
+	t     testing.TB
+	dir   string
+	admin string
+
+	mu      sync.Mutex
+	infos   []client.NodeInfo
+	nodes   []*node.Node // nil while stopped
+	clients map[string]*client.Client
+}
+
+// Start returns a cluster that is ready, with the users enrolled. The first is
+// the administrator. With none given, there are alice, bob and carol.
+func Start(t testing.TB, nodes int, users ...string) *Cluster {
+	t.Helper()
+	if len(users) == 0 {
+		users = []string{"alice", "bob", "carol"}
+	}
+	c := &Cluster{t: t, dir: t.TempDir(), admin: users[0], clients: map[string]*client.Client{}}
+	t.Cleanup(c.close)
+	var listeners []net.Listener
+	for range nodes {
+		listeners = append(listeners, c.prepareNode())
+	}
+	_, err := client.NewDevice(c.Home(c.admin), c.admin, "test", nil)
+	c.must(err)
+	c.Genesis, err = client.Found(t.Context(), client.Options{Home: c.Home(c.admin)}, c.infos)
+	c.must(err)
+	for i, l := range listeners {
+		c.start(i, l)
+	}
+	c.Enrol(users[1:]...)
+	c.CloseClient(c.admin) // so that the test may open the home in its own way
+	return c
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// prepareNode gives the next node a key and a port.
+func (c *Cluster) prepareNode() net.Listener {
+	key, err := node.Init(c.NodeDir(len(c.infos)))
+	c.must(err)
+	// Outgoing connections get higher ports, so none takes a stopped node's.
+	for range 1000 {
+		var l net.Listener
+		if l, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10000+rand.N(22000))); err == nil {
+			c.infos, c.nodes = append(c.infos, client.NodeInfo{Key: key, Addr: l.Addr().String()}), append(c.nodes, nil)
+			return l
+		}
+	}
+	c.must(err)
+	return nil
+}
+
+func (c *Cluster) start(i int, l net.Listener) {
+	n, err := node.Start(node.Config{
+		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
+		Genesis: c.Genesis, Listener: l,
+	})
+	c.must(err)
+	c.nodes[i] = n
+}
+
+// NodeDir returns the folder of node i, which holds "key" and "data".
+func (c *Cluster) NodeDir(i int) string { return filepath.Join(c.dir, "nodes", fmt.Sprint(i)) }
+
+// Home returns a user's home.
+func (c *Cluster) Home(user string) string { return filepath.Join(c.dir, "users", user) }
+
+// Enrol adds users, each with one device named "test".
+func (c *Cluster) Enrol(users ...string) {
+	c.t.Helper()
+	admin := c.Client(c.admin)
+	requests := make([]client.Request, len(users))
+	for i, user := range users {
+		var err error
+		requests[i], err = client.NewDevice(c.Home(user), user, "test", nil)
+		c.must(err)
+		c.must(client.Accept(c.Home(user), admin.Invitation()))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	c.must(admin.Enrol(ctx, requests...))
+}
+
+// Client returns the user's client, and opens it if need be.
+func (c *Cluster) Client(user string) *client.Client {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clients[user] == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		opened, err := client.Open(ctx, client.Options{Home: c.Home(user)})
+		c.must(err)
+		c.clients[user] = opened
+	}
+	return c.clients[user]
+}
+
+// CloseClient seals the user's work and frees its home.
+func (c *Cluster) CloseClient(user string) {
+	c.t.Helper()
+	c.mu.Lock()
+	open := c.clients[user]
+	delete(c.clients, user)
+	c.mu.Unlock()
+	if open != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		c.must(open.Close(ctx))
+	}
+}
+
+// Stop stops node i, unless it is stopped.
+func (c *Cluster) Stop(i int) {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := c.nodes[i]; n != nil {
+		c.nodes[i] = nil
+		c.must(n.Close())
+	}
+}
+
+// Restart starts node i again on its port and its disk, and does not wait for
+// it to be ready.
+func (c *Cluster) Restart(i int) {
+	c.t.Helper()
+	c.Stop(i)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, err := net.Listen("tcp", c.infos[i].Addr)
+	c.must(err)
+	c.start(i, l)
+}
+
+// close seals nothing: the test may have left the servers down, or an alarm.
+func (c *Cluster) close() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	for _, open := range c.clients {
+		open.Close(ctx)
+	}
+	for i := range c.nodes {
+		c.Stop(i)
+	}
+}
