@@ -1,0 +1,123 @@
+// Package transfer copies files and trees between a local disk and Forkguard,
+// with their modes, modification times, symlinks and empty directories.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/client"
+)
+
+const (
+	// Small files wait for round trips, so many go at once. Large ones are
+	// parallel by themselves and hold several blocks each, so few do.
+	maxFiles      = 64
+	maxLargeFiles = 2
+	largeFile     = 1 << 20
+	maxListers    = 16
+
+	modeBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
+)
+
+// An Observer follows a transfer. It is called from many goroutines.
+type Observer interface {
+	// Found adds to the bytes that have to be copied.
+	Found(bytes int64)
+	// Advanced reports any progress at all, and the bytes that it copied.
+	Advanced(bytes int64)
+	// Skipped reports an entry of a tree that was left out.
+	Skipped(reason error)
+}
+
+// A walk copies one tree, many entries at a time.
+type walk struct {
+	ctx      context.Context
+	fail     context.CancelCauseFunc
+	observer Observer
+
+	listers, files errgroup.Group
+	large          chan struct{}
+	denied         atomic.Int64
+}
+
+func newWalk(ctx context.Context, o Observer) *walk {
+	w := &walk{observer: o, large: make(chan struct{}, maxLargeFiles)}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.listers.SetLimit(maxListers)
+	w.files.SetLimit(maxFiles)
+	return w
+}
+
+// do runs one step. An entry that this user may not touch is skipped; any
+// other failure ends the walk.
+func (w *walk) do(step func() error) error {
+	if w.ctx.Err() != nil {
+		return nil
+	}
+	err := step()
+	if errors.Is(err, fs.ErrPermission) {
+		w.denied.Add(1)
+		w.observer.Skipped(err)
+	} else if err != nil {
+		w.fail(err)
+	}
+	w.observer.Advanced(0)
+	return nil
+}
+
+// directory runs step beside the caller if there is room, and else in its place.
+func (w *walk) directory(step func() error) {
+	if !w.listers.TryGo(func() error { return w.do(step) }) {
+		w.do(step)
+	}
+}
+
+// file waits for room, and runs step beside the caller.
+func (w *walk) file(size int64, step func() error) {
+	w.observer.Found(size)
+	w.files.Go(func() error {
+		if size > largeFile {
+			w.large <- struct{}{}
+			defer func() { <-w.large }()
+		}
+		return w.do(step)
+	})
+}
+
+func (w *walk) wait() {
+	w.listers.Wait()
+	w.files.Wait()
+}
+
+// result ends the walk and says how it went.
+func (w *walk) result() error {
+	defer w.fail(nil)
+	if err := context.Cause(w.ctx); err != nil {
+		return err
+	}
+	if n := w.denied.Load(); n > 0 {
+		return fmt.Errorf("left out %d of the entries: %w", n, client.ErrPermission)
+	}
+	return nil
+}
+
+// A meter is a writer that reports how much it is given.
+type meter struct{ Observer }
+
+func (m meter) Write(p []byte) (int, error) {
+	m.Advanced(int64(len(p)))
+	return len(p), nil
+}
+
+// Copy writes all of a file to w.
+func Copy(ctx context.Context, w io.Writer, f *client.File, o Observer) error {
+	_, err := f.WriteTo(ctx, io.MultiWriter(w, meter{o}))
+	return err
+}
