@@ -35,7 +35,9 @@ type Config struct {
 	Join []format.Node
 	// TrustDisk lets the node vote without asking its peers: see order.Config.
 	TrustDisk bool
-	Logger    *slog.Logger
+	// S3, if set, keeps the blocks in an object store.
+	S3     *blocks.S3Config
+	Logger *slog.Logger
 }
 
 // A Node is a running server.
@@ -69,7 +71,7 @@ func Start(c Config) (_ *Node, err error) {
 	if err := n.identify(); err != nil {
 		return nil, err
 	}
-	n.blocks, err = blocks.Open(blocks.Config{Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, Logger: c.Logger})
+	n.blocks, err = blocks.Open(blocks.Config{Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger})
 	if err != nil {
 		return nil, err
 	}
@@ -194,6 +196,7 @@ func (n *Node) Failed() <-chan error { return n.failed }
 
 // Stats are a node's own account of itself.
 type Stats struct {
+	ID     format.NodeID
 	Order  order.Status
 	Front  front.Stats
 	Blocks blocks.Stats
@@ -201,7 +204,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (n *Node) Stats() Stats {
-	return Stats{n.replica.Load().log.Load().Status(), n.front().Stats(), n.blocks.Stats()}
+	return Stats{n.self, n.replica.Load().log.Load().Status(), n.front().Stats(), n.blocks.Stats()}
 }
 
 // Close hands over what it can and stops.

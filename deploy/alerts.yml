@@ -1,0 +1,71 @@
+# Prometheus alert rules. Scrape nodes as job "forkguard-node" and clients as
+# job "forkguard-client". docs/operating.md has a runbook for each alert.
+groups:
+  - name: forkguard-clients
+    rules:
+      - alert: ForkguardTampering
+        expr: forkguard_client_alarm == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds proof that the servers lied"
+      - alert: ForkguardBadAnswers
+        expr: increase(forkguard_client_bad_answers_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} was sent a bad block or proof"
+      - alert: ForkguardSavesStuck
+        expr: forkguard_client_pending_updates > 0 and changes(forkguard_client_epochs[2m]) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has updates that get no answer"
+
+  - name: forkguard-nodes
+    rules:
+      - alert: ForkguardNoLeader
+        expr: max by (job) (forkguard_node_leader) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node leads, so nothing is read or saved
+      - alert: ForkguardVoterMissing
+        expr: sum by (job) (forkguard_node_voter * forkguard_node_ready) < max by (job) (forkguard_node_voters)
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: A voter is missing and no other node has taken its place
+      - alert: ForkguardNodeDown
+        expr: up{job="forkguard-node"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down"
+      - alert: ForkguardNodeBehind
+        expr: forkguard_node_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot answer"
+      - alert: ForkguardDiskFilling
+        expr: forkguard_node_disk_free_bytes / forkguard_node_disk_bytes < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk left"
+      - alert: ForkguardDiskFull
+        expr: forkguard_node_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new data"
+      - alert: ForkguardBlocksShortOfCopies
+        expr: forkguard_node_blocks_unsettled > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot bring some blocks to all their owners"
+      - alert: ForkguardDiskCorrupting
+        expr: increase(forkguard_node_blocks_damaged_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged blocks on its disk"

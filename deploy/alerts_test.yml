@@ -1,0 +1,36 @@
+# promtool test rules deploy/alerts_test.yml
+# All is well for half an hour, and then everything goes wrong.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'forkguard_client_alarm{job="forkguard-client",instance="c"}', values: 0x29 1x90}
+      - {series: 'forkguard_client_bad_answers_total{job="forkguard-client",instance="c"}', values: 0x29 0+1x90}
+      - {series: 'forkguard_client_pending_updates{job="forkguard-client",instance="c"}', values: 2x120}
+      - {series: 'forkguard_client_epochs{job="forkguard-client",instance="c"}', values: 0+9x29 261x90}
+      - {series: 'forkguard_node_leader{job="forkguard-node",instance="a"}', values: 1x29 0x90}
+      - {series: 'forkguard_node_voter{job="forkguard-node",instance="a"}', values: 1x120}
+      - {series: 'forkguard_node_voters{job="forkguard-node",instance="a"}', values: 1x120}
+      - {series: 'forkguard_node_ready{job="forkguard-node",instance="a"}', values: 1x29 0x90}
+      - {series: 'up{job="forkguard-node",instance="a"}', values: 1x29 0x90}
+      - {series: 'forkguard_node_disk_bytes{job="forkguard-node",instance="a"}', values: 100x120}
+      - {series: 'forkguard_node_disk_free_bytes{job="forkguard-node",instance="a"}', values: 50x29 10x90}
+      - {series: 'forkguard_node_disk_full{job="forkguard-node",instance="a"}', values: 0x29 1x90}
+      - {series: 'forkguard_node_blocks_unsettled{job="forkguard-node",instance="a"}', values: 0x29 7x90}
+      - {series: 'forkguard_node_blocks_damaged_total{job="forkguard-node",instance="a"}', values: 0x29 0+1x90}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 29m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{alertname="ForkguardTampering"}', value: 1}
+          - {labels: '{alertname="ForkguardBadAnswers"}', value: 1}
+          - {labels: '{alertname="ForkguardSavesStuck"}', value: 1}
+          - {labels: '{alertname="ForkguardNoLeader"}', value: 1}
+          - {labels: '{alertname="ForkguardVoterMissing"}', value: 1}
+          - {labels: '{alertname="ForkguardNodeDown"}', value: 1}
+          - {labels: '{alertname="ForkguardNodeBehind"}', value: 1}
+          - {labels: '{alertname="ForkguardDiskFilling"}', value: 1}
+          - {labels: '{alertname="ForkguardDiskFull"}', value: 1}
+          - {labels: '{alertname="ForkguardBlocksShortOfCopies"}', value: 1}
+          - {labels: '{alertname="ForkguardDiskCorrupting"}', value: 1}

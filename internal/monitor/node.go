@@ -1,0 +1,48 @@
+package monitor
+
+import (
+	"context"
+	"net/http"
+	"syscall"
+
+	"forkguard.dev/forkguard/internal/node"
+)
+
+// Node adds a node's /metrics, /healthz and /readyz to mux.
+func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
+	handle(mux, collector{"forkguard_node_", func() []figure { return nodeFigures(n.Stats(), dataDir) }},
+		func(context.Context) bool { return n.Stats().Order.Ready })
+}
+
+func nodeFigures(s node.Stats, dataDir string) []figure {
+	var disk syscall.Statfs_t
+	syscall.Statfs(dataDir, &disk) // zeros if it fails
+	order, front, blocks := s.Order, s.Front, s.Blocks
+	return []figure{
+		{"ready", one(order.Ready), "1 if the node has caught up and is in touch with a leader."},
+		{"leader", one(order.Ready && order.HasLeader && order.Leader == s.ID), "1 if the node orders updates."},
+		{"voter", one(order.Voter), "1 if the node has a vote."},
+		{"voters", float64(len(order.Voters)), "Nodes that have a vote."},
+		{"term", float64(order.Term), "The Raft term. It rises with each election."},
+		{"unapplied_entries", float64(order.Commit - min(order.Applied, order.Commit)), "Entries committed and not yet applied."},
+		{"epochs", float64(front.Size), "Epochs in the history."},
+		{"unvouched_epochs", float64(front.Size - min(front.Vouched, front.Size)), "Epochs since the last fully vouched head."},
+		{"sessions", float64(front.Sessions), "Connected clients."},
+		{"vouching_sessions", float64(front.Followers), "Clients that replay epochs as they come, to vouch."},
+		{"reads_total", float64(front.Reads), "Reads answered."},
+		{"saves_total", float64(front.Saves), "Updates and seals answered."},
+		{"voids_total", float64(front.Voids), "Updates that were ordered as not saved."},
+		{"replayed_epochs_total", float64(front.Replayed), "Epochs sent to clients to replay."},
+		{"peers_down", float64(blocks.NodesDown), "Other nodes that do not answer."},
+		{"blocks", float64(blocks.Blocks), "Blocks on this disk."},
+		{"block_bytes", float64(blocks.Bytes), "Their size, with garbage not yet cleared."},
+		{"blocks_unsettled", float64(blocks.Unsettled), "Blocks that the last repair could not bring to all their owners."},
+		{"blocks_copied_total", float64(blocks.Copied), "Copies sent to owners that lacked them."},
+		{"blocks_scrubbed_total", float64(blocks.Scrubbed), "Blocks checked in the background."},
+		{"blocks_damaged_total", float64(blocks.Damaged), "Bad copies dropped."},
+		{"blocks_swept_total", float64(blocks.Swept), "Blocks freed as garbage."},
+		{"disk_full", one(blocks.Full), "1 if the disk is down to its reserve."},
+		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
+		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},
+	}
+}
