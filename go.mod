@@ -81,4 +81,7 @@ require (
 	honnef.co/go/tools v0.8.2 // indirect
 )
 
-tool honnef.co/go/tools/cmd/staticcheck
+tool (
+	forkguard.dev/forkguard/cmd/forkguard
+	honnef.co/go/tools/cmd/staticcheck
+)

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // Scripts rely on these.
@@ -25,8 +31,14 @@ type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
+func unanswered(err error) bool {
+	return errors.Is(err, client.ErrNoAnswer) || errors.Is(err, errSilence)
+}
+
+const mayApply = "The update was sent and may still apply. This device's next command settles it; it never applies twice."
+
 // report explains how a command ended, and returns its exit code.
-func (a *app) report(cmd *cobra.Command, err error) int {
+func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 	var code exitCode
 	switch {
 	case err == nil:
@@ -36,7 +48,82 @@ func (a *app) report(cmd *cobra.Command, err error) int {
 	case errors.As(err, new(usageError)):
 		a.say("forkguard: %v\nUsage: %s\nSee '%s --help'.", err, cmd.UseLine(), cmd.CommandPath())
 		return exitUsage
+	case errors.Is(err, client.ErrTampering):
+		a.reportTampering(err)
+		return exitTampering
+	case errors.Is(err, syscall.EPIPE) && !unanswered(err): // the reader has seen enough
+		return exitFailed
+	case ctx.Err() != nil:
+		a.say("forkguard: interrupted")
+		code = exitFailed
+	case unanswered(err):
+		a.say("forkguard: %s", a.silence(err))
+		code = exitNoAnswer
+	case errors.Is(err, client.ErrNoDevice):
+		a.say("forkguard: %v\nName a device's folder with --home or FORKGUARD_HOME, or make one with 'forkguard init'.", err)
+		code = exitFailed
+	default:
+		a.say("forkguard: %v", err)
+		code = exitFailed
 	}
-	a.say("forkguard: %v", err)
-	return exitFailed
+	if errors.Is(err, client.ErrMayApply) {
+		a.say(mayApply)
+	}
+	return int(code)
+}
+
+// silence words a missing answer. The watchdog works by cancelling a context,
+// which is of no interest to the reader.
+func (a *app) silence(err error) string {
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, errSilence) {
+		return err.Error()
+	}
+	text := fmt.Sprintf("%v within %v", errSilence, a.timeout)
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		return strings.TrimSpace(e.Op+" "+e.Path) + ": " + text
+	}
+	return text
+}
+
+func (a *app) reportTampering(err error) {
+	if alarm, ok := errors.AsType[*client.Alarm](err); ok {
+		a.say("%s", explain(alarm))
+		return
+	}
+	a.say(`forkguard: TAMPERING: %v
+
+No server gave an answer that passed the checks, so nothing false was used.
+Their disks may be damaged, or someone may control them. Tell your administrator.`, err)
+}
+
+func explain(alarm *client.Alarm) string {
+	return fmt.Sprintf(`forkguard: ALARM: the servers were caught tampering.
+
+What they did:  %s
+The evidence:   %s
+
+Nothing false was used. This device does no more work until a person has looked.
+  1. Keep the evidence and this device's folder as they are, and tell your
+     administrator, by some way that does not pass through these servers.
+  2. Swap notes with colleagues (forkguard note, forkguard compare) to learn who
+     was shown what.
+  3. If the servers were restored from a backup, that is the cause: updates since
+     then are gone. The administrator chooses the history to go on from.`, alarm.Reason, alarm.Path)
+}
+
+// warnings shows a client's log as plain lines. Its errors are left out, since
+// they also end the command.
+type warnings struct{ app *app }
+
+func (w warnings) Enabled(_ context.Context, l slog.Level) bool { return l == slog.LevelWarn }
+func (w warnings) WithAttrs([]slog.Attr) slog.Handler           { return w }
+func (w warnings) WithGroup(string) slog.Handler                { return w }
+
+func (w warnings) Handle(_ context.Context, r slog.Record) error {
+	line := r.Message
+	for attr := range r.Attrs {
+		line += fmt.Sprintf("; %s: %v", attr.Key, attr.Value)
+	}
+	w.app.say("forkguard: warning: %s", printable(line))
+	return nil
 }

@@ -13,11 +13,14 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // An app is one run of one command.
@@ -30,6 +33,15 @@ type app struct {
 
 	home    string
 	timeout time.Duration
+
+	// A command sets these before it calls withClient.
+	piped   bool   // it may wait on a pipe, so it takes guests
+	spool   *spool // it streams its input
+	offline bool   // it can do without servers, so it does not wait for them at the end
+
+	prompting atomic.Bool    // for a passphrase
+	hosted    *client.Client // the host's, if this is another process's command
+	dog       *watchdog      // inside withClient
 }
 
 // A builder makes a command for one run.
@@ -87,7 +99,7 @@ func (a *app) run(ctx context.Context) int {
 	if err != nil && !started { // cobra refused the flags or the arguments
 		err = usageError{err}
 	}
-	return a.report(cmd, err)
+	return a.report(ctx, cmd, err)
 }
 
 func (a *app) newRoot() *cobra.Command {
@@ -107,7 +119,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.home, "home", "", "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $XDG_DATA_HOME)")
+	flags.StringVar(&a.home, "home", a.home, "this device's `folder` (default $FORKGUARD_HOME, or forkguard in $XDG_DATA_HOME)")
 	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "how long to wait for each answer from the servers")
 	root.MarkPersistentFlagDirname("home")
 

@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/transfer"
+)
+
+func init() { register(groupFiles, newPut, newGet, newCat) }
+
+type putFlags struct {
+	recursive, exclusive bool
+	version              uint64
+	swap                 bool // version was given
+}
+
+func newPut(a *app) *cobra.Command {
+	var f putFlags
+	cmd := &cobra.Command{
+		Use:   "put [-r] LOCAL|- PATH",
+		Short: "Save a file, a tree or standard input",
+		Long: `Save LOCAL as PATH, making missing parents, and return once it is saved. A file
+whose PATH ends in a slash goes into that directory under its own name.
+
+With -r, PATH comes to hold all that LOCAL holds. Nothing is removed, and what
+has not changed is not sent. Each file appears whole or not at all.`,
+		Example: `  forkguard put report.pdf /docs/
+  forkguard put -r ./site /www
+  echo "$HOSTNAME" | forkguard put --exclusive - /locks/release`,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: a.complete(localArg, remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			f.swap = cmd.Flags().Changed("if-version")
+			if a.isStream(args[0]) {
+				return a.putStream(cmd, args[0], remote(args[1]), f)
+			}
+			return a.putLocal(cmd, a.local(args[0]), args[1], f)
+		},
+	}
+	cmd.Flags().BoolVarP(&f.recursive, "recursive", "r", false, "save a directory and all below it")
+	cmd.Flags().BoolVar(&f.exclusive, "exclusive", false, "fail if PATH exists")
+	cmd.Flags().Uint64Var(&f.version, "if-version", 0, "fail unless PATH has this `version`, as stat shows it")
+	cmd.MarkFlagsMutuallyExclusive("recursive", "exclusive", "if-version")
+	return cmd
+}
+
+func (a *app) putStream(cmd *cobra.Command, source, name string, f putFlags) error {
+	if err := a.redirectInput(source); err != nil {
+		return err
+	}
+	if a.hosted == nil {
+		home, err := a.homeDir()
+		if err != nil {
+			return err
+		}
+		a.spool = &spool{in: a.stdin, dir: home}
+		a.stdin, a.piped = a.spool, true
+	}
+	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+		return putFile(ctx, c, a.stdin, name, client.Attr{}, f, p)
+	})
+}
+
+func (a *app) putLocal(cmd *cobra.Command, local, target string, f putFlags) error {
+	info, err := os.Stat(local)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() && !f.recursive {
+		return fmt.Errorf("%s is a directory: use put -r", local)
+	}
+	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+		if info.IsDir() {
+			return transfer.PutTree(ctx, c, local, remote(target), p)
+		}
+		if strings.HasSuffix(target, "/") {
+			target += info.Name()
+		}
+		file, err := os.Open(local)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		p.Found(info.Size())
+		return putFile(ctx, c, file, remote(target), transfer.AttrOf(info), f, p)
+	})
+}
+
+func putFile(ctx context.Context, c *client.Client, r io.Reader, name string, attr client.Attr, f putFlags, p *progress) error {
+	content, err := transfer.Upload(ctx, c, name, r, p)
+	if err != nil {
+		return err
+	}
+	p.Advanced(0)
+	change := client.Write(name, content, attr)
+	if f.swap {
+		_, err := c.Apply(ctx, change.IfVersion(f.version))
+		return err
+	}
+	if f.exclusive {
+		change = change.IfAbsent()
+	}
+	return transfer.ApplyWithParents(ctx, c, name, change, p)
+}
+
+// withTransfer is withClient for commands that show progress.
+func (a *app) withTransfer(cmd *cobra.Command, do func(context.Context, *client.Client, *progress) error) error {
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		p := a.newProgress(cmd.Name())
+		defer p.stop()
+		return do(ctx, c, p)
+	})
+}
+
+func newGet(a *app) *cobra.Command {
+	var recursive bool
+	cmd := &cobra.Command{
+		Use:   "get [-r] PATH LOCAL",
+		Short: "Fetch a file or a tree",
+		Long: `Fetch PATH as LOCAL. A file goes into LOCAL if that is a directory, and gets its
+name only once all of it has been verified.
+
+With -r, LOCAL comes to hold all that PATH held at one moment. Nothing is written
+outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
+		Example:           "  forkguard get /docs/report.pdf .\n  forkguard get -r /www ./site",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: a.complete(remoteArg, localArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, local := remote(args[0]), a.local(args[1])
+			if args[1] == "" {
+				return usagef("LOCAL is empty")
+			}
+			if a.isStream(args[1]) {
+				if err := a.redirectOutput(args[1]); err != nil {
+					return err
+				}
+				return a.cat(cmd, []string{name}, 0, -1)
+			}
+			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+				if recursive {
+					return transfer.GetTree(ctx, c, name, local, p)
+				}
+				info, err := c.Stat(ctx, name)
+				if err != nil {
+					return err
+				}
+				if info.Mode.IsDir() {
+					return fmt.Errorf("%s is a directory: use get -r", name)
+				}
+				p.Advanced(0)
+				return transfer.GetFile(ctx, c.OpenInfo(info), local, p)
+			})
+		},
+	}
+	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "fetch a directory and all below it")
+	return cmd
+}
+
+func newCat(a *app) *cobra.Command {
+	var offset, length int64
+	cmd := &cobra.Command{
+		Use:               "cat PATH...",
+		Short:             "Print a file, or a range of it",
+		Long:              "Print a file. Each piece is verified before it is printed, and only the range asked for is fetched.",
+		Example:           "  forkguard cat /notes.txt\n  forkguard cat --offset 1000000 --length 512 /disk.img",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if offset < 0 || length < 0 {
+				return usagef("--offset and --length cannot be negative")
+			}
+			if !cmd.Flags().Changed("length") {
+				length = -1
+			}
+			return a.cat(cmd, args, offset, length)
+		},
+	}
+	cmd.Flags().Int64Var(&offset, "offset", 0, "start at this `byte`")
+	cmd.Flags().Int64Var(&length, "length", 0, "print at most this many `bytes`")
+	return cmd
+}
+
+// cat prints a range of each file. A negative length means to the end.
+func (a *app) cat(cmd *cobra.Command, names []string, offset, length int64) error {
+	a.piped = true
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		for _, name := range names {
+			file, err := c.OpenFile(ctx, remote(name))
+			if err != nil {
+				return err
+			}
+			a.dog.feed()
+			if err := copyRange(ctx, a.stdout, file, offset, length); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func copyRange(ctx context.Context, w io.Writer, file *client.File, offset, length int64) error {
+	if offset == 0 && length < 0 {
+		_, err := file.WriteTo(ctx, w)
+		return err
+	}
+	left := max(file.Info().Size-offset, 0)
+	if length >= 0 {
+		left = min(left, length)
+	}
+	for buffer := make([]byte, min(left, 16<<20)); left > 0; {
+		n, err := file.ReadAt(ctx, buffer[:min(left, int64(len(buffer)))], offset)
+		if err != nil && (err != io.EOF || n == 0) {
+			return err
+		}
+		if _, err := w.Write(buffer[:n]); err != nil {
+			return err
+		}
+		offset, left = offset+int64(n), left-int64(n)
+	}
+	return nil
+}

@@ -1,0 +1,227 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/transfer"
+)
+
+func init() { register(groupFiles, newLs, newStat, newMkdir, newMv, newRm) }
+
+func newLs(a *app) *cobra.Command {
+	var long bool
+	cmd := &cobra.Command{
+		Use:               "ls [PATH]",
+		Short:             "List a directory, proved complete",
+		Example:           "  forkguard ls /\n  forkguard ls -l /docs",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name := remote(append(args, "/")[0])
+			a.piped = true
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				lines, err := a.list(ctx, c, name, long)
+				if err != nil {
+					return err
+				}
+				out := bufio.NewWriterSize(a.stdout, 64<<10)
+				for _, line := range lines {
+					fmt.Fprintln(out, line.before+printable(line.name)+line.after)
+				}
+				return out.Flush()
+			})
+		},
+	}
+	cmd.Flags().BoolVarP(&long, "long", "l", false, "also show mode, last writer, size and time")
+	return cmd
+}
+
+// A listLine is far smaller than an Info, which matters for a million entries.
+type listLine struct{ before, name, after string }
+
+func (a *app) list(ctx context.Context, c *client.Client, name string, long bool) (lines []listLine, err error) {
+	for info, err := range c.List(ctx, name) {
+		if errors.Is(err, client.ErrNotDir) {
+			info, err = c.Stat(ctx, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		a.dog.feed()
+		line := listLine{name: info.Name}
+		if long {
+			line.before = fmt.Sprintf("%v %-10s %12d %s ", info.Mode, printable(info.Writer), info.Size, info.ModTime.Format(time.DateTime))
+			if info.Target != "" {
+				line.after = " -> " + printable(info.Target)
+			}
+		}
+		lines = append(lines, line)
+	}
+	slices.SortFunc(lines, func(x, y listLine) int { return strings.Compare(x.name, y.name) })
+	return lines, nil
+}
+
+// printable quotes text from other users if it could pass for several lines,
+// or give orders to a terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return r != '\t' && unicode.IsControl(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// A field is one line of a description, and one member of its JSON form.
+type field struct {
+	name  string
+	value any
+}
+
+func printFields(w io.Writer, asJSON bool, fields []field) error {
+	if asJSON {
+		object := map[string]any{}
+		for _, f := range fields {
+			object[f.name] = f.value
+		}
+		return printJSON(w, object)
+	}
+	out := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
+	for _, f := range fields {
+		if value := fmt.Sprint(f.value); value != "" && f.value != nil {
+			fmt.Fprintf(out, "%s:\t%s\n", strings.ReplaceAll(f.name, "_", " "), printable(value))
+		}
+	}
+	return out.Flush()
+}
+
+func printJSON(w io.Writer, v any) error {
+	out := json.NewEncoder(w)
+	out.SetIndent("", "  ")
+	return out.Encode(v)
+}
+
+var typeNames = map[fs.FileMode]string{0: "file", os.ModeDir: "directory", os.ModeSymlink: "symlink"}
+
+func newStat(a *app) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:               "stat PATH",
+		Short:             "Show an entry: size, mode, last writer and version",
+		Example:           "  forkguard stat /docs/report.pdf\n  forkguard stat --json /counter | jq -r .version",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				info, err := c.Stat(ctx, remote(args[0]))
+				if err != nil {
+					return err
+				}
+				return printFields(a.stdout, asJSON, []field{
+					{"path", remote(args[0])},
+					{"type", typeNames[info.Mode.Type()]},
+					{"target", info.Target},
+					{"size", info.Size},
+					{"mode", fmt.Sprintf("%04o", info.Mode.Perm())},
+					{"modified", info.ModTime.Format(time.RFC3339Nano)},
+					{"writer", info.Writer},
+					{"version", strconv.FormatUint(info.Version, 10)}, // too large for a JSON number
+				})
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return cmd
+}
+
+func newMkdir(a *app) *cobra.Command {
+	var parents bool
+	cmd := &cobra.Command{
+		Use:               "mkdir [-p] PATH",
+		Short:             "Make a directory",
+		Example:           "  forkguard mkdir -p /builds/2027/01",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name := remote(args[0])
+			if !parents {
+				return a.apply(cmd, client.Mkdir(name, client.Attr{}))
+			}
+			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+				return transfer.ApplyWithParents(ctx, c, name, client.EnsureDir(name, client.Attr{}), p)
+			})
+		},
+	}
+	cmd.Flags().BoolVarP(&parents, "parents", "p", false, "make missing parents, and accept a directory that exists")
+	return cmd
+}
+
+func newMv(a *app) *cobra.Command {
+	var keep bool
+	cmd := &cobra.Command{
+		Use:               "mv FROM TO",
+		Short:             "Rename a file or a directory, atomically",
+		Long:              "Rename FROM to TO, replacing a file there. If TO ends in a slash, FROM moves into that directory.",
+		Example:           "  forkguard mv /www.new/index.html /www/index.html\n  forkguard mv /draft.txt /docs/",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			from, to := remote(args[0]), remote(args[1])
+			if strings.HasSuffix(args[1], "/") {
+				to = remote(to + "/" + path.Base(from))
+			}
+			if keep {
+				return a.apply(cmd, client.RenameNoReplace(from, to))
+			}
+			return a.apply(cmd, client.Rename(from, to))
+		},
+	}
+	cmd.Flags().BoolVarP(&keep, "no-clobber", "n", false, "fail if TO exists")
+	return cmd
+}
+
+func newRm(a *app) *cobra.Command {
+	var recursive bool
+	cmd := &cobra.Command{
+		Use:               "rm [-r] PATH...",
+		Short:             "Remove files or directories, all of them or none",
+		Example:           "  forkguard rm /old.txt\n  forkguard rm -r /builds/2026",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var changes []client.Change
+			for _, arg := range args {
+				if name := remote(arg); recursive {
+					changes = append(changes, client.RemoveAll(name))
+				} else {
+					changes = append(changes, client.Remove(name))
+				}
+			}
+			return a.apply(cmd, changes...)
+		},
+	}
+	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove directories with all that they hold")
+	return cmd
+}
+
+func (a *app) apply(cmd *cobra.Command, changes ...client.Change) error {
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Apply(ctx, changes...)
+		return err
+	})
+}

@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/share"
+)
+
+// One process at a time holds a home. Short commands take turns. A process
+// that may hold it for long (a mount, or a command that waits on a pipe) is a
+// host: it runs other processes' commands on its own client. See
+// journal/sharing-a-home.md for why that cannot deadlock.
+
+const (
+	hostAfter = 100 * time.Millisecond // how long a command runs before it takes guests
+	askEvery  = 25 * time.Millisecond  // how often a waiting command looks for a host
+	sayAfter  = 3 * time.Second        // how long it waits in silence
+	// lastTry is how long to try the servers when they have just failed to
+	// answer, or when the command can do without them.
+	lastTry = 300 * time.Millisecond
+)
+
+// homeDir returns the absolute path of this device's folder.
+func (a *app) homeDir() (string, error) {
+	if home := cmp.Or(a.home, os.Getenv("FORKGUARD_HOME")); home != "" {
+		return a.local(home), nil
+	}
+	if data := os.Getenv("XDG_DATA_HOME"); filepath.IsAbs(data) {
+		return filepath.Join(data, "forkguard"), nil
+	}
+	user, err := os.UserHomeDir()
+	if err != nil {
+		return "", errors.New("no home: give --home or set FORKGUARD_HOME")
+	}
+	return filepath.Join(user, ".local", "share", "forkguard"), nil
+}
+
+// A job is the part of a command that needs the home.
+type job func(context.Context, *client.Client) error
+
+// withClient runs do, here or in the home's host. In the host the whole command
+// starts again, so what it does before this call must be harmless to repeat.
+// do's context ends after --timeout without progress; a.dog.feed reports
+// progress, and so does any use of a.stdin or a.stdout.
+func (a *app) withClient(cmd *cobra.Command, do job) error {
+	ctx := cmd.Context()
+	if a.hosted != nil {
+		return a.watch(ctx, a.hosted, do)
+	}
+	c, visit, err := a.await(ctx, client.Options{}, true)
+	if err != nil {
+		return err
+	}
+	if visit != nil {
+		code, err := visit.Relay(ctx, share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr})
+		if err == nil && code != 0 {
+			err = exitCode(code)
+		}
+		return err
+	}
+	stopHosting := func() {}
+	if a.piped {
+		stopHosting = a.hostSoon(ctx, c)
+	}
+	err = a.watch(ctx, c, do)
+	stopHosting()
+	return a.release(ctx, c, err)
+}
+
+// holdClient holds the home for as long as do runs, and meanwhile runs other
+// processes' commands. It fills in o.Home. do's context ends on a signal.
+func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
+	ctx := cmd.Context()
+	c, _, err := a.await(ctx, o, false)
+	if err != nil {
+		return err
+	}
+	stopHosting, err := a.host(ctx, c, func(share.Request) bool { return true })
+	if err != nil {
+		a.say("forkguard: other commands on this home will have to wait: %v", err)
+		stopHosting = func() {}
+	}
+	err = do(ctx, c)
+	stopHosting()
+	return a.release(ctx, c, err)
+}
+
+// await waits for the home or, if mayVisit, for a host that takes the command.
+// The servers have no part in this wait, so --timeout does not bound it.
+func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*client.Client, *share.Visit, error) {
+	var err error
+	if a.home, err = a.homeDir(); err != nil {
+		return nil, nil, err
+	}
+	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
+	ask := func() *share.Visit {
+		if !mayVisit {
+			return nil
+		}
+		return share.Ask(ctx, a.home, share.Request{Args: a.args, Dir: a.dir, Columns: a.columns, Streams: a.spool != nil})
+	}
+	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
+		return nil, visit, nil
+	}
+	waiting, cancel := context.WithCancel(ctx)
+	visits := make(chan *share.Visit, 1)
+	go func() {
+		defer cancel()
+		visits <- a.keepAsking(ask, waiting.Done())
+	}()
+	c, err := client.Open(waiting, o)
+	cancel()
+	visit := <-visits
+	if visit == nil {
+		return c, nil, err
+	}
+	if err == nil { // the host has come and gone already
+		a.release(ctx, c, nil)
+	}
+	return nil, visit, nil
+}
+
+func (a *app) keepAsking(ask func() *share.Visit, stop <-chan struct{}) *share.Visit {
+	notice := time.After(sayAfter)
+	for {
+		select {
+		case <-stop:
+			return nil
+		case <-notice:
+			if a.columns > 0 && !a.prompting.Load() {
+				a.say("forkguard: waiting for another process that is using %s", a.home)
+			}
+		case <-time.After(askEvery):
+		}
+		if visit := ask(); visit != nil {
+			return visit
+		}
+		if a.spool != nil && !a.prompting.Load() {
+			a.spool.start() // the home's holder may be waiting to write to us
+		}
+	}
+}
+
+// passphrase asks at the terminal, since standard input may be carrying data.
+func (a *app) passphrase() ([]byte, error) {
+	if text, ok := os.LookupEnv("FORKGUARD_PASSPHRASE"); ok {
+		return []byte(text), nil
+	}
+	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	if err != nil {
+		return nil, errors.New("this device's key has a passphrase: use a terminal, or set FORKGUARD_PASSPHRASE")
+	}
+	defer tty.Close()
+	a.prompting.Store(true)
+	defer a.prompting.Store(false)
+	fmt.Fprint(tty, "Passphrase: ")
+	defer fmt.Fprintln(tty)
+	return term.ReadPassword(int(tty.Fd()))
+}
+
+func (a *app) host(ctx context.Context, c *client.Client, accept func(share.Request) bool) (stop func(), err error) {
+	run := func(ctx context.Context, r share.Request, s share.Streams) int {
+		guest := &app{args: r.Args, dir: r.Dir, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err, home: a.home, hosted: c}
+		return guest.run(ctx)
+	}
+	return share.Host{Accept: accept, Run: run}.Serve(ctx, a.home)
+}
+
+// hostSoon makes a command that is still running after a moment a host. It has
+// to outlive its guests, so it takes none whose input might wait for its exit.
+func (a *app) hostSoon(ctx context.Context, c *client.Client) (stop func()) {
+	stops := make(chan func(), 1)
+	timer := time.AfterFunc(hostAfter, func() {
+		defer close(stops)
+		if stop, err := a.host(ctx, c, func(r share.Request) bool { return !r.Streams }); err == nil {
+			stops <- stop
+		}
+	})
+	return func() {
+		if timer.Stop() {
+			return
+		}
+		if a.stdout == os.Stdout {
+			os.Stdout.Close() // a guest's reader may be waiting for the end of our output
+		}
+		if stop := <-stops; stop != nil {
+			stop()
+		}
+	}
+}
+
+// watch runs do under a watchdog.
+func (a *app) watch(ctx context.Context, c *client.Client, do job) error {
+	stdin, stdout := a.stdin, a.stdout
+	defer func() { a.stdin, a.stdout = stdin, stdout }()
+	ctx, a.dog = newWatchdog(ctx, a.timeout)
+	defer a.dog.hold(1)
+	a.stdin = &heldStream{ctx: ctx, dog: a.dog, in: stdin}
+	a.stdout = &heldStream{ctx: ctx, dog: a.dog, out: stdout}
+	return do(ctx, c)
+}
+
+// release seals what the command did, if the servers let it, and gives up the
+// home. It returns how the command ended. Work that stays unsealed is no
+// failure: the next command seals it.
+func (a *app) release(ctx context.Context, c *client.Client, result error) error {
+	limit := a.timeout
+	if a.offline || ctx.Err() != nil || unanswered(result) {
+		limit = min(limit, lastTry)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
+	defer cancel()
+	err := c.Close(ctx)
+	switch {
+	case err == nil || unanswered(err) || errors.Is(result, client.ErrTampering):
+		return result
+	case errors.Is(err, client.ErrTampering):
+		return err
+	}
+	return cmp.Or(result, fmt.Errorf("closing %s: %w", a.home, err))
+}

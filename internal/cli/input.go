@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// local returns the absolute form of a local path.
+func (a *app) local(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return a.dir + "/" + name // not cleaned: ".." after a symlink is the kernel's business
+}
+
+// remote returns the absolute form of a path in the file system.
+func remote(name string) string {
+	if name == "" {
+		return "" // most likely an unset variable: let it fail instead of meaning the root
+	}
+	parts := strings.FieldsFunc(name, func(r rune) bool { return r == '/' })
+	return "/" + strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "." }), "/")
+}
+
+// isStream reports whether a local name is a pipe, a device, or something else
+// that only the process the user started can open.
+func (a *app) isStream(name string) bool {
+	for _, own := range []string{"/dev/std", "/dev/fd/", "/proc/self/"} {
+		if strings.HasPrefix(name, own) {
+			return true
+		}
+	}
+	info, err := os.Stat(a.local(name))
+	return name == "-" || err == nil && !info.Mode().IsRegular() && !info.IsDir()
+}
+
+// redirectInput makes a.stdin read the local name. In a host it does already.
+func (a *app) redirectInput(name string) (err error) {
+	if name != "-" && a.hosted == nil {
+		a.stdin, err = os.Open(a.local(name))
+	}
+	return err
+}
+
+// redirectOutput is redirectInput's twin, for a name that is a stream.
+func (a *app) redirectOutput(name string) (err error) {
+	if name != "-" && a.hosted == nil {
+		a.stdout, err = os.OpenFile(a.local(name), os.O_WRONLY|os.O_APPEND, 0)
+	}
+	return err
+}
+
+// readInput returns all of a small local file, or of standard input for "-".
+// Call it before withClient: whoever writes the input may need the home.
+func (a *app) readInput(ctx context.Context, name string, limit int64) ([]byte, error) {
+	if err := a.redirectInput(name); err != nil {
+		return nil, err
+	}
+	_, idle := newWatchdog(ctx, a.timeout)
+	data, err := io.ReadAll(io.LimitReader(&heldStream{ctx: ctx, dog: idle, in: a.stdin}, limit+1))
+	if int64(len(data)) > limit {
+		return nil, fmt.Errorf("%s is longer than %d bytes", name, limit)
+	}
+	a.stdin = bytes.NewReader(data) // for a host to read again
+	return data, err
+}
+
+// A spool is an input that can be drained to disk while its reader waits for
+// the home. Otherwise "forkguard cat A | forkguard put - B" could wait for ever.
+type spool struct {
+	in       io.Reader
+	dir      string
+	starting sync.Once
+	wanted   atomic.Bool
+
+	mu   sync.Mutex // held while draining
+	rest io.Reader  // what was drained, then what was not
+}
+
+func (s *spool) start() {
+	s.starting.Do(func() {
+		s.mu.Lock()
+		go func() {
+			defer s.mu.Unlock()
+			s.rest = s.drain()
+		}()
+	})
+}
+
+func (s *spool) drain() io.Reader {
+	f, err := os.CreateTemp(s.dir, "spool")
+	if err != nil {
+		return failedReader{err}
+	}
+	os.Remove(f.Name())
+	var size int64
+	for buffer := make([]byte, 64<<10); !s.wanted.Load(); {
+		n, err := s.in.Read(buffer)
+		if _, err := f.Write(buffer[:n]); err != nil {
+			return s.abandon(err)
+		}
+		if size += int64(n); err != nil {
+			return io.MultiReader(io.NewSectionReader(f, 0, size), failedReader{err})
+		}
+	}
+	return io.MultiReader(io.NewSectionReader(f, 0, size), s.in)
+}
+
+// abandon lets the writer finish, so that the home comes free and err is seen.
+func (s *spool) abandon(err error) io.Reader {
+	go io.Copy(io.Discard, s.in)
+	return failedReader{fmt.Errorf("keeping the input while waiting for the home: %w", err)}
+}
+
+func (s *spool) Read(p []byte) (int, error) {
+	s.wanted.Store(true)
+	s.starting.Do(func() { s.rest = s.in })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rest.Read(p)
+}
+
+type failedReader struct{ err error }
+
+func (r failedReader) Read([]byte) (int, error) { return 0, r.err }

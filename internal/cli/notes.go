@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func init() { register(groupTrust, newNote, newCompare) }
+
+const (
+	// briefTry is how long notes wait for servers, which help but are not needed.
+	briefTry = 2 * time.Second
+	maxNote  = 16 << 20
+)
+
+// withoutServers is withClient for work that goes on if the servers are silent.
+func (a *app) withoutServers(cmd *cobra.Command, do job) error {
+	a.offline = true
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		a.dog.hold(1)
+		ctx, cancel := context.WithTimeout(ctx, min(a.timeout, briefTry))
+		defer cancel()
+		return do(ctx, c)
+	})
+}
+
+func newNote(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "note",
+		Short: "Print this device's signed note of what it has seen",
+		Long: `Print this device's signed note of what the servers have shown it. Send it to a
+colleague by chat or mail, for 'forkguard compare'. It holds no names or contents.`,
+		Example: "  forkguard note | mail -s 'my note' bob@example.com",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			a.piped = true
+			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
+				note, err := c.Note(ctx)
+				if err == nil {
+					_, err = fmt.Fprintln(a.stdout, strings.TrimSpace(note))
+				}
+				return err
+			})
+		},
+	}
+}
+
+func newCompare(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "compare FILE|-",
+		Short: "Check a colleague's note for a fork",
+		Long: `Check that the servers have shown a colleague the same history as this device.
+It needs no server. The verdict is one of:
+
+  consistent   exit 0: you are both on one history
+  forked       exit 4: you were shown different ones, and the notes prove it
+  unproven     exit 5: one of you has work that the servers have not sealed
+
+Whatever the verdict, the servers must from now on extend both notes.`,
+		Example: "  forkguard compare note-from-alice.txt\n  ssh build7 forkguard note | forkguard compare -",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			note, err := a.readInput(cmd.Context(), args[0], maxNote)
+			if err != nil {
+				return err
+			}
+			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
+				verdict, err := c.Compare(ctx, string(note))
+				return a.pronounce(c, verdict, err)
+			})
+		},
+	}
+}
+
+func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) error {
+	switch {
+	case verdict == client.Forked && (err == nil || errors.Is(err, client.ErrTampering)):
+		fmt.Fprintln(a.stdout, "forked")
+		if alarm := c.Status().Alarm; alarm != nil {
+			return alarm
+		}
+		return client.ErrTampering
+	case err != nil:
+		return err
+	case verdict == client.Consistent:
+		_, err = fmt.Fprintln(a.stdout, "consistent")
+		return err
+	}
+	fmt.Fprintln(a.stdout, "unproven")
+	a.say("Nothing contradicts, but one of you has work that is not sealed yet. Swap new notes\nonce the servers answer. If they never do, they may be hiding a fork.")
+	return exitCode(exitUnproven)
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+func init() {
+	register(groupTrust, newStatus)
+	register(groupServers, newCluster)
+	registerUnder("cluster", newClusterStatus)
+}
+
+func newStatus(a *app) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show this device, and any alarm",
+		Long:  "Show what this device knows. It asks no server, and exits 4 if there is an alarm.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withoutServers(cmd, func(_ context.Context, c *client.Client) error {
+				s := c.Status()
+				fields := []field{
+					{"user", s.User}, {"device", s.Device}, {"home", a.local(a.home)}, {"file_system", s.FS.String()},
+					{"generation", s.Generation}, {"epochs", s.Head.Size}, {"head", s.Head.Root.String()},
+					{"sealed", s.Sealed}, {"pending_updates", s.Pending}, {"unproven_notes", s.Floors},
+					{"bad_answers", s.BadAnswers}, {"node", s.Node},
+				}
+				if s.Alarm == nil {
+					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
+				}
+				printFields(a.stdout, asJSON, append(fields, field{"alarm", s.Alarm.Reason}, field{"evidence", s.Alarm.Path}))
+				return s.Alarm
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return cmd
+}
+
+func newCluster(*app) *cobra.Command {
+	return &cobra.Command{Use: "cluster", Short: "Look after the cluster as a whole"}
+}
+
+// A nodeRow is a node's status in words.
+type nodeRow struct {
+	ID    int    `json:"id"`
+	Addr  string `json:"addr"`
+	State string `json:"state"`
+	Role  string `json:"role"`
+	Size  uint64 `json:"epochs"`
+}
+
+func describeNode(s client.NodeStatus) nodeRow {
+	row := nodeRow{ID: int(s.ID), Addr: s.Addr, State: "ready", Role: "learner", Size: s.Size}
+	switch {
+	case !s.Up:
+		row.State, row.Role = "down", "-"
+	case !s.Ready:
+		row.State = "behind"
+	}
+	switch {
+	case s.Leader:
+		row.Role = "leader"
+	case s.Voter:
+		row.Role = "voter"
+	}
+	if s.State == format.NodeDraining {
+		row.Role += ", leaving"
+	}
+	return row
+}
+
+func newClusterStatus(a *app) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Ask every node how it is",
+		Long:  "Ask every node how it is. Nothing verifies what they say. It exits 3 if none is ready.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
+				var rows []nodeRow
+				ready := false
+				for _, s := range c.Nodes(ctx) {
+					rows, ready = append(rows, describeNode(s)), ready || s.Ready
+				}
+				if err := a.printNodes(rows, asJSON); err != nil || ready {
+					return err
+				}
+				return fmt.Errorf("%w: no node is ready", client.ErrNoAnswer)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON list")
+	return cmd
+}
+
+func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
+	if asJSON {
+		return printJSON(a.stdout, rows)
+	}
+	out := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS")
+	for _, r := range rows {
+		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size)
+	}
+	return out.Flush()
+}

@@ -1,0 +1,201 @@
+// Package cluster runs a cluster on one machine, each node a process of its
+// own, and breaks it on request. Everything is in one folder, which may be
+// moved or copied while the nodes are stopped:
+//
+//	cluster.json     the nodes' addresses and the users
+//	genesis          what the nodes start from
+//	cuts.json        the cuts in force, if any
+//	users/NAME       a user's home
+//	nodes/N/data     all that node N stores
+//	nodes/N/key      its identity, which outlives a wipe
+//	nodes/N/pid, log, lock
+//	nodes/N/pprof    the address of its profiles, metrics and health checks
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options describe a cluster. For one that exists, only Dir is needed.
+type Options struct {
+	Dir      string
+	Nodes    int      // default 3
+	Users    []string // default alice, bob and carol; the first administers
+	UsersDir string   // default Dir/users
+	Binary   string   // the forkguard program; default the running one
+	Hostile  bool     // the nodes will take part in attacks
+	Only     []int    // start just these, and do not wait for them
+	// Temporary nodes end when this process does, however it ends.
+	Temporary bool
+}
+
+// A spec is what cluster.json holds.
+type spec struct {
+	Addrs    []string `json:"addrs"`
+	Users    []string `json:"users"`
+	UsersDir string   `json:"users_dir,omitempty"`
+	Hostile  bool     `json:"hostile,omitempty"`
+}
+
+// A Cluster is a handle on a cluster's folder. It is safe for concurrent use.
+type Cluster struct {
+	dir       string
+	spec      spec
+	binary    string
+	temporary bool
+	cutting   sync.Mutex
+}
+
+// Up creates a cluster, or starts those of its nodes that are not running, and
+// returns when it is ready and every user is enrolled.
+func Up(ctx context.Context, o Options) (*Cluster, error) {
+	c, err := Attach(o.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return create(ctx, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.adopt(o); err != nil {
+		return nil, err
+	}
+	if len(o.Only) > 0 {
+		return c, each(o.Only, c.Start)
+	}
+	if err := each(c.all(), c.Start); err != nil {
+		return nil, err
+	}
+	if err := c.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return c, c.enrol(ctx, o.Users)
+}
+
+// Attach returns the cluster in dir, and starts nothing.
+func Attach(dir string) (*Cluster, error) {
+	c, err := at(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.load("cluster.json", &c.spec); err != nil {
+		return nil, fmt.Errorf("%s holds no cluster: %w", dir, err)
+	}
+	return c, nil
+}
+
+func at(dir string) (c *Cluster, err error) {
+	c = new(Cluster)
+	if c.dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	c.binary, err = os.Executable()
+	return c, err
+}
+
+// adopt takes from o what may differ from one start to the next.
+func (c *Cluster) adopt(o Options) error {
+	if o.Nodes != 0 && o.Nodes != c.Nodes() {
+		return fmt.Errorf("the cluster in %s has %d nodes, not %d", o.Dir, c.Nodes(), o.Nodes)
+	}
+	if o.Hostile && !c.spec.Hostile {
+		return fmt.Errorf("the cluster in %s was not created hostile", o.Dir)
+	}
+	for _, n := range o.Only {
+		if err := c.check(n); err != nil {
+			return err
+		}
+	}
+	if o.Binary != "" {
+		c.binary = o.Binary
+	}
+	c.temporary = o.Temporary
+	return checkUsers(o.Users)
+}
+
+func (c *Cluster) check(n int) error {
+	if n < 0 || n >= c.Nodes() {
+		return fmt.Errorf("there is no node %d: they count from 0 to %d", n, c.Nodes()-1)
+	}
+	return nil
+}
+
+// Down stops every node and ends every fault. The data stays.
+func (c *Cluster) Down() error { return errors.Join(each(c.all(), c.Stop), c.reconnect()) }
+
+// Dir returns the cluster's folder.
+func (c *Cluster) Dir() string { return c.dir }
+
+// Nodes returns the number of nodes.
+func (c *Cluster) Nodes() int { return len(c.spec.Addrs) }
+
+// Addr returns where node n listens.
+func (c *Cluster) Addr(n int) string { return c.spec.Addrs[n] }
+
+// Users returns the enrolled users, the administrator first.
+func (c *Cluster) Users() []string { return slices.Clone(c.spec.Users) }
+
+// Home returns the folder of a user's device.
+func (c *Cluster) Home(user string) string {
+	if c.spec.UsersDir != "" {
+		return filepath.Join(c.spec.UsersDir, user)
+	}
+	return filepath.Join(c.dir, "users", user)
+}
+
+// NodePath returns the path of a file in node n's folder.
+func (c *Cluster) NodePath(n int, name string) string {
+	return filepath.Join(c.dir, "nodes", strconv.Itoa(n), name)
+}
+
+func (c *Cluster) all() []int {
+	nodes := make([]int, c.Nodes())
+	for n := range nodes {
+		nodes[n] = n
+	}
+	return nodes
+}
+
+// each calls do for all the nodes at once.
+func each(nodes []int, do func(n int) error) error {
+	var g errgroup.Group
+	for _, n := range nodes {
+		g.Go(func() error { return do(n) })
+	}
+	return g.Wait()
+}
+
+func (c *Cluster) load(name string, v any) error {
+	data, err := os.ReadFile(filepath.Join(c.dir, name))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, v)
+}
+
+func (c *Cluster) store(name string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(c.dir, name), string(data))
+}
+
+// replaceFile writes a line of text so that no reader sees half of it.
+func replaceFile(path, text string) error {
+	temp := fmt.Sprintf("%s.%d", path, os.Getpid())
+	if err := os.WriteFile(temp, []byte(text+"\n"), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(temp, path)
+}

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/netcut"
+	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/serve"
+)
+
+// RunNode makes this process node n until ctx ends: an ordinary node, on a
+// network that can be cut. It writes a line to started once it listens.
+func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *slog.Logger) error {
+	if err := c.check(n); err != nil {
+		return err
+	}
+	recut := make(chan os.Signal, 1)
+	signal.Notify(recut, cutSignal)
+	if err := c.claim(n); err != nil {
+		return err
+	}
+	var network netcut.Network
+	c.applyCuts(n, &network)
+	go func() {
+		for range recut {
+			c.applyCuts(n, &network)
+		}
+	}()
+
+	genesis, err := os.ReadFile(filepath.Join(c.dir, "genesis"))
+	if err != nil {
+		return err
+	}
+	l, err := listen(c.Addr(n))
+	if err != nil {
+		return err
+	}
+	mux, err := c.serveProfiles(n)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(started, "listening")
+	return serve.Node(ctx, node.Config{
+		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis,
+		Listener: network.Listener(l), Dial: network.Dial, Logger: log,
+	}, mux)
+}
+
+// claim locks node n's folder for as long as this process lives.
+func (c *Cluster) claim(n int) error {
+	fd, err := syscall.Open(c.NodePath(n, "lock"), syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o644)
+	if err != nil {
+		return fmt.Errorf("opening node %d's lock: %w", n, err)
+	}
+	if err := syscall.FcntlFlock(uintptr(fd), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+		return fmt.Errorf("node %d is running already: %w", n, err)
+	}
+	return replaceFile(c.NodePath(n, "pid"), strconv.Itoa(os.Getpid()))
+}
+
+// listen allows a moment for a killed process to let go of the port, which it
+// does after it lets go of the lock.
+func listen(addr string) (l net.Listener, err error) {
+	for range 100 {
+		if l, err = net.Listen("tcp", addr); err == nil {
+			break
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return l, err
+}
+
+func (c *Cluster) serveProfiles(n int) (*http.ServeMux, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go http.Serve(l, mux)
+	return mux, replaceFile(c.NodePath(n, "pprof"), l.Addr().String())
+}
