@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"testing"
+)
+
+func TestFaults(t *testing.T) {
+	for _, fault := range []string{"kill", "pause", "cut", "wipe"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newShell(t)
+			s.ok("forkguard dev up c; echo before | alice put - /f; forkguard dev fault c " + fault + " leader")
+			s.prints("bob cat /f; echo during | bob put - /f", "before\n")
+			s.prints("forkguard dev fault c heal; carol cat /f; alice note | bob compare -", "during\nconsistent\n")
+		})
+	}
+}
+
+func TestNoAnswer(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c; echo one | alice put - /f; for n in 0 1 2; do forkguard dev fault c cut $n; done")
+	s.exits(3, "alice --timeout 500ms cat /f", "no answer")
+	s.exits(3, "echo two | alice --timeout 500ms put - /f", "may still apply")
+	s.prints("forkguard dev fault c heal; alice cat /f; bob cat /f", "two\ntwo\n")
+}
+
+func TestUpSurvivesScripts(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c; echo kept | alice put - /f")
+	s.prints("kill -9 $(cat c/nodes/*/pid); forkguard dev up c; bob cat /f", "kept\n")
+
+	// A copy has the pid files of nodes that are not its own.
+	s.ok("cp c/nodes/0/pid pid; mkdir -p copy/nodes/0; cp c/cluster.json copy; cp c/nodes/0/{pid,lock} copy/nodes/0")
+	s.ok("forkguard dev down copy; forkguard dev up c; cmp pid c/nodes/0/pid")
+
+	s.ok("forkguard dev down c; mv c moved; forkguard dev up moved --only 1; test -e moved/nodes/1/pid -a ! -e moved/nodes/0/pid")
+	s.prints("forkguard dev up moved --users dave; forkguard --home moved/users/dave cat /f", "kept\n")
+	s.exits(1, "forkguard dev up moved --nodes 5", "has 3 nodes")
+}
+
+func TestRestoredDisksAreCaught(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c; echo old | alice put - /f
+		forkguard dev down c; cp -a c/nodes backup
+		forkguard dev up c; echo new | alice put - /f
+		forkguard dev down c; rm -r c/nodes; mv backup c/nodes; forkguard dev up c`)
+	if out := s.exits(4, "alice cat /f", "ALARM", "evidence", "c/users/alice"); out != "" {
+		t.Errorf("the old version was served: %q", out)
+	}
+	s.ok("forkguard dev down c")
+	s.exits(4, "alice ls /", "ALARM")
+	s.exits(4, "alice status")
+}
+
+func TestForkIsCaughtWithoutServers(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c; echo shared | alice put - /f; bob cat /f
+		forkguard dev down c; cp -a c other
+		forkguard dev up c; echo hidden | alice put - /f; forkguard dev down c`)
+	s.prints("forkguard dev up other; forkguard --home other/users/bob cat /f; forkguard dev down other", "shared\n")
+	s.ok("alice note >a; forkguard --home other/users/bob note >b")
+	for _, script := range []string{"alice compare b", "forkguard --home other/users/bob compare - <a"} {
+		if out := s.exits(4, script, "ALARM"); out != "forked\n" {
+			t.Errorf("%s printed %q", script, out)
+		}
+	}
+}
+
+func TestHonestNotesAgreeWithoutServers(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c; bob ls /; for i in $(seq 20); do echo $i | alice put - /f; done; forkguard dev down c
+		alice --timeout 1h note >a; bob note >b; carol note >never-used`)
+	s.prints("alice --timeout 1h compare b; bob compare a", "consistent\nconsistent\n")
+	s.prints("sed 's/^/> /; s/$/\\r/' a | bob compare -", "consistent\n")
+	s.prints("alice compare never-used", "consistent\n")
+	s.exits(1, "head -c 150 a | bob compare -", "note")
+	s.prints("forkguard dev up c; bob cat /f", "20\n")
+}
+
+func freeAddr(t *testing.T) string {
+	l, err := net.Listen("tcp", fmt.Sprintf("127.0.%d.%d:0", 1+rand.N(250), 1+rand.N(250)))
+	if err != nil {
+		t.Skip("only one loopback address:", err)
+	}
+	defer l.Close()
+	return l.Addr().String()
+}
+
+func TestNodesWithoutDev(t *testing.T) {
+	s := newShell(t)
+	var addrs []string
+	for n := range 3 {
+		addrs = append(addrs, freeAddr(t))
+		s.ok(fmt.Sprintf("forkguard node init n%d --addr %s >>names", n, addrs[n]))
+	}
+	s.exits(1, "forkguard node run n0 --log-level loud --listen nowhere", "genesis:", "forkguard found", "log_level:", "listen:")
+	s.exits(1, "cp -a n0 typo; echo 'lisen = 1' >>typo/node.toml; forkguard node run typo", "lisen")
+	s.ok("test ! -e n0/data; forkguard found --user root $(cat names)")
+	for n, addr := range addrs {
+		s.background(fmt.Sprintf("exec forkguard node run n%d --genesis genesis --listen %s", n, addr))
+	}
+	s.prints("echo up | forkguard put - /f; forkguard cat /f", "up\n")
+}
+
+func TestServeAlone(t *testing.T) {
+	s := newShell(t)
+	server := s.background("exec forkguard serve server --addr " + freeAddr(t))
+	s.ok("until test -s server/genesis; do sleep 0.05; done; echo alone | forkguard put - /f")
+	server.Process.Signal(syscall.SIGTERM)
+	if err := server.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	s.background("exec forkguard serve server")
+	s.prints("forkguard cat /f", "alone\n")
+}
+
+func TestDemo(t *testing.T) {
+	s := newShell(t)
+	s.prints("mkdir tmp; TMPDIR=$PWD/tmp forkguard demo >&2; ls tmp", "")
+}
