@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Forge saves a change that forge has altered after its encryption.
+func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *format.Change)) error {
+	at, err := c.locate(ctx, h.path)
+	if err != nil {
+		return err
+	}
+	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
+		sealed, err := c.keys.seal(ctx, p, &h)
+		forge(at.zone, &sealed)
+		return device.Draft{Changes: []format.Change{sealed}, Blocks: [][]byte{h.content.block}}, err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = (&Pending{c, pending, []Change{h}}).Wait(ctx)
+	return err
+}

@@ -1,0 +1,281 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+func (u user) rule(path string, readers, writers []string, protected bool) error {
+	return u.SetRule(u.ctx, client.Rule{Path: path, Readers: readers, Writers: writers, Protected: protected})
+}
+
+func (u user) cannotRead(dir string) {
+	u.t.Helper()
+	_, _, err := u.ReadDir(u.ctx, dir)
+	u.is(err, client.ErrPermission)
+	_, _, err = u.ReadFile(u.ctx, dir+"/f")
+	u.is(err, client.ErrPermission)
+}
+
+func who(names ...string) []string { return names }
+
+func TestWriters(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	carol := as(t, cluster, "carol")
+	alice.apply(client.Mkdir("/top", none), client.Mkdir("/top/d", none), alice.file("/top/d/f", "x"))
+	bob.is(bob.rule("/top/d", nil, who("bob"), false), client.ErrPermission)
+	alice.is(alice.rule("/top/d", nil, who("nobody"), false), client.ErrNotExist)
+	alice.is(alice.rule("/top/e", nil, who("bob"), false), client.ErrNotExist)
+	alice.ok(alice.rule("/top/d", nil, who("bob"), false))
+
+	bob.apply(bob.file("/top/d/f", "y"))
+	carol.reads("/top/d/f", "y")
+	carol.is(carol.try(carol.file("/top/d/f", "z")), client.ErrPermission)
+	carol.is(carol.try(client.Rename("/top/d/f", "/f")), client.ErrPermission)
+	carol.is(carol.try(client.RemoveAll("/top")), client.ErrPinned)
+	alice.ok(alice.RemoveRule(alice.ctx, "/top/d"))
+	carol.apply(client.RemoveAll("/top"))
+}
+
+func TestZonesFollowTheirReaders(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	carol, team := as(t, cluster, "carol"), who("@team")
+	alice.ok(alice.AddToGroup(alice.ctx, "team", "bob"))
+	alice.apply(client.Mkdir("/z", none), alice.file("/z/f", "x"))
+	alice.is(alice.rule("/z", team, team, false), client.ErrNotEmpty)
+	alice.apply(client.Remove("/z/f"))
+	bob.stat("/z")
+	alice.ok(alice.rule("/z", team, team, false)) // which bob has not heard of
+	bob.apply(bob.file("/z/f", "first"), client.Mkdir("/z/d", none))
+	alice.reads("/z/f", "first")
+	carol.cannotRead("/z")
+	carol.lists("/", "z")
+	bob.is(bob.try(client.Rename("/z/f", "/f")), client.ErrCrossZone)
+	bob.apply(client.Write("/out", bob.OpenInfo(bob.stat("/z/f")).Content(), none))
+	carol.reads("/out", "first")
+
+	alice.ok(alice.AddToGroup(alice.ctx, "team", "carol"))
+	carol.reads("/z/f", "first")
+	alice.ok(alice.RemoveFromGroup(alice.ctx, "team", "bob"))
+	carol.apply(carol.file("/z/g", "second"), client.Rename("/z/f", "/z/d/f"))
+	bob.cannotRead("/z")
+	carol.lists("/z", "d", "g")
+	alice.reads("/z/d/f", "first")
+
+	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
+	bob.reads("/z/g", "second")
+	bob.ok(bob.SetAdmin(bob.ctx, "alice", false))
+	alice.cannotRead("/z")
+
+	bob.ok(bob.rule("/z/d", nil, who("carol", client.Everyone), false))
+	want := []client.Rule{
+		{Path: "/", Writers: who("everyone"), Readers: who("everyone")},
+		{Path: "/z", Writers: team, Readers: team},
+		{Path: "/z/?", Writers: who("everyone", "carol")},
+	}
+	if got, err := alice.Rules(alice.ctx); !reflect.DeepEqual(got, want) {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
+func TestProtectedDirectory(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	carol := as(t, cluster, "carol")
+	alice.apply(client.Mkdir("/keys", none))
+	alice.ok(alice.rule("/keys", nil, who("alice", "bob"), true))
+	carol.lists("/keys")
+	var writers sync.WaitGroup
+	for i, u := range []user{alice, bob, alice, bob} {
+		writers.Go(func() {
+			for j := range 5 {
+				if _, err := u.WriteFile(u.ctx, fmt.Sprint("/keys/", i), fmt.Append(nil, j)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	carol.lists("/keys", "0", "1", "2", "3")
+	carol.is(carol.try(client.Remove("/keys/0")), client.ErrPermission)
+	bob.is(bob.try(client.Remove("/keys/0"), client.Mkdir("/d", none)), client.ErrCrossZone)
+	bob.is(bob.try(client.Remove("/keys/none")), client.ErrNotExist)
+
+	// What a writer signed last must outlive that writer.
+	bob.apply(bob.file("/keys/0", "bob's"))
+	alice.ok(alice.Revoke(alice.ctx, "bob"))
+	carol.reads("/keys/0", "bob's")
+	alice.apply(alice.file("/keys/0", "alice's"))
+	carol.reads("/keys/0", "alice's")
+}
+
+func TestRevocation(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	home := filepath.Join(t.TempDir(), "phone")
+	request, err := client.NewDevice(home, "bob", "phone", nil)
+	alice.ok(errors.Join(err, client.Accept(home, alice.Invitation()), alice.Enrol(alice.ctx, request, request)))
+	opened, err := client.Open(bob.ctx, client.Options{Home: home})
+	bob.ok(err)
+	phone := user{opened, t, bob.ctx}
+	phone.apply(phone.file("/before", "same"))
+	late := phone.file("/late", "x")
+
+	alice.is(alice.Revoke(alice.ctx, "bob", "tablet"), client.ErrNotExist)
+	alice.ok(alice.Revoke(alice.ctx, "bob", "phone"))
+	phone.is(phone.try(late), client.ErrNotEnrolled)
+	phone.Close(phone.ctx)
+	alice.is(alice.Enrol(alice.ctx, request), client.ErrInvalid)
+
+	bob.apply(bob.file("/after", "same"))
+	if bob.stat("/after").Tree == bob.stat("/before").Tree {
+		t.Error("the keys did not change")
+	}
+	cluster.Enrol("dave")
+	dave := as(t, cluster, "dave")
+	dave.lists("/", "after", "before")
+	dave.reads("/before", "same")
+}
+
+func TestUpdatesInFlightSurviveARotation(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	cluster.Enrol("t0", "t1", "t2")
+	bob.apply(bob.file("/0", "x"))
+	var pending []*client.Pending
+	var revoking sync.WaitGroup
+	for i := range 300 {
+		if i%100 == 20 {
+			revoking.Go(func() {
+				if err := alice.Revoke(alice.ctx, fmt.Sprint("t", i/100)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		p, err := bob.Submit(bob.ctx, client.Rename(fmt.Sprint("/", i), fmt.Sprint("/", i+1)))
+		bob.ok(err)
+		pending = append(pending, p)
+		time.Sleep(200 * time.Microsecond)
+	}
+	revoking.Wait()
+	for _, p := range pending {
+		_, err := p.Wait(bob.ctx)
+		bob.ok(err)
+	}
+	alice.lists("/", "300")
+}
+
+func TestWhatAdministratorsCannotDo(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	before, err := alice.Policy(alice.ctx)
+	alice.ok(err)
+	twin, _ := client.NewDevice(filepath.Join(t.TempDir(), "h"), "bob", "test", nil)
+	for text, err := range map[string]error{
+		"last administrator":     alice.SetAdmin(alice.ctx, "alice", false),
+		"administrator cannot":   alice.Revoke(alice.ctx, "alice"),
+		"last node":              alice.SetNodeState(alice.ctx, 0, client.Draining),
+		"no such node":           alice.SetNodeState(alice.ctx, 1, client.Removed),
+		"from 1 to":              alice.SetVouchers(alice.ctx, 0),
+		"root always has a rule": alice.RemoveRule(alice.ctx, "/"),
+		"already a device":       alice.Enrol(alice.ctx, twin),
+		"cannot name a user":     alice.Enrol(alice.ctx, client.Request{User: "a\nb", Device: "c"}),
+		"unusable key":           alice.Enrol(alice.ctx, client.Request{User: "a", Device: "c"}),
+		"only an administrator":  bob.SetAdmin(bob.ctx, "bob", true),
+	} {
+		if err == nil || !strings.Contains(err.Error(), text) {
+			t.Errorf("got %v, want %q", err, text)
+		}
+	}
+	if after, err := bob.Policy(bob.ctx); !reflect.DeepEqual(after, before) {
+		t.Errorf("the policy changed: %+v, %v", after, err)
+	}
+}
+
+func TestTwoAdministratorsAtOnce(t *testing.T) {
+	_, alice, bob := start(t, 3)
+	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
+	var all sync.WaitGroup
+	for i := range 10 {
+		u := []user{alice, bob}[i%2]
+		all.Go(func() {
+			if err := u.AddToGroup(u.ctx, fmt.Sprint("g", i), "carol"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if policy, err := alice.Policy(alice.ctx); err != nil || len(policy.Users[2].Groups) != 10 {
+		t.Errorf("%+v, %v", policy, err)
+	}
+}
+
+func TestInvitations(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	home, good := filepath.Join(t.TempDir(), "eve"), alice.Invitation()
+	_, err := client.Open(alice.ctx, client.Options{Home: home})
+	alice.is(err, client.ErrNoDevice)
+	_, err = client.NewDevice(home, "eve", "pc", nil)
+	alice.ok(err)
+	for i := range good {
+		alice.is(client.Accept(home, good[:i]), client.ErrInvalid)
+		alice.is(client.Accept(home, good[:i]+string(good[i]^1)+good[i+1:]), client.ErrInvalid)
+	}
+	_, err = client.Open(alice.ctx, client.Options{Home: home})
+	alice.is(err, client.ErrNotJoined)
+
+	// A forger can only invite to a file system of his own.
+	forged := inproc.Start(t, 1, "mallory").Client("mallory").Invitation()
+	alice.ok(client.Accept(home, forged[:30]+"\n  "+forged[30:]))
+	alice.is(client.Accept(home, good), client.ErrInvalid)
+	request, err := client.ReadRequest(home)
+	alice.ok(err)
+	request, err = client.ParseRequest(request.String())
+	alice.ok(err)
+	if err := alice.Enrol(alice.ctx, request); err == nil || !strings.Contains(err.Error(), "forged") {
+		t.Errorf("enrolling the forger's victim: %v", err)
+	}
+	eve, err := client.Open(alice.ctx, client.Options{Home: home})
+	alice.ok(err)
+	defer eve.Close(context.Background())
+	_, err = eve.Stat(alice.ctx, "/")
+	alice.is(err, client.ErrNotEnrolled)
+}
+
+func TestServersHoldNothingInTheClear(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	const word = "xyzzy-plugh"
+	dir := "/" + word
+	alice.apply(client.Mkdir(dir, client.Attr{Xattrs: map[string][]byte{word: []byte(word)}}))
+	alice.ok(alice.rule(dir, nil, who("alice"), false))
+	alice.apply(alice.file(dir+dir, word), client.Symlink("/l", word, none), alice.file("/big", strings.Repeat(word, 300000)))
+	alice.apply(client.Rename(dir+dir, dir+"2"))
+	bob.reads(dir+"2", word)
+	for n := range 3 {
+		cluster.Stop(n)
+	}
+	size, sawPolicy := 0, false
+	alice.ok(filepath.WalkDir(filepath.Dir(cluster.NodeDir(0)), func(path string, d fs.DirEntry, err error) error {
+		if err != nil || d.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if bytes.Contains(data, []byte(word)) {
+			t.Errorf("%s has it", path)
+		}
+		size, sawPolicy = size+len(data), sawPolicy || bytes.Contains(data, []byte("carol"))
+		return err
+	}))
+	if size < 300000*len(word) || !sawPolicy {
+		t.Errorf("the search is blind: it read %d bytes; saw the policy: %v", size, sawPolicy)
+	}
+}
