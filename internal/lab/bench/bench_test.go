@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/load"
+	"forkguard.dev/forkguard/internal/lab/load/loadtest"
+	"forkguard.dev/forkguard/internal/lab/trace"
+)
+
+// A short load on real processes, for right answers and with no limit on time.
+func TestLoad(t *testing.T) {
+	c := Config{Nodes: 3, Binary: clustertest.Build(t), Work: t.TempDir(), Options: load.Options{
+		Timeout: 2 * time.Minute, Progress: func(string, int, *atomic.Int64) func() { return func() {} },
+	}}
+	peak, err := trace.Generate(trace.Recipe{Profile: "peak", Users: 20, Files: 500, Scales: []float64{0.01}, Duration: 2 * time.Second, MaxBytes: 30e6})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, src := range map[string]trace.Source{"peak": peak, "races": loadtest.Races{Lines: 1500, Gap: time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			r, err := c.Run(t.Context(), src)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !r.Clean() || r.Unchecked > 0 || r.Ops < 1000 || r.Inspected == 0 || r.OverheadPerOp <= 0 || r.OverheadPerSave <= 0 {
+				t.Fatalf("%+v\n%s", r, strings.Join(r.Problems, "\n"))
+			}
+		})
+	}
+}
+
+func TestSearchFindsTheEdgeToATenth(t *testing.T) {
+	for _, edge := range []float64{0.07, 0.99, 1, 5.3} {
+		found, _ := Search(1, 12, func(scale float64) (bool, error) { return scale <= edge, nil })
+		if found > edge || found < edge/1.1 {
+			t.Errorf("found %v for %v", found, edge)
+		}
+	}
+	if found, _ := Search(1, 5, func(float64) (bool, error) { return false, nil }); found != 0 {
+		t.Errorf("found %v where nothing is carried", found)
+	}
+}
+
+func TestDelayIsAddedToEachRoundTrip(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	go func() {
+		if c, err := l.Accept(); err == nil {
+			io.CopyN(c, c, 4)
+			c.Close()
+		}
+	}()
+	const delay = 50 * time.Millisecond
+	c, err := delayed(delay)(t.Context(), l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	start := time.Now()
+	io.WriteString(c, "ping")
+	if echo, _ := io.ReadAll(c); string(echo) != "ping" || time.Since(start) < delay {
+		t.Fatalf("got %q after %v", echo, time.Since(start))
+	}
+}

@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/lab/cluster"
+)
+
+// A profiler writes load.pprof, and nodeN.pprof for each local node.
+type profiler struct {
+	dir     string
+	cluster *cluster.Cluster
+	err     error
+}
+
+func (p *profiler) start(length time.Duration) (end func()) {
+	var g errgroup.Group
+	ended := make(chan struct{})
+	g.Go(func() error {
+		return p.save("load", func(w io.Writer) error {
+			defer pprof.StopCPUProfile()
+			err := pprof.StartCPUProfile(w)
+			<-ended
+			return err
+		})
+	})
+	for n := 0; p.cluster != nil && n < p.cluster.Nodes(); n++ {
+		g.Go(func() error {
+			return p.save(fmt.Sprint("node", n), func(w io.Writer) error { return p.fetch(w, n, length) })
+		})
+	}
+	return func() {
+		close(ended)
+		if err := g.Wait(); err != nil {
+			p.err = fmt.Errorf("a profile is missing: %w", err)
+		}
+	}
+}
+
+func (p *profiler) save(name string, write func(io.Writer) error) error {
+	if err := os.MkdirAll(p.dir, 0o777); err != nil {
+		return err
+	}
+	f, err := os.Create(filepath.Join(p.dir, name+".pprof"))
+	if err != nil {
+		return err
+	}
+	err = write(f)
+	return cmp.Or(err, f.Close())
+}
+
+func (p *profiler) fetch(w io.Writer, node int, length time.Duration) error {
+	addr, err := os.ReadFile(p.cluster.NodePath(node, "pprof"))
+	if err != nil {
+		return err
+	}
+	web := http.Client{Timeout: length + 30*time.Second}
+	reply, err := web.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", strings.TrimSpace(string(addr)), max(1, length.Seconds())))
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("node %d: %s", node, reply.Status)
+	}
+	_, err = io.Copy(w, reply.Body)
+	return err
+}
