@@ -1,0 +1,67 @@
+package main
+
+import "testing"
+
+const newcomer = `dave() { forkguard --home dave "$@"; }; phone() { forkguard --home phone "$@"; }; `
+
+func TestJoinAndRevoke(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; echo old | alice put - /f; bob invite >invitation")
+	s.exits(1, newcomer+"dave join --user dave $(head -c 80 invitation)", "altered or cut short")
+	s.exits(1, newcomer+"dave join --user 'da ve' $(cat invitation)", "cannot name a user")
+	s.ok(newcomer + "test ! -e dave; dave join --user dave --device pc $(cat invitation) >request; dave join $(cat invitation) | cmp - request")
+	s.prints("stat -c %a dave dave/key", "700\n600\n")
+	s.exits(1, newcomer+"dave ls /", "enrol")
+	s.exits(1, "bob approve $(cat request)", "only an administrator")
+	s.prints(newcomer+"alice approve $(cat request) >/dev/null; alice approve - <request >/dev/null; dave cat /f", "old\n")
+
+	s.ok(newcomer + "phone init --user dave --device phone; phone join $(cat invitation) >request")
+	s.exits(1, "alice approve request", "--add-device")
+	s.ok(newcomer + "alice approve --add-device request; echo mine | phone put - /g; alice revoke dave/phone")
+	s.exits(1, newcomer+"echo stolen | phone put - /g", "enrol")
+	s.prints(newcomer+"echo new | bob put - /f; dave cat /f; dave cat /g", "new\nmine\n")
+	s.prints("bob user list | awk '/^dave/ {print $2, $4}'", "pc -\nphone revoked\n")
+}
+
+func TestAForgedInvitationEndsAtApproval(t *testing.T) {
+	s := newShell(t)
+	s.ok(newcomer + `forkguard dev up c --nodes 1; forkguard dev up fake --nodes 1
+		dave join --user dave $(forkguard --home fake/users/alice invite) >request`)
+	s.exits(1, "alice approve request", "forged")
+	s.exits(1, "bob join $(forkguard --home fake/users/alice invite)", "belongs to")
+	s.prints("bob user list | wc -l", "4\n")
+}
+
+func TestUsersFromAFileGroupsAndRules(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; invitation=$(alice invite)
+		for i in $(seq 20); do echo $(forkguard --home u$i join --user u$i $invitation) team$((i % 2)); done >users`)
+	s.exits(1, "(cat users; echo junk) | alice approve -", "line 21")
+	s.prints("alice approve users | wc -l; alice group add team0 bob; bob group list | grep -c 'team0.*bob,u2,u4'", "20\n1\n")
+
+	s.exits(2, "alice rule set /keys --protected", "--writers")
+	s.ok("alice mkdir /keys; alice rule set /keys --readers @team0 --protected; echo secret | bob put - /keys/k")
+	s.prints("forkguard --home u2 cat /keys/k", "secret\n")
+	s.exits(1, "forkguard --home u1 cat /keys/k", "not a reader")
+	s.exits(1, "alice rm -r /keys", "rule")
+	s.prints("alice rule set /keys --writers alice; carol rule list | tail -1 | tr -s ' '", "/keys alice @team0 yes\n")
+	s.exits(1, "bob rm /keys/k", "permission denied")
+	s.exits(1, "alice group remove team0 bob; bob ls /keys", "not a reader")
+	s.exits(1, "alice rule remove /keys", "not empty")
+	s.ok("alice rm /keys/k; alice rule remove /keys; bob rm /keys")
+
+	s.exits(1, "alice user admin alice no", "last administrator")
+	s.exits(2, "alice user admin bob maybe")
+	s.prints("alice user admin bob yes; bob user admin alice no; bob user vouch u1 no; bob vouchers 3; carol vouchers", "3\n")
+	s.exits(1, "bob node remove 0", "last node")
+	s.prints("bob node add $(forkguard node init n --addr 127.0.0.1:1); bob node remove 1; bob node list | awk '{print $2}'", "1\nSTATE\nactive\nremoved\n")
+}
+
+func TestPassphrase(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; FORKGUARD_NEW_PASSPHRASE=sesame bob passphrase; cp c/users/bob/key locked")
+	s.exits(1, "FORKGUARD_PASSPHRASE=barley bob ls /", "wrong passphrase")
+	s.exits(1, "FORKGUARD_PASSPHRASE=barley bob passphrase --remove", "wrong passphrase")
+	s.ok("cmp c/users/bob/key locked; FORKGUARD_PASSPHRASE=sesame bob mkdir /d; FORKGUARD_PASSPHRASE=sesame bob passphrase --remove; bob ls /d")
+	s.exits(1, "echo junk >c/users/bob/key; bob ls /", "damaged")
+}

@@ -1,0 +1,263 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/serve"
+)
+
+func init() {
+	register(groupPeople, newUser, newRevoke, newGroup, newRule, newVouchers)
+	registerUnder("node", newNodeList, newNodeAdd,
+		nodeStateCommand("drain", "Have a node hand its blocks and its vote to the others", client.Draining),
+		nodeStateCommand("undrain", "Put a draining node back to work", client.Active),
+		nodeStateCommand("remove", "Shut a node out for good; drain it first if it still works", client.Removed))
+}
+
+// A policyJob is the body of a command that is one call of the client.
+type policyJob func(ctx context.Context, c *client.Client, args []string) error
+
+func (a *app) policyCommand(use, short, example string, args cobra.PositionalArgs, do policyJob) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Example: "  forkguard " + example, Args: args,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error { return do(ctx, c, args) })
+		},
+	}
+}
+
+// listCommand prints a part of the policy as a table.
+func (a *app) listCommand(parent, short string, rows func(*client.Policy) [][]string) *cobra.Command {
+	return a.policyCommand("list", short, parent+" list", cobra.NoArgs, func(ctx context.Context, c *client.Client, _ []string) error {
+		policy, err := c.Policy(ctx)
+		if err != nil {
+			return err
+		}
+		return printTable(a.stdout, rows(policy))
+	})
+}
+
+func printTable(w io.Writer, rows [][]string) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		for i := range row {
+			row[i] = cmp.Or(printable(row[i]), "-")
+		}
+		fmt.Fprintln(out, strings.Join(row, "\t"))
+	}
+	return out.Flush()
+}
+
+func when(condition bool, word string) string {
+	if condition {
+		return word
+	}
+	return ""
+}
+
+func newUser(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "user", Short: "List users and their devices, or change a user's standing"}
+	setting := func(name, short string, set func(*client.Client, context.Context, string, bool) error) *cobra.Command {
+		return a.policyCommand(name+" USER yes|no", short, "user "+name+" bob yes", cobra.ExactArgs(2),
+			func(ctx context.Context, c *client.Client, args []string) error {
+				if args[1] != "yes" && args[1] != "no" {
+					return usagef("say yes or no, not %q", args[1])
+				}
+				return set(c, ctx, args[0], args[1] == "yes")
+			})
+	}
+	cmd.AddCommand(
+		a.listCommand("user", "List every user's devices", userRows),
+		setting("admin", "Say whether a user is an administrator, who can also read everything", (*client.Client).SetAdmin),
+		setting("vouch", "Say whether a user's vouches count", (*client.Client).SetVouching),
+	)
+	return cmd
+}
+
+func userRows(policy *client.Policy) [][]string {
+	rows := [][]string{{"USER", "DEVICE", "FINGERPRINT", "STANDING", "GROUPS"}}
+	for _, u := range policy.Users {
+		for _, d := range u.Devices {
+			standing := strings.Trim(when(u.Admin, "admin")+when(!u.Vouches, ",no-vouch"), ",")
+			rows = append(rows, []string{u.Name, d.Name, d.Fingerprint, cmp.Or(when(d.Revoked, "revoked"), standing), strings.Join(u.Groups, ",")})
+		}
+	}
+	return rows
+}
+
+func newRevoke(a *app) *cobra.Command {
+	cmd := a.policyCommand("revoke USER[/DEVICE]", "Shut out a device, or all of a user's, and change the keys",
+		"revoke bob/laptop", cobra.ExactArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			names := strings.SplitN(args[0], "/", 2)
+			return c.Revoke(ctx, names[0], names[1:]...)
+		})
+	cmd.Long = `Shut out a device for good, or all the devices of a user. What is written from now
+on is under new keys. The device can still decrypt what was written before, if it
+gets hold of it: change any secrets that it could read.`
+	return cmd
+}
+
+func newGroup(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "group", Short: "List groups, or change their members"}
+	cmd.AddCommand(
+		a.listCommand("group", "List the groups and their members", groupRows),
+		a.policyCommand("add GROUP [USER...]", "Put users in a group, and make it if need be",
+			"group add release alice bob", cobra.MinimumNArgs(1),
+			func(ctx context.Context, c *client.Client, args []string) error {
+				return c.AddToGroup(ctx, args[0], args[1:]...)
+			}),
+		a.policyCommand("remove GROUP USER...", "Take users out of a group, and change the keys that they lose",
+			"group remove release bob", cobra.MinimumNArgs(2),
+			func(ctx context.Context, c *client.Client, args []string) error {
+				return c.RemoveFromGroup(ctx, args[0], args[1:]...)
+			}),
+	)
+	return cmd
+}
+
+func groupRows(policy *client.Policy) [][]string {
+	rows := [][]string{{"GROUP", "MEMBERS"}}
+	for _, group := range policy.Groups {
+		var members []string
+		for _, u := range policy.Users {
+			if slices.Contains(u.Groups, group) {
+				members = append(members, u.Name)
+			}
+		}
+		rows = append(rows, []string{group, strings.Join(members, ",")})
+	}
+	return rows
+}
+
+func newRule(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "rule", Short: "Say who may read and write in a directory"}
+	cmd.AddCommand(
+		a.policyCommand("list", "List the directories that have rules", "rule list", cobra.NoArgs, a.listRules),
+		newRuleSet(a),
+		a.policyCommand("remove PATH", "Put a directory back under the rule above it", "rule remove /docs", cobra.ExactArgs(1),
+			func(ctx context.Context, c *client.Client, args []string) error {
+				return c.RemoveRule(ctx, remote(args[0]))
+			}),
+	)
+	return cmd
+}
+
+func (a *app) listRules(ctx context.Context, c *client.Client, _ []string) error {
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"PATH", "WRITERS", "READERS", "PROTECTED"}}
+	for _, r := range rules {
+		readers := cmp.Or(strings.Join(r.Readers, ","), when(r.Readers == nil, "(as above)"))
+		rows = append(rows, []string{r.Path, strings.Join(r.Writers, ","), readers, when(r.Protected, "yes")})
+	}
+	return printTable(a.stdout, rows)
+}
+
+func newRuleSet(a *app) *cobra.Command {
+	var given client.Rule
+	var cmd *cobra.Command
+	cmd = a.policyCommand("set PATH", "Set a directory's writers, readers or protection",
+		"rule set /docs --writers @editors,bob\n  forkguard rule set /keys --readers @release --protected", cobra.ExactArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			rules, err := c.Rules(ctx)
+			if err != nil {
+				return err
+			}
+			flags, rule := cmd.Flags(), client.Rule{Path: remote(args[0]), Writers: given.Readers}
+			if i := slices.IndexFunc(rules, func(r client.Rule) bool { return r.Path == rule.Path }); i >= 0 {
+				rule = rules[i]
+			} else if !flags.Changed("writers") && !flags.Changed("readers") {
+				return usagef("a new rule needs --writers or --readers")
+			}
+			if flags.Changed("writers") {
+				rule.Writers = given.Writers
+			}
+			if flags.Changed("readers") {
+				rule.Readers = append([]string{}, given.Readers...)
+			}
+			if flags.Changed("protected") {
+				rule.Protected = given.Protected
+			}
+			return c.SetRule(ctx, rule)
+		})
+	cmd.Long = `Set the rule for all that is inside a directory, down to the next rule. Lists hold
+users, @groups and "everyone". What is left out stays as it was; in a new rule the
+writers are the readers, unless given.
+
+A directory must be empty to get its own readers or to become protected. It then
+cannot be moved or removed while it has the rule, nor can those above it.`
+	cmd.Flags().StringSliceVar(&given.Writers, "writers", nil, "`who` may change what is inside")
+	cmd.Flags().StringSliceVar(&given.Readers, "readers", nil, "`who`, beside the administrators, gets its keys")
+	cmd.Flags().BoolVar(&given.Protected, "protected", false, "accept what is inside only on its writers' word, never on vouches")
+	return cmd
+}
+
+func newVouchers(a *app) *cobra.Command {
+	return a.policyCommand("vouchers [N]", "Show or set how many users must vouch for a state", "vouchers 3", cobra.MaximumNArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			if len(args) == 0 {
+				policy, err := c.Policy(ctx)
+				if err == nil {
+					_, err = fmt.Fprintln(a.stdout, policy.Vouchers)
+				}
+				return err
+			}
+			n, err := strconv.Atoi(args[0])
+			if err != nil {
+				return usagef("%q is not a number", args[0])
+			}
+			return c.SetVouchers(ctx, n)
+		})
+}
+
+func newNodeList(a *app) *cobra.Command {
+	return a.listCommand("node", "List the nodes that the policy names", func(policy *client.Policy) [][]string {
+		rows := [][]string{{"ID", "STATE", "NODE"}}
+		for _, n := range policy.Nodes {
+			rows = append(rows, []string{strconv.Itoa(n.ID), n.State.String(), serve.FormatNode(n.NodeInfo)})
+		}
+		return rows
+	})
+}
+
+func newNodeAdd(a *app) *cobra.Command {
+	return a.policyCommand("add KEY@HOST:PORT", "Admit a node, or give one a new address, and print its id",
+		"node add $(cat fg4.name)", cobra.ExactArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			info, err := serve.ParseNode(args[0])
+			if err != nil {
+				return err
+			}
+			id, err := c.AddNode(ctx, info)
+			if err == nil {
+				_, err = fmt.Fprintln(a.stdout, id)
+			}
+			return err
+		})
+}
+
+func nodeStateCommand(verb, short string, state client.NodeState) builder {
+	return func(a *app) *cobra.Command {
+		return a.policyCommand(verb+" ID", short, "node "+verb+" 3", cobra.ExactArgs(1),
+			func(ctx context.Context, c *client.Client, args []string) error {
+				id, err := strconv.Atoi(args[0])
+				if err != nil {
+					return usagef("%q is not a node's id; see 'forkguard node list'", args[0])
+				}
+				return c.SetNodeState(ctx, id, state)
+			})
+	}
+}
