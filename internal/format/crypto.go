@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -130,15 +131,25 @@ func (k PublicKey) Signed(c Claim, sig Signature) bool {
 }
 
 // A Batch checks many signatures faster than one by one.
-type Batch struct{ v *ed25519.BatchVerifier }
+type Batch []signed
 
-// Add queues one signature.
-func (b *Batch) Add(k PublicKey, c Claim, sig Signature) {
-	if b.v == nil {
-		b.v = ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion()
-	}
-	b.v.AddWithOptions(k[:], c.bytes(), sig[:], zip215)
+type signed struct {
+	key   PublicKey
+	claim Claim
+	sig   Signature
 }
 
+// Add queues one signature.
+func (b *Batch) Add(k PublicKey, c Claim, sig Signature) { *b = append(*b, signed{k, c, sig}) }
+
 // Valid reports whether every queued signature is good.
-func (b *Batch) Valid() bool { return b.v == nil || b.v.VerifyBatchOnly(nil) }
+func (b Batch) Valid() bool {
+	if len(b) < 4 { // too few to gain
+		return !slices.ContainsFunc(b, func(s signed) bool { return !s.key.Signed(s.claim, s.sig) })
+	}
+	v := ed25519.NewBatchVerifierWithCapacity(len(b)).ForceNoPublicKeyExpansion()
+	for i := range b {
+		v.AddWithOptions(b[i].key[:], b[i].claim.bytes(), b[i].sig[:], zip215)
+	}
+	return v.VerifyBatchOnly(nil)
+}

@@ -135,7 +135,6 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply) {
 		delete(f.busy, s)
 	}
 	if s.since = now; s.need() == 0 {
-		s.alone = false
 		delete(f.waiting, s)
 	}
 	if s.ready() {

@@ -55,10 +55,10 @@ func randomHash() (h format.Hash) {
 
 // propose sends what is queued to the log, if there is room.
 func (f *Front) propose(now time.Time) {
-	for len(f.flying) < maxFlying && len(f.tickets)+len(f.saves) > 0 {
+	for len(f.flying) < maxFlying && (len(f.tickets) > 0 || len(f.saves) > 0 && !f.holding) {
 		b, item, size := &batch{tickets: f.tickets, sent: now}, ledger.Item{}, 0
 		for _, s := range f.saves {
-			if size += s.size; size > itemBytes && len(b.saves) > 0 {
+			if size += s.size; f.holding || size > itemBytes && len(b.saves) > 0 {
 				break
 			}
 			b.saves, item.Entries = append(b.saves, s), append(item.Entries, s.entry)

@@ -12,47 +12,80 @@ import (
 // for each. The cluster keeps one more than the policy needs. No node is in
 // charge of that: each hears who follows from the vouches that go round, and
 // makes up a shortage from its own waiting clients when its turn comes.
+//
+// Replaying is the costly part of the protocol, so lag must never make more
+// clients replay, or it would feed on itself. Followers are replaced for being
+// silent or slower than their fellows, never for being behind; if all are
+// behind, new updates wait.
 const (
 	minLease = 3 * time.Second
 	// A successor is sought this long before a lease ends.
 	handover = 500 * time.Millisecond
 	// Each node leaves this much time to the one whose turn is before its own.
 	turn = 10 * time.Millisecond
-	// A follower this far behind is not counted on.
+	// Lag is measured against how things stood this long ago.
 	lateAfter = 100 * time.Millisecond
-	// A client that has waited this long for vouches replays by itself.
-	patience = 300 * time.Millisecond
+	// A follower may be silent for lateAfter, and for longer after each
+	// replacement that did not help, up to this.
+	maxSilence = 2 * time.Second
+	// If nothing has been vouched for in this long, clients replay by
+	// themselves, one at a time.
+	patience = 500 * time.Millisecond
 	// maxUnvouched is how many replies a follower may be working through.
-	maxUnvouched = 4
+	maxUnvouched = 3
 )
 
 // duty is a session's part in vouching.
 type duty struct {
-	alone     bool      // it replays until its own operations are answered
+	aloneTo   uint64    // it replays by itself until its head is this large
 	until     time.Time // when it stops following, or zero
 	lot       uint32    // of too many followers, the low lots go
-	reached   uint64    // the head it vouched for last, or the tip when it began
+	progress            // of its vouches
 	unvouched int
 	last      format.Vouch
 	rested    time.Time // after being late, it is not asked again before this
 }
 
+type progress struct {
+	reached uint64
+	at      time.Time
+}
+
 func (d *duty) following() bool { return !d.until.IsZero() }
 
-func (d *duty) replays() bool { return d.alone || d.following() && d.unvouched < maxUnvouched }
+func (s *session) replays() bool {
+	return s.cursor.Size < s.aloneTo || s.following() && s.unvouched < maxUnvouched
+}
 
 type roster struct {
 	followers  []*session
 	shortSince time.Time
-	sizes      [lateAfter / tickEvery]uint64 // the tip's at the last ticks, oldest first
-	sampled    time.Time
+	silence    time.Duration // allowed beyond lateAfter
+	advanced   time.Time     // when the vouched head last moved, or was the tip
+	loner      *session      // the last that lost patience
+	holding    bool          // new updates wait for the followers
+
+	past    [lateAfter / tickEvery]sizes // at the last ticks, oldest first
+	sampled time.Time
 }
 
+type sizes struct{ tip, vouched uint64 }
+
 func (f *Front) sample(now time.Time) {
-	if now.Sub(f.sampled) >= tickEvery/2 {
-		copy(f.sizes[:], f.sizes[1:])
-		f.sizes[len(f.sizes)-1], f.sampled = f.tip.Size(), now
+	if now.Sub(f.sampled) < tickEvery/2 {
+		return
 	}
+	copy(f.past[:], f.past[1:])
+	f.past[len(f.past)-1], f.sampled = sizes{f.tip.Size(), f.vouched.Size}, now
+	if f.vouched.Size >= f.past[0].tip {
+		f.silence, f.advanced = f.silence*99/100, now
+	}
+}
+
+// late reports whether a follower is not to be counted on.
+func (f *Front) late(p progress, now time.Time) bool {
+	then := f.past[0]
+	return p.reached < then.vouched || p.reached < then.tip && now.Sub(p.at) > lateAfter+f.silence
 }
 
 // A seat is a user who follows, on any node, and keeps up.
@@ -80,8 +113,10 @@ func lasting(seats []seat, lot uint32) (n int) {
 func (f *Front) seats(seats []seat, now time.Time) []seat {
 	for i := len(f.followers) - 1; i >= 0; i-- {
 		switch s := f.followers[i]; {
-		case s.reached < f.sizes[0]:
-			s.rested = now.Add(minLease)
+		case f.late(s.progress, now):
+			if s.rested = now.Add(minLease); f.vouched.Size < f.past[0].tip {
+				f.silence = min(f.silence+lateAfter, maxSilence)
+			}
 			f.dismiss(s)
 		case now.After(s.until):
 			f.dismiss(s)
@@ -90,7 +125,7 @@ func (f *Front) seats(seats []seat, now time.Time) []seat {
 		}
 	}
 	for user, v := range f.best {
-		if v.until.After(now) && v.Size >= f.sizes[0] && !seated(seats, user) {
+		if v.until.After(now) && !f.late(v.progress, now) && !seated(seats, user) {
 			seats = append(seats, seat{user, v.Lot, v.until.Sub(now) > handover})
 		}
 	}
@@ -116,7 +151,7 @@ func (f *Front) review(now time.Time) {
 		myTurn = now.Sub(f.shortSince) >= time.Duration(rank)*turn
 	}
 	for s := range f.waiting {
-		if (myTurn || len(seats) < need) && now.After(s.rested) && !seated(seats, s.user) {
+		if (myTurn && now.After(s.rested) || len(seats) < need) && !seated(seats, s.user) {
 			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
 				f.appoint(s, now)
 				seats, myTurn, f.shortSince = append(seats, seat{s.user, s.lot, true}), false, now
@@ -125,10 +160,14 @@ func (f *Front) review(now time.Time) {
 	}
 	for s := range f.waiting {
 		// With too few followers, no vouch is coming.
-		if s.alone = s.alone || s.noVouches || len(seats) < need && !s.following(); s.ready() {
+		if s.noVouches || len(seats) < need && !s.following() {
+			s.aloneTo = s.need()
+		}
+		if s.ready() {
 			s.wakeUp()
 		}
 	}
+	f.holding = len(seats) >= need && f.vouched.Size < f.past[0].tip
 	for _, s := range f.followers {
 		if s.ready() {
 			s.wakeUp()
@@ -137,7 +176,7 @@ func (f *Front) review(now time.Time) {
 }
 
 func (f *Front) appoint(s *session, now time.Time) {
-	s.until, s.lot, s.reached = now.Add(minLease+rand.N(minLease)), rand.Uint32(), f.tip.Size()
+	s.until, s.lot, s.progress = now.Add(minLease+rand.N(minLease)), rand.Uint32(), progress{f.vouched.Size, now}
 	f.followers = append(f.followers, s)
 }
 
@@ -156,12 +195,14 @@ func (f *Front) dismiss(s *session) {
 	}
 }
 
-// loseOnePatience lets one client that has waited too long replay by itself.
-// All of them at once would only slow the followers further.
+// loseOnePatience lets a client replay by itself when followers bring nothing.
 func (f *Front) loseOnePatience(now time.Time) {
+	if s := f.loner; now.Sub(f.advanced) < patience || s != nil && !s.closed && s.unvouched > 0 && now.Sub(s.since) < maxSilence {
+		return
+	}
 	for s := range f.waiting {
-		if !s.alone && now.Sub(s.since) > patience {
-			s.alone = true
+		if !s.replays() && now.Sub(s.since) > patience {
+			f.loner, s.aloneTo = s, s.need()
 			s.wakeUp()
 			return
 		}

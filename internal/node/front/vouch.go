@@ -30,6 +30,7 @@ func (w *Word) Code(c *codec.Coder) {
 // A voucher is the best that one user has vouched for.
 type voucher struct {
 	Word
+	progress
 	until time.Time
 }
 
@@ -57,7 +58,10 @@ func (s *session) vouch(body []byte) error {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s.unvouched, s.reached, s.last = max(s.unvouched-1, 0), max(s.reached, v.Size), v
+	s.unvouched, s.last = max(s.unvouched-1, 0), v
+	if v.Size > s.reached {
+		s.progress = progress{v.Size, now}
+	}
 	w := Word{Vouch: v}
 	if s.following() {
 		w.LeaseMs, w.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
@@ -65,6 +69,7 @@ func (s *session) vouch(body []byte) error {
 	f.Spread(w)
 	f.hear(w, now)
 	f.review(now)
+	f.propose(now)
 	return nil
 }
 
@@ -108,7 +113,7 @@ func (f *Front) hear(w Word, now time.Time) bool {
 	if old := f.best[user]; !counts || old != nil && old.Size > w.Size {
 		return false
 	}
-	f.best[user] = &voucher{w, now.Add(time.Duration(w.LeaseMs) * time.Millisecond)}
+	f.best[user] = &voucher{w, progress{w.Size, now}, now.Add(time.Duration(w.LeaseMs) * time.Millisecond)}
 	return f.tally(now)
 }
 
@@ -137,6 +142,9 @@ func (f *Front) tally(now time.Time) bool {
 	}
 	slices.SortFunc(ahead, func(a, b format.Vouch) int { return cmp.Compare(b.Size, a.Size) })
 	grown := len(ahead) >= need && f.accept(ahead[:need])
+	if grown {
+		f.advanced = now
+	}
 	kept := ahead[:min(len(ahead), keptVouchers)]
 	for _, v := range f.vouched.Vouches {
 		kept = append(kept, v.Vouch)
