@@ -71,7 +71,8 @@ type Client struct {
 	hints  hints
 	writer *content.Writer
 
-	closing sync.Once
+	comparing sync.Mutex // guards the home's record of comparisons
+	closing   sync.Once
 }
 
 // Open starts a client. One client at a time can use a home, so it waits for

@@ -9,29 +9,8 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
-
-// A Verdict is what two notes show together.
-type Verdict = verify.Verdict
-
-const (
-	Consistent = verify.Consistent // both devices are on one history
-	Forked     = verify.Forked     // the servers have shown them different ones
-	Unproven   = verify.Unproven   // some operations are not sealed yet
-)
-
-// Note returns this device's signed statement of what it has seen, as text. It
-// first seals the device's operations, if the servers answer before ctx ends.
-func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }
-
-// Compare checks another device's note against this one's history. It needs no
-// server. A fork raises the alarm.
-func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
-	verdict, err := c.device.Compare(ctx, note)
-	return verdict, fail("compare", "", err)
-}
 
 // Status is what a device knows of itself.
 type Status struct {

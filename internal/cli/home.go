@@ -63,11 +63,7 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 		return err
 	}
 	if visit != nil {
-		code, err := visit.Relay(ctx, share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr})
-		if err == nil && code != 0 {
-			err = exitCode(code)
-		}
-		return err
+		return a.relay(ctx, visit)
 	}
 	stopHosting := func() {}
 	if a.piped {
@@ -78,20 +74,51 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	return a.release(ctx, c, err)
 }
 
+func (a *app) relay(ctx context.Context, visit *share.Visit) error {
+	code, err := visit.Relay(ctx, share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr})
+	if err == nil && code != 0 {
+		err = exitCode(code)
+	}
+	return err
+}
+
 // holdClient holds the home for as long as do runs, and meanwhile runs other
 // processes' commands. It fills in o.Home. do's context ends on a signal.
 func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
-	ctx := cmd.Context()
-	c, _, err := a.await(ctx, o, false)
+	c, _, err := a.await(cmd.Context(), o, false)
 	if err != nil {
 		return err
 	}
-	stopHosting, err := a.host(ctx, c, func(share.Request) bool { return true })
+	return a.reside(cmd.Context(), c, do)
+}
+
+// stayWithClient is holdClient for a command that can as well be the guest of
+// another that stays.
+func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
+	ctx := cmd.Context()
+	if a.hosted != nil {
+		return a.monitored(ctx, a.hosted, do)
+	}
+	a.stays = true
+	c, visit, err := a.await(ctx, client.Options{}, true)
+	if err != nil {
+		return err
+	}
+	if visit != nil {
+		return a.relay(ctx, visit)
+	}
+	return a.reside(ctx, c, do)
+}
+
+func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
+	residing, leave := context.WithCancel(ctx)
+	stopHosting, err := a.host(ctx, residing, c)
 	if err != nil {
 		a.say("forkguard: other commands on this home will have to wait: %v", err)
 		stopHosting = func() {}
 	}
-	err = do(ctx, c)
+	err = a.monitored(ctx, c, do)
+	leave()
 	stopHosting()
 	return a.release(ctx, c, err)
 }
@@ -108,7 +135,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		if !mayVisit {
 			return nil
 		}
-		return share.Ask(ctx, a.home, share.Request{Args: a.args, Dir: a.dir, Columns: a.columns, Streams: a.spool != nil})
+		return share.Ask(ctx, a.home, share.Request{Args: a.args, Dir: a.dir, Columns: a.columns, Endless: a.stays || a.spool != nil})
 	}
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
 		return nil, visit, nil
@@ -169,8 +196,16 @@ func (a *app) passphrase() ([]byte, error) {
 	return term.ReadPassword(int(tty.Fd()))
 }
 
-func (a *app) host(ctx context.Context, c *client.Client, accept func(share.Request) bool) (stop func(), err error) {
+// host takes guests. Those that may never end by themselves are taken only for
+// as long as residing lasts, and not at all if it is nil.
+func (a *app) host(ctx, residing context.Context, c *client.Client) (stop func(), err error) {
+	accept := func(r share.Request) bool { return residing != nil || !r.Endless }
 	run := func(ctx context.Context, r share.Request, s share.Streams) int {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if r.Endless {
+			defer context.AfterFunc(residing, cancel)()
+		}
 		guest := &app{args: r.Args, dir: r.Dir, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err, home: a.home, hosted: c}
 		return guest.run(ctx)
 	}
@@ -183,7 +218,7 @@ func (a *app) hostSoon(ctx context.Context, c *client.Client) (stop func()) {
 	stops := make(chan func(), 1)
 	timer := time.AfterFunc(hostAfter, func() {
 		defer close(stops)
-		if stop, err := a.host(ctx, c, func(r share.Request) bool { return !r.Streams }); err == nil {
+		if stop, err := a.host(ctx, nil, c); err == nil {
 			stops <- stop
 		}
 	})

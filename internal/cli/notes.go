@@ -87,6 +87,9 @@ func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) err
 			return alarm
 		}
 		return client.ErrTampering
+	case errors.As(err, new(*client.Alarm)):
+		a.say("That note shows no fork from this device, but an earlier alarm stands.")
+		return err
 	case err != nil:
 		return err
 	case verdict == client.Consistent:

@@ -33,10 +33,12 @@ type app struct {
 
 	home    string
 	timeout time.Duration
+	monitor string
 
 	// A command sets these before it calls withClient.
 	piped   bool   // it may wait on a pipe, so it takes guests
 	spool   *spool // it streams its input
+	stays   bool   // it runs until it is signalled
 	offline bool   // it can do without servers, so it does not wait for them at the end
 
 	prompting atomic.Bool    // for a passphrase

@@ -28,7 +28,7 @@ var (
 	ErrMayApply    = errors.New("the update may still apply")
 	ErrTampering   = errors.New("tampering")
 	ErrNotSaved    = errors.New("the update was not saved")
-	ErrNoSpace     = errors.New("the servers have no space left")
+	ErrNoSpace     = errors.New("no space left")
 	ErrNotEnrolled = errors.New("this device is not enrolled, or has been revoked")
 	ErrClosed      = errors.New("the client is closed")
 )

@@ -63,12 +63,14 @@ func (d *Device) Note(ctx context.Context) string {
 }
 
 // Compare judges a colleague's note. Forked comes with the *Alarm. Servers are
-// only asked if the notes alone prove nothing, and only until ctx ends.
+// only asked if the notes alone prove nothing, and only until ctx ends. An
+// earlier alarm is returned beside the verdict, which tells who is on which side.
 func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, error) {
 	theirs, err := ParseNote(text)
 	if err != nil {
 		return verify.Unproven, err
 	}
+	alarmed := d.Status().Alarm != nil
 	verdict, err := d.compare(ctx, theirs)
 	if errors.Is(err, verify.ErrUnknownNode) || errors.Is(err, verify.ErrStaleNote) {
 		// It may be this device that is behind.
@@ -79,7 +81,7 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	if err == nil && verdict == verify.Unproven {
 		verdict, err = d.prove(ctx)
 	}
-	if alarm := new(Alarm); errors.As(err, &alarm) {
+	if alarm := new(Alarm); errors.As(err, &alarm) && !alarmed {
 		verdict = verify.Forked
 	}
 	return verdict, err

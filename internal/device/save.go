@@ -247,7 +247,7 @@ func (d *Device) conclude(f *flight) {
 
 func voidError(f *flight) error {
 	if f.full {
-		return fmt.Errorf("%w: %w", ErrNotSaved, ErrNoSpace)
+		return fmt.Errorf("%w: %w on the servers", ErrNotSaved, ErrNoSpace)
 	}
 	return fmt.Errorf("%w: the servers ordered it as void", ErrNotSaved)
 }

@@ -8,7 +8,10 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/durable"
@@ -198,11 +201,24 @@ func (r *replica) checkpoint() error {
 	if b.front.Closed() {
 		return nil
 	}
-	err := b.ledger.Checkpoint(r.node.blocks.Sync)
+	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
+	if err == nil {
+		err = b.ledger.Checkpoint(r.node.blocks.Sync)
+	}
 	if err != nil {
 		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)
 	}
 	return err
+}
+
+// roomFor keeps a checkpoint off a full disk, where Pebble would end the process.
+// It can wait, as the log still holds all that it would write.
+func roomFor(backlog int, dir string) error {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err == nil && backlog > 0 && usage.AvailBytes < 1<<20+256*uint64(backlog) {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 func (r *replica) checkpoints() {

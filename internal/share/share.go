@@ -25,8 +25,9 @@ type Request struct {
 	Args    []string
 	Dir     string // the guest's working directory
 	Columns int    // of the guest's terminal, or 0
-	// Streams is set if the command waits for input that may be long in coming.
-	Streams bool
+	// Endless is set if the command may not end by itself: it streams its input,
+	// or runs until it is signalled.
+	Endless bool
 }
 
 type kind int

@@ -16,7 +16,7 @@ import (
 func serve(t *testing.T, run func(context.Context, Request, Streams) int) (home string) {
 	home = filepath.Join(t.TempDir(), strings.Repeat("long", 40))
 	os.Mkdir(home, 0o700)
-	stop, err := Host{Accept: func(r Request) bool { return !r.Streams }, Run: run}.Serve(t.Context(), home)
+	stop, err := Host{Accept: func(r Request) bool { return !r.Endless }, Run: run}.Serve(t.Context(), home)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +30,7 @@ func TestRelay(t *testing.T) {
 		fmt.Fprint(s.Err, r.Args)
 		return 7
 	})
-	if Ask(t.Context(), home, Request{Streams: true}) != nil || Ask(t.Context(), t.TempDir(), Request{}) != nil {
+	if Ask(t.Context(), home, Request{Endless: true}) != nil || Ask(t.Context(), t.TempDir(), Request{}) != nil {
 		t.Fatal("a command was accepted against the host's will, or with no host")
 	}
 	data := make([]byte, 3*chunk+5)

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/monitor"
+	"forkguard.dev/forkguard/internal/web"
+)
+
+func init() { register(groupTrust, newWeb) }
+
+func newWeb(a *app) *cobra.Command {
+	var port uint16
+	cmd := &cobra.Command{
+		Use:   "web",
+		Short: "Show in a browser whether all is well",
+		Long: `Serve one page on this machine until signalled, and print its address: whether
+all is well, recent changes, the nodes, the notes compared, and any fork. The
+address is secret, since the page shows file names. Other commands keep working.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
+				server, err := web.Listen(port)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintln(a.stdout, server.URL())
+				return server.Serve(ctx, func(ctx context.Context) *web.Page { return gatherPage(ctx, c, min(a.timeout, 5*time.Second)) })
+			})
+		},
+	}
+	cmd.Flags().Uint16Var(&port, "port", 0, "the `port` on loopback (default any free one)")
+	a.monitorFlag(cmd)
+	return cmd
+}
+
+// monitorFlag lets a command that stays with its client serve metrics.
+func (a *app) monitorFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.monitor, "monitor", "", "serve /metrics, /healthz and /readyz at this `address`")
+}
+
+// monitored runs do, and meanwhile serves what --monitor asks for.
+func (a *app) monitored(ctx context.Context, c *client.Client, do job) error {
+	if a.monitor != "" {
+		l, err := net.Listen("tcp", a.monitor)
+		if err != nil {
+			return fmt.Errorf("--monitor: %w; give a free HOST:PORT of this machine", err)
+		}
+		mux := http.NewServeMux()
+		monitor.Client(mux, c)
+		defer monitor.Serve(l, mux)()
+	}
+	return do(ctx, c)
+}
+
+func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web.Page {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	page := &web.Page{At: time.Now()}
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for _, s := range c.Nodes(ctx) {
+			page.Nodes = append(page.Nodes, web.Node(describeNode(s)))
+		}
+	})
+	if _, err := c.Stat(ctx, "/"); err != nil {
+		page.Trouble, page.Lie = err.Error(), errors.Is(err, client.ErrTampering)
+	}
+	asking.Wait()
+
+	s := c.Status()
+	page.User, page.Device, page.FS, page.Epoch, page.Pending = s.User, s.Device, s.FS.String(), s.Head.Size, s.Pending
+	for _, r := range c.Comparisons() {
+		page.Peers = append(page.Peers, web.Peer{Name: r.With, Verdict: r.Verdict.String(), When: r.When})
+	}
+	if s.Alarm != nil {
+		page.Alarm = &web.Alarm{Reason: s.Alarm.Reason, Evidence: s.Alarm.Path}
+		for _, b := range c.Fork() {
+			page.Alarm.Branches = append(page.Alarm.Branches, web.Branch{Size: b.Size, Root: fmt.Sprintf("%x", b.Root), Node: b.Node, With: b.With})
+		}
+	}
+	return page
+}
