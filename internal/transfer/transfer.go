@@ -3,11 +3,13 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -39,17 +41,20 @@ type Observer interface {
 // A walk copies one tree, many entries at a time.
 type walk struct {
 	ctx      context.Context
-	fail     context.CancelCauseFunc
+	cancel   context.CancelFunc
 	observer Observer
 
 	listers, files errgroup.Group
 	large          chan struct{}
 	denied         atomic.Int64
+
+	failing sync.Mutex
+	err     error
 }
 
 func newWalk(ctx context.Context, o Observer) *walk {
 	w := &walk{observer: o, large: make(chan struct{}, maxLargeFiles)}
-	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.listers.SetLimit(maxListers)
 	w.files.SetLimit(maxFiles)
 	return w
@@ -71,6 +76,25 @@ func (w *walk) do(step func() error) error {
 	w.observer.Advanced(0)
 	return nil
 }
+
+// fail ends the walk. The first error stands, unless a later one tells of
+// tampering, or of an update that may still apply.
+func (w *walk) fail(err error) {
+	w.failing.Lock()
+	defer w.failing.Unlock()
+	switch {
+	case errors.Is(w.err, client.ErrTampering):
+	case w.err == nil || errors.Is(err, client.ErrTampering):
+		w.err = err
+	case errors.Is(err, client.ErrMayApply):
+		w.err = mayApply{w.err}
+	}
+	w.cancel()
+}
+
+type mayApply struct{ error }
+
+func (e mayApply) Unwrap() []error { return []error{e.error, client.ErrMayApply} }
 
 // directory runs step beside the caller if there is room, and else in its place.
 func (w *walk) directory(step func() error) {
@@ -98,8 +122,8 @@ func (w *walk) wait() {
 
 // result ends the walk and says how it went.
 func (w *walk) result() error {
-	defer w.fail(nil)
-	if err := context.Cause(w.ctx); err != nil {
+	defer w.cancel()
+	if err := cmp.Or(w.err, context.Cause(w.ctx)); err != nil {
 		return err
 	}
 	if n := w.denied.Load(); n > 0 {

@@ -1,0 +1,83 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+type unobserved struct{}
+
+func (unobserved) Found(int64)    {}
+func (unobserved) Advanced(int64) {}
+func (unobserved) Skipped(error)  {}
+
+// When time runs out, every step under way fails at once.
+func TestTheGravestErrorStands(t *testing.T) {
+	for _, grave := range []error{client.ErrTampering, client.ErrMayApply} {
+		ctx, cancel := context.WithCancel(t.Context())
+		w := newWalk(ctx, unobserved{})
+		cancel()
+		for _, err := range []error{client.ErrNoAnswer, grave, client.ErrNoAnswer} {
+			w.fail(err)
+		}
+		if err := w.result(); !errors.Is(err, grave) {
+			t.Errorf("%q hides %q", err, grave)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTreesUnderRules(t *testing.T) {
+	lab := inproc.Start(t, 1, "alice", "bob")
+	alice, bob, ctx := lab.Client("alice"), lab.Client("bob"), t.Context()
+	src, out := t.TempDir(), t.TempDir()
+	for _, dir := range []string{"open", "protected", "secret"} {
+		must(t, os.Mkdir(filepath.Join(src, dir), 0o755))
+	}
+	must(t, PutTree(ctx, alice, src, "/", unobserved{}))
+	only := []string{"alice"}
+	must(t, alice.SetRule(ctx, client.Rule{Path: "/protected", Writers: only, Protected: true}))
+	must(t, alice.SetRule(ctx, client.Rule{Path: "/secret", Writers: only, Readers: only}))
+
+	// No one update may write both inside and outside a protected directory.
+	for i := range 150 {
+		dir := []string{"open", "protected", "secret"}[i%3]
+		must(t, os.WriteFile(filepath.Join(src, dir, fmt.Sprint(i)), []byte(dir), 0o644))
+	}
+	must(t, PutTree(ctx, alice, src, "/", unobserved{}))
+
+	if err := GetTree(ctx, bob, "/", out, unobserved{}); !errors.Is(err, client.ErrPermission) {
+		t.Fatalf("a tree with a part left out gave %v", err)
+	}
+	for dir, want := range map[string]int{"open": 50, "protected": 50, "secret": 0} {
+		if entries, _ := os.ReadDir(filepath.Join(out, dir)); len(entries) != want {
+			t.Errorf("%s has %d entries, not %d", dir, len(entries), want)
+		}
+	}
+}
+
+func TestAnUnchangedTreeIsNotSent(t *testing.T) {
+	alice, src := inproc.Start(t, 1, "alice").Client("alice"), t.TempDir()
+	for i := range 500 {
+		must(t, os.WriteFile(filepath.Join(src, fmt.Sprint(i)), fmt.Appendf(nil, "%2000d", i), 0o644))
+	}
+	must(t, PutTree(t.Context(), alice, src, "/tree", unobserved{}))
+	first, _, _ := alice.Traffic()
+	must(t, PutTree(t.Context(), alice, src, "/tree", unobserved{}))
+	if both, _, _ := alice.Traffic(); both-first > first/100 {
+		t.Errorf("it sent %d bytes the first time, and %d the second", first, both-first)
+	}
+}
