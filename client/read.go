@@ -23,6 +23,13 @@ func (c *Client) Lookup(ctx context.Context, path string) (info Info, trees [][3
 	return c.fresh().Lookup(ctx, path)
 }
 
+// LookupAndFetch is Lookup whose round trip also brings a small file's bytes into
+// the cache, for a caller that is likely to read them next.
+func (c *Client) LookupAndFetch(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
+	a, err := c.fresh().fetch(ctx, path)
+	return a.lookup(path, err)
+}
+
 // ReadFile returns all of a file of up to [MaxReadFile] bytes. A small one
 // takes one round trip.
 func (c *Client) ReadFile(ctx context.Context, path string) ([]byte, Info, error) {
@@ -117,6 +124,10 @@ func (v *View) Stat(ctx context.Context, path string) (Info, error) {
 
 func (v *View) Lookup(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
 	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	return a.lookup(path, err)
+}
+
+func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, epoch uint64, _ error) {
 	if err != nil {
 		return Info{}, nil, 0, fail("stat", path, err)
 	}
@@ -130,7 +141,9 @@ func (v *View) Lookup(ctx context.Context, path string) (info Info, trees [][32]
 	return info, trees, a.epoch, fail("stat", path, err)
 }
 
-func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
+// fetch asks about path, and gets the only block of a small file as well: from
+// the cache, or else with the answer.
+func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 	c := v.client
 	hint := c.hints.get(path)
 	cached, r := c.cache.Peek(hint), device.Read{Fetch: true}
@@ -138,19 +151,27 @@ func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
 		r.Cached = hint
 	}
 	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, r)
+	if err != nil {
+		return a, err
+	}
+	if root := a.Entry.Content.Root; a.block != nil {
+		c.traffic.countBlock(a.block)
+		c.remember(path, root, a.block)
+	} else if root == hint {
+		a.block = cached
+	}
+	return a, nil
+}
+
+func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
+	a, err := v.fetch(ctx, path)
 	if err == nil {
 		err = a.refusal()
 	}
 	if err != nil {
 		return nil, fail("open", path, err)
 	}
-	f := &File{client: c, path: path, info: a.entry(), block: a.block}
-	if root := f.info.ref.Root; a.block != nil {
-		c.traffic.countBlock(a.block)
-		c.remember(path, root, a.block)
-	} else if root == hint {
-		f.block = cached
-	}
+	f := &File{client: v.client, path: path, info: a.entry(), block: a.block}
 	if err := f.regular(); err != nil {
 		return nil, fail("open", path, err)
 	}

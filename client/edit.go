@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// An Edit is a new version of a file, told by how it differs from the old.
+type Edit = content.Edit
+
+// An Extent is the bytes of a file from Start up to End.
+type Extent = content.Extent
+
+// Rewrite is [Client.Upload] for a new version of f, to be written at path. Of
+// a large file it reads and sends only the blocks that the edit touches, and
+// holes take no room.
+func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
+	at, err := f.client.locate(ctx, path)
+	if err != nil {
+		return nil, fail("upload", path, err)
+	}
+	ref, block, err := f.client.writer.Rewrite(ctx, at.zone.Newest(), content.NewReader(f.info.ref, f.getter(true)), e)
+	if err != nil {
+		return nil, fail("upload", path, err)
+	}
+	return &Content{ref, block}, nil
+}
+
+// WithContent returns i as it is once n has been written to the file, so that
+// [Client.OpenInfo] can read that version back. Version becomes 0.
+func (i Info) WithContent(n *Content) Info {
+	i.Size, i.Tree, i.Version, i.ref, i.generation = n.Size(), n.ref.Root, 0, n.ref, nil
+	return i
+}
+
+// MayWrite fails with ErrPermission if the policy does not let this device
+// change the entry at path. It asks the servers only before it refuses.
+func (c *Client) MayWrite(ctx context.Context, path string) error {
+	policy, me, err := c.device.Policy(ctx)
+	check := func(p *state.Policy) error {
+		at, err := c.keys.locate(ctx, p, path)
+		if err == nil && !p.Writes(me, p.Rule(at.tags[:max(0, len(at.tags)-1)])) {
+			err = ErrPermission
+		}
+		return err
+	}
+	if err == nil && check(policy) != nil {
+		if policy, err = c.freshPolicy(ctx); err == nil {
+			err = check(policy)
+		}
+	}
+	return fail("write", path, err)
+}
