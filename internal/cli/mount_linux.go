@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+func init() { register(groupFiles, newMount) }
+
+// mountMemory is what the garbage collector aims to keep a mount under.
+const mountMemory = 400 << 20
+
+func newMount(a *app) *cobra.Command {
+	var o mount.Options
+	cmd := &cobra.Command{
+		Use:   "mount DIR",
+		Short: "Show the file system as a folder",
+		Long: `Show the file system at DIR, until it is unmounted or this command is stopped.
+Other commands work on the same home meanwhile.
+
+close and fsync return once a file is saved, and an open or a listing that begins
+afterwards sees it on every machine. Two flags give some of that up for speed, and
+are meant to be used together, for builds:
+
+--stale gives up freshness: others' changes may take that long to show. They still
+show in order, and your own show at once.
+
+--writeback gives up close: changes are saved in order a moment later, and only
+fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
+		Example: "  forkguard mount ~/halyard\n  forkguard mount --stale 10s --writeback /build",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if o.Stale < 0 {
+				return usagef("--stale cannot be negative")
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(mountMemory)
+			}
+			o.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
+			return a.holdClient(cmd, client.Options{Logger: o.Logger}, func(ctx context.Context, c *client.Client) error {
+				o.TempDir = a.home
+				return a.mount(ctx, c, a.local(args[0]), o)
+			})
+		},
+	}
+	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
+	cmd.Flags().BoolVar(&o.Writeback, "writeback", false, "save in the background, in order; fsync waits for it")
+	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let this machine's other users in, as far as modes allow")
+	return cmd
+}
+
+func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.Options) error {
+	m, err := mount.Start(c, dir, o)
+	if err != nil {
+		return err
+	}
+	a.say("forkguard: mounted on %s", dir)
+	select {
+	case <-ctx.Done():
+	case <-m.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.timeout)
+	defer cancel()
+	return m.Close(ctx)
+}

@@ -1,0 +1,247 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+const (
+	blockSize = 4096
+	ioSize    = 128 << 10 // what programs are advised to read and write at a time
+)
+
+// The mount keeps two facts in extended attributes that programs cannot see.
+const (
+	// inodeXattr is the inode number of an entry that needed one before it was
+	// saved, and so before it had an ID.
+	inodeXattr = "forkguard.inode"
+	// specialXattr turns an empty file into a FIFO, a socket or a device.
+	specialXattr = "forkguard.special"
+)
+
+func numberIn(info *client.Info, xattr string) uint64 {
+	if value := info.Xattrs[xattr]; len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+func setNumber(info *client.Info, xattr string, number uint64) {
+	if info.Xattrs == nil {
+		info.Xattrs = map[string][]byte{}
+	}
+	info.Xattrs[xattr] = binary.BigEndian.AppendUint64(nil, number)
+}
+
+func inode(info *client.Info) uint64 { return cmp.Or(numberIn(info, inodeXattr), info.ID) }
+
+var modeBits = map[uint32]fs.FileMode{
+	syscall.S_ISUID: fs.ModeSetuid, syscall.S_ISGID: fs.ModeSetgid, syscall.S_ISVTX: fs.ModeSticky,
+}
+
+// goMode converts the low twelve bits of st_mode.
+func goMode(unix uint32) fs.FileMode {
+	mode := fs.FileMode(unix).Perm()
+	for bit, flag := range modeBits {
+		if unix&bit != 0 {
+			mode |= flag
+		}
+	}
+	return mode
+}
+
+func unixMode(info *client.Info) uint32 {
+	mode := uint32(info.Mode.Perm())
+	for bit, flag := range modeBits {
+		if info.Mode&flag != 0 {
+			mode |= bit
+		}
+	}
+	switch special := uint32(numberIn(info, specialXattr) >> 32); {
+	case info.Mode.IsDir():
+		return mode | syscall.S_IFDIR
+	case info.Mode&fs.ModeSymlink != 0:
+		return mode | syscall.S_IFLNK
+	case special == syscall.S_IFIFO, special == syscall.S_IFSOCK, special == syscall.S_IFCHR, special == syscall.S_IFBLK:
+		return mode | special
+	}
+	return mode | syscall.S_IFREG
+}
+
+// fillAttr describes n to the kernel. The caller holds mu.
+func fillAttr(n *node, out *fuse.Attr) {
+	info := &n.info
+	*out = fuse.Attr{
+		Ino:     inode(info),
+		Size:    uint64(info.Size),
+		Mode:    unixMode(info),
+		Nlink:   1, // for a directory this means "not counted"
+		Owner:   fuse.Owner{Uid: info.UID, Gid: info.GID},
+		Rdev:    uint32(numberIn(info, specialXattr)),
+		Blksize: ioSize,
+	}
+	if info.Mode.IsDir() {
+		out.Size = blockSize
+	}
+	if n.gone {
+		out.Nlink = 0
+	}
+	out.Blocks = (out.Size + 511) / 512
+	out.SetTimes(&info.AccessTime, &info.ModTime, &info.ChangeTime)
+}
+
+func (f *fileSystem) describe(n *node, lease time.Duration, out *fuse.AttrOut) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fillAttr(n, &out.Attr)
+	out.SetTimeout(attrLease(n, lease))
+}
+
+func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		// Taken first, the lease cannot be that of a newer head than the answer.
+		lease := f.source.lease()
+		if info := f.infoOf(n); info.Mode.IsDir() {
+			if err := cmp.Or(f.reach(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
+				return err
+			}
+		}
+		f.describe(n, lease, out)
+		return nil
+	})
+}
+
+func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (target []byte, status fuse.Status) {
+	status = f.serve(interrupt, h, func(_ context.Context, n *node) error {
+		target = []byte(f.infoOf(n).Target)
+		return nil
+	})
+	return target, status
+}
+
+func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		who := caller(in.Caller)
+		if info := f.infoOf(n); info.Mode.IsDir() && !who.isRoot() {
+			if err := cmp.Or(f.reach(ctx, who, n), f.refresh(ctx, n)); err != nil {
+				return err
+			}
+		}
+		defer f.describe(n, 0, out)
+		return n.with(ctx, func() error {
+			info := f.infoOf(n)
+			if err := who.maySet(&info, in); err != nil {
+				return err
+			}
+			attr := requested(who, &info, in)
+			size, resize := in.GetSize()
+			if !resize {
+				return f.setAttr(ctx, n, attr)
+			}
+			if err := f.truncate(n, size, false); err != nil {
+				return err
+			}
+			if err := f.setAttr(ctx, n, attr); err != nil || in.Valid&fuse.FATTR_FH != 0 {
+				return err
+			}
+			// No close will follow a truncate by path.
+			err := f.save(ctx, n)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.rest(n)
+			return err
+		})
+	})
+}
+
+// requested returns the attributes that a request sets.
+func requested(who caller, info *client.Info, in *fuse.SetAttrIn) (attr client.Attr) {
+	if uid, ok := in.GetUID(); ok {
+		attr.UID = &uid
+	}
+	if gid, ok := in.GetGID(); ok {
+		attr.GID = &gid
+	}
+	if t, ok := in.GetMTime(); ok {
+		attr.ModTime = &t
+	}
+	if t, ok := in.GetATime(); ok {
+		attr.AccessTime = &t
+	}
+	// A request for nothing is a chown that keeps the owner, or comes before a write.
+	mode, drop := info.Mode, in.Valid&fuse.FATTR_KILL_SUIDGID != 0 || in.Valid == 0 && !info.IsDir()
+	if bits, ok := in.GetMode(); ok {
+		if !who.isRoot() && bits&syscall.S_ISGID != 0 && !who.inGroup(info.GID) {
+			bits &^= syscall.S_ISGID
+		}
+		mode = goMode(bits)
+		attr.Mode = &mode
+	} else if drop && withoutPrivilege(mode) != mode {
+		mode = withoutPrivilege(mode)
+		attr.Mode = &mode
+	}
+	return attr
+}
+
+// apply sets in info what attr names.
+func apply(info *client.Info, attr client.Attr, now time.Time) {
+	if attr.Mode != nil {
+		info.Mode = info.Mode.Type() | *attr.Mode
+	}
+	info.UID, info.GID = *cmp.Or(attr.UID, &info.UID), *cmp.Or(attr.GID, &info.GID)
+	info.ModTime, info.AccessTime = *cmp.Or(attr.ModTime, &info.ModTime), *cmp.Or(attr.AccessTime, &info.AccessTime)
+	if attr.Xattrs != nil {
+		info.Xattrs = attr.Xattrs
+	}
+	info.ChangeTime = now
+}
+
+// setLater sets attributes that are to be saved with n's draft. The caller holds mu.
+func (n *node) setLater(attr client.Attr) {
+	apply(&n.info, attr, time.Now())
+	u := &n.unsaved
+	u.Mode, u.UID, u.GID = cmp.Or(attr.Mode, u.Mode), cmp.Or(attr.UID, u.UID), cmp.Or(attr.GID, u.GID)
+	u.ModTime, u.AccessTime = cmp.Or(attr.ModTime, u.ModTime), cmp.Or(attr.AccessTime, u.AccessTime)
+	if attr.Xattrs != nil {
+		u.Xattrs = attr.Xattrs
+	}
+}
+
+// setAttr changes attributes: with the draft if there is one, or else at once.
+// The caller holds n's lock.
+func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) error {
+	f.mu.Lock()
+	local := n.draft != nil || n.gone || n.id == fuse.FUSE_ROOT_ID
+	if local {
+		n.setLater(attr)
+	}
+	f.mu.Unlock()
+	if local {
+		return nil
+	}
+	return f.enter(ctx, 1, func() error {
+		at, epoch, err := f.update(ctx, n, func(at string) client.Change { return client.SetAttr(at, attr) })
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		set := func(info *client.Info) {
+			apply(info, attr, now)
+			info.Epoch = max(info.Epoch, epoch)
+		}
+		f.source.alter(at, set)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		set(&n.info)
+		n.changed = f.next()
+		return nil
+	})
+}

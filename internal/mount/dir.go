@@ -1,0 +1,106 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// A listing is what an open directory held when its reading began. The kernel
+// sends one request at a time for it.
+type listing struct {
+	entries []fuse.DirEntry
+}
+
+func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		if err := cmp.Or(f.refresh(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		out.Fh = f.next()
+		f.listings[out.Fh] = &listing{}
+		return nil
+	})
+}
+
+func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		f.mu.Lock()
+		l := f.listings[in.Fh]
+		f.mu.Unlock()
+		if in.Offset == 0 || l.entries == nil {
+			err := f.enter(ctx, 1, func() (err error) {
+				l.entries, err = f.list(ctx, dir)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		for i := in.Offset; i < uint64(len(l.entries)) && out.AddDirEntry(l.entries[i]); i++ {
+		}
+		return nil
+	})
+}
+
+// list returns what a directory holds, with the files being created in it here.
+func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, error) {
+	entry := func(name string, info *client.Info) fuse.DirEntry {
+		return fuse.DirEntry{Name: name, Ino: inode(info), Mode: unixMode(info)}
+	}
+	f.mu.Lock()
+	at := dir.path()
+	entries := []fuse.DirEntry{entry(".", &dir.info), entry("..", &cmp.Or(dir.parent, dir).info)}
+	for name, n := range dir.children {
+		if n.isNew {
+			entries = append(entries, entry(name, &n.info))
+		}
+	}
+	f.mu.Unlock()
+	for info, err := range f.source.list(ctx, at) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry(info.Name, &info))
+	}
+	slices.SortFunc(entries[2:], func(a, b fuse.DirEntry) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(entries, func(a, b fuse.DirEntry) bool { return a.Name == b.Name }), nil
+}
+
+// checkEmpty finds what the servers cannot: entries that are not saved yet. With
+// writeback their refusal would come too late, so it looks at the rest as well.
+func (f *fileSystem) checkEmpty(ctx context.Context, dir *node) error {
+	f.mu.Lock()
+	at, busy := dir.path(), false
+	for _, n := range dir.children {
+		busy = busy || n.isNew
+	}
+	f.mu.Unlock()
+	if busy {
+		return syscall.ENOTEMPTY
+	}
+	if f.Writeback {
+		for _, err := range f.source.list(ctx, at) {
+			return cmp.Or(err, error(syscall.ENOTEMPTY))
+		}
+	}
+	return nil
+}
+
+func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.listings, in.Fh)
+}
+
+func (f *fileSystem) FsyncDir(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.Fsync(interrupt, in)
+}

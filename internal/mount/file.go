@@ -1,0 +1,238 @@
+package mount
+
+import (
+	"context"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// All of a file's state is in its node. A handle only says how it was opened.
+const (
+	readHandle = iota
+	writeHandle
+)
+
+const (
+	// maxFileSize keeps a stray truncate from making a save that never ends.
+	maxFileSize = 1 << 44
+	// openExec is set in the flags when execve opens a file.
+	openExec = 0x20
+)
+
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		want := [4]uint32{fuse.R_OK, fuse.W_OK, fuse.R_OK | fuse.W_OK, fuse.R_OK | fuse.W_OK}[in.Flags&syscall.O_ACCMODE]
+		truncate := in.Flags&syscall.O_TRUNC != 0
+		if in.Flags&openExec != 0 {
+			want = fuse.X_OK
+		} else if truncate {
+			want |= fuse.W_OK
+		}
+		// The lookup just before has read the file, and checked the way to it.
+		if err := f.allow(ctx, caller(in.Caller), n, want); err != nil {
+			return err
+		}
+		writing := want&fuse.W_OK != 0
+		if writing {
+			if err := f.client.MayWrite(ctx, f.pathOf(n)); err != nil {
+				return err
+			}
+		}
+		f.unopened.Store(0)
+		if !truncate {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			n.open(writing, out)
+			return nil
+		}
+		return n.with(ctx, func() error {
+			err := f.truncate(n, 0, in.Mode&fuse.OPEN_KILL_SUIDGID != 0)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			n.open(writing, out)
+			return err
+		})
+	})
+}
+
+// open counts a new handle. The caller holds mu.
+func (n *node) open(writing bool, out *fuse.OpenOut) {
+	n.opens++
+	out.Fh, out.OpenFlags = readHandle, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
+	if writing {
+		n.writers++
+		out.Fh, out.OpenFlags = writeHandle, fuse.FOPEN_KEEP_CACHE
+	}
+}
+
+// saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
+func (f *fileSystem) saved(n *node) *version {
+	if n.file == nil {
+		n.file = &version{File: f.client.OpenInfo(n.info)}
+		if n.info.Version == 0 { // it was written here
+			n.file.queue.Store(f.queue)
+		}
+	}
+	return n.file
+}
+
+// newDraft returns a draft that is the same as n's saved version. The caller holds mu.
+func (f *fileSystem) newDraft(n *node) *draft {
+	return &draft{base: f.saved(n), kept: n.info.Size, size: n.info.Size, tempDir: f.TempDir}
+}
+
+func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	var size int
+	status := f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
+		// A draft needs the lock. A saved version can be read by many at once.
+		var file *version
+		err = n.with(ctx, func() (err error) {
+			if n.draft != nil {
+				size, err = n.draft.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
+				return err
+			}
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			file = f.saved(n)
+			return nil
+		})
+		if file != nil {
+			size, err = file.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
+		}
+		if err == io.EOF {
+			return nil
+		}
+		return err
+	})
+	return fuse.ReadResultData(buf[:size]), status
+}
+
+func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		if in.Offset > maxFileSize-uint64(len(data)) {
+			return syscall.EFBIG
+		}
+		return n.with(ctx, func() error {
+			return f.edit(n, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, func(d *draft) error {
+				return d.write(data, int64(in.Offset))
+			})
+		})
+	})
+}
+
+// truncate sets the size of a file. The caller holds n's lock.
+func (f *fileSystem) truncate(n *node, size uint64, unprivileged bool) error {
+	if size > maxFileSize {
+		return syscall.EFBIG
+	}
+	return f.edit(n, unprivileged, func(d *draft) error {
+		d.truncate(int64(size))
+		return nil
+	})
+}
+
+// edit changes n's draft, and starts one if need be. The caller holds n's lock.
+func (f *fileSystem) edit(n *node, unprivileged bool, change func(*draft) error) error {
+	f.mu.Lock()
+	if n.draft == nil {
+		n.draft = f.newDraft(n)
+	}
+	f.mu.Unlock()
+	err := change(n.draft)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	attr := client.Attr{ModTime: &now}
+	if mode := withoutPrivilege(n.info.Mode); unprivileged && mode != n.info.Mode {
+		attr.Mode = &mode
+	}
+	n.setLater(attr)
+	n.info.Size, n.refused = n.draft.size, false
+	return err
+}
+
+// Fallocate can make a file longer. No room is set aside on the servers.
+func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const keepSize = 1
+	if in.Mode&^keepSize != 0 {
+		return fuse.ENOTSUP
+	}
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		return n.with(ctx, func() error {
+			if end := in.Offset + in.Length; in.Mode == 0 && end > uint64(f.infoOf(n).Size) {
+				return f.truncate(n, end, in.Uid != 0)
+			}
+			return nil
+		})
+	})
+}
+
+// Flush is called for every close.
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == readHandle {
+		return fuse.OK
+	}
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		return n.with(ctx, func() error { return f.save(ctx, n) })
+	})
+}
+
+func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		return n.with(ctx, func() error {
+			if err := f.save(ctx, n); err != nil {
+				return err
+			}
+			return f.queue.sync(ctx, n.ticket)
+		})
+	})
+}
+
+// Release comes after the last close, and nobody waits for it. What is unsaved
+// by then was written through mmap, or its close was interrupted.
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.mu.Lock()
+	n := f.nodes[in.NodeId]
+	f.mu.Unlock()
+	if n == nil {
+		return
+	}
+	_ = n.with(f.life, func() error { // fails only if the mount has ended
+		f.mu.Lock()
+		if in.Fh == writeHandle {
+			n.writers--
+		}
+		save := n.writers == 0 && !n.refused
+		f.mu.Unlock()
+		if save {
+			if err := f.save(f.life, n); err != nil {
+				f.Logger.Error("a file was not saved after its last close", "error", err)
+			}
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.opens--
+		f.rest(n)
+		return nil
+	})
+}
+
+// rest frees what only an open file needs. The caller holds n's lock and mu.
+func (f *fileSystem) rest(n *node) {
+	if n.opens > 0 {
+		return
+	}
+	if n.draft != nil { // it could not be saved, or has no name any more
+		n.draft.discard()
+		n.detach()
+		n.draft, n.gone = nil, true
+	}
+	n.file = nil
+	f.collect(n)
+}

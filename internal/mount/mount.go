@@ -1,0 +1,209 @@
+// Package mount shows a Forkguard file system as a folder, through FUSE.
+//
+// By default every system call that takes a path makes one fresh, verified read
+// of that whole path, and close and fsync return once the file is saved. The
+// kernel may remember the directories on the way, but never the answer: a
+// directory here is only a name for a path, which the last step checks in full.
+// Each version of a file is an inode of its own to the kernel, so cached pages
+// never go bad, and an open file keeps the version that it opened.
+//
+// Where it differs from a local file system (docs/mount.md has the details):
+//
+//   - There are no hard links (EPERM), O_TMPFILE, ACLs or hole punching
+//     (EOPNOTSUPP), and no RENAME_EXCHANGE (EINVAL).
+//   - Locks hold among the programs on one mount. O_EXCL and mkdir hold everywhere.
+//   - Reading does not change atime, and the root's attributes are not saved.
+//   - An open directory does not follow a rename made on another machine.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// Options are the ways to mount. The zero value gives close-to-open.
+type Options struct {
+	// Stale lets reads come from a verified head that is at most this old.
+	Stale time.Duration
+	// Writeback lets calls return before they are saved. They are saved in
+	// order, and fsync waits for all of them.
+	Writeback bool
+	// AllowOther lets the machine's other users in, as far as modes allow.
+	AllowOther bool
+	// TempDir holds large files while they are written.
+	TempDir string
+	Logger  *slog.Logger
+}
+
+// A Mount is a mounted file system.
+type Mount struct {
+	dir    string
+	fs     *fileSystem
+	server *fuse.Server
+	stop   context.CancelFunc
+	done   chan struct{}
+}
+
+// A fileSystem answers the kernel's requests.
+//
+// Locks are taken in this order: a node's, the gate, the source's, mu. Only the
+// first two are held while waiting for servers, and both can be given up on.
+type fileSystem struct {
+	fuse.RawFileSystem
+	Options
+	client *client.Client
+	life   context.Context // ends when the mount does
+	owner  fuse.Owner      // who mounted
+	source source
+	queue  *queue // nil unless Writeback
+
+	// gate is shared by whoever uses a path. It is shut to rename a directory
+	// and to move to a newer head.
+	gate *semaphore.Weighted
+	// unopened counts the lookups of files since one was last opened.
+	unopened atomic.Int64
+	crowded  chan struct{} // signals that there are too many nodes
+
+	mu       sync.Mutex
+	nodes    map[uint64]*node
+	listings map[uint64]*listing
+	serial   uint64 // the last number given to a node, a listing or a change
+}
+
+// Start mounts c's file system on dir.
+func Start(c *client.Client, dir string, o Options) (*Mount, error) {
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
+		_ = detach(dir) // left by a mount that was killed; if it stays, mounting says so
+	}
+	life, stop := context.WithCancel(context.Background())
+	f := newFileSystem(life, c, o)
+	server, err := fuse.NewServer(f, dir, o.forKernel())
+	if err != nil {
+		stop()
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
+	}
+	m := &Mount{dir, f, server, stop, make(chan struct{})}
+	go func() {
+		defer close(m.done)
+		server.Serve()
+	}()
+	go f.prune(server)
+	if f.queue != nil {
+		go f.queue.run(life)
+	}
+	if err := server.WaitMount(); err != nil {
+		stop()
+		return nil, errors.Join(fmt.Errorf("mount %s: %w", dir, err), detach(dir))
+	}
+	return m, nil
+}
+
+func newFileSystem(life context.Context, c *client.Client, o Options) *fileSystem {
+	now, owner := time.Now(), fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
+	root := newNode(fuse.FUSE_ROOT_ID, client.Info{
+		ID: fuse.FUSE_ROOT_ID, Mode: fs.ModeDir | 0o755, UID: owner.Uid, GID: owner.Gid,
+		ModTime: now, AccessTime: now, ChangeTime: now,
+	})
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		Options:       o,
+		client:        c,
+		life:          life,
+		owner:         owner,
+		gate:          semaphore.NewWeighted(wholeGate),
+		crowded:       make(chan struct{}, 1),
+		nodes:         map[uint64]*node{root.id: root},
+		listings:      map[uint64]*listing{},
+		serial:        root.id,
+	}
+	if o.Writeback {
+		f.queue = newQueue(c, o.Logger, func() { f.source.expire() })
+	}
+	f.source = fresh{c, f.queue}
+	if o.Stale > 0 {
+		f.source = newSnapshot(c, f.queue, o.Stale)
+	}
+	return f
+}
+
+func (o *Options) forKernel() *fuse.MountOptions {
+	k := &fuse.MountOptions{
+		FsName:                   "forkguard",
+		Name:                     "forkguard",
+		AllowOther:               o.AllowOther,
+		DirectMount:              os.Geteuid() == 0,
+		MaxWrite:                 1 << 20,
+		MaxBackground:            128,
+		DisableReadDirPlus:       true,
+		DisableSplice:            true,
+		ExplicitDataCacheControl: true,
+		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | capDropPrivilege,
+		Logger:                   slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+	}
+	if o.Stale > 0 && o.AllowOther {
+		// The kernel answers much from its cache, so it has to check modes too.
+		k.Options = []string{"default_permissions"}
+	}
+	return k
+}
+
+// Done is closed when the file system has been unmounted, by anyone.
+func (m *Mount) Done() <-chan struct{} { return m.done }
+
+// Close unmounts, even if files are open, and saves what was written but not
+// saved yet. It reports if that failed, or was not done when ctx ended.
+func (m *Mount) Close(ctx context.Context) error {
+	defer m.stop()
+	var err error
+	select {
+	case <-m.done:
+	default:
+		err = detach(m.dir)
+	}
+	return errors.Join(err, m.fs.saveAll(ctx))
+}
+
+// detach takes a mount out of sight at once. The kernel lets go of it when its
+// last file is closed.
+func detach(dir string) error {
+	if syscall.Unmount(dir, detachFlags) == nil {
+		return nil
+	}
+	if out, err := exec.Command("fusermount3", "-u", "-z", dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", dir, err, out)
+	}
+	return nil
+}
+
+// The mount runs only on Linux. Spelling these out lets it compile elsewhere.
+const (
+	detachFlags      = 2       // MNT_DETACH
+	capDropPrivilege = 1 << 28 // FUSE_HANDLE_KILLPRIV_V2, which saves a request for each write
+)
+
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	// Servers do not tell how much room they have. When it runs out, close says ENOSPC.
+	const blocks, files = 1 << 50 / blockSize, 1 << 32
+	*out = fuse.StatfsOut{
+		Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: files, Ffree: files,
+		Bsize: blockSize, Frsize: blockSize, NameLen: client.MaxName,
+	}
+	return fuse.OK
+}

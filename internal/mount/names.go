@@ -1,0 +1,295 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file adds, removes and moves names. The kernel has looked each one up
+// just before, and holds the directory's lock.
+
+// newInfo checks that who may add to dir, and describes the new entry.
+func (f *fileSystem) newInfo(ctx context.Context, who caller, dir *node, name string, mode fs.FileMode) (client.Info, error) {
+	if err := f.permit(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
+		return client.Info{}, err
+	}
+	now, parent := time.Now(), f.infoOf(dir)
+	info := client.Info{Name: name, Mode: mode, UID: who.Uid, GID: who.Gid, ModTime: now, AccessTime: now, ChangeTime: now}
+	if parent.Mode&fs.ModeSetgid != 0 {
+		info.GID = parent.GID
+		if mode.IsDir() {
+			info.Mode |= fs.ModeSetgid
+		}
+	}
+	// Refuse now what the policy will: many programs do not check close.
+	return info, f.client.MayWrite(ctx, path.Join(f.pathOf(dir), name))
+}
+
+// chooseInode numbers an entry that is shown before it is saved.
+func chooseInode(info *client.Info) { setNumber(info, inodeXattr, 1<<62|rand.Uint64N(1<<62)) }
+
+func attrOf(info client.Info) client.Attr {
+	return client.Attr{
+		Mode: &info.Mode, UID: &info.UID, GID: &info.GID,
+		ModTime: &info.ModTime, AccessTime: &info.AccessTime, Xattrs: info.Xattrs,
+	}
+}
+
+// make saves a new entry, which must not exist yet, and tells the kernel of it.
+func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out *fuse.EntryOut) error {
+	if f.Writeback {
+		chooseInode(&info)
+	}
+	return f.enter(ctx, 1, func() error {
+		at := path.Join(f.pathOf(dir), info.Name)
+		var change client.Change
+		switch {
+		case info.Mode.IsDir():
+			change = client.Mkdir(at, attrOf(info))
+		case info.Mode&fs.ModeSymlink != 0:
+			change = client.Symlink(at, info.Target, attrOf(info)).IfAbsent()
+		default:
+			change = client.Write(at, nil, attrOf(info)).IfAbsent()
+		}
+		var made node
+		saved, err := f.commit(ctx, &made, at, change)
+		if err != nil {
+			return err
+		}
+		if !f.Writeback {
+			info.ID, info.Epoch = saved.Version(0), saved.Epoch
+		}
+		f.source.put(at, info)
+		lease := f.source.lease()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n := f.add(dir, info.Name, info)
+		n.ticket, n.changed = made.ticket, f.next()
+		f.introduce(n, lease, out)
+		return nil
+	})
+}
+
+func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, fs.ModeDir|goMode(in.Mode))
+		if err != nil {
+			return err
+		}
+		return f.make(ctx, dir, info, out)
+	})
+}
+
+func (f *fileSystem) Symlink(interrupt <-chan struct{}, h *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+		info, err := f.newInfo(ctx, caller(h.Caller), dir, name, fs.ModeSymlink|fs.ModePerm)
+		if err != nil {
+			return err
+		}
+		info.Target, info.Size = target, int64(len(target))
+		return f.make(ctx, dir, info, out)
+	})
+}
+
+func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
+		if err != nil {
+			return err
+		}
+		if kind := in.Mode & syscall.S_IFMT; kind != syscall.S_IFREG {
+			setNumber(&info, specialXattr, uint64(kind)<<32|uint64(in.Rdev))
+		}
+		return f.make(ctx, dir, info, out)
+	})
+}
+
+// Create saves nothing until the file is closed, unless it has to claim the name.
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
+		if err != nil {
+			return err
+		}
+		exclusive := in.Flags&syscall.O_EXCL != 0
+		if exclusive && !f.Writeback {
+			if err := f.make(ctx, dir, info, &out.EntryOut); err != nil {
+				return err
+			}
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.nodes[out.NodeId].open(true, &out.OpenOut)
+			return nil
+		}
+		chooseInode(&info)
+		lease := f.source.lease()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n := f.add(dir, name, info)
+		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
+		n.open(true, &out.OpenOut)
+		f.introduce(n, lease, &out.EntryOut)
+		return nil
+	})
+}
+
+// Link gives the error of a file system without hard links. On it git renames
+// or copies instead.
+func (f *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+// child returns what the kernel last found under a name, or nil.
+func (f *fileSystem) child(dir *node, name string) *node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return dir.children[name]
+}
+
+// bury marks a node whose name has been removed or taken. The caller holds mu.
+func (n *node) bury() {
+	n.detach()
+	n.gone, n.info.ChangeTime = true, time.Now()
+}
+
+func (f *fileSystem) Unlink(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
+	return f.remove(interrupt, h, name, client.Unlink)
+}
+
+func (f *fileSystem) Rmdir(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
+	return f.remove(interrupt, h, name, client.Rmdir)
+}
+
+func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name string, change func(string) client.Change) fuse.Status {
+	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+		n := f.child(dir, name)
+		if n == nil {
+			return syscall.ESTALE
+		}
+		if err := f.permitRemove(ctx, caller(h.Caller), dir, n); err != nil {
+			return err
+		}
+		return n.with(ctx, func() error {
+			return f.enter(ctx, 1, func() error {
+				f.mu.Lock()
+				at, isNew, isDir := path.Join(dir.path(), name), n.isNew, n.info.Mode.IsDir()
+				f.mu.Unlock()
+				if isDir {
+					if err := f.checkEmpty(ctx, n); err != nil {
+						return err
+					}
+				}
+				if !isNew {
+					if _, err := f.commit(ctx, n, at, change(at)); err != nil {
+						return err
+					}
+					f.source.remove(at)
+				}
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				n.bury()
+				return nil
+			})
+		})
+	})
+}
+
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	const noReplace = 1
+	if in.Flags&^noReplace != 0 {
+		return fuse.EINVAL
+	}
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		f.mu.Lock()
+		r := renaming{node: dir.children[from], from: dir, to: f.nodes[in.Newdir], name: to, change: client.Rename}
+		if r.to != nil {
+			r.replaced = r.to.children[to]
+		}
+		f.mu.Unlock()
+		if r.node == nil || r.to == nil {
+			return syscall.ESTALE
+		}
+		if in.Flags == noReplace {
+			r.change = client.RenameNoReplace
+		}
+		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
+			return err
+		}
+		return r.node.with(ctx, func() error {
+			// Whoever finds the new name must find what was written under the old.
+			if err := f.save(ctx, r.node); err != nil {
+				return err
+			}
+			if r.replaced == nil {
+				return f.rename(ctx, &r)
+			}
+			return r.replaced.with(ctx, func() error { return f.rename(ctx, &r) })
+		})
+	})
+}
+
+// A renaming moves node from one directory to a name in another.
+type renaming struct {
+	node, from, to *node
+	name           string
+	replaced       *node // may be nil
+	change         func(from, to string) client.Change
+}
+
+func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) error {
+	err := cmp.Or(f.permitRemove(ctx, who, r.from, r.node), f.permit(ctx, who, r.to, fuse.W_OK|fuse.X_OK))
+	if err == nil && r.replaced != nil {
+		err = f.permitRemove(ctx, who, r.to, r.replaced)
+	}
+	if err == nil && r.from != r.to && f.infoOf(r.node).Mode.IsDir() {
+		err = f.allow(ctx, who, r.node, fuse.W_OK) // for its ".."
+	}
+	return err
+}
+
+func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
+	n, weight := r.node, int64(1)
+	if f.infoOf(n).Mode.IsDir() {
+		weight = wholeGate // every path below it changes
+	}
+	return f.enter(ctx, weight, func() error {
+		f.mu.Lock()
+		from, to := path.Join(r.from.path(), n.name), path.Join(r.to.path(), r.name)
+		f.mu.Unlock()
+		if r.replaced != nil && weight == wholeGate {
+			if err := f.checkEmpty(ctx, r.replaced); err != nil {
+				return err
+			}
+		}
+		if err := f.source.prepare(ctx, to); err != nil {
+			return err
+		}
+		saved, err := f.commit(ctx, n, from, r.change(from, to))
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.Epoch) }
+		f.source.alter(from, moved)
+		f.source.move(from, to)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if r.replaced != nil {
+			r.replaced.bury()
+		}
+		n.detach()
+		n.attach(r.to, r.name)
+		moved(&n.info)
+		n.changed = f.next()
+		return nil
+	})
+}

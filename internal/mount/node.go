@@ -1,0 +1,328 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+const (
+	// maxNodes is how many inodes the kernel may hold before it is asked to
+	// drop some. It would keep millions.
+	maxNodes = 100_000
+	// dirLease is how long the kernel may walk through a directory without asking.
+	dirLease = time.Second
+	// fileLease covers only fstat: every walk to a file brings its attributes anew.
+	fileLease = time.Hour
+)
+
+// A node is an inode that the kernel knows: a directory's path, or one version
+// of a file together with what this mount has written to it since.
+type node struct {
+	id uint64
+	// lock is held to use draft's bytes, and to change or move the entry.
+	lock chan struct{}
+	// ticket is its last queued change, and is guarded by lock.
+	ticket *ticket
+
+	// The rest is guarded by fileSystem.mu.
+	parent   *node
+	name     string
+	children map[string]*node // what each name was last found to be
+	info     client.Info      // its ID is 0 if that is not known
+	lookups  uint64           // the kernel's references
+	changed  uint64           // the serial of the last change made here
+	gone     bool             // it was removed or replaced
+	movedTo  string           // where another machine has put it
+
+	opens, writers int
+	file           *version    // reads the saved version while the node is open
+	draft          *draft      // set while there is something to save; written under both locks
+	unsaved        client.Attr // attributes to save with the draft
+	isNew          bool        // the draft is of a file that has no entry yet
+	exclusive      bool        // and that must not replace one
+	refused        bool        // the last save failed, and the program was told
+}
+
+func newNode(id uint64, info client.Info) *node {
+	return &node{id: id, lock: make(chan struct{}, 1), info: info}
+}
+
+// with calls do while holding n's lock.
+func (n *node) with(ctx context.Context, do func() error) error {
+	select {
+	case n.lock <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-n.lock }()
+	return do()
+}
+
+func (n *node) path() string {
+	switch {
+	case n.movedTo != "":
+		return n.movedTo
+	case n.parent == nil:
+		return "/"
+	}
+	return path.Join(n.parent.path(), n.name)
+}
+
+// attach makes n what name means in dir.
+func (n *node) attach(dir *node, name string) {
+	if dir.children == nil {
+		dir.children = map[string]*node{}
+	}
+	n.parent, n.name, n.movedTo, dir.children[name] = dir, name, "", n
+}
+
+// detach keeps lookups from finding n. It stays usable for whoever has it open.
+func (n *node) detach() {
+	if n.parent != nil && n.parent.children[n.name] == n {
+		delete(n.parent.children, n.name)
+	}
+}
+
+// shows reports whether the kernel's inode for n, with its cached pages, can
+// stand for info.
+func (n *node) shows(info *client.Info) bool {
+	if n.info.Mode.IsDir() {
+		return info.Mode.IsDir()
+	}
+	return inode(&n.info) == inode(info) && n.info.Tree == info.Tree && n.info.Target == info.Target &&
+		unixMode(&n.info)&syscall.S_IFMT == unixMode(info)&syscall.S_IFMT
+}
+
+func (f *fileSystem) infoOf(n *node) client.Info {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.info
+}
+
+func (f *fileSystem) pathOf(n *node) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.path()
+}
+
+// next returns a new serial. The caller holds mu.
+func (f *fileSystem) next() uint64 {
+	f.serial++
+	return f.serial
+}
+
+// add makes a node for a name in dir. The caller holds mu.
+func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
+	n := newNode(f.next(), info)
+	n.attach(dir, name)
+	f.nodes[n.id] = n
+	if len(f.nodes) > maxNodes {
+		select {
+		case f.crowded <- struct{}{}:
+		default:
+		}
+	}
+	return n
+}
+
+// introduce gives the kernel a reference to n. The caller holds mu and the gate.
+func (f *fileSystem) introduce(n *node, lease time.Duration, out *fuse.EntryOut) {
+	n.lookups++
+	out.NodeId = n.id
+	fillAttr(n, &out.Attr)
+	out.SetEntryTimeout(lease)
+	out.SetAttrTimeout(attrLease(n, lease))
+	if n.info.Mode.IsDir() && f.Stale == 0 {
+		out.SetEntryTimeout(dirLease)
+	}
+}
+
+func attrLease(n *node, lease time.Duration) time.Duration {
+	if n.info.Mode.IsDir() {
+		return lease
+	}
+	return fileLease
+}
+
+// wholeGate is the weight that shuts the gate.
+const wholeGate = 1 << 30
+
+// enter calls do at a moment when paths stay as they are and the source is
+// young enough. A weight of wholeGate keeps everybody else out.
+func (f *fileSystem) enter(ctx context.Context, weight int64, do func() error) error {
+	began := time.Now()
+	if !f.source.covers(began) {
+		if err := f.gate.Acquire(ctx, wholeGate); err != nil {
+			return err
+		}
+		var err error
+		if !f.source.covers(began) {
+			err = f.source.advance(ctx)
+		}
+		f.gate.Release(wholeGate)
+		if err != nil {
+			return err
+		}
+	}
+	if err := f.gate.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer f.gate.Release(weight)
+	return do()
+}
+
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+		if err := f.permit(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
+			return err
+		}
+		if len(name) > client.MaxName {
+			return syscall.ENAMETOOLONG
+		}
+		return f.enter(ctx, 1, func() error {
+			for {
+				if err := f.lookup(ctx, dir, name, out); err != errOvertaken {
+					return err
+				}
+			}
+		})
+	})
+}
+
+// errOvertaken says that this mount changed an entry while it was being read.
+var errOvertaken = errors.New("overtaken")
+
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fuse.EntryOut) error {
+	lease := f.source.lease()
+	f.mu.Lock()
+	if n := dir.children[name]; n != nil && n.draft != nil {
+		defer f.mu.Unlock()
+		f.introduce(n, lease, out)
+		return nil
+	}
+	at, began := path.Join(dir.path(), name), f.serial
+	f.mu.Unlock()
+
+	// Most lookups come before an open, so a small file's bytes come along,
+	// unless the last few were made by something like ls -l or git status.
+	info, err := f.source.stat(ctx, at, f.unopened.Load() < 8)
+	lease = f.source.lease()
+	if errors.Is(err, client.ErrNotExist) {
+		out.SetEntryTimeout(lease) // with no node, this is a miss that the kernel may keep
+		return nil
+	} else if err != nil {
+		return err
+	}
+	f.adopt(&info)
+	if info.Mode.IsRegular() {
+		f.unopened.Add(1)
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n := dir.children[name]
+	switch {
+	case n != nil && (n.draft != nil || n.info.Epoch > info.Epoch):
+	case n != nil && n.changed > began:
+		return errOvertaken
+	case n != nil && n.shows(&info):
+		n.info = info
+	default:
+		n = f.add(dir, name, info)
+	}
+	f.introduce(n, lease, out)
+	return nil
+}
+
+// adopt gives the user who mounted whatever belongs to root, which includes
+// all that was saved without an owner.
+func (f *fileSystem) adopt(info *client.Info) {
+	if info.UID == 0 && f.owner.Uid != 0 {
+		info.UID, info.GID = f.owner.Uid, f.owner.Gid
+	}
+}
+
+// refresh reads a directory's attributes anew. If its path is no directory any
+// more, ESTALE has the kernel walk again without its cache.
+func (f *fileSystem) refresh(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	skip, began := n.gone || !n.info.Mode.IsDir(), f.serial
+	f.mu.Unlock()
+	if skip {
+		return nil
+	}
+	return f.enter(ctx, 1, func() error {
+		info, err := f.source.stat(ctx, f.pathOf(n), false)
+		if errors.Is(err, client.ErrNotExist) || err == nil && !info.Mode.IsDir() {
+			return syscall.ESTALE
+		} else if err != nil {
+			return err
+		}
+		f.adopt(&info)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		switch {
+		case n.id == fuse.FUSE_ROOT_ID:
+			// The root has no entry, and so no times of its own.
+			if n.info.Tree != info.Tree && n.changed == 0 {
+				n.info.Tree, n.info.ModTime, n.info.ChangeTime = info.Tree, time.Now(), time.Now()
+			}
+		case n.changed <= began && n.info.Epoch <= info.Epoch:
+			n.info = info
+		}
+		return nil
+	})
+}
+
+func (f *fileSystem) Forget(id, lookups uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := f.nodes[id]; n != nil && id != fuse.FUSE_ROOT_ID {
+		n.lookups -= lookups
+		f.collect(n)
+	}
+}
+
+// collect drops n if nothing refers to it. The caller holds mu.
+func (f *fileSystem) collect(n *node) {
+	if n.lookups == 0 && n.opens == 0 {
+		n.detach()
+		delete(f.nodes, n.id)
+	}
+}
+
+// prune asks the kernel to forget some files whenever it holds too many.
+func (f *fileSystem) prune(server *fuse.Server) {
+	for {
+		select {
+		case <-f.crowded:
+		case <-f.life.Done():
+			return
+		}
+		var ids, parents []uint64
+		var names []string
+		f.mu.Lock()
+		for _, n := range f.nodes {
+			if n.opens == 0 && !n.info.Mode.IsDir() {
+				ids, parents, names = append(ids, n.id), append(parents, n.parent.id), append(names, n.name)
+			}
+			if len(ids) == maxNodes/10 {
+				break
+			}
+		}
+		f.mu.Unlock()
+		if server.PruneNotify(ids) == fuse.ENOSYS { // before Linux 6.18
+			for i, name := range names {
+				server.EntryNotify(parents[i], name)
+			}
+		}
+		time.Sleep(100 * time.Millisecond) // for the kernel to answer with Forget
+	}
+}

@@ -1,0 +1,130 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// signalPoll is how often a call that waits looks whether it should give up.
+const signalPoll = 200 * time.Millisecond
+
+// serve runs one request of the kernel's on the node that it names.
+func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(context.Context, *node) error) fuse.Status {
+	f.mu.Lock()
+	n := f.nodes[h.NodeId]
+	f.mu.Unlock()
+	if n == nil {
+		return fuse.Status(syscall.ESTALE)
+	}
+	ctx, cancel := context.WithCancel(f.life)
+	defer cancel()
+	pid := h.Pid
+	watch := time.AfterFunc(signalPoll, func() {
+		awaitStop(ctx, interrupt, pid)
+		cancel()
+	})
+	defer watch.Stop()
+	err := op(ctx, n)
+	if ctx.Err() != nil && (errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
+		return fuse.EINTR
+	}
+	return f.status(err)
+}
+
+// awaitStop returns when ctx ends or the calling thread is told to stop.
+//
+// The kernel interrupts a request for any signal at all, and does not restart
+// the system call. Giving up each time would make git's progress timer, or Go's
+// scheduler, fail a close. So only signals that mean "stop" end the wait.
+func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32) {
+	const stops = 1<<(syscall.SIGHUP-1) | 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGQUIT-1) |
+		1<<(syscall.SIGKILL-1) | 1<<(syscall.SIGTERM-1)
+	tick := time.NewTicker(signalPoll)
+	defer tick.Stop()
+	for {
+		var unsure <-chan struct{}
+		if status := threadStatus(pid); status == nil {
+			unsure = interrupt // the caller is out of our sight, so any signal counts
+		} else if (signals(status["SigPnd"])|signals(status["ShdPnd"]))&^signals(status["SigBlk"])&stops != 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-unsure:
+			return
+		case <-tick.C:
+		}
+	}
+}
+
+func signals(hex string) uint64 {
+	set, _ := strconv.ParseUint(hex, 16, 64)
+	return set
+}
+
+// threadStatus returns the fields of /proc/PID/status, or nil.
+func threadStatus(pid uint32) map[string]string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err != nil {
+		return nil
+	}
+	fields := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
+	}
+	return fields
+}
+
+var errnos = []struct {
+	kind  error
+	errno syscall.Errno
+}{
+	{client.ErrNotExist, syscall.ENOENT},
+	{client.ErrExist, syscall.EEXIST},
+	{client.ErrPermission, syscall.EACCES},
+	{client.ErrNotDir, syscall.ENOTDIR},
+	{client.ErrIsDir, syscall.EISDIR},
+	{client.ErrNotEmpty, syscall.ENOTEMPTY},
+	{client.ErrConflict, syscall.ESTALE},
+	{client.ErrPinned, syscall.EBUSY},
+	{client.ErrCrossZone, syscall.EXDEV},
+	{client.ErrNameTooLong, syscall.ENAMETOOLONG},
+	{client.ErrNoSpace, syscall.ENOSPC},
+	{client.ErrInvalid, syscall.EINVAL},
+	{syscall.ENOSPC, syscall.ENOSPC}, // of the local disk, under a draft
+	{syscall.EFBIG, syscall.EFBIG},
+}
+
+// status turns an error into what the program is told. EIO says too little, so
+// its cause goes to the log.
+func (f *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, ok := err.(syscall.Errno); ok {
+		return fuse.Status(errno)
+	}
+	if errors.Is(err, client.ErrTampering) {
+		f.Logger.Error("tampering: the servers' answer was refused, and the program gets EIO", "error", err)
+		return fuse.EIO
+	}
+	for _, e := range errnos {
+		if errors.Is(err, e.kind) {
+			return fuse.Status(e.errno)
+		}
+	}
+	f.Logger.Error("a call failed with EIO", "error", err)
+	return fuse.EIO
+}
