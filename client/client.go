@@ -29,7 +29,6 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -65,7 +64,7 @@ type Client struct {
 	traffic meter
 
 	device *device.Device
-	keys   keyring
+	keys   *keyring
 	bulk   *bulk.Client
 	cache  *cache.Cache
 	hints  hints
@@ -99,7 +98,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 		c.lock.Close()
 		return nil, fail("open", "", err)
 	}
-	c.keys = keyring{home: dir, device: c.device, identity: secret.NewIdentity(key)}
+	c.keys = newKeyring(dir, c.device, key)
 	c.bulk = bulk.NewClient(endpoint, c.nodes)
 	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
 		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -385,5 +386,18 @@ func TestOneClientAtATimeAndNotes(t *testing.T) {
 	bob = as(t, cluster, "bob")
 	if verdict, err := bob.Compare(bob.ctx, note); verdict != client.Consistent || err != nil {
 		t.Errorf("%v, %v", verdict, err)
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestAFullDiskHereIsNotBlamedOnTheServers(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(alice.file("/f", "x"))
+	_, err := alice.OpenInfo(alice.stat("/f")).WriteTo(alice.ctx, fullDisk{})
+	if alice.is(err, client.ErrNoSpace); strings.Contains(err.Error(), "servers") {
+		t.Error(err)
 	}
 }

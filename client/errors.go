@@ -76,7 +76,7 @@ type Error struct {
 func (e *Error) Error() string {
 	text := strings.TrimSpace(e.Op + " " + e.Path)
 	switch {
-	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind)):
+	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind) || errors.Is(e.Err, syscall.ENOSPC) || errors.Is(e.Err, bulk.ErrMissing)):
 		return text + ": " + e.Err.Error()
 	case e.Err != nil:
 		return text + ": " + e.Kind.Error() + ": " + e.Err.Error()

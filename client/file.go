@@ -19,7 +19,7 @@ type File struct {
 	client *Client
 	path   string
 	info   Info
-	block  []byte // the only one, if it came with the entry
+	block  []byte // the root, if it came with the entry
 
 	start  sync.Once
 	reader *content.Reader
@@ -70,7 +70,7 @@ func (f *File) WriteTo(ctx context.Context, w io.Writer) (n int64, err error) {
 }
 
 func (f *File) readAll(ctx context.Context) ([]byte, error) {
-	if f.block != nil {
+	if f.block != nil && f.info.ref.Levels == 1 {
 		return f.info.ref.OpenLeaf(f.block)
 	}
 	if f.info.Size > MaxReadFile {
@@ -86,7 +86,7 @@ func (f *File) readAll(ctx context.Context) ([]byte, error) {
 
 func (f *File) getter(keep bool) content.Getter {
 	return func(ctx context.Context, h format.Hash) ([]byte, error) {
-		if f.block != nil {
+		if f.block != nil && h == f.info.ref.Root {
 			return f.block, nil
 		}
 		if block := f.client.cache.Get(h); block != nil {

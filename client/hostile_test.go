@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -36,4 +39,35 @@ func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 	}
 	alice.reads("/d/good", "x")
 	alice.apply(client.RemoveAll("/d"))
+}
+
+// An honest node notices the rot itself, and says that it has no such block.
+func TestARottenBlockIsNeverRead(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.apply(alice.file("/f", noiseText(1, 500<<10)))
+	cluster.Stop(0)
+	alice.ok(filepath.Walk(filepath.Join(cluster.NodeDir(0), "data", "blocks"), func(path string, info os.FileInfo, err error) error {
+		if err != nil || info.Size() < 500<<10 {
+			return err
+		}
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err == nil {
+			defer f.Close()
+			_, err = f.WriteAt([]byte("a few bytes"), 250<<10)
+		}
+		return err
+	}))
+	cluster.Restart(0)
+	var out bytes.Buffer
+	_, err := bob.OpenInfo(bob.stat("/f")).WriteTo(bob.ctx, &out)
+	if bob.is(err, client.ErrNoAnswer); out.Len() > 0 {
+		t.Errorf("%d bytes came out", out.Len())
+	}
+}
+
+func TestAKeyFromAnotherHomeIsDamage(t *testing.T) {
+	cluster, _, bob := start(t, 1)
+	bob.ok(os.Rename(filepath.Join(cluster.Home("bob"), "key"), filepath.Join(cluster.Home("carol"), "key")))
+	_, err := client.Open(bob.ctx, client.Options{Home: cluster.Home("carol")})
+	bob.is(err, client.ErrBrokenHome)
 }

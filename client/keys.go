@@ -19,6 +19,8 @@ type keyring struct {
 	home     home.Dir
 	device   *device.Device
 	identity secret.Identity
+	// fetching has room for one, or a rotation would make every call fetch.
+	fetching chan struct{}
 
 	mu    sync.Mutex
 	zones map[format.RuleID]*secret.Zone
@@ -31,13 +33,35 @@ func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
 	return !d.Revoked && (p.Users[d.User].Admin || p.Contains(zone.Readers, d.User))
 }
 
+func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring {
+	return &keyring{
+		home: dir, device: d, identity: secret.NewIdentity(key),
+		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{},
+	}
+}
+
+func (k *keyring) held(key *format.Key) *secret.Zone {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if z := k.zones[key.Zone]; z != nil && z.Holds(key) {
+		return z
+	}
+	return nil
+}
+
 // zone returns the keys of a zone, as of a policy or a later one.
 func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) (*secret.Zone, error) {
 	key := p.Key(zone.ID)
-	k.mu.Lock()
-	held := k.zones[zone.ID]
-	k.mu.Unlock()
-	if held != nil && held.Holds(key) {
+	if held := k.held(key); held != nil {
+		return held, nil
+	}
+	select {
+	case k.fetching <- struct{}{}:
+		defer func() { <-k.fetching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if held := k.held(key); held != nil {
 		return held, nil
 	}
 	s, err := k.secret(ctx, p, zone, key)
@@ -50,9 +74,6 @@ func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) 
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.zones == nil {
-		k.zones = map[format.RuleID]*secret.Zone{}
-	}
 	k.zones[zone.ID] = keys
 	return keys, nil
 }

@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -57,8 +59,7 @@ func TestZonesFollowTheirReaders(t *testing.T) {
 	alice.apply(client.Mkdir("/z", none), alice.file("/z/f", "x"))
 	alice.is(alice.rule("/z", team, team, false), client.ErrNotEmpty)
 	alice.apply(client.Remove("/z/f"))
-	bob.stat("/z")
-	alice.ok(alice.rule("/z", team, team, false)) // which bob has not heard of
+	alice.ok(alice.rule("/z", team, team, false))
 	bob.apply(bob.file("/z/f", "first"), client.Mkdir("/z/d", none))
 	alice.reads("/z/f", "first")
 	carol.cannotRead("/z")
@@ -89,6 +90,27 @@ func TestZonesFollowTheirReaders(t *testing.T) {
 	if got, err := alice.Rules(alice.ctx); !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v, %v", got, err)
 	}
+}
+
+// Each of these clients begins with a policy that is out of date.
+func TestComingBackToOtherKeys(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	away := func(name string, meanwhile func()) user {
+		as(t, cluster, name).stat("/")
+		cluster.CloseClient(name)
+		meanwhile()
+		return as(t, cluster, name)
+	}
+	zone := func(dir string, readers ...string) {
+		alice.apply(client.EnsureDir(dir, none))
+		alice.ok(alice.rule(dir, readers, readers, false))
+		alice.apply(alice.file(dir+"/f", "x"))
+	}
+	away("bob", func() { zone("/a", "alice", "bob") }).reads("/a/f", "x")
+	away("carol", func() { zone("/a", "alice", "carol") }).reads("/a/f", "x")
+	bob := away("bob", func() { zone("/b", "alice", "bob") })
+	bob.apply(bob.file("/b/g", "y"))
+	alice.reads("/b/g", "y")
 }
 
 func TestProtectedDirectory(t *testing.T) {
@@ -278,4 +300,41 @@ func TestServersHoldNothingInTheClear(t *testing.T) {
 	if size < 300000*len(word) || !sawPolicy {
 		t.Errorf("the search is blind: it read %d bytes; saw the policy: %v", size, sawPolicy)
 	}
+}
+
+func TestAViewOutlivesARotation(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(alice.file("/f", "old"))
+	view, err := bob.View(bob.ctx)
+	bob.ok(err)
+	alice.ok(alice.Revoke(alice.ctx, "carol"))
+	alice.apply(alice.file("/f", "new"))
+	bob.reads("/f", "new")
+	if data, _, err := view.ReadFile(bob.ctx, "/f"); string(data) != "old" {
+		t.Errorf("%q, %v", data, err)
+	}
+	bob.apply(bob.file("/g", "old"))
+	if old, _ := view.Stat(bob.ctx, "/f"); old.Tree == bob.stat("/g").Tree {
+		t.Error("the view brought back the old keys")
+	}
+}
+
+func TestReplacingTheOnlyNode(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	big := noiseText(1, 3<<20)
+	bob.apply(bob.file("/small", "x"), bob.file("/big", big))
+	added := cluster.AddNode()
+	alice.ok(alice.SetNodeState(alice.ctx, 0, client.Draining))
+	for !cluster.Stats(0).Blocks.Drained || !slices.Equal(cluster.Stats(added).Order.Voters, []format.NodeID{1}) {
+		alice.ok(alice.ctx.Err())
+		time.Sleep(50 * time.Millisecond)
+	}
+	alice.ok(alice.SetNodeState(alice.ctx, 0, client.Removed))
+	cluster.Enrol("dave")
+	bob.stat("/")
+	cluster.Stop(0)
+	bob.apply(bob.file("/after", "y"))
+	dave := as(t, cluster, "dave")
+	dave.reads("/small", "x")
+	dave.reads("/big", big)
 }

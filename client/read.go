@@ -232,13 +232,18 @@ func (v *View) List(ctx context.Context, path string) iter.Seq2[Info, error] {
 }
 
 func (v *View) ReadDir(ctx context.Context, path string) (dir Info, entries []Info, err error) {
+	var found []*Info // an Info is large, so move each only once
 	dir, err = v.list(ctx, path, func(i Info) bool {
-		entries = append(entries, i)
+		found = append(found, &i)
 		return true
 	})
 	if err != nil {
 		return Info{}, nil, fail("list", path, err)
 	}
-	slices.SortFunc(entries, func(a, b Info) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(found, func(a, b *Info) int { return strings.Compare(a.Name, b.Name) })
+	entries = make([]Info, len(found))
+	for i, info := range found {
+		entries[i] = *info
+	}
 	return dir, entries, nil
 }

@@ -24,3 +24,8 @@ readable with the revoked key, or would have to be uploaded again. With a key pe
 **No cache of tags.** We expected to need one. `go test ./internal/secret -bench .` gives 207 ns and
 no allocation for a tag, with the HMAC's state reused, so a path of seven names costs 1.5 µs beside
 about 20 µs for signing the read. Opening a name in a listing takes 700 ns.
+
+**A listing decrypts every file's key, used or not.** Putting that off until a file is opened cut the
+allocations of `go test ./client -bench List100k` from 507 to 433 MB, but no gain in time showed
+above the noise (443 and 462 ms before, 498 ms after, on a busy machine), so the simpler code stayed.
+An entry with a name of 14 bytes takes 125 bytes in all.

@@ -242,9 +242,19 @@ func newNodeAdd(a *app) *cobra.Command {
 				return err
 			}
 			id, err := c.AddNode(ctx, info)
-			if err == nil {
-				_, err = fmt.Fprintln(a.stdout, id)
+			if err != nil {
+				return err
 			}
+			policy, err := c.Policy(ctx)
+			if err != nil {
+				return err
+			}
+			var all []string
+			for _, n := range policy.Nodes {
+				all = append(all, strconv.Quote(serve.FormatNode(n.NodeInfo)))
+			}
+			a.say("Give the node the genesis, and this line in its node.toml:\njoin = [%s]", strings.Join(all, ", "))
+			_, err = fmt.Fprintln(a.stdout, id)
 			return err
 		})
 }

@@ -195,11 +195,15 @@ func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
 		"short index":       sized(index(leaf, leaf), 7),
 		"long index":        sized(index(leaf, leaf), 5),
 		"empty child":       index(leaf, sized(leaf, 0)),
-		"sizes that wrap":   index(sized(index(leaf), 1<<63-1), sized(index(leaf), 1<<63-1), sized(index(leaf), 5)),
 	} {
 		if _, err := NewReader(ref, s.get).Copy(t.Context(), io.Discard); !errors.Is(err, secret.ErrGarbled) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+	huge := sized(index(leaf), 1<<63-1)
+	wraps, block := sealIndex(g, []Ref{huge, huge, sized(huge, 5)})
+	if _, err := wraps.openIndex(block); err == nil {
+		t.Error("sizes that wrap around were accepted")
 	}
 }
 

@@ -133,9 +133,9 @@ func (d Dir) Grants() (grants []format.Grant) {
 	return grants
 }
 
-// SetGrants replaces the grants.
+// SetGrants replaces the grants. They are not worth waiting for the disk.
 func (d Dir) SetGrants(grants []format.Grant) error {
-	return durable.WriteFile(d.path("grants"), codec.Encode(codeGrants(&grants)))
+	return os.WriteFile(d.path("grants"), codec.Encode(codeGrants(&grants)), 0o600)
 }
 
 // Lock waits until no other process or Client uses the home. Closing the file,

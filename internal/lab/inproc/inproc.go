@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node"
 )
 
@@ -83,12 +84,39 @@ func (c *Cluster) prepareNode() net.Listener {
 }
 
 func (c *Cluster) start(i int, l net.Listener) {
+	var all []format.Node
+	for id, info := range c.infos {
+		all = append(all, format.Node{ID: format.NodeID(id), Key: info.Key, Addr: info.Addr})
+	}
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
-		Genesis: c.Genesis, Listener: l,
+		Genesis: c.Genesis, Listener: l, Join: all,
 	})
 	c.must(err)
 	c.nodes[i] = n
+}
+
+// AddNode admits one more node, starts it, and returns its number.
+func (c *Cluster) AddNode() int {
+	c.t.Helper()
+	admin := c.Client(c.admin)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := len(c.infos)
+	l := c.prepareNode()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_, err := admin.AddNode(ctx, c.infos[i])
+	c.must(err)
+	c.start(i, l)
+	return i
+}
+
+// Stats returns the figures of node i, which must be running.
+func (c *Cluster) Stats(i int) node.Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i].Stats()
 }
 
 // NodeDir returns the folder of node i, which holds "key" and "data".
