@@ -28,6 +28,8 @@ var (
 	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule, or holds one that does
 	ErrCrossZone   = errors.New(format.CrossZone.String()) // copy and remove instead
 	ErrNameTooLong = secret.ErrLongName
+	// ErrExpired means that a state is older than the policy has servers keep.
+	ErrExpired = device.ErrExpired
 	// ErrGarbled means that a file's writer signed something unreadable.
 	ErrGarbled = secret.ErrGarbled
 )
@@ -108,7 +110,7 @@ var kinds = []error{
 	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
-	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled,
+	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

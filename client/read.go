@@ -53,8 +53,8 @@ func (c *Client) ReadDir(ctx context.Context, path string) (dir Info, entries []
 }
 
 // A View is the whole tree at one moment. Its methods are like those of Client,
-// but nothing that is saved later shows in them. Servers keep old states only
-// for a while.
+// but nothing that is saved later shows in them. Once it is older than the
+// retention period, and no snapshot, they may fail with [ErrExpired].
 type View struct {
 	client *Client
 	epoch  uint64 // 0 makes every read fresh

@@ -145,9 +145,17 @@ outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 				if recursive {
-					return transfer.GetTree(ctx, c, name, local, p)
+					v, err := view(ctx, c, a.at)
+					if err != nil {
+						return err
+					}
+					return transfer.GetView(ctx, c, v, name, local, p)
 				}
-				info, err := c.Stat(ctx, name)
+				tree, err := a.tree(ctx, c)
+				if err != nil {
+					return err
+				}
+				info, err := tree.Stat(ctx, name)
 				if err != nil {
 					return err
 				}
@@ -159,6 +167,7 @@ outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
 			})
 		},
 	}
+	a.atFlag(cmd)
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "fetch a directory and all below it")
 	return cmd
 }
@@ -182,6 +191,7 @@ func newCat(a *app) *cobra.Command {
 			return a.cat(cmd, args, offset, length)
 		},
 	}
+	a.atFlag(cmd)
 	cmd.Flags().Int64Var(&offset, "offset", 0, "start at this `byte`")
 	cmd.Flags().Int64Var(&length, "length", 0, "print at most this many `bytes`")
 	return cmd
@@ -191,8 +201,12 @@ func newCat(a *app) *cobra.Command {
 func (a *app) cat(cmd *cobra.Command, names []string, offset, length int64) error {
 	a.piped = true
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		tree, err := a.tree(ctx, c)
+		if err != nil {
+			return err
+		}
 		for _, name := range names {
-			file, err := c.OpenFile(ctx, remote(name))
+			file, err := tree.OpenFile(ctx, remote(name))
 			if err != nil {
 				return err
 			}

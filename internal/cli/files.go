@@ -49,6 +49,7 @@ func newLs(a *app) *cobra.Command {
 			})
 		},
 	}
+	a.atFlag(cmd)
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "also show mode, last writer, size and time")
 	return cmd
 }
@@ -57,9 +58,13 @@ func newLs(a *app) *cobra.Command {
 type listLine struct{ before, name, after string }
 
 func (a *app) list(ctx context.Context, c *client.Client, name string, long bool) (lines []listLine, err error) {
-	for info, err := range c.List(ctx, name) {
+	tree, err := a.tree(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	for info, err := range tree.List(ctx, name) {
 		if errors.Is(err, client.ErrNotDir) {
-			info, err = c.Stat(ctx, name)
+			info, err = tree.Stat(ctx, name)
 		}
 		if err != nil {
 			return nil, err
@@ -128,7 +133,11 @@ func newStat(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-				info, err := c.Stat(ctx, remote(args[0]))
+				tree, err := a.tree(ctx, c)
+				if err != nil {
+					return err
+				}
+				info, err := tree.Stat(ctx, remote(args[0]))
 				if err != nil {
 					return err
 				}
@@ -145,6 +154,7 @@ func newStat(a *app) *cobra.Command {
 			})
 		},
 	}
+	a.atFlag(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
 }

@@ -33,6 +33,7 @@ type app struct {
 
 	home    string
 	timeout time.Duration
+	at      string // see atFlag
 	monitor string
 
 	// A command sets these before it calls withClient.
@@ -52,6 +53,7 @@ type builder func(*app) *cobra.Command
 // The sections of the help, in order.
 const (
 	groupFiles   = "Files:"
+	groupHistory = "The past:"
 	groupTrust   = "Keeping the servers honest:"
 	groupPeople  = "People and devices:"
 	groupServers = "Servers:"
@@ -59,7 +61,7 @@ const (
 )
 
 var (
-	groups      = []string{groupFiles, groupTrust, groupPeople, groupServers, groupDev}
+	groups      = []string{groupFiles, groupHistory, groupTrust, groupPeople, groupServers, groupDev}
 	commands    = map[string][]builder{}
 	subcommands = map[string][]builder{}
 )

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,11 +25,11 @@ const (
 
 // archive is the connection for questions that need no place in the order.
 type archive struct {
-	mu        sync.Mutex
-	caller    *wire.Caller
-	node      int
-	idle      *time.Timer
-	oldPolicy *state.Policy // the last that a read of the past needed
+	mu          sync.Mutex
+	caller      *wire.Caller
+	node        int
+	idle        *time.Timer
+	oldPolicies []*state.Policy // the last few that reads of the past needed
 }
 
 // drop closes a connection that has failed, or whichever there is if it is nil.
@@ -96,6 +97,12 @@ func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.K
 			if err = check(result); err == nil {
 				return result, nil
 			}
+		}
+		if old, dated := request.(wire.Dated); dated && errors.Is(err, wire.ErrExpired) {
+			err = d.expired(ctx, caller, old.Needs()...)
+		}
+		if errors.Is(err, ErrExpired) {
+			return nil, err
 		}
 		d.mu.Lock()
 		fatal, nodes := d.fatal, len(d.nodes())
@@ -192,14 +199,13 @@ func (d *Device) linksSince(ctx context.Context, rule *format.Rule, since uint32
 // policyWith returns the version of the policy that has a hash.
 func (d *Device) policyWith(ctx context.Context, h format.Hash) (*state.Policy, error) {
 	d.archive.mu.Lock()
-	now, old := d.Known(), d.archive.oldPolicy
+	now := d.Known()
+	known := append([]*state.Policy{now}, d.archive.oldPolicies...)
 	d.archive.mu.Unlock()
-	if now.Hash == h {
-		return now, nil
+	if i := slices.IndexFunc(known, func(p *state.Policy) bool { return p.Hash == h }); i >= 0 {
+		return known[i], nil
 	}
-	if old != nil && old.Hash == h {
-		return old, nil
-	}
+	var old *state.Policy
 	_, err := call(ctx, d, wire.CallPolicy, &wire.Range{To: now.Number + 1}, func(all *wire.Amendments) (err error) {
 		old, err = verify.OldPolicy(*all, now.FS, h)
 		return err
@@ -209,7 +215,7 @@ func (d *Device) policyWith(ctx context.Context, h format.Hash) (*state.Policy, 
 	}
 	d.archive.mu.Lock()
 	defer d.archive.mu.Unlock()
-	d.archive.oldPolicy = old
+	d.archive.oldPolicies = append(known[max(len(known)-3, 1):], old)
 	return old, nil
 }
 

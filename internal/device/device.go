@@ -30,6 +30,7 @@ var (
 	ErrNotSaved    = errors.New("the update was not saved")
 	ErrNoSpace     = errors.New("no space left")
 	ErrNotEnrolled = errors.New("this device is not enrolled, or has been revoked")
+	ErrExpired     = errors.New("expired")
 	ErrClosed      = errors.New("the client is closed")
 )
 

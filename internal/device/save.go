@@ -156,7 +156,9 @@ func (t *Draft) structure(p *state.Policy) format.Structure {
 func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
 	now := time.Now()
 	d.expect(now)
-	s.Nonce = nonce()
+	if s.Nonce = nonce(); s.Op == format.OpSeal {
+		s.SealedAt = now.UnixNano()
+	}
 	op := d.v.Count(s)
 	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}
 	d.inFlight = append(d.inFlight, f)

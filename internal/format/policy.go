@@ -169,6 +169,9 @@ const ApplyVersion = 1
 type Settings struct {
 	Apply    uint32 // the version of apply in force
 	Vouchers uint32 // how many distinct users must vouch for a head
+	// Retention is how many seconds servers must keep a state after it has been
+	// replaced. Zero means for ever.
+	Retention uint32
 	// Generation counts the times that an administrator chose a head to go on
 	// from, and Resume is the last such head.
 	Generation uint32
@@ -178,8 +181,29 @@ type Settings struct {
 func (s *Settings) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Apply)
 	codec.Uint(c, &s.Vouchers)
+	codec.Uint(c, &s.Retention)
 	codec.Uint(c, &s.Generation)
 	s.Resume.Code(c)
+}
+
+// MaxSnapshots is how many snapshots there can be at once.
+const MaxSnapshots = 4096
+
+// A Snapshot names a state that servers must keep, whatever its age.
+type Snapshot struct {
+	ID   uint32
+	Name string // empty if the place is free
+	Size uint64 // of the history that ends in that state
+	Tree Hash   // its files root
+	Time int64  // by the administrator's clock, in Unix nanoseconds
+}
+
+func (s *Snapshot) Code(c *codec.Coder) {
+	codec.Uint(c, &s.ID)
+	c.String(&s.Name, maxLabel)
+	codec.Uint(c, &s.Size)
+	s.Tree.Code(c)
+	codec.Int(c, &s.Time)
 }
 
 // Edits change the policy. Each element replaces the one with its ID, or is
@@ -192,6 +216,8 @@ type Edits struct {
 	Devices  []Device
 	Rules    []Rule
 	Keys     []Key
+
+	Snapshots []Snapshot
 }
 
 func (e *Edits) Code(c *codec.Coder) {
@@ -202,6 +228,7 @@ func (e *Edits) Code(c *codec.Coder) {
 	codec.List(c, &e.Devices, MaxDevices)
 	codec.List(c, &e.Rules, 1<<16)
 	codec.List(c, &e.Keys, 1<<16)
+	codec.List(c, &e.Snapshots, MaxSnapshots)
 }
 
 // An Amendment is one step in the policy's chain, signed by an administrator.

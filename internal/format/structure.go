@@ -74,6 +74,7 @@ type Structure struct {
 	Settled uint32 // the last counter whose result the device knew
 
 	Queries   []Query    // OpRead
+	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
 	Update    Update     // OpUpdate
 	Amendment *Amendment // OpAmend
 
@@ -93,6 +94,8 @@ func (s *Structure) body(c *codec.Coder) {
 	s.Prev.Code(c)
 	codec.Uint(c, &s.Settled)
 	switch s.Op {
+	case OpSeal:
+		codec.Int(c, &s.SealedAt)
 	case OpUpdate:
 		s.Update.Code(c)
 	case OpAmend:
@@ -113,6 +116,15 @@ func (s *Structure) Code(c *codec.Coder) {
 
 // Hash names the structure. For a read it is also the ticket.
 func (s *Structure) Hash() Hash { return SumOf(DomainStructure, codec.Func(s.body)) }
+
+// Time returns when a seal or an update was signed, by its device's clock, and
+// false for any other structure.
+func (s *Structure) Time() (int64, bool) {
+	if s.Op == OpSeal {
+		return s.SealedAt, true
+	}
+	return s.Update.Time, s.Op == OpUpdate
+}
 
 // StructureClaim returns what a device signs for the structure with hash h.
 func StructureClaim(fs, h Hash) Claim { return Claim{DomainStructure, fs, h} }

@@ -37,6 +37,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	next := *p
 	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
 	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
+	next.Snapshots = slices.Clone(p.Snapshots)
 	for i := range amendments {
 		a := &amendments[i]
 		if a.Number != next.Number+1 || a.Prev != next.Hash {
@@ -96,6 +97,9 @@ func (p *Policy) edit(e *format.Edits) error {
 		}),
 		upsert(&p.Keys, e.Keys, "key", func(old, k *format.Key) (uint32, bool) {
 			return uint32(k.ID), old == nil && int(k.Zone) < len(p.Rules)
+		}),
+		upsert(&p.Snapshots, e.Snapshots, "snapshot", func(_, s *format.Snapshot) (uint32, bool) {
+			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
 		}),
 	)
 }

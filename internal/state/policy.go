@@ -25,6 +25,8 @@ type Policy struct {
 	Rules    []format.Rule
 	Keys     []format.Key
 
+	Snapshots []format.Snapshot
+
 	ruled *ruledDir
 }
 
@@ -47,6 +49,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.List(c, &p.Devices, format.MaxDevices)
 	codec.List(c, &p.Rules, format.MaxDevices)
 	codec.List(c, &p.Keys, format.MaxDevices)
+	codec.List(c, &p.Snapshots, format.MaxSnapshots)
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
 	}

@@ -108,6 +108,11 @@ func GetTree(ctx context.Context, c *client.Client, name, local string, o Observ
 	if err != nil {
 		return err
 	}
+	return GetView(ctx, c, view, name, local, o)
+}
+
+// GetView is GetTree for the moment that a view shows.
+func GetView(ctx context.Context, c *client.Client, view *client.View, name, local string, o Observer) error {
 	info, err := view.Stat(ctx, name)
 	if err != nil {
 		return err

@@ -201,29 +201,40 @@ func follows(leaf *Node, after *format.Tag) bool {
 // Diff visits, in order, each tag whose leaf differs between two hashed tries,
 // with nil for the side that lacks it. Its cost follows what changed.
 func (w *Walk) Diff(before, after *Node, visit func(before, after *Node)) {
-	w.diff(before, after, 0, visit)
+	Compare([2]*Walk{w, w}, [2]*Node{before, after}, nil, func(a, b *Node) bool {
+		visit(a, b)
+		return true
+	})
 }
 
-func (w *Walk) diff(a, b *Node, depth int, visit func(a, b *Node)) {
+// Compare is Diff with a walk for each trie. Like Range, it starts after a tag
+// and goes on until visit returns false.
+func Compare(walks [2]*Walk, tries [2]*Node, after *format.Tag, visit func(a, b *Node) bool) {
+	compare(walks, tries[0], tries[1], 0, after, visit)
+}
+
+func compare(w [2]*Walk, a, b *Node, depth int, after *format.Tag, visit func(a, b *Node) bool) bool {
 	if a == b || a != nil && b != nil && a.hashed && b.hashed && a.hash == b.hash {
-		return
+		return true
 	}
-	a, b = w.open(a, depth), w.open(b, depth)
+	a, b = w[0].open(a, depth), w[1].open(b, depth)
 	switch {
 	case a == nil && b == nil:
+		return true
 	case a == nil && b.isLeaf(), b == nil && a.isLeaf():
-		visit(a, b)
+		return !follows(cmp.Or(a, b), after) || visit(a, b)
 	case a.isLeaf() && b.isLeaf() && a.tag == b.tag:
-		if a.IsDir() != b.IsDir() || a.child[0].Hash() != b.child[0].Hash() || !sameValue(a, b) {
-			visit(a, b)
-		}
+		same := a.IsDir() == b.IsDir() && a.child[0].Hash() == b.child[0].Hash() && sameValue(a, b)
+		return same || !follows(a, after) || visit(a, b)
 	case depth == tagBits:
-		w.err = ErrMissing
-	default:
-		left, right := a.halves(depth), b.halves(depth)
-		w.diff(left[0], right[0], depth+1, visit)
-		w.diff(left[1], right[1], depth+1, visit)
+		w[0].err = ErrMissing
+		return false
 	}
+	left, right := a.halves(depth), b.halves(depth)
+	if after != nil && bit(after, depth) == 1 {
+		return compare(w, left[1], right[1], depth+1, after, visit)
+	}
+	return compare(w, left[0], right[0], depth+1, after, visit) && compare(w, left[1], right[1], depth+1, nil, visit)
 }
 
 func sameValue(a, b *Node) bool {

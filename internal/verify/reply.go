@@ -318,15 +318,9 @@ func look(s *state.State, queries []format.Query) ([]state.Found, error) {
 // the history at head, under the policy of that time. What it finds inside a
 // protected directory must still pass Client.OnChain.
 func Archived(a *proof.Archived, head format.Head, size uint64, policy *state.Policy, queries []format.Query) ([]state.Found, error) {
-	if a.Header.Number+1 != size || !a.In(head) {
-		return nil, badProof("an old epoch is not in the history")
-	}
-	if a.Header.Policy != policy.Hash {
-		return nil, badProof("an old policy does not match its epoch")
-	}
 	parser := tree.NewParser()
 	defer parser.Release()
-	s, err := open(parser, &a.Witness, &a.Header, policy)
+	s, err := openArchived(parser, a, head, size, policy)
 	if err != nil {
 		return nil, err
 	}

@@ -11,14 +11,18 @@ const Archive Service = "forkguard1/archive"
 
 // Its calls. Only the first is open to a key that is not enrolled.
 const (
-	CallStatus Kind = iota // nothing -> NodeStatus
-	CallWho                // nothing -> Who
-	CallPolicy             // Range of amendments -> Amendments
-	CallGrants             // nothing -> Grants
-	CallLook               // Look -> proof.Archived
-	CallPrefix             // Range of history -> proof.Prefix
-	CallProbe              // format.Head -> proof.Divergence
-	CallEpochs             // Range of history -> Epochs
+	CallStatus  Kind = iota // nothing -> NodeStatus
+	CallWho                 // nothing -> Who
+	CallPolicy              // Range of amendments -> Amendments
+	CallGrants              // nothing -> Grants
+	CallLook                // Look -> proof.Archived
+	CallPrefix              // Range of history -> proof.Prefix
+	CallProbe               // format.Head -> proof.Divergence
+	CallEpochs              // Range of history -> Epochs
+	CallTrace               // Trace -> proof.Trace
+	CallCompare             // Compare -> proof.Comparison
+	CallRecords             // Records -> proof.Records
+	CallHorizon             // the size of the caller's head, as Range.To -> proof.Expiry
 )
 
 // NodeStatus is a node's own, unverified, account of itself.

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"errors"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -23,7 +24,7 @@ func (f *Front) serveArchive(conn *wire.Conn) {
 			return nil, err
 		}
 		result, err := f.call(device, kind, request)
-		return result, errors.Join(err, f.Ledger.Err())
+		return result, cmp.Or(f.Ledger.Err(), expiry(err))
 	})
 }
 
@@ -62,6 +63,12 @@ func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (co
 		return (*wire.Grants)(&grants), err
 	case wire.CallLook:
 		return f.look(request)
+	case wire.CallTrace:
+		return f.trace(request)
+	case wire.CallCompare:
+		return f.compare(request)
+	case wire.CallRecords:
+		return f.records(request)
 	case wire.CallProbe:
 		return f.probe(request)
 	}
@@ -78,6 +85,8 @@ func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (co
 	switch kind {
 	case wire.CallPrefix:
 		return l.Prefix(r.From, r.To), nil
+	case wire.CallHorizon:
+		return l.Expiry(r.To)
 	case wire.CallEpochs:
 		epochs, err := l.Replays(r.From, r.To)
 		return (*wire.Epochs)(&epochs), err

@@ -100,6 +100,7 @@ type Ledger struct {
 	savedIndex uint64
 	vouches    []format.Vouch
 	newVouches bool
+	limits     Limits
 }
 
 // Tip returns the newest epoch.
@@ -270,13 +271,9 @@ func countedList(list *[]format.Counted) codec.Value {
 // Find returns the epoch that holds a device's counted structure, and where.
 func (l *Ledger) Find(d format.DeviceID, counter uint32) (*Epoch, int, error) {
 	place := format.NewStamp(d, counter, 0)
-	l.mu.RLock()
-	number, ok := l.places[place]
-	l.mu.RUnlock()
-	if !ok {
-		if err := l.get(key(keyPlace, uint64(place)), integer(&number)); err != nil {
-			return nil, 0, err
-		}
+	number, err := l.epochOf(place)
+	if err != nil {
+		return nil, 0, err
 	}
 	e, err := l.Epoch(number)
 	for i := 0; err == nil && i < len(e.Counted); i++ {
@@ -285,6 +282,17 @@ func (l *Ledger) Find(d format.DeviceID, counter uint32) (*Epoch, int, error) {
 		}
 	}
 	return nil, 0, cmp.Or(err, fmt.Errorf("epoch %d lacks structure %d of device %d", number, counter, d))
+}
+
+// epochOf returns the number of the epoch that holds the structure at a place.
+func (l *Ledger) epochOf(place format.Stamp) (number uint64, err error) {
+	l.mu.RLock()
+	number, ok := l.places[place]
+	l.mu.RUnlock()
+	if !ok {
+		err = l.get(key(keyPlace, uint64(place)), integer(&number))
+	}
+	return number, err
 }
 
 // Amendments returns those numbered from from up to, and without, to.

@@ -83,15 +83,20 @@ func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
 		if err != nil {
 			return nil, err
 		}
-		epochs, bytes = append(epochs, *e), bytes+len(e.Files)+len(e.Registry)
-		for i := range e.Counted {
-			s := &e.Counted[i].Structure
-			if bytes += 400 * Weight(s); s.Op == format.OpAmend {
-				bytes += replyBytes
-			}
-		}
+		epochs, bytes = append(epochs, *e), bytes+len(e.Files)+len(e.Registry)+sizeOf(e.Counted)
 	}
 	return epochs, nil
+}
+
+// sizeOf estimates the bytes that structures take.
+func sizeOf(counted []format.Counted) (bytes int) {
+	for i := range counted {
+		s := &counted[i].Structure
+		if bytes += 400 * Weight(s); s.Op == format.OpAmend {
+			bytes += replyBytes
+		}
+	}
+	return bytes
 }
 
 func (b *reply) replay(to uint64) (err error) {

@@ -26,6 +26,8 @@ const (
 	keyCounted    = 'e' // epoch -> its structures and results, if it has any
 	keySubtree    = 't' // height, index -> Hash
 	keyPlace      = 's' // a structure's stamp -> epoch
+	keyRemoval    = 'r' // hash of a path, epoch that removed it or moved it away -> nothing
+	keyLimits     = 'z' // -> Limits
 	keyAmendment  = 'a' // number -> Amendment
 	keyGrant      = 'g' // device, key -> Grant
 	keyCheckpoint = 'k' // size -> the vector
@@ -338,6 +340,9 @@ func (b *batch) putEpoch(e *Epoch) {
 	}
 	for i := range e.Counted {
 		b.put(key(keyPlace, uint64(placeOf(&e.Counted[i].Structure))), integer(&number))
+		for path := range removals(&e.Counted[i]) {
+			b.Set(binary.BigEndian.AppendUint64(removalKey(path), number), nil, nil)
+		}
 	}
 	for i, g := range e.grants {
 		b.put(key(keyGrant, uint64(g.Device), uint64(g.Key)), &e.grants[i])

@@ -151,14 +151,27 @@ func (v *View) Witness(w *tree.Walk) proof.Witness {
 
 // Archived answers queries at one size of the history, with proof against another.
 func (l *Ledger) Archived(at, head uint64, queries []format.Query) (*proof.Archived, error) {
+	return l.archive(at, head, func(v *View, w *tree.Walk) error {
+		for i := range queries {
+			v.Look(w, &queries[i])
+		}
+		return nil
+	})
+}
+
+// archive proves whatever look sees of the state at one size of the history.
+func (l *Ledger) archive(at, head uint64, look func(*View, *tree.Walk) error) (*proof.Archived, error) {
+	if err := l.retained(at); err != nil {
+		return nil, err
+	}
 	v, err := l.View(at)
 	if err != nil {
 		return nil, err
 	}
 	w := v.Walk()
 	w.Record()
-	for i := range queries {
-		v.Look(w, &queries[i])
+	if err := look(v, w); err != nil {
+		return nil, cmp.Or(w.Err(), err)
 	}
 	past, err := l.Past(at-1, head)
 	return &proof.Archived{Past: past, Witness: v.Witness(w)}, cmp.Or(err, w.Err(), l.Err())

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A Difference is a path that two views disagree about. A directory that only
+// one of them has stands for all that is in it.
+type Difference struct {
+	Path          string
+	Before, After *Info // nil where there is nothing
+	// Unreadable means a directory in which something differs, but that this
+	// device has no keys to.
+	Unreadable bool
+}
+
+// Diff calls visit for each difference at or below a path, from v to another
+// view, parents first, until it fails. An entry differs if its bytes, target or
+// attributes do, or it is a file with another ModTime. The cost follows what has
+// changed, not the size of the tree or of any directory.
+func (v *View) Diff(ctx context.Context, to *View, name string, visit func(Difference) error) error {
+	d := differ{v.client, [2]uint64{v.epoch, to.epoch}, visit}
+	var (
+		infos [2]*Info
+		tags  format.Path
+	)
+	for i, view := range []*View{v, to} {
+		a, err := view.ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{})
+		if err != nil {
+			return fail("diff", name, err)
+		}
+		if a.Status == format.OK {
+			infos[i], tags = new(a.entry()), a.tags
+		}
+	}
+	if infos == [2]*Info{} {
+		return fail("diff", name, ErrNotExist)
+	}
+	return d.entry(ctx, path.Clean(name), tags, infos[0], infos[1])
+}
+
+type differ struct {
+	client *Client
+	at     [2]uint64
+	visit  func(Difference) error
+}
+
+func alike(a, b *Info) bool {
+	return a != nil && b != nil && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.Target == b.Target &&
+		maps.EqualFunc(a.Xattrs, b.Xattrs, bytes.Equal) && (a.IsDir() || a.Tree == b.Tree && a.ModTime.Equal(b.ModTime))
+}
+
+func (d *differ) entry(ctx context.Context, name string, tags format.Path, before, after *Info) error {
+	if !alike(before, after) {
+		if err := d.visit(Difference{Path: name, Before: before, After: after}); err != nil {
+			return err
+		}
+	}
+	if before == nil || after == nil || !before.IsDir() || !after.IsDir() || before.Tree == after.Tree {
+		return nil
+	}
+	pairs, err := d.children(ctx, tags)
+	if err == errNotReader {
+		return d.visit(Difference{name, before, after, true})
+	}
+	err = fail("diff", name, err)
+	for i := 0; err == nil && i < len(pairs); i++ {
+		p := &pairs[i]
+		err = d.entry(ctx, path.Join(name, p.name), append(slices.Clip(tags), p.tag), p.infos[0], p.infos[1])
+	}
+	return err
+}
+
+type pair struct {
+	name  string
+	tag   format.Tag
+	infos [2]*Info
+}
+
+// children returns the entries that differ in a directory, sorted by name.
+func (d *differ) children(ctx context.Context, dir format.Path) (pairs []pair, err error) {
+	for after, more := (*format.Tag)(nil), true; more; {
+		c, err := d.client.device.Differences(ctx, d.at, dir, after)
+		if err != nil {
+			return nil, err
+		}
+		var sides [2]decoder
+		for i, policy := range c.Policies {
+			sides[i] = decoder{client: d.client, policy: policy, epoch: d.at[i]}
+			if sides[i].zone, err = d.client.keys.zone(ctx, policy, policy.Zone(dir)); err != nil {
+				return nil, err
+			}
+		}
+		for _, difference := range c.Page {
+			pairs, after = appendPair(pairs, &sides, difference), &cmp.Or(difference[0], difference[1]).Tag
+		}
+		more = c.More
+	}
+	// A name has two tags if the directory's keys changed. The old one goes first.
+	slices.SortFunc(pairs, func(a, b pair) int {
+		if a.name == b.name && a.infos[0] != nil {
+			return -1
+		}
+		return cmp.Or(strings.Compare(a.name, b.name), 1)
+	})
+	return pairs, nil
+}
+
+// appendPair leaves out an entry with a false name, as listings do.
+func appendPair(pairs []pair, sides *[2]decoder, difference state.Difference) []pair {
+	var p pair
+	for i, child := range difference {
+		if child == nil {
+			continue
+		}
+		if name, err := sides[i].zone.OpenName(child.Entry.Name, child.Tag); err == nil {
+			p.name, p.tag, p.infos[i] = name, child.Tag, new(sides[i].info(name, &child.Entry, child.Tree))
+		}
+	}
+	if p.name == "" {
+		return pairs
+	}
+	return append(pairs, p)
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+)
+
+// Recreate puts at a path what an Info describes, uploading nothing. A
+// directory comes without its entries, and is refused if there is one already.
+func Recreate(path string, info Info) Change {
+	switch attr := attrOf(&info); {
+	case info.IsDir():
+		return Mkdir(path, attr)
+	case info.Mode.IsRegular():
+		return Write(path, &Content{ref: info.ref}, attr)
+	default:
+		return Symlink(path, info.Target, attr)
+	}
+}
+
+func attrOf(info *Info) Attr {
+	attr := Attr{Mode: &info.Mode, UID: &info.UID, GID: &info.GID, ModTime: &info.ModTime, Xattrs: info.Xattrs}
+	if attr.Xattrs == nil {
+		attr.Xattrs = map[string][]byte{}
+	}
+	return attr
+}
+
+// Restore makes a path, and all below it, what it was in v, and removes what has
+// been added there since. It uploads nothing, and touches only what differs. A
+// large restore takes several updates, and calls progress after each with the
+// number of changes. If it stops halfway, call it again.
+func (v *View) Restore(ctx context.Context, name string, progress func(changes int)) error {
+	c := v.client
+	now, err := c.View(ctx)
+	if err == nil {
+		_, err = v.Stat(ctx, name)
+	}
+	if err != nil {
+		return err
+	}
+	r := &restorer{view: v, progress: progress}
+	name = path.Clean(name)
+	if _, err := now.Stat(ctx, path.Dir(name)); errors.Is(err, ErrNotExist) {
+		for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
+			r.queue = slices.Insert(r.queue, 0, EnsureDir(dir, Attr{}))
+		}
+	}
+	if err := now.Diff(ctx, v, name, func(d Difference) error { return r.undo(ctx, d) }); err != nil {
+		return err
+	}
+	return r.add(ctx)
+}
+
+type restorer struct {
+	view     *View
+	progress func(int)
+	queue    []Change
+}
+
+func (r *restorer) undo(ctx context.Context, d Difference) error {
+	switch {
+	case d.Unreadable:
+		return fail("restore", d.Path, errNotReader)
+	case d.After == nil:
+		return r.add(ctx, RemoveAll(d.Path))
+	case d.Before != nil && d.Before.IsDir() && d.After.IsDir():
+		return r.add(ctx, SetAttr(d.Path, attrOf(d.After)))
+	case d.Before != nil && d.Before.IsDir() != d.After.IsDir():
+		r.queue = append(r.queue, RemoveAll(d.Path))
+	}
+	return r.recreate(ctx, d.Path, d.After)
+}
+
+func (r *restorer) recreate(ctx context.Context, name string, info *Info) error {
+	if err := r.add(ctx, Recreate(name, *info)); err != nil || !info.IsDir() {
+		return err
+	}
+	for child, err := range r.view.List(ctx, name) {
+		if err == nil {
+			err = r.recreate(ctx, path.Join(name, child.Name), &child)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const restoreBatch = 256
+
+// add queues changes, and saves the queue if it is full or there are no more.
+func (r *restorer) add(ctx context.Context, changes ...Change) error {
+	if r.queue = append(r.queue, changes...); len(r.queue) == 0 || len(changes) > 0 && len(r.queue) < restoreBatch {
+		return nil
+	}
+	batch := r.queue
+	r.queue = nil
+	return r.save(ctx, batch)
+}
+
+// save splits a batch that reaches into a protected directory and out of it.
+func (r *restorer) save(ctx context.Context, batch []Change) error {
+	_, err := r.view.client.Apply(ctx, batch...)
+	if half := len(batch) / 2; half > 0 && errors.Is(err, ErrCrossZone) {
+		if err := r.save(ctx, batch[:half]); err != nil {
+			return err
+		}
+		return r.save(ctx, batch[half:])
+	}
+	if err == nil && r.progress != nil {
+		r.progress(len(batch))
+	}
+	return err
+}

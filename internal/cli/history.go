@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func init() { register(groupHistory, newLog, newDiff, newRestore) }
+
+// atFlag lets a command read the past, through tree or view.
+func (a *app) atFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.at, "at", "", "as of this `epoch or snapshot`, as log and snapshot list show them")
+}
+
+// A tree is the present one, or a view.
+type tree interface {
+	Stat(context.Context, string) (client.Info, error)
+	OpenFile(context.Context, string) (*client.File, error)
+	List(context.Context, string) iter.Seq2[client.Info, error]
+}
+
+// tree returns what --at names, or else c itself, which saves a round trip.
+func (a *app) tree(ctx context.Context, c *client.Client) (tree, error) {
+	if a.at == "" {
+		return c, nil
+	}
+	return view(ctx, c, a.at)
+}
+
+// view returns the tree at an epoch or a snapshot, or as it is if at is empty.
+func view(ctx context.Context, c *client.Client, at string) (*client.View, error) {
+	if at == "" {
+		return c.View(ctx)
+	}
+	if epoch, err := strconv.ParseUint(at, 10, 64); err == nil {
+		return c.ViewAt(ctx, epoch)
+	}
+	return c.ViewSnapshot(ctx, at)
+}
+
+func newLog(a *app) *cobra.Command {
+	var (
+		limit              int
+		asJSON, exhaustive bool
+	)
+	cmd := &cobra.Command{
+		Use:   "log PATH",
+		Short: "List the versions of a path, newest first",
+		Long: `Print a line for each version of PATH: its epoch, its time by the writer's clock,
+the writer, what was done, the size and the version. Give the epoch to --at.
+
+The servers can invent no version, and hide none of a file that is listed. They
+could leave out a file that came and went while PATH was otherwise empty for many
+thousands of epochs. --exhaustive reads all of those epochs to rule that out.`,
+		Example:           "  forkguard log /docs/plan.txt\n  forkguard cat --at 1042 /docs/plan.txt",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.piped = true
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				log := c.Log(remote(args[0]))
+				log.Exhaustive, log.Progress = exhaustive, a.dog.feed
+				return a.printLog(ctx, log, remote(args[0]), limit, asJSON)
+			})
+		},
+	}
+	cmd.Flags().IntVarP(&limit, "count", "n", 0, "stop after this many versions")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
+	cmd.Flags().BoolVar(&exhaustive, "exhaustive", false, "read every epoch in which PATH was empty")
+	return cmd
+}
+
+func (a *app) printLog(ctx context.Context, log *client.Log, name string, limit int, asJSON bool) error {
+	var (
+		lines   int
+		printed error
+		gaps    uint64 // unproven epochs between the lines
+	)
+	err := log.Each(ctx, func(v client.Version) bool {
+		printed, lines, gaps = a.printVersion(v, asJSON), lines+1, log.Unproven
+		return printed == nil && lines != limit
+	})
+	if err = cmp.Or(err, printed); err != nil {
+		return err
+	}
+	if gaps > 0 {
+		a.say("forkguard: only the servers say that nothing came and went in %d of the epochs between these; --exhaustive checks", gaps)
+	}
+	if log.Horizon > 0 {
+		a.say("forkguard: history before epoch %d has expired", log.Horizon)
+	}
+	if lines == 0 {
+		return &client.Error{Op: "log", Path: name, Kind: client.ErrNotExist}
+	}
+	return nil
+}
+
+func (a *app) printVersion(v client.Version, asJSON bool) error {
+	action := cmp.Or(v.Action, "earlier")
+	object := map[string]any{"epoch": v.Epoch, "time": v.Time, "writer": v.User, "device": v.Device, "action": action}
+	what := "gone"
+	if v.Info != nil {
+		object["size"], object["version"] = v.Info.Size, strconv.FormatUint(v.Info.Version, 10)
+		what = fmt.Sprintf("%-14s version %d", count(int(v.Info.Size), "byte"), v.Info.Version)
+	}
+	if asJSON {
+		return json.NewEncoder(a.stdout).Encode(object)
+	}
+	_, err := fmt.Fprintf(a.stdout, "%-8d %s  %-10s %-8s %s\n", v.Epoch, v.Time.Format(time.DateTime), printable(v.User), action, what)
+	return err
+}
+
+func newDiff(a *app) *cobra.Command {
+	var from, to string
+	cmd := &cobra.Command{
+		Use:   "diff --from EPOCH|SNAPSHOT [--to EPOCH|SNAPSHOT] [PATH]",
+		Short: "List what differs between two moments",
+		Long: `List what was added (+), removed (-) or changed (M) at or below PATH. A directory
+that was added or removed stands for all that is in it, and ? marks one that this
+device has no keys to. The cost follows what changed, not the size of the tree.`,
+		Example:           "  forkguard diff --from release-1.4\n  forkguard diff --from 1042 --to 2210 /src",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.piped = true
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				return a.diff(ctx, c, from, to, remote(append(args, "/")[0]))
+			})
+		},
+	}
+	cmd.Flags().StringVar(&from, "from", "", "the earlier `epoch or snapshot`")
+	cmd.Flags().StringVar(&to, "to", "", "the later `epoch or snapshot` (default: now)")
+	cmd.MarkFlagRequired("from")
+	return cmd
+}
+
+func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string) error {
+	before, err := view(ctx, c, from)
+	if err != nil {
+		return err
+	}
+	after, err := view(ctx, c, to)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(a.stdout)
+	err = before.Diff(ctx, after, name, func(d client.Difference) error {
+		a.dog.feed()
+		sign := "M"
+		switch {
+		case d.Unreadable:
+			sign = "?"
+		case d.Before == nil:
+			sign = "+"
+		case d.After == nil:
+			sign = "-"
+		}
+		if cmp.Or(d.After, d.Before).IsDir() {
+			d.Path += "/"
+		}
+		_, err := fmt.Fprintln(out, sign, printable(d.Path))
+		return err
+	})
+	return cmp.Or(err, out.Flush())
+}
+
+func newRestore(a *app) *cobra.Command {
+	var version uint64
+	cmd := &cobra.Command{
+		Use:   "restore --at EPOCH|SNAPSHOT | --version N PATH",
+		Short: "Bring back an earlier file or directory",
+		Long: `Make PATH what it was. In a directory, what has been added since is removed; see
+first what that is with diff. Nothing is uploaded. A restore is an update like any
+other: it shows in the log, and can itself be undone.`,
+		Example:           "  forkguard restore --at 1042 /docs/plan.txt\n  forkguard restore --at release-1.4 /src",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				if a.at == "" {
+					return a.restoreVersion(ctx, c, remote(args[0]), version)
+				}
+				then, err := view(ctx, c, a.at)
+				if err != nil {
+					return err
+				}
+				return then.Restore(ctx, remote(args[0]), func(int) { a.dog.feed() })
+			})
+		},
+	}
+	a.atFlag(cmd)
+	cmd.Flags().Uint64Var(&version, "version", 0, "this `version` of a file, for when one epoch holds several")
+	cmd.MarkFlagsOneRequired("at", "version")
+	cmd.MarkFlagsMutuallyExclusive("at", "version")
+	return cmd
+}
+
+func (a *app) restoreVersion(ctx context.Context, c *client.Client, name string, version uint64) error {
+	var found *client.Info
+	log := c.Log(name)
+	log.Progress = a.dog.feed
+	err := log.Each(ctx, func(v client.Version) bool {
+		if v.Info != nil && v.Info.Version == version && !v.Info.IsDir() {
+			found = v.Info
+		}
+		return found == nil
+	})
+	if err != nil || found == nil {
+		return cmp.Or(err, fmt.Errorf("the log of %s holds no file with version %d", name, version))
+	}
+	_, err = c.Apply(ctx, client.Recreate(name, *found))
+	return err
+}

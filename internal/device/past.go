@@ -1,0 +1,212 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// The sizes that these methods take must be covered by the accepted head.
+
+func (d *Device) head() format.Head {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.v.Head.Head()
+}
+
+// A Horizon is the oldest state that servers still have to keep, snapshots
+// aside. A replay of all that is left starts from it.
+type Horizon struct {
+	Before format.Frontier
+	Header format.Header
+	Policy *state.Policy
+	Marks  proof.Marks // none if it is the genesis
+}
+
+// Size returns that of the history at the horizon.
+func (h *Horizon) Size() uint64 { return h.Header.Number + 1 }
+
+// Horizon returns the servers' horizon, verified.
+func (d *Device) Horizon(ctx context.Context) (h *Horizon, err error) {
+	_, err = call(ctx, d, wire.CallStatus, nil, func(*wire.NodeStatus) error {
+		caller, err := d.dial(ctx, 0, callTimeout)
+		if err == nil {
+			h, err = d.horizonOf(ctx, caller)
+		}
+		return err
+	})
+	return h, err
+}
+
+// horizonOf asks one node. It moves the head first, which may itself be older.
+func (d *Device) horizonOf(ctx context.Context, node *wire.Caller) (*Horizon, error) {
+	if _, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); err != nil {
+		return nil, err
+	}
+	head, e := d.head(), new(proof.Expiry)
+	limit, cancel := context.WithTimeout(ctx, maxStretch*callTimeout)
+	defer cancel()
+	if err := node.Call(limit, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, e); err != nil {
+		return nil, err
+	}
+	policy, err := d.policyWith(ctx, e.Header.Policy)
+	if err != nil {
+		return nil, err
+	}
+	return &Horizon{e.Before, e.Header, policy, e.Marks}, verify.Expiry(e, head, policy, time.Now())
+}
+
+// expired has a node prove its claim that one of some states has expired. If it
+// does, the error is ErrExpired.
+func (d *Device) expired(ctx context.Context, node *wire.Caller, sizes ...uint64) error {
+	h, err := d.horizonOf(ctx, node)
+	if err != nil {
+		return err
+	}
+	for _, size := range sizes {
+		if err = verify.Gone(size, h.Size(), d.Known()); err == nil {
+			return fmt.Errorf("%w: history is kept from epoch %d on, and this is epoch %d", ErrExpired, h.Size(), size)
+		}
+	}
+	return err
+}
+
+// startsAt checks a node's claim that it need keep nothing before a size.
+func (d *Device) startsAt(ctx context.Context, size uint64) error {
+	if size == 1 {
+		return nil
+	}
+	h, err := d.Horizon(ctx)
+	if err != nil {
+		return err
+	}
+	return verify.Covers(size, h.Size())
+}
+
+func (d *Device) policiesOf(ctx context.Context, a, b *proof.Archived) (policies [2]*state.Policy, err error) {
+	if policies[0], err = d.policyWith(ctx, a.Header.Policy); err == nil {
+		policies[1], err = d.policyWith(ctx, b.Header.Policy)
+	}
+	return policies, err
+}
+
+// A Step is one step back through the history of a path.
+type Step struct {
+	verify.Traced
+	Policy *state.Policy // covers all that the step shows
+	Last   bool          // nothing older is kept
+	// Unproven counts the epochs in which the path was empty on the servers'
+	// word alone. A file may have come and gone in them.
+	Unproven uint64
+}
+
+// A Scan says how to make sure that a path stayed empty.
+type Scan struct {
+	Epochs   uint64 // the longest stretch to read
+	Progress func() // may be nil
+}
+
+func (s Scan) advance() {
+	if s.Progress != nil {
+		s.Progress()
+	}
+}
+
+// Trace finds what last changed a path as of a size.
+func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Scan) (*Step, error) {
+	head := d.head()
+	var step *Step
+	_, err := call(ctx, d, wire.CallTrace, &wire.Trace{At: at, Head: head.Size, Path: path}, func(t *proof.Trace) error {
+		policies, err := d.policiesOf(ctx, &t.Then, &t.Now)
+		if err != nil {
+			return err
+		}
+		traced, err := verify.Trace(t, head, at, policies, path)
+		if err != nil {
+			return err
+		}
+		if step = (&Step{Traced: *traced, Policy: policies[1], Last: t.Epoch == nil}); step.Last {
+			err = d.startsAt(ctx, step.Size)
+		}
+		switch {
+		case err != nil || !step.Empty:
+		case at-step.Quiet > scan.Epochs:
+			step.Unproven = at - step.Quiet
+		default:
+			err = d.Records(ctx, step.Quiet, at, func(e *proof.Record) error {
+				scan.advance()
+				return verify.StaysEmpty(e, path)
+			})
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if scan.advance(); len(step.Revisions) > 0 {
+		err = d.chained(ctx, step.Policy, path, step.Size, step.Quiet)
+	}
+	return step, err
+}
+
+// chained holds states of a protected directory against its chain, so that they
+// do not rest on vouches. Any other path passes.
+func (d *Device) chained(ctx context.Context, p *state.Policy, path format.Path, sizes ...uint64) (err error) {
+	for i := 0; i < len(sizes) && err == nil && p.Rule(path).Chain > 0; i++ {
+		_, err = d.archived(ctx, Read{At: sizes[i], Queries: []format.Query{{Ask: format.Stat, Path: path}}})
+	}
+	return err
+}
+
+// Records visits the epochs between two sizes that have not expired, newest
+// first, until visit fails.
+func (d *Device) Records(ctx context.Context, from, to uint64, visit func(*proof.Record) error) error {
+	for head := d.head(); from < to; {
+		r, err := call(ctx, d, wire.CallRecords, &wire.Records{Range: wire.Range{From: from, To: to}, Head: head.Size}, func(r *proof.Records) error {
+			err := verify.Records(r, head, from, to)
+			if err == nil && len(r.Epochs) == 0 {
+				err = d.startsAt(ctx, to)
+			}
+			return err
+		})
+		if err != nil || len(r.Epochs) == 0 {
+			return err
+		}
+		for i := len(r.Epochs) - 1; i >= 0; i-- {
+			if err := visit(&r.Epochs[i]); err != nil {
+				return err
+			}
+		}
+		to = r.Before.Size
+	}
+	return nil
+}
+
+// A Comparison is a page of a directory's differences between two states.
+type Comparison struct {
+	Policies [2]*state.Policy
+	Page     []state.Difference
+	More     bool
+}
+
+// Differences returns those in a directory that come after a tag.
+func (d *Device) Differences(ctx context.Context, at [2]uint64, dir format.Path, after *format.Tag) (*Comparison, error) {
+	head, out := d.head(), new(Comparison)
+	_, err := call(ctx, d, wire.CallCompare, &wire.Compare{At: at, Head: head.Size, Dir: dir, After: after}, func(c *proof.Comparison) (err error) {
+		if out.Policies, err = d.policiesOf(ctx, &c[0], &c[1]); err == nil {
+			out.Page, out.More, err = verify.Compare(c, head, at, out.Policies, dir, after)
+		}
+		return err
+	})
+	if err == nil && after == nil {
+		err = errors.Join(d.chained(ctx, out.Policies[0], dir, at[0]), d.chained(ctx, out.Policies[1], dir, at[1]))
+	}
+	return out, err
+}

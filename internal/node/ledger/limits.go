@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"errors"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/proof"
+)
+
+// Limits say what may be thrown away. They go through the log, so all nodes
+// agree on them at each entry. They only rise, and are no part of the history.
+type Limits struct {
+	// The states before size Horizon have expired, as Marks prove.
+	Horizon uint64
+	Marks   proof.Marks
+	// An update is void if its blocks were checked before the history had size
+	// Fence. They may have been swept since.
+	Fence uint64
+}
+
+func (m *Limits) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Horizon)
+	m.Marks.Code(c)
+	codec.Uint(c, &m.Fence)
+}
+
+// Limits returns those in force at the tip.
+func (l *Ledger) Limits() Limits {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.limits
+}
+
+// Horizon returns the size of the history at the oldest state that is served,
+// snapshots aside.
+func (l *Ledger) Horizon() uint64 { return max(l.Limits().Horizon, 1) }
+
+// ErrExpired means that a state is before the horizon, and no snapshot.
+var ErrExpired = errors.New("that state has expired")
+
+func (l *Ledger) retained(size uint64) error {
+	if size < l.Horizon() && !l.Tip().State.Policy.Keeps(size) {
+		return ErrExpired
+	}
+	return nil
+}
+
+// Expiry proves the horizon to a client whose head has a size.
+func (l *Ledger) Expiry(head uint64) (*proof.Expiry, error) {
+	limits := l.Limits()
+	if limits.Horizon > head {
+		return nil, errors.New("the head is older than the horizon")
+	}
+	past, err := l.Past(max(limits.Horizon, 1)-1, head)
+	return &proof.Expiry{Past: past, Marks: limits.Marks}, err
+}

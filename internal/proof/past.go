@@ -1,0 +1,83 @@
+package proof
+
+import (
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A Trace leads from a state back to the last epoch that changed a path.
+type Trace struct {
+	Now  Archived // shows the path at the size that was asked about
+	Then Archived // shows it before that epoch, with all that the epoch touches
+	// Epoch is nil if nothing changed since Then, and nothing older is kept.
+	Epoch   *Past
+	Counted []format.Counted
+}
+
+func (t *Trace) Code(c *codec.Coder) {
+	t.Now.Code(c)
+	t.Then.Code(c)
+	codec.Option(c, &t.Epoch)
+	codec.List(c, &t.Counted, MaxCounted)
+}
+
+// A Comparison shows where one directory differs between two states.
+type Comparison [2]Archived
+
+func (p *Comparison) Code(c *codec.Coder) {
+	p[0].Code(c)
+	p[1].Code(c)
+}
+
+// A Record is an epoch without the means to replay it.
+type Record struct {
+	Header  format.Header
+	Counted []format.Counted
+}
+
+func (r *Record) Code(c *codec.Coder) {
+	r.Header.Code(c)
+	codec.List(c, &r.Counted, MaxCounted)
+}
+
+// Records are consecutive ones, with their place in a history.
+type Records struct {
+	Before format.Frontier
+	Epochs []Record
+	After  []format.Hash
+}
+
+func (r *Records) Code(c *codec.Coder) {
+	r.Before.Code(c)
+	codec.List(c, &r.Epochs, MaxEpochs)
+	format.CodeSpan(c, &r.After)
+}
+
+// A Mark is a seal or an update, shown for its time and its view: by then, its
+// device had accepted some head. Ahead leads from that head to the view.
+type Mark struct {
+	Structure format.Structure
+	Ahead     []format.Hash
+}
+
+func (m *Mark) Code(c *codec.Coder) {
+	m.Structure.Code(c)
+	format.CodeSpan(c, &m.Ahead)
+}
+
+// Marks are those of one head.
+type Marks []Mark
+
+func (m *Marks) Code(c *codec.Coder) { codec.List(c, (*[]Mark)(m), 64) }
+
+// An Expiry shows the horizon: the oldest state that servers still have to
+// keep, snapshots aside. If that is the genesis, there are no marks.
+type Expiry struct {
+	Past
+	Marks Marks
+}
+
+func (e *Expiry) Code(c *codec.Coder) {
+	e.Past.Code(c)
+	e.Marks.Code(c)
+}

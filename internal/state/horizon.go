@@ -1,0 +1,41 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// Retention returns how long servers must keep old states, or 0 for ever.
+func (p *Policy) Retention() time.Duration { return time.Duration(p.Settings.Retention) * time.Second }
+
+// Keeps reports whether the state at a size of the history is a snapshot.
+func (p *Policy) Keeps(size uint64) bool {
+	return slices.ContainsFunc(p.Snapshots, func(s format.Snapshot) bool { return s.Size == size })
+}
+
+// Dates reports whether a structure is its device's word that its view was
+// there a whole retention period before now, and whether that word counts.
+func (p *Policy) Dates(s *format.Structure, now time.Time) bool {
+	signed, dated := s.Time()
+	d := p.Device(s.Device)
+	return dated && p.Retention() > 0 && signed <= now.Add(-p.Retention()).UnixNano() &&
+		d != nil && (p.Users[d.User].Admin || !p.Users[d.User].NoVouch)
+}
+
+// Expires reports whether marks, which the caller has found signed and with
+// views that cover some head, show that head to be older than the retention
+// period. That takes an administrator, who could shorten the period anyway, or
+// as many users as a vouched head does, but never one alone.
+func (p *Policy) Expires(marks []*format.Structure, now time.Time) bool {
+	users, admin := map[format.UserID]bool{}, false
+	for _, s := range marks {
+		if !p.Dates(s, now) {
+			return false
+		}
+		user := p.Devices[s.Device].User
+		users[user], admin = true, admin || p.Users[user].Admin
+	}
+	return admin || len(users) >= max(int(p.Settings.Vouchers), 2)
+}

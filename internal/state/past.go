@@ -1,0 +1,127 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A Trail is what lies along a path. Every change that puts an entry somewhere
+// gives it a version that is never used again. So if two states show the same
+// trail to an entry, every state between them does.
+type Trail struct {
+	Above []format.Stamp // the version of each ancestor that was reached
+	Child *Child         // nil if nothing is at the path
+}
+
+func childOf(w *tree.Walk, leaf *tree.Node) *Child {
+	if leaf == nil {
+		return nil
+	}
+	return &Child{leaf.Tag(), decodeEntry(w.Value(leaf)), leaf.Children().HashSoFar()}
+}
+
+// Trail follows a path that is not empty.
+func (s *State) Trail(w *tree.Walk, path format.Path) (t Trail) {
+	dir := s.Files
+	parent, tag := split(path)
+	for _, step := range parent {
+		leaf := w.Get(dir, step)
+		if leaf == nil || !leaf.IsDir() {
+			return t
+		}
+		t.Above, dir = append(t.Above, decodeEntry(w.Value(leaf)).Version), leaf.Children()
+	}
+	t.Child = childOf(w, w.Get(dir, tag))
+	return t
+}
+
+// Version returns that of the entry, or 0 if there is none.
+func (t Trail) Version() format.Stamp {
+	if t.Child == nil {
+		return 0
+	}
+	return t.Child.Entry.Version
+}
+
+// Equal reports whether two trails pass through the same versions.
+func (t Trail) Equal(u Trail) bool {
+	return t.Version() == u.Version() && slices.Equal(t.Above, u.Above)
+}
+
+// A Revision is a change that put something else at a path, or nothing.
+type Revision struct {
+	By     *format.Structure
+	Change int
+	Child  *Child
+}
+
+// Fills reports whether a change that succeeded can have put something at a
+// path where there was nothing.
+func Fills(c *format.Change, path format.Path) bool {
+	if c.Action.Moves() {
+		return path.Within(c.To) && !slices.Equal(c.Path, c.To)
+	}
+	return c.Action.Creates() && slices.Equal(c.Path, path)
+}
+
+var errRetrace = errors.New("an epoch's updates do not lead to its tree")
+
+// Retrace makes the next epoch's changes once more, one by one, and returns the
+// revisions of a path in order. The epoch is taken as true, with its results.
+func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Counted, path format.Path) (revisions []Revision, last Trail, err error) {
+	now := State{Files: s.Files, Policy: s.Policy}
+	last = now.Trail(w, path)
+	for i := range counted {
+		by := &counted[i].Structure
+		if counted[i].Result.Status != format.OK {
+			continue
+		}
+		if by.Op == format.OpAmend {
+			if now.Policy, err = now.Policy.Amend(*by.Amendment); err != nil {
+				return nil, last, err
+			}
+		}
+		ed := &editor{walk: w, policy: now.Policy, root: now.Files, time: by.Update.Time}
+		for j := range by.Update.Changes {
+			c := &by.Update.Changes[j]
+			ed.stamp = format.NewStamp(by.Device, by.Counter, j)
+			if ed.change(c) != format.OK {
+				return nil, last, errRetrace
+			}
+			if now.Files = ed.root; path.Within(c.Path) || Fills(c, path) {
+				before := last.Version()
+				if last = now.Trail(w, path); last.Version() != before {
+					revisions = append(revisions, Revision{by, j, last.Child})
+				}
+			}
+		}
+	}
+	if now.Files.HashSoFar() != next.Files {
+		return nil, last, errRetrace
+	}
+	return revisions, last, nil
+}
+
+// A Difference is what two states hold under one name. Either side may be nil.
+type Difference [2]*Child
+
+const maxDifferences = 512
+
+// Compare returns a page of the differences between a directory's entries in
+// two states, in the order of their tags. A missing directory counts as empty.
+func Compare(walks [2]*tree.Walk, states [2]*State, dir format.Path, after *format.Tag) (page []Difference, more bool) {
+	var tries [2]*tree.Node
+	for i, s := range states {
+		tries[i], _ = descend(walks[i], s.Files, dir, nil)
+	}
+	tree.Compare(walks, tries, after, func(a, b *tree.Node) bool {
+		if more = len(page) == maxDifferences; !more {
+			page = append(page, Difference{childOf(walks[0], a), childOf(walks[1], b)})
+		}
+		return !more
+	})
+	return page, more
+}
