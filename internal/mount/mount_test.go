@@ -140,7 +140,7 @@ func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options)
 	dir, o.AllowOther = publicDir(t), os.Geteuid() == 0
 	text, errText := json.Marshal(job{c.Home(user), dir, o})
 	cmd := exec.Command(os.Args[0])
-	cmd.Env, cmd.Stderr = append(os.Environ(), "FORKGUARD_MOUNT_JOB="+string(text)), t.Output()
+	cmd.Env, cmd.Stderr = append(os.Environ(), "GORACE=atexit_sleep_ms=0", "FORKGUARD_MOUNT_JOB="+string(text)), t.Output()
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()
 	check(t, errors.Join(errText, errIn, errOut, cmd.Start()))
@@ -216,10 +216,11 @@ func fsync(path string) error {
 
 // TestPOSIX runs go-fuse's conformance suite.
 func TestPOSIX(t *testing.T) {
-	cluster := startCluster(t)
+	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			root := mountAs(t, cluster, "alice", options)
+			t.Parallel()
+			root := mountAs(t, startCluster(t), "alice", options)
 			for name, test := range posixtest.All {
 				switch name {
 				case "Link", "LinkUnlinkRename": // no hard links

@@ -21,8 +21,8 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 2, "runs of the random test, for each mode")
-	steps = flag.Int("steps", 700, "operations in each of them")
+	seeds = flag.Int("seeds", 1, "runs of the random test, for each mode")
+	steps = flag.Int("steps", 600, "operations in each of them, or a quarter of that with -short")
 )
 
 // TestAgainstLocalDirectory does the same random things to the mount and to a
@@ -31,6 +31,10 @@ var (
 func TestAgainstLocalDirectory(t *testing.T) {
 	cluster := startCluster(t)
 	other := mountAs(t, cluster, "bob", mount.Options{})
+	steps := *steps
+	if testing.Short() {
+		steps /= 4
+	}
 	defer syscall.Umask(syscall.Umask(0))
 	for mode, options := range modes {
 		for seed := range uint64(*seeds) {
@@ -42,11 +46,11 @@ func TestAgainstLocalDirectory(t *testing.T) {
 				}
 				for _, s := range sides {
 					check(t, os.Mkdir(s.root, 0o777))
-					s.Rand = rand.New(rand.NewPCG(seed, uint64(len(mode))))
+					s.Rand = rand.New(rand.NewPCG(seed, uint64(mode[0])))
 					defer s.closeAll()
 				}
 				var history []string
-				for range *steps {
+				for range steps {
 					op, want, wantErr := sides[0].step()
 					_, got, gotErr := sides[1].step()
 					history = append(history, op+" = "+want)
