@@ -101,6 +101,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	c.keys = newKeyring(dir, c.device, key)
 	c.bulk = bulk.NewClient(endpoint, c.nodes)
 	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
+		c.device.CountBadAnswer()
 		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)
 	}
 	memory := cmp.Or(o.MemoryBytes, 32<<20)

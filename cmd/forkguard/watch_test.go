@@ -135,3 +135,21 @@ func TestMetricsAndHealth(t *testing.T) {
 		t.Errorf("a client with no servers says %d", code)
 	}
 }
+
+func TestCommandsBesideAMount(t *testing.T) {
+	s := newShell(t)
+	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
+		t.Skip("COMMANDS BESIDE A MOUNT ARE NOT TESTED: that takes root and /dev/fuse")
+	}
+	s.ok("forkguard dev up c --nodes 1; mkdir mnt")
+	mount := s.background("exec forkguard --home c/users/alice mount mnt")
+	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "mnt"), syscall.MNT_DETACH) })
+	s.ok("until mountpoint -q mnt; do sleep 0.05; done")
+	s.prints("echo 1 >mnt/a; alice cat /a; echo 2 | alice put - /b; cat mnt/b; alice note | bob compare -", "1\n2\nconsistent\n")
+	s.prints("alice put mnt/a /d/c; alice get -r /d mnt/e; bob cat /e/c", "1\n")
+	s.ok("umount mnt")
+	if err := mount.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	s.prints("alice ls /", "a\nb\nd\ne\n")
+}

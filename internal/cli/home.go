@@ -165,7 +165,7 @@ func (a *app) keepAsking(ask func() *share.Visit, stop <-chan struct{}) *share.V
 		case <-stop:
 			return nil
 		case <-notice:
-			if a.columns > 0 && !a.prompting.Load() {
+			if !a.prompting.Load() {
 				a.say("forkguard: waiting for another process that is using %s", a.home)
 			}
 		case <-time.After(askEvery):

@@ -53,6 +53,7 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
 	cmd.Flags().BoolVar(&o.Writeback, "writeback", false, "save in the background, in order; fsync waits for it")
 	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let this machine's other users in, as far as modes allow")
+	a.monitorFlag(cmd)
 	return cmd
 }
 

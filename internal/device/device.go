@@ -322,5 +322,12 @@ func (d *Device) Status() Status {
 	return s
 }
 
+// CountBadAnswer adds a block that failed its check to Status.BadAnswers.
+func (d *Device) CountBadAnswer() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.badAnswers++
+}
+
 // SaveBytes returns the bytes of updates and of their share of replies, so far.
 func (d *Device) SaveBytes() int64 { return d.saveBytes.Load() }

@@ -91,6 +91,7 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 		if reading.Block != nil && format.BlockHash(reading.Block) != reading.Found[0].Entry.Content.Root {
 			d.config.Logger.Warn("a node sent a block that does not match its hash")
 			reading.Block = nil
+			d.CountBadAnswer()
 		}
 		return reading, d.finish(ctx)
 	}
@@ -98,6 +99,9 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 
 // ask sends one read and waits for its answer.
 func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
+	if err := d.settleInherited(ctx); err != nil {
+		return nil, err
+	}
 	if err := d.readSlots.take(ctx); err != nil {
 		return nil, err
 	}
@@ -133,6 +137,18 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 		call.fail(noAnswer(ctx, d.suspicion))
 	}
 	return call, call.err
+}
+
+// settleInherited waits for what an earlier run left in the journal. A user who
+// was told that an update may still apply looks next, and must see how it ended.
+func (d *Device) settleInherited(ctx context.Context) error {
+	settled := func() bool { return len(d.inFlight) == 0 || !d.inFlight[0].signed.IsZero() }
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fatal == nil && !settled() {
+		d.expect(time.Now())
+	}
+	return d.await(ctx, settled)
 }
 
 // resendReads sends a new node the reads that the last one left unanswered.
