@@ -42,6 +42,7 @@ const (
 	MaxNodes     = 1024
 	MaxDevices   = 1 << 20
 	MaxProtected = 128
+	MaxVouchers  = 64
 	maxLabel     = 255
 	maxSealedKey = 256
 )

@@ -131,8 +131,8 @@ func (p *Policy) check() error {
 	switch {
 	case p.Settings.Apply != format.ApplyVersion:
 		return fmt.Errorf("the policy asks for version %d of apply, and this program has version %d", p.Settings.Apply, format.ApplyVersion)
-	case p.Settings.Vouchers == 0:
-		return errors.New("at least one voucher is needed")
+	case p.Settings.Vouchers == 0 || p.Settings.Vouchers > format.MaxVouchers:
+		return fmt.Errorf("from 1 to %d users must vouch", format.MaxVouchers)
 	case !slices.ContainsFunc(p.Devices, isAdmin):
 		return errors.New("the last administrator cannot be removed")
 	case !slices.ContainsFunc(p.Nodes, isActive):

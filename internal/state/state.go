@@ -109,6 +109,9 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 		result.Status, record.Void = format.Void, s.Counter
 	case s.Op == format.OpUpdate:
 		result = e.update(s)
+	case s.Amendment.Admin != s.Device:
+		// Or anyone could bring back an amendment that its author was told had failed.
+		result.Status = format.Denied
 	default:
 		result.Status = e.amend(s.Amendment)
 	}
