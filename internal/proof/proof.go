@@ -15,6 +15,9 @@ const (
 	MaxAnswers = 1024
 	MaxCounted = 4096
 	maxWitness = 32 << 20
+	// A change can take 3 bytes in a message and over 200 in memory, so their
+	// number in all of a message's epochs has a limit of its own.
+	maxChanges = 16 * format.MaxChanges
 )
 
 // A Reply moves a client's head forward and answers operations at the new head.
@@ -48,12 +51,12 @@ type Reply struct {
 func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, &r.Amendments, format.MaxDevices)
 	codec.List(c, &r.Steps, MaxAnswers+1)
-	codec.List(c, &r.Vouches, 64)
+	codec.List(c, &r.Vouches, format.MaxVouchers)
 	c.Bytes((*[]byte)(&r.Vector), format.MaxDelta)
 	if len(r.Vector) > 0 {
 		c.Bool(&r.Whole)
 	}
-	codec.List(c, &r.Epochs, MaxEpochs)
+	CodeEpochs(c, &r.Epochs)
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		codec.Uint(c, &r.Node)
 		r.Signature.Code(c)
@@ -104,9 +107,22 @@ type Epoch struct {
 	Witness // of the state before
 }
 
-func (e *Epoch) Code(c *codec.Coder) {
+func (e *Epoch) Code(c *codec.Coder) { e.code(c, new(int)) }
+
+// CodeEpochs codes consecutive epochs.
+func CodeEpochs(c *codec.Coder, epochs *[]Epoch) {
+	changes := 0
+	codec.Each(c, epochs, MaxEpochs, func(c *codec.Coder, e *Epoch) { e.code(c, &changes) })
+}
+
+func (e *Epoch) code(c *codec.Coder, changes *int) {
 	e.Header.Code(c)
-	codec.List(c, &e.Counted, MaxCounted)
+	codec.Each(c, &e.Counted, MaxCounted, func(c *codec.Coder, n *format.Counted) {
+		n.Code(c)
+		if *changes += len(n.Structure.Update.Changes); *changes > maxChanges {
+			c.Fail("too many changes")
+		}
+	})
 	codec.List(c, &e.Views, 128*MaxCounted)
 	e.Witness.Code(c)
 }

@@ -90,4 +90,4 @@ type (
 
 func (a *Amendments) Code(c *codec.Coder) { codec.List(c, (*[]format.Amendment)(a), format.MaxDevices) }
 func (g *Grants) Code(c *codec.Coder)     { codec.List(c, (*[]format.Grant)(g), format.MaxDevices) }
-func (e *Epochs) Code(c *codec.Coder)     { codec.List(c, (*[]proof.Epoch)(e), proof.MaxEpochs) }
+func (e *Epochs) Code(c *codec.Coder)     { proof.CodeEpochs(c, (*[]proof.Epoch)(e)) }
