@@ -52,7 +52,7 @@ func (k *check) followChains(queries []format.Query, found []state.Found) (again
 		if rule.Chain == 0 {
 			continue
 		}
-		if !signedRoot(k.Policy, rule, &found[i]) {
+		if !signedRoot(k.Policy, rule, k.Size(), &found[i]) {
 			return false, k.falseState("a protected directory holds what none of its writers signed")
 		}
 		reached, err := k.followChain(rule, &found[i])
@@ -65,8 +65,10 @@ func (k *check) followChains(queries []format.Query, found []state.Found) (again
 }
 
 // signedRoot reports whether the protected directory that a query passed
-// through is the one in its last link, and a writer signed that link.
-func signedRoot(p *state.Policy, rule *format.Rule, f *state.Found) bool {
+// through is the one in its last link, and a writer signed that link. The
+// link must be older than the state of this size: a later date would leave the
+// servers free to hide it from others until then.
+func signedRoot(p *state.Policy, rule *format.Rule, size uint64, f *state.Found) bool {
 	var shown, signed format.Hash
 	switch depth := len(rule.Path); {
 	case len(f.Above) > depth:
@@ -77,7 +79,9 @@ func signedRoot(p *state.Policy, rule *format.Rule, f *state.Found) bool {
 		return false
 	}
 	if f.Tip != nil {
-		signed = f.Tip.Root
+		if signed = f.Tip.Root; f.Tip.Epoch >= size {
+			return false
+		}
 	}
 	return shown == signed && p.Backs(rule, f.Tip)
 }
@@ -93,6 +97,9 @@ func tipOf(f *state.Found) (length uint32, h format.Hash) {
 // that reached the tip.
 func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 	length, tip := tipOf(f)
+	if length < k.Standing.Vector.At(rule.Slot()) {
+		return false, k.falseState("a protected directory lacks updates that the vector counts")
+	}
 	k.Chains = slices.Clone(k.Chains)
 	i := k.chain(rule.ID)
 	if i < 0 {
@@ -109,6 +116,9 @@ func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 		if l.Epoch < known.Shown {
 			return false, k.falseState("an update to a protected directory was hidden, and is now shown")
 		}
+		if l.Epoch >= k.Size() {
+			return false, k.falseState("an update to a protected directory is dated in the future")
+		}
 		known.Length, known.Tip = l.Length, l.Hash()
 	}
 	if length > known.Length {
@@ -121,6 +131,12 @@ func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 	return true, nil
 }
 
+// countsChains reports whether a vector counts every link that the client has
+// been shown. That is how a note passes them on to colleagues.
+func (k *check) countsChains(v format.Vector) bool {
+	return !slices.ContainsFunc(k.Chains, func(n Chain) bool { return v.At(k.Policy.Rules[n.Rule].Slot()) < n.Length })
+}
+
 // OnChain checks what was found in a protected directory at an earlier size of
 // the history, under the policy of that time. links answers a later fresh read
 // of the directory's links from one before then.Tip, and so ends on the chain
@@ -128,7 +144,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 func (c *Client) OnChain(p *state.Policy, rule *format.Rule, size uint64, then, links *state.Found) error {
 	length, h := tipOf(then)
 	_, tip := tipOf(links)
-	ok := signedRoot(p, rule, then)
+	ok := signedRoot(p, rule, size, then)
 	for _, l := range links.Links {
 		if l.Length > length {
 			ok = ok && l.Prev == h && l.Epoch >= size

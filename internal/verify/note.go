@@ -46,7 +46,10 @@ func (c *Client) Note(fs format.Hash) *Note {
 	if c.Head.Header.Number > 0 {
 		n.Head = c.Head
 	}
-	if c.Standing.Header.Number > 0 {
+	switch {
+	case c.Standing.Generation != c.Head.Generation:
+		n.Sealed = false // vectors of different generations say nothing of each other
+	case c.Standing.Header.Number > 0:
 		n.Standing = c.Standing
 	}
 	n.Signature = c.Key.Sign(n.claim())
@@ -90,7 +93,7 @@ func (n *Note) check(fs format.Hash, nodes []format.Node) error {
 		}
 	}
 	s := &n.Standing
-	if s.Size() > n.Head.Header.Number+1 || s.Size() > 1 && s.Vector.Hash() != s.Header.Vector {
+	if s.Size() > n.Head.Header.Number+1 || s.Size() > 1 && (s.Generation != n.Head.Generation || s.Vector.Hash() != s.Header.Vector) {
 		return fmt.Errorf("%w: its vector does not belong to its head", ErrBadNote)
 	}
 	return nil

@@ -80,9 +80,6 @@ func (k *check) advance() error {
 		if vectorHash = vector.Hash(); vectorHash != k.Head.Header.Vector {
 			return badProof("the vector does not match the head")
 		}
-		if r.Whole && !vector.Covers(old.Vector) {
-			return k.falseState("a device's counter has gone back")
-		}
 	}
 	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector}
 	for i := range r.Epochs {
@@ -107,9 +104,16 @@ func (k *check) advance() error {
 			return badProof("no node signed the head")
 		}
 	}
-	if vectorHash == k.Head.Header.Vector {
-		k.Standing = Standing{k.Head, vector}
+	if vectorHash != k.Head.Header.Vector {
+		return nil
 	}
+	if r.Whole && !vector.Covers(old.Vector) {
+		return k.falseState("a device's counter has gone back")
+	}
+	if !k.countsChains(vector) {
+		return k.falseState("the vector leaves out an update to a protected directory")
+	}
+	k.Standing = Standing{k.Head, vector}
 	return nil
 }
 
