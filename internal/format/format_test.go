@@ -1,0 +1,63 @@
+package format
+
+import (
+	"reflect"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/codec"
+)
+
+func TestValuesOutOfRangeDoNotDecode(t *testing.T) {
+	for name, v := range map[string]codec.Value{
+		"action":     &Change{Action: actions},
+		"condition":  &Change{If: conditions},
+		"ask":        &Query{Ask: asks},
+		"page":       &Query{Ask: List, Limit: MaxPage + 1},
+		"op":         &Structure{Op: ops},
+		"header":     &Header{Number: MaxHistory},
+		"head":       &Head{Size: MaxHistory + 1},
+		"vouch":      &Vouch{Size: MaxHistory + 1},
+		"frontier":   &Frontier{Size: 2 * MaxHistory, Peaks: []Hash{{}}},
+		"peaks":      &Frontier{Size: 3, Peaks: []Hash{{}}},
+		"checkpoint": &Checkpoint{Header: Header{Number: 1}},
+		"sides":      &Inclusion{Sides: 2, Siblings: []Hash{{}}},
+	} {
+		if codec.Decode(codec.Encode(v), reflect.New(reflect.TypeOf(v).Elem()).Interface().(codec.Value)) == nil {
+			t.Errorf("%s: %+v decodes", name, v)
+		}
+	}
+}
+
+func TestSignatureCoversTheWholeClaim(t *testing.T) {
+	key, claim := NewPrivateKey([32]byte{1}), Claim{DomainHead, Hash{1}, Hash{2}}
+	sig := key.Sign(claim)
+	for _, c := range []Claim{claim, {DomainVouch, Hash{1}, Hash{2}}, {DomainHead, Hash{3}, Hash{2}}, {DomainHead, Hash{1}, Hash{3}}} {
+		var b Batch
+		b.Add(key.Public(), claim, sig)
+		b.Add(key.Public(), c, sig)
+		if want := c == claim; key.Public().Signed(c, sig) != want || b.Valid() != want {
+			t.Errorf("%v: want %v", c, want)
+		}
+	}
+}
+
+// A key of small order is where implementations differ. Here a crafted
+// signature must get one verdict, alone or in a batch.
+func TestSingleAndBatchChecksAgree(t *testing.T) {
+	for i := range byte(32) {
+		key, claim, sig := PublicKey{}, Claim{Digest: Hash{i}}, Signature{1}
+		var b Batch
+		if b.Add(key, claim, sig); !key.Signed(claim, sig) || !b.Valid() {
+			t.Fatal("ZIP 215 accepts this signature")
+		}
+	}
+}
+
+func TestSumDoesNotDependOnItsBuffer(t *testing.T) {
+	for _, n := range []int{0, 510, 511, 512, 513} {
+		data := make([]byte, n)
+		if Sum(DomainBlock, data) != SumOf(DomainBlock, codec.Func(func(c *codec.Coder) { c.Fixed(data) })) {
+			t.Errorf("%d bytes", n)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package tree
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+func witnessOf(n *Node) []byte {
+	var w Walk
+	var open func(n *Node, depth int)
+	open = func(n *Node, depth int) {
+		if n = w.open(n, depth); n.isLeaf() {
+			w.Value(n)
+			open(n.child[0], 0)
+		} else if n != nil {
+			open(n.child[0], depth+1)
+			open(n.child[1], depth+1)
+		}
+	}
+	n.HashSoFar()
+	w.Record()
+	open(n, 0)
+	return w.Witness(n)
+}
+
+func leavesOf(tags ...format.Tag) (leaves []*Node) {
+	for _, tag := range tags {
+		leaves = append(leaves, Leaf(tag, nil))
+	}
+	return leaves
+}
+
+func packOf(count int, leaves []*Node, extra ...byte) []byte {
+	var data []byte
+	for _, leaf := range leaves {
+		data = leaf.appendLeaves(data)
+	}
+	return appendValue([]byte{byte(kindPack), byte(count)}, append(data, extra...))
+}
+
+// Each witness comes with the root that a parser without the check would find.
+func TestMalformedWitnesses(t *testing.T) {
+	two := leavesOf(format.Tag{0x00}, format.Tag{0x80})
+	pair, leaf := Build(two), witnessOf(two[0])
+	var many []*Node
+	for i := range byte(heavy) {
+		many = append(many, Leaf(format.Tag{i}, nil))
+	}
+	deep, nested, bushy := two[0], two[0], two[0]
+	for range tagBits + 1 {
+		deep = branch([2]*Node{deep})
+	}
+	for range format.MaxDepth + 2 {
+		nested = Dir(format.Tag{}, nil, nested)
+	}
+	far := leavesOf(format.Tag{}, format.Tag{15: 1})
+	dense := packOf(2, far)
+	bushy = Dir(format.Tag{}, nil, Build(far))
+	dense = append(append([]byte{byte(kindLeaf | flagDir)}, make([]byte, 17)...), dense...)
+	for range 14 {
+		bushy.HashSoFar()
+		bushy, dense = branch([2]*Node{bushy, bushy}), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
+	}
+	for name, c := range map[string]struct {
+		witness []byte
+		root    *Node
+	}{
+		"another trie":         {leaf, two[1]},
+		"a trailing byte":      {append(slices.Clone(leaf), 0), two[0]},
+		"no value":             {leaf[:len(leaf)-1], two[0]},
+		"a value cut short":    {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
+		"a child left out":     {append([]byte{byte(kindBranch)}, leaf...), branch([2]*Node{two[0]})},
+		"a stub of zeros":      {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
+		"an unknown kind":      {append([]byte{12}, leaf[1:]...), two[0]},
+		"too deep":             {witnessOf(deep), deep},
+		"too nested":           {witnessOf(nested), nested},
+		"too many nodes":       {dense, bushy},
+		"a pack of one":        {packOf(1, two[:1]), two[0]},
+		"a pack too large":     {packOf(heavy, many), Build(many)},
+		"a pack with more":     {packOf(2, two, 0), pair},
+		"a pack with less":     {packOf(3, two), pair},
+		"a pack cut short":     {packOf(2, two[:1], two[1].tag[:]...), pair},
+		"a pack with twins":    {packOf(2, []*Node{two[0], two[0]}), pair},
+		"a pack parted higher": {slices.Concat([]byte{byte(kindBranch)}, packOf(2, two), []byte{0}), pair},
+	} {
+		if _, err := NewParser().Parse(c.witness, c.root.HashSoFar()); err == nil {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+	if _, err := NewParser().Parse(packOf(2, two), pair.HashSoFar()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLargeWitness(t *testing.T) {
+	var leaves []*Node
+	for i := range 2000 {
+		leaves = append(leaves, Leaf(format.Tag{byte(i >> 8), byte(i)}, nil))
+	}
+	n := Build(leaves)
+	if _, err := NewParser().Parse(witnessOf(n), n.Hash()); err != nil {
+		t.Error(err)
+	}
+}
+
+// Users who collude can vouch for a trie that no edit would have made.
+func TestLeafOutOfPlaceDoesNotPanic(t *testing.T) {
+	n := Leaf(format.Tag{0x80}, nil)
+	for range tagBits {
+		n = branch([2]*Node{n})
+	}
+	var w Walk
+	if w.Set(n, format.Tag{}, Leaf(format.Tag{}, nil)); w.Err() == nil {
+		t.Error("no error")
+	}
+}
+
+// Whatever parses under a trie's hash says only what that trie says.
+func FuzzWitness(f *testing.F) {
+	var leaves []*Node
+	for i := range byte(20) {
+		leaves = append(leaves, Leaf(format.Tag{i * 12}, []byte{i}))
+	}
+	leaves[19] = Dir(leaves[19].tag, nil, Build(leavesOf(format.Tag{1}, format.Tag{2})))
+	n := Build(leaves)
+	root := n.Hash()
+	for i := range byte(4) {
+		var w Walk
+		w.Record()
+		w.Get(n, format.Tag{i * 60})
+		list(&w, n, &format.Tag{i * 70})
+		f.Add(w.Witness(n))
+	}
+	f.Fuzz(func(t *testing.T, witness []byte) {
+		p := NewParser()
+		defer p.Release()
+		shown, err := p.Parse(witness, root)
+		for i := byte(0); err == nil && i < 240; i += 6 {
+			var w, whole Walk
+			got, want := w.Get(shown, format.Tag{i}), whole.Get(n, format.Tag{i})
+			same := got == nil && want == nil || got != nil && want != nil && bytes.Equal(w.Value(got), want.data) && got.IsDir() == want.IsDir()
+			if !same && w.Err() == nil {
+				t.Fatalf("tag %d differs", i)
+			}
+		}
+	})
+}
