@@ -19,3 +19,7 @@ goroutine also reads a disk. The price is that the cuts take longer to fall back
 The chunker has a trap: it takes `io.ErrUnexpectedEOF` from its input for the end of the file, so a
 truncated gzip stream would have been saved as whole. `strictReader` hides that error from it, and
 `TestFailuresAreReported` holds it there.
+
+End to end, with `forkguard put` and `get` of 2 GiB of random bytes against three nodes on the same
+busy machine, three runs gave 526 to 571 MB/s up and 1,109 to 1,361 MB/s down, with the client at
+115 to 153 MB of resident memory. An earlier run, when the machine was busier, gave 300 and 590 MB/s.
