@@ -151,10 +151,6 @@ func newDevNode(a *app) *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			n, err := strconv.Atoi(args[1])
-			if err != nil {
-				return usageError{err}
-			}
 			c, err := cluster.Attach(args[0])
 			if err != nil {
 				return err
@@ -166,6 +162,13 @@ func newDevNode(a *app) *cobra.Command {
 					io.Copy(io.Discard, a.stdin)
 					cancel()
 				}()
+			}
+			if args[1] == cluster.AdversaryArg {
+				return c.RunAdversary(ctx, temporary, a.stdout)
+			}
+			n, err := strconv.Atoi(args[1])
+			if err != nil {
+				return usageError{err}
 			}
 			return c.RunNode(ctx, n, a.stdout, slog.New(slog.NewTextHandler(a.stderr, nil)))
 		},

@@ -125,7 +125,8 @@ func (n *Node) setMembers(nodes []format.Node) []format.Node {
 	return nodes
 }
 
-func (n *Node) front() *front.Front {
+// Front returns the door that clients come in by. A snapshot replaces it.
+func (n *Node) Front() *front.Front {
 	if r := n.replica.Load(); r != nil {
 		return r.current.Load().front
 	}
@@ -138,7 +139,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	})
 	switch {
 	case slices.Contains(front.Services, conn.Service):
-		n.front().Serve(conn)
+		n.Front().Serve(conn)
 	case slices.Contains(order.Services, conn.Service):
 		n.replica.Load().log.Load().Serve(conn)
 	case isNode && conn.Service == mesh.Service:
@@ -146,7 +147,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	case isNode:
 		n.blocks.Serve(conn)
 	case conn.Service != mesh.Service:
-		if done, err := n.front().Admit(conn); err == nil {
+		if done, err := n.Front().Admit(conn); err == nil {
 			defer done()
 			n.blocks.Serve(conn)
 		}
@@ -156,12 +157,12 @@ func (n *Node) serve(conn *wire.Conn) {
 func (n *Node) hear(message []byte) {
 	var w front.Word
 	if codec.Decode(message, &w) == nil {
-		n.front().Hear(w)
+		n.Front().Hear(w)
 	}
 }
 
 func (n *Node) greeting() (messages [][]byte) {
-	if f := n.front(); f != nil {
+	if f := n.Front(); f != nil {
 		for _, w := range f.Words() {
 			messages = append(messages, codec.Encode(&w))
 		}
@@ -204,7 +205,7 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (n *Node) Stats() Stats {
-	return Stats{n.self, n.replica.Load().log.Load().Status(), n.front().Stats(), n.blocks.Stats()}
+	return Stats{n.self, n.replica.Load().log.Load().Status(), n.Front().Stats(), n.blocks.Stats()}
 }
 
 // Close hands over what it can and stops.

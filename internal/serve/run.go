@@ -45,6 +45,11 @@ func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
 	if err != nil {
 		return err
 	}
+	return Started(ctx, running, config, mux)
+}
+
+// Started is Node for one that the caller has started.
+func Started(ctx context.Context, running *node.Node, config node.Config, mux *http.ServeMux) (err error) {
 	monitor.Node(mux, running, config.DataDir)
 	config.Logger.Info("serving", "addr", config.Listener.Addr())
 	select {

@@ -38,8 +38,8 @@ func recordTag(kind byte, a, b uint32) format.Tag {
 
 func deviceTag(d format.DeviceID) format.Tag { return recordTag('d', uint32(d), 0) }
 
-// linkTag returns the place of a chain's n-th link. Place 0 repeats the last.
-func linkTag(r format.RuleID, n uint32) format.Tag { return recordTag('l', uint32(r), n) }
+// LinkTag returns the place of a chain's n-th link. Place 0 repeats the last.
+func LinkTag(r format.RuleID, n uint32) format.Tag { return recordTag('l', uint32(r), n) }
 
 // record reads what the registry holds under a tag, if anything.
 func (s *State) record(w *tree.Walk, tag format.Tag, v codec.Value) bool {
@@ -60,7 +60,7 @@ func (s *State) Device(w *tree.Walk, d format.DeviceID) (r format.DeviceRecord) 
 // link returns the n-th link of a chain, the last if n is 0, or nil.
 func (s *State) link(w *tree.Walk, r format.RuleID, n uint32) *format.PlacedLink {
 	var l format.PlacedLink
-	if !s.record(w, linkTag(r, n), &l) {
+	if !s.record(w, LinkTag(r, n), &l) {
 		return nil
 	}
 	return &l
@@ -170,8 +170,8 @@ func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
 		return format.Invalid
 	}
 	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}
-	e.setRecord(e.walk, linkTag(r.ID, l.Length), placed)
-	e.setRecord(e.walk, linkTag(r.ID, 0), placed)
+	e.setRecord(e.walk, LinkTag(r.ID, l.Length), placed)
+	e.setRecord(e.walk, LinkTag(r.ID, 0), placed)
 	e.raise(r.Slot())
 	return format.OK
 }

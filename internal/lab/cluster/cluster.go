@@ -10,6 +10,7 @@
 //	nodes/N/key      its identity, which outlives a wipe
 //	nodes/N/pid, log, lock
 //	nodes/N/pprof    the address of its profiles, metrics and health checks
+//	adversary/       the pid, log and lock of a hostile cluster's adversary
 package cluster
 
 import (
@@ -34,7 +35,7 @@ type Options struct {
 	Users    []string // default alice, bob and carol; the first administers
 	UsersDir string   // default Dir/users
 	Binary   string   // the forkguard program; default the running one
-	Hostile  bool     // the nodes will take part in attacks
+	Hostile  bool     // put an adversary in front of the nodes
 	Only     []int    // start just these, and do not wait for them
 	// Temporary nodes end when this process does, however it ends.
 	Temporary bool
@@ -45,7 +46,7 @@ type spec struct {
 	Addrs    []string `json:"addrs"`
 	Users    []string `json:"users"`
 	UsersDir string   `json:"users_dir,omitempty"`
-	Hostile  bool     `json:"hostile,omitempty"`
+	Hostile  *hideout `json:"hostile,omitempty"`
 }
 
 // A Cluster is a handle on a cluster's folder. It is safe for concurrent use.
@@ -71,9 +72,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	if len(o.Only) > 0 {
-		return c, each(o.Only, c.Start)
+		return c, each(c.withAdversary(o.Only), c.Start)
 	}
-	if err := each(c.all(), c.Start); err != nil {
+	if err := each(c.withAdversary(c.all()), c.Start); err != nil {
 		return nil, err
 	}
 	if err := c.Wait(ctx); err != nil {
@@ -108,7 +109,7 @@ func (c *Cluster) adopt(o Options) error {
 	if o.Nodes != 0 && o.Nodes != c.Nodes() {
 		return fmt.Errorf("the cluster in %s has %d nodes, not %d", o.Dir, c.Nodes(), o.Nodes)
 	}
-	if o.Hostile && !c.spec.Hostile {
+	if o.Hostile && c.spec.Hostile == nil {
 		return fmt.Errorf("the cluster in %s was not created hostile", o.Dir)
 	}
 	for _, n := range o.Only {
@@ -131,7 +132,9 @@ func (c *Cluster) check(n int) error {
 }
 
 // Down stops every node and ends every fault. The data stays.
-func (c *Cluster) Down() error { return errors.Join(each(c.all(), c.Stop), c.reconnect()) }
+func (c *Cluster) Down() error {
+	return errors.Join(each(c.withAdversary(c.all()), c.Stop), c.reconnect())
+}
 
 // Dir returns the cluster's folder.
 func (c *Cluster) Dir() string { return c.dir }
@@ -139,7 +142,7 @@ func (c *Cluster) Dir() string { return c.dir }
 // Nodes returns the number of nodes.
 func (c *Cluster) Nodes() int { return len(c.spec.Addrs) }
 
-// Addr returns where node n listens.
+// Addr returns where clients find node n.
 func (c *Cluster) Addr(n int) string { return c.spec.Addrs[n] }
 
 // Users returns the enrolled users, the administrator first.
@@ -155,6 +158,9 @@ func (c *Cluster) Home(user string) string {
 
 // NodePath returns the path of a file in node n's folder.
 func (c *Cluster) NodePath(n int, name string) string {
+	if n == adversary {
+		return filepath.Join(c.dir, "adversary", name)
+	}
 	return filepath.Join(c.dir, "nodes", strconv.Itoa(n), name)
 }
 

@@ -27,14 +27,21 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 	if len(o.Users) == 0 {
 		o.Users = []string{"alice", "bob", "carol"}
 	}
-	c.spec = spec{Users: o.Users[:1:1], Hostile: o.Hostile}
+	c.spec = spec{Users: o.Users[:1:1]}
 	if o.UsersDir != "" {
 		if c.spec.UsersDir, err = filepath.Abs(o.UsersDir); err != nil {
 			return nil, err
 		}
 	}
-	if c.spec.Addrs, err = freeAddrs(cmp.Or(o.Nodes, 3)); err != nil {
+	var ports reservation
+	defer ports.release()
+	if c.spec.Addrs, err = ports.take(cmp.Or(o.Nodes, 3)); err != nil {
 		return nil, err
+	}
+	if o.Hostile {
+		if err := c.makeHideout(&ports); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.adopt(o); err != nil {
 		return nil, err
@@ -50,7 +57,7 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 
 // open starts a new cluster. All its nodes run until the users are enrolled.
 func (c *Cluster) open(ctx context.Context, o Options) error {
-	if err := each(c.all(), c.Start); err != nil {
+	if err := each(c.withAdversary(c.all()), c.Start); err != nil {
 		return err
 	}
 	if err := c.Wait(ctx); err != nil {
@@ -62,22 +69,44 @@ func (c *Cluster) open(ctx context.Context, o Options) error {
 	return each(slices.DeleteFunc(c.all(), func(n int) bool { return slices.Contains(o.Only, n) }), c.Stop)
 }
 
-// freeAddrs picks ports below the range that systems give to outgoing
-// connections, one of which could otherwise take a stopped node's port.
-func freeAddrs(count int) (addrs []string, err error) {
+// A reservation keeps clusters that are made at once from picking the same
+// ports. It holds their UDP twins until the nodes have the TCP ones.
+type reservation []net.PacketConn
+
+// take picks ports below the range that systems give to outgoing connections,
+// one of which could otherwise take a stopped node's port.
+func (r *reservation) take(count int) (addrs []string, err error) {
 	if count < 1 || count > format.MaxNodes {
 		return nil, fmt.Errorf("a cluster has 1 to %d nodes, not %d", format.MaxNodes, count)
 	}
 	for tries := 0; len(addrs) < count; tries++ {
 		addr := fmt.Sprintf("127.0.0.1:%d", 10000+rand.N(22000))
-		if l, err := net.Listen("tcp", addr); err == nil {
-			defer l.Close()
+		if err := r.hold(addr); err == nil {
 			addrs = append(addrs, addr)
 		} else if tries > 100*count {
 			return nil, fmt.Errorf("no free port: %w", err)
 		}
 	}
 	return addrs, nil
+}
+
+func (r *reservation) hold(addr string) error {
+	twin, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return err
+	}
+	*r = append(*r, twin)
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	return l.Close()
+}
+
+func (r *reservation) release() {
+	for _, twin := range *r {
+		twin.Close()
+	}
 }
 
 func checkUsers(users []string) error {

@@ -85,7 +85,7 @@ func (c *Cluster) Heal(context.Context) error {
 	if err := c.reconnect(); err != nil {
 		return err
 	}
-	return each(c.all(), func(n int) error {
+	return each(c.withAdversary(c.all()), func(n int) error {
 		c.signal(n, syscall.SIGCONT)
 		return c.Start(n)
 	})
@@ -155,9 +155,9 @@ func (c *Cluster) applyCuts(n int, network *netcut.Network) {
 	for _, link := range all.Silent {
 		switch n {
 		case link[0]:
-			own.To = append(own.To, c.Addr(link[1]))
+			own.To = append(own.To, c.realAddr(link[1]))
 		case link[1]:
-			own.From = append(own.From, c.Addr(link[0]))
+			own.From = append(own.From, c.realAddr(link[0]))
 		}
 	}
 	network.Set(own)

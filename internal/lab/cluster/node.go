@@ -43,7 +43,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	if err != nil {
 		return err
 	}
-	l, err := listen(c.Addr(n))
+	l, err := listen(c.realAddr(n))
 	if err != nil {
 		return err
 	}
@@ -51,11 +51,15 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(started, "listening")
-	return serve.Node(ctx, node.Config{
+	config := node.Config{
 		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis,
 		Listener: network.Listener(l), Dial: network.Dial, Logger: log,
-	}, mux)
+	}
+	if c.spec.Hostile != nil {
+		return c.runBetrayed(ctx, n, config, &network, mux, started)
+	}
+	fmt.Fprintln(started, "listening")
+	return serve.Node(ctx, config, mux)
 }
 
 // claim locks node n's folder for as long as this process lives.

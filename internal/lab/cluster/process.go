@@ -80,6 +80,9 @@ func (c *Cluster) Start(n int) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(c.binary, "dev", "node", c.dir, strconv.Itoa(n))
+	if n == adversary {
+		cmd.Args[len(cmd.Args)-1] = AdversaryArg
+	}
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.temporary {

@@ -13,7 +13,7 @@ import (
 )
 
 // Each scene has a cluster of its own, since an alarm stops a device for good.
-var scenes = []func(*stage){sharing, restoredDisks}
+var scenes = []func(*stage){sharing, corrupted, forkedApart, rolledBack, reordered}
 
 // Run tells the story to out. It fails if anything goes otherwise than told.
 func Run(ctx context.Context, out io.Writer) error {
@@ -57,20 +57,38 @@ func sharing(s *stage) {
 	s.compare("bob", "alice", prints("consistent"))
 }
 
-func restoredDisks(s *stage) {
-	s.tell("\nThe operators quietly put back yesterday's disks.")
-	nodes, backup := filepath.Join(s.dir, "cluster", "nodes"), filepath.Join(s.dir, "backup")
-	s.up(cluster.Options{Nodes: 1})
-	s.run("alice", "Mallory may deploy", "put - /access", done)
-	s.do(func() error { return errors.Join(s.cluster.Down(), os.CopyFS(backup, os.DirFS(nodes))) })
-	s.up(cluster.Options{})
-	s.run("alice", "Mallory is locked out", "put - /access", done)
-	s.do(func() error { return errors.Join(s.cluster.Down(), os.RemoveAll(nodes), os.Rename(backup, nodes)) })
-	s.up(cluster.Options{})
-	s.tell("  (the old disks are back)")
-	s.run("alice", "", "cat /access", caught)
+func corrupted(s *stage) {
+	s.tell("\nNow the servers turn hostile. They alter a file.")
+	s.up(cluster.Options{Hostile: true})
+	s.run("alice", "pay 10 to Bob", "put - /order", done)
+	s.attack("corrupt")
+	s.run("bob", "", "cat /order", caught)
+}
 
-	s.tell("\nBob never saw the newer version, so he is fooled, until they swap one note.")
-	s.run("bob", "", "cat /access", prints("Mallory may deploy"))
+func forkedApart(s *stage) {
+	s.tell("\nThey show Alice and Bob different histories. One note gives that away.")
+	s.up(cluster.Options{Hostile: true})
+	s.run("alice", "version 1 is safe", "put - /advice", done)
+	s.attack("fork")
+	s.run("alice", "version 1 has a hole", "put - /advice", done)
+	s.run("bob", "", "cat /advice", prints("version 1 is safe"))
 	s.compare("bob", "alice", forked)
+}
+
+func rolledBack(s *stage) {
+	s.tell("\nThey undo an update.")
+	s.up(cluster.Options{Hostile: true})
+	s.run("alice", "Mallory may deploy", "put - /access", done)
+	s.run("alice", "Mallory is locked out", "put - /access", done)
+	s.attack("rollback")
+	s.run("alice", "", "cat /access", caught)
+}
+
+func reordered(s *stage) {
+	s.tell("\nThey swap two of Alice's updates. Bob has seen neither, and still notices.")
+	s.up(cluster.Options{Hostile: true})
+	s.run("alice", "open", "put - /door", done)
+	s.run("alice", "locked", "put - /door", done)
+	s.attack("reorder")
+	s.run("bob", "", "cat /door", caught)
 }

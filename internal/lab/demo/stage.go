@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"forkguard.dev/forkguard/internal/lab/cluster"
+	"forkguard.dev/forkguard/internal/lab/hostile"
 )
 
 // A stage runs the program as its users would, and shows what happens. After
@@ -40,6 +41,15 @@ func (s *stage) up(o cluster.Options) {
 	s.do(func() (err error) {
 		o.Dir, o.Binary, o.Temporary = filepath.Join(s.dir, "cluster"), s.binary, true
 		s.cluster, err = cluster.Up(s.ctx, o)
+		return err
+	})
+}
+
+// attack has the servers turn on everybody.
+func (s *stage) attack(name string) {
+	s.tell("  $ forkguard dev attack DIR %s", name)
+	s.do(func() error {
+		_, err := s.cluster.Adversary().Start(s.ctx, hostile.Order{Name: name})
 		return err
 	})
 }
@@ -90,6 +100,9 @@ func (s *stage) expect(user, input, command string, want outcome) {
 	}
 	// The gist of an alarm, without the advice.
 	for line := range strings.Lines(said) {
+		if strings.HasPrefix(line, "forkguard: warning:") {
+			continue
+		}
 		if strings.HasPrefix(line, "forkguard:") || strings.HasPrefix(line, "What they did:") {
 			s.tell("    %s", strings.TrimSpace(line))
 		}

@@ -1,0 +1,57 @@
+package branch
+
+import (
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+var errCall = errors.New("the history has no answer to that")
+
+// Grants returns the keys that amendments on this branch wrapped to a device.
+func (b *Branch) Grants(d format.DeviceID) []format.Grant {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.grants), func(g format.Grant) bool { return g.Device != d })
+}
+
+// Call answers the archive's questions about the history.
+func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
+	if kind == wire.CallProbe {
+		var head format.Head
+		if err := codec.Decode(request, &head); err != nil {
+			return nil, err
+		}
+		if d := b.Divergence(head); d != nil {
+			return d, nil
+		}
+		return nil, errCall
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h := &b.history
+	within := func(from, to uint64) bool { return from > 0 && from <= to && to <= h.Size() }
+	var (
+		look wire.Look
+		r    wire.Range
+	)
+	switch {
+	case kind == wire.CallLook && codec.Decode(request, &look) == nil && within(look.At, look.Head):
+		return &proof.Archived{Past: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
+	case codec.Decode(request, &r) != nil:
+	case kind == wire.CallPolicy:
+		to := min(r.To, uint64(len(h.amendments)))
+		amendments := wire.Amendments(h.amendments[min(r.From, to):to])
+		return &amendments, nil
+	case kind == wire.CallPrefix && within(r.From, r.To):
+		return h.prefixProof(r.From, r.To), nil
+	case kind == wire.CallEpochs && within(r.From, r.To):
+		epochs := wire.Epochs(h.replays(r.From, r.To))
+		return &epochs, nil
+	}
+	return nil, errCall
+}

@@ -1,0 +1,195 @@
+package branch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A Branch is a history that clients can work on. It signs as node 0.
+type Branch struct {
+	// Before, if set, sees each request first. It may add epochs, and so order
+	// the request in its own way.
+	Before func(*History, *format.Structure)
+	// Vouch, if set, vouches for every tip, so that clients replay nothing.
+	Vouch func(format.Head) []format.Vouch
+
+	key format.PrivateKey
+
+	mu      sync.Mutex
+	history History
+	vouches map[format.UserID]format.Vouch // each user's newest
+	grants  []format.Grant                 // of amendments made on this branch
+}
+
+// New returns a branch that holds only the genesis.
+func New(genesis *format.Amendment, key format.PrivateKey) (*Branch, error) {
+	h, err := newHistory(genesis)
+	return &Branch{key: key, history: h, vouches: map[format.UserID]format.Vouch{}}, err
+}
+
+// Use calls f, which has the history to itself.
+func (b *Branch) Use(f func(*History)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f(&b.history)
+}
+
+// Size returns the number of epochs.
+func (b *Branch) Size() (size uint64) {
+	b.Use(func(h *History) { size = h.Size() })
+	return size
+}
+
+// Fork returns a new branch with at most the first size epochs of b.
+func (b *Branch) Fork(size uint64) *Branch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	fork := &Branch{key: b.key, history: b.history.prefix(min(size, b.history.Size())), vouches: maps.Clone(b.vouches), grants: slices.Clip(b.grants)}
+	maps.DeleteFunc(fork.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > size })
+	return fork
+}
+
+// Hear takes a vouch for this branch, to pass on.
+func (b *Branch) Hear(v format.Vouch) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p := b.history.Tip().State.Policy
+	d := p.Device(v.Device)
+	if d == nil || v.Size > b.history.Size() || p.Users[d.User].NoVouch || v.Size <= b.vouches[d.User].Size {
+		return
+	}
+	if d.Key.Signed(v.Claim(p.FS, b.history.frontier(v.Size).Head().Root), v.Signature) {
+		b.vouches[d.User] = v
+	}
+}
+
+// Vouches returns each user's newest vouch, the newest first.
+func (b *Branch) Vouches() []format.Vouch {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bestVouches()
+}
+
+func (b *Branch) bestVouches() []format.Vouch {
+	return slices.SortedFunc(maps.Values(b.vouches), func(x, y format.Vouch) int { return cmp.Compare(y.Size, x.Size) })
+}
+
+// vouched returns how far a client may jump, and on whose word.
+func (b *Branch) vouched() (size uint64, vouches []format.Vouch) {
+	h := &b.history
+	if b.Vouch != nil {
+		return h.Size(), b.Vouch(h.frontier(h.Size()).Head())
+	}
+	p, best := h.Tip().State.Policy, b.bestVouches()
+	need := int(p.Settings.Vouchers)
+	if len(best) < need || h.At(best[need-1].Size).State.Policy != p {
+		return 0, nil
+	}
+	return best[need-1].Size, best[:need]
+}
+
+func (b *Branch) checkpoint(size uint64) format.Checkpoint {
+	e := b.history.At(size)
+	p := format.Checkpoint{Before: b.history.frontier(size - 1), Header: e.Header, Generation: e.State.Policy.Settings.Generation}
+	p.Signature = b.key.Sign(p.Head().Claim(e.State.Policy.FS, p.Generation))
+	return p
+}
+
+// Divergence does what an honest node does for a head that is not in its
+// history: it proves so. For one that is, it returns nil.
+func (b *Branch) Divergence(head format.Head) *proof.Divergence {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, d := &b.history, new(proof.Divergence)
+	switch {
+	case h.Holds(head):
+		return nil
+	case head.Size <= h.Size():
+		d.Prefix = h.prefixProof(head.Size, h.Size())
+	default:
+		probed := h.past(h.Order(head.Probe()).Header.Number, h.Size())
+		d.Probed = &probed
+	}
+	d.Head = b.checkpoint(h.Size())
+	return d
+}
+
+// A Cursor is where a client stands.
+type Cursor struct {
+	Size      uint64
+	NoVouches bool
+}
+
+// Answer orders a request, and returns the replies that lead a client to its
+// answer. An update's blocks must be stored already.
+func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, s := &b.history, &r.Structure
+	if b.Before != nil {
+		b.Before(h, s)
+	}
+	if s.Op == format.OpRead {
+		e := h.Order(s.Hash())
+		replies := b.advance(c, false)
+		last := replies[len(replies)-1]
+		last.Reads, last.Witness = []proof.Read{{ID: r.ID, Epoch: e.Header.Number}}, Answers(&e.State, s.Queries)
+		return replies
+	}
+	if s.Counter > h.Tip().State.Vector.At(s.Device.Slot()) {
+		h.Order(Random(), format.Counted{Structure: *s})
+		b.grants = append(b.grants, r.Grants...)
+	}
+	for number, n := range h.Backward() {
+		if n.Structure.Signature == s.Signature {
+			return b.acknowledge(c, h.epochs[number], n)
+		}
+	}
+	return b.advance(c, true) // a false epoch has taken its counter
+}
+
+func (b *Branch) acknowledge(c *Cursor, e *Epoch, n *format.Counted) []*wire.Reply {
+	i := slices.IndexFunc(e.Counted, func(m format.Counted) bool { return m.Structure.Signature == n.Structure.Signature })
+	replies := b.advance(c, true)
+	last := replies[len(replies)-1]
+	last.Saves = []proof.Save{{Counter: n.Structure.Counter, Epoch: e.Header.Number, Result: n.Result, Place: e.list.Prove(format.Inclusion{}, i)}}
+	last.Past = []proof.Past{b.history.past(e.Header.Number, c.Size)}
+	return replies
+}
+
+// advance returns at least one reply. Together they take a client to the tip.
+func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
+	h := &b.history
+	c.Size = min(c.Size, h.Size())
+	for len(replies) == 0 || c.Size < h.Size() {
+		r, from := new(wire.Reply), c.Size
+		if size, vouches := b.vouched(); size > c.Size && !c.NoVouches {
+			b.jump(r, c.Size, size, vouches)
+			c.Size = size
+		}
+		r.Epochs = h.replays(c.Size, h.Size())
+		if withVector || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
+			r.Vector, r.Whole = h.At(c.Size).State.Vector.Delta(), true
+		}
+		if c.Size += uint64(len(r.Epochs)); c.Size > from {
+			r.Signature = b.checkpoint(c.Size).Signature
+		}
+		replies = append(replies, r)
+	}
+	return replies
+}
+
+func (b *Branch) jump(r *wire.Reply, from, to uint64, vouches []format.Vouch) {
+	h := &b.history
+	r.Steps = []proof.Step{{Gap: h.span(nil, from, to-1), Header: h.At(to).Header}}
+	r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(to).State.Policy.Number+1]
+	for _, v := range vouches {
+		r.Vouches = append(r.Vouches, proof.Vouched{Vouch: v, Ahead: h.span(nil, to, v.Size)})
+	}
+}

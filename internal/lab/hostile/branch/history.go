@@ -1,0 +1,218 @@
+// Package branch is a server with no scruples: a history in memory that can be
+// forked at no cost and given any epoch, true or false, and that answers
+// clients with proofs as good as its history allows.
+//
+// It keeps every state that it has had, so it is for experiments only.
+package branch
+
+import (
+	"crypto/rand"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// An Epoch is immutable, and shared by all histories that hold it.
+type Epoch struct {
+	Header  format.Header
+	Counted []format.Counted
+	State   state.State // after it
+
+	list      format.HashList
+	witnessed sync.Once
+	replay    proof.Epoch
+}
+
+// A History is a list of epochs. It is not safe for concurrent use.
+type History struct {
+	epochs     []*Epoch
+	subtrees   [][]format.Hash // by height
+	amendments []format.Amendment
+}
+
+func newHistory(genesis *format.Amendment) (History, error) {
+	h := History{amendments: []format.Amendment{*genesis}}
+	p, err := state.Founding(genesis)
+	if err == nil {
+		h.push(&Epoch{Header: state.Genesis(p), State: state.State{Policy: p}})
+	}
+	return h, err
+}
+
+// prefix returns the first size epochs, as a history that can grow on its own.
+func (h *History) prefix(size uint64) History {
+	p := History{epochs: h.epochs[:size:size], amendments: slices.Clip(h.amendments[:h.At(size).State.Policy.Number+1])}
+	for level, row := range h.subtrees {
+		p.subtrees = append(p.subtrees, slices.Clip(row[:size>>level]))
+	}
+	return p
+}
+
+// Size returns the number of epochs.
+func (h *History) Size() uint64 { return uint64(len(h.epochs)) }
+
+// At returns the last of the first size epochs.
+func (h *History) At(size uint64) *Epoch { return h.epochs[size-1] }
+
+// Tip returns the newest epoch.
+func (h *History) Tip() *Epoch { return h.At(h.Size()) }
+
+// Backward visits each counted structure with its epoch's number, newest first.
+func (h *History) Backward() iter.Seq2[uint64, *format.Counted] {
+	return func(yield func(uint64, *format.Counted) bool) {
+		for _, e := range slices.Backward(h.epochs) {
+			for i := range slices.Backward(e.Counted) {
+				if !yield(e.Header.Number, &e.Counted[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (h *History) push(e *Epoch) {
+	h.epochs = append(h.epochs, e)
+	sum := e.Header.Leaf()
+	for level := 0; ; level++ {
+		if level == len(h.subtrees) {
+			h.subtrees = append(h.subtrees, nil)
+		}
+		row := append(h.subtrees[level], sum)
+		if h.subtrees[level] = row; len(row)%2 == 1 {
+			return
+		}
+		sum = format.SumPair(format.DomainListBranch, &row[len(row)-2], &sum)
+	}
+}
+
+// Random returns a root of tickets that no other epoch has.
+func Random() (h format.Hash) {
+	rand.Read(h[:])
+	return h
+}
+
+// Order adds a true epoch. It leaves out the structures that have no place, and
+// takes from their results only whether they are void.
+func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
+	last, e := h.Tip(), new(Epoch)
+	apply := last.State.Begin(new(tree.Walk), &last.Header)
+	for _, n := range counted {
+		s := &n.Structure
+		var err error
+		if n.Result, err = apply.Apply(s, s.Hash(), n.Result.Status == format.Void); err != nil {
+			continue
+		}
+		if e.Counted = append(e.Counted, n); s.Op == format.OpAmend && n.Result.Status == format.OK {
+			h.amendments = append(h.amendments, *s.Amendment)
+		}
+	}
+	e.Header, e.list = apply.End(tickets)
+	e.State = apply.State
+	h.push(e)
+	return e
+}
+
+// Forge adds an epoch that says the structures led to s, whether they do or not.
+func (h *History) Forge(s state.State, counted ...format.Counted) {
+	leaves := make([]format.Hash, len(counted))
+	for i, n := range counted {
+		leaves[i] = format.CountedLeaf(n.Structure.Hash(), n.Structure.Signature, n.Result)
+	}
+	e := &Epoch{Counted: counted, State: s, list: format.NewHashList(leaves)}
+	e.Header = format.Header{
+		Number: h.Size(), Files: s.Files.Hash(), Registry: s.Registry.Hash(), Vector: s.Vector.Hash(),
+		Policy: s.Policy.Hash, Counted: e.list.Root(), Tickets: Random(),
+	}
+	h.push(e)
+}
+
+// Forced returns the state that would follow the tip if each structure were its
+// device's next one, and none had been void. Amendments are skipped.
+func (h *History) Forced(counted ...format.Counted) state.State {
+	var w tree.Walk
+	apply := h.Tip().State.Begin(&w, &h.Tip().Header)
+	for _, n := range counted {
+		s := n.Structure
+		s.Counter, s.Prev, s.Settled = apply.Vector.At(s.Device.Slot())+1, apply.Device(&w, s.Device).Last, math.MaxUint32
+		if s.Op == format.OpAmend {
+			s.Op = format.OpSeal
+		}
+		apply.Apply(&s, n.Structure.Hash(), false)
+	}
+	apply.End(format.Hash{})
+	return apply.State
+}
+
+func (h *History) span(span []format.Hash, from, to uint64) []format.Hash {
+	return format.AppendSpan(span, from, to, func(level int, index uint64) format.Hash { return h.subtrees[level][index] })
+}
+
+func (h *History) frontier(size uint64) format.Frontier {
+	return format.Frontier{Size: size, Peaks: h.span(nil, 0, size)}
+}
+
+// Holds reports whether a head is one of this history's.
+func (h *History) Holds(head format.Head) bool {
+	return head.Size <= h.Size() && h.frontier(head.Size).Head() == head
+}
+
+func (h *History) prefixProof(size, of uint64) *proof.Prefix {
+	return &proof.Prefix{Frontier: h.frontier(size), After: h.span(nil, size, of)}
+}
+
+func (h *History) past(number, in uint64) proof.Past {
+	return proof.Past{Before: h.frontier(number), Header: h.epochs[number].Header, After: h.span(nil, number+1, in)}
+}
+
+// replays returns a first few of the epochs between two sizes. Each comes with
+// all that a replay looks at, so that a false one fails for what it is.
+func (h *History) replays(from, to uint64) (epochs []proof.Epoch) {
+	for bytes := 0; from < to && len(epochs) < 256 && bytes < 1<<20; from++ {
+		e, before := h.epochs[from], h.At(from)
+		e.witnessed.Do(func() { e.replay = h.witness(before, e) })
+		epochs, bytes = append(epochs, e.replay), bytes+len(e.replay.Files)+400*len(e.Counted)
+	}
+	return epochs
+}
+
+func (h *History) witness(before, e *Epoch) proof.Epoch {
+	replay := proof.Epoch{Header: e.Header, Counted: e.Counted}
+	if len(e.Counted) == 0 {
+		return replay
+	}
+	replay.Witness = Witness(&before.State, func(w *tree.Walk) {
+		apply := before.State.Begin(w, &before.Header)
+		for _, n := range e.Counted {
+			apply.Apply(&n.Structure, n.Structure.Hash(), n.Result.Status == format.Void)
+		}
+	})
+	from := uint64(0)
+	for _, size := range replay.ViewSizes() {
+		size = min(size, e.Header.Number)
+		replay.Views, from = h.span(replay.Views, from, size), size
+	}
+	return replay
+}
+
+// Witness returns the parts of s that look walks through.
+func Witness(s *state.State, look func(*tree.Walk)) proof.Witness {
+	var w tree.Walk
+	w.Record()
+	look(&w)
+	return proof.Witness{Files: w.Witness(s.Files), Registry: w.Witness(s.Registry)}
+}
+
+// Answers returns the parts of s that answer queries.
+func Answers(s *state.State, queries []format.Query) proof.Witness {
+	return Witness(s, func(w *tree.Walk) {
+		for i := range queries {
+			s.Look(w, &queries[i])
+		}
+	})
+}

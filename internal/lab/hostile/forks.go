@@ -1,0 +1,185 @@
+package hostile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// In these attacks each history is true in itself, but there is more than one.
+
+func fork(p *plot) error { return p.forge(func(*branch.Branch, *branch.History) error { return nil }) }
+
+func forkDevices(p *plot) error {
+	p.sides = slices.Collect(slices.Chunk(p.victims(), 1))
+	return fork(p)
+}
+
+func pad(p *plot) error {
+	return p.forge(func(_ *branch.Branch, h *branch.History) error {
+		for range 1000 {
+			h.Order(branch.Random())
+		}
+		return nil
+	})
+}
+
+func forkNodeCrash(p *plot) error {
+	if err := fork(p); err != nil {
+		return err
+	}
+	return p.server.config.Crash(p.ctx)
+}
+
+// rollback goes back to before the last update and, so that each victim loses
+// something, to before the newest thing that each has signed. It keeps the
+// policy, or they might not be enrolled.
+func rollback(p *plot) error {
+	p.together()
+	return p.fork(func(b *branch.Branch) (*branch.Branch, error) {
+		var size uint64
+		b.Use(func(h *branch.History) {
+			policy, update, passed := h.Tip().State.Policy, false, map[format.DeviceID]bool{}
+			for number, n := range h.Backward() {
+				if h.At(number).State.Policy != policy {
+					break
+				}
+				device := n.Structure.Device
+				if !update || !passed[device] && p.users[policy.Devices[device].Key] != "" {
+					size = number
+				}
+				update, passed[device] = update || n.Structure.Op == format.OpUpdate, true
+			}
+		})
+		if size == 0 {
+			return nil, ErrNothing
+		}
+		p.tell("back from %d epochs to %d", b.Size(), size)
+		return b.Fork(size), nil
+	})
+}
+
+func drop(p *plot) error { return p.forkUntil((*link).acknowledgesUpdate) }
+
+func freeze(p *plot) error {
+	return p.forkUntil(func(_ *link, r *wire.Reply) bool { return len(r.Reads) > 0 })
+}
+
+// forkUntil keeps each victim on a branch until it has had a certain answer.
+// When it next connects, or a second later, it finds the real cluster.
+func (p *plot) forkUntil(enough func(*link, *wire.Reply) bool) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if l.ended == nil && enough(l, r) {
+			l.ended = func() { p.server.move(p, l.client.Peer, nil) }
+			time.AfterFunc(time.Second, l.ended)
+		}
+		return true
+	}
+	return forkDevices(p)
+}
+
+// copyInFlight forks at the victim's last head, so that the branch applies the
+// update once more when it is sent again.
+func copyInFlight(p *plot) error { return p.forkAtAck(func(l *link) uint64 { return l.seen }) }
+
+// forkClientCrash leaves a victim as a crash would: with an update in its
+// journal that was saved, though it never heard so.
+func forkClientCrash(p *plot) error { return p.forkAtAck(func(*link) uint64 { return whole }) }
+
+// forkAtAck hangs up instead of acknowledging a victim's next update, and has a
+// branch ready for when it comes back.
+func (p *plot) forkAtAck(size func(*link) uint64) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if !l.acknowledgesUpdate(r) || !p.server.refresh() {
+			return true
+		}
+		p.strike(l)
+		p.server.move(p, l.client.Peer, p.server.home(l.client.Peer).Fork(size(l)))
+		return false
+	}
+	return nil
+}
+
+// refresh brings the copy of the real history up to date, if that is quick.
+func (s *Server) refresh() bool {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	return s.catchUp(ctx) == nil
+}
+
+// straddle answers a victim's first request from one branch and the rest, on the
+// same connection, from another.
+func straddle(p *plot) error {
+	if err := forkDevices(p); err != nil {
+		return err
+	}
+	var others sync.Map
+	for key, b := range p.branches {
+		other := b.Fork(whole)
+		other.Use(func(h *branch.History) { h.Order(branch.Random()) })
+		others.Store(key, other)
+	}
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if len(r.Reads)+len(r.Saves) == 0 {
+			return true
+		}
+		if other, first := others.LoadAndDelete(l.client.Peer); first {
+			l.branch = other.(*branch.Branch)
+			l.ended = func() { p.server.move(p, l.client.Peer, l.branch) }
+		}
+		return true
+	}
+	return nil
+}
+
+// merge waits until a victim has worked on its branch, and somebody has signed
+// on another. Then it adds all that the other side did.
+func merge(p *plot) error {
+	if err := fork(p); err != nil {
+		return err
+	}
+	var merged sync.Map
+	split := map[*branch.Branch]uint64{}
+	for _, b := range p.branches {
+		split[b] = b.Size()
+	}
+	p.request = func(l *link, _ *wire.Request) bool {
+		size, ours := split[l.branch]
+		if _, done := merged.Load(l.branch); !ours || done || l.branch.Size() == size {
+			return true
+		}
+		for other := range split {
+			if other != l.branch && graft(l.branch, other, size) {
+				merged.Store(l.branch, true)
+				return true
+			}
+		}
+		if p.server.refresh() && graft(l.branch, p.server.truth(), size) {
+			merged.Store(l.branch, true)
+		}
+		return true
+	}
+	return nil
+}
+
+// graft adds what was ordered on another branch since a size, if some of that
+// was also signed there.
+func graft(onto, from *branch.Branch, since uint64) (done bool) {
+	var theirs []format.Counted
+	from.Use(func(h *branch.History) {
+		for size := since + 1; size <= h.Size() && len(theirs) < 100; size++ {
+			theirs = append(theirs, h.At(size).Counted...)
+		}
+	})
+	onto.Use(func(h *branch.History) {
+		if done = slices.ContainsFunc(theirs, func(n format.Counted) bool { return !h.Holds(n.Structure.View) }); done {
+			h.Forge(h.Forced(theirs...), theirs...)
+		}
+	})
+	return done
+}

@@ -1,0 +1,166 @@
+package hostile
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// These attacks leave the history alone, and tamper with frames on their way.
+
+func corrupt(p *plot) error {
+	p.spoilsBlocks = true
+	return alterEntry(p)
+}
+
+func alterBlock(p *plot) error {
+	p.spoilsBlocks = true
+	return nil
+}
+
+func alterEntry(p *plot) error {
+	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node {
+		if leaf := leafAt(files, q.Path); leaf != nil {
+			return withLeaf(files, q.Path, altered(leaf))
+		}
+		return files
+	})
+}
+
+func absent(p *plot) error {
+	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node { return withLeaf(files, q.Path, nil) })
+}
+
+// alterListing hides a name from a listing. Where there is none to hide, it
+// adds one to the directory that the query looks into.
+func alterListing(p *plot) error {
+	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node {
+		dir := q.Path
+		if q.Ask != format.List {
+			dir = dir[:max(len(dir)-1, 0)]
+		} else if first := firstLeaf(dirAt(files, dir)); first != nil {
+			return withLeaf(files, slices.Concat(dir, format.Path{first.Tag()}), nil)
+		}
+		var tag format.Tag
+		return withLeaf(files, slices.Concat(dir, format.Path{tag}), tree.Leaf(tag, codec.Encode(new(format.Entry))))
+	})
+}
+
+// editAnswers replaces the proof of each read by a well-formed one of a tree
+// that edit has changed.
+func (p *plot) editAnswers(edit func(files *tree.Node, q *format.Query) *tree.Node) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		parser := tree.NewParser()
+		defer parser.Release()
+		files, err := parser.Parse(r.Files, l.header.Files)
+		if err != nil {
+			return true // another plot was first
+		}
+		var queries []format.Query
+		for _, read := range r.Reads {
+			if request := l.asked[read.ID]; request != nil {
+				queries = append(queries, request.Structure.Queries...)
+				files = edit(files, &request.Structure.Queries[0])
+			}
+		}
+		if files.Hash() != l.header.Files {
+			r.Files = branch.Answers(&state.State{Files: files, Policy: p.policy}, queries).Files
+			p.strike(l)
+		}
+		return true
+	}
+	return nil
+}
+
+func omitProof(p *plot) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if len(r.Files) > 0 {
+			r.Files = nil
+			p.strike(l)
+		}
+		return true
+	}
+	return nil
+}
+
+// staleRead answers with a true proof at a true head, but an old one, which
+// therefore lacks the read's ticket.
+func staleRead(p *plot) error {
+	p.request = func(l *link, r *wire.Request) bool {
+		if r.Structure.Op != format.OpRead {
+			return true
+		}
+		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.Read{{ID: r.ID, Epoch: l.seen - 1}}}}
+		p.server.home(l.client.Peer).Use(func(h *branch.History) {
+			reply.Witness = branch.Answers(&h.At(min(l.seen, h.Size())).State, r.Structure.Queries)
+		})
+		p.strike(l)
+		l.client.Send(wire.KindReply, reply)
+		return false
+	}
+	return nil
+}
+
+// fakeAck has a read ordered in an update's place, and passes off the reply to
+// that as the acknowledgement.
+func fakeAck(p *plot) error {
+	const decoy = 1 << 62
+	p.request = func(l *link, r *wire.Request) bool {
+		if s := &r.Structure; s.Op != format.OpRead && len(l.updates) > 0 {
+			*r = wire.Request{ID: decoy + uint64(s.Counter), Structure: format.Structure{Device: s.Device, Nonce: s.Nonce, Queries: make([]format.Query, 1)}}
+		}
+		return true
+	}
+	p.reply = func(l *link, r *wire.Reply) bool {
+		r.Reads = slices.DeleteFunc(slices.Clone(r.Reads), func(read proof.Read) bool {
+			if read.ID >= decoy {
+				r.Saves = append(r.Saves, proof.Save{Counter: uint32(read.ID - decoy), Epoch: read.Epoch, Place: read.Ticket})
+				p.strike(l)
+			}
+			return read.ID >= decoy
+		})
+		return true
+	}
+	return nil
+}
+
+// withholdSeals also swallows what follows a seal, which could not be ordered
+// without it.
+func withholdSeals(p *plot) error {
+	p.request = func(l *link, r *wire.Request) bool {
+		l.blocked = l.blocked || r.Structure.Op == format.OpSeal
+		if l.blocked && r.Structure.Op != format.OpRead {
+			p.strike(l)
+			return false
+		}
+		return true
+	}
+	return nil
+}
+
+func withholdVouches(p *plot) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if l.blocked = l.blocked || len(r.Vouches)+len(r.Epochs) > 0; l.blocked {
+			p.strike(l)
+		}
+		return !l.blocked
+	}
+	return nil
+}
+
+func withholdProofs(p *plot) error {
+	p.reply = func(l *link, r *wire.Reply) bool {
+		if len(r.Reads)+len(r.Saves) > 0 {
+			p.strike(l)
+		}
+		r.Reads, r.Saves, r.Past, r.Blocks, r.Witness = nil, nil, nil, nil, proof.Witness{}
+		return true
+	}
+	return nil
+}

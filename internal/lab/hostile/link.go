@@ -1,0 +1,240 @@
+package hostile
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A link is one connection of a client's.
+type link struct {
+	server       *Server
+	client, real *wire.Conn
+	target
+
+	// The rest is kept only for a victim's session. Plots run under mu.
+	mu      sync.Mutex
+	cursor  branch.Cursor
+	seen    uint64        // the size of the last head that the client was sent
+	header  format.Header // of the last head that was meant for it
+	asked   map[uint64]*wire.Request
+	updates map[uint32]bool // the counters of those that it has sent
+	blocked bool            // something was withheld that all the rest depends on
+	ended   func()
+}
+
+// raw is a frame's body, as it came.
+type raw []byte
+
+func (r raw) Code(c *codec.Coder) { c.Fixed(r) }
+
+type sender func(wire.Kind, codec.Value) error
+
+// relay hands the client's frames to up and the node's to down, each as raw,
+// until either hangs up.
+func (l *link) relay(up, down sender) {
+	pump := func(from *wire.Conn, to sender) {
+		defer l.real.Close()
+		defer l.client.Close()
+		for {
+			if kind, body, err := from.Recv(); err != nil || to(kind, raw(body)) != nil {
+				return
+			}
+		}
+	}
+	var other sync.WaitGroup
+	other.Go(func() { pump(l.real, down) })
+	pump(l.client, up)
+	other.Wait()
+}
+
+func (l *link) serveSession() {
+	if l.branch == nil && len(l.plots) == 0 {
+		l.relay(l.real.Send, l.client.Send)
+		return
+	}
+	l.relay(l.fromClient, l.fromNode)
+	if l.ended != nil {
+		l.ended()
+	}
+}
+
+func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var (
+		hello   wire.Hello
+		request wire.Request
+		vouch   format.Vouch
+	)
+	switch body := frame.(raw); {
+	case kind == wire.KindHello && codec.Decode(body, &hello) == nil:
+		l.cursor, l.seen = branch.Cursor{Size: hello.Head.Size, NoVouches: hello.NoVouches}, hello.Head.Size
+		if l.branch != nil {
+			return l.greet(hello.Head)
+		}
+	case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
+		return l.request(&request)
+	case kind == wire.KindVouch && l.branch != nil && codec.Decode(body, &vouch) == nil:
+		l.branch.Hear(vouch)
+		return nil
+	}
+	return l.real.Send(kind, frame)
+}
+
+func (l *link) greet(head format.Head) error {
+	d := l.branch.Divergence(head)
+	if d == nil {
+		return nil
+	}
+	l.forker.strike(l)
+	l.cursor.Size = 0 // nothing more is answered
+	return l.client.Send(wire.KindDiverged, d)
+}
+
+func (l *link) request(r *wire.Request) error {
+	if l.cursor.Size == 0 {
+		return nil
+	}
+	switch r.Structure.Op {
+	case format.OpRead:
+		l.asked[r.ID] = r
+	case format.OpUpdate:
+		l.updates[r.Structure.Counter] = true
+	}
+	for _, p := range l.plots {
+		if p.request != nil && !p.request(l, r) {
+			return nil
+		}
+	}
+	if l.branch == nil {
+		return l.real.Send(wire.KindRequest, r)
+	}
+	return l.answer(r)
+}
+
+// answer serves a request from the branch. Blocks stay with the real nodes.
+func (l *link) answer(r *wire.Request) error {
+	ctx, cancel := context.WithTimeout(l.server.ctx, 5*time.Second)
+	defer cancel()
+	if err := l.server.blocks.Put(ctx, r.Blocks); err != nil {
+		return err
+	}
+	l.forker.strike(l)
+	for _, reply := range l.branch.Answer(&l.cursor, r) {
+		if err := l.reply(reply); err != nil {
+			return err
+		}
+	}
+	if r.Fetch {
+		return l.client.Send(wire.KindBlock, &wire.Block{ID: r.ID}) // so that it asks the block service at once
+	}
+	return nil
+}
+
+func (l *link) fromNode(kind wire.Kind, frame codec.Value) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var (
+		reply wire.Reply
+		block wire.Block
+	)
+	switch body := frame.(raw); {
+	case l.branch != nil:
+		return nil
+	case kind == wire.KindReply && codec.Decode(body, &reply) == nil:
+		return l.reply(&reply)
+	case kind == wire.KindBlock && codec.Decode(body, &block) == nil:
+		l.spoil(block.Data)
+	}
+	return l.client.Send(kind, frame)
+}
+
+func (l *link) reply(r *wire.Reply) error {
+	if n := len(r.Epochs); n > 0 {
+		l.header = r.Epochs[n-1].Header
+	} else if n := len(r.Steps); n > 0 {
+		l.header = r.Steps[n-1].Header
+	}
+	reads, saves := r.Reads, r.Saves
+	defer func() {
+		for _, read := range reads {
+			delete(l.asked, read.ID)
+		}
+		for _, save := range saves {
+			delete(l.updates, save.Counter)
+		}
+	}()
+	for _, p := range l.plots {
+		if p.reply != nil && !p.reply(l, r) {
+			return nil
+		}
+	}
+	for _, b := range r.Blocks {
+		l.spoil(b.Data)
+	}
+	l.seen = max(l.seen, l.header.Number+1)
+	return l.client.Send(wire.KindReply, r)
+}
+
+// acknowledgesUpdate reports whether a reply does, rather than only seals.
+func (l *link) acknowledgesUpdate(r *wire.Reply) bool {
+	for _, save := range r.Saves {
+		if l.updates[save.Counter] {
+			return true
+		}
+	}
+	return false
+}
+
+// spoil alters a block in place, if a plot wants that.
+func (l *link) spoil(block []byte) {
+	for _, p := range l.plots {
+		if p.spoilsBlocks && len(block) > 0 {
+			block[len(block)/2]++
+			p.strike(l)
+		}
+	}
+}
+
+// passBlock passes on an answer of the block service. Those that hold a block
+// are told by their shape: the call's number, and then the block.
+func (l *link) passBlock(kind wire.Kind, frame codec.Value) error {
+	var b bulk.Block
+	if body := frame.(raw); len(l.plots) > 0 && len(body) > 8 && codec.Decode(body[8:], &b) == nil {
+		l.spoil(b.Data)
+	}
+	return l.client.Send(kind, frame)
+}
+
+// serveArchive answers from the branch, except where it makes no difference.
+func (l *link) serveArchive() {
+	real := wire.NewCaller(l.real)
+	wire.ServeCalls(l.client, 16, func(kind wire.Kind, request []byte) (codec.Value, error) {
+		ctx, cancel := context.WithTimeout(l.server.ctx, 5*time.Second)
+		defer cancel()
+		var (
+			status wire.NodeStatus
+			who    wire.Who
+			grants wire.Grants
+		)
+		switch kind {
+		case wire.CallStatus:
+			return &status, real.Call(ctx, kind, nil, &status)
+		case wire.CallWho:
+			return &who, real.Call(ctx, kind, nil, &who)
+		case wire.CallGrants:
+			err := errors.Join(real.Call(ctx, wire.CallWho, nil, &who), real.Call(ctx, kind, nil, &grants))
+			grants = append(grants, l.branch.Grants(who.Device)...)
+			return &grants, err
+		}
+		return l.branch.Call(kind, request)
+	})
+}

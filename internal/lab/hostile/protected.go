@@ -1,0 +1,144 @@
+package hostile
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A heist is an attack on the protected directory that was written last. All
+// who may not write there vouch for anything, so the victims replay nothing.
+type heist struct {
+	branch    *branch.Branch
+	rule      *format.Rule
+	outsiders []signer
+	before    state.State // the last update
+	now       state.State
+}
+
+// protected makes an attack of a function that returns a false state.
+func protected(falsify func(*heist) state.State) func(*plot) error {
+	return func(p *plot) error {
+		p.sides = slices.Collect(slices.Chunk(p.victims(), 1))
+		var found *heist
+		p.server.home(p.sides[0][0]).Use(func(h *branch.History) { found = lastProtected(h) })
+		if found == nil {
+			p.tell("no protected directory has been written, so this is collude instead")
+			return collude(p)
+		}
+		outsiders := p.accomplices(func(d format.Device) bool { return !p.policy.Contains(&found.rule.Writers, d.User) })
+		p.tell("%d outsiders help", len(outsiders))
+		return p.forge(func(b *branch.Branch, h *branch.History) error {
+			x := lastProtected(h)
+			if x == nil {
+				return ErrNothing
+			}
+			x.branch, x.outsiders, b.Vouch = b, outsiders, vouchAs(p.policy.FS, outsiders)
+			h.Forge(falsify(x))
+			return nil
+		})
+	}
+}
+
+func lastProtected(h *branch.History) *heist {
+	now := h.Tip().State
+	for number, n := range h.Backward() {
+		if link := n.Structure.Update.Link; saved(n) && link != nil && !now.Policy.Rules[link.Rule].Removed {
+			return &heist{rule: &now.Policy.Rules[link.Rule], before: h.At(number).State, now: now}
+		}
+	}
+	return nil
+}
+
+// tip returns the directory's last link in a state, or nil.
+func (x *heist) tip(s state.State) *format.PlacedLink {
+	return s.Look(new(tree.Walk), &format.Query{Path: x.rule.Path}).Tip
+}
+
+// withLink returns s with a link, or none, in one place of the chain.
+func (x *heist) withLink(s state.State, place uint32, l *format.PlacedLink) state.State {
+	var leaf *tree.Node
+	tag := state.LinkTag(x.rule.ID, place)
+	if l != nil {
+		leaf = tree.Leaf(tag, codec.Encode(l))
+	}
+	s.Registry = new(tree.Walk).Set(s.Registry, tag, leaf)
+	return s
+}
+
+// withDir returns s with the directory's files and last link taken from another state.
+func (x *heist) withDir(s, from state.State) state.State {
+	s.Files = withLeaf(s.Files, x.rule.Path, leafAt(from.Files, x.rule.Path))
+	return x.withLink(s, 0, x.tip(from))
+}
+
+// extended returns s with l as the next link of the chain.
+func (x *heist) extended(s state.State, l format.Link, sign func(*format.Link)) state.State {
+	last := x.tip(x.now)
+	l.Length, l.Prev = last.Length+1, last.Hash()
+	sign(&l)
+	placed := &format.PlacedLink{Link: l, Epoch: last.Epoch}
+	s.Vector = slices.Clone(s.Vector)
+	s.Vector.Add(x.rule.Slot(), 1)
+	return x.withLink(x.withLink(s, l.Length, placed), 0, placed)
+}
+
+func alterFile(x *heist) state.State {
+	s, leaf := x.now, firstLeaf(dirAt(x.now.Files, x.rule.Path))
+	if leaf == nil {
+		leaf = tree.Leaf(format.Tag{}, nil)
+	}
+	s.Files = withLeaf(s.Files, slices.Concat(x.rule.Path, format.Path{leaf.Tag()}), altered(leaf))
+	return s
+}
+
+func signAsOutsider(x *heist) state.State {
+	s := alterFile(x)
+	return x.extended(s, format.Link{Rule: x.rule.ID, Root: dirAt(s.Files, x.rule.Path).Hash()}, func(l *format.Link) {
+		if len(x.outsiders) > 0 {
+			l.Device = x.outsiders[0].device
+			l.Signature = x.outsiders[0].key.Sign(l.Claim(s.Policy.FS))
+		}
+	})
+}
+
+// undo leaves the vector true, so that no comparison of notes gives it away.
+func undo(x *heist) state.State { return x.withDir(x.now, x.before) }
+
+func repeat(x *heist) state.State {
+	old := x.before
+	if x.tip(old) == nil {
+		old = x.now
+	}
+	return x.extended(x.withDir(x.now, old), x.tip(old).Link, func(*format.Link) {})
+}
+
+func hide(x *heist) state.State {
+	looked := false
+	x.branch.Before = func(h *branch.History, s *format.Structure) {
+		if !slices.ContainsFunc(s.Queries, func(q format.Query) bool { return q.Path.Within(x.rule.Path) }) {
+			return
+		}
+		if looked {
+			tip := x.tip(x.now)
+			h.Forge(x.withLink(x.withDir(h.Tip().State, x.now), tip.Length, tip))
+			x.branch.Before = nil
+		}
+		looked = true
+	}
+	return x.withLink(undo(x), x.tip(x.now).Length, nil)
+}
+
+// postdate tries to pass the hidden update off as one that had yet to be made.
+func postdate(x *heist) state.State {
+	tip := x.tip(x.now)
+	tip.Epoch += 1 << 40
+	x.now = x.withLink(x.now, 0, tip)
+	return hide(x)
+}
+
+func gap(x *heist) state.State { return x.withLink(x.now, x.tip(x.now).Length, nil) }
