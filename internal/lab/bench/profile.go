@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -16,7 +17,8 @@ import (
 	"forkguard.dev/forkguard/internal/lab/cluster"
 )
 
-// A profiler writes load.pprof, and nodeN.pprof for each local node.
+// A profiler writes load.pprof, and nodeN.pprof for each local node, and the
+// same for what they allocate.
 type profiler struct {
 	dir     string
 	cluster *cluster.Cluster
@@ -26,6 +28,13 @@ type profiler struct {
 func (p *profiler) start(length time.Duration) (end func()) {
 	var g errgroup.Group
 	ended := make(chan struct{})
+	memory := func(w io.Writer) error { return pprof.Lookup("allocs").WriteTo(w, 0) }
+	g.Go(func() error {
+		err := p.save("load-memory-before", memory)
+		<-ended
+		runtime.GC() // the profile is as of the last collection
+		return cmp.Or(err, p.save("load-memory", memory))
+	})
 	g.Go(func() error {
 		return p.save("load", func(w io.Writer) error {
 			defer pprof.StopCPUProfile()
@@ -36,7 +45,10 @@ func (p *profiler) start(length time.Duration) (end func()) {
 	})
 	for n := 0; p.cluster != nil && n < p.cluster.Nodes(); n++ {
 		g.Go(func() error {
-			return p.save(fmt.Sprint("node", n), func(w io.Writer) error { return p.fetch(w, n, length) })
+			return p.save(fmt.Sprint("node", n), func(w io.Writer) error { return p.fetch(w, "profile", n, length) })
+		})
+		g.Go(func() error {
+			return p.save(fmt.Sprint("node", n, "-memory"), func(w io.Writer) error { return p.fetch(w, "allocs", n, length) })
 		})
 	}
 	return func() {
@@ -59,13 +71,13 @@ func (p *profiler) save(name string, write func(io.Writer) error) error {
 	return cmp.Or(err, f.Close())
 }
 
-func (p *profiler) fetch(w io.Writer, node int, length time.Duration) error {
+func (p *profiler) fetch(w io.Writer, kind string, node int, length time.Duration) error {
 	addr, err := os.ReadFile(p.cluster.NodePath(node, "pprof"))
 	if err != nil {
 		return err
 	}
 	web := http.Client{Timeout: length + 30*time.Second}
-	reply, err := web.Get(fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", strings.TrimSpace(string(addr)), max(1, length.Seconds())))
+	reply, err := web.Get(fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%.0f", strings.TrimSpace(string(addr)), kind, max(1, length.Seconds())))
 	if err != nil {
 		return err
 	}
