@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -24,22 +25,49 @@ type Coder struct {
 	buf     []byte
 	reading bool
 	err     error
+	room    []byte
+}
+
+// Every operation codes a dozen values, so coders and their room are reused.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func (c *Coder) release() {
+	*c = Coder{room: c.room}
+	coders.Put(c)
 }
 
 // Append appends the encoding of v to buf.
 func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
-	v.Code(&c)
+	c := coders.Get().(*Coder)
+	defer c.release()
+	c.buf = buf
+	v.Code(c)
 	return c.buf
 }
 
+// Borrow calls use with prefix and the encoding of v, which it must not keep.
+func Borrow(prefix []byte, v Value, use func([]byte)) {
+	c := coders.Get().(*Coder)
+	defer c.release()
+	c.buf = append(c.room[:0], prefix...)
+	v.Code(c)
+	if use(c.buf); cap(c.buf) <= 1<<20 {
+		c.room = c.buf
+	}
+}
+
 // Encode returns the encoding of v.
-func Encode(v Value) []byte { return Append(make([]byte, 0, 256), v) }
+func Encode(v Value) (data []byte) {
+	Borrow(nil, v, func(b []byte) { data = append(make([]byte, 0, len(b)), b...) })
+	return data
+}
 
 // Decode fills the zero value v from all of data. Byte slices in v alias data.
 func Decode(data []byte, v Value) error {
-	c := Coder{buf: data, reading: true}
-	v.Code(&c)
+	c := coders.Get().(*Coder)
+	defer c.release()
+	c.buf, c.reading = data, true
+	v.Code(c)
 	if len(c.buf) > 0 {
 		c.Fail("trailing bytes")
 	}

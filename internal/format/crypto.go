@@ -61,8 +61,9 @@ func newHasher(d Domain) hash.Hash {
 }
 
 // SumOf hashes the encoding of v in a domain.
-func SumOf(d Domain, v codec.Value) Hash {
-	return sha256.Sum256(codec.Append(append(make([]byte, 0, 512), byte(d)), v))
+func SumOf(d Domain, v codec.Value) (h Hash) {
+	codec.Borrow([]byte{byte(d)}, v, func(b []byte) { h = sha256.Sum256(b) })
+	return h
 }
 
 // SumPair hashes two hashes in a domain.

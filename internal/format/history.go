@@ -78,19 +78,24 @@ func (f *Frontier) Code(c *codec.Coder) {
 
 // Clone returns a frontier that can be extended without changing f.
 func (f Frontier) Clone() Frontier {
-	return Frontier{f.Size, append(make([]Hash, 0, len(f.Peaks)+8), f.Peaks...)}
+	return Frontier{f.Size, append(make([]Hash, 0, len(f.Peaks)+2), f.Peaks...)}
 }
 
 // Head returns the head of the history.
 func (f Frontier) Head() Head {
-	if len(f.Peaks) == 0 {
+	last := len(f.Peaks) - 1
+	if last < 0 {
 		return Head{}
 	}
-	root := f.Peaks[len(f.Peaks)-1]
-	for i := len(f.Peaks) - 2; i >= 0; i-- {
-		root = SumPair(DomainListBranch, &f.Peaks[i], &root)
+	return Head{f.Size, fold(f.Peaks[:last], f.Peaks[last])}
+}
+
+// fold returns the root of a history that ends with the subtree root.
+func fold(peaks []Hash, root Hash) Hash {
+	for i := len(peaks) - 1; i >= 0; i-- {
+		root = SumPair(DomainListBranch, &peaks[i], &root)
 	}
-	return Head{f.Size, root}
+	return root
 }
 
 // Append adds one epoch.
@@ -170,7 +175,9 @@ func (p *Checkpoint) Frontier() Frontier {
 }
 
 // Head returns the head that was signed.
-func (p *Checkpoint) Head() Head { return p.Frontier().Head() }
+func (p *Checkpoint) Head() Head {
+	return Head{p.Before.Size + 1, fold(p.Before.Peaks, p.Header.Leaf())}
+}
 
 // A Vouch is a device's word that it had reason to accept the history at size
 // Base, and replayed every epoch from there to size Size.

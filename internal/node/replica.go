@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// Each epoch costs every node and follower the same however little is in it.
+	pace            = 2 * time.Millisecond
 	checkpointEvery = 2 * time.Second
 	// Applying waits for a checkpoint rather than hold more than this in memory.
 	maxBacklog = 400_000
@@ -61,7 +63,7 @@ func (n *Node) openReplica() (*replica, error) {
 	}
 	log, err := order.Open(order.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
-		Machine: r, Logger: n.config.Logger, Pace: time.Millisecond, TrustDisk: n.config.TrustDisk,
+		Machine: r, Logger: n.config.Logger, Pace: pace, TrustDisk: n.config.TrustDisk,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.current.Load().close())

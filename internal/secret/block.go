@@ -53,8 +53,7 @@ func (k *BlockKey) Open(block []byte) ([]byte, error) {
 // nonce: it repeats only when the key does. The entry's signature vouches for
 // the result, and a wrong key would not open the block.
 func (z *Zone) SealRoot(key BlockKey, root format.Hash) []byte {
-	cipher.NewCTR(z.newest.roots(), root[:aes.BlockSize]).XORKeyStream(key[:], key[:])
-	return append(z.newest.prefix(len(key)), key[:]...)
+	return append(z.newest.prefix(len(key)), ctr(z.newest.roots(), [aes.BlockSize]byte(root[:]), key[:])...)
 }
 
 // OpenRoot undoes SealRoot, and says which generation did it.
@@ -63,6 +62,5 @@ func (z *Zone) OpenRoot(sealed []byte, root format.Hash) (key BlockKey, g *Gener
 	if g == nil || len(body) != len(key) {
 		return key, nil, ErrGarbled
 	}
-	cipher.NewCTR(g.roots(), root[:aes.BlockSize]).XORKeyStream(key[:], body)
-	return key, g, nil
+	return BlockKey(ctr(g.roots(), [aes.BlockSize]byte(root[:]), body)), g, nil
 }

@@ -2,14 +2,17 @@ package secret
 
 import (
 	"bytes"
+	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -143,8 +146,7 @@ const namePadding = 8
 func (z *Zone) SealName(name string, tag format.Tag) []byte {
 	padded := make([]byte, (len(name)+namePadding-1)/namePadding*namePadding)
 	copy(padded, name)
-	cipher.NewCTR(z.newest.names(), tag[:]).XORKeyStream(padded, padded)
-	return append(z.newest.prefix(len(padded)), padded...)
+	return append(z.newest.prefix(len(padded)), ctr(z.newest.names(), tag, padded)...)
 }
 
 // OpenName decrypts the name of the entry at tag. It returns only a legal name
@@ -154,9 +156,7 @@ func (z *Zone) OpenName(sealed []byte, tag format.Tag) (string, error) {
 	if g == nil {
 		return "", ErrGarbled
 	}
-	padded := make([]byte, len(body))
-	cipher.NewCTR(g.names(), tag[:]).XORKeyStream(padded, body)
-	name := string(bytes.TrimRight(padded, "\x00"))
+	name := string(bytes.TrimRight(ctr(g.names(), tag, body), "\x00"))
 	if CheckName(name) != nil || z.Tag(name) != tag {
 		return "", ErrGarbled
 	}
@@ -187,4 +187,20 @@ func (z *Zone) Open(p Purpose, sealed []byte) ([]byte, error) {
 		}
 	}
 	return nil, ErrGarbled
+}
+
+// ctr is cipher.NewCTR for a few bytes. That one copies the key schedule each
+// time, which was a sixth of all that a client allocated.
+func ctr(block cipher.Block, iv [aes.BlockSize]byte, text []byte) []byte {
+	stream := make([]byte, (len(text)+len(iv)-1)/len(iv)*len(iv))
+	high, low := binary.BigEndian.Uint64(iv[:]), binary.BigEndian.Uint64(iv[8:])
+	for part := range slices.Chunk(stream, len(iv)) {
+		binary.BigEndian.PutUint64(part, high)
+		binary.BigEndian.PutUint64(part[8:], low)
+		block.Encrypt(part, part)
+		if low++; low == 0 {
+			high++
+		}
+	}
+	return stream[:subtle.XORBytes(stream, stream, text)]
 }

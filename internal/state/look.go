@@ -1,6 +1,7 @@
 package state
 
 import (
+	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
 )
@@ -33,7 +34,13 @@ type Found struct {
 }
 
 // Look answers a query. The answer holds if w ends without an error.
-func (s *State) Look(w *tree.Walk, q *format.Query) Found {
+func (s *State) Look(w *tree.Walk, q *format.Query) Found { return s.look(w, q, true) }
+
+// Visit goes wherever Look would, but leaves out the children: a server only
+// has to prove them.
+func (s *State) Visit(w *tree.Walk, q *format.Query) Found { return s.look(w, q, false) }
+
+func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 	f := Found{Entry: format.Entry{Kind: format.Dir}}
 	rule := s.Policy.Rule(q.Path)
 	if rule.Chain > 0 {
@@ -59,7 +66,7 @@ func (s *State) Look(w *tree.Walk, q *format.Query) Found {
 	case f.Entry.Kind != format.Dir:
 		f.Status = format.NotDir
 	case q.Ask == format.List:
-		f.list(w, dir, q)
+		f.list(w, dir, q, children)
 	case q.Ask == format.Links && f.Tip != nil:
 		s.links(w, &f, q)
 	case q.Ask == format.Rehearse:
@@ -71,15 +78,22 @@ func (s *State) Look(w *tree.Walk, q *format.Query) Found {
 	return f
 }
 
-func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query) {
-	size := 0
-	w.Range(dir, q.After, func(leaf *tree.Node, value []byte) bool {
-		if f.More = len(f.Children) == int(q.Limit) || size > maxPageBytes; f.More {
-			return false
+func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
+	count, size := 0, 0
+	w.Range(dir, q.After, func(_ *tree.Node, value []byte) bool {
+		if f.More = count == int(q.Limit) || size > maxPageBytes; !f.More {
+			count, size = count+1, size+len(value)
 		}
-		size += len(value)
-		f.Children = append(f.Children, Child{leaf.Tag(), decodeEntry(value), leaf.Children().Hash()})
-		return true
+		return !f.More
+	})
+	if !keep || count == 0 {
+		return
+	}
+	f.Children = make([]Child, 0, count)
+	w.Range(dir, q.After, func(leaf *tree.Node, value []byte) bool {
+		f.Children = append(f.Children, Child{Tag: leaf.Tag(), Tree: leaf.Children().Hash()})
+		_ = codec.Decode(value, &f.Children[len(f.Children)-1].Entry) // see decodeEntry
+		return len(f.Children) < count
 	})
 }
 

@@ -58,14 +58,15 @@ func Stub(h format.Hash, ref []byte) *Node {
 	return &Node{kind: kindStub, hash: h, hashed: true, data: ref, weight: heavy}
 }
 
-func branch(child [2]*Node) *Node {
-	return &Node{kind: kindBranch, child: child, weight: min(weigh(child[0])+weigh(child[1]), heavy)}
+func (n *Node) branch(child [2]*Node) *Node {
+	n.kind, n.child, n.weight = kindBranch, child, min(weigh(child[0])+weigh(child[1]), heavy)
+	return n
 }
 
 // Build returns the trie of leaves, which are sorted by tag and distinct.
-func Build(leaves []*Node) *Node { return build(leaves, 0) }
+func Build(leaves []*Node) *Node { return new(slab).build(leaves, 0) }
 
-func build(leaves []*Node, depth int) *Node {
+func (s *slab) build(leaves []*Node, depth int) *Node {
 	switch len(leaves) {
 	case 0:
 		return nil
@@ -73,7 +74,7 @@ func build(leaves []*Node, depth int) *Node {
 		return leaves[0]
 	}
 	split, _ := slices.BinarySearchFunc(leaves, 1, func(n *Node, one int) int { return bit(&n.tag, depth) - one })
-	return branch([2]*Node{build(leaves[:split], depth+1), build(leaves[split:], depth+1)})
+	return s.new().branch([2]*Node{s.build(leaves[:split], depth+1), s.build(leaves[split:], depth+1)})
 }
 
 const tagBits = 8 * len(format.Tag{})
@@ -122,8 +123,8 @@ func (n *Node) sum(pack bool) *format.Hash {
 			b = append(b, n.child[0].sum(pack)[:]...)
 		}
 		n.hash = format.Sum(format.DomainTrieLeaf, b)
-		if pack {
-			n.data = slices.Clone(n.data) // or it would keep a whole pack or message alive
+		if pack && !n.IsDir() {
+			n.data = slices.Clone(n.data) // or it would keep a whole pack alive
 		}
 	}
 	n.hashed = true

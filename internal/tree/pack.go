@@ -52,25 +52,47 @@ func cutValue(b []byte) (value, rest []byte, ok bool) {
 	return b[n:end:end], b[end:], true
 }
 
-// packedLeaves returns the leaves of a pack, and false if it is malformed.
-func packedLeaves(data []byte, count int) ([]*Node, bool) {
-	nodes, leaves := make([]Node, count), make([]*Node, count)
-	for i := range nodes {
-		if len(data) < len(format.Tag{}) {
-			return nil, false
-		}
-		value, rest, ok := cutValue(data[len(format.Tag{}):])
-		if !ok {
-			return nil, false
-		}
-		nodes[i] = Node{kind: kindLeaf, tag: format.Tag(data), data: value, weight: 1}
-		leaves[i], data = &nodes[i], rest
+// cutLeaf fills leaf from the front of a pack, and returns the rest.
+func cutLeaf(data []byte, leaf *Node) (rest []byte, ok bool) {
+	if len(data) < len(leaf.tag) {
+		return nil, false
 	}
-	return leaves, len(data) == 0
+	leaf.kind, leaf.weight, leaf.tag = kindLeaf, 1, format.Tag(data)
+	leaf.data, rest, ok = cutValue(data[len(leaf.tag):])
+	return rest, ok
 }
 
-// leaves returns those of a pack that this process made.
-func (n *Node) leaves() []*Node {
-	leaves, _ := packedLeaves(n.data, int(n.weight))
-	return leaves
+// unpack rebuilds a pack that this process made, at its depth.
+func (n *Node) unpack(depth int, nodes slab) *Node {
+	var leaves [heavy]*Node
+	for i, data := 0, n.data; len(data) > 0; i++ {
+		leaves[i] = nodes.new()
+		data, _ = cutLeaf(data, leaves[i])
+	}
+	return nodes.build(leaves[:n.weight], depth)
+}
+
+// packed returns the leaf with a tag from a pack, or nil.
+func (n *Node) packed(tag format.Tag) *Node {
+	leaf := new(Node)
+	for data := n.data; len(data) > 0; {
+		if data, _ = cutLeaf(data, leaf); leaf.tag == tag {
+			return leaf
+		}
+	}
+	return nil
+}
+
+// A slab hands out nodes that will all die together.
+type slab []Node
+
+func (s *slab) new() *Node {
+	if len(*s) == cap(*s) {
+		if cap(*s) < 256 {
+			return new(Node)
+		}
+		*s = make([]Node, 0, 256)
+	}
+	*s = (*s)[:len(*s)+1]
+	return &(*s)[len(*s)-1]
 }

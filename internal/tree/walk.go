@@ -42,7 +42,7 @@ func (w *Walk) Record() { w.record = *records.Get().(*record) }
 
 // Release ends the recording, and lets another walk reuse its memory.
 func (w *Walk) Release() {
-	if r := w.record; len(r.seen) < 1024 {
+	if r := w.record; len(r.seen) < 4096 {
 		clear(r.seen)
 		clear(r.copies)
 		records.Put(&r)
@@ -66,10 +66,12 @@ func (w *Walk) open(n *Node, depth int) *Node {
 	case kindStub:
 		v.inside = w.open(w.load(n), depth)
 	case kindPack:
-		v.inside = build(n.leaves(), depth)
-		if w.seen != nil {
-			v.inside.sum(false)
+		if w.seen == nil {
+			// Some may live on in an edited trie, and must not hold the rest.
+			return n.unpack(depth, nil)
 		}
+		v.inside = n.unpack(depth, make(slab, 0, 5*int(n.weight)/2))
+		v.inside.sum(false)
 	}
 	if w.seen != nil {
 		w.seen[n] = v
@@ -94,6 +96,9 @@ func (w *Walk) load(stub *Node) (n *Node) {
 // Get returns the leaf with a tag, or nil.
 func (w *Walk) Get(n *Node, tag format.Tag) *Node {
 	for depth := 0; ; depth++ {
+		if n != nil && n.kind == kindPack && w.seen == nil {
+			return n.packed(tag)
+		}
 		switch n = w.open(n, depth); {
 		case n == nil:
 			return nil
@@ -161,11 +166,12 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 			}
 		}
 	}
-	return branch(child)
+	return new(Node).branch(child)
 }
 
 // Range visits, in order, the leaves whose tags come after a tag (all, if it
-// is nil) with their values, until visit returns false.
+// is nil) with their values, until visit returns false. It must not keep the
+// leaf.
 func (w *Walk) Range(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
 	w.rangeFrom(n, 0, after, visit)
 }
@@ -176,8 +182,9 @@ func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node
 		if w.seen != nil {
 			w.seen[n] = visit{w.seen[n].inside, true}
 		}
-		for _, leaf := range n.leaves() {
-			if follows(leaf, after) && !yield(leaf, leaf.data) {
+		leaf := new(Node)
+		for data := n.data; len(data) > 0; {
+			if data, _ = cutLeaf(data, leaf); follows(leaf, after) && !yield(leaf, leaf.data) {
 				return false
 			}
 		}

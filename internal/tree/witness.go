@@ -22,8 +22,13 @@ func (w *Walk) Witness(n *Node) []byte {
 	if _, looked := w.seen[n]; !looked {
 		return nil
 	}
-	return w.appendWitness(make([]byte, 0, 48*len(w.seen)), n)
+	room := witnessRoom.Get().(*[]byte)
+	defer witnessRoom.Put(room)
+	*room = w.appendWitness((*room)[:0], n)
+	return bytes.Clone(*room)
 }
+
+var witnessRoom = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *Walk) appendWitness(b []byte, n *Node) []byte {
 	if n == nil {
@@ -59,21 +64,29 @@ const maxNodes = 1 << 21
 
 // A Parser turns witnesses into tries, in memory that it reuses.
 type Parser struct {
-	slab  []Node
+	nodes slab
+	first []Node // the slab that is kept
 	count int
 	rest  []byte
 	bad   bool
 }
 
-var parsers = sync.Pool{New: func() any { return &Parser{slab: make([]Node, 0, 1024)} }}
+var parsers = sync.Pool{New: func() any {
+	first := make([]Node, 0, 4096)
+	return &Parser{nodes: first, first: first}
+}}
 
 // NewParser returns a parser. Its tries are good until Release.
 func NewParser() *Parser { return parsers.Get().(*Parser) }
 
 // Release ends the life of every node that p returned.
 func (p *Parser) Release() {
-	clear(p.slab)
-	*p = Parser{slab: p.slab[:0]}
+	if cap(p.nodes) == cap(p.first) {
+		clear(p.nodes)
+	} else {
+		clear(p.first[:cap(p.first)])
+	}
+	*p = Parser{nodes: p.first, first: p.first}
 	parsers.Put(p)
 }
 
@@ -118,11 +131,7 @@ func (p *Parser) parse(depth, nesting int) *Node {
 	if k == kindPack {
 		return p.parsePack(depth)
 	}
-	if len(p.slab) == cap(p.slab) {
-		p.slab = make([]Node, 0, cap(p.slab))
-	}
-	p.slab = p.slab[:len(p.slab)+1]
-	n := &p.slab[len(p.slab)-1]
+	n := p.nodes.new()
 	n.kind, n.weight = k, heavy
 	switch {
 	case k == kindStub:
@@ -149,9 +158,14 @@ func (p *Parser) parse(depth, nesting int) *Node {
 }
 
 func (p *Parser) parsePack(depth int) *Node {
-	count := int(p.take(1)[0])
-	leaves, ok := packedLeaves(p.value(), min(count, heavy))
-	ok = ok && count >= 2 && count < heavy
+	count, data := int(p.take(1)[0]), p.value()
+	var leaves [heavy]*Node
+	ok := count >= 2 && count < heavy
+	for i := 0; ok && i < count; i++ {
+		leaves[i] = p.nodes.new()
+		data, ok = cutLeaf(data, leaves[i])
+	}
+	ok = ok && len(data) == 0
 	for i := 1; ok && i < count; i++ {
 		// Sorted, and alike down to this depth, or build could not part them.
 		a, b := &leaves[i-1].tag, &leaves[i].tag
@@ -161,7 +175,7 @@ func (p *Parser) parsePack(depth int) *Node {
 	if p.bad = p.bad || !ok; p.bad {
 		return nil
 	}
-	return build(leaves, depth)
+	return p.nodes.build(leaves[:count], depth)
 }
 
 func sharedBits(a, b *format.Tag) (n int) {

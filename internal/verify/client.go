@@ -111,13 +111,13 @@ func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
 // fresh and random, for the ticket must not exist before the read begins.
 // Signing needs no lock, and the result is then given to Expect.
 func (c *Client) Signer(nonce [16]byte, queries []format.Query) func() *Op {
-	s := format.Structure{Device: c.Device, Nonce: nonce, View: c.Head.Head(), Queries: c.withLinks(queries)}
+	op := &Op{Structure: format.Structure{Device: c.Device, Nonce: nonce, View: c.Head.Head(), Queries: c.withLinks(queries)}}
 	key, fs := c.Key, c.Policy.FS
-	return func() *Op { return sign(s, key, fs) }
+	return func() *Op { return op.sign(key, fs) }
 }
 
-func sign(s format.Structure, key format.PrivateKey, fs format.Hash) *Op {
-	op := &Op{s, s.Hash()}
+func (op *Op) sign(key format.PrivateKey, fs format.Hash) *Op {
+	op.Hash = op.Structure.Hash()
 	op.Signature = key.Sign(format.StructureClaim(fs, op.Hash))
 	return op
 }
@@ -144,7 +144,7 @@ func (c *Client) Count(s format.Structure) *Op {
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
 	}
-	op := sign(s, c.Key, c.Policy.FS)
+	op := (&Op{Structure: s}).sign(c.Key, c.Policy.FS)
 	c.Pending = append(slices.Clip(c.Pending), op)
 	return op
 }

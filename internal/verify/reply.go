@@ -151,17 +151,21 @@ func (k *check) jump() error {
 // vouched reports whether enough distinct users vouch for the line, or for
 // histories that extend it.
 func (k *check) vouched() bool {
-	users := make(map[format.UserID]bool, 4)
+	users, head := make(map[format.UserID]bool, 4), k.line.Head()
 	for i := range k.reply.Vouches {
 		v := &k.reply.Vouches[i]
-		device, line := k.Policy.Device(v.Device), k.line.Clone()
+		device, root := k.Policy.Device(v.Device), head.Root
 		if device == nil || k.Policy.Users[device.User].NoVouch {
 			return false
 		}
-		if rest, ok := line.Extend(v.Size, v.Ahead); !ok || len(rest) > 0 {
-			return false
+		if v.Size != head.Size || len(v.Ahead) > 0 {
+			line := k.line.Clone()
+			if rest, ok := line.Extend(v.Size, v.Ahead); !ok || len(rest) > 0 {
+				return false
+			}
+			root = line.Head().Root
 		}
-		if !device.Key.Signed(v.Claim(k.Policy.FS, line.Head().Root), v.Signature) {
+		if !device.Key.Signed(v.Claim(k.Policy.FS, root), v.Signature) {
 			return false
 		}
 		users[device.User] = true

@@ -20,9 +20,12 @@ const (
 	MaxFrame = 32 << 20
 	// maxQueued is how much may wait behind a write before senders block.
 	maxQueued = 1 << 20
-	// keptBuffer is the largest buffer that an idle connection holds on to.
-	keptBuffer = 64 << 10
 )
+
+// Connections are many and mostly idle, so they hold no buffer between writes.
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+type buffer struct{ bytes []byte }
 
 // A Kind says what a frame holds. Each service numbers its own.
 type Kind uint8
@@ -37,11 +40,11 @@ type Conn struct {
 	stream io.Writer
 	in     *bufio.Reader
 
-	mu            sync.Mutex
-	drained       sync.Cond
-	queued, spare []byte
-	writing       bool
-	err           error
+	mu      sync.Mutex
+	drained sync.Cond
+	queued  *buffer
+	writing bool
+	err     error
 }
 
 func newConn(socket net.Conn, stream io.ReadWriter, peer format.PublicKey, s Service) *Conn {
@@ -56,20 +59,23 @@ func newConn(socket net.Conn, stream io.ReadWriter, peer format.PublicKey, s Ser
 func (c *Conn) Send(kind Kind, v codec.Value) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.queued) > maxQueued && c.err == nil {
+	for c.queued != nil && len(c.queued.bytes) > maxQueued && c.err == nil {
 		c.drained.Wait()
 	}
 	if c.err != nil {
 		return c.err
 	}
-	start := len(c.queued)
-	c.queued = codec.Append(append(c.queued, 0, 0, 0, 0, byte(kind)), v)
-	size := len(c.queued) - start - 5
+	if c.queued == nil {
+		c.queued = buffers.Get().(*buffer)
+	}
+	b, start := c.queued, len(c.queued.bytes)
+	b.bytes = codec.Append(append(b.bytes, 0, 0, 0, 0, byte(kind)), v)
+	size := len(b.bytes) - start - 5
 	if size > MaxFrame {
-		c.queued = c.queued[:start]
+		b.bytes = b.bytes[:start]
 		return fmt.Errorf("a message of %d bytes is too large to send", size)
 	}
-	binary.BigEndian.PutUint32(c.queued[start:], uint32(size))
+	binary.BigEndian.PutUint32(b.bytes[start:], uint32(size))
 	if !c.writing {
 		c.flush()
 	}
@@ -79,17 +85,17 @@ func (c *Conn) Send(kind Kind, v codec.Value) error {
 // flush writes until nothing is queued. It is called with c.mu held.
 func (c *Conn) flush() {
 	c.writing = true
-	for len(c.queued) > 0 && c.err == nil {
+	for c.queued != nil && c.err == nil {
 		out := c.queued
-		c.queued, c.spare = c.spare, nil
+		c.queued = nil
 		c.drained.Broadcast()
 		c.mu.Unlock()
-		_, err := c.stream.Write(out)
+		_, err := c.stream.Write(out.bytes)
+		if out.bytes = out.bytes[:0]; cap(out.bytes) <= 8<<20 {
+			buffers.Put(out)
+		}
 		c.mu.Lock()
 		c.err = err
-		if cap(out) <= keptBuffer {
-			c.spare = out[:0]
-		}
 	}
 	c.writing = false
 	c.drained.Broadcast()

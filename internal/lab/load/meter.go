@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"forkguard.dev/forkguard/internal/heap"
 	"forkguard.dev/forkguard/internal/lab/load/report"
 )
 
@@ -126,6 +127,7 @@ func roomyHeap() (restore func()) {
 	runtime.ReadMemStats(&stats)
 	room := min(free/4, 8<<30)
 	percent := debug.SetGCPercent(int(max(100, 100*room/int64(stats.HeapAlloc))))
+	heap.Warm(int(room))
 	limit := debug.SetMemoryLimit(int64(stats.Sys-stats.HeapReleased) + free/2)
 	return func() {
 		debug.SetGCPercent(percent)

@@ -164,7 +164,7 @@ func (b *reply) reads(reads []*Read) error {
 			break
 		}
 		for i := len(r.Queries) - 1; i >= 0; i-- {
-			r.Found = v.Look(w, &r.Queries[i])
+			r.Found = v.Visit(w, &r.Queries[i])
 		}
 		if r.Found.More {
 			b.views.keep(v, nil) // the next page will be asked for

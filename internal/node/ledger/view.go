@@ -132,6 +132,7 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 func (l *Ledger) witness(before *View, e *Epoch) (*proof.Epoch, *View, error) {
 	w := before.Walk()
 	w.Record()
+	defer w.Release()
 	after, err := l.step(before, w, e)
 	if err != nil {
 		return nil, nil, err
@@ -153,7 +154,7 @@ func (v *View) Witness(w *tree.Walk) proof.Witness {
 func (l *Ledger) Archived(at, head uint64, queries []format.Query) (*proof.Archived, error) {
 	return l.archive(at, head, func(v *View, w *tree.Walk) error {
 		for i := range queries {
-			v.Look(w, &queries[i])
+			v.Visit(w, &queries[i])
 		}
 		return nil
 	})
