@@ -33,7 +33,9 @@ func TestSignatureCoversTheWholeClaim(t *testing.T) {
 	sig := key.Sign(claim)
 	for _, c := range []Claim{claim, {DomainVouch, Hash{1}, Hash{2}}, {DomainHead, Hash{3}, Hash{2}}, {DomainHead, Hash{1}, Hash{3}}} {
 		var b Batch
-		b.Add(key.Public(), claim, sig)
+		for range 8 {
+			b.Add(key.Public(), claim, sig)
+		}
 		b.Add(key.Public(), c, sig)
 		if want := c == claim; key.Public().Signed(c, sig) != want || b.Valid() != want {
 			t.Errorf("%v: want %v", c, want)
@@ -47,7 +49,10 @@ func TestSingleAndBatchChecksAgree(t *testing.T) {
 	for i := range byte(32) {
 		key, claim, sig := PublicKey{}, Claim{Digest: Hash{i}}, Signature{1}
 		var b Batch
-		if b.Add(key, claim, sig); !key.Signed(claim, sig) || !b.Valid() {
+		for range 8 {
+			b.Add(key, claim, sig)
+		}
+		if !key.Signed(claim, sig) || !b.Valid() {
 			t.Fatal("ZIP 215 accepts this signature")
 		}
 	}

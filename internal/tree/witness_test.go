@@ -49,7 +49,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	for i := range byte(heavy) {
 		many = append(many, Leaf(format.Tag{i}, nil))
 	}
-	deep, nested, bushy := two[0], two[0], two[0]
+	deep, nested := two[0], two[0]
 	for range tagBits + 1 {
 		deep = branch([2]*Node{deep})
 	}
@@ -58,7 +58,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	}
 	far := leavesOf(format.Tag{}, format.Tag{15: 1})
 	dense := packOf(2, far)
-	bushy = Dir(format.Tag{}, nil, Build(far))
+	bushy := Dir(format.Tag{}, nil, Build(far))
 	dense = append(append([]byte{byte(kindLeaf | flagDir)}, make([]byte, 17)...), dense...)
 	for range 14 {
 		bushy.HashSoFar()

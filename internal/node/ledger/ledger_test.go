@@ -117,6 +117,9 @@ func (s *story) review(r *rand.Rand) {
 
 func TestEveryOldStateSurvivesRestarts(t *testing.T) {
 	for seed := range uint64(12) {
+		if testing.Short() && seed > 1 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, r := newStory(t), rand.New(rand.NewPCG(seed, 0))
 			s.wander(r, 100)

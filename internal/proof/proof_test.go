@@ -1,0 +1,29 @@
+package proof
+
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+func TestChangesInAReplyAreBounded(t *testing.T) {
+	full := format.Structure{Op: format.OpUpdate, Update: format.Update{Changes: make([]format.Change, format.MaxChanges)}}
+	var r Reply
+	for range maxChanges / format.MaxChanges {
+		r.Epochs = append(r.Epochs, Epoch{Counted: []format.Counted{{Structure: full}}})
+	}
+	if err := codec.Decode(codec.Encode(&r), new(Reply)); err != nil {
+		t.Fatal(err)
+	}
+	if r.Epochs = append(r.Epochs, r.Epochs[0]); codec.Decode(codec.Encode(&r), new(Reply)) == nil {
+		t.Fatal("a reply decodes into any amount of memory")
+	}
+}
+
+func TestHeaderMustBeInItsPlace(t *testing.T) {
+	p := Past{Header: format.Header{Number: 5}}
+	if p.In(format.Head{Size: 1, Root: p.Header.Leaf()}) {
+		t.Error("epoch 5 passes for the first")
+	}
+}

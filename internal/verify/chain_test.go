@@ -1,0 +1,223 @@
+package verify_test
+
+import (
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// A vault is a scene in which only Alice may write in "keys". The servers,
+// Mallory and Oscar together can make up any state, and try to fool Bob.
+type vault struct {
+	scene
+	alice, bob *verify.Client
+	links      []format.PlacedLink
+	states     []state.State // before the first link, and after each
+}
+
+func newVault(t *testing.T, links int) *vault {
+	v := &vault{scene: newScene(t), alice: team.Client(alice), bob: team.Client(bob)}
+	v.save(v.alice, fx.Do(format.MakeDir, "keys"))
+	v.amend(v.alice, fx.Protect("keys", 0))
+	v.states = append(v.states, v.state(v.Size()))
+	for range links {
+		v.write()
+	}
+	v.sync(v.bob)
+	return v
+}
+
+func (v *vault) write() {
+	s := fx.Update(v.alice.Policy, fx.Write("keys/f", uint64(len(v.links)+1)))
+	f := v.read(v.alice, format.Query{Ask: format.Rehearse, Path: fx.Path("keys"), Update: s.Update, Stamp: format.NewStamp(alice, v.alice.NextCounter(), 0)}).Found[0]
+	s.Update.Link = team.Link(alice, 1, f.Tip, f.Rehearsed)
+	v.do(v.alice, s)
+	v.links = append(v.links, format.PlacedLink{Link: *s.Update.Link, Epoch: v.Size() - 1})
+	v.states = append(v.states, v.state(v.Size()))
+}
+
+// show has Bob read a path in a made-up state, of whose vector he is not told.
+func (v *vault) show(made state.State, path string) (verify.Accepted, error) {
+	made.Vector = format.Vector{0, 1}
+	r := forge(v.bob, made, ask(v.bob, stat(path)))
+	r.Vector = nil
+	return v.bob.Accept(r)
+}
+
+func (v *vault) alarms(made state.State, path string) {
+	v.t.Helper()
+	_, err := v.show(made, path)
+	wantAlarm(v.t, err)
+}
+
+func withLinks(made state.State, links ...format.PlacedLink) state.State {
+	for _, l := range links {
+		made = record(record(made, 'l', 1, byte(l.Length), &l), 'l', 1, 0, &l)
+	}
+	return made
+}
+
+func TestProtectedDirectoryWithHonestServers(t *testing.T) {
+	v := newVault(t, 0)
+	v.read(v.bob, stat("keys/f"), stat("other"))
+	v.write()
+	v.write()
+	r := v.read(v.bob, stat("keys/f"), stat("keys"), format.Query{Ask: format.Links, Path: fx.Path("keys"), Limit: 9})
+	if r.Again || r.Found[0].Entry.Content.Size != 2 || len(r.Found) != 4 || len(v.bob.Chains) != 1 {
+		t.Fatalf("got %+v", r)
+	}
+	// A read that was signed before the chain was known brings no links.
+	c := team.Client(oscar)
+	early := ask(c, stat("keys/f"), stat("keys"))
+	v.read(c, stat("keys/f"))
+	v.write()
+	v.OrderOps(early)
+	if !v.accept(c, v.replay(c, early)).Reads[0].Again || v.read(c, stat("keys/f")).Again {
+		t.Error("a read is answered though links are lacking, or not though they came")
+	}
+}
+
+func TestOutsidersCannotAlterAProtectedDirectory(t *testing.T) {
+	v := newVault(t, 2)
+	var w tree.Walk
+	keys, now := fx.Path("keys")[0], v.states[2]
+	altered, gone, file := now, now, v.states[0]
+	altered.Files = v.states[1].Files
+	gone.Files = w.Set(now.Files, keys, nil)
+	file.Files = tree.Leaf(keys, codec.Encode(&format.Entry{}))
+	root := v.links[0].Root
+	outsider, forged := format.PlacedLink{Link: *team.Link(mallory, 1, &v.links[1], root)}, v.links[1]
+	forged.Root = root
+	for _, path := range []string{"keys", "keys/f"} {
+		v.alarms(altered, path)
+		v.alarms(gone, path)
+		v.alarms(withLinks(altered, outsider), path)
+		v.alarms(withLinks(altered, forged), path)
+	}
+
+	v = newVault(t, 0)
+	planted, empty := v.states[0], v.states[0]
+	planted.Files, empty.Files = now.Files, nil
+	for _, path := range []string{"keys", "keys/f"} {
+		v.alarms(planted, path)
+		v.alarms(empty, path)
+		v.alarms(file, path)
+	}
+}
+
+func TestOutsidersCannotRollBackOrRewrite(t *testing.T) {
+	v := newVault(t, 0)
+	v.write()
+	v.write()
+	v.write()
+	for range 9 {
+		fx.Must(v.show(v.states[0], "other"))
+	}
+	fx.Must(v.show(v.states[2], "keys/f"))
+	v.alarms(v.states[1], "keys/f")
+
+	// Alice signs a link that is ordered as void, and the chain goes on from it.
+	fork := format.PlacedLink{Link: *team.Link(alice, 1, &v.links[0], v.links[0].Root)}
+	onward := format.PlacedLink{Link: *team.Link(alice, 1, &fork, v.links[0].Root), Epoch: v.bob.Size()}
+	v.alarms(withLinks(v.states[1], fork), "keys/f")
+	v.alarms(withLinks(v.states[1], fork, onward), "keys/f")
+}
+
+func TestOutsidersCannotHideAnUpdateAndShowItLater(t *testing.T) {
+	v := newVault(t, 0)
+	v.write()
+	for range 5 {
+		fx.Must(v.show(v.states[0], "keys/f"))
+	}
+	v.alarms(v.states[1], "keys/f")
+
+	// Nor by giving it a date in the future, which would pass later on.
+	v = newVault(t, 0)
+	v.write()
+	postdated := v.links[0]
+	postdated.Epoch = 99
+	v.alarms(withLinks(v.states[1], postdated), "keys/f")
+	fx.Must(v.show(v.states[0], "keys/f"))
+	next := format.PlacedLink{Link: *team.Link(alice, 1, &postdated, postdated.Root), Epoch: v.bob.Size()}
+	v.alarms(withLinks(v.states[1], postdated, next), "keys/f")
+}
+
+// The vector is what notes compare, so it must agree with the chain.
+func TestChainIsTiedToTheVector(t *testing.T) {
+	v := newVault(t, 2)
+	v.alarms(v.states[1], "keys/f")
+
+	v = newVault(t, 0)
+	v.write()
+	for range 5 {
+		fx.Must(v.show(v.states[0], "other"))
+	}
+	fx.Must(v.show(v.states[1], "keys/f"))
+	wantAlarm(t, v.refused(v.bob, forge(v.bob, v.states[0], nil)))
+	v.accept(v.bob, forge(v.bob, v.states[1], nil))
+}
+
+func TestMissingLinksAreNoAnswer(t *testing.T) {
+	v := newVault(t, 1)
+	v.read(v.bob, stat("keys/f"))
+	v.write()
+	v.sync(v.bob)
+	if a, err := v.show(record(v.states[2], 'l', 1, 2, nil), "keys/f"); err != nil || !a.Reads[0].Again {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
+
+func found(links ...format.PlacedLink) *state.Found {
+	return &state.Found{Tip: &links[len(links)-1], Links: links}
+}
+
+func TestOnChain(t *testing.T) {
+	v := newVault(t, 3)
+	rule, l := &v.bob.Policy.Rules[1], v.links
+	q := stat("keys/f")
+	then, size := v.states[1].Look(new(tree.Walk), &q), l[0].Epoch+1
+	check := func(size uint64, then state.Found, links *state.Found) error {
+		return v.bob.OnChain(v.bob.Policy, rule, size, &then, links)
+	}
+	if err := check(size, then, found(l...)); err != nil {
+		t.Fatal(err)
+	}
+	altered, short := then, found(l...)
+	altered.Above, short.Links = []format.Hash{{}, {1}}, l[:2]
+	wantAlarm(t, check(size, altered, found(l...)))
+	wantAlarm(t, check(size-1, then, found(l...)))
+	wantAlarm(t, check(l[1].Epoch+1, then, found(l...)))
+	wantAlarm(t, check(size, then, found(l[0], l[2])))
+	wantAlarm(t, check(size, then, short))
+}
+
+func TestLinked(t *testing.T) {
+	v := newVault(t, 3)
+	l := v.links
+	own, lost, unplaced := &l[1].Link, team.Link(alice, 1, &l[0], format.Hash{}), team.Link(alice, 1, &l[2], format.Hash{})
+	for _, err := range []error{
+		v.alice.Linked(own, format.OK, found(l[1:]...)),
+		v.alice.Linked(lost, format.StaleLink, found(l[1:]...)),
+		v.alice.Linked(unplaced, format.Void, &state.Found{Tip: &l[2]}),
+	} {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	swapped, short := slices.Clone(l[1:]), found(l[1:]...)
+	swapped[0].Link, short.Links = *lost, l[1:2]
+	wantAlarm(t, v.alice.Linked(own, format.Void, found(l[1:]...)))
+	wantAlarm(t, v.alice.Linked(lost, format.OK, found(l[1:]...)))
+	wantAlarm(t, v.alice.Linked(lost, format.OK, found(swapped...)))
+	wantAlarm(t, v.alice.Linked(own, format.Void, found(l[2])))
+	wantAlarm(t, v.alice.Linked(own, format.OK, short))
+	skipping := swapped[0]
+	skipping.Length, skipping.Prev = own.Length, format.Hash{}
+	wantAlarm(t, v.alice.Linked(own, format.OK, found(l[1], skipping)))
+}
