@@ -35,7 +35,7 @@ func (c caller) may(info *client.Info, want uint32) bool {
 	owner, group, other := mode>>6&want == want, mode>>3&want == want, mode&want == want
 	switch {
 	case c.isRoot():
-		return want&fuse.X_OK == 0 || info.Mode.IsDir() || mode&0o111 != 0
+		return want&fuse.X_OK == 0 || info.IsDir() || mode&0o111 != 0
 	case c.Uid == info.UID:
 		return owner
 	case group != other && c.inGroup(info.GID):
@@ -47,7 +47,7 @@ func (c caller) may(info *client.Info, want uint32) bool {
 // allow checks the mode of one node.
 func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32) error {
 	info := f.infoOf(n)
-	if !who.may(&info, want) && info.Mode.IsDir() {
+	if !who.may(&info, want) && info.IsDir() {
 		// What we know of a directory may be old. Never refuse on that.
 		if err := f.refresh(ctx, n); err != nil {
 			return err

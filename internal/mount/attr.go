@@ -66,7 +66,7 @@ func unixMode(info *client.Info) uint32 {
 		}
 	}
 	switch special := uint32(numberIn(info, specialXattr) >> 32); {
-	case info.Mode.IsDir():
+	case info.IsDir():
 		return mode | syscall.S_IFDIR
 	case info.Mode&fs.ModeSymlink != 0:
 		return mode | syscall.S_IFLNK
@@ -88,7 +88,7 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Rdev:    uint32(numberIn(info, specialXattr)),
 		Blksize: ioSize,
 	}
-	if info.Mode.IsDir() {
+	if info.IsDir() {
 		out.Size = blockSize
 	}
 	if n.gone {
@@ -109,7 +109,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		// Taken first, the lease cannot be that of a newer head than the answer.
 		lease := f.source.lease()
-		if info := f.infoOf(n); info.Mode.IsDir() {
+		if info := f.infoOf(n); info.IsDir() {
 			if err := cmp.Or(f.reach(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
@@ -130,7 +130,7 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (targ
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)
-		if info := f.infoOf(n); info.Mode.IsDir() && !who.isRoot() {
+		if info := f.infoOf(n); info.IsDir() && !who.isRoot() {
 			if err := cmp.Or(f.reach(ctx, who, n), f.refresh(ctx, n)); err != nil {
 				return err
 			}

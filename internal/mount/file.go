@@ -44,18 +44,23 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			}
 		}
 		f.unopened.Store(0)
-		if !truncate {
+		open := func() error {
 			f.mu.Lock()
 			defer f.mu.Unlock()
+			if n.refused {
+				return syscall.ESTALE // it shows what was never saved
+			}
 			n.open(writing, out)
 			return nil
 		}
+		if !truncate {
+			return open()
+		}
 		return n.with(ctx, func() error {
-			err := f.truncate(n, 0, in.Mode&fuse.OPEN_KILL_SUIDGID != 0)
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			n.open(writing, out)
-			return err
+			if err := open(); err != nil {
+				return err
+			}
+			return f.truncate(n, 0, in.Mode&fuse.OPEN_KILL_SUIDGID != 0)
 		})
 	})
 }
@@ -231,7 +236,7 @@ func (f *fileSystem) rest(n *node) {
 	if n.draft != nil { // it could not be saved, or has no name any more
 		n.draft.discard()
 		n.detach()
-		n.draft, n.gone = nil, true
+		n.draft, n.gone, n.refused = nil, true, true
 	}
 	n.file = nil
 	f.collect(n)

@@ -53,7 +53,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		at := path.Join(f.pathOf(dir), info.Name)
 		var change client.Change
 		switch {
-		case info.Mode.IsDir():
+		case info.IsDir():
 			change = client.Mkdir(at, attrOf(info))
 		case info.Mode&fs.ModeSymlink != 0:
 			change = client.Symlink(at, info.Target, attrOf(info)).IfAbsent()
@@ -73,7 +73,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		n := f.add(dir, info.Name, info)
-		n.ticket, n.changed = made.ticket, f.next()
+		n.ticket = made.ticket
 		f.introduce(n, lease, out)
 		return nil
 	})
@@ -181,7 +181,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		return n.with(ctx, func() error {
 			return f.enter(ctx, 1, func() error {
 				f.mu.Lock()
-				at, isNew, isDir := path.Join(dir.path(), name), n.isNew, n.info.Mode.IsDir()
+				at, isNew, isDir := path.Join(dir.path(), name), n.isNew, n.info.IsDir()
 				f.mu.Unlock()
 				if isDir {
 					if err := f.checkEmpty(ctx, n); err != nil {
@@ -218,6 +218,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if r.node == nil || r.to == nil {
 			return syscall.ESTALE
 		}
+		if r.node == r.replaced {
+			return nil // the file changed between the kernel's two lookups of one name
+		}
 		if in.Flags == noReplace {
 			r.change = client.RenameNoReplace
 		}
@@ -250,7 +253,7 @@ func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) 
 	if err == nil && r.replaced != nil {
 		err = f.permitRemove(ctx, who, r.to, r.replaced)
 	}
-	if err == nil && r.from != r.to && f.infoOf(r.node).Mode.IsDir() {
+	if err == nil && r.from != r.to && f.infoOf(r.node).IsDir() {
 		err = f.allow(ctx, who, r.node, fuse.W_OK) // for its ".."
 	}
 	return err
@@ -258,7 +261,7 @@ func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) 
 
 func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 	n, weight := r.node, int64(1)
-	if f.infoOf(n).Mode.IsDir() {
+	if f.infoOf(n).IsDir() {
 		weight = wholeGate // every path below it changes
 	}
 	return f.enter(ctx, weight, func() error {

@@ -93,8 +93,8 @@ func (n *node) detach() {
 // shows reports whether the kernel's inode for n, with its cached pages, can
 // stand for info.
 func (n *node) shows(info *client.Info) bool {
-	if n.info.Mode.IsDir() {
-		return info.Mode.IsDir()
+	if n.info.IsDir() {
+		return info.IsDir()
 	}
 	return inode(&n.info) == inode(info) && n.info.Tree == info.Tree && n.info.Target == info.Target &&
 		unixMode(&n.info)&syscall.S_IFMT == unixMode(info)&syscall.S_IFMT
@@ -121,6 +121,7 @@ func (f *fileSystem) next() uint64 {
 // add makes a node for a name in dir. The caller holds mu.
 func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
 	n := newNode(f.next(), info)
+	n.changed = n.id
 	n.attach(dir, name)
 	f.nodes[n.id] = n
 	if len(f.nodes) > maxNodes {
@@ -139,13 +140,13 @@ func (f *fileSystem) introduce(n *node, lease time.Duration, out *fuse.EntryOut)
 	fillAttr(n, &out.Attr)
 	out.SetEntryTimeout(lease)
 	out.SetAttrTimeout(attrLease(n, lease))
-	if n.info.Mode.IsDir() && f.Stale == 0 {
+	if n.info.IsDir() && f.Stale == 0 {
 		out.SetEntryTimeout(dirLease)
 	}
 }
 
 func attrLease(n *node, lease time.Duration) time.Duration {
-	if n.info.Mode.IsDir() {
+	if n.info.IsDir() {
 		return lease
 	}
 	return fileLease
@@ -213,15 +214,12 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	// Most lookups come before an open, so a small file's bytes come along,
 	// unless the last few were made by something like ls -l or git status.
 	info, err := f.source.stat(ctx, at, f.unopened.Load() < 8)
-	lease = f.source.lease()
-	if errors.Is(err, client.ErrNotExist) {
-		out.SetEntryTimeout(lease) // with no node, this is a miss that the kernel may keep
-		return nil
-	} else if err != nil {
+	missing := errors.Is(err, client.ErrNotExist)
+	if err != nil && !missing {
 		return err
 	}
 	f.adopt(&info)
-	if info.Mode.IsRegular() {
+	if !missing && info.Mode.IsRegular() {
 		f.unopened.Add(1)
 	}
 
@@ -229,9 +227,15 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	defer f.mu.Unlock()
 	n := dir.children[name]
 	switch {
-	case n != nil && (n.draft != nil || n.info.Epoch > info.Epoch):
+	case n != nil && (n.draft != nil || !missing && n.info.Epoch > info.Epoch):
 	case n != nil && n.changed > began:
 		return errOvertaken
+	case missing:
+		if n != nil {
+			n.detach()
+		}
+		out.SetEntryTimeout(lease) // with no node, this is a miss that the kernel may keep
+		return nil
 	case n != nil && n.shows(&info):
 		n.info = info
 	default:
@@ -252,15 +256,19 @@ func (f *fileSystem) adopt(info *client.Info) {
 // refresh reads a directory's attributes anew. If its path is no directory any
 // more, ESTALE has the kernel walk again without its cache.
 func (f *fileSystem) refresh(ctx context.Context, n *node) error {
+	if n.id == fuse.FUSE_ROOT_ID {
+		f.refreshRoot(ctx, n)
+		return nil
+	}
 	f.mu.Lock()
-	skip, began := n.gone || !n.info.Mode.IsDir(), f.serial
+	skip, began := n.gone || !n.info.IsDir(), f.serial
 	f.mu.Unlock()
 	if skip {
 		return nil
 	}
 	return f.enter(ctx, 1, func() error {
 		info, err := f.source.stat(ctx, f.pathOf(n), false)
-		if errors.Is(err, client.ErrNotExist) || err == nil && !info.Mode.IsDir() {
+		if errors.Is(err, client.ErrNotExist) || err == nil && !info.IsDir() {
 			return syscall.ESTALE
 		} else if err != nil {
 			return err
@@ -268,16 +276,27 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 		f.adopt(&info)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		switch {
-		case n.id == fuse.FUSE_ROOT_ID:
-			// The root has no entry, and so no times of its own.
-			if n.info.Tree != info.Tree && n.changed == 0 {
-				n.info.Tree, n.info.ModTime, n.info.ChangeTime = info.Tree, time.Now(), time.Now()
-			}
-		case n.changed <= began && n.info.Epoch <= info.Epoch:
+		if n.changed <= began && n.info.Epoch <= info.Epoch {
 			n.info = info
 		}
 		return nil
+	})
+}
+
+// refreshRoot sets the root's times whenever the tree has changed: it has no
+// entry to keep them in. It neither waits long nor fails, since df, umount and
+// a listing of the folder above all ask.
+func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = f.enter(ctx, 1, func() error {
+		info, err := f.source.stat(ctx, "/", false)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if now := time.Now(); err == nil && root.info.Tree != info.Tree {
+			root.info.Tree, root.info.ModTime, root.info.ChangeTime = info.Tree, now, now
+		}
+		return err
 	})
 }
 
@@ -298,7 +317,7 @@ func (f *fileSystem) collect(n *node) {
 	}
 }
 
-// prune asks the kernel to forget some files whenever it holds too many.
+// prune asks the kernel to forget some inodes whenever it holds too many.
 func (f *fileSystem) prune(server *fuse.Server) {
 	for {
 		select {
@@ -306,21 +325,24 @@ func (f *fileSystem) prune(server *fuse.Server) {
 		case <-f.life.Done():
 			return
 		}
-		var ids, parents []uint64
-		var names []string
+		var ids []uint64
+		var fallback []func()
 		f.mu.Lock()
 		for _, n := range f.nodes {
-			if n.opens == 0 && !n.info.Mode.IsDir() {
-				ids, parents, names = append(ids, n.id), append(parents, n.parent.id), append(names, n.name)
+			if n.opens > 0 || n.parent == nil {
+				continue
 			}
-			if len(ids) == maxNodes/10 {
+			if parent, name := n.parent.id, n.name; !n.info.IsDir() {
+				fallback = append(fallback, func() { server.EntryNotify(parent, name) })
+			}
+			if ids = append(ids, n.id); len(ids) == maxNodes/10 {
 				break
 			}
 		}
 		f.mu.Unlock()
 		if server.PruneNotify(ids) == fuse.ENOSYS { // before Linux 6.18
-			for i, name := range names {
-				server.EntryNotify(parents[i], name)
+			for _, forget := range fallback {
+				forget()
 			}
 		}
 		time.Sleep(100 * time.Millisecond) // for the kernel to answer with Forget

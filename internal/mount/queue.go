@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (q *queue) add(ctx context.Context, path string, change client.Change) (*ti
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if err := q.tell(); err != nil {
+	if err := cmp.Or(q.tell(), ctx.Err()); err != nil {
 		<-q.room
 		return nil, err
 	}

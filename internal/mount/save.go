@@ -49,7 +49,7 @@ func (f *fileSystem) update(ctx context.Context, n *node, change func(at string)
 	f.mu.Lock()
 	at, info, open := n.path(), n.info, n.opens > 0
 	f.mu.Unlock()
-	if !f.follows() || info.ID == 0 || info.Mode.IsDir() {
+	if !f.follows() || info.ID == 0 || info.IsDir() {
 		saved, err := f.commit(ctx, n, at, change(at))
 		return at, saved.Epoch, err
 	}
@@ -101,7 +101,7 @@ func (f *fileSystem) search(ctx context.Context, from string, id uint64) (string
 					return at, nil
 				case left < 0:
 					return "", syscall.ESTALE
-				case info.Mode.IsDir() && at != searched:
+				case info.IsDir() && at != searched:
 					dirs = append(dirs, at)
 				}
 			}

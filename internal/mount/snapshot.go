@@ -109,7 +109,7 @@ walk:
 	for {
 		at, origin := &s.root, "/"
 		for rest := dir[1:]; ; {
-			if at == nil || !at.info.Mode.IsDir() {
+			if at == nil || !at.info.IsDir() {
 				return nil, syscall.ESTALE
 			}
 			if !s.current(at) {
@@ -301,7 +301,7 @@ func touch(dir *item) {
 func (s *snapshot) put(at string, info client.Info) {
 	s.edit(at, func(dir *item, name, _ string) {
 		it := &item{info: info}
-		if info.Mode.IsDir() {
+		if info.IsDir() {
 			it.folder = &folder{items: map[string]*item{}, view: s.view, edited: true}
 		}
 		if dir.folder.items[name] == nil {
