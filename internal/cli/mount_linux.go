@@ -44,8 +44,12 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 				debug.SetMemoryLimit(mountMemory)
 			}
 			o.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
-			return a.holdClient(cmd, client.Options{Logger: o.Logger}, func(ctx context.Context, c *client.Client) error {
-				o.TempDir = a.home
+			return a.holdClient(cmd, client.Options{Logger: o.Logger}, func(ctx context.Context, c *client.Client) (err error) {
+				if o.TempDir = a.home; a.at != "" {
+					if o.At, err = view(ctx, c, a.at); err != nil {
+						return err
+					}
+				}
 				return a.mount(ctx, c, a.local(args[0]), o)
 			})
 		},
@@ -53,6 +57,7 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
 	cmd.Flags().BoolVar(&o.Writeback, "writeback", false, "save in the background, in order; fsync waits for it")
 	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let this machine's other users in, as far as modes allow")
+	a.atFlag(cmd)
 	a.monitorFlag(cmd)
 	return cmd
 }

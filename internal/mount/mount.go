@@ -42,6 +42,8 @@ type Options struct {
 	// Writeback lets calls return before they are saved. They are saved in
 	// order, and fsync waits for all of them.
 	Writeback bool
+	// At, if set, is a tree of the past to show instead, read-only.
+	At *client.View
 	// AllowOther lets the machine's other users in, as far as modes allow.
 	AllowOther bool
 	// TempDir holds large files while they are written.
@@ -88,6 +90,9 @@ type fileSystem struct {
 func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	if o.Logger == nil {
 		o.Logger = slog.Default()
+	}
+	if o.At != nil {
+		o.Stale = maxAge
 	}
 	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
 		_ = detach(dir) // left by a mount that was killed; if it stays, mounting says so
@@ -138,7 +143,7 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 	}
 	f.source = fresh{c, f.queue}
 	if o.Stale > 0 {
-		f.source = newSnapshot(c, f.queue, o.Stale)
+		f.source = &snapshot{client: c, queue: f.queue, at: o.At, age: min(o.Stale, maxAge)}
 	}
 	return f
 }
@@ -160,6 +165,9 @@ func (o *Options) forKernel() *fuse.MountOptions {
 	if o.Stale > 0 && o.AllowOther {
 		// The kernel answers much from its cache, so it has to check modes too.
 		k.Options = []string{"default_permissions"}
+	}
+	if o.At != nil {
+		k.Options = append(k.Options, "ro")
 	}
 	return k
 }

@@ -32,6 +32,7 @@ const (
 type snapshot struct {
 	client *client.Client
 	queue  *queue
+	at     *client.View // if set, the only head that it shows
 	age    time.Duration
 
 	mu    sync.Mutex
@@ -55,10 +56,6 @@ type folder struct {
 	view    *client.View  // the last at which it was known to be right
 	edited  bool          // it has changes that view does not
 	loading chan struct{} // closed when the load under way ends
-}
-
-func newSnapshot(c *client.Client, q *queue, age time.Duration) *snapshot {
-	return &snapshot{client: c, queue: q, age: min(age, maxAge)}
 }
 
 func (s *snapshot) covers(began time.Time) bool {
@@ -87,10 +84,12 @@ func (s *snapshot) advance(ctx context.Context) error {
 	if err := s.queue.drain(ctx); err != nil {
 		return err
 	}
-	asked := time.Now()
-	view, err := s.client.View(ctx)
-	if err != nil {
-		return err
+	asked, view := time.Now(), s.at
+	if view == nil {
+		var err error
+		if view, err = s.client.View(ctx); err != nil {
+			return err
+		}
 	}
 	root, err := view.Stat(ctx, "/")
 	if err != nil {

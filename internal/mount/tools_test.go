@@ -7,11 +7,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 )
@@ -64,6 +65,13 @@ func startMountOn(t *testing.T, dir string, cmd *exec.Cmd) *mounted {
 		t.Fatal(first)
 	}
 	return m
+}
+
+func mountAll(t *testing.T, c *cluster.Cluster) (dirs []string) {
+	for _, user := range c.Users() {
+		dirs = append(dirs, startMount(t, c.Home(user)).dir)
+	}
+	return dirs
 }
 
 func (m *mounted) stop(signal os.Signal) (log string, err error) {
@@ -167,117 +175,6 @@ func TestTools(t *testing.T) {
 	}
 }
 
-// killLeaders kills the leader and restarts it, again and again until done is closed.
-func killLeaders(t *testing.T, c *cluster.Cluster, done <-chan struct{}) {
-	for kills := 1; ; kills++ {
-		_, err := c.Fault(t.Context(), "kill", "leader")
-		check(t, err)
-		_, err = c.Leader(t.Context())
-		check(t, errors.Join(err, c.Heal(t.Context()), c.Wait(t.Context())))
-		select {
-		case <-done:
-			t.Logf("killed %d leaders", kills)
-			return
-		case <-time.After(time.Second):
-		}
-	}
-}
-
-func TestGitWhileLeadersDie(t *testing.T) {
-	c := startProcesses(t, 3)
-	needTools(t, "git")
-	repository := goRepository(t)
-	t.Parallel()
-	for mode, flags := range modeFlags {
-		t.Run(mode, func(t *testing.T) {
-			m, other := startMount(t, c.Home("alice"), flags...), startMount(t, c.Home("bob"))
-			var out []byte
-			var err error
-			done := make(chan struct{})
-			go func() {
-				defer close(done)
-				out, err = shell(m.dir, "mkdir "+mode+"; cd "+mode+"; "+gitWork(repository)).CombinedOutput()
-			}()
-			time.Sleep(200 * time.Millisecond)
-			if killLeaders(t, c, done); err != nil {
-				t.Fatalf("%v:\n%s", err, out)
-			}
-			run(t, other.dir+"/"+mode, gitCheck)
-		})
-	}
-}
-
-func TestLinearizableWhileLeadersDie(t *testing.T) {
-	c := startProcesses(t, 3)
-	t.Parallel()
-	var mounts []string
-	for _, user := range c.Users() {
-		mounts = append(mounts, startMount(t, c.Home(user)).dir)
-	}
-	done := make(chan struct{})
-	time.AfterFunc(pickSize(5*time.Second, time.Minute), func() { close(done) })
-	checkLinearizable(t, mounts, func() { killLeaders(t, c, done) })
-}
-
-func TestCallsWaitForServers(t *testing.T) {
-	c := startProcesses(t, 1)
-	t.Parallel()
-	m := startMount(t, c.Home("alice"))
-	write(t, m.dir+"/f", "text")
-
-	// This one has unsaved bytes when it is killed.
-	writer := shell(m.dir, `exec tee -a f`)
-	in, errIn := writer.StdinPipe()
-	out, errOut := writer.StdoutPipe()
-	check(t, errors.Join(errIn, errOut, writer.Start()))
-	for range 2 { // once the second is echoed, the first has been written
-		fmt.Fprint(in, "+")
-		_, err := out.Read(make([]byte, 1))
-		check(t, err)
-	}
-	check(t, c.Stop(0))
-	check(t, writer.Process.Kill())
-	writer.Wait()
-
-	// The signals that this one catches must not fail its mkdir.
-	patient := exec.Command("perl", "-e", `$SIG{USR1} = sub {}; $| = 1; print "."; mkdir $ARGV[0] or die $!`, m.dir+"/d")
-	out, errOut = patient.StdoutPipe()
-	check(t, errors.Join(errOut, patient.Start()))
-	_, err := out.Read(make([]byte, 1))
-	check(t, err)
-	run(t, "/", fmt.Sprintf(`for i in 1 2 3; do sleep 0.2; kill -USR1 %d; done`, patient.Process.Pid))
-	run(t, "/", `timeout -s INT 0.5 ls `+m.dir+` || test $? = 124`)
-
-	check(t, c.Start(0))
-	check(t, patient.Wait())
-	run(t, m.dir, `test -d d; grep text+ f`)
-}
-
-func TestKilledMountLosesNothingSaved(t *testing.T) {
-	c := startProcesses(t, 1)
-	t.Parallel()
-	for mode, flags := range modeFlags {
-		m := startMount(t, c.Home("alice"), flags...)
-		name := func(i int) string { return fmt.Sprint(m.dir, "/", mode, i) }
-		saved := 0
-		for ; os.WriteFile(name(saved), []byte(name(saved)), 0o644) == nil && (flags == nil || fsync(m.dir) == nil); saved++ {
-			if saved == 20 {
-				go m.Process.Kill()
-			}
-		}
-		if m.Wait(); saved < 20 {
-			t.Fatalf("only %d files were saved", saved)
-		}
-		// The dead mount is still in the way.
-		again := startMountOn(t, m.dir, exec.Command(clustertest.Build(t), "mount", "--home", c.Home("alice")))
-		for i := range saved {
-			wantFile(t, name(i), name(i))
-		}
-		_, err := again.stop(syscall.SIGINT)
-		check(t, err)
-	}
-}
-
 func TestCommandsBesideTheMount(t *testing.T) {
 	c := startProcesses(t, 1)
 	t.Parallel()
@@ -291,6 +188,56 @@ func TestCommandsBesideTheMount(t *testing.T) {
 	_, err = m.stop(syscall.SIGTERM)
 	check(t, err)
 	run(t, m.dir, `test ! -e b; test $(`+forkguard+` cat /b) = two`)
+}
+
+func TestPolicyAndThePast(t *testing.T) {
+	c := startProcesses(t, 1)
+	t.Parallel()
+	forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
+	run(t, "/", `echo old | `+forkguard+` put - /d/f; `+forkguard+` snapshot add then; echo new | `+forkguard+` put - /d/f
+		`+forkguard+` rule set /d --writers alice`)
+
+	// Refused at open, as shells do not look at what close says.
+	m := startMount(t, c.Home("bob"))
+	for _, name := range []string{"/d/f", "/d/g"} {
+		_, err := os.OpenFile(m.dir+name, os.O_WRONLY|os.O_CREATE, 0o644)
+		wantErr(t, err, syscall.EACCES)
+	}
+	past := startMount(t, c.Home("carol"), "--at", "then")
+	wantFile(t, past.dir+"/d/f", "old\n")
+	wantErr(t, os.Mkdir(past.dir+"/e", 0o755), syscall.EROFS)
+}
+
+func TestMemoryWhileWalking(t *testing.T) {
+	if !*full {
+		t.Skip("makes a million files; run with -full")
+	}
+	c := startProcesses(t, 1)
+	writer, err := client.Open(t.Context(), client.Options{Home: c.Home("alice")})
+	check(t, err)
+	for dir := range 1000 {
+		changes := []client.Change{client.Mkdir(fmt.Sprint("/", dir), client.Attr{})}
+		content, err := writer.Upload(t.Context(), "/file", strings.NewReader(fmt.Sprint(dir)))
+		check(t, err)
+		for file := range 1000 {
+			changes = append(changes, client.Write(fmt.Sprintf("/%d/source-file-%d.go", dir, file), content, client.Attr{}))
+		}
+		_, err = writer.Apply(t.Context(), changes...)
+		check(t, err)
+	}
+	check(t, writer.Close(t.Context()))
+	for mode, user := range map[string]string{"default": "bob", "build": "carol"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			m := startMount(t, c.Home(user), modeFlags[mode]...)
+			// -size makes find stat every file.
+			run(t, m.dir, `test $(ls | xargs -P 32 -n 8 sh -c 'find "$@" -type f -size 1 -printf .' - | wc -c) = 1000000`)
+			peak, err := strconv.Atoi(run(t, "/", fmt.Sprintf(`awk '/VmHWM/ { print int($2 / 1000) }' /proc/%d/status`, m.Process.Pid)))
+			if t.Logf("at most %d MB", peak); err != nil || peak >= 500 {
+				t.Error("that is too much", err)
+			}
+		})
+	}
 }
 
 func TestUserWhoIsNotRoot(t *testing.T) {

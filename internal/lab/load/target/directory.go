@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,15 +14,20 @@ import (
 	"forkguard.dev/forkguard/internal/lab/load/check"
 )
 
-// A Directory is any mounted file system. All users share the one mount, and so
-// its caches. A write is create, write, fsync, close; other updates are not
+// A Directory is any mounted file system. The users share its mounts, and so
+// their caches. A write is create, write, fsync, close; other updates are not
 // synced, as programs rarely do that.
 //
 // POSIX lets a reader see half a write and gives updates no order, so
 // operations that meet on a file or on a directory's names take turns.
 type Directory struct {
-	Root string
+	Root string // this client's mount
+	*turns
+}
 
+// turns is what the clients of one Directory share.
+type turns struct {
+	roots   []string
 	tree    sync.RWMutex // held alone to move or remove a directory
 	files   stripes
 	names   stripes
@@ -54,13 +58,17 @@ func (s *stripes) share(key string) (unlock func()) {
 	return l.RUnlock
 }
 
-// NewDirectory returns the system whose tree is below root.
-func NewDirectory(root string) *Directory {
-	return &Directory{Root: root, threads: make(chan struct{}, 1024)}
+// NewDirectory returns the system whose tree is below each of roots.
+func NewDirectory(roots ...string) *Directory {
+	return &Directory{roots[0], &turns{roots: roots, threads: make(chan struct{}, 1024)}}
 }
 
 func (d *Directory) Connect(_ context.Context, n int) ([]Client, error) {
-	return slices.Repeat([]Client{d}, n), nil
+	clients := make([]Client, n)
+	for i := range clients {
+		clients[i] = &Directory{d.roots[i%len(d.roots)], d.turns}
+	}
+	return clients, nil
 }
 
 func (d *Directory) Usage() Usage                { return Usage{} }
@@ -124,7 +132,11 @@ func (d *Directory) Write(ctx context.Context, p string, content *check.Content)
 		unlock := d.names.lock(path.Dir(p), path.Dir(p))
 		f, err := os.Create(d.Root + p)
 		place = d.updates.Add(1)
-		unlock()
+		if len(d.roots) > 1 {
+			defer unlock() // other mounts need not show the name before the close
+		} else {
+			unlock()
+		}
 		if err != nil {
 			return err
 		}
