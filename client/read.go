@@ -26,7 +26,7 @@ func (c *Client) Lookup(ctx context.Context, path string) (info Info, trees [][3
 // LookupAndFetch is Lookup whose round trip also brings a small file's bytes into
 // the cache, for a caller that is likely to read them next.
 func (c *Client) LookupAndFetch(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
-	a, err := c.fresh().fetch(ctx, path)
+	a, err := c.fresh().fetch(ctx, path, false)
 	return a.lookup(path, err)
 }
 
@@ -112,7 +112,7 @@ func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Re
 }
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
-	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{Quick: true})
 	if err == nil {
 		err = a.refusal()
 	}
@@ -143,10 +143,10 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 
 // fetch asks about path, and gets the only block of a small file as well: from
 // the cache, or else with the answer.
-func (v *View) fetch(ctx context.Context, path string) (answer, error) {
+func (v *View) fetch(ctx context.Context, path string, quick bool) (answer, error) {
 	c := v.client
 	hint := c.hints.get(path)
-	cached, r := c.cache.Peek(hint), device.Read{Fetch: true}
+	cached, r := c.cache.Peek(hint), device.Read{Fetch: true, Quick: quick}
 	if cached != nil {
 		r.Cached = hint
 	}
@@ -164,7 +164,7 @@ func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 }
 
 func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
-	a, err := v.fetch(ctx, path)
+	a, err := v.fetch(ctx, path, true)
 	if err == nil {
 		err = a.refusal()
 	}
@@ -191,7 +191,7 @@ func (v *View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) 
 func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, err error) {
 	q := format.Query{Ask: format.List, Limit: format.MaxPage}
 	for {
-		a, err := v.ask(ctx, path, q, device.Read{})
+		a, err := v.ask(ctx, path, q, device.Read{Quick: true})
 		if err == nil {
 			err = a.refusal()
 		}

@@ -146,7 +146,7 @@ func (d *Device) session(node format.Node, failures int) error {
 	defer conn.Close()
 
 	d.mu.Lock()
-	hello := wire.Hello{FS: d.config.FS, Head: d.v.Head.Head(), Standing: d.v.Standing.Size(), NoVouches: d.v.NoVouches}
+	hello := wire.Hello{FS: d.config.FS, Head: d.v.Newest().Head(), Accepted: d.v.Size(), Standing: d.v.Standing.Size(), NoVouches: d.v.NoVouches}
 	if err = d.fatal; err == nil {
 		err = conn.Send(wire.KindHello, &hello) // first on a new socket, so it cannot block
 	}
@@ -201,7 +201,7 @@ func (d *Device) receive(conn *wire.Conn, kind wire.Kind, body []byte) error {
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.judge(d.v.Diverged(&d.v.Head, &divergence))
+		return d.judge(d.v.Diverged(d.v.Newest(), &divergence))
 	case wire.KindRefuse:
 		refuse := new(wire.Refuse)
 		if err := codec.Decode(body, refuse); err != nil {

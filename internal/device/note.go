@@ -78,7 +78,7 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 			verdict, err = d.compare(ctx, theirs)
 		}
 	}
-	if err == nil && verdict == verify.Unproven {
+	if err == nil && verdict == verify.Unproven && !theirs.Partial {
 		verdict, err = d.prove(ctx)
 	}
 	if alarm := new(Alarm); errors.As(err, &alarm) && !alarmed {
@@ -115,7 +115,10 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	_, _, err := d.Policy(ctx)
 	if err == nil {
 		d.mu.Lock()
-		err = d.passFloors(ctx)
+		// Unsealed, this device may itself rest on a head that is false.
+		if err = d.sealAll(ctx); err == nil {
+			err = d.passFloors(ctx)
+		}
 		d.mu.Unlock()
 	}
 	if err == nil {

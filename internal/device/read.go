@@ -23,6 +23,9 @@ type Read struct {
 	// and not the one named by Cached.
 	Fetch  bool
 	Cached format.Hash
+	// Quick allows a faster fresh read whose Size, and Found.Above, are of an
+	// older head at which the rest of the answer was the same.
+	Quick bool
 }
 
 // A Reading is a verified answer.
@@ -110,8 +113,9 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 	sign := d.v.Signer(n, r.Queries)
 	d.mu.Unlock()
 	op := sign()
+	op.Quick = r.Quick
 	call := &readCall{done: make(chan struct{})}
-	call.request = wire.Request{Structure: op.Structure, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
+	call.request = wire.Request{Structure: op.Structure, Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 
 	d.mu.Lock()
 	if err := d.fatal; err != nil {

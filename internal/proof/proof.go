@@ -39,6 +39,13 @@ type Reply struct {
 	Node      format.NodeID
 	Signature format.Signature
 
+	// Onward goes beyond the new head, on nobody's word, to the tickets of
+	// quick reads. If the head did not move, it starts where the last reply's
+	// ended. Later shows the files at its end, as far as they have changed.
+	Onward          []Step
+	OnwardSignature format.Signature
+	Later           []byte
+
 	Past  []Past // older epochs that answers refer to
 	Reads []Read
 	Saves []Save
@@ -57,9 +64,13 @@ func (r *Reply) Code(c *codec.Coder) {
 		c.Bool(&r.Whole)
 	}
 	CodeEpochs(c, &r.Epochs)
+	codec.Uint(c, &r.Node)
 	if len(r.Steps)+len(r.Epochs) > 0 {
-		codec.Uint(c, &r.Node)
 		r.Signature.Code(c)
+	}
+	if codec.List(c, &r.Onward, MaxAnswers+2); len(r.Onward) > 0 {
+		r.OnwardSignature.Code(c)
+		c.Bytes(&r.Later, maxWitness)
 	}
 	codec.List(c, &r.Past, MaxAnswers)
 	codec.List(c, &r.Reads, MaxAnswers)

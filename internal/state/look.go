@@ -78,6 +78,18 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 	return f
 }
 
+// Unchanged reports whether a later tree answers plain queries as s does, but
+// for Found.Above. Protected directories never count as unchanged.
+func (s *State) Unchanged(w *tree.Walk, later *tree.Node, queries []format.Query) bool {
+	for i := range queries {
+		q := &queries[i]
+		if q.Ask > format.List || s.Policy.Rule(q.Path).Chain > 0 || !w.Alike(s.Files, later, q.Path) {
+			return false
+		}
+	}
+	return true
+}
+
 func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
 	count, size := 0, 0
 	w.Range(dir, q.After, func(_ *tree.Node, value []byte) bool {

@@ -94,8 +94,10 @@ func (w *Walk) load(stub *Node) (n *Node) {
 }
 
 // Get returns the leaf with a tag, or nil.
-func (w *Walk) Get(n *Node, tag format.Tag) *Node {
-	for depth := 0; ; depth++ {
+func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
+
+func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
+	for ; ; depth++ {
 		if n != nil && n.kind == kindPack && w.seen == nil {
 			return n.packed(tag)
 		}
@@ -110,6 +112,37 @@ func (w *Walk) Get(n *Node, tag format.Tag) *Node {
 			return nil
 		}
 	}
+}
+
+// Alike reports whether two hashed tries hold the same at a path, with all that
+// is below it, or both lack it. It goes down only as far as they differ.
+func (w *Walk) Alike(a, b *Node, path format.Path) bool {
+	for depth := 0; a.Hash() != b.Hash(); depth++ {
+		if len(path) == 0 {
+			return false
+		}
+		if w.isBranch(a, depth) && w.isBranch(b, depth) {
+			side := bit(&path[0], depth)
+			a, b = w.open(a, depth).child[side], w.open(b, depth).child[side]
+			continue
+		}
+		a, b = w.get(a, depth, path[0]), w.get(b, depth, path[0])
+		if a == nil || b == nil || len(path) == 1 || !a.IsDir() || !b.IsDir() {
+			return a.Hash() == b.Hash()
+		}
+		a, b, path, depth = a.Children(), b.Children(), path[1:], -1
+	}
+	return true
+}
+
+// isBranch opens a pack only for a witness, which must show what a client that
+// has no packs will look at.
+func (w *Walk) isBranch(n *Node, depth int) bool {
+	if n != nil && n.kind == kindPack && w.seen == nil {
+		return false
+	}
+	n = w.open(n, depth)
+	return n != nil && !n.isLeaf()
 }
 
 // Value returns the value of a leaf that w found.

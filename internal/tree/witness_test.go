@@ -51,7 +51,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	}
 	deep, nested := two[0], two[0]
 	for range tagBits + 1 {
-		deep = branch([2]*Node{deep})
+		deep = new(Node).branch([2]*Node{deep})
 	}
 	for range format.MaxDepth + 2 {
 		nested = Dir(format.Tag{}, nil, nested)
@@ -62,7 +62,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	dense = append(append([]byte{byte(kindLeaf | flagDir)}, make([]byte, 17)...), dense...)
 	for range 14 {
 		bushy.HashSoFar()
-		bushy, dense = branch([2]*Node{bushy, bushy}), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
+		bushy, dense = new(Node).branch([2]*Node{bushy, bushy}), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
 	}
 	for name, c := range map[string]struct {
 		witness []byte
@@ -72,7 +72,7 @@ func TestMalformedWitnesses(t *testing.T) {
 		"a trailing byte":      {append(slices.Clone(leaf), 0), two[0]},
 		"no value":             {leaf[:len(leaf)-1], two[0]},
 		"a value cut short":    {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
-		"a child left out":     {append([]byte{byte(kindBranch)}, leaf...), branch([2]*Node{two[0]})},
+		"a child left out":     {append([]byte{byte(kindBranch)}, leaf...), new(Node).branch([2]*Node{two[0]})},
 		"a stub of zeros":      {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
 		"an unknown kind":      {append([]byte{12}, leaf[1:]...), two[0]},
 		"too deep":             {witnessOf(deep), deep},
@@ -110,7 +110,7 @@ func TestLargeWitness(t *testing.T) {
 func TestLeafOutOfPlaceDoesNotPanic(t *testing.T) {
 	n := Leaf(format.Tag{0x80}, nil)
 	for range tagBits {
-		n = branch([2]*Node{n})
+		n = new(Node).branch([2]*Node{n})
 	}
 	var w Walk
 	if w.Set(n, format.Tag{}, Leaf(format.Tag{}, nil)); w.Err() == nil {

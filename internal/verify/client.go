@@ -44,7 +44,8 @@ func (s *Standing) Size() uint64 { return s.Header.Number + 1 }
 
 // Progress is the part of a client's memory that every operation changes.
 type Progress struct {
-	Head format.Checkpoint // the newest accepted
+	Head  format.Checkpoint  // the newest accepted
+	Ahead *format.Checkpoint // a newer one that quick reads rested on: see quick.go
 
 	// The device's latest counted structure whose result is known.
 	Settled uint32
@@ -59,6 +60,7 @@ type Progress struct {
 
 func (p *Progress) Code(c *codec.Coder) {
 	p.Head.Code(c)
+	codec.Option(c, &p.Ahead)
 	codec.Uint(c, &p.Settled)
 	p.Last.Code(c)
 	codec.Uint(c, &p.Finished)
@@ -91,6 +93,9 @@ func NewMemory(fs format.Hash, genesis *format.Amendment) (Memory, error) {
 type Op struct {
 	format.Structure
 	Hash format.Hash
+	// Quick lets a read be answered from an older head, at which the answer was
+	// the same. Its Found.Above is then of that older head.
+	Quick bool
 }
 
 // A Client is one device's side of the protocol. It is not safe for
@@ -111,7 +116,7 @@ func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
 // fresh and random, for the ticket must not exist before the read begins.
 // Signing needs no lock, and the result is then given to Expect.
 func (c *Client) Signer(nonce [16]byte, queries []format.Query) func() *Op {
-	op := &Op{Structure: format.Structure{Device: c.Device, Nonce: nonce, View: c.Head.Head(), Queries: c.withLinks(queries)}}
+	op := &Op{Structure: format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head(), Queries: c.withLinks(queries)}}
 	key, fs := c.Key, c.Policy.FS
 	return func() *Op { return op.sign(key, fs) }
 }
@@ -139,7 +144,7 @@ func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)
 // Count completes and signs a seal, update or amendment, of which the caller
 // has set the nonce and the operation. It must be on disk before it is sent.
 func (c *Client) Count(s format.Structure) *Op {
-	s.Device, s.View = c.Device, c.Head.Head()
+	s.Device, s.View = c.Device, c.Newest().Head()
 	s.Counter, s.Prev, s.Settled = c.NextCounter(), c.Last, c.Settled
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
@@ -150,7 +155,7 @@ func (c *Client) Count(s format.Structure) *Op {
 }
 
 // Finish records that an operation's result is about to be given to a user.
-func (c *Client) Finish() { c.Finished = c.Size() }
+func (c *Client) Finish() { c.Finished = c.Newest().Header.Number + 1 }
 
 // Sealed reports whether every finished operation is covered by the view of an
 // acknowledged counted structure.

@@ -43,6 +43,8 @@ type check struct {
 	out    Accepted
 	line   format.Frontier
 	parser *tree.Parser
+	passed bool         // the reply has led through Ahead
+	later  *state.State // the files at the end of Onward
 }
 
 // Accept verifies a reply. If all of it holds, the client moves on. Otherwise
@@ -50,7 +52,8 @@ type check struct {
 func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
 	k := &check{Client: *c, reply: r, line: c.Head.Frontier(), parser: tree.NewParser()}
 	defer k.parser.Release()
-	for _, step := range []func() error{k.advance, k.answerSaves, k.answerReads} {
+	onward := func() error { return k.goOnward(c.Size()) }
+	for _, step := range []func() error{k.advance, onward, k.answerSaves, k.answerReads} {
 		if err := step(); err != nil {
 			return Accepted{}, err
 		}
@@ -120,7 +123,7 @@ func (k *check) advance() error {
 // append extends the line by the header that comes next.
 func (k *check) append(h *format.Header) bool {
 	k.Head = format.Checkpoint{Before: k.line.Clone(), Header: *h}
-	k.line.Append(h)
+	k.extend(&k.line, h)
 	return h.Number == k.Head.Before.Size
 }
 
@@ -281,8 +284,17 @@ func (k *check) answerReads() error {
 		// The ticket did not exist before the read began, so a head that holds
 		// it is fresh, or else on a branch that nobody else can ever join.
 		op, h := k.reads[read.ID], k.header(read.Epoch)
+		quick := slices.IndexFunc(k.reply.Onward, func(s proof.Step) bool { return s.Header.Number == read.Epoch })
+		if quick >= 0 {
+			h = &k.reply.Onward[quick].Header
+		}
 		if op == nil || h == nil || read.Ticket.Root(op.Hash) != h.Tickets {
 			return badProof("a read's ticket is not in the history")
+		}
+		if quick >= 0 {
+			if err := k.unchanged(s, op); err != nil {
+				return err
+			}
 		}
 		found, err := look(s, op.Queries)
 		if err != nil {

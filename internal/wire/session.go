@@ -35,14 +35,16 @@ const (
 // A Hello says where a client stands.
 type Hello struct {
 	FS        format.Hash
-	Head      format.Head
-	Standing  uint64 // the size of history that its vector belongs to
+	Head      format.Head // its newest
+	Accepted  uint64      // the size of its accepted head, which may be older
+	Standing  uint64      // the size of history that its vector belongs to
 	NoVouches bool
 }
 
 func (h *Hello) Code(c *codec.Coder) {
 	h.FS.Code(c)
 	h.Head.Code(c)
+	codec.Uint(c, &h.Accepted)
 	codec.Uint(c, &h.Standing)
 	c.Bool(&h.NoVouches)
 }
@@ -56,6 +58,7 @@ type Request struct {
 	ID     uint64
 	Fetch  bool
 	Cached uint32
+	Quick  bool // see verify.Op
 
 	Blocks [][]byte       // of an update
 	Grants []format.Grant // of an amendment
@@ -66,6 +69,7 @@ func (r *Request) Code(c *codec.Coder) {
 	switch r.Structure.Op {
 	case format.OpRead:
 		codec.Uint(c, &r.ID)
+		c.Bool(&r.Quick)
 		c.Bool(&r.Fetch)
 		codec.Uint(c, &r.Cached)
 	case format.OpUpdate:

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/node/ledger"
@@ -28,10 +29,22 @@ func (s *session) answer() {
 func (s *session) respond() error {
 	f := s.front
 	f.mu.Lock()
+	if s.replays() {
+		s.slowDown(s.quick)
+		s.quick = nil
+	}
 	plan, due := s.plan()
 	cursor, reads, refuse, beat := s.cursor, s.reads, s.refusal, s.beat
-	s.beat = false
+	candidates, vouched := s.takeQuick(), f.vouched
+	s.beat, plan.Tip = false, f.tip
 	f.mu.Unlock()
+	quick, slow := s.sort(&plan, cursor.Size, vouched, candidates)
+	if due = due || len(quick) > 0; !due && len(slow) > 0 {
+		f.mu.Lock()
+		s.slowDown(slow)
+		f.review(time.Now())
+		f.mu.Unlock()
+	}
 	switch {
 	case refuse != nil:
 		s.conn.Send(wire.KindRefuse, refuse)
@@ -42,8 +55,13 @@ func (s *session) respond() error {
 		return nil
 	}
 	proved, err := f.Ledger.Reply(&cursor, plan)
-	if err == nil && len(proved.Steps)+len(proved.Epochs) > 0 {
-		proved.Node, proved.Signature = f.Self, f.sign(cursor.Size)
+	if err == nil {
+		if proved.Node = f.Self; len(proved.Steps)+len(proved.Epochs) > 0 {
+			proved.Signature = f.sign(cursor.Size)
+		}
+		if len(proved.Onward) > 0 {
+			proved.OnwardSignature = f.sign(cursor.Ahead)
+		}
 		err = f.Ledger.Err()
 	}
 	if err != nil {
@@ -51,9 +69,9 @@ func (s *session) respond() error {
 		return err
 	}
 	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full()}
-	late := attach(reply, reads[:len(proved.Reads)])
+	late := attach(reply, slices.Concat(reads[:len(proved.Reads)-len(quick)], quick))
 	// Before the client can react to it.
-	s.answered(cursor, proved)
+	s.answered(cursor, proved, len(quick), slow)
 	if err := s.conn.Send(wire.KindReply, reply); err != nil {
 		return err
 	}
@@ -111,7 +129,7 @@ func attach(reply *wire.Reply, reads []*read) (late []*read) {
 }
 
 // answered takes what a reply settles off the session's hands.
-func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply) {
+func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, quick int, slow []*read) {
 	f, now := s.front, time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -119,7 +137,9 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply) {
 		return
 	}
 	s.cursor, s.heard = cursor, now
-	s.reads, s.open = s.reads[len(reply.Reads):], s.open-len(reply.Reads)
+	s.reads, s.open = s.reads[len(reply.Reads)-quick:], s.open-len(reply.Reads)
+	s.slowDown(slow)
+	f.stats.Quick += uint64(quick)
 	for _, v := range s.saves[:len(reply.Saves)] {
 		f.heldBytes -= v.size
 	}
@@ -134,10 +154,13 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply) {
 	if s.open+len(s.saves) == 0 {
 		delete(f.busy, s)
 	}
-	if s.since = now; s.need() == 0 {
+	if len(reply.Reads)+len(reply.Saves)+len(reply.Epochs) > quick {
+		s.since = now
+	}
+	if s.need() == 0 {
 		delete(f.waiting, s)
 	}
-	if s.ready() {
+	if s.ready() || len(s.quick) > 0 {
 		s.wakeUp()
 	}
 }

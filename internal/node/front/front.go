@@ -51,9 +51,9 @@ type Config struct {
 
 // Stats count what a front has done.
 type Stats struct {
-	Sessions, Followers           int
-	Size, Vouched                 uint64
-	Reads, Saves, Replayed, Voids uint64
+	Sessions, Followers                  int
+	Size, Vouched                        uint64
+	Reads, Quick, Saves, Replayed, Voids uint64
 }
 
 const (

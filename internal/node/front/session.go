@@ -43,7 +43,8 @@ type session struct {
 	// The rest is guarded by the front's mutex.
 	cursor  ledger.Cursor
 	open    int     // reads not yet answered
-	reads   []*read // those of them whose tickets are in the history
+	quick   []*read // those whose tickets are in the history, and that may need no vouch
+	reads   []*read // those that await one, in the order of their tickets
 	saves   []*save // not yet answered, in order
 	since   time.Time
 	heard   time.Time
@@ -120,7 +121,7 @@ func (s *session) greet() error {
 	var hello wire.Hello
 	policy := f.Ledger.Tip().State.Policy
 	if kind != wire.KindHello || codec.Decode(body, &hello) != nil || hello.FS != policy.FS ||
-		hello.Standing == 0 || hello.Standing > hello.Head.Size {
+		hello.Standing == 0 || hello.Standing > hello.Accepted || hello.Accepted > hello.Head.Size {
 		return refusal(wire.BadRequest, "a session starts with a hello for this file system")
 	}
 	d, err := f.divergence(hello.Head)
@@ -133,7 +134,10 @@ func (s *session) greet() error {
 		return errors.New("diverged")
 	}
 	s.user, s.noVouches = policy.Devices[s.device].User, hello.NoVouches
-	s.cursor = ledger.Cursor{Device: s.device, Size: hello.Head.Size, Standing: hello.Standing}
+	s.cursor = ledger.Cursor{Device: s.device, Size: hello.Accepted, Standing: hello.Standing}
+	if hello.Head.Size > hello.Accepted {
+		s.cursor.Ahead = hello.Head.Size
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if others := f.sessions[s.device]; len(others) >= 4 {
@@ -252,6 +256,11 @@ func (s *session) read(request *wire.Request) error {
 	r.ID, r.Queries = request.ID, queries
 	t := ticket{request.Structure.Hash(), func(epoch uint64, place format.Inclusion, now time.Time) {
 		r.Epoch, r.Ticket = epoch, place
+		if request.Quick {
+			s.quick = append(s.quick, r)
+			s.wakeUp()
+			return
+		}
 		s.reads = append(s.reads, r)
 		s.await(now)
 	}}

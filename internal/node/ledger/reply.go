@@ -7,12 +7,14 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
 )
 
 // A Cursor is where a client stands, and so where its next reply starts.
 type Cursor struct {
 	Device   format.DeviceID
 	Size     uint64 // of its head
+	Ahead    uint64 // of a newer head that its quick reads rested on, or 0
 	Standing uint64 // the size that its vector belongs to
 }
 
@@ -40,7 +42,11 @@ type Plan struct {
 	Jump     *Vouched // nil, or beyond the cursor
 	ReplayTo uint64   // a reply may stop short of this if it grows large
 	Reads    []*Read  // in the order of their epochs
-	Saves    []Save   // in the order of their counters
+	// Quick are reads that are Unchanged between the head that the reply leads to
+	// and Tip. All of them are answered, after the others.
+	Quick []*Read
+	Tip   *Epoch
+	Saves []Save // in the order of their counters
 }
 
 const (
@@ -58,7 +64,7 @@ func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 	}
 	err := cmp.Or(b.replay(plan.ReplayTo), b.saves(plan.Saves))
 	if err == nil {
-		err = cmp.Or(b.reads(plan.Reads), b.steps(), b.vector(c), l.Err())
+		err = cmp.Or(b.reads(&plan), b.steps(), b.onward(c, plan.Tip), b.vector(c), l.Err())
 	}
 	c.Size = b.size()
 	return b.Reply, err
@@ -71,6 +77,7 @@ type reply struct {
 	base       uint64   // the size after the jump
 	named      []uint64 // the epochs that answers refer to
 	wantVector bool
+	goesOnward bool
 }
 
 func (b *reply) size() uint64 { return b.base + uint64(len(b.Epochs)) }
@@ -145,35 +152,85 @@ func Cost(queries []format.Query) (cost int) {
 	return cost
 }
 
-func (b *reply) reads(reads []*Read) error {
-	if b.Latest == nil && (len(reads) == 0 || reads[0].Epoch >= b.size()) {
+func (b *reply) reads(plan *Plan) error {
+	reads, cost := plan.Reads, 0
+	for i, r := range reads {
+		if r.Epoch >= b.size() || cost >= proof.MaxAnswers/2 {
+			reads = reads[:i]
+			break
+		}
+		cost += 1 + Cost(r.Queries)
+	}
+	if b.Latest == nil && len(reads)+len(plan.Quick) == 0 {
 		return nil
 	}
 	v, err := b.View(b.size())
 	if err != nil {
 		return err
 	}
-	w, cost := v.Walk(), 0
+	w := v.Walk()
 	w.Record()
 	defer w.Release()
 	if b.Latest != nil {
 		v.Device(w, b.old.Device)
 	}
-	for _, r := range reads {
-		if r.Epoch >= b.size() || cost >= proof.MaxAnswers/2 {
-			break
+	// First, while the walk has seen nothing else of what the two trees share.
+	for _, r := range plan.Quick {
+		if r.Epoch >= b.size() {
+			b.goesOnward = v.Unchanged(w, plan.Tip.State.Files, r.Queries)
 		}
+	}
+	if b.goesOnward {
+		b.Later = w.Witness(plan.Tip.State.Files)
+	}
+	for _, r := range slices.Concat(reads, plan.Quick) {
 		for i := len(r.Queries) - 1; i >= 0; i-- {
 			r.Found = v.Visit(w, &r.Queries[i])
 		}
 		if r.Found.More {
 			b.views.keep(v, nil) // the next page will be asked for
 		}
-		cost += 1 + Cost(r.Queries)
 		b.Reads, b.named = append(b.Reads, r.Read), append(b.named, r.Epoch)
 	}
 	b.Reply.Witness = v.Witness(w)
 	return w.Err()
+}
+
+// Unchanged reports whether queries could be answered as a quick read, from the
+// state at a size. It says no rather than go to disk.
+func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query) bool {
+	l.mu.RLock()
+	e := l.inMemory(size - 1)
+	l.mu.RUnlock()
+	var w tree.Walk
+	return e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries)
+}
+
+// onward leads the client past the new head: to the one that it already rests
+// on, and to the tickets of quick reads.
+func (b *reply) onward(c *Cursor, tip *Epoch) (err error) {
+	at, named := b.size(), b.named
+	if b.size() == b.old.Size {
+		at = max(at, c.Ahead)
+	}
+	if b.goesOnward {
+		named, c.Ahead = append(named, tip.Header.Number), tip.Size()
+	}
+	for _, number := range named {
+		if number >= at && err == nil {
+			b.Onward, err = b.stepTo(b.Onward, at, number)
+			at = number + 1
+		}
+	}
+	if c.Ahead <= b.size() {
+		c.Ahead = 0
+	}
+	return err
+}
+
+func (b *reply) stepTo(steps []proof.Step, at, number uint64) ([]proof.Step, error) {
+	h, err := b.Header(number)
+	return append(steps, proof.Step{Gap: b.Span(at, number), Header: h}), err
 }
 
 // steps leads the client to the base by way of every epoch that an answer names.
@@ -181,9 +238,13 @@ func (b *reply) steps() error {
 	if b.base > b.old.Size {
 		b.named = append(b.named, b.base-1)
 	}
+	if b.old.Ahead > 0 {
+		b.named = append(b.named, b.old.Ahead-1)
+	}
 	slices.Sort(b.named)
+	b.named = slices.Compact(b.named)
 	at := b.old.Size
-	for _, number := range slices.Compact(b.named) {
+	for _, number := range b.named {
 		switch {
 		case number >= b.base, number+1 == b.size() && b.size() == b.old.Size:
 			// The client has that header anyway.
@@ -194,11 +255,11 @@ func (b *reply) steps() error {
 			}
 			b.Reply.Past = append(b.Reply.Past, past)
 		default:
-			h, err := b.Header(number)
-			if err != nil {
+			var err error
+			if b.Steps, err = b.stepTo(b.Steps, at, number); err != nil {
 				return err
 			}
-			b.Steps, at = append(b.Steps, proof.Step{Gap: b.Span(at, number), Header: h}), number+1
+			at = number + 1
 		}
 	}
 	if len(b.Steps) == 0 {
