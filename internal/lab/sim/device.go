@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// A device is an honest client, with what the oracle remembers of it.
+type device struct {
+	*verify.Client
+	past
+	home   *branch // where its connection leads
+	window int
+
+	reads    map[uint64]*read
+	answered bool     // an operation waits for the floors before it finishes
+	heard    [][]byte // every reply that it was sent
+
+	disk, backup *snapshot
+	restored     bool
+	alarmed      bool
+}
+
+// past is what a device can be held to. It is lost with the memory that holds it.
+type past struct {
+	done  *point        // where its last operation finished
+	saved []format.Hash // acknowledged structures
+	shown []*point      // colleagues' heads
+}
+
+type snapshot struct {
+	verify.Memory
+	past
+}
+
+type read struct {
+	op    *verify.Op
+	path  string
+	after int // how many operations had finished when it began
+}
+
+func (w *world) newDevice(id format.DeviceID) *device {
+	d := &device{Client: team.Client(id), home: w.branches[0], window: 1 + w.IntN(4), reads: map[uint64]*read{}}
+	d.NoVouches, d.done = w.IntN(8) == 0, d.home.tip
+	d.sync()
+	return d
+}
+
+// sync is done before a structure is sent and after a save or a note, but not
+// after each read.
+func (d *device) sync() {
+	d.saved, d.shown = slices.Clip(d.saved), slices.Clip(d.shown)
+	d.disk = &snapshot{d.Memory, d.past}
+}
+
+func (d *device) boot() {
+	d.Client = &verify.Client{Memory: d.disk.Memory, Device: d.Device, Key: d.Key, NoVouches: d.NoVouches}
+	d.past, d.reads, d.answered = d.disk.past, map[uint64]*read{}, false
+}
+
+func (d *device) busy() bool { return len(d.reads)+len(d.Pending) > 0 || d.answered }
+
+func (d *device) outstanding() (ops []*verify.Op) {
+	for _, id := range slices.Sorted(maps.Keys(d.reads)) {
+		ops = append(ops, d.reads[id].op)
+	}
+	return append(ops, d.Pending...)
+}
+
+func (w *world) nonce() (n [16]byte) {
+	binary.BigEndian.PutUint64(n[:], w.Uint64())
+	return n
+}
+
+func (w *world) read(d *device) {
+	id, r := uint64(len(w.sent)), &read{path: fx.Paths[w.IntN(5)], after: len(w.finished)}
+	r.op = d.Signer(w.nonce(), []format.Query{{Path: fx.Path(r.path)}})()
+	d.Expect(id, r.op)
+	d.reads[id], w.sent = r, append(w.sent, r.op)
+	w.note("read", d.Device, r.path)
+}
+
+func (w *world) count(d *device, s format.Structure, edits []fx.Edit) {
+	if len(d.Pending) >= d.window {
+		return
+	}
+	s.Nonce = w.nonce()
+	op := d.Count(s)
+	d.sync()
+	w.sent, w.edits[op.Hash] = append(w.sent, op), edits
+	w.note([]string{format.OpSeal: "seal", format.OpUpdate: "update", format.OpAmend: "amendment"}[s.Op], d.Device, op.Counter)
+}
+
+func (w *world) update(d *device) {
+	var edits []fx.Edit
+	for range 1 + w.IntN(2) {
+		edits = append(edits, w.place(d).files.RandomEdit(w.IntN))
+	}
+	w.count(d, fx.Update(d.Policy, fx.Changes(edits)...), edits)
+}
+
+func (w *world) seal(d *device) {
+	if !d.Sealed() {
+		w.count(d, format.Structure{Op: format.OpSeal}, nil)
+	}
+}
+
+// amend changes the keys, which voids the updates in flight.
+func (w *world) amend(*device) {
+	if admin := w.devices[0]; !admin.alarmed {
+		edits := format.Edits{Keys: []format.Key{{ID: format.KeyID(len(admin.Policy.Keys))}}}
+		w.count(admin, format.Structure{Op: format.OpAmend, Amendment: team.Amendment(admin.Policy, 0, edits)}, nil)
+	}
+}
+
+// crash is a loss of power.
+func (w *world) crash(d *device) {
+	d.boot()
+	w.note("crash", d.Device)
+}
+
+// restore backs a home up or, if there is a backup, puts that in its place.
+func (w *world) restore(d *device) {
+	if d.backup == nil {
+		d.backup = d.disk
+		return
+	}
+	d.disk, d.restored = d.backup, true
+	d.boot()
+	w.note("restored home", d.Device)
+}
+
+// receive gives a device a reply. lied says whether it has cause to refuse it.
+func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
+	before := w.place(d)
+	a, err := d.Accept(reply)
+	if err != nil {
+		w.require(w.place(d) == before, "device %d moved on a reply that it refused", d.Device)
+		w.judgeRefusal(d, err, lied)
+		return
+	}
+	w.note("accepted", d.Device, d.Size(), len(a.Reads), len(a.Saves))
+	w.judgeReply(d, before, &a)
+	if len(reply.Steps) > 0 {
+		w.note("jump on vouches")
+	}
+	if a.Vouch != nil {
+		w.vouches = append(w.vouches, vouch{*a.Vouch, w.place(d)})
+	}
+	for _, r := range a.Reads {
+		delete(d.reads, r.ID)
+		d.answered = true
+		w.note("verified read")
+	}
+	for _, s := range a.Saves {
+		d.saved, d.answered = append(d.saved, s.Op.Hash), d.answered || s.Op.Op != format.OpSeal
+		w.note(map[bool]string{false: "verified result", true: "verified void"}[s.Result.Status == format.Void])
+	}
+	if a.Restored {
+		w.note("restored home noticed")
+	}
+	if w.finish(d); len(a.Saves) > 0 || a.Restored {
+		d.sync()
+	}
+}
+
+// finish gives results to the user, once the history extends every floor.
+func (w *world) finish(d *device) {
+	for d.answered && len(d.Floors) > 0 {
+		if !w.passFloor(d) {
+			return
+		}
+	}
+	if d.answered {
+		w.judgeFinish(d)
+		d.Finish()
+		d.answered, d.done = false, w.place(d)
+	}
+}
+
+func (w *world) passFloor(d *device) bool {
+	b, floor := d.home, d.Floors[0].Head
+	head, at := floor.Head(), w.points[floor.Head()]
+	var err error
+	switch {
+	case !b.tip.extends(w.place(d)):
+		return false // its next session will say so
+	case d.Standing.Size() >= head.Size:
+		err = d.PassFloor(&d.Head, b.Prefix(head.Size, d.Size()))
+	case b.tip.extends(at):
+		w.count(d, format.Structure{Op: format.OpSeal}, nil) // for a fresh vector
+		return false
+	default:
+		err = d.Diverged(&floor, w.divergence(b, head))
+	}
+	if err != nil {
+		w.judgeRefusal(d, err, !b.tip.extends(at))
+		w.require(d.alarmed, "P5: device %d raises no alarm over a floor on another branch", d.Device)
+		w.note("fork caught by a floor")
+	}
+	return err == nil
+}
+
+func (w *world) exchange(d *device) {
+	if other := pick(w, w.devices); other != d {
+		w.compare(d, other)
+	}
+}
+
+// compare has two devices swap notes, with no server.
+func (w *world) compare(a, b *device) {
+	var verdicts [2]verify.Verdict
+	pair, notes := [2]*device{a, b}, [2]*verify.Note{b.Note(team.Policy.FS), a.Note(team.Policy.FS)}
+	for i, d := range pair {
+		var err error
+		if verdicts[i], err = d.Compare(team.Policy.FS, team.Policy.Nodes, notes[i]); err != nil {
+			w.judgeRefusal(d, err, w.Hostile)
+		}
+		d.shown = append(d.shown, w.place(pair[1-i]))
+		d.sync()
+	}
+	w.note("verdict: "+verdicts[0].String(), a.Device, b.Device)
+	w.judgeVerdict(a, b, verdicts)
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// The oracle works out what each history means for itself. Of the code under
+// test it uses only heads and hashes, as names.
+type oracle struct {
+	points   map[format.Head]*point
+	edits    map[format.Hash][]fx.Edit // of each update
+	forged   map[format.Hash]bool
+	finished []*point // where anyone's operations have finished
+}
+
+// A point is the end of an epoch, in the tree of all histories.
+type point struct {
+	parent *point
+	size   uint64
+	// illegal marks an epoch that no honest server would have made, and all after it.
+	illegal bool
+	files   fx.Model
+	policy  uint64
+	devices [oscar + 1]struct {
+		counter, void uint32
+		last          format.Hash
+	}
+	// What the history holds up to here: tickets, and counted structures' results.
+	holds map[format.Hash]format.Result
+}
+
+func (o *oracle) begin() *point {
+	genesis := &point{size: 1, files: fx.Model{}, holds: map[format.Hash]format.Result{}}
+	*o = oracle{points: map[format.Head]*point{team.Client(0).Head.Head(): genesis}, edits: map[format.Hash][]fx.Edit{}, forged: map[format.Hash]bool{}}
+	return genesis
+}
+
+// at returns the point's ancestor of a size.
+func (p *point) at(size uint64) *point {
+	for p.size > size {
+		p = p.parent
+	}
+	return p
+}
+
+func (p *point) extends(q *point) bool { return q != nil && p.at(q.size) == q }
+
+func (p *point) inLine(q *point) bool { return p.extends(q) || q.extends(p) }
+
+// next returns the point after an epoch, whose head is h.
+func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []bool) *point {
+	if p := o.points[h]; p != nil {
+		return p // two branches can make the same epoch
+	}
+	p := *before
+	p.parent, p.size, p.holds = before, before.size+1, maps.Clone(before.holds)
+	for i, op := range ops {
+		d := &p.devices[op.Device]
+		if op.Op == format.OpRead {
+			p.holds[op.Hash] = format.Result{}
+			continue
+		}
+		if op.Counter != d.counter+1 || op.Prev != d.last {
+			continue
+		}
+		var result format.Result
+		switch {
+		case op.Op == format.OpSeal:
+		// Each amendment here changes the keys.
+		case void[i], d.void > op.Settled, op.Op == format.OpUpdate && uint64(op.Update.Secrecy) != p.policy+1:
+			result.Status, d.void = format.Void, op.Counter
+		case op.Op == format.OpUpdate:
+			p.files, result = p.files.Apply(o.edits[op.Hash], format.NewStamp(op.Device, op.Counter, 0), 0)
+		case op.Amendment.Number == p.policy+1:
+			p.policy++
+		default:
+			result.Status = format.Conflict
+		}
+		d.counter, d.last, p.holds[op.Hash] = op.Counter, op.Hash, result
+		p.illegal = p.illegal || o.forged[op.Hash] || !before.extends(o.points[op.View])
+	}
+	o.points[h] = &p
+	return &p
+}
+
+func (w *world) place(d *device) *point { return w.points[d.Head.Head()] }
+
+// judgeReply holds what a device accepted against the truth.
+func (w *world) judgeReply(d *device, before *point, a *verify.Accepted) {
+	p := w.place(d)
+	w.require(p != nil, "P2: device %d accepted a head that no server made", d.Device)
+	w.require(!p.illegal, "P4, P5: device %d accepted a history with a forged or merged update", d.Device)
+	w.require(p.extends(before), "P4: device %d left its history", d.Device)
+	for id, truth := range p.at(d.Standing.Size()).devices {
+		w.require(d.Standing.Vector.At(format.DeviceID(id).Slot()) == truth.counter, "P4: device %d has a false vector", d.Device)
+	}
+	for _, s := range a.Saves {
+		want, held := p.at(s.Epoch + 1).holds[s.Op.Hash]
+		w.require(held && s.Result == want, "P1, P6: device %d was told %v of structure %d, and the truth is %v, %v", d.Device, s.Result, s.Op.Counter, want, held)
+	}
+	for _, op := range a.Dropped {
+		_, held := p.holds[op.Hash]
+		w.require(d.restored && !held, "P7: device %d gave up structure %d", d.Device, op.Counter)
+	}
+	for _, r := range a.Reads {
+		w.judgeRead(d, p, d.reads[r.ID], &r.Found[0])
+	}
+}
+
+func (w *world) judgeRead(d *device, p *point, r *read, got *state.Found) {
+	want, status := p.files.Stat(r.path)
+	w.require(got.Status == status && (status != format.OK || reflect.DeepEqual(got.Entry, want)), "P2: device %d read %+v at %s, and the truth is %+v", d.Device, got, r.path, want)
+	for _, own := range d.saved {
+		_, held := p.holds[own]
+		w.require(held, "P3: device %d reads without its own write", d.Device)
+	}
+	// With honest servers there is one line, and this is linearizability.
+	for _, earlier := range w.finished[:r.after] {
+		w.require(!earlier.extends(p), "P4: device %d read a state that was old before it began, and has not been forked for it", d.Device)
+	}
+}
+
+// judgeFinish is called when an operation's result is given to its user.
+func (w *world) judgeFinish(d *device) {
+	for _, floor := range d.shown {
+		w.require(w.place(d).extends(floor), "P5: device %d finished an operation away from a colleague's head", d.Device)
+	}
+	w.finished = append(w.finished, w.place(d))
+}
+
+// judgeRefusal is given what a device made of a message that it did not accept.
+// An alarm needs a real lie behind it, and must convince a third party.
+func (w *world) judgeRefusal(d *device, err error, lied bool) {
+	var alarm *verify.Alarm
+	w.require(lied, "P7: device %d, with no lie to catch: %v", d.Device, err)
+	if !errors.As(err, &alarm) {
+		w.require(errors.Is(err, verify.ErrProof), "device %d: an error of no known kind: %v", d.Device, err)
+		w.note("rejected", d.Device, err)
+		return
+	}
+	_, err = alarm.Evidence.Check(w.policy, team.Policy)
+	w.require(err == nil, "P7: the evidence for %q does not hold: %v", alarm.Reason, err)
+	w.note("alarm", d.Device, alarm.Reason)
+	d.alarmed = true
+}
+
+func (w *world) policy(h format.Hash) *state.Policy {
+	for _, b := range w.branches {
+		if p, err := verify.OldPolicy(b.Amendments(0, format.MaxHistory), team.Policy.FS, h); err == nil {
+			return p
+		}
+	}
+	return nil
+}
+
+func (w *world) judgeVerdict(a, b *device, verdicts [2]verify.Verdict) {
+	v := verdicts[0]
+	w.require(v == verdicts[1], "P5: devices %d and %d reach the verdicts %v", a.Device, b.Device, verdicts)
+	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed(), "P5: two sealed notes settle nothing")
+	w.require(v != verify.Forked || !w.place(a).inLine(w.place(b)), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
+	if v == verify.Consistent && !a.done.inLine(b.done) {
+		w.require(slices.ContainsFunc([]*device{a, b}, func(d *device) bool { return d.restored }),
+			"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)
+		w.note("known limit: a restored home hid a fork from a note")
+	}
+}
