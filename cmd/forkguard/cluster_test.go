@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -115,6 +116,22 @@ func TestServeAlone(t *testing.T) {
 	}
 	s.background("exec forkguard serve server")
 	s.prints("forkguard cat /f", "alone\n")
+}
+
+func TestOneNodeIsReplacedByAnother(t *testing.T) {
+	s := newShell(t)
+	addr, monitor := freeAddr(t), freeAddr(t)
+	s.ok("forkguard node init old --addr " + freeAddr(t) + " >name; forkguard found -o old/genesis $(cat name)")
+	old := s.background("exec forkguard node run old --listen $(cut -d@ -f2 name) --monitor " + monitor)
+	s.ok(`head -c 3000000 /dev/urandom >f; forkguard put f /f
+		forkguard node init new --addr ` + addr + ` >name
+		forkguard node add $(cat name) 2>&1 | grep '^join' >>new/node.toml; cp old/genesis new`)
+	s.background("exec forkguard node run new --listen " + addr)
+	s.ok("forkguard node drain 0")
+	s.ok("until (exec 3<>/dev/tcp/" + strings.Replace(monitor, ":", "/", 1) + `; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; grep 'node_drained 1' <&3); do sleep 0.2; done`)
+	s.ok("forkguard node remove 0")
+	old.Process.Signal(syscall.SIGTERM)
+	s.ok("forkguard cat /f | cmp - f; forkguard put f /g")
 }
 
 func TestDemo(t *testing.T) {
