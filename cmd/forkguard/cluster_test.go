@@ -128,7 +128,7 @@ func TestOneNodeIsReplacedByAnother(t *testing.T) {
 		forkguard node add $(cat name) 2>&1 | grep '^join' >>new/node.toml; cp old/genesis new`)
 	s.background("exec forkguard node run new --listen " + addr)
 	s.ok("forkguard node drain 0")
-	s.ok("until (exec 3<>/dev/tcp/" + strings.Replace(monitor, ":", "/", 1) + `; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; grep 'node_drained 1' <&3); do sleep 0.2; done`)
+	s.ok("until (exec 3<>/dev/tcp/" + strings.Replace(monitor, ":", "/", 1) + `; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; grep -x 'forkguard_node_drained 1' <&3); do sleep 0.2; done`)
 	s.ok("forkguard node remove 0")
 	old.Process.Signal(syscall.SIGTERM)
 	s.ok("forkguard cat /f | cmp - f; forkguard put f /g")

@@ -63,7 +63,7 @@ func TestWebPage(t *testing.T) {
 		forkguard dev down c; cp -a c other; forkguard dev up c`)
 	url := s.web("alice", "")
 	page := s.browse(url, "well")
-	s.holds(page, "All is well", "3 of 3 nodes", "leader", `bob on dev.{0,9}<td class="consistent"`)
+	s.holds(page, "All is well", "3 of 3 nodes", "leader", "/docs/plan.txt", "&lt;img", `bob on dev.{0,9}<td class="consistent"`)
 	if strings.Contains(page, "<img") {
 		t.Error("a file's name became part of the page")
 	}

@@ -18,6 +18,8 @@ import (
 
 func init() { register(groupTrust, newWeb) }
 
+const shownChanges = 12
+
 func newWeb(a *app) *cobra.Command {
 	var port uint16
 	cmd := &cobra.Command{
@@ -72,7 +74,14 @@ func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web
 			page.Nodes = append(page.Nodes, web.Node(describeNode(s)))
 		}
 	})
-	if _, err := c.Stat(ctx, "/"); err != nil {
+	changes, _, err := c.Recent(ctx, 0, shownChanges) // it begins with a fresh read
+	for _, r := range changes {
+		if r.To != "" {
+			r.Path += " → " + r.To
+		}
+		page.Changes = append(page.Changes, web.Change{What: r.Action, Path: r.Path, Writer: r.User, When: r.Time})
+	}
+	if err != nil {
 		page.Trouble, page.Lie = err.Error(), errors.Is(err, client.ErrTampering)
 	}
 	asking.Wait()
