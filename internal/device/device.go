@@ -62,14 +62,17 @@ type Device struct {
 	starting, submitting, flooring turn
 	readSlots                      turn
 
-	mu        sync.Mutex
-	v         verify.Client
-	enrolled  bool          // the policy has confirmed v.Device
-	fatal     error         // an alarm, a journal that cannot be written, or ErrClosed
-	changed   chan struct{} // closed when something that callers wait for happens
-	reads     map[uint64]*readCall
-	lastRead  uint64
-	blocksDue map[uint64]chan []byte
+	mu         sync.Mutex
+	v          verify.Client
+	enrolled   bool          // the policy has confirmed v.Device
+	fatal      error         // an alarm, a journal that cannot be written, or ErrClosed
+	changed    chan struct{} // closed when something that callers wait for happens
+	reads      map[uint64]*readCall
+	unsigned   []*readCall
+	lastSigned time.Time
+	gather     *time.Timer // sends them
+	lastRead   uint64
+	blocksDue  map[uint64]chan []byte
 	pipeline
 	sealing
 	link
@@ -117,6 +120,11 @@ func Open(c Config) (*Device, error) {
 	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
+	d.gather = time.AfterFunc(time.Hour, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.sendReads()
+	})
 	for i, r := range unsettled {
 		d.inFlight = append(d.inFlight, &flight{op: d.v.Pending[i], request: r})
 	}
@@ -281,6 +289,7 @@ func (d *Device) Close(ctx context.Context) error {
 	}
 	d.die(ErrClosed)
 	d.timer.Stop()
+	d.gather.Stop()
 	d.mu.Unlock()
 	d.stop()
 	d.archive.drop(nil)

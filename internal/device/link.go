@@ -245,6 +245,9 @@ func (d *Device) failAll(err error) {
 	for _, r := range d.reads {
 		r.fail(err)
 	}
+	for _, r := range d.unsigned {
+		r.fail(err)
+	}
 	for _, f := range d.inFlight {
 		f.update.finish(Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply))
 	}

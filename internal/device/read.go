@@ -12,6 +12,13 @@ import (
 	"forkguard.dev/forkguard/internal/wire"
 )
 
+// A device with many reads in flight signs and sends at most one structure in
+// gatherFor, which is less than a read waits for its epoch anyway.
+const (
+	gatherAbove = 3
+	gatherFor   = time.Millisecond
+)
+
 // A block that is this much later than its read's answer is not waited for.
 const blockPatience = 100 * time.Millisecond
 
@@ -37,7 +44,9 @@ type Reading struct {
 }
 
 type readCall struct {
-	request wire.Request
+	queries []format.Query
+	request wire.Ask
+	op      *verify.Op // once it is signed
 	done    chan struct{}
 	block   chan []byte // made if the block is to follow
 
@@ -58,7 +67,7 @@ func (r *readCall) fail(err error) {
 
 // Read answers queries.
 func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
-	if len(r.Queries) == 0 || len(r.Queries) > format.MaxQueries/2 {
+	if len(r.Queries) == 0 || len(r.Queries) >= format.MaxQueries/2 {
 		return nil, errors.New("a read holds no queries, or too many")
 	}
 	if _, _, err := d.Policy(ctx); err != nil {
@@ -108,30 +117,21 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 	if err := d.readSlots.take(ctx); err != nil {
 		return nil, err
 	}
-	n := nonce()
-	d.mu.Lock()
-	sign := d.v.Signer(n, r.Queries)
-	d.mu.Unlock()
-	op := sign()
-	op.Quick = r.Quick
-	call := &readCall{done: make(chan struct{})}
-	call.request = wire.Request{Structure: op.Structure, Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
-
+	call := &readCall{queries: r.Queries, done: make(chan struct{})}
+	call.request = wire.Ask{Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 	d.mu.Lock()
 	if err := d.fatal; err != nil {
 		d.mu.Unlock()
 		d.readSlots.give()
 		return nil, err
 	}
-	d.expect(time.Now())
-	d.lastRead++
-	call.request.ID, d.reads[d.lastRead] = d.lastRead, call
-	d.v.Expect(d.lastRead, op)
-	conn := d.conn
-	d.mu.Unlock()
-	if conn != nil {
-		conn.Send(wire.KindRequest, &call.request) // if it fails, the next session sends it
+	d.unsigned = append(d.unsigned, call)
+	if wait := gatherFor - time.Since(d.lastSigned); len(d.reads) < gatherAbove || wait <= 0 {
+		d.sendReads()
+	} else if len(d.unsigned) == 1 {
+		d.gather.Reset(wait)
 	}
+	d.mu.Unlock()
 
 	select {
 	case <-call.done:
@@ -155,11 +155,54 @@ func (d *Device) settleInherited(ctx context.Context) error {
 	return d.await(ctx, settled)
 }
 
+// sendReads signs and sends the reads that have gathered. d.mu is held before
+// and after.
+func (d *Device) sendReads() {
+	for len(d.unsigned) > 0 && d.fatal == nil {
+		var queries [][]format.Query
+		for room := format.MaxQueries - 1; len(queries) < len(d.unsigned); {
+			next := d.unsigned[len(queries)].queries
+			if room -= 2 * len(next); room < 0 { // each may need another for its links
+				break
+			}
+			queries = append(queries, next)
+		}
+		calls, sign := d.unsigned[:len(queries)], d.v.Signer(nonce(), queries...)
+		d.unsigned, d.lastSigned = d.unsigned[len(queries):], time.Now()
+		d.mu.Unlock()
+		ops := sign()
+		d.mu.Lock()
+		if frame, conn := d.expectReads(calls, ops), d.conn; conn != nil {
+			d.mu.Unlock()
+			conn.Send(wire.KindReads, frame) // if it fails, the next session sends them
+			d.mu.Lock()
+		}
+	}
+}
+
+func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
+	frame := &wire.Reads{Structure: ops[0].Structure}
+	if d.fatal == nil {
+		d.expect(time.Now())
+	}
+	for i, call := range calls {
+		if d.fatal != nil {
+			call.fail(d.fatal)
+		}
+		d.lastRead++
+		call.op, call.request.ID, call.request.Part = &ops[i], d.lastRead, ops[i].Part
+		call.op.Quick, d.reads[d.lastRead] = call.request.Quick, call
+		d.v.Expect(d.lastRead, call.op)
+		frame.Asks = append(frame.Asks, call.request)
+	}
+	return frame
+}
+
 // resendReads sends a new node the reads that the last one left unanswered.
 func (d *Device) resendReads(conn *wire.Conn) {
 	var requests []*wire.Request
 	for _, r := range d.reads {
-		requests = append(requests, &r.request)
+		requests = append(requests, &wire.Request{Structure: r.op.Structure, Ask: r.request})
 	}
 	d.running.Go(func() {
 		for _, r := range requests {

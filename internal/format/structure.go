@@ -126,6 +126,21 @@ func (s *Structure) Time() (int64, bool) {
 	return s.Update.Time, s.Op == OpUpdate
 }
 
+// A Part is one of several reads that share a structure: a range of its queries.
+// The zero Part is all of them.
+type Part struct{ Skip, Leave uint8 }
+
+func (p *Part) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Skip)
+	codec.Uint(c, &p.Leave)
+}
+
+// Of returns the part's queries, which are none if it is out of range.
+func (p Part) Of(s *Structure) []Query {
+	end := max(len(s.Queries)-int(p.Leave), 0)
+	return s.Queries[min(int(p.Skip), end):end]
+}
+
 // StructureClaim returns what a device signs for the structure with hash h.
 func StructureClaim(fs, h Hash) Claim { return Claim{DomainStructure, fs, h} }
 

@@ -31,7 +31,7 @@ const (
 // A Node is the root of a trie, or a leaf found in one. Nil is the empty trie.
 // Nodes may be shared between goroutines once Hash has been called.
 type Node struct {
-	child  [2]*Node // a directory's leaf keeps its trie in child[0]
+	child  [2]*Node // a directory's leaf keeps its trie in child[0], and may keep its value's hash in child[1]
 	data   []byte
 	hash   format.Hash
 	tag    format.Tag
@@ -47,7 +47,9 @@ func Leaf(tag format.Tag, value []byte) *Node {
 
 // Dir returns a leaf that carries the trie children.
 func Dir(tag format.Tag, value []byte, children *Node) *Node {
-	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children}, weight: heavy}
+	// Every proof of a path below needs the value's hash.
+	closed := &Node{hash: format.Sum(format.DomainTrieValue, value)}
+	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children, closed}, weight: heavy}
 }
 
 // Stub stands for the trie with hash h, which a Loader can fetch by ref.
@@ -134,6 +136,9 @@ func (n *Node) sum(pack bool) *format.Hash {
 func (n *Node) valueHash() format.Hash {
 	if n.kind&flagClosed != 0 {
 		return format.Hash(n.data)
+	}
+	if closed := n.child[1]; closed != nil {
+		return closed.hash
 	}
 	return format.Sum(format.DomainTrieValue, n.data)
 }

@@ -162,7 +162,7 @@ func (w *Walk) Value(leaf *Node) []byte {
 // WithChildren returns a directory's leaf with another trie. It does not read
 // the value, so a witness need not hold those of a path's ancestors.
 func (w *Walk) WithChildren(dir, children *Node) *Node {
-	n := &Node{kind: dir.kind, tag: dir.tag, data: dir.data, child: [2]*Node{children}, weight: heavy}
+	n := &Node{kind: dir.kind, tag: dir.tag, data: dir.data, child: [2]*Node{children, dir.child[1]}, weight: heavy}
 	if w.seen != nil {
 		w.copies[n] = cmp.Or(w.copies[dir], dir)
 	}

@@ -93,6 +93,7 @@ func NewMemory(fs format.Hash, genesis *format.Amendment) (Memory, error) {
 type Op struct {
 	format.Structure
 	Hash format.Hash
+	Part format.Part
 	// Quick lets a read be answered from an older head, at which the answer was
 	// the same. Its Found.Above is then of that older head.
 	Quick bool
@@ -112,14 +113,30 @@ type Client struct {
 // Size returns that of the accepted head.
 func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
 
-// Signer returns what signs a read at the present head. The nonce must be
-// fresh and random, for the ticket must not exist before the read begins.
-// Signing needs no lock, and the result is then given to Expect.
-func (c *Client) Signer(nonce [16]byte, queries []format.Query) func() *Op {
-	op := &Op{Structure: format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head(), Queries: c.withLinks(queries)}}
+// Signer returns what signs reads, in one structure, at the present head. The
+// nonce must be fresh and random and the reads must all have begun, for their
+// ticket must not exist before that. Signing needs no lock, and each read is
+// then given to Expect.
+func (c *Client) Signer(nonce [16]byte, reads ...[]format.Query) func() []Op {
+	ops := make([]Op, len(reads))
+	s := format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head()}
+	for i, queries := range reads {
+		ops[i].Part.Skip = uint8(len(s.Queries))
+		s.Queries = append(s.Queries, c.withLinks(queries)...)
+	}
 	key, fs := c.Key, c.Policy.FS
-	return func() *Op { return op.sign(key, fs) }
+	return func() []Op {
+		signed := (&Op{Structure: s}).sign(key, fs)
+		for i := range ops {
+			if ops[i].Structure, ops[i].Hash = signed.Structure, signed.Hash; i > 0 {
+				ops[i-1].Part.Leave = uint8(len(s.Queries)) - ops[i].Part.Skip
+			}
+		}
+		return ops
+	}
 }
+
+func (op *Op) queries() []format.Query { return op.Part.Of(&op.Structure) }
 
 func (op *Op) sign(key format.PrivateKey, fs format.Hash) *Op {
 	op.Hash = op.Structure.Hash()

@@ -73,7 +73,7 @@ func (k *check) unchanged(s *state.State, op *Op) error {
 		k.later = &state.State{Files: files}
 	}
 	var w tree.Walk
-	if !s.Unchanged(&w, k.later.Files, op.Queries) || w.Err() != nil {
+	if !s.Unchanged(&w, k.later.Files, op.queries()) || w.Err() != nil {
 		return badProof("a read's answer is not shown to be still true")
 	}
 	return nil

@@ -296,11 +296,11 @@ func (k *check) answerReads() error {
 				return err
 			}
 		}
-		found, err := look(s, op.Queries)
+		found, err := look(s, op.queries())
 		if err != nil {
 			return err
 		}
-		again, err := k.followChains(op.Queries, found)
+		again, err := k.followChains(op.queries(), found)
 		if err != nil {
 			return err
 		}

@@ -135,7 +135,7 @@ var lastRead byte
 // ask signs a read, whose number is the first byte of its nonce.
 func ask(c *verify.Client, queries ...format.Query) *verify.Op {
 	lastRead++
-	op := c.Signer([16]byte{lastRead}, queries)()
+	op := &c.Signer([16]byte{lastRead}, queries)()[0]
 	c.Expect(uint64(lastRead), op)
 	return op
 }

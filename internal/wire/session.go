@@ -21,6 +21,8 @@ const (
 	KindDiverged // proof.Divergence, which ends the session
 	KindRefuse   // Refuse, which ends the session
 	KindBeat     // nothing: the node is alive and in touch with the others
+
+	KindReads // Reads, from the client
 )
 
 // Limits of a request.
@@ -53,13 +55,7 @@ func (h *Hello) Code(c *codec.Coder) {
 type Request struct {
 	Structure format.Structure
 
-	// For a read: the client's number for it, and whether to send the only
-	// block of the first query's file, unless its hash starts with Cached.
-	ID     uint64
-	Fetch  bool
-	Cached uint32
-	Quick  bool // see verify.Op
-
+	Ask                   // of a read
 	Blocks [][]byte       // of an update
 	Grants []format.Grant // of an amendment
 }
@@ -68,10 +64,7 @@ func (r *Request) Code(c *codec.Coder) {
 	r.Structure.Code(c)
 	switch r.Structure.Op {
 	case format.OpRead:
-		codec.Uint(c, &r.ID)
-		c.Bool(&r.Quick)
-		c.Bool(&r.Fetch)
-		codec.Uint(c, &r.Cached)
+		r.Ask.Code(c)
 	case format.OpUpdate:
 		codec.Each(c, &r.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, MaxCarried) })
 	case format.OpAmend:
@@ -79,13 +72,45 @@ func (r *Request) Code(c *codec.Coder) {
 	}
 }
 
-// Short returns the start of a block's hash, for Request.Cached.
+// An Ask is how a read is to be answered.
+type Ask struct {
+	ID    uint64 // the client's number for it
+	Part  format.Part
+	Quick bool // see verify.Op
+	// Fetch asks for the only block of the first query's file, unless its hash
+	// starts with Cached.
+	Fetch  bool
+	Cached uint32
+}
+
+func (a *Ask) Code(c *codec.Coder) {
+	codec.Uint(c, &a.ID)
+	a.Part.Code(c)
+	c.Bool(&a.Quick)
+	c.Bool(&a.Fetch)
+	codec.Uint(c, &a.Cached)
+}
+
+// Reads are several requests that share a structure.
+type Reads struct {
+	Structure format.Structure
+	Asks      []Ask
+}
+
+func (r *Reads) Code(c *codec.Coder) {
+	r.Structure.Code(c)
+	if codec.List(c, &r.Asks, format.MaxQueries); r.Structure.Op != format.OpRead {
+		c.Fail("only reads can share a structure")
+	}
+}
+
+// Short returns the start of a block's hash, for Ask.Cached.
 func Short(h format.Hash) uint32 {
 	return uint32(h[0])<<24 | uint32(h[1])<<16 | uint32(h[2])<<8 | uint32(h[3])
 }
 
 // Wants reports whether a block goes with the answer to r, given what it found.
-func (r *Request) Wants(found *format.Entry) bool {
+func (r *Ask) Wants(found *format.Entry) bool {
 	n := &found.Content
 	return r.Fetch && n.Levels == 1 && n.Size <= 64<<10 && Short(n.Root) != r.Cached
 }

@@ -113,7 +113,7 @@ func fakeAck(p *plot) error {
 	const decoy = 1 << 62
 	p.request = func(l *link, r *wire.Request) bool {
 		if s := &r.Structure; s.Op != format.OpRead && len(l.updates) > 0 {
-			*r = wire.Request{ID: decoy + uint64(s.Counter), Structure: format.Structure{Device: s.Device, Nonce: s.Nonce, Queries: make([]format.Query, 1)}}
+			*r = wire.Request{Ask: wire.Ask{ID: decoy + uint64(s.Counter)}, Structure: format.Structure{Device: s.Device, Nonce: s.Nonce, Queries: make([]format.Query, 1)}}
 		}
 		return true
 	}

@@ -56,7 +56,7 @@ type session struct {
 
 type read struct {
 	ledger.Read
-	request *wire.Request
+	request *wire.Ask
 	block   atomic.Pointer[fetched]
 }
 
@@ -217,6 +217,12 @@ func (s *session) receive() error {
 		switch kind {
 		case wire.KindRequest:
 			err = s.request(body)
+		case wire.KindReads:
+			var r wire.Reads
+			if err = codec.Decode(body, &r); err != nil {
+				return refusal(wire.BadRequest, err.Error())
+			}
+			err = s.read(&r.Structure, r.Asks...)
 		case wire.KindVouch:
 			err = s.vouch(body)
 		default:
@@ -240,46 +246,52 @@ func (s *session) request(body []byte) error {
 		return refusal(wire.BadRequest, "the request is another device's")
 	}
 	if r.Structure.Op == format.OpRead {
-		return s.read(r)
+		return s.read(&r.Structure, r.Ask)
 	}
 	return s.save(r, len(body))
 }
 
 // read has a ticket ordered. Its signature is not checked: the connection has
 // already proved who is asking, and a read changes nothing.
-func (s *session) read(request *wire.Request) error {
-	f, queries := s.front, request.Structure.Queries
-	if len(queries) == 0 || ledger.Cost(queries) > maxReadCost {
-		return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
-	}
-	r := &read{request: request}
-	r.ID, r.Queries = request.ID, queries
-	t := ticket{request.Structure.Hash(), func(epoch uint64, place format.Inclusion, now time.Time) {
-		r.Epoch, r.Ticket = epoch, place
-		if request.Quick {
-			s.quick = append(s.quick, r)
-			s.wakeUp()
-			return
+func (s *session) read(structure *format.Structure, asks ...wire.Ask) error {
+	f, reads := s.front, make([]read, len(asks))
+	for i := range reads {
+		r := &reads[i]
+		r.request, r.ID, r.Queries = &asks[i], asks[i].ID, asks[i].Part.Of(structure)
+		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
+			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
 		}
-		s.reads = append(s.reads, r)
-		s.await(now)
+	}
+	t := ticket{structure.Hash(), func(epoch uint64, place format.Inclusion, now time.Time) {
+		for i := range reads {
+			r := &reads[i]
+			if r.Epoch, r.Ticket = epoch, place; r.request.Quick {
+				s.quick = append(s.quick, r)
+				s.wakeUp()
+			} else {
+				s.reads = append(s.reads, r)
+				s.await(now)
+			}
+		}
 	}}
 	now := time.Now()
 	f.mu.Lock()
-	tip, full := f.tip, s.open >= wire.MaxReads || len(f.tickets) >= maxQueuedReads
-	if !full {
-		s.open++
+	tip, full := f.tip, s.open+len(reads) > wire.MaxReads || len(f.tickets) >= maxQueuedReads
+	if !full && len(reads) > 0 {
+		s.open += len(reads)
 		s.begin(now)
 		f.tickets = append(f.tickets, t)
-		f.stats.Reads++
+		f.stats.Reads += uint64(len(reads))
 		f.propose(now)
 	}
 	f.mu.Unlock()
 	if full {
 		return refusal(wire.Busy, "too many reads are waiting")
 	}
-	if request.Fetch {
-		s.prefetch(r, tip)
+	for i := range reads {
+		if asks[i].Fetch {
+			s.prefetch(&reads[i], tip)
+		}
 	}
 	return nil
 }

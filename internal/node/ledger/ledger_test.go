@@ -199,7 +199,7 @@ func TestLongHistory(t *testing.T) {
 		s.Order(nil)
 	}
 	s.checkpoint()
-	read := idle.Signer([16]byte{}, []format.Query{{Path: fx.Path("a")}})()
+	read := &idle.Signer([16]byte{}, []format.Query{{Path: fx.Path("a")}})()[0]
 	idle.Expect(1, read)
 	s.OrderOps(read, idle.Count(format.Structure{Op: format.OpSeal}))
 	head := s.Head(s.Size())
