@@ -65,8 +65,8 @@ func (p *plot) editAnswers(edit func(files *tree.Node, q *format.Query) *tree.No
 		var queries []format.Query
 		for _, read := range r.Reads {
 			if request := l.asked[read.ID]; request != nil {
-				queries = append(queries, request.Structure.Queries...)
-				files = edit(files, &request.Structure.Queries[0])
+				queries = append(queries, request.Part.Of(&request.Structure)...)
+				files = edit(files, &request.Part.Of(&request.Structure)[0])
 			}
 		}
 		if files.Hash() != l.header.Files {

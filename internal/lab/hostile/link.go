@@ -72,6 +72,7 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 	var (
 		hello   wire.Hello
 		request wire.Request
+		reads   wire.Reads
 		vouch   format.Vouch
 	)
 	switch body := frame.(raw); {
@@ -82,6 +83,13 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 		}
 	case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
 		return l.request(&request)
+	case kind == wire.KindReads && codec.Decode(body, &reads) == nil:
+		for _, ask := range reads.Asks {
+			if err := l.request(&wire.Request{Structure: reads.Structure, Ask: ask}); err != nil {
+				return err
+			}
+		}
+		return nil
 	case kind == wire.KindVouch && l.branch != nil && codec.Decode(body, &vouch) == nil:
 		l.branch.Hear(vouch)
 		return nil
