@@ -80,7 +80,7 @@ func (w *world) nonce() (n [16]byte) {
 
 func (w *world) read(d *device) {
 	id, r := uint64(len(w.sent)), &read{path: fx.Paths[w.IntN(5)], after: len(w.finished)}
-	r.op = d.Signer(w.nonce(), []format.Query{{Path: fx.Path(r.path)}})()
+	r.op = &d.Signer(w.nonce(), []format.Query{{Path: fx.Path(r.path)}})()[0]
 	d.Expect(id, r.op)
 	d.reads[id], w.sent = r, append(w.sent, r.op)
 	w.note("read", d.Device, r.path)
