@@ -47,6 +47,8 @@ type spec struct {
 	Users    []string `json:"users"`
 	UsersDir string   `json:"users_dir,omitempty"`
 	Hostile  *hideout `json:"hostile,omitempty"`
+	Grown    bool     `json:"grown,omitempty"`
+	Removed  []int    `json:"removed,omitempty"`
 }
 
 // A Cluster is a handle on a cluster's folder. It is safe for concurrent use.
@@ -169,7 +171,7 @@ func (c *Cluster) all() []int {
 	for n := range nodes {
 		nodes[n] = n
 	}
-	return nodes
+	return slices.DeleteFunc(nodes, func(n int) bool { return slices.Contains(c.spec.Removed, n) })
 }
 
 // each calls do for all the nodes at once.

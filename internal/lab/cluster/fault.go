@@ -80,6 +80,18 @@ func (c *Cluster) Silence(from, to []int) error {
 // Partition parts two sets of nodes from each other. Clients still reach all.
 func (c *Cluster) Partition(a, b []int) error { return errors.Join(c.Silence(a, b), c.Silence(b, a)) }
 
+// Repartition is Partition in place of all the cuts in force, with no moment
+// between the two in which traffic could slip through.
+func (c *Cluster) Repartition(a, b []int) error {
+	only := cuts{replace: true}
+	for _, x := range a {
+		for _, y := range b {
+			only.Silent = append(only.Silent, [2]int{x, y}, [2]int{y, x})
+		}
+	}
+	return c.cut(only)
+}
+
 // Heal reconnects, resumes and restarts every node. It does not Wait.
 func (c *Cluster) Heal(context.Context) error {
 	if err := c.reconnect(); err != nil {
@@ -95,6 +107,7 @@ func (c *Cluster) Heal(context.Context) error {
 type cuts struct {
 	Isolated []int    `json:"isolated"`
 	Silent   [][2]int `json:"silent"` // from, to
+	replace  bool
 }
 
 const (
@@ -110,7 +123,10 @@ func (c *Cluster) cuts() (all cuts) {
 func (c *Cluster) cut(more cuts) error {
 	c.cutting.Lock()
 	defer c.cutting.Unlock()
-	all := c.cuts()
+	var all cuts
+	if !more.replace {
+		all = c.cuts()
+	}
 	all.Isolated, all.Silent = append(all.Isolated, more.Isolated...), append(all.Silent, more.Silent...)
 	if err := c.store(cutsFile, all); err != nil {
 		return err
@@ -151,13 +167,15 @@ func (c *Cluster) announceCuts() {
 // applyCuts is node n's side of announceCuts.
 func (c *Cluster) applyCuts(n int, network *netcut.Network) {
 	all := c.cuts()
+	var now Cluster // nodes may have been added
+	c.load("cluster.json", &now.spec)
 	own := netcut.Cuts{All: slices.Contains(all.Isolated, n)}
 	for _, link := range all.Silent {
 		switch n {
 		case link[0]:
-			own.To = append(own.To, c.realAddr(link[1]))
+			own.To = append(own.To, now.realAddr(link[1]))
 		case link[1]:
-			own.From = append(own.From, c.realAddr(link[0]))
+			own.From = append(own.From, now.realAddr(link[0]))
 		}
 	}
 	network.Set(own)

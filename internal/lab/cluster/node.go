@@ -43,6 +43,10 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	if err != nil {
 		return err
 	}
+	join, err := c.join()
+	if err != nil {
+		return err
+	}
 	l, err := listen(c.realAddr(n))
 	if err != nil {
 		return err
@@ -52,7 +56,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 		return err
 	}
 	config := node.Config{
-		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis,
+		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis, Join: join,
 		Listener: network.Listener(l), Dial: network.Dial, Logger: log,
 	}
 	if c.spec.Hostile != nil {

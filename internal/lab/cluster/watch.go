@@ -14,8 +14,8 @@ import (
 // off. It fails if one is not running.
 func (c *Cluster) Wait(ctx context.Context) error {
 	for {
-		for n, pid := range c.Pids() {
-			if pid == 0 {
+		for _, n := range c.all() {
+			if c.pid(n) == 0 {
 				return c.died(n)
 			}
 		}

@@ -1,0 +1,222 @@
+package campaign
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/history"
+)
+
+// now reads a clock that all processes of a machine share, and nobody sets.
+func now() int64 {
+	var t unix.Timespec
+	unix.ClockGettime(unix.CLOCK_MONOTONIC, &t)
+	return t.Nano()
+}
+
+// unique returns an ID or a label. Labels travel as times of modification.
+func unique() uint64 { return 1 + rand.Uint64N(1<<62) }
+
+func sum(data []byte) uint64 {
+	h := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(h[:])
+}
+
+func contents(f history.File) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], f.Label)
+	data := make([]byte, f.Size)
+	rand.NewChaCha8(seed).Read(data)
+	return data
+}
+
+func receiptsOf(folder string) string { return folder + ".receipts" }
+
+// An actor calls a client, and records each call before and after.
+type actor struct {
+	*client.Client
+	name   string
+	record func(history.Op)
+}
+
+// begin records an operation as it stands if the process dies before its end.
+func (a *actor) begin(op history.Op) *history.Op {
+	op.ID, op.Device, op.Call = unique(), a.name, now()
+	op.Outcome, op.MayApply = history.NoAnswer, op.Kind == history.Update
+	a.record(op)
+	return &op
+}
+
+func (a *actor) end(op *history.Op, err error) *history.Op {
+	op.Return, op.Outcome, op.MayApply = now(), outcome(err), errors.Is(err, client.ErrMayApply)
+	if e := new(client.Error); errors.As(err, &e) && op.Answered() {
+		op.Refused = e.Change
+	} else if err != nil {
+		op.Error = err.Error()
+	}
+	a.record(*op)
+	return op
+}
+
+func outcome(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, client.ErrTampering):
+		return history.Tampering
+	case errors.Is(err, client.ErrNoAnswer):
+		return history.NoAnswer
+	case errors.Is(err, client.ErrNotSaved), errors.Is(err, client.ErrNoSpace):
+		return history.NotSaved
+	case errors.Is(err, client.ErrNotExist):
+		return history.NotFound
+	case errors.Is(err, client.ErrExist):
+		return history.Exists
+	case errors.Is(err, client.ErrConflict):
+		return history.Conflict
+	}
+	return history.Odd
+}
+
+// look reads, stats or lists. A folder that nobody has made is an empty one.
+func (a *actor) look(ctx context.Context, kind history.Kind, folder, name string) (*history.Op, []client.Info) {
+	op := a.begin(history.Op{Kind: kind, Folder: folder, Name: name})
+	var (
+		infos = make([]client.Info, 1)
+		data  []byte
+		err   error
+	)
+	switch kind {
+	case history.Read:
+		data, infos[0], err = a.ReadFile(ctx, folder+"/"+name)
+	case history.Stat:
+		infos[0], err = a.Stat(ctx, folder+"/"+name)
+	case history.List:
+		_, infos, err = a.ReadDir(ctx, folder)
+	case history.Receipts:
+		_, infos, err = a.ReadDir(ctx, receiptsOf(folder))
+	}
+	if err != nil {
+		if infos = nil; outcome(err) == history.NotFound {
+			err = nil
+		}
+	}
+	op.Files = map[string]history.File{}
+	for _, info := range infos {
+		f := history.File{Label: uint64(info.ModTime.UnixNano()), Size: info.Size}
+		if kind == history.Read {
+			f.Sum = sum(data)
+		}
+		if kind == history.Receipts {
+			id, _ := strconv.ParseUint(info.Name, 10, 64)
+			op.Receipts = append(op.Receipts, id)
+		} else {
+			op.Files[info.Name] = f
+		}
+	}
+	return a.end(op, err), infos
+}
+
+// An update is an operation on its way.
+type update struct {
+	op      *history.Op
+	pending *client.Pending
+	origin  []int // for each of the client's changes, which of op's it is part of
+}
+
+// submit sends changes, with a receipt. A Swap rests on the given version.
+func (a *actor) submit(ctx context.Context, folder string, after, version uint64, changes ...history.Change) *update {
+	for i := range changes {
+		if c := &changes[i]; c.Action != history.Remove && c.Action != history.Rename {
+			c.File.Sum = sum(contents(c.File))
+		}
+	}
+	u := &update{op: a.begin(history.Op{Kind: history.Update, Folder: folder, Changes: changes, After: after})}
+	all := []client.Change{
+		client.EnsureDir(folder, client.Attr{}), client.EnsureDir(receiptsOf(folder), client.Attr{}),
+		client.Write(receiptsOf(folder)+"/"+strconv.FormatUint(u.op.ID, 10), nil, client.Attr{}),
+	}
+	u.origin = []int{-1, -1, -1}
+	for i, c := range changes {
+		steps, err := a.translate(ctx, folder, c, version)
+		if err != nil {
+			a.end(u.op, err)
+			return u
+		}
+		for _, step := range steps {
+			all, u.origin = append(all, step), append(u.origin, i)
+		}
+	}
+	var err error
+	if u.pending, err = a.Submit(ctx, all...); err != nil {
+		a.end(u.op, err)
+	}
+	return u
+}
+
+func (a *actor) translate(ctx context.Context, folder string, c history.Change, version uint64) ([]client.Change, error) {
+	path, label := folder+"/"+c.Name, time.Unix(0, int64(c.File.Label))
+	attr := client.Attr{ModTime: &label}
+	switch c.Action {
+	case history.Remove:
+		return []client.Change{client.Unlink(path)}, nil
+	case history.Rename:
+		return []client.Change{client.Rename(path, folder+"/"+c.To), client.SetAttr(folder+"/"+c.To, attr)}, nil
+	}
+	content, err := a.Upload(ctx, path, bytes.NewReader(contents(c.File)))
+	write := client.Write(path, content, attr)
+	switch c.Action {
+	case history.Create:
+		write = write.IfAbsent()
+	case history.Swap:
+		write = write.IfVersion(version)
+	}
+	return []client.Change{write}, err
+}
+
+func (a *actor) wait(ctx context.Context, u *update) *history.Op {
+	if u.pending == nil {
+		return u.op
+	}
+	_, err := u.pending.Wait(ctx)
+	if e := new(client.Error); errors.As(err, &e) {
+		e.Change = u.origin[e.Change]
+	}
+	return a.end(u.op, err)
+}
+
+// A note is one that can be handed to a colleague.
+type note struct {
+	id   uint64
+	text string
+}
+
+// note and compare record whether the device is sealed only if it is quiet: with
+// other calls under way, that may change before it is asked.
+func (a *actor) note(ctx context.Context, quiet bool) note {
+	op := a.begin(history.Op{Kind: history.Note})
+	text, err := a.Note(ctx)
+	op.Sealed = quiet && a.Status().Sealed
+	return note{a.end(op, err).ID, text}
+}
+
+func (a *actor) compare(ctx context.Context, n note, quiet bool) *history.Op {
+	op := a.begin(history.Op{Kind: history.Compare, After: n.id, Sealed: quiet && a.Status().Sealed})
+	verdict, err := a.Compare(ctx, n.text)
+	if a.end(op, err); err == nil || verdict == client.Forked {
+		op.Outcome = map[client.Verdict]history.Outcome{
+			client.Consistent: history.Consistent, client.Forked: history.Forked, client.Unproven: history.Unproven,
+		}[verdict]
+		a.record(*op)
+	}
+	return op
+}

@@ -1,0 +1,5 @@
+package campaign
+
+import "context"
+
+func (r *run) attacks(ctx context.Context) {}

@@ -1,0 +1,100 @@
+package campaign
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/history"
+)
+
+func options(t *testing.T) Options {
+	if testing.Short() {
+		t.Skip("it runs clusters of processes")
+	}
+	return Options{
+		Dir: t.TempDir(), Binary: clustertest.Build(t), Seed: 1, Only: regexp.MustCompile(""), Clusters: 2,
+		Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func TestShortCampaign(t *testing.T) {
+	o := options(t)
+	o.Faults, o.Crowd, o.CrowdTime = 12, 20, time.Second
+	report := Run(t.Context(), o)
+	var text bytes.Buffer
+	if report.Print(&text); len(report.Failures) > 0 {
+		t.Fatal(&text)
+	}
+	t.Log(&text)
+}
+
+// Putting old disks back on all nodes is a fault that no cluster survives.
+func TestCatchesLostSaves(t *testing.T) {
+	o := options(t)
+	rollBack := fault{name: "roll-back", strike: func(t *trial) (err error) {
+		var restores []func() error
+		for _, n := range t.cluster.Members() {
+			restore, err := t.backUp(n)
+			if err != nil {
+				return err
+			}
+			restores = append(restores, restore)
+		}
+		err = t.killAll()
+		for _, restore := range restores {
+			err = errors.Join(err, restore())
+		}
+		return err
+	}}
+	report := runTrial(t.Context(), &o, filepath.Join(o.Dir, "c"), 1, 3, []fault{rollBack})
+	if got := strings.Join(report.Failures, "\n"); !strings.Contains(got, string(history.FalseAlarm)) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestIdleRunsFail(t *testing.T) {
+	report := newReport()
+	if report.judge(t.TempDir(), new(history.Log), nil); len(report.Failures) == 0 {
+		t.Error("a run with no traffic passed")
+	}
+	r := &run{Options: &Options{Clusters: 1, Logger: slog.New(slog.DiscardHandler)}, report: newReport()}
+	r.inRounds(t.Context(), "faults", 1, 1, r.report.Faults, func(int, int) func(string) *Report {
+		return func(string) *Report { return newReport() }
+	})
+	if len(r.report.Failures) == 0 {
+		t.Error("a run with no fault passed")
+	}
+}
+
+func TestDiskLosesPowerAndFillsUp(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "disk")
+	with := &trial{Options: &Options{Mount: true}, disks: map[string]*disk{}}
+	if err := with.addDisk(dir); err != nil {
+		t.Skipf("cannot mount: %v", err)
+	}
+	d := with.disks[dir]
+	defer d.remove()
+	write := func(name string) error { return os.WriteFile(filepath.Join(dir, name), make([]byte, 1<<20), 0o600) }
+	size := func(name string) int {
+		data, _ := os.ReadFile(filepath.Join(dir, name))
+		return len(data)
+	}
+	if err := errors.Join(write("synced"), flush(dir), write("unsynced"), d.losePower()); err != nil {
+		t.Fatal(err)
+	}
+	if size("synced") == 0 || size("unsynced") != 0 {
+		t.Errorf("the synced file has %d bytes, and the other %d", size("synced"), size("unsynced"))
+	}
+	if err := errors.Join(d.fill(0), write("more")); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("writing to a full disk: %v", err)
+	}
+}

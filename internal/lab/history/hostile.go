@@ -1,0 +1,139 @@
+package history
+
+import (
+	"maps"
+	"slices"
+)
+
+// A Judgement is what a record shows of an attack.
+type Judgement struct {
+	Violations []Violation
+	Split      bool // the answers were not all from one history
+	Reported   bool // some client was told of tampering or of a fork
+
+	// The limits that the design states. Neither is a violation.
+	BothSides bool // an update in flight at a split was applied on both sides
+	Unproven  bool // a split stayed unreported, as servers kept a note unsealed
+}
+
+// Hostile judges a record made with servers that may do anything. It is in the
+// order of the calls, and ends with every device comparing every other's note.
+// All names are Owned, nothing is renamed, and each device submits its updates
+// from one thread, so that their order is known.
+func Hostile(ops []Op) Judgement {
+	var found, global violations
+	found.always(ops)
+	open := awaitUnknown(ops)
+	for device, own := range group(open, func(o *Op) string { return o.Device }) {
+		found.linearizable(ownFiles(device, own), Contradicted)
+	}
+	s := newSurvey(ops)
+	splits := s.splits(&found)
+	j := Judgement{Split: len(splits) > 0}
+	index := byID(ops)
+	for _, p := range splits {
+		s.stayApart(p, ops, index, &found)
+		j.BothSides = j.BothSides || s.crossed(p.a, p.b) || s.crossed(p.b, p.a)
+	}
+	ended := func(outcome Outcome) bool {
+		return slices.ContainsFunc(ops, func(o Op) bool { return o.Outcome == outcome })
+	}
+	j.Reported = ended(Tampering) || ended(Forked)
+	if !j.Split && !j.Reported {
+		global.linearizable(open, Unreported) // in case only three answers together show it
+		j.Split = len(global) > 0
+	}
+	if j.Split && !j.Reported {
+		if j.Unproven = ended(Unproven); !j.Unproven {
+			found.add(Unreported, "the answers fit no one history, and no client said so %v", global)
+		}
+	}
+	j.Violations = found
+	return j
+}
+
+// ownFiles returns what a device did with the files that it writes.
+func ownFiles(device string, ops []Op) (own []Op) {
+	for _, op := range ops {
+		if op.Name == "" || owner(op.Name) == device {
+			op.Files = maps.Clone(op.Files)
+			maps.DeleteFunc(op.Files, func(name string, _ File) bool { return owner(name) != device })
+			own = append(own, op)
+		}
+	}
+	return own
+}
+
+// A split is two devices' answers from different branches.
+type split struct{ a, b *sight }
+
+// splits returns the earliest ones, and reports any within one device.
+func (s *survey) splits(found *violations) (splits []split) {
+	var sound []*sight
+	for _, t := range s.sights {
+		if d := t.lacks(t); d >= 0 {
+			found.add(Contradicted, "%v lacks an update of %s that it must hold", t.Op, s.devices[d])
+		} else {
+			sound = append(sound, t)
+		}
+	}
+	for i, later := range sound {
+		for _, earlier := range sound[:i] {
+			if !later.clashes(earlier) {
+				continue
+			}
+			p := split{earlier, later}
+			if p.a.device > p.b.device {
+				p.a, p.b = p.b, p.a
+			}
+			implies := func(q split) bool {
+				return q.a.device == p.a.device && q.b.device == p.b.device && q.a.Return <= p.a.Return && q.b.Return <= p.b.Return
+			}
+			if p.a.device == p.b.device {
+				found.add(Contradicted, "%v and %v are from different histories", earlier.Op, later.Op)
+			} else if !slices.ContainsFunc(splits, implies) {
+				splits = append(splits, p)
+			}
+		}
+	}
+	return splits
+}
+
+// stayApart checks that no later answer extends both sides of a split, and that
+// no comparison across it is a comfort.
+func (s *survey) stayApart(p split, ops []Op, index map[uint64]*Op, found *violations) {
+	for _, t := range s.sights {
+		if s.extends(t, p.a) && s.extends(t, p.b) {
+			found.add(Merged, "%v extends both %v and %v", t.Op, p.a.Op, p.b.Op)
+		}
+	}
+	after := func(op *Op, t *sight) bool { return op.Device == t.Device && op.Call > t.Return }
+	for i := range ops {
+		c, note := &ops[i], index[ops[i].After]
+		if c.Kind != Compare || !(after(c, p.a) && after(note, p.b) || after(c, p.b) && after(note, p.a)) {
+			continue
+		}
+		if c.Outcome == Consistent {
+			found.add(FalseComfort, "%v of %v, after %v and %v", c, note, p.a.Op, p.b.Op)
+		}
+		for _, t := range s.sights {
+			if c.Outcome == Unproven && t.Device == c.Device && t.Call > c.Return {
+				found.add(Merged, "%v succeeded beneath the floor of %v", t.Op, note)
+			}
+		}
+	}
+}
+
+// extends reports whether t's history must hold the head that u came from.
+func (s *survey) extends(t, u *sight) bool {
+	n := t.least[u.device]
+	return t.device == u.device && t.Call > u.Return || n > 0 && s.updates[u.device][n-1].Call > u.Return
+}
+
+// crossed reports whether t's device came to see an update that t lacks of u.
+func (s *survey) crossed(t, u *sight) bool {
+	d := t.lacks(u)
+	return d >= 0 && d != t.device && slices.ContainsFunc(s.sights, func(later *sight) bool {
+		return later.device == t.device && later.least[d] > t.most[d]
+	})
+}
