@@ -109,6 +109,9 @@ func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, e
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.fatal == nil && d.outstanding() {
+		d.expect(time.Now()) // what an earlier run left may be in the way, and not yet sent
+	}
 	if err := d.await(ctx, func() bool { return len(d.inFlight)+len(d.slow) < d.config.Window && d.heldBytes() < wire.MaxRequest }); err != nil {
 		return nil, err
 	}
