@@ -109,9 +109,15 @@ func (h *Holdings) Code(c *codec.Coder) {
 }
 
 // A Pong carries a number that changes whenever the node may have lost blocks.
-type Pong struct{ Generation uint64 }
+type Pong struct {
+	Generation uint64
+	Full       bool // its disk is down to the reserve
+}
 
-func (p *Pong) Code(c *codec.Coder) { codec.Uint(c, &p.Generation) }
+func (p *Pong) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Generation)
+	c.Bool(&p.Full)
+}
 
 // CheckSize rejects a block that is empty or too large.
 func CheckSize(block []byte) error {

@@ -38,7 +38,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	s.remote = &remote{b, cache}
 	s.every(s.timing.rest, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
-		if _, size := cache.Usage(); s.Full() {
+		if _, size := cache.Usage(); s.diskFull() {
 			limit = min(limit, size/2)
 		}
 		if err := cache.Trim(limit); err != nil {

@@ -50,7 +50,7 @@ func (s *Store) Serve(conn *wire.Conn) {
 func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 	switch kind {
 	case bulk.KindPing:
-		return &bulk.Pong{Generation: s.generation.Load()}, nil
+		return &bulk.Pong{Generation: s.generation.Load(), Full: s.diskFull()}, nil
 	case bulk.KindFetch:
 		var h format.Hash
 		if err := codec.Decode(request, &h); err != nil {

@@ -27,7 +27,7 @@ func (s *Store) Stats() Stats {
 	blocks, bytes := s.disk.Usage()
 	c := &s.counts
 	return Stats{
-		Blocks: blocks, Bytes: bytes, Full: s.Full(), NodesDown: s.down(),
+		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
 		Drained:      s.view.Load().leaving && blocks == 0,
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: c.damaged.Load(), Swept: c.swept.Load(),

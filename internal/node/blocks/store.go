@@ -278,8 +278,14 @@ func (s *Store) Sync() error {
 	return diskError(s.disk.Sync())
 }
 
-// Full reports whether the disk is down to its reserve.
-func (s *Store) Full() bool { return !s.fits(0) }
+// Full reports whether this disk is down to its reserve, and too few others
+// have room to take its share.
+func (s *Store) Full() bool {
+	v := s.view.Load()
+	return s.diskFull() && s.withRoom(v) < v.need()
+}
+
+func (s *Store) diskFull() bool { return !s.fits(0) }
 
 func (s *Store) fits(size int) bool {
 	usage, err := s.fs.GetDiskUsage(s.Dir)

@@ -33,6 +33,7 @@ type health struct {
 	seen                  time.Time
 	generation            uint64
 	pinging, silent, dead bool
+	full                  bool
 }
 
 func (s *Store) pingAll() {
@@ -64,7 +65,7 @@ func (s *Store) ping(n *format.Node, h *health) {
 		if h.silent || h.generation != pong.Generation {
 			s.wantRepair()
 		}
-		*h = health{seen: time.Now(), generation: pong.Generation}
+		*h = health{seen: time.Now(), generation: pong.Generation, full: pong.Full}
 	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
 		h.dead = true
 		s.Logger.Warn("a node stays silent: copying its blocks elsewhere", "node", n.ID, "error", err)
@@ -77,6 +78,18 @@ func (s *Store) dead(n *format.Node) bool {
 	defer s.watcher.mu.Unlock()
 	h := s.watcher.peers[n.ID]
 	return h != nil && h.dead
+}
+
+// withRoom counts the other active nodes that are not known to be full.
+func (s *Store) withRoom(v *view) (count int) {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for _, n := range v.others {
+		if h := s.watcher.peers[n.ID]; n.State == format.NodeActive && (h == nil || !h.full && !h.dead) {
+			count++
+		}
+	}
+	return count
 }
 
 // every runs work in the background until Close, with a pause before each run.
