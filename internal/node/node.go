@@ -71,7 +71,10 @@ func Start(c Config) (_ *Node, err error) {
 	if err := n.identify(); err != nil {
 		return nil, err
 	}
-	n.blocks, err = blocks.Open(blocks.Config{Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger})
+	n.blocks, err = blocks.Open(blocks.Config{
+		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
+		CutOff: func() bool { return !n.replica.Load().Status().Ready },
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,13 @@ func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, e
 	// The answer decides the fate of an update, so give absent nodes a moment.
 	began := time.Now()
 	err := s.pool.Retry(ctx, func() (done bool, err error) {
+		absent := s.down()
 		hs, err = s.missing(ctx, hs)
-		return err != nil || len(hs) == 0 || s.down() == 0 || time.Since(began) > censusLimit, err
+		if s.CutOff != nil && s.CutOff() {
+			began = time.Now() // this node is the absent one
+			absent++
+		}
+		return err != nil || len(hs) == 0 || absent+s.down() == 0 || time.Since(began) > censusLimit, err
 	})
 	if err != nil {
 		return nil, err

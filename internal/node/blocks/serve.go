@@ -106,7 +106,7 @@ func decodeBlocks(request []byte) ([]pack.Block, error) {
 func (s *Store) upload(blocks []pack.Block, size int64) error {
 	turn, cancel := context.WithTimeout(s.ctx, time.Second)
 	defer cancel()
-	if s.intake.Acquire(turn, size) != nil {
+	if s.CutOff != nil && s.CutOff() || s.intake.Acquire(turn, size) != nil {
 		return bulk.ErrBusy
 	}
 	defer s.intake.Release(size)

@@ -45,6 +45,9 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	Logger   *slog.Logger
 	S3       *S3Config // nil keeps the blocks on the nodes' disks
+	// CutOff, unless nil, reports whether the node is out of touch with the
+	// majority. That could not find the blocks, so then it takes no uploads.
+	CutOff func() bool
 }
 
 // A Store gives one node access to all of the cluster's blocks. It is safe for
