@@ -100,6 +100,7 @@ func (t *trial) bareMajority() error {
 		}
 	}
 	ignorant := t.except(append(holders, n)...)
+	t.excused = len(ignorant) > 1
 	if err := t.endure(t.cluster.Partition(append(holders, n), ignorant)); err != nil {
 		return err
 	}
@@ -210,10 +211,9 @@ func (t *trial) blackout() error {
 func (t *trial) fullDisk() error {
 	n := t.target()
 	d := t.disks[t.data(n)]
-	t.excused = true
 	err := d.fill(0)
 	sleep(t.ctx, 3*time.Second)
-	return errors.Join(t.endure(err), d.free(), t.awaitRoom(n))
+	return errors.Join(t.endure(err), d.free())
 }
 
 // fullDisks brings all nodes down to their reserves. They must refuse saves,

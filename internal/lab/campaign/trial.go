@@ -31,7 +31,8 @@ type trial struct {
 	disks   map[string]*disk // by where they are mounted
 	// down holds the nodes that a fault has stopped. No other may stop.
 	down map[int]bool
-	// excused means that saves may be refused, as the disks are full.
+	// excused means that saves may be refused: the disks are full, or two nodes
+	// are out of reach, which may hold the only copies of a new file's blocks.
 	excused bool
 }
 
@@ -123,7 +124,7 @@ func (t *trial) inflict(f fault) error {
 	return nil
 }
 
-// unexcused fails if any patient call has failed. Only a full disk excuses that.
+// unexcused fails if any patient call has failed, but for an excused refusal.
 func (t *trial) unexcused() error {
 	for _, op := range t.failed() {
 		if !t.excused || op.Outcome != history.NotSaved {
