@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -200,18 +201,21 @@ type note struct {
 	text string
 }
 
-// note and compare record whether the device is sealed only if it is quiet: with
-// other calls under way, that may change before it is asked.
-func (a *actor) note(ctx context.Context, quiet bool) note {
+func (a *actor) note(ctx context.Context) note {
 	op := a.begin(history.Op{Kind: history.Note})
 	text, err := a.Note(ctx)
-	op.Sealed = quiet && a.Status().Sealed
+	if parsed, err := device.ParseNote(text); err == nil {
+		op.Sealed = parsed.Sealed
+	}
 	return note{a.end(op, err).ID, text}
 }
 
+// compare records whether the device is sealed only if it is quiet: with other
+// calls under way, that can come and go unseen.
 func (a *actor) compare(ctx context.Context, n note, quiet bool) *history.Op {
-	op := a.begin(history.Op{Kind: history.Compare, After: n.id, Sealed: quiet && a.Status().Sealed})
+	op, sealed := a.begin(history.Op{Kind: history.Compare, After: n.id}), a.Status().Sealed
 	verdict, err := a.Compare(ctx, n.text)
+	op.Sealed = quiet && sealed && a.Status().Sealed
 	if a.end(op, err); err == nil || verdict == client.Forked {
 		op.Outcome = map[client.Verdict]history.Outcome{
 			client.Consistent: history.Consistent, client.Forked: history.Forked, client.Unproven: history.Unproven,

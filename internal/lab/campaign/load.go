@@ -134,7 +134,7 @@ func (l *load) swapNotes(ctx context.Context, a *actor) bool {
 	default:
 	}
 	select {
-	case l.notes <- a.note(ctx, false):
+	case l.notes <- a.note(ctx):
 	default:
 	}
 	return false
@@ -193,7 +193,7 @@ func (l *load) finish(ctx context.Context) error {
 		if op := sharedWorker(d.actor, 0, l.prefix).save(ctx); op.Outcome != history.OK {
 			return fmt.Errorf("the last save failed: %v", op)
 		}
-		notes = append(notes, d.note(ctx, true))
+		notes = append(notes, d.note(ctx))
 	}
 	for _, d := range l.devices {
 		for _, n := range notes {

@@ -226,7 +226,7 @@ func (w *worker) approach(ctx context.Context, moment string, set *atomic.Value)
 func (w *worker) becomeVoucher(ctx context.Context) bool {
 	for range 30 {
 		w.step(ctx)
-		w.note(ctx, true)
+		w.note(ctx)
 		sleep(ctx, 20*time.Millisecond)
 		before := w.Status().Replayed
 		if sleep(ctx, 60*time.Millisecond); w.Status().Replayed > before {

@@ -81,17 +81,11 @@ func (w *worker) change() history.Change {
 // step makes one call, or a few that belong together.
 func (w *worker) step(ctx context.Context) []*history.Op {
 	n := w.rand.IntN(100)
-	folder := w.folder(w, n < 55)
+	if n < 55 {
+		return []*history.Op{w.browse(ctx)}
+	}
+	folder := w.folder(w, false)
 	switch {
-	case n < 30:
-		op, _ := w.look(ctx, history.Read, folder, w.name(w, true))
-		return []*history.Op{op}
-	case n < 38:
-		op, _ := w.look(ctx, history.Stat, folder, w.name(w, true))
-		return []*history.Op{op}
-	case n < 55:
-		op, _ := w.look(ctx, history.List, folder, "")
-		return []*history.Op{op}
 	case n < 75:
 		return []*history.Op{w.wait(ctx, w.submit(ctx, folder, 0, 0, w.change()))}
 	case n < 83:
@@ -100,6 +94,19 @@ func (w *worker) step(ctx context.Context) []*history.Op {
 		return w.swap(ctx, folder)
 	}
 	return w.pipeline(ctx, folder)
+}
+
+// browse reads, stats or lists.
+func (w *worker) browse(ctx context.Context) *history.Op {
+	kind, name := history.Read, w.name(w, true)
+	switch n := w.rand.IntN(55); {
+	case n < 8:
+		kind = history.Stat
+	case n < 25:
+		kind, name = history.List, ""
+	}
+	op, _ := w.look(ctx, kind, w.folder(w, true), name)
+	return op
 }
 
 // swap reads a file, and replaces it only if nobody else has meanwhile.
