@@ -28,7 +28,7 @@ func options(t *testing.T) Options {
 
 func TestShortCampaign(t *testing.T) {
 	o := options(t)
-	o.Faults, o.Crowd, o.CrowdTime = 12, 20, time.Second
+	o.Faults, o.Attacks, o.Crowd, o.CrowdTime = 10, 6, 20, time.Second
 	report := Run(t.Context(), o)
 	var text bytes.Buffer
 	if report.Print(&text); len(report.Failures) > 0 {

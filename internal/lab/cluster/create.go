@@ -33,13 +33,15 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	var ports reservation
-	defer ports.release()
+	ports := &c.ports
+	if !o.Temporary {
+		defer ports.release()
+	}
 	if c.spec.Addrs, err = ports.take(cmp.Or(o.Nodes, 3)); err != nil {
 		return nil, err
 	}
 	if o.Hostile {
-		if err := c.makeHideout(&ports); err != nil {
+		if err := c.makeHideout(ports); err != nil {
 			return nil, err
 		}
 	}

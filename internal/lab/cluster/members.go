@@ -13,9 +13,7 @@ import (
 // Like Remove, it must not overlap other calls.
 func (c *Cluster) Add(ctx context.Context, admin *client.Client) (int, error) {
 	n := c.Nodes()
-	var ports reservation
-	addrs, err := ports.take(1)
-	ports.release()
+	addrs, err := c.ports.take(1)
 	if err != nil {
 		return n, err
 	}
