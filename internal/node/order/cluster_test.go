@@ -465,10 +465,18 @@ func (c *cluster) stuck(nodes ...*testNode) {
 	for _, n := range nodes {
 		wasReady[n] = n.status().Ready
 	}
+	var (
+		trying sync.WaitGroup
+		saved  atomic.Bool
+	)
+	defer trying.Wait()
 	for end := time.Now().Add(time.Duration(graceTicks)*tickInterval + 2*time.Second); time.Now().Before(end); {
 		for _, n := range nodes {
+			// However slowly it commits, as long as that is before the end.
+			trying.Go(func() { saved.CompareAndSwap(false, n.try(100, time.Until(end))) })
+			time.Sleep(20 * time.Millisecond)
 			ready := n.status().Ready
-			if n.try(100, 20*time.Millisecond) || ready && !wasReady[n] {
+			if saved.Load() || ready && !wasReady[n] {
 				c.t.Fatalf("node %d went on when it had to wait", n.ID)
 			}
 			wasReady[n] = ready
