@@ -40,8 +40,9 @@ type Reply struct {
 	Signature format.Signature
 
 	// Onward goes beyond the new head, on nobody's word, to the tickets of
-	// quick reads. If the head did not move, it starts where the last reply's
-	// ended. Later shows the files at its end, as far as they have changed.
+	// quick reads. If the head did not move and the first step is beyond the end
+	// of the last reply's, it starts there. Later shows the files at its end,
+	// as far as they have changed.
 	Onward          []Step
 	OnwardSignature format.Signature
 	Later           []byte

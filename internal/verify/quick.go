@@ -26,7 +26,7 @@ func (p *Progress) Newest() *format.Checkpoint {
 // goOnward follows the reply beyond the accepted head, which was of size from.
 func (k *check) goOnward(from uint64) error {
 	r, line := k.reply, k.line.Clone()
-	if k.Ahead != nil && k.Size() == from {
+	if k.Ahead != nil && k.Size() == from && (len(r.Onward) == 0 || r.Onward[0].Header.Number > k.Ahead.Header.Number) {
 		line, k.passed = k.Ahead.Frontier(), true
 	}
 	ahead := k.Ahead

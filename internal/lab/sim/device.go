@@ -81,6 +81,7 @@ func (w *world) nonce() (n [16]byte) {
 func (w *world) read(d *device) {
 	id, r := uint64(len(w.sent)), &read{path: fx.Paths[w.IntN(5)], after: len(w.finished)}
 	r.op = &d.Signer(w.nonce(), []format.Query{{Path: fx.Path(r.path)}})()[0]
+	r.op.Quick = w.IntN(3) > 0
 	d.Expect(id, r.op)
 	d.reads[id], w.sent = r, append(w.sent, r.op)
 	w.note("read", d.Device, r.path)
@@ -138,15 +139,16 @@ func (w *world) restore(d *device) {
 
 // receive gives a device a reply. lied says whether it has cause to refuse it.
 func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
-	before := w.place(d)
+	before, rested := w.place(d), w.rest(d)
 	a, err := d.Accept(reply)
 	if err != nil {
-		w.require(w.place(d) == before, "device %d moved on a reply that it refused", d.Device)
+		w.require(w.place(d) == before && w.rest(d) == rested, "device %d moved on a reply that it refused", d.Device)
 		w.judgeRefusal(d, err, lied)
 		return
 	}
 	w.note("accepted", d.Device, d.Size(), len(a.Reads), len(a.Saves))
-	w.judgeReply(d, before, &a)
+	w.adopt(d, rested)
+	w.judgeReply(d, before, rested, &a)
 	if len(reply.Steps) > 0 {
 		w.note("jump on vouches")
 	}
@@ -180,7 +182,7 @@ func (w *world) finish(d *device) {
 	if d.answered {
 		w.judgeFinish(d)
 		d.Finish()
-		d.answered, d.done = false, w.place(d)
+		d.answered, d.done = false, w.rest(d)
 	}
 }
 
@@ -189,7 +191,7 @@ func (w *world) passFloor(d *device) bool {
 	head, at := floor.Head(), w.points[floor.Head()]
 	var err error
 	switch {
-	case !b.tip.extends(w.place(d)):
+	case !b.tip.extends(w.rest(d)):
 		return false // its next session will say so
 	case d.Standing.Size() >= head.Size:
 		err = d.PassFloor(&d.Head, b.Prefix(head.Size, d.Size()))
@@ -222,7 +224,9 @@ func (w *world) compare(a, b *device) {
 		if verdicts[i], err = d.Compare(team.Policy.FS, team.Policy.Nodes, notes[i]); err != nil {
 			w.judgeRefusal(d, err, w.Hostile)
 		}
-		d.shown = append(d.shown, w.place(pair[1-i]))
+		if shown := w.points[notes[i].Head.Head()]; shown != nil {
+			d.shown = append(d.shown, shown)
+		}
 		d.sync()
 	}
 	w.note("verdict: "+verdicts[0].String(), a.Device, b.Device)

@@ -91,14 +91,39 @@ func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []boo
 	return &p
 }
 
+// madeUp adds a head that is no ledger's, some way after a point.
+func (o *oracle) madeUp(before *point, h format.Head, files fx.Model) {
+	if o.points[h] == nil {
+		p := *before
+		p.parent, p.size, p.illegal, p.files = before, h.Size, true, files
+		o.points[h] = &p
+	}
+}
+
+// adopt gives a point to an unvouched head that came out of a damaged reply.
+// Nothing is known of it but what it extends.
+func (w *world) adopt(d *device, rested *point) {
+	if p := w.place(d); p != nil && w.rest(d) == nil {
+		w.require(w.Hostile, "device %d rests on a head that no server made", d.Device)
+		if p.size < rested.size {
+			w.madeUp(rested, d.Ahead.Head(), p.files)
+		} else {
+			w.madeUp(p, d.Ahead.Head(), p.files)
+		}
+	}
+}
+
+// place is the head that a device has accepted, and rest the one that it holds
+// the servers to. After a quick read, that is a newer one which may be false.
 func (w *world) place(d *device) *point { return w.points[d.Head.Head()] }
+func (w *world) rest(d *device) *point  { return w.points[d.Newest().Head()] }
 
 // judgeReply holds what a device accepted against the truth.
-func (w *world) judgeReply(d *device, before *point, a *verify.Accepted) {
+func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted) {
 	p := w.place(d)
 	w.require(p != nil, "P2: device %d accepted a head that no server made", d.Device)
 	w.require(!p.illegal, "P4, P5: device %d accepted a history with a forged or merged update", d.Device)
-	w.require(p.extends(before), "P4: device %d left its history", d.Device)
+	w.require(p.extends(before) && w.rest(d).extends(p) && w.rest(d).extends(rested), "P4: device %d left its history", d.Device)
 	for id, truth := range p.at(d.Standing.Size()).devices {
 		w.require(d.Standing.Vector.At(format.DeviceID(id).Slot()) == truth.counter, "P4: device %d has a false vector", d.Device)
 	}
@@ -118,6 +143,12 @@ func (w *world) judgeReply(d *device, before *point, a *verify.Accepted) {
 func (w *world) judgeRead(d *device, p *point, r *read, got *state.Found) {
 	want, status := p.files.Stat(r.path)
 	w.require(got.Status == status && (status != format.OK || reflect.DeepEqual(got.Entry, want)), "P2: device %d read %+v at %s, and the truth is %+v", d.Device, got, r.path, want)
+	if _, exact := p.holds[r.op.Hash]; !exact {
+		p = w.rest(d)
+		now, statusNow := p.files.Stat(r.path)
+		w.require(r.op.Quick && statusNow == status && (status != format.OK || now.Version == want.Version), "P4: device %d read what was no longer at %s", d.Device, r.path)
+		w.note("verified read, quick")
+	}
 	for _, own := range d.saved {
 		_, held := p.holds[own]
 		w.require(held, "P3: device %d reads without its own write", d.Device)
@@ -133,7 +164,7 @@ func (w *world) judgeFinish(d *device) {
 	for _, floor := range d.shown {
 		w.require(w.place(d).extends(floor), "P5: device %d finished an operation away from a colleague's head", d.Device)
 	}
-	w.finished = append(w.finished, w.place(d))
+	w.finished = append(w.finished, w.rest(d))
 }
 
 // judgeRefusal is given what a device made of a message that it did not accept.
@@ -147,6 +178,10 @@ func (w *world) judgeRefusal(d *device, err error, lied bool) {
 		return
 	}
 	_, err = alarm.Evidence.Check(w.policy, team.Policy)
+	if err != nil && d.Ahead != nil && d.Note(team.Policy.FS).Head.Head() != d.Ahead.Head() {
+		err = nil
+		w.note("known limit: an alarm over an unsigned quick head convinces no third party")
+	}
 	w.require(err == nil, "P7: the evidence for %q does not hold: %v", alarm.Reason, err)
 	w.note("alarm", d.Device, alarm.Reason)
 	d.alarmed = true
@@ -165,7 +200,8 @@ func (w *world) judgeVerdict(a, b *device, verdicts [2]verify.Verdict) {
 	v := verdicts[0]
 	w.require(v == verdicts[1], "P5: devices %d and %d reach the verdicts %v", a.Device, b.Device, verdicts)
 	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed(), "P5: two sealed notes settle nothing")
-	w.require(v != verify.Forked || !w.place(a).inLine(w.place(b)), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
+	x, y := w.rest(a), w.rest(b)
+	w.require(v != verify.Forked || !x.inLine(y) || x.illegal || y.illegal, "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
 	if v == verify.Consistent && !a.done.inLine(b.done) {
 		w.require(slices.ContainsFunc([]*device{a, b}, func(d *device) bool { return d.restored }),
 			"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)

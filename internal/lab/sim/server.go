@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -91,8 +92,8 @@ func (w *world) answer(d *device) {
 }
 
 func (w *world) deliver(d *device, b *branch, jump *ledger.Vouched, to uint64) {
-	if !b.tip.extends(w.place(d)) {
-		w.judgeRefusal(d, d.Diverged(&d.Head, w.divergence(b, d.Head.Head())), true)
+	if !b.tip.extends(w.rest(d)) {
+		w.judgeRefusal(d, d.Diverged(d.Newest(), w.divergence(b, d.Newest().Head())), true)
 		w.require(d.alarmed, "P4: device %d raises no alarm over a history without its head", d.Device)
 		return
 	}
@@ -101,8 +102,11 @@ func (w *world) deliver(d *device, b *branch, jump *ledger.Vouched, to uint64) {
 
 func (w *world) build(d *device, b *branch, jump *ledger.Vouched, to uint64) []byte {
 	reads := map[uint64]*verify.Op{}
-	for id, r := range d.reads {
-		reads[id] = r.op
+	for _, id := range slices.Sorted(maps.Keys(d.reads)) {
+		// A reply may lack the room for every read.
+		if w.IntN(6) > 0 {
+			reads[id] = d.reads[id].op
+		}
 	}
 	data := codec.Encode(b.Answer(d.Client, jump, to, reads))
 	d.heard = append(d.heard, data)
@@ -199,10 +203,34 @@ func (w *world) tamper(d *device) {
 	}
 	if heard := pick(w, []*device{d, pick(w, w.devices)}).heard; len(heard) > 0 && w.IntN(4) == 0 {
 		data = pick(w, heard)
-	} else if b.Size() >= d.Size() {
+	} else if b.Size() >= w.rest(d).size {
 		data = slices.Clone(w.build(d, b, w.jump(d, b, w.IntN(3) == 0), w.Uint64N(b.Size()+1)))
 		data[w.IntN(len(data))] ^= byte(w.IntN(2) << w.IntN(8))
 	}
 	w.note("tampered reply", d.Device)
 	w.transmit(d, data, true)
+}
+
+// freeze answers a quick read from the device's own head, with a made-up epoch
+// on top of its branch that says nothing has changed.
+func (w *world) freeze(d *device) {
+	b, ids := d.home, slices.Sorted(maps.Keys(d.reads))
+	if len(ids) == 0 || !b.tip.extends(w.place(d)) {
+		return
+	}
+	id, step, line := pick(w, ids), proof.Step{Header: d.Head.Header}, d.Newest().Frontier()
+	if b.tip.extends(w.rest(d)) {
+		step.Gap, line = b.Span(line.Size, b.Size()), b.Frontier(b.Size())
+	}
+	op := d.reads[id].op
+	step.Header.Number, step.Header.Tickets = line.Size, op.Hash
+	before := w.points[line.Head()]
+	line.Append(&step.Header)
+	w.madeUp(before, line.Head(), w.place(d).files)
+	reply := &proof.Reply{Onward: []proof.Step{step}, Reads: []proof.Read{{ID: id, Epoch: step.Header.Number}}}
+	if reply.Witness = fx.Must(b.Archived(d.Size(), d.Size(), op.Queries)).Witness; w.IntN(3) > 0 {
+		reply.OnwardSignature = team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))
+	}
+	w.note("made-up quick head", d.Device)
+	w.transmit(d, codec.Encode(reply), true)
 }

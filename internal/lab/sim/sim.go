@@ -79,6 +79,7 @@ var actions = []action{
 	{2, true, (*world).falsify},
 	{4, true, (*world).collude},
 	{5, true, (*world).tamper},
+	{1, true, (*world).freeze},
 }
 
 // Run plays the schedule, and then lets the servers answer everything so that
@@ -123,7 +124,7 @@ func (s Schedule) Run() (counts Counts, err error) {
 func (w *world) settle() {
 	for _, d := range w.devices {
 		for round := 0; !d.alarmed && (d.busy() || !d.Sealed()); round++ {
-			w.require(round < 12, "P10: device %d makes no progress with servers that answer everything", d.Device)
+			w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
 			w.seal(d)
 			w.orderOn(d.home, d.outstanding(), false)
 			w.deliver(d, d.home, nil, d.home.Size())

@@ -210,7 +210,8 @@ func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query) bool
 // on, and to the tickets of quick reads.
 func (b *reply) onward(c *Cursor, tip *Epoch) (err error) {
 	at, named := b.size(), b.named
-	if b.size() == b.old.Size {
+	passed := func(r proof.Read) bool { return at <= r.Epoch && r.Epoch < c.Ahead }
+	if b.size() == b.old.Size && !slices.ContainsFunc(b.Reads, passed) {
 		at = max(at, c.Ahead)
 	}
 	if b.goesOnward {
