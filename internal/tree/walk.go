@@ -55,8 +55,8 @@ func (w *Walk) Err() error { return w.err }
 
 // open returns the branch or leaf that n is, at a depth in its trie.
 func (w *Walk) open(n *Node, depth int) *Node {
-	if n == nil {
-		return nil
+	if n == nil || !n.hashed { // what the walk has made itself is in no witness
+		return n
 	}
 	v := w.seen[n]
 	if v.inside != nil {
