@@ -39,7 +39,6 @@ func nodeFigures(s node.Stats, dataDir string) []figure {
 		{"block_bytes", float64(blocks.Bytes), "Their size, with garbage not yet cleared."},
 		{"blocks_unsettled", float64(blocks.Unsettled), "Blocks that the last repair could not bring to all their owners."},
 		{"repair_rounds_total", float64(blocks.RepairRounds), "Times that repair has gone over this node's blocks."},
-		{"drained", one(blocks.Drained), "1 if the node is leaving, and others hold all its blocks."},
 		{"blocks_copied_total", float64(blocks.Copied), "Copies sent to owners that lacked them."},
 		{"blocks_scrubbed_total", float64(blocks.Scrubbed), "Blocks checked in the background."},
 		{"blocks_damaged_total", float64(blocks.Damaged), "Bad copies dropped."},
