@@ -78,13 +78,20 @@ func (w *world) nonce() (n [16]byte) {
 	return n
 }
 
+// read begins one read, or two that share a structure.
 func (w *world) read(d *device) {
-	id, r := uint64(len(w.sent)), &read{path: fx.Paths[w.IntN(5)], after: len(w.finished)}
-	r.op = &d.Signer(w.nonce(), []format.Query{{Path: fx.Path(r.path)}})()[0]
-	r.op.Quick = w.IntN(3) > 0
-	d.Expect(id, r.op)
-	d.reads[id], w.sent = r, append(w.sent, r.op)
-	w.note("read", d.Device, r.path)
+	paths := []string{fx.Paths[w.IntN(5)], fx.Paths[w.IntN(5)]}[:1+w.IntN(4)/3]
+	var queries [][]format.Query
+	for _, path := range paths {
+		queries = append(queries, []format.Query{{Path: fx.Path(path)}})
+	}
+	for i, op := range d.Signer(w.nonce(), queries...)() {
+		id := uint64(len(w.sent))
+		op.Quick = w.IntN(3) > 0
+		d.Expect(id, &op)
+		d.reads[id], w.sent = &read{&op, paths[i], len(w.finished)}, append(w.sent, &op)
+		w.note("read", d.Device, paths[i])
+	}
 }
 
 func (w *world) count(d *device, s format.Structure, edits []fx.Edit) {

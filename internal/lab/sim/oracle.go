@@ -27,6 +27,7 @@ type point struct {
 	size   uint64
 	// illegal marks an epoch that no honest server would have made, and all after it.
 	illegal bool
+	madeUp  bool // no ledger has it
 	files   fx.Model
 	policy  uint64
 	devices [oscar + 1]struct {
@@ -57,8 +58,9 @@ func (p *point) inLine(q *point) bool { return p.extends(q) || q.extends(p) }
 
 // next returns the point after an epoch, whose head is h.
 func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []bool) *point {
-	if p := o.points[h]; p != nil {
-		return p // two branches can make the same epoch
+	// Two branches can make the same epoch, and a made-up one can come true.
+	if p := o.points[h]; p != nil && !p.madeUp {
+		return p
 	}
 	p := *before
 	p.parent, p.size, p.holds = before, before.size+1, maps.Clone(before.holds)
@@ -87,15 +89,18 @@ func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []boo
 		d.counter, d.last, p.holds[op.Hash] = op.Counter, op.Hash, result
 		p.illegal = p.illegal || o.forged[op.Hash] || !before.extends(o.points[op.View])
 	}
-	o.points[h] = &p
-	return &p
+	if o.points[h] == nil {
+		o.points[h] = new(point)
+	}
+	*o.points[h] = p
+	return o.points[h]
 }
 
-// madeUp adds a head that is no ledger's, some way after a point.
-func (o *oracle) madeUp(before *point, h format.Head, files fx.Model) {
+// makeUp adds a head that is no ledger's, some way after a point.
+func (o *oracle) makeUp(before *point, h format.Head, files fx.Model) {
 	if o.points[h] == nil {
 		p := *before
-		p.parent, p.size, p.illegal, p.files = before, h.Size, true, files
+		p.parent, p.size, p.illegal, p.madeUp, p.files = before, h.Size, true, true, files
 		o.points[h] = &p
 	}
 }
@@ -106,9 +111,9 @@ func (w *world) adopt(d *device, rested *point) {
 	if p := w.place(d); p != nil && w.rest(d) == nil {
 		w.require(w.Hostile, "device %d rests on a head that no server made", d.Device)
 		if p.size < rested.size {
-			w.madeUp(rested, d.Ahead.Head(), p.files)
+			w.makeUp(rested, d.Ahead.Head(), p.files)
 		} else {
-			w.madeUp(p, d.Ahead.Head(), p.files)
+			w.makeUp(p, d.Ahead.Head(), p.files)
 		}
 	}
 }

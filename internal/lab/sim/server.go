@@ -226,9 +226,9 @@ func (w *world) freeze(d *device) {
 	step.Header.Number, step.Header.Tickets = line.Size, op.Hash
 	before := w.points[line.Head()]
 	line.Append(&step.Header)
-	w.madeUp(before, line.Head(), w.place(d).files)
+	w.makeUp(before, line.Head(), w.place(d).files)
 	reply := &proof.Reply{Onward: []proof.Step{step}, Reads: []proof.Read{{ID: id, Epoch: step.Header.Number}}}
-	if reply.Witness = fx.Must(b.Archived(d.Size(), d.Size(), op.Queries)).Witness; w.IntN(3) > 0 {
+	if reply.Witness = fx.Must(b.Archived(d.Size(), d.Size(), op.Part.Of(&op.Structure))).Witness; w.IntN(3) > 0 {
 		reply.OnwardSignature = team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))
 	}
 	w.note("made-up quick head", d.Device)
