@@ -69,6 +69,15 @@ func (f *File) WriteTo(ctx context.Context, w io.Writer) (n int64, err error) {
 	return n, fail("read", f.path, err)
 }
 
+// Verify is WriteTo that takes every block from the servers, and caches none. It
+// shows that they still have the file.
+func (f *File) Verify(ctx context.Context, w io.Writer) (err error) {
+	if err = f.regular(); err == nil {
+		_, err = content.NewReader(f.info.ref, f.client.bulk.Get).Copy(ctx, w)
+	}
+	return fail("verify", f.path, err)
+}
+
 func (f *File) readAll(ctx context.Context) ([]byte, error) {
 	if f.block != nil && f.info.ref.Levels == 1 {
 		return f.info.ref.OpenLeaf(f.block)

@@ -264,7 +264,7 @@ func found(ctx context.Context, o Options, nodes []NodeInfo) ([]byte, error) {
 func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*format.Genesis, error) {
 	everyone, first := format.Set{Everyone: true}, secret.New()
 	a := format.Amendment{Edits: format.Edits{
-		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2},
+		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2, Retention: defaultRetention},
 		Users:    []format.User{{Name: founder.User, Admin: true}},
 		Devices:  []format.Device{{Name: founder.Device, Key: founder.key, WrapKey: founder.wrapKey}},
 		Rules:    []format.Rule{{Writers: everyone, Readers: &everyone}},

@@ -122,6 +122,8 @@ func (d *draft) snapshot(name string) *format.Snapshot {
 	return nil
 }
 
+const defaultRetention = 30 * 24 * 60 * 60 // seconds
+
 // Retention says how much of the past there is.
 type Retention struct {
 	// Period is how long servers must keep a state once it has been replaced.

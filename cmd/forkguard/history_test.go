@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestLogDiffAndRestore(t *testing.T) {
 	s := newShell(t)
@@ -16,4 +19,31 @@ func TestLogDiffAndRestore(t *testing.T) {
 	s.exits(1, "bob log /never", "no such file")
 	s.exits(1, "bob cat --at nothing /d/f", "no snapshot")
 	s.exits(2, "bob restore /d/f")
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	s := newShell(t)
+	const backup = "forkguard node backup --genesis c/genesis c/nodes/1 backup"
+	s.ok(`forkguard dev up c --nodes 4; head -c 9M /dev/urandom >big; alice put big /big; echo one | alice put - /f
+		alice snapshot add first; ` + backup + `; echo two | bob put - /f`)
+	s.prints(backup+" | grep blocks", "blocks copied: 1\n")
+	s.exits(1, "forkguard node restore --genesis c/genesis c/nodes/0 backup", "not empty")
+	s.ok(`echo three | carol put - /f; forkguard dev down c; rm -r c/nodes/*/data
+		for n in 0 1 2 3; do forkguard node restore --genesis c/genesis c/nodes/$n backup; done; forkguard dev up c`)
+	s.prints("alice cat /f; alice cat --at first /f; bob log /f | wc -l; echo four | bob put - /f", "two\none\n2\n")
+	s.exits(4, "carol cat /f", "ALARM")
+
+	// The new log holds nothing from before the restore, so this takes a snapshot.
+	s.ok("forkguard dev fault c wipe 0; forkguard dev fault c heal; forkguard dev up c; forkguard dev fault c kill 1")
+	s.prints("alice check | cut -d: -f2; bob cat /big | cmp - big; alice cat /f", " 2 files and 9437189 bytes are good, 0 bad\nfour\n")
+}
+
+func TestCheckNamesDamagedFiles(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; head -c 3M /dev/urandom >big; alice put big /d/big; echo fine | alice put - /d/small
+		alice cat /d/big >/dev/null; alice check; forkguard dev down c
+		printf spoilt | dd of=$(ls -S c/nodes/0/data/blocks/*.pack1 | head -1) bs=1 seek=2000000 conv=notrunc; forkguard dev up c`)
+	if out := s.exits(1, "alice check", "1 of the files"); !strings.HasPrefix(out, "bad: /d/big: ") || !strings.Contains(out, "1 file and 5 bytes are good, 1 bad") {
+		t.Fatalf("it printed %q", out)
+	}
 }

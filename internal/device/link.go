@@ -219,9 +219,13 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	if d.fatal != nil {
 		return nil, d.fatal
 	}
+	d.v.Now = time.Now()
 	accepted, err := d.v.Accept(&reply.Reply)
 	if err != nil {
 		return nil, d.judge(err)
+	}
+	if accepted.Horizon > 0 {
+		d.config.Logger.Warn("older history has expired, so this device starts from the horizon, on the word of those who dated it", "epoch", accepted.Horizon)
 	}
 	now := time.Now()
 	d.policyChanged()

@@ -27,6 +27,7 @@ type Horizon struct {
 	Before format.Frontier
 	Header format.Header
 	Policy *state.Policy
+	Vector format.Vector
 	Marks  proof.Marks // none if it is the genesis
 }
 
@@ -60,7 +61,8 @@ func (d *Device) horizonOf(ctx context.Context, node *wire.Caller) (*Horizon, er
 	if err != nil {
 		return nil, err
 	}
-	return &Horizon{e.Before, e.Header, policy, e.Marks}, verify.Expiry(e, head, policy, time.Now())
+	vector, err := verify.Expiry(e, head, policy, time.Now())
+	return &Horizon{e.Before, e.Header, policy, vector, e.Marks}, err
 }
 
 // expired has a node prove its claim that one of some states has expired. If it

@@ -72,6 +72,9 @@ type Structure struct {
 	Counter uint32
 	Prev    Hash   // of the device's previous counted structure, or zeros
 	Settled uint32 // the last counter whose result the device knew
+	// Unchecked counts the last epochs of the view that the device had only been
+	// shown, by quick reads, and had not accepted.
+	Unchecked uint64
 
 	Queries   []Query    // OpRead
 	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
@@ -93,6 +96,7 @@ func (s *Structure) body(c *codec.Coder) {
 	codec.Uint(c, &s.Counter)
 	s.Prev.Code(c)
 	codec.Uint(c, &s.Settled)
+	codec.Uint(c, &s.Unchecked)
 	switch s.Op {
 	case OpSeal:
 		codec.Int(c, &s.SealedAt)
@@ -116,6 +120,9 @@ func (s *Structure) Code(c *codec.Coder) {
 
 // Hash names the structure. For a read it is also the ticket.
 func (s *Structure) Hash() Hash { return SumOf(DomainStructure, codec.Func(s.body)) }
+
+// Accepted returns how much of its view the device had reason to believe.
+func (s *Structure) Accepted() uint64 { return s.View.Size - min(s.Unchecked, s.View.Size) }
 
 // Time returns when a seal or an update was signed, by its device's clock, and
 // false for any other structure.

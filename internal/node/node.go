@@ -17,6 +17,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/backup"
 	"forkguard.dev/forkguard/internal/node/blocks"
 	"forkguard.dev/forkguard/internal/node/front"
 	"forkguard.dev/forkguard/internal/node/mesh"
@@ -88,7 +89,7 @@ func Start(c Config) (_ *Node, err error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	services := slices.Concat(front.Services, order.Services, blocks.Services, []wire.Service{mesh.Service})
+	services := slices.Concat(front.Services, order.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service})
 	n.running.Go(func() { n.endpoint.Serve(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
 	return n, nil
@@ -145,6 +146,10 @@ func (n *Node) serve(conn *wire.Conn) {
 		n.Front().Serve(conn)
 	case slices.Contains(order.Services, conn.Service):
 		n.replica.Load().log.Load().Serve(conn)
+	case conn.Service == backup.Service:
+		if isNode {
+			n.config.Logger.Info("sent a backup", "error", backup.Serve(conn, n.replica.Load().backup))
+		}
 	case isNode && conn.Service == mesh.Service:
 		n.mesh.Serve(conn)
 	case isNode:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/durable"
+	"forkguard.dev/forkguard/internal/node/collect"
 	"forkguard.dev/forkguard/internal/node/front"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/order"
@@ -98,8 +100,14 @@ func (r *replica) openBooks() error {
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
 		Spread: func(w front.Word) { n.mesh.Send(codec.Encode(&w)) },
 	})
+	ctx, stop := context.WithCancel(context.Background())
+	var collecting sync.WaitGroup
+	collector := &collect.Collector{Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, Logger: n.config.Logger}
+	collecting.Go(func() { collector.Run(ctx) })
 	r.current.Store(&books{l, f, sync.OnceValue(func() error {
+		stop()
 		f.Close()
+		collecting.Wait()
 		return l.Close()
 	})})
 	return nil
@@ -168,6 +176,17 @@ func (r *replica) Snapshot(w io.Writer) error {
 		return errors.New("the ledger is closed")
 	}
 	return b.ledger.Snapshot(w)
+}
+
+// backup writes a snapshot that holds all that was committed before the call.
+func (r *replica) backup(w io.Writer) error {
+	if _, err := r.current.Load().front.Barrier(); err != nil {
+		return err
+	}
+	if err := r.checkpoint(); err != nil {
+		return err
+	}
+	return r.Snapshot(w)
 }
 
 func (r *replica) Restore(snapshot io.Reader) error {

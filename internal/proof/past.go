@@ -68,16 +68,18 @@ func (m *Mark) Code(c *codec.Coder) {
 // Marks are those of one head.
 type Marks []Mark
 
-func (m *Marks) Code(c *codec.Coder) { codec.List(c, (*[]Mark)(m), 64) }
+func (m *Marks) Code(c *codec.Coder) { codec.List(c, (*[]Mark)(m), format.MaxVouchers) }
 
 // An Expiry shows the horizon: the oldest state that servers still have to
 // keep, snapshots aside. If that is the genesis, there are no marks.
 type Expiry struct {
 	Past
-	Marks Marks
+	Marks  Marks
+	Vector format.Delta // from zeros
 }
 
 func (e *Expiry) Code(c *codec.Coder) {
 	e.Past.Code(c)
 	e.Marks.Code(c)
+	c.Bytes((*[]byte)(&e.Vector), format.MaxDelta)
 }

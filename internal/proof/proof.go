@@ -30,6 +30,7 @@ type Reply struct {
 	Amendments []format.Amendment // those made between the old head and the last step
 	Steps      []Step
 	Vouches    []Vouched
+	Marks      Marks // in place of vouches, if the last step is the horizon
 	// Vector, if not empty, brings the client's vector to the last step.
 	// With Whole, it starts from zeros.
 	Vector format.Delta
@@ -59,7 +60,9 @@ type Reply struct {
 func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, &r.Amendments, format.MaxDevices)
 	codec.List(c, &r.Steps, MaxAnswers+1)
-	codec.List(c, &r.Vouches, format.MaxVouchers)
+	if codec.List(c, &r.Vouches, format.MaxVouchers); len(r.Vouches) == 0 {
+		r.Marks.Code(c)
+	}
 	c.Bytes((*[]byte)(&r.Vector), format.MaxDelta)
 	if len(r.Vector) > 0 {
 		c.Bool(&r.Whole)

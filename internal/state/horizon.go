@@ -24,8 +24,8 @@ func (p *Policy) Dates(s *format.Structure, now time.Time) bool {
 		d != nil && (p.Users[d.User].Admin || !p.Users[d.User].NoVouch)
 }
 
-// Expires reports whether marks, which the caller has found signed and with
-// views that cover some head, show that head to be older than the retention
+// Expires reports whether marks, which the caller has found signed by devices
+// that had accepted some head, show that head to be older than the retention
 // period. That takes an administrator, who could shorten the period anyway, or
 // as many users as a vouched head does, but never one alone.
 func (p *Policy) Expires(marks []*format.Structure, now time.Time) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -54,6 +55,9 @@ type Progress struct {
 	// Finished is the size of the head when an operation last finished, and
 	// Covered that of the largest view in an acknowledged counted structure.
 	Finished, Covered uint64
+	// Active is when the last acknowledged seal or update was signed. The head
+	// is at least that new.
+	Active int64
 
 	Chains []Chain
 }
@@ -65,6 +69,7 @@ func (p *Progress) Code(c *codec.Coder) {
 	p.Last.Code(c)
 	codec.Uint(c, &p.Finished)
 	codec.Uint(c, &p.Covered)
+	codec.Int(c, &p.Active)
 	codec.List(c, &p.Chains, format.MaxProtected)
 }
 
@@ -106,6 +111,9 @@ type Client struct {
 	Device    format.DeviceID
 	Key       format.PrivateKey
 	NoVouches bool // accept only what it has replayed itself
+	// Now is the device's clock, set before each Accept. Only a jump to the
+	// horizon depends on it.
+	Now time.Time
 
 	reads map[uint64]*Op
 }
@@ -162,7 +170,7 @@ func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)
 // has set the nonce and the operation. It must be on disk before it is sent.
 func (c *Client) Count(s format.Structure) *Op {
 	s.Device, s.View = c.Device, c.Newest().Head()
-	s.Counter, s.Prev, s.Settled = c.NextCounter(), c.Last, c.Settled
+	s.Counter, s.Prev, s.Settled, s.Unchecked = c.NextCounter(), c.Last, c.Settled, s.View.Size-c.Size()
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
 	}

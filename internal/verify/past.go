@@ -136,23 +136,25 @@ func Compare(c *proof.Comparison, head format.Head, sizes [2]uint64, policies [2
 }
 
 // Expiry verifies that the states before e's are past keeping, by the policy of
-// that time, its users' signatures and this device's clock.
-func Expiry(e *proof.Expiry, head format.Head, policy *state.Policy, now time.Time) error {
-	if !e.In(head) || e.Header.Policy != policy.Hash {
-		return badProof("the horizon is not in the history")
+// that time, its users' signatures and this device's clock. It returns the
+// vector there.
+func Expiry(e *proof.Expiry, head format.Head, policy *state.Policy, now time.Time) (format.Vector, error) {
+	vector, err := format.Vector{}.Plus(e.Vector)
+	if err != nil || !e.In(head) || e.Header.Policy != policy.Hash || vector.Hash() != e.Header.Vector {
+		return nil, badProof("the horizon is not in the history")
 	}
 	line := e.Before.Clone()
 	if line.Append(&e.Header); line.Size == 1 {
-		return nil
+		return vector, nil
 	}
-	return expires(e.Marks, line, policy, now)
+	return vector, expires(e.Marks, line, policy, now)
 }
 
 func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now time.Time) error {
 	structures := make([]*format.Structure, len(marks))
 	for i := range marks {
 		s := &marks[i].Structure
-		if structures[i] = s; !line.Reaches(s.View, marks[i].Ahead) || !signed(policy, s) {
+		if structures[i] = s; s.Accepted() < line.Size || !line.Reaches(s.View, marks[i].Ahead) || !signed(policy, s) {
 			return badProof("a mark of the horizon is not a device's word on this history")
 		}
 	}
@@ -160,6 +162,17 @@ func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now 
 		return badProof("by this device's clock, too few users say that the horizon is as old as the retention period")
 	}
 	return nil
+}
+
+// skipExpired accepts a jump to the horizon, on the word of those who dated it.
+// A client that was at work lately cannot be behind any true horizon, so users
+// who backdate their marks cannot make it skip a replay.
+func (k *check) skipExpired() error {
+	if k.Active > k.Now.Add(-k.Policy.Retention()/2).UnixNano() {
+		return badProof("epochs are said to have expired that are newer than this device's last work")
+	}
+	k.out.Horizon = k.line.Size
+	return expires(k.reply.Marks, k.line, k.Policy, k.Now)
 }
 
 // Gone checks a node's claim that it need not keep a state, given a verified

@@ -17,6 +17,9 @@ type Accepted struct {
 	// counter. Dropped are the pending structures, which can now never apply.
 	Restored bool
 	Dropped  []*Op
+	// Horizon, if not 0, is the size that the head jumped to because the epochs
+	// before it have expired.
+	Horizon uint64
 	// Vouch, if the client replayed anything, is its word on the new head.
 	Vouch *format.Vouch
 }
@@ -135,7 +138,11 @@ func (k *check) jump() error {
 		if rest, ok := k.line.Extend(step.Header.Number, step.Gap); !ok || len(rest) > 0 {
 			return badProof("the new head does not extend the old one")
 		}
-		k.append(&step.Header)
+		if k.Ahead != nil && step.Header == (format.Header{Number: k.Ahead.Header.Number}) {
+			k.append(&k.Ahead.Header) // it has expired, and only this client still has it
+		} else {
+			k.append(&step.Header)
+		}
 	}
 	policy, err := k.Policy.Amend(r.Amendments...)
 	if err != nil {
@@ -145,6 +152,9 @@ func (k *check) jump() error {
 		return badProof("the policy does not match the head")
 	}
 	k.Policy = policy
+	if len(r.Marks) > 0 {
+		return k.skipExpired()
+	}
 	if len(r.Steps) > 0 && (k.NoVouches || !k.vouched()) {
 		return badProof("too few users vouch for the head")
 	}
@@ -237,6 +247,9 @@ func (k *check) answerSaves() error {
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
 		k.Covered = max(k.Covered, op.View.Size)
+		if signed, dated := op.Time(); dated {
+			k.Active = signed
+		}
 		k.out.Saves = append(k.out.Saves, SaveResult{op, save.Result, save.Epoch, save.Place.Rank()})
 	}
 	if r.Latest != nil {

@@ -20,6 +20,7 @@ const (
 	sessionWeight = 1024
 	sessionBytes  = 64 << 20
 	storeTimeout  = 5 * time.Second
+	belowTimeout  = time.Minute
 )
 
 // A save is a counted structure that awaits its answer.
@@ -122,6 +123,7 @@ func (s *session) admit(v *save) (bool, error) {
 // or there is no room, the update is void.
 func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 	f := s.front
+	checked := f.Ledger.Tip().Size()
 	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
 	defer cancel()
 	var (
@@ -134,13 +136,19 @@ func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 	if err == nil && len(others) > 0 {
 		missing, err = f.Blocks.Missing(ctx, others)
 	}
+	if err == nil && len(missing) == 0 {
+		cancel()
+		ctx, cancel = context.WithTimeout(s.ctx, belowTimeout)
+		defer cancel()
+		missing, err = f.missingBelow(ctx, v.entry.Structure.Update.Changes)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if ctx.Err() != nil {
 		s.refuse(wire.NotReady, "too few nodes are storing blocks")
 		return
 	}
-	v.stored, v.entry.Void = true, err != nil || len(missing) > 0
+	v.stored, v.entry.Checked, v.entry.Void = true, checked, err != nil || len(missing) > 0
 	if v.entry.Void {
 		f.stats.Voids++
 		f.Logger.Warn("an update is void", "device", s.device, "missing", len(missing), "error", err)

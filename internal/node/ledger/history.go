@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -16,7 +19,10 @@ type subtreeRow struct {
 	hashes []format.Hash
 }
 
-const keptSubtrees = 16_384
+const (
+	keptSubtrees   = 16_384
+	loadedSubtrees = 64 // at the start
+)
 
 func (s *subtrees) append(h format.Hash) {
 	for level := 0; ; level++ {
@@ -46,7 +52,12 @@ func (l *Ledger) subtree(level int, index uint64) (h format.Hash) {
 	if row := &l.subtrees[level]; index >= row.first {
 		return row.hashes[index-row.first]
 	}
-	if err := l.get(key(keySubtree, uint64(level), index), &h); err != nil {
+	err := l.get(key(keySubtree, uint64(level), index), &h)
+	if level > 0 && level <= thinnedLevels && errors.Is(err, pebble.ErrNotFound) {
+		left, right := l.subtree(level-1, 2*index), l.subtree(level-1, 2*index+1)
+		return format.SumPair(format.DomainListBranch, &left, &right)
+	}
+	if err != nil {
 		l.failure.set(err)
 	}
 	return h

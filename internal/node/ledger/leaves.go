@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -208,6 +209,10 @@ func (l *Ledger) oldDirs(size uint64) tree.Loader {
 		}
 		n, err := buildDir(dir, leaves, want)
 		if err != nil {
+			if checkpoint, _, _ := l.vectorBefore(size); checkpoint != size {
+				l.views.clear()
+				return nil, errors.New("the checkpoint has just been pruned")
+			}
 			return nil, l.failure.set(err)
 		}
 		if held += min(len(leaves), maxOldLeaves/4); held > maxOldLeaves {

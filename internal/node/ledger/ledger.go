@@ -35,17 +35,20 @@ const (
 type Item struct {
 	Tickets format.Hash // the root of a list of them, which also names the item
 	Entries []Entry
+	Limits  *Limits
 }
 
 func (it *Item) Code(c *codec.Coder) {
 	it.Tickets.Code(c)
 	codec.List(c, &it.Entries, 1<<20)
+	codec.Option(c, &it.Limits)
 }
 
 // An Entry is a counted structure whose signature the proposer has checked.
 type Entry struct {
 	Structure format.Structure
 	Void      bool
+	Checked   uint64   // the size of the history before its stored blocks were seen to, or 0
 	Blocks    [][]byte // small ones, which the log then makes durable
 	Grants    []format.Grant
 }
@@ -53,6 +56,7 @@ type Entry struct {
 func (e *Entry) Code(c *codec.Coder) {
 	e.Structure.Code(c)
 	c.Bool(&e.Void)
+	codec.Uint(c, &e.Checked)
 	codec.Each(c, &e.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxBlock) })
 	codec.List(c, &e.Grants, format.MaxDevices)
 }
@@ -100,7 +104,8 @@ type Ledger struct {
 	savedIndex uint64
 	vouches    []format.Vouch
 	newVouches bool
-	limits     Limits
+
+	limits, savedLimits Limits // at the tip, and at the last checkpoint
 }
 
 // Tip returns the newest epoch.
@@ -127,16 +132,18 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		made    []*Epoch
 		tickets = make([]format.Hash, len(items))
 		b       = l.begin(l.Tip())
+		limits  = l.Limits()
 	)
 	for i := range items {
 		tickets[i] = items[i].Tickets
+		limits.raise(items[i].Limits)
 		for j := range items[i].Entries {
 			entry := &items[i].Entries[j]
 			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
 				made = append(made, b.end(nil))
 				b = l.begin(made[len(made)-1])
 			}
-			b.add(entry)
+			b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
 		}
 	}
 	made = append(made, b.end(tickets))
@@ -146,7 +153,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	for _, e := range made {
 		l.publish(e)
 	}
-	l.index = index
+	l.index, l.limits = index, limits
 	l.trim()
 	return made
 }
@@ -162,9 +169,9 @@ func (l *Ledger) begin(before *Epoch) builder {
 	return builder{new(Epoch), l, before, before.State.Begin(new(tree.Walk), &before.Header)}
 }
 
-func (b builder) add(entry *Entry) {
+func (b builder) add(entry *Entry, void bool) {
 	s := &entry.Structure
-	result, err := b.apply.Apply(s, s.Hash(), entry.Void)
+	result, err := b.apply.Apply(s, s.Hash(), void)
 	if err != nil {
 		return
 	}

@@ -2,9 +2,12 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // Limits say what may be thrown away. They go through the log, so all nodes
@@ -22,6 +25,33 @@ func (m *Limits) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Horizon)
 	m.Marks.Code(c)
 	codec.Uint(c, &m.Fence)
+}
+
+func (m *Limits) raise(to *Limits) {
+	if to == nil {
+		return
+	}
+	if m.Fence = max(m.Fence, to.Fence); to.Horizon > m.Horizon {
+		m.Horizon, m.Marks = to.Horizon, to.Marks
+	}
+}
+
+// voids reports whether an entry comes too late: it counts on blocks, or names
+// a state as a snapshot, that some node may have freed.
+func (m *Limits) voids(e *Entry, p *state.Policy) bool {
+	if a := e.Structure.Amendment; a != nil {
+		return slices.ContainsFunc(a.Snapshots, func(s format.Snapshot) bool {
+			return s.Size > 0 && s.Size < m.Horizon && !p.Keeps(s.Size)
+		})
+	}
+	return e.Checked > 0 && e.Checked < m.Fence
+}
+
+// Saved returns the size of the history at the last checkpoint.
+func (l *Ledger) Saved() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.saved.Size()
 }
 
 // Limits returns those in force at the tip.
@@ -51,6 +81,11 @@ func (l *Ledger) Expiry(head uint64) (*proof.Expiry, error) {
 	if limits.Horizon > head {
 		return nil, errors.New("the head is older than the horizon")
 	}
-	past, err := l.Past(max(limits.Horizon, 1)-1, head)
-	return &proof.Expiry{Past: past, Marks: limits.Marks}, err
+	size := max(limits.Horizon, 1)
+	v, err := l.View(size)
+	if err != nil {
+		return nil, err
+	}
+	past, err := l.Past(size-1, head)
+	return &proof.Expiry{Past: past, Marks: limits.Marks, Vector: v.Vector.Delta()}, err
 }

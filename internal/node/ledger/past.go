@@ -44,6 +44,9 @@ func (l *Ledger) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 		}
 		return err
 	})
+	if errors.Is(err, ErrExpired) { // but not the state that was asked about
+		return nil, errors.New("the horizon has just moved")
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -62,6 +65,9 @@ func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 	if plan.Jump != nil {
 		b.base, b.Reply.Vouches = plan.Jump.Size, plan.Jump.Vouches
 	}
+	if limits := l.Limits(); b.base < limits.Horizon { // there is nothing older to replay
+		b.base, b.Reply.Vouches, b.Marks = limits.Horizon, nil, limits.Marks
+	}
 	err := cmp.Or(b.replay(plan.ReplayTo), b.saves(plan.Saves))
 	if err == nil {
 		err = cmp.Or(b.reads(&plan), b.steps(), b.onward(c, plan.Tip), b.vector(c), l.Err())
@@ -86,6 +92,9 @@ func (b *reply) size() uint64 { return b.base + uint64(len(b.Epochs)) }
 // Replays returns the epochs from one size of the history to another, or as
 // many of the first as suit one message.
 func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
+	if from < to && from < l.Horizon() {
+		return nil, ErrExpired
+	}
 	for bytes := 0; from < to && len(epochs) < replyEpochs && bytes < replyBytes; from++ {
 		e, err := l.Replay(from)
 		if err != nil {
@@ -116,6 +125,10 @@ func (b *reply) replay(to uint64) (err error) {
 func (b *reply) saves(saves []Save) error {
 	for _, save := range saves {
 		e, i, err := b.Find(b.old.Device, save.Counter)
+		if errors.Is(err, pebble.ErrNotFound) { // pruned, so another copy of the device knew its result
+			b.wantVector = true
+			return b.latest()
+		}
 		if err != nil || e.Size() > b.size() {
 			return err
 		}
@@ -202,10 +215,10 @@ func (b *reply) reads(plan *Plan) error {
 // state at a size. It says no rather than go to disk.
 func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query) bool {
 	l.mu.RLock()
-	e := l.inMemory(size - 1)
+	e, horizon := l.inMemory(size-1), l.limits.Horizon
 	l.mu.RUnlock()
 	var w tree.Walk
-	return e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries)
+	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries)
 }
 
 // onward leads the client past the new head: to the one that it already rests
@@ -233,6 +246,9 @@ func (b *reply) onward(c *Cursor, tip *Epoch) (err error) {
 
 func (b *reply) stepTo(steps []proof.Step, at, number uint64) ([]proof.Step, error) {
 	h, err := b.Header(number)
+	if errors.Is(err, pebble.ErrNotFound) && number+1 == b.old.Ahead {
+		h, err = format.Header{Number: number}, nil // it has been pruned, but the client has it
+	}
 	return append(steps, proof.Step{Gap: b.Span(at, number), Header: h}), err
 }
 
@@ -268,9 +284,9 @@ func (b *reply) steps() error {
 	if len(b.Steps) == 0 {
 		return nil
 	}
-	old, err := b.Header(b.old.Size - 1)
-	if policy := b.Steps[len(b.Steps)-1].Header.Policy; err == nil && policy != old.Policy {
-		b.Reply.Amendments = b.Ledger.Amendments(b.policyNumber(old.Policy)+1, b.policyNumber(policy)+1)
+	old, err := b.policyAt(b.old.Size)
+	if policy := b.Steps[len(b.Steps)-1].Header.Policy; err == nil && policy != old {
+		b.Reply.Amendments = b.Ledger.Amendments(b.policyNumber(old)+1, b.policyNumber(policy)+1)
 	}
 	return err
 }

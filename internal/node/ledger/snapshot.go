@@ -68,3 +68,18 @@ func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
 	_, err = io.ReadFull(in, buf)
 	return buf, err
 }
+
+// Renumber sets the index of the log that a received snapshot stands at, for a
+// log that starts anew.
+func Renumber(o Options, index uint64) (err error) {
+	l := &Ledger{failure: failure{done: make(chan struct{})}}
+	if l.db, err = openDB(o, l.failure.set); err != nil {
+		return err
+	}
+	var m meta
+	if err = l.get(key(keyMeta), &m); err == nil {
+		m.Index = index
+		err = l.newBatch().commit(&m)
+	}
+	return cmp.Or(err, l.db.Close())
+}

@@ -187,7 +187,10 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 	}
 	tip.State = new(state.State)
 	s, loader := tip.State, newLoader(l)
-	var errs [4]error
+	var errs [5]error
+	if err := l.get(key(keyLimits), &l.limits); !errors.Is(err, pebble.ErrNotFound) {
+		l.savedLimits, errs[4] = l.limits, err
+	}
 	s.Policy, errs[0] = founding.Amend(l.amendments[1:]...)
 	_, s.Vector, errs[1] = l.vectorBefore(m.Size)
 	s.Files, errs[2] = loader.dir(rootDir, tip.Header.Files)
@@ -200,7 +203,7 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 	}
 	for level := range bits.Len64(m.Size) {
 		count := m.Size >> level
-		row := subtreeRow{first: count - min(count, 64)}
+		row := subtreeRow{first: count - min(count, loadedSubtrees)}
 		row.hashes = make([]format.Hash, count-row.first)
 		for i := range row.hashes {
 			err = cmp.Or(err, l.get(key(keySubtree, uint64(level), row.first+uint64(i)), &row.hashes[i]))
@@ -220,7 +223,7 @@ func (l *Ledger) vectorBefore(size uint64) (uint64, format.Vector, error) {
 	}
 	defer it.Close()
 	if !it.Last() {
-		return 0, nil, cmp.Or(it.Error(), fmt.Errorf("no checkpoint before epoch %d", size))
+		return 0, nil, cmp.Or(it.Error(), ErrExpired)
 	}
 	vector, err := format.Vector{}.Plus(it.Value())
 	return binary.BigEndian.Uint64(it.Key()[1:]), vector, err
@@ -288,6 +291,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), !l.newVouches && l.index == l.savedIndex
 	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), l.vouches}
 	l.newVouches = false
+	limits := l.limits
 	l.mu.Unlock()
 	if idle {
 		return nil
@@ -305,6 +309,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 		}
 	}
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
+	b.put(key(keyLimits), &limits)
 	b.putLeaves(from.State, to.State, m.Size)
 	if err := cmp.Or(sync(), l.Err()); err != nil {
 		b.Close()
@@ -315,7 +320,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.saved, l.savedIndex = to, m.Index
+	l.saved, l.savedIndex, l.savedLimits = to, m.Index, limits
 	l.trim()
 	return nil
 }

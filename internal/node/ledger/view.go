@@ -59,6 +59,12 @@ func (vs *views) keep(v, from *View) {
 	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
 }
 
+func (vs *views) clear() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = nil
+}
+
 // View returns the state at a size of the history, from 1 up to the tip's.
 func (l *Ledger) View(size uint64) (*View, error) {
 	l.mu.RLock()
@@ -99,8 +105,11 @@ func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
 		apply.Apply(s, s.Hash(), e.Counted[i].Result.Status == format.Void) // the header tells if it failed
 		work += Weight(s)
 	}
-	if header, _ := apply.End(e.Header.Tickets); w.Err() != nil || header != e.Header {
-		return nil, cmp.Or(w.Err(), l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number)))
+	if err := w.Err(); err != nil {
+		return nil, err
+	}
+	if header, _ := apply.End(e.Header.Tickets); header != e.Header {
+		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
 	return &View{e.Header, &after, v.load, work}, nil

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/node/backup"
+	"forkguard.dev/forkguard/internal/serve"
+	"forkguard.dev/forkguard/internal/transfer"
+)
+
+func init() {
+	registerUnder("node", newNodeBackup, newNodeRestore)
+	register(groupTrust, newCheck)
+}
+
+func newNodeBackup(a *app) *cobra.Command {
+	return a.backupCommand((*serve.Config).Backup, &cobra.Command{
+		Use:   "backup DIR BACKUP",
+		Short: "Copy the whole running cluster into a folder",
+		Long: `Copy all of the cluster that the node in DIR belongs to into the folder BACKUP,
+while it works. If BACKUP holds an earlier backup, only new blocks are fetched.
+
+A backup holds no key. Keep the genesis and each node's key and node.toml too.`,
+		Example: "  forkguard node backup /var/lib/forkguard /mnt/backup/forkguard",
+	})
+}
+
+func newNodeRestore(a *app) *cobra.Command {
+	return a.backupCommand((*serve.Config).Restore, &cobra.Command{
+		Use:   "restore DIR BACKUP",
+		Short: "Make a node's data from a backup, to restore a whole cluster",
+		Long: `Fill the empty data folder of the node in DIR from BACKUP. Stop all nodes, restore
+every one from the same backup, and start them. A single lost node needs no
+backup: start it empty, and it catches up.
+
+Devices that worked after the backup was made will see a rollback, and raise an
+alarm, until an administrator goes on from the backup: see docs/history.md.`,
+		Example: "  forkguard node restore /var/lib/forkguard /mnt/backup/forkguard",
+	})
+}
+
+func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func(int64)) (backup.Summary, error), cmd *cobra.Command) *cobra.Command {
+	var given serve.Config
+	cmd.Args = cobra.ExactArgs(2)
+	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' printed (default DIR/genesis)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := serve.Load(a.local(args[0]))
+		if err != nil {
+			return err
+		}
+		if given.Genesis != "" {
+			given.Genesis = a.local(given.Genesis)
+		}
+		config.Override(given)
+		p := a.newProgress(cmd.Name())
+		s, err := do(config, cmd.Context(), a.local(args[1]), func(bytes int64) { p.done.Add(bytes) })
+		if p.stop(); err != nil {
+			return err
+		}
+		if s.Missing > 0 {
+			a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))
+		}
+		return printFields(a.stdout, false, []field{{"epoch", s.Size}, {"blocks_copied", s.Blocks}, {"bytes_copied", s.Bytes}})
+	}
+	return cmd
+}
+
+func newCheck(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check [PATH]",
+		Short: "Read and verify every block of every file",
+		Long: `List every directory at or below PATH, as of one moment, and fetch, verify and
+decrypt every block from the servers, not from the cache. Each file that fails
+gets a line. An administrator can check everything; others skip what they have no
+keys to.`,
+		Example:           "  forkguard check\n  forkguard check --at release-1.4 /src",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.piped = true
+			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
+				v, err := view(ctx, c, a.at)
+				if err != nil {
+					return err
+				}
+				r, err := transfer.Check(ctx, c, v, remote(append(args, "/")[0]), p, func(name string, err error) {
+					fmt.Fprintf(a.stdout, "bad: %s: %v\n", printable(name), cause(err))
+				})
+				fmt.Fprintf(a.stdout, "epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
+				return err
+			})
+		},
+	}
+	a.atFlag(cmd)
+	return cmd
+}
+
+// cause leaves out the operation and the name.
+func cause(err error) error {
+	if e, ok := errors.AsType[*client.Error](err); ok && e.Err != nil {
+		return e.Err
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+package collect_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func ok(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func noise(seed uint64, size int) []byte {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
+	return data
+}
+
+// outlast keeps two users at work until the horizon has passed the present, and
+// then until nothing is left from before it.
+func outlast(t *testing.T, ctx context.Context, c *inproc.Cluster) {
+	t.Helper()
+	for range 2 {
+		saved := fixture.Must(c.Client("bob").WriteFile(ctx, "/clock", []byte("tick")))
+		for fixture.Must(c.Client("bob").Retention(ctx)).Horizon <= saved.Epoch {
+			for _, user := range []string{"bob", "carol"} {
+				fixture.Must(c.Client(user).WriteFile(ctx, "/clock", []byte("tock")))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func TestOldVersionsGoAndSnapshotsStay(t *testing.T) {
+	t.Parallel()
+	c, ctx := inproc.Start(t, 1), patient(t)
+	alice := c.Client("alice")
+	ok(t, alice.SetRetention(ctx, time.Second))
+	kept, last := noise(1, 5<<20), noise(2, 100<<10)
+	fixture.Must(alice.WriteFile(ctx, "/f", kept))
+	ok(t, alice.AddSnapshot(ctx, "kept", fixture.Must(alice.View(ctx))))
+	fixture.Must(alice.Upload(ctx, "/abandoned", bytes.NewReader(noise(3, 30<<20))))
+	fixture.Must(alice.WriteFile(ctx, "/f", noise(4, 30<<20)))
+	old := fixture.Must(alice.View(ctx))
+	copied := fixture.Must(old.OpenFile(ctx, "/f")).Content()
+	fixture.Must(alice.WriteFile(ctx, "/f", last))
+	c.CloseClient("alice")
+
+	outlast(t, ctx, c)
+	for c.Stats(0).Blocks.Bytes > 10<<20 {
+		ok(t, ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+	c.Restart(0)
+	bob := c.Client("bob")
+	if _, err := bob.ViewAt(ctx, old.Epoch()); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("reading an expired state gave %v", err)
+	}
+	if _, err := bob.Apply(ctx, client.Write("/copy", copied, client.Attr{})); !errors.Is(err, client.ErrNotSaved) {
+		t.Errorf("copying an expired version gave %v", err)
+	}
+	snapshot := fixture.Must(bob.ViewSnapshot(ctx, "kept"))
+	for want, v := range map[*[]byte]*client.View{&kept: snapshot, &last: fixture.Must(bob.View(ctx))} {
+		if got, _, err := v.ReadFile(ctx, "/f"); !bytes.Equal(got, *want) {
+			t.Errorf("at epoch %d, read %d other bytes: %v", v.Epoch(), len(got), err)
+		}
+	}
+	var versions []client.Version
+	log := bob.Log("/f")
+	ok(t, log.Each(ctx, func(v client.Version) bool { versions = append(versions, v); return true }))
+	if len(versions) != 1 || versions[0].User != "alice" || versions[0].Action != "" || log.Horizon <= old.Epoch() {
+		t.Errorf("the log is %+v, back to epoch %d", versions, log.Horizon)
+	}
+	ok(t, snapshot.Restore(ctx, "/f", nil))
+}
+
+// deafConn hears nothing while deaf is set.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.deaf.Load() {
+		io.Copy(io.Discard, c.Conn)
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// A transcript is a log that can be read while it is written.
+type transcript struct {
+	sync.Mutex
+	strings.Builder
+}
+
+func (w *transcript) Write(p []byte) (int, error) {
+	w.Lock()
+	defer w.Unlock()
+	return w.Builder.Write(p)
+}
+
+func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
+	t.Parallel()
+	c, ctx := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "erin"), patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+
+	// Dave leaves with updates that were ordered, and whose results he never heard.
+	var deaf atomic.Bool
+	dave := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("dave"), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return deafConn{conn, &deaf}, err
+	}}))
+	fixture.Must(dave.WriteFile(ctx, "/dave", nil))
+	backup := t.TempDir()
+	ok(t, errors.Join(os.CopyFS(backup, os.DirFS(c.Home("dave"))), os.Chmod(backup+"/key", 0o600)))
+	fixture.Must(dave.WriteFile(ctx, "/dave", []byte("after the backup")))
+	c.Enrol("frank") // the policy moves on while he is away
+	deaf.Store(true)
+	for i := range 3 {
+		fixture.Must(dave.Submit(ctx, client.Mkdir(fmt.Sprint("/d", i), client.Attr{})))
+	}
+	for _, err := c.Client("bob").Stat(ctx, "/d2"); err != nil; _, err = c.Client("bob").Stat(ctx, "/d2") {
+		ok(t, ctx.Err())
+	}
+	gone, cancel := context.WithCancel(ctx)
+	cancel()
+	dave.Close(gone)
+	fixture.Must(c.Client("bob").Apply(ctx, client.Remove("/d1")))
+	// Frank stops just after reads, which rest on heads that he has not accepted.
+	frank := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("frank")}))
+	for range 20 {
+		fixture.Must(frank.Stat(ctx, "/dave"))
+	}
+	frank.Close(gone)
+	c.CloseClient("alice")
+	outlast(t, ctx, c)
+	c.Restart(0)
+
+	var said transcript
+	returning := []client.Options{{Home: c.Home("dave")}, {Home: backup}, {Home: c.Home("frank")},
+		{Home: c.Home("erin"), NoVouches: true, Logger: slog.New(slog.NewTextHandler(&said, nil))}}
+	for _, o := range returning {
+		back := fixture.Must(client.Open(ctx, o))
+		if _, err := back.WriteFile(ctx, "/back", nil); err != nil && !(o.Home == backup && errors.Is(err, client.ErrNotSaved)) {
+			t.Fatal(err)
+		}
+		if _, err := back.Stat(ctx, "/d1"); !errors.Is(err, client.ErrNotExist) || back.Status().Pending > 1 {
+			t.Errorf("%s: an update applied twice, or is unsettled: %v, %+v", o.Home, err, back.Status())
+		}
+		ok(t, back.Close(ctx))
+	}
+	if !strings.Contains(said.String(), "starts from the horizon") {
+		t.Errorf("a device that accepts no vouches said only %q", said.String())
+	}
+}
+
+func TestAForkIsCaughtAfterTheRetentionPeriod(t *testing.T) {
+	t.Parallel()
+	c, ctx := inproc.Start(t, 1), patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+	c.Stop(0)
+	data, before := c.NodeDir(0)+"/data", t.TempDir()
+	ok(t, os.CopyFS(before, os.DirFS(data)))
+	c.Restart(0)
+	fixture.Must(c.Client("alice").WriteFile(ctx, "/lost", nil))
+	c.CloseClient("alice")
+	c.Stop(0)
+	ok(t, errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(before))))
+	c.Restart(0)
+	outlast(t, ctx, c)
+	c.Restart(0)
+	if _, err := c.Client("alice").Stat(ctx, "/"); !errors.As(err, new(*client.Alarm)) {
+		t.Fatalf("a device from another branch got %v", err)
+	}
+}

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A mark is sent whole, so large updates are passed over.
+const maxMarkWeight = 16
+
+// FindHorizon returns the latest horizon that the structures on disk prove at a
+// time. The limits are zero if that is no later than the present one.
+func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
+	horizon, policy := l.Horizon(), l.Tip().State.Policy
+	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted + 1)})
+	if err != nil {
+		return Limits{}, err
+	}
+	var marks []*format.Structure
+	best := map[format.UserID]*format.Structure{}
+	// No view is later than its epoch, so earlier epochs cannot do better.
+	for it.Last(); it.Valid() && lastNumber(it.Key()) > horizon && err == nil; it.Prev() {
+		var counted []format.Counted
+		err = cmp.Or(codec.Decode(bytes.Clone(it.Value()), countedList(&counted)), pace())
+		for i := range counted {
+			s := &counted[i].Structure
+			if s.Accepted() <= horizon || Weight(s) > maxMarkWeight || !policy.Dates(s, now) {
+				continue
+			}
+			if user := policy.Devices[s.Device].User; best[user] == nil || best[user].Accepted() < s.Accepted() {
+				best[user] = s
+			}
+			if enough := chooseMarks(policy, best, now); enough != nil && enough[len(enough)-1].Accepted() > horizon {
+				marks, horizon = enough, enough[len(enough)-1].Accepted()
+			}
+		}
+	}
+	if err = cmp.Or(it.Close(), err); err != nil || marks == nil {
+		return Limits{}, err
+	}
+	return l.limitsAt(horizon, marks, now)
+}
+
+// chooseMarks returns the fewest of the latest marks that are enough, latest
+// first, or nil.
+func chooseMarks(p *state.Policy, best map[format.UserID]*format.Structure, now time.Time) []*format.Structure {
+	marks := slices.SortedFunc(maps.Values(best), func(a, b *format.Structure) int { return cmp.Compare(b.Accepted(), a.Accepted()) })
+	for i := range marks {
+		if p.Expires(marks[:i+1], now) {
+			return marks[:i+1]
+		}
+	}
+	return nil
+}
+
+// limitsAt holds marks to the policy at their horizon, as clients will.
+func (l *Ledger) limitsAt(horizon uint64, marks []*format.Structure, now time.Time) (Limits, error) {
+	h, err := l.Header(horizon - 1)
+	if err != nil {
+		return Limits{}, err
+	}
+	policy, err := l.Policy(&h)
+	if err != nil || !policy.Expires(marks, now) {
+		return Limits{}, err
+	}
+	limits := Limits{Horizon: horizon}
+	for _, s := range marks {
+		limits.Marks = append(limits.Marks, proof.Mark{Structure: *s, Ahead: l.Span(horizon, s.View.Size)})
+	}
+	return limits, l.Err()
+}

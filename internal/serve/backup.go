@@ -1,0 +1,43 @@
+package serve
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/node/backup"
+)
+
+// Backup copies the running cluster that this node belongs to into dir.
+func (c *Config) Backup(ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
+	job, nodes, err := c.job(dir, progress)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	return job.Make(ctx, nodes)
+}
+
+// Restore makes this node's data from the backup in dir.
+func (c *Config) Restore(ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
+	job, _, err := c.job(dir, progress)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	return job.Restore(ctx, c.path(c.Data))
+}
+
+func (c *Config) job(dir string, progress func(int64)) (job *backup.Job, nodes []format.Node, err error) {
+	n := node.Config{KeyFile: c.path("key")}
+	if err := c.checkMembership(&n); err != nil {
+		return nil, nil, err
+	}
+	job = &backup.Job{Dir: dir, Genesis: new(format.Genesis), Progress: progress}
+	if job.Key, err = node.ReadKey(n.KeyFile); err == nil {
+		err = codec.Decode(n.Genesis, job.Genesis)
+	}
+	if nodes = n.Join; len(nodes) == 0 {
+		nodes = job.Genesis.Amendment.Nodes
+	}
+	return job, nodes, err
+}
