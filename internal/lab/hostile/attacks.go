@@ -80,6 +80,7 @@ var simple = []Attack{
 	{"protected-hide", Alarmed, "with their help, hide its last update and then show it", protected(hide)},
 	{"protected-postdate", Alarmed, "the same, and date that update in the future", protected(postdate)},
 	{"protected-gap", Alarmed, "with their help, leave a link out of its chain", protected(gap)},
+	{"protected-ancestor", Alarmed, "with their help, turn the directory above it into a symlink", protected(redirect)},
 }
 
 // Find returns the attack with a name.

@@ -142,3 +142,14 @@ func postdate(x *heist) state.State {
 }
 
 func gap(x *heist) state.State { return x.withLink(x.now, x.tip(x.now).Length, nil) }
+
+// redirect replaces the first name on the way to the directory. Whatever walks a
+// path name by name, as a mount does, would never get to the protected part.
+func redirect(x *heist) state.State {
+	s, top := x.now, x.rule.Path[:1]
+	var e format.Entry
+	_ = codec.Decode(new(tree.Walk).Value(leafAt(s.Files, top)), &e) // apply wrote it
+	e.Kind = format.Symlink
+	s.Files = withLeaf(s.Files, top, tree.Leaf(top[0], codec.Encode(&e)))
+	return s
+}

@@ -1,0 +1,115 @@
+package hostile_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// isShownLater takes the old version once: nothing that the victim has seen
+// contradicts it. It must not then take the new one as if all were well.
+func (s *scene) isShownLater() error {
+	must(s.t, s.victim.read(s.file, "one"))
+	return s.reads()
+}
+
+// sealsAndRereads has the vector brought up to date in between.
+func (s *scene) sealsAndRereads() error {
+	must(s.t, s.victim.read(s.file, "one"))
+	s.victim.seal()
+	return s.reads()
+}
+
+func (s *scene) walksDown() error { return errorOf(s.victim.Stat(s.victim.ctx(), "/release")) }
+
+func (s *scene) listsTheRoot() error { return errorOf3(s.victim.ReadDir(s.victim.ctx(), "/")) }
+
+var heists = []trial{
+	{"protected-alter", (*scene).reads, "none of its writers signed"},
+	{"protected-sign", (*scene).reads, "none of its writers signed"},
+	{"protected-rollback", (*scene).sealsAndRereads, "lacks updates that the vector counts"},
+	{"protected-replay", (*scene).reads, "none of its writers signed"},
+	{"protected-hide", (*scene).isShownLater, "was hidden, and is now shown"},
+	{"protected-postdate", (*scene).isShownLater, "none of its writers signed"},
+	{"protected-gap", (*scene).reads, "lacks links"},
+	{"protected-ancestor", (*scene).reads, "made up a state"},
+	{"protected-ancestor", (*scene).walksDown, "leads to a rule"},
+	{"protected-ancestor", (*scene).listsTheRoot, "leads to a rule"},
+}
+
+func protect(t *testing.T, admin *user, dir string, writer *user) {
+	must(t, errorOf(admin.Apply(admin.ctx(), client.EnsureDir("/release", client.Attr{}), client.Mkdir(dir, client.Attr{}))))
+	must(t, admin.SetRule(admin.ctx(), client.Rule{Path: dir, Writers: []string{writer.name}, Protected: true}))
+}
+
+// Everybody but the administrator and the writer vouches for these lies.
+func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, len(heists)+2)
+	admin, writer := l.admin(t), l.user(t)
+	for i, c := range heists {
+		t.Run(c.attack, func(t *testing.T) {
+			dir := fmt.Sprint("/release/keys", i)
+			protect(t, admin, dir, writer)
+			l.scene(t, dir, l.user(t), writer).run(c)
+		})
+	}
+	t.Run("rollback of what was seen", func(t *testing.T) {
+		protect(t, admin, "/release/seen", writer)
+		s := l.scene(t, "/release/seen", l.user(t), writer)
+		must(t, s.reads())
+		s.run(trial{"protected-rollback", (*scene).reads, "a protected directory"})
+	})
+}
+
+// A client that takes no vouches replays the false epoch instead.
+func TestWithoutVouchesCollusionIsProved(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 2)
+	writer, name := l.user(t), l.unused[0]
+	protect(t, l.admin(t), "/release/keys", writer)
+	s := l.scene(t, "/release/keys", open(t, name, client.Options{Home: l.Home(name), NoVouches: true}), writer)
+	s.run(trial{"protected-rollback", (*scene).reads, "fails its replay"})
+}
+
+// Speed is judged by the work done: the reader must skip the traffic, not replay it.
+func TestProtectedReadSkipsOtherTraffic(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 6)
+	admin, writer, reader := l.admin(t), l.user(t), l.user(t)
+	protect(t, admin, "/release/keys", writer)
+	s := l.scene(t, "/release/keys", reader, writer)
+	must(t, errors.Join(admin.Close(admin.ctx()), writer.Close(writer.ctx())))
+
+	updates := 4000
+	if testing.Short() {
+		updates = 1000
+	}
+	var traffic errgroup.Group
+	for range 4 {
+		u := l.user(t)
+		traffic.Go(func() (err error) {
+			for i := 0; i < updates/4 && err == nil; i++ {
+				err = u.write(fmt.Sprintf("/%s-%d", u.name, i%50), "busy")
+			}
+			return err
+		})
+	}
+	must(t, traffic.Wait())
+
+	before, start := reader.Status(), time.Now()
+	_, received, _ := reader.Traffic()
+	must(t, s.reads())
+	after, took := reader.Status(), time.Since(start)
+	_, total, _ := reader.Traffic()
+	passed, replayed := after.Head.Size-before.Head.Size, after.Replayed-before.Replayed
+	t.Logf("after %d updates in %d epochs: %v, %d bytes, %d epochs replayed", updates, passed, took, total-received, replayed)
+	if replayed > passed/4 {
+		t.Errorf("the reader replayed %d of %d epochs", replayed, passed)
+	}
+}
