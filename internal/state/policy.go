@@ -3,6 +3,8 @@ package state
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -109,15 +111,21 @@ func (p *Policy) governing(dir format.Path) (rule, zone *format.Rule) {
 	return rule, zone
 }
 
-// pinned reports whether there is a rule at or below path.
-func (p *Policy) pinned(path format.Path) bool {
+// Pinned reports whether there is a rule at or below path, and by which of its
+// children the way goes on to those below.
+func (p *Policy) Pinned(path format.Path) (onward iter.Seq[format.Tag], ok bool) {
 	d := p.ruled
 	for _, tag := range path {
 		if d = d.below[tag]; d == nil {
-			return false
+			return nil, false
 		}
 	}
-	return true
+	return maps.Keys(d.below), true
+}
+
+func (p *Policy) pinned(path format.Path) bool {
+	_, ok := p.Pinned(path)
+	return ok
 }
 
 // Key returns a zone's newest key.

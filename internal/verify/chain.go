@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -30,17 +31,53 @@ func (p *Progress) chain(r format.RuleID) int {
 }
 
 // withLinks adds a query for the new links of each known chain that is touched.
+// Asking about a directory above one touches it too: the answer holds a hash of
+// all that is below, which a cache takes as proof that nothing has changed.
 func (c *Client) withLinks(queries []format.Query) []format.Query {
-	var asked []format.RuleID
-	for _, q := range queries {
-		rule := c.Policy.Rule(q.Path)
-		if i := c.chain(rule.ID); i >= 0 && !slices.Contains(asked, rule.ID) {
-			asked = append(asked, rule.ID)
-			links := format.Query{Ask: format.Links, Path: rule.Path, Since: c.Chains[i].Length, Limit: format.MaxPage}
-			queries = append(slices.Clip(queries), links)
+	all := slices.Clip(queries)
+	for _, known := range c.Chains {
+		rule := &c.Policy.Rules[known.Rule]
+		touches := func(q format.Query) bool { return q.Path.Within(rule.Path) || rule.Path.Within(q.Path) }
+		if !rule.Removed && slices.ContainsFunc(queries, touches) {
+			all = append(all, format.Query{Ask: format.Links, Path: rule.Path, Since: known.Length, Limit: uint16(format.MaxPage / len(c.Chains))})
 		}
 	}
-	return queries
+	return all
+}
+
+// leadsToRules reports whether an answer shows a directory wherever the way to
+// a rule goes, as apply ensures. Otherwise a symlink above a protected directory
+// could divert whoever walks there name by name.
+func leadsToRules(p *state.Policy, q *format.Query, f *state.Found) bool {
+	onward, pinned := p.Pinned(q.Path)
+	if !pinned {
+		return true
+	}
+	if f.Status != format.OK || f.Entry.Kind != format.Dir {
+		return false
+	}
+	for tag := range onward {
+		i, listed := slices.BinarySearchFunc(f.Children, tag, func(c state.Child, t format.Tag) int { return bytes.Compare(c.Tag[:], t[:]) })
+		onPage := q.Ask == format.List && (q.After == nil || bytes.Compare(tag[:], q.After[:]) > 0) && (i < len(f.Children) || !f.More)
+		if onPage && (!listed || f.Children[i].Entry.Kind != format.Dir) {
+			return false
+		}
+	}
+	return true
+}
+
+// allLinks reports whether an answer has every link that was asked for. If not,
+// asking again would never end.
+func allLinks(q *format.Query, f *state.Found) bool {
+	next := q.Since + 1
+	for _, l := range f.Links {
+		if l.Length != next {
+			return false
+		}
+		next++
+	}
+	length, _ := tipOf(f)
+	return q.Ask != format.Links || f.More || next > length
 }
 
 // followChains checks what a read found in protected directories. It reports
@@ -48,12 +85,18 @@ func (c *Client) withLinks(queries []format.Query) []format.Query {
 func (k *check) followChains(queries []format.Query, found []state.Found) (again bool, err error) {
 	// Backwards, for the query that brings the links comes last.
 	for i := len(queries) - 1; i >= 0; i-- {
+		if !leadsToRules(k.Policy, &queries[i], &found[i]) {
+			return false, k.falseState("a directory that leads to a rule is gone")
+		}
 		rule := k.Policy.Rule(queries[i].Path)
 		if rule.Chain == 0 {
 			continue
 		}
 		if !signedRoot(k.Policy, rule, k.Size(), &found[i]) {
 			return false, k.falseState("a protected directory holds what none of its writers signed")
+		}
+		if !allLinks(&queries[i], &found[i]) {
+			return false, k.falseState("a protected directory's chain lacks links")
 		}
 		reached, err := k.followChain(rule, &found[i])
 		if err != nil {

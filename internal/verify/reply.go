@@ -357,7 +357,13 @@ func Archived(a *proof.Archived, head format.Head, size uint64, policy *state.Po
 	if err != nil {
 		return nil, err
 	}
-	return look(s, queries)
+	found, err := look(s, queries)
+	for i := range found {
+		if !leadsToRules(policy, &queries[i], &found[i]) {
+			return nil, badProof("a directory that leads to a rule is gone from an old epoch")
+		}
+	}
+	return found, err
 }
 
 // OldPolicy returns the version of a file system's policy that has a hash,

@@ -26,6 +26,7 @@ func (l *lab) scene(t *testing.T, dir string, victim, colleague *user) *scene {
 	must(t, colleague.write(s.file, "one"))
 	must(t, victim.read(s.file, "one"))
 	victim.seal()
+	s.victim = victim.restarted() // or it might be sent the next epochs, to vouch for
 	must(t, colleague.write(s.file, "two"))
 	colleague.seal()
 	return s
@@ -58,8 +59,7 @@ func (s *scene) worksApart() error {
 func returns(first func(*scene) error) func(*scene) error {
 	return func(s *scene) (err error) {
 		must(s.t, first(s))
-		s.victim.crash()
-		s.victim = open(s.t, s.victim.name, client.Options{Home: s.victim.home})
+		s.victim = s.victim.restarted()
 		for ctx := s.victim.ctx(); err == nil && ctx.Err() == nil; {
 			err = s.reads()
 		}

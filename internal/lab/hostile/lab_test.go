@@ -35,9 +35,9 @@ func newLab(t *testing.T, nodes, users int) *lab {
 
 type user struct {
 	*client.Client
-	t    *testing.T
-	name string
-	home string
+	t       *testing.T
+	name    string
+	options client.Options
 }
 
 func (l *lab) user(t *testing.T) *user {
@@ -55,7 +55,7 @@ func open(t *testing.T, name string, o client.Options) *user {
 	o.CacheBytes, o.MemoryBytes = -1, -1
 	c, err := client.Open(t.Context(), o)
 	must(t, err)
-	u := &user{c, t, name, o.Home}
+	u := &user{c, t, name, o}
 	t.Cleanup(u.crash)
 	return u
 }
@@ -65,6 +65,11 @@ func (u *user) crash() {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	u.Close(ctx)
+}
+
+func (u *user) restarted() *user {
+	u.crash()
+	return open(u.t, u.name, u.options)
 }
 
 func must(t *testing.T, err error) {

@@ -3,6 +3,7 @@ package hostile_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,13 @@ func (s *scene) isShownLater() error {
 	return s.reads()
 }
 
+// trustsItsCache does what a mount does: while the root's hash stays the same,
+// it asks for nothing else.
+func (s *scene) trustsItsCache() error {
+	must(s.t, errorOf(s.victim.Stat(s.victim.ctx(), "/")))
+	return s.reads()
+}
+
 // sealsAndRereads has the vector brought up to date in between.
 func (s *scene) sealsAndRereads() error {
 	must(s.t, s.victim.read(s.file, "one"))
@@ -25,21 +33,16 @@ func (s *scene) sealsAndRereads() error {
 	return s.reads()
 }
 
-func (s *scene) walksDown() error { return errorOf(s.victim.Stat(s.victim.ctx(), "/release")) }
-
-func (s *scene) listsTheRoot() error { return errorOf3(s.victim.ReadDir(s.victim.ctx(), "/")) }
-
 var heists = []trial{
 	{"protected-alter", (*scene).reads, "none of its writers signed"},
 	{"protected-sign", (*scene).reads, "none of its writers signed"},
 	{"protected-rollback", (*scene).sealsAndRereads, "lacks updates that the vector counts"},
 	{"protected-replay", (*scene).reads, "none of its writers signed"},
 	{"protected-hide", (*scene).isShownLater, "was hidden, and is now shown"},
+	{"protected-hide", (*scene).trustsItsCache, "was hidden, and is now shown"},
 	{"protected-postdate", (*scene).isShownLater, "none of its writers signed"},
 	{"protected-gap", (*scene).reads, "lacks links"},
-	{"protected-ancestor", (*scene).reads, "made up a state"},
-	{"protected-ancestor", (*scene).walksDown, "leads to a rule"},
-	{"protected-ancestor", (*scene).listsTheRoot, "leads to a rule"},
+	{"protected-ancestor", (*scene).reads, "leads to a rule"},
 }
 
 func protect(t *testing.T, admin *user, dir string, writer *user) {
@@ -67,6 +70,21 @@ func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
 	})
 }
 
+// These victims have never been in the protected directory, and follow no chain.
+func TestTheWayToAProtectedDirectoryCannotBeDiverted(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 3)
+	writer, walker, lister := l.user(t), l.user(t), l.user(t)
+	protect(t, l.admin(t), "/release/keys", writer)
+	must(t, writer.write("/release/keys/file", "one"))
+	l.attack(t, "protected-ancestor", walker.name, lister.name)
+	for _, err := range []error{errorOf(walker.Stat(walker.ctx(), "/release")), errorOf3(lister.ReadDir(lister.ctx(), "/"))} {
+		if !isAlarm(err) || !strings.Contains(err.Error(), "leads to a rule") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 // A client that takes no vouches replays the false epoch instead.
 func TestWithoutVouchesCollusionIsProved(t *testing.T) {
 	t.Parallel()
@@ -84,6 +102,7 @@ func TestProtectedReadSkipsOtherTraffic(t *testing.T) {
 	admin, writer, reader := l.admin(t), l.user(t), l.user(t)
 	protect(t, admin, "/release/keys", writer)
 	s := l.scene(t, "/release/keys", reader, writer)
+	reader = s.victim
 	must(t, errors.Join(admin.Close(admin.ctx()), writer.Close(writer.ctx())))
 
 	updates := 4000
