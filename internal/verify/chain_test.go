@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
@@ -44,10 +45,14 @@ func (v *vault) write() {
 
 // show has Bob read a path in a made-up state, of whose vector he is not told.
 func (v *vault) show(made state.State, path string) (verify.Accepted, error) {
+	return v.bob.Accept(v.unvectored(made, stat(path)))
+}
+
+func (v *vault) unvectored(made state.State, q format.Query) *proof.Reply {
 	made.Vector = format.Vector{0, 1}
-	r := forge(v.bob, made, ask(v.bob, stat(path)))
+	r := forge(v.bob, made, ask(v.bob, q))
 	r.Vector = nil
-	return v.bob.Accept(r)
+	return r
 }
 
 func (v *vault) alarms(made state.State, path string) {
@@ -163,13 +168,49 @@ func TestChainIsTiedToTheVector(t *testing.T) {
 	v.accept(v.bob, forge(v.bob, v.states[1], nil))
 }
 
-func TestMissingLinksAreNoAnswer(t *testing.T) {
+func TestLinksCannotBeLeftOut(t *testing.T) {
 	v := newVault(t, 1)
 	v.read(v.bob, stat("keys/f"))
 	v.write()
 	v.sync(v.bob)
-	if a, err := v.show(record(v.states[2], 'l', 1, 2, nil), "keys/f"); err != nil || !a.Reads[0].Again {
-		t.Errorf("got %+v, %v", a, err)
+	v.alarms(record(v.states[2], 'l', 1, 2, nil), "keys/f")
+	v.alarms(record(v.states[2], 'l', 1, 2, &v.links[0]), "keys/f")
+}
+
+// The root's hash covers the protected directory, and caches rely on it.
+func TestAReadAboveAProtectedDirectoryFollowsItsChain(t *testing.T) {
+	v := newVault(t, 0)
+	v.read(v.bob, stat("keys"))
+	v.write()
+	for range 5 {
+		fx.Must(v.bob.Accept(v.unvectored(v.states[0], format.Query{})))
+	}
+	v.alarms(v.states[1], "keys/f")
+}
+
+func TestTheWayToARuleCannotBeDiverted(t *testing.T) {
+	v := &vault{scene: newScene(t), alice: team.Client(alice), bob: team.Client(bob)}
+	v.save(v.alice, fx.Do(format.MakeDir, "top"), fx.Do(format.MakeDir, "top/keys"), fx.Write("a", 1), fx.Write("b", 1), fx.Write("c", 1))
+	v.amend(v.alice, fx.Protect("top/keys", 0))
+	top, list := fx.Path("top")[0], format.Query{Ask: format.List, Limit: 1}
+	for more := true; more; { // on the pages before and after its own, too
+		page := v.read(v.bob, list).Found[0]
+		list.After, more = &page.Children[0].Tag, page.More
+	}
+	var w tree.Walk
+	gone, link := v.state(v.Size()), v.state(v.Size())
+	gone.Files = w.Set(gone.Files, top, nil)
+	link.Files = w.Set(link.Files, top, tree.Leaf(top, codec.Encode(&format.Entry{Kind: format.Symlink})))
+	for _, made := range []state.State{gone, link} {
+		for _, q := range []format.Query{stat("top"), {Ask: format.List, Limit: 9}} {
+			wantAlarm(t, v.refused(v.bob, v.unvectored(made, q)))
+
+			r, before := v.unvectored(made, q), v.bob.Head.Frontier()
+			old := &proof.Archived{Past: proof.Past{Before: before, Header: r.Steps[0].Header}, Witness: r.Witness}
+			head := (&format.Checkpoint{Before: before, Header: old.Header}).Head()
+			_, err := verify.Archived(old, head, head.Size, v.bob.Policy, []format.Query{q})
+			wantProofError(t, err)
+		}
 	}
 }
 

@@ -65,6 +65,10 @@ var simple = []Attack{
 	{"merge", Alarmed, "fork, and then join the sides again", merge},
 	{"straddle", Alarmed, "answer requests on one connection from two forks", straddle},
 
+	{"quick-hide", Alarmed, "hide updates from a quick read behind a made-up newer head", quickHide},
+	{"quick-rejoin", Alarmed, "the same, and then go on from the true history", quickRejoin},
+	{"quick-unsigned", Stalled, "the same, with that head unsigned, and never order the seal", quickUnsigned},
+
 	{"withhold-seals", Stalled, "never order a seal", withholdSeals},
 	{"withhold-vouches", Stalled, "send neither vouches nor the epochs to replay instead", withholdVouches},
 	{"withhold-proofs", Stalled, "move the head, but prove no answer", withholdProofs},

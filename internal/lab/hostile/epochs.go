@@ -144,7 +144,7 @@ func refuse(p *plot) error {
 // the one that was signed before the victim knew, which it may not. If none
 // follows in that way, it applies the void one after all.
 func void(p *plot) error {
-	p.sides = slices.Collect(slices.Chunk(p.victims(), 1))
+	p.apart()
 	return p.forge(func(b *branch.Branch, _ *branch.History) error {
 		var voided *format.Counted
 		b.Before = func(h *branch.History, s *format.Structure) {

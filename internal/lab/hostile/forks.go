@@ -16,7 +16,7 @@ import (
 func fork(p *plot) error { return p.forge(func(*branch.Branch, *branch.History) error { return nil }) }
 
 func forkDevices(p *plot) error {
-	p.sides = slices.Collect(slices.Chunk(p.victims(), 1))
+	p.apart()
 	return fork(p)
 }
 
@@ -83,23 +83,27 @@ func (p *plot) forkUntil(enough func(*link, *wire.Reply) bool) error {
 	return forkDevices(p)
 }
 
-// copyInFlight forks at the victim's last head, so that the branch applies the
-// update once more when it is sent again.
-func copyInFlight(p *plot) error { return p.forkAtAck(func(l *link) uint64 { return l.seen }) }
+// copyInFlight forks just before the update, unless the victim has seen further,
+// so that the branch applies it once more when it is sent again.
+func copyInFlight(p *plot) error {
+	return p.forkAtAck(func(l *link, r *wire.Reply) uint64 { return max(l.seen, r.Saves[0].Epoch) })
+}
 
 // forkClientCrash leaves a victim as a crash would: with an update in its
 // journal that was saved, though it never heard so.
-func forkClientCrash(p *plot) error { return p.forkAtAck(func(*link) uint64 { return whole }) }
+func forkClientCrash(p *plot) error {
+	return p.forkAtAck(func(*link, *wire.Reply) uint64 { return whole })
+}
 
 // forkAtAck hangs up instead of acknowledging a victim's next update, and has a
 // branch ready for when it comes back.
-func (p *plot) forkAtAck(size func(*link) uint64) error {
+func (p *plot) forkAtAck(size func(*link, *wire.Reply) uint64) error {
 	p.reply = func(l *link, r *wire.Reply) bool {
 		if !l.acknowledgesUpdate(r) || !p.server.refresh() {
 			return true
 		}
 		p.strike(l)
-		p.server.move(p, l.client.Peer, p.server.home(l.client.Peer).Fork(size(l)))
+		p.server.move(p, l.client.Peer, p.server.home(l.client.Peer).Fork(size(l, r)))
 		return false
 	}
 	return nil
@@ -118,6 +122,13 @@ func straddle(p *plot) error {
 	if err := forkDevices(p); err != nil {
 		return err
 	}
+	p.switchOver(func(*link) {})
+	return nil
+}
+
+// switchOver moves each victim to a twin of its branch, after its first answer
+// and without hanging up.
+func (p *plot) switchOver(also func(*link)) {
 	var others sync.Map
 	for key, b := range p.branches {
 		other := b.Fork(whole)
@@ -131,10 +142,10 @@ func straddle(p *plot) error {
 		if other, first := others.LoadAndDelete(l.client.Peer); first {
 			l.branch = other.(*branch.Branch)
 			l.ended = func() { p.server.move(p, l.client.Peer, l.branch) }
+			also(l)
 		}
 		return true
 	}
-	return nil
 }
 
 // merge waits until a victim has worked on its branch, and somebody has signed

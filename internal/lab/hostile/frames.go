@@ -96,9 +96,10 @@ func staleRead(p *plot) error {
 		if r.Structure.Op != format.OpRead {
 			return true
 		}
-		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.Read{{ID: r.ID, Epoch: l.seen - 1}}}}
+		size := max(l.cursor.Size, l.header.Number+1)
+		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.Read{{ID: r.ID, Epoch: size - 1}}}}
 		p.server.home(l.client.Peer).Use(func(h *branch.History) {
-			reply.Witness = branch.Answers(&h.At(min(l.seen, h.Size())).State, r.Structure.Queries)
+			reply.Witness = branch.Answers(&h.At(min(size, h.Size())).State, r.Structure.Queries)
 		})
 		p.strike(l)
 		l.client.Send(wire.KindReply, reply)

@@ -77,7 +77,7 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 	)
 	switch body := frame.(raw); {
 	case kind == wire.KindHello && codec.Decode(body, &hello) == nil:
-		l.cursor, l.seen = branch.Cursor{Size: hello.Head.Size, NoVouches: hello.NoVouches}, hello.Head.Size
+		l.cursor, l.seen = branch.Cursor{Size: hello.Accepted, Ahead: hello.Head.Size, NoVouches: hello.NoVouches}, hello.Head.Size
 		if l.branch != nil {
 			return l.greet(hello.Head)
 		}
@@ -123,6 +123,7 @@ func (l *link) request(r *wire.Request) error {
 		}
 	}
 	if l.branch == nil {
+		r.Quick = false // so that each answer comes with the header that plots need
 		return l.real.Send(wire.KindRequest, r)
 	}
 	return l.answer(r)

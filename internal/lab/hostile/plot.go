@@ -218,3 +218,6 @@ func (p *plot) forge(edit func(*branch.Branch, *branch.History) error) error {
 
 // together puts all victims on one side.
 func (p *plot) together() { p.sides = [][]format.PublicKey{p.victims()} }
+
+// apart puts each device on a side of its own.
+func (p *plot) apart() { p.sides = slices.Collect(slices.Chunk(p.victims(), 1)) }

@@ -23,7 +23,7 @@ type heist struct {
 // protected makes an attack of a function that returns a false state.
 func protected(falsify func(*heist) state.State) func(*plot) error {
 	return func(p *plot) error {
-		p.sides = slices.Collect(slices.Chunk(p.victims(), 1))
+		p.apart()
 		var found *heist
 		p.server.home(p.sides[0][0]).Use(func(h *branch.History) { found = lastProtected(h) })
 		if found == nil {

@@ -18,6 +18,8 @@ type Branch struct {
 	Before func(*History, *format.Structure)
 	// Vouch, if set, vouches for every tip, so that clients replay nothing.
 	Vouch func(format.Head) []format.Vouch
+	// Hide answers quick reads as if nothing had changed since the client's head.
+	Hide bool
 
 	key format.PrivateKey
 
@@ -122,7 +124,8 @@ func (b *Branch) Divergence(head format.Head) *proof.Divergence {
 
 // A Cursor is where a client stands.
 type Cursor struct {
-	Size      uint64
+	Size      uint64 // of the head that it has accepted
+	Ahead     uint64 // of the one that its quick reads rest on, if that is larger
 	NoVouches bool
 }
 
@@ -134,6 +137,9 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 	h, s := &b.history, &r.Structure
 	if b.Before != nil {
 		b.Before(h, s)
+	}
+	if b.Hide && r.Quick && c.Size <= h.Size() && h.At(c.Size).State.Policy == h.Tip().State.Policy {
+		return []*wire.Reply{b.hide(c, r)}
 	}
 	if s.Op == format.OpRead {
 		e := h.Order(s.Hash())
@@ -154,6 +160,20 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 	return b.advance(c, true) // a false epoch has taken its counter
 }
 
+// hide puts the client's files back at the end of the history, and leads it there
+// on nobody's word.
+func (b *Branch) hide(c *Cursor, r *wire.Request) *wire.Reply {
+	h, reply := &b.history, new(wire.Reply)
+	accepted, made := &h.At(c.Size).State, h.Tip().State
+	made.Files = accepted.Files
+	h.Forge(made)
+	e := h.Order(r.Structure.Hash())
+	reply.Onward, reply.OnwardSignature = h.steps(max(c.Size, c.Ahead), h.Size()), b.checkpoint(h.Size()).Signature
+	reply.Reads, reply.Witness = []proof.Read{{ID: r.ID, Epoch: e.Header.Number}}, Answers(accepted, r.Structure.Queries)
+	reply.Later, c.Ahead = reply.Files, h.Size()
+	return reply
+}
+
 func (b *Branch) acknowledge(c *Cursor, e *Epoch, n *format.Counted) []*wire.Reply {
 	i := slices.IndexFunc(e.Counted, func(m format.Counted) bool { return m.Structure.Signature == n.Structure.Signature })
 	replies := b.advance(c, true)
@@ -166,11 +186,11 @@ func (b *Branch) acknowledge(c *Cursor, e *Epoch, n *format.Counted) []*wire.Rep
 // advance returns at least one reply. Together they take a client to the tip.
 func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
 	h := &b.history
-	c.Size = min(c.Size, h.Size())
+	c.Size, c.Ahead = min(c.Size, h.Size()), min(c.Ahead, h.Size())
 	for len(replies) == 0 || c.Size < h.Size() {
 		r, from := new(wire.Reply), c.Size
 		if size, vouches := b.vouched(); size > c.Size && !c.NoVouches {
-			b.jump(r, c.Size, size, vouches)
+			b.jump(r, c, size, vouches)
 			c.Size = size
 		}
 		r.Epochs = h.replays(c.Size, h.Size())
@@ -180,14 +200,18 @@ func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
 		if c.Size += uint64(len(r.Epochs)); c.Size > from {
 			r.Signature = b.checkpoint(c.Size).Signature
 		}
+		if c.Ahead > c.Size {
+			r.Onward = h.steps(c.Size, c.Ahead)
+		}
 		replies = append(replies, r)
 	}
 	return replies
 }
 
-func (b *Branch) jump(r *wire.Reply, from, to uint64, vouches []format.Vouch) {
-	h := &b.history
-	r.Steps = []proof.Step{{Gap: h.span(nil, from, to-1), Header: h.At(to).Header}}
+func (b *Branch) jump(r *wire.Reply, c *Cursor, to uint64, vouches []format.Vouch) {
+	h, from := &b.history, c.Size
+	via := min(max(c.Ahead, from), to)
+	r.Steps = append(h.steps(from, via), h.steps(via, to)...)
 	r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(to).State.Policy.Number+1]
 	for _, v := range vouches {
 		r.Vouches = append(r.Vouches, proof.Vouched{Vouch: v, Ahead: h.span(nil, to, v.Size)})

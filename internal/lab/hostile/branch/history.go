@@ -170,6 +170,14 @@ func (h *History) past(number, in uint64) proof.Past {
 	return proof.Past{Before: h.frontier(number), Header: h.epochs[number].Header, After: h.span(nil, number+1, in)}
 }
 
+// steps leads from one size to another: in one step, or in none if they are equal.
+func (h *History) steps(from, to uint64) []proof.Step {
+	if from == to {
+		return nil
+	}
+	return []proof.Step{{Gap: h.span(nil, from, to-1), Header: h.At(to).Header}}
+}
+
 // replays returns a first few of the epochs between two sizes. Each comes with
 // all that a replay looks at, so that a false one fails for what it is.
 func (h *History) replays(from, to uint64) (epochs []proof.Epoch) {

@@ -1,0 +1,49 @@
+package hostile_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+var quickTrials = []trial{
+	{"quick-hide", (*scene).writes, "fails its replay"},
+	{"quick-rejoin", (*scene).writes, "the servers signed a history of"},
+	{"quick-unsigned", (*scene).waits, client.ErrNoAnswer.Error()},
+}
+
+// One quick read can be given an old answer, as on any fork. After that the
+// victim finishes nothing, agrees with nobody, and can never rejoin.
+func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3, 2*len(quickTrials))
+	for _, c := range quickTrials {
+		t.Run(c.attack, func(t *testing.T) {
+			colleague := l.user(t)
+			must(t, errorOf(colleague.Apply(colleague.ctx(), client.Mkdir("/"+c.attack, client.Attr{}))))
+			s := l.scene(t, "/"+c.attack, l.user(t), colleague)
+			l.attack(t, c.attack, s.victim.name)
+			must(t, s.victim.read(s.file, "one"))
+			if err := c.act(s); err == nil || !strings.Contains(err.Error(), c.caught) {
+				t.Errorf("got %v, want %q", err, c.caught)
+			}
+
+			theirs := colleague.seal()
+			mine, err := s.victim.Note(within(t, time.Second))
+			must(t, err)
+			if verdict, _ := s.victim.Compare(within(t, time.Second), theirs); verdict == client.Consistent {
+				t.Error("the victim was told consistent")
+			}
+			if verdict, _ := colleague.Compare(colleague.ctx(), mine); verdict == client.Consistent {
+				t.Error("the colleague was told consistent")
+			}
+			l.stop(t)
+			if err := s.reads(); !errors.Is(err, client.ErrTampering) {
+				t.Errorf("with honest servers again: %v", err)
+			}
+		})
+	}
+}
