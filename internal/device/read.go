@@ -160,9 +160,9 @@ func (d *Device) settleInherited(ctx context.Context) error {
 func (d *Device) sendReads() {
 	for len(d.unsigned) > 0 && d.fatal == nil {
 		var queries [][]format.Query
-		for room := format.MaxQueries - 1; len(queries) < len(d.unsigned); {
+		for room := format.MaxQueries; len(queries) < len(d.unsigned); {
 			next := d.unsigned[len(queries)].queries
-			if room -= 2 * len(next); room < 0 { // each may need another for its links
+			if room -= len(next) + len(d.v.Chains); room < 0 { // each chain may need a query for its links
 				break
 			}
 			queries = append(queries, next)

@@ -262,3 +262,20 @@ func TestLinked(t *testing.T) {
 	skipping.Length, skipping.Prev = own.Length, format.Hash{}
 	wantAlarm(t, v.alice.Linked(own, format.OK, found(l[1], skipping)))
 }
+
+// A link's date is signed only by the next link. Until that comes, a reader can
+// be told that a hidden update has only just been made.
+func TestARedatedUpdateIsNoticedAtTheNext(t *testing.T) {
+	v := newVault(t, 0)
+	v.write()
+	for range 5 {
+		fx.Must(v.show(v.states[0], "keys/f"))
+	}
+	redated := v.links[0]
+	redated.Epoch = v.bob.Size()
+	fx.Must(v.show(withLinks(v.states[1], redated), "keys/f"))
+	v.write()
+	next := v.links[1]
+	next.Epoch = v.bob.Size()
+	v.alarms(withLinks(v.states[2], redated, next), "keys/f")
+}

@@ -189,3 +189,50 @@ func (s *scene) run(c trial) {
 	}
 	must(t, s.colleague.read(s.file, "two"))
 }
+
+func TestOneUsersDevicesAreForked(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 1)
+	admin, desktop, home := l.admin(t), l.user(t), t.TempDir()
+	request, err := client.NewDevice(home, desktop.name, "laptop", nil)
+	must(t, err)
+	must(t, errors.Join(client.Accept(home, admin.Invitation()), admin.Enrol(admin.ctx(), request)))
+	laptop := open(t, desktop.name, client.Options{Home: home})
+	must(t, desktop.write("/file", "one"))
+
+	l.attack(t, "fork-devices", desktop.name)
+	must(t, desktop.write("/file", "two"))
+	must(t, laptop.read("/file", "one"))
+	if verdict, err := laptop.Compare(laptop.ctx(), desktop.seal()); verdict != client.Forked {
+		t.Errorf("%v, %v", verdict, err)
+	}
+}
+
+// Whether or not the update got out before the crash, it applies once on the
+// branch, and the restart neither raises an alarm nor hides the fork.
+func TestAForkOutlivesAClientsCrash(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 2)
+	s := l.scene(t, "", l.user(t), l.user(t))
+	l.attack(t, "fork-client-crash", s.victim.name)
+	must(t, errorOf(s.victim.Submit(s.victim.ctx(), client.Mkdir("/once", client.Attr{}))))
+	s.victim = s.victim.restarted()
+	s.dir = "/once"
+	must(t, s.writes())
+	must(t, s.colleague.write("/theirs", "theirs"))
+	s.victim.seal()
+	if verdict, err := s.victim.Compare(s.victim.ctx(), s.colleague.seal()); verdict != client.Forked {
+		t.Errorf("%v, %v", verdict, err)
+	}
+}
+
+func TestBadOrders(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 1)
+	for _, o := range []hostile.Order{{Name: "nonsense"}, {Name: "fork", Users: []string{"nobody"}}, {Name: "replay"}} {
+		if _, err := l.Adversary().Start(within(t, patience), o); err == nil || errors.Is(err, hostile.ErrNothing) != (o.Name == "replay") {
+			t.Errorf("%v: %v", o, err)
+		}
+	}
+	must(t, l.user(t).write("/file", "nobody is left waiting"))
+}

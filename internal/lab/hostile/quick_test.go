@@ -11,7 +11,7 @@ import (
 
 var quickTrials = []trial{
 	{"quick-hide", (*scene).writes, "fails its replay"},
-	{"quick-rejoin", (*scene).writes, "the servers signed a history of"},
+	{"quick-rejoin", (*scene).reads, "the servers signed a history of"},
 	{"quick-unsigned", (*scene).waits, client.ErrNoAnswer.Error()},
 }
 
