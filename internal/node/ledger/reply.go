@@ -84,7 +84,6 @@ type reply struct {
 	named      []uint64 // the epochs that answers refer to
 	wantVector bool
 	goesOnward bool
-	goesBack   bool // for a ticket that the last reply passed by
 }
 
 func (b *reply) size() uint64 { return b.base + uint64(len(b.Epochs)) }
@@ -192,7 +191,6 @@ func (b *reply) reads(plan *Plan) error {
 	for _, r := range plan.Quick {
 		if r.Epoch >= b.size() {
 			b.goesOnward = v.Unchanged(w, plan.Tip.State.Files, r.Queries)
-			b.goesBack = b.goesBack || r.Epoch < b.old.Ahead
 		}
 	}
 	if b.goesOnward {
