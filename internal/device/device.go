@@ -106,7 +106,7 @@ func Open(c Config) (*Device, error) {
 		config: c, reads: map[uint64]*readCall{},
 		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
 	}
-	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches}
+	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches, Aside: aside}
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
 		return nil, err
@@ -267,6 +267,12 @@ func (d *Device) die(err error) {
 	d.failAll(err)
 	d.hangUp()
 	d.announce()
+}
+
+func aside(check func() bool) (wait func() bool) {
+	outcome := make(chan bool, 1)
+	go func() { outcome <- check() }()
+	return func() bool { return <-outcome }
 }
 
 func nonce() (n [16]byte) {

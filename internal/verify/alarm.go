@@ -107,7 +107,7 @@ func (f *FalseEpoch) holds(p *state.Policy) bool {
 	if p == nil || err != nil || len(f.Epoch.Counted) > 0 && vector.Hash() != f.Base.Vector {
 		return false
 	}
-	r := Replayer{f.Before, f.Base, p, vector}
+	r := Replayer{Before: f.Before, Header: f.Base, Policy: p, Vector: vector}
 	line := r.line()
 	line.Append(&f.Epoch.Header)
 	for i := range f.Later {

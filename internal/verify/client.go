@@ -111,6 +111,7 @@ type Client struct {
 	Device    format.DeviceID
 	Key       format.PrivateKey
 	NoVouches bool // accept only what it has replayed itself
+	Aside     Aside
 	// Now is the device's clock, set before each Accept. Only a jump to the
 	// horizon depends on it.
 	Now time.Time

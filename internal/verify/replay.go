@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -24,7 +25,16 @@ type Replayer struct {
 	Header format.Header   // of the last epoch accepted
 	Policy *state.Policy
 	Vector format.Vector // not needed for epochs that hold only tickets
+	Aside  Aside
 }
+
+// An Aside starts a check that can run while its caller goes on, and returns
+// what waits for the outcome. With nil, checks run when they are waited for.
+type Aside func(check func() bool) (wait func() bool)
+
+// signaturesPerCheck is enough to gain from a batch, and few enough to share
+// a large epoch's among cores.
+const signaturesPerCheck = 24
 
 func (r *Replayer) line() format.Frontier {
 	line := r.Before.Clone()
@@ -45,6 +55,7 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 	if e.Header.Number != line.Size || format.NewHashList(leaves).Root() != e.Header.Counted {
 		return badProof("these are not the epoch's structures")
 	}
+	signed := r.startSignatures(e.Counted, hashes)
 	if err := r.checkViews(e, line); err != nil {
 		return err
 	}
@@ -65,26 +76,51 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 	if err != nil {
 		return err
 	}
-	if header, _ := epoch.End(e.Header.Tickets); header != e.Header {
+	header, _ := epoch.End(e.Header.Tickets)
+	if !signed(epoch.Policy) {
+		return falseEpoch("it holds a structure that its device did not sign")
+	}
+	if header != e.Header {
 		return falseEpoch("its structures do not lead to its results and its state")
 	}
-	*r = Replayer{line, e.Header, epoch.Policy, epoch.Vector}
+	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
 	return nil
 }
 
 func applyAll(epoch *state.Epoch, counted []format.Counted, hashes []format.Hash) error {
-	var signatures format.Batch
 	for i := range counted {
 		s := &counted[i].Structure
 		if _, err := epoch.Apply(s, hashes[i], counted[i].Result.Status == format.Void); err != nil {
 			return falseEpoch("it holds structure %d of %s, but %v", s.Counter, epoch.Policy.DeviceName(s.Device), err)
 		}
-		signatures.Add(epoch.Policy.Devices[s.Device].Key, format.StructureClaim(epoch.Policy.FS, hashes[i]), s.Signature)
-	}
-	if !signatures.Valid() {
-		return falseEpoch("it holds a structure that its device did not sign")
 	}
 	return nil
+}
+
+// startSignatures begins to check those of an epoch, which is half the work of
+// a replay. It returns what finishes that, given the policy after the epoch: a
+// device's key never changes, but the epoch may have enrolled it.
+func (r *Replayer) startSignatures(counted []format.Counted, hashes []format.Hash) func(*state.Policy) bool {
+	known, checks := len(r.Policy.Devices), []func() bool(nil)
+	gather := func(p *state.Policy, from, to int) (batch format.Batch) {
+		for i := range counted {
+			if s := &counted[i].Structure; int(s.Device) >= from && int(s.Device) < to {
+				batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, hashes[i]), s.Signature)
+			}
+		}
+		return batch
+	}
+	for batch := range slices.Chunk(gather(r.Policy, 0, known), signaturesPerCheck) {
+		check := batch.Valid
+		if r.Aside != nil {
+			check = r.Aside(check)
+		}
+		checks = append(checks, check)
+	}
+	return func(after *state.Policy) bool {
+		checks = append(checks, gather(after, known, len(after.Devices)).Valid)
+		return !slices.ContainsFunc(checks, func(valid func() bool) bool { return !valid() })
+	}
 }
 
 // checkViews makes sure that each structure was signed on this history. That is

@@ -87,7 +87,7 @@ func (k *check) advance() error {
 			return badProof("the vector does not match the head")
 		}
 	}
-	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector}
+	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector, k.Aside}
 	for i := range r.Epochs {
 		if !k.append(&r.Epochs[i].Header) {
 			return badProof("an epoch is out of place")
