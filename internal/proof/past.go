@@ -18,7 +18,7 @@ func (t *Trace) Code(c *codec.Coder) {
 	t.Now.Code(c)
 	t.Then.Code(c)
 	codec.Option(c, &t.Epoch)
-	codec.List(c, &t.Counted, MaxCounted)
+	codeCounted(c, &t.Counted, new(int))
 }
 
 // A Comparison shows where one directory differs between two states.
@@ -35,11 +35,6 @@ type Record struct {
 	Counted []format.Counted
 }
 
-func (r *Record) Code(c *codec.Coder) {
-	r.Header.Code(c)
-	codec.List(c, &r.Counted, MaxCounted)
-}
-
 // Records are consecutive ones, with their place in a history.
 type Records struct {
 	Before format.Frontier
@@ -49,7 +44,11 @@ type Records struct {
 
 func (r *Records) Code(c *codec.Coder) {
 	r.Before.Code(c)
-	codec.List(c, &r.Epochs, MaxEpochs)
+	changes := 0
+	codec.Each(c, &r.Epochs, MaxEpochs, func(c *codec.Coder, e *Record) {
+		e.Header.Code(c)
+		codeCounted(c, &e.Counted, &changes)
+	})
 	format.CodeSpan(c, &r.After)
 }
 

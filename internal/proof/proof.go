@@ -132,14 +132,18 @@ func CodeEpochs(c *codec.Coder, epochs *[]Epoch) {
 
 func (e *Epoch) code(c *codec.Coder, changes *int) {
 	e.Header.Code(c)
-	codec.Each(c, &e.Counted, MaxCounted, func(c *codec.Coder, n *format.Counted) {
+	codeCounted(c, &e.Counted, changes)
+	codec.List(c, &e.Views, 128*MaxCounted)
+	e.Witness.Code(c)
+}
+
+func codeCounted(c *codec.Coder, counted *[]format.Counted, changes *int) {
+	codec.Each(c, counted, MaxCounted, func(c *codec.Coder, n *format.Counted) {
 		n.Code(c)
 		if *changes += len(n.Structure.Update.Changes); *changes > maxChanges {
 			c.Fail("too many changes")
 		}
 	})
-	codec.List(c, &e.Views, 128*MaxCounted)
-	e.Witness.Code(c)
 }
 
 // ViewSizes returns, in order, the sizes of the structures' views and of the

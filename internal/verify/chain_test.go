@@ -22,7 +22,7 @@ type vault struct {
 	states     []state.State // before the first link, and after each
 }
 
-func newVault(t *testing.T, links int) *vault {
+func newVault(t testing.TB, links int) *vault {
 	v := &vault{scene: newScene(t), alice: team.Client(alice), bob: team.Client(bob)}
 	v.save(v.alice, fx.Do(format.MakeDir, "keys"))
 	v.amend(v.alice, fx.Protect("keys", 0))

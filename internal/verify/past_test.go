@@ -16,7 +16,7 @@ var founding = [2]*state.Policy{team.Policy, team.Policy}
 
 // told returns a history of 8 epochs: d/f is written in epochs 1, 3 and twice in
 // 4, moved away with its directory in 5, and back in 6.
-func told(t *testing.T) (scene, *verify.Client) {
+func told(t testing.TB) (scene, *verify.Client) {
 	s, a := newScene(t), team.Client(alice)
 	s.save(a, fx.Do(format.MakeDir, "d"), fx.Write("d/f", 1), fx.Write("g", 1))
 	s.save(a, fx.Write("g", 2))

@@ -17,7 +17,7 @@ type spoilers map[string]func(*proof.Reply)
 func (s scene) rejectAll(c *verify.Client, good *proof.Reply, ways spoilers) verify.Accepted {
 	s.t.Helper()
 	for name, spoil := range ways {
-		s.t.Run(name, func(t *testing.T) {
+		s.t.(*testing.T).Run(name, func(t *testing.T) {
 			r := sent(good)
 			spoil(r)
 			scene{s.Server, t}.reject(c, r)

@@ -26,10 +26,10 @@ var (
 // A scene is one history, and the test's view of it.
 type scene struct {
 	*fx.Server
-	t *testing.T
+	t testing.TB
 }
 
-func newScene(t *testing.T) scene { return scene{team.Server(), t}.closing() }
+func newScene(t testing.TB) scene { return scene{team.Server(), t}.closing() }
 
 func (s scene) fork(size uint64) scene { return scene{s.Fork(size), s.t}.closing() }
 
@@ -75,7 +75,7 @@ func (s scene) reject(c *verify.Client, r *proof.Reply) {
 	wantProofError(s.t, s.refused(c, r))
 }
 
-func wantProofError(t *testing.T, err error) {
+func wantProofError(t testing.TB, err error) {
 	t.Helper()
 	if !errors.Is(err, verify.ErrProof) {
 		t.Errorf("got %v, want a failed proof", err)
@@ -83,7 +83,7 @@ func wantProofError(t *testing.T, err error) {
 }
 
 // wantAlarm also has a third party judge the evidence.
-func wantAlarm(t *testing.T, err error) *verify.Evidence {
+func wantAlarm(t testing.TB, err error) *verify.Evidence {
 	t.Helper()
 	var alarm *verify.Alarm
 	if !errors.As(err, &alarm) {
