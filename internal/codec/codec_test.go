@@ -3,6 +3,7 @@ package codec
 import (
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -68,5 +69,28 @@ func TestMalformed(t *testing.T) {
 	}
 	if Decode([]byte{1, 2}, Func(func(c *Coder) { c.Fixed(make([]byte, 3)) })) == nil {
 		t.Error("two bytes passed for three")
+	}
+}
+
+func TestWritingChecksNothing(t *testing.T) {
+	data := Encode(Func(func(c *Coder) {
+		(&sample{Name: "long"}).Code(c)
+		c.Fail("ignored")
+	}))
+	if string(data) != "\x00\x00\x00\x04long\x00\x00\x00" {
+		t.Errorf("got %q", data)
+	}
+}
+
+func TestFalseCountCostsNothing(t *testing.T) {
+	for data, want := range map[string]int{"\x00": 0, "\x09ab": 0, "\x03abc": 1} {
+		var list []byte
+		err := Decode([]byte(data), Func(func(c *Coder) {
+			Each(c, &list, 100, func(c *Coder, _ *byte) { c.Fail("first") })
+			c.Fail("second")
+		}))
+		if len(list) != want || (list == nil) != (want == 0) || strings.HasSuffix(err.Error(), "second") != (data == "\x00") {
+			t.Errorf("%q: %d elements, %v", data, len(list), err)
+		}
 	}
 }

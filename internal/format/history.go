@@ -122,8 +122,8 @@ func (f *Frontier) Extend(size uint64, span []Hash) (rest []Hash, ok bool) {
 // Reaches reports whether span, all of it, extends f to head.
 func (f Frontier) Reaches(head Head, span []Hash) bool {
 	f = f.Clone()
-	rest, ok := f.Extend(head.Size, span)
-	return ok && len(rest) == 0 && f.Head() == head
+	rest, _ := f.Extend(head.Size, span)
+	return len(rest) == 0 && f.Head() == head
 }
 
 // nextLevel returns the height of the largest subtree that starts at from and

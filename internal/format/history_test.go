@@ -43,6 +43,9 @@ func TestHistoryIsRFC6962(t *testing.T) {
 	const size = 70
 	w, headers := history(size)
 	var f Frontier
+	if f.Head() != (Head{}) {
+		t.Fatal("the empty history's head is not zeros")
+	}
 	for from := uint64(1); from <= size; from++ {
 		if f.Append(&headers[from-1]); f.Head() != w.head(from) {
 			t.Fatalf("the head of %d epochs differs", from)
@@ -129,7 +132,8 @@ func TestBadDeltas(t *testing.T) {
 		"a byte of padding":   append(Vector{1}.Delta(), 0),
 		"a gap with no rise":  {0b1},
 		"a number cut short":  {0b1000_0001},
-		"a gap of 33 bits":    {0, 0, 0, 0, 1, 0, 0, 0, 2},
+		"a gap of 33 bits":    {0, 0, 0, 0, 0b11, 0, 0, 0, 0b10},
+		"a gap cut short":     {0b11, 0b110},
 		"a slot out of range": tooLong.Delta(),
 		"an overflow":         Vector{math.MaxUint32}.Delta(),
 	} {

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -124,7 +125,7 @@ func TestAmendmentsMeetTheTree(t *testing.T) {
 	w.expect(format.NotDir, w.amendment(0, rules(format.Rule{ID: 4, Path: fx.Path("file")})))
 	w.expect(format.NotEmpty, w.amendment(0, rules(format.Rule{ID: 4, Path: fx.Path("free"), Chain: 2})))
 	w.expect(format.NotEmpty, w.amendment(0, zone))
-	w.expect(format.OK, w.amendment(0, rules(format.Rule{ID: 4, Path: fx.Path("free")})))
+	w.expect(format.OK, w.amendment(0, rules(format.Rule{ID: 4, Path: fx.Path("free"), Anchor: format.Hash{1}})))
 
 	ended, group := w.Policy.Rules[3], w.Policy.Rules[2]
 	w.expect(format.OK, w.amendment(0, rules(ended)))
@@ -217,6 +218,10 @@ func TestBadEdits(t *testing.T) {
 	} {
 		p = fx.Must(amend(p, e))
 	}
+	snapshots := make([]format.Snapshot, format.MaxSnapshots+1)
+	for id := range snapshots {
+		snapshots[id].ID = uint32(id)
+	}
 	var crowd format.Edits
 	for id := 2; id <= format.MaxNodes; id++ {
 		crowd.Nodes = append(crowd.Nodes, format.Node{ID: format.NodeID(id), Key: format.PublicKey{byte(id), byte(id >> 8)}})
@@ -251,6 +256,8 @@ func TestBadEdits(t *testing.T) {
 		"a zone without a key":     rules(format.Rule{ID: 5, Path: fx.Path("x"), Readers: &everyone}),
 		"two rules in one place":   rules(format.Rule{ID: 5, Path: fx.Path("group")}),
 		"a rule under protection":  rules(format.Rule{ID: 5, Path: fx.Path("top/keys/x")}),
+		"a snapshot of nothing":    {Snapshots: []format.Snapshot{{Name: "s"}}},
+		"too many snapshots":       {Snapshots: snapshots},
 		"a key replaced":           {Keys: []format.Key{{}}},
 		"a key of no zone":         {Keys: []format.Key{{ID: 2, Zone: 5}}},
 	} {
@@ -271,5 +278,16 @@ func TestStoredPolicy(t *testing.T) {
 	}
 	if p.DeviceName(1) != "user1/device1" || p.DeviceName(7) != "device 7" || p.Writes(7, &format.Rule{Writers: everyone}) {
 		t.Error("an unknown device is taken for a known one")
+	}
+}
+
+// A stamp has 20 bits for the device.
+func TestTooManyDevices(t *testing.T) {
+	p := *team.Policy
+	p.Devices = make([]format.Device, format.MaxDevices)
+	p.Devices[0] = team.Policy.Devices[0]
+	_, err := p.Amend(*team.Amendment(&p, 0, format.Edits{Devices: []format.Device{{ID: format.MaxDevices}}}))
+	if err == nil || !strings.Contains(err.Error(), "cannot be set") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -239,3 +239,30 @@ func TestUpdateForOldKeysIsVoid(t *testing.T) {
 	w.expect(format.OK, w.amendment(0, format.Edits{Keys: []format.Key{{ID: 1}}}))
 	w.expect(format.Void, stale)
 }
+
+func TestRenameOntoSomething(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(1, mkdir("a"), mkdir("empty"), mkdir("full"), fx.Write("full/f", 1), fx.Write("f", 1)))
+	w.expect(format.NotDir, w.update(1, fx.Move("a", "f")))
+	w.expect(format.IsDir, w.update(1, fx.Move("f", "empty")))
+	w.expect(format.NotEmpty, w.update(1, fx.Move("a", "full")))
+	w.expect(format.OK, w.update(1, fx.Move("full", "empty"), fx.Move("f", "empty/f")))
+}
+
+func TestOnlyTheParentsTimesMove(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(1, mkdir("a"), mkdir("a/b")))
+	o := w.update(1, fx.Write("a/b/f", 1))
+	o.Update.Time = 5
+	w.expect(format.OK, o)
+	if w.look(format.Query{Path: fx.Path("a")}).Entry.Mtime != 0 || w.look(format.Query{Path: fx.Path("a/b")}).Entry.Mtime != 5 {
+		t.Error("the wrong directory's time moved")
+	}
+	q := &format.Query{Ask: format.List, Path: fx.Path("a")}
+	if f := w.look(*q); len(f.Children) > 0 || !f.More {
+		t.Errorf("a page of none: %+v", f)
+	}
+	if q.Limit = 5; len(w.Visit(new(tree.Walk), q).Children) > 0 {
+		t.Error("a server decodes what it only has to prove")
+	}
+}

@@ -60,7 +60,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	dense := packOf(2, far)
 	bushy := Dir(format.Tag{}, nil, Build(far))
 	dense = append(append([]byte{byte(kindLeaf | flagDir)}, make([]byte, 17)...), dense...)
-	for range 14 {
+	for range 15 {
 		bushy.HashSoFar()
 		bushy, dense = new(Node).branch([2]*Node{bushy, bushy}), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
 	}
@@ -70,6 +70,7 @@ func TestMalformedWitnesses(t *testing.T) {
 	}{
 		"another trie":         {leaf, two[1]},
 		"a trailing byte":      {append(slices.Clone(leaf), 0), two[0]},
+		"no tag":               {[]byte{byte(kindLeaf), 0}, two[0]},
 		"no value":             {leaf[:len(leaf)-1], two[0]},
 		"a value cut short":    {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
 		"a child left out":     {append([]byte{byte(kindBranch)}, leaf...), new(Node).branch([2]*Node{two[0]})},
@@ -86,8 +87,9 @@ func TestMalformedWitnesses(t *testing.T) {
 		"a pack with twins":    {packOf(2, []*Node{two[0], two[0]}), pair},
 		"a pack parted higher": {slices.Concat([]byte{byte(kindBranch)}, packOf(2, two), []byte{0}), pair},
 	} {
-		if _, err := NewParser().Parse(c.witness, c.root.HashSoFar()); err == nil {
-			t.Errorf("%s is accepted", name)
+		p := NewParser()
+		if _, err := p.Parse(c.witness, c.root.HashSoFar()); err == nil || p.count > maxNodes+1000 {
+			t.Errorf("%s: %v, after %d nodes", name, err, p.count)
 		}
 	}
 	if _, err := NewParser().Parse(packOf(2, two), pair.HashSoFar()); err != nil {
@@ -97,12 +99,15 @@ func TestMalformedWitnesses(t *testing.T) {
 
 func TestLargeWitness(t *testing.T) {
 	var leaves []*Node
-	for i := range 2000 {
+	for i := range 5000 {
 		leaves = append(leaves, Leaf(format.Tag{byte(i >> 8), byte(i)}, nil))
 	}
-	n := Build(leaves)
-	if _, err := NewParser().Parse(witnessOf(n), n.Hash()); err != nil {
+	n, p := Build(leaves), NewParser()
+	if _, err := p.Parse(witnessOf(n), n.Hash()); err != nil {
 		t.Error(err)
+	}
+	if p.Release(); slices.ContainsFunc(p.first[:cap(p.first)], func(n Node) bool { return n.hashed }) {
+		t.Error("the next witness would get these hashes")
 	}
 }
 
@@ -147,4 +152,16 @@ func FuzzWitness(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestStubNeedsALoaderAndARef(t *testing.T) {
+	load := func([]byte, format.Hash) (*Node, error) { return nil, nil }
+	for _, c := range []struct {
+		w   Walk
+		ref []byte
+	}{{Walk{}, []byte{1}}, {Walk{Load: load}, nil}} {
+		if c.w.Get(Stub(format.Hash{1}, c.ref), format.Tag{}); c.w.Err() == nil {
+			t.Error("a stub passes for the empty trie")
+		}
+	}
 }

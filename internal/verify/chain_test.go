@@ -79,7 +79,7 @@ func TestProtectedDirectoryWithHonestServers(t *testing.T) {
 	}
 	// A read that was signed before the chain was known brings no links.
 	c := team.Client(oscar)
-	early := ask(c, stat("keys/f"), stat("keys"))
+	early := ask(c, stat("keys/f"), format.Query{Ask: format.Links, Path: fx.Path("keys"), Since: 2, Limit: 9}, stat("keys"))
 	v.read(c, stat("keys/f"))
 	v.write()
 	v.OrderOps(early)
@@ -258,9 +258,21 @@ func TestLinked(t *testing.T) {
 	wantAlarm(t, v.alice.Linked(lost, format.OK, found(swapped...)))
 	wantAlarm(t, v.alice.Linked(own, format.Void, found(l[2])))
 	wantAlarm(t, v.alice.Linked(own, format.OK, short))
-	skipping := swapped[0]
-	skipping.Length, skipping.Prev = own.Length, format.Hash{}
-	wantAlarm(t, v.alice.Linked(own, format.OK, found(l[1], skipping)))
+	wantAlarm(t, v.alice.Linked(own, format.OK, found(l[0], l[1], l[2])))
+	unchained := format.PlacedLink{Link: *lost}
+	wantAlarm(t, v.alice.Linked(own, format.OK, found(l[1], unchained)))
+	first := l[0]
+	first.Length = 5 // it has no predecessor, like the first that is asked for
+	wantAlarm(t, v.alice.Linked(own, format.Void, found(first)))
+}
+
+func TestEachProtectedDirectoryHasItsOwnChain(t *testing.T) {
+	v := newVault(t, 1)
+	v.save(v.alice, fx.Do(format.MakeDir, "top"), fx.Do(format.MakeDir, "top/more"))
+	v.amend(v.alice, format.Edits{Rules: []format.Rule{{ID: 2, Path: fx.Path("top/more"), Chain: 2}}})
+	if v.read(v.bob, stat("keys/f"), stat("top/more/f")); len(v.bob.Chains) != 2 {
+		t.Errorf("got %v", v.bob.Chains)
+	}
 }
 
 // A link's date is signed only by the next link. Until that comes, a reader can

@@ -1,127 +1,135 @@
 package verify_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/node/ledger"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
-// A chronicle has an administrator and users 1 to 3, of whom the first has a
-// second device, 4. Its retention period is a day.
-type chronicle struct {
-	*fixture.Server
-	t       *testing.T
-	team    *fixture.Team
-	clients []*verify.Client
-	policy  *state.Policy
-}
+var noon = time.Unix(1_800_000_000, 0)
 
-var (
-	monday = time.Unix(1_800_000_000, 0)
-	friday = monday.Add(4 * 24 * time.Hour)
-)
-
-func newChronicle(t *testing.T) *chronicle {
-	team := fixture.NewTeam(0, 1, 2, 3, 1)
-	c := &chronicle{Server: team.Server(), t: t, team: team}
-	t.Cleanup(func() { c.Close() })
-	for d := range team.Keys {
-		c.clients = append(c.clients, team.Client(format.DeviceID(d)))
-	}
+// aged returns a history that keeps old states for an hour, and in which
+// Mallory's word does not count.
+func aged(t *testing.T) (scene, *verify.Client) {
+	s, a := newScene(t), team.Client(alice)
 	settings := team.Policy.Settings
-	settings.Retention, settings.Vouchers = 24*60*60, 1
-	c.sign(0, format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, format.Edits{Settings: &settings})})
-	c.policy = c.Tip().State.Policy
-	return c
+	settings.Retention, settings.Vouchers = 3600, 1
+	s.amend(a, format.Edits{Settings: &settings, Users: []format.User{{Name: "user0", Admin: true, NoVouch: true}, {ID: 2, Name: "user2", NoVouch: true}}})
+	s.Order(nil)
+	s.Order(nil)
+	s.sync(a)
+	return s, a
 }
 
-// sign has a device catch up, and then have a structure ordered.
-func (c *chronicle) sign(d int, s format.Structure) *format.Structure {
-	client := c.clients[d]
-	for client.Size() < c.Size() {
-		fixture.Must(client.Accept(c.Answer(client, nil, c.Size(), nil)))
+// marks are devices' word that the history of size 3 was there at noon.
+func (s scene) marks(by ...format.DeviceID) (marks proof.Marks) {
+	for _, d := range by {
+		m := proof.Mark{Structure: format.Structure{Device: d, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.Head(4)}, Ahead: s.Span(3, 4)}
+		marks = append(marks, signMark(m))
 	}
-	op := client.Count(s)
-	c.OrderOps(op)
-	fixture.Must(client.Accept(c.Answer(client, nil, c.Size(), nil)))
-	return &op.Structure
+	return marks
 }
 
-func (c *chronicle) change(changes ...format.Change) uint64 {
-	c.sign(1, fixture.Update(c.policy, changes...))
-	return c.Size()
+func signMark(m proof.Mark) proof.Mark {
+	m.Structure.Signature = team.Keys[m.Structure.Device].Sign(format.StructureClaim(fs, m.Structure.Hash()))
+	return m
 }
 
-func (c *chronicle) mark(d int, at time.Time, horizon uint64) proof.Mark {
-	s := c.sign(d, format.Structure{Op: format.OpSeal, SealedAt: at.UnixNano()})
-	return proof.Mark{Structure: *s, Ahead: c.Span(horizon, s.View.Size)}
-}
-
-func (c *chronicle) judge(what string, err error, holds bool) {
-	c.t.Helper()
-	if holds && err != nil || !holds && !errors.Is(err, verify.ErrProof) {
-		c.t.Errorf("%s: got %v", what, err)
+func TestExpiry(t *testing.T) {
+	s, a := aged(t)
+	head, later := a.Head.Head(), noon.Add(time.Hour)
+	expiry := func(size uint64, marks proof.Marks) *proof.Expiry {
+		return &proof.Expiry{Past: fx.Must(s.Past(size-1, 4)), Marks: marks, Vector: s.state(size).Vector.Delta()}
 	}
-}
-
-func TestOnlyUsersMoveTheHorizon(t *testing.T) {
-	c := newChronicle(t)
-	early := c.mark(3, monday, 1)
-	horizon := c.change(fixture.Write("f", 1))
-	one, two := c.mark(1, monday, horizon), c.mark(2, monday, horizon)
-	backdated := c.mark(3, friday, horizon)
-	backdated.Structure.SealedAt = monday.UnixNano()
-	// Servers can put any head into a view, by way of a quick read.
-	shown := c.team.Client(2)
-	shown.Ahead = new(c.Signed(horizon))
-	unchecked := proof.Mark{Structure: shown.Count(format.Structure{Op: format.OpSeal}).Structure}
-	cases := map[string]proof.Marks{
-		"+two users":                 {one, two},
-		"+an administrator":          {c.mark(0, monday, horizon)},
-		"a head that was only shown": {one, unchecked},
-		"nobody":                     {},
-		"one user":                   {one},
-		"one user with two devices":  {one, c.mark(4, monday, horizon)},
-		"a mark that is too young":   {one, c.mark(2, friday.Add(-23*time.Hour), horizon)},
-		"a mark of an earlier head":  {one, early},
-		"a mark that was backdated":  {one, backdated},
-		"an amendment, with no time": {{Structure: *c.sign(0, format.Structure{Op: format.OpAmend, Amendment: &format.Amendment{}})}},
-	}
-	cases["an amendment, with no time"][0].Ahead = c.Span(horizon, c.Size()-1)
-	c.Limit(ledger.Limits{Horizon: horizon})
-	for what, marks := range cases {
-		e := fixture.Must(c.Expiry(c.Size()))
-		e.Marks = marks
-		_, err := verify.Expiry(e, c.Head(c.Size()), c.policy, friday)
-		c.judge(what, err, what[0] == '+')
-
-		newcomer := c.team.Client(3)
-		newcomer.NoVouches, newcomer.Now = true, friday
-		reply := c.Answer(newcomer, nil, c.Size(), nil)
-		reply.Marks = marks
-		accepted, err := newcomer.Accept(reply)
-		if c.judge("jumping on "+what, err, what[0] == '+'); err == nil && accepted.Horizon != horizon {
-			t.Errorf("%s: the jump to %d is reported as %d", what, horizon, accepted.Horizon)
+	for _, marks := range []proof.Marks{s.marks(alice), s.marks(bob, oscar)} {
+		if vector, err := verify.Expiry(expiry(3, marks), head, a.Policy, later); err != nil || vector.At(alice.Slot()) != 1 {
+			t.Error(err)
 		}
 	}
+	if _, err := verify.Expiry(expiry(1, nil), head, team.Policy, later); err != nil {
+		t.Error(err)
+	}
+	mark := func(edit func(*format.Structure)) func(*proof.Expiry) {
+		return func(e *proof.Expiry) { edit(&e.Marks[0].Structure); e.Marks[0] = signMark(e.Marks[0]) }
+	}
+	for name, spoil := range map[string]func(*proof.Expiry){
+		"another history":   func(e *proof.Expiry) { e.After[0][0]++ },
+		"another vector":    func(e *proof.Expiry) { e.Vector = nil },
+		"no marks":          func(e *proof.Expiry) { e.Marks = nil },
+		"one user":          func(e *proof.Expiry) { e.Marks = s.marks(bob, bob) },
+		"a barred user":     func(e *proof.Expiry) { e.Marks = s.marks(bob, mallory) },
+		"a forged mark":     func(e *proof.Expiry) { e.Marks[0].Structure.Signature[0]++ },
+		"a stranger's mark": func(e *proof.Expiry) { e.Marks[0].Structure.Device = 9 },
+		"a fork's mark":     mark(func(m *format.Structure) { m.View.Root[0]++ }),
+		"a quick head":      mark(func(m *format.Structure) { m.Unchecked = 2 }),
+		"a mark too new":    mark(func(m *format.Structure) { m.SealedAt++ }),
+		"a mark of no time": mark(func(m *format.Structure) { m.Op = format.OpRead }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := expiry(3, s.marks(bob, oscar))
+			spoil(e)
+			_, err := verify.Expiry(e, head, a.Policy, later)
+			wantProofError(t, err)
+		})
+	}
+	garbled := expiry(1, nil)
+	garbled.Vector = []byte{0}
+	_, err := verify.Expiry(garbled, head, team.Policy, later)
+	wantProofError(t, err)
+	_, err = verify.Expiry(expiry(1, nil), head, a.Policy, later)
+	wantProofError(t, err)
+
+	forEver, without := *a.Policy, *a.Policy
+	forEver.Settings.Retention, without.Devices = 0, nil
+	if m := &s.marks(alice)[0].Structure; forEver.Dates(m, later) || without.Dates(m, later) {
+		t.Error("a mark counts without a retention period, or without its device")
+	}
+	three := *a.Policy
+	three.Settings.Vouchers = 3
+	m := s.marks(alice, bob, oscar)
+	if !three.Expires([]*format.Structure{&m[0].Structure, &m[1].Structure}, later) || three.Expires([]*format.Structure{&m[1].Structure, &m[2].Structure}, later) {
+		t.Error("it takes an administrator, or as many users as a vouched head")
+	}
 }
 
-func TestBackdatedMarksCannotSpareAWorkingClientAReplay(t *testing.T) {
-	c := newChronicle(t)
-	c.mark(3, friday, 1)
-	horizon := c.change(fixture.Write("f", 1))
-	c.Limit(ledger.Limits{Horizon: horizon, Marks: proof.Marks{c.mark(1, monday, horizon), c.mark(2, monday, horizon)}})
-	victim := c.clients[3]
-	for _, now := range []time.Time{friday.Add(time.Hour), friday.Add(48 * time.Hour)} {
-		victim.Now = now
-		_, err := victim.Accept(c.Answer(victim, nil, c.Size(), nil))
-		c.judge(now.Sub(friday).String()+" after its last seal", err, now.Sub(friday) > time.Hour)
+func TestJumpToTheHorizon(t *testing.T) {
+	s, _ := aged(t)
+	b := team.Client(bob)
+	b.Now, b.NoVouches = noon.Add(time.Hour), true
+	jump := s.Answer(b, s.Vouched(3), 0, nil)
+	jump.Marks = s.marks(bob)
+	s.reject(b, jump)
+	jump.Marks = s.marks(alice)
+	if got := s.accept(b, jump); got.Horizon != 3 {
+		t.Errorf("got %+v", got)
 	}
+}
+
+func TestActiveDeviceSkipsNothing(t *testing.T) {
+	s, a := aged(t)
+	a.Now = noon.Add(time.Hour)
+	s.do(a, format.Structure{Op: format.OpSeal, SealedAt: a.Now.UnixNano()})
+	s.amend(a, format.Edits{}) // which has no time
+	s.Order(nil)
+	jump := s.Answer(a, s.Vouched(s.Size()), 0, nil)
+	jump.Marks = proof.Marks{signMark(proof.Mark{Structure: format.Structure{Op: format.OpSeal, View: s.Head(s.Size())}})}
+	s.reject(a, jump)
+	a.Now = a.Now.Add(time.Hour)
+	s.accept(a, jump)
+}
+
+// Servers may have dropped the header that a quick read long ago rested on.
+func TestExpiredQuickHead(t *testing.T) {
+	s, _, b := quickScene(t)
+	read := askQuick(b, stat("d/f"))
+	s.OrderOps(read)
+	s.accept(b, s.quick(b, read))
+	s.Order(nil)
+	jump := s.jump(b)
+	jump.Steps[0].Header = format.Header{Number: 3}
+	s.accept(b, jump)
 }

@@ -108,11 +108,12 @@ func (n *Note) check(fs format.Hash, nodes []format.Node) error {
 	return nil
 }
 
-// clash returns what shows two notes to be of different histories, or nil.
-func clash(a, b *Note) *Clash {
-	for _, x := range []Standing{a.Standing, {Checkpoint: a.Head}} {
-		for _, y := range []Standing{b.Standing, {Checkpoint: b.Head}} {
-			if c := (Clash{x, y}); x.Size() > 1 && y.Size() > 1 && c.holds() {
+// clash returns what shows two notes to be of different histories, or nil. What
+// the other's says of the genesis does not count, for no node signed it.
+func clash(mine, theirs *Note) *Clash {
+	for _, x := range []Standing{mine.Standing, {Checkpoint: mine.Head}} {
+		for _, y := range []Standing{theirs.Standing, {Checkpoint: theirs.Head}} {
+			if c := (Clash{x, y}); y.Size() > 1 && c.holds() {
 				return &c
 			}
 		}
@@ -169,7 +170,7 @@ func (c *Client) DropStaleFloor() bool {
 // The proof is against head, which the client has accepted.
 func (c *Client) PassFloor(head *format.Checkpoint, p *proof.Prefix) error {
 	floor := &c.Floors[0]
-	if p.Size != floor.Head.Header.Number+1 || p.Size > c.Standing.Size() || !p.Of(head.Head()) {
+	if p.Size > c.Standing.Size() || !p.Of(head.Head()) {
 		return badProof("a colleague's head is not shown to be in the history")
 	}
 	if p.Head() != floor.Head.Head() {

@@ -45,7 +45,7 @@ func TestTrace(t *testing.T) {
 	if want := []uint64{4, 0, 4, 3, 2, 1}; !slices.Equal(sizes, want) {
 		t.Fatalf("got %v, want %v", sizes, want)
 	}
-	if traced := fx.Must(verify.Trace(fx.Must(s.Trace(8, 8, fx.Path("g/x"))), head, 8, founding, fx.Path("g/x"))); !traced.Empty || len(traced.Revisions) > 0 {
+	if traced := fx.Must(verify.Trace(fx.Must(s.Trace(8, 8, fx.Path("g/x"))), head, 8, founding, fx.Path("g/x"))); !traced.Empty || len(traced.Revisions)+len(traced.Before.Above) > 0 {
 		t.Errorf("below a file: %+v", traced)
 	}
 
@@ -77,6 +77,17 @@ func TestTrace(t *testing.T) {
 			wantProofError(t, err)
 		})
 	}
+}
+
+func TestTraceTakesOnlyTheNextEpoch(t *testing.T) {
+	s, a, path := newScene(t), team.Client(alice), fx.Path("f")
+	s.save(a, fx.Write("f", 1))
+	s.Order(nil)
+	s.Order(nil)
+	queries, later := []format.Query{{Path: path}}, fx.Must(s.Past(3, 4))
+	tr := &proof.Trace{Now: *fx.Must(s.Archived(4, 4, queries)), Then: *fx.Must(s.Archived(2, 4, queries)), Epoch: &later}
+	_, err := verify.Trace(tr, s.Head(4), 4, founding, path)
+	wantProofError(t, err)
 }
 
 func TestTraceThroughAnAmendment(t *testing.T) {

@@ -80,6 +80,8 @@ func TestQuickReadOfWhatChanged(t *testing.T) {
 	for _, path := range []string{"n/f", "e/f", "e/absent"} {
 		s.reject(b, s.stale(b, stat(path)))
 	}
+	s.save(a, fx.Do(format.SetAttr, "d"))
+	s.reject(b, s.stale(b, stat("d")))
 	s.accept(b, s.stale(b, stat("d/f")))
 }
 
@@ -127,7 +129,11 @@ func TestEveryLaterHeadMustExtendAQuickOne(t *testing.T) {
 	}
 	read = askQuick(b, stat("d/f"))
 	s.OrderOps(read)
-	s.accept(b, s.quick(b, read))
+	second := askQuick(b, stat("d/f"))
+	s.OrderOps(second)
+	if got := s.accept(b, s.quick(b, read, second)); len(got.Reads) != 2 || b.Newest().Head() != s.Head(7) {
+		t.Errorf("got %+v", got)
+	}
 	s.Order(nil)
 	if s.accept(b, s.jump(b)); b.Ahead != nil {
 		t.Error("the accepted head has passed the quick one")
@@ -163,6 +169,7 @@ func TestQuickReadNeedsBothTrees(t *testing.T) {
 	s, a, b := quickScene(t)
 	s.save(a, fx.Write("new", 1))
 	r := s.stale(b, stat("new"))
-	r.Later = nil
-	s.reject(b, r)
+	for _, r.Later = range [][]byte{nil, {0}} {
+		s.reject(b, r)
+	}
 }

@@ -31,6 +31,7 @@ func TestReplay(t *testing.T) {
 		"no structures":      func(r *proof.Reply) { r.Epochs[0].Counted = nil },
 		"no views":           func(r *proof.Reply) { r.Epochs[0].Views = nil },
 		"too many views":     func(r *proof.Reply) { r.Epochs[0].Views = append(r.Epochs[0].Views, format.Hash{}) },
+		"the end for a view": func(r *proof.Reply) { r.Epochs[0].Views = []format.Hash{s.Head(4).Root} },
 		"false views":        func(r *proof.Reply) { r.Epochs[0].Views[0][0]++ },
 		"no files":           func(r *proof.Reply) { r.Epochs[0].Files = nil },
 		"false files":        func(r *proof.Reply) { r.Epochs[0].Files[5]++ },

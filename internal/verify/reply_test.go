@@ -82,6 +82,7 @@ func TestOneUserIsOneVoucher(t *testing.T) {
 	s, b := newScene(t), team.Client(bob)
 	s.Order(nil)
 	s.reject(b, s.Answer(b, s.vouched(2, mallory, mallory2), 0, nil))
+	s.rejectAll(b, s.jump(b), spoilers{"a needless proof": func(r *proof.Reply) { r.Vouches[0].Ahead = []format.Hash{{}} }})
 }
 
 func TestVouchersCannotMoveAHeaderOrBreakTheVector(t *testing.T) {
@@ -183,6 +184,14 @@ func TestRestoredHome(t *testing.T) {
 	twin := team.Client(alice)
 	twin.Settled = 2
 	other, lost := twin.Count(seal), restored.Count(fx.Update(a.Policy, fx.Write("g", 1)))
+	idle := restored
+	idle.Pending = nil
+	s.sync(&idle)
+	s.save(team.Client(bob), fx.Write("h", 1))
+	idle.Pending = restored.Pending
+	withoutVector := s.jump(&idle)
+	withoutVector.Vector = nil
+	s.reject(&idle, withoutVector)
 	accepted := s.rejectAll(&restored, s.jump(&restored), spoilers{
 		"no vector":          func(r *proof.Reply) { r.Vector = nil },
 		"a forged signature": func(r *proof.Reply) { r.Latest.Signature[0]++ },
@@ -269,5 +278,26 @@ func TestOldPolicy(t *testing.T) {
 	for _, bad := range [][]format.Amendment{nil, good[:1], good[1:], forged} {
 		_, err := verify.OldPolicy(bad, fs, a.Policy.Hash)
 		wantProofError(t, err)
+	}
+}
+
+func TestReadsThatShareAStructure(t *testing.T) {
+	s, a := newScene(t), team.Client(alice)
+	s.save(a, fx.Write("f", 1), fx.Write("g", 2), fx.Write("h", 3))
+	ops := a.Signer([16]byte{}, []format.Query{stat("f")}, []format.Query{stat("g"), stat("f")}, []format.Query{stat("h")})()
+	reads := map[uint64]*verify.Op{}
+	for i := range ops {
+		reads[uint64(i)] = &ops[i]
+		a.Expect(uint64(i), &ops[i])
+	}
+	s.OrderOps(&ops[0])
+	var got []uint64
+	for _, r := range s.accept(a, s.Answer(a, nil, s.Size(), reads)).Reads {
+		for _, f := range r.Found {
+			got = append(got, f.Entry.Content.Size)
+		}
+	}
+	if !slices.Equal(got, []uint64{1, 2, 1, 3}) {
+		t.Errorf("got %v", got)
 	}
 }
