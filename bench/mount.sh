@@ -8,7 +8,7 @@
 #     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc
 #   bench/mount.sh
 set -euo pipefail
-: "${SYSTEMS:=default build gluster moosefs}" # default and build are Forkguard's modes
+: "${SYSTEMS:=default build gluster moosefs local}" # the first two are Forkguard's modes
 : "${PARTS:=small tree large}"
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
@@ -81,6 +81,10 @@ WORKING_GROUP = root"
   umount mnt/moosefs
 }
 mount_moosefs() { mfsmount -H $addr "$work/mnt/moosefs"; }
+
+# The local disk shows how much of a row is the tool's own work.
+start_local() { mkdir local; }
+mount_local() { mount --bind local mnt/local; }
 
 # remount empties the client's caches. Those of the servers stay warm.
 remount() {

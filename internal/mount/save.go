@@ -173,7 +173,7 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write clie
 			return saved.Version(0), saved.Epoch, nil
 		case n.exclusive || !errors.Is(err, client.ErrExist):
 			return 0, 0, err
-		case n.draft.size == 0 && f.follows():
+		case n.draft.size == 0:
 			return 0, 0, nil // another machine made it meanwhile, and a touch must not empty it
 		}
 	}
