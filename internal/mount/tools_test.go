@@ -134,6 +134,8 @@ func TestTools(t *testing.T) {
 	zstd := run(t, ".", `go list -m -f '{{.Dir}}' github.com/DataDog/zstd`)
 	self, sources := run(t, "../..", "pwd"), `"$(go env GOROOT)/src`+pickSize("/text", "")+`/"`
 	seconds := pickSize("1", "15")
+	// Each fsync stores every touched block anew, so keep them few.
+	fio := `fio --rw=randwrite --bsrange=4k-64k --verify=crc32c --verify_state_save=0 ` + pickSize("--size=8m --fsync=64", "--size=128m --fsync=2048")
 	tools := map[string]struct{ work, check string }{
 		"git": {gitWork(goRepository(t)), gitCheck},
 		"go": {
@@ -146,11 +148,7 @@ func TestTools(t *testing.T) {
 			`nm libzstd.a | grep ERR_getErrorString`,
 		},
 		"rsync": {`rsync -a ` + sources + ` copy`, `test -z "$(rsync -a --checksum --dry-run --itemize-changes ` + sources + ` copy)"`},
-		"fio": {
-			`for engine in psync mmap; do fio --name=$engine --ioengine=$engine --rw=randwrite --bsrange=4k-64k --fsync=64 --size=` +
-				pickSize("8m", "256m") + ` --verify=crc32c --verify_state_save=0; done`,
-			`fio --name=psync --rw=randwrite --bsrange=4k-64k --size=` + pickSize("8m", "256m") + ` --verify=crc32c --verify_only --verify_state_save=0`,
-		},
+		"fio": {fio + ` --name=plain; ` + fio + ` --name=mapped --ioengine=mmap`, fio + ` --name=plain --verify_only`},
 		"dbench": {`dbench -D . -t ` + seconds + ` 4 | tee /dev/stderr | grep Throughput`, `true`},
 		"stress-ng": {
 			`stress-ng --temp-path . --timeout ` + seconds + ` --verify --hdd-bytes 16m --fallocate-bytes 16m --iomix-bytes 16m --readahead-bytes 16m ` +
