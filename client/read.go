@@ -23,11 +23,18 @@ func (c *Client) Lookup(ctx context.Context, path string) (info Info, trees [][3
 	return c.fresh().Lookup(ctx, path)
 }
 
-// LookupAndFetch is Lookup whose round trip also brings a small file's bytes into
-// the cache, for a caller that is likely to read them next.
-func (c *Client) LookupAndFetch(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
-	a, err := c.fresh().fetch(ctx, path, false)
-	return a.lookup(path, err)
+// Probe is Stat that also says how many directories on the way are there, the
+// root among them. With fetch, the same round trip brings a small file's bytes
+// into the cache, for a caller that is likely to read them next.
+func (c *Client) Probe(ctx context.Context, path string, fetch bool) (info Info, dirs int, err error) {
+	var a answer
+	if fetch {
+		a, err = c.fresh().fetch(ctx, path)
+	} else {
+		a, err = c.fresh().ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{Quick: true})
+	}
+	info, trees, _, err := a.lookup(path, err)
+	return info, len(trees), err
 }
 
 // ReadFile returns all of a file of up to [MaxReadFile] bytes. A small one
@@ -143,10 +150,10 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 
 // fetch asks about path, and gets the only block of a small file as well: from
 // the cache, or else with the answer.
-func (v *View) fetch(ctx context.Context, path string, quick bool) (answer, error) {
+func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 	c := v.client
 	hint := c.hints.get(path)
-	cached, r := c.cache.Peek(hint), device.Read{Fetch: true, Quick: quick}
+	cached, r := c.cache.Peek(hint), device.Read{Fetch: true, Quick: true}
 	if cached != nil {
 		r.Cached = hint
 	}
@@ -164,7 +171,7 @@ func (v *View) fetch(ctx context.Context, path string, quick bool) (answer, erro
 }
 
 func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
-	a, err := v.fetch(ctx, path, true)
+	a, err := v.fetch(ctx, path)
 	if err == nil {
 		err = a.refusal()
 	}

@@ -317,6 +317,13 @@ func TestCloseReportsAFileThatWasNotSaved(t *testing.T) {
 	wantNothing(t, a+"/d/f")
 }
 
+func TestCreateInARemovedDirectoryFailsAtOnce(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	check(t, errors.Join(os.Mkdir(a+"/d", 0o755), os.Remove(b+"/d")))
+	_, err := os.Create(a + "/d/f") // the kernel still remembers d
+	wantErr(t, err, syscall.ENOENT)
+}
+
 func TestWritebackStopsAtAFailure(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{Stale: time.Minute, Writeback: true}, mount.Options{})
 	write(t, a+"/original", "text")

@@ -46,12 +46,8 @@ func (s fresh) stat(ctx context.Context, at string, fetch bool) (client.Info, er
 	if err := s.queue.drain(ctx); err != nil {
 		return client.Info{}, err
 	}
-	lookup := s.client.Lookup
-	if fetch {
-		lookup = s.client.LookupAndFetch
-	}
-	info, above, _, err := lookup(ctx, at)
-	if errors.Is(err, client.ErrNotDir) || errors.Is(err, client.ErrNotExist) && len(above) < strings.Count(at, "/") {
+	info, dirs, err := s.client.Probe(ctx, at, fetch)
+	if errors.Is(err, client.ErrNotDir) || errors.Is(err, client.ErrNotExist) && dirs < strings.Count(at, "/") {
 		err = syscall.ESTALE
 	}
 	return info, err
