@@ -19,6 +19,7 @@ type draft struct {
 	state.Policy
 	before *state.Policy
 	grants []format.Grant
+	rotate bool // every zone gets a new secret
 	users  map[string]format.UserID
 }
 
@@ -84,7 +85,7 @@ func (k *keyring) shareKeys(ctx context.Context, d *draft) error {
 		}
 		isNew := i >= len(d.before.Rules)
 		var readers, gained []*format.Device
-		lost := false
+		lost := d.rotate
 		for j := range d.Devices {
 			was := !isNew && j < len(d.before.Devices) && mayRead(d.before, &d.before.Rules[i], &d.before.Devices[j])
 			is := mayRead(&d.Policy, zone, &d.Devices[j])

@@ -40,6 +40,8 @@ type Change struct {
 	content Content
 	target  string
 	xattrs  []byte
+	// zoneDepth is that of the zone that it was last sealed for.
+	zoneDepth uint16
 }
 
 func newChange(op string, action format.Action, path string) Change {
@@ -185,6 +187,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if err != nil {
 		return sealed, err
 	}
+	h.zoneDepth = uint16(at.depth)
 	if (sealed.Action.Creates() || sealed.Action.Moves()) && len(at.tags) > 0 {
 		sealed.Name = at.zone.SealName(at.name, at.tags[len(at.tags)-1])
 	}

@@ -44,7 +44,8 @@ type Options struct {
 	MemoryBytes int64
 	// Window is how many updates may be in flight, if not zero.
 	Window int
-	// NoVouches makes the client replay all of the history itself.
+	// NoVouches makes the client replay all of the history itself. The home's
+	// settings can say so too.
 	NoVouches bool
 	// OnAlarm is called when the servers are proved to have lied.
 	OnAlarm func(*Alarm)
@@ -56,12 +57,13 @@ type Options struct {
 
 // A Client is a device's way into its file system.
 type Client struct {
-	key     format.PrivateKey
-	fs      format.Hash
-	seeds   []format.Node // from the invitation
-	lock    *os.File
-	log     *slog.Logger
-	traffic meter
+	key      format.PrivateKey
+	fs       format.Hash
+	seeds    []format.Node // from the invitation
+	lock     *os.File
+	log      *slog.Logger
+	traffic  meter
+	endpoint *wire.Endpoint
 
 	device *device.Device
 	keys   *keyring
@@ -69,6 +71,7 @@ type Client struct {
 	cache  *cache.Cache
 	hints  hints
 	writer *content.Writer
+	diary  *diary
 
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once
@@ -89,17 +92,17 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	if c.lock, err = dir.Lock(ctx); err != nil {
 		return nil, fail("open", "", err)
 	}
-	endpoint := wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
+	c.endpoint = wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
 	c.device, err = device.Open(device.Config{
-		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: endpoint,
-		Window: o.Window, NoVouches: o.NoVouches, OnAlarm: o.OnAlarm, Logger: c.log,
+		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: c.endpoint,
+		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log,
 	})
 	if err != nil {
 		c.lock.Close()
 		return nil, fail("open", "", err)
 	}
 	c.keys = newKeyring(dir, c.device, key)
-	c.bulk = bulk.NewClient(endpoint, c.nodes)
+	c.bulk = bulk.NewClient(c.endpoint, c.nodes)
 	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
 		c.device.CountBadAnswer()
 		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)
@@ -107,6 +110,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	memory := cmp.Or(o.MemoryBytes, 32<<20)
 	c.cache = cache.New(dir.Cache(), memory, cmp.Or(o.CacheBytes, 1<<30))
 	c.hints.limit = int(memory / bytesPerHint)
+	c.diary = newDiary(dir.State(), key, o.CacheBytes >= 0, c.log)
 	c.writer = content.NewWriter(c.putBlock)
 	return c, nil
 }
@@ -142,6 +146,7 @@ func (c *Client) Close(ctx context.Context) (err error) {
 		err = c.device.Close(ctx)
 		c.bulk.Close()
 		c.cache.Close()
+		c.diary.close()
 		err = errors.Join(err, c.lock.Close())
 	})
 	return fail("close", "", err)

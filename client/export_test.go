@@ -23,6 +23,6 @@ func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *
 	if err != nil {
 		return err
 	}
-	_, err = (&Pending{c, pending, []Change{h}}).Wait(ctx)
+	_, err = (&Pending{client: c, update: pending, changes: []Change{h}}).Wait(ctx)
 	return err
 }

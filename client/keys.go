@@ -136,9 +136,10 @@ func split(p string) ([]string, error) {
 
 // A place is a path as the servers know it.
 type place struct {
-	name string // the last one, or "/"
-	tags format.Path
-	zone *secret.Zone // encrypts the entry there
+	name  string // the last one, or "/"
+	tags  format.Path
+	zone  *secret.Zone // encrypts the entry there
+	depth int          // of that zone's directory
 }
 
 // locate turns a path into tags. That takes no server, whatever its depth.
@@ -152,7 +153,7 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 	at.zone, err = k.zone(ctx, p, rule)
 	for _, name := range names {
 		if inner := p.Zone(at.tags); err == nil && inner.ID != rule.ID {
-			rule = inner
+			rule, at.depth = inner, len(at.tags)
 			at.zone, err = k.zone(ctx, p, rule)
 		}
 		if err != nil {

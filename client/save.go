@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
@@ -53,6 +54,7 @@ type Pending struct {
 	client  *Client
 	update  *device.Pending
 	changes []Change
+	noted   sync.Once // in the diary
 }
 
 // Submit is Apply that returns as soon as the update has its place in line:
@@ -129,6 +131,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	if saved.Result.Status != format.OK {
 		return Saved{}, p.fail(min(int(saved.Result.Change), len(p.changes)-1), refusals[saved.Result.Status])
 	}
+	p.noted.Do(func() { p.client.diary.add(saved.Head, p.changes) })
 	if h := &p.changes[len(p.changes)-1]; h.content.block != nil {
 		p.client.remember(h.path, h.content.ref.Root, h.content.block)
 	}

@@ -108,7 +108,9 @@ Nothing false was used. This device does no more work until a person has looked.
   2. Swap notes with colleagues (forkguard note, forkguard compare) to learn who
      was shown what.
   3. If the servers were restored from a backup, that is the cause: updates since
-     then are gone. The administrator chooses the history to go on from.`, alarm.Reason, alarm.Path)
+     then are gone.
+  4. Once the administrator has chosen the history to go on from (forkguard
+     resume), run forkguard recover.`, alarm.Reason, alarm.Path)
 }
 
 // warnings shows a client's log as plain lines. Its errors are left out, since

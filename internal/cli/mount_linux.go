@@ -59,6 +59,7 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let this machine's other users in, as far as modes allow")
 	a.atFlag(cmd)
 	a.monitorFlag(cmd)
+	a.peerFlags(cmd)
 	return cmd
 }
 

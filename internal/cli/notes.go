@@ -54,10 +54,11 @@ colleague by chat or mail, for 'forkguard compare'. It holds no names or content
 
 func newCompare(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "compare FILE|-",
+		Use:   "compare FILE|-|HOST:PORT",
 		Short: "Check a colleague's note for a fork",
 		Long: `Check that the servers have shown a colleague the same history as this device.
-It needs no server. The verdict is one of:
+Give the colleague's note, or the address at which its device listens (forkguard
+listen), which then checks yours too. It needs no server. The verdict is one of:
 
   consistent   exit 0: you are both on one history
   forked       exit 4: you were shown different ones, and the notes prove it
@@ -67,6 +68,9 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 		Example: "  forkguard compare note-from-alice.txt\n  ssh build7 forkguard note | forkguard compare -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if a.isAddress(args[0]) {
+				return a.compareWith(cmd, args[0])
+			}
 			note, err := a.readInput(cmd.Context(), args[0], maxNote)
 			if err != nil {
 				return err

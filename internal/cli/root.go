@@ -35,6 +35,7 @@ type app struct {
 	timeout time.Duration
 	at      string // see atFlag
 	monitor string
+	peering peering
 
 	// A command sets these before it calls withClient.
 	piped   bool   // it may wait on a pipe, so it takes guests

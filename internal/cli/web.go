@@ -42,6 +42,7 @@ address is secret, since the page shows file names. Other commands keep working.
 	}
 	cmd.Flags().Uint16Var(&port, "port", 0, "the `port` on loopback (default any free one)")
 	a.monitorFlag(cmd)
+	a.peerFlags(cmd)
 	return cmd
 }
 
@@ -50,8 +51,13 @@ func (a *app) monitorFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&a.monitor, "monitor", "", "serve /metrics, /healthz and /readyz at this `address`")
 }
 
-// monitored runs do, and meanwhile serves what --monitor asks for.
+// monitored runs do, and meanwhile swaps notes and serves what --monitor asks for.
 func (a *app) monitored(ctx context.Context, c *client.Client, do job) error {
+	stop, err := a.gossip(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	if a.monitor != "" {
 		l, err := net.Listen("tcp", a.monitor)
 		if err != nil {

@@ -51,6 +51,7 @@ func (d *Device) judge(err error) error {
 	if d.fatal != nil {
 		return d.fatal
 	}
+	found.Amendments = d.keptAmendments()
 	a := &Alarm{found.Reason, filepath.Join(d.config.Dir, alarmFile), found.Evidence}
 	if err := durable.WriteFile(a.Path, codec.Encode(found)); err != nil {
 		a.Reason += fmt.Sprintf(" (the evidence could not be saved: %v)", err)

@@ -101,7 +101,7 @@ func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.K
 		if old, dated := request.(wire.Dated); dated && errors.Is(err, wire.ErrExpired) {
 			err = d.expired(ctx, caller, old.Needs()...)
 		}
-		if errors.Is(err, ErrExpired) {
+		if errors.Is(err, ErrExpired) || kind == wire.CallEpochs && errors.Is(err, wire.ErrExpired) {
 			return nil, err
 		}
 		d.mu.Lock()

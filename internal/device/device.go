@@ -73,6 +73,7 @@ type Device struct {
 	gather     *time.Timer // sends them
 	lastRead   uint64
 	blocksDue  map[uint64]chan []byte
+	vouches    []format.Vouch // the last that it accepted
 	pipeline
 	sealing
 	link
@@ -190,6 +191,7 @@ func (d *Device) start(ctx context.Context) error {
 	if d.v.Device = who.Device; d.v.Policy == nil {
 		memory.Floors = d.v.Floors
 		d.v.Memory = memory
+		d.keepAmendments(who.Genesis)
 		d.policyChanged()
 	}
 	d.mu.Unlock()
@@ -295,6 +297,7 @@ func (d *Device) Close(ctx context.Context) error {
 	}
 	d.die(ErrClosed)
 	d.timer.Stop()
+	d.saveVouches()
 	d.gather.Stop()
 	d.mu.Unlock()
 	d.stop()

@@ -221,6 +221,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	}
 	d.v.Now = time.Now()
 	accepted, err := d.v.Accept(&reply.Reply)
+	d.keep(&reply.Reply, err)
 	if err != nil {
 		return nil, d.judge(err)
 	}

@@ -75,7 +75,9 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	if errors.Is(err, verify.ErrUnknownNode) || errors.Is(err, verify.ErrStaleNote) {
 		// It may be this device that is behind.
 		if _, readErr := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); readErr == nil {
-			verdict, err = d.compare(ctx, theirs)
+			if verdict, err = d.compare(ctx, theirs); errors.Is(err, verify.ErrStaleNote) && d.overtaken(theirs) {
+				err = nil
+			}
 		}
 	}
 	if err == nil && verdict == verify.Unproven && !theirs.Partial {

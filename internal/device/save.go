@@ -32,6 +32,7 @@ type Saved struct {
 	Size   uint64       // of the history that ends with its epoch
 	Place  uint64       // its place in the one order of all updates
 	First  format.Stamp // that of its first change
+	Head   format.Head  // the one that acknowledged it
 }
 
 // A Pending is an update that has its place in the device's order. Its caller
@@ -212,10 +213,11 @@ func (d *Device) settle(a *verify.Accepted, reply *wire.Reply, size int) {
 	}
 	defer d.announce()
 	d.write(&entry{Standing: &d.v.Standing, Dropped: a.Restored})
+	head := d.v.Head.Head()
 	for i, f := range settled {
 		r := a.Saves[i]
 		f.settled, f.full = true, reply.Full
-		f.saved = Saved{r.Result, r.Epoch + 1, r.Epoch<<24 | uint64(r.Place), format.NewStamp(f.op.Device, f.op.Counter, 0)}
+		f.saved = Saved{r.Result, r.Epoch + 1, r.Epoch<<24 | uint64(r.Place), format.NewStamp(f.op.Device, f.op.Counter, 0), head}
 		if d.acknowledged(f); f.op.Op != format.OpSeal {
 			d.saveBytes.Add(int64(f.size + share + framing))
 			d.conclude(f)

@@ -4,7 +4,9 @@
 //	settings.json  who the device is, and which file system it trusts
 //	grants         the zones' secrets, each wrapped to the key
 //	lock           held by the one process that uses the home
-//	state/         the journal, the newest head and any alarm
+//	state/         the journal, the newest head, any alarm, the latest saves
+//	evidence/      alarms that a recovery has ended
+//	cut-off        the saves that it found lost
 //	cache/         blocks, which may be deleted at any time
 //
 // Only the owner can read any of it.
@@ -56,6 +58,12 @@ type Settings struct {
 	// FS and Nodes are empty until the device founds or joins a file system.
 	FS    []byte `json:",omitempty"`
 	Nodes []Node `json:",omitempty"`
+
+	OnAlarm   string `json:",omitempty"` // a shell command
+	NoVouches bool   `json:",omitempty"`
+	// Where long-running commands swap notes, and with whom.
+	Listen string   `json:",omitempty"`
+	Peers  []string `json:",omitempty"`
 }
 
 // A Node is a server to ask first. The policy then names the others.

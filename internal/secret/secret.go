@@ -103,3 +103,6 @@ func (i Identity) Open(grant format.Grant, key *format.Key) (Secret, bool) {
 	}
 	return matching(key, raw)
 }
+
+// DeviceBox encrypts what a device keeps for itself alone.
+func DeviceBox(device format.PrivateKey) cipher.AEAD { return Secret(device.Seed()).box("device box") }

@@ -15,6 +15,8 @@ import (
 type Alarm struct {
 	Reason   string
 	Evidence Evidence
+	// Amendments, from the genesis on, let anyone check it. The device adds them.
+	Amendments []format.Amendment
 }
 
 func (a *Alarm) Error() string { return a.Reason }
@@ -22,6 +24,7 @@ func (a *Alarm) Error() string { return a.Reason }
 func (a *Alarm) Code(c *codec.Coder) {
 	c.String(&a.Reason, 4096)
 	a.Evidence.Code(c)
+	codec.List(c, &a.Amendments, format.MaxDevices)
 }
 
 // Evidence has one of its fields set.
@@ -85,12 +88,14 @@ func (x *Clash) holds() bool {
 
 // A FalseEpoch is an epoch that fails its replay, in a signed history.
 type FalseEpoch struct {
-	Before format.Frontier // the history up to Base
-	Base   format.Header   // of the epoch before
-	Vector format.Delta    // its vector
-	Epoch  proof.Epoch
-	Later  []format.Header // from there to the signed head
-	Signed format.Checkpoint
+	Before  format.Frontier // the history up to Base
+	Base    format.Header   // of the epoch before
+	Vector  format.Delta    // its vector
+	Epoch   proof.Epoch
+	Later   []format.Header // from there towards the signed head
+	After   []format.Hash   // the rest of the way
+	Signed  format.Checkpoint
+	Vouches []proof.Vouched // that an audit found: see Backed
 }
 
 func (f *FalseEpoch) Code(c *codec.Coder) {
@@ -99,7 +104,9 @@ func (f *FalseEpoch) Code(c *codec.Coder) {
 	c.Bytes((*[]byte)(&f.Vector), format.MaxDelta)
 	f.Epoch.Code(c)
 	codec.List(c, &f.Later, proof.MaxEpochs)
+	format.CodeSpan(c, &f.After)
 	f.Signed.Code(c)
+	codec.List(c, &f.Vouches, format.MaxVouchers)
 }
 
 func (f *FalseEpoch) holds(p *state.Policy) bool {
@@ -108,17 +115,16 @@ func (f *FalseEpoch) holds(p *state.Policy) bool {
 		return false
 	}
 	r := Replayer{Before: f.Before, Header: f.Base, Policy: p, Vector: vector}
-	line := r.line()
-	line.Append(&f.Epoch.Header)
+	line := f.Line()
 	for i := range f.Later {
 		line.Append(&f.Later[i])
 	}
-	return line.Head() == f.Signed.Head() && errors.Is(r.Replay(&f.Epoch), ErrFalseEpoch)
+	return line.Reaches(f.Signed.Head(), f.After) && errors.Is(r.Replay(&f.Epoch), ErrFalseEpoch)
 }
 
 func (c *Client) falseState(reason string) error {
 	head := c.Head
-	return &Alarm{reason + ", so the servers and the users who vouched have made up a state", Evidence{FalseState: &head}}
+	return &Alarm{Reason: reason + ", so the servers and the users who vouched have made up a state", Evidence: Evidence{FalseState: &head}}
 }
 
 // Diverged judges a node's claim that a head, the client's own or a floor, is
@@ -136,7 +142,7 @@ func (c *Client) Diverged(lost *format.Checkpoint, d *proof.Divergence) error {
 	case d.Prefix == nil:
 		reason = fmt.Sprintf("the servers signed a history of %d epochs, and now have only %d: they have rolled it back", had, has)
 	}
-	return &Alarm{reason, Evidence{Split: split}}
+	return &Alarm{Reason: reason, Evidence: Evidence{Split: split}}
 }
 
 // Check says whether evidence proves that nodes of a file system lied, and

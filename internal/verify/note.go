@@ -152,7 +152,7 @@ func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Ver
 }
 
 func forkAlarm(x *Clash) *Alarm {
-	return &Alarm{"the servers have shown this device and another one different histories: they have forked the file system", Evidence{Clash: x}}
+	return &Alarm{Reason: "the servers have shown this device and another one different histories: they have forked the file system", Evidence: Evidence{Clash: x}}
 }
 
 // DropStaleFloor removes the first floor if an administrator has since chosen

@@ -162,12 +162,5 @@ func (k *check) blame(err error, from *Replayer, epochs []proof.Epoch) error {
 	if !signedBy(&k.Head, from.Policy.FS, from.Policy.Nodes) {
 		return badProof(err.Error())
 	}
-	lie := &FalseEpoch{Before: from.Before, Base: from.Header, Vector: from.Vector.Delta(), Epoch: epochs[0], Signed: k.Head}
-	for _, e := range epochs[1:] {
-		lie.Later = append(lie.Later, e.Header)
-	}
-	return &Alarm{
-		Reason:   fmt.Sprintf("the servers signed a history that cannot be true, for epoch %d fails its replay (%v)", from.Before.Size+1, err),
-		Evidence: Evidence{FalseEpoch: lie},
-	}
+	return from.accuse(err, epochs, nil, &k.Head)
 }

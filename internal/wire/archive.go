@@ -23,6 +23,7 @@ const (
 	CallCompare             // Compare -> proof.Comparison
 	CallRecords             // Records -> proof.Records
 	CallHorizon             // the size of the caller's head, as Range.To -> proof.Expiry
+	CallVouches             // nothing -> Vouches
 )
 
 // NodeStatus is a node's own, unverified, account of itself.
@@ -86,8 +87,11 @@ type (
 	Grants []format.Grant
 	// Epochs are consecutive ones.
 	Epochs []proof.Epoch
+	// Vouches are the last that a node has kept.
+	Vouches []format.Vouch
 )
 
 func (a *Amendments) Code(c *codec.Coder) { codec.List(c, (*[]format.Amendment)(a), format.MaxDevices) }
 func (g *Grants) Code(c *codec.Coder)     { codec.List(c, (*[]format.Grant)(g), format.MaxDevices) }
 func (e *Epochs) Code(c *codec.Coder)     { proof.CodeEpochs(c, (*[]proof.Epoch)(e)) }
+func (v *Vouches) Code(c *codec.Coder)    { codec.List(c, (*[]format.Vouch)(v), 4*format.MaxVouchers) }

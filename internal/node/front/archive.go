@@ -61,6 +61,9 @@ func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (co
 		}
 		grants, err := l.Grants(device)
 		return (*wire.Grants)(&grants), err
+	case wire.CallVouches:
+		vouches := wire.Vouches(l.Vouches())
+		return &vouches, nil
 	case wire.CallLook:
 		return f.look(request)
 	case wire.CallTrace:

@@ -49,6 +49,8 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 		return &amendments, nil
 	case kind == wire.CallPrefix && within(r.From, r.To):
 		return h.prefixProof(r.From, r.To), nil
+	case kind == wire.CallHorizon && within(r.From, r.To):
+		return &proof.Expiry{Past: h.past(0, r.To)}, nil
 	case kind == wire.CallEpochs && within(r.From, r.To):
 		epochs := wire.Epochs(h.replays(r.From, r.To))
 		return &epochs, nil

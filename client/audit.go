@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// An Auditor replays the history itself, whoever vouched for it. It is not safe
+// for concurrent use.
+type Auditor struct{ audit *device.Audit }
+
+// Auditor returns one that starts at the genesis, or at the oldest state that
+// the policy has servers keep.
+func (c *Client) Auditor() *Auditor { return &Auditor{c.device.Audit()} }
+
+// Audited is a stretch of history that was replayed and found true.
+type Audited struct {
+	From       uint64 // the size of history that it starts at: 1 is the genesis
+	Head       Head
+	Structures uint64 // updates, amendments and seals
+}
+
+// Advance goes on to a fresh head of the device's own, and calls progress on
+// the way. A false epoch raises the alarm: [CheckEvidence] then names who signed
+// and who vouched. Under an earlier alarm it audits the head in question.
+func (a *Auditor) Advance(ctx context.Context, progress func()) (Audited, error) {
+	err := a.audit.Advance(ctx, progress)
+	return Audited{a.audit.From, Head(a.audit.Head), a.audit.Structures}, fail("audit", "", err)
+}
+
+// A Finding is what a file of evidence proves.
+type Finding struct {
+	// FS is the id of the file system that it is about. Anybody can found one
+	// and have its nodes lie, so compare this with the id that you know.
+	FS    [32]byte
+	What  string
+	Nodes []Node // that signed
+	// Liars are the devices that vouched that they had replayed a false epoch.
+	// The Misled vouched for later ones, on the word of others.
+	Liars, Misled []string
+}
+
+// CheckEvidence judges the contents of the file at an [Alarm]'s Path. It needs
+// no home, no key and no server. An error means that nothing is proved.
+func CheckEvidence(file []byte) (*Finding, error) {
+	var alarm verify.Alarm
+	if codec.Decode(file, &alarm) != nil {
+		return nil, because(ErrInvalid, "this is not evidence, or it is damaged")
+	}
+	found, err := alarm.Check()
+	if err != nil {
+		return nil, because(ErrInvalid, "%v", err)
+	}
+	p := found.Policy
+	names := func(devices []format.DeviceID) (names []string) {
+		for _, id := range devices {
+			names = append(names, p.DeviceName(id))
+		}
+		return names
+	}
+	f := &Finding{FS: p.FS, What: found.What, Liars: names(found.Liars), Misled: names(found.Misled)}
+	for _, id := range found.Nodes {
+		n := p.Nodes[id]
+		f.Nodes = append(f.Nodes, Node{int(id), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
+	}
+	return f, nil
+}
+
+// alarmHook returns what runs the home's command, and then o.OnAlarm.
+func (c *Client) alarmHook(o Options, command string) func(*Alarm) {
+	return func(a *Alarm) {
+		if command != "" {
+			if err := startCommand(command, o.Home, a); err != nil {
+				c.log.Warn("cannot run the command for alarms", "error", err)
+			}
+		}
+		if o.OnAlarm != nil {
+			o.OnAlarm(a)
+		}
+	}
+}
+
+// startCommand does not wait: the command may itself need the home.
+func startCommand(command, home string, a *Alarm) error {
+	out, err := os.OpenFile(filepath.Join(home, "on-alarm.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	cmd := exec.Command("/bin/sh", "-c", command)
+	cmd.Stdout, cmd.Stderr = out, out
+	cmd.Env = append(os.Environ(), "FORKGUARD_HOME="+home, "FORKGUARD_ALARM="+a.Reason, "FORKGUARD_EVIDENCE="+a.Path)
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("%s: %w", command, err)
+	}
+	go cmd.Wait()
+	return nil
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// A Head names one history.
+type Head format.Head
+
+func (h Head) String() string { return fmt.Sprintf("%d:%s", h.Size, h.Root) }
+
+// ParseHead undoes [Head.String].
+func ParseHead(text string) (Head, error) {
+	size, root, _ := strings.Cut(text, ":")
+	n, err := strconv.ParseUint(size, 10, 56)
+	hash, badHex := hex.DecodeString(root)
+	if err != nil || badHex != nil || len(hash) != len(format.Hash{}) {
+		return Head{}, because(ErrInvalid, "%q is not a head, which is a number, a colon and 64 hex digits", text)
+	}
+	return Head{Size: n, Root: format.Hash(hash)}, nil
+}
+
+// A Survey describes the history that the servers show now, audited.
+type Survey struct {
+	Audited
+	// Own reports whether it extends the one that this device has accepted.
+	Own bool
+	// Differences are where its policy is not as this device last saw it.
+	Differences []string
+}
+
+// Survey is what an administrator looks at before [Client.Resume]. It works
+// under an alarm, and changes no file and no policy. progress is called now and then.
+func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
+	err = c.onServersHistory(ctx, progress, func(on *Client, audited Audited) (err error) {
+		s = &Survey{Audited: audited, Differences: differences(c.device.Known(), on.device.Known())}
+		s.Own, err = on.device.Holds(ctx, c.device.Head())
+		return err
+	})
+	return s, fail("survey", "", err)
+}
+
+// onServersHistory audits what the servers show, and calls do with a client
+// that is on it: c itself, or its successor if c has an alarm.
+func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(*Client, Audited) error) error {
+	alarmed, err := c.alarmed(ctx)
+	if err != nil && !alarmed {
+		return err
+	}
+	had, on := c.device.Known(), c
+	if !slices.ContainsFunc(had.Devices, func(d format.Device) bool {
+		return d.Key == c.key.Public() && !d.Revoked && had.Users[d.User].Admin
+	}) {
+		return because(ErrPermission, "only an administrator can do that")
+	}
+	if alarmed {
+		if on, err = c.successor(ctx); err != nil {
+			return err
+		}
+		defer on.device.Close(ctx)
+	}
+	audited, err := on.Auditor().Advance(ctx, progress)
+	if err != nil {
+		return err
+	}
+	return do(on, audited)
+}
+
+// Resume signs a head of the servers' history as the one to go on from, after
+// an audit. That starts a generation, and lets devices with an alarm
+// [Client.Recover]. If this device had one, it recovers too, under the same
+// conditions of use; otherwise the Recovery is nil.
+//
+// The same amendment takes away again what this device knew to be taken away:
+// devices, administrators' rights, and places in groups and rules. It replaces
+// every zone's key, since nobody can say who got the old ones on the other side.
+func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Recovery, err error) {
+	err = c.onServersHistory(ctx, progress, func(on *Client, _ Audited) error {
+		holds, err := on.device.Holds(ctx, format.Head(head))
+		if err != nil {
+			return err
+		}
+		if !holds {
+			return because(ErrInvalid, "the history that the servers show does not go through that head")
+		}
+		had := c.device.Known()
+		err = on.amend(ctx, "resume", "", func(d *draft) error {
+			d.Settings.Generation, d.Settings.Resume = max(had.Settings.Generation, d.Settings.Generation)+1, format.Head(head)
+			if d.rotate = true; on != c {
+				d.carryOver(had)
+			}
+			return nil
+		})
+		if err == nil && on != c {
+			r, err = c.succeed(ctx, on)
+		}
+		return err
+	})
+	return r, fail("resume", "", err)
+}
+
+// carryOver takes from d whatever rights had does not give. IDs mean nothing
+// across a fork, so users and groups are matched by name.
+func (d *draft) carryOver(had *state.Policy) {
+	for _, id := range verify.Revived(had, d.before) {
+		d.Devices[id].Revoked = true
+	}
+	for i := range had.Users {
+		then := &had.Users[i]
+		if u, err := d.user(then.Name); err == nil {
+			groups := groupNames(had, then)
+			u.Admin, u.NoVouch = u.Admin && then.Admin, u.NoVouch || then.NoVouch
+			u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), func(g format.GroupID) bool {
+				return int(g) >= len(d.Groups) || !slices.Contains(groups, d.Groups[g].Name)
+			})
+		}
+	}
+	for i := range had.Rules {
+		then := &had.Rules[i]
+		if r := d.ruleAt(then.Path); r != nil && !then.Removed {
+			if r.Writers = d.narrow(r.Writers, had, &then.Writers); r.Readers != nil && then.Readers != nil {
+				r.Readers = new(d.narrow(*r.Readers, had, then.Readers))
+			}
+		}
+	}
+}
+
+// narrow returns the users and groups that both s and a set of had name.
+func (d *draft) narrow(s format.Set, had *state.Policy, then *format.Set) (both format.Set) {
+	if then.Everyone {
+		return s
+	}
+	named := namesOf(d.before, &s)
+	for _, name := range namesOf(had, then) {
+		if one, err := d.set([]string{name}); err == nil && (s.Everyone || slices.Contains(named, name)) {
+			both.Users, both.Groups = append(both.Users, one.Users...), append(both.Groups, one.Groups...)
+		}
+	}
+	return both
+}
+
+func groupNames(p *state.Policy, u *format.User) (names []string) {
+	for _, g := range u.Groups {
+		if int(g) < len(p.Groups) {
+			names = append(names, p.Groups[g].Name)
+		}
+	}
+	return names
+}
+
+// differences lists what holds under only one of two policies.
+func differences(had, now *state.Policy) (lines []string) {
+	before, after := facts(had), facts(now)
+	for fact := range before {
+		if !after[fact] {
+			lines = append(lines, "no longer: "+fact)
+		}
+	}
+	for fact := range after {
+		if !before[fact] {
+			lines = append(lines, "now: "+fact)
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func facts(p *state.Policy) map[string]bool {
+	all := map[string]bool{}
+	say := func(holds bool, text string, args ...any) {
+		if holds {
+			all[fmt.Sprintf(text, args...)] = true
+		}
+	}
+	say(true, "%d users must vouch", p.Settings.Vouchers)
+	say(true, "history is kept for %v (0s is for ever)", p.Retention())
+	for _, d := range p.Devices {
+		say(!d.Revoked, "device %s (%s) is admitted", p.DeviceName(d.ID), fingerprint(d.Key, d.WrapKey))
+	}
+	for _, u := range p.Users {
+		say(u.Admin, "%s is an administrator", u.Name)
+		say(u.NoVouch, "%s may not vouch", u.Name)
+		for _, group := range groupNames(p, &u) {
+			say(true, "%s is in group %s", u.Name, group)
+		}
+	}
+	for _, n := range p.Nodes {
+		say(true, "node %d at %s is %v", n.ID, n.Addr, NodeState(n.State))
+	}
+	for _, s := range p.Snapshots {
+		say(s.Name != "", "snapshot %s is epoch %d", s.Name, s.Size)
+	}
+	for _, r := range p.Rules {
+		// A directory that was cut off has no name left to look up.
+		rule := fmt.Sprintf("rule %d (path %.8s, %d deep)", r.ID, format.SumOf(format.DomainRecord, &r.Path), len(r.Path))
+		say(!r.Removed, "%s has writers %v", rule, namesOf(p, &r.Writers))
+		say(!r.Removed && r.Chain > 0, "%s is protected", rule)
+		if r.Readers != nil {
+			say(!r.Removed, "%s has readers %v", rule, namesOf(p, r.Readers))
+		}
+	}
+	return all
+}

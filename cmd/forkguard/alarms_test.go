@@ -1,0 +1,154 @@
+package main
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// backUp and restore work on the cluster "c" as an operator would.
+const (
+	backUp  = "forkguard dev down c; cp -a c/nodes backup; forkguard dev up c\n"
+	restore = "forkguard dev down c; rm -r c/nodes; mv backup c/nodes; forkguard dev up c\n"
+	// listening waits for a listener whose messages go to a file, and prints its address.
+	listening = `at() { until grep -qs 'notes at' $1; do sleep 0.05; done; sed -n 's/.*notes at //p' $1; }; `
+)
+
+func (s shell) shows(got string, words ...string) {
+	s.Helper()
+	for _, word := range words {
+		if !strings.Contains(got, word) {
+			s.Fatalf("%q is missing from:\n%s", word, got)
+		}
+	}
+}
+
+func TestRecoveryFromABackup(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --users alice,bob,carol,dave; echo 1 | bob put - /kept; echo 1 | bob put - /both; echo 1 | bob put - /gone
+		carol ls /; alice group add release bob carol;` + backUp + `
+		echo 2 | bob put - /new/small; echo bob | bob put - /both; bob rm /gone
+		head -c 3000000 /dev/urandom >big; bob put big /big; rm -rf c/users/bob/cache
+		alice revoke dave; alice group remove release bob; echo a | alice put - /a; bob ls /; bob note >old;` + restore)
+
+	s.exits(4, "bob recover", "no administrator has chosen")
+	s.exits(4, "bob ls /", "ALARM")
+	s.exits(1, "bob resume", "only an administrator")
+	s.exits(0, "alice resume >head", "does NOT hold", "now: device dave/", "now: bob is in group release")
+	s.exits(1, "alice resume $(sed 's/:./:/; s/$/0/' head)", "does not go through")
+	s.exits(4, "alice ls /", "ALARM")
+	s.exits(4, "bob recover", "the alarm stands")
+
+	s.shows(s.exits(0, "alice resume $(cat head)", "Recovered", "generation 1"), "write /a\n")
+	s.exits(1, "forkguard --home c/users/dave ls /", "revoked")
+	s.prints("echo carol | carol put - /both; carol group list | grep -c bob || true", "0\n")
+	s.exits(1, "carol compare old", "another generation")
+
+	s.prints("bob recover | cut -d' ' -f2-", "mkdir /new\nwrite /new/small\nwrite /both\nremove /gone\nwrite /big\n")
+	s.exits(1, "bob recover --save-again", "yours is /both.cut-off", "NOT saved again: write /big", "neither on this device")
+	s.prints("carol ls /; carol cat /new/small; carol cat /both; carol cat /both.cut-off", "both\nboth.cut-off\nkept\nnew\n2\ncarol\nbob\n")
+	s.prints("bob recover --forget | cut -d' ' -f2-; bob recover", "write /big\n")
+	s.prints("alice recover --save-again >/dev/null; bob cat /a; bob note | carol compare -", "a\nconsistent\n")
+	s.shows(s.ok("bob audit"), "true: ")
+	s.shows(s.exits(4, "forkguard evidence c/users/bob/evidence/*/alarm"), "two histories", "signed by: node")
+
+	// The same amendment does not end a second alarm.
+	s.ok(backUp + "echo 3 | bob put - /again;" + restore)
+	s.exits(4, "bob recover", "since generation 1")
+	s.prints("alice resume $(alice resume); bob recover | cut -d' ' -f2-", "write /again\n")
+}
+
+func TestARevokedAdministratorEndsNoAlarm(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes; carol ls /;" + backUp + "alice revoke carol; bob ls /;" + restore)
+	s.ok("carol resume $(carol resume)")
+	s.exits(4, "bob recover", "carol/", "is no administrator")
+	s.exits(4, "bob ls /", "ALARM")
+	s.ok("alice resume $(alice resume); bob recover; bob mkdir /d")
+	s.exits(1, "carol ls /", "revoked")
+}
+
+func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1 --users alice,bob,carol,dave; alice user admin carol yes;" + backUp + "alice revoke dave; bob ls /;" + restore)
+	s.ok("carol resume $(carol resume)")
+	s.exits(4, "bob recover", "dave/", "revoke it again")
+	s.ok("carol revoke dave; bob recover; bob ls /")
+}
+
+func TestListenersFindAForkAndRecover(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --hostile; echo shared | alice put - /f; bob cat /f; carol cat /f
+		bob settings on-alarm 'forkguard evidence "$FORKGUARD_EVIDENCE" >'$PWD/proof`)
+	listener := s.background("exec forkguard --home c/users/alice listen 127.0.0.1:0 2>alice.log")
+	s.prints(listening+"bob compare $(at alice.log)", "consistent\n")
+	s.exits(1, listening+"forkguard dev up fake --nodes 1; forkguard --home fake/users/bob compare $(at alice.log)", "no other enrolled device")
+	s.exits(1, "bob compare 127.0.0.1:1", "no device answers")
+	s.exits(1, "alice recover", "first stop")
+
+	s.ok("forkguard dev attack c fork bob; echo bob | bob put - /b; echo alice | alice put - /a; carol cat /a")
+	s.ok(listening + `bob settings peers $(at alice.log); forkguard --home c/users/bob web --swap-every 100ms >/dev/null & 
+		until grep -qs 'signed by' proof && grep -q ALARM alice.log; do sleep 0.05; done; kill $!; wait`)
+	listener.Process.Signal(syscall.SIGTERM)
+	if listener.Wait(); listener.ProcessState.ExitCode() != 4 {
+		t.Errorf("the listener ended with %v", listener.ProcessState)
+	}
+	s.exits(0, "alice resume >head", "holds all")
+	s.prints("alice resume $(cat head); carol cat /a", "alice\n")
+	s.exits(4, "bob recover", "the alarm stands") // he is still being shown his branch
+	s.prints("forkguard dev attack c --stop >&2; bob recover --save-again | cut -d' ' -f2-; carol cat /b", "write /b\nbob\n")
+}
+
+func TestADeviceKeptOnTheOldBranchLearnsItFromANote(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile; bob ls /; forkguard dev attack c fork bob; bob mkdir /b; alice resume $(alice resume); bob ls /")
+	s.exits(4, "alice note | bob compare -", "ALARM")
+}
+
+func TestAuditNamesWhoSignedAndWhoVouched(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --hostile --users alice,bob,carol,dave; echo x | alice put - /f
+		alice mkdir /keys; alice rule set /keys --writers alice,bob --protected; echo 1 | alice put - /keys/k; echo 2 | alice put - /keys/k`)
+	s.shows(s.ok("bob audit"), "true: ")
+	s.prints("alice settings vouches no; forkguard dev attack c protected-alter alice bob >&2; bob cat /f", "x\n")
+	s.exits(4, "alice cat /f")
+
+	named := []string{"fails its replay", "signed by: node", "vouched for by: carol/", "vouched for by: dave/"}
+	s.shows(s.exits(4, "bob audit", "ALARM"), named...)
+	s.exits(4, "bob cat /f", "ALARM")
+	s.shows(s.exits(4, "bob audit --follow"), named...)
+
+	s.ok("cp c/users/bob/state/alarm proof; (bob status || true) | awk '/^file.system/ {print $NF}' >id; forkguard dev down c; rm -r c/users")
+	s.shows(s.exits(4, "forkguard evidence --fs $(cat id) proof"), named...)
+	s.exits(1, "forkguard evidence --fs $(printf %064d 0) proof", "another file system")
+	s.exits(1, "head -c -1 proof | forkguard evidence -", "nothing is proved")
+}
+
+func TestAuditFollows(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile; echo 1 | alice put - /f; echo 2 | alice put - /f")
+	s.exits(4, `bob audit --follow >out & until grep -qs true: out; do sleep 0.05; done
+		bob mkdir /d; forkguard dev attack c stale-file bob; wait $!`, "ALARM")
+}
+
+func TestNoNodeHoldsANameOrContents(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c; echo quixotic-contents | alice put - /quixotic-dir/quixotic-name
+		yes quixotic-bulk | head -c 3000000 >big || true; bob put big /quixotic-dir/quixotic-big; carol cat /quixotic-dir/quixotic-name
+		carol cat /quixotic-missing || true; forkguard dev fault c kill leader; bob mv /quixotic-dir /quixotic-moved; bob audit; forkguard dev down c`)
+	s.ok("test -n \"$(find c/nodes -name '*log*' -size +0)\"")
+	s.exits(1, "grep -ral quixotic c")
+}
+
+func TestRecoveryExposesNothingThatARuleHid(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; alice mkdir /old; alice rule set /old --readers bob,carol;" + backUp + `
+		alice rule set /old --readers bob; alice mkdir /new; alice rule set /new --readers bob
+		echo secret | bob put - /old/k; echo secret | bob put - /new/k;` + restore)
+	s.exits(0, "alice resume $(alice resume)", "no longer: rule 2")
+	s.exits(1, "bob recover --save-again", "write /new/k: its directory had readers of its own")
+	s.exits(1, "bob stat /new/k", "no such file")
+	s.prints("alice mkdir -p /new; alice rule set /new --readers bob; bob recover --save-again >&2; bob cat /old/k; bob cat /new/k", "secret\nsecret\n")
+	s.exits(1, "carol cat /old/k", "not a reader")
+	s.exits(1, "carol cat /new/k", "not a reader")
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func init() { register(groupTrust, newAudit, newEvidence) }
+
+const (
+	auditEvery  = time.Second
+	maxEvidence = 256 << 20
+)
+
+func newAudit(a *app) *cobra.Command {
+	var follow bool
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Replay the history, on nobody's word",
+		Long: `Replay all the history that is kept, up to this device's own head, and accept no
+vouch. Anything false raises the alarm (exit 4), and the node that signed it and
+the users who vouched for it are named.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if follow {
+				return a.stayWithClient(cmd, a.followAudit)
+			}
+			a.piped = true // it may take long, so other commands are let in
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				audited, err := c.Auditor().Advance(ctx, a.dog.feed)
+				return a.reportAudit(audited, err)
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep up with the history until signalled")
+	a.monitorFlag(cmd)
+	a.peerFlags(cmd)
+	return cmd
+}
+
+// followAudit outlasts silence and bad answers. It prints a line a minute.
+func (a *app) followAudit(ctx context.Context, c *client.Client) error {
+	auditor, printed := c.Auditor(), time.Time{}
+	for {
+		step, dog := newWatchdog(ctx, a.timeout)
+		audited, err := auditor.Advance(step, dog.feed)
+		switch dog.hold(1); {
+		case errors.As(err, new(*client.Alarm)), errors.Is(err, client.ErrNotEnrolled):
+			return a.reportAudit(audited, err)
+		case ctx.Err() != nil:
+			return nil
+		case err != nil:
+			a.say("forkguard: the audit is waiting: %s", a.silence(err))
+		case time.Since(printed) > time.Minute:
+			printed = time.Now()
+			a.reportAudit(audited, nil)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(auditEvery):
+		}
+	}
+}
+
+func (a *app) reportAudit(audited client.Audited, err error) error {
+	if audited.From > 1 {
+		a.say("History before epoch %d has expired: the state there rests on the word of those who dated it.", audited.From)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(a.stdout, "true: %s, %s, up to %v\n",
+			count(int(audited.Head.Size-audited.From), "epoch"), count(int(audited.Structures), "signed operation"), audited.Head)
+	}
+	if alarm, ok := errors.AsType[*client.Alarm](err); ok {
+		file, _ := os.ReadFile(alarm.Path)
+		if finding, err := client.CheckEvidence(file); err == nil {
+			printFinding(a.stdout, finding)
+		}
+	}
+	return err
+}
+
+func printFinding(w io.Writer, f *client.Finding) {
+	fmt.Fprintf(w, "proved: %s\nfile system: %x\n", f.What, f.FS)
+	for _, n := range f.Nodes {
+		fmt.Fprintf(w, "signed by: node %d at %s, key %x\n", n.ID, printable(n.Addr), n.Key[:])
+	}
+	for _, name := range f.Liars {
+		fmt.Fprintf(w, "vouched for by: %s\n", printable(name))
+	}
+	for _, name := range f.Misled {
+		fmt.Fprintf(w, "built upon, perhaps in good faith, by: %s\n", printable(name))
+	}
+}
+
+func newEvidence(a *app) *cobra.Command {
+	var id string
+	cmd := &cobra.Command{
+		Use:   "evidence FILE|-",
+		Short: "Check an alarm's evidence, with no key and no server",
+		Long: `Check the evidence that an alarm names. It needs no home and no server: the file
+holds signed heads and the policy, and no file's name or contents in the clear.
+
+Exit 4 means that it proves a lie, and exit 1 that it proves nothing. Anybody can
+found a file system whose nodes lie, so give --fs, or check the id that is printed.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if raw, err := hex.DecodeString(id); err != nil || id != "" && len(raw) != 32 {
+				return usagef("--fs takes 64 hex digits, as 'forkguard status --json' prints them")
+			}
+			file, err := a.readInput(cmd.Context(), args[0], maxEvidence)
+			if err != nil {
+				return err
+			}
+			finding, err := client.CheckEvidence(file)
+			if err != nil {
+				return fmt.Errorf("nothing is proved: %s", printable(err.Error()))
+			}
+			if id != "" && !strings.EqualFold(id, hex.EncodeToString(finding.FS[:])) {
+				return fmt.Errorf("nothing is proved: the evidence is about another file system, %x", finding.FS)
+			}
+			printFinding(a.stdout, finding)
+			return exitCode(exitTampering)
+		},
+	}
+	cmd.Flags().StringVar(&id, "fs", "", "the `id` of the file system that it must be about")
+	return cmd
+}

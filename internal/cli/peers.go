@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/home"
+)
+
+func init() { register(groupTrust, newListen, newSettings) }
+
+// peering is what the flags of a long-running command say about swapping notes.
+type peering struct {
+	listen string
+	peers  []string
+	every  time.Duration
+}
+
+func (a *app) peerFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.peering.listen, "listen", "", "swap notes with colleagues who call this `address`")
+	cmd.Flags().StringSliceVar(&a.peering.peers, "peer", nil, "swap notes with the colleague at this `address`, and those it knows")
+	cmd.Flags().DurationVar(&a.peering.every, "swap-every", 10*time.Second, "how often to swap notes with one colleague")
+}
+
+// gossip swaps notes as the flags and the home's settings say, until stop is
+// called. A guest leaves the settings to its host.
+func (a *app) gossip(ctx context.Context, c *client.Client) (stop func(), err error) {
+	s := new(home.Settings)
+	if a.hosted == nil {
+		if s, err = home.Dir(a.home).Settings(); err != nil {
+			return nil, err
+		}
+	}
+	if a.peering.every < 0 {
+		return nil, usagef("--swap-every cannot be negative")
+	}
+	p := client.Peering{Peers: append(s.Peers, a.peering.peers...), Every: a.peering.every}
+	if addr := cmp.Or(a.peering.listen, s.Listen); addr != "" {
+		if p.Listener, err = net.Listen("tcp", addr); err != nil {
+			return nil, fmt.Errorf("listening for notes: %w", err)
+		}
+		a.say("forkguard: swapping notes at %s", p.Listener.Addr())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { c.Gossip(ctx, p) })
+	return func() { cancel(); running.Wait() }, nil
+}
+
+func newListen(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "listen [HOST]:PORT",
+		Short: "Swap notes with colleagues' devices until signalled",
+		Long: `Answer 'forkguard compare HOST:PORT' from enrolled devices, and swap notes with
+those that it learns of. A mount does the same with --listen. Other commands keep
+working meanwhile. It exits with code 4 if it is stopped with an alarm standing.`,
+		Example: "  forkguard listen :7070 --peer build7:7070",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.peering.listen, a.offline = args[0], true
+			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
+				for c.Status().Alarm == nil {
+					select {
+					case <-ctx.Done():
+						return nil
+					case <-time.After(100 * time.Millisecond):
+					}
+				}
+				a.reportTampering(c.Status().Alarm)
+				<-ctx.Done() // colleagues will want to learn which side they are on
+				return exitCode(exitTampering)
+			})
+		},
+	}
+	a.peerFlags(cmd)
+	cmd.Flags().MarkHidden("listen")
+	a.monitorFlag(cmd)
+	return cmd
+}
+
+// isAddress reports whether a word is HOST:PORT, and no local file.
+func (a *app) isAddress(word string) bool {
+	_, err := os.Lstat(a.local(word))
+	return err != nil && checkAddress(word) == nil
+}
+
+func checkAddress(addr string) error {
+	_, port, err := net.SplitHostPort(addr)
+	if _, bad := strconv.ParseUint(port, 10, 16); err != nil || bad != nil || strings.Contains(addr, "/") {
+		return usagef("%q is not HOST:PORT", addr)
+	}
+	return nil
+}
+
+func (a *app) compareWith(cmd *cobra.Command, addr string) error {
+	a.offline = true
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		a.dog.hold(1)
+		patience := min(a.timeout, briefTry)
+		ctx, cancel := context.WithTimeout(ctx, a.timeout+2*patience+briefTry)
+		defer cancel()
+		verdict, err := c.CompareWith(ctx, addr, patience)
+		return a.pronounce(c, verdict, err)
+	})
+}
+
+func newSettings(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "settings [NAME VALUE]",
+		Short: "Show or change how this device guards itself",
+		Long: `Show this device's settings, or change one. Every command that starts afterwards
+obeys them. An empty VALUE clears one.
+
+  on-alarm   a shell command to start when an alarm is raised, with FORKGUARD_ALARM
+             and FORKGUARD_EVIDENCE set; its output goes to on-alarm.log in the home
+  vouches    "no" to accept nobody's word, and replay all history on this device
+  listen     the [HOST]:PORT at which long-running commands swap notes
+  peers      colleagues' addresses to swap notes with, separated by commas`,
+		Example: `  forkguard settings on-alarm 'echo "$FORKGUARD_ALARM" | mail -s fork security@example.com'`,
+		Args:    cobra.MaximumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				return usagef("give a name and a value, or neither")
+			}
+			dir, err := a.homeDir()
+			if err != nil {
+				return err
+			}
+			s, err := home.Dir(dir).Settings()
+			if err != nil {
+				return err
+			}
+			if len(args) == 0 {
+				vouches := map[bool]string{false: "yes", true: "no"}[s.NoVouches]
+				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, s.Listen, strings.Join(s.Peers, ","))
+				return err
+			}
+			if err := changeSetting(s, args[0], args[1]); err != nil {
+				return err
+			}
+			return home.Dir(dir).SetSettings(s)
+		},
+	}
+}
+
+func changeSetting(s *home.Settings, name, value string) (err error) {
+	switch name {
+	case "on-alarm":
+		s.OnAlarm = value
+	case "vouches":
+		if s.NoVouches = value == "no"; value != "yes" && value != "no" && value != "" {
+			return usagef("vouches is yes or no")
+		}
+	case "listen":
+		if s.Listen = value; value != "" {
+			return checkAddress(value)
+		}
+	case "peers":
+		s.Peers = strings.Fields(strings.ReplaceAll(value, ",", " "))
+		for _, addr := range s.Peers {
+			err = cmp.Or(err, checkAddress(addr))
+		}
+	default:
+		return usagef("there is no setting %q", name)
+	}
+	return err
+}

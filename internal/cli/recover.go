@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func init() { register(groupTrust, newResume, newRecover) }
+
+// alone is withClient for work that replaces the device's memory, which a mount
+// or any other long-running command would go on using.
+func (a *app) alone(cmd *cobra.Command, do job) error {
+	if a.hosted != nil {
+		return errors.New("first stop the mount, or whichever command is holding this home")
+	}
+	return a.withClient(cmd, do)
+}
+
+func newResume(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume [HEAD]",
+		Short: "Choose the history to go on from after an alarm (administrators)",
+		Long: `After a fork, or a restore of the servers from a backup: choose the history to go
+on from. It works under an alarm.
+
+Without HEAD, audit the history that the servers show, and print its head and how
+its policy differs. With HEAD, audit again and sign. Users with an alarm can then
+run 'forkguard recover'; the others carry on as they are.
+
+Signing replaces all keys, and takes away again the devices, administrators' rights
+and places in groups and rules that this device knew to be taken away.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return a.alone(cmd, a.survey)
+			}
+			head, err := client.ParseHead(args[0])
+			if err != nil {
+				return usageError{err}
+			}
+			return a.alone(cmd, func(ctx context.Context, c *client.Client) error {
+				r, err := c.Resume(ctx, head, a.dog.feed)
+				if err != nil {
+					return err
+				}
+				a.say("Signed. Tell everyone who has an alarm to run 'forkguard recover'.")
+				return a.reportRecovery(c, r)
+			})
+		},
+	}
+}
+
+func (a *app) survey(ctx context.Context, c *client.Client) error {
+	s, err := c.Survey(ctx, a.dog.feed)
+	if err != nil {
+		return err
+	}
+	own := "It does NOT hold all that this device has seen."
+	if s.Own {
+		own = "It holds all that this device has seen."
+	}
+	a.say("The servers' history passes an audit from epoch %d to %d. %s", s.From, s.Head.Size, own)
+	a.sayDifferences(s.Differences)
+	a.say("To go on from it, give its head to 'forkguard resume':")
+	_, err = fmt.Fprintln(a.stdout, s.Head)
+	return err
+}
+
+func (a *app) sayDifferences(lines []string) {
+	if len(lines) > 0 {
+		a.say("The policy is not as this device last saw it. An administrator should check each line:")
+	}
+	for _, line := range lines {
+		a.say("  %s", printable(line))
+	}
+}
+
+func newRecover(a *app) *cobra.Command {
+	var again, forget bool
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Go back to work after an alarm, and see which saves were cut off",
+		Long: `End this device's alarm, if an administrator has chosen a history to go on from
+(forkguard resume). Nothing else ends one. The evidence is kept.
+
+It lists this device's saves that the chosen history lacks. --save-again repeats
+them where their contents can still be had. It destroys no newer work: where
+somebody has changed a file since, your version goes beside it as NAME.cut-off.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return a.alone(cmd, func(ctx context.Context, c *client.Client) error {
+				r, err := c.Recover(ctx)
+				if errors.Is(err, client.ErrNoResume) {
+					a.say("forkguard: %s\nSee 'forkguard resume --help'.", printable(err.Error()))
+					return exitCode(exitTampering)
+				}
+				if err != nil {
+					return err
+				}
+				if r == nil {
+					a.say("This device has no alarm.")
+				}
+				if err := a.reportRecovery(c, r); err != nil {
+					return err
+				}
+				switch {
+				case again:
+					return a.saveAgain(ctx, c)
+				case forget:
+					return c.ForgetCutOff()
+				}
+				return nil
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&again, "save-again", false, "repeat the saves that were cut off")
+	cmd.Flags().BoolVar(&forget, "forget", false, "empty the list of them")
+	cmd.MarkFlagsMutuallyExclusive("save-again", "forget")
+	return cmd
+}
+
+func (a *app) reportRecovery(c *client.Client, r *client.Recovery) error {
+	if r != nil {
+		a.say("Recovered: %s chose epoch %d to go on from, as generation %d.\nThe evidence is now in %s",
+			printable(r.By), r.Head.Size, r.Generation, r.Evidence)
+		a.sayDifferences(r.Differences)
+		if r.Unacknowledged > 0 {
+			a.say("%s had no answer when the alarm came, and may or may not have been saved.", count(r.Unacknowledged, "update"))
+		}
+		if r.Forgotten {
+			a.say("Earlier saves than those listed may be cut off too: this device's record goes back no further.")
+		}
+	}
+	list, err := c.CutOff()
+	if len(list) > 0 {
+		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))
+	}
+	for _, x := range list {
+		fmt.Fprintf(a.stdout, "%s %s\n", x.When.Format(time.RFC3339), describeCutOff(x))
+	}
+	return err
+}
+
+func describeCutOff(x client.CutOff) string {
+	if x.To != "" {
+		return x.Op + " " + printable(x.Path) + " " + printable(x.To)
+	}
+	return x.Op + " " + printable(x.Path)
+}
+
+func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
+	saved, left := 0, 0
+	err := c.SaveAgain(ctx, func(x client.CutOff, at string, why error) {
+		if a.dog.feed(); why != nil {
+			left++
+			a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
+		} else if saved++; at != x.Path && at != x.To {
+			a.say("%s has been changed since, so yours is %s", printable(x.Path), printable(at))
+		}
+	})
+	if a.say("Saved again: %s.", count(saved, "change")); err == nil && left > 0 {
+		err = fmt.Errorf("%s could not be saved again", count(left, "change"))
+	}
+	return err
+}

@@ -1,0 +1,179 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/durable"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// auditFile takes an audit's evidence if an earlier alarm has the usual place.
+const auditFile = "alarm-of-audit"
+
+// An Audit replays the history, and takes nobody's word for it.
+type Audit struct {
+	From       uint64      // the size that it started at: 1, or the horizon
+	Head       format.Head // how far it has come
+	Structures uint64      // replayed so far
+
+	device   *Device
+	replayer *verify.Replayer
+}
+
+// Audit returns one that has not started.
+func (d *Device) Audit() *Audit { return &Audit{device: d} }
+
+// asker returns a twin of d that can only call the archive, and does so whatever
+// alarm d holds. The caller drops its connection.
+func (d *Device) asker() *Device {
+	twin := &Device{config: d.config}
+	twin.known.Store(d.Known())
+	return twin
+}
+
+// Advance replays up to a fresh head, calling progress on the way. A device with
+// an alarm has none: it audits the head in question, and still returns an *Alarm.
+func (a *Audit) Advance(ctx context.Context, progress func()) error {
+	d := a.device
+	_, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}})
+	earlier := d.Status().Alarm
+	if earlier == nil && err != nil {
+		return err
+	}
+	d.mu.Lock()
+	goal := d.v.Head
+	d.mu.Unlock()
+	switch {
+	case earlier == nil:
+	case earlier.Evidence.FalseState != nil:
+		goal = *earlier.Evidence.FalseState
+	case earlier.Evidence.FalseEpoch != nil:
+		goal = earlier.Evidence.FalseEpoch.Signed
+	}
+	asker := d.asker()
+	defer asker.archive.drop(nil)
+	lie, err := a.replay(ctx, asker, &goal, progress)
+	switch {
+	case lie != nil:
+		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
+		return d.convict(lie)
+	case earlier != nil:
+		return errors.Join(earlier, err)
+	}
+	return err
+}
+
+func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoint, progress func()) (lie *verify.Alarm, err error) {
+	end := goal.Head().Size
+	if a.replayer == nil {
+		err = a.start(ctx, asker, goal)
+	}
+	for err == nil && lie == nil && a.Head.Size < end {
+		_, err = call(ctx, asker, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
+			rest, err := asker.prefix(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
+			if err != nil {
+				return err
+			}
+			r := *a.replayer
+			if err := r.Audit(*epochs, rest, goal); err != nil && !errors.As(err, &lie) {
+				return err
+			}
+			if lie == nil {
+				a.replayer, a.Head = &r, rest.Head()
+				for i := range *epochs {
+					a.Structures += uint64(len((*epochs)[i].Counted))
+				}
+			}
+			return nil
+		})
+		if errors.Is(err, wire.ErrExpired) {
+			err = a.start(ctx, asker, goal)
+		}
+		progress()
+	}
+	return lie, err
+}
+
+// start goes to the horizon, which must lie ahead.
+func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoint) error {
+	head := goal.Head()
+	_, err := call(ctx, asker, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, func(e *proof.Expiry) error {
+		policy, err := asker.policyWith(ctx, e.Header.Policy)
+		if err != nil {
+			return err
+		}
+		vector, err := verify.Expiry(e, head, policy, time.Now())
+		if err != nil {
+			return err
+		}
+		at := (&format.Checkpoint{Before: e.Before, Header: e.Header}).Head()
+		if err := verify.Covers(a.Head.Size+1, at.Size); err != nil {
+			return err
+		}
+		a.From, a.Head, a.replayer = at.Size, at, &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: vector}
+		return nil
+	})
+	return err
+}
+
+// prefix returns what the history at a head was at a size that it covers.
+func (d *Device) prefix(ctx context.Context, size uint64, head format.Head) (*proof.Prefix, error) {
+	return call(ctx, d, wire.CallPrefix, &wire.Range{From: size, To: head.Size}, func(p *proof.Prefix) error {
+		if p.Size != size || !p.Of(head) {
+			return fmt.Errorf("%w: it is about another history than this device's", verify.ErrProof)
+		}
+		return nil
+	})
+}
+
+// gatherVouches adds to the evidence, as far as the servers let it, the earliest
+// vouch of each device among those that holder or a node has kept.
+func (d *Device) gatherVouches(ctx context.Context, holder *Device, lie *verify.FalseEpoch) {
+	ctx, cancel := context.WithTimeout(ctx, maxStretch*callTimeout)
+	defer cancel()
+	holder.mu.Lock()
+	vouches := holder.lastVouches()
+	holder.mu.Unlock()
+	limit, stop := context.WithTimeout(ctx, callTimeout)
+	defer stop()
+	if kept, err := call(limit, d, wire.CallVouches, nil, func(*wire.Vouches) error { return nil }); err == nil {
+		vouches = append(vouches, *kept...)
+	}
+	slices.SortFunc(vouches, func(a, b format.Vouch) int { return cmp.Compare(a.Base, b.Base) })
+	size, named := lie.Line().Size, map[format.DeviceID]bool{}
+	for _, v := range vouches {
+		if v.Size < size || named[v.Device] || len(lie.Vouches) == format.MaxVouchers {
+			continue
+		}
+		limit, stop := context.WithTimeout(ctx, callTimeout)
+		p, err := call(limit, d, wire.CallPrefix, &wire.Range{From: size, To: v.Size}, func(*proof.Prefix) error { return nil })
+		if stop(); err != nil {
+			continue
+		}
+		if vouched := (proof.Vouched{Vouch: v, Ahead: p.After}); lie.Backed(&vouched, d.Known()) {
+			lie.Vouches, named[v.Device] = append(lie.Vouches, vouched), true
+		}
+	}
+}
+
+// convict raises an audit's alarm, or keeps its evidence beside an earlier one.
+func (d *Device) convict(lie *verify.Alarm) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fatal == nil {
+		return d.judge(lie)
+	}
+	lie.Amendments = d.keptAmendments()
+	a := &Alarm{lie.Reason, filepath.Join(d.config.Dir, auditFile), lie.Evidence}
+	return errors.Join(a, durable.WriteFile(a.Path, codec.Encode(lie)))
+}

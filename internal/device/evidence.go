@@ -1,0 +1,102 @@
+package device
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Servers that are caught will not help to make the case. So a device keeps
+// what that takes as it goes by: every amendment, and the last vouches.
+const (
+	amendmentsFile = "amendments"
+	vouchesFile    = "vouches"
+	keptVouches    = 128
+)
+
+// keep is given each reply with the verdict on it. d.mu is held.
+func (d *Device) keep(r *proof.Reply, verdict error) {
+	if verdict != nil && !errors.As(verdict, new(*verify.Alarm)) {
+		return
+	}
+	for i := range r.Vouches {
+		if len(d.vouches) == 2*keptVouches {
+			d.vouches = slices.Delete(d.vouches, 0, keptVouches)
+		}
+		d.vouches = append(d.vouches, r.Vouches[i].Vouch)
+	}
+	if verdict == nil && d.v.Policy == d.Known() {
+		return
+	}
+	amendments := slices.Clip(r.Amendments)
+	for i := range r.Epochs {
+		for _, n := range r.Epochs[i].Counted {
+			if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
+				amendments = append(amendments, *n.Structure.Amendment)
+			}
+		}
+	}
+	d.keepAmendments(amendments...)
+}
+
+func (d *Device) keepAmendments(amendments ...format.Amendment) {
+	f, err := os.OpenFile(filepath.Join(d.config.Dir, amendmentsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err == nil {
+		_, err = f.Write(appendRecord(nil, (*wire.Amendments)(&amendments)))
+		err = cmp.Or(err, f.Sync(), f.Close())
+	}
+	if err != nil {
+		d.config.Logger.Warn("cannot keep the policy's amendments, which evidence needs", "error", err)
+	}
+}
+
+// keptAmendments returns the longest good chain from the genesis on.
+func (d *Device) keptAmendments() (chain []format.Amendment) {
+	data, _ := os.ReadFile(filepath.Join(d.config.Dir, amendmentsFile))
+	for last := (format.Hash{}); len(data) > 0; {
+		var body []byte
+		var some wire.Amendments
+		if body, data = cutRecord(data); codec.Decode(body, &some) != nil {
+			continue
+		}
+		for _, a := range some {
+			if a.Number == uint64(len(chain)) && (a.Number == 0 || a.Prev == last) {
+				chain, last = append(chain, a), a.Hash()
+			}
+		}
+	}
+	// Those of the reply that raised the alarm were never accepted.
+	for n := len(chain); n > 0; n-- {
+		if _, err := verify.OldPolicy(chain[:n], d.config.FS, chain[n-1].Hash()); err == nil {
+			return chain[:n]
+		}
+	}
+	return nil
+}
+
+// lastVouches returns those of earlier runs and of this one. d.mu is held.
+func (d *Device) lastVouches() wire.Vouches {
+	var all wire.Vouches
+	data, _ := os.ReadFile(filepath.Join(d.config.Dir, vouchesFile))
+	if codec.Decode(data, &all) != nil {
+		all = nil
+	}
+	all = append(all, d.vouches...)
+	return all[max(len(all)-keptVouches, 0):]
+}
+
+// saveVouches can fail at no cost but that an audit names fewer users.
+func (d *Device) saveVouches() {
+	if len(d.vouches) > 0 {
+		all := d.lastVouches()
+		os.WriteFile(filepath.Join(d.config.Dir, vouchesFile), codec.Encode(&all), 0o600)
+	}
+}

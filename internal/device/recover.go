@@ -1,0 +1,141 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/durable"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A device with an alarm never changes its mind. It is replaced by a successor:
+// the same key with an empty memory, which meets the servers as a new device
+// would. Until Succeed, whatever goes wrong leaves the alarm as it was.
+
+const successorDir = "successor"
+
+// Resumption returns the amendment that lets this device leave its history for
+// the servers', and their policy. If there is none, the error wraps
+// verify.ErrNoResume. It signs nothing.
+func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now *state.Policy, err error) {
+	asker := d.asker()
+	defer asker.archive.drop(nil)
+	var refused error
+	_, err = call(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
+		if allowed, now, refused = verify.Resumed(d.Known(), *all); errors.Is(refused, verify.ErrNoResume) {
+			return nil
+		}
+		return refused
+	})
+	if err == nil {
+		err = refused
+	}
+	return allowed, now, err
+}
+
+// Successor starts one, and has it take over the device's counter as the
+// servers' history has it. The caller closes it, or gives it to Succeed.
+func (d *Device) Successor(ctx context.Context) (*Device, error) {
+	c := d.config
+	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
+	if err := os.RemoveAll(c.Dir); err != nil {
+		return nil, err
+	}
+	// A node that was removed on one side may be all there is on the other.
+	c.Nodes = append(c.Nodes[:len(c.Nodes):len(c.Nodes)], d.nodes()...)
+	next, err := Open(c)
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err = next.Policy(ctx); err == nil {
+		next.mu.Lock()
+		err = next.sealAll(ctx)
+		next.mu.Unlock()
+	}
+	if err != nil {
+		next.Close(ctx)
+		return nil, err
+	}
+	return next, nil
+}
+
+// Holds reports whether the history that the device has accepted goes through a head.
+func (d *Device) Holds(ctx context.Context, h format.Head) (bool, error) {
+	own := d.head()
+	if h.Size == 0 || h.Size > own.Size {
+		return false, nil
+	}
+	p, err := d.prefix(ctx, h.Size, own)
+	return err == nil && p.Head() == h, err
+}
+
+// Succeed closes d and next, moves d's evidence to a folder, and returns the
+// device with next's memory.
+func (d *Device) Succeed(ctx context.Context, next *Device, folder string) (*Device, error) {
+	if err := errors.Join(next.Close(ctx), d.Close(ctx), os.MkdirAll(folder, 0o700)); err != nil {
+		return nil, err
+	}
+	policy := filepath.Base(next.journal.policyPath(next.journal.policy))
+	dir := d.config.Dir
+	// Once the journal has moved, the amendment no longer counts as new. So it
+	// goes last: after a crash before that, recovery can be run again.
+	for _, move := range []struct{ name, from, to string }{
+		{policy, next.config.Dir, dir},
+		{auditFile, dir, folder},
+		{vouchesFile, dir, folder},
+		{alarmFile, dir, folder},
+		{amendmentsFile, next.config.Dir, dir},
+		{journalFile, next.config.Dir, dir},
+	} {
+		err := durable.Rename(filepath.Join(move.from, move.name), filepath.Join(move.to, move.name))
+		if err != nil && (move.to != folder || !errors.Is(err, fs.ErrNotExist)) {
+			return nil, fmt.Errorf("recovering: %w", err)
+		}
+	}
+	if d.journal.policy != next.journal.policy {
+		os.Remove(d.journal.policyPath(d.journal.policy))
+	}
+	os.RemoveAll(next.config.Dir)
+	return Open(d.config)
+}
+
+// overtaken takes a checked note of a later generation than that of a fresh
+// head. It becomes a floor, which this history cannot pass.
+func (d *Device) overtaken(theirs *verify.Note) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	later := theirs.Head.Generation > d.v.Head.Generation
+	if later {
+		d.v.Floors = append(d.v.Floors[:len(d.v.Floors):len(d.v.Floors)], *theirs)
+		d.write(&entry{Floors: (*floors)(&d.v.Floors)})
+	}
+	return later
+}
+
+// Prove has the servers show now, and not before the next operation, that their
+// history extends the notes that were compared.
+func (d *Device) Prove(ctx context.Context) (verify.Verdict, error) { return d.prove(ctx) }
+
+// Head returns the accepted head.
+func (d *Device) Head() format.Head { return d.head() }
+
+// Unsettled counts the updates that are signed, and whose outcome is not known.
+func (d *Device) Unsettled() (n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, op := range d.v.Pending {
+		if op.Op != format.OpSeal {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,198 @@
+// Package gossip lets devices swap notes with each other, so that a fork is
+// found without anyone remembering to look. No server takes part, or can forge
+// or read an exchange: each end proves an enrolled device's key.
+package gossip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// On a connection for this service each side sends one message.
+const service wire.Service = "forkguard1/notes"
+
+const (
+	maxNote     = 16 << 20
+	maxAnswered = 16 // exchanges at once
+	// patience is how long an exchange may take, and then the judging of its note.
+	patience = 5 * time.Second
+	// sealWait is how long a device waits to seal, when asked for a sealed note.
+	sealWait = time.Second
+)
+
+type message struct {
+	Note   string // empty if the asker is not known to be enrolled
+	Sealed bool   // the asker wants a verdict, so a sealed note if it can be had
+	Port   uint16 // at which the sender listens, or 0
+	Peers  []peer
+}
+
+func (m *message) Code(c *codec.Coder) {
+	c.String(&m.Note, maxNote)
+	c.Bool(&m.Sealed)
+	codec.Uint(c, &m.Port)
+	codec.List(c, &m.Peers, shared)
+}
+
+// A Device is the one that gossips.
+type Device interface {
+	// Note returns its note, sealed if that can be done before ctx ends.
+	Note(ctx context.Context) string
+	// Enrolled reports whether a key is a colleague's.
+	Enrolled(ctx context.Context, key format.PublicKey) bool
+	// Judge is given each note that comes by itself, and who sent it.
+	Judge(ctx context.Context, from format.PublicKey, note string)
+	// Alarmed reports whether it has stopped work.
+	Alarmed() bool
+}
+
+// A Gossip is one device's part.
+type Gossip struct {
+	Device   Device
+	Endpoint *wire.Endpoint
+	Self     format.PublicKey
+
+	book
+}
+
+// Ask swaps notes with the device at addr, in one round trip after the
+// handshake. It returns that device's key and note, for the caller to judge.
+func (g *Gossip) Ask(ctx context.Context, addr, note string) (format.PublicKey, string, error) {
+	return g.ask(ctx, peer{Addr: addr}, &message{Note: note, Sealed: true})
+}
+
+func (g *Gossip) ask(ctx context.Context, p peer, out *message) (key format.PublicKey, note string, err error) {
+	conn, err := g.Endpoint.DialAny(ctx, p.Addr, service)
+	if err != nil {
+		return key, "", fmt.Errorf("no device answers at %s: %w", p.Addr, err)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if conn.Peer == g.Self || !g.Device.Enrolled(ctx, conn.Peer) {
+		return key, "", fmt.Errorf("whoever is at %s is no other enrolled device of this file system", p.Addr)
+	}
+	var in message
+	if err := errors.Join(conn.Send(0, out), receive(conn, &in)); err != nil {
+		return key, "", fmt.Errorf("the device at %s sent no note: %w", p.Addr, err)
+	}
+	if in.Note == "" {
+		return key, "", fmt.Errorf("the device at %s does not know this one to be enrolled", p.Addr)
+	}
+	g.learn(g.Self, append(in.Peers, peer{conn.Peer, p.Addr}))
+	return conn.Peer, in.Note, nil
+}
+
+func receive(conn *wire.Conn, m *message) error {
+	_, body, err := conn.Recv()
+	if err != nil {
+		return err
+	}
+	return codec.Decode(body, m)
+}
+
+// Run answers at l, unless that is nil, and asks one peer about every so often,
+// until ctx ends. seeds are addresses to start from. trouble hears of failures.
+func (g *Gossip) Run(ctx context.Context, l net.Listener, seeds []string, every time.Duration, trouble func(error)) {
+	var port uint16
+	var running sync.WaitGroup
+	defer running.Wait()
+	if l != nil {
+		if tcp, ok := l.Addr().(*net.TCPAddr); ok {
+			port = uint16(tcp.Port)
+		}
+		context.AfterFunc(ctx, func() { l.Close() })
+		running.Go(func() { g.serve(ctx, l) })
+	}
+	// At random, so that machines that start together do not ask together.
+	for wait := rand.N(every); ; wait = every/2 + rand.N(every) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		if err := g.round(ctx, seeds, port); err != nil && ctx.Err() == nil {
+			trouble(err)
+		}
+	}
+}
+
+// round asks one peer. A device with an alarm asks nobody: it has been heard,
+// and each colleague that it reached would have to stop work too.
+func (g *Gossip) round(ctx context.Context, seeds []string, port uint16) error {
+	p, ok := g.pick(seeds)
+	if !ok || g.Device.Alarmed() {
+		return nil
+	}
+	limit, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	from, note, err := g.ask(limit, p, &message{Note: g.Device.Note(now()), Port: port, Peers: g.sample()})
+	if err != nil {
+		g.forget(p)
+		return err
+	}
+	g.judge(ctx, from, note)
+	return nil
+}
+
+// now returns a context that has ended, so that no user's work waits for a note.
+func now() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func (g *Gossip) judge(ctx context.Context, from format.PublicKey, note string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	g.Device.Judge(ctx, from, note)
+}
+
+func (g *Gossip) serve(ctx context.Context, l net.Listener) {
+	slots := make(chan struct{}, maxAnswered)
+	g.Endpoint.Serve(ctx, l, []wire.Service{service}, func(conn *wire.Conn) {
+		defer time.AfterFunc(patience, func() { conn.Close() }).Stop()
+		if ctx.Err() != nil || !g.Device.Enrolled(ctx, conn.Peer) {
+			conn.Send(0, new(message))
+			time.Sleep(sealWait) // closing on its unread note could take the refusal along
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			g.answer(ctx, conn)
+			<-slots
+		default:
+		}
+	})
+	for range maxAnswered { // so that nothing is being judged when Run returns
+		slots <- struct{}{}
+	}
+}
+
+func (g *Gossip) answer(ctx context.Context, conn *wire.Conn) {
+	var in message
+	if receive(conn, &in) != nil {
+		return
+	}
+	sealing := now()
+	if in.Sealed {
+		var cancel context.CancelFunc
+		sealing, cancel = context.WithTimeout(ctx, sealWait)
+		defer cancel()
+	}
+	conn.Send(0, &message{Note: g.Device.Note(sealing), Peers: g.sample()})
+	if host, _, err := net.SplitHostPort(conn.RemoteAddr().String()); err == nil && in.Port != 0 {
+		in.Peers = append(in.Peers, peer{conn.Peer, net.JoinHostPort(host, strconv.Itoa(int(in.Port)))})
+	}
+	g.learn(g.Self, in.Peers)
+	g.judge(ctx, conn.Peer, in.Note)
+}
