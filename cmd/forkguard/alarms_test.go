@@ -152,3 +152,20 @@ func TestRecoveryExposesNothingThatARuleHid(t *testing.T) {
 	s.exits(1, "carol cat /old/k", "not a reader")
 	s.exits(1, "carol cat /new/k", "not a reader")
 }
+
+func TestSwappingNotesThroughFaultsRaisesNoAlarm(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c")
+	const listen = "exec forkguard listen 127.0.0.1:0 --swap-every 20ms --home c/users/"
+	s.background(listen + "alice 2>alice.log")
+	for _, user := range []string{"bob", "carol"} {
+		s.background(listening + listen + user + " --peer $(at alice.log) 2>" + user + ".log")
+	}
+	s.ok(listening + `at bob.log; at carol.log
+		work() { for i in $(seq 10); do echo $i | $1 put - /$1; $1 cat /$1; done; }
+		for fault in kill pause cut; do
+			work alice & a=$!; work bob & b=$!
+			forkguard dev fault c $fault leader; work carol; wait $a; wait $b; forkguard dev fault c heal
+		done; alice audit`)
+	s.prints("bob compare $(sed -n 's/.*notes at //p' carol.log); cat *.log | grep -ci 'alarm\\|tamper' || true", "consistent\n0\n")
+}
