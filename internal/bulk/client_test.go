@@ -106,6 +106,26 @@ func TestGetWaitsForOwnersThatAreBehind(t *testing.T) {
 	}
 }
 
+func TestOnlyIdleConnectionsAreClosed(t *testing.T) {
+	c, nodes := clientOf(t, after(100*time.Millisecond, sends(block)))
+	pool := c.pool
+	pool.idle = 10 * time.Millisecond
+	l := &pool.peer(nodes[0]).links[0]
+	for range 2 {
+		if err := pool.Call(t.Context(), nodes[0], 0, 0, nil, new(Block)); err != nil {
+			t.Fatal(err)
+		}
+		for open, began := true, time.Now(); open; time.Sleep(time.Millisecond) {
+			l.mu.Lock()
+			open = l.dial != nil
+			l.mu.Unlock()
+			if time.Since(began) > 20*time.Second {
+				t.Fatal("the connection stays open")
+			}
+		}
+	}
+}
+
 func TestBadCopiesAreReported(t *testing.T) {
 	c, nodes := clientOf(t, sends(nil), sends([]byte("x")))
 	var reports sync.Map

@@ -18,6 +18,9 @@ const (
 	callLimit = 30 * time.Second // no call waits longer
 	dialLimit = 5 * time.Second
 	redialGap = 50 * time.Millisecond
+	// An unused connection is closed, or thousands of clients would each come
+	// to hold two with every node.
+	idleLimit = 10 * time.Second
 	// grudge is how long a failure is held against a node that is not heard from.
 	grudge = 5 * time.Second
 	// maxPending bounds the bytes that wait for one connection. Each call
@@ -34,6 +37,7 @@ type Pool struct {
 	endpoint *wire.Endpoint
 	ctx      context.Context
 	close    context.CancelFunc
+	idle     time.Duration
 
 	mu    sync.RWMutex
 	peers map[format.NodeID]*peer
@@ -60,6 +64,7 @@ func (p *peer) stands(m *moment) bool { return m.Load() > p.heard.Load() && m.ag
 type link struct {
 	pending atomic.Int64
 	heard   moment
+	used    moment
 	mu      sync.Mutex
 	dial    *dial
 }
@@ -75,7 +80,7 @@ type dial struct {
 
 // NewPool returns a pool that calls in the name of e.
 func NewPool(e *wire.Endpoint) *Pool {
-	p := &Pool{endpoint: e, peers: map[format.NodeID]*peer{}}
+	p := &Pool{endpoint: e, idle: idleLimit, peers: map[format.NodeID]*peer{}}
 	p.ctx, p.close = context.WithCancel(context.Background())
 	return p
 }
@@ -117,6 +122,7 @@ func (p *Pool) Call(ctx context.Context, n *format.Node, kind wire.Kind, size in
 	}
 	cost := int64(size + callCost)
 	defer l.pending.Add(-cost)
+	defer l.used.mark()
 	if l.pending.Add(cost) > maxPending {
 		return ErrBusy
 	}
@@ -159,7 +165,7 @@ func (p *Pool) connect(ctx context.Context, peer *peer, l *link) (*wire.Caller, 
 	l.mu.Lock()
 	if l.dial == nil || l.dial.spent() {
 		l.dial = &dial{done: make(chan struct{})}
-		go p.dial(l.dial, &peer.node)
+		go p.dial(l, l.dial, &peer.node)
 	}
 	d := l.dial
 	l.mu.Unlock()
@@ -171,7 +177,7 @@ func (p *Pool) connect(ctx context.Context, peer *peer, l *link) (*wire.Caller, 
 	}
 }
 
-func (p *Pool) dial(d *dial, n *format.Node) {
+func (p *Pool) dial(l *link, d *dial, n *format.Node) {
 	defer close(d.done)
 	ctx, cancel := context.WithTimeout(p.ctx, dialLimit)
 	defer cancel()
@@ -179,7 +185,28 @@ func (p *Pool) dial(d *dial, n *format.Node) {
 	if d.err, d.ended = err, time.Now(); err == nil {
 		d.caller = wire.NewCaller(conn)
 		d.unhook = context.AfterFunc(p.ctx, func() { conn.Close() })
+		p.closeWhenIdle(l, d)
 	}
+}
+
+// closeWhenIdle watches d for as long as it is l's connection. A call is
+// pending before it takes l.mu, so none is cut short.
+func (p *Pool) closeWhenIdle(l *link, d *dial) {
+	time.AfterFunc(p.idle/4, func() {
+		l.mu.Lock()
+		current := l.dial == d
+		idle := current && l.pending.Load() == 0 && l.used.ago() >= p.idle
+		if idle {
+			l.dial = nil
+		}
+		l.mu.Unlock()
+		if idle {
+			d.unhook()
+			d.caller.Close()
+		} else if current && p.ctx.Err() == nil {
+			p.closeWhenIdle(l, d)
+		}
+	})
 }
 
 // spent reports whether it is time for another attempt.

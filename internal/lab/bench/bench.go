@@ -91,6 +91,9 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFileLimit(plan.Users()); err != nil {
+		return nil, err
+	}
 	homes, inMemory, err := makeHomes()
 	if err != nil {
 		return nil, err

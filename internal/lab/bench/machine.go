@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 )
@@ -11,6 +12,16 @@ func inMemory(dir string) bool {
 	const tmpfs = 0x01021994 // on Linux
 	var fs syscall.Statfs_t
 	return syscall.Statfs(dir, &fs) == nil && int64(fs.Type) == tmpfs
+}
+
+// checkFileLimit fails early if the clients cannot each have a lock, a journal
+// and a socket open. Go has already raised the soft limit to the hard one.
+func checkFileLimit(users int) error {
+	var limit syscall.Rlimit
+	if need := 3*users + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && uint64(limit.Cur) < uint64(need) {
+		return fmt.Errorf("%d users need %d open files or more, and the limit is %d: raise it with ulimit -n, or split them with --share", users, need, limit.Cur)
+	}
+	return nil
 }
 
 // diskDir returns a place for temporary files where a sync costs what it should.

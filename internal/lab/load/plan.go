@@ -76,6 +76,9 @@ func (p *Plan) add(l trace.Line, previous *check.Record) *check.Record {
 	return p.history.At(i)
 }
 
+// Users is the number of clients that this share needs.
+func (p *Plan) Users() int { return len(p.users) }
+
 // Fits checks that the fault lines name only nodes that exist.
 func (p *Plan) Fits(nodes int) error {
 	for _, l := range p.faults {

@@ -108,7 +108,7 @@ func (r *Report) distribution() chart {
 }
 
 func (r *Report) againstLoad() chart {
-	c := chart{title: fmt.Sprintf("Latency against load, a dot for every %v", r.tally.slice()), xLabel: "operations due a second", latency: true}
+	c := chart{title: fmt.Sprintf("Latency against load, a dot for every %g s", r.tally.slice().Seconds()), xLabel: "operations due a second", latency: true}
 	r.eachClass(func(name, colour string, class *class) {
 		c.series = append(c.series, r.tally.dots(class, name+" p99", colour))
 	})

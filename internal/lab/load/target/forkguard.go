@@ -146,7 +146,7 @@ func (u *user) sorted(err error) error {
 		first := err
 		u.tampering.CompareAndSwap(nil, &first)
 	case ok && e.Kind != nil && !errors.Is(err, client.ErrMayApply):
-		return fmt.Errorf("%w: %v", ErrNoEffect, err)
+		return fmt.Errorf("%v (%w)", err, ErrNoEffect)
 	}
 	return errors.New(err.Error()) // whatever it wraps, it is no refusal
 }

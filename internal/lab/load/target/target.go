@@ -57,7 +57,7 @@ type Usage struct {
 }
 
 // ErrNoEffect marks the failure of an update that is sure not to apply.
-var ErrNoEffect = errors.New("not applied")
+var ErrNoEffect = errors.New("nothing was changed")
 
 // Outcome sorts the errors of a Client.
 func Outcome(err error, update bool) check.Outcome {
