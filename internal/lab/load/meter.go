@@ -117,7 +117,7 @@ func kilobytes(file, label string) int64 {
 // roomyHeap collects now, and then as seldom as the machine's memory allows.
 // Real users do not share a heap, but here each collection walks the state of
 // thousands and delays them all. GOGC and GOMEMLIMIT overrule it.
-func roomyHeap() (restore func()) {
+func roomyHeap(ops int) (restore func()) {
 	runtime.GC()
 	free := kilobytes("/proc/meminfo", "MemAvailable:")
 	if free == 0 || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -125,7 +125,7 @@ func roomyHeap() (restore func()) {
 	}
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	room := min(free/4, 8<<30)
+	room := min(free/4, 8<<30, int64(ops)*16<<10) // a short run needs little
 	percent := debug.SetGCPercent(int(max(100, 100*room/int64(stats.HeapAlloc))))
 	heap.Warm(int(room))
 	limit := debug.SetMemoryLimit(int64(stats.Sys-stats.HeapReleased) + free/2)

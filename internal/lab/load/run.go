@@ -153,7 +153,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	if usage(clients).Overhead > 0 {
 		sleep(ctx, settle)
 	}
-	defer roomyHeap()()
+	defer roomyHeap(n.ops)()
 	if err := n.team.Wait(ctx); err != nil {
 		return err
 	}
