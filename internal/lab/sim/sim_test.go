@@ -74,7 +74,7 @@ func TestOneSeedIsOneRun(t *testing.T) {
 		return b.String()
 	}
 	for seed := range uint64(10) {
-		if transcript(schedule(seed)) != transcript(schedule(seed)) {
+		if once := transcript(schedule(seed)); transcript(schedule(seed)) != once {
 			t.Errorf("seed %d has two transcripts", seed)
 		}
 	}
