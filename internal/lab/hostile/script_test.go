@@ -1,0 +1,66 @@
+package hostile_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/cluster"
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/hostile"
+)
+
+// command runs the program, and returns its output and its exit code.
+func command(t *testing.T, input string, args ...string) (string, int) {
+	cmd := exec.CommandContext(t.Context(), clustertest.Build(t), args...)
+	cmd.Stdin = strings.NewReader(input)
+	output, _ := cmd.Output()
+	return string(output), cmd.ProcessState.ExitCode()
+}
+
+// Whoever tries an attack by its name alone, on a few files, must see it caught.
+func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
+	t.Parallel()
+	list, _ := command(t, "", "dev", "attack", "--list")
+	names := strings.Fields(list)
+	if len(names) != len(hostile.Attacks) {
+		t.Fatalf("the list is %q", list)
+	}
+	if testing.Short() {
+		names = names[:4]
+	}
+	for i, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Up(t, cluster.Options{Nodes: 1, Hostile: true})
+			timeout := patience.String()
+			as := func(user, input, line string) (string, int) {
+				return command(t, input, append([]string{"--home", c.Home(user), "--timeout", timeout}, strings.Fields(line)...)...)
+			}
+			as("alice", "one", "put - /f")
+			as("alice", "two", "put - /f")
+			as("bob", "", "cat /f")
+			if _, code := command(t, "", "dev", "attack", c.Dir(), name); code != 0 {
+				t.Fatalf("dev attack exits %d", code)
+			}
+			want := 4
+			if hostile.Attacks[i].Shows == hostile.Stalled {
+				want, timeout = 3, "1s"
+			}
+			for _, step := range [][3]string{{"alice", "three", "put - /f"}, {"bob", "", "cat /f"}, {"bob", "", "cat /f"}, {"bob", "mine", "put - /g"}, {"alice", "", "cat /f"}} {
+				output, code := as(step[0], step[1], step[2])
+				if !slices.Contains([]string{"", "two", "three"}, output) {
+					t.Fatalf("%s was served %q", step[0], output)
+				}
+				if code == want {
+					return
+				}
+			}
+			note, _ := as("alice", "", "note")
+			if verdict, code := as("bob", note, "compare -"); code != want {
+				t.Errorf("nothing exits %d, and compare says %q", want, verdict)
+			}
+		})
+	}
+}
