@@ -26,7 +26,11 @@ it would see a head newer than the branch, and every fork would be a mere rollba
 
 ## What got through
 
-Nothing did against ordinary directories. Against protected ones, with outsiders
+Against ordinary directories, one error was of the wrong kind. A quick read does
+not check the signature of the newer head, so servers that sent a false one and
+then fell silent caused only "no answer". A timeout now checks it.
+
+Against protected ones, with outsiders
 vouching:
 
 - **A symlink above the directory.** The chain guarded paths inside it, but a

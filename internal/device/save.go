@@ -285,7 +285,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	case <-p.done:
 	case <-ctx.Done():
 		d.mu.Lock()
-		finished, lie := p.finished, d.suspicion
+		finished, lie := p.finished, d.lie()
 		d.mu.Unlock()
 		if !finished {
 			return Saved{}, fmt.Errorf("%w; %w", noAnswer(ctx, lie), ErrMayApply)

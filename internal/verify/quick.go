@@ -23,6 +23,15 @@ func (p *Progress) Newest() *format.Checkpoint {
 	return &p.Head
 }
 
+// CheckAhead checks the signature that a quick read does not. It is for when the
+// servers fall silent after one: a false signature makes that more than silence.
+func (c *Client) CheckAhead() error {
+	if c.Ahead != nil && !signedBy(c.Ahead, c.Policy.FS, c.Policy.Nodes) {
+		return badProof("no node signed the head that a read rested on")
+	}
+	return nil
+}
+
 // goOnward follows the reply beyond the accepted head, which was of size from.
 func (k *check) goOnward(from uint64) error {
 	r, line := k.reply, k.line.Clone()

@@ -73,14 +73,31 @@ func freeze(p *plot) error {
 // forkUntil keeps each victim on a branch until it has had a certain answer.
 // When it next connects, or a second later, it finds the real cluster.
 func (p *plot) forkUntil(enough func(*link, *wire.Reply) bool) error {
+	p.after(enough, func(l *link) {
+		l.ended = func() { p.server.move(p, l.client.Peer, nil) }
+		time.AfterFunc(time.Second, l.ended)
+	})
+	return forkDevices(p)
+}
+
+// after acts once on each victim, when the view of one of its requests shows that
+// it has taken a certain answer from its branch. One that was only sent may be lost.
+func (p *plot) after(answer func(*link, *wire.Reply) bool, act func(*link)) {
+	var sizes, done sync.Map
 	p.reply = func(l *link, r *wire.Reply) bool {
-		if l.ended == nil && enough(l, r) {
-			l.ended = func() { p.server.move(p, l.client.Peer, nil) }
-			time.AfterFunc(time.Second, l.ended)
+		if answer(l, r) {
+			sizes.LoadOrStore(l.client.Peer, max(l.cursor.Size, l.cursor.Ahead))
 		}
 		return true
 	}
-	return forkDevices(p)
+	p.request = func(l *link, r *wire.Request) bool {
+		if size, ok := sizes.Load(l.client.Peer); ok && r.Structure.View.Size >= size.(uint64) {
+			if _, twice := done.LoadOrStore(l.client.Peer, true); !twice {
+				act(l)
+			}
+		}
+		return true
+	}
 }
 
 // copyInFlight forks just before the update, unless the victim has seen further,
@@ -122,30 +139,16 @@ func straddle(p *plot) error {
 	if err := forkDevices(p); err != nil {
 		return err
 	}
-	p.switchOver(func(*link) {})
-	return nil
-}
-
-// switchOver moves each victim to a twin of its branch, after its first answer
-// and without hanging up.
-func (p *plot) switchOver(also func(*link)) {
-	var others sync.Map
+	twins := map[format.PublicKey]*branch.Branch{}
 	for key, b := range p.branches {
-		other := b.Fork(whole)
-		other.Use(func(h *branch.History) { h.Order(branch.Random()) })
-		others.Store(key, other)
+		twins[key] = b.Fork(whole)
+		twins[key].Use(func(h *branch.History) { h.Order(branch.Random()) })
 	}
-	p.reply = func(l *link, r *wire.Reply) bool {
-		if len(r.Reads)+len(r.Saves) == 0 {
-			return true
-		}
-		if other, first := others.LoadAndDelete(l.client.Peer); first {
-			l.branch = other.(*branch.Branch)
-			l.ended = func() { p.server.move(p, l.client.Peer, l.branch) }
-			also(l)
-		}
-		return true
-	}
+	p.after(func(_ *link, r *wire.Reply) bool { return len(r.Reads)+len(r.Saves) > 0 }, func(l *link) {
+		l.branch, l.cursor.Ahead = twins[l.client.Peer], 0
+		p.server.reroute(p, l.client.Peer, l.branch)
+	})
+	return nil
 }
 
 // merge waits until a victim has worked on its branch, and somebody has signed

@@ -118,17 +118,18 @@ func repeat(x *heist) state.State {
 }
 
 func hide(x *heist) state.State {
-	looked := false
+	var hiddenAt uint64 // the size of the first answer that lacked the update
 	x.branch.Before = func(h *branch.History, s *format.Structure) {
 		if !slices.ContainsFunc(s.Queries, func(q format.Query) bool { return q.Path.Within(x.rule.Path) }) {
 			return
 		}
-		if looked {
+		if hiddenAt == 0 {
+			hiddenAt = h.Size() + 1
+		} else if s.View.Size >= hiddenAt {
 			tip := x.tip(x.now)
 			h.Forge(x.withLink(x.withDir(h.Tip().State, x.now), tip.Length, tip))
 			x.branch.Before = nil
 		}
-		looked = true
 	}
 	return x.withLink(undo(x), x.tip(x.now).Length, nil)
 }

@@ -19,11 +19,11 @@ func quickHide(p *plot) error {
 
 // quickRejoin then answers as if that head had never been shown.
 func quickRejoin(p *plot) error {
-	if err := quickHide(p); err != nil {
-		return err
+	err := straddle(p)
+	for _, b := range p.branches {
+		b.Hide = true
 	}
-	p.switchOver(func(l *link) { l.cursor.Ahead = 0 })
-	return nil
+	return err
 }
 
 // quickUnsigned leaves the victim with nothing that it could show to others.
@@ -32,8 +32,5 @@ func quickUnsigned(p *plot) error {
 		r.OnwardSignature = format.Signature{}
 		return true
 	}
-	if err := quickHide(p); err != nil {
-		return err
-	}
-	return withholdSeals(p)
+	return quickHide(p)
 }

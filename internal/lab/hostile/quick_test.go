@@ -2,6 +2,7 @@ package hostile_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,15 @@ import (
 var quickTrials = []trial{
 	{"quick-hide", (*scene).writes, "fails its replay"},
 	{"quick-rejoin", (*scene).reads, "the servers signed a history of"},
-	{"quick-unsigned", (*scene).waits, client.ErrNoAnswer.Error()},
+	{"quick-unsigned", (*scene).writes, "fails its replay"},
+	{"quick-hide", (*scene).cannotSeal, client.ErrNoAnswer.Error()},
+	{"quick-unsigned", (*scene).cannotSeal, "no node signed the head that a read rested on"},
+}
+
+// cannotSeal has the servers fall silent, rather than give themselves away.
+func (s *scene) cannotSeal() error {
+	s.attack(s.t, "withhold-vouches", s.victim.name)
+	return errorOf(s.victim.WriteFile(within(s.t, time.Second), s.dir+"/mine", nil))
 }
 
 // One quick read can be given an old answer, as on any fork. After that the
@@ -20,11 +29,12 @@ var quickTrials = []trial{
 func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 3, 2*len(quickTrials))
-	for _, c := range quickTrials {
+	for i, c := range quickTrials {
 		t.Run(c.attack, func(t *testing.T) {
 			colleague := l.user(t)
-			must(t, errorOf(colleague.Apply(colleague.ctx(), client.Mkdir("/"+c.attack, client.Attr{}))))
-			s := l.scene(t, "/"+c.attack, l.user(t), colleague)
+			dir := fmt.Sprint("/", i)
+			must(t, errorOf(colleague.Apply(colleague.ctx(), client.Mkdir(dir, client.Attr{}))))
+			s := l.scene(t, dir, l.user(t), colleague)
 			l.attack(t, c.attack, s.victim.name)
 			must(t, s.victim.read(s.file, "one"))
 			if err := c.act(s); err == nil || !strings.Contains(err.Error(), c.caught) {

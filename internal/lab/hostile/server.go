@@ -162,17 +162,26 @@ func (s *Server) treat(change func(format.PublicKey, *target), devices ...format
 	}
 }
 
-// move puts a device on a branch, or on the real cluster if b is nil, as the
-// last act of a plot against it.
-func (s *Server) move(p *plot, device format.PublicKey, b *branch.Branch) {
-	if !slices.Contains(s.target(device).plots, p) {
-		return
+// reroute has a device's next connections go to a branch, or to the real cluster
+// if b is nil, as the last act of a plot against it. It reports false if that
+// plot is over already.
+func (s *Server) reroute(p *plot, device format.PublicKey, b *branch.Branch) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.targets[device]
+	i := slices.Index(t.plots, p)
+	if i >= 0 {
+		t.branch, t.forker, t.plots = b, p, slices.Delete(slices.Clone(t.plots), i, i+1)
+		s.targets[device] = t
 	}
-	s.treat(func(_ format.PublicKey, t *target) {
-		if i := slices.Index(t.plots, p); i >= 0 {
-			t.branch, t.forker, t.plots = b, p, slices.Delete(slices.Clone(t.plots), i, i+1)
-		}
-	}, device)
+	return i >= 0
+}
+
+// move reroutes a device, and hangs up on it.
+func (s *Server) move(p *plot, device format.PublicKey, b *branch.Branch) {
+	if s.reroute(p, device, b) {
+		s.treat(func(format.PublicKey, *target) {}, device)
+	}
 }
 
 func (s *Server) target(device format.PublicKey) target {
