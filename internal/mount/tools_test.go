@@ -147,8 +147,8 @@ func TestTools(t *testing.T) {
 			make -j4 $(ls ` + pickSize("[de]*.c", "*.[cS]") + ` | sed 's/.$/o/'); ar rcs libzstd.a *.o`,
 			`nm libzstd.a | grep ERR_getErrorString`,
 		},
-		"rsync": {`rsync -a ` + sources + ` copy`, `test -z "$(rsync -a --checksum --dry-run --itemize-changes ` + sources + ` copy)"`},
-		"fio": {fio + ` --name=plain; ` + fio + ` --name=mapped --ioengine=mmap`, fio + ` --name=plain --verify_only`},
+		"rsync":  {`rsync -a ` + sources + ` copy`, `test -z "$(rsync -a --checksum --dry-run --itemize-changes ` + sources + ` copy)"`},
+		"fio":    {fio + ` --name=plain; ` + fio + ` --name=mapped --ioengine=mmap`, fio + ` --name=plain --verify_only`},
 		"dbench": {`dbench -D . -t ` + seconds + ` 4 | tee /dev/stderr | grep Throughput`, `true`},
 		"stress-ng": {
 			`stress-ng --temp-path . --timeout ` + seconds + ` --verify --hdd-bytes 16m --fallocate-bytes 16m --iomix-bytes 16m --readahead-bytes 16m ` +

@@ -249,7 +249,7 @@ func (ed *editor) set(dir *tree.Node, path format.Path, leaf *tree.Node, namesCh
 			e.Mtime, e.Ctime = ed.time, ed.time
 			leaf = tree.Dir(path[0], codec.Encode(&e), children)
 		} else {
-			leaf = ed.walk.WithChildren(parent, children)
+			leaf = parent.WithChildren(children)
 		}
 	}
 	return ed.walk.Set(dir, path[0], leaf)

@@ -11,6 +11,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -48,7 +49,7 @@ func Leaf(tag format.Tag, value []byte) *Node {
 // Dir returns a leaf that carries the trie children.
 func Dir(tag format.Tag, value []byte, children *Node) *Node {
 	// Every proof of a path below needs the value's hash.
-	closed := &Node{hash: format.Sum(format.DomainTrieValue, value)}
+	closed := &Node{hash: format.Sum(format.DomainTrieValue, value), hashed: true}
 	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children, closed}, weight: heavy}
 }
 
@@ -93,6 +94,15 @@ func (n *Node) IsDir() bool { return n.kind&flagDir != 0 }
 
 // Children returns the trie that a leaf carries.
 func (n *Node) Children() *Node { return n.child[0] }
+
+// WithChildren returns a directory's leaf with another trie. It does not read
+// the value, so a witness need not hold those of a path's ancestors.
+func (n *Node) WithChildren(children *Node) *Node {
+	return &Node{kind: n.kind, tag: n.tag, data: n.data, child: [2]*Node{children, n.child[1]}, weight: heavy}
+}
+
+// valued returns what stands for a leaf's value, in all its copies.
+func (n *Node) valued() *Node { return cmp.Or(n.child[1], n) }
 
 // Hash returns the hash of the trie, which is zeros if it is empty. It also
 // packs the parts that are new.

@@ -63,7 +63,7 @@ func cutLeaf(data []byte, leaf *Node) (rest []byte, ok bool) {
 }
 
 // unpack rebuilds a pack that this process made, at its depth.
-func (n *Node) unpack(depth int, nodes slab) *Node {
+func (n *Node) unpack(depth int, nodes *slab) *Node {
 	var leaves [heavy]*Node
 	for i, data := 0, n.data; len(data) > 0; i++ {
 		leaves[i] = nodes.new()

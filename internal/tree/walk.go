@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
 )
@@ -21,33 +20,8 @@ type Loader func(ref []byte, h format.Hash) (*Node, error)
 type Walk struct {
 	Load Loader
 
-	record
-	err error
-}
-
-type record struct {
-	seen   map[*Node]visit
-	copies map[*Node]*Node // from a leaf to the one whose value it shares
-}
-
-var records = sync.Pool{New: func() any { return &record{map[*Node]visit{}, map[*Node]*Node{}} }}
-
-type visit struct {
-	inside *Node // the node itself, or what a stub or a pack turned out to hold
-	whole  bool  // the value of a leaf was read, or all the values in a pack
-}
-
-// Record makes w remember what it looks at from now on, for Witness.
-func (w *Walk) Record() { w.record = *records.Get().(*record) }
-
-// Release ends the recording, and lets another walk reuse its memory.
-func (w *Walk) Release() {
-	if r := w.record; len(r.seen) < 4096 {
-		clear(r.seen)
-		clear(r.copies)
-		records.Put(&r)
-	}
-	w.record = record{}
+	seen *record
+	err  error
 }
 
 // Err returns the first failure to find a part.
@@ -58,28 +32,29 @@ func (w *Walk) open(n *Node, depth int) *Node {
 	if n == nil || !n.hashed { // what the walk has made itself is in no witness
 		return n
 	}
-	v := w.seen[n]
-	if v.inside != nil {
-		return v.inside
-	}
-	switch v.inside = n; n.kind {
-	case kindStub:
-		v.inside = w.open(w.load(n), depth)
-	case kindPack:
-		if w.seen == nil {
-			// Some may live on in an edited trie, and must not hold the rest.
-			return n.unpack(depth, nil)
+	inside := n
+	if n.kind == kindStub || n.kind == kindPack {
+		if inside = w.seen.get(n).inside; inside == nil {
+			inside = w.open(w.expand(n, depth), depth)
 		}
-		v.inside = n.unpack(depth, make(slab, 0, 5*int(n.weight)/2))
-		v.inside.sum(false)
 	}
 	if w.seen != nil {
-		w.seen[n] = v
-		if v.inside != n {
-			w.seen[v.inside] = visit{v.inside, w.seen[v.inside].whole}
-		}
+		w.seen.at(n).inside = inside
 	}
-	return v.inside
+	return inside
+}
+
+func (w *Walk) expand(n *Node, depth int) *Node {
+	switch {
+	case n.kind == kindStub:
+		return w.load(n)
+	case w.seen == nil:
+		// Some nodes may live on in an edited trie, and must not hold the rest.
+		return n.unpack(depth, new(slab))
+	}
+	n = n.unpack(depth, &w.seen.nodes)
+	n.sum(false)
+	return n
 }
 
 func (w *Walk) load(stub *Node) (n *Node) {
@@ -151,22 +126,10 @@ func (w *Walk) Value(leaf *Node) []byte {
 		w.err = ErrMissing
 		return nil
 	}
-	if w.seen != nil {
-		for n := leaf; n != nil; n = w.copies[n] {
-			w.seen[n] = visit{n, true}
-		}
+	if n := leaf.valued(); w.seen != nil && n.hashed {
+		w.seen.at(n).whole = true
 	}
 	return leaf.data
-}
-
-// WithChildren returns a directory's leaf with another trie. It does not read
-// the value, so a witness need not hold those of a path's ancestors.
-func (w *Walk) WithChildren(dir, children *Node) *Node {
-	n := &Node{kind: dir.kind, tag: dir.tag, data: dir.data, child: [2]*Node{children, dir.child[1]}, weight: heavy}
-	if w.seen != nil {
-		w.copies[n] = cmp.Or(w.copies[dir], dir)
-	}
-	return n
 }
 
 // Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
@@ -213,7 +176,7 @@ func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node
 	if n != nil && n.kind == kindPack {
 		// Sending a pack as it is saves hashing what is in it.
 		if w.seen != nil {
-			w.seen[n] = visit{w.seen[n].inside, true}
+			w.seen.at(n).whole = true
 		}
 		leaf := new(Node)
 		for data := n.data; len(data) > 0; {

@@ -19,7 +19,7 @@ import (
 //
 // It is empty if w has not looked at n at all.
 func (w *Walk) Witness(n *Node) []byte {
-	if _, looked := w.seen[n]; !looked {
+	if n == nil || w.seen.get(n).node == nil {
 		return nil
 	}
 	room := witnessRoom.Get().(*[]byte)
@@ -34,7 +34,7 @@ func (w *Walk) appendWitness(b []byte, n *Node) []byte {
 	if n == nil {
 		return append(b, byte(kindEmpty))
 	}
-	v := w.seen[n]
+	v := w.seen.get(n)
 	switch {
 	case n.kind == kindPack && v.whole:
 		return appendValue(append(b, byte(kindPack), n.weight), n.data)
@@ -44,7 +44,7 @@ func (w *Walk) appendWitness(b []byte, n *Node) []byte {
 		return w.appendWitness(b, v.inside)
 	case n.kind == kindBranch:
 		return w.appendWitness(w.appendWitness(append(b, byte(kindBranch)), n.child[0]), n.child[1])
-	case v.whole:
+	case w.seen.get(n.valued()).whole:
 		b = appendValue(append(append(b, byte(n.kind)), n.tag[:]...), n.data)
 	default:
 		value := n.valueHash()

@@ -189,7 +189,9 @@ func (b builder) end(tickets []format.Hash) *Epoch {
 	e.State, e.raised = &after, b.apply.Raised
 	before := View{Header: b.before.Header, State: b.before.State}
 	e.replay = sync.OnceValues(func() (*proof.Epoch, error) {
-		replay, _, err := l.witness(&before, e)
+		w := before.Walk()
+		defer w.Release()
+		replay, _, err := l.witness(&before, w, e)
 		return replay, err
 	})
 	return e

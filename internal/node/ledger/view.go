@@ -130,7 +130,7 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	replay, after, err := l.witness(before, e)
+	replay, after, err := l.witness(before, before.Walk(), e)
 	if err == nil {
 		l.views.keep(after, before)
 	}
@@ -138,10 +138,8 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 }
 
 // witness applies e to the state before it, and records what that looks at.
-func (l *Ledger) witness(before *View, e *Epoch) (*proof.Epoch, *View, error) {
-	w := before.Walk()
+func (l *Ledger) witness(before *View, w *tree.Walk, e *Epoch) (*proof.Epoch, *View, error) {
 	w.Record()
-	defer w.Release()
 	after, err := l.step(before, w, e)
 	if err != nil {
 		return nil, nil, err
