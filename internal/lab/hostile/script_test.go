@@ -64,3 +64,19 @@ func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
 		})
 	}
 }
+
+// The victim is fooled as long as it stays out of the protected directory, but an
+// audit finds the false epoch, and says who vouched for it.
+func TestAnAuditNamesTheAccomplices(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 2)
+	writer, victim := l.user(t), l.unused[0]
+	protect(t, l.admin(t), "/release/keys", writer)
+	must(t, writer.write("/release/keys/file", "one"))
+	l.attack(t, "protected-alter", victim)
+	said, _ := exec.CommandContext(t.Context(), clustertest.Build(t), "--home", l.Home(victim), "audit").CombinedOutput()
+	accomplice := l.Users()[len(l.Users())-1]
+	if !strings.Contains(string(said), "ALARM") || !strings.Contains(string(said), accomplice) {
+		t.Errorf("the audit does not name %s:\n%s", accomplice, said)
+	}
+}

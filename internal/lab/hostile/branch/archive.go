@@ -42,7 +42,12 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	switch {
 	case kind == wire.CallLook && codec.Decode(request, &look) == nil && within(look.At, look.Head):
 		return &proof.Archived{Past: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
+	case kind == wire.CallVouches:
+		_, vouches := b.vouched()
+		return (*wire.Vouches)(&vouches), nil
 	case codec.Decode(request, &r) != nil:
+	case kind == wire.CallHorizon && within(1, r.To):
+		return &proof.Expiry{Past: h.past(0, r.To)}, nil
 	case kind == wire.CallPolicy:
 		to := min(r.To, uint64(len(h.amendments)))
 		amendments := wire.Amendments(h.amendments[min(r.From, to):to])
