@@ -255,17 +255,26 @@ func (e *episode) judge(report *Report, record string, err error) {
 	if e.attack.Shows == hostile.Stalled && j.Reported {
 		err = errors.Join(err, fmt.Errorf("%s: withholding was taken for tampering", history.FalseAlarm))
 	}
+	// Two vouchers can fake any state but that of a protected directory. Only a
+	// combined attack has them do so.
+	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && e.attack.Name == "random"
+	if colluded {
+		j.Violations = history.Hostile(slices.DeleteFunc(slices.Clone(ops), func(o history.Op) bool {
+			return o.Folder != e.folders[1] && o.Outcome != history.Tampering && o.Outcome != history.Forked && o.Kind != history.Note
+		})).Violations
+	}
 	report.blame(record, ops, j.Violations, err)
 	report.count(report.Attacks, e.attack.Name, struck)
 	report.Outcomes["calls under attack"] += len(ops)
 	for what, so := range map[string]bool{
-		"attacks that split the answers":                     j.Split,
-		"attacks reported as tampering or a fork":            j.Reported,
-		"attacks that only withheld":                         struck && e.attack.Shows == hostile.Stalled,
-		"attacks whose lies were dropped for a true answer":  struck && marked && !j.Reported,
-		"attacks that left no mark, and no false answer":     struck && !marked && !j.Split && e.attack.Shows != hostile.Stalled,
-		"stated limit: an update in flight on both branches": j.BothSides,
-		"stated limit: a split left unproven":                j.Unproven,
+		"attacks that split the answers":                      j.Split,
+		"attacks reported as tampering or a fork":             j.Reported,
+		"attacks that only withheld":                          struck && e.attack.Shows == hostile.Stalled,
+		"attacks whose lies were dropped for a true answer":   struck && marked && !j.Reported,
+		"attacks that left no mark, and no false answer":      struck && !marked && !j.Split && e.attack.Shows != hostile.Stalled,
+		"stated limit: an update in flight on both branches":  j.BothSides,
+		"stated limit: a split left unproven":                 j.Unproven,
+		"stated limit: a state faked by two vouchers or more": colluded,
 	} {
 		if so {
 			report.Outcomes[what]++

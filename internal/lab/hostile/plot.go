@@ -37,6 +37,9 @@ type Report struct {
 	// branch, or had something withheld. Strikes is how often.
 	Struck  []string
 	Strikes int
+	// Colluders is how many users vouch for whatever they are asked to, if that
+	// is more than one. Then only protected directories are safe.
+	Colluders int
 }
 
 // ErrNothing means that the history does not yet hold what an attack needs.
@@ -76,6 +79,14 @@ func (t *tally) tell(detail string, args ...any) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.report.Detail = strings.TrimPrefix(t.report.Detail+"; "+fmt.Sprintf(detail, args...), "; ")
+}
+
+func (t *tally) colluding(users int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if users > 1 {
+		t.report.Colluders = users
+	}
 }
 
 func (t *tally) read() Report {

@@ -32,6 +32,7 @@ func protected(falsify func(*heist) state.State) func(*plot) error {
 		}
 		outsiders := p.accomplices(func(d format.Device) bool { return !p.policy.Contains(&found.rule.Writers, d.User) })
 		p.tell("%d outsiders help", len(outsiders))
+		p.colluding(len(outsiders))
 		return p.forge(func(b *branch.Branch, h *branch.History) error {
 			x := lastProtected(h)
 			if x == nil {
