@@ -55,6 +55,20 @@ func (t *trial) wipe() error {
 	return t.spoil(n, func() error { return empty(t.data(n)) })
 }
 
+// killCatchingUp wipes a node, and kills it again and again while it recovers.
+func (t *trial) killCatchingUp() error {
+	n := t.target()
+	return t.spoil(n, func() error {
+		err := empty(t.data(n))
+		for i := 0; i < 3 && err == nil; i++ {
+			err = t.cluster.Start(n)
+			t.linger(400 * time.Millisecond)
+			err = errors.Join(err, t.do("kill", n))
+		}
+		return err
+	})
+}
+
 // backUp copies a node's disk, as a snapshot of its machine would, and returns
 // what puts the copy back.
 func (t *trial) backUp(n int) (restore func() error, err error) {

@@ -34,6 +34,8 @@ var faults = slices.Concat([]fault{
 	{name: "replace-node", weight: 2, strike: (*trial).replaceNode},
 	{name: "dead-voter", weight: 1, strike: (*trial).deadVoter},
 	{name: "wiped-disk", weight: 4, strike: (*trial).wipe},
+	{name: "killed-catching-up", weight: 3, strike: (*trial).killCatchingUp},
+	{name: "kill-in-key-rotation", weight: 3, strike: (*trial).rotateKeys},
 	{name: "old-disk", weight: 4, strike: (*trial).oldDisk},
 	{name: "torn-log", weight: 4, strike: (*trial).tearLog},
 	{name: "flipped-bits", weight: 4, strike: (*trial).flipBits},
@@ -138,6 +140,21 @@ func (t *trial) roll() error {
 		}
 	}
 	return nil
+}
+
+// rotateKeys revokes a device, which voids every update in flight and has it
+// made again under new keys, and kills a node meanwhile.
+func (t *trial) rotateKeys() error {
+	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	defer cancel()
+	leaver, n := fmt.Sprint("leaver", unique()), t.target()
+	if err := t.enrol(ctx, []string{leaver}, nil); err != nil {
+		return err
+	}
+	revoked := make(chan error)
+	go func() { revoked <- t.admin.Revoke(ctx, leaver) }()
+	t.linger(30 * time.Millisecond)
+	return t.endure(errors.Join(t.do("kill", n), <-revoked))
 }
 
 func (t *trial) addNode() error {

@@ -1,0 +1,90 @@
+package campaign
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var planted = flag.Bool("planted", false, "plant bugs in the program, and see that the campaign finds them")
+
+// Each bug is some replacements in one file of the real program.
+var bugs = []struct {
+	name, file string
+	edits      []string
+	campaign   string
+	shows      string
+}{
+	{"the log is not synced", "node/order/wal/sync_linux.go",
+		[]string{"return syscall.Fdatasync(int(f.Fd()))", "_ = syscall.Fdatasync; return nil"},
+		"--faults 6 --only power-loss-all --mount", "false alarm|lost save|no progress"},
+	{"blocks are not synced", "node/blocks/pack/file.go",
+		[]string{"err := f.disk.SyncData()", "var err error"},
+		"--faults 12 --only power-loss-all --mount", "no server has the block"},
+	{"a restarted node soon votes without hearing from enough others", "node/order/rejoin.go",
+		[]string{"	switch {\n	case why != \"\" &&", "	if l.ticks-j.leaderless > graceTicks/3 { why = \"\" }\n	switch {\n	case why != \"\" &&"},
+		"--faults 4 --only bare-majority", "false alarm"},
+	{"a read's ticket is not checked", "verify/reply.go",
+		[]string{"h == nil || read.Ticket.Root(op.Hash) != h.Tickets", "h == nil && false"},
+		"--attacks 4 --only stale-read", "forks merged"},
+	{"vouches are not checked", "verify/reply.go",
+		[]string{"!k.vouched()", "false"},
+		"--attacks 8 --only forge-vouch", "contradiction served"},
+	{"acknowledgements are not checked", "verify/reply.go",
+		[]string{
+			"h == nil || save.Place.Root(format.CountedLeaf(op.Hash, op.Signature, save.Result)) != h.Counted", "h == nil && false",
+			"k.Standing.Vector.At(k.Device.Slot()) < op.Counter", "false",
+		},
+		"--attacks 8 --only fake-ack", "contradiction served|forks merged|not reported"},
+	{"notes never clash", "verify/note.go",
+		[]string{"x := clash(mine, theirs); x != nil", "x := clash(mine, theirs); false"},
+		"--attacks 16 --only ^fork$", "fork called consistent"},
+}
+
+func TestPlantedBugs(t *testing.T) {
+	if !*planted {
+		t.Skip("it takes minutes, and root: ask with -planted")
+	}
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			program := plant(t, dir, bug.file, bug.edits)
+			args := strings.Fields("dev campaign --faults 0 --attacks 0 --crowd 0 --clusters 2 " + bug.campaign)
+			out, err := exec.Command(program, append(args, "--dir", dir)...).Output()
+			if err == nil || !regexp.MustCompile(bug.shows).Match(out) {
+				t.Errorf("the campaign did not say %q:\n%s", bug.shows, out)
+			}
+		})
+	}
+}
+
+// plant builds the program with one file changed.
+func plant(t *testing.T, dir, file string, edits []string) (program string) {
+	original, _ := filepath.Abs(filepath.Join("../..", file))
+	source, err := os.ReadFile(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := 0; i < len(edits); i += 2 {
+		if strings.Count(string(source), edits[i]) != 1 {
+			t.Fatalf("%s has changed: %q is not in it once", file, edits[i])
+		}
+	}
+	changed, overlay, program := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "forkguard")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	text := strings.NewReplacer(edits...).Replace(string(source))
+	if err := errors.Join(os.WriteFile(changed, []byte(text), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "forkguard.dev/forkguard/cmd/forkguard").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return program
+}
