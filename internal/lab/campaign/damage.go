@@ -2,13 +2,16 @@ package campaign
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -67,6 +70,36 @@ func (t *trial) killCatchingUp() error {
 		}
 		return err
 	})
+}
+
+// leaveBehind keeps a node away until the others have dropped the log that it
+// needs, so that it must take a snapshot. It is killed once on the way.
+func (t *trial) leaveBehind() error {
+	const ballast, updates, changes = 8000, 200, 100 // 160 MB
+	n := t.target()
+	snapshots := func() int {
+		log, _ := os.ReadFile(t.cluster.NodePath(n, "log"))
+		return bytes.Count(log, []byte("restored a snapshot"))
+	}
+	before := snapshots()
+	err := t.spoil(n, func() (err error) {
+		attr := client.Attr{Xattrs: map[string][]byte{"user.ballast": make([]byte, ballast)}}
+		heavy := slices.Repeat([]client.Change{client.Write("/ballast", nil, attr)}, changes)
+		for i := 0; i < updates && err == nil; i++ {
+			err = within(patience, func(ctx context.Context) error {
+				_, err := t.admin.Apply(ctx, heavy...)
+				return err
+			})
+		}
+		sleep(t.ctx, 2*time.Second) // for a checkpoint
+		err = errors.Join(err, t.cluster.Start(n))
+		t.linger(2 * time.Second)
+		return errors.Join(err, t.do("kill", n))
+	})
+	if err == nil && snapshots() == before {
+		return errMissed
+	}
+	return err
 }
 
 // backUp copies a node's disk, as a snapshot of its machine would, and returns

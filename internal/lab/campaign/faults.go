@@ -36,6 +36,7 @@ var faults = slices.Concat([]fault{
 	{name: "wiped-disk", weight: 4, strike: (*trial).wipe},
 	{name: "killed-catching-up", weight: 3, strike: (*trial).killCatchingUp},
 	{name: "kill-in-key-rotation", weight: 3, strike: (*trial).rotateKeys},
+	{name: "left-behind", weight: 1, strike: (*trial).leaveBehind},
 	{name: "old-disk", weight: 4, strike: (*trial).oldDisk},
 	{name: "torn-log", weight: 4, strike: (*trial).tearLog},
 	{name: "flipped-bits", weight: 4, strike: (*trial).flipBits},
