@@ -42,6 +42,9 @@ type replica struct {
 
 	// using is held, shared, by whatever works on the ledger in the background.
 	using sync.RWMutex
+	// telling is held to pass on the members, and while the log opens: it starts
+	// to apply entries before it can be told of them.
+	telling sync.Mutex
 }
 
 // books are a ledger and its front. A snapshot replaces both.
@@ -63,14 +66,16 @@ func (n *Node) openReplica() (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.telling.Lock()
 	log, err := order.Open(order.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
 		Machine: r, Logger: n.config.Logger, Pace: pace, TrustDisk: n.config.TrustDisk,
 	})
+	r.log.Store(log)
+	r.telling.Unlock()
 	if err != nil {
 		return nil, errors.Join(err, r.current.Load().close())
 	}
-	r.log.Store(log)
 	r.membersChanged()
 	r.running.Go(r.checkpoints)
 	r.running.Go(r.reigns)
@@ -114,6 +119,8 @@ func (r *replica) openBooks() error {
 }
 
 func (r *replica) membersChanged() {
+	r.telling.Lock()
+	defer r.telling.Unlock()
 	r.log.Load().SetMembers(r.node.setMembers(r.current.Load().ledger.Tip().State.Policy.Nodes))
 }
 
