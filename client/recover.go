@@ -24,7 +24,8 @@ type Recovery struct {
 	Head       Head   // that the administrator chose
 	By         string // that administrator's device
 	Evidence   string // the folder that now holds the alarm
-	// Differences are where the policy is not as this device last saw it.
+	// Differences are where the policy is not as this device last saw it,
+	// if amendments were cut off.
 	Differences []string
 	// Forgotten means that saves older than those in [Client.CutOff] may have
 	// been cut off too: the device's record does not reach back far enough.
@@ -96,7 +97,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	r := &Recovery{
 		Generation: settings.Generation, Head: Head(settings.Resume), By: policy.DeviceName(allowed.Admin),
 		Evidence:    filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
-		Differences: differences(c.device.Known(), now), Unacknowledged: c.device.Unsettled(),
+		Differences: c.differences(next), Unacknowledged: c.device.Unsettled(),
 	}
 	if r.Forgotten, err = c.listCutOff(ctx, next.device); err != nil {
 		return nil, err

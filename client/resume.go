@@ -34,7 +34,8 @@ type Survey struct {
 	Audited
 	// Own reports whether it extends the one that this device has accepted.
 	Own bool
-	// Differences are where its policy is not as this device last saw it.
+	// Differences are where its policy is not as this device last saw it,
+	// if amendments were cut off.
 	Differences []string
 }
 
@@ -42,7 +43,7 @@ type Survey struct {
 // under an alarm, and changes no file and no policy. progress is called now and then.
 func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, audited Audited) (err error) {
-		s = &Survey{Audited: audited, Differences: differences(c.device.Known(), on.device.Known())}
+		s = &Survey{Audited: audited, Differences: c.differences(on)}
 		s.Own, err = on.device.Holds(ctx, c.device.Head())
 		return err
 	})
@@ -93,9 +94,10 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 			return because(ErrInvalid, "the history that the servers show does not go through that head")
 		}
 		had := c.device.Known()
+		lost := on != c && !on.device.Follows(had)
 		err = on.amend(ctx, "resume", "", func(d *draft) error {
 			d.Settings.Generation, d.Settings.Resume = max(had.Settings.Generation, d.Settings.Generation)+1, format.Head(head)
-			if d.rotate = true; on != c {
+			if d.rotate = true; lost {
 				d.carryOver(had)
 			}
 			return nil
@@ -157,9 +159,14 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 	return names
 }
 
-// differences lists what holds under only one of two policies.
-func differences(had, now *state.Policy) (lines []string) {
-	before, after := facts(had), facts(now)
+// differences lists what holds under only one of two clients' policies, if
+// any amendment that c knows was cut off.
+func (c *Client) differences(next *Client) (lines []string) {
+	had := c.device.Known()
+	if next == c || next.device.Follows(had) {
+		return nil
+	}
+	before, after := facts(had), facts(next.device.Known())
 	for fact := range before {
 		if !after[fact] {
 			lines = append(lines, "no longer: "+fact)

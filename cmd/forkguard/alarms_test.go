@@ -76,6 +76,12 @@ func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
 	s.ok("carol revoke dave; bob recover; bob ls /")
 }
 
+func TestResumingKeepsWhatAnotherAdministratorDidMeanwhile(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes;" + backUp + "alice mkdir /lost;" + restore + "carol group add release bob")
+	s.prints("alice resume $(alice resume) >&2; bob group list | grep -c 'release.*bob'", "1\n")
+}
+
 func TestListenersFindAForkAndRecover(t *testing.T) {
 	s := newShell(t)
 	s.ok(`forkguard dev up c --hostile; echo shared | alice put - /f; bob cat /f; carol cat /f

@@ -139,3 +139,9 @@ func (d *Device) Unsettled() (n int) {
 	}
 	return n
 }
+
+// Follows reports whether the device's policy is p, or grew out of it.
+func (d *Device) Follows(p *state.Policy) bool {
+	chain := d.keptAmendments()
+	return p.Number < uint64(len(chain)) && chain[p.Number].Hash() == p.Hash
+}
