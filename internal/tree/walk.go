@@ -22,7 +22,11 @@ type Walk struct {
 
 	seen *record
 	err  error
+	read int
 }
+
+// BytesRead returns the total length of what Value has returned.
+func (w *Walk) BytesRead() int { return w.read }
 
 // Err returns the first failure to find a part.
 func (w *Walk) Err() error { return w.err }
@@ -129,6 +133,7 @@ func (w *Walk) Value(leaf *Node) []byte {
 	if n := leaf.valued(); w.seen != nil && n.hashed {
 		w.seen.at(n).whole = true
 	}
+	w.read += len(leaf.data)
 	return leaf.data
 }
 

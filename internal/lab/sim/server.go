@@ -52,7 +52,12 @@ func (w *world) order(d *device) {
 	for len(w.sent) > 0 && w.IntN(3) == 0 {
 		ops = slices.Insert(ops, w.IntN(len(ops)+1), pick(w, w.sent))
 	}
-	w.orderOn(b, slices.DeleteFunc(ops, func(op *verify.Op) bool { return !b.tip.extends(w.points[op.View]) }), true)
+	w.orderOn(b, w.legal(b, ops), true)
+}
+
+// legal leaves out what was signed on another history, as a node does.
+func (w *world) legal(b *branch, ops []*verify.Op) []*verify.Op {
+	return slices.DeleteFunc(ops, func(op *verify.Op) bool { return !b.tip.extends(w.points[op.View]) })
 }
 
 func (w *world) restartServer(d *device) {

@@ -126,7 +126,7 @@ func (w *world) settle() {
 		for round := 0; !d.alarmed && (d.busy() || !d.Sealed()); round++ {
 			w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
 			w.seal(d)
-			w.orderOn(d.home, d.outstanding(), false)
+			w.orderOn(d.home, w.legal(d.home, d.outstanding()), false)
 			w.deliver(d, d.home, nil, d.home.Size())
 		}
 	}

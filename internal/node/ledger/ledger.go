@@ -26,8 +26,7 @@ const (
 	wholeEpochs = 1024
 	wholeWeight = 20_000
 	lightEpochs = 16_384
-	// An entry of the log that is heavier than this becomes several epochs, so
-	// that each witness fits in a message.
+	// An entry of the log that is heavier than this becomes several epochs.
 	epochWeight = format.MaxChanges
 )
 
@@ -140,13 +139,13 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		for j := range items[i].Entries {
 			entry := &items[i].Entries[j]
 			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
-				made = append(made, b.end(nil))
+				made = append(made, b.finish(nil)...)
 				b = l.begin(made[len(made)-1])
 			}
 			b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
 		}
 	}
-	made = append(made, b.end(tickets))
+	made = append(made, b.finish(tickets)...)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -162,26 +161,31 @@ type builder struct {
 	*Epoch
 	ledger *Ledger
 	before *Epoch
+	walk   tree.Walk
 	apply  *state.Epoch
+	orders []order
 }
 
-func (l *Ledger) begin(before *Epoch) builder {
-	return builder{new(Epoch), l, before, before.State.Begin(new(tree.Walk), &before.Header)}
+func (l *Ledger) begin(before *Epoch) *builder {
+	b := &builder{Epoch: new(Epoch), ledger: l, before: before}
+	b.apply = before.State.Begin(&b.walk, &before.Header)
+	return b
 }
 
-func (b builder) add(entry *Entry, void bool) {
+func (b *builder) add(entry *Entry, void bool) {
 	s := &entry.Structure
 	result, err := b.apply.Apply(s, s.Hash(), void)
 	if err != nil {
 		return
 	}
+	b.orders = append(b.orders, order{entry, void})
 	b.Counted, b.weight = append(b.Counted, format.Counted{Structure: *s, Result: result}), b.weight+Weight(s)
 	if s.Op == format.OpAmend && result.Status == format.OK {
 		b.grants = append(b.grants, entry.Grants...)
 	}
 }
 
-func (b builder) end(tickets []format.Hash) *Epoch {
+func (b *builder) end(tickets []format.Hash) *Epoch {
 	e, l := b.Epoch, b.ledger
 	e.Tickets = format.NewHashList(tickets)
 	e.Header, e.List = b.apply.End(e.Tickets.Root())

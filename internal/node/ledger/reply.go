@@ -104,17 +104,6 @@ func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
 	return epochs, nil
 }
 
-// sizeOf estimates the bytes that structures take.
-func sizeOf(counted []format.Counted) (bytes int) {
-	for i := range counted {
-		s := &counted[i].Structure
-		if bytes += 400 * Weight(s); s.Op == format.OpAmend {
-			bytes += replyBytes
-		}
-	}
-	return bytes
-}
-
 func (b *reply) replay(to uint64) (err error) {
 	b.Epochs, err = b.Replays(b.base, to)
 	b.wantVector = slices.ContainsFunc(b.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 })
