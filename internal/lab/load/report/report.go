@@ -128,7 +128,7 @@ func (r *Report) judgeTool() {
 	if r.Read.Count == 0 {
 		measured = r.Save.P99
 	}
-	if r.ToolLimited = r.LatenessP99 > max(1, measured/4); r.ToolLimited {
+	if r.ToolLimited = r.LatenessP99 > max(1, min(measured/4, 1000)); r.ToolLimited {
 		r.Note("The load process was itself a bottleneck: it issued 1%% of the operations %s or more late, which counts in their latency.", formatMS(r.LatenessP99))
 	}
 	if r.MachineBusy > 0.85 {
