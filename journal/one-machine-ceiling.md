@@ -11,14 +11,14 @@ queues need well under that. The first version that did not collapse took 595 µ
 
 | step | why |
 | --- | --- |
-| Reuse coders, buffers and parsed nodes; stop copying AES key schedules; prove listings without decoding them | clients allocated 36 KB an operation, now 9 |
+| Reuse coders, buffers and parsed nodes; stop copying AES key schedules; prove listings without decoding them | clients allocated 36 KB an operation, now 20 |
 | Collect garbage by headroom, not by doubling | a node's small heap was collected all the time; a large one would double |
-| Touch the load process's heap before the clock starts | first touches of a page are very slow in a virtual machine: the same run had a median of 187 ms with a fresh heap and 32 ms with a reused one |
+| Touch the load process's heap before the clock starts | first touches of a page are very slow in a virtual machine: on a busy machine, a run had a median of 187 ms with a growing heap and 32 ms with a reused one |
 | Give local nodes a share of the cores, not all | each collection woke 32 threads |
 | Pace epochs at 2 ms, not 1 | each costs every node and follower the same, however little it holds |
 | Quick reads | see quick-reads.md |
 | Let a busy device's reads share one structure | 1% of the users make half of the requests |
-| Check an epoch's signatures beside its replay | halves the followers' share of a save's wait |
+| Check an epoch's signatures beside its replay | they were 40% of a follower's work, and every save waits for that |
 
 That came to about 180 µs in clients and 195 µs in nodes at the peak.
 

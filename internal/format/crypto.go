@@ -5,7 +5,6 @@ package format
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"hash"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -43,21 +42,17 @@ func (h *Hash) Code(c *codec.Coder) { c.Fixed(h[:]) }
 func (h Hash) String() string       { return hex.EncodeToString(h[:]) }
 
 // Sum hashes data in a domain.
-func Sum(d Domain, data []byte) Hash {
-	var small [512]byte
+func Sum(d Domain, data []byte) (sum Hash) {
+	var small [256]byte
 	if len(data) < len(small) {
 		small[0] = byte(d)
 		return sha256.Sum256(small[:1+copy(small[1:], data)])
 	}
-	h := newHasher(d)
-	h.Write(data)
-	return Hash(h.Sum(nil))
-}
-
-func newHasher(d Domain) hash.Hash {
 	h := sha256.New()
 	h.Write([]byte{byte(d)})
-	return h
+	h.Write(data)
+	h.Sum(sum[:0])
+	return sum
 }
 
 // SumOf hashes the encoding of v in a domain.

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -50,7 +51,8 @@ func (v Vector) Covers(old Vector) bool {
 
 // Hash returns the hash that a header holds.
 func (v Vector) Hash() Hash {
-	h := newHasher(DomainVector)
+	h := sha256.New()
+	h.Write([]byte{byte(DomainVector)})
 	var buf [1024]byte
 	for part := range slices.Chunk(v, len(buf)/4) {
 		for i, n := range part {

@@ -19,7 +19,9 @@ type vectors struct{ strings.Builder }
 
 func (v *vectors) say(text string) { fmt.Fprintf(v, "\n# %s\n", text) }
 
-func (v *vectors) put(name string, value codec.Value) { fmt.Fprintf(v, "%s = %x\n", name, codec.Encode(value)) }
+func (v *vectors) put(name string, value codec.Value) {
+	fmt.Fprintf(v, "%s = %x\n", name, codec.Encode(value))
+}
 
 func (v *vectors) hash(name string, h format.Hash) { v.put(name, &h) }
 
