@@ -115,7 +115,7 @@ func pickSize[T any](small, large T) T {
 // goRepository returns a git repository of part of Go's sources, or all with -full.
 func goRepository(t *testing.T) string {
 	dir := t.TempDir()
-	run(t, dir, `cp -r --no-preserve=mode "$(go env GOROOT)/src`+pickSize("/text", "")+`/." .; git init -q -b main; git add .; git commit -qm sources`)
+	run(t, dir, `cp -r --no-preserve=mode "$(go env GOROOT)/src`+pickSize("/text", "")+`/." .; rm -rf cmd; git init -q -b main; git add .; git commit -qm sources; git gc -q`)
 	return dir
 }
 
