@@ -116,7 +116,7 @@ func signedRoot(p *state.Policy, rule *format.Rule, size uint64, f *state.Found)
 	switch depth := len(rule.Path); {
 	case len(f.Above) > depth:
 		shown = f.Above[depth]
-	case f.Status == format.OK && f.Entry.Kind == format.Dir:
+	case f.Status == format.OK:
 		shown = f.Tree
 	default:
 		return false

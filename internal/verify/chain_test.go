@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -290,4 +291,41 @@ func TestARedatedUpdateIsNoticedAtTheNext(t *testing.T) {
 	next := v.links[1]
 	next.Epoch = v.bob.Size()
 	v.alarms(withLinks(v.states[2], redated, next), "keys/f")
+}
+
+func TestLinksAreAskedForOnlyWhereTheyMatter(t *testing.T) {
+	v := newVault(t, 2)
+	if f := v.read(v.bob, format.Query{Ask: format.Links, Path: fx.Path("keys"), Limit: 1}).Found[0]; len(f.Links) != 1 || !f.More {
+		t.Errorf("a page of links: %+v", f)
+	}
+	if len(ask(v.bob, stat("other")).Queries) != 1 {
+		t.Error("a read elsewhere asks for links")
+	}
+	ended := v.bob.Policy.Rules[1]
+	ended.Removed = true
+	v.amend(v.alice, format.Edits{Rules: []format.Rule{ended}})
+	if v.sync(v.bob); len(ask(v.bob, stat("keys/f")).Queries) != 1 {
+		t.Error("a read asks for the links of a rule that has ended")
+	}
+}
+
+func TestListingCannotLeaveOutTheWayToARule(t *testing.T) {
+	v := newVault(t, 0)
+	first, last := format.Tag{}, format.Tag{0: 0xff, 1: 0xff}
+	list := func(made state.State, after *format.Tag, limit uint16) error {
+		_, err := v.bob.Accept(forge(v.bob, made, ask(v.bob, format.Query{Ask: format.List, After: after, Limit: limit})))
+		return err
+	}
+	dir := func(tag format.Tag) *tree.Node {
+		return tree.Dir(tag, codec.Encode(&format.Entry{Kind: format.Dir}), nil)
+	}
+	before, around := v.states[0], v.states[0]
+	before.Files = dir(first)
+	around.Files = tree.Build([]*tree.Node{dir(first), dir(last), dir(format.Tag{0: 0xff, 1: 0xff, 2: 1})})
+	wantAlarm(t, list(before, nil, 9))
+	wantAlarm(t, list(around, nil, 2))
+	wantAlarm(t, list(around, &first, 9))
+	if err := errors.Join(list(around, nil, 1), list(around, &last, 9)); err != nil {
+		t.Errorf("on pages before and after it: %v", err)
+	}
 }

@@ -26,6 +26,8 @@ func TestAuditTakesOnlyTheSignedHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantProofError(t, fromGenesis().Audit(nil, s.Prefix(1, 3), &signed))
+	blind := []proof.Epoch{{Header: epochs[0].Header}}
+	wantProofError(t, fromGenesis().Audit(blind, s.Prefix(2, 3), &signed))
 	epochs[0].Header.Files[0]++
 	wantProofError(t, fromGenesis().Audit(epochs, s.Prefix(2, 3), &signed))
 	made := &proof.Prefix{Frontier: s.Frontier(1), After: s.Span(2, 3)}
@@ -55,7 +57,14 @@ func TestEvidenceNamesOnlyThoseWhoSigned(t *testing.T) {
 		{Vouch: team.Vouch(bob, s.Head(2))},   // for the true history
 		{Vouch: team.Vouch(alice, s.Head(1))}, // for what came before
 		{Vouch: format.Vouch{Device: 99, Size: 2}},
+		{Vouch: team.Vouch(mallory2, line.Head()), Ahead: ahead},
+		{Vouch: team.Vouch(mallory2, format.Head{Size: 9, Root: line.Head().Root})},
 	}
+	if _, err := alarm.Check(); err != nil {
+		t.Fatal(err)
+	}
+	// Parts that prove nothing do not change what is said to be proved.
+	alarm.Evidence.Split, alarm.Evidence.Clash = new(verify.Split), new(verify.Clash)
 	f, err := sent(alarm).Check()
 	if err != nil || f.Policy.FS != fs || len(f.Nodes) != 1 || !slices.Equal(f.Liars, []format.DeviceID{mallory}) || !slices.Equal(f.Misled, []format.DeviceID{oscar}) {
 		t.Fatalf("got %+v, %v", f, err)
@@ -91,6 +100,37 @@ func TestEvidenceAcrossGenerationsProvesNothing(t *testing.T) {
 	x[1].Generation, x[1].Signature = 1, signHead(x[1].Head(), 1)
 	if _, err := alarm.Check(); err == nil {
 		t.Error("it convicts")
+	}
+}
+
+func TestEvidenceOfASplit(t *testing.T) {
+	_, right, a, _ := forked(t)
+	split := &verify.Split{Head: a.Head, From: *right.Divergence(a.Head.Head())}
+	alarm := &verify.Alarm{Evidence: verify.Evidence{Split: split}, Amendments: []format.Amendment{team.Genesis.Amendment}}
+	if _, err := alarm.Check(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRevocationsSurviveAResumption(t *testing.T) {
+	settings, revoked := team.Policy.Settings, team.Policy.Devices[oscar]
+	settings.Generation, revoked.Revoked = 1, true
+	revoke := *team.Amendment(team.Policy, alice, format.Edits{Devices: []format.Device{revoked}})
+	had := fx.Must(team.Policy.Amend(revoke))
+	chain := []format.Amendment{team.Genesis.Amendment, revoke, *team.Amendment(had, alice, format.Edits{Settings: &settings})}
+	if _, _, err := verify.Resumed(had, chain); err != nil {
+		t.Error(err)
+	}
+
+	// A stolen administrator's laptop, on a history without its revocation, can
+	// sign a new generation and revoke itself there.
+	stolen := team.Policy.Devices[alice]
+	stolen.Revoked = true
+	handOver := format.Edits{Users: []format.User{{ID: 1, Name: "user1", Admin: true}}, Devices: []format.Device{stolen}}
+	had = fx.Must(team.Policy.Amend(*team.Amendment(team.Policy, alice, handOver)))
+	handOver.Settings = &settings
+	if _, _, err := verify.Resumed(had, []format.Amendment{chain[0], *team.Amendment(team.Policy, alice, handOver)}); !errors.Is(err, verify.ErrNoResume) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -152,3 +152,12 @@ func TestFalseEpochOfTicketsNeedsNoVector(t *testing.T) {
 		t.Error("malformed evidence convicts")
 	}
 }
+
+func TestSignaturesCanBeCheckedAside(t *testing.T) {
+	s, b, started := newScene(t), team.Client(bob), 0
+	b.Aside = func(check func() bool) func() bool { started++; return check }
+	s.save(team.Client(alice), fx.Write("f", 1))
+	if s.sync(b); started != 1 {
+		t.Errorf("%d checks", started)
+	}
+}

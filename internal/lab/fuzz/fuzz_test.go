@@ -25,7 +25,7 @@ import (
 var kinds = []codec.Value{
 	new(wire.Hello), new(wire.Request), new(wire.Reads), new(wire.Reply), new(wire.Block), new(wire.Refuse),
 	new(wire.NodeStatus), new(wire.Who), new(wire.Range), new(wire.Look), new(wire.Amendments), new(wire.Grants),
-	new(wire.Epochs), new(wire.Trace), new(wire.Compare), new(wire.Records),
+	new(wire.Epochs), new(wire.Trace), new(wire.Compare), new(wire.Records), new(wire.Vouches),
 	new(proof.Archived), new(proof.Prefix), new(proof.Divergence), new(proof.Trace), new(proof.Comparison),
 	new(proof.Records), new(proof.Expiry),
 	new(format.Genesis), new(format.Entry), new(format.Index), new(format.PlacedLink), new(format.DeviceRecord),
