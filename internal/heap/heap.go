@@ -18,8 +18,11 @@ func Headroom(least, percent uint64) (stop func()) {
 		return func() {}
 	}
 	ticker, done := time.NewTicker(250*time.Millisecond), make(chan struct{})
+	stopped := make(chan struct{})
 	go func() {
+		defer close(stopped)
 		defer ticker.Stop()
+		defer debug.SetGCPercent(100)
 		live, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
 		for {
 			metrics.Read(live)
@@ -35,5 +38,5 @@ func Headroom(least, percent uint64) (stop func()) {
 			}
 		}
 	}()
-	return func() { close(done) }
+	return func() { close(done); <-stopped }
 }

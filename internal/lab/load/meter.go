@@ -126,11 +126,12 @@ func roomyHeap(ops int) (restore func()) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	room := min(free/4, 8<<30, int64(ops)*16<<10) // a short run needs little
-	percent := debug.SetGCPercent(int(max(100, 100*room/int64(stats.HeapAlloc))))
 	heap.Warm(int(room))
+	// What is live grows too, and the heap must stay within what was warmed.
+	stop := heap.Headroom(uint64(room)*2/3, 100)
 	limit := debug.SetMemoryLimit(int64(stats.Sys-stats.HeapReleased) + free/2)
 	return func() {
-		debug.SetGCPercent(percent)
+		stop()
 		debug.SetMemoryLimit(limit)
 	}
 }
