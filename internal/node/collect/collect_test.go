@@ -40,11 +40,12 @@ func noise(seed uint64, size int) []byte {
 	return data
 }
 
-// outlast keeps two users at work until the horizon has passed the present, and
-// then until nothing is left from before it.
+// outlast keeps two users at work until the present has been pruned. Each time
+// that the horizon moves is another round: the first makes a checkpoint, the
+// third has a horizon beyond that, and the fourth shows that it has ended.
 func outlast(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 	t.Helper()
-	for range 2 {
+	for range 4 {
 		saved := fixture.Must(c.Client("bob").WriteFile(ctx, "/clock", []byte("tick")))
 		for fixture.Must(c.Client("bob").Retention(ctx)).Horizon <= saved.Epoch {
 			for _, user := range []string{"bob", "carol"} {
