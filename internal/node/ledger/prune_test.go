@@ -215,3 +215,31 @@ func TestWhatComesTooLateIsVoid(t *testing.T) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 }
+
+// A device that stopped right after a quick read holds the servers to a head
+// whose header they no longer have.
+func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
+	team := fixture.NewTeam(0, 1)
+	s, away := team.Server(), team.Client(1)
+	defer func() { s.Close() }()
+	for range 6 {
+		s.Order(nil)
+	}
+	away.Ahead = new(s.Signed(3))
+	fixture.Must(0, s.Checkpoint(unpaced))
+	s.Limit(ledger.Limits{Horizon: s.Size()})
+	fixture.Must(0, s.Checkpoint(unpaced))
+	fixture.Must(s.Prune(unpaced))
+	s.Restart()
+	head := s.Head(s.Size())
+	jump := s.Vouched(head.Size, team.Vouch(0, head), team.Vouch(1, head))
+	forked := *away
+	forked.Ahead = new(*away.Ahead)
+	forked.Ahead.Header.Tickets[0]++
+	if _, err := forked.Accept(s.Answer(&forked, jump, head.Size, nil)); err == nil {
+		t.Error("a device that was shown another branch went on")
+	}
+	if _, err := away.Accept(s.Answer(away, jump, head.Size, nil)); err != nil || away.Ahead != nil {
+		t.Errorf("got %v", err)
+	}
+}
