@@ -10,14 +10,14 @@ mode=$1; shift
 dir=$(mktemp -d)
 trap 'forkguard dev down "$dir/c" 2>/dev/null; rm -rf "$dir"' EXIT
 
-start() { # with this retention
-  forkguard dev up "$dir/c" --nodes 3 --users admin >/dev/null 2>&1
-  forkguard --home "$dir/c/users/admin" retention "$1"
+start() { # with this many nodes, and this retention
+  forkguard dev up "$dir/c" --nodes "$1" --users admin,other >/dev/null 2>&1
+  forkguard --home "$dir/c/users/admin" retention "$2"
 }
 
 waits() {
   for retention in forever 6s forever 6s forever 6s; do
-    start $retention
+    start 3 $retention
     forkguard dev load --cluster "$dir/c" --generate peak --quick-check --json "$@" 2>"$dir/err" |
       jq -r --arg r $retention \
         '"retention \($r): read \(.read.p50_ms) / \(.read.p99_ms) ms, save \(.save.p50_ms) / \(.save.p99_ms) ms, failed \(.failed), wrong \(.wrong), lost \(.lost)"' ||
@@ -28,21 +28,21 @@ waits() {
   done
 }
 
-# Two users each overwrite 2,000 files of 8 KB, over and over, for five minutes.
+# Two users each overwrite 2,000 files of 8 KB, over and over, for a quarter of an hour.
 space() {
-  forkguard dev up "$dir/c" --nodes 1 --users admin,other >/dev/null 2>&1
-  forkguard --home "$dir/c/users/admin" retention "${1:-10s}"
+  start 1 "${1:-10s}"
   for user in admin other; do
     mkdir "$dir/$user"
-    while ((SECONDS < 300)); do
+    while ((SECONDS < 900)); do
       head -c 16384000 /dev/urandom | split -b 8192 -a 3 - "$dir/$user/"
       forkguard --home "$dir/c/users/$user" put -r "$dir/$user" "/$user"
       echo >>"$dir/passes"
       sleep 1
     done &
   done
-  while sleep 30 && ((SECONDS < 310)); do
-    echo "$SECONDS s: $(($(wc -l <"$dir/passes") * 16)) MB written; MB on disk:" $(cd "$dir/c/nodes/0/data" && du -sm -- * 2>/dev/null | awk '{print $2, $1}')
+  while sleep 60 && ((SECONDS < 910)); do
+    echo "$SECONDS s: $(($(wc -l <"$dir/passes") * 16)) MB written; MB on disk:" $(cd "$dir/c/nodes/0/data" && du -sm -- * 2>/dev/null | awk '{print $2, $1}') \
+      "(tables $(cat "$dir"/c/nodes/0/data/ledger/*.sst 2>/dev/null | wc -c | awk '{print int($1/1e6)}'))"
   done
   wait
 }
