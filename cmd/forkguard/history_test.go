@@ -32,6 +32,7 @@ func TestBackupAndRestore(t *testing.T) {
 		for n in 0 1 2 3; do forkguard node restore --genesis c/genesis c/nodes/$n backup; done; forkguard dev up c`)
 	s.prints("alice cat /f; alice cat --at first /f; bob log /f | wc -l; echo four | bob put - /f", "two\none\n2\n")
 	s.exits(4, "carol cat /f", "ALARM")
+	s.prints("alice resume $(alice resume); carol recover | grep -c /f; carol cat /f", "1\nfour\n")
 
 	// The new log holds nothing from before the restore, so this takes a snapshot.
 	s.ok("forkguard dev fault c wipe 0; forkguard dev fault c heal; forkguard dev up c; forkguard dev fault c kill 1")
@@ -46,4 +47,16 @@ func TestCheckNamesDamagedFiles(t *testing.T) {
 	if out := s.exits(1, "alice check", "1 of the files"); !strings.HasPrefix(out, "bad: /d/big: ") || !strings.Contains(out, "1 file and 5 bytes are good, 1 bad") {
 		t.Fatalf("it printed %q", out)
 	}
+}
+
+func TestRetention(t *testing.T) {
+	s := newShell(t)
+	s.prints("forkguard dev up c --nodes 1 >/dev/null; echo one | alice put - /f; bob retention", "period:  30d\nhorizon: 1\n")
+	s.exits(1, "bob retention 1s", "only an administrator")
+	s.exits(2, "alice retention soon", "no period")
+	s.ok(`alice retention 1s; echo two | alice put - /f
+		until bob log /f 2>/dev/null | awk '{print $5}' | paste -s | grep -qx earlier; do alice ls /; sleep 0.2; done`)
+	s.exits(0, "bob log /f", "has expired")
+	s.exits(1, "bob cat --at 3 /f", "expired")
+	s.prints("carol audit 2>&1 | grep -c expired", "1\n")
 }

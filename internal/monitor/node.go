@@ -27,6 +27,7 @@ func nodeFigures(s node.Stats, dataDir string) []figure {
 		{"term", float64(order.Term), "The Raft term. It rises with each election."},
 		{"unapplied_entries", float64(order.Commit - min(order.Applied, order.Commit)), "Entries committed and not yet applied."},
 		{"epochs", float64(front.Size), "Epochs in the history."},
+		{"horizon", float64(front.Horizon), "The oldest epoch that is kept, snapshots aside."},
 		{"unvouched_epochs", float64(front.Size - min(front.Vouched, front.Size)), "Epochs since the last fully vouched head."},
 		{"sessions", float64(front.Sessions), "Connected clients."},
 		{"vouching_sessions", float64(front.Followers), "Clients that replay epochs as they come, to vouch."},

@@ -52,7 +52,7 @@ type Config struct {
 // Stats count what a front has done.
 type Stats struct {
 	Sessions, Followers                  int
-	Size, Vouched                        uint64
+	Size, Vouched, Horizon               uint64
 	Reads, Quick, Saves, Replayed, Voids uint64
 }
 
@@ -214,6 +214,7 @@ func (f *Front) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.stats
+	s.Horizon = f.Ledger.Horizon()
 	s.Followers, s.Size, s.Vouched = len(f.followers), f.tip.Size(), f.vouched.Size
 	return s
 }

@@ -111,6 +111,9 @@ func (a *aging) randomChange(r *rand.Rand) format.Change {
 
 func TestPruningKeepsWhatIsRetained(t *testing.T) {
 	for seed := range uint64(12) {
+		if seed > 1 && testing.Short() {
+			break
+		}
 		a, r := newAging(t), rand.New(rand.NewPCG(seed, 0))
 		was, heads := map[uint64]map[format.Hash]bool{}, map[uint64]format.Head{}
 		for range 300 {
@@ -164,6 +167,9 @@ func (n *byteCount) Write(p []byte) (int, error) {
 }
 
 func TestOnlyTheHistorysHashesGrow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes thousands of epochs")
+	}
 	a := newAging(t)
 	a.save(fixture.Update(a.client.Policy, a.write("kept")), 0)
 	a.snapshot(0, a.Size())

@@ -1,0 +1,46 @@
+# Expiring history without trusting the servers' clocks
+
+If servers may say "that has expired", they can say it of the epoch that would convict them.
+
+**Who dates the horizon.** An administrator signing one daily would have to be online. A new kind of signed
+statement, agreed on by several users, would be a second protocol beside vouching. But an update already
+signs a view and a time. Seals got a time too, which is 9 bytes, and old structures became the proof. Each
+client judges their age by its own clock, so nobody has to sign again when the period is over.
+
+Two things were wrong with that at first, both found by reading:
+
+- Quick reads put heads into views that nobody has vouched for. Servers could have shown two honest users a
+  made-up head, kept their seals for a month, and then had a newcomer start from it. A structure now says how
+  much of its view its device had accepted.
+- Two users who backdate their seals could make a client that accepts no vouches skip its replay. It now
+  refuses a horizon beyond its own head if it was at work lately.
+
+**What cannot go.** A device that returns must be shown that its head is on the history, and servers cannot
+know which head that is. So each epoch's leaf hash stays. The four levels above the leaves are worked out
+again when needed, which leaves 54 bytes an epoch, keys included.
+
+**The race with sweeps.** A grace period alone assumes that a node proposes an update soon after it has
+checked its blocks, and a paused node does not. So sweeps put a fence into the Raft log, and an update that
+was checked before it is void. Checking only a file's root block, as nodes did, was not enough either: the
+root of a slow upload is new when its first leaves are old, and so is the root of a version that is being
+restored as it expires. With the check of the other blocks taken out, the fault test lost 7 acknowledged
+files in one run. With it, a run saved 246 updates, voided 11, freed 428 copies and lost nothing.
+
+The first test of returning devices could not fail. It waited for the horizon to move, not for the pruning,
+and passed with the code that keeps a device's last epochs removed. It now waits for four rounds.
+
+**Marking.** A set of all live blocks would take each node memory for the whole cluster's. So a node first
+lists its own blocks that are unused, and marks only those.
+
+**What it costs.** 3 nodes, 200 users and 50,000 files at a twentieth of the peak, for 20 s, with a period of
+6 s and with none, in turn. The machine was shared and had two to four times as much to run as it has cores.
+
+    bench/collect.sh waits --scale 0.05 --users 200 --files 50000 --duration 20s --max-gb 0.2
+
+| p99 in ms: median (range) | reads, without | with | saves, without | with |
+| --- | --- | --- | --- | --- |
+| data in memory, 6 pairs | 11.4 (9.9-17) | 11.2 (8.8-16) | 13.1 (12-20) | 12.7 (11-18) |
+| on the shared disk, 9 pairs | 55 (11-890) | 32 (13-128) | 64 (12-1,010) | 41 (14-221) |
+
+In memory the worst pair was 1.47 times. On the disk, other people's writes drown any effect: single pairs
+went from 0.02 to 4.8 times. So the CPU's share is small, and the disk's is not known.
