@@ -95,7 +95,8 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	c.endpoint = wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
 	c.device, err = device.Open(device.Config{
 		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: c.endpoint,
-		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log,
+		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, SyncReads: settings.SyncReads,
+		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log,
 	})
 	if err != nil {
 		c.lock.Close()

@@ -124,6 +124,8 @@ obeys them. An empty VALUE clears one.
   on-alarm   a shell command to start when an alarm is raised, with FORKGUARD_ALARM
              and FORKGUARD_EVIDENCE set; its output goes to on-alarm.log in the home
   vouches    "no" to accept nobody's word, and replay all history on this device
+  sync       "reads" to force the head of each read to disk, as that of a save is;
+             by default ("saves") a power cut can forget the last second of reads
   listen     the [HOST]:PORT at which long-running commands swap notes
   peers      colleagues' addresses to swap notes with, separated by commas`,
 		Example: `  forkguard settings on-alarm 'echo "$FORKGUARD_ALARM" | mail -s fork security@example.com'`,
@@ -142,7 +144,8 @@ obeys them. An empty VALUE clears one.
 			}
 			if len(args) == 0 {
 				vouches := map[bool]string{false: "yes", true: "no"}[s.NoVouches]
-				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, s.Listen, strings.Join(s.Peers, ","))
+				sync := map[bool]string{false: "saves", true: "reads"}[s.SyncReads]
+				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nsync %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, sync, s.Listen, strings.Join(s.Peers, ","))
 				return err
 			}
 			if err := changeSetting(s, args[0], args[1]); err != nil {
@@ -160,6 +163,10 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 	case "vouches":
 		if s.NoVouches = value == "no"; value != "yes" && value != "no" && value != "" {
 			return usagef("vouches is yes or no")
+		}
+	case "sync":
+		if s.SyncReads = value == "reads"; value != "reads" && value != "saves" && value != "" {
+			return usagef("sync is reads or saves")
 		}
 	case "listen":
 		if s.Listen = value; value != "" {

@@ -43,6 +43,7 @@ type Config struct {
 	Endpoint  *wire.Endpoint
 	Window    int // updates in flight; the default is 64
 	NoVouches bool
+	SyncReads bool // force the head to disk before a read returns, and not within a second
 	OnAlarm   func(*Alarm)
 	Logger    *slog.Logger
 }

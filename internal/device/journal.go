@@ -75,9 +75,23 @@ func cutRecord(b []byte) (body, rest []byte) {
 	}
 	end := 8 + int(binary.BigEndian.Uint32(b))
 	if end == 8 || crc32.Checksum(b[8:end], castagnoli) != binary.BigEndian.Uint32(b[4:]) {
-		return nil, b[end:]
+		return nil, nil
 	}
 	return b[8:end], b[end:]
+}
+
+// holdsRecord reports whether a whole entry starts anywhere in b. The damage
+// before it may be in a length, so the records cannot be followed.
+func holdsRecord(b []byte) bool {
+	for ; len(b) > 8; b = b[1:] {
+		if b[8] != journalVersion {
+			continue
+		}
+		if body, _ := cutRecord(b); body != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // A journal is written under the device's mutex, and synced outside it.
@@ -129,7 +143,7 @@ func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, er
 		body, rest := cutRecord(data)
 		if body == nil {
 			// A crash can tear the end, but not the first record or the middle.
-			if next, _ := cutRecord(rest); first || next != nil {
+			if first || holdsRecord(data[1:]) {
 				return nil, errors.New("a record fails its checksum")
 			}
 			break

@@ -105,7 +105,10 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 			reading.Block = nil
 			d.CountBadAnswer()
 		}
-		return reading, d.finish(ctx)
+		if err = d.finish(ctx); err == nil && d.config.SyncReads {
+			err = d.journal.sync()
+		}
+		return reading, err
 	}
 }
 
