@@ -47,7 +47,8 @@ type Options struct {
 	// NoVouches makes the client replay all of the history itself. The home's
 	// settings can say so too.
 	NoVouches bool
-	// OnAlarm is called when the servers are proved to have lied.
+	// OnAlarm is called when the servers are proved to have lied. Close waits
+	// for it, so it must not wait for Close.
 	OnAlarm func(*Alarm)
 	// Logger is told of trouble that fails no call.
 	Logger *slog.Logger

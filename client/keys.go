@@ -91,11 +91,17 @@ func (k *keyring) secret(ctx context.Context, p *state.Policy, zone *format.Rule
 	if int(me) >= len(p.Devices) || !mayRead(p, zone, &p.Devices[me]) {
 		return secret.Secret{}, errNotReader
 	}
-	sent, err := k.device.Grants(ctx)
+	var (
+		s     secret.Secret
+		grant format.Grant
+	)
+	ok, err := k.device.Grants(ctx, func(sent []format.Grant) (ok bool) {
+		s, grant, ok = k.open(sent, key)
+		return ok
+	})
 	if err != nil {
 		return secret.Secret{}, err
 	}
-	s, grant, ok := k.open(sent, key)
 	if !ok {
 		return s, because(ErrNoAnswer, "the servers have not sent this device key %d, which it is owed", key.ID)
 	}

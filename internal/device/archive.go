@@ -130,13 +130,17 @@ func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.K
 	return nil, noAnswer(ctx, lie)
 }
 
-// Grants returns the keys that a node holds for this device, unverified.
-func (d *Device) Grants(ctx context.Context) ([]format.Grant, error) {
-	grants, err := call(ctx, d, wire.CallGrants, nil, func(*wire.Grants) error { return nil })
-	if err != nil {
-		return nil, err
-	}
-	return *grants, nil
+// Grants shows use the keys that each node holds for this device, unverified,
+// until it finds what it needs. It reports whether it did.
+func (d *Device) Grants(ctx context.Context, use func([]format.Grant) bool) (found bool, err error) {
+	left := len(d.nodes())
+	_, err = call(ctx, d, wire.CallGrants, nil, func(grants *wire.Grants) error {
+		if found, left = use(*grants), left-1; !found && left > 0 {
+			return errors.New("the node lacks a key")
+		}
+		return nil
+	})
+	return found, err
 }
 
 // archived answers a read of an earlier state.

@@ -189,7 +189,10 @@ func (d *Device) start(ctx context.Context) error {
 		return err
 	}
 	d.mu.Lock()
-	if d.v.Device = who.Device; d.v.Policy == nil {
+	if !d.enrolled { // a late reply may have brought the policy's word meanwhile
+		d.v.Device = who.Device
+	}
+	if d.v.Policy == nil {
 		memory.Floors = d.v.Floors
 		d.v.Memory = memory
 		d.keepAmendments(who.Genesis)

@@ -82,6 +82,9 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	}
 	if err == nil && verdict == verify.Unproven && !theirs.Partial {
 		verdict, err = d.prove(ctx)
+		if verdict == verify.Consistent && theirs.Head.Header.Number > 0 && theirs.Head.Generation < d.Status().Generation {
+			return verify.Unproven, verify.ErrStaleNote // its floor was dropped, not passed
+		}
 	}
 	if alarm := new(Alarm); errors.As(err, &alarm) && !alarmed {
 		verdict = verify.Forked
@@ -153,6 +156,11 @@ func (d *Device) passFloors(ctx context.Context) error {
 func (d *Device) passFloor(ctx context.Context) error {
 	floor := d.v.Floors[0].Head
 	size := floor.Header.Number + 1
+	// One seal at a time, or each note in an outage would add to the journal.
+	isSeal := func(f *flight) bool { return f.op.Op == format.OpSeal }
+	if err := d.awaitSeals(ctx, func() bool { return d.v.Standing.Size() >= size || !slices.ContainsFunc(d.inFlight, isSeal) }); err != nil {
+		return err
+	}
 	if d.v.Standing.Size() < size {
 		// A new seal brings a fresh head, and its vector.
 		f, err := d.count(format.Structure{Op: format.OpSeal}, &Draft{})

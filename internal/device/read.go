@@ -121,8 +121,9 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 		return nil, err
 	}
 	call := &readCall{queries: r.Queries, done: make(chan struct{})}
-	call.request = wire.Ask{Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 	d.mu.Lock()
+	// A quick answer is from the accepted head, which may be below a floor.
+	call.request = wire.Ask{Quick: r.Quick && len(d.v.Floors) == 0, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 	if err := d.fatal; err != nil {
 		d.mu.Unlock()
 		d.readSlots.give()
@@ -229,9 +230,6 @@ func (d *Device) dropAbandoned() {
 func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 	for _, result := range results {
 		r := d.reads[result.ID]
-		if r == nil {
-			continue // answered twice in one reply
-		}
 		delete(d.reads, result.ID)
 		d.readSlots.give()
 		if r.finished {

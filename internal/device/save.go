@@ -82,6 +82,7 @@ type pipeline struct {
 	slowBusy   bool
 	slowSigned bool       // its first update is signed, and the outcome not yet known
 	unseen     []*Pending // void, and their callers do not know yet
+	lost       uint32     // the counter of the last update that was void for good
 
 	// failed counts the times that every caller was given up on, with failure.
 	failed  int
@@ -240,15 +241,15 @@ const framing = 70
 
 func (d *Device) conclude(f *flight) {
 	p := f.update
-	switch status := f.saved.Result.Status; {
-	case status == format.Void && p != nil && !p.finished && (f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p)):
-		d.goSlow(p)
-	case status == format.Void:
-		d.notSaved(f, voidError(f))
-	case status == format.StaleLink && p != nil && !p.finished:
-		d.goSlow(p) // its directory has just been protected
-	default:
+	switch {
+	case f.saved.Result.Status != format.Void:
 		p.finish(f.saved, nil)
+	// What was signed in ignorance of a lost update must not be made again.
+	case p != nil && !p.finished && f.op.Settled >= d.lost && (f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p)):
+		d.goSlow(p)
+	default:
+		d.lost = f.op.Counter
+		d.notSaved(f, voidError(f))
 	}
 }
 

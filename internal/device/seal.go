@@ -66,7 +66,10 @@ func (d *Device) tend() {
 
 // sealSoon sends a seal, unless a structure that will do is on its way.
 func (d *Device) sealSoon() {
-	covers := func(f *flight) bool { return !f.signed.Before(d.unsealedSince) && f.op.View.Size > d.v.Covered }
+	covers := func(f *flight) bool {
+		view := f.op.View.Size
+		return view >= d.v.Finished || view > d.v.Covered && !f.signed.Before(d.unsealedSince)
+	}
 	if d.enrolled && d.fatal == nil && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
 		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure is in d.fatal
 	}

@@ -13,7 +13,7 @@ import (
 // The slow lane takes the updates that cannot be pipelined, and all that follow
 // them, one at a time: amendments and updates to protected directories, which
 // name the exact state that they follow and are made again if it has moved, and
-// updates that were void because keys changed under them.
+// updates that were void because keys or protection changed under them.
 
 // goSlow is called with d.mu held.
 func (d *Device) goSlow(p *Pending) {
@@ -56,7 +56,8 @@ func (d *Device) runSlow() {
 		}
 		p.finish(saved, err)
 		d.slow = d.slow[1:]
-		if errors.Is(err, ErrNotSaved) {
+		// The servers can make an update fail in many ways, as by keeping a key back.
+		if errors.Is(err, ErrNotSaved) || err != nil && p.draft.Edits == nil {
 			d.unseen = append(d.unseen, p)
 			d.failSlow(errAfterVoid)
 		}
@@ -70,10 +71,12 @@ var errAgain = errors.New("the update must be made again")
 // attempt makes an update for the state as it is now, and sees it through.
 func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	if policy := d.Known(); policy != p.policy {
-		if p.draft, err = p.build(policy); err != nil {
+		draft, err := p.build(policy)
+		if err != nil {
 			return saved, err
 		}
-		if p.policy, err = policy, p.draft.check(); err != nil {
+		p.draft, p.policy = draft, policy
+		if err := p.draft.check(); err != nil {
 			return saved, err
 		}
 	}
@@ -104,7 +107,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	defer d.mu.Unlock()
 	d.slowSigned = false
 	switch {
-	case status == format.StaleLink && (s.Update.Link != nil || s.Op == format.OpAmend || d.v.Policy != p.policy),
+	case status == format.StaleLink && (s.Update.Link != nil || s.Op == format.OpAmend),
 		status == format.Conflict && s.Op == format.OpAmend,
 		status == format.Void && s.Op == format.OpUpdate && s.Update.Secrecy != d.v.Policy.Secrecy:
 		return saved, errAgain
@@ -136,8 +139,12 @@ func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, e
 // protectedBy returns the rule of the protected directory that changes write in.
 func protectedBy(p *state.Policy, changes []format.Change) *format.Rule {
 	for i := range changes {
-		if c := &changes[i]; len(c.Path) > 0 && c.Action != format.Check {
-			if rule := p.Rule(c.Path[:len(c.Path)-1]); rule.Chain > 0 {
+		c := &changes[i]
+		for _, path := range [...]format.Path{c.Path, c.To} {
+			if len(path) == 0 || c.Action == format.Check {
+				continue
+			}
+			if rule := p.Rule(path[:len(path)-1]); rule.Chain > 0 {
 				return rule
 			}
 		}

@@ -124,13 +124,16 @@ type Result struct {
 func (r *Result) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Status)
 	codec.Uint(c, &r.Change)
+	if r.Status > StaleLink {
+		c.Fail("unknown status")
+	}
 }
 
 // An Update is a list of changes, applied all or not at all.
 type Update struct {
 	Time int64 // by the writer's clock, in Unix nanoseconds
-	// Secrecy is the policy's count of key changes when the update was
-	// encrypted. If keys have changed since, the update is void.
+	// Secrecy is the policy's when the update was made. If keys or protection
+	// have changed since, the update is void.
 	Secrecy uint32
 	Changes []Change
 	Link    *Link // needed inside a protected directory

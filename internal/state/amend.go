@@ -76,8 +76,12 @@ func (p *Policy) edit(e *format.Edits) error {
 		}
 		p.Settings = *s
 	}
-	endsZone := func(r format.Rule) bool { return r.Removed && r.Readers != nil }
-	if len(e.Keys) > 0 || slices.ContainsFunc(e.Rules, endsZone) {
+	// An update made before these must be made again. As it is void, not refused,
+	// those behind it are too, and keep their order.
+	outdates := func(r format.Rule) bool {
+		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules)
+	}
+	if len(e.Keys) > 0 || slices.ContainsFunc(e.Rules, outdates) {
 		p.Secrecy++
 	}
 	return cmp.Or(

@@ -17,7 +17,7 @@ type Policy struct {
 	FS      format.Hash
 	Hash    format.Hash // of the last amendment
 	Number  uint64      // of the last amendment
-	Secrecy uint32      // rises whenever the keys for some path change
+	Secrecy uint32      // rises whenever the keys for some path change, or it becomes protected
 
 	Settings format.Settings
 	Nodes    []format.Node

@@ -1,0 +1,189 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// Alice is the administrator, and Bob the device under test.
+const alice, bob, carol format.DeviceID = 0, 1, 2
+
+var (
+	team   = fx.NewTeam(0, 1, 2)
+	seal   = format.Structure{Op: format.OpSeal}
+	rotate = format.Edits{Keys: []format.Key{{ID: 1}}}
+)
+
+// A stage has no sessions: the test hands Bob each reply, and so decides every race.
+type stage struct {
+	*fx.Server
+	t     *testing.T
+	ctx   context.Context
+	alice *verify.Client
+	bob   *Device
+	who   func() format.DeviceID // answers CallWho
+}
+
+func newStage(t *testing.T) *stage {
+	s := emptyStage(t)
+	s.bob.v.Memory = team.Client(bob).Memory
+	s.bob.policyChanged()
+	return s
+}
+
+// emptyStage is one on which Bob has never met a server.
+func emptyStage(t *testing.T) *stage {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	s := &stage{Server: team.Server(), t: t, ctx: ctx, alice: team.Client(alice)}
+	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	go wire.NewEndpoint(team.Node, nil).Serve(ctx, l, []wire.Service{wire.Archive}, func(c *wire.Conn) { wire.ServeCalls(c, 4, s.archive) })
+	s.bob = fx.Must(Open(Config{
+		Dir: t.TempDir(), Key: team.Keys[bob], FS: team.Policy.FS, Nodes: team.Policy.Nodes,
+		Endpoint: wire.NewEndpoint(team.Keys[bob], func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", l.Addr().String()) }),
+	}))
+	t.Cleanup(func() {
+		cancel()
+		s.bob.Close(ctx)
+		l.Close()
+		s.Close()
+	})
+	return s
+}
+
+func (s *stage) archive(kind wire.Kind, request []byte) (codec.Value, error) {
+	switch kind {
+	case wire.CallWho:
+		return &wire.Who{Genesis: team.Genesis.Amendment, Device: s.who()}, nil
+	case wire.CallGrants:
+		return new(wire.Grants), nil
+	}
+	var r wire.Range
+	if kind != wire.CallPrefix || codec.Decode(request, &r) != nil {
+		return nil, errors.New("unexpected call")
+	}
+	return s.Prefix(r.From, r.To), nil
+}
+
+// ended returns a context that has run out.
+func (s *stage) ended() context.Context {
+	ctx, cancel := context.WithCancel(s.ctx)
+	cancel()
+	return ctx
+}
+
+// do sees another device's structure through, on some server.
+func do(on *fx.Server, c *verify.Client, structure format.Structure) {
+	fx.Must(c.Accept(on.Answer(c, nil, on.Size(), nil)))
+	on.OrderOps(c.Count(structure))
+	fx.Must(c.Accept(on.Answer(c, nil, on.Size(), nil)))
+}
+
+func (s *stage) save(changes ...format.Change) {
+	do(s.Server, s.alice, fx.Update(s.alice.Policy, changes...))
+	s.alice.Finish()
+}
+
+func (s *stage) amend(e format.Edits) {
+	do(s.Server, s.alice, format.Structure{Op: format.OpAmend, Amendment: team.Amendment(s.alice.Policy, alice, e)})
+}
+
+func (s *stage) submit(changes ...format.Change) *Pending {
+	return fx.Must(s.bob.Submit(s.ctx, func(*state.Policy) (Draft, error) { return Draft{Changes: changes}, nil }))
+}
+
+// view returns what Bob knows, and the reads that he awaits.
+func (s *stage) view() (*verify.Client, map[uint64]*verify.Op) {
+	s.bob.mu.Lock()
+	defer s.bob.mu.Unlock()
+	reads := map[uint64]*verify.Op{}
+	for id, r := range s.bob.reads {
+		reads[id] = r.op
+	}
+	return &verify.Client{Memory: s.bob.v.Memory, Device: bob}, reads
+}
+
+func (s *stage) pending() []*verify.Op {
+	c, _ := s.view()
+	return c.Pending
+}
+
+// awaitRead returns the one read that Bob is about to make.
+func (s *stage) awaitRead() (uint64, *verify.Op) {
+	for ; s.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		_, reads := s.view()
+		for id, op := range reads {
+			return id, op
+		}
+	}
+	s.t.Fatal("no read came")
+	return 0, nil
+}
+
+func (s *stage) send(r *proof.Reply) error {
+	_, err := s.bob.accept(&wire.Reply{Reply: *r}, 0)
+	return err
+}
+
+// answer tells Bob the truth about all that has been ordered.
+func (s *stage) answer() {
+	s.t.Helper()
+	c, reads := s.view()
+	if err := s.send(s.Answer(c, nil, s.Size(), reads)); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *stage) void(op *verify.Op) {
+	s.Order([]ledger.Entry{{Structure: op.Structure, Void: true}})
+}
+
+// serve is an honest server for as long as work takes.
+func (s *stage) serve(work func()) {
+	s.t.Helper()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Millisecond):
+		}
+		c, reads := s.view()
+		ops := c.Pending[:len(c.Pending):len(c.Pending)]
+		for _, op := range reads {
+			ops = append(ops, op)
+		}
+		if len(ops) > 0 {
+			s.OrderOps(ops...)
+			s.answer()
+		}
+	}
+}
+
+func (s *stage) wait(p *Pending) (saved Saved, err error) {
+	s.t.Helper()
+	s.serve(func() { saved, err = p.Wait(s.ctx) })
+	return saved, err
+}
+
+func (s *stage) exists(path string) bool {
+	return s.Tip().State.Look(new(tree.Walk), &format.Query{Path: fx.Path(path)}).Status == format.OK
+}
+
+func noteOf(c *verify.Client) string { return FormatNote(c.Note(team.Policy.FS)) }
