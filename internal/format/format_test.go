@@ -2,6 +2,7 @@ package format
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -14,6 +15,8 @@ func TestValuesOutOfRangeDoNotDecode(t *testing.T) {
 		"ask":        &Query{Ask: asks},
 		"page":       &Query{Ask: List, Limit: MaxPage + 1},
 		"op":         &Structure{Op: ops},
+		"status":     &Result{Status: StaleLink + 1},
+		"rehearsals": &Structure{Queries: slices.Repeat([]Query{{Ask: Rehearse, Update: Update{Changes: make([]Change, MaxChanges)}}}, 2)},
 		"header":     &Header{Number: MaxHistory},
 		"head":       &Head{Size: MaxHistory + 1},
 		"vouch":      &Vouch{Size: MaxHistory + 1},

@@ -90,7 +90,13 @@ func (s *Structure) body(c *codec.Coder) {
 	s.View.Code(c)
 	codec.Uint(c, &s.Op)
 	if s.Op == OpRead {
-		codec.List(c, &s.Queries, MaxQueries)
+		changes := 0
+		codec.Each(c, &s.Queries, MaxQueries, func(c *codec.Coder, q *Query) {
+			q.Code(c)
+			if changes += len(q.Update.Changes); changes > MaxChanges {
+				c.Fail("too many changes")
+			}
+		})
 		return
 	}
 	codec.Uint(c, &s.Counter)
@@ -120,6 +126,16 @@ func (s *Structure) Code(c *codec.Coder) {
 
 // Hash names the structure. For a read it is also the ticket.
 func (s *Structure) Hash() Hash { return SumOf(DomainStructure, codec.Func(s.body)) }
+
+// Items counts its queries and changes. Each can take 3 bytes in a message and
+// over 200 in memory.
+func (s *Structure) Items() int {
+	n := len(s.Queries) + len(s.Update.Changes)
+	for i := range s.Queries {
+		n += len(s.Queries[i].Update.Changes)
+	}
+	return n
+}
 
 // Accepted returns how much of its view the device had reason to believe.
 func (s *Structure) Accepted() uint64 { return s.View.Size - min(s.Unchecked, s.View.Size) }

@@ -15,8 +15,8 @@ const (
 	MaxAnswers = 1024
 	MaxCounted = 4096
 	maxWitness = 32 << 20
-	// A change can take 3 bytes in a message and over 200 in memory, so their
-	// number in all of a message's epochs has a limit of its own.
+	// Changes take far more room in memory than in a message, so their number in
+	// all of a message's epochs has a limit of its own.
 	maxChanges = 16 * format.MaxChanges
 )
 
@@ -140,7 +140,7 @@ func (e *Epoch) code(c *codec.Coder, changes *int) {
 func codeCounted(c *codec.Coder, counted *[]format.Counted, changes *int) {
 	codec.Each(c, counted, MaxCounted, func(c *codec.Coder, n *format.Counted) {
 		n.Code(c)
-		if *changes += len(n.Structure.Update.Changes); *changes > maxChanges {
+		if *changes += n.Structure.Items(); *changes > maxChanges {
 			c.Fail("too many changes")
 		}
 	})

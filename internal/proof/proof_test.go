@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -18,6 +19,19 @@ func TestChangesInAReplyAreBounded(t *testing.T) {
 	}
 	if r.Epochs = append(r.Epochs, r.Epochs[0]); codec.Decode(codec.Encode(&r), new(Reply)) == nil {
 		t.Fatal("a reply decodes into any amount of memory")
+	}
+}
+
+// No read has a place in an epoch, but that is only found after decoding it.
+func TestQueriesInAReplyAreBounded(t *testing.T) {
+	for _, queries := range [][]format.Query{
+		make([]format.Query, format.MaxQueries),
+		{{Ask: format.Rehearse, Update: format.Update{Changes: make([]format.Change, format.MaxQueries)}}},
+	} {
+		counted := slices.Repeat([]format.Counted{{Structure: format.Structure{Queries: queries}}}, maxChanges/format.MaxQueries+1)
+		if codec.Decode(codec.Encode(&Reply{Epochs: []Epoch{{Counted: counted}}}), new(Reply)) == nil {
+			t.Error("a reply decodes into any amount of memory")
+		}
 	}
 }
 

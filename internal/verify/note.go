@@ -141,7 +141,11 @@ func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Ver
 		if len(c.Floors) == maxFloors {
 			return Unproven, errors.New("too many notes await the servers' proof")
 		}
-		c.Floors = append(slices.Clip(c.Floors), *theirs)
+		floor := *theirs
+		if floor.Standing.Size() == 1 {
+			floor.Standing = Standing{} // nobody signed it, and its vector can be huge
+		}
+		c.Floors = append(slices.Clip(c.Floors), floor)
 	}
 	// The later vector holds the other device's seal, and that was ordered only
 	// after a check that all its device had finished lies on the same history.

@@ -149,6 +149,9 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	if len(a.Floors[0].Standing.Vector) > 0 {
+		t.Error("a floor keeps a vector that nobody signed")
+	}
 	if err := a.PassFloor(&a.Head, s.Prefix(3, 4)); err != nil {
 		t.Error(err)
 	}

@@ -304,6 +304,9 @@ func (k *check) answerReads() error {
 		if op == nil || h == nil || read.Ticket.Root(op.Hash) != h.Tickets {
 			return badProof("a read's ticket is not in the history")
 		}
+		if slices.ContainsFunc(k.out.Reads, func(r ReadResult) bool { return r.ID == read.ID }) {
+			return badProof("a read is answered twice")
+		}
 		if quick >= 0 {
 			if err := k.unchanged(s, op); err != nil {
 				return err

@@ -301,3 +301,11 @@ func TestReadsThatShareAStructure(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// Each answer can be a page of thousands of entries, all from one witness.
+func TestAReadIsAnsweredOnce(t *testing.T) {
+	s, b := newScene(t), team.Client(bob)
+	read := ask(b, stat(""))
+	s.OrderOps(read)
+	s.rejectAll(b, s.replay(b, read), spoilers{"twice": func(r *proof.Reply) { r.Reads = append(r.Reads, r.Reads[0]) }})
+}

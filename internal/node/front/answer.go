@@ -69,9 +69,10 @@ func (s *session) respond() error {
 		return err
 	}
 	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full()}
-	late := attach(reply, slices.Concat(reads[:len(proved.Reads)-len(quick)], quick))
+	reads = slices.Concat(reads[:len(proved.Reads)-len(quick)], quick)
+	late := attach(reply, reads)
 	// Before the client can react to it.
-	s.answered(cursor, proved, len(quick), slow)
+	s.answered(cursor, proved, reads, len(quick), slow)
 	if err := s.conn.Send(wire.KindReply, reply); err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func attach(reply *wire.Reply, reads []*read) (late []*read) {
 }
 
 // answered takes what a reply settles off the session's hands.
-func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, quick int, slow []*read) {
+func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, reads []*read, quick int, slow []*read) {
 	f, now := s.front, time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -138,6 +139,9 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, quick int, 
 	}
 	s.cursor, s.heard = cursor, now
 	s.reads, s.open = s.reads[len(reply.Reads)-quick:], s.open-len(reply.Reads)
+	for _, r := range reads {
+		s.held -= r.size
+	}
 	s.slowDown(slow)
 	f.stats.Quick += uint64(quick)
 	for _, v := range s.saves[:len(reply.Saves)] {

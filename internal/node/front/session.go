@@ -19,6 +19,7 @@ import (
 
 const (
 	maxReadCost  = 2048
+	decodedItem  = 256 // about what a decoded query or change takes
 	blockTimeout = 2 * time.Second
 	// A client that stops reading keeps its replies from being sent, and its
 	// own session from ending politely, for no longer than this.
@@ -43,6 +44,7 @@ type session struct {
 	// The rest is guarded by the front's mutex.
 	cursor  ledger.Cursor
 	open    int     // reads not yet answered
+	held    int     // the memory that they take
 	quick   []*read // those whose tickets are in the history, and that may need no vouch
 	reads   []*read // those that await one, in the order of their tickets
 	saves   []*save // not yet answered, in order
@@ -57,6 +59,7 @@ type session struct {
 type read struct {
 	ledger.Read
 	request *wire.Ask
+	size    int // its share of its structure's memory
 	block   atomic.Pointer[fetched]
 }
 
@@ -222,7 +225,7 @@ func (s *session) receive() error {
 			if err = codec.Decode(body, &r); err != nil {
 				return refusal(wire.BadRequest, err.Error())
 			}
-			err = s.read(&r.Structure, r.Asks...)
+			err = s.read(&r.Structure, len(body), r.Asks...)
 		case wire.KindVouch:
 			err = s.vouch(body)
 		default:
@@ -246,18 +249,19 @@ func (s *session) request(body []byte) error {
 		return refusal(wire.BadRequest, "the request is another device's")
 	}
 	if r.Structure.Op == format.OpRead {
-		return s.read(&r.Structure, r.Ask)
+		return s.read(&r.Structure, len(body), r.Ask)
 	}
 	return s.save(r, len(body))
 }
 
 // read has a ticket ordered. Its signature is not checked: the connection has
 // already proved who is asking, and a read changes nothing.
-func (s *session) read(structure *format.Structure, asks ...wire.Ask) error {
+func (s *session) read(structure *format.Structure, size int, asks ...wire.Ask) error {
 	f, reads := s.front, make([]read, len(asks))
+	share := (size + decodedItem*structure.Items()) / max(len(asks), 1)
 	for i := range reads {
 		r := &reads[i]
-		r.request, r.ID, r.Queries = &asks[i], asks[i].ID, asks[i].Part.Of(structure)
+		r.request, r.size, r.ID, r.Queries = &asks[i], share, asks[i].ID, asks[i].Part.Of(structure)
 		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
 			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
 		}
@@ -276,9 +280,9 @@ func (s *session) read(structure *format.Structure, asks ...wire.Ask) error {
 	}}
 	now := time.Now()
 	f.mu.Lock()
-	tip, full := f.tip, s.open+len(reads) > wire.MaxReads || len(f.tickets) >= maxQueuedReads
+	tip, full := f.tip, s.open+len(reads) > wire.MaxReads || s.held > sessionBytes || len(f.tickets) >= maxQueuedReads
 	if !full && len(reads) > 0 {
-		s.open += len(reads)
+		s.open, s.held = s.open+len(reads), s.held+share*len(reads)
 		s.begin(now)
 		f.tickets = append(f.tickets, t)
 		f.stats.Reads += uint64(len(reads))
