@@ -72,7 +72,7 @@ type Front struct {
 	running sync.WaitGroup
 	signed  [256]atomic.Pointer[signedHead]
 
-	mu       sync.Mutex
+	mu       lock
 	tip      *ledger.Epoch
 	devices  map[format.PublicKey]format.DeviceID
 	sessions map[format.DeviceID][]*session
@@ -83,6 +83,28 @@ type Front struct {
 	panel
 	lastReady time.Time
 	stats     Stats
+}
+
+// A lock wakes sessions when it is released. Woken sooner, dozens at once would
+// run straight into it.
+type lock struct {
+	sync.Mutex
+	woken []*session
+}
+
+func (l *lock) Unlock() {
+	woken := l.woken
+	l.woken = nil
+	for _, s := range woken {
+		s.woken = false
+	}
+	l.Mutex.Unlock()
+	for _, s := range woken {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // New starts a front.

@@ -51,6 +51,7 @@ type session struct {
 	since   time.Time
 	heard   time.Time
 	beat    bool
+	woken   bool
 	refusal *wire.Refuse
 	closed  bool
 	duty
@@ -204,10 +205,10 @@ func (s *session) refuse(reason wire.Reason, detail string) {
 	}
 }
 
+// wakeUp has the session look for something to send. The front's mutex is held.
 func (s *session) wakeUp() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
+	if l := &s.front.mu; !s.woken {
+		s.woken, l.woken = true, append(l.woken, s)
 	}
 }
 

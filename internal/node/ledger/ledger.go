@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -101,8 +102,10 @@ type Ledger struct {
 	index      uint64 // of the log's last applied entry
 	saved      *Epoch // the last checkpoint
 	savedIndex uint64
-	vouches    []format.Vouch
-	newVouches bool
+
+	// Set for every vouch, so outside the mutex that proofs are made under.
+	vouches      atomic.Pointer[[]format.Vouch]
+	savedVouches *[]format.Vouch // guarded by saving
 
 	limits, savedLimits Limits // at the tip, and at the last checkpoint
 }
@@ -195,8 +198,9 @@ func (b *builder) end(tickets []format.Hash) *Epoch {
 	e.replay = sync.OnceValues(func() (*proof.Epoch, error) {
 		w := before.Walk()
 		defer w.Release()
-		replay, _, err := l.witness(&before, w, e)
-		return replay, err
+		w.Record()
+		reapply(&before, w, e) // it was applied a moment ago, and need not be hashed again
+		return l.replayOf(&before, w, e), nil
 	})
 	return e
 }
@@ -337,16 +341,8 @@ func (l *Ledger) Grants(d format.DeviceID) (grants []format.Grant, err error) {
 func (l *Ledger) unsaved() []*Epoch { return l.recent[l.saved.Size()-l.recent[0].Header.Number:] }
 
 // Vouches returns what was last given to KeepVouches.
-func (l *Ledger) Vouches() []format.Vouch {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.vouches
-}
+func (l *Ledger) Vouches() []format.Vouch { return *l.vouches.Load() }
 
 // KeepVouches has the next checkpoint hold the best vouches, so that clients
 // need not replay more after a restart than before it.
-func (l *Ledger) KeepVouches(vouches []format.Vouch) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.vouches, l.newVouches = vouches, true
-}
+func (l *Ledger) KeepVouches(vouches []format.Vouch) { l.vouches.Store(&vouches) }

@@ -211,7 +211,8 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 		l.subtrees = append(l.subtrees, row)
 	}
 	l.recent, l.firstWhole, l.saved = []*Epoch{tip}, tip.Header.Number, tip
-	l.index, l.savedIndex, l.vouches = m.Index, m.Index, m.Vouches
+	l.index, l.savedIndex, l.savedVouches = m.Index, m.Index, &m.Vouches
+	l.vouches.Store(l.savedVouches)
 	return err
 }
 
@@ -288,9 +289,9 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	l.mu.Lock()
-	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), !l.newVouches && l.index == l.savedIndex
-	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), l.vouches}
-	l.newVouches = false
+	vouches := l.vouches.Load()
+	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), vouches == l.savedVouches && l.index == l.savedIndex
+	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), *vouches}
 	limits := l.limits
 	l.mu.Unlock()
 	if idle {

@@ -97,14 +97,19 @@ func (l *Ledger) View(size uint64) (*View, error) {
 	return v, nil
 }
 
-// step applies an epoch once more.
-func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
-	apply, work := v.Begin(w, &v.Header), v.work
+func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
+	apply = v.Begin(w, &v.Header)
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure
 		apply.Apply(s, s.Hash(), e.Counted[i].Result.Status == format.Void) // the header tells if it failed
 		work += Weight(s)
 	}
+	return apply, work
+}
+
+// step applies an epoch once more, and checks the outcome.
+func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
+	apply, work := reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
 	}
@@ -112,7 +117,7 @@ func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
 		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
-	return &View{e.Header, &after, v.load, work}, nil
+	return &View{e.Header, &after, v.load, v.work + work}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.
@@ -130,26 +135,24 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	replay, after, err := l.witness(before, before.Walk(), e)
-	if err == nil {
-		l.views.keep(after, before)
-	}
-	return replay, err
-}
-
-// witness applies e to the state before it, and records what that looks at.
-func (l *Ledger) witness(before *View, w *tree.Walk, e *Epoch) (*proof.Epoch, *View, error) {
+	w := before.Walk()
 	w.Record()
 	after, err := l.step(before, w, e)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	l.views.keep(after, before)
+	return l.replayOf(before, w, e), nil
+}
+
+// replayOf takes a recording walk that has applied e to the state before it.
+func (l *Ledger) replayOf(before *View, w *tree.Walk, e *Epoch) *proof.Epoch {
 	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Witness: before.Witness(w)}
 	from := uint64(0)
 	for _, size := range replay.ViewSizes() {
 		replay.Views, from = l.appendSpan(replay.Views, from, size), size
 	}
-	return replay, after, nil
+	return replay
 }
 
 // Witness returns the parts of v that a recording walk has looked at.
