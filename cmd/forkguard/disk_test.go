@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // smallDisk mounts a disk of 100 MB as the folder name.
@@ -12,7 +14,7 @@ func (s shell) smallDisk(name string) {
 	dir := filepath.Join(s.dir, name)
 	os.MkdirAll(dir, 0o700)
 	if err := syscall.Mount("small", dir, "tmpfs", 0, "size=100m"); err != nil {
-		s.Skip("FULL DISKS ARE NOT TESTED: that takes the right to mount:", err)
+		skip.Loudly(s, "full disks", "that takes the right to mount")
 	}
 	s.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
 }

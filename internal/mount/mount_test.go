@@ -21,6 +21,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -56,27 +57,19 @@ var whyNoFUSE = sync.OnceValue(func() error {
 	return syscall.Unmount(dir, syscall.MNT_DETACH)
 })
 
-// skip says loudly that a test cannot run here: go test hides the output of a
-// package that passes, so the terminal is told too. With FORKGUARD_NO_SKIP set,
-// as in CI, the test fails instead.
-func skip(t *testing.T, why any) {
+// cannotRun skips a test. With FORKGUARD_NO_SKIP set, as in CI, it fails instead.
+func cannotRun(t *testing.T, why any) {
 	t.Helper()
 	if os.Getenv("FORKGUARD_NO_SKIP") != "" {
 		t.Fatal(why)
 	}
-	message := fmt.Sprintf("*** NOT TESTED: %s: %v", t.Name(), why)
-	if tty, err := os.OpenFile("/dev/tty", os.O_WRONLY, 0); err == nil {
-		fmt.Fprintln(tty, message)
-		tty.Close()
-	}
-	fmt.Fprintln(os.Stderr, message)
-	t.SkipNow()
+	skip.Loudly(t, "the mount", why)
 }
 
 func needFUSE(t *testing.T) {
 	t.Helper()
 	if err := whyNoFUSE(); err != nil {
-		skip(t, fmt.Sprint("FUSE is not usable: ", err))
+		cannotRun(t, fmt.Sprint("FUSE is not usable: ", err))
 	}
 }
 

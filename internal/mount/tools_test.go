@@ -100,7 +100,7 @@ func run(t *testing.T, dir, script string) string {
 func needTools(t *testing.T, names ...string) {
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
-			skip(t, err)
+			cannotRun(t, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
 	"forkguard.dev/forkguard/internal/lab/load/target"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func freeAddr(t *testing.T) string {
@@ -21,7 +22,7 @@ func freeAddr(t *testing.T) string {
 
 func TestEtcd(t *testing.T) {
 	if _, err := exec.LookPath("etcd"); err != nil || testing.Short() {
-		t.Skip("needs etcd")
+		skip.Loudly(t, "the load on etcd", "that takes etcd, and no -short")
 	}
 	addr := freeAddr(t)
 	etcd := exec.Command("etcd", "--data-dir", t.TempDir()+"/etcd", "--listen-peer-urls", "http://"+freeAddr(t),

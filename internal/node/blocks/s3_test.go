@@ -19,6 +19,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/node/blocks/bucket"
 )
 
@@ -38,7 +39,7 @@ var testBucket = sync.OnceValues(func() (bucket.Config, error) {
 
 func onS3(t testing.TB) func(*cluster) {
 	if os.Getenv("FORKGUARD_TEST_S3") == "" {
-		t.Skip("S3 IS NOT TESTED: there is no store. Run: .ci/ceph go test ./internal/node/blocks")
+		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./internal/node/blocks")
 	}
 	return func(c *cluster) {
 		config, err := testBucket()
