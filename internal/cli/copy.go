@@ -149,7 +149,7 @@ outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
 					if err != nil {
 						return err
 					}
-					return transfer.GetView(ctx, c, v, name, local, p)
+					return transfer.GetTree(ctx, c, v, name, local, p)
 				}
 				tree, err := a.tree(ctx, c)
 				if err != nil {

@@ -101,18 +101,9 @@ type madeDir struct {
 	modTime time.Time
 }
 
-// GetTree copies the directory name, as it was at one moment, into the local
+// GetTree copies the directory name, as the view shows it, into the local
 // directory. It removes nothing that is only there.
-func GetTree(ctx context.Context, c *client.Client, name, local string, o Observer) error {
-	view, err := c.View(ctx)
-	if err != nil {
-		return err
-	}
-	return GetView(ctx, c, view, name, local, o)
-}
-
-// GetView is GetTree for the moment that a view shows.
-func GetView(ctx context.Context, c *client.Client, view *client.View, name, local string, o Observer) error {
+func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, o Observer) error {
 	info, err := view.Stat(ctx, name)
 	if err != nil {
 		return err

@@ -59,7 +59,9 @@ func TestTreesUnderRules(t *testing.T) {
 	}
 	must(t, PutTree(ctx, alice, src, "/", unobserved{}))
 
-	if err := GetTree(ctx, bob, "/", out, unobserved{}); !errors.Is(err, client.ErrPermission) {
+	view, err := bob.View(ctx)
+	must(t, err)
+	if err := GetTree(ctx, bob, view, "/", out, unobserved{}); !errors.Is(err, client.ErrPermission) {
 		t.Fatalf("a tree with a part left out gave %v", err)
 	}
 	for dir, want := range map[string]int{"open": 50, "protected": 50, "secret": 0} {
