@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func (s shell) get(url string) (int, string) {
@@ -46,7 +48,7 @@ func (s shell) web(user, flags string) string {
 func (s shell) browse(url, name string) string {
 	s.Helper()
 	if _, err := exec.LookPath("chromium"); err != nil || testing.Short() {
-		s.Log("NOT TESTED IN A BROWSER: that takes chromium, and no -short")
+		skip.Say(s, "the page in a browser", "that takes chromium, and no -short")
 		_, page := s.get(url)
 		return page
 	}
@@ -139,7 +141,7 @@ func TestMetricsAndHealth(t *testing.T) {
 func TestCommandsBesideAMount(t *testing.T) {
 	s := newShell(t)
 	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
-		t.Skip("COMMANDS BESIDE A MOUNT ARE NOT TESTED: that takes root and /dev/fuse")
+		skip.Loudly(t, "commands beside a mount", "that takes root and /dev/fuse")
 	}
 	s.ok("forkguard dev up c --nodes 1; mkdir mnt")
 	mount := s.background("exec forkguard --home c/users/alice mount mnt")
@@ -147,6 +149,15 @@ func TestCommandsBesideAMount(t *testing.T) {
 	s.ok("until mountpoint -q mnt; do sleep 0.05; done")
 	s.prints("echo 1 >mnt/a; alice cat /a; echo 2 | alice put - /b; cat mnt/b; alice note | bob compare -", "1\n2\nconsistent\n")
 	s.prints("alice put mnt/a /d/c; alice get -r /d mnt/e; bob cat /e/c", "1\n")
+
+	s.ok("alice snapshot add before; echo 3 >mnt/a; mkdir past")
+	past := s.background("exec forkguard --home c/users/alice mount --at before past")
+	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "past"), syscall.MNT_DETACH) })
+	s.prints("until mountpoint -q past; do sleep 0.05; done; cat past/a mnt/a; umount past", "1\n3\n")
+	if err := past.Wait(); err != nil {
+		t.Fatal(err)
+	}
+
 	s.ok("umount mnt")
 	if err := mount.Wait(); err != nil {
 		t.Fatal(err)

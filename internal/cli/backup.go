@@ -47,7 +47,7 @@ alarm, until an administrator goes on from the backup: see docs/history.md.`,
 func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func(int64)) (backup.Summary, error), cmd *cobra.Command) *cobra.Command {
 	var given serve.Config
 	cmd.Args = cobra.ExactArgs(2)
-	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' printed (default DIR/genesis)")
+	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := serve.Load(a.local(args[0]))
 		if err != nil {

@@ -35,7 +35,7 @@ func unanswered(err error) bool {
 	return errors.Is(err, client.ErrNoAnswer) || errors.Is(err, errSilence)
 }
 
-const mayApply = "The update was sent and may still apply. This device's next command settles it; it never applies twice."
+const mayApply = "The update is signed and may still apply. This device's next command settles it; it never applies twice."
 
 // report explains how a command ended, and returns its exit code.
 func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {

@@ -34,7 +34,7 @@ show in order, and your own show at once.
 
 --writeback gives up close: changes are saved in order a moment later, and only
 fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
-		Example: "  forkguard mount ~/halyard\n  forkguard mount --stale 10s --writeback /build",
+		Example: "  forkguard mount ~/team\n  forkguard mount --stale 10s --writeback /build",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if o.Stale < 0 {
@@ -44,14 +44,11 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 				debug.SetMemoryLimit(mountMemory)
 			}
 			o.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
-			return a.holdClient(cmd, client.Options{Logger: o.Logger}, func(ctx context.Context, c *client.Client) (err error) {
-				if o.TempDir = a.home; a.at != "" {
-					if o.At, err = view(ctx, c, a.at); err != nil {
-						return err
-					}
-				}
-				return a.mount(ctx, c, a.local(args[0]), o)
-			})
+			show := func(ctx context.Context, c *client.Client) error { return a.mount(ctx, c, a.local(args[0]), o) }
+			if a.at != "" { // it has nothing to save, so it can be another mount's guest
+				return a.stayWithClient(cmd, show)
+			}
+			return a.holdClient(cmd, client.Options{Logger: o.Logger}, show)
 		},
 	}
 	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
@@ -63,7 +60,12 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 	return cmd
 }
 
-func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.Options) error {
+func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.Options) (err error) {
+	if o.TempDir = a.home; a.at != "" {
+		if o.At, err = view(ctx, c, a.at); err != nil {
+			return err
+		}
+	}
 	m, err := mount.Start(c, dir, o)
 	if err != nil {
 		return err

@@ -72,7 +72,7 @@ func newNodeRun(a *app) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&given.Listen, "listen", "", "the `address` for clients and other nodes")
-	flags.StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' printed (default DIR/genesis)")
+	flags.StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
 	flags.StringVar(&given.Data, "data", "", "the `folder` for all that the node stores (default DIR/data)")
 	flags.StringSliceVar(&given.Join, "join", nil, "for a node added later: all the `nodes`, in order")
 	flags.BoolVar(&given.TrustDisk, "trust-disk", false, "vote without asking the others; this can lose updates, see docs/operating.md")

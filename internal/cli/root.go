@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -116,6 +117,7 @@ Every answer is verified before it is shown. To see it at work: forkguard demo
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 4 tampering or a fork, 5 unproven (compare only).`,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -144,6 +146,14 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 	root.InitDefaultCompletionCmd()
 	requireSubcommand(root)
 	return root
+}
+
+// version is what the Go tools recorded of the source: a tag, or a commit.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 // requireSubcommand makes a missing or unknown subcommand wrong usage. Left to

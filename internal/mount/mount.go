@@ -96,6 +96,8 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	}
 	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
 		_ = detach(dir) // left by a mount that was killed; if it stays, mounting says so
+	} else if err != nil {
+		return nil, fmt.Errorf("mount: %w", err)
 	}
 	life, stop := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, o)

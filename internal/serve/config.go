@@ -49,7 +49,7 @@ type S3 struct {
 const template = `# Where clients and the other nodes connect.
 listen = %q
 
-# genesis = "genesis"         # the file that "forkguard found" printed
+# genesis = "genesis"         # the file that "forkguard found" wrote
 # data = "data"               # all that this node stores
 # join = ["KEY@HOST:PORT"]    # for a node added later: every node, in order
 # monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Halyard's peak, in operations a second.
+// The peak of a team of 4,000, in operations a second.
 const (
 	PeakUpdates = 3_000
 	PeakReads   = 60_000
