@@ -25,7 +25,11 @@ and so decide every race (`go test ./internal/device`).
 | Vouch for a status that does not exist. | It decoded, and the client has no error for it: a nil dereference. | It is malformed. |
 | One node keeps a key back. | No other was asked. | All are. |
 | Put reads in an epoch; answer one read 1,024 times; put a huge vector in a note's unsigned genesis. | Memory far beyond the message's size. | Counted, refused and dropped. |
+| Put 50,000 forged amendments in a false epoch. | Sorting them out took quadratic time, over a minute, before the alarm was written. | A binary search. |
 | As a device: stop reading answers, and send large reads. | A node bounded their number, 4,096, and not their size. | 64 MB a session. |
+
+One fix has no test, as it takes a killed process and then a power cut: structures that a run finds in the
+journal are forced to disk before they are sent.
 
 For the third there was a choice. The device could have reported the first update as refused, with no change
 to apply. But the second is applied by then, and may be the delete.
@@ -42,6 +46,9 @@ Two ways out were thought through, and neither was built.
   and the servers can always claim so.
 
 To the reader, a hidden update and a slow one are the same signed bytes. The threat model says what is left.
+
+The same vouchers can backdate a horizon past their false epoch, and a new audit starts there. Only a device
+that remembers a recent head below that horizon could tell, and devices keep just their newest.
 
 ## Wrong guesses
 

@@ -64,3 +64,23 @@ func TestOneNodeCannotKeepAKeyBack(t *testing.T) {
 		}
 	}
 }
+
+// A false epoch can hold any number of forged amendments, and the alarm waits for this.
+func TestForgedAmendmentsDoNotHoldUpAnAlarm(t *testing.T) {
+	s := newStage(t)
+	chain := []format.Amendment{team.Genesis.Amendment, *team.Amendment(team.Policy, alice, rotate)}
+	for n := uint64(2); n < 50_000; n++ {
+		chain = append(chain, format.Amendment{Number: n, Prev: chain[n-1].Hash()})
+	}
+	s.bob.keepAmendments(chain...)
+	kept := make(chan int, 1)
+	go func() { kept <- len(s.bob.keptAmendments()) }()
+	select {
+	case n := <-kept:
+		if n != 2 {
+			t.Errorf("%d amendments are kept", n)
+		}
+	case <-s.ctx.Done():
+		t.Error("a minute has passed")
+	}
+}

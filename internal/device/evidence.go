@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -74,12 +75,14 @@ func (d *Device) keptAmendments() (chain []format.Amendment) {
 		}
 	}
 	// Those of the reply that raised the alarm were never accepted.
-	for n := len(chain); n > 0; n-- {
-		if _, err := verify.OldPolicy(chain[:n], d.config.FS, chain[n-1].Hash()); err == nil {
-			return chain[:n]
-		}
+	bad := func(last int) bool {
+		_, err := verify.OldPolicy(chain[:last+1], d.config.FS, chain[last].Hash())
+		return err != nil
 	}
-	return nil
+	if len(chain) > 0 && bad(len(chain)-1) {
+		chain = chain[:sort.Search(len(chain), bad)]
+	}
+	return chain
 }
 
 // lastVouches returns those of earlier runs and of this one. d.mu is held.

@@ -124,6 +124,11 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 	if unsettled, err = replayJournal(data, &m); err != nil {
 		return nil, m, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
+	if len(unsettled) > 0 { // they will be sent, and their run may have died before its sync
+		if err := syncFile(path); err != nil {
+			return nil, m, nil, err
+		}
+	}
 	for _, r := range unsettled {
 		m.Pending = append(m.Pending, &verify.Op{Structure: r.Structure, Hash: r.Structure.Hash()})
 	}
@@ -136,6 +141,14 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 		}
 	}
 	return j, m, unsettled, nil
+}
+
+func syncFile(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.Sync(), f.Close())
 }
 
 func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, err error) {

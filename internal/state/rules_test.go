@@ -291,3 +291,18 @@ func TestTooManyDevices(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyANewChainOutdatesUpdatesInFlight(t *testing.T) {
+	team := fx.NewTeam(0)
+	p, protect := team.Policy, fx.Protect("keys", 0)
+	for i, step := range []struct {
+		edits format.Edits
+		rise  uint32
+	}{{protect, 1}, {protect, 0}, {format.Edits{Rules: []format.Rule{{ID: 2, Path: fx.Path("plain")}}}, 0}} {
+		next := fx.Must(p.Amend(*team.Amendment(p, 0, step.edits)))
+		if next.Secrecy != p.Secrecy+step.rise {
+			t.Errorf("amendment %d took the secrecy from %d to %d", i, p.Secrecy, next.Secrecy)
+		}
+		p = next
+	}
+}

@@ -180,7 +180,7 @@ func (c *Client) PassFloor(head *format.Checkpoint, p *proof.Prefix) error {
 	if p.Head() != floor.Head.Head() {
 		return c.Diverged(&floor.Head, &proof.Divergence{Head: *head, Prefix: p})
 	}
-	if x := (&Clash{floor.Standing, c.Standing}); floor.Standing.Size() > 1 && x.holds() {
+	if x := (&Clash{floor.Standing, c.Standing}); x.holds() {
 		return forkAlarm(x)
 	}
 	c.Floors = c.Floors[1:]
