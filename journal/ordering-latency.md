@@ -50,3 +50,15 @@ With one connection per peer, a 16 MB item held up the heartbeats behind it, and
 deposed the leader each time. Entries now have a connection of their own.
 That is enough in an ordinary build (no election in three runs). Under the race detector such an item can
 still cause one, probably because the leader copies it twice while it holds the log's mutex.
+
+## Later: pace only a crowd
+
+Holding entries back whenever two proposals overlapped made one client with a few threads wait for company
+that never came. Pace now holds only for 50 ms after an entry of four items or more, which one node cannot
+make by itself. One client on three nodes, alternating a stat and a save, on a busy machine, three runs each:
+
+| threads | before, for each call | after |
+| --- | --- | --- |
+| 2 | 2.9, 3.0, 3.3 ms | 1.7, 2.3, 3.1 ms |
+| 8 | 4.7, 5.7, 5.9 ms | 3.1, 3.6, 4.5 ms |
+| 32 | 6.7, 7.8, 9.5 ms | 5.3, 7.1, 7.9 ms |

@@ -321,7 +321,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.saved, l.savedIndex, l.savedLimits = to, m.Index, limits
+	l.saved, l.savedIndex, l.savedLimits, l.savedVouches = to, m.Index, limits, vouches
 	l.trim()
 	return nil
 }

@@ -52,7 +52,7 @@ type Config struct {
 	Machine  Machine
 	Logger   *slog.Logger
 
-	// Pace is the least time between entries while proposals overlap. With
+	// Pace is the least time between entries while proposals crowd in. With
 	// zero, an entry is made as soon as the one before is committed.
 	Pace time.Duration
 	// Keep is how many bytes of entries a voter holds, in memory and on disk,

@@ -31,7 +31,7 @@ type batch struct {
 	fence bool // an entry is wanted even without items
 
 	made    time.Time // when the last entry was
-	crowded bool      // it had several items, or another came while it was in flight
+	crowded time.Time // when an entry last held a crowd
 	timer   bool      // one is set for the end of the pause
 }
 
@@ -82,23 +82,30 @@ func (l *Log) proposeBatch() bool {
 		return false
 	}
 	if l.hard.commit < l.entries.last().index {
-		b.crowded = true
 		return false
 	}
 	if l.hard.commit > l.machine.applied+maxUnapplied || l.full() || l.handingOver() || l.pausing() {
 		return false
 	}
 	taken, size := b.take()
-	b.fence, b.made, b.crowded = false, time.Now(), len(taken) > 1
+	if b.fence, b.made = false, time.Now(); len(taken) >= crowd {
+		b.crowded = b.made
+	}
 	return l.raft.Propose(codec.Append(make([]byte, 0, size+4*len(taken)+4), &taken)) == nil
 }
 
-// pausing reports whether Pace holds the next entry back. A lone proposer gains
-// nothing from waiting for company, and is never held.
+// Pace holds for a while after an entry of a crowd of items. A few proposers,
+// each waiting for its last item, gain nothing from waiting for company.
+const (
+	crowd      = 4
+	crowdedFor = 50 * time.Millisecond
+)
+
+// pausing reports whether Pace holds the next entry back.
 func (l *Log) pausing() bool {
 	b := &l.batch
 	pause := l.cfg.Pace - time.Since(b.made)
-	if pause <= 0 || !b.crowded || b.size >= maxEntry {
+	if pause <= 0 || b.made.Sub(b.crowded) > crowdedFor || b.size >= maxEntry {
 		return false
 	}
 	if !b.timer {
