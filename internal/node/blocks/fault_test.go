@@ -106,6 +106,21 @@ func TestScrubbingFindsAndMendsFlippedBits(t *testing.T) {
 	c.settles(names)
 }
 
+func TestDamageThatAWriteMendsIsCounted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	blocks, _ := someBlocks(1, 500)
+	c.must(n.Put(c.ctx, blocks))
+	f, err := n.fs.OpenReadWrite(n.fs.PathJoin(n.dir, "1.pack1"), vfs.WriteCategoryUnspecified)
+	c.must(err)
+	_, err = f.WriteAt(random(100), 100)
+	c.must(errors.Join(err, f.Close(), n.Put(c.ctx, blocks)))
+	if got := n.Stats().Damaged; got != 1 {
+		t.Errorf("%d damaged blocks were counted", got)
+	}
+}
+
 func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
 	c, blocks, names := filled(t, 6)
 	client := c.client()

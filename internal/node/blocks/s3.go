@@ -66,7 +66,7 @@ func (s *Store) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
 	block, err := s.remote.Get(ctx, h)
 	if errors.Is(err, bulk.ErrCorrupt) {
 		s.Logger.Error("the object store holds a damaged block", "block", h)
-		s.counts.damaged.Add(1)
+		s.counts.damagedObjects.Add(1)
 		return nil, ErrNotFound
 	}
 	if err == nil {

@@ -19,7 +19,7 @@ type Stats struct {
 }
 
 type counts struct {
-	rounds, unsettled, copied, handedOff, scrubbed, damaged, swept atomic.Int64
+	rounds, unsettled, copied, handedOff, scrubbed, damagedObjects, swept atomic.Int64
 }
 
 // Stats returns the store's figures.
@@ -30,6 +30,6 @@ func (s *Store) Stats() Stats {
 		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
 		Drained:      s.view.Load().leaving && blocks == 0,
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
-		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: c.damaged.Load(), Swept: c.swept.Load(),
+		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),
 	}
 }

@@ -197,7 +197,6 @@ func (s *Store) read(h format.Hash) ([]byte, error) {
 	block, err := s.disk.Get(h)
 	if errors.Is(err, pack.ErrDamaged) && s.ctx.Err() == nil {
 		s.Logger.Warn("dropped a block", "block", h, "error", err)
-		s.counts.damaged.Add(1)
 		s.Refill()
 	}
 	return block, err

@@ -130,7 +130,9 @@ func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context
 		}
 		data, err := f.read(r.offset, r.hash)
 		if err != nil {
-			s.move(r.hash, from, place{})
+			if s.move(r.hash, from, place{}) {
+				s.damaged.Add(1)
+			}
 			continue
 		}
 		to, err := s.append(Block{Hash: r.hash, Data: data})

@@ -54,7 +54,8 @@ type Store struct {
 	lock   io.Closer
 	opened time.Time
 	index  *index
-	count  atomic.Int64
+
+	count, damaged atomic.Int64
 
 	// Small blocks have a lane of their own, or they would wait for megabytes.
 	small, large lane
@@ -256,10 +257,15 @@ func (s *Store) Get(h format.Hash) ([]byte, error) {
 			return block, nil
 		}
 		if s.move(h, at, place{}) { // otherwise Compact took the pack from under us
+			s.damaged.Add(1)
 			return nil, fmt.Errorf("%w in %s at %d: %w", ErrDamaged, s.path(at.pack), at.offset, err)
 		}
 	}
 }
+
+// Damaged counts the bad copies found since Open, whether by a read, by a write
+// that replaced one, or by Compact.
+func (s *Store) Damaged() int64 { return s.damaged.Load() }
 
 // Claim reports whether h is durably here, and if so notes that it was used.
 func (s *Store) Claim(h format.Hash, used time.Time) bool {

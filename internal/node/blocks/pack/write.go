@@ -61,27 +61,33 @@ func (s *Store) write(blocks []Block) ([]place, error) {
 	places := make([]place, 0, len(blocks))
 	for _, b := range blocks {
 		at := s.touch(b.Hash, b.Used)
-		if !s.intact(at, b.Hash) {
+		if usable, damaged := s.inspect(at, b.Hash); !usable {
+			old := at
 			var err error
 			if at, err = s.append(b); err != nil {
 				return nil, err
 			}
 			t := s.tick(b.Used)
-			s.update(b.Hash, func(p *place, used *tick) { *p, *used = at, max(*used, t) })
+			s.update(b.Hash, func(p *place, used *tick) {
+				if damaged && *p == old {
+					s.damaged.Add(1)
+				}
+				*p, *used = at, max(*used, t)
+			})
 		}
 		places = append(places, at)
 	}
 	return places, nil
 }
 
-// intact reports whether the copy at a place can stand in for a new one.
-func (s *Store) intact(at place, h format.Hash) bool {
+// inspect reports whether the copy at a place can stand in for a new one.
+func (s *Store) inspect(at place, h format.Hash) (usable, damaged bool) {
 	f := s.file(at.pack)
 	if f == nil || f.failed() {
-		return false
+		return false, false
 	}
 	_, err := f.read(at.offset, h)
-	return err == nil
+	return err == nil, err != nil
 }
 
 func (f *file) failed() bool {
