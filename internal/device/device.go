@@ -50,10 +50,11 @@ type Config struct {
 
 // A Device is safe for concurrent use.
 type Device struct {
-	config    Config
-	ctx       context.Context // ends with Close
-	stop      context.CancelFunc
-	running   sync.WaitGroup
+	config  Config
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
 	journal   *journal
 	archive   archive
 	known     atomic.Pointer[state.Policy]
@@ -63,18 +64,14 @@ type Device struct {
 	starting, submitting, flooring turn
 	readSlots                      turn
 
-	mu         sync.Mutex
-	v          verify.Client
-	enrolled   bool          // the policy has confirmed v.Device
-	fatal      error         // an alarm, a journal that cannot be written, or ErrClosed
-	changed    chan struct{} // closed when something that callers wait for happens
-	reads      map[uint64]*readCall
-	unsigned   []*readCall
-	lastSigned time.Time
-	gather     *time.Timer // sends them
-	lastRead   uint64
-	blocksDue  map[uint64]chan []byte
-	vouches    []format.Vouch // the last that it accepted
+	mu       sync.Mutex // guards all that follows
+	v        verify.Client
+	enrolled bool           // the policy has confirmed v.Device
+	fatal    error          // an alarm, a journal that cannot be written, or ErrClosed
+	changed  chan struct{}  // closed when something that callers wait for happens
+	vouches  []format.Vouch // the last that it accepted
+
+	asking
 	pipeline
 	sealing
 	link
@@ -105,7 +102,7 @@ func Open(c Config) (*Device, error) {
 	c.Window = min(cmp.Or(c.Window, 64), wire.MaxWindow-8)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	d := &Device{
-		config: c, reads: map[uint64]*readCall{},
+		config: c, asking: asking{reads: map[uint64]*readCall{}},
 		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
 	}
 	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches, Aside: aside}

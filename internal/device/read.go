@@ -65,6 +65,18 @@ func (r *readCall) fail(err error) {
 	}
 }
 
+// asking is the device's reads that await an answer.
+type asking struct {
+	reads     map[uint64]*readCall // signed, by id
+	lastRead  uint64               // the newest id
+	blocksDue map[uint64]chan []byte
+
+	// When the device is busy, reads gather to share a signature.
+	unsigned   []*readCall
+	lastSigned time.Time
+	gather     *time.Timer // sends them
+}
+
 // Read answers queries.
 func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
 	if len(r.Queries) == 0 || len(r.Queries) >= format.MaxQueries/2 {
