@@ -144,7 +144,7 @@ func newServe(a *app) *cobra.Command {
 		Short: "Run a whole file system as one process",
 		Long: `Run a file system on one node, in DIR, until signalled. The first time, this
 founds it with this device as its administrator. More nodes can be added later.`,
-		Example: "  forkguard serve ~/forkguard-server &\n  forkguard put notes.txt /notes.txt",
+		Example: "  forkguard serve ~/forkguard-server\n  forkguard put notes.txt /notes.txt   # in another terminal",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			genesis := filepath.Join(args[0], "genesis")

@@ -103,7 +103,7 @@ somebody has changed a file since, your version goes beside it as NAME.cut-off.`
 				if err != nil {
 					return err
 				}
-				if r == nil {
+				if r == nil && !again && !forget {
 					a.say("This device has no alarm.")
 				}
 				if err := a.reportRecovery(c, r); err != nil {
