@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +18,16 @@ import (
 // built is a path in Go's build cache, so nothing is left to clean up and
 // packages that are tested together share one build.
 var built = sync.OnceValues(func() (string, error) {
+	// One build at a time, or a second could still be writing the file that the
+	// first has begun to run.
+	lock, err := os.Open(os.TempDir())
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
 	cmd := exec.Command("go", "tool", "-n", "forkguard.dev/forkguard/cmd/forkguard")
 	cmd.Stderr = os.Stderr
 	path, err := cmd.Output()
