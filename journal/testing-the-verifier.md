@@ -28,6 +28,11 @@ It failed three times through faults of its own: a made-up epoch that a server l
 "forked" that was right because a made-up head contradicted a vector, and a last phase that ordered
 what no node would. Each was fixed in the oracle or the scheduler, with the same seeds run again.
 
+A second reader found the fix for "forked" too wide: it excused that verdict whenever either device rested
+on an illegal history. In 20,000 schedules that covered 993 comparisons, and only 38 needed it, all of one
+kind: a made-up head with the empty vector, after the other device had seen something counted. The oracle
+now excuses exactly that, and the same 100,000 seeds pass.
+
 100,000 schedules, a third of them honest, then found no violation in 248 s on 6 cores: 2.2 million
 epochs, 918,084 verified reads, 141,720 tampered replies and 59,123 verdicts of "forked". Two stated
 limits were met, and counted apart: a restored home hid a fork from a note 39 times, and 3,302 alarms

@@ -205,11 +205,19 @@ func (w *world) judgeVerdict(a, b *device, verdicts [2]verify.Verdict) {
 	v := verdicts[0]
 	w.require(v == verdicts[1], "P5: devices %d and %d reach the verdicts %v", a.Device, b.Device, verdicts)
 	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed(), "P5: two sealed notes settle nothing")
-	x, y := w.rest(a), w.rest(b)
-	w.require(v != verify.Forked || !x.inLine(y) || x.illegal || y.illegal, "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
+	w.require(v != verify.Forked || !w.rest(a).inLine(w.rest(b)) || w.undoes(a, b) || w.undoes(b, a), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
 	if v == verify.Consistent && !a.done.inLine(b.done) {
 		w.require(slices.ContainsFunc([]*device{a, b}, func(d *device) bool { return d.restored }),
 			"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)
 		w.note("known limit: a restored home hid a fork from a note")
 	}
+}
+
+// undoes reports whether late rests on a made-up head that says nothing was ever
+// counted, after a point at which early saw something counted. That is the one
+// way for two notes from one line to prove a lie.
+func (w *world) undoes(late, early *device) bool {
+	seen := w.place(early).at(early.Standing.Size())
+	return w.rest(late).madeUp && w.rest(late).size > seen.size &&
+		late.Newest().Header.Vector == (format.Vector{}).Hash() && seen.devices != new(point).devices
 }
