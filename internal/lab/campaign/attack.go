@@ -255,9 +255,9 @@ func (e *episode) judge(report *Report, record string, err error) {
 	if e.attack.Shows == hostile.Stalled && j.Reported {
 		err = errors.Join(err, fmt.Errorf("%s: withholding was taken for tampering", history.FalseAlarm))
 	}
-	// Two vouchers can fake any state but that of a protected directory. Only a
-	// combined attack has them do so.
-	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && e.attack.Name == "random"
+	// Two vouchers can fake any state but that of a protected directory. Only these
+	// two attacks have them fake the other folder's.
+	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && (e.attack.Name == "random" || e.attack.Name == "protected-ancestor")
 	if colluded {
 		j.Violations = history.Hostile(slices.DeleteFunc(slices.Clone(ops), func(o history.Op) bool {
 			return o.Folder != e.folders[1] && o.Outcome != history.Tampering && o.Outcome != history.Forked && o.Kind != history.Note
