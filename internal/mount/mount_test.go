@@ -207,6 +207,13 @@ func fsync(path string) error {
 	return f.Sync()
 }
 
+// It counts the descriptors of the whole process, so no other test may run beside it.
+func TestNoDescriptorsLeak(t *testing.T) {
+	for mode, options := range modes {
+		t.Run(mode, func(t *testing.T) { posixtest.FdLeak(t, mountAs(t, startCluster(t), "alice", options)) })
+	}
+}
+
 // TestPOSIX runs go-fuse's conformance suite.
 func TestPOSIX(t *testing.T) {
 	t.Parallel()
@@ -219,6 +226,8 @@ func TestPOSIX(t *testing.T) {
 				case "Link", "LinkUnlinkRename": // no hard links
 					continue
 				case "FcntlFlockLocksFile": // wants a process to conflict with itself, and fails on ext4 too
+					continue
+				case "FdLeak": // see TestNoDescriptorsLeak
 					continue
 				case "OpenSymlinkRace": // tens of thousands of updates
 					if !*full {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -25,8 +26,10 @@ import (
 
 const (
 	connections = 64
-	// requestLimit turns a store that hangs into a clear failure.
-	requestLimit = 5 * time.Second
+	// A store that answers nothing at all for silenceLimit is down. One that is
+	// only slow, or has a queue in front of it, gets until requestLimit.
+	silenceLimit = 5 * time.Second
+	requestLimit = time.Minute
 )
 
 // Config names a bucket that exists.
@@ -44,6 +47,7 @@ type Bucket struct {
 	name, prefix string
 	client       *minio.Client
 	slots        chan struct{}
+	answers      atomic.Uint64
 }
 
 // New checks c. It does not contact the store, which may be down for now.
@@ -67,7 +71,7 @@ func New(c Config) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
-	return &Bucket{c.Bucket, c.Prefix, client, make(chan struct{}, connections)}, nil
+	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, slots: make(chan struct{}, connections)}, nil
 }
 
 func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }
@@ -76,6 +80,7 @@ func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, fo
 func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
 	limited, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
+	b.cancelIfSilent(limited, cancel)
 	var err error
 	select {
 	case b.slots <- struct{}{}:
@@ -84,7 +89,22 @@ func (b *Bucket) do(ctx context.Context, request func(context.Context) error) er
 	case <-limited.Done():
 		err = limited.Err()
 	}
-	return classify(ctx, err)
+	if err = classify(ctx, err); err == nil || err == bulk.ErrMissing {
+		b.answers.Add(1)
+	}
+	return err
+}
+
+func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func()) {
+	before := b.answers.Load()
+	timer := time.AfterFunc(silenceLimit, func() {
+		if b.answers.Load() == before {
+			cancel()
+		} else {
+			b.cancelIfSilent(ctx, cancel)
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
 func classify(ctx context.Context, err error) error {
