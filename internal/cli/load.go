@@ -201,6 +201,9 @@ func (l *loadCommand) run(cmd *cobra.Command, args []string) error {
 	add := func(r *report.Report, failure error) {
 		if err = errors.Join(err, failure); failure == nil {
 			r.Trace, reports = name, append(reports, r)
+			if len(l.recipe.Scales) > 1 {
+				r.Divide(l.recipe.Scales, l.recipe.Duration)
+			}
 		}
 	}
 	if !l.peersOnly {

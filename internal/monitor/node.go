@@ -3,16 +3,20 @@ package monitor
 import (
 	"context"
 	"net/http"
+	"net/http/pprof"
 	"slices"
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/node"
 )
 
-// Node adds a node's /metrics, /healthz and /readyz to mux.
+// Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
 func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 	handle(mux, collector{"forkguard_node_", func() []figure { return nodeFigures(n.Stats(), dataDir) }},
 		func(context.Context) bool { return n.Stats().Order.Ready })
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 }
 
 func nodeFigures(s node.Stats, dataDir string) []figure {

@@ -42,6 +42,7 @@ type Report struct {
 	MachineBusy float64 `json:"machine_busy"`
 	ToolLimited bool    `json:"tool_was_bottleneck"`
 
+	Steps    []Step    `json:"steps,omitempty"`
 	Faults   []Fault   `json:"faults,omitempty"`
 	Notes    []string  `json:"notes,omitempty"`
 	Problems []string  `json:"problems,omitempty"`

@@ -182,10 +182,14 @@ func (c *class) longestStall() (longest int) {
 // A histogram of microseconds. The zero value is empty.
 type histogram struct{ h *hdrhistogram.Histogram }
 
+func newHistogram(digits int) histogram {
+	return histogram{hdrhistogram.New(1, failedLatency.Microseconds(), digits)}
+}
+
 // add keeps so many significant digits of d.
 func (h *histogram) add(d time.Duration, digits int) {
 	if h.h == nil {
-		h.h = hdrhistogram.New(1, failedLatency.Microseconds(), digits)
+		*h = newHistogram(digits)
 	}
 	h.h.RecordValue(min(d, failedLatency).Microseconds())
 }
