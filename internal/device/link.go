@@ -29,8 +29,9 @@ type link struct {
 	connecting bool // the goroutine that keeps a session is running
 	conn       *wire.Conn
 	addr       string
-	node       int // counts up through the nodes, from a random start
-	failures   int // sessions in a row that answered nothing
+	node       int  // counts up through the nodes, from a random start
+	invited    bool // the node was chosen among the few that an invitation names
+	failures   int  // sessions in a row that answered nothing
 
 	heard, answered time.Time
 	suspicion       error // the last false answer, until a good one comes
@@ -84,7 +85,8 @@ func (d *Device) connect() {
 	}
 	for d.dropAbandoned(); d.fatal == nil && d.outstanding(); d.dropAbandoned() {
 		nodes, failures := d.nodes(), d.failures
-		node := nodes[d.node%len(nodes)]
+		node, known := nodes[d.node%len(nodes)], d.Known()
+		d.invited = known == nil || known.Number == 0
 		d.mu.Unlock()
 		if failures >= min(len(nodes), 3) {
 			pause(d.ctx, failures)
@@ -179,8 +181,9 @@ func (d *Device) receive(conn *wire.Conn, kind wire.Kind, body []byte) error {
 		}
 		vouch, err := d.accept(&reply, len(body))
 		if vouch != nil {
-			return conn.Send(wire.KindVouch, vouch)
+			err = conn.Send(wire.KindVouch, vouch)
 		}
+		d.moveOn()
 		return err
 	case wire.KindBlock:
 		var block wire.Block
@@ -242,6 +245,18 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	}
 	d.deliver(accepted.Reads, reply.Blocks)
 	return accepted.Vouch, nil
+}
+
+// moveOn ends a device's first session once it is idle and knows of more nodes
+// than it was invited to, or all newcomers would stay with the same few.
+func (d *Device) moveOn() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.invited && d.enrolled && !d.outstanding() {
+		if d.invited = false; len(d.nodes()) > len(d.config.Nodes) {
+			d.hangUp()
+		}
+	}
 }
 
 // failAll ends the wait of every caller. Counted structures stay pending: they

@@ -79,6 +79,7 @@ type Front struct {
 	guests   map[*wire.Conn]struct{}
 	busy     map[*session]struct{} // those that await any answer
 	waiting  map[*session]struct{} // those whose answer awaits only a vouch
+	sentAway map[format.DeviceID]time.Time
 	proposer
 	panel
 	lastReady time.Time
@@ -110,7 +111,7 @@ func (l *lock) Unlock() {
 // New starts a front.
 func New(c Config) *Front {
 	f := &Front{
-		Config: c, tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
+		Config: c, tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{}, sentAway: map[format.DeviceID]time.Time{},
 		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
 		panel: panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
 	}
@@ -271,6 +272,7 @@ func (f *Front) Tend() {
 			s.wakeUp()
 		}
 	}
+	f.shed(status, now)
 	f.retry(status.Reign, now)
 	f.sample(now)
 	f.review(now)

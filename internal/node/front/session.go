@@ -40,6 +40,7 @@ type session struct {
 	key       format.PublicKey
 	user      format.UserID
 	noVouches bool
+	began     time.Time
 
 	// The rest is guarded by the front's mutex.
 	cursor  ledger.Cursor
@@ -149,7 +150,8 @@ func (s *session) greet() error {
 	}
 	f.sessions[s.device] = append(f.sessions[s.device], s)
 	f.stats.Sessions++
-	f.lastReady = time.Now()
+	s.began = time.Now()
+	f.lastReady = s.began
 	return nil
 }
 
