@@ -72,9 +72,10 @@ type Epoch struct {
 	State
 	Raised []format.Slot // each rise of the vector, in order
 
-	walk   *tree.Walk
-	header format.Header
-	leaves []format.Hash
+	walk    *tree.Walk
+	header  format.Header
+	leaves  []format.Hash
+	changes int
 }
 
 // Begin starts the epoch that follows s, whose header is last.
@@ -130,11 +131,16 @@ func (e *Epoch) raise(slot format.Slot) {
 	e.Raised = append(e.Raised, slot)
 }
 
+// Hashing is a third of the time for which an epoch holds up the next, so a
+// large one shares it out.
+const changesPerCore, hashingCores = 16, 3
+
 // End returns the epoch's header and its list of counted structures. After it,
 // e.State is the new state.
 func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
 	list, h := format.NewHashList(e.leaves), e.header
 	h.Counted, h.Tickets = list.Root(), tickets
+	tree.HashOn(min(1+e.changes/changesPerCore, hashingCores), e.Files, e.Registry)
 	if len(e.leaves) > 0 {
 		h.Files, h.Registry, h.Vector, h.Policy = e.Files.Hash(), e.Registry.Hash(), e.Vector.Hash(), e.Policy.Hash
 	}
@@ -142,6 +148,7 @@ func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
 }
 
 func (e *Epoch) update(s *format.Structure) format.Result {
+	e.changes += len(s.Update.Changes)
 	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
 	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
 		result.Status = e.extendChain(ed, s)

@@ -33,6 +33,9 @@ const (
 	patience = 500 * time.Millisecond
 	// maxUnvouched is how many replies a follower may be working through.
 	maxUnvouched = 3
+	// A follower's own operations wait behind its replays, so a session with more
+	// requests than this in a second or two is asked only if no other is found.
+	manyRequests = 200
 )
 
 // duty is a session's part in vouching.
@@ -44,6 +47,15 @@ type duty struct {
 	unvouched int
 	last      format.Vouch
 	rested    time.Time // after being late, it is not asked again before this
+	requests  int       // halved every second
+	halved    time.Time
+}
+
+func (d *duty) noteRequest(now time.Time) {
+	if seconds := now.Sub(d.halved) / time.Second; seconds > 0 {
+		d.requests, d.halved = d.requests>>seconds, now
+	}
+	d.requests++
 }
 
 type progress struct {
@@ -143,15 +155,16 @@ func (f *Front) review(now time.Time) {
 			f.dismiss(s)
 		}
 	}
-	myTurn := false
+	myTurn, anyone := false, false
 	if lasting(seats, 0) > need {
 		f.shortSince = now
 	} else {
 		rank := (int64(f.Self) + now.Unix()) % int64(len(policy.Nodes))
 		myTurn = now.Sub(f.shortSince) >= time.Duration(rank)*turn
+		anyone = now.Sub(f.shortSince) >= time.Duration(rank)*turn+handover/2
 	}
 	for s := range f.waiting {
-		if (myTurn && now.After(s.rested) || len(seats) < need) && !seated(seats, s.user) {
+		if (myTurn && now.After(s.rested) && (s.requests <= manyRequests || anyone) || len(seats) < need) && !seated(seats, s.user) {
 			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
 				f.appoint(s, now)
 				seats, myTurn, f.shortSince = append(seats, seat{s.user, s.lot, true}), false, now

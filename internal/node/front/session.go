@@ -332,6 +332,7 @@ func (s *session) fetch(h format.Hash, done func([]byte)) {
 
 // begin notes that the client now awaits an answer.
 func (s *session) begin(now time.Time) {
+	s.noteRequest(now)
 	if _, busy := s.front.busy[s]; !busy {
 		s.front.busy[s], s.heard = struct{}{}, now
 	}
