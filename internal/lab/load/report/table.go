@@ -125,6 +125,9 @@ func WriteTable(w io.Writer, reports []*Report) error {
 		fmt.Fprintln(columns)
 	}
 	fmt.Fprintln(columns)
+	for _, s := range reports[0].Steps {
+		fmt.Fprintf(columns, "×%g, median and p99: reads %s, %s; saves %s, %s\n", s.Scale, formatMS(s.Read.P50), formatMS(s.Read.P99), formatMS(s.Save.P50), formatMS(s.Save.P99))
+	}
 	for _, f := range reports[0].Faults {
 		fmt.Fprintf(columns, "at %.1f s: %s\n", f.Seconds, f.What)
 	}

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+// An invitation names the first eight nodes, and the leader is among them.
+func TestClientsSpreadOverAllNodesButTheLeader(t *testing.T) {
+	const nodes, invited = 12, 8
+	var users []string
+	for i := range 48 {
+		users = append(users, fmt.Sprint("user", i))
+	}
+	c := inproc.Start(t, nodes, users...)
+	for deadline := time.Now().Add(45 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		for _, name := range users {
+			if _, err := c.Client(name).Stat(t.Context(), "/"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		onLeader, onUninvited := len(users), 0
+		for i := range nodes {
+			s := c.Stats(i)
+			if s.Order.HasLeader && s.Order.Leader == s.ID {
+				onLeader = s.Front.Sessions
+			}
+			if i >= invited {
+				onUninvited += s.Front.Sessions
+			}
+		}
+		if onLeader == 0 && onUninvited >= 3 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%d clients are on the leader, and %d on nodes that the invitation left out", onLeader, onUninvited)
+		}
+	}
+}
