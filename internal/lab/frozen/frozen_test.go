@@ -1,0 +1,167 @@
+// Package frozen holds a node's disk, a backup and two homes as an earlier
+// version wrote them. Every later version must go on from them.
+//
+// If this test fails, a format has changed. After a release, teach the code to
+// read the old one, and freeze the new one beside it. Before one:
+//
+//	go test ./internal/lab/frozen -freeze v1
+package frozen
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/node/backup"
+)
+
+var freeze = flag.String("freeze", "", "first write testdata/`NAME`.tar.gz with the present code")
+
+func ok(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func tar(t *testing.T, args ...string) {
+	t.Helper()
+	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// long is one block twice: the least that needs an index.
+func long() []byte { return make([]byte, 2*768<<10) }
+
+func job(t *testing.T, dir, nodeDir string, genesis []byte) *backup.Job {
+	j := &backup.Job{Dir: filepath.Join(dir, "backup"), Genesis: new(format.Genesis), Progress: func(int64) {}}
+	j.Key = fx.Must(node.ReadKey(filepath.Join(nodeDir, "key")))
+	ok(t, codec.Decode(genesis, j.Genesis))
+	return j
+}
+
+func write(t *testing.T, ctx context.Context, archive string) {
+	c, none := inproc.Start(t, 1, "alice", "bob"), client.Attr{}
+	alice, bob := c.Client("alice"), c.Client("bob")
+	fx.Must(alice.Apply(ctx, client.Mkdir("/keys", none), client.Symlink("/link", "plan", client.Attr{Xattrs: map[string][]byte{"user.a": {1}}})))
+	ok(t, alice.SetRule(ctx, client.Rule{Path: "/keys", Writers: []string{"alice"}, Readers: []string{"bob"}, Protected: true}))
+	fx.Must(alice.WriteFile(ctx, "/keys/release", []byte("secret")))
+	fx.Must(alice.WriteFile(ctx, "/long", long()))
+	fx.Must(alice.WriteFile(ctx, "/plan", []byte("first")))
+	ok(t, alice.AddSnapshot(ctx, "start", fx.Must(alice.View(ctx))))
+	ok(t, alice.SetRetention(ctx, time.Second))
+	for range 4 { // rounds of garbage collection, so that the ledger has been pruned
+		for saved := fx.Must(alice.WriteFile(ctx, "/plan", []byte("second"))); fx.Must(alice.Retention(ctx)).Horizon < saved.Epoch; {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	ok(t, alice.SetRetention(ctx, 0))
+	fx.Must(bob.WriteFile(ctx, "/plan", []byte("third")))
+	c.CloseClient("alice")
+	dir := filepath.Dir(filepath.Dir(c.NodeDir(0)))
+	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(fx.Must(bob.Note(ctx))), 0o644))
+	j := job(t, dir, c.NodeDir(0), c.Genesis)
+	fx.Must(j.Make(ctx, j.Genesis.Amendment.Nodes))
+	c.Stop(0)
+	fx.Must(bob.Submit(ctx, client.Mkdir("/journalled", none)))
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	bob.Close(ended)
+	ok(t, os.WriteFile(filepath.Join(dir, "genesis"), c.Genesis, 0o644))
+	tar(t, "-czf", archive, "--exclude=cache", "--exclude=backup/blocks", "--owner=0", "--group=0", "-C", dir, ".")
+}
+
+func TestFrozenDataStaysReadable(t *testing.T) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	defer cancel()
+	if *freeze != "" {
+		write(t, ctx, filepath.Join("testdata", *freeze+".tar.gz"))
+	}
+	archives, _ := filepath.Glob("testdata/*.tar.gz")
+	if len(archives) == 0 {
+		t.Fatal("nothing is frozen")
+	}
+	for _, archive := range archives {
+		for _, from := range []string{"disk", "backup"} {
+			t.Run(filepath.Base(archive)+"/"+from, func(t *testing.T) {
+				dir := t.TempDir()
+				tar(t, "-xzf", archive, "--no-same-owner", "-C", dir)
+				read(t, ctx, dir, thaw(t, ctx, dir, from == "backup"))
+			})
+		}
+	}
+}
+
+// thaw starts the node, and returns its new address.
+func thaw(t *testing.T, ctx context.Context, dir string, restore bool) string {
+	nodeDir, genesis := filepath.Join(dir, "nodes", "0"), fx.Must(os.ReadFile(filepath.Join(dir, "genesis")))
+	data := filepath.Join(nodeDir, "data")
+	if restore {
+		// A backup keeps blocks as a node does, so the archive holds them once.
+		ok(t, os.Rename(filepath.Join(data, "blocks"), filepath.Join(dir, "backup", "blocks")))
+		ok(t, os.RemoveAll(data))
+		_, err := job(t, dir, nodeDir, genesis).Restore(ctx, data)
+		ok(t, err)
+	}
+	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	n, err := node.Start(node.Config{KeyFile: filepath.Join(nodeDir, "key"), DataDir: data, Genesis: genesis, Listener: l})
+	ok(t, err)
+	t.Cleanup(func() { ok(t, n.Close()) })
+	return l.Addr().String()
+}
+
+func read(t *testing.T, ctx context.Context, dir, addr string) {
+	open := func(user string) *client.Client {
+		c, err := client.Open(ctx, client.Options{Home: filepath.Join(dir, "users", user), Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}})
+		ok(t, err)
+		t.Cleanup(func() { ok(t, c.Close(ctx)) })
+		return c
+	}
+	alice, bob := open("alice"), open("bob")
+	if verdict, err := alice.Compare(ctx, string(fx.Must(os.ReadFile(filepath.Join(dir, "note"))))); verdict != client.Consistent {
+		t.Errorf("an old note is %v: %v", verdict, err)
+	}
+	_, err := bob.WriteFile(ctx, "/journalled/new", nil)
+	ok(t, err)
+	for path, want := range map[string][]byte{"/long": long(), "/keys/release": []byte("secret")} {
+		if got, _, err := bob.ReadFile(ctx, path); !bytes.Equal(got, want) {
+			t.Errorf("%s: %d bytes, %v", path, len(got), err)
+		}
+	}
+	if link, err := bob.Stat(ctx, "/link"); link.Target != "plan" || len(link.Xattrs) != 1 {
+		t.Errorf("the link is %+v: %v", link, err)
+	}
+	start, err := bob.ViewSnapshot(ctx, "start")
+	ok(t, err)
+	if got, _, err := start.ReadFile(ctx, "/plan"); string(got) != "first" {
+		t.Errorf("the snapshot holds %q: %v", got, err)
+	}
+	var versions []string
+	log := alice.Log("/plan")
+	ok(t, log.Each(ctx, func(v client.Version) bool {
+		var text strings.Builder
+		_, err := alice.OpenInfo(*v.Info).WriteTo(ctx, &text)
+		versions = append(versions, v.User+" "+text.String())
+		return err == nil
+	}))
+	if !slices.Equal(slices.Compact(versions), []string{"bob third", "alice second"}) || log.Horizon == 0 {
+		t.Errorf("the log is %q, back to epoch %d", versions, log.Horizon)
+	}
+}
