@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -83,6 +84,8 @@ type fileSystem struct {
 	mu       sync.Mutex
 	nodes    map[uint64]*node
 	listings map[uint64]*listing
+	calls    map[*call]struct{} // under way, and not watched yet
+	watching bool
 	serial   uint64 // the last number given to a node, a listing or a change
 }
 
@@ -101,7 +104,7 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	}
 	life, stop := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, o)
-	server, err := fuse.NewServer(f, dir, o.forKernel())
+	server, err := newServer(f, dir, o.forKernel())
 	if err != nil {
 		stop()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
@@ -122,6 +125,15 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	return m, nil
 }
 
+// newServer mounts with the fewest threads waiting for requests that go-fuse
+// allows. The kernel wakes them in turn, so of many each would be cold. go-fuse
+// has no option for this, and goes by GOMAXPROCS. Requests that are being served
+// do not count, so any number of them can still be under way.
+func newServer(f *fileSystem, dir string, o *fuse.MountOptions) (*fuse.Server, error) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	return fuse.NewServer(f, dir, o)
+}
+
 func newFileSystem(life context.Context, c *client.Client, o Options) *fileSystem {
 	now, owner := time.Now(), fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
 	root := newNode(fuse.FUSE_ROOT_ID, client.Info{
@@ -138,6 +150,7 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},
+		calls:         map[*call]struct{}{},
 		serial:        root.id,
 	}
 	if o.Writeback {

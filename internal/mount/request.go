@@ -18,22 +18,54 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
+// A call is a request that is being served.
+type call struct {
+	ctx       context.Context
+	cancel    context.CancelFunc
+	interrupt <-chan struct{}
+	pid       uint32
+}
+
+// watch lets the calls that are under way at each tick be interrupted, and ends
+// when there are none. A timer for each would cost more than most calls do.
+func (f *fileSystem) watch() {
+	for more := true; more; {
+		time.Sleep(signalPoll)
+		f.mu.Lock()
+		for c := range f.calls {
+			go func() {
+				awaitStop(c.ctx, c.interrupt, c.pid)
+				c.cancel()
+			}()
+		}
+		more = len(f.calls) > 0
+		clear(f.calls)
+		f.watching = more
+		f.mu.Unlock()
+	}
+}
+
 // serve runs one request of the kernel's on the node that it names.
 func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(context.Context, *node) error) fuse.Status {
+	ctx, cancel := context.WithCancel(f.life)
+	defer cancel()
+	c := &call{ctx: ctx, cancel: cancel, interrupt: interrupt, pid: h.Pid}
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
+	f.calls[c] = struct{}{}
+	if !f.watching {
+		f.watching = true
+		go f.watch()
+	}
 	f.mu.Unlock()
+	defer func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.calls, c)
+	}()
 	if n == nil {
 		return fuse.Status(syscall.ESTALE)
 	}
-	ctx, cancel := context.WithCancel(f.life)
-	defer cancel()
-	pid := h.Pid
-	watch := time.AfterFunc(signalPoll, func() {
-		awaitStop(ctx, interrupt, pid)
-		cancel()
-	})
-	defer watch.Stop()
 	err := op(ctx, n)
 	if ctx.Err() != nil && (errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return fuse.EINTR
