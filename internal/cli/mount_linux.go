@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/heap"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -43,6 +44,7 @@ fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(mountMemory)
 			}
+			defer heap.Headroom(64<<20, 100)()
 			o.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
 			show := func(ctx context.Context, c *client.Client) error { return a.mount(ctx, c, a.local(args[0]), o) }
 			if a.at != "" { // it has nothing to save, so it can be another mount's guest

@@ -42,9 +42,16 @@ type draft struct {
 	memory  []byte
 	spill   *os.File
 	tempDir string
+
+	// Only a draft that was empty and has been appended to since is streamed.
+	patched bool
+	stream  *stream
 }
 
 func (d *draft) write(p []byte, off int64) error {
+	if off != d.size || d.kept > 0 {
+		d.stopStream()
+	}
 	e := client.Extent{Start: off, End: off + int64(len(p))}
 	if d.spill == nil && e.End > draftMemory {
 		if err := d.startSpill(); err != nil {
@@ -85,6 +92,9 @@ func (d *draft) startSpill() error {
 }
 
 func (d *draft) truncate(size int64) {
+	if size > 0 || d.stream != nil {
+		d.stopStream()
+	}
 	d.size, d.kept = size, min(d.kept, size)
 	d.written = d.written[:sort.Search(len(d.written), func(i int) bool { return d.written[i].Start >= size })]
 	if n := len(d.written); n > 0 {
@@ -147,6 +157,9 @@ func (d *draft) readBase(ctx context.Context, p []byte, off int64) error {
 
 // upload stores the draft. Of a large file, only what has changed is read.
 func (d *draft) upload(ctx context.Context, path string) (*client.Content, error) {
+	if content := d.finishStream(ctx); content != nil {
+		return content, nil
+	}
 	return d.base.Rewrite(ctx, path, client.Edit{Size: d.size, Kept: d.kept, Written: d.written, Bytes: draftReader{ctx, d}})
 }
 
@@ -158,7 +171,7 @@ type draftReader struct {
 func (r draftReader) ReadAt(p []byte, off int64) (int, error) { return r.draft.ReadAt(r.ctx, p, off) }
 
 func (d *draft) discard() {
-	if d.spill != nil {
-		d.spill.Close()
+	if d.stopStream(); d.spill != nil {
+		go d.spill.Close() // freeing gigabytes takes a while
 	}
 }

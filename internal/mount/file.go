@@ -159,6 +159,7 @@ func (f *fileSystem) edit(n *node, unprivileged bool, change func(*draft) error)
 	}
 	n.setLater(attr)
 	n.info.Size, n.refused = n.draft.size, false
+	f.follow(n)
 	return err
 }
 

@@ -77,6 +77,8 @@ type fileSystem struct {
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
 	gate *semaphore.Weighted
+	// streams bounds the drafts that are being sent while they grow.
+	streams *semaphore.Weighted
 	// unopened counts the lookups of files since one was last opened.
 	unopened atomic.Int64
 	crowded  chan struct{} // signals that there are too many nodes
@@ -147,6 +149,7 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 		life:          life,
 		owner:         owner,
 		gate:          semaphore.NewWeighted(wholeGate),
+		streams:       semaphore.NewWeighted(maxStreams),
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},

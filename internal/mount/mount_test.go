@@ -103,7 +103,7 @@ func TestMain(m *testing.M) {
 }
 
 // runJob serves a mount until its input ends. At the start, and for each line of
-// input, it prints how many bytes it has received from the servers.
+// input, it prints how many bytes it has sent and received.
 func runJob(ctx context.Context, text string) error {
 	var j job
 	if err := json.Unmarshal([]byte(text), &j); err != nil {
@@ -118,8 +118,8 @@ func runJob(ctx context.Context, text string) error {
 		return err
 	}
 	for input, more := bufio.NewScanner(os.Stdin), true; more; more = input.Scan() {
-		_, received, _ := c.Traffic()
-		fmt.Println(received)
+		sent, received, _ := c.Traffic()
+		fmt.Println(sent, received)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
@@ -127,7 +127,7 @@ func runJob(ctx context.Context, text string) error {
 }
 
 // mountMetered mounts as a user until the test ends.
-func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, received func() int) {
+func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, traffic func() (sent, received int)) {
 	t.Helper()
 	c.CloseClient(user)
 	dir, o.AllowOther = publicDir(t), os.Geteuid() == 0
@@ -138,13 +138,13 @@ func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options)
 	out, errOut := cmd.StdoutPipe()
 	check(t, errors.Join(errText, errIn, errOut, cmd.Start()))
 	t.Cleanup(func() { check(t, errors.Join(in.Close(), cmd.Wait())) })
-	read := func() (bytes int) {
-		_, err := fmt.Fscanln(out, &bytes)
+	read := func() (sent, received int) {
+		_, err := fmt.Fscanln(out, &sent, &received)
 		check(t, err)
-		return bytes
+		return sent, received
 	}
 	read()
-	return dir, func() int {
+	return dir, func() (int, int) {
 		fmt.Fprintln(in)
 		return read()
 	}

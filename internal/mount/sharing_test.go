@@ -340,16 +340,17 @@ func TestWritebackStopsAtAFailure(t *testing.T) {
 }
 
 func TestOneHashRevalidatesATree(t *testing.T) {
-	dir, received := mountMetered(t, startCluster(t), "alice", mount.Options{Stale: 200 * time.Millisecond})
+	dir, traffic := mountMetered(t, startCluster(t), "alice", mount.Options{Stale: 200 * time.Millisecond})
 	for i := range 40 {
 		check(t, os.MkdirAll(fmt.Sprint(dir, "/tree/", i, "/d"), 0o755))
 	}
 	cost := func() int {
 		time.Sleep(300 * time.Millisecond)
-		before := received()
+		_, before := traffic()
 		describeTree(dir + "/tree")
 		wantNothing(t, dir+"/tree/7/d/missing")
-		return received() - before
+		_, after := traffic()
+		return after - before
 	}
 	if loading, checking := cost(), cost(); checking > loading/4 {
 		t.Errorf("loading the tree took %d bytes, and checking it %d", loading, checking)

@@ -1,0 +1,57 @@
+package mount_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+func randomText(seed byte, size int) string {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return string(data)
+}
+
+// TestLargeFileIsSentEarly also changes its mind about what has been sent.
+func TestLargeFileIsSentEarly(t *testing.T) {
+	t.Parallel()
+	const size = 10 << 20
+	cluster := startCluster(t)
+	a, traffic := mountMetered(t, cluster, "alice", mount.Options{})
+	b := mountAs(t, cluster, "bob", mount.Options{})
+	for i, last := range []func(f *os.File, text string) (string, error){
+		func(f *os.File, text string) (string, error) {
+			_, err := f.WriteString("end")
+			return text + "end", err
+		},
+		func(f *os.File, text string) (string, error) {
+			_, err := f.WriteAt([]byte("start"), 0)
+			return "start" + text[5:], err
+		},
+		func(f *os.File, text string) (string, error) { return text[:size/2], f.Truncate(size / 2) },
+		func(f *os.File, text string) (string, error) {
+			err := f.Truncate(0)
+			_, errWrite := f.WriteAt([]byte("anew"), 0)
+			return "anew", errors.Join(err, errWrite)
+		},
+	} {
+		name, text := "/"+string(rune('a'+i)), randomText(byte(i), size)
+		before, _ := traffic()
+		f := open(t, a+name, os.O_WRONLY|os.O_CREATE)
+		_, err := f.WriteString(text)
+		check(t, err)
+		for began, sent := time.Now(), before; sent-before < size/2; sent, _ = traffic() {
+			if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+				t.Fatalf("only %d bytes were sent before close", sent-before)
+			}
+		}
+		wantNothing(t, b+name)
+		text, err = last(f, text)
+		check(t, errors.Join(err, f.Close()))
+		wantFile(t, b+name, text)
+	}
+}
