@@ -28,6 +28,31 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	return &Content{ref, block}, nil
 }
 
+// Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
+// are sent with their update. They go into the cache too, for [Client.OpenCached].
+func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, error) {
+	at, err := c.locate(ctx, path)
+	if err != nil {
+		return nil, fail("upload", path, err)
+	}
+	ref, block, err := content.Seal(at.zone.Newest(), data)
+	if err != nil {
+		return nil, fail("upload", path, because(ErrInvalid, "%v", err))
+	}
+	if block != nil {
+		c.cache.Put(ref.Root, block)
+	}
+	return &Content{ref, block}, nil
+}
+
+// OpenCached is [Client.OpenInfo] that also reports whether the whole file is in
+// memory, where it then stays, so that reading it will ask no server.
+func (c *Client) OpenCached(info Info) (f *File, cached bool) {
+	f = c.OpenInfo(info)
+	f.block = c.cache.Peek(info.ref.Root)
+	return f, f.block != nil && info.ref.Levels == 1
+}
+
 // WithContent returns i as it is once n has been written to the file, so that
 // [Client.OpenInfo] can read that version back. Version becomes 0.
 func (i Info) WithContent(n *Content) Info {

@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // MaxChanges is how many changes one update may hold.
@@ -110,7 +111,7 @@ func (c *Client) carry(ctx context.Context, changes []Change) (carried [][]byte,
 		c.traffic.countBlock(block)
 		switch {
 		case block == nil:
-		case len(block) <= room:
+		case len(block) <= min(room, wire.MaxCarried):
 			carried, room = append(carried, block), room-len(block)
 		default:
 			spilled = append(spilled, block)

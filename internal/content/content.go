@@ -56,6 +56,17 @@ func sealLeaf(g *secret.Generation, plain []byte) (Ref, []byte) {
 	return ref, block
 }
 
+// Seal encrypts a file of one leaf, as a Writer would, and stores nothing.
+func Seal(g *secret.Generation, plain []byte) (ref Ref, block []byte, err error) {
+	switch {
+	case len(plain) > minLeaf:
+		return Ref{}, nil, fmt.Errorf("%d bytes are more than one block holds", len(plain))
+	case len(plain) > 0:
+		ref, block = sealLeaf(g, append(make([]byte, 0, len(plain)+secret.BlockOverhead), plain...))
+	}
+	return ref, block, nil
+}
+
 // OpenLeaf decrypts the block of a Ref with one level.
 func (r *Ref) OpenLeaf(block []byte) ([]byte, error) {
 	plain, err := r.Key.Open(block)

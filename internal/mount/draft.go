@@ -155,8 +155,16 @@ func (d *draft) readBase(ctx context.Context, p []byte, off int64) error {
 	return err
 }
 
-// upload stores the draft. Of a large file, only what has changed is read.
-func (d *draft) upload(ctx context.Context, path string) (*client.Content, error) {
+// upload stores the draft. Of a large file, only what has changed is read. A
+// small one goes with its update, so that writeback need not wait for it.
+func (d *draft) upload(ctx context.Context, c *client.Client, path string) (*client.Content, error) {
+	if d.size <= draftMemory {
+		data := make([]byte, d.size)
+		if _, err := d.ReadAt(ctx, data, 0); err != nil {
+			return nil, err
+		}
+		return c.Seal(ctx, path, data)
+	}
 	if content := d.finishStream(ctx); content != nil {
 		return content, nil
 	}

@@ -78,8 +78,8 @@ func (n *node) open(writing bool, out *fuse.OpenOut) {
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
 func (f *fileSystem) saved(n *node) *version {
 	if n.file == nil {
-		n.file = &version{File: f.client.OpenInfo(n.info)}
-		if n.info.Version == 0 { // it was written here
+		file, cached := f.client.OpenCached(n.info)
+		if n.file = (&version{File: file}); n.info.Version == 0 && !cached { // it was written here
 			n.file.queue.Store(f.queue)
 		}
 	}

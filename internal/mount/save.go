@@ -118,7 +118,7 @@ func (f *fileSystem) save(ctx context.Context, n *node) error {
 	if skip {
 		return nil
 	}
-	content, err := n.draft.upload(ctx, at)
+	content, err := n.draft.upload(ctx, f.client, at)
 	if err == nil {
 		err = f.enter(ctx, 1, func() error { return f.saveContent(ctx, n, content) })
 	}
