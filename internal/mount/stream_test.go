@@ -16,9 +16,9 @@ func randomText(seed byte, size int) string {
 	return string(data)
 }
 
-// TestLargeFileIsSentEarly also changes its mind about what has been sent.
+// TestLargeFileIsSentEarly also changes its mind about what has been sent. It
+// runs alone: a process that another test starts would close the file, and save it.
 func TestLargeFileIsSentEarly(t *testing.T) {
-	t.Parallel()
 	const size = 10 << 20
 	cluster := startCluster(t)
 	a, traffic := mountMetered(t, cluster, "alice", mount.Options{})
