@@ -135,7 +135,7 @@ func (g *Gossip) round(ctx context.Context, seeds []string, port uint16) error {
 	}
 	limit, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	from, note, err := g.ask(limit, p, &message{Note: g.Device.Note(now()), Port: port, Peers: g.sample()})
+	from, note, err := g.ask(limit, p, &message{Note: g.Device.Note(atOnce()), Port: port, Peers: g.sample()})
 	if err != nil {
 		g.forget(p)
 		return err
@@ -144,8 +144,8 @@ func (g *Gossip) round(ctx context.Context, seeds []string, port uint16) error {
 	return nil
 }
 
-// now returns a context that has ended, so that no user's work waits for a note.
-func now() context.Context {
+// atOnce returns a context that has ended, so that no user's work waits for a note.
+func atOnce() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	return ctx
@@ -183,7 +183,7 @@ func (g *Gossip) answer(ctx context.Context, conn *wire.Conn) {
 	if receive(conn, &in) != nil {
 		return
 	}
-	sealing := now()
+	sealing := atOnce()
 	if in.Sealed {
 		var cancel context.CancelFunc
 		sealing, cancel = context.WithTimeout(ctx, sealWait)

@@ -211,12 +211,12 @@ func reuseVouch(p *plot) error {
 }
 
 func collude(p *plot) error {
-	helpers := p.accomplices(func(format.Device) bool { return true })
-	if len(helpers) == 0 {
+	accomplices := p.accomplices(func(format.Device) bool { return true })
+	if len(accomplices) == 0 {
 		return errors.New("it needs the key of a user who is not an administrator")
 	}
-	p.tell("%s helps", p.policy.DeviceName(helpers[0].device))
-	return p.vouchForStaleFile(vouchAs(p.policy.FS, slices.Repeat(helpers[:1], int(p.policy.Settings.Vouchers))))
+	p.tell("%s helps", p.policy.DeviceName(accomplices[0].device))
+	return p.vouchForStaleFile(vouchAs(p.policy.FS, slices.Repeat(accomplices[:1], int(p.policy.Settings.Vouchers))))
 }
 
 // maxAccomplices keeps their vouches within one reply.

@@ -15,16 +15,16 @@ import (
 // The tree is loaded, and in the end inspected, by clients that are not the
 // trace's users, so that nothing of it is in their caches.
 const (
-	helpers         = 8
-	batchesAtOnce   = 4 * helpers
+	loaders         = 8
+	batchesAtOnce   = 4 * loaders
 	batchSeeds      = 512
 	batchBytes      = 900 << 10
-	questionsAtOnce = 64 * helpers
+	questionsAtOnce = 64 * loaders
 )
 
 // plant loads the starting tree: share 0 the directories, then all the files.
 func (n *run) plant(ctx context.Context) error {
-	return n.withClients(ctx, helpers, func(clients []target.Client) error {
+	return n.withClients(ctx, loaders, func(clients []target.Client) error {
 		var done atomic.Int64
 		defer n.Progress("loading the tree", n.history.Files/n.team.Size, &done)()
 		if n.team.Share == 0 {
@@ -42,7 +42,7 @@ func (n *run) plant(ctx context.Context) error {
 		i := 0
 		for batch := range n.batches(false) {
 			if i++; n.team.Owns(i) && ctx.Err() == nil {
-				c := clients[i/n.team.Size%helpers]
+				c := clients[i/n.team.Size%loaders]
 				g.Go(func() error {
 					defer done.Add(int64(len(batch)))
 					return n.plantBatch(ctx, c, batch)
@@ -123,11 +123,11 @@ func (n *run) inspect(ctx context.Context, judge *check.Judge) (asked int, err e
 			done.Add(1)
 		}
 	}
-	err = n.withClients(ctx, helpers, func(clients []target.Client) error {
+	err = n.withClients(ctx, loaders, func(clients []target.Client) error {
 		defer n.Progress("checking the tree", len(paths)/n.team.Size, &done)()
 		var askers sync.WaitGroup
 		for i := range questionsAtOnce {
-			askers.Go(func() { ask(clients[i%helpers]) })
+			askers.Go(func() { ask(clients[i%loaders]) })
 		}
 		askers.Wait()
 		return ctx.Err()

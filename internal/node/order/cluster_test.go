@@ -117,7 +117,7 @@ func (m *testMachine) states() (now, durable state) {
 
 func (m *testMachine) Snapshot(w io.Writer) error {
 	_, durable := m.states()
-	_, err := w.Write(make([]byte, 3*snapshotChunk+1))
+	_, err := w.Write(make([]byte, 3*wire.StreamChunk+1))
 	if m.node.c.badSnapshots.Add(-1) >= 0 {
 		return errors.New("broken off")
 	}
@@ -130,7 +130,7 @@ func (m *testMachine) Restore(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if _, err := binary.Decode(data[3*snapshotChunk+1:], binary.BigEndian, &s); err != nil {
+	if _, err := binary.Decode(data[3*wire.StreamChunk+1:], binary.BigEndian, &s); err != nil {
 		return err
 	}
 	m.mu.Lock()

@@ -128,7 +128,7 @@ func (l *Log) pump(k *link, conn *wire.Conn) {
 	var probing atomic.Bool
 	l.running.Go(func() {
 		defer broken()
-		for _, err := receive(conn, nothing); err == nil; _, err = receive(conn, nothing) {
+		for _, err := receive(conn, wire.Nothing); err == nil; _, err = receive(conn, wire.Nothing) {
 			watchdog.Stop()
 			probing.Store(false)
 		}
@@ -178,7 +178,7 @@ func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
 			return errors.New("superseded")
 		}
 		if kind == kindProbe {
-			conn.Send(kindDone, nothing)
+			conn.Send(kindDone, wire.Nothing)
 		}
 	}
 }

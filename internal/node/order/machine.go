@@ -17,8 +17,7 @@ const (
 	// holdTicks is the time that such a peer has to ask for the entries after it.
 	holdTicks = int(30 * time.Second / tickInterval)
 	// stallTimeout ends a feed or a snapshot that does not move.
-	stallTimeout  = 20 * time.Second
-	snapshotChunk = 256 << 10
+	stallTimeout = 20 * time.Second
 )
 
 // machine is how far the Machine has got. It need not be in step with the log:

@@ -12,7 +12,7 @@ import (
 const (
 	kindData  wire.Kind = iota
 	kindProbe           // data on a link, which the receiver confirms with kindDone
-	kindDone            // also the end of a snapshot
+	kindDone
 )
 
 // maxList bounds every list that peers send one another.
@@ -120,5 +120,3 @@ func receive(conn *wire.Conn, v codec.Value) (wire.Kind, error) {
 	}
 	return kind, codec.Decode(body, v)
 }
-
-var nothing = codec.Func(func(*codec.Coder) {})

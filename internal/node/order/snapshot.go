@@ -4,13 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -51,9 +48,9 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	if err != nil {
 		return err
 	}
-	s := newStream(conn)
-	defer s.close()
-	defer context.AfterFunc(l.ctx, s.close)()
+	s := wire.NewStream(conn, stallTimeout)
+	defer s.Close()
+	defer context.AfterFunc(l.ctx, s.Close)()
 	if err := conn.Send(kindData, &position{index: need}); err != nil {
 		return err
 	}
@@ -69,8 +66,8 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 }
 
 func (l *Log) serveSnapshot(conn *wire.Conn) error {
-	s := newStream(conn)
-	defer s.close()
+	s := wire.NewStream(conn, stallTimeout)
+	defer s.Close()
 	var need position
 	if _, err := receive(conn, &need); err != nil {
 		return err
@@ -88,55 +85,9 @@ func (l *Log) serveSnapshot(conn *wire.Conn) error {
 	if broken || l.cfg.Machine.Durable() < need.index {
 		return errors.New("there is no snapshot that new here")
 	}
-	out := bufio.NewWriterSize(s, snapshotChunk)
+	out := bufio.NewWriterSize(s, wire.StreamChunk)
 	if err := l.cfg.Machine.Snapshot(out); err != nil {
 		return err
 	}
-	return errors.Join(out.Flush(), conn.Send(kindDone, nothing))
-}
-
-// A stream carries a snapshot's bytes in frames.
-type stream struct {
-	conn     *wire.Conn
-	watchdog *time.Timer
-	unread   []byte
-	ended    bool
-}
-
-func newStream(conn *wire.Conn) *stream {
-	return &stream{conn: conn, watchdog: time.AfterFunc(stallTimeout, func() { conn.Close() })}
-}
-
-func (s *stream) close() {
-	s.watchdog.Stop()
-	s.conn.Close()
-}
-
-func (s *stream) Write(b []byte) (n int, err error) {
-	for chunk := range slices.Chunk(b, snapshotChunk) {
-		s.watchdog.Reset(stallTimeout)
-		if err := s.conn.Send(kindData, codec.Func(func(c *codec.Coder) { c.Fixed(chunk) })); err != nil {
-			return n, err
-		}
-		n += len(chunk)
-	}
-	return n, nil
-}
-
-func (s *stream) Read(b []byte) (int, error) {
-	for len(s.unread) == 0 {
-		if s.ended {
-			return 0, io.EOF
-		}
-		s.watchdog.Reset(stallTimeout)
-		kind, body, err := s.conn.Recv()
-		if err != nil {
-			// Not wrapped: an io.EOF here must not pass for the snapshot's end.
-			return 0, fmt.Errorf("the snapshot broke off: %v", err)
-		}
-		s.unread, s.ended = body, kind == kindDone
-	}
-	n := copy(b, s.unread)
-	s.unread = s.unread[n:]
-	return n, nil
+	return errors.Join(out.Flush(), s.End())
 }
