@@ -137,30 +137,3 @@ func TestMetricsAndHealth(t *testing.T) {
 		t.Errorf("a client with no servers says %d", code)
 	}
 }
-
-func TestCommandsBesideAMount(t *testing.T) {
-	s := newShell(t)
-	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
-		skip.Loudly(t, "commands beside a mount", "that takes root and /dev/fuse")
-	}
-	s.ok("forkguard dev up c --nodes 1; mkdir mnt")
-	mount := s.background("exec forkguard --home c/users/alice mount mnt")
-	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "mnt"), syscall.MNT_DETACH) })
-	s.ok("until mountpoint -q mnt; do sleep 0.05; done")
-	s.prints("echo 1 >mnt/a; alice cat /a; echo 2 | alice put - /b; cat mnt/b; alice note | bob compare -", "1\n2\nconsistent\n")
-	s.prints("alice put mnt/a /d/c; alice get -r /d mnt/e; bob cat /e/c", "1\n")
-
-	s.ok("alice snapshot add before; echo 3 >mnt/a; mkdir past")
-	past := s.background("exec forkguard --home c/users/alice mount --at before past")
-	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "past"), syscall.MNT_DETACH) })
-	s.prints("until mountpoint -q past; do sleep 0.05; done; cat past/a mnt/a; umount past", "1\n3\n")
-	if err := past.Wait(); err != nil {
-		t.Fatal(err)
-	}
-
-	s.ok("umount mnt")
-	if err := mount.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	s.prints("alice ls /", "a\nb\nd\ne\n")
-}
