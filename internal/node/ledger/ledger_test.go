@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -264,6 +266,22 @@ func TestAnotherFileSystemsDisk(t *testing.T) {
 	o := ledger.Options{Dir: "d", FS: vfs.NewMem()}
 	fx.Must(ledger.Open(o, &team.Genesis)).Close()
 	if _, err := ledger.Open(o, &fx.NewTeam(0).Genesis); err == nil || errors.Is(err, ledger.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// Only damage that is called so makes a node start afresh. The first record that
+// it reads is no exception.
+func TestRottenTablesAreDamage(t *testing.T) {
+	o := ledger.Options{Dir: t.TempDir()}
+	fx.Must(ledger.Open(o, &team.Genesis)).Close()
+	fx.Must(ledger.Open(o, &team.Genesis)).Close() // moves the records into a table
+	for _, table := range fx.Must(filepath.Glob(o.Dir + "/*.sst")) {
+		data := fx.Must(os.ReadFile(table))
+		data[10] ^= 1
+		fx.Must(0, os.WriteFile(table, data, 0o600))
+	}
+	if _, err := ledger.Open(o, &team.Genesis); !errors.Is(err, ledger.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }

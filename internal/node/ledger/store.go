@@ -147,6 +147,9 @@ func Open(o Options, genesis *format.Genesis) (*Ledger, error) {
 	}
 	switch {
 	case err != nil:
+		if !isSystemError(err) {
+			err = l.failure.set(err)
+		}
 	case m.Version != storeVersion:
 		err = fmt.Errorf("%s has version %d of the format, and this program reads version %d", o.Dir, m.Version, storeVersion)
 	case m.FS != founding.FS:
