@@ -27,6 +27,7 @@ type Attr struct {
 	Mode                *fs.FileMode
 	UID, GID            *uint32
 	ModTime, AccessTime *time.Time
+	ChangeTime          *time.Time        // when the change was made, if not when it is sent
 	Xattrs              map[string][]byte // replaces them all
 }
 
@@ -68,6 +69,9 @@ func (h Change) with(attr Attr, mode uint16) Change {
 	}
 	if attr.AccessTime != nil {
 		*fields, to.Atime = *fields|format.FieldAtime, nanoseconds(*attr.AccessTime)
+	}
+	if attr.ChangeTime != nil {
+		*fields, h.plain.Ctime = *fields|format.FieldCtime, nanoseconds(*attr.ChangeTime)
 	}
 	if attr.Xattrs != nil {
 		*fields, h.xattrs = *fields|format.FieldXattrs, encodeXattrs(attr.Xattrs)

@@ -53,6 +53,7 @@ type Change struct {
 	// A new entry takes all of Attr, and an old one the parts named by Fields.
 	Fields  Fields
 	Attr    Attr
+	Ctime   int64 // with FieldCtime, in place of the update's time
 	Content Content
 }
 
@@ -75,6 +76,9 @@ func (h *Change) Code(c *codec.Coder) {
 	if h.Action <= SetAttr {
 		codec.Uint(c, &h.Fields)
 		h.Attr.Code(c)
+		if h.Fields&FieldCtime != 0 {
+			codec.Int(c, &h.Ctime)
+		}
 	}
 	if h.Action <= WriteSymlink {
 		h.Content.Code(c)

@@ -111,6 +111,9 @@ const (
 	FieldAtime
 	FieldXattrs
 	AllFields = FieldXattrs<<1 - 1
+
+	// FieldCtime is no part of an Attr: it says that a change has its own Ctime.
+	FieldCtime = AllFields + 1
 )
 
 // An Entry is what a directory holds under a tag. A directory's children hang

@@ -227,12 +227,13 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	if local {
 		return nil
 	}
+	now := time.Now()
+	attr.ChangeTime = &now
 	return f.enter(ctx, 1, func() error {
 		at, epoch, err := f.update(ctx, n, func(at string) client.Change { return client.SetAttr(at, attr) })
 		if err != nil {
 			return err
 		}
-		now := time.Now()
 		set := func(info *client.Info) {
 			apply(info, attr, now)
 			info.Epoch = max(info.Epoch, epoch)

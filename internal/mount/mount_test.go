@@ -243,3 +243,32 @@ func TestPOSIX(t *testing.T) {
 		})
 	}
 }
+
+// Git takes a ctime that moves by itself for an edit, and refuses to rebase.
+func TestSavingLeavesCtimeAlone(t *testing.T) {
+	t.Parallel()
+	for mode, options := range modes {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			root := mountAs(t, cluster, "alice", options)
+			f, err := os.Create(filepath.Join(root, "file"))
+			check(t, err)
+			for _, change := range []func() error{
+				func() error { _, err := f.WriteString("text"); return err },
+				func() error { return f.Chmod(0o600) },
+			} {
+				check(t, change())
+				shown, err := f.Stat()
+				check(t, err)
+				check(t, f.Sync())
+				saved, err := cluster.Client("bob").Stat(t.Context(), "/file")
+				check(t, err)
+				if was := time.Unix(shown.Sys().(*syscall.Stat_t).Ctim.Unix()); !saved.ChangeTime.Equal(was) {
+					t.Errorf("ctime was %v, and is saved as %v", was, saved.ChangeTime)
+				}
+			}
+			check(t, f.Close())
+		})
+	}
+}

@@ -40,7 +40,7 @@ func chooseInode(info *client.Info) { setNumber(info, inodeXattr, 1<<62|rand.Uin
 func attrOf(info client.Info) client.Attr {
 	return client.Attr{
 		Mode: &info.Mode, UID: &info.UID, GID: &info.GID,
-		ModTime: &info.ModTime, AccessTime: &info.AccessTime, Xattrs: info.Xattrs,
+		ModTime: &info.ModTime, AccessTime: &info.AccessTime, ChangeTime: &info.ChangeTime, Xattrs: info.Xattrs,
 	}
 }
 

@@ -136,6 +136,7 @@ func (f *fileSystem) save(ctx context.Context, n *node) error {
 func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.Content) (err error) {
 	f.mu.Lock()
 	at, attr, isNew := n.path(), n.unsaved, n.isNew
+	attr.ChangeTime = new(n.info.ChangeTime) // programs have seen it already
 	f.mu.Unlock()
 	var id, epoch uint64
 	if isNew {

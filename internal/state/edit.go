@@ -147,6 +147,9 @@ func (ed *editor) write(c *format.Change, leaf *tree.Node, e *format.Entry) form
 	if c.Action <= format.WriteSymlink {
 		e.Content = c.Content
 	}
+	if e.Ctime = ed.time; c.Fields&format.FieldCtime != 0 {
+		e.Ctime = c.Ctime
+	}
 	ed.put(c.Path, e, leaf, leaf == nil)
 	return format.OK
 }
@@ -199,7 +202,7 @@ func (ed *editor) rename(c *format.Change, leaf *tree.Node, e *format.Entry) for
 	if ed.policy.Zone(c.Path) != ed.policy.Zone(c.To) {
 		return format.CrossZone
 	}
-	e.Name = c.Name
+	e.Name, e.Ctime = c.Name, ed.time
 	ed.root = ed.set(ed.root, c.Path, nil, true)
 	ed.put(c.To, e, leaf, true)
 	return format.OK
@@ -222,7 +225,7 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
 
 // put stamps an entry and stores it, with the children of old if there is one.
 func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName bool) {
-	e.Version, e.Ctime = ed.stamp, ed.time
+	e.Version = ed.stamp
 	_, tag := split(path)
 	leaf := tree.Leaf(tag, codec.Encode(e))
 	if e.Kind == format.Dir {
