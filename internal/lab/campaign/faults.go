@@ -119,7 +119,6 @@ func (t *trial) noMajority() error {
 // overlap piles up faults with no care for a quorum.
 func (t *trial) overlap() error {
 	members := t.cluster.Members()
-	t.excused = len(members) > 4 // or two nodes out leave no majority to refuse anything
 	for _, i := range t.rand.Perm(len(members))[:3] {
 		if err := t.do([]string{"kill", "pause", "cut"}[t.rand.IntN(3)], members[i]); err != nil {
 			return err

@@ -145,6 +145,24 @@ func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestAnUpdateWaitsForItsBlocksHoldersButNotForEver(t *testing.T) {
+	t.Parallel()
+	for _, dead := range []time.Duration{time.Hour, time.Second} {
+		c := newCluster(t, 3, func(c *cluster) { c.timing.dead = dead })
+		c.stop(c.nodes[1])
+		c.stop(c.nodes[2])
+		limit := time.Minute
+		if dead == time.Hour {
+			limit = censusLimit + 2*time.Second
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, limit)
+		lost, err := c.nodes[0].Lost(ctx, []format.Hash{{1}})
+		if cancel(); (len(lost) == 1) != (dead == time.Second) {
+			t.Errorf("with nodes dead after %v: got %v, %v", dead, lost, err)
+		}
+	}
+}
+
 func TestOneCopyIsNotEnough(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

@@ -18,13 +18,23 @@ const censusLimit = 3 * time.Second
 // Missing returns those of hs that lack enough durable copies. The others are
 // from then on as safe from Sweep as if they had just been put.
 func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
-	// The answer decides the fate of an update, so give absent nodes a moment.
+	return s.search(ctx, hs, func() bool { return false })
+}
+
+// Lost is Missing for the blocks of an update, which cannot be uploaded again.
+// It waits while nodes that have only just fallen silent could hold all copies.
+func (s *Store) Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
+	return s.search(ctx, hs, func() bool { return s.justGone() >= s.view.Load().need() })
+}
+
+// search gives absent nodes a moment, which begins once hidden reports false.
+func (s *Store) search(ctx context.Context, hs []format.Hash, hidden func() bool) ([]format.Hash, error) {
 	began := time.Now()
 	err := s.pool.Retry(ctx, func() (done bool, err error) {
 		absent := s.down()
 		hs, err = s.missing(ctx, hs)
-		if s.CutOff != nil && s.CutOff() {
-			began = time.Now() // this node is the absent one
+		if s.CutOff != nil && s.CutOff() || len(hs) > 0 && hidden() {
+			began = time.Now() // if cut off, this node is the absent one
 			absent++
 		}
 		return err != nil || len(hs) == 0 || absent+s.down() == 0 || time.Since(began) > censusLimit, err

@@ -80,6 +80,18 @@ func (s *Store) dead(n *format.Node) bool {
 	return h != nil && h.dead
 }
 
+// justGone counts the silent nodes that may well be restarting, or paused.
+func (s *Store) justGone() (count int) {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for _, n := range s.view.Load().others {
+		if h := s.watcher.peers[n.ID]; h != nil && h.silent && time.Since(h.seen) < s.timing.dead/4 {
+			count++
+		}
+	}
+	return count
+}
+
 // withRoom counts the other active nodes that are not known to be full.
 func (s *Store) withRoom(v *view) (count int) {
 	s.watcher.mu.Lock()

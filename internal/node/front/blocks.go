@@ -31,7 +31,7 @@ func (f *Front) missingBelow(ctx context.Context, changes []format.Change) ([]fo
 	if len(all) == 0 {
 		return nil, nil
 	}
-	return f.Blocks.Missing(ctx, all)
+	return f.Blocks.Lost(ctx, all)
 }
 
 // Barrier makes an epoch after all that the node has proposed, and returns the

@@ -34,7 +34,7 @@ type Blocks interface {
 	Put(ctx context.Context, blocks [][]byte) error
 	Get(ctx context.Context, h format.Hash) ([]byte, error)
 	Peek(h format.Hash) ([]byte, bool)
-	Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error)
+	Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error)
 	Full() bool
 }
 

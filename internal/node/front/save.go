@@ -134,7 +134,7 @@ func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 		err = f.Blocks.Put(ctx, blocks)
 	}
 	if err == nil && len(others) > 0 {
-		missing, err = f.Blocks.Missing(ctx, others)
+		missing, err = f.Blocks.Lost(ctx, others)
 	}
 	if err == nil && len(missing) == 0 {
 		cancel()
