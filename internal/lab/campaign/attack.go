@@ -76,6 +76,8 @@ type episode struct {
 	folders []string
 	actors  []*actor
 	told    hostile.Report // the adversary's own account
+
+	began, ended int64 // the attack
 }
 
 func (e *episode) play(ctx context.Context) error {
@@ -97,7 +99,9 @@ func (e *episode) play(ctx context.Context) error {
 		e.compareAll()
 	}
 	err = errors.Join(err, e.underLoad(ctx, func(ctx context.Context) error {
-		return errors.Join(e.hear(ctx), e.adversary.Stop(ctx))
+		err := e.adversary.Stop(ctx)
+		e.ended = now()
+		return errors.Join(err, e.hear(ctx))
 	}))
 	e.compareAll()
 	return err
@@ -190,6 +194,7 @@ func (e *episode) strike(ctx context.Context) (err error) {
 	d := e.devices
 	sides := [][]string{{d[0]}, {d[2]}, {d[0], d[2]}, {d[0] + "+" + d[2]}, {d[0] + "/" + d[0], d[0] + "/" + d[1] + "+" + d[2]}}
 	order := hostile.Order{Name: e.attack.Name, Users: sides[e.rand.IntN(len(sides))], Seed: 1 + e.rand.Uint64N(1<<62)}
+	e.began = now()
 	if e.told, err = e.adversary.Start(ctx, order); errors.Is(err, hostile.ErrNothing) {
 		e.told.ID = -1
 		return nil
@@ -245,6 +250,36 @@ func (e *episode) compareAll() {
 	running.Wait()
 }
 
+// unfooled takes out of a record what colluding vouchers can fake: the answers
+// about the open folder that the struck users got while the attack lasted, and
+// comfort from those users' notes. All else must still hold.
+func (e *episode) unfooled(ops []history.Op) (rest []history.Op) {
+	fooled := func(o history.Op) bool {
+		user := o.Device
+		if user == e.devices[1] {
+			user = e.devices[0]
+		}
+		return slices.Contains(e.told.Struck, user) && (o.Return == 0 || o.Return > e.began)
+	}
+	tainted := map[uint64]bool{} // of notes
+	for _, o := range ops {
+		switch {
+		case o.Outcome == history.Tampering || o.Outcome == history.Forked:
+		case o.Kind == history.Note:
+			tainted[o.ID] = fooled(o)
+		case o.Kind == history.Compare && (fooled(o) || tainted[o.After]):
+			continue
+		case o.Folder != e.folders[0] || !fooled(o) || o.Call > e.ended:
+		case o.Kind == history.Update:
+			o.Outcome, o.MayApply = history.NoAnswer, true
+		default:
+			continue
+		}
+		rest = append(rest, o)
+	}
+	return rest
+}
+
 func (e *episode) judge(report *Report, record string, err error) {
 	ops := e.log.Ops()
 	j, struck := history.Hostile(ops), e.told.Strikes > 0
@@ -259,9 +294,7 @@ func (e *episode) judge(report *Report, record string, err error) {
 	// two attacks have them fake the other folder's.
 	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && (e.attack.Name == "random" || e.attack.Name == "protected-ancestor")
 	if colluded {
-		j.Violations = history.Hostile(slices.DeleteFunc(slices.Clone(ops), func(o history.Op) bool {
-			return o.Folder != e.folders[1] && o.Outcome != history.Tampering && o.Outcome != history.Forked && o.Kind != history.Note
-		})).Violations
+		j.Violations = history.Hostile(e.unfooled(ops)).Violations
 	}
 	report.blame(record, ops, j.Violations, err)
 	report.count(report.Attacks, e.attack.Name, struck)
