@@ -153,12 +153,18 @@ func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
 	cancel()
 	dave.Close(gone)
 	fixture.Must(c.Client("bob").Apply(ctx, client.Remove("/d1")))
+	// Frank stops just after reads, which rest on heads that he has not accepted.
+	frank := fixture.Must(client.Open(ctx, client.Options{Home: c.Home("frank")}))
+	for range 20 {
+		fixture.Must(frank.Stat(ctx, "/dave"))
+	}
+	frank.Close(gone)
 	c.CloseClient("alice")
 	outlast(t, ctx, c)
 	c.Restart(0)
 
 	var said transcript
-	returning := []client.Options{{Home: c.Home("dave")}, {Home: backup},
+	returning := []client.Options{{Home: c.Home("dave")}, {Home: backup}, {Home: c.Home("frank")},
 		{Home: c.Home("erin"), NoVouches: true, Logger: slog.New(slog.NewTextHandler(&said, nil))}}
 	for _, o := range returning {
 		back := fixture.Must(client.Open(ctx, o))
