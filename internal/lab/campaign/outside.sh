@@ -1,0 +1,144 @@
+#!/usr/bin/env bash
+# What the campaign does not reach, checked through the command line and two
+# mounts alone while nodes are killed, paused and cut off under load.
+#
+#   internal/lab/campaign/outside.sh FORKGUARD [SECONDS]
+#
+# It needs jq and FUSE. Every line of the record says what was sent and got.
+set -u
+fg=$(realpath "$1") length=${2:-90} dir=$(mktemp -d)
+cd "$dir" || exit
+trap 'umount -l m1 m2 2>/dev/null; for c in c h; do "$fg" dev down $c 2>/dev/null; done' EXIT
+
+cluster=c
+as() { "$fg" --home "$dir/$cluster/users/$1" --timeout 90s "${@:2}"; }
+going() { [ ! -e stop ]; }
+sum() { sha256sum | cut -c1-16; }
+# version N: bytes that depend on N alone, of each size that travels in its own way.
+version() { yes "version $1" | cat -n | head -c $(($1 % 7 == 0 ? 2500000 : $1 % 3 == 0 ? 60000 : 100)); }
+# expect PROMISE WANT GOT
+expect() { echo "$([ "$2" = "$3" ] && echo ok || echo FAILED) $1: want $2, got $3" >>record; }
+exits() { "${@:3}" >>output 2>&1; expect "$1" "$2" $?; }
+
+faults() {
+  local kinds=(kill pause cut) targets=(leader any) i
+  for ((i = 0; SECONDS < length; i++)); do
+    exits fault 0 "$fg" dev fault $cluster "${kinds[i % 3]}" "${targets[i % 2]}"
+    sleep 2
+    exits heal 0 "$fg" dev fault $cluster heal
+    sleep $((i % 6 == 5 ? 12 : 1)) # now and then long enough for two rounds of collection
+  done
+  touch stop
+}
+
+# A file that was closed on one mount is whole on the other.
+close_to_open() {
+  for ((i = 1; ; i++)); do
+    going || return
+    version $i >"local$1"
+    exits close 0 dd if="local$1" of="m$1/new$1" bs=1M status=none
+    exits rename 0 mv "m$1/new$1" "m$1/file$1"
+    expect close-to-open "$(sum <"local$1")" "$(sum <"m$((3 - $1))/file$1")"
+  done
+}
+
+one_winner() {
+  for ((i = 1; ; i++)); do
+    going || return
+    expect exclusive 1 "$(for m in m1 m2; do (mkdir $m/lock$i 2>/dev/null && echo won) & done | wc -l)"
+    sleep 0.1
+  done
+}
+
+# A snapshot never changes. Any other old state is right or has expired (exit 1).
+past() {
+  local epochs=() i old got
+  for ((i = 1; ; i++)); do
+    going || return
+    version $i >localpast
+    exits put 0 as alice put localpast /past
+    epochs[i]=$(as dave log --json -n 1 /past | jq .epoch)
+    expect log "$(sum <localpast)" "$(as dave cat --at "${epochs[i]}" /past | sum)"
+    exits snapshot 0 as alice snapshot add s$i
+    ((i % 2)) || exits unsnapshot 0 as alice snapshot remove s$i
+    old=$((1 + RANDOM % i))
+    ((old % 2)) && expect snapshot-read "$(version $old | sum)" "$(as dave cat --at s$old /past | sum)"
+    rm -rf c/users/dave/cache
+    got=$(as dave cat --at "${epochs[old]}" /past 2>why | sum)
+    if grep -q expired why; then
+      expect expired 1 $(($(as dave retention | awk '/horizon/ {print $2}') > epochs[old]))
+    else
+      expect at "$(version $old | sum)" "$got"
+    fi
+    sleep 0.2
+  done
+}
+
+honest() {
+  "$fg" dev up c --nodes 5 --users alice,bob,carol,dave,erin,frank,grace >/dev/null || exit
+  as alice retention 10s
+  as alice user admin grace yes
+  mkdir m1 m2
+  as bob mount m1 2>>output &
+  as carol mount m2 2>>output &
+  until mountpoint -q m1 && mountpoint -q m2; do sleep 0.1; done
+  # One device leaves in good order, and one is killed in the midst of reading.
+  echo early | as erin put - /early
+  mkdir m3
+  "$fg" --home c/users/frank mount m3 2>>output &
+  local frank=$! jobs=() job user
+  until mountpoint -q m3; do sleep 0.1; done
+  for job in 'close_to_open 1' 'close_to_open 2' one_winner past; do $job & jobs+=($!); done
+  # The campaign's own load and checker, here while history expires.
+  exits linearizable 0 as grace dev campaign --watch "${length}s" --dir "$dir" &
+  jobs+=($!)
+  timeout 3 sh -c 'while :; do stat m3/early; done' >/dev/null
+  kill -9 $frank
+  umount -l m3
+  faults
+  wait "${jobs[@]}"
+  for user in erin frank; do
+    expect return early "$(as $user cat /early)"
+    exits return 0 as $user put localpast /$user
+  done
+  for user in bob carol dave erin frank; do as $user note >note && exits notes 0 as alice compare note; done
+  exits audit 0 as dave audit
+  exits check 0 as alice check
+  for job in $(as alice snapshot list | awk 'NR % 5 == 1 {print $NF}'); do exits check 0 as alice check --at "$job"; done
+  expect collected yes "$(grep -qs 'collected garbage.* blocks=[1-9]' c/nodes/*/log && echo yes)"
+}
+
+# Each fork is found, stops both sides, and is got over with a node down.
+forks() {
+  local kind head
+  cluster=h
+  "$fg" dev up h --hostile >/dev/null || exit
+  for kind in kill pause cut; do
+    exits attack 0 "$fg" dev attack h fork bob
+    version 1 >one
+    exits put 0 as alice put one /kept-$kind
+    exits put 0 as bob put one /cut-$kind
+    as alice note >a.note
+    as bob note >b.note
+    exits forked 4 as bob compare a.note
+    exits forked 4 as alice compare b.note
+    exits attack 0 "$fg" dev attack h --stop
+    exits fault 0 "$fg" dev fault h $kind leader
+    exits alarm 4 as bob cat /kept-$kind
+    exits unsigned-recovery 4 as bob recover
+    head=$(as alice resume 2>>output)
+    exits resume 0 as alice resume "$head"
+    exits heal 0 "$fg" dev fault h heal
+    exits recover 0 as bob recover --save-again
+    expect saved-again "$(sum <one)" "$(as carol cat /cut-$kind | sum)"
+    expect kept "$(sum <one)" "$(as bob cat /kept-$kind | sum)"
+    as bob note >b.note && exits notes 0 as alice compare b.note
+  done
+}
+
+honest
+forks
+cut -d: -f1 record | sort | uniq -c
+grep ^FAILED record && { echo "see $dir"; exit 1; }
+trap - EXIT
+umount m1 m2 && wait && "$fg" dev down c && "$fg" dev down h && rm -rf "$dir"
