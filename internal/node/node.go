@@ -1,6 +1,6 @@
 // Package node is the server. It joins the parts: order (the replicated log),
 // ledger (the state and its history), blocks, front (the clients' door) and
-// mesh (vouches between nodes).
+// mesh (vouches and loads between nodes).
 package node
 
 import (
@@ -163,16 +163,20 @@ func (n *Node) serve(conn *wire.Conn) {
 }
 
 func (n *Node) hear(message []byte) {
-	var w front.Word
-	if codec.Decode(message, &w) == nil {
-		n.Front().Hear(w)
+	var news front.News
+	switch {
+	case codec.Decode(message, &news) != nil:
+	case news.Word != nil:
+		n.Front().Hear(*news.Word)
+	case news.Load != nil:
+		n.Front().HearLoad(*news.Load)
 	}
 }
 
 func (n *Node) greeting() (messages [][]byte) {
 	if f := n.Front(); f != nil {
 		for _, w := range f.Words() {
-			messages = append(messages, codec.Encode(&w))
+			messages = append(messages, codec.Encode(&front.News{Word: &w}))
 		}
 	}
 	return messages

@@ -103,7 +103,7 @@ func (r *replica) openBooks() error {
 	}
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
-		Spread: func(w front.Word) { n.mesh.Send(codec.Encode(&w)) },
+		Spread: func(news front.News) { n.mesh.Send(codec.Encode(&news)) },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup

@@ -45,7 +45,7 @@ type Config struct {
 	Ledger *ledger.Ledger
 	Order  Order
 	Blocks Blocks
-	Spread func(Word) // tells the other nodes, without waiting
+	Spread func(News) // tells the other nodes, without waiting
 	Logger *slog.Logger
 }
 
@@ -79,7 +79,7 @@ type Front struct {
 	guests   map[*wire.Conn]struct{}
 	busy     map[*session]struct{} // those that await any answer
 	waiting  map[*session]struct{} // those whose answer awaits only a vouch
-	sentAway map[format.DeviceID]time.Time
+	balancer
 	proposer
 	panel
 	lastReady time.Time
@@ -111,9 +111,10 @@ func (l *lock) Unlock() {
 // New starts a front.
 func New(c Config) *Front {
 	f := &Front{
-		Config: c, tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{}, sentAway: map[format.DeviceID]time.Time{},
+		Config: c, tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
 		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
-		panel: panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
+		balancer: balancer{sentAway: map[format.DeviceID]time.Time{}, loads: map[format.NodeID]heardLoad{}},
+		panel:    panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
 	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.policyChanged()
@@ -272,7 +273,7 @@ func (f *Front) Tend() {
 			s.wakeUp()
 		}
 	}
-	f.shed(status, now)
+	f.balance(status, now)
 	f.retry(status.Reign, now)
 	f.sample(now)
 	f.review(now)

@@ -34,8 +34,8 @@ const (
 	// maxUnvouched is how many replies a follower may be working through.
 	maxUnvouched = 3
 	// A follower's own operations wait behind its replays, so a session with more
-	// requests than this in a second or two is asked only if no other is found.
-	manyRequests = 200
+	// operations a second than this is asked only if no other is found.
+	busyRate = 150
 )
 
 // duty is a session's part in vouching.
@@ -47,15 +47,6 @@ type duty struct {
 	unvouched int
 	last      format.Vouch
 	rested    time.Time // after being late, it is not asked again before this
-	requests  int       // halved every second
-	halved    time.Time
-}
-
-func (d *duty) noteRequest(now time.Time) {
-	if seconds := now.Sub(d.halved) / time.Second; seconds > 0 {
-		d.requests, d.halved = d.requests>>seconds, now
-	}
-	d.requests++
 }
 
 type progress struct {
@@ -164,7 +155,7 @@ func (f *Front) review(now time.Time) {
 		anyone = now.Sub(f.shortSince) >= time.Duration(rank)*turn+handover/2
 	}
 	for s := range f.waiting {
-		if (myTurn && now.After(s.rested) && (s.requests <= manyRequests || anyone) || len(seats) < need) && !seated(seats, s.user) {
+		if (myTurn && now.After(s.rested) && (s.rate <= busyRate || anyone) || len(seats) < need) && !seated(seats, s.user) {
 			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
 				f.appoint(s, now)
 				seats, myTurn, f.shortSince = append(seats, seat{s.user, s.lot, true}), false, now
@@ -204,7 +195,7 @@ func (f *Front) dismiss(s *session) {
 		v.until = time.Time{}
 	}
 	if s.last.Size > 0 {
-		f.Spread(Word{Vouch: s.last})
+		f.Spread(News{Word: &Word{Vouch: s.last}})
 	}
 }
 

@@ -110,6 +110,7 @@ func (s *session) admit(v *save) (bool, error) {
 	}
 	s.saves, f.heldBytes = append(s.saves, v), f.heldBytes+v.size
 	f.stats.Saves++
+	s.operations++
 	s.begin(now)
 	s.counted(counter, now)
 	if v.at > 0 {

@@ -56,6 +56,8 @@ type session struct {
 	refusal *wire.Refuse
 	closed  bool
 	duty
+
+	operations, rate int // in this second, and in the last
 }
 
 type read struct {
@@ -289,6 +291,7 @@ func (s *session) read(structure *format.Structure, size int, asks ...wire.Ask) 
 		s.begin(now)
 		f.tickets = append(f.tickets, t)
 		f.stats.Reads += uint64(len(reads))
+		s.operations += len(reads)
 		f.propose(now)
 	}
 	f.mu.Unlock()
@@ -332,7 +335,6 @@ func (s *session) fetch(h format.Hash, done func([]byte)) {
 
 // begin notes that the client now awaits an answer.
 func (s *session) begin(now time.Time) {
-	s.noteRequest(now)
 	if _, busy := s.front.busy[s]; !busy {
 		s.front.busy[s], s.heard = struct{}{}, now
 	}

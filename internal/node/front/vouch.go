@@ -66,7 +66,7 @@ func (s *session) vouch(body []byte) error {
 	if s.following() {
 		w.LeaseMs, w.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
 	}
-	f.Spread(w)
+	f.Spread(News{Word: &w})
 	f.hear(w, now)
 	f.review(now)
 	f.propose(now)
