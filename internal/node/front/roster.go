@@ -31,8 +31,9 @@ const (
 	// If nothing has been vouched for in this long, clients replay by
 	// themselves, one at a time.
 	patience = 500 * time.Millisecond
-	// maxUnvouched is how many replies a follower may be working through.
-	maxUnvouched = 3
+	// maxUnvouched is how many replies a follower may be working through: enough
+	// that one who is 30 ms away is still sent each epoch as it comes.
+	maxUnvouched = 16
 	// A follower's own operations wait behind its replays, so a session with more
 	// operations a second than this is asked only if no other is found.
 	busyRate = 150
