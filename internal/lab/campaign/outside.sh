@@ -108,6 +108,60 @@ honest() {
   expect collected yes "$(grep -qs 'collected garbage.* blocks=[1-9]' c/nodes/*/log && echo yes)"
 }
 
+# Rules and revocations hold, and the nodes' disks show no name or content.
+people() {
+  exits fault 0 "$fg" dev fault c kill leader
+  exits rule 0 as alice mkdir /private
+  exits rule 0 as alice mkdir /docs
+  exits rule 0 as alice rule set /private --readers alice,erin --protected
+  exits rule 0 as alice rule set /docs --writers alice
+  echo telltale-content >secret
+  exits rule 0 as erin put secret /private/telltale-name
+  exits readers 1 as dave cat /private/telltale-name
+  exits writers 1 as dave put secret /docs/f
+  exits revoke 0 as alice revoke erin
+  exits heal 0 "$fg" dev fault c heal
+  exits revoked 1 as erin cat /early
+  expect new-keys telltale-content "$(as alice cat /private/telltale-name)"
+  expect encrypted "" "$(grep -srlE 'telltale|version [0-9]+$' c/nodes/*/data --exclude='OPTIONS*')"
+}
+
+# What survives of a killed --writeback mount is a prefix, with all that was synced.
+writeback() {
+  "$fg" --home c/users/frank mount --stale 10s --writeback m3 2>>output &
+  local mount=$! n
+  until mountpoint -q m3; do sleep 0.1; done
+  mkdir m3/queue
+  for n in {1..50}; do : >m3/queue/$n; done
+  exits sync 0 sync m3/queue
+  exits fault 0 "$fg" dev fault c pause leader
+  timeout 1 bash -c 'for n in {51..99999}; do : >m3/queue/$n; done'
+  kill -9 $mount
+  umount -l m3
+  exits heal 0 "$fg" dev fault c heal
+  n=$(as dave ls /queue | sort -n)
+  expect prefix "$(seq "$(wc -l <<<"$n")" | sum) 1" "$(sum <<<"$n") $(($(wc -l <<<"$n") >= 50))"
+}
+
+# A backup is whole. Going back to it is a rollback, which can be got over.
+restore() {
+  local n
+  exits backup 0 "$fg" node backup c/nodes/0 backup --genesis c/genesis
+  exits put 0 as dave put secret /after-backup
+  umount m1 m2 && wait
+  "$fg" dev down c
+  for n in c/nodes/*; do
+    rm -rf "$n/data"
+    exits restore 0 "$fg" node restore "$n" backup --genesis c/genesis
+  done
+  exits restore 0 "$fg" dev up c
+  exits rollback 4 as dave cat /early
+  exits resume 0 as alice resume "$(as alice resume 2>>output)"
+  exits recover 0 as dave recover --save-again
+  expect saved-again telltale-content "$(as alice cat /after-backup)"
+  exits check 0 as alice check
+}
+
 # Each fork is found, stops both sides, and is got over with a node down.
 forks() {
   local kind head
@@ -122,6 +176,7 @@ forks() {
     as bob note >b.note
     exits forked 4 as bob compare a.note
     exits forked 4 as alice compare b.note
+    exits evidence 4 "$fg" evidence h/users/bob/state/alarm
     exits attack 0 "$fg" dev attack h --stop
     exits fault 0 "$fg" dev fault h $kind leader
     exits alarm 4 as bob cat /kept-$kind
@@ -137,8 +192,11 @@ forks() {
 }
 
 honest
+people
+writeback
+restore
 forks
 cut -d: -f1 record | sort | uniq -c
 grep ^FAILED record && { echo "see $dir"; exit 1; }
 trap - EXIT
-umount m1 m2 && wait && "$fg" dev down c && "$fg" dev down h && rm -rf "$dir"
+"$fg" dev down c && "$fg" dev down h && rm -rf "$dir"

@@ -31,8 +31,8 @@ type trial struct {
 	disks   map[string]*disk // by where they are mounted
 	// down holds the nodes that a fault has stopped. No other may stop.
 	down map[int]bool
-	// excused means that saves may be refused: the disks are full, or two nodes
-	// are out of reach, which may hold the only copies of a new file's blocks.
+	// excused means that saves may be refused: the disks are full, or a partition
+	// lasts and hides two nodes, which may hold the only copies of a new file's blocks.
 	excused bool
 }
 
