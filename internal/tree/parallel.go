@@ -14,7 +14,7 @@ func HashOn(cores int, roots ...*Node) {
 	var (
 		parts   = newParts(roots, 8*cores)
 		next    atomic.Int64
-		helpers sync.WaitGroup
+		workers sync.WaitGroup
 	)
 	work := func() {
 		for i := next.Add(1) - 1; i < int64(len(parts)); i = next.Add(1) - 1 {
@@ -22,10 +22,10 @@ func HashOn(cores int, roots ...*Node) {
 		}
 	}
 	for range min(cores, len(parts)) - 1 {
-		helpers.Go(work)
+		workers.Go(work)
 	}
 	work()
-	helpers.Wait()
+	workers.Wait()
 }
 
 // newParts goes down, level by level, to about so many tries that lack a hash.

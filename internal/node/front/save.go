@@ -60,7 +60,7 @@ func (s *session) save(r *wire.Request, size int) error {
 	}
 	needsStoring, err := s.admit(v)
 	if needsStoring {
-		s.helpers.Go(func() { s.store(v, r.Blocks, absent) })
+		s.workers.Go(func() { s.store(v, r.Blocks, absent) })
 	}
 	return err
 }

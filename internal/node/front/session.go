@@ -32,7 +32,7 @@ type session struct {
 	front   *Front
 	conn    *wire.Conn
 	ctx     context.Context
-	helpers sync.WaitGroup // those that fetch or store blocks
+	workers sync.WaitGroup // the one that answers, and those that fetch or store blocks
 	fetches chan struct{}
 	wake    chan struct{}
 
@@ -79,7 +79,7 @@ func refusal(reason wire.Reason, detail string) error {
 func (f *Front) serveSession(conn *wire.Conn) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	s := &session{front: f, conn: conn, ctx: ctx, key: conn.Peer, wake: make(chan struct{}, 1), fetches: make(chan struct{}, 256)}
-	defer s.helpers.Wait()
+	defer s.workers.Wait()
 	defer conn.Close()
 	defer cancel()
 
@@ -92,7 +92,7 @@ func (f *Front) serveSession(conn *wire.Conn) {
 		return
 	}
 	defer s.leave()
-	s.helpers.Go(s.answer)
+	s.workers.Go(s.answer)
 	if err := s.receive(); errors.As(err, &refuse) {
 		f.mu.Lock()
 		s.refuse(refuse.Reason, refuse.Detail)
@@ -324,7 +324,7 @@ func (s *session) prefetch(r *read, tip *ledger.Epoch) {
 // fetch gets a block in the background. It gives nil if that fails.
 func (s *session) fetch(h format.Hash, done func([]byte)) {
 	s.fetches <- struct{}{}
-	s.helpers.Go(func() {
+	s.workers.Go(func() {
 		defer func() { <-s.fetches }()
 		ctx, cancel := context.WithTimeout(s.ctx, blockTimeout)
 		defer cancel()
