@@ -142,6 +142,10 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 			attr := requested(who, &info, in)
+			// chown(-1, -1) looks just like what comes before a write, which anyone may ask for.
+			if in.Valid == 0 && attr.Mode != nil && !who.owns(&info) && !f.beingWritten(n) {
+				return syscall.EPERM
+			}
 			size, resize := in.GetSize()
 			if !resize {
 				return f.setAttr(ctx, n, attr)
@@ -160,6 +164,12 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			return err
 		})
 	})
+}
+
+func (f *fileSystem) beingWritten(n *node) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.writers > 0
 }
 
 // requested returns the attributes that a request sets.

@@ -79,8 +79,13 @@ func (n *node) open(writing bool, out *fuse.OpenOut) {
 func (f *fileSystem) saved(n *node) *version {
 	if n.file == nil {
 		file, cached := f.client.OpenCached(n.info)
-		if n.file = (&version{File: file}); n.info.Version == 0 && !cached { // it was written here
+		n.file = &version{File: file}
+		switch {
+		case cached || n.info.Size == 0:
+		case n.info.Version == 0: // it was written here
 			n.file.queue.Store(f.queue)
+		case n.info.Size <= prefetchFile:
+			f.missed(n.parent)
 		}
 	}
 	return n.file

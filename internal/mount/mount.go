@@ -77,8 +77,8 @@ type fileSystem struct {
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
 	gate *semaphore.Weighted
-	// streams bounds the drafts that are being sent while they grow.
-	streams *semaphore.Weighted
+	// These bound the work that is done before anybody asks for it.
+	streams, prefetches *semaphore.Weighted
 	// unopened counts the lookups of files since one was last opened.
 	unopened atomic.Int64
 	crowded  chan struct{} // signals that there are too many nodes
@@ -150,6 +150,7 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 		owner:         owner,
 		gate:          semaphore.NewWeighted(wholeGate),
 		streams:       semaphore.NewWeighted(maxStreams),
+		prefetches:    semaphore.NewWeighted(maxPrefetches),
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},

@@ -40,6 +40,7 @@ type node struct {
 	changed  uint64           // the serial of the last change made here
 	gone     bool             // it was removed or replaced
 	movedTo  string           // where another machine has put it
+	misses   int              // of a directory: how many of its files had to be fetched
 
 	opens, writers int
 	file           *version    // reads the saved version while the node is open

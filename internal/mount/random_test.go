@@ -16,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -48,16 +49,23 @@ func TestAgainstLocalDirectory(t *testing.T) {
 				}
 				for _, s := range sides {
 					check(t, os.Mkdir(s.root, 0o777))
-					s.Rand = rand.New(rand.NewPCG(seed, uint64(mode[0])))
+					s.source.Seed(seed, uint64(mode[0]))
+					s.Rand = rand.New(&s.source)
 					defer s.closeAll()
 				}
 				var history []string
 				for range steps {
-					op, want, wantErr := sides[0].step()
-					_, got, gotErr := sides[1].step()
+					before := sides[0].source
+					op, want, wantErr := sides[0].step(false)
+					_, got, gotErr := sides[1].step(false)
 					history = append(history, op+" = "+want)
-					// Of a call that is wrong in two ways, POSIX lets either be reported.
-					if got != want && (!errors.Is(wantErr, fs.ErrPermission) || gotErr == nil || errors.Is(gotErr, fs.ErrPermission)) {
+					if got != want && errors.Is(wantErr, fs.ErrPermission) && gotErr != nil {
+						// Of a call that is wrong in two ways, POSIX lets either be
+						// reported. Root is told of the other one, if there is one.
+						sides[0].source = before
+						_, want, _ = sides[0].step(true)
+					}
+					if got != want {
 						t.Fatalf("%s\nbut the mount: %s", strings.Join(history[max(0, len(history)-60):], "\n"), got)
 					}
 				}
@@ -70,12 +78,40 @@ func TestAgainstLocalDirectory(t *testing.T) {
 	}
 }
 
+// TestDirectoryTimes checks what the random test leaves out, here and on another
+// machine: a directory keeps the mtime that it is given until a name in it changes.
+func TestDirectoryTimes(t *testing.T) {
+	t.Parallel()
+	for mode, options := range modes {
+		a, b := twoMounts(t, options, mount.Options{})
+		dir, old := a+"/d", time.Unix(1e6, 5)
+		check(t, os.Mkdir(dir, 0o755))
+		for _, step := range []struct {
+			script  string
+			changes bool
+		}{
+			{"echo 1 >f", true}, {"echo 2 >>f", false}, {"chmod 600 f", false}, {"mv f g", true}, {"mkdir e", true},
+			{"echo 3 >e/f", false}, {"mv e/f .", true}, {"mv f e", true}, {"ln -s g l", true}, {"rm g", true}, {"rm -r e", true},
+		} {
+			check(t, os.Chtimes(dir, old, old))
+			run(t, dir, step.script)
+			for _, root := range []string{a, b} {
+				info, err := os.Stat(root + "/d")
+				if check(t, errors.Join(err, fsync(a))); info.ModTime().Equal(old) == step.changes {
+					t.Errorf("%s: after %q, %s has the mtime %v", mode, step.script, root, info.ModTime())
+				}
+			}
+		}
+	}
+}
+
 // A side is one of the two directories. Both draw the same random numbers.
 type side struct {
 	*rand.Rand
-	root  string
-	files [4]int // descriptors; 0 if closed
-	said  []any  // the arguments of this step
+	source rand.PCG
+	root   string
+	files  [4]int // descriptors; 0 if closed
+	said   []any  // the arguments of this step
 }
 
 func pick[T any](s *side, from ...T) T {
@@ -120,12 +156,15 @@ func (s *side) closeAll() (err error) {
 }
 
 // step does one operation, and describes it and its outcome.
-func (s *side) step() (call, outcome string, err error) {
+func (s *side) step(asRoot bool) (call, outcome string, err error) {
 	s.said = nil
 	if os.Geteuid() == 0 {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		user := pick(s, 0, 0, 1000, 1001)
+		if asRoot {
+			user = 0
+		}
 		unix.Setfsgid(user)
 		unix.Setfsuid(user)
 		defer unix.Setfsgid(0)
@@ -216,7 +255,7 @@ func digest(data []byte) string { return fmt.Sprintf("%d bytes %.4x", len(data),
 
 func describeStat(st *unix.Stat_t) string {
 	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
-		st.Size, st.Mtim = 0, unix.Timespec{} // a new file changes its directory only when it is saved
+		st.Size, st.Mtim = 0, unix.Timespec{} // a new file changes its directory only when it is saved: see TestDirectoryTimes
 	}
 	if st.Mtim.Sec > 1e8 { // it is from the clock, not from utimes
 		st.Mtim = unix.Timespec{}

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -39,19 +40,40 @@ func TestLargeFileIsSentEarly(t *testing.T) {
 			return "anew", errors.Join(err, errWrite)
 		},
 	} {
-		name, text := "/"+string(rune('a'+i)), randomText(byte(i), size)
+		name, text := fmt.Sprint("/", i), randomText(byte(i), size)
 		before, _ := traffic()
 		f := open(t, a+name, os.O_WRONLY|os.O_CREATE)
 		_, err := f.WriteString(text)
 		check(t, err)
-		for began, sent := time.Now(), before; sent-before < size/2; sent, _ = traffic() {
-			if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
-				t.Fatalf("only %d bytes were sent before close", sent-before)
-			}
-		}
+		await(t, "bytes to be sent before close", func() bool { sent, _ := traffic(); return sent-before > size/2 })
 		wantNothing(t, b+name)
 		text, err = last(f, text)
 		check(t, errors.Join(err, f.Close()))
 		wantFile(t, b+name, text)
+	}
+}
+
+func TestNeighboursAreFetchedAhead(t *testing.T) {
+	t.Parallel()
+	const files, size = 20, 30 << 10
+	cluster := startCluster(t)
+	for i := range files {
+		_, err := cluster.Client("bob").WriteFile(t.Context(), fmt.Sprint("/", i), []byte(randomText(byte(i), size)))
+		check(t, err)
+	}
+	dir, traffic := mountMetered(t, cluster, "alice", mount.Options{Stale: time.Minute})
+	for i := range files {
+		if wantFile(t, fmt.Sprint(dir, "/", i), randomText(byte(i), size)); i == 2 {
+			await(t, "the other files", func() bool { _, received := traffic(); return received > files*size })
+		}
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("gave up waiting for ", what)
+		}
 	}
 }
