@@ -83,12 +83,13 @@ type fileSystem struct {
 	unopened atomic.Int64
 	crowded  chan struct{} // signals that there are too many nodes
 
-	mu       sync.Mutex
-	nodes    map[uint64]*node
-	listings map[uint64]*listing
-	calls    map[*call]struct{} // under way, and not watched yet
-	watching bool
-	serial   uint64 // the last number given to a node, a listing or a change
+	mu        sync.Mutex
+	nodes     map[uint64]*node
+	listings  map[uint64]*listing
+	rewalking map[uint32]bool    // threads that were last told ESTALE
+	calls     map[*call]struct{} // under way, and not watched yet
+	watching  bool
+	serial    uint64 // the last number given to a node, a listing or a change
 }
 
 // Start mounts c's file system on dir.

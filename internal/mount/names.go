@@ -134,6 +134,9 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		lease := f.source.lease()
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if dir.vanished {
+			return errDirGone
+		}
 		n := f.add(dir, name, info)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)

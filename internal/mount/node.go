@@ -39,6 +39,7 @@ type node struct {
 	lookups  uint64           // the kernel's references
 	changed  uint64           // the serial of the last change made here
 	gone     bool             // it was removed or replaced
+	vanished bool             // the last lookup in it found that another machine has taken it away
 	movedTo  string           // where another machine has put it
 	misses   int              // of a directory: how many of its files had to be fetched
 
@@ -215,7 +216,8 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	// Most lookups come before an open, so a small file's bytes come along,
 	// unless the last few were made by something like ls -l or git status.
 	info, err := f.source.stat(ctx, at, f.unopened.Load() < 8)
-	missing := errors.Is(err, client.ErrNotExist)
+	// ESTALE would not do for a directory that is gone: mkdir hands it on.
+	missing := errors.Is(err, client.ErrNotExist) || err == errDirGone
 	if err != nil && !missing {
 		return err
 	}
@@ -227,7 +229,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := dir.children[name]
-	switch {
+	switch dir.vanished = err == errDirGone; {
 	case n != nil && (n.draft != nil || !missing && n.info.Epoch > info.Epoch):
 	case n != nil && n.changed > began:
 		return errOvertaken
@@ -269,10 +271,13 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 	}
 	return f.enter(ctx, 1, func() error {
 		info, err := f.source.stat(ctx, f.pathOf(n), false)
-		if errors.Is(err, client.ErrNotExist) || err == nil && !info.IsDir() {
-			return syscall.ESTALE
-		} else if err != nil {
+		switch {
+		case errors.Is(err, client.ErrNotExist):
+			return errDirGone
+		case err != nil:
 			return err
+		case !info.IsDir():
+			return syscall.ESTALE
 		}
 		f.adopt(&info)
 		f.mu.Lock()

@@ -70,7 +70,31 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	if ctx.Err() != nil && (errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return fuse.EINTR
 	}
+	if err != nil {
+		err = f.walkOnceMore(h.Pid, err)
+	}
 	return f.status(err)
+}
+
+// walkOnceMore settles what a thread is told of a directory that is gone. The
+// kernel answers ESTALE by walking the path again, but only once. If another
+// machine wins the race a second time, the program must hear "no such file".
+func (f *fileSystem) walkOnceMore(thread uint32, err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	again := f.rewalking[thread]
+	delete(f.rewalking, thread)
+	switch gone := errors.Is(err, errDirGone); {
+	case gone && again:
+		return syscall.ENOENT
+	case gone || err == syscall.ESTALE:
+		if f.rewalking == nil || len(f.rewalking) > 4096 {
+			f.rewalking = map[uint32]bool{}
+		}
+		f.rewalking[thread] = true
+		return syscall.ESTALE
+	}
+	return err
 }
 
 // awaitStop returns when ctx ends or the calling thread is told to stop.

@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sys/unix"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/mount"
 )
@@ -404,4 +406,28 @@ func TestSpecialFilesAndWhatIsMissing(t *testing.T) {
 	check(t, unix.Flock(int(open(t, a+"/f", os.O_RDONLY).Fd()), unix.LOCK_EX))
 	write(t, a+"/f", "the lock outlasts a save")
 	wantErr(t, unix.Flock(int(open(t, a+"/f", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB), syscall.EWOULDBLOCK)
+}
+
+func TestADirectoryThatComesAndGoesIsNeverStale(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
+	var racing sync.WaitGroup
+	defer racing.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	racing.Go(func() {
+		for ctx.Err() == nil {
+			bob.Apply(ctx, client.Mkdir("/a", client.Attr{}))
+			bob.Apply(ctx, client.RemoveAll("/a"))
+		}
+	})
+	for range 200 {
+		_, stat := os.Stat(root + "/a/b")
+		for _, err := range []error{stat, os.Mkdir(root+"/a/b", 0o755), os.WriteFile(root+"/a/file", nil, 0o644)} {
+			if err != nil && !os.IsNotExist(err) && !os.IsExist(err) {
+				t.Fatal(err)
+			}
+		}
+	}
 }

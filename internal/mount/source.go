@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"strings"
 	"syscall"
@@ -36,6 +37,9 @@ type source interface {
 	move(from, to string)
 }
 
+// errDirGone is ESTALE for a path on which nothing is in the place of a directory.
+var errDirGone = fmt.Errorf("a directory is gone: %w", syscall.ESTALE)
+
 // fresh asks the servers every time.
 type fresh struct {
 	client *client.Client
@@ -47,8 +51,11 @@ func (s fresh) stat(ctx context.Context, at string, fetch bool) (client.Info, er
 		return client.Info{}, err
 	}
 	info, dirs, err := s.client.Probe(ctx, at, fetch)
-	if errors.Is(err, client.ErrNotDir) || errors.Is(err, client.ErrNotExist) && dirs < strings.Count(at, "/") {
+	switch {
+	case errors.Is(err, client.ErrNotDir):
 		err = syscall.ESTALE
+	case errors.Is(err, client.ErrNotExist) && dirs < strings.Count(at, "/"):
+		err = errDirGone
 	}
 	return info, err
 }
