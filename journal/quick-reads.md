@@ -46,6 +46,20 @@ also lets a busy device's reads share a structure.
 Quick reads stay. They cost 0.7 KB and some server CPU, which 40 servers have
 to spare, and saves gain too because the followers have less to compete with.
 
+With the clients 20 ms away, at a quarter of the peak on 100,000 files, the gain
+is larger, because a vouch costs a second round trip. The median of three runs in
+turn, with the worst in brackets:
+
+| | waiting | quick |
+| --- | --- | --- |
+| read median | 60 (61) ms | 26 (26) ms |
+| read p99 | 79 (80) ms | 53 (64) ms |
+| save median | 60 (61) ms | 56 (58) ms |
+
+Saves must still wait for vouches, but took nearly three round trips, not two.
+Letting more replies be on their way to a distant follower (2b6ceb6) brought
+that to 47 (48) ms.
+
 ## What it gives up
 
 The node's signature of the unvouched head is checked only when it is needed for
