@@ -60,12 +60,15 @@ Saves must still wait for vouches, but took nearly three round trips, not two.
 Letting more replies be on their way to a distant follower (2b6ceb6) brought
 that to 47 (48) ms.
 
-## What it gives up
+## The one signature that had to come back
 
-The node's signature of the unvouched head is checked only when it is needed for
-a note or for evidence. A node that signs falsely can thus keep a device from
-*proving* its last two seconds of reads to others. The note then says that it is
-partial, and is never called consistent.
+At first the node's signature of the unvouched head was checked only when a note
+or evidence needed it. The campaign showed the price, in one attack of 1,000. A
+node signed falsely and gave a stale answer. The victim raised its alarm, but its
+note could not carry that head, so a colleague who compared it was told "unproven"
+and went on working: a fork that one exchange did not show. So the signature is
+checked before the read returns, which costs 46 µs for each new head. The figures
+above are from before that.
 
 ## Wrong guesses
 

@@ -225,7 +225,7 @@ func serving(nodes []format.Node) []format.Node {
 func (d *Device) await(ctx context.Context, done func() bool) error {
 	for d.fatal == nil && !done() {
 		if ctx.Err() != nil {
-			return noAnswer(ctx, d.lie())
+			return noAnswer(ctx, d.suspicion)
 		}
 		if d.changed == nil {
 			d.changed = make(chan struct{})
@@ -247,10 +247,6 @@ func (d *Device) announce() {
 		d.changed = nil
 	}
 }
-
-// lie returns the false answer that the servers have yet to make good, if there
-// is one. d.mu is held.
-func (d *Device) lie() error { return cmp.Or(d.suspicion, d.v.CheckAhead()) }
 
 // noAnswer is the error for a context that ended. If a false answer came in
 // place of a good one, that is no mere timeout.

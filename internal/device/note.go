@@ -80,7 +80,7 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 			}
 		}
 	}
-	if err == nil && verdict == verify.Unproven && !theirs.Partial {
+	if err == nil && verdict == verify.Unproven {
 		verdict, err = d.prove(ctx)
 		if verdict == verify.Consistent && theirs.Head.Header.Number > 0 && theirs.Head.Generation < d.Status().Generation {
 			return verify.Unproven, verify.ErrStaleNote // its floor was dropped, not passed

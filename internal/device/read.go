@@ -154,7 +154,7 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 	case <-ctx.Done():
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		call.fail(noAnswer(ctx, d.lie()))
+		call.fail(noAnswer(ctx, d.suspicion))
 	}
 	return call, call.err
 }

@@ -286,7 +286,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	case <-p.done:
 	case <-ctx.Done():
 		d.mu.Lock()
-		finished, lie := p.finished, d.lie()
+		finished, lie := p.finished, d.suspicion
 		d.mu.Unlock()
 		if !finished {
 			return Saved{}, fmt.Errorf("%w; %w", noAnswer(ctx, lie), ErrMayApply)

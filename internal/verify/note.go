@@ -17,11 +17,8 @@ type Note struct {
 	Head   format.Checkpoint
 	// A device that has seen no more than the genesis has zero values here and
 	// in Head: no node needs to have signed those.
-	Standing Standing
-	Sealed   bool
-	// Partial means that the device has rested on a newer head than this, but
-	// cannot show it, as the node's signature of it was false.
-	Partial   bool
+	Standing  Standing
+	Sealed    bool
 	Signature format.Signature
 }
 
@@ -31,7 +28,6 @@ func (n *Note) body(c *codec.Coder) {
 	n.Head.Code(c)
 	n.Standing.Code(c)
 	c.Bool(&n.Sealed)
-	c.Bool(&n.Partial)
 }
 
 func (n *Note) Code(c *codec.Coder) {
@@ -50,10 +46,8 @@ func (c *Client) Note(fs format.Hash) *Note {
 	if c.Head.Header.Number > 0 {
 		n.Head = c.Head
 	}
-	if c.Ahead != nil && signedBy(c.Ahead, fs, c.Policy.Nodes) {
+	if c.Ahead != nil {
 		n.Head = *c.Ahead
-	} else {
-		n.Partial = c.Finished > c.Size()
 	}
 	switch {
 	case c.Standing.Generation != c.Head.Generation:

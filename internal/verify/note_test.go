@@ -258,16 +258,3 @@ func TestGenerationsClashOnlyWithoutAnAdministratorsWord(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
-
-func TestCheckAhead(t *testing.T) {
-	s, c := newScene(t), team.Client(alice)
-	s.do(c, seal)
-	ahead := c.Head
-	for _, c.Ahead = range []*format.Checkpoint{nil, &ahead} {
-		if err := c.CheckAhead(); err != nil {
-			t.Error(err)
-		}
-	}
-	ahead.Signature[0]++
-	wantProofError(t, c.CheckAhead())
-}

@@ -6,9 +6,9 @@ import (
 	"forkguard.dev/forkguard/internal/tree"
 )
 
-// A quick read waits for no vouch, and checks no signature. Its answer comes
-// from the accepted head, so it is as true as any. What makes it fresh is a
-// newer head, which holds its ticket and whose tree gives the same answer.
+// A quick read waits for no vouch. Its answer comes from the accepted head, so it
+// is as true as any. What makes it fresh is a newer head, which holds its ticket
+// and whose tree gives the same answer.
 //
 // Nobody has vouched for that newer head, Ahead. But the client holds the
 // servers to it: every later head must extend it, and so must the view of the
@@ -21,15 +21,6 @@ func (p *Progress) Newest() *format.Checkpoint {
 		return p.Ahead
 	}
 	return &p.Head
-}
-
-// CheckAhead checks the signature that a quick read does not. It is for when the
-// servers fall silent after one: a false signature makes that more than silence.
-func (c *Client) CheckAhead() error {
-	if c.Ahead != nil && !signedBy(c.Ahead, c.Policy.FS, c.Policy.Nodes) {
-		return badProof("no node signed the head that a read rested on")
-	}
-	return nil
 }
 
 // goOnward follows the reply beyond the accepted head, which was of size from.
@@ -45,13 +36,16 @@ func (k *check) goOnward(from uint64) error {
 			return badProof("the newest head does not extend the accepted one")
 		}
 		if k.Ahead == nil || step.Header.Number > k.Ahead.Header.Number {
-			// The node's signature matters only to others, and Note checks it.
 			ahead = &format.Checkpoint{Before: line.Clone(), Header: step.Header, Generation: k.Head.Generation, Node: r.Node, Signature: r.OnwardSignature}
 		}
 		k.extend(&line, &step.Header)
 	}
 	if k.Ahead != nil && !k.passed {
 		return badProof("the new head does not extend one that a read rested on")
+	}
+	// Without the node's signature, no colleague could be shown this side of a fork.
+	if ahead != k.Ahead && !signedBy(ahead, k.Policy.FS, k.Policy.Nodes) {
+		return badProof("no node signed the head that a read rests on")
 	}
 	if k.Ahead = ahead; ahead != nil && ahead.Header.Number < k.Size() {
 		k.Ahead = nil

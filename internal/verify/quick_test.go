@@ -65,6 +65,8 @@ func (s scene) stale(c *verify.Client, queries ...format.Query) *proof.Reply {
 		Reads:   []proof.Read{{ID: uint64(read.Nonce[0]), Epoch: e.Header.Number}},
 		Witness: fx.Must(s.Archived(c.Size(), s.Size(), read.Queries)).Witness,
 		Later:   fx.Must(s.Archived(s.Size(), s.Size(), read.Queries)).Files,
+
+		OnwardSignature: s.Signed(s.Size()).Signature,
 	}
 }
 
@@ -141,28 +143,22 @@ func TestEveryLaterHeadMustExtendAQuickOne(t *testing.T) {
 }
 
 func TestMadeUpQuickHeadIsAFork(t *testing.T) {
-	for _, signs := range []bool{true, false} {
-		s, a, b := quickScene(t)
-		r := s.stale(b, stat("d/g"))
-		r.Onward[0].Header.Files, r.Later = b.Head.Header.Files, nil
-		line := s.Frontier(3)
-		if line.Append(&r.Onward[0].Header); signs {
-			r.OnwardSignature = signHead(line.Head(), 0)
-		}
-		s.accept(b, r)
-		b.Finish()
-		s.do(a, seal)
-		if n := b.Note(fs); n.Sealed || n.Partial == signs || a.Note(fs).Partial {
-			t.Fatalf("got %+v", n)
-		}
-		exchange(t, a, b, verify.Unproven)
-		s.reject(b, s.jump(b))
-		if err := b.Diverged(b.Newest(), s.Divergence(b.Newest().Head())); signs {
-			wantAlarm(t, err)
-		} else if _, alarm := err.(*verify.Alarm); !alarm {
-			t.Errorf("got %v", err)
-		}
+	s, a, b := quickScene(t)
+	r := s.stale(b, stat("d/g"))
+	r.Onward[0].Header.Files, r.Later = b.Head.Header.Files, nil
+	line := s.Frontier(3)
+	line.Append(&r.Onward[0].Header)
+	s.reject(b, r) // the signature is of the true head
+	r.OnwardSignature = signHead(line.Head(), 0)
+	s.accept(b, r)
+	b.Finish()
+	s.do(a, seal)
+	if n := b.Note(fs); n.Sealed || n.Head.Head() != line.Head() {
+		t.Fatalf("got %+v", n)
 	}
+	exchange(t, a, b, verify.Unproven)
+	s.reject(b, s.jump(b))
+	wantAlarm(t, b.Diverged(b.Newest(), s.Divergence(b.Newest().Head())))
 }
 
 func TestQuickReadNeedsBothTrees(t *testing.T) {

@@ -67,7 +67,7 @@ var simple = []Attack{
 
 	{"quick-hide", Alarmed, "hide updates from a quick read behind a made-up newer head", quickHide},
 	{"quick-rejoin", Alarmed, "the same, and then go on from the true history", quickRejoin},
-	{"quick-unsigned", Alarmed, "the same, with a false signature on that head", quickUnsigned},
+	{"quick-unsigned", Rejected, "the same, with a false signature on that head", quickUnsigned},
 
 	{"withhold-seals", Stalled, "never order a seal", withholdSeals},
 	{"withhold-vouches", Stalled, "send neither vouches nor the epochs to replay instead", withholdVouches},

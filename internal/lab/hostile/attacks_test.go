@@ -112,6 +112,7 @@ var trials = []trial{
 	{"absent", (*scene).reads, "does not match the hash tree"},
 	{"omit-proof", (*scene).reads, "leaves out a part"},
 	{"stale-read", (*scene).reads, "ticket is not in the history"},
+	{"quick-unsigned", (*scene).reads, "no node signed the head that a read rests on"},
 	{"fake-ack", (*scene).writes, "acknowledged update is not in the history"},
 	{"drop", returns((*scene).writes), "the servers signed a history of"},
 	{"refuse", (*scene).writes, "do not lead to its results"},

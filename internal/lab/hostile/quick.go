@@ -26,7 +26,7 @@ func quickRejoin(p *plot) error {
 	return err
 }
 
-// quickUnsigned leaves the victim with nothing that it could show to others.
+// quickUnsigned would leave the victim with nothing that it could show to others.
 func quickUnsigned(p *plot) error {
 	p.reply = func(_ *link, r *wire.Reply) bool {
 		r.OnwardSignature = format.Signature{}

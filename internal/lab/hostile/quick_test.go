@@ -13,9 +13,7 @@ import (
 var quickTrials = []trial{
 	{"quick-hide", (*scene).writes, "fails its replay"},
 	{"quick-rejoin", (*scene).reads, "the servers signed a history of"},
-	{"quick-unsigned", (*scene).writes, "fails its replay"},
 	{"quick-hide", (*scene).cannotSeal, client.ErrNoAnswer.Error()},
-	{"quick-unsigned", (*scene).cannotSeal, "no node signed the head that a read rested on"},
 }
 
 // cannotSeal has the servers fall silent, rather than give themselves away.

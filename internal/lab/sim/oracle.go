@@ -183,10 +183,6 @@ func (w *world) judgeRefusal(d *device, err error, lied bool) {
 		return
 	}
 	_, err = alarm.Evidence.Check(w.policy, team.Policy)
-	if err != nil && d.Ahead != nil && d.Note(team.Policy.FS).Head.Head() != d.Ahead.Head() {
-		err = nil
-		w.note("known limit: an alarm over an unsigned quick head convinces no third party")
-	}
 	w.require(err == nil, "P7: the evidence for %q does not hold: %v", alarm.Reason, err)
 	w.note("alarm", d.Device, alarm.Reason)
 	d.alarmed = true
