@@ -169,3 +169,20 @@ func TestQuickReadNeedsBothTrees(t *testing.T) {
 		s.reject(b, r)
 	}
 }
+
+// A node can sign anything, so its signature must not be all that stops these.
+func TestSignedQuickHeadsAreStillChecked(t *testing.T) {
+	s, _, b := quickScene(t)
+	r := s.stale(b, stat("d/f"))
+	r.Onward[0].Header.Policy[0]++
+	line := s.Frontier(3)
+	line.Append(&r.Onward[0].Header)
+	r.OnwardSignature = signHead(line.Head(), 0)
+	s.reject(b, r)
+
+	r = s.stale(b, stat("d/f"))
+	r.Onward[0].Gap = nil
+	at := format.Checkpoint{Before: s.Frontier(b.Size()), Header: r.Onward[0].Header}
+	r.OnwardSignature = signHead(at.Head(), 0)
+	s.reject(b, r)
+}
