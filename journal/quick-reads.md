@@ -19,7 +19,7 @@ the clients' CPU, and most users are too quiet to share them between reads.
 3. **Answer from the head that the client has already accepted**, and show with
    a second, short proof that the newest tree has the same subtree on that path.
    The tree is its own list of what was written, so there are no rules to get
-   wrong: equal hashes mean equal answers. No signature is checked at all.
+   wrong: equal hashes mean equal answers. No vouch is checked at all.
 
 The third is safe because the answer itself is as verified as before. Only its
 freshness rests on an unvouched header, and the client holds the servers to that

@@ -22,7 +22,7 @@ func (s *session) takeQuick() []*read {
 
 // sort adds to a plan the reads that need not wait for a vouch, and returns
 // them and the others. The client's own head is the best to answer from, as it
-// takes no signature to check; the vouched head is the next best.
+// takes no vouch to check; the vouched head is the next best.
 func (s *session) sort(plan *ledger.Plan, size uint64, vouched *ledger.Vouched, reads []*read) (quick, slow []*read) {
 	try := func(size uint64) (quick, slow []*read) {
 		for _, r := range reads {
