@@ -1,0 +1,44 @@
+# Where the mount's time goes
+
+All figures are seconds, old and new in turn, with three nodes on a shared 32-core virtual machine at a load of
+30 to 130. Differences under a fifth are within its noise.
+
+**Untar is bound by the kernel's round trips, not by the servers.** We expected the writeback queue to be the
+limit. But the `sync` after `tar` takes 0.01 s. For 4,323 entries `tar` makes 53,000 requests, one after
+another: 15,600 writes, 13,000 for attributes, and 7,700 with which the kernel looks for capabilities to drop at
+`chown`. Each wakes two threads. The mount's own code is a fifth of its process's time, and with `tar` and the
+mount pinned to one core the run took 2.0 s instead of 3.3.
+
+So we made a request cheaper (949 entries, three rounds):
+
+| | |
+| --- | --- |
+| before | 1.22, 1.07, 1.06 |
+| 3 threads wait for requests, not 17 | 1.05, 0.85, 0.79 |
+| and one watcher for interrupts, not a timer for each request | 1.01, 0.70, 0.91 |
+| and fewer garbage collections | 0.98, 0.59, 0.66 |
+
+Files of up to 256 KB, not 64, now go with their update, so `close` under writeback waits for no server, and
+reading one back does not wait for the queue. We did not see that gain apart from the noise. With all of it the
+whole tree took 3.3 against 5.8 at a load of 60, **but 5.0 against 5.1 at a load of 33**. Our guess is that
+waking an idle virtual core then outweighs all else.
+
+We did not try the kernel's writeback cache or direct writes. They could save 11,000 and 5,000 of those
+requests, but the first gives the kernel the last word on sizes and times, and the second can leave another
+reader with old pages.
+
+**A large file is sent while it is written.** Once a file that began empty has been appended to for 8 MB, an
+upload follows the writer. Any other write, or a pause of 5 s, ends that, and `close` goes the old way and
+finds the blocks already stored. 400 MB took 1.45 and 1.14 against 2.80 and 1.77. The price is that a temporary
+file of that size reaches the servers even if it is removed before it is closed.
+
+**With `--stale`, the third small file fetched from a directory brings the others**, up to 4 MB. Reading 949
+entries with `tar` took 0.64, 0.44 and 0.40 against 0.66, 0.83 and 0.62. We did not prefetch listings: a cold
+`git status` already asks from 20 threads, and makes 6,400 requests for its 483 listings.
+
+**Waking all who wait for the device's journal at once gained nothing that we could measure**, so the mutex
+stays. 2,000 files from 32 threads took 1.46 to 2.15 with it, and 1.54 to 2.05 without.
+
+**Creates in one directory stay in line.** We looked for a way to let one fresh read answer several of them. A
+read may answer only calls that began before it, and the kernel does not say when the threads that wait for the
+directory's lock began theirs.
