@@ -28,6 +28,22 @@ Reads gain too, probably because a block that went through the log is in every n
 races to read it. At twice and three times the peak the three could not be told apart: the p99 there was
 set by whichever node had drawn the most busy users.
 
+## At five nodes
+
+One machine of 32 cores, 1,000 users, half the peak for 6 s. The median of three
+runs in turn, with the worst in brackets; the host was busy during two of them.
+
+| `logBlockBytes` | save median | save p99 | node µs an operation |
+| --- | ---: | ---: | ---: |
+| 0: always stored first | 10.5 (12.5) ms | 36 (37) ms | 292 |
+| 64 KB: files up to 13 KB go through the log | 10.4 (11.3) ms | 39 (43) ms | 268 |
+| 320 KB: up to 64 KB | 10.1 (10.7) ms | 27 (47) ms | 270 |
+
+Reads in the same run show what the host did, so the clearer figure is how much
+longer a save took than a read: 2.5 to 3.6 ms stored first, and 1.3 to 1.8 ms with
+either of the others. The log also spares the nodes 8% of their CPU. 320 KB is
+no better than 64 KB, which stays.
+
 ## Chosen
 
 64 KB stays. It is worth 2 ms a save, and it scales the right way by itself: five nodes carry files of up
