@@ -37,7 +37,7 @@ Only 408 of the first 993 attacks split the answers. In the rest, clients refuse
   saved" is now excused while two nodes are out of reach. The receipts still check that it is true.
 - A random attack joined a replayed update with an attack on a protected directory, for which 16 users vouch for
   anything. A client accepted the false state outside that directory, as the threat model says it will. Such a
-  record is now judged on the protected directory alone, and counted apart. So is `protected-ancestor`, whose 16 colludings
+  record is now judged on the protected directory alone, and counted apart. So is `protected-ancestor`, whose 16 colluders
   replace the parent of both folders.
 
 ## Power loss on one machine
