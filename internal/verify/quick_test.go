@@ -70,6 +70,13 @@ func (s scene) stale(c *verify.Client, queries ...format.Query) *proof.Reply {
 	}
 }
 
+func TestQuickReadNeedsItsTicketUnderAGoodSignature(t *testing.T) {
+	s, _, b := quickScene(t)
+	s.rejectAll(b, s.stale(b, stat("d/f")), spoilers{
+		"a ticket elsewhere": func(r *proof.Reply) { r.Reads[0].Ticket.Siblings = make([]format.Hash, 1) },
+	})
+}
+
 func TestQuickReadOfWhatChanged(t *testing.T) {
 	s, a, b := quickScene(t)
 	s.save(a, fx.Write("d/new", 1), fx.Do(format.Remove, "e"), fx.Do(format.MakeDir, "e"), fx.Write("e/f", 1), fx.Do(format.MakeDir, "n"), fx.Write("n/f", 1))
