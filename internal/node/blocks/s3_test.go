@@ -144,3 +144,44 @@ func TestTheCacheOfS3IsBounded(t *testing.T) {
 	c.eventually("a trim", func() bool { _, size := c.nodes[0].remote.cache.Usage(); return size <= 1<<20 })
 	c.wantBlocks(c.nodes[0], blocks)
 }
+
+// A store that falls silent under load may fail saves, but must lose none that
+// were acknowledged, before, during or after.
+func TestWhenS3StallsUnderLoadNothingAcknowledgedIsLost(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 3, onS3(t), through(&g))
+	var (
+		mu    sync.Mutex
+		saved [][]byte
+	)
+	put := func() (failed int) {
+		var writers sync.WaitGroup
+		for range 16 {
+			client := c.client()
+			writers.Go(func() {
+				blocks, _ := someBlocks(4, 1000)
+				err := client.Put(c.ctx, blocks)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					saved = append(saved, blocks...)
+				} else if failed++; !errors.Is(err, bulk.ErrBackend) {
+					t.Errorf("got %v from a store that stalls", err)
+				}
+			})
+		}
+		writers.Wait()
+		return failed
+	}
+	put()
+	resume := make(chan struct{})
+	g.Store(new(func(*http.Request) bool { <-resume; return true }))
+	if failed := put(); failed != 16 {
+		t.Errorf("%d of 16 saves failed while the store was silent", failed)
+	}
+	close(resume)
+	c.eventually("saves work again", func() bool { return put() == 0 })
+	c.powerCycle()
+	c.wantBlocks(c.client(), saved)
+}
