@@ -51,14 +51,19 @@ type Log struct {
 	// Progress, if set, is called whenever the servers have answered.
 	Progress func()
 
-	// Each sets these. Horizon is where the history ends, or 0 if none of it has
-	// expired. Unproven counts the epochs that it did not read though the path
-	// was empty: servers could leave out a file that came and went in those.
-	Horizon, Unproven uint64
+	// Each sets Horizon to where the history ends, or 0 if none of it has expired.
+	Horizon uint64
+	// Each lists in Unproven, newest first, the stretches that it did not read
+	// though the path was empty: servers could leave out a file that came and
+	// went in one. If there are none, the log is proved complete.
+	Unproven []Stretch
 
 	client *Client
 	path   string
 }
+
+// A Stretch is the epochs from First to Last, both included.
+type Stretch struct{ First, Last uint64 }
 
 // Log returns the history of a path.
 func (c *Client) Log(path string) *Log { return &Log{client: c, path: path} }
@@ -73,7 +78,7 @@ func (l *Log) Each(ctx context.Context, visit func(Version) bool) error {
 		err = because(ErrInvalid, "the root has no versions")
 	}
 	scan := device.Scan{Epochs: shortStretch, Progress: l.Progress}
-	if l.Horizon, l.Unproven = 0, 0; l.Exhaustive {
+	if l.Horizon, l.Unproven = 0, nil; l.Exhaustive {
 		scan.Epochs = math.MaxUint64
 	}
 	for at := now.epoch; err == nil; {
@@ -84,7 +89,10 @@ func (l *Log) Each(ctx context.Context, visit func(Version) bool) error {
 			}
 			break
 		}
-		if l.Unproven += step.Unproven; step.Last && step.Size > 1 {
+		if step.Unproven {
+			l.Unproven = append(l.Unproven, Stretch{step.Quiet + 1, at})
+		}
+		if step.Last && step.Size > 1 {
 			l.Horizon = step.Size
 		}
 		for _, v := range versionsOf(&now, step) {

@@ -20,6 +20,9 @@ An empty path has no version, and that gap is not closed. We considered, and bui
 
 Instead nodes keep an index of removals that is no part of the state, and that only helps honest ones find
 the way. The client checks a gap by reading its epochs: by itself up to 4,096, and beyond that on request.
+At first the command counted only the unread epochs between two of its lines. That kept the log of an ordinary
+file quiet, but left the long stretch before a file's creation, the likeliest place for a hidden one, unread
+and unmentioned. Now it names every stretch that it did not read.
 
 Measured on 3 nodes with 100,000 files, on a machine that was overloaded, over history made by 600 updates a
 second: a log of 25 versions took 4.5 s and 0.14 s of the client's CPU. Each step has the node rebuild an old

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 func TestLogDiffAndRestore(t *testing.T) {
@@ -19,6 +23,21 @@ func TestLogDiffAndRestore(t *testing.T) {
 	s.exits(1, "bob log /never", "no such file")
 	s.exits(1, "bob cat --at nothing /d/f", "no snapshot")
 	s.exits(2, "bob restore /d/f")
+}
+
+func TestLogNamesWhatItDidNotProve(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; echo brief | alice put - /f; alice rm /f")
+	bob := fixture.Must(client.Open(t.Context(), client.Options{Home: s.dir + "/c/users/bob"}))
+	for fixture.Must(bob.Stat(t.Context(), "/")).Epoch < 4200 { // each read makes an epoch
+	}
+	bob.Close(t.Context())
+	var made, removed int
+	fmt.Sscan(s.ok("echo new | alice put - /f; echo new | alice put - /g; alice log /f | cut -d' ' -f1"), &made, &removed)
+	s.exits(0, "alice log /f", fmt.Sprintf("not proved: that no file came and went here in epochs %d to %d;", removed+1, made-1))
+	s.exits(0, "alice log /g", "epochs 2 to 42")
+	s.exits(1, "alice log /never", "epochs 2 to 42", "no such file")
+	s.prints("alice log --exhaustive /f 2>&1 | wc -l; alice log -n 1 /g 2>&1 | wc -l", "3\n1\n")
 }
 
 func TestBackupAndRestore(t *testing.T) {

@@ -61,7 +61,8 @@ the writer, what was done, the size and the version. Give the epoch to --at.
 
 The servers can invent no version, and hide none of a file that is listed. They
 could leave out a file that came and went while PATH was otherwise empty for many
-thousands of epochs. --exhaustive reads all of those epochs to rule that out.`,
+thousands of epochs. Each such stretch is named on standard error, and
+--exhaustive reads all of its epochs to rule that out.`,
 		Example:           "  forkguard log /docs/plan.txt\n  forkguard cat --at 1042 /docs/plan.txt",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
@@ -84,17 +85,16 @@ func (a *app) printLog(ctx context.Context, log *client.Log, name string, limit 
 	var (
 		lines   int
 		printed error
-		gaps    uint64 // unproven epochs between the lines
 	)
 	err := log.Each(ctx, func(v client.Version) bool {
-		printed, lines, gaps = a.printVersion(v, asJSON), lines+1, log.Unproven
+		printed, lines = a.printVersion(v, asJSON), lines+1
 		return printed == nil && lines != limit
 	})
 	if err = cmp.Or(err, printed); err != nil {
 		return err
 	}
-	if gaps > 0 {
-		a.say("forkguard: only the servers say that nothing came and went in %d of the epochs between these; --exhaustive checks", gaps)
+	for _, s := range log.Unproven {
+		a.say("forkguard: not proved: that no file came and went here in epochs %d to %d; --exhaustive checks", s.First, s.Last)
 	}
 	if log.Horizon > 0 {
 		a.say("forkguard: history before epoch %d has expired", log.Horizon)

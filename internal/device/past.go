@@ -104,9 +104,9 @@ type Step struct {
 	verify.Traced
 	Policy *state.Policy // covers all that the step shows
 	Last   bool          // nothing older is kept
-	// Unproven counts the epochs in which the path was empty on the servers'
-	// word alone. A file may have come and gone in them.
-	Unproven uint64
+	// Unproven says that the path was empty after size Quiet on the servers'
+	// word alone. A file may have come and gone.
+	Unproven bool
 }
 
 // A Scan says how to make sure that a path stayed empty.
@@ -140,7 +140,7 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 		switch {
 		case err != nil || !step.Empty:
 		case at-step.Quiet > scan.Epochs:
-			step.Unproven = at - step.Quiet
+			step.Unproven = true
 		default:
 			err = d.Records(ctx, step.Quiet, at, func(e *proof.Record) error {
 				scan.advance()
