@@ -40,6 +40,7 @@ func TestUpSurvivesScripts(t *testing.T) {
 	s.ok("forkguard dev down c; mv c moved; forkguard dev up moved --only 1; test -e moved/nodes/1/pid -a ! -e moved/nodes/0/pid")
 	s.prints("forkguard dev up moved --users dave; forkguard --home moved/users/dave cat /f", "kept\n")
 	s.exits(1, "forkguard dev up moved --nodes 5", "has 3 nodes")
+	s.exits(2, "forkguard dev fault moved kill 3", "0 to 2")
 }
 
 func TestRestoredDisksAreCaught(t *testing.T) {

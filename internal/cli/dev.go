@@ -110,6 +110,9 @@ func newDevFault(a *app) *cobra.Command {
 			if args[1] == "heal" {
 				return a.heal(cmd, c)
 			}
+			if n, err := strconv.Atoi(args[2]); err == nil && (n < 0 || n >= c.Nodes()) {
+				return usagef("there is no node %d: the nodes are 0 to %d", n, c.Nodes()-1)
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), a.timeout)
 			defer cancel()
 			n, err := c.Fault(ctx, args[1], args[2])

@@ -95,6 +95,11 @@ const settingsFile = "settings.json"
 
 // Settings reads the settings.
 func (d Dir) Settings() (*Settings, error) {
+	unlock, err := d.lockFolder(syscall.LOCK_SH)
+	defer unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", d, ErrEmpty)
+	}
 	data, err := os.ReadFile(d.path(settingsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(d.path(keyFile)); err == nil {

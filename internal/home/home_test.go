@@ -91,3 +91,20 @@ func TestLock(t *testing.T) {
 	}
 	next.Close()
 }
+
+func TestAHomeThatIsBeingMadeIsNotDamaged(t *testing.T) {
+	d := Dir(filepath.Join(t.TempDir(), "home"))
+	made := make(chan error, 1)
+	// The passphrase makes it slow.
+	go func() { made <- d.Create(key, []byte("slow"), &Settings{Identity: []byte{1}}) }()
+	_, err := d.Settings()
+	for errors.Is(err, ErrEmpty) && len(made) == 0 {
+		_, err = d.Settings()
+	}
+	if err := <-made; err != nil {
+		t.Fatal(err)
+	}
+	if err != nil && !errors.Is(err, ErrEmpty) {
+		t.Fatal(err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"filippo.io/age"
 
@@ -25,6 +26,8 @@ func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
+	unlock, _ := d.lockFolder(syscall.LOCK_EX)
+	defer unlock()
 	f, err := os.OpenFile(d.path(keyFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("%s: a device's key %w", d, os.ErrExist)
@@ -38,6 +41,18 @@ func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error
 		os.Remove(d.path(settingsFile))
 	}
 	return err
+}
+
+// lockFolder lets readers wait for a Create that is under way. Where folders
+// cannot be locked, they only risk a misleading error.
+func (d Dir) lockFolder(how int) (unlock func(), err error) {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return func() {}, err
+	}
+	for syscall.Flock(int(f.Fd()), how) == syscall.EINTR {
+	}
+	return func() { f.Close() }, nil
 }
 
 // SetKey writes the key, as an age file if the passphrase is not empty.
