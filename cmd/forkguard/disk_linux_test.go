@@ -39,3 +39,40 @@ func TestFullDiskOfAServer(t *testing.T) {
 		for i in 1 2 3; do head -c 60000 /dev/urandom | alice --timeout 1s put - /lost || sleep 1; done`)
 	s.prints("rm c/nodes/0/data/fill; bob cat /f; alice cat /f; alice note | bob compare -", "kept\nkept\nconsistent\n")
 }
+
+// jam fills the disks of some nodes again and again, at any moment of their
+// writing, while two users save. It leaves a line in "saved" for each success.
+const jam = `saves() { for ((i = 0; ; i++)); do
+		test ! -e stop || return 0
+		head -c $((RANDOM % 20000 + 1)) /dev/urandom >$1$i
+		if $1 --timeout 1s put $1$i /$1$i 2>/dev/null; then echo $1$i >>saved; else test $? != 4; fi
+	done; }
+	saves alice & a=$!; saves bob & b=$!
+	for spare in 2M 1500K 1100K 0; do
+		for d in c/nodes/*/data; do cat /dev/zero >$d/fill 2>/dev/null || truncate -s -$spare $d/fill; done
+		sleep 2.5; rm c/nodes/*/data/fill; sleep 0.3
+	done
+	touch stop; wait $a; wait $b`
+
+func TestDisksThatFillAgainAndAgain(t *testing.T) {
+	s := newShell(t)
+	for _, n := range "012" {
+		s.smallDisk("c/nodes/" + string(n) + "/data")
+	}
+	s.ok("forkguard dev up c; cat c/nodes/*/pid >pids; " + jam)
+	s.ok("kill -0 $(cat pids); echo more | alice put - /more")
+	// With no restart they take up checkpoints again, which a backup needs.
+	s.ok("forkguard node backup --genesis c/genesis c/nodes/0 backup")
+	s.ok("kill -9 $(cat pids); forkguard dev up c; carol get -r / all; for f in $(cat saved); do cmp $f all/$f; done")
+	s.prints("alice note | bob compare -", "consistent\n")
+}
+
+func TestBackupToAFullDisk(t *testing.T) {
+	s := newShell(t)
+	s.smallDisk("backup")
+	const backup = "forkguard node backup --genesis c/genesis c/nodes/0 backup"
+	s.ok("forkguard dev up c --nodes 1; mkdir many; touch many/{1..3000}; alice put -r many /many")
+	s.ok("cat /dev/zero >backup/fill || truncate -s -100K backup/fill")
+	s.exits(1, backup, "no space left on device")
+	s.ok("rm backup/fill; " + backup)
+}

@@ -39,6 +39,7 @@ type replica struct {
 	closing chan struct{}
 	running sync.WaitGroup
 	close   func() error
+	jammed  atomic.Bool // applying waits for a checkpoint
 
 	// using is held, shared, by whatever works on the ledger in the background.
 	using sync.RWMutex
@@ -82,8 +83,8 @@ func (n *Node) openReplica() (*replica, error) {
 	return r, nil
 }
 
-func (n *Node) ledgerOptions(name string) ledger.Options {
-	return ledger.Options{Dir: n.path(name), Logger: n.config.Logger}
+func (r *replica) ledgerOptions(name string) ledger.Options {
+	return ledger.Options{Dir: r.node.path(name), Logger: r.node.config.Logger, Closing: r.closing}
 }
 
 // discardLedger sets a damaged ledger aside, if other nodes can replace it.
@@ -97,7 +98,7 @@ func (n *Node) discardLedger(cause error) error {
 
 func (r *replica) openBooks() error {
 	n := r.node
-	l, err := ledger.Open(n.ledgerOptions("ledger"), &n.genesis)
+	l, err := ledger.Open(r.ledgerOptions("ledger"), &n.genesis)
 	if err != nil {
 		return err
 	}
@@ -139,6 +140,9 @@ func (r *replica) Status() front.Status {
 	}
 	s := log.Status()
 	status := front.Status{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
+	if r.jammed.Load() && r.node.blocks.Stats().Full {
+		status.Ready = false // so that its clients go elsewhere
+	}
 	if s.HasLeader {
 		status.Reign = s.Term
 	}
@@ -168,8 +172,23 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if b.ledger.Tip().Header.Policy != policy {
 		r.membersChanged()
 	}
-	if b.ledger.Backlog() > maxBacklog {
-		r.checkpoint()
+	if b.ledger.Backlog() > maxBacklog || r.node.blocks.Jammed() {
+		r.awaitCheckpoint(b.ledger)
+	}
+}
+
+// awaitCheckpoint holds up applying for as long as the disk is full.
+func (r *replica) awaitCheckpoint(l *ledger.Ledger) {
+	r.jammed.Store(true)
+	defer r.jammed.Store(false)
+	for r.checkpoint() != nil {
+		select {
+		case <-r.closing:
+			return
+		case <-l.Failed():
+			return
+		case <-time.After(checkpointEvery):
+		}
 	}
 }
 
@@ -201,7 +220,7 @@ func (r *replica) Restore(snapshot io.Reader) error {
 	if err := os.RemoveAll(n.path("ledger.new")); err != nil {
 		return err
 	}
-	if err := ledger.Receive(n.ledgerOptions("ledger.new"), snapshot); err != nil {
+	if err := ledger.Receive(r.ledgerOptions("ledger.new"), snapshot); err != nil {
 		return err
 	}
 	r.using.Lock()
@@ -239,8 +258,8 @@ func (r *replica) checkpoint() error {
 	return err
 }
 
-// roomFor keeps a checkpoint off a full disk, where Pebble would end the process.
-// It can wait, as the log still holds all that it would write.
+// roomFor leaves the last of the disk to the log. A checkpoint can wait, as the
+// log still holds all that it would write.
 func roomFor(backlog int, dir string) error {
 	usage, err := vfs.Default.GetDiskUsage(dir)
 	if err == nil && backlog > 0 && usage.AvailBytes < 1<<20+256*uint64(backlog) {
@@ -279,8 +298,8 @@ func (r *replica) reigns() {
 }
 
 func (r *replica) shutDown() error {
+	close(r.closing) // first, as the log waits for an Apply that may wait for the disk
 	err := r.log.Load().Close()
-	close(r.closing)
 	r.running.Wait()
 	return errors.Join(err, r.checkpoint(), r.current.Load().close())
 }

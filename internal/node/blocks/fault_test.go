@@ -6,10 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
@@ -249,4 +252,30 @@ func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 	full.Clear()
 	c.must(client.Put(c.ctx, more[20:]))
 	c.settles(names)
+}
+
+func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
+	var full atomic.Bool
+	c := newCluster(t, 1, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) {
+			return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileWriteAt && full.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), "/blocks"
+		}
+	})
+	n := c.nodes[0]
+	blocks, names := someBlocks(maxUnwritten>>20+1, 1<<20) // too large for the cache
+	full.Store(true)
+	n.Keep(blocks)
+	if err := n.Sync(); !errors.Is(err, bulk.ErrFull) || !n.Jammed() {
+		t.Fatalf("on a full disk Sync gave %v, and Jammed %v", err, n.Jammed())
+	}
+	c.wantBlocks(n, blocks)
+	full.Store(false)
+	if c.must(n.Sync()); n.Jammed() || !c.placed(names) {
+		t.Fatal("the blocks still wait")
+	}
 }

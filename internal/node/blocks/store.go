@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/maypok86/otter/v2"
@@ -64,7 +63,7 @@ type Store struct {
 	intake  *semaphore.Weighted // bytes of clients' uploads in progress
 
 	generation atomic.Uint64 // see bulk.Pong
-	keepErr    atomic.Pointer[error]
+	unwritten  unwritten
 
 	timing       timing
 	watcher      watcher
@@ -120,6 +119,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		intake:       semaphore.NewWeighted(intakeBytes),
 		watcher:      watcher{peers: map[format.NodeID]*health{}},
 		budget:       rate.NewLimiter(choreBytesPerSecond, 4*(format.MaxBlock+readCost)),
+		unwritten:    unwritten{blocks: map[format.Hash]pack.Block{}},
 		repairWanted: make(chan struct{}, 1),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -182,6 +182,9 @@ func (s *Store) Peek(h format.Hash) ([]byte, bool) {
 	if block, ok := s.cache.GetIfPresent(h); ok {
 		return block, true
 	}
+	if block, ok := s.unwritten.get(h); ok { // first, as it moves from there to the disk
+		return block, true
+	}
 	block, err := s.read(h)
 	if err != nil && s.remote != nil {
 		block, err = s.remote.cache.Get(h)
@@ -228,56 +231,6 @@ func (s *Store) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 		return block, nil
 	}
 	return block, err
-}
-
-// Keep takes small blocks that every node is being handed, and writes those
-// that belong here without waiting for the disk. It may use the reserve, since
-// they are already promised: check Full before promising more.
-func (s *Store) Keep(blocks [][]byte) {
-	v, now := s.view.Load(), time.Now()
-	var mine []pack.Block
-	for _, data := range blocks {
-		if bulk.CheckSize(data) != nil {
-			continue
-		}
-		h := format.BlockHash(data)
-		s.remember(h, data)
-		if v.active == 0 || s.belongs(v.homes(h)) {
-			mine = append(mine, pack.Block{Hash: h, Data: data, Used: now})
-		}
-	}
-	if err := s.disk.Write(mine); err != nil {
-		err = diskError(err)
-		s.keepErr.Store(&err)
-	}
-	if s.remote != nil && len(mine) > 0 {
-		s.wantRepair()
-	}
-}
-
-// belongs reports whether this node is an owner, or stands in for one that is down.
-func (s *Store) belongs(homes []*format.Node) bool {
-	ahead := 0
-	for _, n := range homes {
-		if s.isSelf(n) {
-			return true
-		}
-		if !s.pool.Down(n) {
-			if ahead++; ahead == bulk.Replicas {
-				break
-			}
-		}
-	}
-	return false
-}
-
-// Sync makes all earlier Keeps durable. Once one has failed so does every Sync,
-// because the log that they came from has to be replayed.
-func (s *Store) Sync() error {
-	if err := s.keepErr.Load(); err != nil {
-		return *err
-	}
-	return diskError(s.disk.Sync())
 }
 
 // Full reports whether this disk is down to its reserve, and too few others

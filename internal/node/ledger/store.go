@@ -99,18 +99,22 @@ type Options struct {
 	Dir    string
 	FS     vfs.FS // nil means the real disk
 	Logger *slog.Logger
+	// A write that finds the disk full waits for room until Closing is closed.
+	// Then, or at once if Closing is nil, it ends the process with a message.
+	Closing <-chan struct{}
 }
 
 type pebbleLogger struct{ *slog.Logger }
 
 func (pebbleLogger) Infof(string, ...any)        {}
 func (p pebbleLogger) Errorf(f string, a ...any) { p.Warn(fmt.Sprintf(f, a...)) }
-func (pebbleLogger) Fatalf(f string, a ...any)   { panic(fmt.Sprintf(f, a...)) }
+func (pebbleLogger) Fatalf(f string, a ...any)   { abort(fmt.Sprintf(f, a...)) }
 
 func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
+	disk := &patientDisk{FS: cmp.Or(o.FS, vfs.Default), logger: cmp.Or(o.Logger, slog.Default()), closing: o.Closing}
 	options := &pebble.Options{
-		FS:                    o.FS,
-		Logger:                pebbleLogger{cmp.Or(o.Logger, slog.Default())},
+		FS:                    disk,
+		Logger:                pebbleLogger{disk.logger},
 		FormatMajorVersion:    pebble.FormatNewest,
 		CacheSize:             32 << 20,
 		MemTableSize:          64 << 20,
@@ -124,6 +128,7 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 	options.Levels[0].BlockSize = 16 << 10
 	options.TargetFileSizes[0] = 16 << 20
 	db, err := pebble.Open(o.Dir, options)
+	disk.patient.Store(o.Closing != nil)
 	if err != nil && !isSystemError(err) {
 		return nil, damaged(err)
 	}

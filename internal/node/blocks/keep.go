@@ -1,0 +1,112 @@
+package blocks
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+// maxUnwritten is how many bytes may wait for the disk before Jammed says so.
+const maxUnwritten = 64 << 20
+
+// unwritten holds the blocks that Keep could not write, until Sync has.
+type unwritten struct {
+	mu     sync.RWMutex
+	blocks map[format.Hash]pack.Block
+	bytes  int
+}
+
+func (u *unwritten) add(blocks []pack.Block) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, b := range blocks {
+		u.bytes += len(b.Data) - len(u.blocks[b.Hash].Data)
+		u.blocks[b.Hash] = b
+	}
+}
+
+func (u *unwritten) get(h format.Hash) ([]byte, bool) {
+	u.mu.RLock()
+	defer u.mu.RUnlock()
+	b, ok := u.blocks[h]
+	return b.Data, ok
+}
+
+// flush lets go of each block only once the disk has it.
+func (u *unwritten) flush(disk *pack.Store) error {
+	u.mu.RLock()
+	blocks := slices.Collect(maps.Values(u.blocks))
+	u.mu.RUnlock()
+	for _, b := range blocks {
+		b.Used = time.Now()
+		if err := disk.Write([]pack.Block{b}); err != nil {
+			return err
+		}
+		u.mu.Lock()
+		u.bytes -= len(u.blocks[b.Hash].Data)
+		delete(u.blocks, b.Hash)
+		u.mu.Unlock()
+	}
+	return nil
+}
+
+// Keep takes small blocks that every node is being handed, and writes those
+// that belong here without waiting for the disk. It may use the reserve, since
+// they are already promised: check Full before promising more.
+func (s *Store) Keep(blocks [][]byte) {
+	v, now := s.view.Load(), time.Now()
+	var mine []pack.Block
+	for _, data := range blocks {
+		if bulk.CheckSize(data) != nil {
+			continue
+		}
+		h := format.BlockHash(data)
+		s.remember(h, data)
+		if v.active == 0 || s.belongs(v.homes(h)) {
+			mine = append(mine, pack.Block{Hash: h, Data: data, Used: now})
+		}
+	}
+	if s.disk.Write(mine) != nil {
+		s.unwritten.add(mine) // Sync reports it
+	}
+	if s.remote != nil && len(mine) > 0 {
+		s.wantRepair()
+	}
+}
+
+// belongs reports whether this node is an owner, or stands in for one that is down.
+func (s *Store) belongs(homes []*format.Node) bool {
+	ahead := 0
+	for _, n := range homes {
+		if s.isSelf(n) {
+			return true
+		}
+		if !s.pool.Down(n) {
+			if ahead++; ahead == bulk.Replicas {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// Jammed reports whether so much waits for the disk that Keep must not be called
+// again until Sync has succeeded.
+func (s *Store) Jammed() bool {
+	s.unwritten.mu.RLock()
+	defer s.unwritten.mu.RUnlock()
+	return s.unwritten.bytes > maxUnwritten
+}
+
+// Sync makes all earlier Keeps durable.
+func (s *Store) Sync() error {
+	if err := s.unwritten.flush(s.disk); err != nil {
+		return diskError(err)
+	}
+	return diskError(s.disk.Sync())
+}

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	roomEvery = 100 * time.Millisecond // how often a write that waits tries again
+	tableRest = time.Second            // how long after that no table is begun
+)
+
+// A patientDisk hides a full disk from Pebble, which cannot survive a failed
+// write to its log or its manifest. Such a write waits for room.
+type patientDisk struct {
+	vfs.FS
+	logger  *slog.Logger
+	closing <-chan struct{}
+	patient atomic.Bool  // nobody waits for a ledger that has yet to open
+	full    atomic.Int64 // when a write last found no room, in Unix nanoseconds
+}
+
+func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// abort is for when Pebble can neither go on nor be told so. To the files it is
+// the same as a crash.
+func abort(why any) {
+	fmt.Fprintf(os.Stderr, "forkguard: stopping, as the ledger cannot be written: %v\nNothing that was saved is lost. See to the disk, and start again.\n", why)
+	os.Exit(1)
+}
+
+func (d *patientDisk) lately() bool { return time.Since(time.Unix(0, d.full.Load())) < tableRest }
+
+// pause follows a write that found no room.
+func (d *patientDisk) pause(err error) {
+	if !d.patient.Load() {
+		abort(err)
+	}
+	if !d.lately() {
+		d.logger.Error("the disk is full; the ledger waits for room", "error", err)
+	}
+	d.full.Store(time.Now().UnixNano())
+	select {
+	case <-time.After(roomEvery):
+	case <-d.closing:
+		abort(err)
+	}
+}
+
+func (d *patientDisk) insist(try func() error) error {
+	err := try()
+	for ; noRoom(err); err = try() {
+		d.pause(err)
+	}
+	return err
+}
+
+func (d *patientDisk) open(name string, open func() (vfs.File, error)) (f vfs.File, err error) {
+	table := strings.HasSuffix(name, ".sst")
+	if table && d.lately() { // Pebble would try again without a break
+		time.Sleep(tableRest)
+	}
+	if err := d.insist(func() error { f, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return &patientFile{f, d, table}, nil
+}
+
+func (d *patientDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(name, func() (vfs.File, error) { return d.FS.Create(name, c) })
+}
+
+func (d *patientDisk) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(name, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, name, c) })
+}
+
+func (d *patientDisk) Rename(old, name string) error {
+	return d.insist(func() error { return d.FS.Rename(old, name) })
+}
+
+type patientFile struct {
+	vfs.File
+	disk  *patientDisk
+	table bool
+}
+
+func (f *patientFile) Write(p []byte) (done int, err error) {
+	for {
+		n, err := f.File.Write(p[done:])
+		if done += n; !noRoom(err) {
+			return done, err
+		}
+		// Pebble does survive a failed table, and deletes it. If that waited, it
+		// would keep the last of the room from the Raft log.
+		if f.disk.pause(err); f.table {
+			return done, err
+		}
+	}
+}
