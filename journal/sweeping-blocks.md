@@ -5,12 +5,23 @@ worked out the live blocks a moment earlier takes the same block for garbage.
 
 **On disks**, each entry in the index has a time of last use. Answering "present" raises it, and freeing
 checks it under the same lock. Writing those times down would turn every such answer into a synced write,
-so they stay in memory, and a start counts as a use of everything.
+so they stay in memory, and a restart forgets them (see below).
 
 Repair made this harder. If a repaired copy counted as new, two nodes could keep garbage alive by handing
 it back and forth. If it counted as old, a node that alone had heard of a use could drain, and the use
 would be forgotten. So repair passes each block's age along. The first test of that still passed with the
 ages removed from repair's questions, since one fresh copy was enough for it; it now demands all three.
+
+**Restarts.** At first a start counted as a use of everything, and a node's rounds were timed from its start.
+A node that restarted daily then freed nothing, and since repair passed its ages along, neither did those that
+share its blocks. But the age has two jobs. For safety it only has to reach back to the sweep's fence, and a
+node never sweeps by a fence from before its start, so forgotten uses do not matter there. For slow uploads it
+should reach back a day, and may be a guess: the time at which the pack was last written. The one place where
+a forgotten use does matter is a node that gives its copy away, so that still counts its start as a use.
+
+Rounds now fall at fixed times, the same on all nodes. That mends a second fault, found by reading and too slow
+for any test with a short period to meet: with rounds a day apart and at different hours, the hourly repair
+would hand each node back the garbage that it had just freed, for ever.
 
 **In S3** the nodes share the objects and no lock, and we cannot count on a conditional delete. Going by an
 object's modification time fails: a put between the sweep's look and its delete leaves no trace. So a user

@@ -89,6 +89,15 @@ type stock struct {
 	doubted bool // an owner goes by another list of nodes, and might hand it back
 }
 
+// lastUse is the time of use to pass on. A node that is about to drop its copy
+// must allow for a use that it alone heard of, and forgot in a restart.
+func (s *Store) lastUse(b *stock) time.Time {
+	if opened := s.disk.Opened(); b.surplus && b.Used.Before(opened) {
+		return opened
+	}
+	return b.Used
+}
+
 // settle repairs some blocks, and returns how many it could not.
 func (s *Store) settle(v *view, batch []pack.Info) (unsettled int) {
 	stocks := make([]stock, len(batch))
@@ -125,7 +134,7 @@ func (s *Store) settle(v *view, batch []pack.Info) (unsettled int) {
 func (s *Store) supply(v *view, n *format.Node, share []*stock) {
 	names := make(bulk.Names, len(share))
 	for i, b := range share {
-		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(b.Used)}
+		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(s.lastUse(b))}
 	}
 	answer, err := s.haveAt(n, names)
 	if err != nil {
@@ -155,7 +164,7 @@ func (s *Store) copyTo(n *format.Node, batch []*stock) error {
 			return err
 		}
 		if data, err := s.read(b.Hash); err == nil {
-			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: b.Used}), append(sent, b)
+			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: s.lastUse(b)}), append(sent, b)
 		}
 	}
 	if err := s.holdAt(n, blocks); err != nil {

@@ -9,11 +9,11 @@ import (
 
 // Sweep frees this node's share of the garbage: the blocks that are not live,
 // and that nobody has put, kept or been told are present since unusedSince.
-// Every node must run it. A restart counts as a use of all that is on the disk.
+// Every node must run it. A restart forgets all uses but the writing of a block.
 //
 // live must hold for every block that an update refers to, unless that block
-// passed through Put, Keep or Missing after unusedSince. It may be called
-// concurrently.
+// passed through Put, Keep or Missing after unusedSince, and after Open. It may
+// be called concurrently.
 func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -101,6 +101,11 @@ func sweepRacesWithDeduplication(c *cluster) {
 }
 
 func TestAUseFollowsABlockToItsNewOwners(t *testing.T) {
+	t.Run("remembered", func(t *testing.T) { useFollowsBlock(t, false) })
+	t.Run("forgotten in a restart", func(t *testing.T) { useFollowsBlock(t, true) })
+}
+
+func useFollowsBlock(t *testing.T, restart bool) {
 	c, _, names := filled(t, 1)
 	for range 3 {
 		c.add()
@@ -110,6 +115,10 @@ func TestAUseFollowsABlockToItsNewOwners(t *testing.T) {
 	since := age()
 	used := slices.DeleteFunc(names, func(h format.Hash) bool { return !c.nodes[0].disk.Claim(h, time.Now()) })
 	c.nodes[0].State = format.NodeDraining
+	if restart {
+		c.stop(c.nodes[0])
+		c.start(c.nodes[0])
+	}
 	c.announce()
 	c.eventually("drained", func() bool { return c.nodes[0].Stats().Drained })
 	for _, n := range c.nodes {

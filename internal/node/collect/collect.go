@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // Blocks is the cluster's block store.
@@ -42,31 +43,52 @@ type moment struct {
 }
 
 const (
-	pollEvery = 250 * time.Millisecond
-	// The first round comes early, so that a restart delays the second little.
-	firstAfter = time.Minute
+	pollEvery  = 250 * time.Millisecond
+	retryAfter = time.Minute
 )
 
-// period is the time between rounds, and so the least time that an upload has
-// from its first block to its update.
-func period(retention time.Duration) time.Duration {
-	return min(max(retention/2, time.Second), 24*time.Hour)
+// A schedule has all nodes make their rounds at the same times, whenever each
+// was started. If they took turns, repair would bring back what each had freed.
+type schedule struct {
+	// period is the time between rounds, and the least time that an upload has
+	// from its first block to its update.
+	period time.Duration
+	offset time.Duration // keeps rounds away from midnight, and what is done then
 }
+
+func scheduleOf(p *state.Policy) schedule {
+	period := min(max(p.Retention()/2, time.Second), 24*time.Hour)
+	return schedule{period, time.Duration(startOf(p.FS) % uint64(period))}
+}
+
+// latest returns when a round was last due, as of t.
+func (s schedule) latest(t time.Time) time.Time {
+	return t.Add(-s.offset).Truncate(s.period).Add(s.offset)
+}
+
+// gap is the least time between rounds, and so the least that an update has
+// from the check of its blocks to its place in the order.
+func (s schedule) gap() time.Duration { return min(max(s.period/8, time.Second), 10*time.Minute) }
 
 // Run returns when ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	for since, failed := time.Now(), false; sleep(ctx, pollEvery) == nil; {
-		retention := c.Ledger.Tip().State.Policy.Retention()
-		wait := period(retention)
-		if c.last.size == 0 || failed {
-			wait = min(wait, firstAfter)
+	ended, done, failed := time.Now(), time.Now(), false
+	for sleep(ctx, pollEvery) == nil {
+		policy := c.Ledger.Tip().State.Policy
+		s, now := scheduleOf(policy), time.Now()
+		// The first round frees no blocks, so it comes early and stands for no other.
+		first, wait := c.last.size == 0, s.gap()
+		if first || failed {
+			wait = min(wait, retryAfter)
 		}
-		if retention == 0 || time.Since(since) < wait {
+		if policy.Retention() == 0 || now.Sub(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
-		err := c.round(ctx, retention)
-		if since, failed = time.Now(), err != nil; failed && ctx.Err() == nil {
+		err := c.round(ctx, policy.Retention(), s.latest(now).Add(-s.period))
+		if ended, failed = time.Now(), err != nil; failed && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
+		} else if !first {
+			done = now
 		}
 	}
 }
@@ -79,7 +101,8 @@ func sleep(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-func (c *Collector) round(ctx context.Context, retention time.Duration) error {
+// round frees no block that was used after spared, or after the last round.
+func (c *Collector) round(ctx context.Context, retention time.Duration, spared time.Time) error {
 	began, last, pace := time.Now(), c.last, newPacer(ctx)
 	// Clients check the horizon by their own clocks, which may be a little behind.
 	limits, err := c.Ledger.FindHorizon(began.Add(-min(retention/8, time.Hour)), pace)
@@ -94,7 +117,8 @@ func (c *Collector) round(ctx context.Context, retention time.Duration) error {
 	pruned, err := c.Ledger.Prune(pace)
 	freed := 0
 	if err == nil && last.size > 0 {
-		freed, err = c.sweep(ctx, last.time, pace)
+		// Counted from last.time, which a change of the clock does not move.
+		freed, err = c.sweep(ctx, last.time.Add(min(spared.Sub(last.time), 0)), pace)
 	}
 	if err != nil {
 		return err

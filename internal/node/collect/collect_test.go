@@ -200,3 +200,26 @@ func TestAForkIsCaughtAfterTheRetentionPeriod(t *testing.T) {
 		t.Fatalf("a device from another branch got %v", err)
 	}
 }
+
+func TestNodesThatRestartOftenFreeBlocks(t *testing.T) {
+	t.Parallel()
+	const period = 8 * time.Second
+	c, ctx := inproc.Start(t, 3), patient(t)
+	alice, kept := c.Client("alice"), noise(1, 1<<20)
+	ok(t, alice.SetRetention(ctx, 2*period))
+	fixture.Must(alice.WriteFile(ctx, "/kept", kept))
+	began := time.Now()
+	fixture.Must(alice.Upload(ctx, "/abandoned", bytes.NewReader(noise(2, 8<<20))))
+	held := func() int64 { return c.Stats(0).Blocks.Bytes + c.Stats(1).Blocks.Bytes + c.Stats(2).Blocks.Bytes }
+	for held() > 6<<20 {
+		ok(t, ctx.Err())
+		for n := range 3 {
+			c.Restart(n)
+		}
+		time.Sleep(period * 3 / 4)
+	}
+	if took := time.Since(began); took < period {
+		t.Errorf("an upload was freed after only %v", took)
+	}
+	ok(t, fixture.Must(c.Client("bob").OpenFile(ctx, "/kept")).Verify(ctx, io.Discard))
+}

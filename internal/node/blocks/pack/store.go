@@ -34,18 +34,25 @@ type Block struct {
 	Used time.Time // when somebody last relied on it
 }
 
-// A tick is a time of use, in tenths of a second since the store was opened.
-// Ticks are not written down: opening the store counts as a use of everything.
+// A tick is a time of use, in tenths of a second since a year before the store
+// was opened. Ticks are not written down: at first, each block counts as last
+// used when its pack was last written.
 type tick uint32
 
-const tickLength = 100 * time.Millisecond
+const (
+	tickLength = 100 * time.Millisecond
+	ticksFrom  = 365 * 24 * time.Hour
+)
 
 // tick rounds up, so that no block looks older than it is.
 func (s *Store) tick(t time.Time) tick {
-	return tick((max(t.Sub(s.opened), 0) + tickLength - 1) / tickLength)
+	return tick((max(t.Sub(s.time(0)), 0) + tickLength - 1) / tickLength)
 }
 
-func (s *Store) time(t tick) time.Time { return s.opened.Add(time.Duration(t) * tickLength) }
+func (s *Store) time(t tick) time.Time { return s.opened.Add(time.Duration(t)*tickLength - ticksFrom) }
+
+// Opened returns the time before which uses may have been forgotten.
+func (s *Store) Opened() time.Time { return s.opened }
 
 // A Store is safe for concurrent use.
 type Store struct {
@@ -138,12 +145,13 @@ func (s *Store) loadPack(number uint32) {
 	s.mu.Lock()
 	s.files[number] = f
 	s.mu.Unlock()
+	written := min(s.tick(info.ModTime()), s.tick(s.opened))
 	for _, r := range rows {
 		if r.offset+headerSize+r.size > f.size {
 			break // the pack was cut short
 		}
-		s.update(r.hash, func(at *place, _ *tick) {
-			if at.pack <= number { // a later copy may have replaced a damaged one
+		s.update(r.hash, func(at *place, used *tick) {
+			if *used = max(*used, written); at.pack <= number { // a later copy may have replaced a damaged one
 				*at = place{number, r.offset}
 			}
 		})
