@@ -252,7 +252,7 @@ func (ed *editor) set(dir *tree.Node, path format.Path, leaf *tree.Node, namesCh
 			e.Mtime, e.Ctime = ed.time, ed.time
 			leaf = tree.Dir(path[0], codec.Encode(&e), children)
 		} else {
-			leaf = parent.WithChildren(children)
+			leaf = ed.walk.WithChildren(parent, children)
 		}
 	}
 	return ed.walk.Set(dir, path[0], leaf)

@@ -73,7 +73,7 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 		var ed *editor
 		ed, f.Rehearsal = s.edit(w, &q.Update, q.Stamp)
 		after, _ := descend(w, ed.root, q.Path, nil)
-		f.Rehearsed = after.HashSoFar()
+		f.Rehearsed = after.Hash()
 	}
 	return f
 }

@@ -20,7 +20,7 @@ func childOf(w *tree.Walk, leaf *tree.Node) *Child {
 	if leaf == nil {
 		return nil
 	}
-	return &Child{leaf.Tag(), decodeEntry(w.Value(leaf)), leaf.Children().HashSoFar()}
+	return &Child{leaf.Tag(), decodeEntry(w.Value(leaf)), leaf.Children().Hash()}
 }
 
 // Trail follows a path that is not empty.
@@ -99,7 +99,7 @@ func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Coun
 			}
 		}
 	}
-	if now.Files.HashSoFar() != next.Files {
+	if now.Files.Hash() != next.Files {
 		return nil, last, errRetrace
 	}
 	return revisions, last, nil

@@ -72,10 +72,9 @@ type Epoch struct {
 	State
 	Raised []format.Slot // each rise of the vector, in order
 
-	walk    *tree.Walk
-	header  format.Header
-	leaves  []format.Hash
-	changes int
+	walk   *tree.Walk
+	header format.Header
+	leaves []format.Hash
 }
 
 // Begin starts the epoch that follows s, whose header is last.
@@ -131,16 +130,11 @@ func (e *Epoch) raise(slot format.Slot) {
 	e.Raised = append(e.Raised, slot)
 }
 
-// Hashing is a third of the time for which an epoch holds up the next, so a
-// large one shares it out.
-const changesPerCore, hashingCores = 16, 3
-
 // End returns the epoch's header and its list of counted structures. After it,
 // e.State is the new state.
 func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
 	list, h := format.NewHashList(e.leaves), e.header
 	h.Counted, h.Tickets = list.Root(), tickets
-	tree.HashOn(min(1+e.changes/changesPerCore, hashingCores), e.Files, e.Registry)
 	if len(e.leaves) > 0 {
 		h.Files, h.Registry, h.Vector, h.Policy = e.Files.Hash(), e.Registry.Hash(), e.Vector.Hash(), e.Policy.Hash
 	}
@@ -148,7 +142,6 @@ func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
 }
 
 func (e *Epoch) update(s *format.Structure) format.Result {
-	e.changes += len(s.Update.Changes)
 	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
 	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
 		result.Status = e.extendChain(ed, s)
@@ -173,7 +166,7 @@ func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
 		return format.StaleLink
 	}
 	dir, _ := descend(e.walk, ed.root, r.Path, nil)
-	if l.Root != dir.HashSoFar() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+	if l.Root != dir.Hash() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
 		return format.Invalid
 	}
 	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}

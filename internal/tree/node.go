@@ -5,9 +5,9 @@
 // and a leaf sits as high as it can, so its shape and hash depend only on what
 // it holds. A directory's leaf carries the trie of its children.
 //
-// Tries are immutable. Servers hold whole ones. Clients hold witnesses, in
-// which the parts that nobody looked at are replaced by their hashes, and run
-// the same code on them.
+// Tries are immutable, and any part of one may be a stub: its hash alone. A
+// client holds a witness, whose stubs stay shut. A server starts from one stub
+// that a Source opens, level by level. Both run the same code on them.
 package tree
 
 import (
@@ -20,56 +20,52 @@ import (
 type kind uint8
 
 const (
-	kindEmpty  kind = iota // only in witnesses: in memory, the empty trie is nil
-	kindStub               // a hash alone; data may tell a Loader where the rest is
-	kindBranch             //
-	kindPack               // a few plain leaves in one byte slice: see pack.go
-	kindLeaf               // with the flags below
-	flagDir    kind = 1    // the leaf carries a trie
-	flagClosed kind = 2    // data is the hash of the value, not the value
+	kindEmpty  kind = 0 // only in witnesses: in memory, the empty trie is nil
+	kindStub   kind = 1
+	kindBranch kind = 2
+	kindLeaf   kind = 4 // with the flags below
+	flagDir    kind = 1 // the leaf carries a trie
+	flagClosed kind = 2 // data is the hash of the value, not the value
 )
 
 // A Node is the root of a trie, or a leaf found in one. Nil is the empty trie.
 // Nodes may be shared between goroutines once Hash has been called.
 type Node struct {
 	child  [2]*Node // a directory's leaf keeps its trie in child[0], and may keep its value's hash in child[1]
-	data   []byte
-	hash   format.Hash
-	tag    format.Tag
 	kind   kind
-	weight uint8 // how many leaves, if they could be packed; otherwise heavy
 	hashed bool
+
+	// Only the walk that has this room may change the node, to open or mark it.
+	room  *Room
+	seen  bool
+	whole bool // the value was read
+
+	from Source // what can open a stub,
+	ref  uint64 // and where it looks
+
+	hash format.Hash
+	tag  format.Tag
+	data []byte
 }
 
 // Leaf returns a plain leaf.
-func Leaf(tag format.Tag, value []byte) *Node {
-	return &Node{kind: kindLeaf, tag: tag, data: value, weight: 1}
-}
+func Leaf(tag format.Tag, value []byte) *Node { return (*Room)(nil).Leaf(tag, value) }
 
 // Dir returns a leaf that carries the trie children.
 func Dir(tag format.Tag, value []byte, children *Node) *Node {
 	// Every proof of a path below needs the value's hash.
-	closed := &Node{hash: format.Sum(format.DomainTrieValue, value), hashed: true}
-	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children, closed}, weight: heavy}
+	closed := Stub(format.Sum(format.DomainTrieValue, value), nil, 0)
+	return &Node{kind: kindLeaf | flagDir, tag: tag, data: value, child: [2]*Node{children, closed}}
 }
 
-// Stub stands for the trie with hash h, which a Loader can fetch by ref.
-func Stub(h format.Hash, ref []byte) *Node {
-	if h == (format.Hash{}) {
-		return nil
-	}
-	return &Node{kind: kindStub, hash: h, hashed: true, data: ref, weight: heavy}
-}
-
-func (n *Node) branch(child [2]*Node) *Node {
-	n.kind, n.child, n.weight = kindBranch, child, min(weigh(child[0])+weigh(child[1]), heavy)
-	return n
-}
+// Stub stands for the trie with hash h. If from is not nil, it can open it.
+func Stub(h format.Hash, from Source, ref uint64) *Node { return (*Room)(nil).Stub(&h, from, ref) }
 
 // Build returns the trie of leaves, which are sorted by tag and distinct.
-func Build(leaves []*Node) *Node { return new(slab).build(leaves, 0) }
+func Build(leaves []*Node) *Node { return (*Room)(nil).Build(leaves, 0) }
 
-func (s *slab) build(leaves []*Node, depth int) *Node {
+// Build returns the part of a trie, at a depth, that holds some sorted leaves.
+func (r *Room) Build(leaves []*Node, depth int) *Node {
 	switch len(leaves) {
 	case 0:
 		return nil
@@ -77,14 +73,15 @@ func (s *slab) build(leaves []*Node, depth int) *Node {
 		return leaves[0]
 	}
 	split, _ := slices.BinarySearchFunc(leaves, 1, func(n *Node, one int) int { return bit(&n.tag, depth) - one })
-	return s.new().branch([2]*Node{s.build(leaves[:split], depth+1), s.build(leaves[split:], depth+1)})
+	return r.branch([2]*Node{r.Build(leaves[:split], depth+1), r.Build(leaves[split:], depth+1)})
 }
 
 const tagBits = 8 * len(format.Tag{})
 
-func bit(t *format.Tag, depth int) int { return int(t[depth/8] >> (7 - depth%8) & 1) }
+func bit(t *format.Tag, depth int) int { return int(t[uint(depth)/8] >> (7 - uint(depth)%8) & 1) }
 
-func (n *Node) isLeaf() bool { return n != nil && n.kind >= kindLeaf }
+// IsLeaf reports whether n is a leaf, of either kind.
+func (n *Node) IsLeaf() bool { return n != nil && n.kind >= kindLeaf }
 
 // Tag returns a leaf's tag.
 func (n *Node) Tag() format.Tag { return n.tag }
@@ -95,55 +92,37 @@ func (n *Node) IsDir() bool { return n.kind&flagDir != 0 }
 // Children returns the trie that a leaf carries.
 func (n *Node) Children() *Node { return n.child[0] }
 
-// WithChildren returns a directory's leaf with another trie. It does not read
-// the value, so a witness need not hold those of a path's ancestors.
-func (n *Node) WithChildren(children *Node) *Node {
-	return &Node{kind: n.kind, tag: n.tag, data: n.data, child: [2]*Node{children, n.child[1]}, weight: heavy}
-}
-
 // valued returns what stands for a leaf's value, in all its copies.
 func (n *Node) valued() *Node { return cmp.Or(n.child[1], n) }
 
-// Hash returns the hash of the trie, which is zeros if it is empty. It also
-// packs the parts that are new.
-func (n *Node) Hash() format.Hash { return *n.sum(true) }
-
-// HashSoFar is Hash without the packing, for a trie that a walk will go on
-// editing: the walk could not tell which old leaves a new pack holds.
-func (n *Node) HashSoFar() format.Hash { return *n.sum(false) }
+// Hash returns the hash of the trie, which is zeros if it is empty.
+func (n *Node) Hash() format.Hash { return *n.sum() }
 
 var emptyHash format.Hash
 
-func (n *Node) sum(pack bool) *format.Hash {
-	if n == nil {
+func (n *Node) sum() *format.Hash {
+	switch {
+	case n == nil:
 		return &emptyHash
-	}
-	if n.hashed {
+	case n.hashed:
 		return &n.hash
-	}
-	if n.kind == kindBranch {
-		small := pack && n.weight < heavy
-		n.hash = format.SumPair(format.DomainTrieBranch, n.child[0].sum(pack && !small), n.child[1].sum(pack && !small))
-		if small {
-			n.pack()
-		}
-	} else {
+	case n.kind == kindBranch:
+		n.hash = format.SumPair(format.DomainTrieBranch, n.child[0].sum(), n.child[1].sum())
+	default:
 		var buf [80]byte
-		value := n.valueHash()
+		value := n.ValueHash()
 		b := append(append(buf[:0], n.tag[:]...), value[:]...)
 		if n.IsDir() {
-			b = append(b, n.child[0].sum(pack)[:]...)
+			b = append(b, n.child[0].sum()[:]...)
 		}
 		n.hash = format.Sum(format.DomainTrieLeaf, b)
-		if pack && !n.IsDir() {
-			n.data = slices.Clone(n.data) // or it would keep a whole pack alive
-		}
 	}
 	n.hashed = true
 	return &n.hash
 }
 
-func (n *Node) valueHash() format.Hash {
+// ValueHash returns the hash of a leaf's value.
+func (n *Node) ValueHash() format.Hash {
 	if n.kind&flagClosed != 0 {
 		return format.Hash(n.data)
 	}

@@ -86,8 +86,7 @@ func (s step) onTwin(m twin) string {
 	return fmt.Sprintf("%q", out)
 }
 
-// grown returns a hashed trie that was edited in several rounds, and so holds
-// packs of several ages.
+// grown returns a hashed trie that was edited in several rounds.
 func grown(t *rapid.T) (n *Node, m twin) {
 	m = twin{}
 	for range rapid.IntRange(0, 4).Draw(t, "rounds") {
@@ -199,7 +198,7 @@ func TestPagesAreCompleteAndProved(t *testing.T) {
 	})
 }
 
-func TestDiff(t *testing.T) {
+func TestCompare(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		before, m := grown(t)
 		var w Walk
@@ -209,7 +208,7 @@ func TestDiff(t *testing.T) {
 			s.onTwin(want)
 		}
 		after.Hash()
-		w.Diff(before, after, func(a, b *Node) {
+		Compare([2]*Walk{&w, &w}, [2]*Node{before, after}, nil, func(a, b *Node) bool {
 			if a != nil && b != nil && bytes.Equal(w.Value(a), w.Value(b)) {
 				t.Fatal("an unchanged leaf was visited")
 			}
@@ -218,6 +217,7 @@ func TestDiff(t *testing.T) {
 			} else {
 				m[b.Tag()] = string(w.Value(b))
 			}
+			return true
 		})
 		if !maps.Equal(m, want) {
 			t.Fatal("the differences do not lead from one trie to the other")

@@ -11,18 +11,25 @@ import (
 // ErrMissing means that a witness lacks a part that was needed.
 var ErrMissing = errors.New("the proof leaves out a part that is needed")
 
-// A Loader fetches the trie that a stub stands for, already hashed.
-type Loader func(ref []byte, h format.Hash) (*Node, error)
-
 // A Walk reads and edits tries. If it meets a part that is not there it goes on
 // as if that were empty, and nothing it returned may be used unless Err is nil.
 // The zero value is ready to use.
 type Walk struct {
-	Load Loader
+	room      *Room
+	recording bool
+	err       error
+	read      int
+}
 
-	seen *record
-	err  error
-	read int
+// Record makes a new walk remember what it looks at, for Witness. It does so
+// on its own copies of the nodes, in a borrowed room: call Release afterwards.
+func (w *Walk) Record() { w.room, w.recording = Borrow(), true }
+
+// Release ends the recording, and the life of every trie, leaf and value that
+// w has returned.
+func (w *Walk) Release() {
+	w.room.Release()
+	w.room, w.recording = nil, false
 }
 
 // BytesRead returns the total length of what Value has returned.
@@ -33,41 +40,36 @@ func (w *Walk) Err() error { return w.err }
 
 // open returns the branch or leaf that n is, at a depth in its trie.
 func (w *Walk) open(n *Node, depth int) *Node {
-	if n == nil || !n.hashed { // what the walk has made itself is in no witness
+	if n == nil || n.seen && n.room == w.room {
 		return n
 	}
-	inside := n
-	if n.kind == kindStub || n.kind == kindPack {
-		if inside = w.seen.get(n).inside; inside == nil {
-			inside = w.open(w.expand(n, depth), depth)
+	return w.openAnew(n, depth)
+}
+
+func (w *Walk) openAnew(n *Node, depth int) *Node {
+	switch {
+	case n.kind == kindStub && n.from == nil:
+		w.err = cmp.Or(w.err, ErrMissing)
+		return nil
+	case n.kind != kindStub && !w.recording:
+		return n
+	case w.room == nil:
+		w.room = new(Room)
+	}
+	if n.room != w.room {
+		if !n.hashed { // a new leaf is in no witness
+			return n
+		}
+		n = w.room.copyOf(n)
+	}
+	if n.kind == kindStub {
+		if err := n.from.Open(w.room, n, depth); err != nil {
+			w.err = cmp.Or(w.err, err)
+			return nil
 		}
 	}
-	if w.seen != nil {
-		w.seen.at(n).inside = inside
-	}
-	return inside
-}
-
-func (w *Walk) expand(n *Node, depth int) *Node {
-	switch {
-	case n.kind == kindStub:
-		return w.load(n)
-	case w.seen == nil:
-		// Some nodes may live on in an edited trie, and must not hold the rest.
-		return n.unpack(depth, new(slab))
-	}
-	n = n.unpack(depth, &w.seen.nodes)
-	n.sum(false)
-	return n
-}
-
-func (w *Walk) load(stub *Node) (n *Node) {
-	err := ErrMissing
-	if w.Load != nil && stub.data != nil {
-		n, err = w.Load(stub.data, stub.hash)
-	}
-	if w.err == nil {
-		w.err = err
+	if w.recording {
+		n.child, n.seen = [2]*Node{w.room.adopt(n.child[0]), w.room.adopt(n.child[1])}, true
 	}
 	return n
 }
@@ -77,13 +79,10 @@ func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
 
 func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 	for ; ; depth++ {
-		if n != nil && n.kind == kindPack && w.seen == nil {
-			return n.packed(tag)
-		}
 		switch n = w.open(n, depth); {
 		case n == nil:
 			return nil
-		case !n.isLeaf():
+		case !n.IsLeaf():
 			n = n.child[bit(&tag, depth)]
 		case n.tag == tag:
 			return n
@@ -114,14 +113,9 @@ func (w *Walk) Alike(a, b *Node, path format.Path) bool {
 	return true
 }
 
-// isBranch opens a pack only for a witness, which must show what a client that
-// has no packs will look at.
 func (w *Walk) isBranch(n *Node, depth int) bool {
-	if n != nil && n.kind == kindPack && w.seen == nil {
-		return false
-	}
 	n = w.open(n, depth)
-	return n != nil && !n.isLeaf()
+	return n != nil && !n.IsLeaf()
 }
 
 // Value returns the value of a leaf that w found.
@@ -130,8 +124,8 @@ func (w *Walk) Value(leaf *Node) []byte {
 		w.err = ErrMissing
 		return nil
 	}
-	if n := leaf.valued(); w.seen != nil && n.hashed {
-		w.seen.at(n).whole = true
+	if n := leaf.valued(); w.recording && n.room == w.room {
+		n.whole = true
 	}
 	w.read += len(leaf.data)
 	return leaf.data
@@ -142,7 +136,7 @@ func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node { return w.set(n, 
 
 func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 	n = w.open(n, depth)
-	if n == nil || n.isLeaf() && n.tag == *tag {
+	if n == nil || n.IsLeaf() && n.tag == *tag {
 		return leaf
 	}
 	if depth == tagBits { // only in a trie whose leaves are out of place
@@ -150,7 +144,7 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 		return nil
 	}
 	child := n.child
-	if n.isLeaf() {
+	if n.IsLeaf() {
 		child = [2]*Node{}
 		child[bit(&n.tag, depth)] = n
 	}
@@ -162,39 +156,35 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 			if child[1-side] != nil {
 				continue
 			}
-			if other = w.open(other, depth+1); other == nil || other.isLeaf() {
+			if other = w.open(other, depth+1); other == nil || other.IsLeaf() {
 				return other
 			}
 		}
 	}
-	return new(Node).branch(child)
+	n = w.room.branch(child)
+	n.seen = w.recording // what is below it has been adopted, or is new
+	return n
+}
+
+// WithChildren returns a directory's leaf with another trie. It does not read
+// the value, so a witness need not hold those of a path's ancestors.
+func (w *Walk) WithChildren(dir, children *Node) *Node {
+	n := w.room.new()
+	n.kind, n.tag, n.data, n.child = dir.kind, dir.tag, dir.data, [2]*Node{children, dir.child[1]}
+	return n
 }
 
 // Range visits, in order, the leaves whose tags come after a tag (all, if it
-// is nil) with their values, until visit returns false. It must not keep the
-// leaf.
+// is nil) with their values, until visit returns false.
 func (w *Walk) Range(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
 	w.rangeFrom(n, 0, after, visit)
 }
 
 func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node, []byte) bool) bool {
-	if n != nil && n.kind == kindPack {
-		// Sending a pack as it is saves hashing what is in it.
-		if w.seen != nil {
-			w.seen.at(n).whole = true
-		}
-		leaf := new(Node)
-		for data := n.data; len(data) > 0; {
-			if data, _ = cutLeaf(data, leaf); follows(leaf, after) && !yield(leaf, leaf.data) {
-				return false
-			}
-		}
-		return true
-	}
 	switch n = w.open(n, depth); {
 	case n == nil:
 		return true
-	case n.isLeaf():
+	case n.IsLeaf():
 		return !follows(n, after) || yield(n, w.Value(n))
 	case after != nil && bit(after, depth) == 1:
 		return w.rangeFrom(n.child[1], depth+1, after, yield)
@@ -206,34 +196,25 @@ func follows(leaf *Node, after *format.Tag) bool {
 	return after == nil || bytes.Compare(leaf.tag[:], after[:]) > 0
 }
 
-// Diff visits, in order, each tag whose leaf differs between two hashed tries,
-// with nil for the side that lacks it. Its cost follows what changed.
-func (w *Walk) Diff(before, after *Node, visit func(before, after *Node)) {
-	Compare([2]*Walk{w, w}, [2]*Node{before, after}, nil, func(a, b *Node) bool {
-		visit(a, b)
-		return true
-	})
-}
-
-// Compare is Diff with a walk for each trie. Like Range, it starts after a tag
-// and goes on until visit returns false.
+// Compare visits, in order, each tag whose leaf differs between two hashed
+// tries, with nil for the side that lacks it. Its cost follows what changed.
+// Like Range, it starts after a tag and goes on until visit returns false.
 func Compare(walks [2]*Walk, tries [2]*Node, after *format.Tag, visit func(a, b *Node) bool) {
 	compare(walks, tries[0], tries[1], 0, after, visit)
 }
 
 func compare(w [2]*Walk, a, b *Node, depth int, after *format.Tag, visit func(a, b *Node) bool) bool {
-	if a == b || a != nil && b != nil && a.hashed && b.hashed && a.hash == b.hash {
+	if a.Hash() == b.Hash() {
 		return true
 	}
 	a, b = w[0].open(a, depth), w[1].open(b, depth)
 	switch {
 	case a == nil && b == nil:
 		return true
-	case a == nil && b.isLeaf(), b == nil && a.isLeaf():
+	case a == nil && b.IsLeaf(), b == nil && a.IsLeaf():
 		return !follows(cmp.Or(a, b), after) || visit(a, b)
-	case a.isLeaf() && b.isLeaf() && a.tag == b.tag:
-		same := a.IsDir() == b.IsDir() && a.child[0].Hash() == b.child[0].Hash() && sameValue(a, b)
-		return same || !follows(a, after) || visit(a, b)
+	case a.IsLeaf() && b.IsLeaf() && a.tag == b.tag:
+		return !follows(a, after) || visit(a, b)
 	case depth == tagBits:
 		w[0].err = ErrMissing
 		return false
@@ -245,16 +226,9 @@ func compare(w [2]*Walk, a, b *Node, depth int, after *format.Tag, visit func(a,
 	return compare(w, left[0], right[0], depth+1, after, visit) && compare(w, left[1], right[1], depth+1, nil, visit)
 }
 
-func sameValue(a, b *Node) bool {
-	if (a.kind|b.kind)&flagClosed != 0 {
-		return a.valueHash() == b.valueHash()
-	}
-	return bytes.Equal(a.data, b.data)
-}
-
 // halves returns what an opened node holds on each side of a depth.
 func (n *Node) halves(depth int) (child [2]*Node) {
-	if n.isLeaf() {
+	if n.IsLeaf() {
 		child[bit(&n.tag, depth)] = n
 	} else if n != nil {
 		child = n.child

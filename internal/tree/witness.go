@@ -1,7 +1,7 @@
 package tree
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -13,45 +13,44 @@ import (
 //
 //	stub     its hash
 //	branch   its two children
-//	pack     a count, a length, and for each leaf a tag, a length and a value
 //	leaf     its tag; the value's hash if closed, or else a length and the
 //	         value; and its trie if it is a directory
 //
 // It is empty if w has not looked at n at all.
 func (w *Walk) Witness(n *Node) []byte {
-	if n == nil || w.seen.get(n).node == nil {
-		return nil
-	}
-	room := witnessRoom.Get().(*[]byte)
-	defer witnessRoom.Put(room)
-	*room = w.appendWitness((*room)[:0], n)
-	return bytes.Clone(*room)
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	*buf = w.AppendWitness((*buf)[:0], n)
+	return append([]byte(nil), *buf...)
 }
 
-var witnessRoom = sync.Pool{New: func() any { return new([]byte) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (w *Walk) appendWitness(b []byte, n *Node) []byte {
-	if n == nil {
-		return append(b, byte(kindEmpty))
+// AppendWitness appends what Witness returns to b.
+func (w *Walk) AppendWitness(b []byte, n *Node) []byte {
+	if n = w.Opened(n); n == nil {
+		return b
 	}
-	v := w.seen.get(n)
+	return n.appendSeen(b)
+}
+
+func (n *Node) appendSeen(b []byte) []byte {
 	switch {
-	case n.kind == kindPack && v.whole:
-		return appendValue(append(b, byte(kindPack), n.weight), n.data)
-	case v.inside == nil:
-		return append(append(b, byte(kindStub)), n.hash[:]...)
-	case v.inside != n:
-		return w.appendWitness(b, v.inside)
+	case n == nil:
+		return append(b, byte(kindEmpty))
+	case !n.seen:
+		return append(append(b, byte(kindStub)), n.sum()[:]...)
 	case n.kind == kindBranch:
-		return w.appendWitness(w.appendWitness(append(b, byte(kindBranch)), n.child[0]), n.child[1])
-	case w.seen.get(n.valued()).whole:
-		b = appendValue(append(append(b, byte(n.kind)), n.tag[:]...), n.data)
+		return n.child[1].appendSeen(n.child[0].appendSeen(append(b, byte(kindBranch))))
+	case n.valued().whole:
+		b = append(append(b, byte(n.kind)), n.tag[:]...)
+		b = append(binary.AppendUvarint(b, uint64(len(n.data))), n.data...)
 	default:
-		value := n.valueHash()
+		value := n.ValueHash()
 		b = append(append(append(b, byte(n.kind|flagClosed)), n.tag[:]...), value[:]...)
 	}
 	if n.IsDir() {
-		b = w.appendWitness(b, n.child[0])
+		b = n.child[0].appendSeen(b)
 	}
 	return b
 }
@@ -64,41 +63,30 @@ const maxNodes = 1 << 21
 
 // A Parser turns witnesses into tries, in memory that it reuses.
 type Parser struct {
-	nodes slab
-	first []Node // the slab that is kept
+	room  *Room
 	count int
 	rest  []byte
 	bad   bool
 }
 
-var parsers = sync.Pool{New: func() any {
-	first := make([]Node, 0, 4096)
-	return &Parser{nodes: first, first: first}
-}}
-
 // NewParser returns a parser. Its tries are good until Release.
-func NewParser() *Parser { return parsers.Get().(*Parser) }
+func NewParser() *Parser { return &Parser{room: Borrow()} }
 
-// Release ends the life of every node that p returned.
-func (p *Parser) Release() {
-	if cap(p.nodes) == cap(p.first) {
-		clear(p.nodes)
-	} else {
-		clear(p.first[:cap(p.first)])
-	}
-	*p = Parser{nodes: p.first, first: p.first}
-	parsers.Put(p)
-}
+// Release ends the life of every node that p, or a walk of p's, returned.
+func (p *Parser) Release() { p.room.Release() }
+
+// Walk returns a walk whose edits take the parser's memory too.
+func (p *Parser) Walk() *Walk { return &Walk{room: p.room} }
 
 // Parse returns the trie in a witness, provided that its hash is root. An empty
 // witness shows nothing. Values alias the witness.
 func (p *Parser) Parse(witness []byte, root format.Hash) (*Node, error) {
 	if len(witness) == 0 {
-		return Stub(root, nil), nil
+		return p.room.Stub(&root, nil, 0), nil
 	}
 	p.rest, p.bad = witness, false
 	n := p.parse(0, 0)
-	if p.bad || len(p.rest) > 0 || *n.sum(false) != root {
+	if p.bad || len(p.rest) > 0 || n.Hash() != root {
 		return nil, ErrWitness
 	}
 	return n, nil
@@ -115,9 +103,13 @@ func (p *Parser) take(size int) []byte {
 }
 
 func (p *Parser) value() []byte {
-	value, rest, ok := cutValue(p.rest)
-	p.rest, p.bad = rest, p.bad || !ok
-	return value
+	size, n := binary.Uvarint(p.rest)
+	if n <= 0 || size > uint64(len(p.rest)-n) {
+		p.bad = true
+		return nil
+	}
+	p.rest = p.rest[n:]
+	return p.take(int(size))
 }
 
 func (p *Parser) parse(depth, nesting int) *Node {
@@ -128,11 +120,8 @@ func (p *Parser) parse(depth, nesting int) *Node {
 	if p.bad || k == kindEmpty {
 		return nil
 	}
-	if k == kindPack {
-		return p.parsePack(depth)
-	}
-	n := p.nodes.new()
-	n.kind, n.weight = k, heavy
+	n := p.room.new()
+	n.kind = k
 	switch {
 	case k == kindStub:
 		// Zeros stand for the empty trie, and a stub must not pass for that.
@@ -153,37 +142,6 @@ func (p *Parser) parse(depth, nesting int) *Node {
 		}
 	default:
 		p.bad = true
-	}
-	return n
-}
-
-func (p *Parser) parsePack(depth int) *Node {
-	count, data := int(p.take(1)[0]), p.value()
-	var leaves [heavy]*Node
-	ok := count >= 2 && count < heavy
-	for i := 0; ok && i < count; i++ {
-		leaves[i] = p.nodes.new()
-		data, ok = cutLeaf(data, leaves[i])
-	}
-	ok = ok && len(data) == 0
-	for i := 1; ok && i < count; i++ {
-		// Sorted, and alike down to this depth, or build could not part them.
-		a, b := &leaves[i-1].tag, &leaves[i].tag
-		ok = bytes.Compare(a[:], b[:]) < 0 && sharedBits(a, b) >= depth
-		p.count += sharedBits(a, b) - depth + 2
-	}
-	if p.bad = p.bad || !ok; p.bad {
-		return nil
-	}
-	return p.nodes.build(leaves[:count], depth)
-}
-
-func sharedBits(a, b *format.Tag) (n int) {
-	for n < tagBits && a[n/8] == b[n/8] {
-		n += 8
-	}
-	for n < tagBits && bit(a, n) == bit(b, n) {
-		n++
 	}
 	return n
 }

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -12,7 +13,7 @@ func witnessOf(n *Node) []byte {
 	var w Walk
 	var open func(n *Node, depth int)
 	open = func(n *Node, depth int) {
-		if n = w.open(n, depth); n.isLeaf() {
+		if n = w.open(n, depth); n.IsLeaf() {
 			w.Value(n)
 			open(n.child[0], 0)
 		} else if n != nil {
@@ -20,7 +21,7 @@ func witnessOf(n *Node) []byte {
 			open(n.child[1], depth+1)
 		}
 	}
-	n.HashSoFar()
+	n.Hash()
 	w.Record()
 	open(n, 0)
 	return w.Witness(n)
@@ -33,67 +34,45 @@ func leavesOf(tags ...format.Tag) (leaves []*Node) {
 	return leaves
 }
 
-func packOf(count int, leaves []*Node, extra ...byte) []byte {
-	var data []byte
-	for _, leaf := range leaves {
-		data = leaf.appendLeaves(data)
-	}
-	return appendValue([]byte{byte(kindPack), byte(count)}, append(data, extra...))
-}
+func branchOf(left, right *Node) *Node { return (*Room)(nil).branch([2]*Node{left, right}) }
 
 // Each witness comes with the root that a parser without the check would find.
 func TestMalformedWitnesses(t *testing.T) {
 	two := leavesOf(format.Tag{0x00}, format.Tag{0x80})
-	pair, leaf := Build(two), witnessOf(two[0])
-	var many []*Node
-	for i := range byte(heavy) {
-		many = append(many, Leaf(format.Tag{i}, nil))
-	}
+	leaf := witnessOf(two[0])
 	deep, nested := two[0], two[0]
 	for range tagBits + 1 {
-		deep = new(Node).branch([2]*Node{deep})
+		deep = branchOf(deep, nil)
 	}
 	for range format.MaxDepth + 2 {
 		nested = Dir(format.Tag{}, nil, nested)
 	}
-	far := leavesOf(format.Tag{}, format.Tag{15: 1})
-	dense := packOf(2, far)
-	bushy := Dir(format.Tag{}, nil, Build(far))
-	dense = append(append([]byte{byte(kindLeaf | flagDir)}, make([]byte, 17)...), dense...)
-	for range 15 {
-		bushy.HashSoFar()
-		bushy, dense = new(Node).branch([2]*Node{bushy, bushy}), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
+	bushy, dense := two[0], leaf
+	for range 21 {
+		bushy.Hash()
+		bushy, dense = branchOf(bushy, bushy), slices.Concat([]byte{byte(kindBranch)}, dense, dense)
 	}
 	for name, c := range map[string]struct {
 		witness []byte
 		root    *Node
 	}{
-		"another trie":         {leaf, two[1]},
-		"a trailing byte":      {append(slices.Clone(leaf), 0), two[0]},
-		"no tag":               {[]byte{byte(kindLeaf), 0}, two[0]},
-		"no value":             {leaf[:len(leaf)-1], two[0]},
-		"a value cut short":    {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
-		"a child left out":     {append([]byte{byte(kindBranch)}, leaf...), new(Node).branch([2]*Node{two[0]})},
-		"a stub of zeros":      {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
-		"an unknown kind":      {append([]byte{12}, leaf[1:]...), two[0]},
-		"too deep":             {witnessOf(deep), deep},
-		"too nested":           {witnessOf(nested), nested},
-		"too many nodes":       {dense, bushy},
-		"a pack of one":        {packOf(1, two[:1]), two[0]},
-		"a pack too large":     {packOf(heavy, many), Build(many)},
-		"a pack with more":     {packOf(2, two, 0), pair},
-		"a pack with less":     {packOf(3, two), pair},
-		"a pack cut short":     {packOf(2, two[:1], two[1].tag[:]...), pair},
-		"a pack with twins":    {packOf(2, []*Node{two[0], two[0]}), pair},
-		"a pack parted higher": {slices.Concat([]byte{byte(kindBranch)}, packOf(2, two), []byte{0}), pair},
+		"another trie":            {leaf, two[1]},
+		"a trailing byte":         {append(slices.Clone(leaf), 0), two[0]},
+		"no tag":                  {[]byte{byte(kindLeaf), 0}, two[0]},
+		"no value":                {leaf[:len(leaf)-1], two[0]},
+		"a value cut short":       {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
+		"a child left out":        {append([]byte{byte(kindBranch)}, leaf...), branchOf(two[0], nil)},
+		"a stub of zeros":         {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
+		"an unknown kind":         {append([]byte{12}, leaf[1:]...), two[0]},
+		"too deep":                {witnessOf(deep), deep},
+		"too nested":              {witnessOf(nested), nested},
+		"too many nodes":          {dense, bushy},
+		"a kind that is not used": {[]byte{3}, two[0]},
 	} {
 		p := NewParser()
-		if _, err := p.Parse(c.witness, c.root.HashSoFar()); err == nil || p.count > maxNodes+1000 {
+		if _, err := p.Parse(c.witness, c.root.Hash()); err == nil || p.count > maxNodes+1000 {
 			t.Errorf("%s: %v, after %d nodes", name, err, p.count)
 		}
-	}
-	if _, err := NewParser().Parse(packOf(2, two), pair.HashSoFar()); err != nil {
-		t.Error(err)
 	}
 }
 
@@ -106,7 +85,10 @@ func TestLargeWitness(t *testing.T) {
 	if _, err := p.Parse(witnessOf(n), n.Hash()); err != nil {
 		t.Error(err)
 	}
-	if p.Release(); slices.ContainsFunc(p.first[:cap(p.first)], func(n Node) bool { return n.hashed }) {
+	p.Release()
+	if slices.ContainsFunc(p.room.blocks, func(b *[blockNodes]Node) bool {
+		return slices.ContainsFunc(b[:], func(n Node) bool { return n.hashed })
+	}) {
 		t.Error("the next witness would get these hashes")
 	}
 }
@@ -115,7 +97,7 @@ func TestLargeWitness(t *testing.T) {
 func TestLeafOutOfPlaceDoesNotPanic(t *testing.T) {
 	n := Leaf(format.Tag{0x80}, nil)
 	for range tagBits {
-		n = new(Node).branch([2]*Node{n})
+		n = branchOf(n, nil)
 	}
 	var w Walk
 	if w.Set(n, format.Tag{}, Leaf(format.Tag{}, nil)); w.Err() == nil {
@@ -154,13 +136,14 @@ func FuzzWitness(f *testing.F) {
 	})
 }
 
-func TestStubNeedsALoaderAndARef(t *testing.T) {
-	load := func([]byte, format.Hash) (*Node, error) { return nil, nil }
-	for _, c := range []struct {
-		w   Walk
-		ref []byte
-	}{{Walk{}, []byte{1}}, {Walk{Load: load}, nil}} {
-		if c.w.Get(Stub(format.Hash{1}, c.ref), format.Tag{}); c.w.Err() == nil {
+type failing struct{}
+
+func (failing) Open(*Room, *Node, int) error { return errors.New("gone") }
+
+func TestStubThatStaysShutIsAnError(t *testing.T) {
+	for _, from := range []Source{nil, failing{}} {
+		var w Walk
+		if w.Get(Stub(format.Hash{1}, from, 1), format.Tag{}); w.Err() == nil {
 			t.Error("a stub passes for the empty trie")
 		}
 	}

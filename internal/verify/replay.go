@@ -67,8 +67,8 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 	}
 	before.Vector = r.Vector
 
-	var walk tree.Walk
-	epoch := before.Begin(&walk, &r.Header)
+	walk := parser.Walk()
+	epoch := before.Begin(walk, &r.Header)
 	err = applyAll(epoch, e.Counted, hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())

@@ -46,7 +46,7 @@ func withLeaf(files *tree.Node, path format.Path, leaf *tree.Node) *tree.Node {
 		if parent == nil || !parent.IsDir() {
 			return files
 		}
-		leaf = parent.WithChildren(withLeaf(parent.Children(), path[1:], leaf))
+		leaf = w.WithChildren(parent, withLeaf(parent.Children(), path[1:], leaf))
 	}
 	return w.Set(files, path[0], leaf)
 }

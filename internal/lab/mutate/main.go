@@ -26,7 +26,7 @@ import (
 // targets are files, and what the names of their functions start with.
 var targets = [][2]string{
 	{"internal/verify/*.go"}, {"internal/state/*.go"}, {"internal/proof/*.go"}, {"internal/codec/*.go"},
-	{"internal/tree/witness.go", "Parser."}, {"internal/tree/pack.go", "cutLeaf"}, {"internal/tree/pack.go", "cutValue"},
+	{"internal/tree/witness.go", "Parser."},
 	{"internal/tree/walk.go", "Walk.load"}, {"internal/tree/walk.go", "Walk.Value"}, {"internal/tree/walk.go", "Walk.set"}, {"internal/tree/walk.go", "Walk.Alike"},
 	{"internal/format/history.go"}, {"internal/format/vector.go"},
 }

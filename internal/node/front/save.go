@@ -7,7 +7,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -103,7 +102,7 @@ func (s *session) admit(v *save) (bool, error) {
 	if n := len(s.saves); n > 0 {
 		follows = structure.Counter == s.saves[n-1].entry.Structure.Counter+1 && structure.Prev == s.saves[n-1].hash
 	} else if structure.Counter == counter+1 {
-		follows = structure.Prev == f.tip.State.Device(new(tree.Walk), s.device).Last
+		follows = structure.Prev == f.tip.Device(s.device).Last
 	}
 	if !follows {
 		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")

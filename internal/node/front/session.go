@@ -13,7 +13,6 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -309,11 +308,11 @@ func (s *session) read(structure *format.Structure, size int, asks ...wire.Ask) 
 // prefetch gets the block that a read will most likely want, while its ticket
 // is being ordered.
 func (s *session) prefetch(r *read, tip *ledger.Epoch) {
-	found := tip.State.Look(new(tree.Walk), &format.Query{Path: r.Queries[0].Path})
-	if !r.request.Wants(&found.Entry) {
+	found := tip.Stat(r.Queries[0].Path)
+	if !r.request.Wants(&found) {
 		return
 	}
-	h := found.Entry.Content.Root
+	h := found.Content.Root
 	if data, ok := s.front.Blocks.Peek(h); ok {
 		r.block.Store(&fetched{h, data})
 		return

@@ -27,10 +27,11 @@ type order struct {
 // finish ends the epoch. If it is too large it becomes several, and a structure
 // that is too large by itself is void.
 func (b *builder) finish(tickets []format.Hash) []*Epoch {
-	e, l := b.end(tickets), b.ledger
 	if b.bound() <= maxEpochBytes || b.fits() {
-		return []*Epoch{e}
+		return []*Epoch{b.end(tickets)}
 	}
+	b.walk.Release()
+	l := b.ledger
 	if len(b.orders) == 1 {
 		return []*Epoch{l.redo(b.before, order{b.orders[0].Entry, true}).end(tickets)}
 	}
@@ -83,12 +84,8 @@ func (b *builder) bound() int {
 
 // fits makes the witness, which is the same on every node.
 func (b *builder) fits() bool {
-	before := &View{Header: b.before.Header, State: b.before.State}
-	w := before.Walk()
-	w.Record()
-	defer w.Release()
-	b.ledger.step(before, w, b.Epoch) // a failure is in Err
-	witness, parser := before.Witness(w), tree.NewParser()
+	before := b.before.view()
+	witness, parser := before.Witness(&b.walk), tree.NewParser()
 	defer parser.Release()
 	_, files := parser.Parse(witness.Files, before.Header.Files)
 	_, registry := parser.Parse(witness.Registry, before.Header.Registry)

@@ -14,9 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/node/forest"
 	"forkguard.dev/forkguard/internal/tree"
 )
 
@@ -31,36 +30,36 @@ const (
 	registryDir format.Stamp = 1
 )
 
-func dirRef(dir format.Stamp) []byte { return binary.BigEndian.AppendUint64(nil, uint64(dir)) }
+// The places of the two tries in a version.
+const filesRoot, registryRoot = 0, 1
 
+// idOf returns the ID in an entry, which is its second field.
 func idOf(value []byte) format.Stamp {
-	var e format.Entry
-	_ = codec.Decode(value, &e) // if it is damaged, the directory's hash will tell
-	return e.ID
+	id, _ := binary.Uvarint(value[min(len(value), 1):]) // if it is damaged, the directory's hash will tell
+	return format.Stamp(id)
 }
 
 // A record is 0 and a value, or 1, the hash of a directory's children and a value.
-func appendRecord(b []byte, leaf *tree.Node) []byte {
+func appendRecord(b []byte, leaf *forest.Leaf) []byte {
 	switch {
-	case leaf == nil:
+	case !leaf.Found:
 		return b
-	case leaf.IsDir():
-		h := leaf.Children().Hash()
-		b = append(append(b, 1), h[:]...)
+	case leaf.IsDir:
+		b = append(append(b, 1), leaf.ChildrenHash[:]...)
 	default:
 		b = append(b, 0)
 	}
-	return append(b, new(tree.Walk).Value(leaf)...)
+	return append(b, leaf.Value...)
 }
 
 // parseRecord returns the leaf in a record, which it keeps. A directory's
-// children are a stub.
-func parseRecord(tag format.Tag, record []byte) *tree.Node {
+// children are a stub whose ref is its ID.
+func parseRecord(room *tree.Room, tag format.Tag, record []byte, from tree.Source) *tree.Node {
 	if len(record) <= 33 || record[0] == 0 {
-		return tree.Leaf(tag, record[min(len(record), 1):])
+		return room.Leaf(tag, record[min(len(record), 1):])
 	}
 	value := record[33:]
-	return tree.Dir(tag, value, tree.Stub(format.Hash(record[1:]), dirRef(idOf(value))))
+	return tree.Dir(tag, value, tree.Stub(format.Hash(record[1:]), from, uint64(idOf(value))))
 }
 
 type slot struct {
@@ -70,30 +69,34 @@ type slot struct {
 
 // A diff gathers the leaves that differ between two states.
 type diff struct {
-	leaves map[slot][2]*tree.Node
+	*forest.Differ
+	leaves []changed
 	// dirs are those whose children differ. One that moved is first seen on
 	// one side only.
-	dirs map[format.Stamp][2]*tree.Node
+	dirs map[format.Stamp][2]forest.Trie
 }
 
-func (d *diff) compare(dir format.Stamp, before, after *tree.Node) {
-	var w tree.Walk
-	w.Diff(before, after, func(before, after *tree.Node) {
-		for side, leaf := range [2]*tree.Node{before, after} {
-			if leaf == nil {
-				continue
+// A changed leaf is one side of a difference, or both.
+type changed struct {
+	slot
+	records [2][]byte
+}
+
+func (d *diff) compare(dir format.Stamp, tries [2]forest.Trie) {
+	d.Diff(tries, func(before, after *forest.Leaf) {
+		c := changed{slot: slot{dir: dir}}
+		for side, leaf := range [2]*forest.Leaf{before, after} {
+			if leaf.Found {
+				c.tag, c.records[side] = leaf.Tag, appendRecord(make([]byte, 0, 33+len(leaf.Value)), leaf)
 			}
-			at := slot{dir, leaf.Tag()}
-			pair := d.leaves[at]
-			pair[side] = leaf
-			d.leaves[at] = pair
-			if leaf.Children() != nil {
-				id := idOf(w.Value(leaf))
+			if leaf.Children != (forest.Trie{}) {
+				id := idOf(leaf.Value)
 				pair := d.dirs[id]
-				pair[side] = leaf.Children()
+				pair[side] = leaf.Children
 				d.dirs[id] = pair
 			}
 		}
+		d.leaves = append(d.leaves, c)
 	})
 }
 
@@ -103,9 +106,9 @@ func (d *diff) compareDirs() {
 	for needBoth := true; len(d.dirs) > 0; {
 		progress := false
 		for _, id := range slices.Collect(maps.Keys(d.dirs)) {
-			if pair := d.dirs[id]; !needBoth || pair[0] != nil && pair[1] != nil {
+			if pair := d.dirs[id]; !needBoth || !slices.Contains(pair[:], forest.Trie{}) {
 				delete(d.dirs, id)
-				d.compare(id, pair[0], pair[1])
+				d.compare(id, pair)
 				progress = true
 			}
 		}
@@ -113,41 +116,80 @@ func (d *diff) compareDirs() {
 	}
 }
 
-func (b *batch) putLeaves(from, to *state.State, size uint64) {
-	d := diff{map[slot][2]*tree.Node{}, map[format.Stamp][2]*tree.Node{}}
-	d.compare(registryDir, from.Registry, to.Registry)
-	d.compare(rootDir, from.Files, to.Files)
+// sorted joins the sides that were seen apart. Pebble takes keys fastest in order.
+func (d *diff) sorted() []changed {
+	slices.SortFunc(d.leaves, func(a, b changed) int {
+		if a.dir != b.dir {
+			return cmp.Compare(a.dir, b.dir)
+		}
+		return bytes.Compare(a.tag[:], b.tag[:])
+	})
+	joined := d.leaves[:0]
+	for _, c := range d.leaves {
+		if len(joined) == 0 || joined[len(joined)-1].slot != c.slot {
+			joined = append(joined, c)
+			continue
+		}
+		for side, record := range c.records {
+			if record != nil {
+				joined[len(joined)-1].records[side] = record
+			}
+		}
+	}
+	return joined
+}
+
+func (b *batch) putLeaves(from, to *forest.Version, size uint64) error {
+	differ, err := forest.NewDiffer(from, to)
+	if err != nil {
+		return err
+	}
+	defer differ.End()
+	d := diff{Differ: differ, dirs: map[format.Stamp][2]forest.Trie{}}
+	d.compare(registryDir, d.Roots(registryRoot))
+	d.compare(rootDir, d.Roots(filesRoot))
 	d.compareDirs()
-	for at, pair := range d.leaves {
-		k := append(key(keyLeaf, uint64(at.dir)), at.tag[:]...)
-		if b.buf = appendRecord(b.buf[:0], pair[1]); pair[1] == nil {
+	leaves := d.sorted()
+	keyOf := func(kind byte, at slot) []byte {
+		b.buf = append(binary.BigEndian.AppendUint64(append(b.buf[:0], kind), uint64(at.dir)), at.tag[:]...)
+		return b.buf
+	}
+	for _, c := range leaves {
+		if k := keyOf(keyLeaf, c.slot); c.records[1] == nil {
 			b.Delete(k, nil)
 		} else {
-			b.Set(k, b.buf, nil)
+			b.Set(k, c.records[1], nil)
 		}
-		k[0], b.buf = keyOldLeaf, appendRecord(b.buf[:0], pair[0])
-		b.Set(binary.BigEndian.AppendUint64(k, size), b.buf, nil)
 	}
+	for _, c := range leaves {
+		b.Set(binary.BigEndian.AppendUint64(keyOf(keyOldLeaf, c.slot), size), c.records[0], nil)
+	}
+	return nil
 }
 
 // readLeaves returns a directory's current leaves, in order.
-func (l *Ledger) readLeaves(r pebble.Reader, dir format.Stamp) (leaves []*tree.Node, err error) {
+func (l *Ledger) readLeaves(r pebble.Reader, dir format.Stamp, room *tree.Room, from tree.Source) (leaves []*tree.Node, err error) {
+	var buf []byte
 	err = l.scan(r, key(keyLeaf, uint64(dir)), func(tag, record []byte) error {
-		leaves = append(leaves, parseRecord(format.Tag(tag), bytes.Clone(record)))
+		if len(buf)+len(record) > cap(buf) {
+			buf = make([]byte, 0, min(2*cap(buf)+1024, 16<<10)+len(record))
+		}
+		buf = append(buf, record...)
+		leaves = append(leaves, parseRecord(room, format.Tag(tag), slices.Clip(buf[len(buf)-len(record):]), from))
 		return nil
 	})
 	return leaves, err
 }
 
-func buildDir(dir format.Stamp, leaves []*tree.Node, want format.Hash) (*tree.Node, error) {
-	n := tree.Build(leaves)
+func buildDir(room *tree.Room, dir format.Stamp, leaves []*tree.Node, want format.Hash) (*tree.Node, error) {
+	n := room.Build(leaves, 0)
 	if n.Hash() != want {
 		return nil, fmt.Errorf("directory %d does not match its hash", dir)
 	}
 	return n, nil
 }
 
-// A loader reads the whole current tree, on every core.
+// A loader plants the whole current tree, on every core.
 type loader struct {
 	ledger *Ledger
 	spare  chan struct{}
@@ -156,7 +198,9 @@ type loader struct {
 func newLoader(l *Ledger) loader { return loader{l, make(chan struct{}, runtime.GOMAXPROCS(0))} }
 
 func (ld loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
-	leaves, err := ld.ledger.readLeaves(ld.ledger.db, dir)
+	room := tree.Borrow()
+	defer room.Release()
+	leaves, err := ld.ledger.readLeaves(ld.ledger.db, dir, room, nil)
 	var (
 		running sync.WaitGroup
 		failed  sync.Mutex
@@ -183,50 +227,63 @@ func (ld loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
 	if running.Wait(); err != nil {
 		return nil, err
 	}
-	return buildDir(dir, leaves, want)
+	n, err := buildDir(room, dir, leaves, want)
+	if err != nil {
+		return nil, err
+	}
+	return ld.ledger.forest.Plant(n), nil
 }
 
 // maxOldLeaves bounds what one view of the past keeps of the directories it read.
-const maxOldLeaves = 500_000
+const maxOldLeaves = 250_000
 
-// oldDirs returns a loader of directories as they were at a checkpoint.
-func (l *Ledger) oldDirs(size uint64) tree.Loader {
-	var (
-		mu     sync.Mutex
-		loaded = map[format.Stamp]*tree.Node{}
-		held   int
-	)
-	return func(ref []byte, want format.Hash) (*tree.Node, error) {
-		dir := format.Stamp(binary.BigEndian.Uint64(ref))
-		mu.Lock()
-		defer mu.Unlock()
-		if n := loaded[dir]; n != nil {
-			return n, nil
-		}
-		leaves, err := l.readOldLeaves(dir, size)
-		if err != nil {
-			return nil, err
-		}
-		n, err := buildDir(dir, leaves, want)
-		if err != nil {
-			if checkpoint, _, _ := l.vectorBefore(size); checkpoint != size {
-				l.views.clear()
-				return nil, errors.New("the checkpoint has just been pruned")
-			}
-			return nil, l.failure.set(err)
-		}
-		if held += min(len(leaves), maxOldLeaves/4); held > maxOldLeaves {
-			loaded, held = map[format.Stamp]*tree.Node{}, 0
-		}
-		loaded[dir] = n
-		return n, nil
-	}
+// oldDirs is the source of directories as they were at a checkpoint.
+type oldDirs struct {
+	*Ledger
+	size uint64
+
+	loading sync.Mutex
+	loaded  map[format.Stamp]*tree.Node
+	held    int
 }
 
-func (l *Ledger) readOldLeaves(dir format.Stamp, size uint64) ([]*tree.Node, error) {
-	snapshot := l.db.NewSnapshot()
+func (o *oldDirs) Open(_ *tree.Room, stub *tree.Node, _ int) error {
+	o.loading.Lock()
+	defer o.loading.Unlock()
+	dir := format.Stamp(stub.Ref())
+	if o.loaded[dir] == nil {
+		if err := o.load(dir, stub.Hash()); err != nil {
+			return err
+		}
+	}
+	stub.Become(o.loaded[dir])
+	return nil
+}
+
+func (o *oldDirs) load(dir format.Stamp, want format.Hash) error {
+	leaves, err := o.read(dir)
+	if err != nil {
+		return err
+	}
+	n, err := buildDir(nil, dir, leaves, want)
+	if err != nil {
+		if checkpoint, _, _ := o.vectorBefore(o.size); checkpoint != o.size {
+			o.views.clear()
+			return errors.New("the checkpoint has just been pruned")
+		}
+		return o.failure.set(err)
+	}
+	if o.held += min(len(leaves), maxOldLeaves/4); o.loaded == nil || o.held > maxOldLeaves {
+		o.loaded, o.held = map[format.Stamp]*tree.Node{}, 0
+	}
+	o.loaded[dir] = n
+	return nil
+}
+
+func (o *oldDirs) read(dir format.Stamp) ([]*tree.Node, error) {
+	snapshot := o.db.NewSnapshot()
 	defer snapshot.Close()
-	leaves, err := l.readLeaves(snapshot, dir)
+	leaves, err := o.readLeaves(snapshot, dir, nil, o)
 	if err != nil {
 		return nil, err
 	}
@@ -241,9 +298,9 @@ func (l *Ledger) readOldLeaves(dir format.Stamp, size uint64) ([]*tree.Node, err
 	for it.First(); it.Valid(); {
 		tag := format.Tag(it.Key()[len(prefix):])
 		at := slices.Clip(append(bytes.Clone(prefix), tag[:]...))
-		if it.SeekGE(binary.BigEndian.AppendUint64(at, size+1)) && bytes.HasPrefix(it.Key(), at) {
+		if it.SeekGE(binary.BigEndian.AppendUint64(at, o.size+1)) && bytes.HasPrefix(it.Key(), at) {
 			if replaced[tag] = true; len(it.Value()) > 0 {
-				old = append(old, parseRecord(tag, bytes.Clone(it.Value())))
+				old = append(old, parseRecord(nil, tag, bytes.Clone(it.Value()), o))
 			}
 			it.SeekGE(binary.BigEndian.AppendUint64(at, math.MaxUint64))
 		}

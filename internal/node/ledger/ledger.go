@@ -16,6 +16,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/forest"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
@@ -74,19 +75,28 @@ type Epoch struct {
 	State   *state.State
 	Tickets format.HashList // over the items' roots
 
-	raised []format.Slot
-	grants []format.Grant
-	weight int
-	replay func() (*proof.Epoch, error)
+	version *forest.Version // of State
+	raised  []format.Slot
+	grants  []format.Grant
+	weight  int
+	replay  func() (*proof.Epoch, error)
 }
 
 // Size returns that of the history which ends with e.
 func (e *Epoch) Size() uint64 { return e.Header.Number + 1 }
 
+// hold makes a version the epoch's state.
+func (e *Epoch) hold(v *forest.Version) {
+	e.version, e.State.Files, e.State.Registry = v, v.Roots[filesRoot], v.Roots[registryRoot]
+}
+
+func (e *Epoch) view() *View { return &View{Header: e.Header, State: e.State, version: e.version} }
+
 // A Ledger is safe for concurrent use, but only one goroutine may Apply.
 type Ledger struct {
 	db      *pebble.DB
 	genesis format.Amendment
+	forest  forest.Forest // belongs to the goroutine that applies
 	views   views
 	failure failure
 
@@ -151,12 +161,18 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	made = append(made, b.finish(tickets)...)
 
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	for _, e := range made {
 		l.publish(e)
 	}
 	l.index, l.limits = index, limits
 	l.trim()
+	oldest := l.inMemory(l.firstWhole).version
+	l.mu.Unlock()
+	for _, e := range made {
+		if len(e.Counted) > 0 {
+			l.forest.Reclaim(oldest)
+		}
+	}
 	return made
 }
 
@@ -171,6 +187,7 @@ type builder struct {
 
 func (l *Ledger) begin(before *Epoch) *builder {
 	b := &builder{Epoch: new(Epoch), ledger: l, before: before}
+	b.walk.Record()
 	b.apply = before.State.Begin(&b.walk, &before.Header)
 	return b
 }
@@ -189,19 +206,18 @@ func (b *builder) add(entry *Entry, void bool) {
 }
 
 func (b *builder) end(tickets []format.Hash) *Epoch {
-	e, l := b.Epoch, b.ledger
+	defer b.walk.Release()
+	e, l, before := b.Epoch, b.ledger, b.before.view()
 	e.Tickets = format.NewHashList(tickets)
 	e.Header, e.List = b.apply.End(e.Tickets.Root())
+	if len(e.Counted) == 0 {
+		e.State, e.version = before.State, before.version
+		return e
+	}
 	after := b.apply.State
 	e.State, e.raised = &after, b.apply.Raised
-	before := View{Header: b.before.Header, State: b.before.State}
-	e.replay = sync.OnceValues(func() (*proof.Epoch, error) {
-		w := before.Walk()
-		defer w.Release()
-		w.Record()
-		reapply(&before, w, e) // it was applied a moment ago, and need not be hashed again
-		return l.replayOf(&before, w, e), nil
-	})
+	e.hold(l.forest.Commit(&b.walk, [2]*tree.Node{after.Files, after.Registry}))
+	e.replay = sync.OnceValues(func() (*proof.Epoch, error) { return l.replayOf(before, e) })
 	return e
 }
 

@@ -205,7 +205,9 @@ func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query) bool
 	e, horizon := l.inMemory(size-1), l.limits.Horizon
 	l.mu.RUnlock()
 	var w tree.Walk
-	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries)
+	w.Record() // only for its room
+	defer w.Release()
+	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries) && w.Err() == nil
 }
 
 // onward leads the client past the new head: to the one that it already rests

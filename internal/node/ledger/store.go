@@ -209,6 +209,7 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 	if s.Policy.Hash != tip.Header.Policy || s.Vector.Hash() != tip.Header.Vector {
 		return errors.New("the policy or the vector does not match the last header")
 	}
+	tip.hold(l.forest.Start([2]*tree.Node{s.Files, s.Registry}))
 	for level := range bits.Len64(m.Size) {
 		count := m.Size >> level
 		row := subtreeRow{first: count - min(count, loadedSubtrees)}
@@ -249,11 +250,12 @@ func (l *Ledger) checkpointBefore(size uint64) (*View, error) {
 		return nil, err
 	}
 	policy, err := l.Policy(&h)
+	disk := &oldDirs{Ledger: l, size: size}
 	s := &state.State{
-		Files: tree.Stub(h.Files, dirRef(rootDir)), Registry: tree.Stub(h.Registry, dirRef(registryDir)),
+		Files: tree.Stub(h.Files, disk, uint64(rootDir)), Registry: tree.Stub(h.Registry, disk, uint64(registryDir)),
 		Vector: vector, Policy: policy,
 	}
-	return &View{Header: h, State: s, load: l.oldDirs(size)}, err
+	return &View{Header: h, State: s}, err
 }
 
 func (l *Ledger) get(k []byte, v codec.Value) error {
@@ -319,8 +321,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	}
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
 	b.put(key(keyLimits), &limits)
-	b.putLeaves(from.State, to.State, m.Size)
-	if err := cmp.Or(sync(), l.Err()); err != nil {
+	if err := cmp.Or(b.putLeaves(from.version, to.version, m.Size), sync(), l.Err()); err != nil {
 		b.Close()
 		return err
 	}

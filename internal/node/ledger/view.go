@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/forest"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
@@ -17,12 +18,31 @@ import (
 type View struct {
 	Header format.Header
 	*state.State
-	load tree.Loader
-	work int // applied since that checkpoint: it stands for the memory held
+	version *forest.Version // nil for an old one
+	work    int             // applied since that checkpoint: it stands for the memory held
 }
 
 // Walk returns a walk that can reach all of the view.
-func (v *View) Walk() *tree.Walk { return &tree.Walk{Load: v.load} }
+func (v *View) Walk() *tree.Walk { return new(tree.Walk) }
+
+// Stat returns the entry at a path after a recent epoch, without its secrets, or
+// zeros. It proves nothing.
+func (e *Epoch) Stat(path format.Path) format.Entry {
+	var w tree.Walk
+	w.Record()
+	defer w.Release()
+	entry := e.State.Visit(&w, &format.Query{Path: path}).Entry
+	entry.Name, entry.Xattrs, entry.Content.Secret = nil, nil, nil // they end with the walk
+	return entry
+}
+
+// Device returns a device's record after a recent epoch.
+func (e *Epoch) Device(d format.DeviceID) format.DeviceRecord {
+	var w tree.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.Device(&w, d)
+}
 
 // views are the old ones used last. A client that replays or lists asks for the
 // same one, or the next, many times.
@@ -36,11 +56,15 @@ const (
 	maxViewWork = 200_000
 )
 
-// nearest returns the latest view at or before an epoch, or nil.
+// nearest returns the view after an epoch, or else the latest before it that
+// epochs can be applied to, or nil.
 func (vs *views) nearest(number uint64) (best *View) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	for _, v := range vs.used {
+		if v.version != nil && (v.Header.Number != number || v.version.Fading()) {
+			continue
+		}
 		if v.Header.Number <= number && (best == nil || v.Header.Number > best.Header.Number) {
 			best = v
 		}
@@ -71,7 +95,7 @@ func (l *Ledger) View(size uint64) (*View, error) {
 	e := l.inMemory(size - 1)
 	l.mu.RUnlock()
 	if e != nil && e.State != nil {
-		return &View{Header: e.Header, State: e.State}, nil
+		return e.view(), nil
 	}
 	start := l.views.nearest(size - 1)
 	if start == nil || start.Header.Number != size-1 {
@@ -87,7 +111,7 @@ func (l *Ledger) View(size uint64) (*View, error) {
 	for v.Header.Number+1 < size {
 		e, err := l.Epoch(v.Header.Number + 1)
 		if err == nil {
-			v, err = l.step(v, v.Walk(), e)
+			v, err = l.step(v, e)
 		}
 		if err != nil {
 			return nil, err
@@ -108,7 +132,8 @@ func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 }
 
 // step applies an epoch once more, and checks the outcome.
-func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
+func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
+	w := v.Walk()
 	apply, work := reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
@@ -117,7 +142,7 @@ func (l *Ledger) step(v *View, w *tree.Walk, e *Epoch) (*View, error) {
 		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
-	return &View{e.Header, &after, v.load, v.work + work}, nil
+	return &View{Header: e.Header, State: &after, work: v.work + work}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.
@@ -129,30 +154,36 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	case len(e.Counted) == 0:
 		return &proof.Epoch{Header: e.Header}, nil
 	case e.replay != nil:
-		return e.replay()
+		if replay, err := e.replay(); err == nil {
+			return replay, nil
+		}
 	}
 	before, err := l.View(number)
 	if err != nil {
 		return nil, err
 	}
-	w := before.Walk()
-	w.Record()
-	after, err := l.step(before, w, e)
+	after, err := l.step(before, e)
 	if err != nil {
 		return nil, err
 	}
-	l.views.keep(after, before)
-	return l.replayOf(before, w, e), nil
+	if before.version == nil {
+		l.views.keep(after, before)
+	}
+	return l.replayOf(before, e)
 }
 
-// replayOf takes a recording walk that has applied e to the state before it.
-func (l *Ledger) replayOf(before *View, w *tree.Walk, e *Epoch) *proof.Epoch {
+// replayOf applies e to the state before it, only to see what that looks at.
+func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
+	w := before.Walk()
+	w.Record()
+	defer w.Release()
+	reapply(before, w, e)
 	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Witness: before.Witness(w)}
 	from := uint64(0)
 	for _, size := range replay.ViewSizes() {
 		replay.Views, from = l.appendSpan(replay.Views, from, size), size
 	}
-	return replay
+	return replay, w.Err()
 }
 
 // Witness returns the parts of v that a recording walk has looked at.
@@ -181,6 +212,7 @@ func (l *Ledger) archive(at, head uint64, look func(*View, *tree.Walk) error) (*
 	}
 	w := v.Walk()
 	w.Record()
+	defer w.Release()
 	if err := look(v, w); err != nil {
 		return nil, cmp.Or(w.Err(), err)
 	}
