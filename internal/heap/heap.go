@@ -1,11 +1,13 @@
 // Package heap sets how much memory a long-running process trades for fewer
-// garbage collections.
+// and gentler garbage collections.
 package heap
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -13,23 +15,32 @@ import (
 // or by least bytes if that is more. Go's default of doubling collects a small
 // heap many times a second, and wastes gigabytes on a large one. GOGC overrules
 // it.
+//
+// Left to itself, Go starts a collection at the last moment, and makes every
+// goroutine that allocates help to finish in time. So they are started from
+// here, and Go's own goal is only a backstop at twice the distance.
 func Headroom(least, percent uint64) (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	ticker, done := time.NewTicker(250*time.Millisecond), make(chan struct{})
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
+	var running sync.WaitGroup
+	done := make(chan struct{})
+	running.Go(func() {
+		ticker := time.NewTicker(50 * time.Millisecond)
 		defer ticker.Stop()
 		defer debug.SetGCPercent(100)
-		live, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
+		sizes, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}, uint64(100)
 		for {
-			metrics.Read(live)
+			metrics.Read(sizes)
+			live, used := max(sizes[0].Value.Uint64(), 32<<20), sizes[1].Value.Uint64()
+			room := max(least, live*percent/100)
 			// Setting it stops the world, so small changes are not worth it.
-			if want := max(percent, 100*least/max(live[0].Value.Uint64(), 32<<20)); want > set*5/4 || want < set*9/10 {
+			if want := 200 * room / live; want > set*5/4 || want < set*4/5 {
 				debug.SetGCPercent(int(want))
 				set = want
+			}
+			if used > live+room {
+				runtime.GC()
 			}
 			select {
 			case <-ticker.C:
@@ -37,6 +48,6 @@ func Headroom(least, percent uint64) (stop func()) {
 				return
 			}
 		}
-	}()
-	return func() { close(done); <-stopped }
+	})
+	return func() { close(done); running.Wait() }
 }
