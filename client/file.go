@@ -63,10 +63,30 @@ const maxCachedStream = 16 << 20
 
 // WriteTo copies the file to w, many blocks at a time and in constant memory.
 func (f *File) WriteTo(ctx context.Context, w io.Writer) (n int64, err error) {
-	if err = f.regular(); err == nil {
+	switch err = f.regular(); {
+	case err != nil:
+	case f.atHand():
+		n, err = f.writeSmall(w)
+	default:
 		n, err = content.NewReader(f.info.ref, f.getter(f.info.Size <= maxCachedStream)).Copy(ctx, w)
 	}
 	return n, fail("read", f.path, err)
+}
+
+// atHand reports whether all of the file came with its entry.
+func (f *File) atHand() bool { return f.block != nil && f.info.ref.Levels == 1 }
+
+var smallRooms = sync.Pool{New: func() any { return new([content.Small]byte) }}
+
+func (f *File) writeSmall(w io.Writer) (int64, error) {
+	room := smallRooms.Get().(*[content.Small]byte)
+	defer smallRooms.Put(room)
+	plain, err := f.info.ref.OpenLeaf(room[:], f.block)
+	if err != nil {
+		return 0, err
+	}
+	n, err := w.Write(plain)
+	return int64(n), err
 }
 
 // Verify is WriteTo that takes every block from the servers, and caches none. It
@@ -79,8 +99,8 @@ func (f *File) Verify(ctx context.Context, w io.Writer) (err error) {
 }
 
 func (f *File) readAll(ctx context.Context) ([]byte, error) {
-	if f.block != nil && f.info.ref.Levels == 1 {
-		return f.info.ref.OpenLeaf(f.block)
+	if f.atHand() {
+		return f.info.ref.OpenLeaf(nil, f.block)
 	}
 	if f.info.Size > MaxReadFile {
 		return nil, because(ErrInvalid, "%d bytes are too many to hold in memory", f.info.Size)
@@ -191,7 +211,7 @@ func (c *Client) remember(path string, hash format.Hash, block []byte) {
 	if h.limit <= 0 {
 		return
 	}
-	c.cache.Put(hash, bytes.Clone(block)) // or it would pin the message that it came in
+	c.cache.Put(hash, block)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.blocks == nil || len(h.blocks) >= h.limit {

@@ -214,12 +214,14 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		if inside.zone, err = v.client.keys.zone(ctx, a.policy, a.policy.Zone(a.tags)); err != nil {
 			return dir, err
 		}
+		var entry format.Entry
 		for i := range a.Children {
 			child := &a.Children[i]
-			name, err := inside.zone.OpenName(child.Entry.Name, child.Tag)
+			child.Decode(&entry)
+			name, err := inside.zone.OpenName(entry.Name, child.Tag)
 			if err != nil {
-				v.client.log.Warn("left out an entry with a false name", "directory", path, "device", child.Entry.Version.Device())
-			} else if !each(inside.info(name, &child.Entry, child.Tree)) {
+				v.client.log.Warn("left out an entry with a false name", "directory", path, "device", entry.Version.Device())
+			} else if !each(inside.info(name, &entry, child.Tree)) {
 				return dir, nil
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
@@ -43,11 +42,10 @@ func (m *meter) countBlock(block []byte) {
 	m.content.Add(int64(max(len(block)-secret.BlockOverhead, 0)))
 }
 
-func (m *meter) countListing(children []state.Child) {
-	size, buffer := 0, make([]byte, 0, 256)
+func (m *meter) countListing(children []state.Listed) {
+	size := 0
 	for i := range children {
-		buffer = codec.Append(buffer[:0], &children[i].Entry)
-		size += len(buffer)
+		size += len(children[i].Value)
 	}
 	m.listings.Add(int64(size))
 }

@@ -67,9 +67,9 @@ func Seal(g *secret.Generation, plain []byte) (ref Ref, block []byte, err error)
 	return ref, block, nil
 }
 
-// OpenLeaf decrypts the block of a Ref with one level.
-func (r *Ref) OpenLeaf(block []byte) ([]byte, error) {
-	plain, err := r.Key.Open(block)
+// OpenLeaf decrypts the block of a Ref with one level, in room if it fits.
+func (r *Ref) OpenLeaf(room, block []byte) ([]byte, error) {
+	plain, err := r.Key.OpenIn(room, block)
 	if err != nil || r.Levels != 1 || uint64(len(plain)) != r.Size {
 		return nil, garbled("a block of the file")
 	}

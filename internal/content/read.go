@@ -180,7 +180,7 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer cancel()
 	block, err := r.get(ctx, p.Root)
 	if err == nil {
-		p.plain, err = p.OpenLeaf(block)
+		p.plain, err = p.OpenLeaf(nil, block)
 	}
 	if err != nil {
 		p.err, p.expired = err, ctx.Err() != nil && errors.Is(err, ctx.Err())

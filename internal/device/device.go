@@ -58,6 +58,10 @@ type Device struct {
 	journal   *journal
 	archive   archive
 	known     atomic.Pointer[state.Policy]
+	working   atomic.Bool     // enrolled, and not stopped
+	me        format.DeviceID // fixed before working is set
+	inherited atomic.Bool     // an earlier run may have left structures unsettled
+	gathering gathering
 	saveBytes atomic.Int64
 
 	// Each of these is held for as long as a few round trips.
@@ -119,14 +123,11 @@ func Open(c Config) (*Device, error) {
 	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
-	d.gather = time.AfterFunc(time.Hour, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.sendReads()
-	})
+	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)
 	for i, r := range unsettled {
 		d.inFlight = append(d.inFlight, &flight{op: d.v.Pending[i], request: r})
 	}
+	d.inherited.Store(len(unsettled) > 0)
 	if !d.v.Sealed() {
 		d.unsealedSince = time.Now().Add(-sealOverdue)
 	}
@@ -141,7 +142,8 @@ func (d *Device) policyChanged() {
 		return
 	}
 	if i := slices.IndexFunc(p.Devices, func(e format.Device) bool { return e.Key == key }); i >= 0 {
-		d.v.Device, d.enrolled = format.DeviceID(i), true
+		d.me, d.v.Device, d.enrolled = format.DeviceID(i), format.DeviceID(i), true
+		d.working.Store(d.fatal == nil)
 	}
 }
 
@@ -151,6 +153,9 @@ func (d *Device) Known() *state.Policy { return d.known.Load() }
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
 func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
+	if d.working.Load() {
+		return d.Known(), d.me, nil
+	}
 	for {
 		d.mu.Lock()
 		p, me, enrolled, err := d.v.Policy, d.v.Device, d.enrolled, d.fatal
@@ -267,6 +272,7 @@ func (d *Device) die(err error) {
 		return
 	}
 	d.fatal = err
+	d.working.Store(false)
 	d.failAll(err)
 	d.hangUp()
 	d.announce()
@@ -299,7 +305,6 @@ func (d *Device) Close(ctx context.Context) error {
 	d.die(ErrClosed)
 	d.timer.Stop()
 	d.saveVouches()
-	d.gather.Stop()
 	d.mu.Unlock()
 	d.stop()
 	d.archive.drop(nil)

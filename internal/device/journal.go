@@ -97,6 +97,7 @@ func holdsRecord(b []byte) bool {
 // A journal is written under the device's mutex, and synced outside it.
 type journal struct {
 	dir        string
+	entry      entry // is encoded from here, or each would be allocated
 	buf        []byte
 	size, base int
 	policy     format.Hash
@@ -185,12 +186,13 @@ func (j *journal) policyPath(h format.Hash) string {
 }
 
 // write adds an entry, or starts the file anew with all of the memory.
-func (j *journal) write(e *entry, m *verify.Memory, inFlight []*flight) error {
+func (j *journal) write(e entry, m *verify.Memory, inFlight []*flight) error {
 	e.Version, e.Progress = journalVersion, m.Progress
 	if j.file == nil || j.size > 2*j.base+journalSlack || m.Policy != nil && m.Policy.Hash != j.policy {
 		return j.rewrite(m, inFlight)
 	}
-	j.buf = appendRecord(j.buf, e)
+	j.entry = e
+	j.buf, j.entry = appendRecord(j.buf, &j.entry), entry{}
 	n, err := j.file.Write(j.buf)
 	if j.size += n; cap(j.buf) > 64<<10 {
 		j.buf = nil

@@ -25,7 +25,7 @@ func signInto(t testing.TB, dir string, n int) (data []byte, ends []int) {
 	for range n {
 		r := &wire.Request{Structure: c.Count(format.Structure{Op: format.OpSeal}).Structure}
 		inFlight = append(inFlight, &flight{request: r})
-		if err := j.write(&entry{Signed: []wire.Request{*r}}, &c.Memory, inFlight); err != nil {
+		if err := j.write(entry{Signed: []wire.Request{*r}}, &c.Memory, inFlight); err != nil {
 			t.Fatal(err)
 		}
 		ends = append(ends, j.size)

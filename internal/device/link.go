@@ -160,31 +160,37 @@ func (d *Device) session(node format.Node, failures int) error {
 	}
 	d.mu.Unlock()
 
+	reply := new(wire.Reply)
+	receive := func(kind wire.Kind, body []byte) (keep bool, err error) {
+		if kind != wire.KindReply {
+			return kind == wire.KindDiverged, d.receive(kind, body)
+		}
+		// Verification copies what it keeps of a reply, but for alarms and policies.
+		policy := d.Known()
+		err = d.receiveReply(conn, reply, body)
+		*reply = wire.Reply{}
+		return err != nil || d.Known() != policy, err
+	}
 	for err == nil {
-		kind, body, err := conn.Recv()
-		if err == nil {
-			err = d.receive(conn, kind, body)
-		}
-		if err != nil {
-			return err
-		}
+		err = conn.Borrow(receive)
 	}
 	return err
 }
 
-func (d *Device) receive(conn *wire.Conn, kind wire.Kind, body []byte) error {
-	switch kind {
-	case wire.KindReply:
-		var reply wire.Reply
-		if err := codec.Decode(body, &reply); err != nil {
-			return err
-		}
-		vouch, err := d.accept(&reply, len(body))
-		if vouch != nil {
-			err = conn.Send(wire.KindVouch, vouch)
-		}
-		d.moveOn()
+func (d *Device) receiveReply(conn *wire.Conn, reply *wire.Reply, body []byte) error {
+	if err := codec.Decode(body, reply); err != nil {
 		return err
+	}
+	vouch, err := d.accept(reply, len(body))
+	if vouch != nil {
+		err = conn.Send(wire.KindVouch, vouch)
+	}
+	d.moveOn()
+	return err
+}
+
+func (d *Device) receive(kind wire.Kind, body []byte) error {
+	switch kind {
 	case wire.KindBlock:
 		var block wire.Block
 		err := codec.Decode(body, &block)
@@ -265,9 +271,7 @@ func (d *Device) failAll(err error) {
 	for _, r := range d.reads {
 		r.fail(err)
 	}
-	for _, r := range d.unsigned {
-		r.fail(err)
-	}
+	d.gathering.fail(err)
 	for _, f := range d.inFlight {
 		f.update.finish(Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply))
 	}

@@ -109,7 +109,7 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	if err != nil {
 		return verdict, d.judge(err)
 	}
-	if err := d.write(&entry{Floors: (*floors)(&d.v.Floors)}); err != nil {
+	if err := d.write(entry{Floors: (*floors)(&d.v.Floors)}); err != nil {
 		return verdict, err
 	}
 	return verdict, d.journal.sync()
@@ -148,7 +148,7 @@ func (d *Device) passFloors(ctx context.Context) error {
 		if err := d.passFloor(ctx); err != nil {
 			return err
 		}
-		d.write(&entry{Floors: (*floors)(&d.v.Floors)})
+		d.write(entry{Floors: (*floors)(&d.v.Floors)})
 	}
 	return d.fatal
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,13 +11,6 @@ import (
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
-)
-
-// A device with many reads in flight signs and sends at most one structure in
-// gatherFor, which is less than a read waits for its epoch anyway.
-const (
-	gatherAbove = 3
-	gatherFor   = time.Millisecond
 )
 
 // A block that is this much later than its read's answer is not waited for.
@@ -56,6 +50,7 @@ type readCall struct {
 	err       error
 	finished  bool
 	abandoned bool
+	released  bool // Device.finish has been done for it
 }
 
 func (r *readCall) fail(err error) {
@@ -70,11 +65,6 @@ type asking struct {
 	reads     map[uint64]*readCall // signed, by id
 	lastRead  uint64               // the newest id
 	blocksDue map[uint64]chan []byte
-
-	// When the device is busy, reads gather to share a signature.
-	unsigned   []*readCall
-	lastSigned time.Time
-	gather     *time.Timer // sends them
 }
 
 // Read answers queries.
@@ -117,7 +107,10 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 			reading.Block = nil
 			d.CountBadAnswer()
 		}
-		if err = d.finish(ctx); err == nil && d.config.SyncReads {
+		if !call.released {
+			err = d.finish(ctx)
+		}
+		if err == nil && d.config.SyncReads {
 			err = d.journal.sync()
 		}
 		return reading, err
@@ -133,22 +126,10 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 		return nil, err
 	}
 	call := &readCall{queries: r.Queries, done: make(chan struct{})}
-	d.mu.Lock()
-	// A quick answer is from the accepted head, which may be below a floor.
-	call.request = wire.Ask{Quick: r.Quick && len(d.v.Floors) == 0, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
-	if err := d.fatal; err != nil {
-		d.mu.Unlock()
-		d.readSlots.give()
-		return nil, err
-	}
-	d.unsigned = append(d.unsigned, call)
-	if wait := gatherFor - time.Since(d.lastSigned); len(d.reads) < gatherAbove || wait <= 0 {
+	call.request = wire.Ask{Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
+	if d.gathering.add(call, len(d.readSlots)) {
 		d.sendReads()
-	} else if len(d.unsigned) == 1 {
-		d.gather.Reset(wait)
 	}
-	d.mu.Unlock()
-
 	select {
 	case <-call.done:
 	case <-ctx.Done():
@@ -162,42 +143,56 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 // settleInherited waits for what an earlier run left in the journal. A user who
 // was told that an update may still apply looks next, and must see how it ended.
 func (d *Device) settleInherited(ctx context.Context) error {
+	if !d.inherited.Load() {
+		return nil
+	}
 	settled := func() bool { return len(d.inFlight) == 0 || !d.inFlight[0].signed.IsZero() }
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.fatal == nil && !settled() {
 		d.expect(time.Now())
 	}
-	return d.await(ctx, settled)
+	err := d.await(ctx, settled)
+	d.inherited.Store(err != nil)
+	return err
 }
 
-// sendReads signs and sends the reads that have gathered. d.mu is held before
-// and after.
+// sendReads signs and sends the reads that have gathered.
 func (d *Device) sendReads() {
-	for len(d.unsigned) > 0 && d.fatal == nil {
-		var queries [][]format.Query
-		for room := format.MaxQueries; len(queries) < len(d.unsigned); {
-			next := d.unsigned[len(queries)].queries
+	d.mu.Lock()
+	calls := d.gathering.take()
+	for len(calls) > 0 && d.fatal == nil {
+		queries := make([][]format.Query, 0, 4)
+		for room := format.MaxQueries; len(queries) < len(calls); {
+			next := calls[len(queries)].queries
 			if room -= len(next) + len(d.v.Chains); room < 0 { // each chain may need a query for its links
 				break
 			}
 			queries = append(queries, next)
 		}
-		calls, sign := d.unsigned[:len(queries)], d.v.Signer(nonce(), queries...)
-		d.unsigned, d.lastSigned = d.unsigned[len(queries):], time.Now()
+		sign := d.v.Signer(nonce(), queries...)
 		d.mu.Unlock()
 		ops := sign()
 		d.mu.Lock()
-		if frame, conn := d.expectReads(calls, ops), d.conn; conn != nil {
-			d.mu.Unlock()
+		frame, conn := d.expectReads(calls[:len(ops)], ops), d.conn
+		d.mu.Unlock()
+		if conn != nil {
 			conn.Send(wire.KindReads, frame) // if it fails, the next session sends them
-			d.mu.Lock()
 		}
+		if calls = calls[len(ops):]; len(calls) == 0 {
+			return
+		}
+		d.mu.Lock()
 	}
+	for _, call := range calls {
+		call.fail(d.fatal)
+		d.readSlots.give()
+	}
+	d.mu.Unlock()
 }
 
 func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
-	frame := &wire.Reads{Structure: ops[0].Structure}
+	frame := &wire.Reads{Structure: ops[0].Structure, Asks: make([]wire.Ask, len(calls))}
 	if d.fatal == nil {
 		d.expect(time.Now())
 	}
@@ -207,9 +202,11 @@ func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
 		}
 		d.lastRead++
 		call.op, call.request.ID, call.request.Part = &ops[i], d.lastRead, ops[i].Part
+		// A quick answer is from the accepted head, which may be below a floor.
+		call.request.Quick = call.request.Quick && len(d.v.Floors) == 0
 		call.op.Quick, d.reads[d.lastRead] = call.request.Quick, call
 		d.v.Expect(d.lastRead, call.op)
-		frame.Asks = append(frame.Asks, call.request)
+		frame.Asks[i] = call.request
 	}
 	return frame
 }
@@ -240,6 +237,9 @@ func (d *Device) dropAbandoned() {
 }
 
 func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
+	// Once here for all of them spares each caller the mutex, and a write.
+	awaited := func(r verify.ReadResult) bool { return !d.reads[r.ID].finished && !r.Again }
+	released := d.mayFinish() && len(d.v.Floors) == 0 && slices.ContainsFunc(results, awaited) && d.noteFinished() == nil
 	for _, result := range results {
 		r := d.reads[result.ID]
 		delete(d.reads, result.ID)
@@ -249,14 +249,14 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 		}
 		r.reading, r.again = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found}, result.Again
 		if i := slices.IndexFunc(blocks, func(b wire.Block) bool { return b.ID == result.ID }); i >= 0 {
-			r.reading.Block = blocks[i].Data
+			r.reading.Block = bytes.Clone(blocks[i].Data)
 		} else if !r.again && r.request.Wants(&result.Found[0].Entry) {
 			if r.block = make(chan []byte, 1); d.blocksDue == nil {
 				d.blocksDue = map[uint64]chan []byte{}
 			}
 			d.blocksDue[result.ID] = r.block
 		}
-		r.finished = true
+		r.finished, r.released = true, released
 		close(r.done)
 	}
 }
@@ -264,6 +264,6 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 func (d *Device) deliverBlock(b *wire.Block) {
 	if due := d.blocksDue[b.ID]; due != nil {
 		delete(d.blocksDue, b.ID)
-		due <- b.Data
+		due <- bytes.Clone(b.Data)
 	}
 }

@@ -116,7 +116,7 @@ func (d *Device) overtaken(theirs *verify.Note) bool {
 	later := theirs.Head.Generation > d.v.Head.Generation
 	if later {
 		d.v.Floors = append(d.v.Floors[:len(d.v.Floors):len(d.v.Floors)], *theirs)
-		d.write(&entry{Floors: (*floors)(&d.v.Floors)})
+		d.write(entry{Floors: (*floors)(&d.v.Floors)})
 	}
 	return later
 }

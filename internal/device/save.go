@@ -167,7 +167,7 @@ func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
 	op := d.v.Count(s)
 	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}
 	d.inFlight = append(d.inFlight, f)
-	if err := d.write(&entry{Signed: []wire.Request{*f.request}}); err != nil {
+	if err := d.write(entry{Signed: []wire.Request{*f.request}}); err != nil {
 		return nil, err
 	}
 	d.push()
@@ -213,7 +213,7 @@ func (d *Device) settle(a *verify.Accepted, reply *wire.Reply, size int) {
 		dropped, d.inFlight, d.sent = d.inFlight, nil, 0
 	}
 	defer d.announce()
-	d.write(&entry{Standing: &d.v.Standing, Dropped: a.Restored})
+	d.write(entry{Standing: &d.v.Standing, Dropped: a.Restored})
 	head := d.v.Head.Head()
 	for i, f := range settled {
 		r := a.Saves[i]

@@ -119,11 +119,8 @@ func (d *Device) sealAll(ctx context.Context) error {
 func (d *Device) finish(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	free := func() bool {
-		return !d.enrolled || d.noting == 0 && (d.unsealedSince.IsZero() || time.Since(d.unsealedSince) < sealOverdue)
-	}
 	for {
-		if err := d.awaitSeals(ctx, free); err != nil {
+		if err := d.awaitSeals(ctx, d.mayFinish); err != nil {
 			return err
 		}
 		if len(d.v.Floors) == 0 || !d.enrolled {
@@ -133,6 +130,15 @@ func (d *Device) finish(ctx context.Context) error {
 			return err
 		}
 	}
+	return d.noteFinished()
+}
+
+// mayFinish is false while a seal is overdue or a note is being made.
+func (d *Device) mayFinish() bool {
+	return !d.enrolled || d.noting == 0 && (d.unsealedSince.IsZero() || time.Since(d.unsealedSince) < sealOverdue)
+}
+
+func (d *Device) noteFinished() error {
 	before := d.v.Finished
 	if d.v.Finish(); d.unsealedSince.IsZero() && !d.v.Sealed() {
 		d.unsealedSince = time.Now()
@@ -146,11 +152,11 @@ func (d *Device) record() error {
 	if !d.unrecorded {
 		return nil
 	}
-	return d.write(new(entry))
+	return d.write(entry{})
 }
 
 // write adds an entry to the journal, with the present head. d.mu is held.
-func (d *Device) write(e *entry) error {
+func (d *Device) write(e entry) error {
 	d.journalFailed(d.journal.write(e, &d.v.Memory, d.inFlight))
 	if d.unrecorded = false; d.unsynced.IsZero() {
 		d.unsynced = time.Now()

@@ -126,6 +126,22 @@ func (k PublicKey) Signed(c Claim, sig Signature) bool {
 	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
 }
 
+// A Checker is faster than Signed for as long as the key stays the same. It is
+// not safe for concurrent use.
+type Checker struct {
+	key      PublicKey
+	expanded *ed25519.ExpandedPublicKey // nil if key is no point on the curve
+}
+
+// Signed reports whether sig is k's signature of the claim.
+func (r *Checker) Signed(k PublicKey, c Claim, sig Signature) bool {
+	if r.expanded == nil || r.key != k {
+		r.key = k
+		r.expanded, _ = ed25519.NewExpandedPublicKey(r.key[:])
+	}
+	return r.expanded != nil && ed25519.VerifyExpandedWithOptions(r.expanded, c.bytes(), sig[:], zip215)
+}
+
 // A Batch checks many signatures faster than one by one.
 type Batch []signed
 

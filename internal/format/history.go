@@ -77,8 +77,11 @@ func (f *Frontier) Code(c *codec.Coder) {
 }
 
 // Clone returns a frontier that can be extended without changing f.
-func (f Frontier) Clone() Frontier {
-	return Frontier{f.Size, append(make([]Hash, 0, len(f.Peaks)+2), f.Peaks...)}
+func (f Frontier) Clone() Frontier { return f.CloneIn(make([]Hash, 0, len(f.Peaks)+2)) }
+
+// CloneIn is Clone that uses room for as long as that is large enough.
+func (f Frontier) CloneIn(room []Hash) Frontier {
+	return Frontier{f.Size, append(room[:0], f.Peaks...)}
 }
 
 // Head returns the head of the history.
@@ -168,8 +171,11 @@ func (p *Checkpoint) Code(c *codec.Coder) {
 }
 
 // Frontier returns the whole history, with the last header.
-func (p *Checkpoint) Frontier() Frontier {
-	f := p.Before.Clone()
+func (p *Checkpoint) Frontier() Frontier { return p.FrontierIn(nil) }
+
+// FrontierIn is Frontier that uses room for as long as that is large enough.
+func (p *Checkpoint) FrontierIn(room []Hash) Frontier {
+	f := p.Before.CloneIn(room)
 	f.Append(&p.Header)
 	return f
 }

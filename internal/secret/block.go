@@ -41,8 +41,11 @@ func (k *BlockKey) Seal(plain []byte) []byte {
 }
 
 // Open decrypts a block into new memory.
-func (k *BlockKey) Open(block []byte) ([]byte, error) {
-	plain, err := k.aead().Open(nil, zeroNonce[:], block, nil)
+func (k *BlockKey) Open(block []byte) ([]byte, error) { return k.OpenIn(nil, block) }
+
+// OpenIn is Open that uses room, if that is large enough.
+func (k *BlockKey) OpenIn(room, block []byte) ([]byte, error) {
+	plain, err := k.aead().Open(room[:0], zeroNonce[:], block, nil)
 	if err != nil {
 		return nil, ErrGarbled
 	}

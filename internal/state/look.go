@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
@@ -9,21 +11,28 @@ import (
 // maxPageBytes ends a page of unusually large entries early.
 const maxPageBytes = 1 << 20
 
-// A Child is one entry of a listing.
-type Child struct {
+// Listed is one entry of a listing.
+type Listed struct {
 	Tag   format.Tag
-	Entry format.Entry
 	Tree  format.Hash
+	Value []byte // the entry, encoded: a listing may hold thousands
 }
 
-// Found is the answer to a query.
+// Decode sets e to the entry, and returns it.
+func (c *Listed) Decode(e *format.Entry) *format.Entry {
+	*e = format.Entry{}
+	_ = codec.Decode(c.Value, e) // see decodeEntry
+	return e
+}
+
+// Found is the answer to a query. It shares no memory with the tree.
 type Found struct {
 	Status format.Status
 	Entry  format.Entry  // the root has none, and shows as an empty Dir entry
 	Tree   format.Hash   // of a directory's children
 	Above  []format.Hash // the same for the root and each ancestor that was reached
 
-	Children []Child
+	Children []Listed
 	More     bool // children or links follow those given
 
 	Tip   *format.PlacedLink // the last link, if the path is in a protected directory
@@ -58,7 +67,7 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 			f.Status = format.NotFound
 			return f
 		}
-		f.Entry, dir = decodeEntry(w.Value(leaf)), leaf.Children()
+		f.Entry, dir = decodeEntry(bytes.Clone(w.Value(leaf))), leaf.Children()
 	}
 	f.Tree = dir.Hash()
 	switch {
@@ -101,10 +110,11 @@ func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
 	if !keep || count == 0 {
 		return
 	}
-	f.Children = make([]Child, 0, count)
+	f.Children = make([]Listed, 0, count)
+	values := make([]byte, 0, size)
 	w.Range(dir, q.After, func(leaf *tree.Node, value []byte) bool {
-		f.Children = append(f.Children, Child{Tag: leaf.Tag(), Tree: leaf.Children().Hash()})
-		_ = codec.Decode(value, &f.Children[len(f.Children)-1].Entry) // see decodeEntry
+		values = append(values, value...)
+		f.Children = append(f.Children, Listed{leaf.Tag(), leaf.Children().Hash(), values[len(values)-len(value):]})
 		return len(f.Children) < count
 	})
 }

@@ -16,6 +16,13 @@ type Trail struct {
 	Child *Child         // nil if nothing is at the path
 }
 
+// A Child is an entry in its directory.
+type Child struct {
+	Tag   format.Tag
+	Entry format.Entry
+	Tree  format.Hash
+}
+
 func childOf(w *tree.Walk, leaf *tree.Node) *Child {
 	if leaf == nil {
 		return nil

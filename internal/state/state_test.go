@@ -181,7 +181,7 @@ func TestPages(t *testing.T) {
 		for more := true; more; pages++ {
 			f := w.look(q)
 			for _, c := range f.Children {
-				seen[c.Entry.Content.Size], q.After = true, &c.Tag
+				seen[c.Decode(new(format.Entry)).Content.Size], q.After = true, &c.Tag
 			}
 			more = f.More
 		}

@@ -57,9 +57,9 @@ func leadsToRules(p *state.Policy, q *format.Query, f *state.Found) bool {
 		return false
 	}
 	for tag := range onward {
-		i, listed := slices.BinarySearchFunc(f.Children, tag, func(c state.Child, t format.Tag) int { return bytes.Compare(c.Tag[:], t[:]) })
+		i, listed := slices.BinarySearchFunc(f.Children, tag, func(c state.Listed, t format.Tag) int { return bytes.Compare(c.Tag[:], t[:]) })
 		onPage := q.Ask == format.List && (q.After == nil || bytes.Compare(tag[:], q.After[:]) > 0) && (i < len(f.Children) || !f.More)
-		if onPage && (!listed || f.Children[i].Entry.Kind != format.Dir) {
+		if onPage && (!listed || f.Children[i].Decode(new(format.Entry)).Kind != format.Dir) {
 			return false
 		}
 	}

@@ -117,6 +117,7 @@ type Client struct {
 	Now time.Time
 
 	reads map[uint64]*Op
+	node  format.Checker // one node signs nearly every reply
 }
 
 // Size returns that of the accepted head.
@@ -128,18 +129,18 @@ func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
 // then given to Expect.
 func (c *Client) Signer(nonce [16]byte, reads ...[]format.Query) func() []Op {
 	ops := make([]Op, len(reads))
-	s := format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head()}
+	s := &ops[0].Structure
+	*s = format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head(), Queries: make([]format.Query, 0, len(reads))}
 	for i, queries := range reads {
 		ops[i].Part.Skip = uint8(len(s.Queries))
 		s.Queries = append(s.Queries, c.withLinks(queries)...)
 	}
 	key, fs := c.Key, c.Policy.FS
 	return func() []Op {
-		signed := (&Op{Structure: s}).sign(key, fs)
-		for i := range ops {
-			if ops[i].Structure, ops[i].Hash = signed.Structure, signed.Hash; i > 0 {
-				ops[i-1].Part.Leave = uint8(len(s.Queries)) - ops[i].Part.Skip
-			}
+		ops[0].sign(key, fs)
+		for i := 1; i < len(ops); i++ {
+			ops[i].Structure, ops[i].Hash = *s, ops[0].Hash
+			ops[i-1].Part.Leave = uint8(len(s.Queries)) - ops[i].Part.Skip
 		}
 		return ops
 	}
@@ -189,5 +190,9 @@ func (c *Client) Sealed() bool { return c.Finished <= c.Covered }
 
 // signedBy reports whether one of the nodes signed a checkpoint.
 func signedBy(p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
-	return int(p.Node) < len(nodes) && nodes[p.Node].Key.Signed(p.Head().Claim(fs, p.Generation), p.Signature)
+	return checkSigned(new(format.Checker), p, fs, nodes)
+}
+
+func checkSigned(with *format.Checker, p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
+	return int(p.Node) < len(nodes) && with.Signed(nodes[p.Node].Key, p.Head().Claim(fs, p.Generation), p.Signature)
 }

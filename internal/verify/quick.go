@@ -25,9 +25,9 @@ func (p *Progress) Newest() *format.Checkpoint {
 
 // goOnward follows the reply beyond the accepted head, which was of size from.
 func (k *check) goOnward(from uint64) error {
-	r, line := k.reply, k.line.Clone()
+	r, line := k.reply, k.line.CloneIn(k.room.onward[:])
 	if k.Ahead != nil && k.Size() == from && (len(r.Onward) == 0 || r.Onward[0].Header.Number > k.Ahead.Header.Number) {
-		line, k.passed = k.Ahead.Frontier(), true
+		line, k.passed = k.Ahead.FrontierIn(k.room.onward[:]), true
 	}
 	ahead := k.Ahead
 	for i := range r.Onward {
@@ -44,7 +44,7 @@ func (k *check) goOnward(from uint64) error {
 		return badProof("the new head does not extend one that a read rested on")
 	}
 	// Without the node's signature, no colleague could be shown this side of a fork.
-	if ahead != k.Ahead && !signedBy(ahead, k.Policy.FS, k.Policy.Nodes) {
+	if ahead != k.Ahead && !checkSigned(&k.node, ahead, k.Policy.FS, k.Policy.Nodes) {
 		return badProof("no node signed the head that a read rests on")
 	}
 	if k.Ahead = ahead; ahead != nil && ahead.Header.Number < k.Size() {

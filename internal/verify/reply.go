@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -48,13 +49,32 @@ type check struct {
 	parser *tree.Parser
 	passed bool         // the reply has led through Ahead
 	later  *state.State // the files at the end of Onward
+	room   *room
+}
+
+// room is the memory that checks use one after another.
+type room struct {
+	check        check
+	line, onward [32]format.Hash
+}
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+func (k *check) release() {
+	room := k.room
+	k.parser.Release()
+	*k = check{}
+	rooms.Put(room)
 }
 
 // Accept verifies a reply. If all of it holds, the client moves on. Otherwise
-// nothing changes, and the error is an *Alarm or wraps ErrProof.
+// nothing changes, and the error is an *Alarm or wraps ErrProof. Only an alarm
+// and a new policy keep any of the reply's memory.
 func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
-	k := &check{Client: *c, reply: r, line: c.Head.Frontier(), parser: tree.NewParser()}
-	defer k.parser.Release()
+	room := rooms.Get().(*room)
+	k := &room.check
+	*k = check{Client: *c, reply: r, line: c.Head.FrontierIn(room.line[:]), parser: tree.NewParser(), room: room}
+	defer k.release()
 	onward := func() error { return k.goOnward(c.Size()) }
 	for _, step := range []func() error{k.advance, onward, k.answerSaves, k.answerReads} {
 		if err := step(); err != nil {
@@ -64,7 +84,7 @@ func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
 	for _, read := range k.out.Reads {
 		delete(c.reads, read.ID)
 	}
-	c.Memory = k.Memory
+	c.Memory, c.node = k.Memory, k.node
 	return k.out, nil
 }
 
@@ -87,7 +107,7 @@ func (k *check) advance() error {
 			return badProof("the vector does not match the head")
 		}
 	}
-	base, from := k.Head.Header, &Replayer{k.Head.Before, k.Head.Header, k.Policy, vector, k.Aside}
+	before, base := k.Head.Before, k.Head.Header
 	for i := range r.Epochs {
 		if !k.append(&r.Epochs[i].Header) {
 			return badProof("an epoch is out of place")
@@ -97,6 +117,7 @@ func (k *check) advance() error {
 		k.Head.Node, k.Head.Signature = r.Node, r.Signature
 	}
 	if len(r.Epochs) > 0 {
+		from := &Replayer{before, base, k.Policy, vector, k.Aside}
 		if err := k.replay(from, vectorHash == base.Vector); err != nil {
 			return err
 		}
@@ -106,7 +127,7 @@ func (k *check) advance() error {
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
-		if !signedBy(&k.Head, k.Policy.FS, k.Policy.Nodes) {
+		if !checkSigned(&k.node, &k.Head, k.Policy.FS, k.Policy.Nodes) {
 			return badProof("no node signed the head")
 		}
 	}

@@ -3,7 +3,6 @@
 package wire
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -20,10 +19,15 @@ const (
 	MaxFrame = 32 << 20
 	// maxQueued is how much may wait behind a write before senders block.
 	maxQueued = 1 << 20
+	// maxBorrowed is the largest buffer that Borrow uses again.
+	maxBorrowed = 2 << 20
 )
 
-// Connections are many and mostly idle, so they hold no buffer between writes.
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+// Connections are many and mostly idle, so they hold no buffer between frames.
+var (
+	buffers  = sync.Pool{New: func() any { return new(buffer) }}
+	borrowed = sync.Pool{New: func() any { return new(buffer) }}
+)
 
 type buffer struct{ bytes []byte }
 
@@ -37,8 +41,8 @@ type Conn struct {
 	Service Service
 
 	socket net.Conn // beneath TLS, so that Close never waits for the peer
-	stream io.Writer
-	in     *bufio.Reader
+	stream io.ReadWriter
+	prefix [5]byte // of the frame that is being read
 
 	mu      sync.Mutex
 	drained sync.Cond
@@ -48,7 +52,7 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, stream io.ReadWriter, peer format.PublicKey, s Service) *Conn {
-	c := &Conn{Peer: peer, Service: s, socket: socket, stream: stream, in: bufio.NewReader(stream)}
+	c := &Conn{Peer: peer, Service: s, socket: socket, stream: stream}
 	c.drained.L = &c.mu
 	return c
 }
@@ -103,26 +107,55 @@ func (c *Conn) flush() {
 
 // Recv returns the next frame. The caller owns the bytes.
 func (c *Conn) Recv() (Kind, []byte, error) {
-	prefix, err := c.in.Peek(5)
+	kind, size, err := c.readPrefix()
 	if err != nil {
 		return 0, nil, err
 	}
-	size, kind := int(binary.BigEndian.Uint32(prefix)), Kind(prefix[4])
-	if size > MaxFrame {
-		return 0, nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	body, err := c.readBody(nil, size)
+	return kind, body, err
+}
+
+// Borrow calls use with the next frame, whose memory is then wiped and used
+// again, unless use asks to keep it.
+func (c *Conn) Borrow(use func(Kind, []byte) (keep bool, err error)) error {
+	kind, size, err := c.readPrefix()
+	if err != nil {
+		return err
 	}
-	c.in.Discard(5)
-	// Memory follows the bytes that arrive, not the size that was announced.
-	var body []byte
+	b := borrowed.Get().(*buffer)
+	if b.bytes, err = c.readBody(b.bytes[:0], size); err != nil {
+		return err
+	}
+	keep, err := use(kind, b.bytes)
+	if !keep && cap(b.bytes) <= maxBorrowed {
+		clear(b.bytes) // so that whoever held on to a part finds out in the first test
+		borrowed.Put(b)
+	}
+	return err
+}
+
+func (c *Conn) readPrefix() (Kind, int, error) {
+	if _, err := io.ReadFull(c.stream, c.prefix[:]); err != nil {
+		return 0, 0, err
+	}
+	size := int(binary.BigEndian.Uint32(c.prefix[:]))
+	if size > MaxFrame {
+		return 0, 0, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
+	return Kind(c.prefix[4]), size, nil
+}
+
+// readBody lets memory follow the bytes that arrive, not the size that was announced.
+func (c *Conn) readBody(body []byte, size int) ([]byte, error) {
 	for len(body) < size {
 		have := len(body)
 		more := min(size-have, max(3*have, 2<<20))
 		body = slices.Grow(body, more)[:have+more]
-		if _, err := io.ReadFull(c.in, body[have:]); err != nil {
-			return 0, nil, fmt.Errorf("truncated frame: %w", err)
+		if _, err := io.ReadFull(c.stream, body[have:]); err != nil {
+			return nil, fmt.Errorf("truncated frame: %w", err)
 		}
 	}
-	return kind, body, nil
+	return body, nil
 }
 
 // Close ends the connection and fails every Send and Recv under way.

@@ -72,7 +72,7 @@ func TestBadFrames(t *testing.T) {
 		want error
 	}{
 		"oversized":        {"\x02\x00\x00\x01\x00", codec.ErrMalformed},
-		"half a prefix":    {"\x00\x00", io.EOF},
+		"half a prefix":    {"\x00\x00", io.ErrUnexpectedEOF},
 		"half a body":      {"\x00\x00\x00\x02\x00x", io.ErrUnexpectedEOF},
 		"a size, and lies": {"\x02\x00\x00\x00\x00x", io.ErrUnexpectedEOF},
 	} {

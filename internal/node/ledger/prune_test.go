@@ -83,10 +83,10 @@ func (a *aging) files(size uint64) map[format.Hash]bool {
 	roots, w := map[format.Hash]bool{}, v.Walk()
 	for dirs := []format.Path{nil}; len(dirs) > 0; dirs = dirs[1:] {
 		for _, child := range v.Look(w, &format.Query{Ask: format.List, Path: dirs[0], Limit: format.MaxPage}).Children {
-			if child.Entry.Kind == format.Dir {
+			if entry := child.Decode(new(format.Entry)); entry.Kind == format.Dir {
 				dirs = append(dirs, append(append(format.Path{}, dirs[0]...), child.Tag))
 			} else {
-				roots[child.Entry.Content.Root] = true
+				roots[entry.Content.Root] = true
 			}
 		}
 	}
