@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -141,6 +142,37 @@ func TestProtectedDirectory(t *testing.T) {
 	carol.reads("/keys/0", "bob's")
 	alice.apply(alice.file("/keys/0", "alice's"))
 	carol.reads("/keys/0", "alice's")
+}
+
+// A writer that crashes at any step costs the others a little time, and no more.
+func TestAWriterCrashesInAProtectedDirectory(t *testing.T) {
+	cluster, alice, _ := start(t, 3)
+	carol := as(t, cluster, "carol")
+	alice.apply(client.Mkdir("/keys", none))
+	alice.ok(alice.rule("/keys", nil, who("alice", "bob"), true))
+	ended, cancel := context.WithCancel(alice.ctx)
+	cancel()
+	for round, waited := 0, 0; waited < 2; round++ {
+		cluster.CloseClient("bob")
+		bob := as(t, cluster, "bob")
+		bob.apply(bob.file("/keys/f", "bob's"))
+		_, err := bob.Submit(bob.ctx, bob.file("/keys/g", fmt.Sprint(round)))
+		bob.ok(err)
+		for limit := time.Now().Add(time.Second); bob.Status().Pending == 0 && time.Now().Before(limit); {
+			runtime.Gosched()
+		}
+		time.Sleep(time.Duration(round%4) * time.Millisecond)
+		bob.Close(ended)
+
+		before, start := alice.Status().Head.Size, time.Now()
+		carol.reads("/keys/f", "bob's")
+		alice.apply(alice.file("/keys/f", "alice's"))
+		carol.reads("/keys/f", "alice's")
+		if alice.Status().Head.Size > before+200 {
+			waited++
+			t.Logf("a turn lapsed after %v", time.Since(start))
+		}
+	}
 }
 
 func TestRevocation(t *testing.T) {

@@ -71,11 +71,11 @@ func (c *Client) fresh() *View { return &View{client: c} }
 
 // View returns the tree as it is now.
 func (c *Client) View(ctx context.Context) (*View, error) {
-	reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat}}})
+	size, err := c.device.Present(ctx)
 	if err != nil {
 		return nil, fail("view", "", err)
 	}
-	return &View{c, reading.Size}, nil
+	return &View{c, size}, nil
 }
 
 // Epoch returns the size of the history that v shows.

@@ -158,7 +158,9 @@ func (d *Device) passFloor(ctx context.Context) error {
 	size := floor.Header.Number + 1
 	// One seal at a time, or each note in an outage would add to the journal.
 	isSeal := func(f *flight) bool { return f.op.Op == format.OpSeal }
-	if err := d.awaitSeals(ctx, func() bool { return d.v.Standing.Size() >= size || !slices.ContainsFunc(d.inFlight, isSeal) }); err != nil {
+	if err := d.awaitSeals(ctx, func() bool {
+		return d.v.Standing.Size() >= size || !d.announcing && !slices.ContainsFunc(d.inFlight, isSeal)
+	}); err != nil {
 		return err
 	}
 	if d.v.Standing.Size() < size {

@@ -27,6 +27,8 @@ type Read struct {
 	// Quick allows a faster fresh read whose Size, and Found.Above, are of an
 	// older head at which the rest of the answer was the same.
 	Quick bool
+
+	began uint64 // see verify.Op
 }
 
 // A Reading is a verified answer.
@@ -46,7 +48,9 @@ type readCall struct {
 
 	// Guarded by the device's mutex, and fixed once done is closed.
 	reading   Reading
+	began     uint64
 	again     bool
+	owes      bool
 	err       error
 	finished  bool
 	abandoned bool
@@ -82,12 +86,16 @@ func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
 }
 
 func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
-	for {
+	for patience := (backoff{}); ; {
 		call, err := d.ask(ctx, r)
+		if err == nil && call.owes {
+			err = d.placeLinks(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if call.again {
+		if r.began = call.began; call.again {
+			patience.wait(ctx)
 			continue
 		}
 		reading := &call.reading
@@ -125,7 +133,7 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 	if err := d.readSlots.take(ctx); err != nil {
 		return nil, err
 	}
-	call := &readCall{queries: r.Queries, done: make(chan struct{})}
+	call := &readCall{queries: r.Queries, began: r.began, done: make(chan struct{})}
 	call.request = wire.Ask{Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 	if d.gathering.add(call, len(d.readSlots)) {
 		d.sendReads()
@@ -204,7 +212,7 @@ func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
 		call.op, call.request.ID, call.request.Part = &ops[i], d.lastRead, ops[i].Part
 		// A quick answer is from the accepted head, which may be below a floor.
 		call.request.Quick = call.request.Quick && len(d.v.Floors) == 0
-		call.op.Quick, d.reads[d.lastRead] = call.request.Quick, call
+		call.op.Quick, call.op.Began, d.reads[d.lastRead] = call.request.Quick, call.began, call
 		d.v.Expect(d.lastRead, call.op)
 		frame.Asks[i] = call.request
 	}
@@ -247,7 +255,8 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 		if r.finished {
 			continue
 		}
-		r.reading, r.again = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found}, result.Again
+		r.reading = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found}
+		r.began, r.again, r.owes = result.Began, result.Again, result.Owes
 		if i := slices.IndexFunc(blocks, func(b wire.Block) bool { return b.ID == result.ID }); i >= 0 {
 			r.reading.Block = bytes.Clone(blocks[i].Data)
 		} else if !r.again && r.request.Wants(&result.Found[0].Entry) {

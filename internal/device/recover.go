@@ -133,7 +133,7 @@ func (d *Device) Unsettled() (n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, op := range d.v.Pending {
-		if op.Op != format.OpSeal {
+		if op.Op != format.OpSeal && op.Update.Announcement == nil {
 			n++
 		}
 	}

@@ -43,6 +43,7 @@ type Pending struct {
 	draft  Draft
 	policy *state.Policy // that draft was made for
 	number uint64
+	lease  uint16 // of its next announcement
 
 	done     chan struct{}
 	finished bool
@@ -81,6 +82,7 @@ type pipeline struct {
 	slow       []*Pending // see slow.go
 	slowBusy   bool
 	slowSigned bool       // its first update is signed, and the outcome not yet known
+	announcing bool       // a link is about to take the next counter, and no seal may
 	unseen     []*Pending // void, and their callers do not know yet
 	lost       uint32     // the counter of the last update that was void for good
 

@@ -70,7 +70,7 @@ func (d *Device) sealSoon() {
 		view := f.op.View.Size
 		return view >= d.v.Finished || view > d.v.Covered && !f.signed.Before(d.unsealedSince)
 	}
-	if d.enrolled && d.fatal == nil && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
+	if d.enrolled && d.fatal == nil && !d.announcing && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
 		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure is in d.fatal
 	}
 }

@@ -88,7 +88,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	case p.draft.Edits != nil:
 		s, err = d.amendment(p.policy, me, *p.draft.Edits)
 	case rule != nil:
-		s.Update.Link, saved, err = d.rehearse(p.policy, rule, s.Update, format.NewStamp(me, counter, 0))
+		s.Update.Link, saved, err = d.rehearse(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))
 	}
 	if err != nil || saved.Size > 0 {
 		return saved, err
@@ -99,7 +99,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	}
 	status := f.saved.Result.Status
 	if s.Update.Link != nil {
-		if err := d.confirm(rule, s.Update.Link, status); err != nil {
+		if err := d.confirm(rule, f.op.Update.Link, status); err != nil {
 			return saved, err
 		}
 	}
@@ -117,8 +117,8 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	return f.saved, nil
 }
 
-// fly signs s and waits for its outcome. A link is only good for the counter
-// that it was rehearsed with, which a seal may have taken since.
+// fly signs s and waits for its outcome. A link was rehearsed for the counter
+// after that of its announcement, which a seal may have taken since.
 func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -128,62 +128,20 @@ func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, e
 	if p.finished || s.Update.Link != nil && d.v.NextCounter() != counter {
 		return nil, errAgain
 	}
+	if s.Update.Link != nil {
+		if err := d.takeTurn(&s.Update, p); err != nil {
+			return nil, err
+		}
+		if p.finished {
+			return nil, errAgain
+		}
+	}
 	f, err := d.count(s, &p.draft)
 	if err != nil {
 		return nil, err
 	}
 	d.slowSigned = true
 	return f, d.await(d.ctx, func() bool { return f.settled })
-}
-
-// protectedBy returns the rule of the protected directory that changes write in.
-func protectedBy(p *state.Policy, changes []format.Change) *format.Rule {
-	for i := range changes {
-		c := &changes[i]
-		for _, path := range [...]format.Path{c.Path, c.To} {
-			if len(path) == 0 || c.Action == format.Check {
-				continue
-			}
-			if rule := p.Rule(path[:len(path)-1]); rule.Chain > 0 {
-				return rule
-			}
-		}
-	}
-	return nil
-}
-
-// rehearse works out what an update makes of a protected directory, and signs
-// that as the next link. If the update would be refused, that is its outcome.
-func (d *Device) rehearse(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (*format.Link, Saved, error) {
-	r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Rehearse, Path: rule.Path, Update: u, Stamp: first}}})
-	if err != nil {
-		return nil, Saved{}, err
-	}
-	if r.Policy != p {
-		return nil, Saved{}, errAgain
-	}
-	f := &r.Found[0]
-	if f.Rehearsal.Status != format.OK || f.Rehearsed == f.Tree {
-		// Nothing would change, so the read stands for the update.
-		return nil, Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}, nil
-	}
-	link := &format.Link{Rule: rule.ID, Length: 1, Root: f.Rehearsed, Device: first.Device()}
-	if f.Tip != nil {
-		link.Length, link.Prev = f.Tip.Length+1, f.Tip.Hash()
-	}
-	link.Signature = d.config.Key.Sign(link.Claim(p.FS))
-	return link, Saved{}, nil
-}
-
-// confirm holds the vouched outcome of an update against the chain itself.
-func (d *Device) confirm(rule *format.Rule, link *format.Link, status format.Status) error {
-	links, err := d.linksSince(d.ctx, rule, link.Length-1)
-	if err != nil {
-		return err
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.judge(d.v.Linked(link, status, links))
 }
 
 // amendment signs edits. It anchors each protected directory whose last writer
@@ -198,7 +156,7 @@ func (d *Device) amendment(p *state.Policy, me format.DeviceID, edits format.Edi
 	next, err := p.Amend(*sign())
 	for i := 0; err == nil && i < len(p.Rules); i++ {
 		rule := next.Rules[i]
-		if rule.Chain == 0 || rule.Removed {
+		if !rule.Protects() {
 			continue
 		}
 		r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Stat, Path: rule.Path}}})

@@ -102,7 +102,7 @@ const (
 	Invalid
 	Pinned    // the directory has a rule, or one lies below it
 	CrossZone // it spans directories with different keys or protection
-	StaleLink // the protected directory has changed since the link was made
+	StaleLink // the protected directory has changed since the link was made, or it is not that writer's turn
 )
 
 var statusNames = [...]string{
@@ -141,6 +141,8 @@ type Update struct {
 	Secrecy uint32
 	Changes []Change
 	Link    *Link // needed inside a protected directory
+	// Announcement, if set, is all that the update holds.
+	Announcement *Announcement
 }
 
 func (u *Update) Code(c *codec.Coder) {
@@ -148,47 +150,5 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Uint(c, &u.Secrecy)
 	codec.List(c, &u.Changes, MaxChanges)
 	codec.Option(c, &u.Link)
+	codec.Option(c, &u.Announcement)
 }
-
-// A Link is a writer's own word on what a protected directory now holds. It
-// names its predecessor, so it fits at one place in the chain and no other.
-type Link struct {
-	Rule      RuleID
-	Length    uint32 // of the chain, with this link
-	Prev      Hash
-	Root      Hash // of the directory's trie
-	Device    DeviceID
-	Signature Signature
-}
-
-func (l *Link) body(c *codec.Coder) {
-	codec.Uint(c, &l.Rule)
-	codec.Uint(c, &l.Length)
-	l.Prev.Code(c)
-	l.Root.Code(c)
-	codec.Uint(c, &l.Device)
-}
-
-func (l *Link) Code(c *codec.Coder) {
-	l.body(c)
-	l.Signature.Code(c)
-}
-
-// Claim returns what the writer signs.
-func (l *Link) Claim(fs Hash) Claim {
-	return Claim{DomainLink, fs, SumOf(DomainLink, codec.Func(l.body))}
-}
-
-// A PlacedLink is a link with the epoch that ordered it.
-type PlacedLink struct {
-	Link
-	Epoch uint64
-}
-
-func (p *PlacedLink) Code(c *codec.Coder) {
-	p.Link.Code(c)
-	codec.Uint(c, &p.Epoch)
-}
-
-// Hash is what the next link holds as Prev. The first link holds zeros.
-func (p *PlacedLink) Hash() Hash { return SumOf(DomainRecord, p) }

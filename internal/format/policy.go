@@ -134,6 +134,9 @@ func (r *Rule) Code(c *codec.Coder) {
 	c.Bool(&r.Removed)
 }
 
+// Protects reports whether the rule is in force, and makes its directory protected.
+func (r *Rule) Protects() bool { return r.Chain > 0 && !r.Removed }
+
 // A Key announces a zone's next secret without revealing it.
 type Key struct {
 	ID       KeyID

@@ -36,6 +36,7 @@ type Found struct {
 	More     bool // children or links follow those given
 
 	Tip   *format.PlacedLink // the last link, if the path is in a protected directory
+	Turn  format.Turn        // and who may make the next
 	Links []format.PlacedLink
 
 	Rehearsal format.Result // what the update would come to
@@ -53,7 +54,7 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 	f := Found{Entry: format.Entry{Kind: format.Dir}}
 	rule := s.Policy.Rule(q.Path)
 	if rule.Chain > 0 {
-		f.Tip = s.link(w, rule.ID, 0)
+		f.Tip, f.Turn = s.link(w, rule.ID, 0), s.Turn(w, rule.ID)
 	}
 	dir := s.Files
 	if len(q.Path) > 0 {

@@ -53,13 +53,67 @@ func TestRules(t *testing.T) {
 	w.expect(format.Invalid, w.update(1, fx.Do(format.RemoveTree, "")))
 }
 
-// linked rehearses an update to top/keys, and gives it its link.
+func (w *world) announcement(by format.DeviceID, lease uint16) order {
+	o := order{Structure: fx.Announce(w.Policy, w.Vector.At(0)+1, lease)}
+	o.Device = by
+	return o
+}
+
+// linked takes a turn that lasts for the next epoch, and makes an update for it.
 func (w *world) linked(by format.DeviceID, changes ...format.Change) order {
+	w.t.Helper()
+	w.expect(format.OK, w.announcement(by, 2))
+	return w.rehearsed(by, changes...)
+}
+
+// rehearsed gives an update to top/keys its link.
+func (w *world) rehearsed(by format.DeviceID, changes ...format.Change) order {
 	o := w.update(by, changes...)
 	stamp := format.NewStamp(by, w.Vector.At(by.Slot())+1, 0)
 	f := w.look(format.Query{Ask: format.Rehearse, Path: fx.Path("top/keys"), Update: o.Update, Stamp: stamp})
-	o.Update.Link = team.Link(by, 1, f.Tip, f.Rehearsed)
+	o.View.Size = w.header.Number + 1
+	o.Update.Link = team.Link(by, 1, f.Tip, f.Rehearsed, o.View)
 	return o
+}
+
+func TestAnnouncements(t *testing.T) {
+	w := ruled(t)
+	for _, c := range []struct {
+		want  format.Status
+		spoil func(*order)
+	}{
+		{format.Invalid, func(o *order) { o.Update.Changes = []format.Change{fx.Write("f", 1)} }},
+		{format.Invalid, func(o *order) { o.Update.Link = new(format.Link) }},
+		{format.Invalid, func(o *order) { o.Update.Announcement.Rule = 2 }},
+		{format.Invalid, func(o *order) { o.Update.Announcement.Rule = 9 }},
+		{format.Denied, func(o *order) { o.Device = 2 }},
+		{format.StaleLink, func(o *order) { o.Update.Announcement.Length++ }},
+	} {
+		o := w.announcement(1, 9)
+		c.spoil(&o)
+		w.expect(c.want, o)
+	}
+	w.expect(format.OK, w.announcement(1, 9))
+}
+
+func TestALinkNeedsItsWritersTurn(t *testing.T) {
+	w, write := ruled(t), fx.Write("top/keys/f", 1)
+	w.expect(format.OK, w.amendment(0, fx.Protect("top/keys", 1, 2)))
+	w.expect(format.StaleLink, w.rehearsed(1, write))
+
+	w.expect(format.OK, w.announcement(1, 4))
+	w.expect(format.StaleLink, w.announcement(2, 4))
+	w.expect(format.StaleLink, w.rehearsed(2, write))
+	w.epoch()
+	w.expect(format.StaleLink, w.rehearsed(1, write)) // the turn has just lapsed
+
+	w.expect(format.OK, w.announcement(2, 9))
+	blind := w.rehearsed(2, write)
+	blind.View.Size-- // so readers that began after this view may have finished
+	blind.Update.Link = team.Link(2, 1, nil, blind.Update.Link.Root, blind.View)
+	w.expect(format.StaleLink, blind)
+	w.expect(format.OK, w.rehearsed(2, write))
+	w.expect(format.OK, w.linked(1, write)) // the link has ended the turn
 }
 
 func TestLinks(t *testing.T) {
@@ -78,6 +132,7 @@ func TestLinks(t *testing.T) {
 		{format.StaleLink, 1, func(l *format.Link) { l.Length++ }},
 		{format.StaleLink, 1, func(l *format.Link) { l.Prev[0]++ }},
 		{format.Invalid, 1, func(l *format.Link) { l.Root[0]++ }},
+		{format.Invalid, 1, func(l *format.Link) { l.View.Root[0]++ }},
 		{format.Invalid, 1, func(l *format.Link) { l.Device++ }},
 		{format.Invalid, 2, func(*format.Link) {}},
 		{format.OK, 1, func(*format.Link) {}},
@@ -107,9 +162,9 @@ func TestLastWriterLeavesOnlyWithAnAnchor(t *testing.T) {
 	w.expect(format.OK, w.amendment(0, rules(rule)))
 	w.expect(format.OK, w.linked(2, fx.Write("top/keys/f", 2)))
 
-	forged := format.PlacedLink{Link: *team.Link(2, 1, tip, format.Hash{})}
+	forged := format.PlacedLink{Link: *team.Link(2, 1, tip, format.Hash{}, tip.View)}
 	forged.Root[0]++
-	if w.Policy.Backs(&rule, &forged) || w.Policy.Backs(&rule, &format.PlacedLink{Link: *team.Link(2, 2, tip, format.Hash{})}) {
+	if w.Policy.Backs(&rule, &forged) || w.Policy.Backs(&rule, &format.PlacedLink{Link: *team.Link(2, 2, tip, format.Hash{}, tip.View)}) {
 		t.Error("a forged link, or another directory's, is backed")
 	}
 	rule.Writers.Users, rule.Removed = nil, true

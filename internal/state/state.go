@@ -17,7 +17,7 @@ import (
 // A State is the file system between two epochs. It is immutable.
 type State struct {
 	Files    *tree.Node
-	Registry *tree.Node // each device's record, and each protected directory's links
+	Registry *tree.Node // each device's record, and each protected directory's links and turn
 	Vector   format.Vector
 	Policy   *Policy
 }
@@ -38,9 +38,6 @@ func recordTag(kind byte, a, b uint32) format.Tag {
 
 func deviceTag(d format.DeviceID) format.Tag { return recordTag('d', uint32(d), 0) }
 
-// LinkTag returns the place of a chain's n-th link. Place 0 repeats the last.
-func LinkTag(r format.RuleID, n uint32) format.Tag { return recordTag('l', uint32(r), n) }
-
 // record reads what the registry holds under a tag, if anything.
 func (s *State) record(w *tree.Walk, tag format.Tag, v codec.Value) bool {
 	leaf := w.Get(s.Registry, tag)
@@ -55,15 +52,6 @@ func (s *State) setRecord(w *tree.Walk, tag format.Tag, v codec.Value) {
 func (s *State) Device(w *tree.Walk, d format.DeviceID) (r format.DeviceRecord) {
 	s.record(w, deviceTag(d), &r)
 	return r
-}
-
-// link returns the n-th link of a chain, the last if n is 0, or nil.
-func (s *State) link(w *tree.Walk, r format.RuleID, n uint32) *format.PlacedLink {
-	var l format.PlacedLink
-	if !s.record(w, LinkTag(r, n), &l) {
-		return nil
-	}
-	return &l
 }
 
 // An Epoch applies structures, one after another, to a copy of a state.
@@ -142,6 +130,9 @@ func (e *Epoch) End(tickets format.Hash) (format.Header, format.HashList) {
 }
 
 func (e *Epoch) update(s *format.Structure) format.Result {
+	if s.Update.Announcement != nil {
+		return format.Result{Status: e.announce(s)}
+	}
 	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
 	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
 		result.Status = e.extendChain(ed, s)
@@ -150,30 +141,6 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 		e.Files = ed.root
 	}
 	return result
-}
-
-// extendChain adds an update's link, if it says truly what the update did.
-func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
-	r, l := ed.protected, s.Update.Link
-	if r == nil || l == nil || l.Rule != r.ID {
-		return format.StaleLink
-	}
-	var prev format.Hash
-	if tip := e.link(e.walk, r.ID, 0); tip != nil {
-		prev = tip.Hash()
-	}
-	if l.Length != e.Vector.At(r.Slot())+1 || l.Prev != prev {
-		return format.StaleLink
-	}
-	dir, _ := descend(e.walk, ed.root, r.Path, nil)
-	if l.Root != dir.Hash() || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
-		return format.Invalid
-	}
-	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}
-	e.setRecord(e.walk, LinkTag(r.ID, l.Length), placed)
-	e.setRecord(e.walk, LinkTag(r.ID, 0), placed)
-	e.raise(r.Slot())
-	return format.OK
 }
 
 func (e *Epoch) amend(a *format.Amendment) format.Status {
@@ -198,7 +165,7 @@ func (e *Epoch) amend(a *format.Amendment) format.Status {
 		}
 	}
 	for i := range p.Rules {
-		if r := &p.Rules[i]; r.Chain > 0 && !r.Removed && !p.Backs(r, e.link(e.walk, r.ID, 0)) {
+		if r := &p.Rules[i]; r.Protects() && !p.Backs(r, e.link(e.walk, r.ID, 0)) {
 			return format.StaleLink
 		}
 	}

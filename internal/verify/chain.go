@@ -6,17 +6,25 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 )
 
 // A Chain is what a client has been shown of a protected directory. Vouches
 // count for nothing there: a writer must have signed the directory's hash, in a
 // link that continues this chain.
+//
+// Nor can a link be held back. It signs its writer's view, and that must hold the
+// ticket of every read that finished on the shorter chain: so those reads began
+// before the link existed. Honest servers can always meet that, since the view is
+// newer than the writer's turn, and a read waits for a turn that is older than its
+// ticket. A turn itself is never believed. A false one can only stall a read, and
+// to hide a true one leads to the alarm.
 type Chain struct {
 	Rule   format.RuleID
 	Length uint32
 	Tip    format.Hash // of the last link, or zeros
-	Shown  uint64      // the size of the last head at which it was no longer
+	Shown  uint64      // the history of this size holds the ticket of each read that ended at Tip
 }
 
 func (n *Chain) Code(c *codec.Coder) {
@@ -80,37 +88,37 @@ func allLinks(q *format.Query, f *state.Found) bool {
 	return q.Ask != format.Links || f.More || next > length
 }
 
-// followChains checks what a read found in protected directories. It reports
-// whether links are lacking, so that the read must be made again.
-func (k *check) followChains(queries []format.Query, found []state.Found) (again bool, err error) {
+// followChains checks what a read found in protected directories, and says in
+// it what else must be done before it can finish.
+func (k *check) followChains(queries []format.Query, read *ReadResult) error {
+	found := read.Found
 	// Backwards, for the query that brings the links comes last.
 	for i := len(queries) - 1; i >= 0; i-- {
 		if !leadsToRules(k.Policy, &queries[i], &found[i]) {
-			return false, k.falseState("a directory that leads to a rule is gone")
+			return k.falseState("a directory that leads to a rule is gone")
 		}
 		rule := k.Policy.Rule(queries[i].Path)
 		if rule.Chain == 0 {
 			continue
 		}
 		if !signedRoot(k.Policy, rule, k.Size(), &found[i]) {
-			return false, k.falseState("a protected directory holds what none of its writers signed")
+			return k.falseState("a protected directory holds what none of its writers signed")
 		}
 		if !allLinks(&queries[i], &found[i]) {
-			return false, k.falseState("a protected directory's chain lacks links")
+			return k.falseState("a protected directory's chain lacks links")
 		}
-		reached, err := k.followChain(rule, &found[i])
+		done, err := k.followChain(rule, &found[i], read.Began)
 		if err != nil {
-			return false, err
+			return err
 		}
-		again = again || !reached
+		read.Again, read.Owes = read.Again || !done, len(k.Owed) > 0
 	}
-	return again, nil
+	return nil
 }
 
 // signedRoot reports whether the protected directory that a query passed
 // through is the one in its last link, and a writer signed that link. The
-// link must be older than the state of this size: a later date would leave the
-// servers free to hide it from others until then.
+// link must be older than the state of this size.
 func signedRoot(p *state.Policy, rule *format.Rule, size uint64, f *state.Found) bool {
 	var shown, signed format.Hash
 	switch depth := len(rule.Path); {
@@ -137,8 +145,8 @@ func tipOf(f *state.Found) (length uint32, h format.Hash) {
 }
 
 // followChain moves the known chain along the links found, and reports whether
-// that reached the tip.
-func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
+// a read whose ticket is in the history of size began can end there.
+func (k *check) followChain(rule *format.Rule, f *state.Found, began uint64) (bool, error) {
 	length, tip := tipOf(f)
 	if length < k.Standing.Vector.At(rule.Slot()) {
 		return false, k.falseState("a protected directory lacks updates that the vector counts")
@@ -150,19 +158,23 @@ func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 	}
 	known := &k.Chains[i]
 	for _, l := range f.Links {
-		if l.Length != known.Length+1 {
+		if l.Length != known.Length+1 || len(k.Owed) == maxOwed {
 			continue
 		}
 		if l.Prev != known.Tip {
 			return false, k.falseState("a protected directory's history was rewritten")
 		}
-		if l.Epoch < known.Shown {
-			return false, k.falseState("an update to a protected directory was hidden, and is now shown")
+		if l.View.Size < known.Shown {
+			return false, k.falseState(hiddenAndShown)
 		}
-		if l.Epoch >= k.Size() {
+		if max(l.Epoch, l.View.Size) >= k.Size() {
 			return false, k.falseState("an update to a protected directory is dated in the future")
 		}
-		known.Length, known.Tip = l.Length, l.Hash()
+		if known.Shown > 0 {
+			k.Owed = append(slices.Clip(k.Owed), l.View)
+		}
+		// Later links hold this one's hash, so they were signed later still.
+		known.Length, known.Tip, known.Shown = l.Length, l.Hash(), 0
 	}
 	if length > known.Length {
 		return false, nil
@@ -170,8 +182,40 @@ func (k *check) followChain(rule *format.Rule, f *state.Found) (bool, error) {
 	if tip != known.Tip {
 		return false, k.falseState("a protected directory was rolled back or rewritten")
 	}
-	known.Shown = k.Size()
+	if f.Turn.Open(k.Size()) && f.Turn.Epoch < began-1 {
+		return false, nil
+	}
+	known.Shown = max(known.Shown, began)
 	return true, nil
+}
+
+const hiddenAndShown = "an update to a protected directory was hidden, and is now shown"
+
+// With this many views owed, a client follows no chain further.
+const maxOwed = 64
+
+// Place takes the proof of what the history at head, which the client has
+// accepted, was at the size of an owed view. If that is not the view, the link
+// was signed on another history, and its size dates nothing on this one.
+func (c *Client) Place(view, head format.Head, p *proof.Prefix) error {
+	if p.Size != view.Size || !p.Of(head) {
+		return badProof("the proof of a link's view is about another history")
+	}
+	if p.Head() != view {
+		return c.falseState(hiddenAndShown + " from another history")
+	}
+	c.Owed = slices.DeleteFunc(slices.Clone(c.Owed), func(h format.Head) bool { return h == view })
+	return nil
+}
+
+// Unfollowed returns a protected directory that the client has never read, or nil.
+func (c *Client) Unfollowed() *format.Rule {
+	for i := range c.Policy.Rules {
+		if r := &c.Policy.Rules[i]; r.Protects() && c.chain(r.ID) < 0 {
+			return r
+		}
+	}
+	return nil
 }
 
 // countsChains reports whether a vector counts every link that the client has

@@ -36,12 +36,33 @@ func newVault(t testing.TB, links int) *vault {
 }
 
 func (v *vault) write() {
+	s := v.announce(9)
+	v.link(s)
+}
+
+// announce rehearses Alice's next update, and gets her the turn for it.
+func (v *vault) announce(lease uint16) format.Structure {
 	s := fx.Update(v.alice.Policy, fx.Write("keys/f", uint64(len(v.links)+1)))
-	f := v.read(v.alice, format.Query{Ask: format.Rehearse, Path: fx.Path("keys"), Update: s.Update, Stamp: format.NewStamp(alice, v.alice.NextCounter(), 0)}).Found[0]
-	s.Update.Link = team.Link(alice, 1, f.Tip, f.Rehearsed)
-	v.do(v.alice, s)
-	v.links = append(v.links, format.PlacedLink{Link: *s.Update.Link, Epoch: v.Size() - 1})
+	f := v.read(v.alice, format.Query{Ask: format.Rehearse, Path: fx.Path("keys"), Update: s.Update, Stamp: format.NewStamp(alice, v.alice.NextCounter()+1, 0)}).Found[0]
+	s.Update.Link = team.Link(alice, 1, f.Tip, f.Rehearsed, format.Head{})
+	v.do(v.alice, fx.Announce(v.alice.Policy, s.Update.Link.Length, lease))
+	return s
+}
+
+// link signs the update at once, on whatever view Alice has.
+func (v *vault) link(s format.Structure) {
+	op := v.alice.Count(s)
+	if e := v.OrderOps(op); e.Counted[0].Result.Status != format.OK {
+		v.t.Fatal(e.Counted[0].Result.Status)
+	}
+	v.sync(v.alice)
+	v.links = append(v.links, format.PlacedLink{Link: *op.Update.Link, Epoch: v.Size() - 1})
 	v.states = append(v.states, v.state(v.Size()))
+}
+
+// signed returns a link on a view that dates it after all of Bob's reads.
+func (v *vault) signed(by format.DeviceID, tip *format.PlacedLink, root format.Hash) *format.Link {
+	return team.Link(by, 1, tip, root, v.bob.Head.Head())
 }
 
 // show has Bob read a path in a made-up state, of whose vector he is not told.
@@ -98,7 +119,7 @@ func TestOutsidersCannotAlterAProtectedDirectory(t *testing.T) {
 	gone.Files = w.Set(now.Files, keys, nil)
 	file.Files = tree.Leaf(keys, codec.Encode(&format.Entry{}))
 	root := v.links[0].Root
-	outsider, forged := format.PlacedLink{Link: *team.Link(mallory, 1, &v.links[1], root)}, v.links[1]
+	outsider, forged := format.PlacedLink{Link: *v.signed(mallory, &v.links[1], root)}, v.links[1]
 	forged.Root = root
 	for _, path := range []string{"keys", "keys/f"} {
 		v.alarms(altered, path)
@@ -129,29 +150,10 @@ func TestOutsidersCannotRollBackOrRewrite(t *testing.T) {
 	v.alarms(v.states[1], "keys/f")
 
 	// Alice signs a link that is ordered as void, and the chain goes on from it.
-	fork := format.PlacedLink{Link: *team.Link(alice, 1, &v.links[0], v.links[0].Root)}
-	onward := format.PlacedLink{Link: *team.Link(alice, 1, &fork, v.links[0].Root), Epoch: v.bob.Size()}
+	fork := format.PlacedLink{Link: *v.signed(alice, &v.links[0], v.links[0].Root)}
+	onward := format.PlacedLink{Link: *v.signed(alice, &fork, v.links[0].Root), Epoch: v.bob.Size()}
 	v.alarms(withLinks(v.states[1], fork), "keys/f")
 	v.alarms(withLinks(v.states[1], fork, onward), "keys/f")
-}
-
-func TestOutsidersCannotHideAnUpdateAndShowItLater(t *testing.T) {
-	v := newVault(t, 0)
-	v.write()
-	for range 5 {
-		fx.Must(v.show(v.states[0], "keys/f"))
-	}
-	v.alarms(v.states[1], "keys/f")
-
-	// Nor by giving it a date in the future, which would pass later on.
-	v = newVault(t, 0)
-	v.write()
-	postdated := v.links[0]
-	postdated.Epoch = 99
-	v.alarms(withLinks(v.states[1], postdated), "keys/f")
-	fx.Must(v.show(v.states[0], "keys/f"))
-	next := format.PlacedLink{Link: *team.Link(alice, 1, &postdated, postdated.Root), Epoch: v.bob.Size()}
-	v.alarms(withLinks(v.states[1], postdated, next), "keys/f")
 }
 
 // The vector is what notes compare, so it must agree with the chain.
@@ -242,7 +244,7 @@ func TestOnChain(t *testing.T) {
 func TestLinked(t *testing.T) {
 	v := newVault(t, 3)
 	l := v.links
-	own, lost, unplaced := &l[1].Link, team.Link(alice, 1, &l[0], format.Hash{}), team.Link(alice, 1, &l[2], format.Hash{})
+	own, lost, unplaced := &l[1].Link, v.signed(alice, &l[0], format.Hash{}), v.signed(alice, &l[2], format.Hash{})
 	for _, err := range []error{
 		v.alice.Linked(own, format.OK, found(l[1:]...)),
 		v.alice.Linked(lost, format.StaleLink, found(l[1:]...)),
@@ -274,23 +276,6 @@ func TestEachProtectedDirectoryHasItsOwnChain(t *testing.T) {
 	if v.read(v.bob, stat("keys/f"), stat("top/more/f")); len(v.bob.Chains) != 2 {
 		t.Errorf("got %v", v.bob.Chains)
 	}
-}
-
-// A link's date is signed only by the next link. Until that comes, a reader can
-// be told that a hidden update has only just been made.
-func TestARedatedUpdateIsNoticedAtTheNext(t *testing.T) {
-	v := newVault(t, 0)
-	v.write()
-	for range 5 {
-		fx.Must(v.show(v.states[0], "keys/f"))
-	}
-	redated := v.links[0]
-	redated.Epoch = v.bob.Size()
-	fx.Must(v.show(withLinks(v.states[1], redated), "keys/f"))
-	v.write()
-	next := v.links[1]
-	next.Epoch = v.bob.Size()
-	v.alarms(withLinks(v.states[2], redated, next), "keys/f")
 }
 
 func TestLinksAreAskedForOnlyWhereTheyMatter(t *testing.T) {

@@ -60,6 +60,7 @@ type Progress struct {
 	Active int64
 
 	Chains []Chain
+	Owed   []format.Head // the views of new links, until Place finds them on this history
 }
 
 func (p *Progress) Code(c *codec.Coder) {
@@ -71,6 +72,7 @@ func (p *Progress) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Covered)
 	codec.Int(c, &p.Active)
 	codec.List(c, &p.Chains, format.MaxProtected)
+	codec.List(c, &p.Owed, maxOwed)
 }
 
 // Memory is all that a client must keep across restarts. Its parts are
@@ -102,6 +104,8 @@ type Op struct {
 	// Quick lets a read be answered from an older head, at which the answer was
 	// the same. Its Found.Above is then of that older head.
 	Quick bool
+	// Began is that of the first result, if the read is being made again.
+	Began uint64
 }
 
 // A Client is one device's side of the protocol. It is not safe for
@@ -169,12 +173,18 @@ func (c *Client) Forget(id uint64) { delete(c.reads, id) }
 func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)) + 1 }
 
 // Count completes and signs a seal, update or amendment, of which the caller
-// has set the nonce and the operation. It must be on disk before it is sent.
+// has set the nonce and the operation. It does the same for a link. The result
+// must be on disk before it is sent.
 func (c *Client) Count(s format.Structure) *Op {
 	s.Device, s.View = c.Device, c.Newest().Head()
 	s.Counter, s.Prev, s.Settled, s.Unchecked = c.NextCounter(), c.Last, c.Settled, s.View.Size-c.Size()
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
+	}
+	if s.Update.Link != nil {
+		link := *s.Update.Link
+		link.View = s.View
+		link.Signature, s.Update.Link = c.Key.Sign(link.Claim(c.Policy.FS)), &link
 	}
 	op := (&Op{Structure: s}).sign(c.Key, c.Policy.FS)
 	c.Pending = append(slices.Clip(c.Pending), op)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -29,7 +30,9 @@ type Accepted struct {
 type ReadResult struct {
 	ID    uint64
 	Found []state.Found
-	Again bool // a protected directory's chain needs more links: ask anew
+	Began uint64 // the size of the history that ends with its first ticket
+	Again bool   // a protected directory's chain needs more links, or is about to grow: ask anew
+	Owes  bool   // the answer holds only once Place has taken all that is now in Owed
 }
 
 // A SaveResult is how a counted structure ended.
@@ -337,11 +340,11 @@ func (k *check) answerReads() error {
 		if err != nil {
 			return err
 		}
-		again, err := k.followChains(op.queries(), found)
-		if err != nil {
+		result := ReadResult{ID: read.ID, Found: found, Began: cmp.Or(op.Began, read.Epoch+1)}
+		if err := k.followChains(op.queries(), &result); err != nil {
 			return err
 		}
-		k.out.Reads = append(k.out.Reads, ReadResult{read.ID, found, again})
+		k.out.Reads = append(k.out.Reads, result)
 	}
 	return nil
 }

@@ -282,7 +282,7 @@ func (e *episode) unfooled(ops []history.Op) (rest []history.Op) {
 
 func (e *episode) judge(report *Report, record string, err error) {
 	ops := e.log.Ops()
-	j, struck := history.Hostile(ops), e.told.Strikes > 0
+	j, struck := history.Hostile(ops, e.folders[1]), e.told.Strikes > 0
 	if answered := newReport().tally(ops); answered < 16 {
 		err = errors.Join(err, fmt.Errorf("too little traffic: %d answers", answered))
 	}
@@ -294,7 +294,7 @@ func (e *episode) judge(report *Report, record string, err error) {
 	// two attacks have them fake the other folder's.
 	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && (e.attack.Name == "random" || e.attack.Name == "protected-ancestor")
 	if colluded {
-		j.Violations = history.Hostile(e.unfooled(ops)).Violations
+		j.Violations = history.Hostile(e.unfooled(ops), e.folders[1]).Violations
 	}
 	report.blame(record, ops, j.Violations, err)
 	report.count(report.Attacks, e.attack.Name, struck)

@@ -235,6 +235,17 @@ func TestHostile(t *testing.T) {
 	}
 }
 
+func TestProtectedUpdatesAreNeverLate(t *testing.T) {
+	late := func(s *script) { fork(s); s.read("b", "a.f", 2); s.compare("a", "b", true, Forked) }
+	expect(t, Hostile(record(late), dir).Violations, ShownLate)
+	expect(t, Hostile(record(late), "/elsewhere").Violations, "")
+	expect(t, Hostile(record(func(s *script) {
+		overlap(s.write("a", "a.f", 1), s.read("b", "a.f", 0))
+		s.read("b", "a.f", 1)
+	}), dir).Violations, "")
+	expect(t, Hostile(record(func(s *script) { fork(s); s.read("c", "a.f", 2); s.compare("a", "b", true, Forked) }), dir).Violations, "")
+}
+
 func TestStatedLimitsAreCountedApart(t *testing.T) {
 	j := Hostile(record(func(s *script) { fork(s); s.read("b", "a.f", 2); s.compare("a", "b", true, Forked) }))
 	if len(j.Violations) > 0 || !j.Split || !j.Reported || !j.BothSides || j.Unproven {

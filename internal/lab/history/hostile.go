@@ -19,8 +19,8 @@ type Judgement struct {
 // Hostile judges a record made with servers that may do anything. It is in the
 // order of the calls, and ends with every device comparing every other's note.
 // All names are Owned, nothing is renamed, and each device submits its updates
-// from one thread, so that their order is known.
-func Hostile(ops []Op) Judgement {
+// from one thread, so that their order is known. Some folders may be protected.
+func Hostile(ops []Op, protected ...string) Judgement {
 	var found, global violations
 	found.always(ops)
 	open := awaitUnknown(ops)
@@ -29,6 +29,9 @@ func Hostile(ops []Op) Judgement {
 	}
 	s := newSurvey(ops)
 	splits := s.splits(&found)
+	for _, folder := range protected {
+		s.neverLate(folder, &found)
+	}
 	j := Judgement{Split: len(splits) > 0}
 	index := byID(ops)
 	for _, p := range splits {
@@ -119,6 +122,24 @@ func (s *survey) stayApart(p split, ops []Op, index map[uint64]*Op, found *viola
 		for _, t := range s.sights {
 			if c.Outcome == Unproven && t.Device == c.Device && t.Call > c.Return {
 				found.add(Merged, "%v succeeded beneath the floor of %v", t.Op, note)
+			}
+		}
+	}
+}
+
+// neverLate checks that no device which was denied a saved update to a folder is
+// shown it later. Elsewhere, one that was in flight can land on both sides.
+func (s *survey) neverLate(folder string, found *violations) {
+	for _, denied := range s.sights {
+		for d, n := range denied.most {
+			if denied.Folder != folder || n < 0 || n >= len(s.updates[d]) || s.updates[d][n].Return > denied.Call {
+				continue
+			}
+			shows := func(t *sight) bool {
+				return t.device == denied.device && t.Folder == folder && t.Return > denied.Return && t.least[d] > n
+			}
+			if i := slices.IndexFunc(s.sights, shows); i >= 0 {
+				found.add(ShownLate, "%v lacks %v, and %v has it", denied.Op, s.updates[d][n], s.sights[i].Op)
 			}
 		}
 	}

@@ -143,19 +143,20 @@ func (l *Log) Ops() []Op {
 type Breach string
 
 const (
-	LostSave     Breach = "lost save"               // P1
-	FalseContent Breach = "false content"           // P2
-	OutOfOrder   Breach = "out of order"            // P3
-	Contradicted Breach = "contradiction served"    // P3, P4
-	Merged       Breach = "forks merged"            // P5
-	FalseComfort Breach = "fork called consistent"  // P5
-	Undecided    Breach = "sealed notes undecided"  // P5
-	Unreported   Breach = "attack not reported"     // P4, P5, P7
-	Ghost        Breach = "unsaved update applied"  // P6
-	FalseAlarm   Breach = "false alarm"             // P7, P8
-	WrongAnswer  Breach = "not linearizable"        // P10
-	OddError     Breach = "error of no known kind"  // the client's documentation
-	Unjudged     Breach = "record cannot be judged" // which must never pass for a good one
+	LostSave     Breach = "lost save"                   // P1
+	FalseContent Breach = "false content"               // P2
+	OutOfOrder   Breach = "out of order"                // P3
+	Contradicted Breach = "contradiction served"        // P3, P4
+	ShownLate    Breach = "protected update shown late" // P4
+	Merged       Breach = "forks merged"                // P5
+	FalseComfort Breach = "fork called consistent"      // P5
+	Undecided    Breach = "sealed notes undecided"      // P5
+	Unreported   Breach = "attack not reported"         // P4, P5, P7
+	Ghost        Breach = "unsaved update applied"      // P6
+	FalseAlarm   Breach = "false alarm"                 // P7, P8
+	WrongAnswer  Breach = "not linearizable"            // P10
+	OddError     Breach = "error of no known kind"      // the client's documentation
+	Unjudged     Breach = "record cannot be judged"     // which must never pass for a good one
 )
 
 // A Violation is one breach, with what shows it.

@@ -83,6 +83,9 @@ var simple = []Attack{
 	{"protected-replay", Alarmed, "with their help, repeat its update before last", protected(repeat)},
 	{"protected-hide", Alarmed, "with their help, hide its last update and then show it", protected(hide)},
 	{"protected-postdate", Alarmed, "the same, and date that update in the future", protected(postdate)},
+	{"protected-redate", Alarmed, "the same, and date it as if it had just arrived", protected(redate)},
+	{"protected-reannounce", Alarmed, "the same, and say meanwhile that it has just been announced", protected(reannounce)},
+	{"protected-transplant", Alarmed, "hide it on a shorter history, and bring it over later", protected(transplant)},
 	{"protected-gap", Alarmed, "with their help, leave a link out of its chain", protected(gap)},
 	{"protected-ancestor", Alarmed, "with their help, turn the directory above it into a symlink", protected(redirect)},
 }

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"cmp"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -14,6 +15,7 @@ import (
 // who may not write there vouch for anything, so the victims replay nothing.
 type heist struct {
 	branch    *branch.Branch
+	history   *branch.History
 	rule      *format.Rule
 	outsiders []signer
 	before    state.State // the last update
@@ -49,7 +51,7 @@ func lastProtected(h *branch.History) *heist {
 	now := h.Tip().State
 	for number, n := range h.Backward() {
 		if link := n.Structure.Update.Link; saved(n) && link != nil && !now.Policy.Rules[link.Rule].Removed {
-			return &heist{rule: &now.Policy.Rules[link.Rule], before: h.At(number).State, now: now}
+			return &heist{history: h, rule: &now.Policy.Rules[link.Rule], before: h.At(number).State, now: now}
 		}
 	}
 	return nil
@@ -118,29 +120,87 @@ func repeat(x *heist) state.State {
 	return x.extended(x.withDir(x.now, old), x.tip(old).Link, func(*format.Link) {})
 }
 
-func hide(x *heist) state.State {
+// hiding calls each before reads of the directory, until one has been answered.
+// Then it shows the last link, with the date that redate gives it.
+func (x *heist) hiding(each func(*branch.History), redate func(*format.PlacedLink, *branch.History)) {
 	var hiddenAt uint64 // the size of the first answer that lacked the update
 	x.branch.Before = func(h *branch.History, s *format.Structure) {
 		if !slices.ContainsFunc(s.Queries, func(q format.Query) bool { return q.Path.Within(x.rule.Path) }) {
 			return
 		}
-		if hiddenAt == 0 {
-			hiddenAt = h.Size() + 1
-		} else if s.View.Size >= hiddenAt {
-			tip := x.tip(x.now)
-			h.Forge(x.withLink(x.withDir(h.Tip().State, x.now), tip.Length, tip))
-			x.branch.Before = nil
+		if hiddenAt == 0 || s.View.Size < hiddenAt {
+			each(h)
+			hiddenAt = cmp.Or(hiddenAt, h.Size()+1)
+			return
 		}
+		tip := x.tip(x.now)
+		for h.Size() < tip.View.Size {
+			h.Order(branch.Random())
+		}
+		redate(tip, h)
+		shown := x.withTurn(x.counting(x.withDir(h.Tip().State, x.now), tip.Length), format.Turn{})
+		h.Forge(x.withLink(x.withLink(shown, tip.Length, tip), 0, tip))
+		x.branch.Before = nil
 	}
-	return x.withLink(undo(x), x.tip(x.now).Length, nil)
+}
+
+func (x *heist) withTurn(s state.State, t format.Turn) state.State {
+	tag := state.TurnTag(x.rule.ID)
+	s.Registry = new(tree.Walk).Set(s.Registry, tag, tree.Leaf(tag, codec.Encode(&t)))
+	return s
+}
+
+// counting returns s with a vector that gives the chain a length.
+func (x *heist) counting(s state.State, length uint32) state.State {
+	s.Vector = slices.Clone(s.Vector)
+	s.Vector[x.rule.Slot()] = length
+	return s
+}
+
+// unmade returns a state with no trace of the last update, in the vector either.
+func (x *heist) unmade() state.State {
+	length := x.tip(x.now).Length
+	return x.withTurn(x.counting(x.withLink(undo(x), length, nil), length-1), format.Turn{})
+}
+
+func idle(*branch.History) {}
+
+func justNow(l *format.PlacedLink, h *branch.History) { l.Epoch = h.Size() }
+
+func hide(x *heist) state.State {
+	x.hiding(idle, func(*format.PlacedLink, *branch.History) {})
+	return x.withTurn(x.withLink(undo(x), x.tip(x.now).Length, nil), format.Turn{})
 }
 
 // postdate tries to pass the hidden update off as one that had yet to be made.
 func postdate(x *heist) state.State {
-	tip := x.tip(x.now)
-	tip.Epoch += 1 << 40
-	x.now = x.withLink(x.now, 0, tip)
-	return hide(x)
+	x.hiding(idle, func(l *format.PlacedLink, _ *branch.History) { l.Epoch += 1 << 40 })
+	return x.unmade()
+}
+
+// redate tries to pass it off as one that was slow to arrive.
+func redate(x *heist) state.State {
+	x.hiding(idle, justNow)
+	return x.unmade()
+}
+
+// reannounce also says that its writer has only just been given the turn, so that
+// no read need wait.
+func reannounce(x *heist) state.State {
+	x.hiding(func(h *branch.History) {
+		h.Forge(x.withTurn(h.Tip().State, format.Turn{Device: x.tip(x.now).Device, Epoch: h.Size() + 1, Until: h.Size() + format.MaxLease}))
+	}, justNow)
+	return x.unmade()
+}
+
+// transplant hides it on a history so short that the read seems to be older than
+// the link's view. That leaves room for the false epoch and for one read.
+func transplant(x *heist) state.State {
+	if size := x.tip(x.now).View.Size; size > 2 { // unless another attack has made the link up
+		x.history.Rewind(min(size-2, x.history.Size()))
+	}
+	x.hiding(idle, justNow)
+	return x.history.Tip().State
 }
 
 func gap(x *heist) state.State { return x.withLink(x.now, x.tip(x.now).Length, nil) }

@@ -41,6 +41,10 @@ var heists = []trial{
 	{"protected-hide", (*scene).isShownLater, "was hidden, and is now shown"},
 	{"protected-hide", (*scene).trustsItsCache, "was hidden, and is now shown"},
 	{"protected-postdate", (*scene).isShownLater, "none of its writers signed"},
+	{"protected-redate", (*scene).isShownLater, "was hidden, and is now shown"},
+	{"protected-redate", (*scene).trustsItsCache, "was hidden, and is now shown"},
+	{"protected-reannounce", (*scene).isShownLater, "was hidden, and is now shown"},
+	{"protected-transplant", (*scene).isShownLater, "is now shown from another history"},
 	{"protected-gap", (*scene).reads, "lacks links"},
 	{"protected-ancestor", (*scene).reads, "leads to a rule"},
 }
@@ -68,6 +72,24 @@ func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
 		must(t, s.reads())
 		s.run(trial{"protected-rollback", (*scene).reads, "a protected directory"})
 	})
+}
+
+// A view is read later, from the archive. That is what get -r and a mount with
+// --stale do, and here it is the victim's first look at the directory.
+func TestAViewCannotBeShownAnUpdateLate(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 2)
+	writer, victim := l.user(t), l.user(t)
+	protect(t, l.admin(t), "/release/keys", writer)
+	must(t, errors.Join(writer.write("/release/keys/file", "one"), writer.write("/release/keys/file", "two")))
+	l.attack(t, "protected-redate", victim.name)
+	view, err := victim.View(victim.ctx())
+	if err == nil {
+		err = errorOf3(view.ReadFile(victim.ctx(), "/release/keys/file"))
+	}
+	if !isAlarm(err) || !strings.Contains(err.Error(), "was hidden, and is now shown") {
+		t.Errorf("got %v", err)
+	}
 }
 
 // These victims have never been in the protected directory, and follow no chain.

@@ -122,6 +122,7 @@ func New(c Config) *Front {
 		f.Hear(Word{Vouch: v})
 	}
 	f.running.Go(f.tick)
+	f.running.Go(f.lapseTurns)
 	return f
 }
 

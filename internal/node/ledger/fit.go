@@ -64,8 +64,8 @@ func (b *builder) bound() int {
 	for _, o := range b.orders {
 		s := &o.Structure
 		lookups++ // its device's record
-		if s.Update.Link != nil {
-			lookups += 2
+		if s.Update.Link != nil || s.Update.Announcement != nil {
+			lookups += 3
 		}
 		for i := range s.Update.Changes {
 			if visit(s.Update.Changes[i].Path); s.Update.Changes[i].Action.Moves() {

@@ -44,6 +44,14 @@ func (e *Epoch) Device(d format.DeviceID) format.DeviceRecord {
 	return e.State.Device(&w, d)
 }
 
+// Turn returns a protected directory's turn after a recent epoch.
+func (e *Epoch) Turn(r format.RuleID) format.Turn {
+	var w tree.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.Turn(&w, r)
+}
+
 // views are the old ones used last. A client that replays or lists asks for the
 // same one, or the next, many times.
 type views struct {

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -27,6 +29,9 @@ type Branch struct {
 	history History
 	vouches map[format.UserID]format.Vouch // each user's newest
 	grants  []format.Grant                 // of amendments made on this branch
+
+	looked   time.Time // for turns, when the history had
+	lookedAt uint64    // this size
 }
 
 // New returns a branch that holds only the genesis.
@@ -135,6 +140,7 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	h, s := &b.history, &r.Structure
+	b.lapse()
 	if b.Before != nil {
 		b.Before(h, s)
 	}
@@ -158,6 +164,21 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 		}
 	}
 	return b.advance(c, true) // a false epoch has taken its counter
+}
+
+// lapse ends, as honest nodes do, the turns of writers who have fallen silent.
+// Most are on another branch.
+func (b *Branch) lapse() {
+	h := &b.history
+	if time.Since(b.looked) < 400*time.Millisecond {
+		return
+	}
+	for _, r := range h.Tip().State.Policy.Rules {
+		for turn := h.Tip().State.Turn(new(tree.Walk), r.ID); turn.Epoch < b.lookedAt && turn.Open(h.Size()); {
+			h.Order(Random())
+		}
+	}
+	b.looked, b.lookedAt = time.Now(), h.Size()
 }
 
 // hide puts the client's files back at the end of the history, and leads it there

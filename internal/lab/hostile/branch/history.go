@@ -54,6 +54,9 @@ func (h *History) prefix(size uint64) History {
 	return p
 }
 
+// Rewind keeps only the first size epochs.
+func (h *History) Rewind(size uint64) { *h = h.prefix(size) }
+
 // Size returns the number of epochs.
 func (h *History) Size() uint64 { return uint64(len(h.epochs)) }
 

@@ -1,0 +1,158 @@
+package device
+
+import (
+	"context"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// firstLease is half a second at the fastest pace of epochs. A writer that
+// misses its turn asks for twice as long, up to format.MaxLease.
+const firstLease = 256
+
+// protectedBy returns the rule of the protected directory that changes write in.
+func protectedBy(p *state.Policy, changes []format.Change) *format.Rule {
+	for i := range changes {
+		c := &changes[i]
+		for _, path := range [...]format.Path{c.Path, c.To} {
+			if len(path) == 0 || c.Action == format.Check {
+				continue
+			}
+			if rule := p.Rule(path[:len(path)-1]); rule.Chain > 0 {
+				return rule
+			}
+		}
+	}
+	return nil
+}
+
+// rehearse works out what an update makes of a protected directory, and returns
+// that as the next link, unsigned. If the update would be refused, that is its outcome.
+func (d *Device) rehearse(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (*format.Link, Saved, error) {
+	r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Rehearse, Path: rule.Path, Update: u, Stamp: first}}})
+	if err != nil {
+		return nil, Saved{}, err
+	}
+	if r.Policy != p {
+		return nil, Saved{}, errAgain
+	}
+	f := &r.Found[0]
+	if f.Rehearsal.Status != format.OK || f.Rehearsed == f.Tree {
+		// Nothing would change, so the read stands for the update.
+		return nil, Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}, nil
+	}
+	if f.Turn.Open(r.Size) {
+		return nil, Saved{}, errAgain // and the next rehearsal waits for that turn
+	}
+	link := &format.Link{Rule: rule.ID, Length: 1, Root: f.Rehearsed, Device: first.Device()}
+	if f.Tip != nil {
+		link.Length, link.Prev = f.Tip.Length+1, f.Tip.Hash()
+	}
+	return link, Saved{}, nil
+}
+
+// confirm holds the vouched outcome of an update against the chain itself.
+func (d *Device) confirm(rule *format.Rule, link *format.Link, status format.Status) error {
+	links, err := d.linksSince(d.ctx, rule, link.Length-1)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.judge(d.v.Linked(link, status, links))
+}
+
+// takeTurn announces a link, and returns errAgain if another writer was first.
+// d.mu is held, and the caller signs the link before it lets go.
+func (d *Device) takeTurn(u *format.Update, p *Pending) error {
+	if p.lease == 0 {
+		p.lease = firstLease
+	}
+	a := &format.Announcement{Rule: u.Link.Rule, Length: u.Link.Length, Lease: p.lease}
+	f, err := d.count(format.Structure{Op: format.OpUpdate, Update: format.Update{Time: u.Time, Secrecy: u.Secrecy, Announcement: a}}, &Draft{})
+	if err != nil {
+		return err
+	}
+	d.announcing = true
+	err = d.await(d.ctx, func() bool { return f.settled })
+	d.announcing = false
+	d.announce() // to those who wait to seal
+	d.arm(time.Now())
+	switch status := f.saved.Result.Status; {
+	case err != nil:
+		return err
+	case status == format.OK:
+		p.lease = min(2*p.lease, format.MaxLease)
+		return nil
+	case status == format.Void && u.Secrecy == d.v.Policy.Secrecy:
+		return voidError(f)
+	}
+	return errAgain // if the policy has changed, the next rehearsal says how
+}
+
+// placeLinks has the servers prove that the views of new links are on the
+// device's own history.
+func (d *Device) placeLinks(ctx context.Context) error {
+	d.mu.Lock()
+	owed, head := d.v.Owed, d.v.Head.Head()
+	d.mu.Unlock()
+	for _, view := range owed {
+		_, err := call(ctx, d, wire.CallPrefix, &wire.Range{From: view.Size, To: head.Size}, func(p *proof.Prefix) error {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.unrecorded = true
+			return d.judge(d.v.Place(view, head, p))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A backoff spaces out the reads that wait for a writer's turn to end. Most turns
+// take a few milliseconds, and one whose writer has crashed a second or two.
+type backoff struct{ since time.Time }
+
+func (b *backoff) wait(ctx context.Context) {
+	if b.since.IsZero() {
+		b.since = time.Now()
+		return
+	}
+	select {
+	case <-time.After(min(time.Since(b.since)/4, 100*time.Millisecond)):
+	case <-ctx.Done():
+	}
+}
+
+// Present returns the size of a fresh head, for reads at that size that are to
+// count as fresh too. Those cannot wait for a writer's turn, so this does, in
+// every protected directory.
+func (d *Device) Present(ctx context.Context) (uint64, error) {
+	// Only a read of the root follows every chain that the device knew before it.
+	for path, followed := format.Path(nil), d.chains(); ; {
+		r, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat, Path: path}}})
+		if err != nil {
+			return 0, err
+		}
+		d.mu.Lock()
+		rule, now := d.v.Unfollowed(), len(d.v.Chains)
+		d.mu.Unlock()
+		if rule == nil && path == nil && now == followed {
+			return r.Size, nil
+		}
+		if path, followed = nil, now; rule != nil {
+			path = rule.Path
+		}
+	}
+}
+
+func (d *Device) chains() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.v.Chains)
+}

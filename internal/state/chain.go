@@ -1,0 +1,78 @@
+package state
+
+import (
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// An update to a protected directory takes two steps: an announcement gives its
+// writer the turn, and then the link signs a view that holds that announcement.
+// Readers wait out a turn, so none that finishes on the shorter chain can have
+// begun after that view. See verify/chain.go for what they make of it.
+
+// LinkTag returns the place of a chain's n-th link. Place 0 repeats the last.
+func LinkTag(r format.RuleID, n uint32) format.Tag { return recordTag('l', uint32(r), n) }
+
+// link returns the n-th link of a chain, the last if n is 0, or nil.
+func (s *State) link(w *tree.Walk, r format.RuleID, n uint32) *format.PlacedLink {
+	var l format.PlacedLink
+	if !s.record(w, LinkTag(r, n), &l) {
+		return nil
+	}
+	return &l
+}
+
+// TurnTag returns the place of a chain's turn.
+func TurnTag(r format.RuleID) format.Tag { return recordTag('t', uint32(r), 0) }
+
+// Turn returns a chain's turn, which may have lapsed.
+func (s *State) Turn(w *tree.Walk, r format.RuleID) (t format.Turn) {
+	s.record(w, TurnTag(r), &t)
+	return t
+}
+
+func (e *Epoch) announce(s *format.Structure) format.Status {
+	a := s.Update.Announcement
+	if len(s.Update.Changes) > 0 || s.Update.Link != nil || int(a.Rule) >= len(e.Policy.Rules) {
+		return format.Invalid
+	}
+	r, now := &e.Policy.Rules[a.Rule], e.header.Number
+	switch {
+	case !r.Protects():
+		return format.Invalid
+	case !e.Policy.Writes(s.Device, r):
+		return format.Denied
+	case a.Length != e.Vector.At(r.Slot())+1, e.Turn(e.walk, r.ID).Open(now):
+		return format.StaleLink
+	}
+	e.setRecord(e.walk, TurnTag(r.ID), &format.Turn{Device: s.Device, Epoch: now, Until: now + uint64(a.Lease)})
+	return format.OK
+}
+
+// extendChain adds an update's link, if it says truly what the update did.
+func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
+	r, l := ed.protected, s.Update.Link
+	if r == nil || l == nil || l.Rule != r.ID {
+		return format.StaleLink
+	}
+	var prev format.Hash
+	if tip := e.link(e.walk, r.ID, 0); tip != nil {
+		prev = tip.Hash()
+	}
+	if l.Length != e.Vector.At(r.Slot())+1 || l.Prev != prev {
+		return format.StaleLink
+	}
+	if turn := e.Turn(e.walk, r.ID); !turn.Open(e.header.Number) || turn.Device != s.Device || s.View.Size <= turn.Epoch {
+		return format.StaleLink
+	}
+	dir, _ := descend(e.walk, ed.root, r.Path, nil)
+	if l.Root != dir.Hash() || l.View != s.View || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+		return format.Invalid
+	}
+	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}
+	e.setRecord(e.walk, LinkTag(r.ID, l.Length), placed)
+	e.setRecord(e.walk, LinkTag(r.ID, 0), placed)
+	e.Registry = e.walk.Set(e.Registry, TurnTag(r.ID), nil)
+	e.raise(r.Slot())
+	return format.OK
+}
