@@ -139,22 +139,26 @@ type Handler func(kind Kind, request []byte) (codec.Value, error)
 
 // ServeCalls answers the calls on conn, at most limit at once, until it ends.
 // It returns when every handler has.
-func ServeCalls(conn *Conn, limit int, handle Handler) {
+func ServeCalls(conn *Conn, limit int, handle Handler) { ServeCallsWithin(nil, conn, limit, handle) }
+
+// ServeCallsWithin is ServeCalls that keeps to a budget, unless that is nil.
+func ServeCallsWithin(budget *Budget, conn *Conn, limit int, handle Handler) {
 	slots := make(chan struct{}, limit)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer conn.Close()
 	for {
-		kind, body, err := conn.Recv()
+		kind, body, err := budget.recv(conn)
 		if err != nil || len(body) < 8 {
 			return
 		}
 		slots <- struct{}{}
 		running.Go(func() {
 			defer func() { <-slots }()
+			id := [8]byte(body)
 			result, err := handle(kind, body[8:])
-			if err == nil {
-				err = conn.Send(kindResult, &numbered{[8]byte(body), result})
+			if budget.release(len(body)); err == nil {
+				err = conn.Send(kindResult, &numbered{id, result})
 			}
 			if err != nil {
 				refusal, relayed := err.(Refusal)
@@ -162,7 +166,7 @@ func ServeCalls(conn *Conn, limit int, handle Handler) {
 					refusal = Refusal(err.Error())
 				}
 				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(refusal)) })
-				conn.Send(kindRefusal, &numbered{[8]byte(body), text})
+				conn.Send(kindRefusal, &numbered{id, text})
 			}
 		})
 	}
