@@ -36,7 +36,7 @@ var (
 
 // Trouble with the servers.
 var (
-	// ErrNoAnswer means that the context ended first, or that no node had a block.
+	// ErrNoAnswer means that the context ended first.
 	ErrNoAnswer = device.ErrNoAnswer
 	// ErrMayApply comes with ErrNoAnswer if an update was sent: it may still be saved.
 	ErrMayApply = device.ErrMayApply
@@ -48,7 +48,8 @@ var (
 	ErrNotEnrolled = device.ErrNotEnrolled
 	// ErrClosed means that Close was called.
 	ErrClosed = device.ErrClosed
-	// ErrTampering means a false answer. If it lasts, errors.As finds an *Alarm.
+	// ErrTampering means a false answer, or that every node denies having a block
+	// that has not expired. If it lasts, errors.As finds an *Alarm.
 	ErrTampering = device.ErrTampering
 )
 
@@ -78,7 +79,7 @@ type Error struct {
 func (e *Error) Error() string {
 	text := strings.TrimSpace(e.Op + " " + e.Path)
 	switch {
-	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind) || errors.Is(e.Err, syscall.ENOSPC) || errors.Is(e.Err, bulk.ErrMissing)):
+	case e.Err != nil && (e.Kind == nil || errors.Is(e.Err, e.Kind) || errors.Is(e.Err, syscall.ENOSPC)):
 		return text + ": " + e.Err.Error()
 	case e.Err != nil:
 		return text + ": " + e.Kind.Error() + ": " + e.Err.Error()
@@ -116,7 +117,6 @@ var kinds = []error{
 // causes are the errors of lower layers that have a kind without being one.
 var causes = []struct{ cause, kind error }{
 	{bulk.ErrCorrupt, ErrTampering},
-	{bulk.ErrMissing, ErrNoAnswer},
 	{bulk.ErrBackend, ErrNoAnswer},
 	{bulk.ErrFull, ErrNoSpace},
 	{syscall.ENOSPC, ErrNoSpace},

@@ -3,11 +3,16 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 
+	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/content"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // MaxReadFile is the size of the largest file that ReadFile holds in memory.
@@ -93,7 +98,7 @@ func (f *File) writeSmall(w io.Writer) (int64, error) {
 // shows that they still have the file.
 func (f *File) Verify(ctx context.Context, w io.Writer) (err error) {
 	if err = f.regular(); err == nil {
-		_, err = content.NewReader(f.info.ref, f.client.bulk.Get).Copy(ctx, w)
+		_, err = content.NewReader(f.info.ref, f.fetch).Copy(ctx, w)
 	}
 	return fail("verify", f.path, err)
 }
@@ -121,11 +126,33 @@ func (f *File) getter(keep bool) content.Getter {
 		if block := f.client.cache.Get(h); block != nil {
 			return block, nil
 		}
-		block, err := f.client.bulk.Get(ctx, h)
+		block, err := f.fetch(ctx, h)
 		if f.client.traffic.countBlock(block); err == nil && keep {
 			f.client.cache.Put(h, block)
 		}
 		return block, err
+	}
+}
+
+// fetch gets a block from the servers. If they all deny having it, that is
+// tampering unless they can prove that this version may have expired.
+func (f *File) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
+	for c := f.client; ; {
+		asked := c.nodes()
+		block, denial := c.bulk.Get(ctx, h)
+		if !errors.Is(denial, bulk.ErrMissing) {
+			return block, denial
+		}
+		horizon, err := c.device.Horizon(ctx) // which also brings the policy up to date
+		switch {
+		case err != nil:
+			return nil, err
+		case !slices.Equal(asked, c.nodes()): // it may have moved to a new node
+		case verify.Gone(f.info.Epoch, horizon.Size(), c.device.Known()) == nil:
+			return nil, fmt.Errorf("%w: this version was looked up before epoch %d, and now: %w", ErrExpired, horizon.Size(), denial)
+		default:
+			return nil, fmt.Errorf("%w: %w", ErrTampering, denial)
+		}
 	}
 }
 

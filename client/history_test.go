@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -182,4 +184,19 @@ func TestRecentChanges(t *testing.T) {
 	bob.apply(client.RemoveAll("/d"))
 	bob.same(recent(10), "bob remove /d", "bob rename /d/f /d/g", "alice write /secret/?", "alice write /d/f")
 	bob.same(recent(10))
+}
+
+func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.apply(alice.file("/f", strings.Repeat("x", 100<<10)))
+	f, err := bob.OpenFile(bob.ctx, "/f")
+	bob.ok(err)
+	// Bob hears nothing of this.
+	cluster.AddNode()
+	alice.ok(alice.SetNodeState(alice.ctx, 0, client.Draining))
+	for !cluster.Stats(0).Blocks.Drained {
+		bob.ok(bob.ctx.Err())
+		time.Sleep(50 * time.Millisecond)
+	}
+	bob.ok(f.Verify(bob.ctx, io.Discard))
 }

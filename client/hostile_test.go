@@ -60,7 +60,7 @@ func TestARottenBlockIsNeverRead(t *testing.T) {
 	cluster.Restart(0)
 	var out bytes.Buffer
 	_, err := bob.OpenInfo(bob.stat("/f")).WriteTo(bob.ctx, &out)
-	if bob.is(err, client.ErrNoAnswer); out.Len() > 0 {
+	if bob.is(err, client.ErrTampering); out.Len() > 0 {
 		t.Errorf("%d bytes came out", out.Len())
 	}
 }

@@ -43,6 +43,16 @@ func TestUpSurvivesScripts(t *testing.T) {
 	s.exits(2, "forkguard dev fault moved kill 3", "0 to 2")
 }
 
+func TestANodeSaysWhomItWaitsFor(t *testing.T) {
+	s := newShell(t)
+	const words = `'not voting yet: nodes \[2\] do not answer.*start them'`
+	s.ok(`forkguard dev up c; echo kept | alice put - /f; forkguard dev fault c kill 2; forkguard dev fault c kill 1; forkguard dev up c --only 1
+		until grep -q ` + words + ` c/nodes/1/log; do sleep 0.2; done`)
+	s.exits(3, "bob --timeout 500ms cat /f", "cluster status")
+	s.exits(3, "bob cluster status >status")
+	s.prints("grep "+words+" status | cut -d: -f1; forkguard dev up c; bob cat /f", "node 1\nkept\n")
+}
+
 func TestRestoredDisksAreCaught(t *testing.T) {
 	s := newShell(t)
 	s.ok(`forkguard dev up c; echo old | alice put - /f
@@ -133,6 +143,21 @@ func TestOneNodeIsReplacedByAnother(t *testing.T) {
 	s.ok("forkguard node remove 0")
 	old.Process.Signal(syscall.SIGTERM)
 	s.ok("forkguard cat /f | cmp - f; forkguard put f /g")
+}
+
+func TestARemovedNodeCanBeStoppedAtOnce(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard node init old --addr " + freeAddr(t) + " >name; forkguard found -o old/genesis $(cat name)")
+	old := s.background("exec forkguard node run old --listen $(cut -d@ -f2 name)")
+	addr := freeAddr(t)
+	s.ok(`head -c 3000000 /dev/urandom >f; forkguard put f /f; forkguard node init new --addr ` + addr + ` >name
+		forkguard node add $(cat name) 2>&1 | grep '^join' >>new/node.toml; cp old/genesis new`)
+	// It has nobody to hand over to yet.
+	s.exits(1, "forkguard --timeout 5s node remove 0", "has not drained")
+	s.background("exec forkguard node run new --listen " + addr)
+	s.ok("forkguard node remove 0")
+	old.Process.Kill()
+	s.ok("forkguard check; forkguard put f /g")
 }
 
 func TestDemo(t *testing.T) {

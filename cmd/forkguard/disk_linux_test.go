@@ -37,6 +37,7 @@ func TestFullDiskOfAServer(t *testing.T) {
 	// Something else takes the reserve too, for longer than a checkpoint can wait.
 	s.ok(`! cat /dev/zero >c/nodes/0/data/fill
 		for i in 1 2 3; do head -c 60000 /dev/urandom | alice --timeout 1s put - /lost || sleep 1; done`)
+	s.prints("(bob cluster status || true) | grep -c 'node 0: its disk is full'", "1\n")
 	s.prints("rm c/nodes/0/data/fill; bob cat /f; alice cat /f; alice note | bob compare -", "kept\nkept\nconsistent\n")
 }
 

@@ -63,9 +63,19 @@ func TestCheckNamesDamagedFiles(t *testing.T) {
 	s.ok(`forkguard dev up c --nodes 1; head -c 3M /dev/urandom >big; alice put big /d/big; echo fine | alice put - /d/small
 		alice cat /d/big >/dev/null; alice check; forkguard dev down c
 		printf spoilt | dd of=$(ls -S c/nodes/0/data/blocks/*.pack1 | head -1) bs=1 seek=2000000 conv=notrunc; forkguard dev up c`)
-	if out := s.exits(1, "alice check", "1 of the files"); !strings.HasPrefix(out, "bad: /d/big: ") || !strings.Contains(out, "1 file and 5 bytes are good, 1 bad") {
+	if out := s.exits(4, "alice check", "no good copy"); !strings.HasPrefix(out, "bad: /d/big: ") || !strings.Contains(out, "1 file and 5 bytes are good, 1 bad") {
 		t.Fatalf("it printed %q", out)
 	}
+}
+
+func TestAWithheldBlockIsTamperingOnlyOnceAllNodesSaySo(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c; head -c 1M /dev/urandom | alice put - /big; forkguard dev down c
+		rm c/nodes/*/data/blocks/*.pack1; forkguard dev up c; forkguard dev fault c pause 2`)
+	s.exits(3, "bob --timeout 4s cat /big")
+	s.ok("forkguard dev fault c heal")
+	s.exits(4, "bob --timeout 1h cat /big", "TAMPERING", "no server has the block")
+	s.prints("echo fine | bob put - /f; bob cat /f; bob status >/dev/null", "fine\n")
 }
 
 func TestRetention(t *testing.T) {

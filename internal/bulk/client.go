@@ -56,10 +56,9 @@ func (c *Client) order(h format.Hash) []*format.Node {
 // and otherwise tries until ctx ends.
 func (c *Client) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
 	var corrupt atomic.Bool
-	r := race[[]byte]{client: c, near: h, watch: &c.gets, least: getPatience}
-	r.ask = func(n *format.Node) ([]byte, error) {
+	ask := func(n *format.Node, kind wire.Kind) ([]byte, error) {
 		var b Block
-		if err := c.pool.Call(context.Background(), n, KindFetch, 0, &h, &b); err != nil {
+		if err := c.pool.Call(context.Background(), n, kind, 0, &h, &b); err != nil {
 			return nil, err
 		}
 		if len(b.Data) == 0 {
@@ -73,7 +72,14 @@ func (c *Client) Get(ctx context.Context, h format.Hash) (block []byte, err erro
 		}
 		return b.Data, nil
 	}
-	block, err = r.run(ctx)
+	fetch := race[[]byte]{client: c, near: h, watch: &c.gets, least: getPatience}
+	fetch.ask = func(n *format.Node) ([]byte, error) { return ask(n, KindFetch) }
+	if block, err = fetch.run(ctx); err == ErrMissing {
+		// A false ErrMissing is an accusation, and a block may still be in the log.
+		seek := race[[]byte]{client: c, near: h, watch: &c.gets, least: getPatience, grace: denialGrace}
+		seek.ask = func(n *format.Node) ([]byte, error) { return ask(n, KindSeek) }
+		block, err = seek.run(ctx)
+	}
 	if err != nil && corrupt.Load() {
 		err = ErrCorrupt
 	}

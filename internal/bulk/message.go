@@ -13,7 +13,7 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/1"
 
-// The calls. Clients make the first three, and nodes the last four.
+// The calls. Only nodes make Hold, Have and Ping.
 const (
 	KindPut     wire.Kind = iota + 2 // Blocks: have the cluster store them durably
 	KindMissing                      // Names -> Holdings: which does the cluster hold durably?
@@ -21,6 +21,7 @@ const (
 	KindHold                         // Blocks: store them on this node's disk
 	KindHave                         // Names -> Holdings: which are on this node's disk?
 	KindPing                         // nothing -> Pong
+	KindSeek                         // like Fetch, but the node first catches up with the log, or refuses
 )
 
 const (
@@ -39,7 +40,7 @@ var (
 	ErrBusy = errors.New("the server is overloaded")
 	// ErrCorrupt means that every copy that was sent failed its hash.
 	ErrCorrupt = errors.New("the servers sent only altered copies of a block")
-	// ErrMissing means that every node denies having a block.
+	// ErrMissing means that every node has caught up, and denies having a block.
 	ErrMissing = errors.New("no server has the block")
 )
 

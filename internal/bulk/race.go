@@ -68,6 +68,7 @@ type race[T any] struct {
 	near   format.Hash // the nodes are asked in this block's order
 	watch  *stopwatch
 	least  time.Duration // patience
+	grace  time.Duration // for which all nodes must go on denying
 	ask    func(*format.Node) (T, error)
 
 	outcomes chan outcome[T]
@@ -85,7 +86,7 @@ type outcome[T any] struct {
 
 // run starts round after round until one has a winner, ctx ends, or enough
 // nodes report the same lasting trouble. It also gives up, with ErrMissing,
-// once no node has had a good copy for a while.
+// once no node has had a good copy for its grace.
 func (r *race[T]) run(ctx context.Context) (value T, err error) {
 	r.outcomes = make(chan outcome[T], maxRunning)
 	var deniedSince time.Time
@@ -99,8 +100,9 @@ func (r *race[T]) run(ctx context.Context) (value T, err error) {
 		mayHave := func(n *format.Node) bool { return !slices.Contains(denied, n.ID) }
 		if len(nodes) > 0 && !slices.ContainsFunc(nodes, mayHave) {
 			deniedSince = cmp.Or(deniedSince, time.Now())
-			return time.Since(deniedSince) > denialGrace, ErrMissing
+			return time.Since(deniedSince) >= r.grace, ErrMissing
 		}
+		deniedSince = time.Time{}
 		if last.denies() {
 			return false, errors.New("some nodes do not answer")
 		}
@@ -126,9 +128,9 @@ func (r *race[T]) judge(o *outcome[T], nodes int) {
 
 const (
 	maxRunning = 8
-	// denialGrace lets a block arrive: it may be changing hands, or its owners
-	// may be behind in the log that brings it. A false ErrMissing is an accusation.
-	denialGrace = 2 * time.Second
+	// denialGrace is for a block that is changing hands: one round may ask its new
+	// holders too early and its old ones too late.
+	denialGrace = time.Second
 )
 
 // round asks each node once. It returns the last outcome, and the nodes that

@@ -58,6 +58,9 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		code = exitFailed
 	case unanswered(err):
 		a.say("forkguard: %s", a.silence(err))
+		if cmd.Name() != "status" {
+			a.say("'forkguard cluster status' shows what the nodes are waiting for.")
+		}
 		code = exitNoAnswer
 	case errors.Is(err, client.ErrNoDevice):
 		a.say("forkguard: %v\nName a device's folder with --home or FORKGUARD_HOME, or make one with 'forkguard init'.", err)

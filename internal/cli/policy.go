@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ func init() {
 	registerUnder("node", newNodeList, newNodeAdd,
 		nodeStateCommand("drain", "Have a node hand its blocks and its vote to the others", client.Draining),
 		nodeStateCommand("undrain", "Put a draining node back to work", client.Active),
-		nodeStateCommand("remove", "Shut a node out for good; drain it first if it still works", client.Removed))
+		newNodeRemove)
 }
 
 // A policyJob is the body of a command that is one call of the client.
@@ -259,15 +260,69 @@ func newNodeAdd(a *app) *cobra.Command {
 		})
 }
 
+func parseNodeID(text string) (int, error) {
+	id, err := strconv.Atoi(text)
+	if err != nil {
+		return 0, usagef("%q is not a node's id; see 'forkguard node list'", text)
+	}
+	return id, nil
+}
+
 func nodeStateCommand(verb, short string, state client.NodeState) builder {
 	return func(a *app) *cobra.Command {
 		return a.policyCommand(verb+" ID", short, "node "+verb+" 3", cobra.ExactArgs(1),
 			func(ctx context.Context, c *client.Client, args []string) error {
-				id, err := strconv.Atoi(args[0])
+				id, err := parseNodeID(args[0])
 				if err != nil {
-					return usagef("%q is not a node's id; see 'forkguard node list'", args[0])
+					return err
 				}
 				return c.SetNodeState(ctx, id, state)
 			})
 	}
+}
+
+func newNodeRemove(a *app) *cobra.Command {
+	var force bool
+	cmd := a.policyCommand("remove ID", "Drain a node if it is up, and then shut it out for good",
+		"node remove --timeout 6h 3", cobra.ExactArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			id, err := parseNodeID(args[0])
+			if err == nil && !force {
+				err = drain(ctx, c, id)
+			}
+			if err != nil {
+				return err
+			}
+			a.dog.feed()
+			return c.SetNodeState(ctx, id, client.Removed)
+		})
+	cmd.Flags().BoolVar(&force, "force", false, "do not wait for it to drain: for a node that cannot be trusted to")
+	return cmd
+}
+
+// drain returns once a node can be stopped without taking along a block or a
+// vote, or at once if it is down already.
+func drain(ctx context.Context, c *client.Client, id int) error {
+	find := func() (s client.NodeStatus) {
+		for _, n := range c.Nodes(ctx) {
+			if int(n.ID) == id {
+				s = n
+			}
+		}
+		return s
+	}
+	if _, err := c.Policy(ctx); err != nil || !find().Up { // the node may be new to this device
+		return err
+	}
+	if err := c.SetNodeState(ctx, id, client.Draining); err != nil {
+		return err
+	}
+	for !find().Drained {
+		select {
+		case <-time.After(250 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("node %d has not drained yet, so leave it running; give the command again, with a longer --timeout", id)
+		}
+	}
+	return nil
 }

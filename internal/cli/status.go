@@ -51,15 +51,16 @@ func newCluster(*app) *cobra.Command {
 
 // A nodeRow is a node's status in words.
 type nodeRow struct {
-	ID    int    `json:"id"`
-	Addr  string `json:"addr"`
-	State string `json:"state"`
-	Role  string `json:"role"`
-	Size  uint64 `json:"epochs"`
+	ID      int    `json:"id"`
+	Addr    string `json:"addr"`
+	State   string `json:"state"`
+	Role    string `json:"role"`
+	Size    uint64 `json:"epochs"`
+	Trouble string `json:"trouble,omitempty"`
 }
 
 func describeNode(s client.NodeStatus) nodeRow {
-	row := nodeRow{ID: int(s.ID), Addr: s.Addr, State: "ready", Role: "learner", Size: s.Size}
+	row := nodeRow{ID: int(s.ID), Addr: s.Addr, State: "ready", Role: "learner", Size: s.Size, Trouble: s.Trouble}
 	switch {
 	case !s.Up:
 		row.State, row.Role = "down", "-"
@@ -72,7 +73,9 @@ func describeNode(s client.NodeStatus) nodeRow {
 	case s.Voter:
 		row.Role = "voter"
 	}
-	if s.State == format.NodeDraining {
+	if s.Drained {
+		row.Role += ", drained"
+	} else if s.State == format.NodeDraining {
 		row.Role += ", leaving"
 	}
 	return row
@@ -111,6 +114,11 @@ func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
 	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS")
 	for _, r := range rows {
 		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size)
+	}
+	for _, r := range rows {
+		if r.Trouble != "" {
+			fmt.Fprintf(out, "node %d: %s\n", r.ID, printable(r.Trouble))
+		}
 	}
 	return out.Flush()
 }

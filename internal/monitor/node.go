@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/node"
@@ -48,7 +47,7 @@ func nodeFigures(s node.Stats, dataDir string) []figure {
 		{"blocks_scrubbed_total", float64(blocks.Scrubbed), "Blocks checked in the background."},
 		{"blocks_damaged_total", float64(blocks.Damaged), "Bad copies dropped."},
 		{"blocks_swept_total", float64(blocks.Swept), "Blocks freed as garbage."},
-		{"drained", one(blocks.Drained && !slices.Contains(order.Voters, s.ID)), "1 if the node is leaving, and others have its blocks and its vote."},
+		{"drained", one(s.Drained()), "1 if the node is leaving, and others have its blocks and its vote."},
 		{"disk_full", one(blocks.Full), "1 if the disk is down to its reserve."},
 		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
 		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},

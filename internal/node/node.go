@@ -12,6 +12,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -74,7 +75,8 @@ func Start(c Config) (_ *Node, err error) {
 	}
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
-		CutOff: func() bool { return !n.replica.Load().Status().Ready },
+		CutOff:  func() bool { return !n.replica.Load().Status().Ready },
+		CatchUp: func() error { _, err := n.Front().Barrier(); return err },
 	})
 	if err != nil {
 		return nil, err
@@ -213,6 +215,17 @@ type Stats struct {
 	Order  order.Status
 	Front  front.Stats
 	Blocks blocks.Stats
+}
+
+// Drained reports whether the node is leaving, and others have its blocks and its vote.
+func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Order.Voters, s.ID) }
+
+// Trouble says what keeps the node from its work, or nothing.
+func (s Stats) Trouble() string {
+	if s.Blocks.Full {
+		return strings.TrimSuffix("its disk is full, and it goes on by itself once there is room; "+s.Order.Trouble, "; ")
+	}
+	return s.Order.Trouble
 }
 
 // Stats returns the present figures.

@@ -104,7 +104,8 @@ func (r *replica) openBooks() error {
 	}
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
-		Spread: func(news front.News) { n.mesh.Send(codec.Encode(&news)) },
+		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news)) },
+		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup

@@ -40,7 +40,7 @@ func Check(ctx context.Context, c *client.Client, view *client.View, name string
 	k.wait()
 	switch err = k.result(); {
 	case k.tampered:
-		err = fmt.Errorf("%w: the servers have only false copies of some blocks", client.ErrTampering)
+		err = fmt.Errorf("%w: the servers have no good copy of some blocks", client.ErrTampering)
 	case k.tally.Bad > 0 && (err == nil || errors.Is(err, client.ErrPermission)):
 		err = fmt.Errorf("%d of the files cannot be read", k.tally.Bad)
 	}

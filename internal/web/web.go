@@ -55,6 +55,7 @@ type Node struct {
 	ID                int
 	Addr, State, Role string
 	Size              uint64
+	Trouble           string
 }
 
 // A Peer is a device whose note this one has checked.

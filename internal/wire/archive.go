@@ -33,6 +33,8 @@ type NodeStatus struct {
 	Size                 uint64 // of its history
 	Vouched              uint64 // how much of that enough users have vouched for
 	Sessions             uint32
+	Drained              bool   // it is leaving, and others have its blocks and its vote
+	Trouble              string // what an operator should know, if anything
 }
 
 func (s *NodeStatus) Code(c *codec.Coder) {
@@ -43,6 +45,8 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Size)
 	codec.Uint(c, &s.Vouched)
 	codec.Uint(c, &s.Sessions)
+	c.Bool(&s.Drained)
+	c.String(&s.Trouble, 1024)
 }
 
 // Who is what a new device needs before its first operation.

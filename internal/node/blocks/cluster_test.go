@@ -36,6 +36,8 @@ type testNode struct {
 	fs       vfs.FS
 	dir      string
 	serving  atomic.Pointer[Store]
+	cutOff   func() bool
+	catchUp  func() error
 	paused   sync.RWMutex // while held, the node reads nothing from its peers
 }
 
@@ -96,7 +98,7 @@ func (c *cluster) add() *testNode {
 
 func (c *cluster) start(n *testNode) {
 	var err error
-	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint, S3: c.s3}, n.fs, c.timing)
+	n.Store, err = open(Config{Dir: n.dir, Self: n.ID, Endpoint: n.endpoint, S3: c.s3, CutOff: n.cutOff, CatchUp: n.catchUp}, n.fs, c.timing)
 	c.must(err)
 	n.serving.Store(n.Store)
 	c.announce()

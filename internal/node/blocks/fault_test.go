@@ -279,3 +279,51 @@ func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
 		t.Fatal("the blocks still wait")
 	}
 }
+
+func TestANodeThatIsBehindDeniesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	blocks, _ := someBlocks(1, 100)
+	// It alone will have the block, once it gets that far in the log.
+	n, began := c.nodes[2], time.Now()
+	c.stop(n)
+	n.catchUp = func() error {
+		if time.Since(began) < 3*time.Second {
+			return errors.New("not ready")
+		}
+		n.serving.Load().Keep(blocks)
+		return nil
+	}
+	c.start(n)
+	c.wantBlocks(c.client(), blocks)
+}
+
+func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
+	c := newCluster(t, 1)
+	n, upload := c.nodes[0], bulk.Blocks{{Data: random(4 << 20)}}
+	small, _ := someBlocks(1, 100)
+	c.must(n.Put(c.ctx, small))
+	// Every upload gets stuck once it is in memory.
+	var arrived atomic.Int64
+	resume := make(chan struct{})
+	c.stop(n)
+	n.cutOff = func() bool { arrived.Add(1); <-resume; return false }
+	c.start(n)
+	const fit = arrivalBytes/(4<<20) - 1
+	var callers sync.WaitGroup
+	for range 10 {
+		pool := c.client().Pool()
+		for range 8 {
+			callers.Go(func() { pool.Call(c.ctx, &n.Node, bulk.KindPut, upload.Size(), &upload, nil) })
+		}
+	}
+	c.eventually("the uploads arrive", func() bool { return arrived.Load() >= fit })
+	c.wantBlocks(c.client(), small)
+	time.Sleep(500 * time.Millisecond)
+	if got := arrived.Load(); got > fit {
+		t.Errorf("%d uploads are in memory, and there is room for %d", got, fit)
+	}
+	close(resume)
+	callers.Wait()
+	c.must(c.client().Put(c.ctx, [][]byte{upload[0].Data}))
+}

@@ -22,6 +22,8 @@ const (
 	clientCalls, nodeCalls = 16, 256
 	// intakeBytes bounds the uploads that a node is passing on.
 	intakeBytes = 64 << 20
+	// arrivalBytes bounds all clients' requests in memory, those uploads among them.
+	arrivalBytes = 4 * intakeBytes
 	// workLimit is how long a node works on one call before it lets the caller try another.
 	workLimit = 10 * time.Second
 )
@@ -31,12 +33,12 @@ var errLeaving = errors.New("this node is being drained")
 // Serve answers a node or an enrolled client until the connection ends.
 func (s *Store) Serve(conn *wire.Conn) {
 	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
-	limit := clientCalls
+	limit, budget := clientCalls, s.arrivals
 	nodes := s.view.Load().nodes
 	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n format.Node) bool { return n.Key == conn.Peer }) {
-		limit = nodeCalls
+		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
 	}
-	wire.ServeCalls(conn, limit, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	wire.ServeCallsWithin(budget, conn, limit, func(kind wire.Kind, request []byte) (codec.Value, error) {
 		result, err := s.answer(kind, request)
 		for _, known := range bulk.Refusals {
 			if errors.Is(err, known) {
@@ -51,10 +53,15 @@ func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 	switch kind {
 	case bulk.KindPing:
 		return &bulk.Pong{Generation: s.generation.Load(), Full: s.diskFull()}, nil
-	case bulk.KindFetch:
+	case bulk.KindFetch, bulk.KindSeek:
 		var h format.Hash
 		if err := codec.Decode(request, &h); err != nil {
 			return nil, err
+		}
+		if kind == bulk.KindSeek && s.CatchUp != nil {
+			if err := s.CatchUp(); err != nil {
+				return nil, err
+			}
 		}
 		block, err := s.fetch(s.ctx, h)
 		if errors.Is(err, ErrNotFound) {

@@ -47,20 +47,24 @@ type Config struct {
 	// CutOff, unless nil, reports whether the node is out of touch with the
 	// majority. That could not find the blocks, so then it takes no uploads.
 	CutOff func() bool
+	// CatchUp, unless nil, returns once Keep has had all that was committed
+	// before the call, or fails.
+	CatchUp func() error
 }
 
 // A Store gives one node access to all of the cluster's blocks. It is safe for
 // concurrent use. Nobody may change a block that was passed to it or returned.
 type Store struct {
 	Config
-	fs      vfs.FS
-	disk    *pack.Store
-	remote  *remote // nil without S3
-	cache   *otter.Cache[format.Hash, []byte]
-	fetcher *bulk.Client
-	pool    *bulk.Pool
-	view    atomic.Pointer[view]
-	intake  *semaphore.Weighted // bytes of clients' uploads in progress
+	fs       vfs.FS
+	disk     *pack.Store
+	remote   *remote // nil without S3
+	cache    *otter.Cache[format.Hash, []byte]
+	fetcher  *bulk.Client
+	pool     *bulk.Pool
+	view     atomic.Pointer[view]
+	intake   *semaphore.Weighted // bytes of clients' uploads in progress
+	arrivals *wire.Budget
 
 	generation atomic.Uint64 // see bulk.Pong
 	unwritten  unwritten
@@ -117,6 +121,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	s := &Store{
 		Config: c, fs: fs, disk: disk, timing: t,
 		intake:       semaphore.NewWeighted(intakeBytes),
+		arrivals:     wire.NewBudget(arrivalBytes),
 		watcher:      watcher{peers: map[format.NodeID]*health{}},
 		budget:       rate.NewLimiter(choreBytesPerSecond, 4*(format.MaxBlock+readCost)),
 		unwritten:    unwritten{blocks: map[format.Hash]pack.Block{}},

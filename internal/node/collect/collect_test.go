@@ -67,7 +67,8 @@ func TestOldVersionsGoAndSnapshotsStay(t *testing.T) {
 	fixture.Must(alice.Upload(ctx, "/abandoned", bytes.NewReader(noise(3, 30<<20))))
 	fixture.Must(alice.WriteFile(ctx, "/f", noise(4, 30<<20)))
 	old := fixture.Must(alice.View(ctx))
-	copied := fixture.Must(old.OpenFile(ctx, "/f")).Content()
+	opened := fixture.Must(old.OpenFile(ctx, "/f"))
+	copied := opened.Content()
 	fixture.Must(alice.WriteFile(ctx, "/f", last))
 	c.CloseClient("alice")
 
@@ -80,6 +81,9 @@ func TestOldVersionsGoAndSnapshotsStay(t *testing.T) {
 	bob := c.Client("bob")
 	if _, err := bob.ViewAt(ctx, old.Epoch()); !errors.Is(err, client.ErrExpired) {
 		t.Errorf("reading an expired state gave %v", err)
+	}
+	if err := bob.OpenInfo(opened.Info()).Verify(ctx, io.Discard); !errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrTampering) {
+		t.Errorf("reading a file that expired while it was open gave %v", err)
 	}
 	if _, err := bob.Apply(ctx, client.Write("/copy", copied, client.Attr{})); !errors.Is(err, client.ErrNotSaved) {
 		t.Errorf("copying an expired version gave %v", err)

@@ -46,7 +46,9 @@ type Config struct {
 	Order  Order
 	Blocks Blocks
 	Spread func(News) // tells the other nodes, without waiting
-	Logger *slog.Logger
+	// Condition gives what a NodeStatus says of the rest of the node.
+	Condition func() (drained bool, trouble string)
+	Logger    *slog.Logger
 }
 
 // Stats count what a front has done.

@@ -77,6 +77,7 @@ type Status struct {
 	Commit    uint64
 	Applied   uint64
 	Voters    []format.NodeID // shared: do not modify
+	Trouble   string          // for an operator: what the node waits for, if anything
 }
 
 const (
@@ -211,15 +212,26 @@ func (l *Log) publish() {
 		Commit:    l.hard.commit,
 		Applied:   l.machine.applied,
 		Voters:    l.voters.ids,
+		Trouble:   l.trouble(),
 	}
 	old := l.status.Load()
 	news := s.Leader != old.Leader || s.HasLeader != old.HasLeader || s.Term != old.Term || s.Ready != old.Ready
-	if news || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || !slices.Equal(s.Voters, old.Voters) {
+	if news || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
 		l.status.Store(new(s))
 	}
 	if news {
 		l.changed.raise()
 	}
+}
+
+func (l *Log) trouble() string {
+	switch {
+	case l.disk.failing:
+		return "it cannot write to its disk: see its log"
+	case l.leader.known:
+		return ""
+	}
+	return cmp.Or(l.rejoin.waiting, "it knows of no leader: most of the voters must be up, and reach each other")
 }
 
 // Close hands the leadership over, if this node has it, and stops. The Machine

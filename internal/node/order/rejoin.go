@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,8 +35,9 @@ type rejoin struct {
 	term    uint64 // after a survey, the first term whose entries are newer than the node's start
 	fence   uint64 // an index committed since the start, or 0
 
-	leaderless int // the tick since which no answer has named a leader
-	complained int // the tick of the last message about waiting
+	leaderless int    // the tick since which no answer has named a leader
+	complained int    // the tick of the last message about waiting
+	waiting    string // what the last survey waits for
 }
 
 const (
@@ -141,6 +143,7 @@ func (l *Log) seek() {
 		l.unfollow()
 	}
 	t := l.tally()
+	l.rejoin.waiting = ""
 	if l.ticks%heartbeatTicks == 0 {
 		// Voters ask everyone. A learner asks one more than the voters, in case
 		// those have all changed.
@@ -204,7 +207,7 @@ func (t tally) wait(graceOver, grown bool) string {
 	firstStart := t.applied == 0 && !t.damaged && !grown
 	switch quorum := t.voters.quorum(); {
 	case len(t.unheard) > 0 && (!graceOver || len(t.unheard)+max(1, t.doubtful) >= quorum):
-		return "a voter that does not answer may hold entries that the others lack"
+		return fmt.Sprintf("nodes %v do not answer, and may hold updates that a restarted disk has lost; start them or mend the network", t.unheard)
 	case t.doubtful >= quorum && !firstStart:
 		return "a quorum of the voters has empty or damaged logs"
 	case t.applied > t.floor.index:
@@ -228,9 +231,13 @@ func (l *Log) survey(t tally) {
 	case t.applied == l.machine.durable: // only with TrustDisk
 		l.restartFromMachine(t)
 	}
-	if why != "" && l.ticks-max(j.complained, j.leaderless) > graceTicks+staleTicks {
+	if why == "" {
+		return
+	}
+	j.waiting = "not voting yet: " + why + " (see ForkguardNoLeader in docs/operating.md)"
+	if l.ticks-max(j.complained, j.leaderless) > graceTicks+staleTicks {
 		j.complained = l.ticks
-		l.cfg.Logger.Warn("waiting: "+why, "unheard", t.unheard)
+		l.cfg.Logger.Warn(j.waiting, "unheard", t.unheard)
 	}
 }
 
