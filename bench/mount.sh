@@ -1,15 +1,17 @@
 #!/usr/bin/env bash
 # Measures the mount beside GlusterFS (replica 3) and MooseFS (three copies,
 # fsync on), all on this machine and in one run, and prints a Markdown table of
-# seconds. The systems take turns at each row, and a cell is the median of RUNS.
+# seconds. The systems take turns at each row, and a cell is the median of RUNS,
+# with the worst in brackets. SYSTEMS and PARTS choose columns and rows.
 #
 # Run it as root, with 20 GB free under TMPDIR:
 #   apt-get install glusterfs-server glusterfs-client moosefs-master \
 #     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc
 #   bench/mount.sh
+#   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
 set -euo pipefail
 : "${SYSTEMS:=default build gluster moosefs local}" # the first two are Forkguard's modes
-: "${PARTS:=small tree large}"
+: "${PARTS:=one many crowd tree large}"
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
@@ -107,16 +109,14 @@ row() {
 }
 warm() { :; }
 
-part_small() {
-  small() {
-    local command="smallfiles -files $FILES -threads $2 -dirs $3"
-    row "write $FILES files of 1 KB, $1" warm "$command small.$2.$3"
-    row "read them after a remount, $1" remount "$command -read small.$2.$3"
-  }
-  small "1 thread" 1 1
-  small "32 threads, a directory each" 32 32
-  small "32 threads, one directory" 32 1
+small() {
+  local command="smallfiles -files $FILES -threads $2 -dirs $3"
+  row "write $FILES files of 1 KB, $1" warm "$command small.$2.$3"
+  row "read them after a remount, $1" remount "$command -read small.$2.$3"
 }
+part_one() { small "1 thread" 1 1; }
+part_many() { small "32 threads, a directory each" 32 32; }
+part_crowd() { small "32 threads, one directory" 32 1; }
 
 # The tree is a git checkout of Go's standard library and of zstd's C sources.
 make_tree() {
@@ -172,7 +172,8 @@ echo "| --- |$(for _ in $SYSTEMS; do printf ' ---: |'; done)"
 cut -f1 results | awk '!seen[$0]++' | while read -r name; do
   printf '| %s |' "$name"
   for system in $SYSTEMS; do
-    grep -F "$name	$system	" results | cut -f3 | sort -g | awk '{ t[NR] = $1 } END { printf " %.2f |", t[int((NR + 1) / 2)] }'
+    grep -F "$name	$system	" results | cut -f3 | sort -g |
+      awk '{ t[NR] = $1 } END { printf " %.2f", t[int((NR + 1) / 2)]; if (NR > 1) printf " (%.2f)", t[NR]; printf " |" }'
   done
   echo
 done

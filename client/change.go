@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"math"
@@ -68,7 +69,7 @@ func (h Change) with(attr Attr, mode uint16) Change {
 		*fields |= format.FieldMtime
 	}
 	if attr.AccessTime != nil {
-		*fields, to.Atime = *fields|format.FieldAtime, nanoseconds(*attr.AccessTime)
+		*fields, to.Atime = *fields|format.FieldAtime, cmp.Or(nanoseconds(*attr.AccessTime), atimeZero)
 	}
 	if attr.ChangeTime != nil {
 		*fields, h.plain.Ctime = *fields|format.FieldCtime, nanoseconds(*attr.ChangeTime)
@@ -79,11 +80,14 @@ func (h Change) with(attr Attr, mode uint16) Change {
 	return h
 }
 
+// atimeZero stands for the start of 1970, since an atime of 0 is one that was never set.
+const atimeZero = math.MinInt64
+
 // nanoseconds clamps t to the years 1678 to 2262.
 func nanoseconds(t time.Time) int64 {
 	switch {
-	case t.Before(time.Unix(0, math.MinInt64)):
-		return math.MinInt64
+	case t.Before(time.Unix(0, math.MinInt64+1)):
+		return math.MinInt64 + 1
 	case t.After(time.Unix(0, math.MaxInt64)):
 		return math.MaxInt64
 	}

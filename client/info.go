@@ -58,7 +58,9 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 		ModTime: time.Unix(0, e.Mtime), AccessTime: time.Unix(0, e.Mtime), ChangeTime: time.Unix(0, e.Ctime),
 		UID: e.UID, GID: e.GID, Tree: e.Content.Root, Epoch: d.epoch,
 	}
-	if e.Atime != 0 {
+	if e.Atime == atimeZero {
+		info.AccessTime = time.Unix(0, 0)
+	} else if e.Atime != 0 {
 		info.AccessTime = time.Unix(0, e.Atime)
 	}
 	if writer := int(e.Version.Device()); writer < len(d.policy.Devices) {

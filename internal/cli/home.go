@@ -84,8 +84,16 @@ func (a *app) relay(ctx context.Context, visit *share.Visit) error {
 
 // holdClient holds the home for as long as do runs, and meanwhile runs other
 // processes' commands. It fills in o.Home. do's context ends on a signal.
+//
+// It cannot be a guest, and a holder like itself never ends, so --timeout bounds
+// its wait for the home.
 func (a *app) holdClient(cmd *cobra.Command, o client.Options, do job) error {
-	c, _, err := a.await(cmd.Context(), o, false)
+	waiting, cancel := context.WithTimeout(cmd.Context(), a.timeout)
+	defer cancel()
+	c, _, err := a.await(waiting, o, false)
+	if errors.Is(err, client.ErrBusy) && cmd.Context().Err() == nil {
+		return fmt.Errorf("another process, perhaps a mount, has been using %s for %v: a home can be mounted only once", a.home, a.timeout)
+	}
 	if err != nil {
 		return err
 	}

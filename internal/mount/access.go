@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -9,8 +11,10 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 // This file checks modes and owners. The kernel could, but it would ask for the
@@ -26,7 +30,7 @@ func (c caller) isRoot() bool { return c.Uid == 0 }
 func (c caller) owns(info *client.Info) bool { return c.isRoot() || c.Uid == info.UID }
 
 func (c caller) inGroup(gid uint32) bool {
-	return c.Gid == gid || slices.Contains(strings.Fields(threadStatus(c.Pid)["Groups"]), strconv.FormatUint(uint64(gid), 10))
+	return c.Gid == gid || slices.Contains(strings.Fields(kernel.Thread(c.Pid).Status()["Groups"]), strconv.FormatUint(uint64(gid), 10))
 }
 
 // may reports whether the mode grants want, a set of R_OK, W_OK and X_OK.
@@ -42,6 +46,29 @@ func (c caller) may(info *client.Info, want uint32) bool {
 		return group
 	}
 	return other
+}
+
+// wanted returns the access that an open with these flags needs.
+func wanted(flags uint32) uint32 {
+	want := [4]uint32{fuse.R_OK, fuse.W_OK, fuse.R_OK | fuse.W_OK, fuse.R_OK | fuse.W_OK}[flags&syscall.O_ACCMODE]
+	switch {
+	case flags&openExec != 0:
+		return fuse.X_OK
+	case flags&syscall.O_TRUNC != 0:
+		return want | fuse.W_OK
+	}
+	return want
+}
+
+// mayOpenFIFO is false if the lookup that found info is part of an open that its
+// mode forbids. The kernel opens a FIFO by itself, and asks nothing more.
+func (c caller) mayOpenFIFO(info *client.Info) bool {
+	if unixMode(info)&syscall.S_IFMT != syscall.S_IFIFO || c.may(info, fuse.R_OK|fuse.W_OK) {
+		return true
+	}
+	const exclusive = unix.O_CREAT | unix.O_EXCL
+	flags, ok := kernel.Thread(c.Pid).Opening()
+	return !ok || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&exclusive == exclusive || c.may(info, wanted(flags))
 }
 
 // allow checks the mode of one node.

@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -11,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 const (
@@ -142,9 +145,13 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 			attr := requested(who, &info, in)
-			// chown(-1, -1) looks just like what comes before a write, which anyone may ask for.
-			if in.Valid == 0 && attr.Mode != nil && !who.owns(&info) && !f.beingWritten(n) {
-				return syscall.EPERM
+			// chown(-1, -1) looks just like what comes before a write, which anyone
+			// may ask for. The write itself drops the privilege, so nothing need change.
+			if in.Valid == 0 && attr.Mode != nil && !who.owns(&info) {
+				if !f.beingWritten(n) || kernel.Thread(who.Pid).Chowning() {
+					return syscall.EPERM
+				}
+				return nil
 			}
 			size, resize := in.GetSize()
 			if !resize {

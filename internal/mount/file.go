@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -26,13 +28,7 @@ const (
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		want := [4]uint32{fuse.R_OK, fuse.W_OK, fuse.R_OK | fuse.W_OK, fuse.R_OK | fuse.W_OK}[in.Flags&syscall.O_ACCMODE]
-		truncate := in.Flags&syscall.O_TRUNC != 0
-		if in.Flags&openExec != 0 {
-			want = fuse.X_OK
-		} else if truncate {
-			want |= fuse.W_OK
-		}
+		want, truncate := wanted(in.Flags), in.Flags&syscall.O_TRUNC != 0
 		// The lookup just before has read the file, and checked the way to it.
 		if err := f.allow(ctx, caller(in.Caller), n, want); err != nil {
 			return err

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package mount shows a Forkguard file system as a folder, through FUSE.
 //
 // By default every system call that takes a path makes one fresh, verified read
@@ -23,8 +25,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"os/exec"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 // Options are the ways to mount. The zero value gives close-to-open.
@@ -54,11 +55,10 @@ type Options struct {
 
 // A Mount is a mounted file system.
 type Mount struct {
-	dir    string
-	fs     *fileSystem
-	server *fuse.Server
-	stop   context.CancelFunc
-	done   chan struct{}
+	dir  string
+	fs   *fileSystem
+	conn *kernel.Conn
+	stop context.CancelFunc
 }
 
 // A fileSystem answers the kernel's requests.
@@ -73,6 +73,7 @@ type fileSystem struct {
 	owner  fuse.Owner      // who mounted
 	source source
 	queue  *queue // nil unless Writeback
+	group  *group // saves instead
 
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
@@ -87,6 +88,7 @@ type fileSystem struct {
 	nodes     map[uint64]*node
 	listings  map[uint64]*listing
 	rewalking map[uint32]bool    // threads that were last told ESTALE
+	early     map[uint32]*early  // by thread
 	calls     map[*call]struct{} // under way, and not watched yet
 	watching  bool
 	serial    uint64 // the last number given to a node, a listing or a change
@@ -101,40 +103,22 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 		o.Stale = maxAge
 	}
 	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
-		_ = detach(dir) // left by a mount that was killed; if it stays, mounting says so
+		_ = kernel.Detach(dir) // left by a mount that was killed; if it stays, mounting says so
 	} else if err != nil {
 		return nil, fmt.Errorf("mount: %w", err)
 	}
 	life, stop := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, o)
-	server, err := newServer(f, dir, o.forKernel())
+	conn, err := kernel.Mount(f, dir, o.forKernel())
 	if err != nil {
 		stop()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	m := &Mount{dir, f, server, stop, make(chan struct{})}
-	go func() {
-		defer close(m.done)
-		server.Serve()
-	}()
-	go f.prune(server)
+	go f.prune(conn)
 	if f.queue != nil {
 		go f.queue.run(life)
 	}
-	if err := server.WaitMount(); err != nil {
-		stop()
-		return nil, errors.Join(fmt.Errorf("mount %s: %w", dir, err), detach(dir))
-	}
-	return m, nil
-}
-
-// newServer mounts with the fewest threads waiting for requests that go-fuse
-// allows. The kernel wakes them in turn, so of many each would be cold. go-fuse
-// has no option for this, and goes by GOMAXPROCS. Requests that are being served
-// do not count, so any number of them can still be under way.
-func newServer(f *fileSystem, dir string, o *fuse.MountOptions) (*fuse.Server, error) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	return fuse.NewServer(f, dir, o)
+	return &Mount{dir, f, conn, stop}, nil
 }
 
 func newFileSystem(life context.Context, c *client.Client, o Options) *fileSystem {
@@ -149,12 +133,14 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 		client:        c,
 		life:          life,
 		owner:         owner,
+		group:         &group{client: c, life: life, flying: make(chan struct{}, maxFlying)},
 		gate:          semaphore.NewWeighted(wholeGate),
 		streams:       semaphore.NewWeighted(maxStreams),
 		prefetches:    semaphore.NewWeighted(maxPrefetches),
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},
+		early:         map[uint32]*early{},
 		calls:         map[*call]struct{}{},
 		serial:        root.id,
 	}
@@ -168,18 +154,14 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 	return f
 }
 
-func (o *Options) forKernel() *fuse.MountOptions {
-	k := &fuse.MountOptions{
-		FsName:                   "forkguard",
+func (o *Options) forKernel() fuse.MountOptions {
+	k := fuse.MountOptions{
 		Name:                     "forkguard",
 		AllowOther:               o.AllowOther,
-		DirectMount:              os.Geteuid() == 0,
-		MaxWrite:                 1 << 20,
 		MaxBackground:            128,
 		DisableReadDirPlus:       true,
-		DisableSplice:            true,
 		ExplicitDataCacheControl: true,
-		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | capDropPrivilege,
+		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2, // which saves a request for each write
 		Logger:                   slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}
 	if o.Stale > 0 && o.AllowOther {
@@ -193,7 +175,7 @@ func (o *Options) forKernel() *fuse.MountOptions {
 }
 
 // Done is closed when the file system has been unmounted, by anyone.
-func (m *Mount) Done() <-chan struct{} { return m.done }
+func (m *Mount) Done() <-chan struct{} { return m.conn.Done() }
 
 // Close unmounts, even if files are open, and saves what was written but not
 // saved yet. It reports if that failed, or was not done when ctx ended.
@@ -201,30 +183,12 @@ func (m *Mount) Close(ctx context.Context) error {
 	defer m.stop()
 	var err error
 	select {
-	case <-m.done:
+	case <-m.Done():
 	default:
-		err = detach(m.dir)
+		err = kernel.Detach(m.dir)
 	}
 	return errors.Join(err, m.fs.saveAll(ctx))
 }
-
-// detach takes a mount out of sight at once. The kernel lets go of it when its
-// last file is closed.
-func detach(dir string) error {
-	if syscall.Unmount(dir, detachFlags) == nil {
-		return nil
-	}
-	if out, err := exec.Command("fusermount3", "-u", "-z", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %s: %w: %s", dir, err, out)
-	}
-	return nil
-}
-
-// The mount runs only on Linux. Spelling these out lets it compile elsewhere.
-const (
-	detachFlags      = 2       // MNT_DETACH
-	capDropPrivilege = 1 << 28 // FUSE_HANDLE_KILLPRIV_V2, which saves a request for each write
-)
 
 func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	// Servers do not tell how much room they have. When it runs out, close says ENOSPC.

@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -66,7 +68,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 			return err
 		}
 		if !f.Writeback {
-			info.ID, info.Epoch = saved.Version(0), saved.Epoch
+			info.ID, info.Epoch = saved.id, saved.epoch
 		}
 		f.source.put(at, info)
 		lease := f.source.lease()
@@ -137,6 +139,8 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		if dir.vanished {
 			return errDirGone
 		}
+		delete(f.rewalking, in.Pid)
+		f.noteCreate(in.Pid, dir)
 		n := f.add(dir, name, info)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)
@@ -279,12 +283,13 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		if err := f.source.prepare(ctx, to); err != nil {
 			return err
 		}
-		saved, err := f.commit(ctx, n, from, r.change(from, to))
+		// The ctime that programs are shown now is the one that must be saved.
+		now := time.Now()
+		saved, err := f.commit(ctx, n, from, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
 		if err != nil {
 			return err
 		}
-		now := time.Now()
-		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.Epoch) }
+		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.epoch) }
 		f.source.alter(from, moved)
 		f.source.move(from, to)
 		f.mu.Lock()

@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 const (
@@ -42,6 +45,8 @@ type node struct {
 	vanished bool             // the last lookup in it found that another machine has taken it away
 	movedTo  string           // where another machine has put it
 	misses   int              // of a directory: how many of its files had to be fetched
+	leased   time.Time        // of a directory: when its dirLease began
+	crowd    *crowd           // of a directory; may be nil
 
 	opens, writers int
 	file           *version    // reads the saved version while the node is open
@@ -144,6 +149,7 @@ func (f *fileSystem) introduce(n *node, lease time.Duration, out *fuse.EntryOut)
 	out.SetAttrTimeout(attrLease(n, lease))
 	if n.info.IsDir() && f.Stale == 0 {
 		out.SetEntryTimeout(dirLease)
+		n.leased = time.Now()
 	}
 }
 
@@ -189,9 +195,15 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
 		}
+		if f.answerEarly(h.Pid, dir, name, out) {
+			return nil
+		}
+		if f.sendAround(h.Pid, dir, name) {
+			return syscall.ESTALE
+		}
 		return f.enter(ctx, 1, func() error {
 			for {
-				if err := f.lookup(ctx, dir, name, out); err != errOvertaken {
+				if err := f.lookup(ctx, caller(h.Caller), dir, name, out); err != errOvertaken {
 					return err
 				}
 			}
@@ -202,7 +214,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 // errOvertaken says that this mount changed an entry while it was being read.
 var errOvertaken = errors.New("overtaken")
 
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fuse.EntryOut) error {
+func (f *fileSystem) lookup(ctx context.Context, who caller, dir *node, name string, out *fuse.EntryOut) error {
 	lease := f.source.lease()
 	f.mu.Lock()
 	if n := dir.children[name]; n != nil && n.draft != nil {
@@ -222,6 +234,9 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 		return err
 	}
 	f.adopt(&info)
+	if !who.mayOpenFIFO(&info) {
+		return syscall.EACCES
+	}
 	if !missing && info.Mode.IsRegular() {
 		f.unopened.Add(1)
 	}
@@ -324,7 +339,7 @@ func (f *fileSystem) collect(n *node) {
 }
 
 // prune asks the kernel to forget some inodes whenever it holds too many.
-func (f *fileSystem) prune(server *fuse.Server) {
+func (f *fileSystem) prune(conn *kernel.Conn) {
 	for {
 		select {
 		case <-f.crowded:
@@ -339,14 +354,14 @@ func (f *fileSystem) prune(server *fuse.Server) {
 				continue
 			}
 			if parent, name := n.parent.id, n.name; !n.info.IsDir() {
-				fallback = append(fallback, func() { server.EntryNotify(parent, name) })
+				fallback = append(fallback, func() { _ = conn.Invalidate(parent, name) })
 			}
 			if ids = append(ids, n.id); len(ids) == maxNodes/10 {
 				break
 			}
 		}
 		f.mu.Unlock()
-		if server.PruneNotify(ids) == fuse.ENOSYS { // before Linux 6.18
+		if conn.Prune(ids) != nil {
 			for _, forget := range fallback {
 				forget()
 			}

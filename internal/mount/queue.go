@@ -1,3 +1,5 @@
+//go:build linux
+
 package mount
 
 import (
@@ -38,11 +40,11 @@ type queue struct {
 
 // A ticket is a queued change.
 type ticket struct {
-	change client.Change
-	path   string
-	broken int // the queue's count when it was added
-	done   chan struct{}
-	err    error
+	changes []client.Change
+	path    string
+	broken  int // the queue's count when it was added
+	done    chan struct{}
+	err     error
 }
 
 func newQueue(c *client.Client, log *slog.Logger, dropped func()) *queue {
@@ -53,7 +55,7 @@ func newQueue(c *client.Client, log *slog.Logger, dropped func()) *queue {
 }
 
 // add queues a change, or reports an earlier failure instead.
-func (q *queue) add(ctx context.Context, path string, change client.Change) (*ticket, error) {
+func (q *queue) add(ctx context.Context, path string, changes []client.Change) (*ticket, error) {
 	select {
 	case q.room <- struct{}{}:
 	case <-ctx.Done():
@@ -65,7 +67,7 @@ func (q *queue) add(ctx context.Context, path string, change client.Change) (*ti
 		<-q.room
 		return nil, err
 	}
-	q.last = &ticket{change: change, path: path, broken: q.broken, done: make(chan struct{})}
+	q.last = &ticket{changes: changes, path: path, broken: q.broken, done: make(chan struct{})}
 	q.waiting <- q.last
 	return q.last, nil
 }
@@ -134,9 +136,9 @@ func (q *queue) save(ctx context.Context, batch []*ticket) {
 	if len(batch) == 0 {
 		return
 	}
-	changes := make([]client.Change, len(batch))
-	for i, t := range batch {
-		changes[i] = t.change
+	changes := make([]client.Change, 0, len(batch))
+	for _, t := range batch {
+		changes = append(changes, t.changes...)
 	}
 	_, err := applyAll(ctx, q.client, changes...)
 	switch {
@@ -165,7 +167,7 @@ func (q *queue) finish(t *ticket, err error) {
 	if err != nil {
 		q.log.Error("writeback lost a change", "error", err)
 	}
-	t.change, t.err = client.Change{}, err
+	t.changes, t.err = nil, err
 	close(t.done)
 	<-q.room
 }

@@ -1,18 +1,18 @@
+//go:build linux
+
 package mount
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 // signalPoll is how often a call that waits looks whether it should give up.
@@ -84,6 +84,9 @@ func (f *fileSystem) walkOnceMore(thread uint32, err error) error {
 	defer f.mu.Unlock()
 	again := f.rewalking[thread]
 	delete(f.rewalking, thread)
+	if again {
+		delete(f.early, thread) // the second walk has failed
+	}
 	switch gone := errors.Is(err, errDirGone); {
 	case gone && again:
 		return syscall.ENOENT
@@ -109,7 +112,7 @@ func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32) {
 	defer tick.Stop()
 	for {
 		var unsure <-chan struct{}
-		if status := threadStatus(pid); status == nil {
+		if status := kernel.Thread(pid).Status(); status == nil {
 			unsure = interrupt // the caller is out of our sight, so any signal counts
 		} else if (signals(status["SigPnd"])|signals(status["ShdPnd"]))&^signals(status["SigBlk"])&stops != 0 {
 			return
@@ -127,20 +130,6 @@ func awaitStop(ctx context.Context, interrupt <-chan struct{}, pid uint32) {
 func signals(hex string) uint64 {
 	set, _ := strconv.ParseUint(hex, 16, 64)
 	return set
-}
-
-// threadStatus returns the fields of /proc/PID/status, or nil.
-func threadStatus(pid uint32) map[string]string {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err != nil {
-		return nil
-	}
-	fields := map[string]string{}
-	for line := range strings.Lines(string(text)) {
-		name, value, _ := strings.Cut(line, ":")
-		fields[name] = strings.TrimSpace(value)
-	}
-	return fields
 }
 
 var errnos = []struct {

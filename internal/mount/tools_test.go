@@ -260,3 +260,11 @@ func TestUserWhoIsNotRoot(t *testing.T) {
 				kill \$!; wait \$!; test ! -e mnt/d"'
 		./forkguard --home `+c.Home("bob")+` cat /d/f | grep mine`)
 }
+
+func TestSecondMountGivesUp(t *testing.T) {
+	c := startProcesses(t, 1)
+	t.Parallel()
+	startMount(t, c.Home("alice"))
+	run(t, publicDir(t), `timeout 20 `+clustertest.Build(t)+` --home `+c.Home("alice")+` --timeout 200ms mount . 2>log || test $? = 1
+		grep 'mounted only once' log`)
+}

@@ -1,0 +1,185 @@
+//go:build linux
+
+package kernel
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// linger is how long a worker that has answered looks out for the next
+	// request without sleeping. A program's calls come in runs, and waking a
+	// core that has gone idle takes longer than most requests do.
+	linger = 200 * time.Microsecond
+
+	maxTransfer = 1 << 20
+	// A buffer holds a request and its reply. Only one of them can be large.
+	bufferSize = maxTransfer + 128<<10
+	maxSpare   = 64
+)
+
+// A Conn serves one mounted file system.
+//
+// Each request is read and answered by one worker. One worker always sleeps on
+// the device, and starts another when it gets a request, so a slow request never
+// holds up the next. There are as many as the kernel has requests under way.
+type Conn struct {
+	fd       int
+	protocol *fuse.ProtocolServer
+	workers  sync.WaitGroup
+	done     chan struct{}
+
+	lingering atomic.Bool
+
+	mu     sync.Mutex
+	spare  [][]byte // the last is the warmest
+	closed bool
+}
+
+// Mount shows fs on dir. Of o's ways to mount, it obeys Name, Options and AllowOther.
+func Mount(fs fuse.RawFileSystem, dir string, o fuse.MountOptions) (*Conn, error) {
+	o.MaxWrite = maxTransfer
+	options := append(slices.Clone(o.Options), fmt.Sprint("max_read=", maxTransfer))
+	if o.AllowOther {
+		options = append(options, "allow_other")
+	}
+	fd, err := attach(dir, o.Name, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
+	}
+	c := &Conn{fd: fd, protocol: fuse.NewProtocolServer(fs, &o), done: make(chan struct{})}
+	c.workers.Go(c.work)
+	go c.finish()
+	return c, nil
+}
+
+// Done is closed when the kernel has let go, and every request has ended.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+func (c *Conn) finish() {
+	defer close(c.done)
+	c.workers.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, buffer := range c.spare {
+		unix.Munmap(buffer)
+	}
+	unix.Close(c.fd)
+	c.closed = true
+}
+
+func (c *Conn) work() {
+	buffer := c.take()
+	defer c.give(buffer)
+	n := c.sleep(buffer)
+	if n > 0 {
+		c.workers.Go(c.work)
+	}
+	for ; n > 0; n = c.next(buffer) {
+		// It fails if the request was aborted, and then nobody wants the reply.
+		if size, _ := c.protocol.HandleRequest([][]byte{buffer[:n]}, [][]byte{buffer[aligned(n):]}); size > 0 {
+			unix.Write(c.fd, buffer[aligned(n):][:size])
+		}
+	}
+}
+
+func aligned(n int) int { return (n + 63) &^ 63 }
+
+// sleep waits for a request. It returns 0 once there will be no more.
+func (c *Conn) sleep(buffer []byte) int {
+	for {
+		switch n, err := unix.Read(c.fd, buffer); err {
+		case nil:
+			return n
+		case unix.EAGAIN:
+			unix.Poll([]unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLIN}}, -1)
+		case unix.EINTR, unix.ENOENT:
+		default:
+			return 0
+		}
+	}
+}
+
+// next returns the size of a request that comes soon, or 0. Only one worker
+// lingers at a time, and it gives way to any thread that wants its core.
+func (c *Conn) next(buffer []byte) int {
+	n, err := unix.Read(c.fd, buffer)
+	if err == unix.EAGAIN && c.lingering.CompareAndSwap(false, true) {
+		defer c.lingering.Store(false)
+		for began := time.Now(); err == unix.EAGAIN && time.Since(began) < linger; {
+			unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			n, err = unix.Read(c.fd, buffer)
+		}
+	}
+	return max(n, 0)
+}
+
+// take returns a buffer. It is not on Go's heap, where all of it would count
+// although most requests touch one page.
+func (c *Conn) take() (buffer []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.spare) - 1; last >= 0 {
+		buffer, c.spare = c.spare[last], c.spare[:last]
+		return buffer
+	}
+	buffer, err := unix.Mmap(-1, 0, bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return make([]byte, bufferSize) // which Munmap leaves alone
+	}
+	return buffer
+}
+
+func (c *Conn) give(buffer []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.spare) < maxSpare {
+		c.spare = append(c.spare, buffer)
+	} else {
+		unix.Munmap(buffer)
+	}
+}
+
+// Prune asks the kernel to forget those of the nodes that it is not using. It
+// fails before Linux 6.18.
+func (c *Conn) Prune(nodes []uint64) error {
+	return c.notify(fuse.NOTIFY_PRUNE, fuse.NotifyPruneOut{Count: uint32(len(nodes))}, nodes)
+}
+
+// Invalidate makes the kernel drop a name.
+func (c *Conn) Invalidate(dir uint64, name string) error {
+	return c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir, NameLen: uint32(len(name))}, []byte(name+"\x00"))
+}
+
+func (c *Conn) notify(code int32, head, payload any) error {
+	size := binary.Size(fuse.OutHeader{}) + binary.Size(head) + binary.Size(payload)
+	var message []byte
+	for _, part := range []any{fuse.OutHeader{Length: uint32(size), Status: -code}, head, payload} {
+		message, _ = binary.Append(message, binary.NativeEndian, part) // all have fixed sizes
+	}
+	// The write may wait for a request, so it uses a descriptor of its own and no lock.
+	c.mu.Lock()
+	fd, err := -1, error(unix.ENODEV)
+	if !c.closed {
+		fd, err = unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	c.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	_, err = unix.Write(fd, message)
+	return err
+}

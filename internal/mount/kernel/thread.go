@@ -1,0 +1,84 @@
+//go:build linux
+
+package kernel
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Thread is the one that a request came from. It waits for the answer, so
+// /proc can tell what the request leaves out.
+type Thread uint32
+
+// Status returns the fields of /proc/PID/status, or nil.
+func (t Thread) Status() map[string]string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t))
+	if err != nil {
+		return nil
+	}
+	fields := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
+	}
+	return fields
+}
+
+// call returns the number of the thread's system call, and its six arguments.
+// It returns nil unless this process may trace the thread, as root may.
+func (t Thread) call() (call []uint64) {
+	var text [256]byte
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", t), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(fd)
+	for try := range 100 {
+		n, err := unix.Pread(fd, text[:], 0)
+		if err != nil {
+			return nil
+		}
+		if fields := strings.Fields(string(text[:n])); len(fields) > 7 {
+			for _, field := range fields[:7] {
+				number, _ := strconv.ParseUint(field, 0, 64)
+				call = append(call, number)
+			}
+			return call
+		}
+		// It has sent its request, but is not asleep yet.
+		if try > 3 {
+			unix.Nanosleep(&unix.Timespec{Nsec: 200_000}, nil)
+		}
+	}
+	return nil
+}
+
+// Opening returns the flags of the open that the thread is known to be in.
+func (t Thread) Opening() (flags uint32, ok bool) {
+	const open = 2 // x86-64 still has this call, and musl uses it
+	switch call := t.call(); {
+	case call == nil:
+	case call[0] == unix.SYS_OPENAT:
+		return uint32(call[3]), true
+	case call[0] == open && runtime.GOARCH == "amd64":
+		return uint32(call[2]), true
+	}
+	return 0, false
+}
+
+// Chowning reports whether the thread is known to be in a chown.
+func (t Thread) Chowning() bool {
+	calls := []uint64{unix.SYS_FCHOWNAT, unix.SYS_FCHOWN}
+	if runtime.GOARCH == "amd64" {
+		calls = append(calls, 92, 94) // chown and lchown
+	}
+	call := t.call()
+	return call != nil && slices.Contains(calls, call[0])
+}
