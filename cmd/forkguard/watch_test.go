@@ -106,7 +106,7 @@ func TestGuestsOfAProcessThatStays(t *testing.T) {
 func TestMetricsAndHealth(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo x | bob put - /f")
-	s.holds(s.ok("bob cluster status"), `0 +127.0.0.1:\d+ +ready +leader`)
+	s.holds(s.ok("bob cluster status"), `0 +127[.\d]+:\d+ +ready +leader`)
 	node, device := "http://"+strings.TrimSpace(s.ok("cat c/nodes/0/pprof")), freeAddr(t)
 	s.web("alice", "--monitor "+device)
 	var metrics string

@@ -58,7 +58,6 @@ type Cluster struct {
 	binary    string
 	temporary bool
 	cutting   sync.Mutex
-	ports     reservation // of a temporary cluster, whose nodes may be down at any time
 }
 
 // Up creates a cluster, or starts those of its nodes that are not running, and
@@ -136,7 +135,6 @@ func (c *Cluster) check(n int) error {
 
 // Down stops every node and ends every fault. The data stays.
 func (c *Cluster) Down() error {
-	defer c.ports.release()
 	return errors.Join(each(c.withAdversary(c.all()), c.Stop), c.reconnect())
 }
 

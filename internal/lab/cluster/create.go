@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/node"
 )
 
@@ -33,15 +32,11 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	ports := &c.ports
-	if !o.Temporary {
-		defer ports.release()
-	}
-	if c.spec.Addrs, err = ports.take(cmp.Or(o.Nodes, 3)); err != nil {
+	if c.spec.Addrs, err = freeAddrs(cmp.Or(o.Nodes, 3)); err != nil {
 		return nil, err
 	}
 	if o.Hostile {
-		if err := c.makeHideout(ports); err != nil {
+		if err := c.makeHideout(); err != nil {
 			return nil, err
 		}
 	}
@@ -71,44 +66,20 @@ func (c *Cluster) open(ctx context.Context, o Options) error {
 	return each(slices.DeleteFunc(c.all(), func(n int) bool { return slices.Contains(o.Only, n) }), c.Stop)
 }
 
-// A reservation keeps clusters that are made at once from picking the same
-// ports. It holds their UDP twins until the nodes have the TCP ones.
-type reservation []net.PacketConn
-
-// take picks ports below the range that systems give to outgoing connections,
-// one of which could otherwise take a stopped node's port.
-func (r *reservation) take(count int) (addrs []string, err error) {
+// freeAddrs returns places for nodes to listen.
+func freeAddrs(count int) (addrs []string, err error) {
 	if count < 1 || count > format.MaxNodes {
 		return nil, fmt.Errorf("a cluster has 1 to %d nodes, not %d", format.MaxNodes, count)
 	}
-	for tries := 0; len(addrs) < count; tries++ {
-		addr := fmt.Sprintf("127.0.0.1:%d", 10000+rand.N(22000))
-		if err := r.hold(addr); err == nil {
-			addrs = append(addrs, addr)
-		} else if tries > 100*count {
-			return nil, fmt.Errorf("no free port: %w", err)
+	for range count {
+		l, err := loopback.Listen()
+		if err != nil {
+			return nil, err
 		}
+		defer l.Close()
+		addrs = append(addrs, l.Addr().String())
 	}
 	return addrs, nil
-}
-
-func (r *reservation) hold(addr string) error {
-	twin, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		return err
-	}
-	*r = append(*r, twin)
-	l, err := net.Listen("tcp", addr)
-	if err != nil {
-		return err
-	}
-	return l.Close()
-}
-
-func (r *reservation) release() {
-	for _, twin := range *r {
-		twin.Close()
-	}
 }
 
 func checkUsers(users []string) error {

@@ -35,9 +35,9 @@ type hideout struct {
 	Orders string   `json:"orders"`
 }
 
-func (c *Cluster) makeHideout(ports *reservation) error {
+func (c *Cluster) makeHideout() error {
 	n := c.Nodes()
-	addrs, err := ports.take(2*n + 1)
+	addrs, err := freeAddrs(2*n + 1)
 	if err != nil {
 		return err
 	}

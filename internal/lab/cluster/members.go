@@ -13,7 +13,7 @@ import (
 // Like Remove, it must not overlap other calls.
 func (c *Cluster) Add(ctx context.Context, admin *client.Client) (int, error) {
 	n := c.Nodes()
-	addrs, err := c.ports.take(1)
+	addrs, err := freeAddrs(1)
 	if err != nil {
 		return n, err
 	}

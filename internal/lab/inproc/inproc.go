@@ -5,7 +5,6 @@ package inproc
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/node"
 )
 
@@ -71,16 +71,10 @@ func (c *Cluster) must(err error) {
 func (c *Cluster) prepareNode() net.Listener {
 	key, err := node.Init(c.NodeDir(len(c.infos)))
 	c.must(err)
-	// Outgoing connections get higher ports, so none takes a stopped node's.
-	for range 1000 {
-		var l net.Listener
-		if l, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10000+rand.N(22000))); err == nil {
-			c.infos, c.nodes = append(c.infos, client.NodeInfo{Key: key, Addr: l.Addr().String()}), append(c.nodes, nil)
-			return l
-		}
-	}
+	l, err := loopback.Listen()
 	c.must(err)
-	return nil
+	c.infos, c.nodes = append(c.infos, client.NodeInfo{Key: key, Addr: l.Addr().String()}), append(c.nodes, nil)
+	return l
 }
 
 func (c *Cluster) start(i int, l net.Listener) {
