@@ -26,6 +26,11 @@ type Audited struct {
 	From       uint64 // the size of history that it starts at: 1 is the genesis
 	Head       Head
 	Structures uint64 // updates, amendments and seals
+	// Daters are the users on whose word the history before From has expired.
+	// Unless one is an administrator, they and the servers could have hidden a
+	// false epoch there, if this device did no work shortly before it.
+	Daters     []string
+	AdminDated bool
 }
 
 // Advance goes on to a fresh head of the device's own, and calls progress on
@@ -33,7 +38,12 @@ type Audited struct {
 // and who vouched. Under an earlier alarm it audits the head in question.
 func (a *Auditor) Advance(ctx context.Context, progress func()) (Audited, error) {
 	err := a.audit.Advance(ctx, progress)
-	return Audited{a.audit.From, Head(a.audit.Head), a.audit.Structures}, fail("audit", "", err)
+	audited := Audited{Head: Head(a.audit.Head), Structures: a.audit.Structures}
+	if h := a.audit.From; h != nil {
+		audited.From = h.Size()
+		audited.Daters, audited.AdminDated = h.Daters()
+	}
+	return audited, fail("audit", "", err)
 }
 
 // A Finding is what a file of evidence proves.

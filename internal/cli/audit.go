@@ -48,9 +48,10 @@ the users who vouched for it are named.`,
 	return cmd
 }
 
-// followAudit outlasts silence and bad answers. It prints a line a minute.
+// followAudit outlasts silence and bad answers. It prints a line a minute, and
+// whenever it has had to skip to a horizon.
 func (a *app) followAudit(ctx context.Context, c *client.Client) error {
-	auditor, printed := c.Auditor(), time.Time{}
+	auditor, printed, from := c.Auditor(), time.Time{}, uint64(0)
 	for {
 		step, dog := newWatchdog(ctx, a.timeout)
 		audited, err := auditor.Advance(step, dog.feed)
@@ -61,8 +62,8 @@ func (a *app) followAudit(ctx context.Context, c *client.Client) error {
 			return nil
 		case err != nil:
 			a.say("forkguard: the audit is waiting: %s", a.silence(err))
-		case time.Since(printed) > time.Minute:
-			printed = time.Now()
+		case time.Since(printed) > time.Minute, audited.From != from:
+			printed, from = time.Now(), audited.From
 			a.reportAudit(audited, nil)
 		}
 		select {
@@ -73,10 +74,19 @@ func (a *app) followAudit(ctx context.Context, c *client.Client) error {
 	}
 }
 
-func (a *app) reportAudit(audited client.Audited, err error) error {
-	if audited.From > 1 {
-		a.say("History before epoch %d has expired: the state there rests on the word of those who dated it.", audited.From)
+func (a *app) sayHorizon(audited client.Audited) {
+	daters := printable(strings.Join(audited.Daters, ", "))
+	switch {
+	case audited.AdminDated:
+		a.say("History before epoch %d has expired, on the word of an administrator: %s.", audited.From, daters)
+	case audited.From > 1:
+		a.say("NOT AUDITED: history before epoch %d has expired, on the word of %s and of no administrator.", audited.From, daters)
+		a.say("With the servers they could have hidden a false state there, unless an earlier audit came as far as that epoch.")
 	}
+}
+
+func (a *app) reportAudit(audited client.Audited, err error) error {
+	a.sayHorizon(audited)
 	if err == nil {
 		_, err = fmt.Fprintf(a.stdout, "true: %s, %s, up to %v\n",
 			count(int(audited.Head.Size-audited.From), "epoch"), count(int(audited.Structures), "signed operation"), audited.Head)

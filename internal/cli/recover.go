@@ -66,6 +66,7 @@ func (a *app) survey(ctx context.Context, c *client.Client) error {
 		own = "It holds all that this device has seen."
 	}
 	a.say("The servers' history passes an audit from epoch %d to %d. %s", s.From, s.Head.Size, own)
+	a.sayHorizon(s.Audited)
 	a.sayDifferences(s.Differences)
 	a.say("To go on from it, give its head to 'forkguard resume':")
 	_, err = fmt.Fprintln(a.stdout, s.Head)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/durable"
@@ -22,7 +21,7 @@ const auditFile = "alarm-of-audit"
 
 // An Audit replays the history, and takes nobody's word for it.
 type Audit struct {
-	From       uint64      // the size that it started at: 1, or the horizon
+	From       *Horizon    // where it last started, which may be the genesis
 	Head       format.Head // how far it has come
 	Structures uint64      // replayed so far
 
@@ -112,7 +111,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 		if err != nil {
 			return err
 		}
-		vector, err := verify.Expiry(e, head, policy, time.Now())
+		h, err := a.device.checkHorizon(e, head, policy)
 		if err != nil {
 			return err
 		}
@@ -120,7 +119,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 		if err := verify.Covers(a.Head.Size+1, at.Size); err != nil {
 			return err
 		}
-		a.From, a.Head, a.replayer = at.Size, at, &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: vector}
+		a.From, a.Head, a.replayer = h, at, &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector}
 		return nil
 	})
 	return err

@@ -67,13 +67,15 @@ type Device struct {
 	// Each of these is held for as long as a few round trips.
 	starting, submitting, flooring turn
 	readSlots                      turn
+	sighting                       sync.Mutex // held while their file is written
 
-	mu       sync.Mutex // guards all that follows
-	v        verify.Client
-	enrolled bool           // the policy has confirmed v.Device
-	fatal    error          // an alarm, a journal that cannot be written, or ErrClosed
-	changed  chan struct{}  // closed when something that callers wait for happens
-	vouches  []format.Vouch // the last that it accepted
+	mu        sync.Mutex // guards all that follows
+	v         verify.Client
+	enrolled  bool           // the policy has confirmed v.Device
+	fatal     error          // an alarm, a journal that cannot be written, or ErrClosed
+	changed   chan struct{}  // closed when something that callers wait for happens
+	vouches   []format.Vouch // the last that it accepted
+	sightings verify.Sightings
 
 	asking
 	pipeline
@@ -110,6 +112,7 @@ func Open(c Config) (*Device, error) {
 		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
 	}
 	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches, Aside: aside}
+	d.sightings = readSightings(c.Dir)
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/verify"
@@ -16,11 +17,13 @@ import (
 )
 
 // Servers that are caught will not help to make the case. So a device keeps
-// what that takes as it goes by: every amendment, and the last vouches.
+// what that takes as it goes by: every amendment, the last vouches, and when a
+// few epochs were made.
 const (
 	amendmentsFile = "amendments"
 	vouchesFile    = "vouches"
 	keptVouches    = 128
+	sightingsFile  = "sightings"
 )
 
 // keep is given each reply with the verdict on it. d.mu is held.
@@ -102,4 +105,31 @@ func (d *Device) saveVouches() {
 		all := d.lastVouches()
 		os.WriteFile(filepath.Join(d.config.Dir, vouchesFile), codec.Encode(&all), 0o600)
 	}
+}
+
+func readSightings(dir string) (s verify.Sightings) {
+	if data, _ := os.ReadFile(filepath.Join(dir, sightingsFile)); codec.Decode(data, &s) != nil {
+		return nil
+	}
+	return s
+}
+
+// sight notes the date of an acknowledged structure's epoch. Few are kept, so the
+// file is rarely written. d.mu is held.
+func (d *Device) sight(r *verify.SaveResult) {
+	signed, dated := r.Op.Time()
+	retention := d.v.Policy.Retention()
+	if !dated || retention == 0 || !d.sightings.Add(verify.Sighting{Time: signed, Epoch: r.Epoch}, retention) {
+		return
+	}
+	d.running.Go(func() {
+		d.sighting.Lock()
+		defer d.sighting.Unlock()
+		d.mu.Lock()
+		data := codec.Encode(&d.sightings)
+		d.mu.Unlock()
+		if err := durable.WriteFile(filepath.Join(d.config.Dir, sightingsFile), data); err != nil {
+			d.config.Logger.Warn("cannot keep the dates by which an audit judges a horizon", "error", err)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -61,8 +62,37 @@ func (d *Device) horizonOf(ctx context.Context, node *wire.Caller) (*Horizon, er
 	if err != nil {
 		return nil, err
 	}
-	vector, err := verify.Expiry(e, head, policy, time.Now())
-	return &Horizon{e.Before, e.Header, policy, vector, e.Marks}, err
+	return d.checkHorizon(e, head, policy)
+}
+
+func (d *Device) checkHorizon(e *proof.Expiry, head format.Head, policy *state.Policy) (*Horizon, error) {
+	d.mu.Lock()
+	seen, now := d.sightings, time.Now()
+	d.mu.Unlock()
+	vector, err := verify.Expiry(e, head, policy, now)
+	if err != nil {
+		return nil, err
+	}
+	h := &Horizon{e.Before, e.Header, policy, vector, nil}
+	if h.Size() > 1 {
+		h.Marks = e.Marks
+	}
+	if err := seen.Allow(h.Size(), policy.Retention(), now); err != nil {
+		users, _ := h.Daters()
+		return nil, fmt.Errorf("%w; the horizon was dated by %q", err, users)
+	}
+	return h, nil
+}
+
+// Daters returns the users whose marks prove the horizon, and whether one of them
+// is an administrator.
+func (h *Horizon) Daters() (users []string, admin bool) {
+	for i := range h.Marks {
+		u := &h.Policy.Users[h.Policy.Devices[h.Marks[i].Structure.Device].User]
+		users, admin = append(users, u.Name), admin || u.Admin
+	}
+	slices.Sort(users)
+	return slices.Compact(users), admin
 }
 
 // expired has a node prove its claim that one of some states has expired. If it

@@ -92,6 +92,7 @@ func (d *Device) Succeed(ctx context.Context, next *Device, folder string) (*Dev
 		{policy, next.config.Dir, dir},
 		{auditFile, dir, folder},
 		{vouchesFile, dir, folder},
+		{sightingsFile, dir, folder},
 		{alarmFile, dir, folder},
 		{amendmentsFile, next.config.Dir, dir},
 		{journalFile, next.config.Dir, dir},

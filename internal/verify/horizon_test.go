@@ -133,3 +133,28 @@ func TestExpiredQuickHead(t *testing.T) {
 	jump.Steps[0].Header = format.Header{Number: 3}
 	s.accept(b, jump)
 }
+
+func TestSightingsRefuteABackdatedHorizon(t *testing.T) {
+	var s verify.Sightings
+	const retention = 16 * time.Hour
+	kept, now := 0, noon
+	for epoch := range uint64(100) { // four an hour
+		now = now.Add(15 * time.Minute)
+		if s.Add(verify.Sighting{Time: now.UnixNano(), Epoch: epoch}, retention) {
+			kept++
+		}
+	}
+	if s = *sent(&s); kept != 25 || s[0].Epoch != 68 {
+		t.Fatalf("%d were kept, and these are left: %v", kept, s)
+	}
+	wantProofError(t, s.Allow(69, retention, now))
+	for name, err := range map[string]error{
+		"below all sightings":        s.Allow(68, retention, now),
+		"half a period later":        s.Allow(100, retention, now.Add(retention/2)),
+		"after the clock was mended": s.Allow(100, retention, noon),
+	} {
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

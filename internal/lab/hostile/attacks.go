@@ -78,7 +78,8 @@ var simple = []Attack{
 	{"collude", Rejected, "back a false state with one user's real key, twice over", collude},
 
 	{"protected-alter", Alarmed, "with all outsiders' help, alter a protected file", protected(alterFile)},
-	{"protected-sign", Alarmed, "the same, and have an outsider sign for the directory", protected(signAsOutsider)},
+	{"protected-backdate", Alarmed, "the same, and have them say that the false epoch has expired", protected(backdate)},
+	{"protected-sign", Alarmed, "alter one, and have an outsider sign for the directory", protected(signAsOutsider)},
 	{"protected-rollback", Alarmed, "with their help, undo a protected directory's last update", protected(undo)},
 	{"protected-replay", Alarmed, "with their help, repeat its update before last", protected(repeat)},
 	{"protected-hide", Alarmed, "with their help, hide its last update and then show it", protected(hide)},

@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
 )
@@ -96,6 +97,20 @@ func alterFile(x *heist) state.State {
 		leaf = tree.Leaf(format.Tag{}, nil)
 	}
 	s.Files = withLeaf(s.Files, slices.Concat(x.rule.Path, format.Path{leaf.Tag()}), altered(leaf))
+	return s
+}
+
+// backdate puts the false epoch behind a horizon, with seals that the outsiders
+// date to long ago. Every epoch after it is true.
+func backdate(x *heist) state.State {
+	s := alterFile(x)
+	x.history.Forge(s)
+	x.branch.Horizon = x.history.Size()
+	for _, o := range x.outsiders {
+		seal := format.Structure{Device: o.device, Op: format.OpSeal, View: x.history.Head()}
+		seal.Signature = o.key.Sign(format.StructureClaim(s.Policy.FS, seal.Hash()))
+		x.branch.Marks = append(x.branch.Marks, proof.Mark{Structure: seal})
+	}
 	return s
 }
 

@@ -35,6 +35,7 @@ func (s *scene) sealsAndRereads() error {
 
 var heists = []trial{
 	{"protected-alter", (*scene).reads, "none of its writers signed"},
+	{"protected-backdate", (*scene).reads, "none of its writers signed"},
 	{"protected-sign", (*scene).reads, "none of its writers signed"},
 	{"protected-rollback", (*scene).sealsAndRereads, "lacks updates that the vector counts"},
 	{"protected-replay", (*scene).reads, "none of its writers signed"},

@@ -80,3 +80,26 @@ func TestAnAuditNamesTheAccomplices(t *testing.T) {
 		t.Errorf("the audit does not name %s:\n%s", accomplice, said)
 	}
 }
+
+// A device that worked before the false epoch knows that it is young. One that
+// did not can only say on whose word its audit starts.
+func TestAnAuditIsNotFobbedOffWithABackdatedHorizon(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 3)
+	writer, regular, newcomer := l.user(t), l.unused[0], l.unused[1]
+	protect(t, l.admin(t), "/release/keys", writer)
+	must(t, writer.write("/release/keys/file", "one"))
+	command(t, "", "--home", l.Home(regular), "ls", "/")
+	l.attack(t, "protected-backdate", regular, newcomer)
+	accomplice := l.Users()[len(l.Users())-1]
+	for user, want := range map[string]struct {
+		code int
+		says string
+	}{regular: {4, "this device saw it made"}, newcomer: {0, "NOT AUDITED"}} {
+		audit := exec.CommandContext(t.Context(), clustertest.Build(t), "--home", l.Home(user), "audit")
+		said, _ := audit.CombinedOutput()
+		if audit.ProcessState.ExitCode() != want.code || !strings.Contains(string(said), want.says) || !strings.Contains(string(said), accomplice) {
+			t.Errorf("%s's audit: %v:\n%s", user, audit.ProcessState, said)
+		}
+	}
+}

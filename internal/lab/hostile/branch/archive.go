@@ -46,16 +46,15 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 		_, vouches := b.vouched()
 		return (*wire.Vouches)(&vouches), nil
 	case codec.Decode(request, &r) != nil:
-	case kind == wire.CallHorizon && within(1, r.To):
-		return &proof.Expiry{Past: h.past(0, r.To)}, nil
+	case kind == wire.CallHorizon && within(max(b.Horizon, 1), r.To):
+		size := max(b.Horizon, 1)
+		return &proof.Expiry{Past: h.past(size-1, r.To), Marks: b.Marks, Vector: h.At(size).State.Vector.Delta()}, nil
 	case kind == wire.CallPolicy:
 		to := min(r.To, uint64(len(h.amendments)))
 		amendments := wire.Amendments(h.amendments[min(r.From, to):to])
 		return &amendments, nil
 	case kind == wire.CallPrefix && within(r.From, r.To):
 		return h.prefixProof(r.From, r.To), nil
-	case kind == wire.CallHorizon && within(r.From, r.To):
-		return &proof.Expiry{Past: h.past(0, r.To)}, nil
 	case kind == wire.CallEpochs && within(r.From, r.To):
 		epochs := wire.Epochs(h.replays(r.From, r.To))
 		return &epochs, nil

@@ -20,6 +20,10 @@ type Branch struct {
 	Before func(*History, *format.Structure)
 	// Vouch, if set, vouches for every tip, so that clients replay nothing.
 	Vouch func(format.Head) []format.Vouch
+	// Horizon, if set, is the size before which all is said to have expired, and
+	// Marks are the proof.
+	Horizon uint64
+	Marks   proof.Marks
 	// Hide answers quick reads as if nothing had changed since the client's head.
 	Hide bool
 
@@ -91,7 +95,7 @@ func (b *Branch) bestVouches() []format.Vouch {
 func (b *Branch) vouched() (size uint64, vouches []format.Vouch) {
 	h := &b.history
 	if b.Vouch != nil {
-		return h.Size(), b.Vouch(h.frontier(h.Size()).Head())
+		return h.Size(), b.Vouch(h.Head())
 	}
 	p, best := h.Tip().State.Policy, b.bestVouches()
 	need := int(p.Settings.Vouchers)

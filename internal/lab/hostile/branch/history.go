@@ -160,6 +160,9 @@ func (h *History) frontier(size uint64) format.Frontier {
 	return format.Frontier{Size: size, Peaks: h.span(nil, 0, size)}
 }
 
+// Head returns that of the whole history.
+func (h *History) Head() format.Head { return h.frontier(h.Size()).Head() }
+
 // Holds reports whether a head is one of this history's.
 func (h *History) Holds(head format.Head) bool {
 	return head.Size <= h.Size() && h.frontier(head.Size).Head() == head
