@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,4 +185,59 @@ func TestWhenS3StallsUnderLoadNothingAcknowledgedIsLost(t *testing.T) {
 	c.eventually("saves work again", func() bool { return put() == 0 })
 	c.powerCycle()
 	c.wantBlocks(c.client(), saved)
+}
+
+// Here the silence begins in the middle of saves, and for some requests only.
+// Those never reach the store.
+func TestS3StallsInTheMiddleOfSaves(t *testing.T) {
+	t.Parallel()
+	for _, silent := range []string{"/", "/blocks/", "/used/"} {
+		t.Run(silent, func(t *testing.T) {
+			t.Parallel()
+			var g gate
+			c := newCluster(t, 3, onS3(t), through(&g))
+			var (
+				saved, failed atomic.Int64
+				writers       sync.WaitGroup
+				acknowledged  [8][][]byte
+				stop          atomic.Bool
+			)
+			for i := range acknowledged {
+				client := c.client()
+				writers.Go(func() {
+					for !stop.Load() && c.ctx.Err() == nil {
+						blocks, _ := someBlocks(2, 1000)
+						if err := client.Put(c.ctx, blocks); err == nil {
+							acknowledged[i] = append(acknowledged[i], blocks...)
+							saved.Add(1)
+						} else if failed.Add(1); !errors.Is(err, bulk.ErrBackend) {
+							t.Errorf("got %v from a store that stalls", err)
+						}
+					}
+				})
+			}
+			c.eventually("saves work", func() bool { return saved.Load() >= 20 })
+			resume, before := make(chan struct{}), failed.Load()
+			g.Store(new(func(r *http.Request) bool {
+				if !strings.Contains(r.URL.Path, silent) {
+					return true
+				}
+				select {
+				case <-resume:
+				case <-c.ctx.Done():
+				}
+				return false
+			}))
+			during := saved.Load()
+			c.eventually("saves end", func() bool { return failed.Load() >= before+8 || saved.Load() > during+100 })
+			g.Store(nil)
+			close(resume)
+			during = saved.Load()
+			c.eventually("saves work again", func() bool { return saved.Load() >= during+20 })
+			stop.Store(true)
+			writers.Wait()
+			c.powerCycle()
+			c.wantBlocks(c.client(), slices.Concat(acknowledged[:]...))
+		})
+	}
 }

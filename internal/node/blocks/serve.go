@@ -119,7 +119,11 @@ func (s *Store) upload(blocks []pack.Block, size int64) error {
 	defer s.intake.Release(size)
 	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
 	defer cancel()
-	return s.put(ctx, blocks)
+	err := s.put(ctx, blocks)
+	if s.remote != nil && errors.Is(err, context.DeadlineExceeded) {
+		return bulk.ErrBackend // it answers some requests, but not these
+	}
+	return err
 }
 
 // hold puts blocks on this node's disk.
