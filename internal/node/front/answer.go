@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -11,12 +12,8 @@ import (
 
 // answer sends the session whatever it can be told, each time it is woken.
 func (s *session) answer() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.wake:
-		}
+	defer context.AfterFunc(s.ctx, s.signal)()
+	for <-s.wake; s.ctx.Err() == nil; <-s.wake {
 		if err := s.respond(); err != nil {
 			if _, polite := err.(*wire.Refuse); !polite {
 				s.conn.Close()
@@ -38,6 +35,8 @@ func (s *session) respond() error {
 	candidates, vouched := s.takeQuick(), f.vouched
 	s.beat, plan.Tip = false, f.tip
 	f.mu.Unlock()
+	plan.Desk = ledger.NewDesk()
+	defer plan.Desk.Release()
 	quick, slow := s.sort(&plan, cursor.Size, vouched, candidates)
 	if due = due || len(quick) > 0; !due && len(slow) > 0 {
 		f.mu.Lock()

@@ -103,10 +103,7 @@ func (l *lock) Unlock() {
 	}
 	l.Mutex.Unlock()
 	for _, s := range woken {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		s.signal()
 	}
 }
 

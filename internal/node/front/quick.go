@@ -26,11 +26,14 @@ func (s *session) takeQuick() []*read {
 func (s *session) sort(plan *ledger.Plan, size uint64, vouched *ledger.Vouched, reads []*read) (quick, slow []*read) {
 	try := func(size uint64) (quick, slow []*read) {
 		for _, r := range reads {
-			if r.Epoch < size || s.front.Ledger.Unchanged(size, plan.Tip, r.Queries) {
+			if r.Epoch < size || s.front.Ledger.Unchanged(size, plan.Tip, r.Queries, plan.Desk) {
 				quick = append(quick, r)
 			} else {
 				slow = append(slow, r)
 			}
+		}
+		if len(slow) > 0 {
+			plan.Desk.Clear()
 		}
 		return quick, slow
 	}

@@ -215,6 +215,13 @@ func (s *session) wakeUp() {
 	}
 }
 
+func (s *session) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
 func (s *session) receive() error {
 	for {
 		kind, body, err := s.conn.Recv()

@@ -10,7 +10,6 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
 )
 
 // A Cursor is where a client stands, and so where its next reply starts.
@@ -50,6 +49,7 @@ type Plan struct {
 	Quick []*Read
 	Tip   *Epoch
 	Saves []Save // in the order of their counters
+	Desk  *Desk  // the reply is good until it is released
 }
 
 const (
@@ -61,6 +61,7 @@ const (
 // many of the plan's first reads and saves as the new head covers. The caller
 // signs the head.
 func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
+	defer plan.Desk.Clear() // a client that is slow to read must not keep old states alive
 	b := reply{Ledger: l, Reply: new(proof.Reply), old: *c, base: c.Size}
 	if plan.Jump != nil {
 		b.base, b.Reply.Vouches = plan.Jump.Size, plan.Jump.Vouches
@@ -170,20 +171,17 @@ func (b *reply) reads(plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	w := v.Walk()
-	w.Record()
-	defer w.Release()
+	w := &plan.Desk.walk
 	if b.Latest != nil {
 		v.Device(w, b.old.Device)
 	}
-	// First, while the walk has seen nothing else of what the two trees share.
 	for _, r := range plan.Quick {
 		if r.Epoch >= b.size() {
 			b.goesOnward = v.Unchanged(w, plan.Tip.State.Files, r.Queries)
 		}
 	}
 	if b.goesOnward {
-		b.Later = w.Witness(plan.Tip.State.Files)
+		b.Later = plan.Desk.witness(plan.Tip.State.Files)
 	}
 	for _, r := range slices.Concat(reads, plan.Quick) {
 		for i := len(r.Queries) - 1; i >= 0; i-- {
@@ -194,20 +192,18 @@ func (b *reply) reads(plan *Plan) error {
 		}
 		b.Reads, b.named = append(b.Reads, r.Read), append(b.named, r.Epoch)
 	}
-	b.Reply.Witness = v.Witness(w)
+	b.Files, b.Registry = plan.Desk.witness(v.Files), plan.Desk.witness(v.Registry)
 	return w.Err()
 }
 
 // Unchanged reports whether queries could be answered as a quick read, from the
 // state at a size. It says no rather than go to disk.
-func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query) bool {
+func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query, d *Desk) bool {
 	l.mu.RLock()
 	e, horizon := l.inMemory(size-1), l.limits.Horizon
 	l.mu.RUnlock()
-	var w tree.Walk
-	w.Record() // only for its room
-	defer w.Release()
-	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(&w, tip.State.Files, queries) && w.Err() == nil
+	w := &d.walk
+	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(w, tip.State.Files, queries) && w.Err() == nil
 }
 
 // onward leads the client past the new head: to the one that it already rests
