@@ -23,8 +23,9 @@ func (r ref) isPack() bool  { return r.form() <= packLeaves }
 
 const chunkBytes = 1 << 20
 
-// chunks only grow, so a reader may keep an old copy of the slice.
-type chunks []*[chunkBytes]byte
+// chunks only grow, so a reader may keep an old copy of the slice. They are not
+// pointers to arrays: checking one for nil would read it, and miss the cache.
+type chunks [][]byte
 
 func (c chunks) record(r ref) []byte {
 	start := int(r.place() % chunkBytes)
@@ -65,7 +66,7 @@ func (a *arena) allocate(form, length int) ref {
 	}
 	if s.next+uint64(size) > s.end {
 		start := uint64(len(a.chunks)) * chunkBytes
-		*s, a.chunks = span{start, start + chunkBytes}, append(a.chunks, new([chunkBytes]byte))
+		*s, a.chunks = span{start, start + chunkBytes}, append(a.chunks, make([]byte, chunkBytes))
 	}
 	r, s.next = r|ref(s.next), s.next+uint64(size)
 	return r

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/heap"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/proof"
@@ -109,6 +110,9 @@ func (s *estate) fill() {
 			s.apply(s.entry(changes...))
 			changes = nil
 		}
+		if s.Backlog() > 400_000 {
+			s.Checkpoint(nothing)
+		}
 	}
 }
 
@@ -148,6 +152,7 @@ func sample(name string) float64 {
 func openEstate(b *testing.B) *estate {
 	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir())}
 	s.plan()
+	heap.Warm(4 << 30)
 	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })
@@ -217,6 +222,7 @@ func (s *estate) benchApply(b *testing.B, updates, provers int) {
 	n := float64(b.N * updates)
 	slices.Sort(times)
 	b.ReportMetric(float64(total.Microseconds())/n, "µs/update")
+	b.ReportMetric(float64(times[b.N/2].Microseconds())/float64(updates), "median-µs/update")
 	b.ReportMetric(float64(times[b.N*99/100].Microseconds()), "p99-µs/epoch")
 	b.ReportMetric((sample("/gc/heap/allocs:bytes")-allocated)/n, "B/update")
 	b.ReportMetric((sample("/cpu/classes/gc/total:cpu-seconds")-collecting)/b.Elapsed().Seconds(), "gc-cores")

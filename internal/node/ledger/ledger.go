@@ -146,6 +146,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		b       = l.begin(l.Tip())
 		limits  = l.Limits()
 	)
+	b.before.warm(items)
 	for i := range items {
 		tickets[i] = items[i].Tickets
 		limits.raise(items[i].Limits)
@@ -174,6 +175,21 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		}
 	}
 	return made
+}
+
+// warm brings into the cache what the items' first changes will look at.
+func (e *Epoch) warm(items []Item) {
+	var room [64]format.Path
+	paths := room[:0]
+	for i := range items {
+		for j := range items[i].Entries {
+			changes := items[i].Entries[j].Structure.Update.Changes
+			for k := 0; k < len(changes) && len(paths) < cap(paths); k++ {
+				paths = append(paths, changes[k].Path)
+			}
+		}
+	}
+	e.version.Warm(filesRoot, paths)
 }
 
 type builder struct {
