@@ -39,6 +39,7 @@ type Node struct {
 	room  *Room
 	seen  bool
 	whole bool // the value was read
+	run   run
 
 	from Source // what can open a stub,
 	ref  uint64 // and where it looks
@@ -99,6 +100,9 @@ func (n *Node) valued() *Node { return cmp.Or(n.child[1], n) }
 func (n *Node) Hash() format.Hash { return *n.sum() }
 
 var emptyHash format.Hash
+
+// isEmpty nearly always knows by the first byte, which saves a call.
+func isEmpty(h *format.Hash) bool { return h[0] == 0 && *h == emptyHash }
 
 func (n *Node) sum() *format.Hash {
 	switch {

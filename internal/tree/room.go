@@ -14,6 +14,7 @@ type Room struct {
 	used     int
 	copies   map[*Node]*Node // of the roots that a walk was given
 	held     []Lease
+	beside   []*format.Hash // for appendRun
 }
 
 const blockNodes, keptBlocks = 256, 128
@@ -61,7 +62,7 @@ func (r *Room) Leaf(tag format.Tag, value []byte) *Node {
 
 // Stub is like the function of that name.
 func (r *Room) Stub(h *format.Hash, from Source, ref uint64) *Node {
-	if *h == (format.Hash{}) {
+	if isEmpty(h) {
 		return nil
 	}
 	n := r.new()

@@ -15,6 +15,76 @@ type Source interface {
 	Open(r *Room, stub *Node, depth int) error
 }
 
+// A Runner is a Source that can pass many branches at once. Most walks follow a
+// single tag through a directory, and then need no nodes on the way.
+type Runner interface {
+	// Run follows a tag from a stub for as long as there are branches, and
+	// returns what is there and its depth. That is the same depth if it cannot.
+	Run(r *Room, stub *Node, depth int, tag format.Tag) (*Node, int)
+	// Beside fills hashes with those of the sides that Run passed by.
+	Beside(stub *Node, depth int, tag format.Tag, hashes []*format.Hash)
+}
+
+// A run is the depths between which a walk has followed the tag in a stub that
+// is still shut. The stub's child[0] is where that led.
+type run struct{ from, to uint8 }
+
+// skip returns the furthest node on the way to a tag that needs no opening.
+func (w *Walk) skip(n *Node, depth int, tag format.Tag) (*Node, int) {
+	if n != nil && n.kind == kindStub && n.room != w.room {
+		n = w.room.copyOf(n)
+	}
+	if n == nil || n.kind != kindStub {
+		return n, depth
+	}
+	if runner, ok := n.from.(Runner); ok && n.run.to == 0 {
+		if end, to := runner.Run(w.room, n, depth, tag); to > depth {
+			n.run, n.tag, n.child[0] = run{uint8(depth), uint8(to)}, tag, end
+		}
+	}
+	if n.run.to == 0 || n.tag != tag {
+		return n, depth
+	}
+	return n.child[0], int(n.run.to)
+}
+
+// openStub hands what is left of the stub's run, if it has one, to a child.
+func (n *Node) openStub(depth int) error {
+	rest, end := run{n.run.from + 1, n.run.to}, n.child[0]
+	if err := n.from.Open(n.room, n, depth); err != nil || rest.to == 0 {
+		return err
+	}
+	next := &n.child[bit(&n.tag, depth)]
+	if n.run = (run{}); rest.from == rest.to {
+		*next = end
+	} else {
+		(*next).run, (*next).tag, (*next).child[0] = rest, n.tag, end
+	}
+	return nil
+}
+
+// appendRun writes the branches of a run, as if each had been opened.
+func (n *Node) appendRun(b []byte) []byte {
+	var room [16]*format.Hash
+	from, count := int(n.run.from), int(n.run.to-n.run.from)
+	beside := slices.Grow(n.room.beside[:0], count)[:count]
+	n.from.(Runner).Beside(n, from, n.tag, beside)
+	right := room[:0]
+	for i, h := range beside {
+		if b = append(b, byte(kindBranch)); bit(&n.tag, from+i) == 1 {
+			b = appendShut(b, h)
+		} else {
+			right = append(right, h)
+		}
+	}
+	clear(beside)
+	n.room.beside, b = beside, n.child[0].appendSeen(b)
+	for _, h := range slices.Backward(right) {
+		b = appendShut(b, h)
+	}
+	return b
+}
+
 // Ref returns that of a stub, even if it has been opened, or else 0.
 func (n *Node) Ref() uint64 { return n.ref }
 

@@ -63,7 +63,7 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 		n = w.room.copyOf(n)
 	}
 	if n.kind == kindStub {
-		if err := n.from.Open(w.room, n, depth); err != nil {
+		if err := n.openStub(depth); err != nil {
 			w.err = cmp.Or(w.err, err)
 			return nil
 		}
@@ -79,6 +79,9 @@ func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
 
 func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 	for ; ; depth++ {
+		if w.recording {
+			n, depth = w.skip(n, depth, tag)
+		}
 		switch n = w.open(n, depth); {
 		case n == nil:
 			return nil

@@ -36,10 +36,10 @@ func (w *Walk) AppendWitness(b []byte, n *Node) []byte {
 
 func (n *Node) appendSeen(b []byte) []byte {
 	switch {
-	case n == nil:
-		return append(b, byte(kindEmpty))
-	case !n.seen:
-		return append(append(b, byte(kindStub)), n.sum()[:]...)
+	case n != nil && n.run.to > 0:
+		return n.appendRun(b)
+	case n == nil || !n.seen:
+		return appendShut(b, n.sum())
 	case n.kind == kindBranch:
 		return n.child[1].appendSeen(n.child[0].appendSeen(append(b, byte(kindBranch))))
 	case n.valued().whole:
@@ -53,6 +53,13 @@ func (n *Node) appendSeen(b []byte) []byte {
 		b = n.child[0].appendSeen(b)
 	}
 	return b
+}
+
+func appendShut(b []byte, h *format.Hash) []byte {
+	if isEmpty(h) {
+		return append(b, byte(kindEmpty))
+	}
+	return append(append(b, byte(kindStub)), h[:]...)
 }
 
 // ErrWitness means that a witness is malformed, or is of another trie.
@@ -126,7 +133,7 @@ func (p *Parser) parse(depth, nesting int) *Node {
 	case k == kindStub:
 		// Zeros stand for the empty trie, and a stub must not pass for that.
 		n.hash, n.hashed = format.Hash(p.take(len(n.hash))), true
-		p.bad = p.bad || n.hash == emptyHash
+		p.bad = p.bad || isEmpty(&n.hash)
 	case k == kindBranch && depth < tagBits:
 		n.child[0] = p.parse(depth+1, nesting)
 		n.child[1] = p.parse(depth+1, nesting)

@@ -8,18 +8,12 @@
 // has a lease on it. So a reader sees a version whole, or gets ErrGone.
 package forest
 
-import (
-	"sync"
-
-	"forkguard.dev/forkguard/internal/tree"
-)
+import "forkguard.dev/forkguard/internal/tree"
 
 // A Forest has one writer: only Plant may be called concurrently.
 type Forest struct {
 	arena
-	planting sync.Mutex
-	pack     []byte // under construction
-	replaced []ref  // likewise
+	replaced []ref // by the commit under way
 
 	tip     *Version
 	past    []past // the earlier versions that are still open, oldest first
@@ -39,17 +33,20 @@ type past struct {
 // Plant stores a hashed trie, and returns a stub that may go into a later call of
 // Plant, once, or into Start.
 func (f *Forest) Plant(n *tree.Node) *tree.Node {
-	f.planting.Lock()
-	defer f.planting.Unlock()
-	return tree.Stub(n.Hash(), nil, uint64(f.store(n)))
+	var link [linkBytes]byte
+	w := f.newWriter()
+	defer w.close()
+	w.store(job{n, link[:]})
+	return tree.Stub(n.Hash(), nil, uint64(linkRef(link[:])))
 }
 
 // Start returns the first version, which holds two planted tries.
-func (f *Forest) Start(roots [2]*tree.Node) *Version { return f.publish(roots, 0) }
+func (f *Forest) Start(roots [2]*tree.Node) *Version { return f.publish(roots, 0, 1) }
 
 // Commit returns the next version, which holds what a recording walk has made of
-// the last one's roots. After it the walk is only good for Release.
-func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node) *Version {
+// the last one's roots. It hashes that too, on so many cores. Afterwards the walk
+// is only good for Release.
+func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node, cores int) *Version {
 	old := past{Version: f.tip}
 	var before [2]*tree.Node
 	for i, root := range old.Roots {
@@ -61,7 +58,7 @@ func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node) *Version {
 			roots[i] = before[i]
 		}
 	}
-	f.publish(roots, old.number+1)
+	f.publish(roots, old.number+1, cores)
 	f.replaced = f.replaced[:0]
 	for _, n := range before {
 		f.sweep(n, &old)
@@ -71,78 +68,15 @@ func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node) *Version {
 	return f.tip
 }
 
-func (f *Forest) publish(roots [2]*tree.Node, number uint64) *Version {
-	v := &Version{number: number}
-	for i, n := range roots {
-		v.Roots[i] = tree.Stub(n.Hash(), v, uint64(f.store(n)))
+func (f *Forest) publish(roots [2]*tree.Node, number uint64, cores int) *Version {
+	var links [2][linkBytes]byte
+	f.storeOn(cores, job{roots[0], links[0][:]}, job{roots[1], links[1][:]})
+	v := &Version{number: number, chunks: f.chunks}
+	for i := range links {
+		v.Roots[i] = v.follow(nil, links[i][:])
 	}
-	v.chunks, f.tip = f.chunks, v
+	f.tip = v
 	return v
-}
-
-// store writes what is new in a trie. It takes the refs of the old parts that
-// stay, so that sweep finds only the others.
-func (f *Forest) store(n *tree.Node) (r ref) {
-	if n == nil {
-		return 0
-	}
-	if r = ref(n.TakeRef()); r != 0 {
-		return r
-	}
-	switch leaves := count(n, packLeaves); {
-	case leaves <= packLeaves:
-		f.pack = f.appendLeaves(f.pack[:0], n)
-		r = f.allocate(leaves, len(f.pack))
-		copy(f.record(r), f.pack)
-	case n.IsLeaf():
-		value := new(tree.Walk).Value(n)
-		r = f.allocate(formDir, dirValue+len(value))
-		record := f.record(r)
-		putLink(record, n.Children(), f.store(n.Children()))
-		*linkHash(record[linkBytes:]), *(*[tagBytes]byte)(record[dirTag:]) = n.ValueHash(), n.Tag()
-		copy(record[dirValue:], value)
-	default:
-		r = f.allocate(formBranch, 2*linkBytes)
-		record := f.record(r)
-		for side, half := range n.Sides() {
-			putLink(record[side*linkBytes:], half, f.store(half))
-		}
-	}
-	return r
-}
-
-// count returns the number of leaves in n if they are plain, and no more than
-// most. Otherwise it returns more than most.
-func count(n *tree.Node, most int) int {
-	switch {
-	case n == nil:
-		return 0
-	case n.Ref() != 0:
-		return ref(n.Ref()).form()
-	case n.IsStub():
-		panic("forest: a trie is in two places, or is another forest's")
-	case n.IsLeaf() && n.IsDir():
-		return formDir
-	case n.IsLeaf():
-		return 1
-	}
-	left := count(n.Sides()[0], most)
-	if left > most {
-		return left
-	}
-	return left + count(n.Sides()[1], most-left)
-}
-
-func (f *Forest) appendLeaves(pack []byte, n *tree.Node) []byte {
-	switch {
-	case n == nil:
-		return pack
-	case n.Ref() != 0:
-		return append(pack, f.record(ref(n.Ref()))...)
-	case n.IsLeaf():
-		return appendLeaf(pack, n.Tag(), new(tree.Walk).Value(n))
-	}
-	return f.appendLeaves(f.appendLeaves(pack, n.Sides()[0]), n.Sides()[1])
 }
 
 // sweep notes the records of an old trie that store did not keep.

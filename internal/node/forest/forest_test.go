@@ -80,11 +80,11 @@ func (p pair) next(t *testing.T, f *Forest, seed uint64) pair {
 	defer w.Release()
 	root := edit(&w, p.Roots[0], seed)
 	edit(&plain, p.twin, seed)
-	if !bytes.Equal(w.Witness(p.Roots[0]), plain.Witness(p.twin)) || w.Err() != nil {
-		t.Fatalf("seed %d: the witness differs from the twin's (%v)", seed, w.Err())
+	if got, want := w.Witness(p.Roots[0]), plain.Witness(p.twin); !bytes.Equal(got, want) || w.Err() != nil {
+		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
-	p = pair{f.Commit(&w, [2]*tree.Node{root, p.Roots[1]}), edit(new(tree.Walk), p.twin, seed)}
+	p = pair{f.Commit(&w, [2]*tree.Node{root, p.Roots[1]}, 1+int(seed%3)), edit(new(tree.Walk), p.twin, seed)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
 		t.Fatalf("seed %d: the hash differs from the twin's", seed)
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/tree"
 )
 
 // A link is a trie's hash and its ref. The records are:
@@ -26,10 +25,9 @@ const (
 func linkHash(link []byte) *format.Hash { return (*format.Hash)(link) }
 func linkRef(link []byte) ref           { return ref(binary.LittleEndian.Uint64(link[hashBytes:])) }
 
-func putLink(link []byte, n *tree.Node, r ref) {
-	*linkHash(link) = n.Hash()
-	binary.LittleEndian.PutUint64(link[hashBytes:], uint64(r))
-}
+func side(tag *format.Tag, depth int) int { return int(tag[uint(depth)/8] >> (7 - uint(depth)%8) & 1) }
+
+func putRef(link []byte, r ref) { binary.LittleEndian.PutUint64(link[hashBytes:], uint64(r)) }
 
 func appendLeaf(pack []byte, tag format.Tag, value []byte) []byte {
 	return append(binary.AppendUvarint(append(pack, tag[:]...), uint64(len(value))), value...)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
 )
 
@@ -33,19 +34,28 @@ func (v *Version) End() { v.leases.Add(-1) }
 
 func (v *Version) close() bool { return v.leases.CompareAndSwap(0, math.MinInt64/2) }
 
+// holdFor leases v until a borrowed room is released.
+func (v *Version) holdFor(room *tree.Room) bool {
+	if room.Holds(v) {
+		return true
+	}
+	if !room.Borrowed() || !v.lease() {
+		return false
+	}
+	room.Hold(v)
+	return true
+}
+
 // read returns a record that is good for as long as a room's nodes are.
 func (v *Version) read(room *tree.Room, r ref) ([]byte, error) {
-	switch {
-	case room.Holds(v):
-	case !v.lease():
-		return nil, ErrGone
-	case room.Borrowed():
-		room.Hold(v)
-	default:
-		defer v.End()
-		return bytes.Clone(v.chunks.record(r)), nil
+	if v.holdFor(room) {
+		return v.chunks.record(r), nil
 	}
-	return v.chunks.record(r), nil
+	if !v.lease() {
+		return nil, ErrGone
+	}
+	defer v.End()
+	return bytes.Clone(v.chunks.record(r)), nil
 }
 
 // Open makes v a tree.Source.
@@ -69,6 +79,29 @@ func (v *Version) Open(room *tree.Room, stub *tree.Node, depth int) error {
 		stub.Become(room.Build(leaves[:r.form()], depth))
 	}
 	return nil
+}
+
+// Run makes v a tree.Runner.
+func (v *Version) Run(room *tree.Room, stub *tree.Node, depth int, tag format.Tag) (*tree.Node, int) {
+	r := ref(stub.Ref())
+	if r.form() != formBranch || !v.holdFor(room) {
+		return stub, depth
+	}
+	for ; ; depth++ {
+		link := v.chunks.record(r)[side(&tag, depth)*linkBytes:]
+		if r = linkRef(link); r.form() != formBranch {
+			return v.follow(room, link), depth + 1
+		}
+	}
+}
+
+// Beside goes with Run.
+func (v *Version) Beside(stub *tree.Node, depth int, tag format.Tag, hashes []*format.Hash) {
+	r := ref(stub.Ref())
+	for i := range hashes {
+		record, way := v.chunks.record(r), side(&tag, depth+i)
+		hashes[i], r = linkHash(record[(1-way)*linkBytes:]), linkRef(record[way*linkBytes:])
+	}
 }
 
 func (v *Version) follow(room *tree.Room, link []byte) *tree.Node {

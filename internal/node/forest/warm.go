@@ -1,16 +1,12 @@
 package forest
 
-import (
-	"slices"
-
-	"forkguard.dev/forkguard/internal/format"
-)
+import "forkguard.dev/forkguard/internal/format"
 
 // A probe is on its way down a path.
 type probe struct {
 	at    ref
 	path  format.Path
-	depth uint
+	depth int
 }
 
 const probes = 16
@@ -22,21 +18,18 @@ func (v *Version) Warm(root int, paths []format.Path) (touched byte) {
 	if v.Roots[root] == nil || len(paths) < 2 {
 		return 0
 	}
-	for some := range slices.Chunk(paths, probes) {
-		var room [probes]probe
-		going := room[:0]
-		for _, path := range some {
-			going = append(going, probe{at: ref(v.Roots[root].Ref()), path: path})
+	var room [probes]probe
+	for going := room[:0]; len(going)+len(paths) > 0; {
+		for ; len(going) < probes && len(paths) > 0; paths = paths[1:] {
+			going = append(going, probe{at: ref(v.Roots[root].Ref()), path: paths[0]})
 		}
-		for len(going) > 0 {
-			for i := range going {
-				record := v.chunks.record(going[i].at)
-				touched += record[0] + record[len(record)/2] + record[len(record)-1]
-			}
-			for i := len(going) - 1; i >= 0; i-- {
-				if !going[i].step(v.chunks) {
-					going[i], going = going[len(going)-1], going[:len(going)-1]
-				}
+		for i := range going {
+			record := v.chunks.record(going[i].at)
+			touched += record[0] + record[len(record)/2] + record[len(record)-1]
+		}
+		for i := len(going) - 1; i >= 0; i-- {
+			if !going[i].step(v.chunks) {
+				going[i], going = going[len(going)-1], going[:len(going)-1]
 			}
 		}
 	}
@@ -52,7 +45,7 @@ func (p *probe) step(c chunks) bool {
 	if p.at.form() == formDir {
 		p.path, p.depth = p.path[1:], 0
 	} else {
-		link = link[int(p.path[0][p.depth/8]>>(7-p.depth%8)&1)*linkBytes:]
+		link = link[side(&p.path[0], p.depth)*linkBytes:]
 		p.depth++
 	}
 	p.at = linkRef(link)

@@ -19,7 +19,6 @@ import (
 	"forkguard.dev/forkguard/internal/heap"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
 )
@@ -132,13 +131,13 @@ func (s *estate) checkpoints() (stop func()) {
 	return func() { done <- true; s.Checkpoint(nothing) }
 }
 
-func (s *estate) prove(path format.Path) (*ledger.View, proof.Witness) {
-	v := fx.Must(s.View(s.Tip().Size() - 1))
+func (s *estate) prove(buf []byte, path format.Path) []byte {
+	v := fx.Must(s.View(s.Tip().Size()))
 	w := v.Walk()
 	w.Record()
 	defer w.Release()
 	v.Visit(w, &format.Query{Path: path})
-	return v, v.Witness(w)
+	return w.AppendWitness(buf[:0], v.Files)
 }
 
 func sample(name string) float64 {
@@ -187,8 +186,9 @@ func BenchmarkLedger(b *testing.B) {
 	}
 	b.Run("Prove", func(b *testing.B) {
 		b.ReportAllocs()
+		var buf []byte
 		for i := 0; b.Loop(); i++ {
-			s.prove(paths[i%len(paths)])
+			buf = s.prove(buf, paths[i%len(paths)])
 		}
 	})
 	b.Run("Check", func(b *testing.B) { s.benchCheck(b, paths[:256]) })
@@ -205,8 +205,8 @@ func (s *estate) benchApply(b *testing.B, updates, provers int) {
 	)
 	for range provers {
 		proving.Go(func() {
-			for ; !done.Load(); proofs.Add(1) {
-				s.prove(s.some())
+			for buf := []byte(nil); !done.Load(); proofs.Add(1) {
+				buf = s.prove(buf, s.some())
 			}
 		})
 	}
@@ -230,19 +230,15 @@ func (s *estate) benchApply(b *testing.B, updates, provers int) {
 }
 
 func (s *estate) benchCheck(b *testing.B, paths []format.Path) {
-	var (
-		v         *ledger.View
-		witnesses = make([]proof.Witness, len(paths))
-		bytes     int
-	)
+	v, witnesses, bytes := s.Tip(), make([][]byte, len(paths)), 0
 	for i, path := range paths {
-		v, witnesses[i] = s.prove(path)
-		bytes += len(witnesses[i].Files)
+		witnesses[i] = s.prove(nil, path)
+		bytes += len(witnesses[i])
 	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 1) % len(paths) {
 		p := tree.NewParser()
-		shown := state.State{Files: fx.Must(p.Parse(witnesses[i].Files, v.Header.Files)), Policy: v.Policy}
+		shown := state.State{Files: fx.Must(p.Parse(witnesses[i], v.Header.Files)), Policy: v.State.Policy}
 		if shown.Look(new(tree.Walk), &format.Query{Path: paths[i]}).Status != format.OK {
 			b.Fatal("a file is missing")
 		}

@@ -9,6 +9,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,8 @@ const (
 	lightEpochs = 16_384
 	// An entry of the log that is heavier than this becomes several epochs.
 	epochWeight = format.MaxChanges
+	// Hashing and storing are half the work of an epoch, so a large one shares them out.
+	weightPerCore, commitCores = 16, 4
 )
 
 // An Item is what a node proposes for the log.
@@ -146,7 +149,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		b       = l.begin(l.Tip())
 		limits  = l.Limits()
 	)
-	b.before.warm(items)
+	b.expect(items)
 	for i := range items {
 		tickets[i] = items[i].Tickets
 		limits.raise(items[i].Limits)
@@ -177,11 +180,13 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	return made
 }
 
-// warm brings into the cache what the items' first changes will look at.
-func (e *Epoch) warm(items []Item) {
-	var room [64]format.Path
-	paths := room[:0]
+// expect makes room for the items, and brings into the cache what their first
+// changes will look at.
+func (b *builder) expect(items []Item) {
+	var room [128]format.Path
+	paths, count := room[:0], 0
 	for i := range items {
+		count += len(items[i].Entries)
 		for j := range items[i].Entries {
 			changes := items[i].Entries[j].Structure.Update.Changes
 			for k := 0; k < len(changes) && len(paths) < cap(paths); k++ {
@@ -189,7 +194,9 @@ func (e *Epoch) warm(items []Item) {
 			}
 		}
 	}
-	e.version.Warm(filesRoot, paths)
+	count = min(count, epochWeight)
+	b.Counted, b.orders = slices.Grow(b.Counted, count), slices.Grow(b.orders, count)
+	b.before.version.Warm(filesRoot, paths)
 }
 
 type builder struct {
@@ -224,15 +231,16 @@ func (b *builder) add(entry *Entry, void bool) {
 func (b *builder) end(tickets []format.Hash) *Epoch {
 	defer b.walk.Release()
 	e, l, before := b.Epoch, b.ledger, b.before.view()
-	e.Tickets = format.NewHashList(tickets)
-	e.Header, e.List = b.apply.End(e.Tickets.Root())
+	e.Tickets, e.State, e.version = format.NewHashList(tickets), before.State, before.version
 	if len(e.Counted) == 0 {
-		e.State, e.version = before.State, before.version
+		e.Header, e.List = b.apply.End(e.Tickets.Root())
 		return e
 	}
-	after := b.apply.State
-	e.State, e.raised = &after, b.apply.Raised
-	e.hold(l.forest.Commit(&b.walk, [2]*tree.Node{after.Files, after.Registry}))
+	cores := min(1+b.weight/weightPerCore, commitCores)
+	version := l.forest.Commit(&b.walk, [2]*tree.Node{b.apply.Files, b.apply.Registry}, cores)
+	e.Header, e.List = b.apply.End(e.Tickets.Root())
+	e.State, e.raised = new(b.apply.State), b.apply.Raised
+	e.hold(version)
 	e.replay = sync.OnceValues(func() (*proof.Epoch, error) { return l.replayOf(before, e) })
 	return e
 }
