@@ -35,11 +35,10 @@ type Node struct {
 	kind   kind
 	hashed bool
 
-	// Only the walk that has this room may change the node, to open or mark it.
-	room  *Room
-	seen  bool
-	whole bool // the value was read
+	seen  bool // by the walk that has the room. No other walk may change the node
+	whole bool // and the value was read
 	run   run
+	room  *Room
 
 	from Source // what can open a stub,
 	ref  uint64 // and where it looks
@@ -74,7 +73,7 @@ func (r *Room) Build(leaves []*Node, depth int) *Node {
 		return leaves[0]
 	}
 	split, _ := slices.BinarySearchFunc(leaves, 1, func(n *Node, one int) int { return bit(&n.tag, depth) - one })
-	return r.branch([2]*Node{r.Build(leaves[:split], depth+1), r.Build(leaves[split:], depth+1)})
+	return r.branch(r.Build(leaves[:split], depth+1), r.Build(leaves[split:], depth+1))
 }
 
 const tagBits = 8 * len(format.Tag{})

@@ -70,9 +70,9 @@ func (r *Room) Stub(h *format.Hash, from Source, ref uint64) *Node {
 	return n
 }
 
-func (r *Room) branch(child [2]*Node) *Node {
+func (r *Room) branch(left, right *Node) *Node {
 	n := r.new()
-	n.kind, n.child = kindBranch, child
+	n.kind, n.child[0], n.child[1] = kindBranch, left, right
 	return n
 }
 

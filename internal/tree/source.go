@@ -98,15 +98,15 @@ func (n *Node) TakeRef() (ref uint64) {
 func (n *Node) IsStub() bool { return n.kind == kindStub }
 
 // Sides returns the two halves of a branch.
-func (n *Node) Sides() [2]*Node { return n.child }
+func (n *Node) Sides() (left, right *Node) { return n.child[0], n.child[1] }
 
 // BecomeBranch opens a stub as a branch.
-func (n *Node) BecomeBranch(left, right *Node) { n.kind, n.child = kindBranch, [2]*Node{left, right} }
+func (n *Node) BecomeBranch(left, right *Node) { n.kind, n.child[0], n.child[1] = kindBranch, left, right }
 
 // BecomeDir opens a stub as a directory's leaf. closed is a stub with the
 // value's hash.
 func (n *Node) BecomeDir(tag format.Tag, value []byte, closed, children *Node) {
-	n.kind, n.tag, n.data, n.child = kindLeaf|flagDir, tag, value, [2]*Node{children, closed}
+	n.kind, n.tag, n.data, n.child[0], n.child[1] = kindLeaf|flagDir, tag, value, children, closed
 }
 
 // Become opens a stub as the like of another node.

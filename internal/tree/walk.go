@@ -17,6 +17,7 @@ var ErrMissing = errors.New("the proof leaves out a part that is needed")
 type Walk struct {
 	room      *Room
 	recording bool
+	editing bool // so every level will be opened in the end
 	err       error
 	read      int
 }
@@ -69,7 +70,7 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 		}
 	}
 	if w.recording {
-		n.child, n.seen = [2]*Node{w.room.adopt(n.child[0]), w.room.adopt(n.child[1])}, true
+		n.child[0], n.child[1], n.seen = w.room.adopt(n.child[0]), w.room.adopt(n.child[1]), true
 	}
 	return n
 }
@@ -79,7 +80,7 @@ func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
 
 func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 	for ; ; depth++ {
-		if w.recording {
+		if w.recording && !w.editing {
 			n, depth = w.skip(n, depth, tag)
 		}
 		switch n = w.open(n, depth); {
@@ -135,7 +136,10 @@ func (w *Walk) Value(leaf *Node) []byte {
 }
 
 // Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
-func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node { return w.set(n, 0, &tag, leaf) }
+func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node {
+	w.editing = true
+	return w.set(n, 0, &tag, leaf)
+}
 
 func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 	n = w.open(n, depth)
@@ -146,7 +150,7 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 		w.err = ErrMissing
 		return nil
 	}
-	child := n.child
+	child := [2]*Node{n.child[0], n.child[1]}
 	if n.IsLeaf() {
 		child = [2]*Node{}
 		child[bit(&n.tag, depth)] = n
@@ -164,7 +168,7 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 			}
 		}
 	}
-	n = w.room.branch(child)
+	n = w.room.branch(child[0], child[1])
 	n.seen = w.recording // what is below it has been adopted, or is new
 	return n
 }
@@ -173,7 +177,7 @@ func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
 // the value, so a witness need not hold those of a path's ancestors.
 func (w *Walk) WithChildren(dir, children *Node) *Node {
 	n := w.room.new()
-	n.kind, n.tag, n.data, n.child = dir.kind, dir.tag, dir.data, [2]*Node{children, dir.child[1]}
+	n.kind, n.tag, n.data, n.child[0], n.child[1] = dir.kind, dir.tag, dir.data, children, dir.child[1]
 	return n
 }
 

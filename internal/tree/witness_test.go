@@ -34,7 +34,7 @@ func leavesOf(tags ...format.Tag) (leaves []*Node) {
 	return leaves
 }
 
-func branchOf(left, right *Node) *Node { return (*Room)(nil).branch([2]*Node{left, right}) }
+func branchOf(left, right *Node) *Node { return (*Room)(nil).branch(left, right) }
 
 // Each witness comes with the root that a parser without the check would find.
 func TestMalformedWitnesses(t *testing.T) {
