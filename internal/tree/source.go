@@ -101,7 +101,9 @@ func (n *Node) IsStub() bool { return n.kind == kindStub }
 func (n *Node) Sides() (left, right *Node) { return n.child[0], n.child[1] }
 
 // BecomeBranch opens a stub as a branch.
-func (n *Node) BecomeBranch(left, right *Node) { n.kind, n.child[0], n.child[1] = kindBranch, left, right }
+func (n *Node) BecomeBranch(left, right *Node) {
+	n.kind, n.child[0], n.child[1] = kindBranch, left, right
+}
 
 // BecomeDir opens a stub as a directory's leaf. closed is a stub with the
 // value's hash.

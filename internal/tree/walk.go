@@ -17,7 +17,7 @@ var ErrMissing = errors.New("the proof leaves out a part that is needed")
 type Walk struct {
 	room      *Room
 	recording bool
-	editing bool // so every level will be opened in the end
+	editing   bool // so every level will be opened in the end
 	err       error
 	read      int
 }

@@ -1,9 +1,6 @@
 package forest
 
-import (
-	"math/bits"
-	"sync"
-)
+import "math/bits"
 
 // A ref says where a record is and what it is. Zero is the empty trie.
 //
@@ -39,7 +36,6 @@ func (c chunks) record(r ref) []byte {
 // An arena hands out blocks of memory in which the garbage collector has nothing
 // to look at. A freed block waits for the next record of its class.
 type arena struct {
-	mu sync.Mutex // among writers
 	chunks
 	free  [][]uint64 // places, by class
 	fresh [2]span    // for packs and for the rest, which every walk passes and so lie close together

@@ -8,12 +8,18 @@
 // has a lease on it. So a reader sees a version whole, or gets ErrGone.
 package forest
 
-import "forkguard.dev/forkguard/internal/tree"
+import (
+	"sync"
+
+	"forkguard.dev/forkguard/internal/tree"
+)
 
 // A Forest has one writer: only Plant may be called concurrently.
 type Forest struct {
 	arena
-	replaced []ref // by the commit under way
+	planting sync.Mutex
+	pack     []byte // under construction
+	replaced []ref  // by the commit under way
 
 	tip     *Version
 	past    []past // the earlier versions that are still open, oldest first
@@ -33,20 +39,20 @@ type past struct {
 // Plant stores a hashed trie, and returns a stub that may go into a later call of
 // Plant, once, or into Start.
 func (f *Forest) Plant(n *tree.Node) *tree.Node {
+	f.planting.Lock()
+	defer f.planting.Unlock()
 	var link [linkBytes]byte
-	w := f.newWriter()
-	defer w.close()
-	w.store(job{n, link[:]})
+	f.store(n, link[:])
 	return tree.Stub(n.Hash(), nil, uint64(linkRef(link[:])))
 }
 
 // Start returns the first version, which holds two planted tries.
-func (f *Forest) Start(roots [2]*tree.Node) *Version { return f.publish(roots, 0, 1) }
+func (f *Forest) Start(roots [2]*tree.Node) *Version { return f.publish(roots, 0) }
 
 // Commit returns the next version, which holds what a recording walk has made of
-// the last one's roots. It hashes that too, on so many cores. Afterwards the walk
-// is only good for Release.
-func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node, cores int) *Version {
+// the last one's roots. It hashes that too. Afterwards the walk is only good for
+// Release.
+func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node) *Version {
 	old := past{Version: f.tip}
 	var before [2]*tree.Node
 	for i, root := range old.Roots {
@@ -58,7 +64,7 @@ func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node, cores int) *Version {
 			roots[i] = before[i]
 		}
 	}
-	f.publish(roots, old.number+1, cores)
+	f.publish(roots, old.number+1)
 	f.replaced = f.replaced[:0]
 	for _, n := range before {
 		f.sweep(n, &old)
@@ -68,14 +74,14 @@ func (f *Forest) Commit(w *tree.Walk, roots [2]*tree.Node, cores int) *Version {
 	return f.tip
 }
 
-func (f *Forest) publish(roots [2]*tree.Node, number uint64, cores int) *Version {
-	var links [2][linkBytes]byte
-	f.storeOn(cores, job{roots[0], links[0][:]}, job{roots[1], links[1][:]})
-	v := &Version{number: number, chunks: f.chunks}
-	for i := range links {
-		v.Roots[i] = v.follow(nil, links[i][:])
+func (f *Forest) publish(roots [2]*tree.Node, number uint64) *Version {
+	v := &Version{number: number}
+	for i, n := range roots {
+		var link [linkBytes]byte
+		f.store(n, link[:])
+		v.Roots[i] = v.follow(nil, link[:])
 	}
-	f.tip = v
+	v.chunks, f.tip = f.chunks, v
 	return v
 }
 
@@ -91,8 +97,9 @@ func (f *Forest) sweep(n *tree.Node, old *past) {
 	}
 	f.replaced, old.bytes = append(f.replaced, r), old.bytes+r.length()
 	if !r.isPack() {
-		f.sweep(n.Sides()[0], old)
-		f.sweep(n.Sides()[1], old) // of a directory, this one has no ref
+		left, right := n.Sides()
+		f.sweep(left, old)
+		f.sweep(right, old) // of a directory, this one has no ref
 	}
 }
 

@@ -84,7 +84,7 @@ func (p pair) next(t *testing.T, f *Forest, seed uint64) pair {
 		t.Fatalf("seed %d: the witness is\n%x, not\n%x (%v)", seed, got, want, w.Err())
 	}
 	plain.Release()
-	p = pair{f.Commit(&w, [2]*tree.Node{root, p.Roots[1]}, 1+int(seed%3)), edit(new(tree.Walk), p.twin, seed)}
+	p = pair{f.Commit(&w, [2]*tree.Node{root, p.Roots[1]}), edit(new(tree.Walk), p.twin, seed)}
 	if p.Roots[0].Hash() != p.twin.Hash() {
 		t.Fatalf("seed %d: the hash differs from the twin's", seed)
 	}

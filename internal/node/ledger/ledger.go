@@ -31,8 +31,6 @@ const (
 	lightEpochs = 16_384
 	// An entry of the log that is heavier than this becomes several epochs.
 	epochWeight = format.MaxChanges
-	// Hashing and storing are half the work of an epoch, so a large one shares them out.
-	weightPerCore, commitCores = 16, 4
 )
 
 // An Item is what a node proposes for the log.
@@ -236,8 +234,7 @@ func (b *builder) end(tickets []format.Hash) *Epoch {
 		e.Header, e.List = b.apply.End(e.Tickets.Root())
 		return e
 	}
-	cores := min(1+b.weight/weightPerCore, commitCores)
-	version := l.forest.Commit(&b.walk, [2]*tree.Node{b.apply.Files, b.apply.Registry}, cores)
+	version := l.forest.Commit(&b.walk, [2]*tree.Node{b.apply.Files, b.apply.Registry})
 	e.Header, e.List = b.apply.End(e.Tickets.Root())
 	e.State, e.raised = new(b.apply.State), b.apply.Raised
 	e.hold(version)
