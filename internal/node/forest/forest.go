@@ -150,6 +150,3 @@ func (f *Forest) free(p past) {
 	}
 	f.felled, f.waiting = append(f.felled, p.tries...), f.waiting-p.bytes
 }
-
-// Bytes returns how much memory holds records, and how much has been taken.
-func (f *Forest) Bytes() (used, taken int) { return f.used, len(f.chunks) * chunkBytes }

@@ -136,8 +136,8 @@ func TestVersionsMatchTheirTwinsAndNothingLeaks(t *testing.T) {
 			w.Release()
 		}
 	}
-	if _, taken := f.Bytes(); taken > 4*chunkBytes {
-		t.Errorf("%d bytes were taken: blocks are not reused", taken)
+	if len(f.chunks) > 4 {
+		t.Errorf("%d chunks were taken: blocks are not reused", len(f.chunks))
 	}
 	for _, old := range f.past {
 		f.free(old)

@@ -226,6 +226,7 @@ func (s *estate) benchApply(b *testing.B, updates, provers int) {
 	b.ReportMetric(float64(times[b.N*99/100].Microseconds()), "p99-µs/epoch")
 	b.ReportMetric((sample("/gc/heap/allocs:bytes")-allocated)/n, "B/update")
 	b.ReportMetric((sample("/cpu/classes/gc/total:cpu-seconds")-collecting)/b.Elapsed().Seconds(), "gc-cores")
+	b.ReportMetric(sample("/gc/heap/live:bytes")/1e6, "live-MB")
 	b.ReportMetric(float64(proofs.Load())/b.Elapsed().Seconds(), "proofs/s")
 }
 
