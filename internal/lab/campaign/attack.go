@@ -250,26 +250,28 @@ func (e *episode) compareAll() {
 	running.Wait()
 }
 
+// fooled reports whether a call was a struck user's, and ended after the attack began.
+func (e *episode) fooled(o history.Op) bool {
+	user := o.Device
+	if user == e.devices[1] {
+		user = e.devices[0]
+	}
+	return slices.Contains(e.told.Struck, user) && (o.Return == 0 || o.Return > e.began)
+}
+
 // unfooled takes out of a record what colluding vouchers can fake: the answers
 // about the open folder that the struck users got while the attack lasted, and
 // comfort from those users' notes. All else must still hold.
 func (e *episode) unfooled(ops []history.Op) (rest []history.Op) {
-	fooled := func(o history.Op) bool {
-		user := o.Device
-		if user == e.devices[1] {
-			user = e.devices[0]
-		}
-		return slices.Contains(e.told.Struck, user) && (o.Return == 0 || o.Return > e.began)
-	}
 	tainted := map[uint64]bool{} // of notes
 	for _, o := range ops {
 		switch {
 		case o.Outcome == history.Tampering || o.Outcome == history.Forked:
 		case o.Kind == history.Note:
-			tainted[o.ID] = fooled(o)
-		case o.Kind == history.Compare && (fooled(o) || tainted[o.After]):
+			tainted[o.ID] = e.fooled(o)
+		case o.Kind == history.Compare && (e.fooled(o) || tainted[o.After]):
 			continue
-		case o.Folder != e.folders[0] || !fooled(o) || o.Call > e.ended:
+		case o.Folder != e.folders[0] || !e.fooled(o) || o.Call > e.ended:
 		case o.Kind == history.Update:
 			o.Outcome, o.MayApply = history.NoAnswer, true
 		default:
@@ -294,20 +296,27 @@ func (e *episode) judge(report *Report, record string, err error) {
 	// two attacks have them fake the other folder's.
 	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && (e.attack.Name == "random" || e.attack.Name == "protected-ancestor")
 	if colluded {
-		j.Violations = history.Hostile(e.unfooled(ops), e.folders[1]).Violations
+		rest := history.Hostile(e.unfooled(ops), e.folders[1])
+		j.Violations, j.Overtaken = rest.Violations, rest.Overtaken
+	}
+	for _, o := range j.Overtaken {
+		if e.told.Colluders == 0 || !e.fooled(*o) || o.Call > e.ended {
+			j.Violations = append(j.Violations, history.Violation{Breach: history.Contradicted, Detail: fmt.Sprint(o, " lacks an update that it must hold")})
+		}
 	}
 	report.blame(record, ops, j.Violations, err)
 	report.count(report.Attacks, e.attack.Name, struck)
 	report.Outcomes["calls under attack"] += len(ops)
 	for what, so := range map[string]bool{
-		"attacks that split the answers":                      j.Split,
-		"attacks reported as tampering or a fork":             j.Reported,
-		"attacks that only withheld":                          struck && e.attack.Shows == hostile.Stalled,
-		"attacks whose lies were dropped for a true answer":   struck && marked && !j.Reported,
-		"attacks that left no mark, and no false answer":      struck && !marked && !j.Split && e.attack.Shows != hostile.Stalled,
-		"stated limit: an update in flight on both branches":  j.BothSides,
-		"stated limit: a split left unproven":                 j.Unproven,
-		"stated limit: a state faked by two vouchers or more": colluded,
+		"attacks that split the answers":                        j.Split,
+		"attacks reported as tampering or a fork":               j.Reported,
+		"attacks that only withheld":                            struck && e.attack.Shows == hostile.Stalled,
+		"attacks whose lies were dropped for a true answer":     struck && marked && !j.Reported,
+		"attacks that left no mark, and no false answer":        struck && !marked && !j.Split && e.attack.Shows != hostile.Stalled,
+		"stated limit: an update in flight on both branches":    j.BothSides,
+		"stated limit: a protected update hidden behind others": len(j.Overtaken) > 0,
+		"stated limit: a split left unproven":                   j.Unproven,
+		"stated limit: a state faked by two vouchers or more":   colluded,
 	} {
 		if so {
 			report.Outcomes[what]++

@@ -44,7 +44,7 @@ var bugs = []struct {
 		"--attacks 8 --only fake-ack", "contradiction served|forks merged|not reported"},
 	{"a link is dated by the servers alone", "verify/chain.go",
 		[]string{"l.View.Size < known.Shown", "l.Epoch < known.Shown", "p.Head() != view", "false"},
-		"--attacks 48 --only protected-(re(date|announce)|transplant)", "shown late"},
+		"--attacks 150 --only protected-re(date|announce)", "shown late"},
 	{"notes never clash", "verify/note.go",
 		[]string{"x := clash(mine, theirs); x != nil", "x := clash(mine, theirs); false"},
 		"--attacks 16 --only ^fork$", "fork called consistent"},

@@ -246,6 +246,21 @@ func TestProtectedUpdatesAreNeverLate(t *testing.T) {
 	expect(t, Hostile(record(func(s *script) { fork(s); s.read("c", "a.f", 2); s.compare("a", "b", true, Forked) }), dir).Violations, "")
 }
 
+func TestOnlyAnotherFolderOvertakesAProtectedOne(t *testing.T) {
+	for folder, want := range map[string]Breach{dir: Contradicted, "/open": ""} {
+		j := Hostile(record(func(s *script) {
+			s.write("a", "a.f", 1)
+			s.write("a", "a.g", 2).Folder = folder
+			s.read("b", "a.g", 2).Folder = folder
+			s.read("b", "a.f", 0)
+			s.compare("a", "b", true, Forked)
+		}), dir)
+		if expect(t, j.Violations, want); len(j.Overtaken) != 1 {
+			t.Errorf("got %v", j.Overtaken)
+		}
+	}
+}
+
 func TestStatedLimitsAreCountedApart(t *testing.T) {
 	j := Hostile(record(func(s *script) { fork(s); s.read("b", "a.f", 2); s.compare("a", "b", true, Forked) }))
 	if len(j.Violations) > 0 || !j.Split || !j.Reported || !j.BothSides || j.Unproven {

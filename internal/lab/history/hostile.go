@@ -14,6 +14,11 @@ type Judgement struct {
 	// The limits that the design states. Neither is a violation.
 	BothSides bool // an update in flight at a split was applied on both sides
 	Unproven  bool // a split stayed unreported, as servers kept a note unsealed
+
+	// Overtaken are answers about a protected folder that lack an update there,
+	// which only something seen in another folder implies. Colluding vouchers can
+	// cause that. Without them, each is a violation for the caller to report.
+	Overtaken []*Op
 }
 
 // Hostile judges a record made with servers that may do anything. It is in the
@@ -28,11 +33,21 @@ func Hostile(ops []Op, protected ...string) Judgement {
 		found.linearizable(ownFiles(device, own), Contradicted)
 	}
 	s := newSurvey(ops)
-	splits := s.splits(&found)
+	var j Judgement
 	for _, folder := range protected {
-		s.neverLate(folder, &found)
+		alone := newSurvey(slices.DeleteFunc(slices.Clone(ops), func(o Op) bool { return o.Folder != folder }))
+		alone.splits(&found)
+		alone.neverLate(&found)
 	}
-	j := Judgement{Split: len(splits) > 0}
+	s.sights = slices.DeleteFunc(s.sights, func(t *sight) bool {
+		if t.lacks(t) < 0 || !slices.Contains(protected, t.Folder) {
+			return false
+		}
+		j.Overtaken = append(j.Overtaken, t.Op)
+		return true
+	})
+	splits := s.splits(&found)
+	j.Split = len(splits) > 0
 	index := byID(ops)
 	for _, p := range splits {
 		s.stayApart(p, ops, index, &found)
@@ -127,16 +142,16 @@ func (s *survey) stayApart(p split, ops []Op, index map[uint64]*Op, found *viola
 	}
 }
 
-// neverLate checks that no device which was denied a saved update to a folder is
-// shown it later. Elsewhere, one that was in flight can land on both sides.
-func (s *survey) neverLate(folder string, found *violations) {
+// neverLate checks that no device which was denied a saved update is shown it
+// later. Outside protected folders, one that was in flight can land on both sides.
+func (s *survey) neverLate(found *violations) {
 	for _, denied := range s.sights {
 		for d, n := range denied.most {
-			if denied.Folder != folder || n < 0 || n >= len(s.updates[d]) || s.updates[d][n].Return > denied.Call {
+			if n < 0 || n >= len(s.updates[d]) || s.updates[d][n].Return > denied.Call {
 				continue
 			}
 			shows := func(t *sight) bool {
-				return t.device == denied.device && t.Folder == folder && t.Return > denied.Return && t.least[d] > n
+				return t.device == denied.device && t.Return > denied.Return && t.least[d] > n
 			}
 			if i := slices.IndexFunc(s.sights, shows); i >= 0 {
 				found.add(ShownLate, "%v lacks %v, and %v has it", denied.Op, s.updates[d][n], s.sights[i].Op)
