@@ -5,6 +5,8 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -80,4 +82,31 @@ func BenchmarkPolicyOf4000Users(b *testing.B) {
 	_, after, _ := bob.Traffic()
 	b.ReportMetric(enrolling.Seconds(), "s/enrolling-all")
 	b.ReportMetric(float64(after-before)/float64(i), "B/revocation-to-a-colleague")
+}
+
+// Each writer is a user of its own, and all save in one protected directory.
+func BenchmarkProtectedSaves(b *testing.B) {
+	for _, writers := range []int{1, 8, 32} {
+		b.Run(fmt.Sprint(writers, "-writers"), func(b *testing.B) {
+			users := []string{"admin"}
+			for i := range writers {
+				users = append(users, fmt.Sprint("user", i))
+			}
+			cluster, left := inproc.Start(b, 3, users...), atomic.Int64{}
+			admin := cluster.Client("admin")
+			must(admin.Apply(b.Context(), client.Mkdir("/keys", none)))
+			check(admin.SetRule(b.Context(), client.Rule{Path: "/keys", Writers: users, Protected: true}))
+			left.Store(int64(b.N))
+			b.ResetTimer()
+			var running sync.WaitGroup
+			for _, name := range users[1:] {
+				running.Go(func() {
+					for left.Add(-1) >= 0 {
+						must(cluster.Client(name).WriteFile(b.Context(), "/keys/"+name, []byte(name)))
+					}
+				})
+			}
+			running.Wait()
+		})
+	}
 }

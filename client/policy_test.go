@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -173,6 +174,53 @@ func TestAWriterCrashesInAProtectedDirectory(t *testing.T) {
 			t.Logf("a turn lapsed after %v", time.Since(start))
 		}
 	}
+}
+
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Write(p []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return c.Conn.Write(p)
+}
+
+// The amendment must anchor the thief's last link, which is never the last for long.
+func TestAThiefCannotOutrunItsRevocation(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/keys", none))
+	alice.ok(alice.rule("/keys", nil, who("bob"), true))
+	bob.apply(bob.file("/keys/f", "x"))
+	for _, name := range []string{"dave", "erin", "frank"} { // vouchers, so that the thief waits for nobody who is far
+		cluster.Enrol(name)
+		as(t, cluster, name).reads("/keys/f", "x")
+	}
+	cluster.CloseClient("alice")
+	far, err := client.Open(alice.ctx, client.Options{Home: cluster.Home("alice"), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return slowConn{conn}, err
+	}})
+	alice.ok(err)
+	defer far.Close(alice.ctx)
+	stopped := make(chan error)
+	go func() {
+		var err error
+		for err == nil {
+			_, err = bob.WriteFile(bob.ctx, "/keys/f", []byte("x"))
+		}
+		stopped <- err
+	}()
+	counter := func() uint32 {
+		must(far.WriteFile(alice.ctx, "/mark", nil))
+		return format.Stamp(must(far.Stat(alice.ctx, "/mark")).Version).Counter()
+	}
+	before := counter()
+	alice.ok(far.Revoke(alice.ctx, "bob"))
+	// A hold and an amendment for each length of lease, and a few seals.
+	if signed := counter() - before; signed > 16 {
+		t.Errorf("it took %d structures, and so luck", signed)
+	}
+	bob.is(<-stopped, client.ErrNotEnrolled)
+	bob.Close(bob.ctx)
+	as(t, cluster, "carol").reads("/keys/f", "x")
 }
 
 func TestRevocation(t *testing.T) {

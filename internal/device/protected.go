@@ -46,7 +46,10 @@ func (d *Device) rehearse(p *state.Policy, rule *format.Rule, u format.Update, f
 		return nil, Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}, nil
 	}
 	if f.Turn.Open(r.Size) {
-		return nil, Saved{}, errAgain // and the next rehearsal waits for that turn
+		if f.Turn.Held() {
+			pause(d.ctx, 1)
+		}
+		return nil, Saved{}, errAgain // the next rehearsal waits for a writer's turn
 	}
 	link := &format.Link{Rule: rule.ID, Length: 1, Root: f.Rehearsed, Device: first.Device()}
 	if f.Tip != nil {
@@ -66,14 +69,36 @@ func (d *Device) confirm(rule *format.Rule, link *format.Link, status format.Sta
 	return d.judge(d.v.Linked(link, status, links))
 }
 
+func (d *Device) countAnnouncement(p *Pending, rule format.RuleID, length uint32) (*flight, error) {
+	s, lease := new(Draft).structure(p.policy), min(firstLease<<min(p.turns, 8), format.MaxLease)
+	s.Update.Announcement = &format.Announcement{Rule: rule, Length: length, Lease: uint16(lease)}
+	return d.count(s, &Draft{})
+}
+
+// hold stops all protected directories for a moment. An amendment that anchors a
+// link could otherwise be outrun for ever by the very writer that it revokes.
+// Whether the holds took effect shows in what becomes of the amendment.
+func (d *Device) hold(p *Pending) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	last := &flight{settled: true}
+	for _, r := range p.policy.Rules {
+		if !r.Protects() {
+			continue
+		}
+		var err error
+		if last, err = d.countAnnouncement(p, r.ID, 0); err != nil {
+			return err
+		}
+	}
+	p.turns++
+	return d.await(d.ctx, func() bool { return last.settled })
+}
+
 // takeTurn announces a link, and returns errAgain if another writer was first.
 // d.mu is held, and the caller signs the link before it lets go.
 func (d *Device) takeTurn(u *format.Update, p *Pending) error {
-	if p.lease == 0 {
-		p.lease = firstLease
-	}
-	a := &format.Announcement{Rule: u.Link.Rule, Length: u.Link.Length, Lease: p.lease}
-	f, err := d.count(format.Structure{Op: format.OpUpdate, Update: format.Update{Time: u.Time, Secrecy: u.Secrecy, Announcement: a}}, &Draft{})
+	f, err := d.countAnnouncement(p, u.Link.Rule, u.Link.Length)
 	if err != nil {
 		return err
 	}
@@ -86,7 +111,7 @@ func (d *Device) takeTurn(u *format.Update, p *Pending) error {
 	case err != nil:
 		return err
 	case status == format.OK:
-		p.lease = min(2*p.lease, format.MaxLease)
+		p.turns++
 		return nil
 	case status == format.Void && u.Secrecy == d.v.Policy.Secrecy:
 		return voidError(f)

@@ -43,7 +43,8 @@ type Pending struct {
 	draft  Draft
 	policy *state.Policy // that draft was made for
 	number uint64
-	lease  uint16 // of its next announcement
+	turns  int  // that it has had in protected directories
+	outrun bool // it is an amendment, and a link has come before its anchor
 
 	done     chan struct{}
 	finished bool

@@ -80,6 +80,11 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 			return saved, err
 		}
 	}
+	if p.outrun {
+		if err := d.hold(p); err != nil {
+			return saved, err
+		}
+	}
 	d.mu.Lock()
 	me, counter := d.v.Device, d.v.NextCounter()
 	d.mu.Unlock()
@@ -105,9 +110,9 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.slowSigned = false
+	d.slowSigned, p.outrun = false, status == format.StaleLink && s.Op == format.OpAmend
 	switch {
-	case status == format.StaleLink && (s.Update.Link != nil || s.Op == format.OpAmend),
+	case p.outrun, status == format.StaleLink && s.Update.Link != nil,
 		status == format.Conflict && s.Op == format.OpAmend,
 		status == format.Void && s.Op == format.OpUpdate && s.Update.Secrecy != d.v.Policy.Secrecy:
 		return saved, errAgain

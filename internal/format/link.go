@@ -51,6 +51,7 @@ func (p *PlacedLink) Hash() Hash { return SumOf(DomainRecord, p) }
 const MaxLease = 4096
 
 // An Announcement asks for the turn to make a protected directory's next link.
+// With a Length of 0 it is an administrator's hold, which keeps all links out.
 type Announcement struct {
 	Rule   RuleID
 	Length uint32 // that the link will have
@@ -78,6 +79,10 @@ func (t *Turn) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Epoch)
 	codec.Uint(c, &t.Until)
 }
+
+// Held reports whether the turn is a hold. That is dated at its own end, so no
+// link is in time for it and no read is late enough to wait for it.
+func (t Turn) Held() bool { return t.Epoch == t.Until }
 
 // Open reports whether a link can still come in an epoch. The zero Turn is none.
 func (t Turn) Open(epoch uint64) bool { return epoch < t.Until }

@@ -37,15 +37,18 @@ func (e *Epoch) announce(s *format.Structure) format.Status {
 		return format.Invalid
 	}
 	r, now := &e.Policy.Rules[a.Rule], e.header.Number
+	turn := format.Turn{Device: s.Device, Epoch: now, Until: now + uint64(a.Lease)}
 	switch {
 	case !r.Protects():
 		return format.Invalid
+	case a.Length == 0 && e.Policy.Users[e.Policy.Devices[s.Device].User].Admin:
+		turn.Epoch = turn.Until
 	case !e.Policy.Writes(s.Device, r):
 		return format.Denied
 	case a.Length != e.Vector.At(r.Slot())+1, e.Turn(e.walk, r.ID).Open(now):
 		return format.StaleLink
 	}
-	e.setRecord(e.walk, TurnTag(r.ID), &format.Turn{Device: s.Device, Epoch: now, Until: now + uint64(a.Lease)})
+	e.setRecord(e.walk, TurnTag(r.ID), &turn)
 	return format.OK
 }
 

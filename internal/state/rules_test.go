@@ -96,6 +96,24 @@ func TestAnnouncements(t *testing.T) {
 	w.expect(format.OK, w.announcement(1, 9))
 }
 
+func TestAnAdministratorsHoldKeepsLinksOut(t *testing.T) {
+	w, write := ruled(t), fx.Write("top/keys/f", 1)
+	w.expect(format.OK, w.amendment(0, fx.Protect("top/keys", 0, 1)))
+	hold := func(by format.DeviceID) order {
+		o := w.announcement(by, 4)
+		o.Update.Announcement.Length = 0
+		return o
+	}
+	w.expect(format.StaleLink, hold(1))
+	w.expect(format.OK, w.announcement(1, 99))
+	w.expect(format.StaleLink, w.announcement(0, 99))
+	w.expect(format.OK, hold(0))
+	w.expect(format.StaleLink, w.rehearsed(1, write))
+	w.expect(format.StaleLink, w.rehearsed(0, write))
+	w.expect(format.StaleLink, w.announcement(1, 99))
+	w.expect(format.OK, w.linked(1, write))
+}
+
 func TestALinkNeedsItsWritersTurn(t *testing.T) {
 	w, write := ruled(t), fx.Write("top/keys/f", 1)
 	w.expect(format.OK, w.amendment(0, fx.Protect("top/keys", 1, 2)))

@@ -22,7 +22,7 @@ func (f *Front) lapseTurns() {
 	}
 }
 
-// fill asks for an epoch if a turn that was granted before a size is still open.
+// fill asks for an epoch if a hold, or a turn that was granted before a size, is still open.
 func (f *Front) fill(before uint64) bool {
 	if !f.Order.Status().Ready {
 		return false
@@ -34,7 +34,7 @@ func (f *Front) fill(before uint64) bool {
 			return false
 		}
 		turn := f.tip.Turn(r.ID)
-		return turn.Epoch < before && turn.Open(f.tip.Size())
+		return (turn.Epoch < before || turn.Held()) && turn.Open(f.tip.Size())
 	})
 	if overdue && len(f.tickets) == 0 {
 		f.tickets = append(f.tickets, ticket{randomHash(), func(uint64, format.Inclusion, time.Time) {}})
