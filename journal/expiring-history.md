@@ -44,3 +44,9 @@ lists its own blocks that are unused, and marks only those.
 
 In memory the worst pair was 1.47 times. On the disk, other people's writes drown any effect: single pairs
 went from 0.02 to 4.8 times. So the CPU's share is small, and the disk's is not known.
+
+**A backdated horizon.** The rule above kept a client from skipping a replay, but an audit starts behind the
+device's own head, so two users could still date a false epoch out of its reach. Asking for an administrator's
+mark would stop expiry whenever none works. But a device knows some dates for certain: an epoch that holds its own
+seal is younger than that seal. It keeps eight such, spread over half the period, in a file that is written about
+once in two days, and refuses a horizon beyond any of them. A device with none can only name the markers, and does.

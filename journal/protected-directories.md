@@ -22,12 +22,29 @@ the writer must be able to compute the root before the update is ordered.
 
 ## What it costs
 
-An update takes three round trips (rehearse, save, confirm against the chain),
+An update took three round trips (rehearse, save, confirm against the chain), and
+[a fourth came later](dating-a-link.md),
 and two writers of one protected directory race: the loser makes its link again,
 unseen by its user. That suits release keys, and would not suit a build folder.
 
 When the last writer of a directory is revoked, its link would be worth nothing,
 so the amendment that revokes it must anchor that link. Apply refuses one that
 does not.
+
+## After an hour of other traffic
+
+    go test ./internal/node -run Protected -v -hour -timeout 1h
+
+This writes 1.4 million epochs with 10.8 million updates by 4,000 users straight
+into a stopped node's ledger, which takes 12 minutes, and has two users vouch for
+the result. The node then starts, and real clients read a protected file that was
+replaced before the traffic, with its writer offline. One run, on busy cores:
+
+| reader | first read, with its connections | received | epochs replayed |
+| --- | ---: | ---: | ---: |
+| had read the older version | 9.7 ms | 6.4 KB | 4 |
+| a new device | 24 ms | 357 KB, mostly the policy | 3 |
+
+With 2,000 epochs and 14 users the first took 5.2 ms and 4.5 KB.
 
 Only this design was built; the comparison is of mechanism, not of speed.

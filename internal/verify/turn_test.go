@@ -154,7 +154,10 @@ func TestWhatIsOwedHasABound(t *testing.T) {
 			t.Fatalf("%d views are owed", len(v.bob.Owed))
 		}
 	}
-	sent(&v.bob.Progress)
+	owed := sent(&v.bob.Progress).Owed
+	if fx.Must(0, v.bob.Place(owed[0], v.bob.Head.Head(), v.Prefix(owed[0].Size, v.bob.Size()))); len(v.bob.Owed) != len(owed)-1 {
+		t.Errorf("one proof took %d views to %d", len(owed), len(v.bob.Owed))
+	}
 	if v.place(); v.read(v.bob, stat("keys/f")).Again {
 		t.Error("the read does not go on")
 	}
