@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -56,18 +57,19 @@ func TestMalformedWitnesses(t *testing.T) {
 		witness []byte
 		root    *Node
 	}{
-		"another trie":            {leaf, two[1]},
-		"a trailing byte":         {append(slices.Clone(leaf), 0), two[0]},
-		"no tag":                  {[]byte{byte(kindLeaf), 0}, two[0]},
-		"no value":                {leaf[:len(leaf)-1], two[0]},
-		"a value cut short":       {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
-		"a child left out":        {append([]byte{byte(kindBranch)}, leaf...), branchOf(two[0], nil)},
-		"a stub of zeros":         {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
-		"an unknown kind":         {append([]byte{12}, leaf[1:]...), two[0]},
-		"too deep":                {witnessOf(deep), deep},
-		"too nested":              {witnessOf(nested), nested},
-		"too many nodes":          {dense, bushy},
-		"a kind that is not used": {[]byte{3}, two[0]},
+		"another trie":             {leaf, two[1]},
+		"a trailing byte":          {append(slices.Clone(leaf), 0), two[0]},
+		"no tag":                   {[]byte{byte(kindLeaf), 0}, two[0]},
+		"no value":                 {leaf[:len(leaf)-1], two[0]},
+		"a value cut short":        {append(slices.Clone(leaf[:len(leaf)-1]), 1), two[0]},
+		"a value beyond all sizes": {binary.AppendUvarint(slices.Clone(leaf[:len(leaf)-1]), 1<<63), two[0]},
+		"a child left out":         {append([]byte{byte(kindBranch)}, leaf...), branchOf(two[0], nil)},
+		"a stub of zeros":          {append([]byte{byte(kindStub)}, make([]byte, 32)...), nil},
+		"an unknown kind":          {append([]byte{12}, leaf[1:]...), two[0]},
+		"too deep":                 {witnessOf(deep), deep},
+		"too nested":               {witnessOf(nested), nested},
+		"too many nodes":           {dense, bushy},
+		"a kind that is not used":  {[]byte{3}, two[0]},
 	} {
 		p := NewParser()
 		if _, err := p.Parse(c.witness, c.root.Hash()); err == nil || p.count > maxNodes+1000 {
@@ -134,6 +136,21 @@ func FuzzWitness(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Other goroutines may be reading them.
+func TestWalksMarkNoSharedNode(t *testing.T) {
+	leaf := Leaf(format.Tag{}, nil)
+	leaf.Hash()
+	var plain, recording Walk
+	recording.Record()
+	defer recording.Release()
+	for _, w := range []*Walk{&plain, &recording} {
+		w.Value(w.Get(leaf, leaf.tag))
+		if w.Value(leaf); leaf.seen || leaf.whole {
+			t.Errorf("recording %v: the leaf was marked", w.recording)
+		}
+	}
 }
 
 type failing struct{}

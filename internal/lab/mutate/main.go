@@ -27,7 +27,7 @@ import (
 var targets = [][2]string{
 	{"internal/verify/*.go"}, {"internal/state/*.go"}, {"internal/proof/*.go"}, {"internal/codec/*.go"},
 	{"internal/tree/witness.go", "Parser."},
-	{"internal/tree/walk.go", "Walk.load"}, {"internal/tree/walk.go", "Walk.Value"}, {"internal/tree/walk.go", "Walk.set"}, {"internal/tree/walk.go", "Walk.Alike"},
+	{"internal/tree/walk.go", "Walk.openAnew"}, {"internal/tree/walk.go", "Walk.Value"}, {"internal/tree/walk.go", "Walk.set"}, {"internal/tree/walk.go", "Walk.Alike"},
 	{"internal/format/history.go"}, {"internal/format/vector.go"},
 }
 

@@ -46,6 +46,7 @@ func (s *session) respond() error {
 	}
 	switch {
 	case refuse != nil:
+		plan.Desk.Clear() // sending can block
 		s.conn.Send(wire.KindRefuse, refuse)
 		return refuse
 	case !due && beat:

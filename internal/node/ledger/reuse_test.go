@@ -1,0 +1,56 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/forest"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// A walk that is never released would keep every later state alive too, and a
+// view that is kept for a listing must not outlive its memory.
+func TestOldStatesLeaveMemoryAndAreStillProved(t *testing.T) {
+	s := newStory(t)
+	for i := range 40 {
+		s.save(fx.Write(fmt.Sprint(i), 1))
+	}
+	old, path := s.Tip(), fx.Path("7")
+	size, page := old.Size(), []format.Query{{Ask: format.List, Limit: 5}, {Path: path}}
+	ask := func() string {
+		desk := ledger.NewDesk()
+		defer desk.Release()
+		read := &ledger.Read{Queries: page}
+		read.Epoch = size - 1
+		s.Unchanged(size, s.Tip(), page, desk)
+		desk.Clear()
+		return fmt.Sprint(
+			codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Reads: []*ledger.Read{read}, Desk: desk}))),
+			codec.Encode(fx.Must(s.Archived(size, size, page))), codec.Encode(fx.Must(s.Replay(size-3))),
+			codec.Encode(fx.Must(s.Trace(size, size, path))), codec.Encode(fx.Must(s.Compare([2]uint64{size - 9, size}, size, nil, nil))),
+		)
+	}
+	if old.Stat(path).Content.Size != 1 || old.Device(0).Last != s.writer.Last {
+		t.Error("the shortcuts find something else")
+	}
+	want := ask()
+	for i := range 1400 {
+		s.OrderOps(s.writer.Count(fx.Update(team.Policy, fx.Write(fmt.Sprint(i%50), uint64(i)))))
+		if i%100 == 0 {
+			s.checkpoint()
+			s.catchUp(s.writer)
+		}
+		if i%10 == 0 && ask() != want {
+			t.Fatalf("after %d more epochs the proofs differ", i)
+		}
+	}
+	var w tree.Walk
+	if old.State.Look(&w, &page[1]); !errors.Is(w.Err(), forest.ErrGone) {
+		t.Errorf("the old state is still in memory: %v", w.Err())
+	}
+}
