@@ -15,9 +15,8 @@ import (
 	"forkguard.dev/forkguard/internal/mount"
 )
 
-// While many threads fill a directory, lookups are sent around and saves share
-// updates. Each thread must still see what another machine has just saved, and
-// hear of its own refusals only.
+// While many threads fill a directory, lookups are sent around. Each thread must
+// still see what another machine has just saved, and hear of its own refusals only.
 func TestCrowdedDirectory(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})

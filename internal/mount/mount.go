@@ -73,7 +73,6 @@ type fileSystem struct {
 	owner  fuse.Owner      // who mounted
 	source source
 	queue  *queue // nil unless Writeback
-	group  *group // saves instead
 
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
@@ -133,7 +132,6 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 		client:        c,
 		life:          life,
 		owner:         owner,
-		group:         &group{client: c, life: life, flying: make(chan struct{}, maxFlying)},
 		gate:          semaphore.NewWeighted(wholeGate),
 		streams:       semaphore.NewWeighted(maxStreams),
 		prefetches:    semaphore.NewWeighted(maxPrefetches),

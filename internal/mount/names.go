@@ -68,7 +68,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 			return err
 		}
 		if !f.Writeback {
-			info.ID, info.Epoch = saved.id, saved.epoch
+			info.ID, info.Epoch = saved.Version(0), saved.Epoch
 		}
 		f.source.put(at, info)
 		lease := f.source.lease()
@@ -289,7 +289,7 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		if err != nil {
 			return err
 		}
-		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.epoch) }
+		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.Epoch) }
 		f.source.alter(from, moved)
 		f.source.move(from, to)
 		f.mu.Lock()

@@ -12,27 +12,21 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// A receipt says how a change was saved.
-type receipt struct {
-	epoch uint64
-	id    uint64 // of the entry, if the change made it
-}
-
 // commit changes the entry at a path: at once, or through the queue, in which
-// case the receipt is zero. The caller is inside the gate, and holds n's lock if
+// case the result is zero. The caller is inside the gate, and holds n's lock if
 // others know n.
-func (f *fileSystem) commit(ctx context.Context, n *node, at string, changes ...client.Change) (receipt, error) {
+func (f *fileSystem) commit(ctx context.Context, n *node, at string, changes ...client.Change) (client.Saved, error) {
 	if err := f.source.prepare(ctx, at); err != nil {
-		return receipt{}, err
+		return client.Saved{}, err
 	}
 	if f.queue == nil {
-		return f.group.apply(ctx, changes)
+		return applyAll(ctx, f.client, changes...)
 	}
 	t, err := f.queue.add(ctx, at, changes)
 	if err == nil {
 		n.ticket = t
 	}
-	return receipt{}, err
+	return client.Saved{}, err
 }
 
 // applyAll is Apply that sends an update again if the servers ordered it as not
@@ -59,13 +53,13 @@ func (f *fileSystem) update(ctx context.Context, n *node, change func(at string)
 	f.mu.Unlock()
 	if !f.follows() || info.ID == 0 || info.IsDir() {
 		saved, err := f.commit(ctx, n, at, change(at))
-		return at, saved.epoch, err
+		return at, saved.Epoch, err
 	}
 	for {
 		saved, err := f.commit(ctx, n, at, change(at).IfID(info.ID))
 		if !errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrNotExist) &&
 			!errors.Is(err, client.ErrNotDir) && !errors.Is(err, client.ErrIsDir) {
-			return at, saved.epoch, err
+			return at, saved.Epoch, err
 		}
 		if !open {
 			return at, 0, syscall.ESTALE // the call came by path, and the kernel looks it up again
@@ -179,7 +173,7 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write clie
 		saved, err := f.commit(ctx, n, at, write.IfAbsent())
 		switch {
 		case err == nil && f.queue == nil:
-			return saved.id, saved.epoch, nil
+			return saved.Version(0), saved.Epoch, nil
 		case n.exclusive || !errors.Is(err, client.ErrExist):
 			return 0, 0, err
 		case n.draft.size == 0:
@@ -187,7 +181,7 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write clie
 		}
 	}
 	saved, err := f.commit(ctx, n, at, write)
-	return 0, saved.epoch, err
+	return 0, saved.Epoch, err
 }
 
 // saveAll saves every draft, and waits for the queue.
