@@ -11,7 +11,7 @@
 #   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
 set -euo pipefail
 : "${SYSTEMS:=default build gluster moosefs local}" # the first two are Forkguard's modes
-: "${PARTS:=one many crowd tree large}"
+: "${PARTS:=one many crowd tree builds large}" # builds needs tree
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
@@ -141,6 +141,9 @@ part_tree() {
   row "git status after a remount" remount "$status"
   pause() { git -C "mnt/$1/$1.$run/tree" status >/dev/null && sleep 2; }
   row "git status again, 2 s later" pause "$status"
+}
+
+part_builds() {
   local build='GOROOT=$PWD/tree GOCACHE=$PWD/cache CGO_ENABLED=0 go build net/http'
   row "go build net/http, its cache on the mount" remount "$build"
   row "go build with nothing to do" warm "$build"
