@@ -268,3 +268,12 @@ func TestSecondMountGivesUp(t *testing.T) {
 	run(t, publicDir(t), `timeout 20 `+clustertest.Build(t)+` --home `+c.Home("alice")+` --timeout 200ms mount . 2>log || test $? = 1
 		grep 'mounted only once' log`)
 }
+
+// A guest runs inside the mount's process, where one busy thread can be all there is.
+func TestMountReadsItsOwnFile(t *testing.T) {
+	c := startProcesses(t, 1)
+	t.Parallel()
+	cmd := exec.Command(clustertest.Build(t), "mount", "--home", c.Home("alice"))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	run(t, startMountOn(t, publicDir(t), cmd).dir, `echo one >a; `+cmd.Path+` --home `+c.Home("alice")+` put a /b; cmp a b`)
+}

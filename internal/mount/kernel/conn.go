@@ -62,7 +62,22 @@ func Mount(fs fuse.RawFileSystem, dir string, o fuse.MountOptions) (*Conn, error
 	c := &Conn{fd: fd, protocol: fuse.NewProtocolServer(fs, &o), done: make(chan struct{})}
 	c.workers.Go(c.work)
 	go c.finish()
+	if err := refusePolling(dir); err != nil {
+		return nil, errors.Join(err, Detach(dir))
+	}
 	return c, nil
+}
+
+// refusePolling has the kernel learn now that files here cannot be polled. Go
+// asks that of each file it opens, in a way that can stop all its goroutines, so
+// this process could not answer for itself later. go-fuse has a file for this.
+func refusePolling(dir string) error {
+	fd, err := unix.Open(dir+"/.go-fuse-epoll-hack", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return unix.Close(fd)
 }
 
 // Done is closed when the kernel has let go, and every request has ended.
