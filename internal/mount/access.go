@@ -90,18 +90,38 @@ func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32
 // reach checks that every directory above n may be searched. The kernel walks
 // through those that it has cached without asking.
 func (f *fileSystem) reach(ctx context.Context, who caller, n *node) error {
-	for !who.isRoot() {
+	for dir := n; !who.isRoot(); {
 		f.mu.Lock()
-		n = n.parent
+		dir = dir.parent
 		f.mu.Unlock()
-		if n == nil {
+		if dir == nil {
 			break
 		}
-		if err := f.allow(ctx, who, n, fuse.X_OK); err != nil {
+		if err := f.allow(ctx, who, dir, fuse.X_OK); err == syscall.EACCES && f.startsBelow(who, dir, n) {
+			break
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// startsBelow reports whether the caller has a way to n that avoids dir, which
+// lies above n: a descriptor, or its working directory.
+func (f *fileSystem) startsBelow(who caller, dir, n *node) bool {
+	thread := kernel.Thread(who.Pid)
+	if thread.UsesDescriptor() {
+		return true
+	}
+	cwd := thread.WorksIn(f.dir)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; cwd != 0 && n != nil && n != dir; n = n.parent {
+		if inode(&n.info) == cwd {
+			return true
+		}
+	}
+	return false
 }
 
 // permit checks both the way to n and its mode.

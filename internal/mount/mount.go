@@ -55,7 +55,6 @@ type Options struct {
 
 // A Mount is a mounted file system.
 type Mount struct {
-	dir  string
 	fs   *fileSystem
 	conn *kernel.Conn
 	stop context.CancelFunc
@@ -68,6 +67,7 @@ type Mount struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 	Options
+	dir    string
 	client *client.Client
 	life   context.Context // ends when the mount does
 	owner  fuse.Owner      // who mounted
@@ -107,7 +107,7 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 		return nil, fmt.Errorf("mount: %w", err)
 	}
 	life, stop := context.WithCancel(context.Background())
-	f := newFileSystem(life, c, o)
+	f := newFileSystem(life, c, dir, o)
 	conn, err := kernel.Mount(f, dir, o.forKernel())
 	if err != nil {
 		stop()
@@ -117,10 +117,10 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	if f.queue != nil {
 		go f.queue.run(life)
 	}
-	return &Mount{dir, f, conn, stop}, nil
+	return &Mount{f, conn, stop}, nil
 }
 
-func newFileSystem(life context.Context, c *client.Client, o Options) *fileSystem {
+func newFileSystem(life context.Context, c *client.Client, dir string, o Options) *fileSystem {
 	now, owner := time.Now(), fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
 	root := newNode(fuse.FUSE_ROOT_ID, client.Info{
 		ID: fuse.FUSE_ROOT_ID, Mode: fs.ModeDir | 0o755, UID: owner.Uid, GID: owner.Gid,
@@ -129,6 +129,7 @@ func newFileSystem(life context.Context, c *client.Client, o Options) *fileSyste
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		Options:       o,
+		dir:           dir,
 		client:        c,
 		life:          life,
 		owner:         owner,
@@ -183,7 +184,7 @@ func (m *Mount) Close(ctx context.Context) error {
 	select {
 	case <-m.Done():
 	default:
-		err = kernel.Detach(m.dir)
+		err = kernel.Detach(m.fs.dir)
 	}
 	return errors.Join(err, m.fs.saveAll(ctx))
 }

@@ -162,3 +162,18 @@ func TestSpecialFilesKeepTheirKind(t *testing.T) {
 		}
 	})
 }
+
+func TestClosedDirectoryAboveIsNoObstacle(t *testing.T) {
+	needRoot(t)
+	eachMode(t, func(t *testing.T, root, _ string) {
+		run(t, root, `mkdir -m 700 shut; mkdir -m 777 shut/cwd shut/beside; echo text >shut/beside/f`)
+		fd := int(open(t, root+"/shut/beside", os.O_RDONLY).Fd())
+		check(t, as(1000, func() error { return unix.Fstat(fd, new(unix.Stat_t)) }))
+		check(t, as(1000, func() error { return unix.Fstatat(fd, "", new(unix.Stat_t), unix.AT_EMPTY_PATH) }))
+		wantErr(t, as(1000, func() error { return unix.Stat(root+"/shut/beside", new(unix.Stat_t)) }), unix.EACCES)
+		needTools(t, "setpriv")
+		run(t, root+"/shut/cwd", `setpriv --reuid 1000 --regid 1000 --clear-groups sh -euc '
+			mkdir d; echo text >d/f; cat d/f; ls -l . d; rm -r d
+			if cat ../beside/f; then exit 1; fi'`)
+	})
+}

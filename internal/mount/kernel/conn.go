@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -128,10 +129,11 @@ func (c *Conn) sleep(buffer []byte) int {
 }
 
 // next returns the size of a request that comes soon, or 0. Only one worker
-// lingers at a time, and it gives way to any thread that wants its core.
+// lingers at a time, and it gives way to any thread that wants its core. Of
+// one or two cores, none can be spared.
 func (c *Conn) next(buffer []byte) int {
 	n, err := unix.Read(c.fd, buffer)
-	if err == unix.EAGAIN && c.lingering.CompareAndSwap(false, true) {
+	if err == unix.EAGAIN && runtime.NumCPU() > 2 && c.lingering.CompareAndSwap(false, true) {
 		defer c.lingering.Store(false)
 		for began := time.Now(); err == unix.EAGAIN && time.Since(began) < linger; {
 			unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)

@@ -82,3 +82,37 @@ func (t Thread) Chowning() bool {
 	call := t.call()
 	return call != nil && slices.Contains(calls, call[0])
 }
+
+// UsesDescriptor reports whether the thread is known to be in a call that names
+// its file by a descriptor alone.
+func (t Thread) UsesDescriptor() bool {
+	call := t.call()
+	if call == nil {
+		return false
+	}
+	switch call[0] {
+	case unix.SYS_FSTAT, unix.SYS_FCHMOD, unix.SYS_FCHOWN,
+		unix.SYS_FGETXATTR, unix.SYS_FLISTXATTR, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR:
+		return true
+	case unix.SYS_UTIMENSAT:
+		return call[2] == 0
+	case unix.SYS_NEWFSTATAT, unix.SYS_STATX: // how many C libraries do fstat
+		first := []byte{1}
+		local := []unix.Iovec{{Base: &first[0], Len: 1}}
+		unix.ProcessVMReadv(int(t), local, []unix.RemoteIovec{{Base: uintptr(call[2]), Len: 1}}, 0)
+		return call[2] == 0 || first[0] == 0
+	}
+	return false
+}
+
+// WorksIn returns the inode number of the thread's working directory if that is
+// on the file system at dir, or else 0. It causes no request.
+func (t Thread) WorksIn(dir string) uint64 {
+	var cwd, root unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/cwd", t), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &cwd) != nil ||
+		unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &root) != nil ||
+		cwd.Dev_major != root.Dev_major || cwd.Dev_minor != root.Dev_minor {
+		return 0
+	}
+	return cwd.Ino
+}
