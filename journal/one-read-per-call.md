@@ -34,7 +34,10 @@ will matter on a real network, and because the bytes are no longer wasted.
 way, one inode whose pages are dropped when it changes: a reader half-way through would get half of each
 version. The price is that an open descriptor never sees another machine's later writes.
 
-**What we could not fix.** To create a file the kernel looks its name up while it holds the directory's lock,
-and does not say that a create will follow. So creates in one directory wait in line for one fresh read each,
-however many threads there are (docs/mount.md has the row). Answering "missing" without asking would be wrong
-for every other call. `--stale` removes that read.
+**Checking modes ourselves has corners** where the kernel's request says too little: it opens a FIFO without
+asking, `fstat` looks like `stat`, and `chown(-1, -1)` looks like what comes before a write. Long runs of the random
+test found the last two. In those cases, and only when about to refuse, the mount looks in /proc at what the
+calling thread is doing.
+
+**Creates in one directory** each make a fresh read under the directory's lock, unless
+[they are sent around](filling-one-directory.md).

@@ -39,6 +39,23 @@ entries with `tar` took 0.64, 0.44 and 0.40 against 0.66, 0.83 and 0.62. We did 
 **Waking all who wait for the device's journal at once gained nothing that we could measure**, so the mutex
 stays. 2,000 files from 32 threads took 1.46 to 2.15 with it, and 1.54 to 2.05 without.
 
-**Creates in one directory stay in line.** We looked for a way to let one fresh read answer several of them. A
-read may answer only calls that began before it, and the kernel does not say when the threads that wait for the
-directory's lock began theirs.
+**Creates in one directory** stayed in line until [they were sent around](filling-one-directory.md).
+
+## Later: do not sleep between a program's calls
+
+The guess about idle cores was right. A worker that has answered now keeps reading `/dev/fuse` for 200 µs, and
+yields its core between tries. go-fuse's server can only block, so `mount/kernel` reads the device itself and
+hands each request to go-fuse's `ProtocolServer`. An idle mount still sleeps. Untar of 951 entries, in turn, at a
+load of about 30:
+
+| | 32 cores | mount and `tar` on 2 cores | 300 saves one by one, on those 2 |
+| --- | --- | --- | --- |
+| sleeping at once | 1.12, 1.07, 1.05 | 0.69, 0.67, 0.61 | 1.46, 1.35, 1.19 |
+| lingering | 0.56, 0.53, 0.52 | 0.65, 0.59, 0.54 | 1.87, 1.47, 1.42 |
+
+On two cores it gains little and slows the saves, so there it is off. Lingering for 2 ms was no better than
+200 µs. Neither helps the default mode much, where a round trip of over 1 ms outweighs the requests around it.
+
+Taking over the loop nearly lost one of go-fuse's precautions. Go's `os.Open` makes the kernel send `POLL` in a
+way that can stop all goroutines, and other commands run inside the mount's process and open its files.
+`TestMountReadsItsOwnFile` does that with one thread.
