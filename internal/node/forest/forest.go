@@ -106,7 +106,7 @@ func (f *Forest) sweep(n *tree.Node, old *past) {
 const (
 	// Versions that have been given up stay open for a while: a reader may be
 	// about to lease one, or be listing a directory page by page. They are closed
-	// no faster than twice as fast as new ones come.
+	// twice as fast as new ones come, by their number or their bytes.
 	graceVersions = 64
 	graceShare    = 32 // of the bytes in use
 	fellPerCall   = 4096
@@ -117,21 +117,31 @@ func (f *Forest) Reclaim(oldest *Version) {
 	for ; f.expired < len(f.past) && f.past[f.expired].number < oldest.number; f.expired++ {
 		f.waiting += f.past[f.expired].bytes
 	}
-	for range 2 {
-		if f.expired <= graceVersions || f.waiting <= f.used/graceShare {
-			break
-		}
+	if len(f.past) > 0 {
+		f.closeSome(2, 2*f.past[len(f.past)-1].bytes)
+	}
+	f.fell()
+}
+
+// closeSome closes old versions, if it may, until it has passed both counts.
+func (f *Forest) closeSome(versions, bytes int) {
+	for (versions > 0 || bytes > 0) && f.expired > graceVersions && f.waiting > f.used/graceShare {
 		for _, p := range f.past[:graceVersions/2] {
 			if !p.Fading() {
 				p.fading.Store(true)
 			}
 		}
 		if !f.past[0].close() {
-			break
+			return
 		}
+		versions, bytes = versions-1, bytes-f.past[0].bytes
 		f.free(f.past[0])
 		f.past[0], f.past, f.expired = past{}, f.past[1:], f.expired-1
 	}
+}
+
+// fell frees some of the records of tries that were removed whole.
+func (f *Forest) fell() {
 	for i := 0; i < fellPerCall && len(f.felled) > 0; i++ {
 		r := f.felled[len(f.felled)-1]
 		f.felled = f.felled[:len(f.felled)-1]

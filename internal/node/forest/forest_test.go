@@ -150,6 +150,27 @@ func TestVersionsMatchTheirTwinsAndNothingLeaks(t *testing.T) {
 	}
 }
 
+func TestLargeVersionsDoNotWaitBehindSmallOnes(t *testing.T) {
+	f, p := start()
+	v := p.Version
+	write := func(bytes int) {
+		var w tree.Walk
+		w.Record()
+		defer w.Release()
+		v = f.Commit(&w, [2]*tree.Node{w.Set(v.Roots[0], format.Tag{}, tree.Leaf(format.Tag{}, make([]byte, bytes))), v.Roots[1]})
+	}
+	for range 5000 {
+		write(1)
+	}
+	for range 1000 {
+		write(10_000)
+		f.Reclaim(v)
+	}
+	if f.used > 2*graceVersions*10_000 {
+		t.Errorf("%d bytes are in use", f.used)
+	}
+}
+
 func TestALeaseKeepsAVersionAndAClosedOneIsGone(t *testing.T) {
 	f, p := start()
 	seed := uint64(0)

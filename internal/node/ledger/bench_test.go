@@ -97,6 +97,9 @@ func (s *estate) apply(entries ...ledger.Entry) {
 	if e := s.Apply(s.index, []ledger.Item{{Entries: entries}})[0]; len(e.Counted) != len(entries) || e.Counted[0].Result.Status != format.OK {
 		panic("an update failed")
 	}
+	if s.Backlog() > 400_000 {
+		s.Checkpoint(nothing)
+	}
 }
 
 func (s *estate) fill() {
@@ -108,9 +111,6 @@ func (s *estate) fill() {
 		if changes = append(changes, write(s.path(file))); len(changes) == 1000 || file == *benchFiles-1 {
 			s.apply(s.entry(changes...))
 			changes = nil
-		}
-		if s.Backlog() > 400_000 {
-			s.Checkpoint(nothing)
 		}
 	}
 }
