@@ -19,7 +19,7 @@ plus the bad disks (those known to be empty or damaged, and at least one) are fe
 | voters | goes on | waits |
 | --- | --- | --- |
 | 1, 2 | all restart | while one is down |
-| 3 | one restarts while the others run; all restart | one is down and another restarts |
+| 3 | one restarts while the others run; all restart; one is down and another is stopped in good order | one is down and another crashes |
 | 4, 5 | any restart with at most one down | two are down and another restarts |
 
 It also waits if a quorum of the disks is empty or damaged, or if some node has applied more than any log
@@ -33,6 +33,24 @@ What is not survived:
   all voters would close this, but then five voters could not recover from a power cut that killed one.
 - A wiped sole founder that is given only the founding list of nodes. It takes itself for a new cluster.
 - On a single node, a flipped bit in the very last record. It cannot be told from a torn write.
+
+## Three voters, one of them down
+
+A is up, C is silent, and B comes back. Can B's restart be known to be innocent?
+
+**Not after a crash.** Suppose that A was merely cut off at that moment, B and C went on saving, and B now has a
+copy of its disk from the moment of the cut. A and B see exactly what they would see after an innocent crash.
+A boot id does not tell the two apart, as the copy can be put back within one boot. A counter kept outside
+the data folder goes back with a snapshot of the machine. So they wait, and the log, `cluster status` and the
+web page name the node that they wait for.
+
+**After an orderly stop, yes** (`farewell.go`). B's last act is to tell the leader where its log ends. That is
+a fact about B which is not on B's disk, and the leader can see for itself whether B has taken part in
+anything since. B's next process may then have any disk at all. Three versions of this failed on paper:
+
+- Telling both others. B can return through one, save with it, and later use the farewell that the other holds.
+- Telling any one voter. A follower can acknowledge B's fence without learning that it was committed.
+- Not tying it to one process. B can finish a survey on the leader's answer, and then save with C alone.
 
 ## Options
 

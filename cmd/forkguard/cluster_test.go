@@ -43,10 +43,14 @@ func TestUpSurvivesScripts(t *testing.T) {
 	s.exits(2, "forkguard dev fault moved kill 3", "0 to 2")
 }
 
+// With one of three down, another can be restarted. After a crash it has to wait.
 func TestANodeSaysWhomItWaitsFor(t *testing.T) {
 	s := newShell(t)
 	const words = `'not voting yet: nodes \[2\] do not answer.*start them'`
-	s.ok(`forkguard dev up c; echo kept | alice put - /f; forkguard dev fault c kill 2; forkguard dev fault c kill 1; forkguard dev up c --only 1
+	s.ok(`forkguard dev up c; echo kept | alice put - /f; forkguard dev fault c wipe 2; echo two | bob put - /g
+		kill $(cat c/nodes/1/pid); while grep -qs 'State:.[^Z]' /proc/$(cat c/nodes/1/pid)/status; do sleep 0.05; done
+		forkguard dev up c --only 1; alice cat /g
+		forkguard dev fault c kill 1; forkguard dev up c --only 1
 		until grep -q ` + words + ` c/nodes/1/log; do sleep 0.2; done`)
 	s.exits(3, "bob --timeout 500ms cat /f", "cluster status")
 	s.exits(3, "bob cluster status >status")

@@ -33,6 +33,8 @@ type peer struct {
 	promoted int // the tick at which this node made it a voter
 	report   *report
 	reported int // the tick of that report
+	farewell *farewell
+	surveyed uint64 // the last term in which it asked after this node had stepped down
 }
 
 // A link is a connection in each direction, on which messages arrive in order
@@ -197,6 +199,8 @@ func (l *Log) deliver(p *peer, k *link, conn *wire.Conn, ms messages) bool {
 			l.answer(p, m.question)
 		case m.report != nil:
 			l.receiveReport(p, m.report)
+		case m.farewell != nil:
+			l.receiveFarewell(p, *m.farewell)
 		case l.leading():
 			l.batch.add(m.item)
 		}

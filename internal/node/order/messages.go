@@ -24,6 +24,7 @@ type message struct {
 	item     []byte
 	question *question
 	report   *report
+	farewell *position
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -31,6 +32,7 @@ func (m *message) Code(c *codec.Coder) {
 	c.Bytes(&m.item, MaxItem)
 	codec.Option(c, &m.question)
 	codec.Option(c, &m.report)
+	codec.Option(c, &m.farewell)
 }
 
 func (m *message) bulky() bool {

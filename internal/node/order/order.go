@@ -237,16 +237,20 @@ func (l *Log) trouble() string {
 // Close hands the leadership over, if this node has it, and stops. The Machine
 // is not called after Close has returned.
 func (l *Log) Close() error {
+	handing := false
 	for range electionTicks * tickInterval / time.Millisecond {
 		l.mu.Lock()
 		l.closing = true
 		leaving := l.leading() && l.handOver()
+		// Its successor may need its vote, and then its farewell.
+		handing = leaving || handing && !l.inStep()
 		l.unlock()
-		if !leaving {
+		if !handing {
 			break
 		}
 		time.Sleep(time.Millisecond)
 	}
+	l.sayFarewell()
 	return l.halt()
 }
 

@@ -78,6 +78,7 @@ type report struct {
 	doubtful bool // its log may lack entries that it once acknowledged
 	damaged  bool
 	fit      bool // it could vote at once
+	excused  bool // the asker said farewell, and has done nothing since
 }
 
 func (r *report) Code(c *codec.Coder) {
@@ -87,7 +88,7 @@ func (r *report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.applied)
 	r.voters.Code(c)
 	codec.List(c, &r.members, maxMembers)
-	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit} {
+	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit, &r.excused} {
 		c.Bool(flag)
 	}
 }
@@ -111,6 +112,7 @@ func (l *Log) report() *report {
 
 func (l *Log) answer(p *peer, q *question) {
 	r := l.report()
+	r.excused = l.excuses(p, q.boot)
 	if r.boot = q.boot; int(q.members) < len(l.members) {
 		r.members = slices.Clone(l.members)
 	}
@@ -167,6 +169,7 @@ type tally struct {
 	applied  uint64
 	led      bool
 	damaged  bool
+	excused  bool
 	unheard  []format.NodeID // voters
 	doubtful int             // voters
 }
@@ -187,7 +190,7 @@ func (l *Log) tally() (t tally) {
 			t.floor = r.last
 		}
 		t.term, t.applied = max(t.term, r.term), max(t.applied, r.applied)
-		t.led, t.damaged = t.led || r.led, t.damaged || r.damaged
+		t.led, t.damaged, t.excused = t.led || r.led, t.damaged || r.damaged, t.excused || r.excused
 	}
 	for _, id := range t.voters.ids {
 		if r := reports[id]; r == nil {
@@ -202,11 +205,11 @@ func (l *Log) tally() (t tally) {
 // wait says why the floor may miss a committed entry, or "" if it cannot. Such an
 // entry is on a quorum, and one good disk of that quorum must be among the
 // answers. If all voters answer, no better disk is to be had. If not, there must
-// be room for one disk that is old without showing it.
+// be room for one disk that is old without showing it, or a farewell.
 func (t tally) wait(graceOver, grown bool) string {
 	firstStart := t.applied == 0 && !t.damaged && !grown
 	switch quorum := t.voters.quorum(); {
-	case len(t.unheard) > 0 && (!graceOver || len(t.unheard)+max(1, t.doubtful) >= quorum):
+	case len(t.unheard) > 0 && !t.excused && (!graceOver || len(t.unheard)+max(1, t.doubtful) >= quorum):
 		return fmt.Sprintf("nodes %v do not answer, and may hold updates that a restarted disk has lost; start them or mend the network", t.unheard)
 	case t.doubtful >= quorum && !firstStart:
 		return "a quorum of the voters has empty or damaged logs"
