@@ -69,3 +69,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damaged blocks on its disk"
+      - alert: ForkguardNotCollecting
+        expr: forkguard_node_collection_failing == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot free expired data"

@@ -18,6 +18,7 @@ tests:
       - {series: 'forkguard_node_disk_full{job="forkguard-node",instance="a"}', values: 0x29 1x90}
       - {series: 'forkguard_node_blocks_unsettled{job="forkguard-node",instance="a"}', values: 0x29 7x90}
       - {series: 'forkguard_node_blocks_damaged_total{job="forkguard-node",instance="a"}', values: 0x29 0+1x90}
+      - {series: 'forkguard_node_collection_failing{job="forkguard-node",instance="a"}', values: 0x29 1x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 29m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -34,3 +35,4 @@ tests:
           - {labels: '{alertname="ForkguardDiskFull"}', value: 1}
           - {labels: '{alertname="ForkguardBlocksShortOfCopies"}', value: 1}
           - {labels: '{alertname="ForkguardDiskCorrupting"}', value: 1}
+          - {labels: '{alertname="ForkguardNotCollecting"}', value: 1}

@@ -114,6 +114,7 @@ func TestNodesWithoutDev(t *testing.T) {
 	}
 	s.exits(1, "forkguard node run n0 --log-level loud --listen nowhere", "genesis:", "forkguard found", "log_level:", "listen:")
 	s.exits(1, "cp -a n0 typo; echo 'lisen = 1' >>typo/node.toml; forkguard node run typo", "lisen")
+	s.exits(1, "forkguard node run n0 --data names/data", "data: ", "may write to")
 	s.ok("test ! -e n0/data; forkguard found --user root $(cat names)")
 	for n, addr := range addrs {
 		s.background(fmt.Sprintf("exec forkguard node run n%d --genesis genesis --listen %s", n, addr))

@@ -139,3 +139,11 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 		c.prints(good, "new\n")
 	}
 }
+
+func TestAWrongS3ConfigurationIsNamed(t *testing.T) {
+	c := newS3Cluster(t)
+	c.ok("mkdir bad; cp n0/{key,genesis,node.toml} bad")
+	c.exits(1, ". ./keys; AWS_SECRET_ACCESS_KEY=wrong forkguard node run bad", "s3: the store refuses the keys", "AWS_ACCESS_KEY_ID")
+	c.exits(1, `. ./keys; sed -i 's/^bucket.*/bucket = "other"/' bad/node.toml; forkguard node run bad`, "s3.bucket: ")
+	c.ok("test ! -e bad/data")
+}

@@ -47,6 +47,7 @@ func nodeFigures(s node.Stats, dataDir string) []figure {
 		{"blocks_scrubbed_total", float64(blocks.Scrubbed), "Blocks checked in the background."},
 		{"blocks_damaged_total", float64(blocks.Damaged), "Bad copies dropped."},
 		{"blocks_swept_total", float64(blocks.Swept), "Blocks freed as garbage."},
+		{"collection_failing", one(s.CollectionFailing), "1 if the last round of garbage collection failed."},
 		{"drained", one(s.Drained()), "1 if the node is leaving, and others have its blocks and its vote."},
 		{"disk_full", one(blocks.Full), "1 if the disk is down to its reserve."},
 		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},

@@ -215,6 +215,8 @@ type Stats struct {
 	Order  order.Status
 	Front  front.Stats
 	Blocks blocks.Stats
+	// CollectionFailing says that the last round of garbage collection did.
+	CollectionFailing bool
 }
 
 // Drained reports whether the node is leaving, and others have its blocks and its vote.
@@ -230,7 +232,9 @@ func (s Stats) Trouble() string {
 
 // Stats returns the present figures.
 func (n *Node) Stats() Stats {
-	return Stats{n.self, n.replica.Load().log.Load().Status(), n.Front().Stats(), n.blocks.Stats()}
+	r := n.replica.Load()
+	b := r.current.Load()
+	return Stats{n.self, r.log.Load().Status(), b.front.Stats(), n.blocks.Stats(), b.collector.Failing.Load()}
 }
 
 // Close hands over what it can and stops.

@@ -50,9 +50,10 @@ type replica struct {
 
 // books are a ledger and its front. A snapshot replaces both.
 type books struct {
-	ledger *ledger.Ledger
-	front  *front.Front
-	close  func() error
+	ledger    *ledger.Ledger
+	front     *front.Front
+	collector *collect.Collector
+	close     func() error
 }
 
 func (n *Node) openReplica() (*replica, error) {
@@ -111,7 +112,7 @@ func (r *replica) openBooks() error {
 	var collecting sync.WaitGroup
 	collector := &collect.Collector{Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, Logger: n.config.Logger}
 	collecting.Go(func() { collector.Run(ctx) })
-	r.current.Store(&books{l, f, sync.OnceValue(func() error {
+	r.current.Store(&books{l, f, collector, sync.OnceValue(func() error {
 		stop()
 		f.Close()
 		collecting.Wait()

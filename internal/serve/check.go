@@ -1,13 +1,17 @@
 package serve
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -28,12 +32,25 @@ func checkAddr(field, addr string) error {
 	return nil
 }
 
+// writable looks at dir, or else at the folder that it would be made in.
+func writable(dir string) error {
+	err := unix.Access(dir, unix.W_OK)
+	if parent := filepath.Dir(dir); err == unix.ENOENT && parent != dir {
+		return writable(parent)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	return nil
+}
+
 // check returns what a node needs, or all that is wrong. It writes nothing.
 func (c *Config) check() (n node.Config, level slog.Level, err error) {
 	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data), TrustDisk: c.TrustDisk}
 	problems := []error{checkAddr("listen", c.Listen), c.checkMembership(&n), c.checkS3(&n)}
 	if info, err := os.Stat(n.DataDir); c.Data == "" || err == nil && !info.IsDir() {
 		problems = append(problems, badField("data", "%q is not a folder", c.Data, "name one, or leave the field out"))
+	} else if err := writable(n.DataDir); err != nil {
+		problems = append(problems, badField("data", "%v", err, "name a folder that this user may write to"))
 	}
 	if c.Monitor != "" {
 		problems = append(problems, checkAddr("monitor", c.Monitor))
@@ -87,8 +104,16 @@ func (c *Config) checkS3(n *node.Config) error {
 	if c.S3.CacheBytes < 0 {
 		return badField("s3.cache_bytes", "%d is negative", c.S3.CacheBytes, "leave it out for 10 GiB")
 	}
-	if _, err := bucket.New(n.S3.Config); err != nil {
+	b, err := bucket.New(n.S3.Config)
+	if err != nil {
 		return badField("s3", "%v", err, "set endpoint and bucket, or remove the section")
+	}
+	// Small files would be saved all the same, and hide the mistake.
+	switch err := b.Check(context.Background()); {
+	case errors.Is(err, bucket.ErrNoBucket):
+		return badField("s3.bucket", "%v", err, "make it there first, or correct the name")
+	case err != nil:
+		return badField("s3", "%v", err, "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may list, read, write and delete in the bucket")
 	}
 	return nil
 }

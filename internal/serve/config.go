@@ -105,7 +105,7 @@ func Load(dir string) (*Config, error) {
 		return c, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w; write text in double quotes, and join as a list (docs/operating.md has the fields)", path, err)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return nil, fmt.Errorf("%s: %s: no such field; correct or remove it (docs/operating.md lists them)", path, unknown[0])

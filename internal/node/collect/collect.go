@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -31,6 +32,8 @@ type Collector struct {
 	// the size of the history that ends with it.
 	Barrier func() (uint64, error)
 	Logger  *slog.Logger
+	// Failing is set from a round that fails until one succeeds.
+	Failing atomic.Bool
 
 	last moment // of the last round
 }
@@ -72,20 +75,21 @@ func (s schedule) gap() time.Duration { return min(max(s.period/8, time.Second),
 
 // Run returns when ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	ended, done, failed := time.Now(), time.Now(), false
+	ended, done := time.Now(), time.Now()
 	for sleep(ctx, pollEvery) == nil {
 		policy := c.Ledger.Tip().State.Policy
 		s, now := scheduleOf(policy), time.Now()
 		// The first round frees no blocks, so it comes early and stands for no other.
 		first, wait := c.last.size == 0, s.gap()
-		if first || failed {
+		if first || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
 		if policy.Retention() == 0 || now.Sub(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
 		err := c.round(ctx, policy.Retention(), s.latest(now).Add(-s.period))
-		if ended, failed = time.Now(), err != nil; failed && ctx.Err() == nil {
+		c.Failing.Store(err != nil)
+		if ended = time.Now(); err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
 		} else if !first {
 			done = now

@@ -227,3 +227,20 @@ func TestNodesThatRestartOftenFreeBlocks(t *testing.T) {
 	}
 	ok(t, fixture.Must(c.Client("bob").OpenFile(ctx, "/kept")).Verify(ctx, io.Discard))
 }
+
+func TestARoundThatFailsShows(t *testing.T) {
+	t.Parallel()
+	c, ctx := inproc.Start(t, 2), patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+	c.CloseClient("alice")
+	await := func(failing bool) {
+		for c.Stats(0).CollectionFailing != failing {
+			ok(t, ctx.Err())
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	c.Stop(1)
+	await(true)
+	c.Restart(1)
+	await(false)
+}

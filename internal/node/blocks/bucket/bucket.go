@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"path"
 	"sync/atomic"
@@ -72,6 +73,31 @@ func New(c Config) (*Bucket, error) {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
 	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, slots: make(chan struct{}, connections)}, nil
+}
+
+// The store's refusals of a configuration.
+var (
+	ErrNoBucket = errors.New("the store has no such bucket")
+	ErrKeys     = errors.New("the store refuses the keys")
+)
+
+// Check returns ErrNoBucket or ErrKeys if the store says so. It writes nothing,
+// and a store that is down passes.
+func (b *Bucket) Check(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	var refusal minio.ErrorResponse
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key("trash", ""), MaxKeys: 1}) {
+		refusal = minio.ToErrorResponse(object.Err)
+		break
+	}
+	switch {
+	case refusal.Code == minio.NoSuchBucket:
+		return ErrNoBucket
+	case refusal.StatusCode == http.StatusForbidden:
+		return fmt.Errorf("%w (%s)", ErrKeys, refusal.Code)
+	}
+	return nil
 }
 
 func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }
