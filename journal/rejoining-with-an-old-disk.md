@@ -31,6 +31,7 @@ What is not survived:
 - Every copy of an entry going back at once, as when all disks are restored. Clients catch that.
 - Two old disks at once, while the third holder of an entry is silent for three seconds. Always waiting for
   all voters would close this, but then five voters could not recover from a power cut that killed one.
+- A disk from when its node was the sole voter, if it knows of no other node or hears none for three seconds.
 - A wiped sole founder that is given only the founding list of nodes. It takes itself for a new cluster.
 - On a single node, a flipped bit in the very last record. It cannot be told from a torn write.
 
@@ -51,6 +52,17 @@ anything since. B's next process may then have any disk at all. Three versions o
 - Telling both others. B can return through one, save with it, and later use the farewell that the other holds.
 - Telling any one voter. A follower can acknowledge B's fence without learning that it was committed.
 - Not tying it to one process. B can finish a survey on the leader's answer, and then save with C alone.
+
+Random faults on three nodes, added to test this, failed 3 runs of 24 for another reason. A drain could leave
+one voter for a moment, and a bad disk then lost entries. A draining node now keeps its vote until its
+successor has one. And a disk that says "sole voter" gives the other nodes three seconds to say otherwise.
+The same 24 runs then failed once, safely but for good: the entry that took a node's vote was only on that node
+and on the leader, which lost its disk. No voter could reach the floor. A node without a vote now hands its
+committed entries to a voter that is below its floor. The first version of that stalled 6 of the 24: the
+receiver took the giver for a leader, and refused its vote to anyone else. With that mended all 24 passed, with
+986 orderly restarts, 416 of them onto an old or empty disk, and so did 24 runs on 4, 5 and 7 nodes:
+
+    go test ./internal/node/order -run RandomFa -fault-runs 24 -faults 80
 
 ## Options
 

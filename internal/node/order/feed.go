@@ -179,32 +179,42 @@ func (l *Log) readFeed(ctx context.Context, s *source, from position) error {
 	return err
 }
 
-// takePortion passes entries to Raft as if a leader of the current term had sent
-// them. For committed entries that is right in any term.
 func (l *Log) takePortion(s *source, p portion) error {
 	l.mu.Lock()
 	defer l.unlock()
 	if l.source != s || l.full() {
 		return errors.New("no longer wanted")
 	}
-	m := &pb.Message{From: new(uint64(feedID)), Term: new(max(p.term, l.hard.term))}
 	if p.base != nil {
-		if m.Type = pb.MsgSnap.Enum(); l.offerBase(*p.base, s.leader.id, m) {
+		if m := l.fed(pb.MsgSnap, p.term); l.offerBase(*p.base, s.leader.id, m) {
 			l.step(m)
 		}
 		return errors.New("the entries are compacted")
 	}
-	have := l.entries.at(l.hard.commit)
-	for len(p.entries) > 0 && p.entries[0].GetIndex() <= have.index {
-		p.entries = p.entries[1:]
+	if err := l.takeCommitted(p.term, p.entries); err != nil {
+		return err
 	}
-	if len(p.entries) > 0 && p.entries[0].GetIndex() != have.index+1 {
-		return errors.New("entries are missing")
-	}
-	m.Type, m.Entries = pb.MsgApp.Enum(), p.entries
-	m.LogTerm, m.Index, m.Commit = &have.term, &have.index, new(have.index+uint64(len(p.entries)))
-	l.step(m)
 	s.term, s.fence, s.moved = p.term, p.fence, l.ticks
 	l.leader = leadership{known: true, id: s.leader.id, term: p.term, heard: l.ticks}
+	return nil
+}
+
+// fed returns a message as a leader of the current term would send it. For what
+// is committed that is right in any term.
+func (l *Log) fed(kind pb.MessageType, term uint64) *pb.Message {
+	return &pb.Message{Type: kind.Enum(), From: new(uint64(feedID)), Term: new(max(term, l.hard.term))}
+}
+
+func (l *Log) takeCommitted(term uint64, entries []*pb.Entry) error {
+	have := l.entries.at(l.hard.commit)
+	for len(entries) > 0 && entries[0].GetIndex() <= have.index {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 && entries[0].GetIndex() != have.index+1 {
+		return errors.New("entries are missing")
+	}
+	m := l.fed(pb.MsgApp, term)
+	m.Entries, m.LogTerm, m.Index, m.Commit = entries, &have.term, &have.index, new(have.index+uint64(len(entries)))
+	l.step(m)
 	return nil
 }

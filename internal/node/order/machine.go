@@ -107,7 +107,7 @@ func (l *Log) compact() {
 	m.durable = max(m.durable, durable)
 	if m.sending > 0 || l.ticks < m.holdUntil {
 		keep += maxHeld / 2
-	} else if !l.voters.has(l.cfg.Self) {
+	} else if !l.voters.has(l.cfg.Self) && l.leader.known { // without one, voters may need them
 		keep /= 8
 	}
 	upTo := min(m.durable, m.applied, l.hard.commit)

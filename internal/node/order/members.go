@@ -170,7 +170,7 @@ func (l *Log) reconcile() {
 		return
 	}
 	for _, id := range l.voters.ids {
-		if id != l.cfg.Self && (!l.active(id) || spare != nil && l.dead(id)) && l.canSpare(id) {
+		if id != l.cfg.Self && (!l.active(id) || spare != nil && l.dead(id)) && l.canSpare(id) && !l.awaitsSuccessor(id) {
 			l.proposeChange(pb.ConfChangeRemoveNode, id)
 			return
 		}
@@ -210,6 +210,17 @@ func (l *Log) canSpare(id format.NodeID) bool {
 		}
 	}
 	return working > (len(l.voters.ids)-1)/2
+}
+
+// awaitsSuccessor keeps a draining node's vote until another node can have it,
+// rather than leave the log on one disk.
+func (l *Log) awaitsSuccessor(id format.NodeID) bool {
+	i := l.memberIndex(id)
+	return len(l.voters.ids) == 2 && i >= 0 && l.members[i].State == format.NodeDraining && l.othersActive()
+}
+
+func (l *Log) othersActive() bool {
+	return slices.ContainsFunc(l.members, func(n format.Node) bool { return n.ID != l.cfg.Self && n.State == format.NodeActive })
 }
 
 func (l *Log) handingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }

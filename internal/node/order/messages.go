@@ -46,6 +46,9 @@ func (m *message) size() int {
 	if m.raft != nil {
 		return 200 + sizeOf(m.raft.Entries...)
 	}
+	if m.report != nil {
+		return 100 + sizeOf(m.report.entries...)
+	}
 	return 100 + len(m.item)
 }
 

@@ -251,7 +251,7 @@ func (l *Log) forgetLeader() {
 
 // mayLead reports whether this node may campaign.
 func (l *Log) mayLead() bool {
-	return l.rejoin.trusted && !l.closing && !l.disk.failing && !l.entries.last().before(l.rejoin.floor)
+	return l.rejoin.trusted && !l.closing && !l.disk.failing && !l.belowFloor()
 }
 
 func (l *Log) tick() {

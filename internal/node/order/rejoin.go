@@ -55,14 +55,25 @@ const (
 type question struct {
 	boot    uint64
 	members uint32 // how many the asker knows
+	// lacks is the asker's last committed entry, if its log ends before its floor.
+	lacks *position
 }
 
 func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, &q.boot)
 	codec.Uint(c, &q.members)
+	codec.Option(c, &q.lacks)
 }
 
-func (l *Log) question() *question { return &question{l.rejoin.boot, uint32(len(l.members))} }
+func (l *Log) question() *question {
+	q := &question{boot: l.rejoin.boot, members: uint32(len(l.members))}
+	if l.belowFloor() {
+		q.lacks = new(l.entries.at(l.hard.commit))
+	}
+	return q
+}
+
+func (l *Log) belowFloor() bool { return l.entries.last().before(l.rejoin.floor) }
 
 // A report answers a question. A new leader also sends one to all, and learners
 // send them to the leader.
@@ -73,6 +84,7 @@ type report struct {
 	applied  uint64
 	voters   voterSet
 	members  []format.Node // if the asker knew fewer
+	entries  []*pb.Entry   // committed ones that the asker lacks
 	leading  bool
 	led      bool // it knows of a leader
 	doubtful bool // its log may lack entries that it once acknowledged
@@ -88,6 +100,7 @@ func (r *report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.applied)
 	r.voters.Code(c)
 	codec.List(c, &r.members, maxMembers)
+	codeEntries(c, &r.entries)
 	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit, &r.excused} {
 		c.Bool(flag)
 	}
@@ -116,14 +129,27 @@ func (l *Log) answer(p *peer, q *question) {
 	if r.boot = q.boot; int(q.members) < len(l.members) {
 		r.members = slices.Clone(l.members)
 	}
+	// A node that has just lost its vote may be the last to hold an entry. It
+	// cannot be elected, so it hands the entry over.
+	if from := q.lacks; from != nil && !r.led && !l.voters.has(l.cfg.Self) && l.holdsMoreThan(*from) {
+		r.entries = l.entries.after(from.index, l.hard.commit, maxAppend)
+	}
 	l.send(p.id, message{report: r})
+}
+
+func (l *Log) holdsMoreThan(p position) bool {
+	return l.entries.base.index <= p.index && p.index < l.hard.commit && l.entries.at(p.index) == p
 }
 
 func (l *Log) receiveReport(p *peer, r *report) {
 	if len(l.members) < maxMembers {
 		l.learnMembers(r.members)
 	}
-	p.report, p.reported = r, l.ticks
+	if len(r.entries) > 0 && r.boot == l.rejoin.boot && !l.leader.known && !l.full() {
+		l.takeCommitted(r.term, r.entries) // a gap only means that it asks again
+		l.raft.ForgetLeader()              // or it would refuse its vote, out of loyalty to the feed
+	}
+	p.report, p.reported, r.entries = r, l.ticks, nil
 	if s := l.source; s != nil && r.leading && s.leader == p && s.term == r.term {
 		l.leader.heard = l.ticks // its feed may be busy with a large entry
 	}
@@ -146,17 +172,18 @@ func (l *Log) seek() {
 	}
 	t := l.tally()
 	l.rejoin.waiting = ""
+	unsure := t.voters.has(l.cfg.Self) && (!l.rejoin.trusted || l.belowFloor())
 	if l.ticks%heartbeatTicks == 0 {
 		// Voters ask everyone. A learner asks one more than the voters, in case
 		// those have all changed.
 		q, extra := l.question(), rand.IntN(len(l.members))
 		for i, n := range l.members {
-			if l.isPeer(n) && (t.voters.has(n.ID) || i == extra || !l.rejoin.trusted && t.voters.has(l.cfg.Self)) {
+			if l.isPeer(n) && (t.voters.has(n.ID) || i == extra || unsure) {
 				l.send(n.ID, message{question: q})
 			}
 		}
 	}
-	if t.voters.has(l.cfg.Self) && !t.led && (!l.rejoin.trusted || l.entries.last().before(l.rejoin.floor)) {
+	if unsure && !t.led {
 		l.survey(t)
 	}
 }
@@ -223,6 +250,9 @@ func (l *Log) survey(t tally) {
 	j := &l.rejoin
 	graceOver := l.ticks-j.leaderless > graceTicks
 	why := t.wait(graceOver, len(l.members) > len(l.cfg.Founders))
+	if len(t.voters.ids) == 1 && l.othersActive() && !graceOver && !j.trusted {
+		why = "other nodes may have become voters since this disk was written"
+	}
 	switch {
 	case why != "" && !(graceOver && l.cfg.TrustDisk):
 	case j.trusted: // whoever set the floor may have lost that entry since

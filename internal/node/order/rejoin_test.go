@@ -251,3 +251,70 @@ func TestEmptyNodeFindsALeaderThatItNeverKnew(t *testing.T) {
 	c.nodes[0].open(c.config).SetMembers(c.founders)
 	c.nodes[0].save(5, 100)
 }
+
+func TestADiskFromTheDaysOfOneVoter(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, Config{})
+	founder := c.nodes[0]
+	founder.save(5, 100)
+	old := c.copyDisk(founder)
+	c.start(c.add(), c.add())
+	c.awaitVoters(c.nodes[2], 0, 1, 2)
+	founder.save(5, 100)
+	c.kill(founder)
+	founder.putBack(old)
+	c.isolate(founder) // for a moment, so that it cannot win by hearing the others first
+	c.start(founder)
+	for range 5 {
+		founder.try(100, 100*time.Millisecond)
+	}
+	c.heal()
+	founder.save(5, 100)
+	c.settle(c.nodes...)
+}
+
+func TestADrainLeavesNoSoleVoterWhileAnotherNodeIsComing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, Config{})
+	late := c.add()
+	c.setState(c.nodes[0], format.NodeDraining)
+	c.announce()
+	for end := time.Now().Add(time.Second); time.Now().Before(end); c.nodes[1].save(1, 100) {
+		if voters := c.nodes[1].status().Voters; len(voters) < 2 {
+			t.Fatalf("the voters are %v", voters)
+		}
+	}
+	c.start(late)
+	c.awaitVoters(late, 1, 2)
+}
+
+// The entry that takes a node's vote is on that node and on the leader, which
+// then loses its disk. No voter has it.
+func TestAVoterThatLeftHoldsTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{})
+	var leader, leaving *testNode
+	for left := false; !left; {
+		c.heal()
+		if leaving != nil { // the leader noticed the cut too soon
+			c.setState(leaving, format.NodeActive)
+			c.announce()
+			c.awaitVoters(leaving, 0, 1, 2)
+		}
+		c.nodes[0].save(5, 100)
+		c.settle(c.nodes...)
+		leader = c.leader()
+		leaving = c.except(leader)[0]
+		c.isolate(c.except(leader)[1])
+		c.setState(leaving, format.NodeDraining)
+		c.announce()
+		time.Sleep(200 * time.Millisecond)
+		left = len(leaving.status().Voters) == 2
+	}
+	c.kill(c.except(leaving)...)
+	leader.putBack(image{})
+	c.heal()
+	c.start(c.except(leaving)...)
+	leader.save(5, 100)
+	c.settle(c.nodes...)
+}
