@@ -49,7 +49,7 @@ func (r *run) siege(ctx context.Context, dir string, seed uint64, attacks []host
 	}
 	for i := 0; i < len(attacks) && ctx.Err() == nil; i++ {
 		c.log = new(history.Log)
-		e := &episode{cast: c, name: fmt.Sprint("e", i), attack: attacks[i], adversary: servers.Adversary(), rand: dice}
+		e := &episode{cast: c, name: fmt.Sprint("e", i), attack: attacks[i], adversary: servers.Adversary(), rand: dice, recovers: i%3 == 2}
 		err := e.play(ctx)
 		e.judge(report, filepath.Join(dir, e.name+"-"+e.attack.Name+".jsonl"), err)
 		r.Logger.Debug("attack", "cluster", filepath.Base(dir), "name", e.attack.Name, "strikes", e.told.Strikes, "detail", e.told.Detail)
@@ -71,6 +71,7 @@ type episode struct {
 	attack    hostile.Attack
 	adversary hostile.Remote
 	rand      *rand.Rand
+	recovers  bool // it ends with the procedure for an alarm
 
 	devices []string
 	folders []string
@@ -103,7 +104,9 @@ func (e *episode) play(ctx context.Context) error {
 		e.ended = now()
 		return errors.Join(err, e.hear(ctx))
 	}))
-	e.compareAll()
+	if e.compareAll(); e.recovers && err == nil {
+		return within(patience, e.recoverAll)
+	}
 	return err
 }
 
@@ -310,6 +313,7 @@ func (e *episode) judge(report *Report, record string, err error) {
 	for what, so := range map[string]bool{
 		"attacks that split the answers":                        j.Split,
 		"attacks reported as tampering or a fork":               j.Reported,
+		"attacks followed by recovery":                          e.recovers,
 		"attacks that only withheld":                            struck && e.attack.Shows == hostile.Stalled,
 		"attacks whose lies were dropped for a true answer":     struck && marked && !j.Reported,
 		"attacks that left no mark, and no false answer":        struck && !marked && !j.Split && e.attack.Shows != hostile.Stalled,
