@@ -60,8 +60,8 @@ be shown only to a device that has not read the directory since it was signed.
 
 **A thief could outrun its revocation.** The amendment must anchor the last link,
 and a writer in a loop replaced that link first. With 100 ms added to what the
-administrator sends, revoking took 13 to 49 s, and ended only when the thief
-happened to stall. After one such loss the administrator now holds the directories
+administrator sends, revoking took 13 to 49 s on busy cores, and nothing
+bounded that. After one such loss the administrator now holds the directories
 for a moment. The same test takes 4 to 7 s.
 
 **The checker demanded too much.** It inferred from a file in an open folder which
