@@ -81,7 +81,7 @@ func Start(c Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Hear: n.hear, Greeting: n.greeting}
+	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Hear: n.hear, Greeting: n.greeting, Lost: n.lost}
 	r, err := n.openReplica()
 	if err != nil {
 		n.mesh.Close()
@@ -172,6 +172,12 @@ func (n *Node) hear(message []byte) {
 		n.Front().Hear(*news.Word)
 	case news.Load != nil:
 		n.Front().HearLoad(*news.Load)
+	}
+}
+
+func (n *Node) lost(peer format.NodeID) {
+	if f := n.Front(); f != nil {
+		f.Lost(peer)
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 
 const (
 	// Each epoch costs every node and follower the same however little is in it.
-	pace            = 2 * time.Millisecond
+	pace            = time.Millisecond
 	checkpointEvery = 2 * time.Second
 	// Applying waits for a checkpoint rather than hold more than this in memory.
 	maxBacklog = 400_000
@@ -105,7 +105,7 @@ func (r *replica) openBooks() error {
 	}
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
-		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news)) },
+		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
 	})
 	ctx, stop := context.WithCancel(context.Background())

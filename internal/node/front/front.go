@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/node/punctual"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -116,6 +117,7 @@ func New(c Config) *Front {
 		panel:    panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
 	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
+	f.gapEnd = punctual.New(f.endGap)
 	f.policyChanged()
 	for _, v := range c.Ledger.Vouches() {
 		f.Hear(Word{Vouch: v})
@@ -129,6 +131,7 @@ func New(c Config) *Front {
 func (f *Front) Close() {
 	f.mu.Lock()
 	f.stop()
+	f.gapEnd.Close()
 	f.mu.Unlock()
 	f.running.Wait()
 }
@@ -174,6 +177,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 			}
 		}
 		f.landed(e, now)
+		f.noteSavers(e)
 	}
 	f.hearEarly(now)
 	f.review(now)

@@ -9,13 +9,18 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/node/punctual"
 )
 
 const (
-	// maxFlying is how many items a node has in the log's hands. What arrives
-	// meanwhile shares the next one, so batches grow with the load and an idle
-	// node adds no delay.
-	maxFlying = 3
+	// A node sends its items at even intervals, and what arrives meanwhile shares
+	// the next one. The interval is this long for each item that epochs now hold,
+	// so that an idle cluster adds no delay and a busy one spares its leader.
+	gapPerItem = 80 * time.Microsecond
+	maxGap     = 2 * time.Millisecond
+	// A node has no more items, and bytes of them, in the log's hands.
+	maxFlying      = 16
+	maxFlyingBytes = 3 * itemBytes
 	// A lost item is usually noticed at once; this is for when it is not.
 	lostAfter = 2 * time.Second
 	itemBytes = 1 << 20
@@ -37,6 +42,7 @@ type batch struct {
 	tickets []ticket
 	saves   []*save
 	list    format.HashList
+	size    int
 	sent    time.Time
 }
 
@@ -46,6 +52,8 @@ type proposer struct {
 	flying    []*batch
 	reign     uint64
 	heldBytes int
+	gap       time.Duration
+	gapEnd    *punctual.Timer
 }
 
 func randomHash() (h format.Hash) {
@@ -55,12 +63,13 @@ func randomHash() (h format.Hash) {
 
 // propose sends what is queued to the log, if there is room.
 func (f *Front) propose(now time.Time) {
-	for len(f.flying) < maxFlying && (len(f.tickets) > 0 || len(f.saves) > 0 && !f.holding) {
-		b, item, size := &batch{tickets: f.tickets, sent: now}, ledger.Item{}, 0
+	for (len(f.tickets) > 0 || len(f.saves) > 0 && !f.holding) && f.mayPropose(now) {
+		b, item := &batch{tickets: f.tickets, sent: now}, ledger.Item{Node: f.Self}
 		for _, s := range f.saves {
-			if size += s.size; f.holding || size > itemBytes && len(b.saves) > 0 {
+			if f.holding || b.size+s.size > itemBytes && len(b.saves) > 0 {
 				break
 			}
+			b.size += s.size
 			b.saves, item.Entries = append(b.saves, s), append(item.Entries, s.entry)
 		}
 		leaves := make([]format.Hash, len(b.tickets))
@@ -72,15 +81,40 @@ func (f *Front) propose(now time.Time) {
 		}
 		b.list = format.NewHashList(leaves)
 		item.Tickets = b.list.Root()
-		if f.Order.Propose(codec.Append(make([]byte, 0, min(size, itemBytes)+64), &item)) != nil {
+		if f.Order.Propose(codec.Append(make([]byte, 0, min(b.size, itemBytes)+64), &item)) != nil {
 			return
 		}
 		f.tickets, f.saves, f.flying = nil, f.saves[len(b.saves):], append(f.flying, b)
 	}
 }
 
+func (f *Front) mayPropose(now time.Time) bool {
+	if len(f.flying) == 0 {
+		return true
+	}
+	size := 0
+	for _, b := range f.flying {
+		size += min(b.size, itemBytes)
+	}
+	if len(f.flying) >= maxFlying || size >= maxFlyingBytes {
+		return false
+	}
+	due := f.flying[len(f.flying)-1].sent.Add(f.gap)
+	if now.Before(due) {
+		f.gapEnd.Set(due)
+	}
+	return !now.Before(due)
+}
+
+func (f *Front) endGap() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.propose(time.Now())
+}
+
 // landed finds this node's items in an epoch.
 func (f *Front) landed(e *ledger.Epoch, now time.Time) {
+	f.gap += (min(time.Duration(len(e.Tickets[0]))*gapPerItem, maxGap) - f.gap) / 8
 	for place, root := range e.Tickets[0] {
 		i := slices.IndexFunc(f.flying, func(b *batch) bool { return b.list.Root() == root })
 		if i < 0 {

@@ -46,6 +46,7 @@ type duty struct {
 	lot       uint32    // of too many followers, the low lots go
 	progress            // of its vouches
 	unvouched int
+	known     bool // the other nodes have been told of this lease
 	last      format.Vouch
 	rested    time.Time // after being late, it is not asked again before this
 }
@@ -182,7 +183,7 @@ func (f *Front) review(now time.Time) {
 
 func (f *Front) appoint(s *session, now time.Time) {
 	s.until, s.lot, s.progress = now.Add(minLease+rand.N(minLease)), rand.Uint32(), progress{f.vouched.Size, now}
-	f.followers = append(f.followers, s)
+	s.known, f.followers = false, append(f.followers, s)
 }
 
 // dismiss ends a lease, and tells the other nodes not to count on it.

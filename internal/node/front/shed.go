@@ -39,6 +39,8 @@ func (l *Load) Code(c *codec.Coder) {
 type News struct {
 	Word *Word
 	Load *Load
+	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
+	Urgent func(format.NodeID) bool
 }
 
 func (n *News) Code(c *codec.Coder) {

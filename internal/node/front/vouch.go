@@ -19,12 +19,14 @@ type Word struct {
 	format.Vouch
 	LeaseMs uint32 // how much longer its device will follow
 	Lot     uint32
+	Node    format.NodeID // where it follows
 }
 
 func (w *Word) Code(c *codec.Coder) {
 	w.Vouch.Code(c)
 	codec.Uint(c, &w.LeaseMs)
 	codec.Uint(c, &w.Lot)
+	codec.Uint(c, &w.Node)
 }
 
 // A voucher is the best that one user has vouched for.
@@ -39,12 +41,20 @@ type panel struct {
 	best    map[format.UserID]*voucher
 	early   []Word // for epochs that this node has yet to apply
 	vouched *ledger.Vouched
+	savers  []saver // of the epochs that may not be vouched for yet, oldest first
 	roster
+}
+
+// A saver is a node whose clients wait for the head of some size to be vouched for.
+type saver struct {
+	node format.NodeID
+	size uint64
 }
 
 const (
 	keptVouchers = 64
 	maxEarly     = 4096
+	maxSavers    = 4096
 )
 
 // vouch takes one from a client.
@@ -58,19 +68,59 @@ func (s *session) vouch(body []byte) error {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s.unvouched, s.last = max(s.unvouched-1, 0), v
+	news := News{Word: &Word{Vouch: v, Node: f.Self}}
+	if s.following() {
+		news.Word.LeaseMs, news.Word.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
+	}
+	// The others must hear of a new follower before they appoint one too.
+	if s.following() && s.known {
+		news.Urgent = f.waitingFor(s.last.Size, v.Size)
+	}
+	s.unvouched, s.last, s.known = max(s.unvouched-1, 0), v, true
 	if v.Size > s.reached {
 		s.progress = progress{v.Size, now}
 	}
-	w := Word{Vouch: v}
-	if s.following() {
-		w.LeaseMs, w.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
-	}
-	f.Spread(News{Word: &w})
-	f.hear(w, now)
+	f.Spread(news)
+	f.hear(*news.Word, now)
 	f.review(now)
 	f.propose(now)
 	return nil
+}
+
+// noteSavers is called with each new epoch.
+func (f *Front) noteSavers(e *ledger.Epoch) {
+	for _, node := range e.Savers {
+		f.savers = append(f.savers, saver{node, e.Size()})
+	}
+	for len(f.savers) > maxSavers || len(f.savers) > 0 && f.savers[0].size <= f.vouched.Size {
+		f.savers = f.savers[1:]
+	}
+}
+
+// waitingFor picks the nodes that a follower helps by getting from one size to another.
+func (f *Front) waitingFor(from, to uint64) func(format.NodeID) bool {
+	var nodes []format.NodeID
+	for _, s := range f.savers {
+		if s.size > max(from, f.vouched.Size) && s.size <= to {
+			nodes = append(nodes, s.node)
+		}
+	}
+	return func(node format.NodeID) bool { return slices.Contains(nodes, node) }
+}
+
+// Lost frees the seats of a node that has hung up, without waiting to see its
+// followers fall silent. If it lives, their next vouches give them back.
+func (f *Front) Lost(node format.NodeID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, v := range f.best {
+		if v.Node == node {
+			v.until = time.Time{}
+		}
+	}
+	if !f.Closed() {
+		f.review(time.Now())
+	}
 }
 
 // Hear takes a vouch that another node has checked.

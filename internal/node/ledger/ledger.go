@@ -38,12 +38,25 @@ type Item struct {
 	Tickets format.Hash // the root of a list of them, which also names the item
 	Entries []Entry
 	Limits  *Limits
+	Node    format.NodeID // where its entries' answers are awaited; only a hint
 }
 
 func (it *Item) Code(c *codec.Coder) {
 	it.Tickets.Code(c)
 	codec.List(c, &it.Entries, 1<<20)
-	codec.Option(c, &it.Limits)
+	// One number for both, since older logs have only the flag.
+	both := uint64(it.Node) << 1
+	if it.Limits != nil {
+		both++
+	}
+	if codec.Uint(c, &both); c.Reading() {
+		if it.Node = format.NodeID(both >> 1); both&1 == 1 {
+			it.Limits = new(Limits)
+		}
+	}
+	if it.Limits != nil {
+		it.Limits.Code(c)
+	}
 }
 
 // An Entry is a counted structure whose signature the proposer has checked.
@@ -75,6 +88,7 @@ type Epoch struct {
 	// Only the newest epochs have these.
 	State   *state.State
 	Tickets format.HashList // over the items' roots
+	Savers  []format.NodeID // those that proposed its entry's structures
 
 	version *forest.Version // of State
 	raised  []format.Slot
@@ -161,6 +175,11 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		}
 	}
 	made = append(made, b.finish(tickets)...)
+	for i := range items {
+		if last := made[len(made)-1]; len(items[i].Entries) > 0 {
+			last.Savers = append(last.Savers, items[i].Node)
+		}
+	}
 
 	l.mu.Lock()
 	for _, e := range made {

@@ -5,6 +5,7 @@ package mesh
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -19,6 +20,9 @@ const (
 	maxQueued  = 256
 	maxMessage = 1024
 	redialIn   = 200 * time.Millisecond
+	// What is not urgent waits until its link has rested this long for each
+	// peer, so a node's writes do not grow with the size of the cluster.
+	restPerPeer = 150 * time.Microsecond
 )
 
 // A Mesh is one node's links to the others.
@@ -26,17 +30,20 @@ type Mesh struct {
 	Self     format.NodeID
 	Endpoint *wire.Endpoint
 	Hear     func(message []byte)
-	Greeting func() [][]byte // what a peer is sent first, each time it is reached
+	Greeting func() [][]byte     // what a peer is sent first, each time it is reached
+	Lost     func(format.NodeID) // a peer that had been reached has hung up
 
 	running sync.WaitGroup
 	mu      sync.Mutex
 	peers   map[format.Node]*peer
 	closed  bool
+	rest    atomic.Int64 // a duration
 }
 
 type peer struct {
-	queue chan []byte
-	stop  context.CancelFunc
+	queue  chan []byte
+	urgent chan struct{}
+	stop   context.CancelFunc
 }
 
 type frame [][]byte
@@ -58,35 +65,45 @@ func (m *Mesh) SetMembers(nodes []format.Node) {
 		p := old[n]
 		if delete(old, n); p == nil {
 			ctx, stop := context.WithCancel(context.Background())
-			p = &peer{make(chan []byte, maxQueued), stop}
-			m.running.Go(func() { m.link(ctx, n, p.queue) })
+			p = &peer{make(chan []byte, maxQueued), make(chan struct{}, 1), stop}
+			m.running.Go(func() { m.link(ctx, n, p) })
 		}
 		m.peers[n] = p
 	}
+	m.rest.Store(int64(len(m.peers)) * int64(restPerPeer))
 	for _, p := range old {
 		p.stop()
 	}
 }
 
-// Send queues a message for every peer that is keeping up.
-func (m *Mesh) Send(message []byte) {
+// Send queues a message for every peer that is keeping up. It is urgent for
+// some of them, or with a nil function for all.
+func (m *Mesh) Send(message []byte, urgent func(format.NodeID) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, p := range m.peers {
-		select {
-		case p.queue <- message:
-		default:
+	for n, p := range m.peers {
+		offer(p.queue, message)
+		if urgent == nil || urgent(n.ID) {
+			offer(p.urgent, struct{}{})
 		}
 	}
 }
 
-func (m *Mesh) link(ctx context.Context, n format.Node, queue chan []byte) {
+func offer[T any](c chan T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}
+
+func (m *Mesh) link(ctx context.Context, n format.Node, p *peer) {
 	for ctx.Err() == nil {
 		limit, cancel := context.WithTimeout(ctx, 2*time.Second)
 		conn, err := m.Endpoint.Dial(limit, n.Addr, n.Key, Service)
 		cancel()
 		if err == nil {
-			m.feed(ctx, conn, queue)
+			m.feed(ctx, conn, p)
+			m.Lost(n.ID)
 		}
 		select {
 		case <-ctx.Done():
@@ -95,29 +112,46 @@ func (m *Mesh) link(ctx context.Context, n format.Node, queue chan []byte) {
 	}
 }
 
-func (m *Mesh) feed(ctx context.Context, conn *wire.Conn, queue chan []byte) {
+func (m *Mesh) feed(ctx context.Context, conn *wire.Conn, p *peer) {
 	ctx, hungUp := context.WithCancel(ctx)
 	defer hungUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	m.running.Go(func() { conn.Recv(); hungUp() })
-	for len(queue) > 0 {
-		<-queue // stale
+	for len(p.queue) > 0 {
+		<-p.queue // stale
 	}
 	// A write that hangs means a peer that is cut off. A new connection finds
 	// it again sooner than this one's retransmissions would.
 	stuck := time.AfterFunc(time.Second, hungUp)
 	defer stuck.Stop()
+	rested := time.NewTimer(0)
 	for out := frame(m.Greeting()); conn.Send(0, &out) == nil; stuck.Reset(time.Second) {
 		stuck.Stop()
+		rested.Reset(time.Duration(m.rest.Load()))
+		select {
+		case <-p.urgent:
+		case <-rested.C:
+		case <-ctx.Done():
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case message := <-queue:
-			for out = append(out[:0], message); len(queue) > 0 && len(out) < maxQueued; {
-				out = append(out, <-queue)
-			}
+		case message := <-p.queue:
+			out = p.gather(append(out[:0], message))
 		}
 	}
+}
+
+// gather adds to a frame what else is queued, which is then no longer urgent.
+func (p *peer) gather(out frame) frame {
+	select {
+	case <-p.urgent:
+	default:
+	}
+	for len(p.queue) > 0 && len(out) < maxQueued {
+		out = append(out, <-p.queue)
+	}
+	return out
 }
 
 // Serve hears a peer, which the caller knows to be a node, until it hangs up.

@@ -203,6 +203,7 @@ func (l *Log) writeLoop() {
 		l.mu.Lock()
 		d.failing = false
 		for _, m := range w.replies {
+			l.noteSynced(m)
 			l.sendRaft(m)
 		}
 		l.unlock()

@@ -135,22 +135,26 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *faultRuns {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, []int{7, 5, 4}[seed%3], Config{Keep: 32 << 10, ReplaceAfter: time.Second, Pace: time.Millisecond})
-			s := &storm{cluster: c, rand: rand.New(rand.NewPCG(uint64(seed), 0)), images: map[*testNode]image{}}
-			stop := c.load()
-			for range *faultCount {
-				t.Log(time.Now().Format("15:04:05.000"), s.strike())
-				time.Sleep(time.Duration(s.rand.IntN(400)) * time.Millisecond)
-			}
-			s.calm()
-			stop()
-			for _, n := range c.nodes {
-				n.save(1, 100)
-			}
-			c.settle(c.nodes...)
-			t.Logf("%d entries", c.oracle.newest().Index)
+			weather(t, seed, []int{7, 5, 4}[seed%3], relayFrom)
 		})
 	}
+}
+
+func weather(t *testing.T, seed, size, relayFrom int) {
+	c := newCluster(t, size, Config{Keep: 32 << 10, ReplaceAfter: time.Second, Pace: time.Millisecond, relayFrom: relayFrom})
+	s := &storm{cluster: c, rand: rand.New(rand.NewPCG(uint64(seed), 0)), images: map[*testNode]image{}}
+	stop := c.load()
+	for range *faultCount {
+		t.Log(time.Now().Format("15:04:05.000"), s.strike())
+		time.Sleep(time.Duration(s.rand.IntN(400)) * time.Millisecond)
+	}
+	s.calm()
+	stop()
+	for _, n := range c.nodes {
+		n.save(1, 100)
+	}
+	c.settle(c.nodes...)
+	t.Logf("%d entries", c.oracle.newest().Index)
 }
 
 func TestLeaderIsReplaced(t *testing.T) {

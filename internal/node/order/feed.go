@@ -18,6 +18,7 @@ import (
 type portion struct {
 	term    uint64
 	entries []*pb.Entry
+	commit  uint64 // the leader's index, by which a relay is judged
 	// fence is the index of an entry that this leader made after the feed was
 	// opened and has committed, or 0 until there is one.
 	fence uint64
@@ -28,90 +29,127 @@ type portion struct {
 func (p *portion) Code(c *codec.Coder) {
 	codec.Uint(c, &p.term)
 	codeEntries(c, &p.entries)
+	codec.Uint(c, &p.commit)
 	codec.Uint(c, &p.fence)
 	codec.Option(c, &p.base)
 }
 
-var errNotLeading = errors.New("not the leader")
+var (
+	errNotLeading = errors.New("not the leader")
+	errUnwanted   = errors.New("no longer wanted")
+)
 
-func (l *Log) wakeFeeds() {
-	for wake := range l.feeds {
-		wake.raise()
+// A feed is one that this node serves, as the leader or as a relay.
+type feed struct {
+	wake        signal
+	term, fence uint64
+	sent        uint64 // the last index that the learner has, or has been sent
+	muted       bool   // the learner has a relay
+}
+
+// wakeFeeds has those that want entries send what they have, or all of them.
+func (l *Log) wakeFeeds(all bool) {
+	for f := range l.feeds {
+		if all || !f.muted {
+			f.wake.raise()
+		}
 	}
 }
 
-func (l *Log) serveFeed(learner *peer, conn *wire.Conn) error {
+// stream serves a feed. It calls open and next with l.mu held.
+func (l *Log) stream(learner *peer, conn *wire.Conn, open func(*feed, position) error, next func(*feed) (portion, error)) error {
 	watchdog := time.AfterFunc(stallTimeout, func() { conn.Close() })
 	defer watchdog.Stop()
 	var from position
 	if _, err := receive(conn, &from); err != nil {
 		return err
 	}
-	wake := newSignal()
-	term, fence, err := l.openFeed(from, wake)
-	if err != nil {
-		return err
-	}
+	f := &feed{wake: newSignal()}
+	l.mu.Lock()
+	l.feeds[f] = true
+	err := open(f, from)
+	l.unlock()
 	defer func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		delete(l.feeds, wake)
+		delete(l.feeds, f)
 	}()
-	for sent := from.index; ; {
-		p, err := l.nextPortion(learner, term, sent, fence, wake)
+	for f.wake.raise(); err == nil && l.await(f.wake); {
+		var p portion
+		l.mu.Lock()
+		if p, err = next(f); !l.isPeer(*learner.node.Load()) {
+			err = errors.New("the node was removed")
+		}
+		l.mu.Unlock()
 		if err != nil {
-			return err
+			break
 		}
 		watchdog.Reset(stallTimeout)
-		if err := conn.Send(kindData, &p); err != nil || p.base != nil {
-			return err
-		}
-		sent += uint64(len(p.entries))
-		if !l.await(wake) {
-			return nil
+		if err = conn.Send(kindData, &p); p.base != nil {
+			break
 		}
 	}
+	return err
 }
 
-func (l *Log) openFeed(from position, wake signal) (term, fence uint64, err error) {
-	l.mu.Lock()
-	defer l.unlock()
+// unsent takes a portion's worth of the committed entries that f has yet to send.
+func (l *Log) unsent(f *feed) (list []*pb.Entry) {
+	if f.sent < l.hard.commit {
+		list = l.entries.after(f.sent, l.hard.commit, maxAppend)
+		if f.sent += uint64(len(list)); f.sent < l.hard.commit {
+			f.wake.raise()
+		}
+	}
+	return list
+}
+
+func (l *Log) serveFeed(learner *peer, conn *wire.Conn) error {
+	return l.stream(learner, conn, func(f *feed, from position) error {
+		learner.feed = f
+		return l.openFeed(f, from)
+	}, l.nextPortion)
+}
+
+func (l *Log) openFeed(f *feed, from position) error {
 	last := l.entries.last().index
 	switch {
 	case !l.leading():
-		return 0, 0, errNotLeading
+		return errNotLeading
 	case from.index < l.entries.base.index:
 	case from.index > last || l.entries.at(from.index) != from:
 		l.cfg.Logger.Warn("a node has committed an entry that this leader lacks", "index", from.index)
-		return 0, 0, errors.New("the logs differ")
+		return errors.New("the logs differ")
 	default:
 		l.batch.fence = true
 	}
-	l.feeds[wake] = true
-	return l.leader.term, last + 1, nil
+	f.term, f.fence, f.sent = l.leader.term, last+1, from.index
+	return nil
 }
 
-func (l *Log) nextPortion(learner *peer, term, sent, fence uint64, wake signal) (portion, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p := portion{term: term}
+func (l *Log) nextPortion(f *feed) (portion, error) {
+	p := portion{term: f.term, commit: l.hard.commit}
 	switch {
-	case !l.leading() || l.leader.term != term:
+	case !l.leading() || l.leader.term != f.term:
 		return p, errNotLeading
-	case !l.isPeer(*learner.node.Load()):
-		return p, errors.New("the node was removed")
-	case sent < l.entries.base.index:
+	case f.muted:
+	case f.sent < l.entries.base.index:
 		p.base = new(l.entries.base)
-	case sent < l.hard.commit:
-		p.entries = l.entries.after(sent, l.hard.commit, maxAppend)
-		if sent+uint64(len(p.entries)) < l.hard.commit {
-			wake.raise()
-		}
+	default:
+		p.entries = l.unsent(f)
 	}
-	if l.hard.commit >= fence {
-		p.fence = fence
+	if l.hard.commit >= f.fence {
+		p.fence = f.fence
 	}
 	return p, nil
+}
+
+// heed has the leader's feed follow a learner's report.
+func (f *feed) heed(r *report) {
+	if f.muted && !r.relayed {
+		f.sent = max(f.sent, r.last.index)
+		f.wake.raise()
+	}
+	f.muted = r.relayed
 }
 
 // A source is the feed that this node follows.
@@ -120,7 +158,11 @@ type source struct {
 	term   uint64
 	fence  uint64
 	moved  int // the tick of its last portion, or of its opening
+	ctx    context.Context
 	cancel context.CancelFunc
+
+	relay  *relay
+	rested int // the tick before which no relay is tried
 }
 
 // follow opens a feed from leader, unless one as good is open.
@@ -130,11 +172,11 @@ func (l *Log) follow(leader *peer, term uint64) {
 	}
 	l.unfollow()
 	ctx, cancel := context.WithCancel(l.ctx)
-	s := &source{leader: leader, term: term, moved: l.ticks, cancel: cancel}
+	s := &source{leader: leader, term: term, moved: l.ticks, ctx: ctx, cancel: cancel}
 	l.source = s
 	from := l.entries.at(l.hard.commit)
 	l.running.Go(func() {
-		err := l.readFeed(ctx, s, from)
+		err := l.readFeed(ctx, leader, serviceFeed, from, func(p portion) error { return l.takePortion(s, p) })
 		l.cfg.Logger.Debug("the feed ended", "leader", leader.id, "why", err)
 		l.mu.Lock()
 		defer l.unlock()
@@ -153,6 +195,7 @@ func (l *Log) unfollow() {
 
 // watchFeed is called at every tick while a feed is followed.
 func (l *Log) watchFeed() {
+	l.seekRelay()
 	quiet := l.ticks - l.source.moved
 	switch {
 	case quiet > int(transferTime(MaxItem)/tickInterval):
@@ -164,8 +207,8 @@ func (l *Log) watchFeed() {
 	}
 }
 
-func (l *Log) readFeed(ctx context.Context, s *source, from position) error {
-	conn, err := l.dial(s.leader, serviceFeed)
+func (l *Log) readFeed(ctx context.Context, sender *peer, service wire.Service, from position, take func(portion) error) error {
+	conn, err := l.dial(sender, service)
 	if err != nil {
 		return err
 	}
@@ -173,7 +216,7 @@ func (l *Log) readFeed(ctx context.Context, s *source, from position) error {
 	for err = conn.Send(kindData, &from); err == nil; {
 		var p portion
 		if _, err = receive(conn, &p); err == nil {
-			err = l.takePortion(s, p)
+			err = take(p)
 		}
 	}
 	return err
@@ -183,7 +226,7 @@ func (l *Log) takePortion(s *source, p portion) error {
 	l.mu.Lock()
 	defer l.unlock()
 	if l.source != s || l.full() {
-		return errors.New("no longer wanted")
+		return errUnwanted
 	}
 	if p.base != nil {
 		if m := l.fed(pb.MsgSnap, p.term); l.offerBase(*p.base, s.leader.id, m) {
@@ -196,6 +239,9 @@ func (l *Log) takePortion(s *source, p portion) error {
 	}
 	s.term, s.fence, s.moved = p.term, p.fence, l.ticks
 	l.leader = leadership{known: true, id: s.leader.id, term: p.term, heard: l.ticks}
+	if len(p.entries) == 0 {
+		l.watchRelay(s, p.commit)
+	}
 	return nil
 }
 

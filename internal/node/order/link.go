@@ -29,8 +29,10 @@ type peer struct {
 	bulk, control link
 
 	// Under Log.mu:
-	heard    int // the tick of its last Raft message, or 0
-	promoted int // the tick at which this node made it a voter
+	heard    int      // the tick of its last Raft message, or 0
+	promoted int      // the tick at which this node made it a voter
+	feed     *feed    // the last that it opened with this node as leader
+	synced   position // its last acknowledgement: see commit.go
 	report   *report
 	reported int // the tick of that report
 	farewell *farewell
@@ -192,20 +194,27 @@ func (l *Log) deliver(p *peer, k *link, conn *wire.Conn, ms messages) bool {
 		return false
 	}
 	for _, m := range ms {
-		switch {
-		case m.raft != nil:
-			l.receiveRaft(p, m.raft)
-		case m.question != nil:
-			l.answer(p, m.question)
-		case m.report != nil:
-			l.receiveReport(p, m.report)
-		case m.farewell != nil:
-			l.receiveFarewell(p, *m.farewell)
-		case l.leading():
-			l.batch.add(m.item)
-		}
+		l.take(p, m)
 	}
 	return true
+}
+
+func (l *Log) take(p *peer, m message) {
+	switch {
+	case m.raft != nil:
+		l.receiveRaft(p, m.raft)
+	case m.synced != nil:
+		p.synced = *m.synced
+	case m.question != nil:
+		p.synced = position{}
+		l.answer(p, m.question)
+	case m.report != nil:
+		l.receiveReport(p, m.report)
+	case m.farewell != nil:
+		l.receiveFarewell(p, *m.farewell)
+	case l.leading():
+		l.batch.gather(p.id, m.item)
+	}
 }
 
 // linkLost starts an election at once if it was the leader that hung up. If the

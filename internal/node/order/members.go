@@ -177,8 +177,10 @@ func (l *Log) reconcile() {
 	}
 }
 
-func (l *Log) changePending() bool {
-	return slices.ContainsFunc(l.entries.list[l.hard.commit-l.entries.base.index:], func(e *pb.Entry) bool {
+func (l *Log) changePending() bool { return l.changeAfter(l.hard.commit) }
+
+func (l *Log) changeAfter(index uint64) bool {
+	return slices.ContainsFunc(l.entries.list[index-l.entries.base.index:], func(e *pb.Entry) bool {
 		return e.GetType() == pb.EntryConfChange
 	})
 }

@@ -25,6 +25,7 @@ type message struct {
 	question *question
 	report   *report
 	farewell *position
+	synced   *position // a term, and the last index that the sender has acknowledged in it
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -33,13 +34,14 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Option(c, &m.question)
 	codec.Option(c, &m.report)
 	codec.Option(c, &m.farewell)
+	codec.Option(c, &m.synced)
 }
 
 func (m *message) bulky() bool {
 	if m.raft != nil {
 		return (*pb.Message)(m.raft).GetType() == pb.MsgApp
 	}
-	return m.question == nil && m.report == nil
+	return m.question == nil && m.report == nil && m.synced == nil
 }
 
 func (m *message) size() int {

@@ -1,9 +1,9 @@
 // Package order is a replicated log of opaque items.
 //
-// Up to five voters run Raft (raft.go, propose.go). Every other node is a
-// learner: it takes no part in Raft, and is fed committed entries by the leader
-// (feed.go). No node can tell that its disk is old, so each starts as a learner
-// and takes part only once that is safe (rejoin.go).
+// Up to five voters run Raft (raft.go, propose.go, commit.go). Every other node
+// is a learner: it takes no part in Raft, and is fed committed entries by the
+// leader (feed.go) or another voter (relay.go). No node can tell that its disk is
+// old, so each starts as a learner and takes part only once that is safe (rejoin.go).
 //
 // One mutex guards all state. Whichever goroutine brings an event also runs Raft
 // on it, and nothing under the mutex waits for a disk, a peer or the Machine.
@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/punctual"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -52,8 +53,8 @@ type Config struct {
 	Machine  Machine
 	Logger   *slog.Logger
 
-	// Pace is the least time between entries while proposals crowd in. With
-	// zero, an entry is made as soon as the one before is committed.
+	// Pace is the least time between entries while proposals crowd in. An
+	// entry waits for the one before to be committed, but only for twice this.
 	Pace time.Duration
 	// Keep is how many bytes of entries a voter holds, in memory and on disk,
 	// to spare a returning node a snapshot. The default is 128 MiB.
@@ -65,6 +66,8 @@ type Config struct {
 	// was committed, so that the node does not wait for the rest for more than a
 	// few seconds. If it is wrong, committed entries are lost.
 	TrustDisk bool
+
+	relayFrom int // tests lower it
 }
 
 // Status is a node's view of the log.
@@ -81,14 +84,15 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/1"
-	serviceBulk     wire.Service = "forkguard-order-bulk/1"
-	serviceFeed     wire.Service = "forkguard-order-feed/1"
+	serviceControl  wire.Service = "forkguard-order-control/2"
+	serviceBulk     wire.Service = "forkguard-order-bulk/2"
+	serviceFeed     wire.Service = "forkguard-order-feed/2"
+	serviceRelay    wire.Service = "forkguard-order-relay/1"
 	serviceSnapshot wire.Service = "forkguard-order-snapshot/1"
 )
 
 // Services are those whose connections Serve takes.
-var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceSnapshot}
+var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceRelay, serviceSnapshot}
 
 // A Log is one node's replica.
 type Log struct {
@@ -114,13 +118,18 @@ type Log struct {
 
 	leader leadership
 	acked  position // the last one acknowledged since the leader's heartbeat
+	synced position // the last one acknowledged at all
+	told   position // the last one that the followers were told of
 	hurry  int      // ticks left in which to campaign without a timeout
 
 	batch   batch
+	pacer   *punctual.Timer
 	rejoin  rejoin
 	machine machine
-	feeds   map[signal]bool // wake the feeds that this node serves
-	source  *source         // the feed that it follows, if any
+	feeds   map[*feed]bool // those that this node serves
+	source  *source        // the feed that it follows, if any
+
+	relayTurn int // how many relays have failed it
 }
 
 // Open starts the replica in cfg.Dir. It joins the others once SetMembers has
@@ -129,6 +138,7 @@ func Open(cfg Config) (*Log, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Keep = cmp.Or(cfg.Keep, 128<<20)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
+	cfg.relayFrom = cmp.Or(cfg.relayFrom, relayFrom)
 	founding := foundingVoters(cfg.Founders)
 	if len(founding.ids) == 0 {
 		return nil, errors.New("the log needs at least one active founder")
@@ -139,7 +149,7 @@ func Open(cfg Config) (*Log, error) {
 		changed: newSignal(),
 		entries: &entries{base: base{voters: founding}},
 		peers:   map[format.NodeID]*peer{},
-		feeds:   map[signal]bool{},
+		feeds:   map[*feed]bool{},
 		rejoin:  rejoin{boot: rand.Uint64() | 1},
 		machine: machine{applied: durable, durable: durable, wake: newSignal()},
 	}
@@ -152,6 +162,10 @@ func Open(cfg Config) (*Log, error) {
 	defer l.unlock()
 	l.learnMembers(cfg.Founders)
 	l.startRaft()
+	l.pacer = punctual.New(func() {
+		l.mu.Lock()
+		defer l.unlock() // which makes the entry
+	})
 	l.running.Go(l.writeLoop)
 	l.running.Go(l.applyLoop)
 	l.running.Go(func() { l.every(tickInterval, l.tick) })
@@ -176,6 +190,8 @@ func (l *Log) Serve(conn *wire.Conn) {
 		err = l.serveLink(p, &p.bulk, conn)
 	case serviceFeed:
 		err = l.serveFeed(p, conn)
+	case serviceRelay:
+		err = l.serveRelay(p, conn)
 	case serviceSnapshot:
 		err = l.serveSnapshot(conn)
 	}
@@ -257,6 +273,7 @@ func (l *Log) Close() error {
 func (l *Log) halt() error {
 	l.mu.Lock()
 	l.stop()
+	l.pacer.Close()
 	l.unlock()
 	l.running.Wait()
 	return l.disk.close()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 
 	maxEntry   = 4 << 20 // unless one item is larger
 	maxPending = 64 << 20
+	// maxUncommitted is how many entries may be on their way to the voters.
+	maxUncommitted = 4
 	// maxUnapplied is how many entries a leader may be ahead of its Machine.
 	// Beyond that, items wait and so make fewer and larger entries.
 	maxUnapplied = 64
@@ -30,9 +33,15 @@ type batch struct {
 	size  int
 	fence bool // an entry is wanted even without items
 
-	made    time.Time // when the last entry was
-	crowded time.Time // when an entry last held a crowd
-	timer   bool      // one is set for the end of the pause
+	made    time.Time     // when the last entry was
+	crowded time.Time     // when an entry last held a crowd
+	sender  format.NodeID // of the last item
+	shared  bool          // the items are from several nodes
+}
+
+func (b *batch) gather(from format.NodeID, item []byte) bool {
+	b.shared, b.sender = len(b.items) > 0 && (b.shared || from != b.sender), from
+	return b.add(item)
 }
 
 func (b *batch) add(item []byte) bool {
@@ -67,7 +76,7 @@ func (l *Log) Propose(item []byte) error {
 	defer l.unlock()
 	switch {
 	case !l.leader.known:
-	case l.leading() && l.batch.add(item):
+	case l.leading() && l.batch.gather(l.cfg.Self, item):
 	case !l.leading() && l.send(l.leader.id, message{item: item}):
 	default:
 		return ErrBusy
@@ -81,40 +90,39 @@ func (l *Log) proposeBatch() bool {
 	if len(b.items) == 0 && !b.fence || !l.leading() {
 		return false
 	}
-	if l.hard.commit < l.entries.last().index {
+	uncommitted := l.entries.last().index - l.hard.commit
+	// Whoever holds an entry after a change of voters must know that the change is
+	// committed, or the longest logs could wait for votes from the wrong nodes.
+	if uncommitted >= maxUncommitted || l.changePending() {
 		return false
 	}
-	if l.hard.commit > l.machine.applied+maxUnapplied || l.full() || l.handingOver() || l.pausing() {
+	if l.hard.commit > l.machine.applied+maxUnapplied || l.full() || l.handingOver() || l.pausing(uncommitted > 0) {
 		return false
 	}
 	taken, size := b.take()
-	if b.fence, b.made = false, time.Now(); len(taken) >= crowd {
+	if b.fence, b.made = false, time.Now(); len(taken) >= crowd && b.shared {
 		b.crowded = b.made
 	}
 	return l.raft.Propose(codec.Append(make([]byte, 0, size+4*len(taken)+4), &taken)) == nil
 }
 
-// Pace holds for a while after an entry of a crowd of items. A few proposers,
-// each waiting for its last item, gain nothing from waiting for company.
+// Pace holds for a while after an entry of a crowd of items from several nodes. A
+// few proposers, each waiting for its last item, gain nothing from waiting for company.
 const (
 	crowd      = 4
 	crowdedFor = 50 * time.Millisecond
 )
 
 // pausing reports whether Pace holds the next entry back.
-func (l *Log) pausing() bool {
+func (l *Log) pausing(uncommitted bool) bool {
 	b := &l.batch
-	pause := l.cfg.Pace - time.Since(b.made)
-	if pause <= 0 || b.made.Sub(b.crowded) > crowdedFor || b.size >= maxEntry {
+	due, crowded := b.made.Add(l.cfg.Pace), b.made.Sub(b.crowded) <= crowdedFor
+	if uncommitted { // a busy cluster commits slowly, and is better off with fewer entries
+		due = due.Add(l.cfg.Pace)
+	}
+	if !uncommitted && !crowded || b.size >= maxEntry || !time.Now().Before(due) {
 		return false
 	}
-	if !b.timer {
-		b.timer = true
-		time.AfterFunc(pause, func() {
-			l.mu.Lock()
-			defer l.unlock()
-			b.timer = false
-		})
-	}
+	l.pacer.Set(due)
 	return true
 }

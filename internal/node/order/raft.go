@@ -62,10 +62,11 @@ func (l *Log) unlock() {
 	defer l.mu.Unlock()
 	defer l.publish()
 	defer l.contain()
-	for again := true; again && l.ctx.Err() == nil; again = l.proposeBatch() {
+	for again := true; again && l.ctx.Err() == nil; again = l.proposeBatch() || l.countCommit() {
 		for l.raft.HasReady() {
 			l.handle(l.raft.Ready())
 		}
+		l.tellSynced()
 	}
 }
 
@@ -86,11 +87,11 @@ func (l *Log) step(m *pb.Message) {
 }
 
 func (l *Log) handle(rd raft.Ready) {
+	before := l.hard.commit
 	if !raft.IsEmptyHardState(rd.HardState) {
-		committed := rd.GetCommit() > l.hard.commit
 		l.hard = hardState{rd.GetTerm(), rd.GetVote(), rd.GetCommit()}
-		if committed {
-			defer l.wakeFeeds() // last, so that voters are served first
+		if l.hard.commit > before {
+			defer l.wakeFeeds(false) // last, so that voters are served first
 			l.machine.wake.raise()
 		}
 	}
@@ -104,7 +105,9 @@ func (l *Log) handle(rd raft.Ready) {
 			}
 			l.step(m.Responses[0])
 		default:
-			l.sendRaft(m)
+			if !l.needless(m, before) {
+				l.sendRaft(m)
+			}
 		}
 	}
 	l.noteLeader()
@@ -214,7 +217,7 @@ var leaderMessages = []pb.MessageType{pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap}
 
 // noteLeader brings l.leader in line with Raft. A feed sets it by itself.
 func (l *Log) noteLeader() {
-	s := l.raft.BasicStatus()
+	s, before := l.raft.BasicStatus(), l.leader
 	switch {
 	case s.Lead == feedID:
 	case s.Lead == raft.None:
@@ -228,7 +231,9 @@ func (l *Log) noteLeader() {
 	}
 	if !l.leading() {
 		l.batch = batch{}
-		l.wakeFeeds() // to end them
+	}
+	if l.leader.known != before.known || l.leader.term != before.term {
+		l.wakeFeeds(true) // to end them
 	}
 }
 
@@ -261,10 +266,12 @@ func (l *Log) tick() {
 	if l.leading() || l.mayLead() {
 		l.raft.Tick()
 	}
+	if l.ticks%heartbeatTicks == 0 {
+		l.wakeFeeds(true)
+	}
 	switch {
 	case l.leading():
 		if l.ticks%heartbeatTicks == 0 {
-			l.wakeFeeds()
 			l.reconcile()
 		}
 	case !l.leader.known:

@@ -91,6 +91,7 @@ type report struct {
 	damaged  bool
 	fit      bool // it could vote at once
 	excused  bool // the asker said farewell, and has done nothing since
+	relayed  bool // it needs no entries from the leader
 }
 
 func (r *report) Code(c *codec.Coder) {
@@ -101,7 +102,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.voters.Code(c)
 	codec.List(c, &r.members, maxMembers)
 	codeEntries(c, &r.entries)
-	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit, &r.excused} {
+	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit, &r.excused, &r.relayed} {
 		c.Bool(flag)
 	}
 }
@@ -115,6 +116,7 @@ func (l *Log) report() *report {
 		doubtful: (j.blank || j.damaged) && (!j.trusted || last.before(j.floor)),
 		damaged:  j.damaged,
 		fit:      l.caughtUp() && l.mayLead(),
+		relayed:  l.relayed(),
 	}
 	if !l.voters.has(l.cfg.Self) {
 		// It cannot be elected, so an uncommitted tail must not set the floor.
@@ -150,6 +152,9 @@ func (l *Log) receiveReport(p *peer, r *report) {
 		l.raft.ForgetLeader()              // or it would refuse its vote, out of loyalty to the feed
 	}
 	p.report, p.reported, r.entries = r, l.ticks, nil
+	if p.feed != nil {
+		p.feed.heed(r)
+	}
 	if s := l.source; s != nil && r.leading && s.leader == p && s.term == r.term {
 		l.leader.heard = l.ticks // its feed may be busy with a large entry
 	}
