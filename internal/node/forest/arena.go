@@ -33,13 +33,21 @@ func (c chunks) record(r ref) []byte {
 	return c[r.place()/chunkBytes][start:end:end]
 }
 
+// grow adds a chunk, and returns its index.
+func (c *chunks) grow() int {
+	*c = append(*c, make([]byte, chunkBytes))
+	return len(*c) - 1
+}
+
 // An arena hands out blocks of memory in which the garbage collector has nothing
-// to look at. A freed block waits for the next record of its class.
+// to look at. A freed block waits for the next record of its class, and no
+// chunk is ever given back.
 type arena struct {
 	chunks
-	free  [][]uint64 // places, by class
-	fresh [2]span    // for packs and for the rest, which every walk passes and so lie close together
-	used  int        // bytes in the blocks that are not free
+	free     [][]uint64 // places, by class
+	fresh    [2]span    // for packs, and for directories, which every walk passes and so lie close together
+	branches rows
+	used     int // bytes in the blocks that are not free
 }
 
 type span struct{ next, end uint64 }
@@ -55,6 +63,9 @@ func (a *arena) allocate(form, length int) ref {
 	class, size := classOf(length)
 	r := ref(form)<<60 | ref(length)<<40
 	a.used += size
+	if form == formBranch {
+		return r | ref(a.branches.take(&a.chunks))
+	}
 	if class < len(a.free) && len(a.free[class]) > 0 {
 		last := len(a.free[class]) - 1
 		r, a.free[class] = r|ref(a.free[class][last]), a.free[class][:last]
@@ -65,8 +76,8 @@ func (a *arena) allocate(form, length int) ref {
 		s = &a.fresh[1]
 	}
 	if s.next+uint64(size) > s.end {
-		start := uint64(len(a.chunks)) * chunkBytes
-		*s, a.chunks = span{start, start + chunkBytes}, append(a.chunks, make([]byte, chunkBytes))
+		start := uint64(a.chunks.grow()) * chunkBytes
+		*s = span{start, start + chunkBytes}
 	}
 	r, s.next = r|ref(s.next), s.next+uint64(size)
 	return r
@@ -74,8 +85,12 @@ func (a *arena) allocate(form, length int) ref {
 
 func (a *arena) release(r ref) {
 	class, size := classOf(r.length())
+	if a.used -= size; r.form() == formBranch {
+		a.branches.give(r.place())
+		return
+	}
 	for class >= len(a.free) {
 		a.free = append(a.free, nil)
 	}
-	a.free[class], a.used = append(a.free[class], r.place()), a.used-size
+	a.free[class] = append(a.free[class], r.place())
 }

@@ -260,6 +260,33 @@ func TestDiffFindsWhatCompareDoes(t *testing.T) {
 	}
 }
 
+func TestRowsAreReusedOnlyWhenEnoughIsFree(t *testing.T) {
+	var (
+		s rows
+		c chunks
+	)
+	c.grow() // somebody else's
+	var places []uint64
+	for range rowsPerChunk * rowBranches {
+		places = append(places, s.take(&c))
+	}
+	var want []uint64
+	for i := range enoughFree {
+		want = append(want, places[rowBranches+2*i])
+		if s.give(want[i]); i > 0 {
+			s.give(places[i]) // one too few
+		}
+	}
+	for _, place := range want {
+		if got := s.take(&c); got != place {
+			t.Fatalf("got %d, not %d", got, place)
+		}
+	}
+	if got := s.take(&c); got != 2*chunkBytes {
+		t.Errorf("got %d, not a new chunk", got)
+	}
+}
+
 func TestClassesHoldTheirRecords(t *testing.T) {
 	sizes := map[int]int{}
 	for length := 1; length < chunkBytes; length++ {

@@ -29,7 +29,7 @@ func (f *Forest) write(n *tree.Node) (r ref) {
 		copy(record[dirValue:], value)
 		f.store(n.Children(), record)
 	default:
-		r = f.allocate(formBranch, 2*linkBytes)
+		r = f.allocate(formBranch, branchBytes)
 		record := f.record(r)
 		left, right := n.Sides()
 		f.store(left, record)
