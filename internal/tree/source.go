@@ -6,8 +6,8 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 )
 
-// This file is for servers, which keep their tries in other forms. A client
-// calls nothing in it.
+// This file is for servers, which keep their tries in other forms. A client has
+// no sources and records no walks, so it runs nothing in it.
 
 // A Source turns a stub, at a depth in its trie, into what it stands for, by
 // one of the Become methods. It makes any other nodes in r.
