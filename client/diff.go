@@ -113,6 +113,13 @@ func (d *differ) children(ctx context.Context, dir format.Path) (pairs []pair, e
 		}
 		return cmp.Or(strings.Compare(a.name, b.name), 1)
 	})
+	// A file that gave way to a directory, or the reverse, is one difference.
+	for i := len(pairs) - 1; i > 0; i-- {
+		if pairs[i].tag == pairs[i-1].tag {
+			pairs[i-1].infos[1] = pairs[i].infos[1]
+			pairs = slices.Delete(pairs, i, i+1)
+		}
+	}
 	return pairs, nil
 }
 
@@ -124,7 +131,7 @@ func appendPair(pairs []pair, sides *[2]decoder, difference state.Difference) []
 			continue
 		}
 		if name, err := sides[i].zone.OpenName(child.Entry.Name, child.Tag); err == nil {
-			p.name, p.tag, p.infos[i] = name, child.Tag, new(sides[i].info(name, &child.Entry, child.Tree))
+			p.name, p.tag, p.infos[i] = name, child.Tag.Name(), new(sides[i].info(name, &child.Entry, child.Tree))
 		}
 	}
 	if p.name == "" {

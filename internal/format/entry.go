@@ -15,15 +15,39 @@ const (
 	MaxFanout     = 1 << 14
 )
 
-// A Tag is a keyed hash of a name. Servers find entries by it.
+// A Tag is a keyed hash of a name, with its first bit clear. Servers find
+// entries by it.
+//
+// A directory's trie holds subdirectories under their tags, and all else under
+// the tag with that bit set. So the way through a directory passes only its
+// subdirectories, and costs no more for the thousand files beside them.
 type Tag [16]byte
+
+const fileBit = 0x80
+
+// File returns where a trie holds a file or a symlink of the name.
+func (t Tag) File() Tag {
+	t[0] |= fileBit
+	return t
+}
+
+// Name undoes File.
+func (t Tag) Name() Tag {
+	t[0] &^= fileBit
+	return t
+}
 
 func (t *Tag) Code(c *codec.Coder) { c.Fixed(t[:]) }
 
 // A Path leads from the root to an entry. The empty path is the root.
 type Path []Tag
 
-func (p *Path) Code(c *codec.Coder) { codec.List(c, (*[]Tag)(p), MaxDepth) }
+func (p *Path) Code(c *codec.Coder) {
+	codec.List(c, (*[]Tag)(p), MaxDepth)
+	if slices.ContainsFunc(*p, func(t Tag) bool { return t != t.Name() }) {
+		c.Fail("a tag that no name has") // it would be a second way to an entry, past the rules
+	}
+}
 
 // Within reports whether p is dir or lies below it.
 func (p Path) Within(dir Path) bool { return len(p) >= len(dir) && slices.Equal(p[:len(dir)], dir) }

@@ -135,7 +135,7 @@ func (z *Zone) Tag(name string) format.Tag {
 	z.scratch = append(z.scratch[:0], name...)
 	z.tagger.Write(z.scratch)
 	z.scratch = z.tagger.Sum(z.scratch[:0])
-	return format.Tag(z.scratch)
+	return format.Tag(z.scratch).Name()
 }
 
 // namePadding blurs the lengths of names.
@@ -152,6 +152,7 @@ func (z *Zone) SealName(name string, tag format.Tag) []byte {
 // OpenName decrypts the name of the entry at tag. It returns only a legal name
 // that leads to this very entry.
 func (z *Zone) OpenName(sealed []byte, tag format.Tag) (string, error) {
+	tag = tag.Name()
 	g, body := z.split(sealed)
 	if g == nil {
 		return "", ErrGarbled

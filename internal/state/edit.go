@@ -42,7 +42,7 @@ func descend(w *tree.Walk, dir *tree.Node, path format.Path, above *[]format.Has
 		if i == len(path) {
 			return dir, format.OK
 		}
-		leaf := w.Get(dir, path[i])
+		leaf := ancestor(w, dir, path[i])
 		if leaf == nil {
 			return nil, format.NotFound
 		}
@@ -51,6 +51,22 @@ func descend(w *tree.Walk, dir *tree.Node, path format.Path, above *[]format.Has
 		}
 		dir = leaf.Children()
 	}
+}
+
+// ancestor and child return the leaf of a name, or nil. Each looks first where
+// it is likely to be, which keeps the other place out of the witness.
+func ancestor(w *tree.Walk, dir *tree.Node, name format.Tag) *tree.Node {
+	if leaf := w.Get(dir, name); leaf != nil {
+		return leaf
+	}
+	return w.Get(dir, name.File())
+}
+
+func child(w *tree.Walk, dir *tree.Node, name format.Tag) *tree.Node {
+	if leaf := w.Get(dir, name.File()); leaf != nil {
+		return leaf
+	}
+	return w.Get(dir, name)
 }
 
 func split(p format.Path) (format.Path, format.Tag) { return p[:len(p)-1], p[len(p)-1] }
@@ -69,7 +85,7 @@ func (ed *editor) find(path format.Path) (*tree.Node, format.Status) {
 	}
 	parent, tag := split(path)
 	dir, status := descend(ed.walk, ed.root, parent, nil)
-	return ed.walk.Get(dir, tag), status
+	return child(ed.walk, dir, tag), status
 }
 
 func (ed *editor) change(c *format.Change) format.Status {
@@ -203,7 +219,7 @@ func (ed *editor) rename(c *format.Change, leaf *tree.Node, e *format.Entry) for
 		return format.CrossZone
 	}
 	e.Name, e.Ctime = c.Name, ed.time
-	ed.root = ed.set(ed.root, c.Path, nil, true)
+	ed.root = ed.set(ed.root, c.Path, leaf.Tag(), nil, true)
 	ed.put(c.To, e, leaf, true)
 	return format.OK
 }
@@ -219,7 +235,7 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
 	case ed.policy.pinned(c.Path):
 		return format.Pinned
 	}
-	ed.root = ed.set(ed.root, c.Path, nil, true)
+	ed.root = ed.set(ed.root, c.Path, leaf.Tag(), nil, true)
 	return format.OK
 }
 
@@ -227,7 +243,7 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
 func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName bool) {
 	e.Version = ed.stamp
 	_, tag := split(path)
-	leaf := tree.Leaf(tag, codec.Encode(e))
+	leaf := tree.Leaf(tag.File(), codec.Encode(e))
 	if e.Kind == format.Dir {
 		var children *tree.Node
 		if old != nil {
@@ -235,18 +251,18 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName
 		}
 		leaf = tree.Dir(tag, ed.walk.Value(leaf), children)
 	}
-	ed.root = ed.set(ed.root, path, leaf, newName)
+	ed.root = ed.set(ed.root, path, leaf.Tag(), leaf, newName)
 }
 
-// set returns dir with leaf at path. If a name comes or goes, the parent's
-// times move, as programs expect.
-func (ed *editor) set(dir *tree.Node, path format.Path, leaf *tree.Node, namesChange bool) *tree.Node {
+// set returns dir with leaf at path, under tag in its parent. If a name comes or
+// goes, the parent's times move, as programs expect.
+func (ed *editor) set(dir *tree.Node, path format.Path, tag format.Tag, leaf *tree.Node, namesChange bool) *tree.Node {
 	if len(path) > 1 {
 		parent := ed.walk.Get(dir, path[0])
 		if parent == nil {
 			return dir // the walk has failed
 		}
-		children := ed.set(parent.Children(), path[1:], leaf, namesChange)
+		children := ed.set(parent.Children(), path[1:], tag, leaf, namesChange)
 		if len(path) == 2 && namesChange {
 			e := decodeEntry(ed.walk.Value(parent))
 			e.Mtime, e.Ctime = ed.time, ed.time
@@ -254,6 +270,7 @@ func (ed *editor) set(dir *tree.Node, path format.Path, leaf *tree.Node, namesCh
 		} else {
 			leaf = ed.walk.WithChildren(parent, children)
 		}
+		tag = path[0]
 	}
-	return ed.walk.Set(dir, path[0], leaf)
+	return ed.walk.Set(dir, tag, leaf)
 }

@@ -63,7 +63,7 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 		if dir, f.Status = descend(w, dir, parent, &f.Above); f.Status != format.OK {
 			return f
 		}
-		leaf := w.Get(dir, tag)
+		leaf := child(w, dir, tag)
 		if leaf == nil {
 			f.Status = format.NotFound
 			return f
@@ -93,11 +93,31 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 func (s *State) Unchanged(w *tree.Walk, later *tree.Node, queries []format.Query) bool {
 	for i := range queries {
 		q := &queries[i]
-		if q.Ask > format.List || s.Policy.Rule(q.Path).Chain > 0 || !w.Alike(s.Files, later, q.Path) {
+		if q.Ask > format.List || s.Policy.Rule(q.Path).Chain > 0 || !alike(w, s.Files, later, q.Path) {
 			return false
 		}
 	}
 	return true
+}
+
+// alike reports whether two trees hold the same at a path, or lack it for the
+// same reason.
+func alike(w *tree.Walk, now, later *tree.Node, path format.Path) bool {
+	dir := now
+	for i, name := range path {
+		var leaf *tree.Node
+		if i < len(path)-1 {
+			leaf = ancestor(w, dir, name)
+		} else {
+			leaf = child(w, dir, name)
+		}
+		if leaf == nil || !leaf.IsDir() {
+			file := append(append(make(format.Path, 0, 16), path[:i]...), name.File())
+			return w.Alike(now, later, file) && (leaf != nil || w.Alike(now, later, path[:i+1]))
+		}
+		dir = leaf.Children()
+	}
+	return w.Alike(now, later, path)
 }
 
 func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {

@@ -41,7 +41,7 @@ func (s *State) Trail(w *tree.Walk, path format.Path) (t Trail) {
 		}
 		t.Above, dir = append(t.Above, decodeEntry(w.Value(leaf)).Version), leaf.Children()
 	}
-	t.Child = childOf(w, w.Get(dir, tag))
+	t.Child = childOf(w, child(w, dir, tag))
 	return t
 }
 

@@ -67,6 +67,10 @@ func leadsToRules(p *state.Policy, q *format.Query, f *state.Found) bool {
 	for tag := range onward {
 		i, listed := slices.BinarySearchFunc(f.Children, tag, func(c state.Listed, t format.Tag) int { return bytes.Compare(c.Tag[:], t[:]) })
 		onPage := q.Ask == format.List && (q.After == nil || bytes.Compare(tag[:], q.After[:]) > 0) && (i < len(f.Children) || !f.More)
+		// Nor may a symlink have the name too.
+		if slices.ContainsFunc(f.Children, func(c state.Listed) bool { return c.Tag == tag.File() }) {
+			return false
+		}
 		if onPage && (!listed || f.Children[i].Decode(new(format.Entry)).Kind != format.Dir) {
 			return false
 		}

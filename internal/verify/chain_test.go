@@ -201,10 +201,11 @@ func TestTheWayToARuleCannotBeDiverted(t *testing.T) {
 		list.After, more = &page.Children[0].Tag, page.More
 	}
 	var w tree.Walk
-	gone, link := v.state(v.Size()), v.state(v.Size())
+	gone, link, twin := v.state(v.Size()), v.state(v.Size()), v.state(v.Size())
 	gone.Files = w.Set(gone.Files, top, nil)
 	link.Files = w.Set(link.Files, top, tree.Leaf(top, codec.Encode(&format.Entry{Kind: format.Symlink})))
-	for _, made := range []state.State{gone, link} {
+	twin.Files = w.Set(twin.Files, top.File(), tree.Leaf(top.File(), codec.Encode(&format.Entry{Kind: format.Symlink})))
+	for _, made := range []state.State{gone, link, twin} {
 		for _, q := range []format.Query{stat("top"), {Ask: format.List, Limit: 9}} {
 			wantAlarm(t, v.refused(v.bob, v.unvectored(made, q)))
 

@@ -1,6 +1,8 @@
 package hostile
 
 import (
+	"cmp"
+
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
@@ -23,7 +25,9 @@ func leafAt(files *tree.Node, path format.Path) *tree.Node {
 	if len(path) == 0 {
 		return nil
 	}
-	return new(tree.Walk).Get(dirAt(files, path[:len(path)-1]), path[len(path)-1])
+	var w tree.Walk
+	dir, name := dirAt(files, path[:len(path)-1]), path[len(path)-1]
+	return cmp.Or(w.Get(dir, name.File()), w.Get(dir, name))
 }
 
 func firstLeaf(dir *tree.Node) (first *tree.Node) {
@@ -41,14 +45,18 @@ func withLeaf(files *tree.Node, path format.Path, leaf *tree.Node) *tree.Node {
 		return files
 	}
 	var w tree.Walk
+	name := path[0].Name()
 	if len(path) > 1 {
-		parent := w.Get(files, path[0])
+		parent := w.Get(files, name)
 		if parent == nil || !parent.IsDir() {
 			return files
 		}
-		leaf = w.WithChildren(parent, withLeaf(parent.Children(), path[1:], leaf))
+		return w.Set(files, name, w.WithChildren(parent, withLeaf(parent.Children(), path[1:], leaf)))
 	}
-	return w.Set(files, path[0], leaf)
+	if files = w.Set(w.Set(files, name, nil), name.File(), nil); leaf == nil {
+		return files
+	}
+	return w.Set(files, leaf.Tag(), leaf)
 }
 
 // altered returns an entry with another mode and, if it is a file, no contents.

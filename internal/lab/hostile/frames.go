@@ -48,7 +48,7 @@ func alterListing(p *plot) error {
 			return withLeaf(files, slices.Concat(dir, format.Path{first.Tag()}), nil)
 		}
 		var tag format.Tag
-		return withLeaf(files, slices.Concat(dir, format.Path{tag}), tree.Leaf(tag, codec.Encode(new(format.Entry))))
+		return withLeaf(files, slices.Concat(dir, format.Path{tag}), tree.Leaf(tag.File(), codec.Encode(new(format.Entry))))
 	})
 }
 

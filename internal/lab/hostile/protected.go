@@ -94,7 +94,7 @@ func (x *heist) extended(s state.State, l format.Link, sign func(*format.Link)) 
 func alterFile(x *heist) state.State {
 	s, leaf := x.now, firstLeaf(dirAt(x.now.Files, x.rule.Path))
 	if leaf == nil {
-		leaf = tree.Leaf(format.Tag{}, nil)
+		leaf = tree.Leaf(format.Tag{}.File(), nil)
 	}
 	s.Files = withLeaf(s.Files, slices.Concat(x.rule.Path, format.Path{leaf.Tag()}), altered(leaf))
 	return s
@@ -227,6 +227,6 @@ func redirect(x *heist) state.State {
 	var e format.Entry
 	_ = codec.Decode(new(tree.Walk).Value(leafAt(s.Files, top)), &e) // apply wrote it
 	e.Kind = format.Symlink
-	s.Files = withLeaf(s.Files, top, tree.Leaf(top[0], codec.Encode(&e)))
+	s.Files = withLeaf(s.Files, top, tree.Leaf(top[0].File(), codec.Encode(&e)))
 	return s
 }

@@ -45,7 +45,11 @@ func (p *probe) step(c chunks) bool {
 	if p.at.form() == formDir {
 		p.path, p.depth = p.path[1:], 0
 	} else {
-		link = link[side(&p.path[0], p.depth)*linkBytes:]
+		tag := p.path[0]
+		if len(p.path) == 1 { // most likely
+			tag = tag.File()
+		}
+		link = link[side(&tag, p.depth)*linkBytes:]
 		p.depth++
 	}
 	p.at = linkRef(link)

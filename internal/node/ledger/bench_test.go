@@ -42,7 +42,7 @@ type estate struct {
 
 func tagOf(n int) format.Tag {
 	h := format.BlockHash(binary.AppendVarint(nil, int64(n)))
-	return format.Tag(h[:])
+	return format.Tag(h[:]).Name()
 }
 
 func (s *estate) plan() {

@@ -64,7 +64,7 @@ func TestDeepTriesDoNotMakeAnEpochTooLargeToReplay(t *testing.T) {
 		path := fx.Path(fmt.Sprint(i))
 		changes := []format.Change{{Action: format.MakeDir, Path: path}}
 		for range 15 {
-			changes = append(changes, format.Change{Path: append(slices.Clip(path), format.Tag{15: 1})})
+			changes = append(changes, format.Change{Action: format.MakeDir, Path: append(slices.Clip(path), format.Tag{15: 1})})
 			path = append(slices.Clip(path), format.Tag{})
 			changes = append(changes, format.Change{Action: format.MakeDir, Path: path})
 		}
