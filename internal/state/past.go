@@ -36,7 +36,7 @@ func (s *State) Trail(w *tree.Walk, path format.Path) (t Trail) {
 	parent, tag := split(path)
 	for _, step := range parent {
 		leaf := w.Get(dir, step)
-		if leaf == nil || !leaf.IsDir() {
+		if leaf == nil {
 			return t
 		}
 		t.Above, dir = append(t.Above, decodeEntry(w.Value(leaf)).Version), leaf.Children()

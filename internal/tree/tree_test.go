@@ -224,3 +224,11 @@ func TestCompare(t *testing.T) {
 		}
 	})
 }
+
+func TestAMissingAncestorIsNotAlikeOneThatIsThere(t *testing.T) {
+	var w Walk
+	with, path := Dir(format.Tag{}, nil, nil), format.Path{{}, {1}}
+	if w.Alike(nil, with, path) || w.Alike(with, nil, path) {
+		t.Error("alike")
+	}
+}

@@ -98,6 +98,7 @@ func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 
 // Alike reports whether two hashed tries hold the same at a path, with all that
 // is below it, or both lack it. It goes down only as far as they differ.
+// All but the last tag of the path are those of directories.
 func (w *Walk) Alike(a, b *Node, path format.Path) bool {
 	for depth := 0; a.Hash() != b.Hash(); depth++ {
 		if len(path) == 0 {
@@ -109,7 +110,7 @@ func (w *Walk) Alike(a, b *Node, path format.Path) bool {
 			continue
 		}
 		a, b = w.get(a, depth, path[0]), w.get(b, depth, path[0])
-		if a == nil || b == nil || len(path) == 1 || !a.IsDir() || !b.IsDir() {
+		if a == nil || b == nil || len(path) == 1 {
 			return a.Hash() == b.Hash()
 		}
 		a, b, path, depth = a.Children(), b.Children(), path[1:], -1
