@@ -189,14 +189,13 @@ func TestRecentChanges(t *testing.T) {
 func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", strings.Repeat("x", 100<<10)))
-	f, err := bob.OpenFile(bob.ctx, "/f")
-	bob.ok(err)
-	// Bob hears nothing of this.
+	info := bob.stat("/f")
+	cluster.CloseClient("bob") // so that he hears nothing of this
 	cluster.AddNode()
 	alice.ok(alice.SetNodeState(alice.ctx, 0, client.Draining))
 	for !cluster.Stats(0).Blocks.Drained {
 		bob.ok(bob.ctx.Err())
 		time.Sleep(50 * time.Millisecond)
 	}
-	bob.ok(f.Verify(bob.ctx, io.Discard))
+	bob.ok(cluster.Client("bob").OpenInfo(info).Verify(bob.ctx, io.Discard))
 }

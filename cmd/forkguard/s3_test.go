@@ -147,3 +147,17 @@ func TestAWrongS3ConfigurationIsNamed(t *testing.T) {
 	c.exits(1, `. ./keys; sed -i 's/^bucket.*/bucket = "other"/' bad/node.toml; forkguard node run bad`, "s3.bucket: ")
 	c.ok("test ! -e bad/data")
 }
+
+func TestSavesFailClearlyWhileS3IsDown(t *testing.T) {
+	c := newS3Cluster(t)
+	c.ok("head -c 1M /dev/urandom >f; forkguard put f /f; for n in n?; do cp $n/node.toml $n/good; done")
+	c.stop(syscall.SIGTERM)
+	c.ok(`sed -i 's|^endpoint.*|endpoint = "http://` + freeAddr(t) + `"|' n?/node.toml`)
+	c.start()
+	c.exits(3, "head -c 1M /dev/urandom | forkguard put - /g", "cannot reach their object store")
+	c.exits(3, "rm -rf forkguard/cache; forkguard cat /f", "cannot reach their object store")
+	c.stop(syscall.SIGTERM)
+	c.ok("for n in n?; do cp $n/good $n/node.toml; done")
+	c.start()
+	c.prints("forkguard cat /f | cmp - f; forkguard ls /", "f\n")
+}

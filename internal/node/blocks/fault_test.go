@@ -255,6 +255,9 @@ func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 }
 
 func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves many megabytes")
+	}
 	var full atomic.Bool
 	c := newCluster(t, 1, func(c *cluster) {
 		c.newDisk = func() (vfs.FS, string) {
@@ -299,6 +302,9 @@ func TestANodeThatIsBehindDeniesNothing(t *testing.T) {
 }
 
 func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves many megabytes")
+	}
 	c := newCluster(t, 1)
 	n, upload := c.nodes[0], bulk.Blocks{{Data: random(4 << 20)}}
 	small, _ := someBlocks(1, 100)
