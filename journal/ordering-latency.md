@@ -62,3 +62,5 @@ make by itself. One client on three nodes, alternating a stat and a save, on a b
 | 2 | 2.9, 3.0, 3.3 ms | 1.7, 2.3, 3.1 ms |
 | 8 | 4.7, 5.7, 5.9 ms | 3.1, 3.6, 4.5 ms |
 | 32 | 6.7, 7.8, 9.5 ms | 5.3, 7.1, 7.9 ms |
+
+Relays, several entries in flight and followers that count commits came later still: [fewer-hops.md](fewer-hops.md).

@@ -41,3 +41,5 @@ time (in turn with the rule as it is, three runs each):
 | 4 ms, an item every 0.8 ms | 6.5 (6.6) | 11.7 (20.5) | 252 |
 
 It helps at 4 ms. At 2 ms the gain is within the spread, so it was not kept.
+
+Both the pace and that rule were changed later: see [fewer-hops.md](fewer-hops.md).

@@ -1,0 +1,44 @@
+package front
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+func TestAVouchIsUrgentWhereASaveAwaitsIt(t *testing.T) {
+	f := &Front{panel: panel{vouched: &ledger.Vouched{Size: 1}}}
+	for size := range format.NodeID(6) { // node n has a save in the head of size n+1
+		f.noteSavers(&ledger.Epoch{Header: format.Header{Number: uint64(size)}, Savers: []format.NodeID{size}})
+	}
+	for _, c := range []struct {
+		from, to uint64
+		want     []format.NodeID
+	}{{0, 3, []format.NodeID{1, 2}}, {3, 5, []format.NodeID{3, 4}}, {6, 6, nil}} {
+		urgent := f.waitingFor(c.from, c.to)
+		got := slices.DeleteFunc([]format.NodeID{0, 1, 2, 3, 4, 5}, func(n format.NodeID) bool { return !urgent(n) })
+		if !slices.Equal(got, c.want) {
+			t.Errorf("from %d to %d: urgent for %v, want %v", c.from, c.to, got, c.want)
+		}
+	}
+}
+
+func TestALostNodeLosesItsSeats(t *testing.T) {
+	until := time.Now().Add(time.Hour)
+	f := &Front{
+		ctx: t.Context(),
+		tip: &ledger.Epoch{State: &state.State{Policy: &state.Policy{Nodes: make([]format.Node, 3)}}},
+		panel: panel{vouched: &ledger.Vouched{}, best: map[format.UserID]*voucher{
+			7: {Word: Word{Node: 1}, until: until},
+			8: {Word: Word{Node: 2}, until: until},
+		}},
+	}
+	f.Lost(1)
+	if seats := f.seats(nil, time.Now()); len(seats) != 1 || seats[0].user != 8 {
+		t.Errorf("the seats are %v", seats)
+	}
+}
