@@ -87,6 +87,9 @@ made after 1 ms if the last is committed, and otherwise after 2. The price is up
 [pacing.md](pacing.md). Likewise a node's items are 80 µs apart for each item that epochs now hold, up to 2 ms.
 At 1 ms on one machine, the median read was 2.9 with Go's own timers and 2.8 without counting, against 2.6.
 
+As committed, with the tree and the clients made faster meanwhile, one run on one machine gave read medians of 2.2, 2.6,
+3.3 and 5.9 at a tenth, a quarter, half and all of the peak. With the clients 20 ms away, reads took 23 and saves 45.
+
 ## Two mistakes
 
 - Counting was first written so that any quorum's word would do. On paper that loses an entry: a leader syncs it,
