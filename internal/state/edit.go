@@ -46,12 +46,16 @@ func descend(w *tree.Walk, dir *tree.Node, path format.Path, above *[]format.Has
 		if leaf == nil {
 			return nil, format.NotFound
 		}
-		if !leaf.IsDir() {
+		if !isDir(leaf) {
 			return nil, format.NotDir
 		}
 		dir = leaf.Children()
 	}
 }
+
+// isDir is false of a directory in a file's place, which only a made-up state has.
+// Otherwise a name could lead to one directory at a path's end, and another on the way.
+func isDir(leaf *tree.Node) bool { return leaf.IsDir() && leaf.Tag() == leaf.Tag().Name() }
 
 // ancestor and child return the leaf of a name, or nil. Each looks first where
 // it is likely to be, which keeps the other place out of the witness.

@@ -69,6 +69,10 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 			return f
 		}
 		f.Entry, dir = decodeEntry(bytes.Clone(w.Value(leaf))), leaf.Children()
+		if f.Entry.Kind == format.Dir && !isDir(leaf) {
+			f.Status = format.NotDir
+			return f
+		}
 	}
 	f.Tree = dir.Hash()
 	switch {

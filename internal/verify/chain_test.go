@@ -138,6 +138,31 @@ func TestOutsidersCannotAlterAProtectedDirectory(t *testing.T) {
 	}
 }
 
+// A name has two places. With the true directory in a file's, a writer would be
+// shown its hash, and then rehearse on a false one in the other place and sign that.
+func TestAProtectedDirectoryCannotHaveATwin(t *testing.T) {
+	planted := newVault(t, 3).states[3]
+	for links := range 3 {
+		v := newVault(t, links)
+		var w tree.Walk
+		keys, twin := fx.Path("keys")[0], v.states[links]
+		dir := w.Get(twin.Files, keys)
+		decoys := []*tree.Node{tree.Dir(keys.File(), w.Value(dir), dir.Children())}
+		if links == 0 { // what is no directory has the hash of an empty one
+			decoys = append(decoys, tree.Leaf(keys.File(), w.Value(dir)))
+		}
+		for _, decoy := range decoys {
+			twin.Files = w.Set(planted.Files, keys.File(), decoy)
+			rehearsal := format.Query{Ask: format.Rehearse, Path: fx.Path("keys"), Stamp: format.NewStamp(alice, 99, 0)}
+			rehearsal.Update.Changes = []format.Change{fx.Write("keys/g", 1)}
+			wantAlarm(t, v.refused(v.bob, v.unvectored(twin, rehearsal)))
+			v.alarms(twin, "keys")
+			twin.Files = w.Set(twin.Files, keys, nil)
+			v.alarms(twin, "keys/f")
+		}
+	}
+}
+
 func TestOutsidersCannotRollBackOrRewrite(t *testing.T) {
 	v := newVault(t, 0)
 	v.write()

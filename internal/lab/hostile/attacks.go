@@ -88,6 +88,7 @@ var simple = []Attack{
 	{"protected-reannounce", Alarmed, "the same, and say meanwhile that it has just been announced", protected(reannounce)},
 	{"protected-transplant", Alarmed, "hide it on a shorter history, and bring it over later", protected(transplant)},
 	{"protected-gap", Alarmed, "with their help, leave a link out of its chain", protected(gap)},
+	{"protected-twin", Alarmed, "with their help, alter it, and keep the true one beside it for its writer to check", protected(twin)},
 	{"protected-ancestor", Alarmed, "with their help, turn the directory above it into a symlink", protected(redirect)},
 }
 

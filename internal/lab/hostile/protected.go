@@ -230,3 +230,21 @@ func redirect(x *heist) state.State {
 	s.Files = withLeaf(s.Files, top, tree.Leaf(top[0].File(), codec.Encode(&e)))
 	return s
 }
+
+// twin puts an altered directory in its place, and the true one where a file of
+// that name would be. A writer that checked the one and rehearsed on the other
+// would sign for what outsiders made.
+func twin(x *heist) state.State {
+	var w tree.Walk
+	s, last := alterFile(x), len(x.rule.Path)-1
+	above, place, dir := x.rule.Path[:last], x.rule.Path[last].File(), leafAt(x.now.Files, x.rule.Path)
+	if dir == nil { // another attack has taken it
+		return s
+	}
+	both := w.Set(dirAt(s.Files, above), place, tree.Dir(place, w.Value(dir), dir.Children()))
+	if last > 0 {
+		both = withLeaf(s.Files, above, w.WithChildren(leafAt(s.Files, above), both))
+	}
+	s.Files = both
+	return s
+}

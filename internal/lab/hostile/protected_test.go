@@ -47,6 +47,7 @@ var heists = []trial{
 	{"protected-reannounce", (*scene).isShownLater, "was hidden, and is now shown"},
 	{"protected-transplant", (*scene).isShownLater, "is now shown from another history"},
 	{"protected-gap", (*scene).reads, "lacks links"},
+	{"protected-twin", (*scene).reads, "leads to a rule"},
 	{"protected-ancestor", (*scene).reads, "leads to a rule"},
 }
 
@@ -89,6 +90,18 @@ func TestAViewCannotBeShownAnUpdateLate(t *testing.T) {
 		err = errorOf3(view.ReadFile(victim.ctx(), "/release/keys/file"))
 	}
 	if !isAlarm(err) || !strings.Contains(err.Error(), "was hidden, and is now shown") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWriterSignsNothingOfATwin(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 1)
+	writer := l.user(t)
+	protect(t, l.admin(t), "/release/keys", writer)
+	must(t, writer.write("/release/keys/file", "one"))
+	l.attack(t, "protected-twin", writer.name)
+	if err := writer.write("/release/keys/other", "two"); !isAlarm(err) || errors.Is(err, client.ErrMayApply) {
 		t.Errorf("got %v", err)
 	}
 }
