@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"sync"
@@ -219,17 +220,20 @@ func (c *Client) putBlock(ctx context.Context, h format.Hash, block []byte) erro
 const bytesPerHint = 2 << 10
 
 // hints remember which block a small file last had, so that a read can tell the
-// server not to send it again.
+// server not to send it again. They go by a hash of the path: a wrong one only
+// names a block that the answer does not.
 type hints struct {
 	limit  int
 	mu     sync.Mutex
-	blocks map[string]format.Hash
+	blocks map[uint64]format.Hash
 }
+
+var hintSeed = maphash.MakeSeed()
 
 func (h *hints) get(path string) format.Hash {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.blocks[path]
+	return h.blocks[maphash.String(hintSeed, path)]
 }
 
 // remember caches the only block of the file at path.
@@ -242,7 +246,7 @@ func (c *Client) remember(path string, hash format.Hash, block []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.blocks == nil || len(h.blocks) >= h.limit {
-		h.blocks = map[string]format.Hash{}
+		h.blocks = map[uint64]format.Hash{}
 	}
-	h.blocks[path] = hash
+	h.blocks[maphash.String(hintSeed, path)] = hash
 }

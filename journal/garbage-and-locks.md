@@ -39,7 +39,7 @@ operations used to time out. Now none does.
 - **Starting collections by hand does not end assists.** Under load the clients' process still spent 0.4 to 0.65 s
   of CPU on them in each collection, against 0.6 to 0.9 before. Collecting half as often did more.
 - **Asking for huge pages with one allocation of 4 GB** made one node in about a hundred resident at 4 GB from its
-  start. Go clears the whole of an allocation if any page of it was used before. It is now taken in parts.
+  start. The likely cause is that Go clears the whole of an allocation if any page of it was used before. It is now taken in parts.
 
 ## What we did not do
 

@@ -3,7 +3,6 @@
 package cache
 
 import (
-	"container/list"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -11,52 +10,6 @@ import (
 
 // bookkeeping is roughly what an item costs beside its bytes.
 const bookkeeping = 200
-
-// An lru orders items by their last use. Its owner locks it.
-type lru struct {
-	limit, used int64
-	order       list.List // of *item, newest first
-	items       map[format.Hash]*list.Element
-}
-
-type item struct {
-	hash  format.Hash
-	cost  int64
-	block []byte // nil on disk
-}
-
-func (l *lru) get(h format.Hash) *item {
-	e := l.items[h]
-	if e == nil {
-		return nil
-	}
-	l.order.MoveToFront(e)
-	return e.Value.(*item)
-}
-
-// add returns the hashes that had to go to make room.
-func (l *lru) add(it *item) (dropped []format.Hash) {
-	if l.get(it.hash) != nil {
-		return nil
-	}
-	if l.items == nil {
-		l.items = map[format.Hash]*list.Element{}
-	}
-	l.items[it.hash] = l.order.PushFront(it)
-	for l.used += it.cost; l.used > l.limit; {
-		oldest := l.order.Back().Value.(*item).hash
-		l.remove(oldest)
-		dropped = append(dropped, oldest)
-	}
-	return dropped
-}
-
-func (l *lru) remove(h format.Hash) {
-	if e := l.items[h]; e != nil {
-		l.used -= l.order.Remove(e).(*item).cost
-		delete(l.items, h)
-	}
-}
 
 // A Cache is safe for concurrent use. An idle one runs no goroutine.
 type Cache struct {
@@ -78,10 +31,8 @@ func New(dir string, memoryBytes, diskBytes int64) *Cache {
 func (c *Cache) Peek(h format.Hash) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if it := c.memory.get(h); it != nil {
-		return it.block
-	}
-	return nil
+	block, _ := c.memory.get(h)
+	return block
 }
 
 // Get is Peek, but looks on the disk too.
@@ -107,7 +58,7 @@ func (c *Cache) remember(h format.Hash, block []byte) {
 	if cost := int64(cap(block)) + bookkeeping; cost <= c.memory.limit {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.memory.add(&item{h, cost, block})
+		c.memory.add(item{h, cost, block})
 	}
 }
 

@@ -92,7 +92,7 @@ func (d *disk) drain() {
 // admit counts a file, and deletes others to make room.
 func (d *disk) admit(h format.Hash, size int64) {
 	d.mu.Lock()
-	dropped := d.files.add(&item{hash: h, cost: size})
+	dropped := d.files.add(item{hash: h, cost: size})
 	d.mu.Unlock()
 	for _, old := range dropped {
 		os.Remove(d.path(old))
