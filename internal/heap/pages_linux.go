@@ -1,48 +1,82 @@
 package heap
 
 import (
-	"os"
+	"context"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
+	"unsafe"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
-// In a virtual machine the first touch of a page can cost tens of microseconds,
-// and each miss of the page tables' cache several reads of memory.
+// In a virtual machine each miss of the page tables' cache costs several reads
+// of memory, so huge pages are worth having. But the first touch of one can take
+// 30 ms, for which its goroutine cannot even be stopped for a collection.
+
+const (
+	hugePage = 2 << 20
+	// Go clears all of an allocation if any of it was ever used, so the heap is
+	// taken in parts.
+	part = 64 << 20
+)
 
 // HugePages asks for them in so many bytes of the heap that is yet to be used.
-// It takes next to no memory.
-func HugePages(bytes int) { prepare(bytes, func([]byte) {}) }
-
-// Warm is HugePages that also has the kernel back that memory now, and not in
-// the middle of the work.
-func Warm(bytes int) {
-	prepare(bytes, func(room []byte) {
-		for i := 0; i < len(room); i += os.Getpagesize() {
-			room[i] = 1
+// Until ctx ends, it has the kernel back them a little before they are needed.
+func HugePages(ctx context.Context, bytes int) {
+	pages := reserve(bytes)
+	go func() {
+		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+		for backed, tick := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; <-tick {
+			metrics.Read(sizes)
+			used := int(sizes[0].Value.Uint64() + sizes[1].Value.Uint64())
+			for want := min((used+min(used/4, 128<<20))/hugePage, len(pages)); backed < want; backed++ {
+				back(pages[backed])
+			}
 		}
-	})
+	}()
 }
 
-// Go clears all of an allocation if any of it was ever used, so the heap is
-// taken in parts.
-const part = 64 << 20
+// Warm is HugePages that has the kernel back all of them now.
+func Warm(bytes int) {
+	var backing sync.WaitGroup
+	pages := reserve(bytes)
+	for some := range slices.Chunk(pages, len(pages)/8+1) {
+		backing.Go(func() {
+			for _, page := range some {
+				back(page)
+			}
+		})
+	}
+	backing.Wait()
+}
 
-func prepare(bytes int, use func(room []byte)) {
+// reserve grows the heap, touching nothing, and returns the new pages in the order
+// in which Go will use them.
+func reserve(bytes int) (pages []uintptr) {
 	var machine syscall.Sysinfo_t
 	if syscall.Sysinfo(&machine) != nil {
-		return
+		return nil
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	var using errgroup.Group
-	using.SetLimit(8)
-	for range min(uint64(bytes), uint64(machine.Totalram)*uint64(machine.Unit)/4) / part {
+	for range min(uint64(bytes), uint64(machine.Totalram)*uint64(machine.Unit)/3) / part {
 		room := make([]byte, part)
 		syscall.Madvise(room, syscall.MADV_HUGEPAGE) // without them it is only slower
-		using.Go(func() error { use(room); return nil })
+		for i := 0; i < part; i += hugePage {
+			pages = append(pages, uintptr(unsafe.Pointer(&room[i])))
+		}
 	}
-	using.Wait()
 	runtime.GC()
+	slices.Sort(pages)
+	return pages
+}
+
+// back changes no byte, so it does not matter who has the page by now. Kernels
+// before 5.14 refuse, which is only slower.
+func back(page uintptr) {
+	syscall.Syscall(syscall.SYS_MADVISE, page, hugePage, unix.MADV_POPULATE_WRITE)
 }

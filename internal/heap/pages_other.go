@@ -2,8 +2,10 @@
 
 package heap
 
+import "context"
+
 // HugePages does nothing on this system.
-func HugePages(int) {}
+func HugePages(context.Context, int) {}
 
 // Warm does nothing on this system.
 func Warm(int) {}

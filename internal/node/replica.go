@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -271,7 +272,9 @@ func roomFor(backlog int, dir string) error {
 }
 
 func (r *replica) checkpoints() {
-	ticker := time.NewTicker(checkpointEvery)
+	// Nodes that start together must not all keep their disks busy at once.
+	pause := func() time.Duration { return checkpointEvery/2 + rand.N(checkpointEvery) }
+	ticker := time.NewTicker(pause())
 	defer ticker.Stop()
 	for {
 		l := r.current.Load().ledger
@@ -282,6 +285,7 @@ func (r *replica) checkpoints() {
 			r.damaged <- l.Err()
 			return
 		case <-ticker.C:
+			ticker.Reset(pause())
 			r.checkpoint()
 		}
 	}

@@ -42,7 +42,7 @@ func (c *Config) Run(ctx context.Context, logTo io.Writer) error {
 
 // Node runs a node until ctx ends, and adds its metrics and health checks to mux.
 func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
-	heap.HugePages(4 << 30)
+	heap.HugePages(ctx, 4<<30)
 	defer heap.Headroom(512<<20, 0)() // a collection costs the same, however large the tree
 	running, err := node.Start(config)
 	if err != nil {
