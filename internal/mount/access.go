@@ -106,14 +106,20 @@ func (f *fileSystem) reach(ctx context.Context, who caller, n *node) error {
 	return nil
 }
 
-// startsBelow reports whether the caller has a way to n that avoids dir, which
-// lies above n: a descriptor, or its working directory.
-func (f *fileSystem) startsBelow(who caller, dir, n *node) bool {
-	thread := kernel.Thread(who.Pid)
-	if thread.UsesDescriptor() {
-		return true
+// reachOrHold is reach for the requests that a call with a descriptor can make.
+// A caller can fake being in one, so no request about a name may come here.
+func (f *fileSystem) reachOrHold(ctx context.Context, who caller, n *node) error {
+	err := f.reach(ctx, who, n)
+	if err == syscall.EACCES && kernel.Thread(who.Pid).UsesDescriptor() {
+		return nil
 	}
-	cwd := thread.WorksIn(f.dir)
+	return err
+}
+
+// startsBelow reports whether the caller's working directory gives it a way to n
+// that avoids dir, which lies above n.
+func (f *fileSystem) startsBelow(who caller, dir, n *node) bool {
+	cwd := kernel.Thread(who.Pid).WorksIn(f.dir)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for ; cwd != 0 && n != nil && n != dir; n = n.parent {

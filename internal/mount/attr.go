@@ -113,7 +113,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		// Taken first, the lease cannot be that of a newer head than the answer.
 		lease := f.source.lease()
 		if info := f.infoOf(n); info.IsDir() {
-			if err := cmp.Or(f.reach(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
+			if err := cmp.Or(f.reachOrHold(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
 		}
@@ -134,7 +134,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)
 		if info := f.infoOf(n); info.IsDir() && !who.isRoot() {
-			if err := cmp.Or(f.reach(ctx, who, n), f.refresh(ctx, n)); err != nil {
+			if err := cmp.Or(f.reachOrHold(ctx, who, n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
 		}

@@ -5,6 +5,7 @@ package mount_test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -176,4 +177,22 @@ func TestClosedDirectoryAboveIsNoObstacle(t *testing.T) {
 			mkdir d; echo text >d/f; cat d/f; ls -l . d; rm -r d
 			if cat ../beside/f; then exit 1; fi'`)
 	})
+}
+
+// The number of a 32-bit program's open is that of a 64-bit program's fstat.
+func TestAnOpenCannotPassForACallWithADescriptor(t *testing.T) {
+	needRoot(t)
+	needTools(t, "cc", "setpriv")
+	bin := publicDir(t)
+	write(t, bin+"/open.s", `.globl _start
+		_start: mov $5, %eax; mov 8(%esp), %ebx; xor %ecx, %ecx; int $0x80
+		mov %eax, %ebx; shr $31, %ebx; mov $1, %eax; int $0x80
+	`)
+	probe := exec.Command("sh", "-c", "cc -m32 -nostdlib -static -o open open.s && ./open open.s")
+	if probe.Dir = bin; probe.Run() != nil {
+		t.Skip("this machine runs no 32-bit x86 programs")
+	}
+	root, _ := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, root, `mkdir -m 700 shut; mkdir -m 777 shut/inner; echo text >shut/inner/f; cat shut/inner/f
+		if setpriv --reuid 1000 --regid 1000 --clear-groups `+bin+`/open shut/inner/f; then exit 1; fi`)
 }

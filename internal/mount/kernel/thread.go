@@ -83,8 +83,9 @@ func (t Thread) Chowning() bool {
 	return call != nil && slices.Contains(calls, call[0])
 }
 
-// UsesDescriptor reports whether the thread is known to be in a call that names
-// its file by a descriptor alone.
+// UsesDescriptor reports whether the thread seems to be in a call that names its
+// file by a descriptor alone. A 32-bit open seems so too, as /proc does not say
+// whose numbers it gives, and so does a stat whose path another thread blanks.
 func (t Thread) UsesDescriptor() bool {
 	call := t.call()
 	if call == nil {
