@@ -73,6 +73,7 @@ type Client struct {
 	hints  hints
 	writer *content.Writer
 	diary  *diary
+	viewed sync.Map // the ids of protected directories that ViewOf waits for
 
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once

@@ -111,7 +111,7 @@ var kinds = []error{
 	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
-	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired,
+	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

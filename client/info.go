@@ -29,7 +29,8 @@ type Info struct {
 	Target                          string // of a symlink
 	Xattrs                          map[string][]byte
 	// If Tree is the same for two directories, so is everything below them. If
-	// it is for two files, they hold the same bytes.
+	// it is for two files, they hold the same bytes. That of a directory above a
+	// protected one is proof against colluding users only in a [Client.View].
 	Tree [32]byte
 	// Epoch is the size of the history at which this was read.
 	Epoch uint64

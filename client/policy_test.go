@@ -176,6 +176,54 @@ func TestAWriterCrashesInAProtectedDirectory(t *testing.T) {
 	}
 }
 
+func TestAHostileWriterStallsOnlyThoseInItsDirectory(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	cluster.Enrol("mallory")
+	alice.apply(client.Mkdir("/keys", none), client.Mkdir("/src", none), alice.file("/src/f", "x"))
+	alice.ok(alice.rule("/keys", nil, who("alice", "mallory"), true))
+	alice.apply(alice.file("/keys/f", "x"))
+	bob.reads("/keys/f", "x") // and so follows its chain
+	open := cluster.Squat("mallory")
+
+	must(bob.Stat(bob.ctx, "/"))
+	_, _, err := bob.ReadDir(bob.ctx, "/")
+	bob.ok(err)
+	must(bob.Snapshots(bob.ctx))
+	view := must(bob.ViewOf(bob.ctx, "/src"))
+	must(view.Stat(bob.ctx, "/src/f"))
+	bob.ok(must(bob.ViewAt(bob.ctx, view.Epoch())).Restore(bob.ctx, "/src", func(int) {}))
+	if !open() {
+		t.Error("reads elsewhere waited for the turn to lapse")
+	}
+	for _, path := range []string{"/", "/keys", "/keys/f"} {
+		ctx, cancel := context.WithTimeout(bob.ctx, 200*time.Millisecond)
+		if _, err := bob.ViewOf(ctx, path); err == nil && open() {
+			t.Errorf("a view of %s did not wait", path)
+		}
+		cancel()
+	}
+}
+
+// What a view did not wait for, the servers could have hidden from it.
+func TestAViewShowsOtherProtectedDirectoriesOnlyWhileTheyAreTheSame(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	for _, dir := range []string{"/still", "/busy"} {
+		alice.apply(client.Mkdir(dir, none))
+		alice.ok(alice.rule(dir, nil, who("alice"), true))
+		alice.apply(alice.file(dir+"/f", "x"))
+	}
+	whole, part := must(bob.View(bob.ctx)), must(bob.ViewOf(bob.ctx))
+	alice.apply(alice.file("/busy/f", "y"))
+	must(whole.Stat(bob.ctx, "/busy/f"))
+	must(part.Stat(bob.ctx, "/still/f"))
+	_, err := part.Stat(bob.ctx, "/busy/f")
+	bob.is(err, client.ErrOutdated)
+
+	next := must(bob.ViewOf(bob.ctx))
+	alice.apply(alice.file("/busy/f", "z"))
+	must(next.Stat(bob.ctx, "/busy/f"))
+}
+
 type slowConn struct{ net.Conn }
 
 func (c slowConn) Write(p []byte) (int, error) {

@@ -59,28 +59,6 @@ func (c *Client) ReadDir(ctx context.Context, path string) (dir Info, entries []
 	return c.fresh().ReadDir(ctx, path)
 }
 
-// A View is the whole tree at one moment. Its methods are like those of Client,
-// but nothing that is saved later shows in them. Once it is older than the
-// retention period, and no snapshot, they may fail with [ErrExpired].
-type View struct {
-	client *Client
-	epoch  uint64 // 0 makes every read fresh
-}
-
-func (c *Client) fresh() *View { return &View{client: c} }
-
-// View returns the tree as it is now.
-func (c *Client) View(ctx context.Context) (*View, error) {
-	size, err := c.device.Present(ctx)
-	if err != nil {
-		return nil, fail("view", "", err)
-	}
-	return &View{c, size}, nil
-}
-
-// Epoch returns the size of the history that v shows.
-func (v *View) Epoch() uint64 { return v.epoch }
-
 // An answer is what one verified query found.
 type answer struct {
 	*state.Found
@@ -109,6 +87,9 @@ func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Re
 				return err
 			}
 			if reading.Policy.Secrecy == policy.Secrecy {
+				if err := v.admit(reading, at.tags); err != nil {
+					return err
+				}
 				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size}, at.name, at.tags, reading.Block}
 				return nil
 			}
@@ -228,7 +209,7 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		if !a.More {
 			return dir, nil
 		}
-		v, q.After = &View{v.client, a.epoch}, &a.Children[len(a.Children)-1].Tag
+		v, q.After = &View{client: v.client, epoch: a.epoch}, &a.Children[len(a.Children)-1].Tag
 	}
 }
 

@@ -34,7 +34,7 @@ func attrOf(info *Info) Attr {
 // number of changes. If it stops halfway, call it again.
 func (v *View) Restore(ctx context.Context, name string, progress func(changes int)) error {
 	c := v.client
-	now, err := c.View(ctx)
+	now, err := c.ViewOf(ctx, name)
 	if err == nil {
 		_, err = v.Stat(ctx, name)
 	}

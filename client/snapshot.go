@@ -15,14 +15,14 @@ import (
 
 // ViewAt returns the tree as it was at an epoch.
 func (c *Client) ViewAt(ctx context.Context, epoch uint64) (*View, error) {
-	now, err := c.View(ctx)
+	now, err := c.ViewOf(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if epoch == 0 || epoch > now.epoch {
 		return nil, fail("view", "", because(ErrInvalid, "epochs go from 1 to %d so far", now.epoch))
 	}
-	v := &View{c, epoch}
+	v := &View{client: c, epoch: epoch}
 	if _, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{}); err != nil {
 		return nil, fail("view", "", err)
 	}
@@ -63,7 +63,7 @@ func (c *Client) ViewSnapshot(ctx context.Context, name string) (*View, error) {
 	if i < 0 {
 		return nil, fail("view", "", noSnapshot(name))
 	}
-	v := &View{c, snapshots[i].Epoch}
+	v := &View{client: c, epoch: snapshots[i].Epoch}
 	root, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{})
 	if err == nil && root.Tree != snapshots[i].tree {
 		err = fmt.Errorf("%w: the tree is not the one that the administrator signed", ErrTampering)

@@ -64,6 +64,14 @@ administrator sends, revoking took 13 to 49 s on busy cores, and nothing
 bounded that. After one such loss the administrator now holds the directories
 for a moment. The same test takes 4 to 7 s.
 
+**A hostile writer could stall everyone.** Every view waited for every protected directory,
+and every read above one waited too. So one writer's turn of 4,096 epochs held up `ls /`,
+`get -r /src` and all mounts with `--stale`. Now such reads check the chain and go on, undated,
+and a view waits only where it is going. A mount cannot know that, so it learns: its first visit
+stands if the directory has not changed since its head, and otherwise waits for the next head.
+Following no chain that is not in use would have been simpler, but a cached listing could
+then outlive the protection of its directory.
+
 **The checker demanded too much.** It inferred from a file in an open folder which
 protected updates a device must be shown. Colluders can break that order, and did
 in 1 of 400 attacks here and 1 of 500 at 64cd3a1. The protected folder is now judged

@@ -84,11 +84,12 @@ keys to.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.piped = true
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
-				v, err := view(ctx, c, a.at)
+				top := remote(append(args, "/")[0])
+				v, err := view(ctx, c, a.at, top)
 				if err != nil {
 					return err
 				}
-				r, err := transfer.Check(ctx, c, v, remote(append(args, "/")[0]), p, func(name string, err error) {
+				r, err := transfer.Check(ctx, c, v, top, p, func(name string, err error) {
 					fmt.Fprintf(a.stdout, "bad: %s: %v\n", printable(name), cause(err))
 				})
 				fmt.Fprintf(a.stdout, "epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)

@@ -145,7 +145,7 @@ outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 				if recursive {
-					v, err := view(ctx, c, a.at)
+					v, err := view(ctx, c, a.at, name)
 					if err != nil {
 						return err
 					}

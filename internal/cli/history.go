@@ -38,9 +38,10 @@ func (a *app) tree(ctx context.Context, c *client.Client) (tree, error) {
 }
 
 // view returns the tree at an epoch or a snapshot, or as it is if at is empty.
-func view(ctx context.Context, c *client.Client, at string) (*client.View, error) {
+// The caller will read only at and below paths.
+func view(ctx context.Context, c *client.Client, at string, paths ...string) (*client.View, error) {
 	if at == "" {
-		return c.View(ctx)
+		return c.ViewOf(ctx, paths...)
 	}
 	if epoch, err := strconv.ParseUint(at, 10, 64); err == nil {
 		return c.ViewAt(ctx, epoch)
@@ -145,11 +146,11 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 }
 
 func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string) error {
-	before, err := view(ctx, c, from)
+	before, err := view(ctx, c, from, name)
 	if err != nil {
 		return err
 	}
-	after, err := view(ctx, c, to)
+	after, err := view(ctx, c, to, name)
 	if err != nil {
 		return err
 	}

@@ -175,6 +175,7 @@ func (d *Device) onChain(ctx context.Context, reading *Reading, rule *format.Rul
 	if err != nil {
 		return err
 	}
+	reading.Outdated = reading.Outdated || len(links.Links) > 0
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.judge(d.v.OnChain(reading.Policy, rule, reading.Size, then, links))

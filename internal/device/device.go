@@ -127,6 +127,7 @@ func Open(c Config) (*Device, error) {
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
 	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)
+	d.gathering.timer.Stop() // or it would keep a closed device in memory
 	for i, r := range unsettled {
 		d.inFlight = append(d.inFlight, &flight{op: d.v.Pending[i], request: r})
 	}

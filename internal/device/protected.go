@@ -154,30 +154,23 @@ func (b *backoff) wait(ctx context.Context) {
 	}
 }
 
-// Present returns the size of a fresh head, for reads at that size that are to
-// count as fresh too. Those cannot wait for a writer's turn, so this does, in
-// every protected directory.
-func (d *Device) Present(ctx context.Context) (uint64, error) {
-	// Only a read of the root follows every chain that the device knew before it.
-	for path, followed := format.Path(nil), d.chains(); ; {
-		r, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat, Path: path}}})
-		if err != nil {
-			return 0, err
-		}
-		d.mu.Lock()
-		rule, now := d.v.Unfollowed(), len(d.v.Chains)
-		d.mu.Unlock()
-		if rule == nil && path == nil && now == followed {
-			return r.Size, nil
-		}
-		if path, followed = nil, now; rule != nil {
-			path = rule.Path
+// Present reads every protected directory of a policy at one fresh head, for reads
+// at that size that are to count as fresh too. Those cannot wait for a writer's
+// turn, so this does, in the directories that are wanted.
+func (d *Device) Present(ctx context.Context, p *state.Policy, wanted func(*format.Rule) bool) (*Reading, error) {
+	var waits, glances []format.Query
+	for i := range p.Rules {
+		switch rule := &p.Rules[i]; {
+		case !rule.Protects():
+		case wanted(rule):
+			waits = append(waits, format.Query{Ask: format.Stat, Path: rule.Path})
+		default:
+			glances = append(glances, format.Query{Ask: format.Stat, Path: rule.Path})
 		}
 	}
-}
-
-func (d *Device) chains() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return len(d.v.Chains)
+	r := Read{Queries: append(waits, glances...), glances: len(glances)}
+	if len(r.Queries) == 0 {
+		r.Queries = []format.Query{{Ask: format.Stat}}
+	}
+	return d.Read(ctx, r)
 }

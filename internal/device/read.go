@@ -28,7 +28,8 @@ type Read struct {
 	// older head at which the rest of the answer was the same.
 	Quick bool
 
-	began uint64 // see verify.Op
+	began   uint64 // see verify.Op
+	glances int    // how many of the last queries wait for no writer's turn
 }
 
 // A Reading is a verified answer.
@@ -37,10 +38,14 @@ type Reading struct {
 	Policy *state.Policy // at that size
 	Found  []state.Found // one for each query
 	Block  []byte        // nil if it did not come
+	// Outdated says that a read of an earlier state went into a protected
+	// directory that has changed since.
+	Outdated bool
 }
 
 type readCall struct {
 	queries []format.Query
+	glances int
 	request wire.Ask
 	op      *verify.Op // once it is signed
 	done    chan struct{}
@@ -73,7 +78,7 @@ type asking struct {
 
 // Read answers queries.
 func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
-	if len(r.Queries) == 0 || len(r.Queries) >= format.MaxQueries/2 {
+	if len(r.Queries) == 0 || len(r.Queries) > format.MaxQueries-format.MaxProtected {
 		return nil, errors.New("a read holds no queries, or too many")
 	}
 	if _, _, err := d.Policy(ctx); err != nil {
@@ -133,7 +138,7 @@ func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
 	if err := d.readSlots.take(ctx); err != nil {
 		return nil, err
 	}
-	call := &readCall{queries: r.Queries, began: r.began, done: make(chan struct{})}
+	call := &readCall{queries: r.Queries, glances: r.glances, began: r.began, done: make(chan struct{})}
 	call.request = wire.Ask{Quick: r.Quick, Fetch: r.Fetch, Cached: wire.Short(r.Cached)}
 	if d.gathering.add(call, len(d.readSlots)) {
 		d.sendReads()
@@ -213,6 +218,7 @@ func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
 		// A quick answer is from the accepted head, which may be below a floor.
 		call.request.Quick = call.request.Quick && len(d.v.Floors) == 0
 		call.op.Quick, call.op.Began, d.reads[d.lastRead] = call.request.Quick, call.began, call
+		call.op.Waiting -= call.glances
 		d.v.Expect(d.lastRead, call.op)
 		frame.Asks[i] = call.request
 	}

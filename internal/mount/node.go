@@ -166,6 +166,21 @@ const wholeGate = 1 << 30
 // enter calls do at a moment when paths stay as they are and the source is
 // young enough. A weight of wholeGate keeps everybody else out.
 func (f *fileSystem) enter(ctx context.Context, weight int64, do func() error) error {
+	for {
+		if err := f.enterOnce(ctx, weight, do); !errors.Is(err, client.ErrOutdated) {
+			return err
+		}
+		// Only a first visit to a protected directory can end so. The head must live
+		// out its time, for the kernel has been told things from it.
+		select {
+		case <-time.After(min(f.Stale, maxAge)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() error) error {
 	began := time.Now()
 	if !f.source.covers(began) {
 		if err := f.gate.Acquire(ctx, wholeGate); err != nil {

@@ -84,7 +84,7 @@ const searchLimit = 50_000
 // starts where the entry was, and works outwards. If the tree is too large to
 // be sure, it fails with ESTALE.
 func (f *fileSystem) search(ctx context.Context, from string, id uint64) (string, error) {
-	view, err := f.client.View(ctx)
+	view, err := f.client.ViewOf(ctx, from)
 	if err != nil {
 		return "", err
 	}
@@ -97,6 +97,7 @@ func (f *fileSystem) search(ctx context.Context, from string, id uint64) (string
 				at := path.Join(dirs[0], info.Name)
 				switch left--; {
 				case errors.Is(err, client.ErrNotExist), errors.Is(err, client.ErrNotDir), errors.Is(err, client.ErrPermission):
+				case errors.Is(err, client.ErrOutdated): // nothing moves into a protected directory
 				case err != nil:
 					return "", err
 				case info.ID == id:

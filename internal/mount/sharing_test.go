@@ -60,6 +60,33 @@ func TestCloseToOpen(t *testing.T) {
 	}
 }
 
+func protectKeys(t *testing.T, admin *client.Client, writers ...string) {
+	_, err := admin.Apply(t.Context(), client.Mkdir("/keys", client.Attr{}))
+	check(t, err)
+	check(t, admin.SetRule(t.Context(), client.Rule{Path: "/keys", Writers: writers, Protected: true}))
+}
+
+func TestAHostileWriterStallsNoMountThatKeepsOutOfItsDirectory(t *testing.T) {
+	cluster := startCluster(t)
+	protectKeys(t, cluster.Client("alice"), "carol")
+	open := cluster.Squat("carol")
+	root := mountAs(t, cluster, "bob", modes["stale"])
+	if run(t, root, "mkdir src; echo text >src/f; ls -l . src"); !open() {
+		t.Error("it waited for the turn to lapse")
+	}
+}
+
+func TestAFirstVisitToAProtectedDirectoryThatHasJustChanged(t *testing.T) {
+	cluster := startCluster(t)
+	alice := cluster.Client("alice")
+	protectKeys(t, alice, "alice")
+	root := mountAs(t, cluster, "bob", mount.Options{Stale: 2 * time.Second})
+	run(t, root, "ls")
+	_, err := alice.WriteFile(t.Context(), "/keys/f", []byte("text"))
+	check(t, err)
+	wantFile(t, root+"/keys/f", "text")
+}
+
 func TestSmallFileIsOneUpdate(t *testing.T) {
 	cluster := startCluster(t)
 	dir, c := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")

@@ -89,7 +89,7 @@ func (s *snapshot) advance(ctx context.Context) error {
 	asked, view := time.Now(), s.at
 	if view == nil {
 		var err error
-		if view, err = s.client.View(ctx); err != nil {
+		if view, err = s.client.ViewOf(ctx); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,8 @@ func (p *Progress) chain(r format.RuleID) int {
 
 // withLinks adds a query for the new links of each known chain that is touched.
 // Asking about a directory above one touches it too: the answer holds a hash of
-// all that is below, which a cache takes as proof that nothing has changed.
+// all that is below. But it waits for no turn, or a writer could stall people who
+// have no business in its directory.
 func (c *Client) withLinks(queries []format.Query) []format.Query {
 	all := slices.Clip(queries)
 	for _, known := range c.Chains {
@@ -94,8 +95,8 @@ func allLinks(q *format.Query, f *state.Found) bool {
 
 // followChains checks what a read found in protected directories, and says in
 // it what else must be done before it can finish.
-func (k *check) followChains(queries []format.Query, read *ReadResult) error {
-	found := read.Found
+func (k *check) followChains(op *Op, read *ReadResult) error {
+	queries, found := op.queries(), read.Found
 	// Backwards, for the query that brings the links comes last.
 	for i := len(queries) - 1; i >= 0; i-- {
 		if !leadsToRules(k.Policy, &queries[i], &found[i]) {
@@ -111,7 +112,7 @@ func (k *check) followChains(queries []format.Query, read *ReadResult) error {
 		if !allLinks(&queries[i], &found[i]) {
 			return k.falseState("a protected directory's chain lacks links")
 		}
-		done, err := k.followChain(rule, &found[i], read.Began)
+		done, err := k.followChain(rule, &found[i], read.Began, i < op.Waiting)
 		if err != nil {
 			return err
 		}
@@ -150,7 +151,7 @@ func tipOf(f *state.Found) (length uint32, h format.Hash) {
 
 // followChain moves the known chain along the links found, and reports whether
 // a read whose ticket is in the history of size began can end there.
-func (k *check) followChain(rule *format.Rule, f *state.Found, began uint64) (bool, error) {
+func (k *check) followChain(rule *format.Rule, f *state.Found, began uint64, waits bool) (bool, error) {
 	length, tip := tipOf(f)
 	if length < k.Standing.Vector.At(rule.Slot()) {
 		return false, k.falseState("a protected directory lacks updates that the vector counts")
@@ -187,7 +188,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Found, began uint64) (bo
 		return false, k.falseState("a protected directory was rolled back or rewritten")
 	}
 	if f.Turn.Open(k.Size()) && f.Turn.Epoch < began-1 {
-		return false, nil
+		return !waits, nil
 	}
 	known.Shown = max(known.Shown, began)
 	return true, nil
@@ -209,16 +210,6 @@ func (c *Client) Place(view, head format.Head, p *proof.Prefix) error {
 		return c.falseState(hiddenAndShown + " from another history")
 	}
 	c.Owed = slices.DeleteFunc(slices.Clone(c.Owed), func(h format.Head) bool { return h == view })
-	return nil
-}
-
-// Unfollowed returns a protected directory that the client has never read, or nil.
-func (c *Client) Unfollowed() *format.Rule {
-	for i := range c.Policy.Rules {
-		if r := &c.Policy.Rules[i]; r.Protects() && c.chain(r.ID) < 0 {
-			return r
-		}
-	}
 	return nil
 }
 

@@ -106,6 +106,9 @@ type Op struct {
 	Quick bool
 	// Began is that of the first result, if the read is being made again.
 	Began uint64
+	// Waiting is how many of its queries, from the first on, wait out a writer's
+	// turn. The rest are checked all the same, but a turn leaves them undated.
+	Waiting int
 }
 
 // A Client is one device's side of the protocol. It is not safe for
@@ -136,7 +139,7 @@ func (c *Client) Signer(nonce [16]byte, reads ...[]format.Query) func() []Op {
 	s := &ops[0].Structure
 	*s = format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head(), Queries: make([]format.Query, 0, len(reads))}
 	for i, queries := range reads {
-		ops[i].Part.Skip = uint8(len(s.Queries))
+		ops[i].Part.Skip, ops[i].Waiting = uint8(len(s.Queries)), len(queries)
 		s.Queries = append(s.Queries, c.withLinks(queries)...)
 	}
 	key, fs := c.Key, c.Policy.FS

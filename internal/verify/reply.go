@@ -341,7 +341,7 @@ func (k *check) answerReads() error {
 			return err
 		}
 		result := ReadResult{ID: read.ID, Found: found, Began: cmp.Or(op.Began, read.Epoch+1)}
-		if err := k.followChains(op.queries(), &result); err != nil {
+		if err := k.followChains(op, &result); err != nil {
 			return err
 		}
 		k.out.Reads = append(k.out.Reads, result)

@@ -30,8 +30,8 @@ func TestAReadWaitsForOneTurnAtMost(t *testing.T) {
 	v.read(v.bob, stat("keys/f"))
 	s := v.announce(99)
 	first := v.read(v.bob, stat("keys/f"))
-	if !first.Again || !v.again(first).Again || !v.read(v.bob, stat("")).Again || v.read(v.bob, stat("other")).Again {
-		t.Fatal("the reads that wait are not those in and above the directory")
+	if !first.Again || !v.again(first).Again || !v.read(v.bob, stat("keys")).Again || v.read(v.bob, stat("other")).Again {
+		t.Fatal("the reads that wait are not those of the directory")
 	}
 	v.link(s)
 	s = v.announce(99)
@@ -163,12 +163,16 @@ func TestWhatIsOwedHasABound(t *testing.T) {
 	}
 }
 
-func TestUnfollowed(t *testing.T) {
-	v := newVault(t, 0)
-	if r := v.bob.Unfollowed(); r == nil || r.ID != 1 {
-		t.Errorf("got %v", r)
+// The link's view lacks that read's ticket, and honest servers must get away with it.
+func TestAReadAboveATurnNeitherWaitsNorDatesTheLink(t *testing.T) {
+	v := newVault(t, 1)
+	v.read(v.bob, stat("keys/f"))
+	s := v.announce(99)
+	if v.read(v.bob, stat("")).Again || v.read(v.bob, format.Query{Ask: format.List, Limit: 9}).Again {
+		t.Fatal("it waits")
 	}
-	if v.read(v.bob, stat("keys")); v.bob.Unfollowed() != nil {
-		t.Error("a chain that was read is not followed")
+	v.link(s)
+	if f := v.read(v.bob, stat("keys/f")).Found[0]; f.Entry.Content.Size != 2 {
+		t.Errorf("got %+v", f)
 	}
 }

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A View is the whole tree at one moment. Its methods are like those of Client,
+// but nothing that is saved later shows in them. Once it is older than the
+// retention period, and no snapshot, they may fail with [ErrExpired].
+type View struct {
+	client  *Client
+	epoch   uint64          // 0 makes every read fresh
+	undated []format.RuleID // protected directories whose writers it did not wait for
+}
+
+// ErrOutdated means that a view from [Client.ViewOf] was led into a protected
+// directory outside its paths, which has changed. The next view will do.
+var ErrOutdated = errors.New("a protected directory has changed since the view was taken")
+
+func (c *Client) fresh() *View { return &View{client: c} }
+
+// View returns the tree as it is now. It waits for updates that are under way in
+// protected directories, which a hostile writer can draw out to ten seconds.
+func (c *Client) View(ctx context.Context) (*View, error) { return c.ViewOf(ctx, "/") }
+
+// ViewOf is View that waits only for the protected directories that are in or
+// around paths, or that c has read through an earlier view.
+func (c *Client) ViewOf(ctx context.Context, paths ...string) (*View, error) {
+	policy, _, err := c.device.Policy(ctx)
+	for err == nil {
+		var within []format.Path
+		for _, path := range paths {
+			if at, err := c.keys.locate(ctx, policy, path); err == nil { // or else a read of it says why not
+				within = append(within, at.tags)
+			}
+		}
+		v := &View{client: c}
+		var now *device.Reading
+		now, err = c.device.Present(ctx, policy, func(r *format.Rule) bool {
+			_, wanted := c.viewed.Load(r.ID)
+			wanted = wanted || slices.ContainsFunc(within, func(p format.Path) bool { return p.Within(r.Path) || r.Path.Within(p) })
+			if !wanted {
+				v.undated = append(v.undated, r.ID)
+			}
+			return wanted
+		})
+		if err != nil {
+			break
+		}
+		if now.Policy == policy || now.Policy.Secrecy == policy.Secrecy && len(within) == len(paths) {
+			v.epoch = now.Size
+			return v, nil
+		}
+		policy = now.Policy // it may have other tags, keys or protected directories
+	}
+	return nil, fail("view", "", err)
+}
+
+// admit judges a reading from a directory that v did not wait for. It is as good
+// as a fresh one if the directory is still the same. If not, the servers may have
+// been hiding that update.
+func (v *View) admit(r *device.Reading, path format.Path) error {
+	if len(v.undated) == 0 {
+		return nil
+	}
+	rule := r.Policy.Rule(path).ID
+	if !slices.Contains(v.undated, rule) {
+		return nil
+	}
+	if v.client.viewed.Store(rule, true); r.Outdated {
+		return ErrOutdated
+	}
+	return nil
+}
+
+// Epoch returns the size of the history that v shows.
+func (v *View) Epoch() uint64 { return v.epoch }
