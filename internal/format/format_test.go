@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"testing"
@@ -59,6 +60,33 @@ func TestSingleAndBatchChecksAgree(t *testing.T) {
 		if !key.Signed(claim, sig) || !b.Valid() {
 			t.Fatal("ZIP 215 accepts this signature")
 		}
+	}
+}
+
+// Keys and commitments of small order, off the curve, or not in their shortest form.
+func TestACheckerAgreesWithASingleCheck(t *testing.T) {
+	points := []PublicKey{{}, {1}, {2}, {0: 1, 31: 0x80}, {31: 0x80}, NewPrivateKey([32]byte{1}).Public()}
+	for low := byte(0xec); low > 0; low++ { // from 2^255-20 up
+		for _, high := range []byte{0x7f, 0xff} {
+			point := PublicKey(bytes.Repeat([]byte{0xff}, 32))
+			point[0], point[31] = low, high
+			points = append(points, point)
+		}
+	}
+	var checker Checker
+	verdicts := map[bool]int{}
+	for _, key := range points {
+		for _, r := range points {
+			var sig Signature
+			copy(sig[:], r[:])
+			want := key.Signed(Claim{}, sig)
+			if verdicts[want]++; checker.Signed(key, Claim{}, sig) != want {
+				t.Errorf("key %v with %v: want %v", key, r, want)
+			}
+		}
+	}
+	if verdicts[true] < 50 || verdicts[false] < 50 {
+		t.Errorf("too few of each verdict: %v", verdicts)
 	}
 }
 
