@@ -56,3 +56,15 @@ that remembers a recent head below that horizon could tell, and devices keep jus
   Nodes keep the history's leaves for ever.
 - That a mount's cached listing could outlive a protected directory's update through a parent's hash.
   Reads above such a directory follow its chain too.
+
+## A later reading
+
+Three more got through, each shown by a test that failed first.
+
+- **Two places for one name.** Once files had moved to a place of their own, the end of a path looked
+  there first and the way through a directory did not. Outsiders who vouch could put the true protected
+  directory in the one and a false one in the other, and its writer signed the false one (`protected-twin`).
+  The honest code never makes such a state, so no test of apply could have seen it.
+- **A log's oldest version** came from the horizon, and was not held against the chain (`protected-past`).
+- **`/proc` gives a system call's number, but not whose.** The mount took a 32-bit `open` for a 64-bit `fstat`,
+  and let it past a closed directory.

@@ -182,7 +182,7 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 	if err != nil {
 		return nil, err
 	}
-	if scan.advance(); len(step.Revisions) > 0 {
+	if scan.advance(); len(step.Revisions) > 0 || step.Last && step.Before.Child != nil {
 		err = d.chained(ctx, step.Policy, path, step.Size, step.Quiet)
 	}
 	return step, err

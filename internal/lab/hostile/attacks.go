@@ -79,6 +79,7 @@ var simple = []Attack{
 
 	{"protected-alter", Alarmed, "with all outsiders' help, alter a protected file", protected(alterFile)},
 	{"protected-backdate", Alarmed, "the same, and have them say that the false epoch has expired", protected(backdate)},
+	{"protected-past", Alarmed, "alter one only at that horizon, for its log to show", protected(falsePast)},
 	{"protected-sign", Alarmed, "alter one, and have an outsider sign for the directory", protected(signAsOutsider)},
 	{"protected-rollback", Alarmed, "with their help, undo a protected directory's last update", protected(undo)},
 	{"protected-replay", Alarmed, "with their help, repeat its update before last", protected(repeat)},

@@ -114,6 +114,12 @@ func backdate(x *heist) state.State {
 	return s
 }
 
+// falsePast leaves only the horizon false, where a log finds its oldest version.
+func falsePast(x *heist) state.State {
+	backdate(x)
+	return x.now
+}
+
 func signAsOutsider(x *heist) state.State {
 	s := alterFile(x)
 	return x.extended(s, format.Link{Rule: x.rule.ID, Root: dirAt(s.Files, x.rule.Path).Hash()}, func(l *format.Link) {

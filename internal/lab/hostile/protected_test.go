@@ -33,6 +33,14 @@ func (s *scene) sealsAndRereads() error {
 	return s.reads()
 }
 
+func (s *scene) readsTheLog() error {
+	must(s.t, s.reads())
+	return s.victim.Log(s.file).Each(s.victim.ctx(), func(v client.Version) bool {
+		s.t.Errorf("it shows a version of %d bytes", v.Info.Size)
+		return true
+	})
+}
+
 var heists = []trial{
 	{"protected-alter", (*scene).reads, "none of its writers signed"},
 	{"protected-backdate", (*scene).reads, "none of its writers signed"},
@@ -51,6 +59,9 @@ var heists = []trial{
 	{"protected-ancestor", (*scene).reads, "leads to a rule"},
 }
 
+// Its victim must be new, or it would know that the horizon is too young.
+var falsePast = trial{"protected-past", (*scene).readsTheLog, "not on its chain"}
+
 func protect(t *testing.T, admin *user, dir string, writer *user) {
 	must(t, errorOf(admin.Apply(admin.ctx(), client.EnsureDir("/release", client.Attr{}), client.Mkdir(dir, client.Attr{}))))
 	must(t, admin.SetRule(admin.ctx(), client.Rule{Path: dir, Writers: []string{writer.name}, Protected: true}))
@@ -59,7 +70,7 @@ func protect(t *testing.T, admin *user, dir string, writer *user) {
 // Everybody but the administrator and the writer vouches for these lies.
 func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
 	t.Parallel()
-	l := newLab(t, 1, len(heists)+2)
+	l := newLab(t, 1, len(heists)+3)
 	admin, writer := l.admin(t), l.user(t)
 	for i, c := range heists {
 		t.Run(c.attack, func(t *testing.T) {
@@ -68,6 +79,12 @@ func TestOutsidersCannotTouchAProtectedDirectory(t *testing.T) {
 			l.scene(t, dir, l.user(t), writer).run(c)
 		})
 	}
+	t.Run(falsePast.attack, func(t *testing.T) {
+		protect(t, admin, "/release/past", writer)
+		s := &scene{l, t, l.user(t), writer, "/release/past", "/release/past/file"}
+		must(t, writer.write(s.file, "two"))
+		s.run(falsePast)
+	})
 	t.Run("rollback of what was seen", func(t *testing.T) {
 		protect(t, admin, "/release/seen", writer)
 		s := l.scene(t, "/release/seen", l.user(t), writer)

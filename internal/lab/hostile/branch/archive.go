@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -36,12 +37,16 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	h := &b.history
 	within := func(from, to uint64) bool { return from > 0 && from <= to && to <= h.Size() }
 	var (
-		look wire.Look
-		r    wire.Range
+		look  wire.Look
+		trace wire.Trace
+		r     wire.Range
 	)
 	switch {
 	case kind == wire.CallLook && codec.Decode(request, &look) == nil && within(look.At, look.Head):
 		return &proof.Archived{Past: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
+	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && within(b.Horizon, trace.At) && within(trace.At, trace.Head) && len(trace.Path) > 0:
+		// It says that the path has been the same since the horizon.
+		return &proof.Trace{Now: h.trail(trace.At, &trace), Then: h.trail(b.Horizon, &trace)}, nil
 	case kind == wire.CallVouches:
 		_, vouches := b.vouched()
 		return (*wire.Vouches)(&vouches), nil
@@ -60,4 +65,9 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 		return &epochs, nil
 	}
 	return nil, errCall
+}
+
+func (h *History) trail(size uint64, t *wire.Trace) proof.Archived {
+	s := &h.At(size).State
+	return proof.Archived{Past: h.past(size-1, t.Head), Witness: Witness(s, func(w *tree.Walk) { s.Trail(w, t.Path) })}
 }
