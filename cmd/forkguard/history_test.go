@@ -29,7 +29,12 @@ func TestLogNamesWhatItDidNotProve(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo brief | alice put - /f; alice rm /f")
 	bob := fixture.Must(client.Open(t.Context(), client.Options{Home: s.dir + "/c/users/bob"}))
-	for fixture.Must(bob.Stat(t.Context(), "/")).Epoch < 4200 { // each read makes an epoch
+	// Each read makes an epoch. A Stat would name one from some way back.
+	for epoch := uint64(0); epoch < 4200; {
+		var err error
+		if _, _, epoch, err = bob.Lookup(t.Context(), "/"); err != nil {
+			t.Fatal(err)
+		}
 	}
 	bob.Close(t.Context())
 	var made, removed int
