@@ -9,8 +9,9 @@ import (
 	"forkguard.dev/forkguard/internal/state"
 )
 
-// Forge saves a change that forge has altered after its encryption.
-func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *format.Change)) error {
+// Forge saves a change that forge has altered after its encryption, with more
+// blocks than its own.
+func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *format.Change), more ...[]byte) error {
 	at, err := c.locate(ctx, h.path)
 	if err != nil {
 		return err
@@ -18,7 +19,7 @@ func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		sealed, err := c.keys.seal(ctx, p, &h)
 		forge(at.zone, &sealed)
-		return device.Draft{Changes: []format.Change{sealed}, Blocks: [][]byte{h.content.block}}, err
+		return device.Draft{Changes: []format.Change{sealed}, Blocks: append(more, h.content.block)}, err
 	})
 	if err != nil {
 		return err

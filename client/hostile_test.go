@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/secret"
 )
@@ -39,6 +41,20 @@ func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 	}
 	alice.reads("/d/good", "x")
 	alice.apply(client.RemoveAll("/d"))
+}
+
+// Its readers would take a block that never came for one that is withheld.
+func TestAWriterCannotFrameTheServers(t *testing.T) {
+	_, _, bob := start(t, 1)
+	index := codec.Encode(&format.Index{Children: []format.Hash{{1}}})
+	for levels, root := range map[uint8][]byte{1: {}, 2: index} {
+		err := bob.Forge(bob.ctx, bob.file("/f", "y"), func(_ *secret.Zone, c *format.Change) {
+			c.Content.Root, c.Content.Levels = format.BlockHash(root), levels
+		}, root)
+		if !errors.Is(err, client.ErrNotSaved) {
+			t.Errorf("saving a file of %d levels without its blocks gave %v", levels, err)
+		}
+	}
 }
 
 // An honest node notices the rot itself, and says that it has no such block.

@@ -54,7 +54,7 @@ func (s *session) save(r *wire.Request, size int) error {
 	switch {
 	case f.Blocks.Full() && grows(structure):
 		v.entry.Void, v.stored = true, true
-	case carried*len(policy.Nodes) <= logBlockBytes:
+	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0
 	}
 	needsStoring, err := s.admit(v)
@@ -70,11 +70,15 @@ func grows(s *format.Structure) bool {
 	return slices.ContainsFunc(s.Update.Changes, func(c format.Change) bool { return c.Action.Creates() })
 }
 
+// indexed reports whether a change has blocks below its root. Those are looked
+// for even if the root is carried, or a writer could have the servers blamed.
+func indexed(c format.Change) bool { return c.Content.Levels > 1 }
+
 // uncarried returns the root blocks that a request names but does not bring.
 func uncarried(r *wire.Request) (roots []format.Hash) {
 	carried := make(map[format.Hash]bool, len(r.Blocks))
 	for _, b := range r.Blocks {
-		carried[format.BlockHash(b)] = true
+		carried[format.BlockHash(b)] = len(b) > 0 // an empty one is never kept
 	}
 	for i := range r.Structure.Update.Changes {
 		if n := &r.Structure.Update.Changes[i].Content; n.Levels > 0 && !carried[n.Root] {
