@@ -35,6 +35,14 @@ What is not survived:
 - A wiped sole founder that is given only the founding list of nodes. It takes itself for a new cluster.
 - On a single node, a flipped bit in the very last record. It cannot be told from a torn write.
 
+## A forgotten acknowledgement
+
+Going on without one of five voters first lost an entry. The silent one was a paused leader, which held the restarted
+node's acknowledgement of an entry that nobody else had. It woke, got a second from a voter that had just answered the
+survey, and committed; the other three elected a leader without that entry. The random faults never met this. It was
+found by reading, and `TestAForgottenAcknowledgementCommitsNothing` then failed 3 times of 3. So a survey that
+leaves a voter out now has two rounds: the others are asked to move to a new term, and only answers from there count.
+
 ## Three voters, one of them down
 
 A is up, C is silent, and B comes back. Can B's restart be known to be innocent?

@@ -84,7 +84,7 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/2"
+	serviceControl  wire.Service = "forkguard-order-control/3"
 	serviceBulk     wire.Service = "forkguard-order-bulk/2"
 	serviceFeed     wire.Service = "forkguard-order-feed/2"
 	serviceRelay    wire.Service = "forkguard-order-relay/1"

@@ -1,7 +1,9 @@
 package order
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,7 +26,9 @@ import (
 // The survey. If nobody leads, the node asks the others how far their logs and
 // terms reach. Once enough have answered (see tally.wait) it moves to a term that
 // none has used, and from then on votes for no log that ends before the floor,
-// the furthest that it was told of.
+// the furthest that it was told of. A voter that stays silent may be a leader that
+// still holds this node's forgotten acknowledgement, and needs only one more. So
+// then the others must first leave its term, and answer again.
 type rejoin struct {
 	boot    uint64 // tells answers to this process from those to an earlier one
 	blank   bool   // the disk had no entries
@@ -32,6 +36,7 @@ type rejoin struct {
 
 	trusted bool
 	floor   position
+	moveTo  uint64 // the term that the others are asked to move to, or 0
 	term    uint64 // after a survey, the first term whose entries are newer than the node's start
 	fence   uint64 // an index committed since the start, or 0
 
@@ -57,12 +62,15 @@ type question struct {
 	members uint32 // how many the asker knows
 	// lacks is the asker's last committed entry, if its log ends before its floor.
 	lacks *position
+	// moveTo is a term that whoever knows of no leader is to move up to.
+	moveTo uint64
 }
 
 func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, &q.boot)
 	codec.Uint(c, &q.members)
 	codec.Option(c, &q.lacks)
+	codec.Uint(c, &q.moveTo)
 }
 
 func (l *Log) question() *question {
@@ -126,6 +134,9 @@ func (l *Log) report() *report {
 }
 
 func (l *Log) answer(p *peer, q *question) {
+	if q.moveTo > l.hard.term && !l.leader.known {
+		l.enterTerm(q.moveTo) // which shows in the next answer
+	}
 	r := l.report()
 	r.excused = l.excuses(p, q.boot)
 	if r.boot = q.boot; int(q.members) < len(l.members) {
@@ -182,6 +193,9 @@ func (l *Log) seek() {
 		// Voters ask everyone. A learner asks one more than the voters, in case
 		// those have all changed.
 		q, extra := l.question(), rand.IntN(len(l.members))
+		if !l.rejoin.trusted && !t.led {
+			q.moveTo = l.rejoin.moveTo
+		}
 		for i, n := range l.members {
 			if l.isPeer(n) && (t.voters.has(n.ID) || i == extra || unsure) {
 				l.send(n.ID, message{question: q})
@@ -198,6 +212,7 @@ type tally struct {
 	voters   voterSet // the newest
 	floor    position
 	term     uint64
+	least    uint64 // the lowest term of another voter
 	applied  uint64
 	led      bool
 	damaged  bool
@@ -224,11 +239,18 @@ func (l *Log) tally() (t tally) {
 		t.term, t.applied = max(t.term, r.term), max(t.applied, r.applied)
 		t.led, t.damaged, t.excused = t.led || r.led, t.damaged || r.damaged, t.excused || r.excused
 	}
+	t.least = math.MaxUint64
 	for _, id := range t.voters.ids {
-		if r := reports[id]; r == nil {
+		r := reports[id]
+		if r == nil {
 			t.unheard = append(t.unheard, id)
-		} else if r.doubtful {
+			continue
+		}
+		if r.doubtful {
 			t.doubtful++
+		}
+		if id != l.cfg.Self {
+			t.least = min(t.least, r.term)
 		}
 	}
 	return t
@@ -264,6 +286,8 @@ func (l *Log) survey(t tally) {
 		j.floor, why = t.floor, "the node with the furthest log has not been elected"
 	case why == "" && len(t.unheard) == 0:
 		l.trust(t.floor, t.term+1)
+	case len(t.unheard) > 0 && !t.excused && (j.moveTo == 0 || t.least < j.moveTo):
+		j.moveTo = cmp.Or(j.moveTo, t.term+1)
 	case t.applied <= t.floor.index:
 		l.trust(t.floor, t.term+termMargin)
 	case t.applied == l.machine.durable: // only with TrustDisk
@@ -290,8 +314,12 @@ func (l *Log) restartFromMachine(t tally) {
 // any leader that remembers more of this node's log than there is.
 func (l *Log) trust(floor position, term uint64) {
 	l.rejoin.trusted, l.rejoin.floor, l.rejoin.term = true, floor, term
-	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	l.enterTerm(term)
 	l.hurry = electionTicks
+}
+
+func (l *Log) enterTerm(term uint64) {
+	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
 }
 
 // noteProgress checks whether the commit index has passed a fence.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -316,5 +317,49 @@ func TestAVoterThatLeftHoldsTheOnlyCopy(t *testing.T) {
 	c.heal()
 	c.start(c.except(leaving)...)
 	leader.save(5, 100)
+	c.settle(c.nodes...)
+}
+
+// A paused leader holds an acknowledgement that its giver then forgets. With that
+// and one more it could commit, so none who answered the survey may give it one.
+func TestAForgottenAcknowledgementCommitsNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, Config{})
+	c.nodes[0].save(5, 100)
+	c.settle(c.nodes...)
+	leader := c.leader()
+	n, rest, l := c.except(leader)[0], c.except(leader)[1:], leader.log.Load()
+	for _, other := range rest {
+		c.isolate(other)
+	}
+	leader.try(100, 0)
+	c.eventually("it has the acknowledgement", func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		last := l.entries.last().index
+		return !l.leading() || last > l.hard.commit && l.raft.Status().Progress[raftID(n.ID)].Match == last
+	})
+	resume := sync.OnceFunc(leader.pause())
+	defer resume()
+
+	c.kill(n)
+	c.isolate(leader)
+	c.mend(n, rest)
+	n.putBack(image{})
+	c.start(n)
+	c.eventually("the survey ends", func() bool { return n.status().Voter })
+	c.isolate(rest[0])
+	c.mend(leader, rest[:1])
+	resume()
+	c.eventually("the leader gives up", func() bool { return !leader.status().HasLeader })
+
+	c.mend(rest[1], rest[2:])
+	for range 10 { // the other three go on, unless the floor is out of their reach
+		if n.try(100, 300*time.Millisecond) {
+			break
+		}
+	}
+	c.heal()
+	n.save(5, 100)
 	c.settle(c.nodes...)
 }
