@@ -77,12 +77,16 @@ func (o *oracle) newest() state {
 type testMachine struct {
 	node *testNode
 
+	jam sync.Mutex // while held, Apply waits
+
 	mu           sync.Mutex
 	now, durable state
 	saved        time.Time
 }
 
 func (m *testMachine) Apply(index uint64, items [][]byte) {
+	m.jam.Lock()
+	defer m.jam.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	h := sha256.New()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -285,4 +286,17 @@ func FuzzLink(f *testing.F) {
 		l.deliver(p, &p.bulk, nil, ms)
 		l.tick()
 	})
+}
+
+// Applying waits for room on a full disk, while the log may still have some.
+func TestALeaderThatCannotApplyHandsOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{})
+	leader := c.leader()
+	leader.machine.jam.Lock()
+	free := sync.OnceFunc(leader.machine.jam.Unlock)
+	defer free()
+	c.except(leader)[0].save(2*maxUnapplied, 100)
+	free()
+	c.settle(c.nodes...)
 }

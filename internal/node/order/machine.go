@@ -18,6 +18,8 @@ const (
 	holdTicks = int(30 * time.Second / tickInterval)
 	// stallTimeout ends a feed or a snapshot that does not move.
 	stallTimeout = 20 * time.Second
+	// stuckTicks is how long a leader's Machine may hold up the whole cluster.
+	stuckTicks = int(3 * time.Second / tickInterval)
 )
 
 // machine is how far the Machine has got. It need not be in step with the log:
@@ -25,6 +27,7 @@ const (
 type machine struct {
 	applied, durable uint64
 	wake             signal
+	moved            int // the last tick at which it applied an entry, or had none to apply
 
 	offered uint64        // the base that a leader has in place of the entries needed
 	donor   format.NodeID // that leader
@@ -36,6 +39,9 @@ type machine struct {
 
 // full reports whether the log takes no more entries for now.
 func (l *Log) full() bool { return l.disk.jammed() || l.entries.size > l.cfg.Keep+maxHeld }
+
+// stuck reports whether the Machine has stopped, as it does on a full disk.
+func (l *Log) stuck() bool { return l.ticks-l.machine.moved > stuckTicks }
 
 // awaitingSnapshot reports whether the log cannot go on before the Machine has.
 func (l *Log) awaitingSnapshot() bool {
@@ -88,7 +94,7 @@ func (l *Log) apply(list []*pb.Entry) {
 			l.cfg.Machine.Apply(e.GetIndex(), it)
 		}
 		l.mu.Lock()
-		l.machine.applied = e.GetIndex()
+		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
 		if l.unlock(); l.ctx.Err() != nil {
 			return
 		}

@@ -154,7 +154,7 @@ func (l *Log) dead(id format.NodeID) bool {
 
 // reconcile is the leader taking one step towards the right voters.
 func (l *Log) reconcile() {
-	if l.disk.failing || l.needsSnapshot() || !l.active(l.cfg.Self) {
+	if l.disk.failing || l.stuck() || l.needsSnapshot() || !l.active(l.cfg.Self) {
 		if l.handOver() {
 			return
 		}

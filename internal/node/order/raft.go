@@ -197,7 +197,7 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 			return
 		}
 	case pb.MsgTimeoutNow:
-		if !l.mayLead() {
+		if !l.mayLead() || l.stuck() {
 			return
 		}
 	case pb.MsgHeartbeatResp:
@@ -262,7 +262,9 @@ func (l *Log) mayLead() bool {
 func (l *Log) tick() {
 	l.mu.Lock()
 	defer l.unlock()
-	l.ticks++
+	if l.ticks++; l.machine.applied >= l.hard.commit {
+		l.machine.moved = l.ticks
+	}
 	if l.leading() || l.mayLead() {
 		l.raft.Tick()
 	}
