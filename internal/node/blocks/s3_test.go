@@ -229,7 +229,9 @@ func TestS3StallsInTheMiddleOfSaves(t *testing.T) {
 				return false
 			}))
 			during := saved.Load()
-			c.eventually("saves end", func() bool { return failed.Load() >= before+8 || saved.Load() > during+100 })
+			c.eventually("saves end", func() bool {
+				return failed.Load() >= before+8 || silent == "/used/" && saved.Load() > during+100
+			})
 			g.Store(nil)
 			close(resume)
 			during = saved.Load()
