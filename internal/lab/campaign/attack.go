@@ -303,8 +303,8 @@ func (e *episode) judge(report *Report, record string, err error) {
 		j.Violations, j.Overtaken = rest.Violations, rest.Overtaken
 	}
 	for _, o := range j.Overtaken {
-		if e.told.Colluders == 0 || !e.fooled(*o) || o.Call > e.ended {
-			j.Violations = append(j.Violations, history.Violation{Breach: history.Contradicted, Detail: fmt.Sprint(o, " lacks an update that it must hold")})
+		if e.told.Colluders == 0 || !e.fooled(*o.Op) || o.Call > e.ended || o.Counted < e.began {
+			j.Violations = append(j.Violations, history.Violation{Breach: history.Contradicted, Detail: fmt.Sprint(o.Op, " lacks an update that it must hold")})
 		}
 	}
 	report.blame(record, ops, j.Violations, err)

@@ -261,6 +261,23 @@ func TestOnlyAnotherFolderOvertakesAProtectedOne(t *testing.T) {
 	}
 }
 
+func TestASaveCountsWhatWasSeenBeforeIt(t *testing.T) {
+	for _, saves := range []bool{false, true} {
+		j := Hostile(record(func(s *script) {
+			s.write("a", "a.f", 1)
+			s.write("a", "a.g", 2).Folder = "/open"
+			s.write("b", "b.g", 3).Folder = "/open"
+			if s.read("b", "a.g", 2).Folder = "/open"; saves {
+				s.write("b", "b.g", 4).Folder = "/open"
+			}
+			s.read("b", "a.f", 0)
+		}), dir)
+		if len(j.Overtaken) != 1 || j.Overtaken[0].Counted < j.Overtaken[0].Call != saves {
+			t.Errorf("with a save %v, got %v", saves, j.Overtaken)
+		}
+	}
+}
+
 func TestStatedLimitsAreCountedApart(t *testing.T) {
 	j := Hostile(record(func(s *script) { fork(s); s.read("b", "a.f", 2); s.compare("a", "b", true, Forked) }))
 	if len(j.Violations) > 0 || !j.Split || !j.Reported || !j.BothSides || j.Unproven {

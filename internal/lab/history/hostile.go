@@ -2,6 +2,7 @@ package history
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -18,7 +19,15 @@ type Judgement struct {
 	// Overtaken are answers about a protected folder that lack an update there,
 	// which only something seen in another folder implies. Colluding vouchers can
 	// cause that. Without them, each is a violation for the caller to report.
-	Overtaken []*Op
+	Overtaken []Overtaken
+}
+
+// An Overtaken is one such answer.
+type Overtaken struct {
+	*Op
+	// Counted is when its device had finished a save whose vector must have held
+	// the update, or the end of time. A true vector leaves colluders no room.
+	Counted int64
 }
 
 // Hostile judges a record made with servers that may do anything. It is in the
@@ -43,7 +52,7 @@ func Hostile(ops []Op, protected ...string) Judgement {
 		if t.lacks(t) < 0 || !slices.Contains(protected, t.Folder) {
 			return false
 		}
-		j.Overtaken = append(j.Overtaken, t.Op)
+		j.Overtaken = append(j.Overtaken, Overtaken{t.Op, s.counted(t)})
 		return true
 	})
 	splits := s.splits(&found)
@@ -68,6 +77,16 @@ func Hostile(ops []Op, protected ...string) Judgement {
 	}
 	j.Violations = found
 	return j
+}
+
+// counted returns the time for Overtaken.Counted.
+func (s *survey) counted(t *sight) int64 {
+	for _, own := range s.sights {
+		if own.device == t.device && own.saved() && own.Return < t.Call && t.lacks(own) >= 0 {
+			return own.Return
+		}
+	}
+	return math.MaxInt64
 }
 
 // ownFiles returns what a device did with the files that it writes.
