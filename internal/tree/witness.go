@@ -68,6 +68,9 @@ var ErrWitness = errors.New("the proof does not match the hash tree")
 // maxNodes bounds the memory that one witness can take.
 const maxNodes = 1 << 21
 
+// maxValue is more than any entry takes. It bounds what answers copy out.
+const maxValue = 16 << 10
+
 // A Parser turns witnesses into tries, in memory that it reuses.
 type Parser struct {
 	room  *Room
@@ -111,7 +114,7 @@ func (p *Parser) take(size int) []byte {
 
 func (p *Parser) value() []byte {
 	size, n := binary.Uvarint(p.rest)
-	if n <= 0 || size > uint64(len(p.rest)-n) {
+	if n <= 0 || size > uint64(min(len(p.rest)-n, maxValue)) {
 		p.bad = true
 		return nil
 	}

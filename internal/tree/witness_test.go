@@ -165,3 +165,19 @@ func TestStubThatStaysShutIsAnError(t *testing.T) {
 		}
 	}
 }
+
+// Each of a reply's thousand reads gets its own copy of a value.
+func TestAValueIsNoLargerThanAnEntry(t *testing.T) {
+	largest := format.MaxSealedName + format.MaxXattrs + format.MaxSecret + 256
+	for size, want := range map[int]error{largest: nil, 1 << 20: ErrWitness} {
+		leaf := Leaf(format.Tag{}, make([]byte, size))
+		root := leaf.Hash()
+		var w Walk
+		w.Record()
+		w.Value(w.Get(leaf, format.Tag{}))
+		if _, err := NewParser().Parse(w.Witness(leaf), root); err != want {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+		w.Release()
+	}
+}
