@@ -94,6 +94,7 @@ func addBenchFlags(a *app, cmd *cobra.Command) *benchFlags {
 	flags.StringVar(&b.Admin, "admin", "", "use any running cluster, given the `home` of its administrator")
 	flags.DurationVar(&b.Delay, "delay", 0, "add this to each round trip between a client and a node")
 	flags.BoolVar(&b.QuickCheck, "quick-check", false, "in the end, list every directory but read only the files that changed")
+	flags.BoolVar(&b.SplitCores, "split-cores", true, "with 16 cores or more, keep the nodes and the clients on separate ones during the replay")
 	flags.BoolVar(&b.asJSON, "json", false, "print one JSON object")
 	flags.StringVar(&b.html, "html", "", "also write a report with charts to this `file`")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "admin", "work")

@@ -32,6 +32,7 @@ type Options struct {
 
 	Timeout    time.Duration // after which an operation has failed
 	Skew       time.Duration // how far the shares' clocks may disagree
+	SplitCores bool          // the replay gives the Servers cores of their own
 	QuickCheck bool          // in the end, read only the files that changed
 
 	// Progress is told when a phase begins, and returns what to call at its end.
@@ -154,6 +155,9 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 		sleep(ctx, settle)
 	}
 	defer roomyHeap(n.ops)()
+	if n.SplitCores && n.Servers != nil {
+		defer splitCores(n.Servers)()
+	}
 	if err := n.team.Wait(ctx); err != nil {
 		return err
 	}
