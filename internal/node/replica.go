@@ -25,7 +25,7 @@ import (
 
 const (
 	// Each epoch costs every node and follower the same however little is in it.
-	pace            = time.Millisecond
+	pace            = 1300 * time.Microsecond
 	checkpointEvery = 2 * time.Second
 	// Applying waits for a checkpoint rather than hold more than this in memory.
 	maxBacklog = 400_000

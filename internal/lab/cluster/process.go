@@ -87,7 +87,7 @@ func (c *Cluster) Start(n int) error {
 	cmd.Stderr = log
 	// The nodes share one machine. If each took it for its own, every garbage
 	// collection in one would take all the cores from the others.
-	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/max(c.Nodes(), 5), 4))}, os.Environ()...)
+	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/(c.Nodes()+1), 4))}, os.Environ()...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.temporary {
 		ends, err := lifeline()
