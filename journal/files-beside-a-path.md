@@ -41,7 +41,13 @@ A name now has two places.
   is an alarm, or a symlink could shadow a protected directory.
 - A file that became a directory is two differences in the trie, and `diff` joins them.
 
-## A wrong guess
+## What we got wrong
+
+The first version opened a hole, which a review found within minutes (7e5b3c6). The last name of a path is looked for
+in the file's place first, and the others in the directory's. So colluders could put the true protected directory
+in the one and a false one in the other: its writer checked the first, rehearsed on the second, and signed the result.
+We had thought of a symlink as the twin, but not of a directory. What is in a file's place is now never a directory.
+
 
 We took the depth of a proof for a law, log2 of the number of files, and tuned around it for a long time. That is
 24 hashes. The other 29 came from nesting, and half of them were ours to drop.

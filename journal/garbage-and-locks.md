@@ -32,6 +32,40 @@ rows above and not the fifth.
 The mutex had mattered most to a single busy device. At 31,000 operations a second from one, 12 to 21% of all
 operations used to time out. Now none does.
 
+## The stalls that were left
+
+Single calls in a node still stood for 25 to 35 ms, in the half second *before* each collection. That is when the
+heap reaches pages that it has never had. In a virtual machine the host must find 512 small pages for one huge one,
+and the goroutine cannot be stopped meanwhile, so a collection that wants to start waits too, and everyone with it.
+A goroutine now has the kernel back those pages a little ahead, inside a system call, which Go can do without.
+At the same time checkpoints were given random intervals: five at once had held a sync of the log for 108 ms.
+The next run had a p99 of 19 ms, where the two before had 44 and 51 (single runs, on a machine with other work).
+
+In the clients' process a collection still delays everyone for 200 to 300 ms. That comes of putting 1,000 clients in
+one heap, so the load tool takes a third of the free memory, and a client's cache has few pointers.
+
+## Sharing the cores
+
+With all that gone, the machine was still never more than three quarters busy, even when overloaded. Threads were
+queueing on some cores while others were idle. The peak for 6 s on 200,000 files; three runs, taken in turn:
+
+| pace 1.6 ms | read median | read p99 | save p99 |
+| --- | --- | --- | --- |
+| all share 32 cores | 5.8, 6.4, 7.0 | 18, 19, 22 | 24, 22, 24 |
+| the same, 8 threads a node in place of 4 | 6.2, 7.1, 7.4 | 19, 21, 23 | 22, 26, 29 |
+| the same, 6 a node and 20 for the clients | 5.9, 10.7, 6.2 | 19, 32, 20 | 22, 39, 24 |
+| nodes on 14 cores, clients on 18 | 5.2, 5.2, 5.3 | 12, 12, 14 | 15, 15, 15 |
+
+`dev load` now splits the cores. That changes the measurement and not the system, but real clients are not on their
+servers' cores either, and `--split-cores=false` shows the other figure.
+
+| cores split; the host was crowded in the first run | read median | read p99 |
+| --- | --- | --- |
+| pace 1 ms | 14.5, 6.9, 5.2 | 145, 26, 27 |
+| 1.3 ms, chosen | 9.5, 6.1, 4.9 | 30, 17, 13 |
+| 1.6 ms | 9.1, 6.0, 5.1 | 20, 51, 12 |
+| 1.3 ms, and a busy device gathers reads for 0.5 ms, not 1 | 6.4, 5.0, 5.0 | 29, 36, 15 |
+
 ## What did not work
 
 - **Profile-guided optimisation** made it worse in all nine pairs of runs: a median of 14 to 68 ms against 8 to 16,

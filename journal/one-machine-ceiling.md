@@ -43,6 +43,8 @@ reuse memory.
 
 ## What stops it
 
+(That was wrong about the p99: see [garbage-and-locks.md](garbage-and-locks.md).)
+
 The profile is flat. In clients: hashing 16%, system calls 13%, signing 9%,
 checking signatures 9%, the scheduler 8%, allocation 8%. In nodes: system calls
 and the scheduler 30%, proofs 20%, applying 13%, collection and allocation 15%.
