@@ -2,7 +2,9 @@
 # Measures the mount beside GlusterFS (replica 3) and MooseFS (three copies,
 # fsync on), all on this machine and in one run, and prints a Markdown table of
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
-# with the worst in brackets. SYSTEMS and PARTS choose columns and rows.
+# with the worst in brackets. Each time also goes to standard error as soon as
+# it is known, for one run takes several minutes.
+# SYSTEMS and PARTS choose columns and rows.
 #
 # Run it as root, with 20 GB free under TMPDIR:
 #   apt-get install glusterfs-server glusterfs-client moosefs-master \
@@ -18,7 +20,8 @@ repo=$(cd "$(dirname "$0")/.." && pwd)
 # Every server, address and mount lives in namespaces that end with this script.
 if [ -z "${work:-}" ]; then
   work=$(mktemp -d)
-  trap 'rm -rf "$work"' EXIT
+  trap '[ $? = 0 ] || tail "$work"/*.log >&2 || true; rm -rf "$work"' EXIT
+  echo "building" >&2
   (cd "$repo" && go build -o "$work/bin/" ./cmd/forkguard ./bench/smallfiles)
   zstd=$(cd "$repo" && go list -m -f '{{.Dir}}' github.com/DataDog/zstd)
   work=$work zstd=$zstd unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$0"
@@ -163,9 +166,11 @@ part_large() {
 
 for system in $SYSTEMS; do
   mkdir -p "mnt/$system"
+  echo "starting $system" >&2
   "start_$system" >>start.log 2>&1
 done
 for run in $(seq "$RUNS"); do
+  echo "run $run of $RUNS, at a load of $(cut -d' ' -f1 /proc/loadavg)" >&2
   for system in $SYSTEMS; do remount "$system"; done
   for part in $PARTS; do "part_$part"; done
 done

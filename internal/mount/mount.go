@@ -87,7 +87,6 @@ type fileSystem struct {
 	nodes     map[uint64]*node
 	listings  map[uint64]*listing
 	rewalking map[uint32]bool    // threads that were last told ESTALE
-	early     map[uint32]*early  // by thread
 	calls     map[*call]struct{} // under way, and not watched yet
 	watching  bool
 	serial    uint64 // the last number given to a node, a listing or a change
@@ -139,7 +138,6 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},
-		early:         map[uint32]*early{},
 		calls:         map[*call]struct{}{},
 		serial:        root.id,
 	}

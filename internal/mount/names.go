@@ -139,8 +139,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		if dir.vanished {
 			return errDirGone
 		}
-		delete(f.rewalking, in.Pid)
-		f.noteCreate(in.Pid, dir)
 		n := f.add(dir, name, info)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)

@@ -45,8 +45,6 @@ type node struct {
 	vanished bool             // the last lookup in it found that another machine has taken it away
 	movedTo  string           // where another machine has put it
 	misses   int              // of a directory: how many of its files had to be fetched
-	leased   time.Time        // of a directory: when its dirLease began
-	crowd    *crowd           // of a directory; may be nil
 
 	opens, writers int
 	file           *version    // reads the saved version while the node is open
@@ -149,7 +147,6 @@ func (f *fileSystem) introduce(n *node, lease time.Duration, out *fuse.EntryOut)
 	out.SetAttrTimeout(attrLease(n, lease))
 	if n.info.IsDir() && f.Stale == 0 {
 		out.SetEntryTimeout(dirLease)
-		n.leased = time.Now()
 	}
 }
 
@@ -209,12 +206,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		}
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
-		}
-		if f.answerEarly(h.Pid, dir, name, out) {
-			return nil
-		}
-		if f.sendAround(h.Pid, dir, name) {
-			return syscall.ESTALE
 		}
 		return f.enter(ctx, 1, func() error {
 			for {

@@ -84,9 +84,6 @@ func (f *fileSystem) walkOnceMore(thread uint32, err error) error {
 	defer f.mu.Unlock()
 	again := f.rewalking[thread]
 	delete(f.rewalking, thread)
-	if again {
-		delete(f.early, thread) // the second walk has failed
-	}
 	switch gone := errors.Is(err, errDirGone); {
 	case gone && again:
 		return syscall.ENOENT
