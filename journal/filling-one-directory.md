@@ -16,28 +16,31 @@ went one at a time. FUSE's parallel directory operations were on already, and do
 - **A request before the lock**, by giving the directory no lease. Nothing ties it to the next lookup: the two
   look just like a `stat` of the directory and, much later, an `openat` in it.
 
-## What we do
+## Built and removed: sending lookups around
 
-The lookup starts its read and answers `ESTALE` at once. The kernel then lets go of the lock and walks the path
-again, inside the same `open`. The thread waits for the read at a directory on the way down, where it holds no
-lock. If the read found all the directories and not the name, it answers the second lookup; in any other case the
-lookup is made as usual. The read began after the `open` did, so nothing is given up.
+The lookup started its read and answered `ESTALE` at once. The kernel then let go of the lock and walked the path
+again, inside the same `open`. The thread waited for the read at a directory on the way down, where it held no
+lock. If the read found all the directories and not the name, it answered the second lookup. This began only when
+threads took turns at creating in a directory, and only if `/proc/PID/syscall` showed the thread in an `open` that
+creates, since `mkdir` would hand `ESTALE` to the program.
 
-This costs a few more requests, so it starts only when threads take turns at creating in a directory. And
-`mkdir` would hand `ESTALE` to the program, so the mount first reads `/proc/PID/syscall` to see that the thread is
-in an `open` that creates. Where it may not read that, creates stay in line.
-
-2,000 files, 32 threads, one directory, three nodes on a shared 32-core machine at a load of about 30, in turn:
+It gained a great deal. 2,000 files, 32 threads, one directory, three nodes on a shared 32-core machine at a load
+of about 30, in turn:
 
 | | seconds |
 | --- | --- |
-| in line (`crowdAbove` out of reach) | 3.55, 3.12, 3.80 |
+| in line | 3.55, 3.12, 3.80 |
 | sent around | 0.92, 0.95, 0.88 |
 
-It rests on the second walk's coming. It would not if the path changed outside the mount in that instant, or if
-another file system on the path had used up the kernel's one retry. Then the read could answer the thread's next
-lookup of that very name, for 250 ms at most, and in the second case the program sees `ESTALE`.
-`TestCrowdedDirectory` fails if the read's answer is ignored, or if calls other than `open` are sent around.
+But it rested on the second walk's coming. That would not come if the path changed outside the mount in that
+instant, or if another file system on the path had used up the kernel's one retry. Then the read could answer the
+thread's next lookup of that name, up to 250 ms later, with a "missing" that was no longer true. In the second case
+the program also saw `ESTALE`. The mount cannot tell a second walk from a new call, so we found no way to mend it.
+
+The default mode promises a fresh answer, and no speed is worth a known wrong one. The code (crowd.go, added in
+7879e99) was removed in b13926e. **Creates in one directory stay in line**, and the mount
+[loses that row](../docs/mount.md#how-fast-it-is) to MooseFS. Programs that need the speed can use a directory for
+each thread, or the modes for builds.
 
 ## A wrong guess: sharing updates
 

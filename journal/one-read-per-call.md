@@ -39,5 +39,5 @@ asking, `fstat` looks like `stat`, and `chown(-1, -1)` looks like what comes bef
 test found the last two. In those cases, and only when about to refuse, the mount looks in /proc at what the
 calling thread is doing.
 
-**Creates in one directory** each make a fresh read under the directory's lock, unless
-[they are sent around](filling-one-directory.md).
+**Creates in one directory** each make a fresh read under the directory's lock, so
+[they wait in line](filling-one-directory.md).

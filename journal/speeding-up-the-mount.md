@@ -39,7 +39,8 @@ entries with `tar` took 0.64, 0.44 and 0.40 against 0.66, 0.83 and 0.62. We did 
 **Waking all who wait for the device's journal at once gained nothing that we could measure**, so the mutex
 stays. 2,000 files from 32 threads took 1.46 to 2.15 with it, and 1.54 to 2.05 without.
 
-**Creates in one directory** stayed in line until [they were sent around](filling-one-directory.md).
+**Creates in one directory** stay in line: [the one way around that we found](filling-one-directory.md) could give
+a stale answer.
 
 ## Later: do not sleep between a program's calls
 
