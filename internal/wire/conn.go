@@ -39,6 +39,9 @@ type Kind uint8
 type Conn struct {
 	Peer    format.PublicKey // proved by the handshake
 	Service Service
+	// Number is its place among those that Serve has accepted. Handlers may start in
+	// any order, but a connection dialled after another's handshake has a higher one.
+	Number uint64
 
 	socket net.Conn // beneath TLS, so that Close never waits for the peer
 	stream io.ReadWriter

@@ -89,7 +89,7 @@ func (e *Endpoint) DialAny(ctx context.Context, addr string, s Service) (*Conn, 
 // The connection is closed when the handler returns or ctx ends.
 func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service, handle func(*Conn)) {
 	config := e.config(services...)
-	for {
+	for number := uint64(1); ; number++ {
 		socket, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -105,6 +105,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service
 			c, err := handshake(limit, socket, tls.Server(socket, config))
 			cancel()
 			if err == nil {
+				c.Number = number
 				handle(c)
 			}
 		}()

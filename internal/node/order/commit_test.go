@@ -1,15 +1,19 @@
 package order
 
 import (
+	"net"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // A lone is a follower that hears only what the test gives it.
 type lone struct {
 	*Log
+	node   *testNode
 	lead   *peer
 	others []*peer
 	next   position // of the entry that it is to be given
@@ -24,7 +28,7 @@ func newLone(t *testing.T) *lone {
 	c.kill(c.except(n)...)
 	c.eventually("it misses the leader", func() bool { return !n.status().HasLeader })
 	c.isolate(n)
-	l := &lone{Log: n.log.Load()}
+	l := &lone{Log: n.log.Load(), node: n}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lead, l.next = l.peers[leader.ID], position{l.hard.term + 1, l.entries.last().index + 1}
@@ -94,6 +98,42 @@ func TestWhatAFollowerCounts(t *testing.T) {
 				t.Errorf("committed: %v, told the others: %v", committed, told)
 			}
 		})
+	}
+}
+
+// The end of a handshake can be held up, and so overtaken by the next process's.
+func TestADeadProcessCannotBringItsWordBack(t *testing.T) {
+	t.Parallel()
+	l := newLone(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	accepted := make(chan *wire.Conn)
+	go wire.NewEndpoint(l.node.key, nil).Serve(t.Context(), listener, Services, func(conn *wire.Conn) {
+		accepted <- conn
+		<-t.Context().Done()
+	})
+	// say returns once the message was taken, or its connection refused.
+	connect := func() (say func(message)) {
+		out, err := wire.NewEndpoint(l.node.c.nodes[l.lead.id].key, nil).DialAny(t.Context(), listener.Addr().String(), serviceControl)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { out.Close() })
+		in := <-accepted
+		return func(m message) {
+			out.Send(kindProbe, &messages{m})
+			go l.Serve(in)
+			receive(out, wire.Nothing)
+		}
+	}
+	dead, successor := connect(), connect()
+	successor(message{question: &question{}})
+	dead(message{synced: &l.next})
+	if committed, told := l.give(new(pb.Entry), l.next.term, l.others[:1], nil); committed || told {
+		t.Errorf("committed: %v, told the others: %v", committed, told)
 	}
 }
 

@@ -164,13 +164,27 @@ func (l *Log) pump(k *link, conn *wire.Conn) {
 // transferTime is how long size bytes may take on the slowest network expected.
 func transferTime(size int) time.Duration { return time.Duration(size) * time.Second / (2 << 20) }
 
-func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
+// adopt makes conn the link's connection, unless a later one has overtaken it.
+// Then it may be from a process that has died, whose word is void.
+func (l *Log) adopt(k *link, conn *wire.Conn) bool {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if k.inbound != nil {
+		if conn.Number < k.inbound.Number {
+			return false
+		}
 		k.inbound.Close()
 	}
 	k.inbound = conn
-	l.mu.Unlock()
+	return true
+}
+
+var errSuperseded = errors.New("superseded")
+
+func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
+	if !l.adopt(k, conn) {
+		return errSuperseded
+	}
 	for {
 		var ms messages
 		kind, err := receive(conn, &ms)
@@ -179,7 +193,7 @@ func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
 			return err
 		}
 		if !l.deliver(p, k, conn, ms) {
-			return errors.New("superseded")
+			return errSuperseded
 		}
 		if kind == kindProbe {
 			conn.Send(kindDone, wire.Nothing)
