@@ -37,8 +37,8 @@ enrols stay, so use a cluster made for the purpose.`,
   sudo unshare -m forkguard dev campaign --mount`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Only, err = regexp.Compile(only); err != nil || o.Clusters < 1 {
-				return usagef("--only takes a regular expression, and --clusters at least 1")
+			if o.Only, err = regexp.Compile(only); err != nil || o.Clusters < 1 || o.Nodes != 0 && o.Nodes < 3 {
+				return usagef("--only takes a regular expression, --clusters at least 1, and --nodes at least 3")
 			}
 			level := slog.LevelInfo
 			if verbose {
@@ -56,6 +56,7 @@ enrols stay, so use a cluster made for the purpose.`,
 	f.IntVar(&o.Crowd, "crowd", 200, "how many clients then write in one directory")
 	f.DurationVar(&o.CrowdTime, "crowd-time", time.Minute, "and for how long")
 	f.IntVar(&o.Clusters, "clusters", 8, "how many clusters run side by side")
+	f.IntVar(&o.Nodes, "nodes", 0, "how many nodes a cluster has for the faults (default 3 to 6)")
 	f.BoolVar(&o.Mount, "mount", false, "mount a disk for each node, to fill it and cut its power (needs root)")
 	f.StringVar(&o.Dir, "dir", os.TempDir(), "where to make the clusters")
 	f.DurationVar(&watch, "watch", 0, "only load and check a running cluster, for this long")

@@ -6,6 +6,7 @@
 package campaign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Options struct {
 	Faults, Attacks int
 	Only            *regexp.Regexp
 	Clusters        int // at a time
+	// Nodes is the size of the clusters that suffer faults; 0 mixes 3 to 6.
+	Nodes int
 	// Mount gives each node a file system of its own, which takes root. Without
 	// it no disk fills up or loses power.
 	Mount bool
@@ -132,6 +135,7 @@ func (r *run) faults(ctx context.Context) {
 		if slices.ContainsFunc(hand, func(f fault) bool { return f.name == "dead-voter" }) {
 			nodes = 6
 		}
+		nodes = cmp.Or(r.Nodes, nodes)
 		return func(dir string) *Report { return runTrial(ctx, r.Options, dir, seed, nodes, hand) }
 	})
 }

@@ -146,6 +146,10 @@ func (t *trial) bareMajority() error {
 			holders = append(holders, v)
 		}
 	}
+	if t.large() { // or most blocks would have no copy within the majority's reach
+		holders = append(holders, t.except(voters...)...)
+		holders = slices.DeleteFunc(holders, func(v int) bool { return v == n })
+	}
 	ignorant := t.except(append(holders, n)...)
 	t.excused = len(ignorant) > 1
 	if err := t.endure(t.cluster.Partition(append(holders, n), ignorant)); err != nil {

@@ -198,11 +198,18 @@ func (t *trial) allVoters() (voters []int, err error) {
 	return voters, err
 }
 
-// target returns the leader half of the time, and otherwise any node.
+// large reports whether there are so many learners that they need thinking of.
+func (t *trial) large() bool { return t.Nodes > 7 }
+
+// target returns the leader half of the time, and otherwise any node. In a large
+// cluster it favours the other voters too, as they relay the log.
 func (t *trial) target() int {
-	members := t.cluster.Members()
-	if voters := t.voters(); t.rand.IntN(2) == 0 && len(voters) > 0 {
+	members, voters := t.cluster.Members(), t.voters()
+	if t.rand.IntN(2) == 0 && len(voters) > 0 {
 		return voters[0]
+	}
+	if t.large() && t.rand.IntN(2) == 0 && len(voters) > 1 {
+		return voters[1]
 	}
 	return members[t.rand.IntN(len(members))]
 }
