@@ -9,20 +9,14 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/serve"
 )
 
 func init() {
 	register(groupPeople, newUser, newRevoke, newGroup, newRule, newVouchers)
-	registerUnder("node", newNodeList, newNodeAdd,
-		nodeStateCommand("drain", "Have a node hand its blocks and its vote to the others", client.Draining),
-		nodeStateCommand("undrain", "Put a draining node back to work", client.Active),
-		newNodeRemove)
 }
 
 // A policyJob is the body of a command that is one call of the client.
@@ -222,107 +216,4 @@ func newVouchers(a *app) *cobra.Command {
 			}
 			return c.SetVouchers(ctx, n)
 		})
-}
-
-func newNodeList(a *app) *cobra.Command {
-	return a.listCommand("node", "List the nodes that the policy names", func(policy *client.Policy) [][]string {
-		rows := [][]string{{"ID", "STATE", "NODE"}}
-		for _, n := range policy.Nodes {
-			rows = append(rows, []string{strconv.Itoa(n.ID), n.State.String(), serve.FormatNode(n.NodeInfo)})
-		}
-		return rows
-	})
-}
-
-func newNodeAdd(a *app) *cobra.Command {
-	return a.policyCommand("add KEY@HOST:PORT", "Admit a node, or give one a new address, and print its id",
-		"node add $(cat fg4.name)", cobra.ExactArgs(1),
-		func(ctx context.Context, c *client.Client, args []string) error {
-			info, err := serve.ParseNode(args[0])
-			if err != nil {
-				return err
-			}
-			id, err := c.AddNode(ctx, info)
-			if err != nil {
-				return err
-			}
-			policy, err := c.Policy(ctx)
-			if err != nil {
-				return err
-			}
-			var all []string
-			for _, n := range policy.Nodes {
-				all = append(all, strconv.Quote(serve.FormatNode(n.NodeInfo)))
-			}
-			a.say("Give the node the genesis, and this line in its node.toml:\njoin = [%s]", strings.Join(all, ", "))
-			_, err = fmt.Fprintln(a.stdout, id)
-			return err
-		})
-}
-
-func parseNodeID(text string) (int, error) {
-	id, err := strconv.Atoi(text)
-	if err != nil {
-		return 0, usagef("%q is not a node's id; see 'forkguard node list'", text)
-	}
-	return id, nil
-}
-
-func nodeStateCommand(verb, short string, state client.NodeState) builder {
-	return func(a *app) *cobra.Command {
-		return a.policyCommand(verb+" ID", short, "node "+verb+" 3", cobra.ExactArgs(1),
-			func(ctx context.Context, c *client.Client, args []string) error {
-				id, err := parseNodeID(args[0])
-				if err != nil {
-					return err
-				}
-				return c.SetNodeState(ctx, id, state)
-			})
-	}
-}
-
-func newNodeRemove(a *app) *cobra.Command {
-	var force bool
-	cmd := a.policyCommand("remove ID", "Drain a node if it is up, and then shut it out for good",
-		"node remove --timeout 6h 3", cobra.ExactArgs(1),
-		func(ctx context.Context, c *client.Client, args []string) error {
-			id, err := parseNodeID(args[0])
-			if err == nil && !force {
-				err = drain(ctx, c, id)
-			}
-			if err != nil {
-				return err
-			}
-			a.dog.feed()
-			return c.SetNodeState(ctx, id, client.Removed)
-		})
-	cmd.Flags().BoolVar(&force, "force", false, "do not wait for it to drain: for a node that cannot be trusted to")
-	return cmd
-}
-
-// drain returns once a node can be stopped without taking along a block or a
-// vote, or at once if it is down already.
-func drain(ctx context.Context, c *client.Client, id int) error {
-	find := func() (s client.NodeStatus) {
-		for _, n := range c.Nodes(ctx) {
-			if int(n.ID) == id {
-				s = n
-			}
-		}
-		return s
-	}
-	if _, err := c.Policy(ctx); err != nil || !find().Up { // the node may be new to this device
-		return err
-	}
-	if err := c.SetNodeState(ctx, id, client.Draining); err != nil {
-		return err
-	}
-	for !find().Drained {
-		select {
-		case <-time.After(250 * time.Millisecond):
-		case <-ctx.Done():
-			return fmt.Errorf("node %d has not drained yet, so leave it running; give the command again, with a longer --timeout", id)
-		}
-	}
-	return nil
 }

@@ -67,7 +67,7 @@ type Device struct {
 	// Each of these is held for as long as a few round trips.
 	starting, submitting, flooring turn
 	readSlots                      turn
-	sighting                       sync.Mutex // held while their file is written
+	sighting                       sync.Mutex // held while the sightings are written to disk
 
 	mu        sync.Mutex // guards all that follows
 	v         verify.Client

@@ -10,8 +10,8 @@ import (
 	"forkguard.dev/forkguard/internal/wire"
 )
 
-// firstLease is half a second at the fastest pace of epochs. A writer that
-// misses its turn asks for twice as long, up to format.MaxLease.
+// firstLease is a third of a second at the usual pace of a busy cluster. A writer
+// that misses its turn asks for twice as long, up to format.MaxLease.
 const firstLease = 256
 
 // protectedBy returns the rule of the protected directory that changes write in.

@@ -221,7 +221,7 @@ type Stats struct {
 	Order  order.Status
 	Front  front.Stats
 	Blocks blocks.Stats
-	// CollectionFailing says that the last round of garbage collection did.
+	// CollectionFailing says that the last round of garbage collection failed.
 	CollectionFailing bool
 }
 

@@ -117,7 +117,7 @@ func TestApplyAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		n := func(limit int) int { return int(rapid.Uint64().Draw(t, "") * 0x9e3779b97f4a7c15 >> 40 % uint64(limit)) }
 		w, model := newWorld(t), fx.Model{}
-		// Bystanders give the root's trie depth, and packs.
+		// Bystanders give the root's trie depth.
 		var crowd []format.Change
 		for i := range n(40) {
 			crowd = append(crowd, fx.Write(fmt.Sprint(i), 1))

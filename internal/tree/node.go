@@ -61,10 +61,8 @@ func Dir(tag format.Tag, value []byte, children *Node) *Node {
 // Stub stands for the trie with hash h. If from is not nil, it can open it.
 func Stub(h format.Hash, from Source, ref uint64) *Node { return (*Room)(nil).Stub(&h, from, ref) }
 
-// Build returns the trie of leaves, which are sorted by tag and distinct.
-func Build(leaves []*Node) *Node { return (*Room)(nil).Build(leaves, 0) }
-
-// Build returns the part of a trie, at a depth, that holds some sorted leaves.
+// Build returns the part of a trie, at a depth, that holds some leaves, which
+// are sorted by tag and distinct.
 func (r *Room) Build(leaves []*Node, depth int) *Node {
 	switch len(leaves) {
 	case 0:

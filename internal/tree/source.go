@@ -85,7 +85,8 @@ func (n *Node) appendRun(b []byte) []byte {
 	return b
 }
 
-// Ref returns that of a stub, even if it has been opened, or else 0.
+// Ref returns where its source keeps a stub, even one that has been opened. Of
+// any other node it is 0.
 func (n *Node) Ref() uint64 { return n.ref }
 
 // TakeRef returns Ref, and makes it 0.

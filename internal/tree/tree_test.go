@@ -119,7 +119,7 @@ func TestHashDependsOnlyOnContents(t *testing.T) {
 		for _, tag := range m.tags() {
 			leaves = append(leaves, Leaf(tag, []byte(m[tag])))
 		}
-		if Build(leaves).Hash() != n.Hash() {
+		if build(leaves).Hash() != n.Hash() {
 			t.Fatal("a trie built at once differs")
 		}
 	})
@@ -232,3 +232,5 @@ func TestAMissingAncestorIsNotAlikeOneThatIsThere(t *testing.T) {
 		t.Error("alike")
 	}
 }
+
+func build(leaves []*Node) *Node { return (*Room)(nil).Build(leaves, 0) }

@@ -83,7 +83,7 @@ func TestLargeWitness(t *testing.T) {
 	for i := range 5000 {
 		leaves = append(leaves, Leaf(format.Tag{byte(i >> 8), byte(i)}, nil))
 	}
-	n, p := Build(leaves), NewParser()
+	n, p := build(leaves), NewParser()
 	if _, err := p.Parse(witnessOf(n), n.Hash()); err != nil {
 		t.Error(err)
 	}
@@ -113,8 +113,8 @@ func FuzzWitness(f *testing.F) {
 	for i := range byte(20) {
 		leaves = append(leaves, Leaf(format.Tag{i * 12}, []byte{i}))
 	}
-	leaves[19] = Dir(leaves[19].tag, nil, Build(leavesOf(format.Tag{1}, format.Tag{2})))
-	n := Build(leaves)
+	leaves[19] = Dir(leaves[19].tag, nil, build(leavesOf(format.Tag{1}, format.Tag{2})))
+	n := build(leaves)
 	root := n.Hash()
 	for i := range byte(4) {
 		var w Walk

@@ -332,7 +332,7 @@ func TestListingCannotLeaveOutTheWayToARule(t *testing.T) {
 	}
 	before, around := v.states[0], v.states[0]
 	before.Files = dir(first)
-	around.Files = tree.Build([]*tree.Node{dir(first), dir(last), dir(format.Tag{0: 0xff, 1: 0xff, 2: 1})})
+	around.Files = (*tree.Room)(nil).Build([]*tree.Node{dir(first), dir(last), dir(format.Tag{0: 0xff, 1: 0xff, 2: 1})}, 0)
 	wantAlarm(t, list(before, nil, 9))
 	wantAlarm(t, list(around, nil, 2))
 	wantAlarm(t, list(around, &first, 9))

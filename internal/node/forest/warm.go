@@ -13,7 +13,8 @@ const probes = 16
 
 // Warm reads the records along some paths of the newest version, and changes
 // nothing. A walk misses the cache at one level after another; taking a step on
-// each of many paths in turn lets the processor wait for them all at once.
+// each of many paths in turn lets the processor wait for them all at once. The
+// result means nothing: it keeps the compiler from dropping the reads.
 func (v *Version) Warm(root int, paths []format.Path) (touched byte) {
 	if v.Roots[root] == nil || len(paths) < 2 {
 		return 0

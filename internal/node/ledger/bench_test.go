@@ -133,7 +133,7 @@ func (s *estate) checkpoints() (stop func()) {
 
 func (s *estate) prove(buf []byte, path format.Path) []byte {
 	v := fx.Must(s.View(s.Tip().Size()))
-	w := v.Walk()
+	w := new(tree.Walk)
 	w.Record()
 	defer w.Release()
 	v.Visit(w, &format.Query{Path: path})

@@ -9,7 +9,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +19,6 @@ import (
 	"forkguard.dev/forkguard/internal/node/forest"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
 )
 
 const (
@@ -150,146 +148,6 @@ func (l *Ledger) inMemory(number uint64) *Epoch {
 		return l.recent[i]
 	}
 	return nil
-}
-
-// Apply makes epochs of one entry of the log, and returns them. Structures
-// that have no place are left out: most are ones that were proposed twice.
-func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
-	var (
-		made    []*Epoch
-		tickets = make([]format.Hash, len(items))
-		b       = l.begin(l.Tip())
-		limits  = l.Limits()
-	)
-	b.expect(items)
-	for i := range items {
-		tickets[i] = items[i].Tickets
-		limits.raise(items[i].Limits)
-		for j := range items[i].Entries {
-			entry := &items[i].Entries[j]
-			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
-				made = append(made, b.finish(nil)...)
-				b = l.begin(made[len(made)-1])
-			}
-			b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
-		}
-	}
-	made = append(made, b.finish(tickets)...)
-	for i := range items {
-		if last := made[len(made)-1]; len(items[i].Entries) > 0 {
-			last.Savers = append(last.Savers, items[i].Node)
-		}
-	}
-
-	l.mu.Lock()
-	for _, e := range made {
-		l.publish(e)
-	}
-	l.index, l.limits = index, limits
-	l.trim()
-	oldest := l.inMemory(l.firstWhole).version
-	l.mu.Unlock()
-	for _, e := range made {
-		if len(e.Counted) > 0 {
-			l.forest.Reclaim(oldest)
-		}
-	}
-	return made
-}
-
-// expect makes room for the items, and brings into the cache what their first
-// changes will look at.
-func (b *builder) expect(items []Item) {
-	var room [128]format.Path
-	paths, count := room[:0], 0
-	for i := range items {
-		count += len(items[i].Entries)
-		for j := range items[i].Entries {
-			changes := items[i].Entries[j].Structure.Update.Changes
-			for k := 0; k < len(changes) && len(paths) < cap(paths); k++ {
-				paths = append(paths, changes[k].Path)
-			}
-		}
-	}
-	count = min(count, epochWeight)
-	b.Counted, b.orders = slices.Grow(b.Counted, count), slices.Grow(b.orders, count)
-	b.before.version.Warm(filesRoot, paths)
-}
-
-type builder struct {
-	*Epoch
-	ledger *Ledger
-	before *Epoch
-	walk   tree.Walk
-	apply  *state.Epoch
-	orders []order
-}
-
-func (l *Ledger) begin(before *Epoch) *builder {
-	b := &builder{Epoch: new(Epoch), ledger: l, before: before}
-	b.walk.Record()
-	b.apply = before.State.Begin(&b.walk, &before.Header)
-	return b
-}
-
-func (b *builder) add(entry *Entry, void bool) {
-	s := &entry.Structure
-	result, err := b.apply.Apply(s, s.Hash(), void)
-	if err != nil {
-		return
-	}
-	b.orders = append(b.orders, order{entry, void})
-	b.Counted, b.weight = append(b.Counted, format.Counted{Structure: *s, Result: result}), b.weight+Weight(s)
-	if s.Op == format.OpAmend && result.Status == format.OK {
-		b.grants = append(b.grants, entry.Grants...)
-	}
-}
-
-func (b *builder) end(tickets []format.Hash) *Epoch {
-	defer b.walk.Release()
-	e, l, before := b.Epoch, b.ledger, b.before.view()
-	e.Tickets, e.State, e.version = format.NewHashList(tickets), before.State, before.version
-	if len(e.Counted) == 0 {
-		e.Header, e.List = b.apply.End(e.Tickets.Root())
-		return e
-	}
-	version := l.forest.Commit(&b.walk, [2]*tree.Node{b.apply.Files, b.apply.Registry})
-	e.Header, e.List = b.apply.End(e.Tickets.Root())
-	e.State, e.raised = new(b.apply.State), b.apply.Raised
-	e.hold(version)
-	e.replay = sync.OnceValues(func() (*proof.Epoch, error) { return l.replayOf(before, e) })
-	return e
-}
-
-func placeOf(s *format.Structure) format.Stamp { return format.NewStamp(s.Device, s.Counter, 0) }
-
-func (l *Ledger) publish(e *Epoch) {
-	l.recent, l.weight = append(l.recent, e), l.weight+e.weight
-	l.subtrees.append(e.Header.Leaf())
-	for i := range e.Counted {
-		n := &e.Counted[i]
-		l.places[placeOf(&n.Structure)] = e.Header.Number
-		if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
-			l.amendments = append(l.amendments, *n.Structure.Amendment)
-		}
-	}
-}
-
-// trim lets go of what is old and safely on disk.
-func (l *Ledger) trim() {
-	first := l.recent[0].Header.Number
-	for l.firstWhole < l.saved.Header.Number && (l.tip().Size()-l.firstWhole > wholeEpochs || l.weight > wholeWeight) {
-		e := l.recent[l.firstWhole-first]
-		for i := range e.Counted {
-			delete(l.places, placeOf(&e.Counted[i].Structure))
-		}
-		l.recent[l.firstWhole-first] = &Epoch{Header: e.Header, raised: e.raised}
-		l.firstWhole, l.weight = l.firstWhole+1, l.weight-e.weight
-	}
-	for ; len(l.recent) > lightEpochs && first < l.firstWhole; first++ {
-		l.recent[0], l.recent = nil, l.recent[1:]
-	}
-	l.subtrees.trim(l.saved.Size())
 }
 
 // Backlog estimates how much is not yet in a checkpoint, in units of Weight.

@@ -80,7 +80,7 @@ func (a *aging) files(size uint64) map[format.Hash]bool {
 	if err != nil {
 		a.t.Fatalf("size %d: %v", size, err)
 	}
-	roots, w := map[format.Hash]bool{}, v.Walk()
+	roots, w := map[format.Hash]bool{}, new(tree.Walk)
 	for dirs := []format.Path{nil}; len(dirs) > 0; dirs = dirs[1:] {
 		for _, child := range v.Look(w, &format.Query{Ask: format.List, Path: dirs[0], Limit: format.MaxPage}).Children {
 			if entry := child.Decode(new(format.Entry)); entry.Kind == format.Dir {

@@ -22,9 +22,6 @@ type View struct {
 	work    int             // applied since that checkpoint: it stands for the memory held
 }
 
-// Walk returns a walk that can reach all of the view.
-func (v *View) Walk() *tree.Walk { return new(tree.Walk) }
-
 // Stat returns the entry at a path after a recent epoch, without its secrets, or
 // zeros. It proves nothing.
 func (e *Epoch) Stat(path format.Path) format.Entry {
@@ -141,7 +138,7 @@ func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 
 // step applies an epoch once more, and checks the outcome.
 func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
-	w := v.Walk()
+	w := new(tree.Walk)
 	apply, work := reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
@@ -182,7 +179,7 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 
 // replayOf applies e to the state before it, only to see what that looks at.
 func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
-	w := before.Walk()
+	w := new(tree.Walk)
 	w.Record()
 	defer w.Release()
 	reapply(before, w, e)
@@ -218,7 +215,7 @@ func (l *Ledger) archive(at, head uint64, look func(*View, *tree.Walk) error) (*
 	if err != nil {
 		return nil, err
 	}
-	w := v.Walk()
+	w := new(tree.Walk)
 	w.Record()
 	defer w.Release()
 	if err := look(v, w); err != nil {

@@ -65,8 +65,8 @@ func (l *Log) receiveFarewell(p *peer, last position) {
 	}
 }
 
-// excuses is called for each question, and reports whether
-// p's process has nothing to learn from the third voter.
+// excuses is called for each question, and reports whether p's process has
+// nothing to learn from the third voter.
 func (l *Log) excuses(p *peer, boot uint64) bool {
 	if l.ledThisTerm() && !l.leading() { // no survey ends on the answer of a leader
 		p.surveyed = l.hard.term

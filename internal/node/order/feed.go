@@ -47,7 +47,7 @@ type feed struct {
 	muted       bool   // the learner has a relay
 }
 
-// wakeFeeds has those that want entries send what they have, or all of them.
+// wakeFeeds has feeds send what they have. Muted ones wake only if all is set.
 func (l *Log) wakeFeeds(all bool) {
 	for f := range l.feeds {
 		if all || !f.muted {

@@ -10,13 +10,13 @@ import (
 // A Timer calls a function when its time comes. It is for one goroutine at a time.
 type Timer struct {
 	timer *time.Timer
-	alarm alarm
+	waker waker
 	due   time.Time
 }
 
 // New returns a timer that is not set.
 func New(do func()) *Timer {
-	return &Timer{timer: time.AfterFunc(math.MaxInt64, do), alarm: newAlarm()}
+	return &Timer{timer: time.AfterFunc(math.MaxInt64, do), waker: newWaker()}
 }
 
 // Set replaces the time. Repeating it costs nothing.
@@ -25,12 +25,12 @@ func (t *Timer) Set(due time.Time) {
 		t.due = due
 		wait := time.Until(due)
 		t.timer.Reset(wait)
-		t.alarm.set(wait)
+		t.waker.set(wait)
 	}
 }
 
 // Close unsets the timer. A call that has begun is not waited for.
 func (t *Timer) Close() {
 	t.timer.Stop()
-	t.alarm.close()
+	t.waker.close()
 }
