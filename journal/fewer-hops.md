@@ -86,6 +86,7 @@ A light load wants a short pace and a heavy one a long. The time that a commit t
 made after 1 ms if the last is committed, and otherwise after 2. The price is up to twice the headers of
 [pacing.md](pacing.md). Likewise a node's items are 80 µs apart for each item that epochs now hold, up to 2 ms.
 At 1 ms on one machine, the median read was 2.9 with Go's own timers and 2.8 without counting, against 2.6.
+The pace was later raised to 1.3 ms: see [garbage-and-locks.md](garbage-and-locks.md).
 
 As committed, with the tree and the clients made faster meanwhile, one run on one machine gave read medians of 2.2, 2.6,
 3.3 and 5.9 at a tenth, a quarter, half and all of the peak. With the clients 20 ms away, reads took 23 and saves 45.

@@ -38,8 +38,8 @@ Single runs at the peak, so only large differences mean anything:
 
 Replacing Go's map in the recording of proofs made no difference that could be
 measured: the time that the profile gave to the map was cache misses on the
-tree, and moved to the new table. It stays because it also lets opened packs
-reuse memory.
+tree, and moved to the new table. It stayed because it also let opened packs
+reuse memory, until both went ([holding-the-tree.md](holding-the-tree.md)).
 
 ## What stops it
 

@@ -42,4 +42,5 @@ time (in turn with the rule as it is, three runs each):
 
 It helps at 4 ms. At 2 ms the gain is within the spread, so it was not kept.
 
-Both the pace and that rule were changed later: see [fewer-hops.md](fewer-hops.md).
+Both the pace and that rule were changed later: see [fewer-hops.md](fewer-hops.md). The pace is now 1.3 ms
+([garbage-and-locks.md](garbage-and-locks.md)).
