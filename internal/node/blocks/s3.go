@@ -133,7 +133,10 @@ func (s *Store) offload() bool {
 	if err != nil && s.ctx.Err() == nil {
 		s.Logger.Warn("could not move blocks to the object store", "error", err)
 	}
-	left, _ := s.disk.Usage()
+	var left int64 // under load there are always new blocks, which are no trouble
+	if err != nil {
+		left, _ = s.disk.Usage()
+	}
 	s.counts.unsettled.Store(left)
 	s.counts.rounds.Add(1)
 	return err == nil

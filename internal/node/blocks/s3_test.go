@@ -137,6 +137,31 @@ func TestAUseJustBeforeTheDeleteSavesABlockInS3(t *testing.T) {
 	}
 }
 
+// Or a busy node would seem short of copies for ever, and raise an alert.
+func TestBlocksThatArriveDuringAnUploadAreNotUnsettled(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 1, onS3(t), through(&g))
+	n := c.nodes[0]
+	g.Store(new(func(r *http.Request) bool {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/blocks/") {
+			time.Sleep(20 * time.Millisecond)
+			blocks, _ := someBlocks(1, 1000)
+			n.Keep(blocks)
+		}
+		return true
+	}))
+	blocks, _ := someBlocks(1, 1000)
+	n.Keep(blocks)
+	c.eventually("some are uploaded", func() bool { return n.counts.handedOff.Load() >= 3 })
+	if unsettled := n.Stats().Unsettled; unsettled != 0 {
+		t.Errorf("%d blocks are unsettled", unsettled)
+	}
+	g.Store(new(func(*http.Request) bool { return false }))
+	n.Keep(blocks)
+	c.eventually("a store that is down shows", func() bool { return n.Stats().Unsettled > 0 })
+}
+
 func TestTheCacheOfS3IsBounded(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, onS3(t), func(c *cluster) { c.s3.CacheBytes = 1 << 20 })
