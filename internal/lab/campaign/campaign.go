@@ -36,6 +36,8 @@ type Options struct {
 	Clusters        int // at a time
 	// Nodes is the size of the clusters that suffer faults; 0 mixes 3 to 6.
 	Nodes int
+	// S3, if set, is the store for their blocks, as http://KEY:SECRET@HOST:PORT.
+	S3 string
 	// Mount gives each node a file system of its own, which takes root. Without
 	// it no disk fills up or loses power.
 	Mount bool

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What the campaign does not reach, checked through the command line and two
+# What the campaign does not reach, checked through the command line and real
 # mounts alone while nodes are killed, paused and cut off under load.
 #
 #   internal/lab/campaign/outside.sh FORKGUARD [SECONDS]
@@ -8,7 +8,7 @@
 set -u
 fg=$(realpath "$1") length=${2:-90} dir=$(mktemp -d)
 cd "$dir" || exit
-trap 'umount -l m1 m2 2>/dev/null; for c in c h; do "$fg" dev down $c 2>/dev/null; done' EXIT
+trap 'umount -l m1 m2 m4 2>/dev/null; for c in c h; do "$fg" dev down $c 2>/dev/null; done' EXIT
 
 cluster=c
 as() { "$fg" --home "$dir/$cluster/users/$1" --timeout 90s "${@:2}"; }
@@ -74,21 +74,66 @@ past() {
   done
 }
 
+# Saves 1, 2, 3... in two files, and notes when both had been saved.
+count() {
+  for ((i = 1; ; i++)); do
+    going || return
+    exits put 0 as alice put - /first/n <<<$i
+    exits put 0 as alice put - /second/n <<<$i
+    echo "${EPOCHREALTIME/./} $i" >>counted
+  done
+}
+
+# A mount with --stale 2s shows those late, but in order and no later than that.
+stale() {
+  local last=0 due first second
+  while going; do
+    due=$(awk -v t=$((${EPOCHREALTIME/./} - 2000000)) '$1 < t {n = $2} END {print n + 0}' counted)
+    second=$(cat m4/second/n) first=$(cat m4/first/n)
+    expect stale-bound "$second" $((second > due ? second : due))
+    expect stale-order "$second" $((second > last ? second : last))
+    expect stale-order "$first" $((first > second ? first : second))
+    last=$second
+    sleep 0.05
+  done
+}
+
+# diff names just what changed since a snapshot, and restore undoes it.
+undo() {
+  for ((i = 1; ; i++)); do
+    going || return
+    version $i >localundo
+    exits put 0 as alice put localundo /undo/f
+    exits snapshot 0 as alice snapshot add u$i
+    exits put 0 as dave put - /undo/f <<<changed
+    exits put 0 as dave put - /undo/g <<<added
+    expect diff "+ /undo/g M /undo/f" "$(as dave diff --from u$i /undo | LC_ALL=C sort | xargs)"
+    exits undo 0 as dave restore --at u$i /undo
+    expect undo "f $(sum <localundo)" "$(as alice ls /undo) $(as alice cat /undo/f | sum)"
+    exits unsnapshot 0 as alice snapshot remove u$i
+  done
+}
+
 honest() {
-  "$fg" dev up c --nodes 5 --users alice,bob,carol,dave,erin,frank,grace >/dev/null || exit
+  "$fg" dev up c --nodes 5 --users alice,bob,carol,dave,erin,frank,grace,heidi >/dev/null || exit
   as alice retention 10s
   as alice user admin grace yes
-  mkdir m1 m2
+  for job in first second undo; do as alice mkdir /$job; done
+  as alice put - /first/n <<<0
+  as alice put - /second/n <<<0
+  : >counted
+  mkdir m1 m2 m4
+  as heidi mount --stale 2s m4 2>>output &
   as bob mount m1 2>>output &
   as carol mount m2 2>>output &
-  until mountpoint -q m1 && mountpoint -q m2; do sleep 0.1; done
+  until mountpoint -q m1 && mountpoint -q m2 && mountpoint -q m4; do sleep 0.1; done
   # One device leaves in good order, and one is killed in the midst of reading.
   echo early | as erin put - /early
   mkdir m3
   "$fg" --home c/users/frank mount m3 2>>output &
   local frank=$! jobs=() job user
   until mountpoint -q m3; do sleep 0.1; done
-  for job in 'close_to_open 1' 'close_to_open 2' one_winner past; do $job & jobs+=($!); done
+  for job in 'close_to_open 1' 'close_to_open 2' one_winner past count stale undo; do $job & jobs+=($!); done
   # The campaign's own load and checker, here while history expires.
   exits linearizable 0 as grace dev campaign --watch "${length}s" --dir "$dir" &
   jobs+=($!)
@@ -148,7 +193,7 @@ restore() {
   local n
   exits backup 0 "$fg" node backup c/nodes/0 backup --genesis c/genesis
   exits put 0 as dave put secret /after-backup
-  umount m1 m2 && wait
+  umount m1 m2 m4 && wait
   "$fg" dev down c
   for n in c/nodes/*; do
     rm -rf "$n/data"

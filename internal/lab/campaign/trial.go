@@ -54,8 +54,12 @@ func (t *trial) run(dir string, log *history.Log, nodes int, faults []fault) (er
 			return err
 		}
 	}
+	store, err := newBucket(t.ctx, t.S3)
+	if err != nil {
+		return err
+	}
 	var c cast
-	if t.cluster, c, err = found(t.ctx, cluster.Options{Dir: dir, Nodes: nodes, Binary: t.Binary}); err != nil {
+	if t.cluster, c, err = found(t.ctx, cluster.Options{Dir: dir, Nodes: nodes, Binary: t.Binary, S3: store}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, dissolve(t.cluster, c)) }()

@@ -26,6 +26,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/node/blocks"
 )
 
 // Options describe a cluster. For one that exists, only Dir is needed.
@@ -39,6 +41,8 @@ type Options struct {
 	Only     []int    // start just these, and do not wait for them
 	// Temporary nodes end when this process does, however it ends.
 	Temporary bool
+	// S3, if set, holds the blocks.
+	S3 *blocks.S3Config
 }
 
 // A spec is what cluster.json holds.
@@ -49,6 +53,8 @@ type spec struct {
 	Hostile  *hideout `json:"hostile,omitempty"`
 	Grown    bool     `json:"grown,omitempty"`
 	Removed  []int    `json:"removed,omitempty"`
+
+	S3 *blocks.S3Config `json:"s3,omitempty"`
 }
 
 // A Cluster is a handle on a cluster's folder. It is safe for concurrent use.

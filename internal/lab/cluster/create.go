@@ -26,7 +26,7 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 	if len(o.Users) == 0 {
 		o.Users = []string{"alice", "bob", "carol"}
 	}
-	c.spec = spec{Users: o.Users[:1:1]}
+	c.spec = spec{Users: o.Users[:1:1], S3: o.S3}
 	if o.UsersDir != "" {
 		if c.spec.UsersDir, err = filepath.Abs(o.UsersDir); err != nil {
 			return nil, err
