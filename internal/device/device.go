@@ -29,7 +29,7 @@ var (
 	ErrTampering   = errors.New("tampering")
 	ErrNotSaved    = errors.New("the update was not saved")
 	ErrNoSpace     = errors.New("no space left")
-	ErrNotEnrolled = errors.New("the servers say that this device is not enrolled, or has been revoked")
+	ErrNotEnrolled = errors.New("the servers say that this device is not enrolled: an administrator has yet to approve it, or it has been revoked")
 	ErrExpired     = errors.New("expired")
 	ErrClosed      = errors.New("the client is closed")
 )
