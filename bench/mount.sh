@@ -3,10 +3,10 @@
 # fsync on), all on this machine and in one run, and prints a Markdown table of
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
 # with the worst in brackets. Each time also goes to standard error as soon as
-# it is known, for one run takes several minutes.
+# it is known, for one run takes over six minutes.
 # SYSTEMS and PARTS choose columns and rows.
 #
-# Run it as root, with 20 GB free under TMPDIR:
+# Run it as root, with 30 GB free under TMPDIR:
 #   apt-get install glusterfs-server glusterfs-client moosefs-master \
 #     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc
 #   bench/mount.sh
@@ -17,18 +17,37 @@ set -euo pipefail
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
-# Every server, address and mount lives in namespaces that end with this script.
+table() {
+  echo "| seconds | ${SYSTEMS// / | } |"
+  echo "| --- |$(for _ in $SYSTEMS; do printf ' ---: |'; done)"
+  cut -f1 "$top/results" | awk '!seen[$0]++' | while read -r name; do
+    printf '| %s |' "$name"
+    for system in $SYSTEMS; do
+      grep -F "$name	$system	" "$top/results" | cut -f3 | sort -g |
+        awk '{ t[NR] = $1 } END { printf " %.2f", (t[int((NR + 1) / 2)] + t[int(NR / 2) + 1]) / 2; if (NR > 1) printf " (%.2f)", t[NR]; printf " |" }'
+    done
+    echo
+  done
+}
+
+# Every server, address and mount lives in namespaces that end with its run. Each
+# run starts on empty disks: Forkguard keeps what is removed, 15 GB a run.
 if [ -z "${work:-}" ]; then
-  work=$(mktemp -d)
-  trap '[ $? = 0 ] || tail "$work"/*.log >&2 || true; rm -rf "$work"' EXIT
+  top=$(mktemp -d)
+  trap '[ $? = 0 ] || tail "$top"/run/*.log >&2 || true; rm -rf "$top"' EXIT
   echo "building" >&2
-  (cd "$repo" && go build -o "$work/bin/" ./cmd/forkguard ./bench/smallfiles)
+  (cd "$repo" && go build -o "$top/bin/" ./cmd/forkguard ./bench/smallfiles)
   zstd=$(cd "$repo" && go list -m -f '{{.Dir}}' github.com/DataDog/zstd)
-  work=$work zstd=$zstd unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$0"
+  for run in $(seq "$RUNS"); do
+    echo "run $run of $RUNS, at a load of $(cut -d' ' -f1 /proc/loadavg)" >&2
+    mkdir "$top/run"
+    PATH=$top/bin:$PATH work=$top/run zstd=$zstd unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$0"
+    rm -rf "$top/run"
+  done
+  table
   exit
 fi
 cd "$work"
-PATH=$work/bin:$PATH
 addr=10.99.0.1 # the peers refuse loopback addresses
 ip link set lo up
 ip addr add $addr/32 dev lo
@@ -96,7 +115,7 @@ remount() {
   if mountpoint -q "mnt/$1"; then umount "mnt/$1"; fi
   "mount_$1" >>"$1.log" 2>&1
   await mountpoint -q "mnt/$1"
-  mkdir -p "mnt/$1/$1.$run"
+  mkdir -p "mnt/$1/$1"
 }
 
 # row NAME PREPARE COMMAND times a command in each system's directory. The time
@@ -105,9 +124,9 @@ row() {
   for system in $SYSTEMS; do
     "$2" "$system"
     local began=$EPOCHREALTIME
-    (cd "mnt/$system/$system.$run" && eval "$3" >/dev/null && sync .) ||
+    (cd "mnt/$system/$system" && eval "$3" >/dev/null && sync .) ||
       { echo "$system failed at: $1" >&2 && exit 1; }
-    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $EPOCHREALTIME - $began }" | tee -a results >&2
+    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $EPOCHREALTIME - $began }" | tee -a ../results >&2
   done
 }
 warm() { :; }
@@ -137,12 +156,12 @@ make_tree() {
 }
 
 part_tree() {
-  [ -f tree.tar ] || make_tree
+  make_tree
   local status='test -z "$(git -C tree status --porcelain)"'
   row "untar $(tar -tf tree.tar | wc -l) entries" warm "tar -xf $work/tree.tar"
   row "first git status, which reads every file" remount "$status"
   row "git status after a remount" remount "$status"
-  pause() { git -C "mnt/$1/$1.$run/tree" status >/dev/null && sleep 2; }
+  pause() { git -C "mnt/$1/$1/tree" status >/dev/null && sleep 2; }
   row "git status again, 2 s later" pause "$status"
 }
 
@@ -159,8 +178,8 @@ part_large() {
     head -c "${LARGE_MB}M" /dev/urandom >large
     SYSTEMS=$system row "write $LARGE_MB MB" warm "dd if=$work/large of=large bs=1M conv=fsync status=none"
     SYSTEMS=$system row "read it after a remount" remount "dd if=large bs=1M status=none"
-    cmp large "mnt/$system/$system.$run/large"
-    rm large "mnt/$system/$system.$run/large"
+    cmp large "mnt/$system/$system/large"
+    rm large "mnt/$system/$system/large"
   done
 }
 
@@ -169,19 +188,5 @@ for system in $SYSTEMS; do
   echo "starting $system" >&2
   "start_$system" >>start.log 2>&1
 done
-for run in $(seq "$RUNS"); do
-  echo "run $run of $RUNS, at a load of $(cut -d' ' -f1 /proc/loadavg)" >&2
-  for system in $SYSTEMS; do remount "$system"; done
-  for part in $PARTS; do "part_$part"; done
-done
-
-echo "| seconds | ${SYSTEMS// / | } |"
-echo "| --- |$(for _ in $SYSTEMS; do printf ' ---: |'; done)"
-cut -f1 results | awk '!seen[$0]++' | while read -r name; do
-  printf '| %s |' "$name"
-  for system in $SYSTEMS; do
-    grep -F "$name	$system	" results | cut -f3 | sort -g |
-      awk '{ t[NR] = $1 } END { printf " %.2f", t[int((NR + 1) / 2)]; if (NR > 1) printf " (%.2f)", t[NR]; printf " |" }'
-  done
-  echo
-done
+for system in $SYSTEMS; do remount "$system"; done
+for part in $PARTS; do "part_$part"; done
