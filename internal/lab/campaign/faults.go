@@ -17,6 +17,7 @@ type fault struct {
 	weight int // how often it is drawn
 	strike func(*trial) error
 	mounts bool // it needs real file systems
+	nodes  int  // if not 0, it is drawn only when all clusters have this size
 }
 
 var faults = slices.Concat([]fault{
@@ -31,6 +32,7 @@ var faults = slices.Concat([]fault{
 	{name: "overlapping", weight: 5, strike: (*trial).overlap},
 	{name: "kill-all", weight: 4, strike: (*trial).killAll},
 	{name: "rolling-restart", weight: 2, strike: (*trial).roll},
+	{name: "restart-with-one-down", weight: 4, strike: (*trial).restartWithOneDown, nodes: 3},
 	{name: "replace-node", weight: 2, strike: (*trial).replaceNode},
 	{name: "dead-voter", weight: 1, strike: (*trial).deadVoter},
 	{name: "wiped-disk", weight: 4, strike: (*trial).wipe},
@@ -140,6 +142,20 @@ func (t *trial) roll() error {
 		}
 	}
 	return nil
+}
+
+// restartWithOneDown restarts one of three in good order, while another is dead.
+func (t *trial) restartWithOneDown() error {
+	voters, err := t.allVoters()
+	if err != nil {
+		return err
+	}
+	order := t.rand.Perm(len(voters))
+	dead, n := voters[order[0]], voters[order[1]]
+	if err := t.endure(t.do("kill", dead)); err != nil {
+		return err
+	}
+	return t.endure(errors.Join(t.cluster.Stop(n), t.cluster.Start(n)))
 }
 
 // rotateKeys revokes a device, which voids every update in flight and has it
