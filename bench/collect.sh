@@ -4,7 +4,7 @@
 #   bench/collect.sh waits [ARGS...]   p99 with and without collection, in turn
 #   bench/collect.sh space [PERIOD]    node 0's disk under steady overwriting
 #
-# ARGS go to "forkguard dev load".
+# ARGS go to "forkguard dev load". For waits, NODES is the size of the cluster (3).
 set -euo pipefail
 mode=$1; shift
 dir=$(mktemp -d)
@@ -17,7 +17,7 @@ start() { # with this many nodes, and this retention
 
 waits() {
   for retention in forever 6s forever 6s forever 6s; do
-    start 3 $retention
+    start "${NODES:-3}" $retention
     forkguard dev load --cluster "$dir/c" --generate peak --quick-check --json "$@" 2>"$dir/err" |
       jq -r --arg r $retention \
         '"retention \($r): read \(.read.p50_ms) / \(.read.p99_ms) ms, save \(.save.p50_ms) / \(.save.p99_ms) ms, failed \(.failed), wrong \(.wrong), lost \(.lost)"' ||
