@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -130,6 +132,14 @@ func (w *transcript) Write(p []byte) (int, error) {
 	return w.Builder.Write(p)
 }
 
+// inUse is a home without its half-written files, which may be renamed during a copy.
+type inUse struct{ fs.FS }
+
+func (h inUse) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(h.FS, name)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return strings.HasSuffix(e.Name(), ".new") }), err
+}
+
 func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
 	t.Parallel()
 	c, ctx := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "erin"), patient(t)
@@ -143,7 +153,7 @@ func TestDevicesComeBackAfterTheRetentionPeriod(t *testing.T) {
 	}}))
 	fixture.Must(dave.WriteFile(ctx, "/dave", nil))
 	backup := t.TempDir()
-	ok(t, errors.Join(os.CopyFS(backup, os.DirFS(c.Home("dave"))), os.Chmod(backup+"/key", 0o600)))
+	ok(t, errors.Join(os.CopyFS(backup, inUse{os.DirFS(c.Home("dave"))}), os.Chmod(backup+"/key", 0o600)))
 	fixture.Must(dave.WriteFile(ctx, "/dave", []byte("after the backup")))
 	c.Enrol("frank") // the policy moves on while he is away
 	deaf.Store(true)
