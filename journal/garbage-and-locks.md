@@ -46,8 +46,8 @@ one heap, so the load tool takes a third of the free memory, and a client's cach
 
 ## Sharing the cores
 
-With all that gone, the machine was still never more than three quarters busy, even when overloaded. Threads were
-queueing on some cores while others were idle. The peak for 6 s on 200,000 files; three runs, taken in turn:
+With all that gone, the machine was still never more than three quarters busy, even when overloaded. So threads
+seemed to queue on some cores while others were idle. The peak for 6 s on 200,000 files; three runs, taken in turn:
 
 | pace 1.6 ms | read median | read p99 | save p99 |
 | --- | --- | --- | --- |
@@ -65,6 +65,9 @@ servers' cores either, and `--split-cores=false` shows the other figure.
 | 1.3 ms, chosen | 9.5, 6.1, 4.9 | 30, 17, 13 |
 | 1.6 ms | 9.1, 6.0, 5.1 | 20, 51, 12 |
 | 1.3 ms, and a busy device gathers reads for 0.5 ms, not 1 | 6.4, 5.0, 5.0 | 29, 36, 15 |
+
+Those runs of 6 s flattered it. With a million files and for 30 s, the p99s were 27 and 33 ms
+([benchmarks.md](../docs/benchmarks.md)), and we have not traced what is left.
 
 ## What did not work
 
