@@ -29,6 +29,15 @@ failed anyway. Bytes that nobody wrote are wrong even there.
 **Several machines.** Only updates are exchanged, one operation in twenty-one. Each process builds the
 same model and judges its own reads. What is given up: a read on one machine does not bind reads on another.
 
+**Their clocks.** At first the shares started together, and operations less than 50 ms apart counted as concurrent.
+That was both too loose, since a read 40 ms stale passed, and too tight: in an hour two machines drifted 86 ms apart
+and 647,401 answers were called wrong. A larger allowance would only be looser. Now each share reads share 0's clock
+every 25 ms. A reading was made between the question and the answer, which bounds the offset on both sides
+whatever the network did. The one assumption is that two clocks part by less than 1 in 1,000, which lets a quick
+round trip stand in for slow ones near it; readings that contradict it are reported. Each share judges by its own
+clock, so its own records stay exact. In a simulated hour at 48 parts in a million the fixed allowance condemns right
+answers, and the measured one none, while it catches all 360 reads that are 15 ms stale (`team/clock_test.go`).
+
 **Evidence.** An in-memory file system that shares no code with the model gives no wrong answer in 40,000
 operations racing on 30 paths, and neither do ext4 and etcd in 3,000 each. Each of eight planted bugs is
 caught. The first real catch was in the etcd adapter: an empty `range_end` means "to the end of the keys",

@@ -149,7 +149,6 @@ An operation has failed once it has waited for --timeout.`,
 	flags.BoolVar(&l.peersOnly, "peers-only", false, "leave Forkguard out")
 	flags.StringVar(&l.share, "share", "", "be process `I/N` (from 0) of N that share the users; only share 0 names the cluster")
 	flags.StringVar(&l.Meet, "meet", "", "the `address` at which share 0 listens for the others")
-	flags.DurationVar(&l.Skew, "skew", 0, "how far the shares' clocks may disagree (default 50ms if there are several)")
 	cmd.MarkFlagsRequiredTogether("share", "meet")
 	cmd.MarkFlagsMutuallyExclusive("share", "peer")
 	cmd.RunE = l.run
@@ -167,14 +166,11 @@ func (l *loadCommand) source(args []string) (src trace.Source, name string, err 
 	return src, l.recipe.String(), err
 }
 
-func (l *loadCommand) parse(cmd *cobra.Command) (peers []bench.Peer, err error) {
+func (l *loadCommand) parse() (peers []bench.Peer, err error) {
 	if l.share != "" {
 		if _, err := fmt.Sscanf(l.share, "%d/%d", &l.Share, &l.Shares); err != nil || l.Share < 0 || l.Share >= l.Shares {
 			return nil, usagef("--share is like 0/4, 1/4, 2/4 or 3/4")
 		}
-	}
-	if l.Shares > 1 && !cmd.Flags().Changed("skew") {
-		l.Skew = 50 * time.Millisecond
 	}
 	if l.peersOnly && len(l.peers) == 0 {
 		return nil, usagef("--peers-only needs a --peer")
@@ -194,7 +190,7 @@ func (l *loadCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	peers, err := l.parse(cmd)
+	peers, err := l.parse()
 	if err != nil {
 		return err
 	}

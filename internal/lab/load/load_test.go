@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"forkguard.dev/forkguard/internal/lab/load/check"
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
 	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/target"
@@ -92,7 +93,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 	src := written(t, "/d/f 10\n", ops.String())
 	for bug, words := range map[string]string{
 		"stale read": "it is stale", "wrong byte": "bytes that nobody wrote", "short read": "not true", "hidden file": "no such file",
-		"short listing": "list /d", "false refusal": "write /d/f", "false order": "ordered after",
+		"short listing": "list /d", "false refusal": "write /d/f", "false order": "after an update that began",
 	} {
 		m := newMemory(bug)
 		m.every = 7
@@ -214,7 +215,11 @@ func runShared(t *testing.T, src trace.Source, m *memory) *report.Report {
 				return err
 			}
 			o := options(m)
-			o.Skew = 5 * time.Second // of a busy test machine
+			// The clocks begin 100 ms apart, and part by 900 in a million.
+			o.since = func(zero time.Time) time.Duration {
+				d := time.Since(zero)
+				return d + time.Duration(share)*(50*time.Millisecond+d*450/1e6)
+			}
 			r, err := plan.Run(t.Context(), o)
 			mu.Lock()
 			defer mu.Unlock()
@@ -240,6 +245,21 @@ func TestSharesMakeOneReport(t *testing.T) {
 	}
 	if r := runShared(t, src, newMemory("short read")); r.Wrong == 0 {
 		t.Fatal("short reads went unnoticed")
+	}
+}
+
+// One user saves, and every few milliseconds one in another share reads.
+func TestLiesAreCaughtAcrossShares(t *testing.T) {
+	var ops strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&ops, "%d %d write /f %d\n%d 2 read /f\n", i*10_000, i%2, 100+i, i*10_000+5000)
+	}
+	for bug, kind := range map[string]string{"stale read": "read " + check.Stale, "false order": "write " + check.Misordered} {
+		m := newMemory(bug)
+		m.every = 5
+		if r := runShared(t, written(t, "/f 10\n", ops.String()), m); r.Kinds[kind] == 0 {
+			t.Errorf("%s struck %d times: %v", bug, m.struck, r.Kinds)
+		}
 	}
 }
 

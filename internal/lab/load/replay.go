@@ -26,7 +26,7 @@ type replay struct {
 	done    atomic.Int64
 }
 
-func (p *replay) now() time.Duration { return time.Since(p.zero) }
+func (p *replay) now() time.Duration { return p.since(p.zero) }
 
 func (p *replay) dispatch(ctx context.Context) {
 	var workers sync.WaitGroup

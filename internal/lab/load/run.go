@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -31,7 +32,6 @@ type Options struct {
 	Root    string  // if not empty, a new directory to put the tree in
 
 	Timeout    time.Duration // after which an operation has failed
-	Skew       time.Duration // how far the shares' clocks may disagree
 	SplitCores bool          // the replay gives the Servers cores of their own
 	QuickCheck bool          // in the end, read only the files that changed
 
@@ -39,6 +39,8 @@ type Options struct {
 	Progress func(phase string, total int, done *atomic.Int64) (end func())
 	// Profile, if set, is called in the same way around the replay.
 	Profile func(length time.Duration) (end func())
+
+	since func(time.Time) time.Duration // the clock, if not time.Since
 }
 
 type run struct {
@@ -46,12 +48,16 @@ type run struct {
 	*Plan
 	failures examples
 	tally    *report.Tally
+	clock    *team.Clock // of the replay
 }
 
 // Run loads the tree, replays the operations and checks the answers. Every
 // share of a team gets the report of the whole.
 func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 	n := &run{Options: o, Plan: p, tally: new(report.Tally)}
+	if n.since == nil {
+		n.since = time.Since
+	}
 	began := time.Now()
 	if err := n.plant(ctx); err != nil {
 		return nil, fmt.Errorf("loading the tree: %w", err)
@@ -78,7 +84,7 @@ func (n *run) explain(r *report.Report) {
 		r.Note("%d fault lines were skipped: the servers are out of this tool's reach.", len(n.faults))
 	}
 	if n.team.Size > 1 {
-		r.Note("%d processes shared the users. Operations less than %v apart count as concurrent.", n.team.Size, n.Skew)
+		r.Note("%d processes shared the users. Each knew the first one's clock to within %g ms, and drifted from it by up to %g ms.", n.team.Size, r.ClockDoubt, r.ClockDrift)
 	}
 	if n.QuickCheck {
 		r.Note("In the end every directory was listed, but only the files that changed were read.")
@@ -162,6 +168,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 		return err
 	}
 	p := &replay{run: n, clients: clients, zero: time.Now().Add(100 * time.Millisecond), idle: make(chan *check.Record)}
+	stopComparing := n.team.CompareClocks(ctx, p.now)
 	before := usage(clients)
 	endProgress, endProfile := n.Progress("replaying", n.ops, &p.done), func() {}
 	if n.Profile != nil {
@@ -188,9 +195,11 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	after := usage(clients)
 	n.tally.Overhead, n.tally.SaveOverhead = after.Overhead-before.Overhead, after.SaveOverhead-before.SaveOverhead
 	if err != nil {
-		return fmt.Errorf("healing the cluster: %w", err)
+		err = fmt.Errorf("healing the cluster: %w", err)
 	}
-	return ctx.Err()
+	var clockErr error
+	n.clock, clockErr = stopComparing()
+	return cmp.Or(ctx.Err(), err, clockErr)
 }
 
 func usage(clients []target.Client) (sum target.Usage) {
@@ -209,11 +218,16 @@ func (n *run) judge(ctx context.Context) error {
 	}
 	t := n.tally
 	t.Count(n.history.Records())
+	t.ClockDoubt, t.ClockDrift = n.clock.Doubt, n.clock.Drift.Abs()
+	if n.clock.Jumped {
+		t.Problems = append(t.Problems, fmt.Sprintf("the clock of share %d jumped against share 0's, which can make right answers look wrong", n.team.Share))
+	}
 	end := n.Progress("checking the answers", 0, new(atomic.Int64))
-	judge, verdict := check.Answers(n.history, n.Skew)
+	judge, verdict := check.Answers(n.history)
 	end()
 	t.Wrong, t.Unchecked = verdict.Wrong, verdict.Unchecked
 	t.Problems = append(t.Problems, verdict.Examples...)
+	t.AddKinds(verdict.Kinds)
 
 	inspected, err := n.inspect(ctx, judge)
 	if ctx.Err() != nil {
@@ -221,6 +235,7 @@ func (n *run) judge(ctx context.Context) error {
 	}
 	verdict = judge.Losses()
 	t.Inspected, t.Lost, t.Unchecked = inspected, verdict.Wrong, t.Unchecked+verdict.Unchecked
+	t.AddKinds(verdict.Kinds)
 	if err != nil {
 		t.Lost = max(t.Lost, 1)
 		t.Problems = append(t.Problems, fmt.Sprintf("at the end, the tree could not be read: %v", err))
@@ -232,7 +247,7 @@ func (n *run) judge(ctx context.Context) error {
 // An update is what the other shares need to know of a record. Reads, which
 // are twenty times as many, are judged where they were made.
 type update struct {
-	Start, End time.Duration
+	Start, End time.Duration // by share 0's clock
 	Place      uint64
 	Outcome    check.Outcome
 }
@@ -243,11 +258,13 @@ type updates struct {
 }
 
 // poolUpdates fills in the foreign records, and agrees on the run's length.
+// A share judges by its own clock, so only the foreign times are widened.
 func (n *run) poolUpdates(ctx context.Context) error {
 	own := updates{Length: n.tally.Length}
 	for r := range n.history.Records() {
 		if r.Op.IsUpdate() && !r.Foreign {
-			own.List = append(own.List, update{r.Start, r.End, r.Mark, r.Outcome})
+			start, end := n.clock.Export.Span(r.Start, r.End)
+			own.List = append(own.List, update{start, end, r.Mark, r.Outcome})
 		}
 	}
 	all, err := team.Exchange(ctx, n.team, own)
@@ -266,7 +283,8 @@ func (n *run) poolUpdates(ctx context.Context) error {
 			return fmt.Errorf("share %d replayed another trace", int(r.User)%n.team.Size)
 		}
 		u := (*list)[0]
-		r.Start, r.End, r.Mark, r.Outcome, *list = u.Start, u.End, u.Place, u.Outcome, (*list)[1:]
+		r.Start, r.End = n.clock.Import.Span(u.Start, u.End)
+		r.Mark, r.Outcome, *list = u.Place, u.Outcome, (*list)[1:]
 	}
 	return nil
 }

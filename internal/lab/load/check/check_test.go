@@ -55,13 +55,11 @@ func TestWindows(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		records          []Record
-		skew             time.Duration
 		wrong, unchecked int
 	}{
 		"either value during a write": {records: []Record{write(10, 20, 11, OK), stat(11, 12, 10), stat(13, 14, 11)}},
 		"new, then old":               {records: []Record{write(10, 20, 11, OK), stat(11, 12, 11), stat(13, 14, 10)}, wrong: 1},
 		"old after the save":          {records: []Record{write(10, 20, 11, OK), stat(21, 22, 10)}, wrong: 1},
-		"old within the skew":         {records: []Record{write(10, 20, 11, OK), stat(21, 22, 10)}, skew: 2},
 		"new before the write":        {records: []Record{stat(1, 2, 11), write(10, 20, 11, OK)}, wrong: 1},
 		"order against the clock":     {records: []Record{write(1, 2, 12, OK), write(3, 4, 11, OK)}, wrong: 1},
 		"a failed write shows":        {records: []Record{write(1, 2, 11, Failed), stat(3, 4, 11)}, wrong: 1},
@@ -74,7 +72,7 @@ func TestWindows(t *testing.T) {
 			r.Path = h.Paths.Add("/f")
 			h.Append(r)
 		}
-		if _, v := Answers(h, c.skew); v.Wrong != c.wrong || v.Unchecked != c.unchecked {
+		if _, v := Answers(h); v.Wrong != c.wrong || v.Unchecked != c.unchecked {
 			t.Errorf("%s: %+v", name, v)
 		}
 	}

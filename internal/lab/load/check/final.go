@@ -57,7 +57,7 @@ func (j *Judge) Final(r *Record) {
 	if r.Outcome == OK {
 		found = "not what was saved"
 	}
-	j.wrong(fmt.Sprintf("at the end, %s %s: %s", r.Op, j.model.Paths.String(r.Path), found))
+	j.wrong(r, Lost, fmt.Sprintf("at the end, %s %s: %s", r.Op, j.model.Paths.String(r.Path), found))
 }
 
 // Losses is the verdict on the answers given to Final.

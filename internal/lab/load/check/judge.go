@@ -15,20 +15,31 @@ import (
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
-const maxExamples = 10
+const examplesOfKind = 3
+
+// The ways in which an answer can be wrong.
+const (
+	Misordered = "is ordered against the clock"
+	Impossible = "was not possible at its place in the order"
+	Stale      = "is stale"
+	Early      = "was true only later"
+	Untrue     = "was not true at any time"
+	Invented   = "holds what nobody wrote"
+	Lost       = "is not as it was saved, in the end"
+)
 
 // A Verdict counts the answers that were not found right.
 type Verdict struct {
 	Wrong     int
-	Unchecked int      // because an update with an unknown outcome may explain them
-	Examples  []string // of the wrong ones
+	Unchecked int            // because an update with an unknown outcome may explain them
+	Kinds     map[string]int // the wrong ones, by operation and way
+	Examples  []string       // a few of each kind
 }
 
 // A Judge knows what the tree held at every step of a finished history.
 type Judge struct {
 	model  *model
 	doubts *doubts
-	skew   time.Duration
 	saved  []*Record // saved[i] makes step i+1
 
 	// By the clock, step i+1 came no earlier than notBefore[i] and no later
@@ -39,10 +50,10 @@ type Judge struct {
 	verdict Verdict
 }
 
-// Answers judges every record that is not foreign. Two operations count as
-// overlapping unless more than skew lies between them.
-func Answers(h *History, skew time.Duration) (*Judge, Verdict) {
-	j := &Judge{model: newModel(h), doubts: newDoubts(h.Paths), skew: skew}
+// Answers judges every record that is not foreign. All times must be of one
+// clock, and each record's must enclose the time that it really took.
+func Answers(h *History) (*Judge, Verdict) {
+	j := &Judge{model: newModel(h), doubts: newDoubts(h.Paths)}
 	j.order()
 	j.replay()
 	// An answer that shows an update before it was acknowledged binds all later
@@ -72,8 +83,8 @@ func (j *Judge) order() {
 	slices.SortStableFunc(j.saved, func(a, b *Record) int { return cmp.Compare(a.Mark, b.Mark) })
 	latest := time.Duration(math.MinInt64 / 2)
 	for _, r := range j.saved {
-		if r.End+j.skew < latest {
-			j.condemn(r, "it is ordered after an update that began once it was saved")
+		if r.End < latest {
+			j.condemn(r, Misordered, fmt.Sprintf(": after an update that began %v after it was saved", latest-r.End))
 		}
 		latest = max(latest, r.Start)
 		j.notBefore = append(j.notBefore, latest)
@@ -91,8 +102,8 @@ func minFromRight(times []time.Duration) []time.Duration {
 
 // window returns the first and last step at which r may have taken place.
 func (j *Judge) window(r *Record) (first, last step) {
-	first = step(sort.Search(len(j.saved), func(i int) bool { return j.notAfter[i]+j.skew >= r.Start }))
-	last = step(sort.Search(len(j.saved), func(i int) bool { return j.notBefore[i] > r.End+j.skew }))
+	first = step(sort.Search(len(j.saved), func(i int) bool { return j.notAfter[i] >= r.Start }))
+	last = step(sort.Search(len(j.saved), func(i int) bool { return j.notBefore[i] > r.End }))
 	return first, last
 }
 
@@ -110,7 +121,7 @@ func (j *Judge) replay() {
 		if possible {
 			j.model.apply(r, step(i+1))
 		} else if !doubtful {
-			j.condemn(r, "it was not possible at its place in the order")
+			j.condemn(r, Impossible, "")
 		}
 		// A rename carries doubt along, and one mistake should be counted once.
 		if !possible || doubtful && r.Op == trace.Rename {
@@ -156,11 +167,31 @@ func (j *Judge) observe(r *Record) {
 	if j.excuse(r, last) {
 		return
 	}
-	if _, ok := j.explain(r, 0, first); ok {
-		j.condemn(r, "it is stale")
+	if r.Outcome == Garbled {
+		j.condemn(r, Invented, "")
+	} else if _, ok := j.explain(r, 0, first); ok {
+		j.condemn(r, Stale, j.staleness(r, first))
+	} else if s, ok := j.explain(r, last, step(len(j.saved))); ok {
+		j.condemn(r, Early, fmt.Sprintf(", by %v", j.notBefore[s-1]-r.End))
 	} else {
-		j.condemn(r, "it was not true at any time until then")
+		j.condemn(r, Untrue, "")
 	}
+}
+
+// staleness says how long before r began its answer had last been true.
+func (j *Judge) staleness(r *Record, first step) string {
+	var ended step
+	for s := step(0); s < first; {
+		v := j.model.at(s)
+		if v.allows(r) {
+			ended = min(v.until, first)
+		}
+		s = v.until
+	}
+	if ended == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", by %v", r.Start-j.notAfter[ended-1])
 }
 
 // excuse counts an unexplained answer as unchecked, if doubt covers it.
@@ -174,18 +205,22 @@ func (j *Judge) excuse(r *Record, s step) bool {
 	return true
 }
 
-func (j *Judge) condemn(r *Record, why string) {
+func (j *Judge) condemn(r *Record, way, detail string) {
 	if !r.Foreign {
-		j.wrong(fmt.Sprintf("%s:%d: user %d, %s %s from %.4f s to %.4f s: the answer was %q, but %s",
-			trace.OpsFile, r.Line, r.User, r.Op, j.model.Paths.String(r.Path), r.Start.Seconds(), r.End.Seconds(), r.Outcome, why))
+		j.wrong(r, way, fmt.Sprintf("%s:%d: user %d, %s %s from %.4f s to %.4f s: the answer was %q, but it %s%s",
+			trace.OpsFile, r.Line, r.User, r.Op, j.model.Paths.String(r.Path), r.Start.Seconds(), r.End.Seconds(), r.Outcome, way, detail))
 	}
 }
 
-func (j *Judge) wrong(example string) {
+func (j *Judge) wrong(r *Record, way, example string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.verdict.Wrong++
-	if len(j.verdict.Examples) < maxExamples {
+	if j.verdict.Kinds == nil {
+		j.verdict.Kinds = map[string]int{}
+	}
+	kind := r.Op.String() + " " + way
+	if j.verdict.Kinds[kind]++; j.verdict.Kinds[kind] <= examplesOfKind {
 		j.verdict.Examples = append(j.verdict.Examples, example)
 	}
 }

@@ -4,7 +4,9 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -23,6 +25,7 @@ type Report struct {
 	LoadSeconds float64 `json:"load_seconds"`
 	Seconds     float64 `json:"seconds"`
 	Counts
+	Kinds map[string]int `json:"wrong_kinds,omitempty"` // of the wrong and the lost
 
 	Read      Latency  `json:"read"`
 	Save      Latency  `json:"save"`
@@ -41,6 +44,8 @@ type Report struct {
 	LatenessP99 float64 `json:"issue_delay_p99_ms"`
 	MachineBusy float64 `json:"machine_busy"`
 	ToolLimited bool    `json:"tool_was_bottleneck"`
+	ClockDoubt  float64 `json:"clock_doubt_ms,omitempty"`
+	ClockDrift  float64 `json:"clock_drift_ms,omitempty"`
 
 	Steps    []Step    `json:"steps,omitempty"`
 	Faults   []Fault   `json:"faults,omitempty"`
@@ -97,7 +102,7 @@ func Sum(tallies []*Tally) *Report {
 		t.merge(other)
 	}
 	r := &Report{
-		Seconds: per(t.Length.Seconds(), 1), Counts: t.Counts,
+		Seconds: per(t.Length.Seconds(), 1), Counts: t.Counts, Kinds: t.Kinds,
 		Read: t.Read.Small.latency(), LargeRead: t.Read.transfer(t.Length),
 		Save: t.Save.Small.latency(), LargeSave: t.Save.transfer(t.Length),
 
@@ -111,8 +116,13 @@ func Sum(tallies []*Tally) *Report {
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),
 		LatenessP99:     t.Lateness.ms(99),
 		MachineBusy:     per(t.MachineBusy, 1),
+		ClockDoubt:      per(t.ClockDoubt.Microseconds(), 1000),
+		ClockDrift:      per(t.ClockDrift.Microseconds(), 1000),
 
-		Faults: t.Faults, Problems: t.Problems[:min(len(t.Problems), 30)], tally: t,
+		Faults: t.Faults, Problems: t.Problems[:min(len(t.Problems), 200)], tally: t,
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
+		r.Note("%s times, a %s.", formatCount(r.Kinds[kind]), kind)
 	}
 	r.judgeTool()
 	for _, f := range r.Faults {

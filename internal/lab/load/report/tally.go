@@ -25,16 +25,18 @@ const (
 // A Tally is one process's part of a report, in a form that can be added up.
 type Tally struct {
 	Counts
-	Length               time.Duration // the same in every part
-	Read, Save           class
-	FirstOp, Lateness    histogram
-	Overhead             int64
-	SaveOverhead         int64
-	ClientCPU, ServerCPU time.Duration
-	MaxNodeRSS           int64
-	MachineBusy          float64
-	Faults               []Fault
-	Problems             []string
+	Length                 time.Duration // the same in every part
+	Read, Save             class
+	FirstOp, Lateness      histogram
+	Overhead               int64
+	SaveOverhead           int64
+	ClientCPU, ServerCPU   time.Duration
+	MaxNodeRSS             int64
+	MachineBusy            float64
+	ClockDoubt, ClockDrift time.Duration
+	Kinds                  map[string]int
+	Faults                 []Fault
+	Problems               []string
 }
 
 // A class is the reads, or the saves.
@@ -133,8 +135,20 @@ func (t *Tally) merge(o *Tally) {
 	t.ServerCPU += o.ServerCPU
 	t.MaxNodeRSS = max(t.MaxNodeRSS, o.MaxNodeRSS)
 	t.MachineBusy = max(t.MachineBusy, o.MachineBusy)
+	t.ClockDoubt, t.ClockDrift = max(t.ClockDoubt, o.ClockDoubt), max(t.ClockDrift, o.ClockDrift)
+	t.AddKinds(o.Kinds)
 	t.Faults = append(t.Faults, o.Faults...)
 	t.Problems = append(t.Problems, o.Problems...)
+}
+
+// AddKinds counts wrong answers and losses by their kind.
+func (t *Tally) AddKinds(kinds map[string]int) {
+	if t.Kinds == nil {
+		t.Kinds = map[string]int{}
+	}
+	for kind, n := range kinds {
+		t.Kinds[kind] += n
+	}
 }
 
 func (c *Counts) merge(o Counts) {
