@@ -123,9 +123,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (target []byte, status fuse.Status) {
-	status = f.serve(interrupt, h, func(_ context.Context, n *node) error {
+	status = f.serve(interrupt, h, func(ctx context.Context, n *node) error {
 		target = []byte(f.infoOf(n).Target)
-		return nil
+		return f.await(ctx, h.Pid, n)
 	})
 	return target, status
 }

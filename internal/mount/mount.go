@@ -53,6 +53,9 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
+// fsName is what the kernel calls this kind of file system.
+const fsName = "forkguard"
+
 // A Mount is a mounted file system.
 type Mount struct {
 	fs   *fileSystem
@@ -89,6 +92,7 @@ type fileSystem struct {
 	rewalking map[uint32]bool    // threads that were last told ESTALE
 	calls     map[*call]struct{} // under way, and not watched yet
 	watching  bool
+	noDetours bool
 	serial    uint64 // the last number given to a node, a listing or a change
 }
 
@@ -139,6 +143,7 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},
 		calls:         map[*call]struct{}{},
+		noDetours:     o.Stale > 0 || o.Writeback,
 		serial:        root.id,
 	}
 	if o.Writeback {
@@ -153,7 +158,7 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 
 func (o *Options) forKernel() fuse.MountOptions {
 	k := fuse.MountOptions{
-		Name:                     "forkguard",
+		Name:                     fsName,
 		AllowOther:               o.AllowOther,
 		MaxBackground:            128,
 		DisableReadDirPlus:       true,

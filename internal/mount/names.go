@@ -139,6 +139,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		if dir.vanished {
 			return errDirGone
 		}
+		dir.noteCreate(in.Pid)
 		n := f.add(dir, name, info)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)

@@ -45,6 +45,7 @@ type node struct {
 	vanished bool             // the last lookup in it found that another machine has taken it away
 	movedTo  string           // where another machine has put it
 	misses   int              // of a directory: how many of its files had to be fetched
+	crowd    *crowd           // of a directory in which files have been created
 
 	opens, writers int
 	file           *version    // reads the saved version while the node is open
@@ -201,11 +202,15 @@ func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() erro
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+		missing, crowded := f.arrive(h.Pid, dir, name)
 		if err := f.permit(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
 			return err
 		}
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
+		}
+		if missing || crowded && f.divert(caller(h.Caller), dir, name, out) {
+			return nil
 		}
 		return f.enter(ctx, 1, func() error {
 			for {
@@ -368,6 +373,9 @@ func (f *fileSystem) prune(conn *kernel.Conn) {
 		}
 		f.mu.Unlock()
 		if conn.Prune(ids) != nil {
+			f.mu.Lock()
+			f.noDetours = true // what follows could take a link away unseen
+			f.mu.Unlock()
 			for _, forget := range fallback {
 				forget()
 			}

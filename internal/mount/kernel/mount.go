@@ -6,6 +6,7 @@
 package kernel
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -50,7 +51,7 @@ func attachWithHelper(dir string, options []string) (int, error) {
 	helper := exec.Command("fusermount3", "-o", strings.Join(options, ","), "--", dir)
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if out, err := helper.CombinedOutput(); err != nil {
-		return 0, fmt.Errorf("%w: %s", err, out)
+		return 0, fmt.Errorf("%w: %s", err, bytes.TrimSpace(out))
 	}
 	control := make([]byte, unix.CmsgSpace(4))
 	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
@@ -72,7 +73,7 @@ func Detach(dir string) error {
 		return nil
 	}
 	if out, err := exec.Command("fusermount3", "-u", "-z", "--", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %s: %w: %s", dir, err, out)
+		return fmt.Errorf("unmount %s: %w: %s", dir, err, bytes.TrimSpace(out))
 	}
 	return nil
 }

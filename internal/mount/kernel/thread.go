@@ -45,7 +45,10 @@ func (t Thread) call() (call []uint64) {
 		if err != nil {
 			return nil
 		}
-		if fields := strings.Fields(string(text[:n])); len(fields) > 7 {
+		if fields := strings.Fields(string(text[:n])); len(fields) > 8 {
+			if fields[8] == "0x0" {
+				return nil // one of io_uring's threads, which shows the call that made it
+			}
 			for _, field := range fields[:7] {
 				number, _ := strconv.ParseUint(field, 0, 64)
 				call = append(call, number)
@@ -71,6 +74,27 @@ func (t Thread) Opening() (flags uint32, ok bool) {
 		return uint32(call[2]), true
 	}
 	return 0, false
+}
+
+// FollowsLinks reports whether the thread is known to follow symlinks on every
+// mount of the named kind that it can see.
+func (t Thread) FollowsLinks(kind string) bool {
+	if self, _ := os.Readlink("/proc/self"); self != strconv.Itoa(os.Getpid()) {
+		return false // this /proc numbers threads in another way
+	}
+	mounts, err := os.ReadFile(fmt.Sprintf("/proc/%d/mounts", t))
+	if err != nil {
+		return false
+	}
+	seen := false
+	for line := range strings.Lines(string(mounts)) {
+		if strings.Contains(line, " fuse."+kind+" ") {
+			if seen = true; strings.Contains(line, ",nosymfollow") {
+				return false
+			}
+		}
+	}
+	return seen
 }
 
 // Chowning reports whether the thread is known to be in a chown.

@@ -1,0 +1,158 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
+)
+
+// The kernel holds a directory's lock while it looks up a name to create, so
+// threads that fill one directory would make their fresh reads one at a time.
+// Such a lookup is instead answered at once, with a symlink to its own name that
+// no other call is shown. The kernel lets go of the lock to follow it:
+//
+//	LOOKUP   (locked)  the link
+//	READLINK           waits for the fresh read
+//	LOOKUP             is the link still good? No: the name is missing
+//	LOOKUP   (locked)  missing
+//	CREATE   (locked)
+//
+// The read may answer those two lookups because they belong to the call that
+// waited for it: a walk cannot end between reading a link and looking up its
+// target, or between finding an entry bad and looking it up anew. Whatever could
+// make the kernel skip one of them spoils the detour, and they ask the servers.
+
+const (
+	// A lookup that comes this soon after another thread's create was in line.
+	inLine = time.Millisecond
+	// crowdLasts is how long detours are made after that.
+	crowdLasts = 100 * time.Millisecond
+	// maxCrowd bounds the detours and the threads of one crowd.
+	maxCrowd = 1024
+)
+
+// A crowd is the threads that create files in one directory. It is guarded by
+// fileSystem.mu.
+type crowd struct {
+	creator uint32 // the last
+	created time.Time
+	until   time.Time
+	detours map[string]*detour
+	follows map[uint32]bool // whether each thread can follow a link here
+}
+
+// A detour is one thread's way to one name.
+type detour struct {
+	thread  uint32
+	link    uint64
+	lookups int // that the thread has made since
+	missing bool
+	spoiled bool
+}
+
+// noteCreate records that a thread has made a file in dir. The caller holds mu.
+func (dir *node) noteCreate(thread uint32) {
+	now := time.Now()
+	if dir.crowd == nil || now.Sub(dir.crowd.created) > crowdLasts && now.After(dir.crowd.until) {
+		dir.crowd = &crowd{}
+	}
+	dir.crowd.creator, dir.crowd.created = thread, now
+}
+
+// arrive must see every lookup before it is answered. It reports whether a detour
+// has just found the name missing, or else whether one should begin.
+func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missing, crowded bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c, unknown := dir.crowd, dir.children[name] == nil && !f.noDetours
+	if c == nil {
+		return false, false
+	}
+	switch d := c.detours[name]; {
+	case d == nil:
+		now := time.Now()
+		if thread != c.creator && now.Sub(c.created) < inLine {
+			c.until = now.Add(crowdLasts)
+		}
+		return false, unknown && now.Before(c.until) && len(c.detours) < maxCrowd
+	case d.thread != thread:
+		d.spoiled = true // the answer to this lookup takes the link away
+		return false, false
+	default:
+		if d.lookups++; d.lookups == 2 {
+			delete(c.detours, name)
+		}
+		return d.missing && !d.spoiled && unknown && f.nodes[d.link] != nil, false
+	}
+}
+
+// divert answers a lookup with a link, if the caller is sure to follow it.
+func (f *fileSystem) divert(who caller, dir *node, name string, out *fuse.EntryOut) bool {
+	thread := kernel.Thread(who.Pid)
+	if flags, ok := thread.Opening(); !ok || flags&(unix.O_CREAT|unix.O_EXCL|unix.O_NOFOLLOW) != unix.O_CREAT {
+		return false
+	}
+	f.mu.Lock()
+	c := dir.crowd
+	follows, known := c.follows[who.Pid]
+	f.mu.Unlock()
+	if !known {
+		follows = thread.FollowsLinks(fsName)
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c.follows == nil || len(c.follows) >= maxCrowd {
+		c.follows = map[uint32]bool{}
+	}
+	if c.follows[who.Pid] = follows; !follows {
+		return false
+	}
+	// In a sticky directory, only its owner may follow a link.
+	link := newNode(f.next(), client.Info{Mode: fs.ModeSymlink | fs.ModePerm, UID: who.Uid, GID: who.Gid, Target: name})
+	link.parent, link.name, f.nodes[link.id] = dir, name, link
+	if c.detours == nil {
+		c.detours = map[string]*detour{}
+	}
+	c.detours[name] = &detour{thread: who.Pid, link: link.id}
+	f.introduce(link, 0, out)
+	return true
+}
+
+// await makes the read of the detour that a link stands for, if it does.
+func (f *fileSystem) await(ctx context.Context, thread uint32, link *node) error {
+	f.mu.Lock()
+	dir := link.parent
+	var d *detour
+	if dir.crowd != nil {
+		d = dir.crowd.detours[link.name]
+	}
+	f.mu.Unlock()
+	if d == nil || d.link != link.id || d.thread != thread {
+		return nil
+	}
+	return f.enter(ctx, 1, func() error {
+		_, err := f.source.stat(ctx, path.Join(f.pathOf(dir), link.name), false)
+		if ctx.Err() != nil {
+			return ctx.Err() // the call ends here, so it must leave no answer behind
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if d.missing = errors.Is(err, client.ErrNotExist); d.missing {
+			dir.vanished = false
+		} else {
+			dir.crowd.until = time.Time{} // it gained nothing, and the lookups will find out why
+		}
+		return nil
+	})
+}
