@@ -6,6 +6,7 @@
 #
 # It needs root on Debian, and installs what is missing. All runs in network, mount and
 # process namespaces of its own, so nothing is left listening, mounted or running.
+# FORKGUARD may name the program, which is otherwise built.
 set -euo pipefail
 shopt -s inherit_errexit
 
@@ -13,6 +14,36 @@ declare -A packages=(
   [etcd]="etcd-server" [local]="" [gluster]="glusterfs-server glusterfs-client"
   [moose]="moosefs-master moosefs-chunkserver moosefs-client"
 )
+
+# "dev load" calls this script for a fault line. Only etcd is struck, and it cannot be cut off or wiped.
+member() { cat "$PEERS_WORK/etcd$1.pid"; }
+run_member() {
+  local members=e0=http://$host:2380,e1=http://$host:2381,e2=http://$host:2382
+  etcd --name "e$1" --data-dir "$PEERS_WORK/etcd$1" --initial-cluster $members \
+    --listen-peer-urls "http://$host:238$1" --initial-advertise-peer-urls "http://$host:238$1" \
+    --listen-client-urls "http://$host:237$1" --advertise-client-urls "http://$host:237$1" \
+    --quota-backend-bytes $((16 << 30)) --max-request-bytes $((64 << 20)) &>>"$PEERS_WORK/etcd.log" &
+  echo $! >"$PEERS_WORK/etcd$1.pid"
+}
+host=10.99.0.1 # MooseFS and GlusterFS refuse 127.0.0.1
+case ${PEERS_WORK:+$*} in
+"kill leader" | "pause leader")
+  for i in 0 1 2; do
+    [[ $(curl --silent --noproxy '*' http://$host:237$i/metrics) == *'etcd_server_is_leader 1'* ]] || continue
+    if [[ $1 == kill ]]; then kill -KILL "$(member $i)" && rm "$PEERS_WORK/etcd$i.pid"; else kill -STOP "$(member $i)"; fi
+    echo $i && exit
+  done
+  echo "no member leads" && exit 1
+  ;;
+"heal -")
+  for i in 0 1 2; do
+    if [[ -e $PEERS_WORK/etcd$i.pid ]]; then kill -CONT "$(member $i)"; else run_member $i; fi
+  done
+  exit
+  ;;
+kill\ * | pause\ * | cut\ * | wipe\ *) echo "etcd's leader can be killed or paused, no more" && exit 1 ;;
+esac
+
 arguments=("$@") peers=()
 while (($#)) && [[ $1 != -- ]]; do
   [[ -v packages[$1] ]] || { echo "unknown peer $1: choose from ${!packages[*]}" >&2; exit 2; }
@@ -28,13 +59,16 @@ if [[ ! -v PEERS_WORK ]]; then
   PEERS_WORK=$(mktemp -d /var/tmp/forkguard-peers-XXXX)
   export PEERS_WORK
   trap 'rm -rf "$PEERS_WORK"' EXIT
-  go -C "$(dirname "$0")/.." build -o "$PEERS_WORK/forkguard" ./cmd/forkguard
+  if [[ -v FORKGUARD ]]; then
+    cp "$FORKGUARD" "$PEERS_WORK/forkguard"
+  else
+    go -C "$(dirname "$0")/.." build -o "$PEERS_WORK/forkguard" ./cmd/forkguard
+  fi
   unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$0" "${arguments[@]}"
   exit
 fi
 
 work=$PEERS_WORK
-host=10.99.0.1 # MooseFS and GlusterFS refuse 127.0.0.1
 ip link set lo up
 ip address add $host/32 dev lo
 
@@ -47,13 +81,7 @@ await() {
 # Each function starts a peer, and sets "where" for --peer.
 
 start_etcd() {
-  local members=e0=http://$host:2380,e1=http://$host:2381,e2=http://$host:2382
-  for i in 0 1 2; do
-    etcd --name e$i --data-dir "$work/etcd$i" --initial-cluster $members \
-      --listen-peer-urls http://$host:238$i --initial-advertise-peer-urls http://$host:238$i \
-      --listen-client-urls http://$host:237$i --advertise-client-urls http://$host:237$i \
-      --quota-backend-bytes $((16 << 30)) --max-request-bytes $((64 << 20)) &
-  done
+  for i in 0 1 2; do run_member $i; done
   for i in 0 1 2; do await curl --fail --silent --noproxy '*' http://$host:237$i/health; done
   where=$host:2370,$host:2371,$host:2372
 }
@@ -96,8 +124,9 @@ flags=()
 for peer in "${peers[@]}"; do
   trap 'tail -n 20 "$work/$peer.log" >&3' EXIT
   exec 3>&2
-  "start_$peer" &>"$work/$peer.log"
+  "start_$peer" &>>"$work/$peer.log"
   flags+=(--peer "$peer=$where")
 done
 trap - EXIT
+[[ ${peers[*]} != etcd ]] || flags+=(--peer-faults "$(realpath "$0")")
 "$work/forkguard" dev load "$@" "${flags[@]}"

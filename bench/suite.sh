@@ -2,32 +2,60 @@
 # Runs the standard cases once each, and prints a row of a Markdown table for each.
 #
 #   bench/suite.sh FORKGUARD_BINARY SCALE [CASE...]
-#   for run in 1 2 3; do bench/suite.sh ./forkguard 0.1; done | sort
+#   for seed in 1 2 3; do SEED=$seed bench/suite.sh ./forkguard 0.1; done | sort
 #
-# SCALE is the multiple of the peak. MORE holds further flags for "dev load". It needs jq.
+# SCALE is the multiple of the peak. The binary may be the baseline's. With PEER=etcd, as root, the
+# cases run on etcd instead. MORE holds further flags for "dev load". It needs jq. The columns are:
+# operations; per cent failed; wrong/lost/alarms; median and p99 of reads, then of saves; p99 of first
+# operations; longest stall; overhead for an operation and for a save; ms of the slowest large save and read.
 set -euo pipefail
 
 declare -A cases=(
-  [peak]="--generate peak --files 1000000 --duration 15s"
-  [crowd]="--generate crowd --duration 10s"
-  [writes]="--generate writes --users 4000 --duration 15s"
-  [faults]="--generate faults --duration 27s"
-  [return]="--generate return --duration 20s"
-  [far]="--generate peak --delay 20ms --duration 10s"
+  [A]="--generate peak --files 1000000 --max-gb 2 --duration 5s"
+  [peak]="--generate peak"
+  [D]="--generate crowd"
+  [E]="--generate faults --duration 18s"
+  [E-vouchers]="--generate vouchers --duration 10s"
+  [F-saves]="--generate writes --users 4000"
+  [F-mix]="--generate peak --users 4000"
+  [G]="--generate return --duration 15s"
+  [J]="--timeout 30s"
+  [K]="--generate peak --delay 20ms"
 )
-(($# >= 2)) || { sed -n '2,7s/^# \?//p' "$0" >&2; exit 2; }
-binary=$1 scale=$2
+(($# >= 2)) || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
+binary=$(realpath "$1") scale=$2
 shift 2
-(($#)) || set -- peak crowd writes faults return far
+(($#)) || set -- A peak D E E-vouchers F-saves F-mix G J K
+recipe=(--scale "$scale" --seed "${SEED-1}" --files 20000 --max-gb 0.2 --duration 4s)
+trace=$(mktemp -d)
+trap 'rm -rf "$trace"' EXIT
+
+load() {
+  if [[ -v PEER ]]; then
+    FORKGUARD=$binary "$(dirname "$0")/peers.sh" "$PEER" -- --peers-only "$@"
+  else
+    "$binary" dev load "$@"
+  fi
+}
+
+# One more user saves 2 GB beside the others' traffic, reads it back, and removes it.
+large_file() {
+  "$binary" dev trace "$trace/" --generate peak "${recipe[@]}" --duration 10s
+  sed -i '1i 0\t1000\twrite\t/large\t2000000000\n+\t1000\tread\t/large\n+\t1000\tremove\t/large' "$trace/ops.tsv"
+  echo "$trace"
+}
 
 for name; do
+  flags=${cases[$name]}
+  [[ $name != J ]] || flags+=" $(large_file)"
   # A run in which operations failed exits with 1, and still has its figures.
   # shellcheck disable=SC2086
-  { "$binary" dev load --json --quick-check --scale "$scale" ${cases[$name]} ${MORE-} || true; } |
-    jq -r --arg name "$name ×$scale" '
+  { load --json --quick-check --timeout 3s "${recipe[@]}" $flags ${MORE-} || true; } |
+    jq -rs --arg name "$name ×$scale" '
       def ms: if . >= 3600000 then "failed" else . * 10 | round / 10 end;
-      [$name, .ops, "\(.failed)/\(.wrong)/\(.lost)/\(.alarms)",
+      .[0] | if . == null then [$name, "no report"] else
+      [$name, .ops, (.failed * 100000 / .ops | ceil / 1000), "\(.wrong)/\(.lost)/\(.alarms)",
        (.read.p50_ms, .read.p99_ms, .save.p50_ms, .save.p99_ms, .first_op_p99_ms | ms), .longest_stall_ms,
-       (.overhead_bytes_per_op, .overhead_bytes_per_save, .client_cpu_us_per_op, .server_cpu_us_per_op, .max_node_rss_mb | round)]
+       (.overhead_bytes_per_op, .overhead_bytes_per_save | round), (.large_save.max_ms, .large_read.max_ms | ms)] end
       | "| " + (map(tostring) | join(" | ")) + " |"'
 done

@@ -33,6 +33,7 @@ func addRecipeFlags(cmd *cobra.Command, profile string) *recipeFlags {
 	r, flags := new(recipeFlags), cmd.Flags()
 	flags.StringVar(&r.Profile, "generate", profile, "the `kind` of trace to generate: "+strings.Join(trace.Profiles, ", "))
 	flags.Uint64Var(&r.Seed, "seed", 1, "a generated trace is new for each seed")
+	flags.Uint64Var(&r.TreeSeed, "tree-seed", 0, "the seed of the generated tree, if that is to stay while --seed changes")
 	flags.IntVar(&r.Users, "users", 1000, "users in a generated trace")
 	flags.IntVar(&r.Files, "files", 100_000, "files in a generated tree")
 	flags.Float64SliceVar(&r.Scales, "scale", []float64{1}, "`multiples` of the peak (3,000 updates and 60,000 reads a second), held in turn")
@@ -61,6 +62,7 @@ func newDevTrace(a *app) *cobra.Command {
   crowd    the peak, with 90% of the updates from 200 users in one directory
   writes   1 KB saves alone, evenly from all users
   faults   the peak, while the leader is killed, paused and cut off, and a node wiped
+  vouchers the peak, while the users who vouch are killed, and later paused
   return   the peak from 5% of the users; near the end the rest return within 3 s
   solo     one user who saves and reads 1 KB files, one at a time`,
 		Example: "  forkguard dev trace /tmp/peak --files 1000000 --gzip",
@@ -146,6 +148,8 @@ An operation has failed once it has waited for --timeout.`,
 	l, flags := &loadCommand{benchFlags: addBenchFlags(a, cmd), recipe: addRecipeFlags(cmd, "")}, cmd.Flags()
 	flags.StringVar(&l.Profiles, "cpuprofile", "", "write CPU profiles of the replay, here and on local nodes, into this `folder`")
 	flags.StringArrayVar(&l.peers, "peer", nil, "also run on this `system`: etcd=HOST:PORT,... or NAME=DIRECTORY")
+	flags.StringVar(&l.PeerFaults, "peer-faults", "", "a `program` that carries out the fault lines on a peer, as bench/peers.sh has")
+	flags.StringVar(&l.Keep, "keep", "", "keep the tree's description and the users in this `folder`, and start from those kept there")
 	flags.BoolVar(&l.peersOnly, "peers-only", false, "leave Forkguard out")
 	flags.StringVar(&l.share, "share", "", "be process `I/N` (from 0) of N that share the users; only share 0 names the cluster")
 	flags.StringVar(&l.Meet, "meet", "", "the `address` at which share 0 listens for the others")
@@ -172,11 +176,14 @@ func (l *loadCommand) parse() (peers []bench.Peer, err error) {
 			return nil, usagef("--share is like 0/4, 1/4, 2/4 or 3/4")
 		}
 	}
+	if l.Keep != "" && l.Share == 0 && l.Cluster+l.Admin == "" {
+		return nil, usagef("--keep needs a cluster that stays: give --cluster or --admin")
+	}
 	if l.peersOnly && len(l.peers) == 0 {
 		return nil, usagef("--peers-only needs a --peer")
 	}
 	for _, text := range l.peers {
-		peer, err := bench.ParsePeer(text)
+		peer, err := l.ParsePeer(text)
 		if err != nil {
 			return nil, usageError{err}
 		}

@@ -78,7 +78,7 @@ func TestHistoryChecker(t *testing.T) {
 	c := startProcesses(t, 3)
 	t.Parallel()
 	lines := pickSize(600, 10_000)
-	plan, err := load.NewPlan(loadtest.Races{Lines: lines, Gap: 5 * time.Millisecond}, team.Alone())
+	plan, err := load.NewPlan(loadtest.Races{Lines: lines, Gap: 5 * time.Millisecond}, team.Alone(), "")
 	check(t, err)
 	options := load.Options{
 		System: target.NewDirectory(mountAll(t, c)...), Timeout: 10 * time.Minute,

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -34,11 +35,14 @@ type Config struct {
 	Cluster string // the folder of a running local cluster
 	Admin   string // or the home of an administrator of any cluster
 
+	Keep string // a folder through which a run hands its tree and users to the next
+
 	Share, Shares int
 	Meet          string // where share 0 listens
 
-	Delay    time.Duration // added to each round trip of a client
-	Profiles string        // a folder for CPU profiles of the replay
+	PeerFaults string        // a program that carries out fault lines on a peer
+	Delay      time.Duration // added to each round trip of a client
+	Profiles   string        // a folder for CPU profiles of the replay
 }
 
 // A Peer is another system to run the same trace on.
@@ -49,13 +53,13 @@ type Peer struct {
 }
 
 // ParsePeer understands "etcd=HOST:PORT,..." and "NAME=DIRECTORY".
-func ParsePeer(text string) (Peer, error) {
+func (c Config) ParsePeer(text string) (Peer, error) {
 	name, where, ok := strings.Cut(text, "=")
 	if !ok || name == "" || where == "" {
 		return Peer{}, fmt.Errorf("a peer is etcd=HOST:PORT,... or NAME=DIRECTORY, not %q", text)
 	}
 	if name == "etcd" {
-		return Peer{name, target.Etcd{Addrs: strings.Split(where, ",")}, "It verifies nothing, and cannot rename a directory."}, nil
+		return Peer{name, target.Etcd{Addrs: strings.Split(where, ","), Dial: delayed(c.Delay)}, "It verifies nothing, and cannot rename a directory."}, nil
 	}
 	_, err := os.ReadDir(where)
 	return Peer{name, target.NewDirectory(where), "It verifies nothing. All users share one mount and its caches, and only writes are synced."}, err
@@ -66,11 +70,14 @@ func newName() string { return "load-" + strings.ToLower(rand.Text()[:5]) }
 
 // RunPeer replays src on a peer, in a new directory that it leaves behind.
 func (c Config) RunPeer(ctx context.Context, src trace.Source, p Peer) (*report.Report, error) {
-	plan, err := load.NewPlan(src, team.Alone())
+	plan, err := load.NewPlan(src, team.Alone(), "")
 	if err != nil {
 		return nil, err
 	}
 	c.System, c.Root = p.System, "/"+newName()
+	if c.PeerFaults != "" {
+		c.Servers = script(c.PeerFaults)
+	}
 	r, err := plan.Run(ctx, c.Options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", p.Name, err)
@@ -87,31 +94,34 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 		return nil, err
 	}
 	defer t.Close()
-	plan, err := load.NewPlan(src, t)
+	homes, name, treeFile, err := c.belongings()
 	if err != nil {
+		return nil, err
+	}
+	if c.Keep == "" {
+		defer os.RemoveAll(homes)
+	}
+	planned := c.Progress("planning", 0, new(atomic.Int64))
+	plan, err := load.NewPlan(src, t, treeFile)
+	if planned(); err != nil {
 		return nil, err
 	}
 	if err := checkFileLimit(plan.Users()); err != nil {
 		return nil, err
 	}
-	homes, inMemory, err := makeHomes()
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(homes)
 	s, err := c.site(ctx, homes, plan)
 	if err != nil {
 		return nil, err
 	}
 	defer s.close()
-	names, err := team.Exchange(ctx, t, newName())
+	roots, err := team.Exchange(ctx, t, "/"+newName())
 	if err != nil {
 		return nil, err
 	}
 	if s.work == "" {
-		c.Root = "/" + names[0]
+		c.Root = roots[0]
 	}
-	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: names[t.Share] + "-", Team: t, Dial: delayed(c.Delay)}
+	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: delayed(c.Delay)}
 	if s.cluster != nil {
 		c.Servers = s.cluster
 	}
@@ -129,8 +139,27 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 			r.Note("%v", err)
 		}
 	}
-	c.describe(r, s, inMemory)
+	c.describe(r, s, inMemory(homes))
 	return r, nil
+}
+
+// belongings returns where the users' homes are, what they are called, and the
+// file in which the tree is kept, if it is. Users are kept only with a tree, as
+// a run that left none may have left them half enrolled.
+func (c Config) belongings() (homes, name, treeFile string, err error) {
+	if c.Keep == "" {
+		homes, err = makeHomes()
+		return homes, newName(), "", err
+	}
+	treeFile, link := filepath.Join(c.Keep, "tree"), filepath.Join(c.Keep, "homes")
+	if _, err := os.Stat(treeFile); err == nil {
+		name, err = os.Readlink(link)
+		return filepath.Join(c.Keep, name), name, treeFile, err
+	}
+	name = newName()
+	homes = filepath.Join(c.Keep, name)
+	os.Remove(link)
+	return homes, name, treeFile, cmp.Or(os.MkdirAll(homes, 0o700), os.Symlink(name, link))
 }
 
 func (c Config) describe(r *report.Report, s *site, homesInMemory bool) {

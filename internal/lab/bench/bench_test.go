@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/load"
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
@@ -33,6 +34,26 @@ func TestLoad(t *testing.T) {
 				t.Fatalf("%+v\n%s", r, strings.Join(r.Problems, "\n"))
 			}
 		})
+	}
+}
+
+func TestVouchersAreStruckOnAKeptTree(t *testing.T) {
+	work := t.TempDir()
+	up, err := cluster.Up(t.Context(), cluster.Options{Dir: work + "/cluster", Nodes: 3, Users: []string{"admin"}, Binary: clustertest.Build(t), Temporary: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer up.Down()
+	c := Config{Admin: up.Home("admin"), Keep: work + "/keep", Options: load.Options{
+		Timeout: 2 * time.Minute, Progress: func(string, int, *atomic.Int64) func() { return func() {} },
+	}}
+	for seed, profile := range []string{"peak", "vouchers"} {
+		src, _ := trace.Generate(trace.Recipe{Profile: profile, Seed: uint64(seed), TreeSeed: 1, Users: 20, Files: 500, Scales: []float64{0.01}, Duration: 2 * time.Second, MaxBytes: 3e6})
+		r, err := c.Run(t.Context(), src)
+		if err != nil || !r.Clean() || r.Unchecked > 0 || len(r.Faults) != 4*seed || (r.Files > 500) != (seed > 0) {
+			t.Fatalf("%v, %+v", err, r)
+		}
+		t.Log(r.Faults)
 	}
 }
 

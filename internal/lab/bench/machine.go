@@ -33,7 +33,7 @@ func diskDir() string {
 }
 
 // makeHomes returns a new folder, on the RAM disk if that has room.
-func makeHomes() (dir string, onRAMDisk bool, err error) {
+func makeHomes() (dir string, err error) {
 	const room = 2 << 30
 	var fs syscall.Statfs_t
 	if syscall.Statfs(ramDisk, &fs) == nil && uint64(fs.Bavail)*uint64(fs.Bsize) >= room {
@@ -42,5 +42,5 @@ func makeHomes() (dir string, onRAMDisk bool, err error) {
 	if dir == "" {
 		dir, err = os.MkdirTemp("", "forkguard-homes-")
 	}
-	return dir, inMemory(dir), err
+	return dir, err
 }

@@ -29,7 +29,7 @@ func (void) List(context.Context, string, *check.Record) error { return nil }
 func BenchmarkOwnCost(b *testing.B) {
 	src, _ := trace.Generate(trace.Recipe{Profile: "peak", Users: 1000, Files: 1_000_000, Scales: []float64{1}, Duration: 10 * time.Second, MaxBytes: 2e9})
 	for b.Loop() {
-		plan, _ := NewPlan(src, team.Alone())
+		plan, _ := NewPlan(src, team.Alone(), "")
 		r, err := plan.Run(b.Context(), options(void{newMemory("")}))
 		if err != nil {
 			b.Fatal(err)

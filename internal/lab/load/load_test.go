@@ -30,7 +30,7 @@ func options(system target.System) Options {
 
 func runOn(t *testing.T, src trace.Source, o Options) *report.Report {
 	t.Helper()
-	plan, err := NewPlan(src, team.Alone())
+	plan, err := NewPlan(src, team.Alone(), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -210,7 +210,7 @@ func runShared(t *testing.T, src trace.Source, m *memory) *report.Report {
 				return err
 			}
 			defer tm.Close()
-			plan, err := NewPlan(src, tm)
+			plan, err := NewPlan(src, tm, "")
 			if err != nil {
 				return err
 			}
@@ -268,7 +268,7 @@ func TestTreeThatContradictsItself(t *testing.T) {
 		"/a 1\n/a/b/c 1\n":  "tree.tsv:2: /a/b/c lies below the file /a",
 		"/a/b 1\n#\n/a 1\n": "tree.tsv:3: /a is in the tree already",
 	} {
-		if _, err := NewPlan(written(t, tree, ""), team.Alone()); err == nil || err.Error() != want {
+		if _, err := NewPlan(written(t, tree, ""), team.Alone(), ""); err == nil || err.Error() != want {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

@@ -22,17 +22,21 @@ type Plan struct {
 	total   int         // users in all shares
 	ops     int         // of this share
 	length  time.Duration
+
+	keep    string
+	origin  origin
+	resumed bool // the tree is there already
 }
 
-// NewPlan reads the whole of src.
-func NewPlan(src trace.Source, t *team.Team) (*Plan, error) {
-	h, err := check.NewHistory(src.Tree())
-	if err != nil {
+// NewPlan reads the whole of src. If keep names a file, the run describes in it
+// the tree that it leaves, and starts from the one that it finds described.
+func NewPlan(src trace.Source, t *team.Team, keep string) (*Plan, error) {
+	p := &Plan{team: t, users: map[int]int{}, keep: keep}
+	if err := p.start(src); err != nil {
 		return nil, err
 	}
-	p := &Plan{history: h, team: t, users: map[int]int{}}
 	latest := map[int]*check.Record{} // by user; nil for another share's
-	for l, err := range src.Ops() {
+	for l, err := range trace.OpsOf(src, t.Owns) {
 		if err != nil {
 			return nil, err
 		}

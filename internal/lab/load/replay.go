@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
-	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/target"
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
@@ -132,7 +131,7 @@ func (n *run) perform(ctx context.Context, w *worker, c target.Client, r *check.
 	case trace.List:
 		err = c.List(ctx, path, r)
 	case trace.Write:
-		w.content = r.Content()
+		w.content = n.history.Content(r)
 		r.Mark, err = c.Write(ctx, path, &w.content)
 	case trace.Rename:
 		r.Mark, err = c.Rename(ctx, path, n.path(r.To))
@@ -166,36 +165,3 @@ func (e *examples) add(r *check.Record, err error) {
 }
 
 func (e *examples) all() []string { return e.texts[:min(e.count.Load(), int64(len(e.texts)))] }
-
-// injectFaults carries out the fault lines, one after another.
-func (p *replay) injectFaults(ctx context.Context) (done []report.Fault) {
-	for _, l := range p.faults {
-		if sleep(ctx, l.At-p.now()); ctx.Err() != nil {
-			break
-		}
-		limited, cancel := context.WithTimeout(ctx, p.Timeout)
-		f := report.Fault{What: l.Op.String()}
-		var err error
-		if l.Op == trace.Heal {
-			f.Seconds = p.now().Seconds()
-			err = p.Servers.Heal(limited)
-		} else {
-			var node int
-			node, err = p.Servers.Fault(limited, l.Op.String(), l.Path)
-			f.Seconds, f.What = p.now().Seconds(), fmt.Sprintf("%s %s", l.Op, nodeName(node, l.Path))
-		}
-		cancel()
-		if err != nil {
-			f.Error = err.Error()
-		}
-		done = append(done, f)
-	}
-	return done
-}
-
-func nodeName(node int, who string) string {
-	if who == "leader" {
-		return fmt.Sprintf("leader %d", node)
-	}
-	return fmt.Sprintf("node %d", node)
-}

@@ -59,7 +59,7 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 		n.since = time.Since
 	}
 	began := time.Now()
-	if err := n.plant(ctx); err != nil {
+	if err := n.plantOrResume(ctx); err != nil {
 		return nil, fmt.Errorf("loading the tree: %w", err)
 	}
 	loading := time.Since(began)
@@ -80,8 +80,11 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 }
 
 func (n *run) explain(r *report.Report) {
+	if n.resumed {
+		r.Note("The tree and the users were those that an earlier run left.")
+	}
 	if len(n.faults) > len(r.Faults) {
-		r.Note("%d fault lines were skipped: the servers are out of this tool's reach.", len(n.faults))
+		r.Note("%d fault lines were skipped: the servers are out of this tool's reach.", len(n.faults)-len(r.Faults))
 	}
 	if n.team.Size > 1 {
 		r.Note("%d processes shared the users. Each knew the first one's clock to within %g ms, and drifted from it by up to %g ms.", n.team.Size, r.ClockDoubt, r.ClockDrift)
@@ -157,11 +160,12 @@ const settle = 2500 * time.Millisecond
 
 // replay runs the clock. The seals that close the clients count as its cost.
 func (n *run) replay(ctx context.Context, clients []target.Client) error {
-	if usage(clients).Overhead > 0 {
-		sleep(ctx, settle)
-	}
+	connected := time.Now()
 	defer roomyHeap(n.ops)()
-	if n.SplitCores && n.Servers != nil {
+	if usage(clients).Overhead > 0 {
+		sleep(ctx, settle-time.Since(connected))
+	}
+	if n.SplitCores && n.Servers != nil && len(n.Servers.Pids()) > 0 {
 		defer splitCores(n.Servers)()
 	}
 	if err := n.team.Wait(ctx); err != nil {
@@ -176,9 +180,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	}
 	meter := startMeter(n.Servers)
 	var faults sync.WaitGroup
-	if n.Servers != nil {
-		faults.Go(func() { n.tally.Faults = p.injectFaults(ctx) })
-	}
+	faults.Go(func() { n.tally.Faults = p.injectFaults(ctx) })
 	p.sleepUntil(ctx, 0)
 	p.dispatch(ctx)
 	n.tally.Length = max(p.now(), n.length)
@@ -188,7 +190,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	endProfile()
 	var err error
 	if len(n.tally.Faults) > 0 {
-		err = n.Servers.Heal(ctx)
+		err = p.heal(ctx)
 	}
 	n.close(ctx, clients)
 	meter.stop(n.tally)
@@ -229,7 +231,13 @@ func (n *run) judge(ctx context.Context) error {
 	t.Problems = append(t.Problems, verdict.Examples...)
 	t.AddKinds(verdict.Kinds)
 
-	inspected, err := n.inspect(ctx, judge)
+	left := judge.FinalTree()
+	var leaving errgroup.Group
+	leaving.Go(func() error { return n.leave(left) })
+	inspected, err := n.inspect(ctx, judge, judge.Questions(left, n.QuickCheck))
+	if err := leaving.Wait(); err != nil {
+		t.Problems = append(t.Problems, fmt.Sprintf("the tree could not be kept: %v", err))
+	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

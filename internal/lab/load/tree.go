@@ -2,7 +2,12 @@ package load
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
 	"iter"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +15,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
 	"forkguard.dev/forkguard/internal/lab/load/target"
+	"forkguard.dev/forkguard/internal/lab/load/team"
 )
 
 // The tree is loaded, and in the end inspected, by clients that are not the
@@ -21,6 +27,20 @@ const (
 	batchBytes      = 900 << 10
 	questionsAtOnce = 64 * loaders
 )
+
+func (n *run) plantOrResume(ctx context.Context) error {
+	all, err := team.Exchange(ctx, n.team, n.origin.Root+fmt.Sprint(n.resumed))
+	switch {
+	case err != nil:
+		return err
+	case len(slices.Compact(all)) > 1:
+		return errors.New("the shares have not all kept the same tree")
+	case n.resumed:
+		n.Root = n.origin.Root
+		return os.Remove(n.keep) // it is about to be untrue
+	}
+	return n.plant(ctx)
+}
 
 // plant loads the starting tree: share 0 the directories, then all the files.
 func (n *run) plant(ctx context.Context) error {
@@ -96,24 +116,24 @@ func (n *run) batches(dirs bool) iter.Seq[[]seed] {
 	}
 }
 
-// inspect has new clients list every directory and read every file that the
-// judge expects, and returns how many they asked for. What cannot be read is
+// inspect has new clients ask this share's part of the questions about the
+// final tree, and returns how many they asked. What cannot be read is
 // lost, and the first question to time out ends the inspection.
-func (n *run) inspect(ctx context.Context, judge *check.Judge) (asked int, err error) {
-	paths := judge.FinalTree()
+func (n *run) inspect(ctx context.Context, judge *check.Judge, questions []check.Question) (asked int, err error) {
+	// The shares number the paths differently, so they deal them out by name.
+	questions = slices.DeleteFunc(questions, func(q check.Question) bool {
+		return !n.team.Owns(int(crc32.ChecksumIEEE([]byte(n.path(q.Path))) >> 1))
+	})
 	var next, done atomic.Int64
 	var timedOut atomic.Bool
 	ask := func(c target.Client) {
 		var w worker
 		for !timedOut.Load() {
-			i := int(next.Add(1)-1)*n.team.Size + n.team.Share
-			if i >= len(paths) {
+			i := int(next.Add(1) - 1)
+			if i >= len(questions) {
 				return
 			}
-			r, untouched := judge.Question(paths[i])
-			if untouched && n.QuickCheck {
-				continue
-			}
+			r := check.Record{Op: questions[i].Op, Path: questions[i].Path}
 			limited, cancel := context.WithTimeout(ctx, n.patience())
 			if n.perform(limited, &w, c, &r); limited.Err() != nil && !r.Outcome.Answered() {
 				timedOut.Store(true)
@@ -124,7 +144,7 @@ func (n *run) inspect(ctx context.Context, judge *check.Judge) (asked int, err e
 		}
 	}
 	err = n.withClients(ctx, loaders, func(clients []target.Client) error {
-		defer n.Progress("checking the tree", len(paths)/n.team.Size, &done)()
+		defer n.Progress("checking the tree", len(questions), &done)()
 		var askers sync.WaitGroup
 		for i := range questionsAtOnce {
 			askers.Go(func() { ask(clients[i%loaders]) })

@@ -74,7 +74,7 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.wrap(socket, addr), nil
+	return n.Wrap(socket, addr), nil
 }
 
 // Listener puts the connections that l accepts on the network.
@@ -90,7 +90,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.network.wrap(socket, ""), nil
+	return l.network.Wrap(socket, ""), nil
 }
 
 // A conn that is held up is released by Close, but not by a deadline.
@@ -102,7 +102,8 @@ type conn struct {
 	closed  chan struct{}
 }
 
-func (n *Network) wrap(socket net.Conn, peer string) net.Conn {
+// Wrap puts a connection to peer on the network.
+func (n *Network) Wrap(socket net.Conn, peer string) net.Conn {
 	return &conn{Conn: socket, network: n, peer: peer, closed: make(chan struct{})}
 }
 

@@ -191,7 +191,7 @@ func checkFault(l Line, user string) error {
 		return errors.New("a fault needs a time, not \"+\"")
 	case l.Op == Heal && l.Path != "-":
 		return errors.New("heal takes \"-\"")
-	case l.Op == Heal || l.Path == "leader" || l.Path == "any":
+	case l.Op == Heal || l.Path == "leader" || l.Path == "any" || l.Path == Vouchers && l.Op != Wipe:
 		return nil
 	}
 	if _, err := strconv.ParseUint(l.Path, 10, 16); err != nil {

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -20,12 +21,13 @@ const (
 )
 
 // Profiles names the kinds of traffic that can be generated.
-var Profiles = []string{"peak", "crowd", "writes", "faults", "return", "solo"}
+var Profiles = []string{"peak", "crowd", "writes", "faults", "vouchers", "return", "solo"}
 
 // A Recipe says what to generate. Equal recipes give equal traces.
 type Recipe struct {
 	Profile  string
 	Seed     uint64
+	TreeSeed uint64 // of the tree alone, if not 0
 	Users    int
 	Files    int
 	Scales   []float64     // multiples of the peak, held one after another
@@ -68,13 +70,13 @@ func Generate(r Recipe) (Source, error) {
 		return nil, errors.New("every scale must be positive")
 	}
 	g := &generator{Recipe: r}
-	g.growDirs(g.random(1))
+	g.growDirs(g.treeRandom(1))
 	g.fitSizes()
 	return g, nil
 }
 
-func (g *generator) random(stream uint64) *rand.Rand {
-	return rand.New(rand.NewPCG(g.Seed, stream))
+func (g *generator) treeRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(cmp.Or(g.TreeSeed, g.Seed), stream))
 }
 
 var (
@@ -141,7 +143,7 @@ func (g *generator) Tree() iter.Seq2[File, error] {
 			f.Number = number
 			return yield(f, nil)
 		}
-		rng, budget := g.random(2), g.treeBytes
+		rng, budget := g.treeRandom(2), g.treeBytes
 		for d, dir := range g.dirs {
 			if g.firstFile[d] == g.firstFile[d+1] && !emit(File{Path: dir, Dir: true}) {
 				return

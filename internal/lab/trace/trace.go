@@ -15,6 +15,18 @@ type Source interface {
 	Ops() iter.Seq2[Line, error]
 }
 
+// OpsOf is src.Ops for a reader who ignores the paths that other users read.
+// A generator leaves those out, which saves most of its work.
+func OpsOf(src Source, user func(int) bool) iter.Seq2[Line, error] {
+	if g, ok := src.(*generator); ok {
+		return g.ops(user)
+	}
+	return src.Ops()
+}
+
+// Vouchers, as the victim of a fault, are the users who vouch at that moment.
+const Vouchers = "vouchers"
+
 // A File is something that exists before the clock starts.
 type File struct {
 	Number int // of its line
@@ -30,7 +42,7 @@ type Line struct {
 	Chained bool          // issued when the user's previous line has finished
 	User    int
 	Op      Op
-	Path    string // for a fault, the node: a number, "leader" or "any"
+	Path    string // for a fault, a node's number, "leader", "any" or Vouchers
 	To      string // of a rename
 	Size    int64  // of a write
 }

@@ -66,7 +66,7 @@ func generate(t *testing.T, r Recipe) ([]File, []Line, Source) {
 func TestSavedTraceReadsBack(t *testing.T) {
 	folder := Folder(t.TempDir())
 	for i, profile := range Profiles {
-		files, lines, src := generate(t, Recipe{profile, uint64(i), 100, 5000, []float64{0.01, 0.02}, time.Second, 1 << 30})
+		files, lines, src := generate(t, Recipe{profile, uint64(i), 0, 100, 5000, []float64{0.01, 0.02}, time.Second, 1 << 30})
 		if err := folder.Save(src, i%2 == 1); err != nil {
 			t.Fatal(err)
 		}
@@ -78,10 +78,24 @@ func TestSavedTraceReadsBack(t *testing.T) {
 	}
 }
 
+func TestOnlyOthersReadsAreThinned(t *testing.T) {
+	_, lines, src := generate(t, Recipe{"peak", 1, 0, 100, 5000, []float64{0.2}, time.Second, 1 << 30})
+	thin, _ := collect(OpsOf(src, func(user int) bool { return user%2 == 0 }))
+	same := func(a, b Line) bool {
+		if a.User%2 == 1 && !a.Op.IsUpdate() {
+			b.Path = a.Path
+		}
+		return a == b
+	}
+	if !slices.EqualFunc(lines, thin, same) || slices.Equal(lines, thin) {
+		t.Fatal("the trace changed otherwise, or not at all")
+	}
+}
+
 func TestPeakHasItsShape(t *testing.T) {
 	const seconds, scale, maxBytes = 20, 0.2, 50 << 20
 	for _, profile := range []string{"peak", "crowd"} {
-		files, lines, _ := generate(t, Recipe{profile, 7, 1000, 30000, []float64{scale}, seconds * time.Second, maxBytes})
+		files, lines, _ := generate(t, Recipe{profile, 7, 0, 1000, 30000, []float64{scale}, seconds * time.Second, maxBytes})
 		var bytes int64
 		var updates, busy, crowded float64
 		for _, f := range files {

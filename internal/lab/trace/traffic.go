@@ -21,6 +21,7 @@ type traffic struct {
 	*generator
 	rng    *rand.Rand
 	yield  func(Line, error) bool
+	wanted func(user int) bool // whose reads need their paths
 	done   bool
 	number int
 	now    time.Duration
@@ -33,12 +34,12 @@ type traffic struct {
 	returning int // users who are back, in the "return" profile
 }
 
-func (g *generator) Ops() iter.Seq2[Line, error] {
+func (g *generator) Ops() iter.Seq2[Line, error] { return g.ops(func(int) bool { return true }) }
+
+func (g *generator) ops(wanted func(user int) bool) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		t := &traffic{generator: g, rng: g.random(3), yield: yield, budget: g.MaxBytes - g.treeBytes}
-		if g.Profile == "faults" {
-			t.planFaults()
-		}
+		t := &traffic{generator: g, rng: rand.New(rand.NewPCG(g.Seed, 3)), yield: yield, wanted: wanted, budget: g.MaxBytes - g.treeBytes}
+		t.planFaults(plannedFaults[g.Profile])
 		for i, scale := range g.Scales {
 			if g.Profile == "solo" {
 				t.solo(scale)
@@ -51,10 +52,15 @@ func (g *generator) Ops() iter.Seq2[Line, error] {
 
 func (t *traffic) length() time.Duration { return t.Duration * time.Duration(len(t.Scales)) }
 
-// planFaults spreads four faults over the run, each healed before the next.
-func (t *traffic) planFaults() {
-	part := t.length() / 9
-	for i, f := range []Line{{Op: Kill, Path: "leader"}, {Op: Pause, Path: "leader"}, {Op: Cut, Path: "leader"}, {Op: Wipe, Path: "any"}} {
+var plannedFaults = map[string][]Line{
+	"faults":   {{Op: Kill, Path: "leader"}, {Op: Pause, Path: "leader"}, {Op: Cut, Path: "leader"}, {Op: Wipe, Path: "any"}},
+	"vouchers": {{Op: Kill, Path: Vouchers}, {Op: Pause, Path: Vouchers}},
+}
+
+// planFaults spreads faults over the run, each healed before the next.
+func (t *traffic) planFaults(faults []Line) {
+	part := t.length() / time.Duration(2*len(faults)+1)
+	for i, f := range faults {
 		f.At = (part * time.Duration(2*i+1)).Truncate(time.Microsecond)
 		t.faults = append(t.faults, f, Line{At: (f.At + part).Truncate(time.Microsecond), Op: Heal, Path: "-"})
 	}
@@ -170,9 +176,11 @@ func (t *traffic) user() int {
 
 // file draws a file by Zipf's law with a flattened top. Multiplying by a
 // prime scatters the popular ones over the tree.
-func (t *traffic) file() int {
+func (t *traffic) file() int { return t.fileAt(t.rng.Float64()) }
+
+func (t *traffic) fileAt(draw float64) int {
 	const flat, prime = 50, 2_654_435_761
-	rank := flat*math.Pow(1+float64(t.Files)/flat, t.rng.Float64()) - flat
+	rank := flat*math.Pow(1+float64(t.Files)/flat, draw) - flat
 	return int((uint64(rank)*prime + t.Seed%prime) % uint64(t.Files))
 }
 
@@ -192,12 +200,18 @@ func (t *traffic) read(user int) Line {
 	case pick < 2:
 		l.Op, l.Path = List, t.anyDir()
 	case pick < 27: // a search along an include path
-		l.Op, l.Path = Stat, t.dirs[t.dirOf(t.file())]+"/"+words[t.rng.IntN(len(words))]+".h"
+		draw, word := t.rng.Float64(), words[t.rng.IntN(len(words))]
+		if l.Op = Stat; t.wanted(user) {
+			l.Path = t.dirs[t.dirOf(t.fileAt(draw))] + "/" + word + ".h"
+		}
+		return l
 	case pick < 35:
 		l.Path = t.recent[t.rng.IntN(len(t.recent))]
 	}
 	if l.Path == "" {
-		l.Path = t.path(t.file())
+		if draw := t.rng.Float64(); t.wanted(user) {
+			l.Path = t.path(t.fileAt(draw))
+		}
 	}
 	return l
 }
@@ -265,6 +279,10 @@ func (t *traffic) build() {
 func (t *traffic) sweep() {
 	user, first := t.user(), t.file()
 	for i := range sweepStats {
-		t.emit(Line{User: user, Op: Stat, Path: t.path((first + i) % t.Files)})
+		l := Line{User: user, Op: Stat}
+		if t.wanted(user) {
+			l.Path = t.path((first + i) % t.Files)
+		}
+		t.emit(l)
 	}
 }

@@ -2,49 +2,86 @@ package check
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/lab/trace"
 )
 
-// FinalTree returns the path of everything that should exist at the end.
-func (j *Judge) FinalTree() []PathID {
-	paths := j.model.Paths
-	end := j.model.at(step(len(j.saved)))
+// FinalTree returns the history, as yet without records, that starts from the
+// tree that this one should have left.
+func (j *Judge) FinalTree() *History {
+	paths, end := j.model.Paths, j.model.at(step(len(j.saved)))
+	slots := PathID(len(paths.nodes))
+	left := &History{Paths: paths, doubtful: slices.Collect(maps.Keys(j.doubts.whole)), runs: j.model.runs + 1}
+	left.sizes, left.labels = make([]int64, 0, slots+slots/8), make([]uint64, 0, slots+slots/8)
+	left.put(0, item{kind: directory})
+	where := j.directories()
+	for slot := PathID(1); slot < slots; slot++ {
+		it := end.slot(slot)
+		if it.kind == nothing {
+			continue
+		}
+		if dir := where[paths.parent(slot)]; dir == paths.parent(slot) {
+			left.put(slot, it)
+		} else {
+			left.put(paths.child(dir, paths.name(slot)), it)
+		}
+	}
+	return left
+}
+
+// directories returns the path that each directory, by its identity, has in the end.
+func (j *Judge) directories() map[PathID]PathID {
+	paths, end := j.model.Paths, j.model.at(step(len(j.saved)))
 	slotsIn := map[PathID][]PathID{}
 	for slot := PathID(1); int(slot) < len(paths.nodes); slot++ {
-		if end.slot(slot).kind != nothing {
+		if end.slot(slot).kind == directory {
 			slotsIn[paths.parent(slot)] = append(slotsIn[paths.parent(slot)], slot)
 		}
 	}
-	all := []PathID{0}
-	var walk func(dir PathID, spelling string, moved bool)
-	walk = func(dir PathID, spelling string, moved bool) {
+	where := map[PathID]PathID{}
+	var walk func(dir, path PathID)
+	walk = func(dir, path PathID) {
+		where[dir] = path
 		for _, slot := range slotsIn[dir] {
-			it, path := end.slot(slot), slot
-			if moved {
-				path = paths.Add(spelling + "/" + string(paths.name(slot)))
-			}
-			all = append(all, path)
-			if it.kind == directory {
-				below := spelling + "/" + string(paths.name(slot))
-				paths.dirs[below], paths.spelt[path] = path, below
-				walk(it.dir, below, it.dir != path)
-			}
+			below := paths.child(path, paths.name(slot))
+			paths.spell(below)
+			walk(end.slot(slot).dir, below)
 		}
 	}
-	walk(0, "", false)
-	return all
+	walk(0, 0)
+	return where
 }
 
-// Question returns the operation that inspects a path of the final tree, and
-// whether that is a file which still has its starting place and contents.
-func (j *Judge) Question(path PathID) (r Record, untouched bool) {
-	end := j.model.at(step(len(j.saved)))
-	it, _ := end.find(path)
-	if it.kind == directory {
-		return Record{Op: trace.List, Path: path}, false
+func (h *History) put(path PathID, it item) {
+	for int(path) >= len(h.sizes) {
+		h.sizes, h.labels = append(h.sizes, absent), append(h.labels, 0)
 	}
-	return Record{Op: trace.Read, Path: path}, it == j.model.original(path)
+	h.sizes[path], h.labels[path] = it.size, it.label
+	if it.kind == directory {
+		h.sizes[path] = SizeOfDir
+	}
+}
+
+// Questions returns the operations that inspect a final tree, or only its
+// directories and the files that changed.
+func (j *Judge) Questions(left *History, onlyChanged bool) []Question {
+	questions := []Question{{trace.List, 0}}
+	for path, content := range left.Tree() {
+		if content.Size == SizeOfDir {
+			questions = append(questions, Question{trace.List, path})
+		} else if !onlyChanged || left.original(path) != j.model.original(path) {
+			questions = append(questions, Question{trace.Read, path})
+		}
+	}
+	return questions
+}
+
+// A Question is a read or a listing.
+type Question struct {
+	Op   trace.Op
+	Path PathID
 }
 
 // Final judges the answer to a Question. It may be called concurrently.

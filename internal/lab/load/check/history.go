@@ -45,6 +45,7 @@ func (o Outcome) Answered() bool { return o >= OK && o <= Garbled }
 const (
 	SizeOfDir   = -1 // what a stat found is a directory
 	SizeUnknown = -2 // the system's listings have no sizes
+	absent      = -3 // from the starting tree
 )
 
 // A Record is one operation and its result. It fills one cache line and holds
@@ -69,9 +70,9 @@ type Record struct {
 	Foreign  bool // an update that another machine issues
 }
 
-// Content returns the bytes of a write.
-func (r *Record) Content() Content {
-	return Content{Label: mix(1<<32 + uint64(r.Line)), Size: r.Size}
+// Content returns the bytes of a write, which no earlier run on the tree wrote.
+func (h *History) Content(r *Record) Content {
+	return Content{Label: mix((h.runs+1)<<32 + uint64(r.Line)), Size: r.Size}
 }
 
 // Listed adds one entry to the answer of a listing.
@@ -102,6 +103,11 @@ type History struct {
 	sizes  []int64 // of the starting tree, by PathID
 	chunks [][]Record
 	count  int
+
+	// Of a tree that earlier runs left:
+	runs     uint64
+	labels   []uint64 // by PathID
+	doubtful []PathID // what their failed updates may have changed
 }
 
 // NewHistory reads a starting tree.
@@ -146,11 +152,18 @@ func (h *History) plant(f trace.File) error {
 func (h *History) Tree() iter.Seq2[PathID, Content] {
 	return func(yield func(PathID, Content) bool) {
 		for id := PathID(1); int(id) < len(h.sizes); id++ {
-			if !yield(id, Content{Label: mix(uint64(id)), Size: h.sizes[id]}) {
+			if h.sizes[id] != absent && !yield(id, Content{Label: h.label(id), Size: h.sizes[id]}) {
 				return
 			}
 		}
 	}
+}
+
+func (h *History) label(id PathID) uint64 {
+	if h.labels != nil {
+		return h.labels[id]
+	}
+	return mix(uint64(id))
 }
 
 // Append adds a record and returns its index. Records never move.

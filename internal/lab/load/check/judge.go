@@ -109,6 +109,9 @@ func (j *Judge) window(r *Record) (first, last step) {
 
 // replay applies the saved updates to the model.
 func (j *Judge) replay() {
+	for _, path := range j.model.doubtful {
+		j.doubts.addPath(path, 0)
+	}
 	for r := range j.model.Records() {
 		if r.Outcome == Unknown {
 			first, _ := j.window(r)

@@ -85,14 +85,14 @@ func (l *listing) count(name []byte, it item, sign int) {
 	}
 }
 
-func (m *model) original(slot PathID) item {
+func (h *History) original(slot PathID) item {
 	switch {
-	case int(slot) >= len(m.sizes):
+	case int(slot) >= len(h.sizes) || h.sizes[slot] == absent:
 		return item{}
-	case m.sizes[slot] == SizeOfDir:
+	case h.sizes[slot] == SizeOfDir:
 		return item{kind: directory, dir: slot}
 	}
-	return item{kind: file, size: m.sizes[slot], label: mix(uint64(slot))}
+	return item{kind: file, size: h.sizes[slot], label: h.label(slot)}
 }
 
 // A view looks at the model at one step, and notes until when all that it saw
@@ -201,7 +201,7 @@ func (m *model) apply(r *Record, s step) {
 	it, parent := before.find(r.Path)
 	switch r.Op {
 	case trace.Write:
-		m.set(s, parent, r.Path, item{kind: file, size: r.Size, label: r.Content().Label})
+		m.set(s, parent, r.Path, item{kind: file, size: r.Size, label: m.Content(r).Label})
 	case trace.Mkdir:
 		dir := m.Paths.push(0, nil)
 		m.listings[dir] = timeline[listing]{{}}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"strings"
 )
 
@@ -55,6 +56,12 @@ func (p *Paths) String(id PathID) string {
 	return p.spelt[p.parent(id)] + "/" + string(p.name(id))
 }
 
+// spell lets String and Add work below a directory that was not given to Add.
+func (p *Paths) spell(dir PathID) {
+	spelling := p.String(dir)
+	p.dirs[spelling], p.spelt[dir] = dir, spelling
+}
+
 func (p *Paths) parent(id PathID) PathID { return p.nodes[id].parent }
 
 func (p *Paths) name(id PathID) []byte {
@@ -86,18 +93,23 @@ func (p *Paths) place(parent PathID, name []byte) *PathID {
 // child finds or adds a name in a directory.
 func (p *Paths) child(parent PathID, name []byte) PathID {
 	if 2*len(p.nodes) > len(p.index) {
-		p.index = make([]PathID, 2*len(p.index))
-		for id := PathID(1); int(id) < len(p.nodes); id++ {
-			if name := p.name(id); len(name) > 0 {
-				*p.place(p.parent(id), name) = id
-			}
-		}
+		p.reindex()
 	}
 	at := p.place(parent, name)
 	if *at == 0 {
 		*at = p.push(parent, name)
 	}
 	return *at
+}
+
+// reindex makes the index at most half full.
+func (p *Paths) reindex() {
+	p.index = make([]PathID, 1<<bits.Len(uint(2*len(p.nodes))))
+	for id := PathID(1); int(id) < len(p.nodes); id++ {
+		if name := p.name(id); len(name) > 0 {
+			*p.place(p.parent(id), name) = id
+		}
+	}
 }
 
 // push adds a node without indexing it. One with no name is a directory that

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"path"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
@@ -20,14 +22,25 @@ import (
 // linearizable get, and most updates are one transaction.
 //
 // It cannot rename a directory, nor hold a file above its request limit.
-type Etcd struct{ Addrs []string }
+type Etcd struct {
+	Addrs []string
+	Dial  Dialer
+}
 
 func (e Etcd) Connect(_ context.Context, n int) ([]Client, error) {
 	var plainHTTP2 http.Protocols
 	plainHTTP2.SetUnencryptedHTTP2(true)
 	clients := make([]Client, n)
 	for i := range clients {
-		clients[i] = &etcdClient{e.Addrs[i%len(e.Addrs)], &http.Transport{Protocols: &plainHTTP2, MaxConnsPerHost: 1}}
+		c := &etcdClient{addr: e.Addrs[i%len(e.Addrs)]}
+		dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+			conn, err := e.Dial.connect(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			return counted{conn, &c.overhead}, nil
+		}
+		c.transport, clients[i] = &http.Transport{Protocols: &plainHTTP2, MaxConnsPerHost: 1, DialContext: dial}, c
 	}
 	return clients, nil
 }
@@ -35,6 +48,20 @@ func (e Etcd) Connect(_ context.Context, n int) ([]Client, error) {
 type etcdClient struct {
 	addr      string
 	transport *http.Transport
+	overhead  atomic.Int64 // all bytes on the socket, less files and entries
+}
+
+type counted struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
+func (c counted) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+
+func (c counted) count(n int, err error) (int, error) {
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 var (
@@ -57,7 +84,7 @@ func isDir(p string) message {
 	return holds(entryKey(p), dirValue)
 }
 
-func (c *etcdClient) Usage() Usage { return Usage{} }
+func (c *etcdClient) Usage() Usage { return Usage{Overhead: c.overhead.Load()} }
 
 func (c *etcdClient) Close(context.Context) error {
 	c.transport.CloseIdleConnections()
@@ -69,6 +96,7 @@ func (c *etcdClient) Read(ctx context.Context, p string, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	c.overhead.Add(-int64(len(found.value)))
 	_, err = w.Write(found.value)
 	return err
 }
@@ -89,6 +117,7 @@ func (p pair) size() int64 {
 func (c *etcdClient) List(ctx context.Context, p string, answer *check.Record) error {
 	r, err := c.txn(ctx, txn{when: []message{isDir(p)}, then: []message{opGet(entriesOf(p))}})
 	for _, entry := range r.pairs {
+		c.overhead.Add(-int64(len(entry.key) + len(entry.value)))
 		answer.Listed(string(entry.key[len(p)+2:]), entry.size())
 	}
 	return r.or(err, fs.ErrNotExist)
@@ -106,6 +135,9 @@ func bytesOf(content *check.Content) []byte {
 
 func (c *etcdClient) Write(ctx context.Context, p string, content *check.Content) (uint64, error) {
 	r, err := c.txn(ctx, txn{when: []message{isDir(path.Dir(p))}, then: putFile(p, bytesOf(content))})
+	if err == nil {
+		c.overhead.Add(-content.Size)
+	}
 	return r.revision, r.or(err, fs.ErrNotExist)
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -26,10 +26,10 @@ import (
 // public package alone. They share nothing but the process.
 type Forkguard struct {
 	Admin string // the home of an administrator, which only share 0 needs
-	Homes string // where to put the users'
+	Homes string // where to put the users'; those that are there are used again
 	Name  string // what this share's users are called, before their number
 	Team  *team.Team
-	Dial  func(ctx context.Context, addr string) (net.Conn, error)
+	Dial  Dialer
 
 	made int
 }
@@ -45,6 +45,9 @@ func (f *Forkguard) Connect(ctx context.Context, n int) ([]Client, error) {
 	name := func(i int) string { return f.Name + strconv.Itoa(first+i) }
 	requests := make([]string, n)
 	err := parallel(n, func(i int) error {
+		if _, err := os.Stat(filepath.Join(f.Homes, name(i))); err == nil {
+			return nil
+		}
 		request, err := client.NewDevice(filepath.Join(f.Homes, name(i)), name(i), "load", nil)
 		requests[i] = request.String()
 		return err
@@ -52,13 +55,19 @@ func (f *Forkguard) Connect(ctx context.Context, n int) ([]Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	invitation, err := f.enrol(ctx, requests)
+	invitation, err := f.enrol(ctx, slices.DeleteFunc(slices.Clone(requests), func(r string) bool { return r == "" }))
 	if err != nil {
 		return nil, err
 	}
 	clients := make([]Client, n)
 	return clients, parallel(n, func(i int) (err error) {
-		clients[i], err = f.open(ctx, filepath.Join(f.Homes, name(i)), invitation)
+		home := filepath.Join(f.Homes, name(i))
+		if requests[i] != "" {
+			err = client.Accept(home, invitation)
+		}
+		if err == nil {
+			clients[i], err = f.open(ctx, home)
+		}
 		return err
 	})
 }
@@ -110,14 +119,11 @@ func (f *Forkguard) admit(ctx context.Context, texts []string) (invitation strin
 	return admin.Invitation(), errors.Join(err, admin.Close(ctx))
 }
 
-func (f *Forkguard) open(ctx context.Context, home, invitation string) (Client, error) {
-	if err := client.Accept(home, invitation); err != nil {
-		return nil, err
-	}
-	u := new(user)
+func (f *Forkguard) open(ctx context.Context, home string) (Client, error) {
+	u := &user{cable: cable{dial: f.Dial, sockets: map[*socket]bool{}}}
 	var err error
 	u.Client, err = client.Open(ctx, client.Options{
-		Home: home, CacheBytes: -1, MemoryBytes: cacheBytes, Dial: f.Dial,
+		Home: home, CacheBytes: -1, MemoryBytes: cacheBytes, Dial: u.cable.connect,
 		OnAlarm: func(a *client.Alarm) { u.sorted(a) },
 	})
 	return u, err
@@ -125,6 +131,7 @@ func (f *Forkguard) open(ctx context.Context, home, invitation string) (Client, 
 
 type user struct {
 	*client.Client
+	cable     cable
 	tampering atomic.Pointer[error]
 	carried   atomic.Int64 // bytes of files that travelled inside settled updates
 }

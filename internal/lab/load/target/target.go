@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net"
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
@@ -14,8 +15,18 @@ import (
 
 // A System makes clients.
 type System interface {
-	// Connect returns n clients that the system has never seen before.
+	// Connect returns n more clients, with nothing in their caches.
 	Connect(ctx context.Context, n int) ([]Client, error)
+}
+
+// A Dialer replaces plain TCP, unless it is nil.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
+	if d != nil {
+		return d(ctx, addr)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
 // A Client is one user's access to a system. It is safe for concurrent use.
