@@ -1,10 +1,15 @@
 package load
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"strconv"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
 	"forkguard.dev/forkguard/internal/lab/load/team"
@@ -32,36 +37,88 @@ type Plan struct {
 // the tree that it leaves, and starts from the one that it finds described.
 func NewPlan(src trace.Source, t *team.Team, keep string) (*Plan, error) {
 	p := &Plan{team: t, users: map[int]int{}, keep: keep}
-	if err := p.start(src); err != nil {
-		return nil, err
-	}
-	latest := map[int]*check.Record{} // by user; nil for another share's
-	for l, err := range trace.OpsOf(src, t.Owns) {
-		if err != nil {
-			return nil, err
-		}
-		if l.Number > math.MaxUint32 {
-			return nil, fmt.Errorf("%s:%d: too many lines", trace.OpsFile, l.Number)
-		}
-		p.length = l.At
-		if l.Op.IsFault() {
-			p.faults = append(p.faults, l)
-		} else {
-			latest[l.User] = p.add(l, latest[l.User])
+	// Reading the trace and numbering its paths take about as long as each other.
+	ctx, cancel := context.WithCancel(context.Background())
+	batches := make(chan []trace.Line, batchesAhead)
+	var reading errgroup.Group
+	reading.Go(func() error { return p.read(ctx, src, batches) })
+	err := p.start(src)
+	if err == nil {
+		latest := map[int]*check.Record{} // by user
+		for batch := range batches {
+			for i, path := range p.find(batch) {
+				latest[batch[i].User] = p.add(batch[i], path, latest[batch[i].User])
+			}
 		}
 	}
-	p.total = len(latest)
-	return p, nil
+	cancel()
+	return p, cmp.Or(err, reading.Wait())
 }
 
-// add returns the record of l if this share issues it.
-func (p *Plan) add(l trace.Line, previous *check.Record) *check.Record {
-	own := p.team.Owns(l.User)
-	if !own && !l.Op.IsUpdate() {
-		return nil
+const batchLines, batchesAhead = 4096, 1024
+
+// read sends on the lines that need a record, and notes the faults.
+func (p *Plan) read(ctx context.Context, src trace.Source, batches chan<- []trace.Line) error {
+	defer close(batches)
+	var batch []trace.Line
+	send := func() bool {
+		select {
+		case batches <- batch:
+		case <-ctx.Done():
+		}
+		batch = make([]trace.Line, 0, batchLines)
+		return ctx.Err() == nil
 	}
+	users := map[int]bool{}
+	for l, err := range trace.OpsOf(src, p.team.Owns) {
+		if err != nil {
+			return err
+		}
+		if l.Number > math.MaxUint32 {
+			return fmt.Errorf("%s:%d: too many lines", trace.OpsFile, l.Number)
+		}
+		if p.length = l.At; l.Op.IsFault() {
+			p.faults = append(p.faults, l)
+			continue
+		}
+		users[l.User] = true
+		if p.team.Owns(l.User) || l.Op.IsUpdate() {
+			batch = append(batch, l)
+		}
+		if len(batch) == batchLines && !send() {
+			return nil
+		}
+	}
+	p.total = len(users)
+	send()
+	return nil
+}
+
+// find looks up the lines' paths in parallel, as each waits long for memory.
+func (p *Plan) find(lines []trace.Line) []check.PathID {
+	const each = batchLines / 8
+	paths := make([]check.PathID, len(lines))
+	var finders sync.WaitGroup
+	for from := 0; from < len(lines); from += each {
+		finders.Go(func() {
+			for i := from; i < min(from+each, len(lines)); i++ {
+				paths[i] = p.history.Paths.Find(lines[i].Path)
+			}
+		})
+	}
+	finders.Wait()
+	return paths
+}
+
+// add returns the record of l if this share issues it. The path is 0 if it has
+// no number yet.
+func (p *Plan) add(l trace.Line, path check.PathID, previous *check.Record) *check.Record {
+	if path == 0 {
+		path = p.history.Paths.Add(l.Path)
+	}
+	own := p.team.Owns(l.User)
 	r := check.Record{
-		Due: l.At, Size: l.Size, Path: p.history.Paths.Add(l.Path), Line: uint32(l.Number), User: uint32(l.User),
+		Due: l.At, Size: l.Size, Path: path, Line: uint32(l.Number), User: uint32(l.User),
 		Op: l.Op, Chained: l.Chained && previous != nil, Foreign: !own,
 	}
 	if l.Op == trace.Rename {

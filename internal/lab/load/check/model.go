@@ -61,12 +61,13 @@ func (t timeline[T]) at(s step) (T, step) {
 // a directory is renamed or made anew, slots and paths have the same numbers.
 type model struct {
 	*History
-	slots    map[PathID]timeline[item] // only those that changed
+	changed  []uint32 // by slot: its place in slots, or 0 if it never changed
+	slots    []timeline[item]
 	listings map[PathID]timeline[listing]
 }
 
 func newModel(h *History) *model {
-	m := &model{h, map[PathID]timeline[item]{}, map[PathID]timeline[listing]{0: {{}}}}
+	m := &model{h, make([]uint32, len(h.Paths.nodes)), make([]timeline[item], 1), map[PathID]timeline[listing]{0: {{}}}}
 	for id := range h.Tree() {
 		it := m.original(id)
 		if it.kind == directory {
@@ -105,11 +106,10 @@ type view struct {
 func (m *model) at(s step) view { return view{m, s, never} }
 
 func (v *view) slot(slot PathID) item {
-	t, changed := v.slots[slot]
-	if !changed {
+	if int(slot) >= len(v.changed) || v.changed[slot] == 0 {
 		return v.original(slot)
 	}
-	it, until := t.at(v.now)
+	it, until := v.slots[v.changed[slot]].at(v.now)
 	v.until = min(v.until, until)
 	return it
 }
@@ -220,13 +220,17 @@ func (m *model) apply(r *Record, s step) {
 func (m *model) set(s step, dir item, path PathID, it item) {
 	name := m.Paths.name(path)
 	slot := m.Paths.child(dir.dir, name)
-	t := m.slots[slot]
-	if t == nil {
-		t = append(make(timeline[item], 0, 2), change[item]{0, m.original(slot)})
+	for int(slot) >= len(m.changed) {
+		m.changed = append(m.changed, 0)
 	}
+	if m.changed[slot] == 0 {
+		m.changed[slot] = uint32(len(m.slots))
+		m.slots = append(m.slots, append(make(timeline[item], 0, 2), change[item]{0, m.original(slot)}))
+	}
+	t := m.slots[m.changed[slot]]
 	l, _ := m.listings[dir.dir].at(s)
 	l.count(name, t[len(t)-1].value, -1)
 	l.count(name, it, +1)
-	m.slots[slot] = append(t, change[item]{s, it})
+	m.slots[m.changed[slot]] = append(t, change[item]{s, it})
 	m.listings[dir.dir] = append(m.listings[dir.dir], change[listing]{s, l})
 }

@@ -51,6 +51,17 @@ func (p *Paths) Add(path string) PathID {
 	return p.child(dir, []byte(path[slash+1:]))
 }
 
+// Find is Add for a path that has a number, and otherwise returns 0. It changes
+// nothing, so many can call it at once.
+func (p *Paths) Find(path string) PathID {
+	slash := strings.LastIndexByte(path, '/')
+	dir, ok := p.dirs[path[:slash]]
+	if !ok {
+		return 0
+	}
+	return *p.place(dir, []byte(path[slash+1:]))
+}
+
 // String is the inverse of Add.
 func (p *Paths) String(id PathID) string {
 	return p.spelt[p.parent(id)] + "/" + string(p.name(id))
