@@ -16,8 +16,20 @@ kernel's sleep is kept: 8 µs more is 2% of what a client costs. The loser was t
 `nap` to `time.Sleep`, and is still what systems other than Linux get.
 
 The rest was decided without a contest. The trace is parsed before the clock starts into records without
-pointers; workers keep their stacks and deadlines; answers are judged afterwards. Planning one share in
-sixteen of 12 million files and 9 million operations takes 18 s and 720 MB.
+pointers; workers keep their stacks and deadlines; answers are judged afterwards.
+
+**Around the replay.** For an hour on 12 million files, planning took five minutes and loading 213 s, which made repeats
+too dear. Measured for one share in eight and ten minutes, one run each on a busy machine:
+
+- Planning was still 32 s once the generator left out the paths of other shares' reads. Half of that was cache misses in
+  numbering paths, so those are looked up on eight cores while a ninth goroutine generates: 16 s.
+- Judging and working out the final tree went from 15 s to 9, with an array in place of the map of changed names (and
+  eight cores in place of four).
+- Loading would not be hurried. 700,000 files on five nodes took 10 to 16 s whether 8, 32 or 256 batches were in flight,
+  with batches of 64 or 512, and with files of 70 or 950 bytes. Each file is applied by a node, again for the replay and
+  again by each voucher. So it is done once: with `--keep` a run writes down the tree that it left (2.5 s), and the next
+  starts from that (5 s). Labels differ from run to run, so an earlier run's bytes never pass for a later one's, and what a
+  failed update put in doubt stays so. The users are kept too, or the third run would have 12,000 enrolled.
 
 **What the first runs found.** 4,000 clients hold about 12,800 open files, and each could come to hold two
 more for every node, since block connections were never closed. They now close after 10 s without use.
