@@ -22,7 +22,7 @@ const maxMarkWeight = 16
 // time. The limits are zero if that is no later than the present one.
 func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	horizon, policy := l.Horizon(), l.Tip().State.Policy
-	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted + 1)})
+	it, err := newCursor(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted + 1)})
 	if err != nil {
 		return Limits{}, err
 	}

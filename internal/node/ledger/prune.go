@@ -107,7 +107,7 @@ func (p *pruner) commit() error {
 
 // filter deletes the keys in a range that keep rejects.
 func (p *pruner) filter(from, to []byte, keep func(k, value []byte) (bool, error)) error {
-	it, err := p.disk.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	it, err := newCursor(p.disk, &pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}
@@ -189,11 +189,6 @@ func (p *pruner) oldLeaves() error {
 		place []byte
 		from  uint64
 	)
-	ahead, err := p.disk.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	defer ahead.Close()
 	return p.filter(key(keyOldLeaf), key(keyOldLeaf+1), func(k, value []byte) (bool, error) {
 		if at := k[:len(k)-8]; !bytes.Equal(at, place) {
 			place, from = append(place[:0], at...), 0
@@ -203,12 +198,22 @@ func (p *pruner) oldLeaves() error {
 		if from = to; needed && len(value) == 0 && to <= p.kept.floor() {
 			// "Nothing was here" matters only while something is. Otherwise every
 			// name that came and went after a snapshot would leave a record.
-			leaf := append([]byte{keyLeaf}, place[1:]...)
-			later := ahead.SeekGE(binary.BigEndian.AppendUint64(slices.Clip(place), to+1)) && bytes.HasPrefix(ahead.Key(), place)
-			needed = later || ahead.SeekGE(leaf) && bytes.Equal(ahead.Key(), leaf)
+			return p.filledAfter(place, to)
 		}
-		return needed, ahead.Error()
+		return needed, nil
 	})
+}
+
+// filledAfter reports whether a place has a later old record, or a present one.
+func (p *pruner) filledAfter(place []byte, size uint64) (bool, error) {
+	it, err := p.disk.NewIter(nil)
+	if err != nil {
+		return false, err
+	}
+	leaf := append([]byte{keyLeaf}, place[1:]...)
+	later := it.SeekGE(binary.BigEndian.AppendUint64(slices.Clip(place), size+1)) && bytes.HasPrefix(it.Key(), place)
+	filled := later || it.SeekGE(leaf) && bytes.Equal(it.Key(), leaf)
+	return filled, it.Close()
 }
 
 // Of the history's hash tree, the leaves stay for ever: a device that comes

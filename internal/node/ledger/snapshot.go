@@ -27,7 +27,9 @@ func (l *Ledger) Snapshot(w io.Writer) error {
 		_, err := out.Write(b)
 		return err
 	}
-	err := l.scan(l.db, nil, func(k, value []byte) error { return cmp.Or(write(k), write(value)) })
+	disk := l.db.NewSnapshot()
+	defer disk.Close()
+	err := l.scan(disk, nil, func(k, value []byte) error { return cmp.Or(write(k), write(value)) })
 	if err != nil {
 		return err
 	}

@@ -275,8 +275,9 @@ func prefixed(prefix []byte) *pebble.IterOptions {
 }
 
 // scan visits each key that starts with prefix. visit must not keep the slices.
+// Unless r is a snapshot, it may see what is written meanwhile.
 func (l *Ledger) scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) error {
-	it, err := r.NewIter(prefixed(prefix))
+	it, err := newCursor(r, prefixed(prefix))
 	if err != nil {
 		return err
 	}
