@@ -63,6 +63,12 @@ func TestBackupAndRestore(t *testing.T) {
 	s.prints("alice check | cut -d: -f2; bob cat /big | cmp - big; alice cat /f", " 2 files and 9437189 bytes are good, 0 bad\nfour\n")
 }
 
+func TestBackupThroughTheAdversary(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile; echo one | alice put - /f")
+	s.prints("forkguard node backup --genesis c/genesis c/nodes/1 backup | grep blocks", "blocks copied: 1\n")
+}
+
 func TestCheckNamesDamagedFiles(t *testing.T) {
 	s := newShell(t)
 	s.ok(`forkguard dev up c --nodes 1; head -c 3M /dev/urandom >big; alice put big /d/big; echo fine | alice put - /d/small

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
+	"forkguard.dev/forkguard/internal/node/backup"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func Serve(ctx context.Context, c Config) (*Server, error) {
 	context.AfterFunc(ctx, func() { s.blocks.Close() })
 	for _, n := range s.nodes {
 		context.AfterFunc(ctx, func() { n.Public.Close() })
-		go n.endpoint.Serve(ctx, n.Public, []wire.Service{wire.Session, wire.Archive, bulk.Service}, func(conn *wire.Conn) { s.serve(n, conn) })
+		go n.endpoint.Serve(ctx, n.Public, []wire.Service{wire.Session, wire.Archive, bulk.Service, backup.Service}, func(conn *wire.Conn) { s.serve(n, conn) })
 	}
 	return s, nil
 }
@@ -106,7 +107,7 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 	s.enter(l)
 	defer s.leave(l)
 	addr := n.Door
-	if conn.Service == bulk.Service {
+	if conn.Service == bulk.Service || conn.Service == backup.Service {
 		addr = n.Addr
 	}
 	var err error
@@ -117,6 +118,8 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 	switch {
 	case conn.Service == bulk.Service:
 		l.relay(l.real.Send, l.passBlock)
+	case conn.Service == backup.Service:
+		l.relay(l.real.Send, conn.Send)
 	case l.real.Send(0, &conn.Peer) != nil:
 	case conn.Service == wire.Session:
 		l.serveSession()
