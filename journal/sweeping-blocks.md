@@ -23,6 +23,30 @@ Rounds now fall at fixed times, the same on all nodes. That mends a second fault
 for any test with a short period to meet: with rounds a day apart and at different hours, the hourly repair
 would hand each node back the garbage that it had just freed, for ever.
 
+**Rounds out of step.** Fixed times are not enough when a round outlasts its period. With 12 million files and rounds due
+every 5 minutes, they took up to 11, and repair made 3.4 million copies though no node was lost. To repair, a block that a
+peer has just freed looks like one that it has lost. Three ways out were weighed:
+
+- Do not repair blocks that have long been unused. But those are most live blocks.
+- Hold repair back until the sender has made the same round. Then a wiped node waits for a round, which may take a day.
+- Let the node that freed a block say so. Its verdict, "garbage unless used since this time", holds for every copy. This was
+  built: it keeps 8 bytes of each name from its last four sweeps, and repair asks before it sends.
+
+The sender gives the latest time at which it *may* have used the block, which is its own start if it has restarted. So doubt
+costs a copy, and never leaves a live block short of one. In `TestRepairDoesNotBringBackGarbage` one node of three frees 290
+blocks and loses one: repair made 291 copies, and now makes one.
+Five nodes at a twentieth of the peak for 90 s, with a retention of 16 s and three nodes paused in turn for 10 s, made 4,674
+copies before and 291 after, while they swept 16,500 and 13,900. That is one run each, and the 291 were not traced.
+
+That run's disks also grew by up to 60% before they fell. A Pebble iterator keeps every table that there was when it was opened,
+and a round's scans took minutes while compaction rewrote those tables. Long scans now take a new iterator each second. In
+`TestASlowScanLetsOldTablesGo`, a scan of 4 MB held on to 4.1 MB of dead tables without that. Whether it explains all of the 60%
+would take a run of that size to tell.
+
+**A round that is missed.** A node that was down at the fixed time, or stopped in the round, waited for the next, so one that
+restarts at that hour each day never freed a block. It now dates a file when a round is done, and makes up for one that is not.
+It does not resume a round: what it had marked is in memory, and its verdict rests on uses that a restart forgets.
+
 **In S3** the nodes share the objects and no lock, and we cannot count on a conditional delete. Going by an
 object's modification time fails: a put between the sweep's look and its delete leaves no trace. So a user
 first writes a marker, and then writes or finds the block. A sweep copies the block to a trash folder,

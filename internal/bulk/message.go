@@ -13,7 +13,7 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/1"
 
-// The calls. Only nodes make Hold, Have and Ping.
+// The calls. Only nodes make Hold, Have, Ping, Uploads and Freed.
 const (
 	KindPut     wire.Kind = iota + 2 // Blocks: have the cluster store them durably
 	KindMissing                      // Names -> Holdings: which does the cluster hold durably?
@@ -22,6 +22,8 @@ const (
 	KindHave                         // Names -> Holdings: which are on this node's disk?
 	KindPing                         // nothing -> Pong
 	KindSeek                         // like Fetch, but the node first catches up with the log, or refuses
+	KindUploads                      // Names -> Uploads: how far are they on their way to the object store?
+	KindFreed                        // Names -> Holdings: which did this node find to be garbage, after their last use?
 )
 
 const (
@@ -108,6 +110,22 @@ func (h *Holdings) Code(c *codec.Coder) {
 	h.Members.Code(c)
 	codec.Each(c, &h.Held, MaxBatch, (*codec.Coder).Bool)
 }
+
+// An Upload is what a node knows of a block that came through the log.
+type Upload struct {
+	Waiting bool   // it has a copy, and can reach the object store
+	After   uint64 // if not 0, some node uploaded it after this entry of the log was committed
+}
+
+func (u *Upload) Code(c *codec.Coder) {
+	c.Bool(&u.Waiting)
+	codec.Uint(c, &u.After)
+}
+
+// Uploads answers Names, in order.
+type Uploads []Upload
+
+func (u *Uploads) Code(c *codec.Coder) { codec.List(c, (*[]Upload)(u), MaxBatch) }
 
 // A Pong carries a number that changes whenever the node may have lost blocks.
 type Pong struct {

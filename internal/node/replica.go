@@ -111,7 +111,9 @@ func (r *replica) openBooks() error {
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup
-	collector := &collect.Collector{Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, Logger: n.config.Logger}
+	collector := &collect.Collector{
+		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, Diary: n.path("collected"), Logger: n.config.Logger,
+	}
 	collecting.Go(func() { collector.Run(ctx) })
 	r.current.Store(&books{l, f, collector, sync.OnceValue(func() error {
 		stop()
@@ -168,7 +170,7 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 		}
 	}
 	if len(carried) > 0 {
-		r.node.blocks.Keep(carried)
+		r.node.blocks.Keep(index, carried)
 	}
 	policy := b.ledger.Tip().Header.Policy
 	b.front.Applied(b.ledger.Apply(index, items))

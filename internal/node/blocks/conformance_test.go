@@ -49,7 +49,7 @@ var conformance = map[string]func(*cluster){
 
 		kept, _ := someBlocks(50, 1000)
 		for _, n := range c.nodes {
-			n.Keep(kept)
+			n.Keep(1, kept)
 			c.must(n.Sync())
 		}
 		c.powerCycle()
@@ -84,7 +84,7 @@ func TestBlocksGoToTheirThreeOwners(t *testing.T) {
 	blocks, names := someBlocks(200, 100)
 	c.must(c.client().Put(c.ctx, blocks[:100]))
 	for _, n := range c.nodes {
-		n.Keep(blocks[100:])
+		n.Keep(1, blocks[100:])
 	}
 	c.eventually("three copies of each", func() bool { return c.placed(names) })
 }

@@ -272,7 +272,7 @@ func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
 	n := c.nodes[0]
 	blocks, names := someBlocks(maxUnwritten>>20+1, 1<<20) // too large for the cache
 	full.Store(true)
-	n.Keep(blocks)
+	n.Keep(1, blocks)
 	if err := n.Sync(); !errors.Is(err, bulk.ErrFull) || !n.Jammed() {
 		t.Fatalf("on a full disk Sync gave %v, and Jammed %v", err, n.Jammed())
 	}
@@ -294,7 +294,7 @@ func TestANodeThatIsBehindDeniesNothing(t *testing.T) {
 		if time.Since(began) < 3*time.Second {
 			return errors.New("not ready")
 		}
-		n.serving.Load().Keep(blocks)
+		n.serving.Load().Keep(1, blocks)
 		return nil
 	}
 	c.start(n)

@@ -55,10 +55,10 @@ func (u *unwritten) flush(disk *pack.Store) error {
 	return nil
 }
 
-// Keep takes small blocks that every node is being handed, and writes those
+// Keep takes the small blocks in a committed entry of the log, and writes those
 // that belong here without waiting for the disk. It may use the reserve, since
 // they are already promised: check Full before promising more.
-func (s *Store) Keep(blocks [][]byte) {
+func (s *Store) Keep(entry uint64, blocks [][]byte) {
 	v, now := s.view.Load(), time.Now()
 	var mine []pack.Block
 	for _, data := range blocks {
@@ -70,6 +70,9 @@ func (s *Store) Keep(blocks [][]byte) {
 		if v.active == 0 || s.belongs(v.homes(h)) {
 			mine = append(mine, pack.Block{Hash: h, Data: data, Used: now})
 		}
+	}
+	if s.remote != nil {
+		s.outbox.expect(entry, mine)
 	}
 	if s.disk.Write(mine) != nil {
 		s.unwritten.add(mine) // Sync reports it

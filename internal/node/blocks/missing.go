@@ -85,16 +85,17 @@ func (s *Store) held(ctx context.Context, names bulk.Names) ([]bool, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.remote != nil { // second, because that is where blocks move to
+		held, err := s.claimRemote(ctx, names, copies)
+		return held, errors.Join(err, ctx.Err(), s.ctx.Err())
+	}
 	held := make([]bool, len(names))
 	rescue, cancel := context.WithTimeout(ctx, censusLimit)
 	defer cancel()
 	for i, n := range copies {
 		held[i] = n >= v.need() || n > 0 && s.replicate(rescue, names[i].Hash) == nil
 	}
-	if s.remote != nil { // second, because that is where blocks move to
-		err = s.claimRemote(ctx, names, held)
-	}
-	return held, errors.Join(err, ctx.Err(), s.ctx.Err())
+	return held, errors.Join(ctx.Err(), s.ctx.Err())
 }
 
 func (s *Store) replicate(ctx context.Context, h format.Hash) error {

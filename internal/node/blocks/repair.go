@@ -92,7 +92,15 @@ type stock struct {
 // lastUse is the time of use to pass on. A node that is about to drop its copy
 // must allow for a use that it alone heard of, and forgot in a restart.
 func (s *Store) lastUse(b *stock) time.Time {
-	if opened := s.disk.Opened(); b.surplus && b.Used.Before(opened) {
+	if b.surplus {
+		return s.latestUse(b)
+	}
+	return b.Used
+}
+
+// latestUse is a time since which the block has certainly not been used here.
+func (s *Store) latestUse(b *stock) time.Time {
+	if opened := s.disk.Opened(); b.Used.Before(opened) {
 		return opened
 	}
 	return b.Used
@@ -149,11 +157,31 @@ func (s *Store) supply(v *view, n *format.Node, share []*stock) {
 			lacking = append(lacking, b)
 		}
 	}
-	for batch := range bulk.Batches(lacking, func(b *stock) int { return b.Size }) {
+	for batch := range bulk.Batches(s.wanted(n, lacking), func(b *stock) int { return b.Size }) {
 		if s.copyTo(n, batch) != nil {
 			return
 		}
 	}
+}
+
+// wanted leaves out what a node lacks because its sweep came before this one's.
+func (s *Store) wanted(n *format.Node, lacking []*stock) (wanted []*stock) {
+	if len(lacking) == 0 {
+		return nil
+	}
+	names := make(bulk.Names, len(lacking))
+	for i, b := range lacking {
+		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(s.latestUse(b))}
+	}
+	garbage, err := s.pool.Ask(n, bulk.KindFreed, names)
+	for i, b := range lacking {
+		if err == nil && garbage.Held[i] {
+			b.waiting--
+		} else {
+			wanted = append(wanted, b)
+		}
+	}
+	return wanted
 }
 
 func (s *Store) copyTo(n *format.Node, batch []*stock) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,8 @@ type S3Config struct {
 // store's own disk holds only what Keep was given, until that is uploaded.
 type remote struct {
 	*bucket.Bucket
-	cache *pack.Store
+	cache   *pack.Store
+	failing atomic.Bool // from when offloading fails until any upload works
 }
 
 // requestsAtOnce is how many blocks one call has under way in the object store.
@@ -35,7 +37,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	s.remote = &remote{b, cache}
+	s.remote = &remote{Bucket: b, cache: cache}
 	s.every(s.timing.rest, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
 		if _, size := cache.Usage(); s.diskFull() {
@@ -83,6 +85,7 @@ func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
 		group.Go(func() error {
 			err := s.remote.Put(ctx, b.Hash, b.Data)
 			if err == nil {
+				s.remote.failing.Store(false)
 				s.stash(b.Hash, b.Data)
 			}
 			return err
@@ -91,55 +94,26 @@ func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
 	return group.Wait()
 }
 
-// claimRemote adds to held the blocks that are in the object store.
-func (s *Store) claimRemote(ctx context.Context, names bulk.Names, held []bool) error {
+// claimRemote says which blocks are in the object store, once it has uploaded
+// those that the nodes were found to have copies of. So each use leaves a mark
+// there, and the owners need not agree on when a copy was last asked for.
+func (s *Store) claimRemote(ctx context.Context, names bulk.Names, copies []int) ([]bool, error) {
+	held := make([]bool, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for i, name := range names {
-		if !held[i] {
-			group.Go(func() (err error) {
-				held[i], err = s.remote.Claim(ctx, name.Hash)
+		group.Go(func() (err error) {
+			if held[i], err = s.remote.Claim(ctx, name.Hash); err != nil || held[i] || copies[i] == 0 {
 				return err
-			})
-		}
-	}
-	return group.Wait()
-}
-
-// offload takes the place of repair: it moves this node's blocks to the object
-// store, and reports whether that worked.
-func (s *Store) offload() bool {
-	s.walking.Lock()
-	defer s.walking.Unlock()
-	group, ctx := errgroup.WithContext(s.ctx)
-	group.SetLimit(requestsAtOnce)
-	for info := range s.disk.All() {
-		if s.pace(ctx, info.Size+readCost) != nil {
-			break
-		}
-		group.Go(func() error {
-			block, err := s.read(info.Hash)
-			if err != nil {
-				return nil // the other owners will upload theirs
 			}
-			err = s.putRemote(ctx, []pack.Block{{Hash: info.Hash, Data: block}})
-			if err == nil && s.disk.Drop(info.Hash, info.Used) {
-				s.counts.handedOff.Add(1)
+			err = s.replicate(ctx, name.Hash)
+			if held[i] = err == nil; errors.Is(err, ErrNotFound) {
+				return nil
 			}
 			return err
 		})
 	}
-	err := errors.Join(group.Wait(), s.disk.Compact(s.ctx, s.pace))
-	if err != nil && s.ctx.Err() == nil {
-		s.Logger.Warn("could not move blocks to the object store", "error", err)
-	}
-	var left int64 // under load there are always new blocks, which are no trouble
-	if err != nil {
-		left, _ = s.disk.Usage()
-	}
-	s.counts.unsettled.Store(left)
-	s.counts.rounds.Add(1)
-	return err == nil
+	return held, group.Wait()
 }
 
 // sweepRemote sweeps this node's share of the 256 parts of the object store.

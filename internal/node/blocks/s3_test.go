@@ -82,7 +82,7 @@ func TestWhenS3IsDownSavesFailClearlyAndNothingIsLost(t *testing.T) {
 
 	g.Store(new(func(*http.Request) bool { return false }))
 	for _, n := range c.nodes {
-		n.Keep(kept)
+		n.Keep(1, kept)
 		c.must(n.Sync())
 	}
 	c.wantBlocks(client, blocks[:20])
@@ -147,18 +147,18 @@ func TestBlocksThatArriveDuringAnUploadAreNotUnsettled(t *testing.T) {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/blocks/") {
 			time.Sleep(20 * time.Millisecond)
 			blocks, _ := someBlocks(1, 1000)
-			n.Keep(blocks)
+			n.Keep(1, blocks)
 		}
 		return true
 	}))
 	blocks, _ := someBlocks(1, 1000)
-	n.Keep(blocks)
+	n.Keep(1, blocks)
 	c.eventually("some are uploaded", func() bool { return n.counts.handedOff.Load() >= 3 })
 	if unsettled := n.Stats().Unsettled; unsettled != 0 {
 		t.Errorf("%d blocks are unsettled", unsettled)
 	}
 	g.Store(new(func(*http.Request) bool { return false }))
-	n.Keep(blocks)
+	n.Keep(1, blocks)
 	c.eventually("a store that is down shows", func() bool { return n.Stats().Unsettled > 0 })
 }
 

@@ -77,20 +77,29 @@ func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 			return nil, s.hold(blocks)
 		}
 		return nil, s.upload(blocks, int64(len(request)))
-	case bulk.KindMissing, bulk.KindHave:
+	case bulk.KindMissing, bulk.KindHave, bulk.KindUploads, bulk.KindFreed:
 		var names bulk.Names
 		if err := codec.Decode(request, &names); err != nil {
 			return nil, err
 		}
-		if kind == bulk.KindHave {
-			return s.have(names), nil
-		}
-		ctx, cancel := context.WithTimeout(s.ctx, workLimit)
-		defer cancel()
-		held, err := s.held(ctx, names)
-		return &bulk.Holdings{Held: held}, err
+		return s.answerAbout(kind, names)
 	}
 	return nil, fmt.Errorf("unknown call %d", kind)
+}
+
+func (s *Store) answerAbout(kind wire.Kind, names bulk.Names) (codec.Value, error) {
+	switch kind {
+	case bulk.KindHave:
+		return s.have(names), nil
+	case bulk.KindUploads:
+		return s.uploads(names), nil
+	case bulk.KindFreed:
+		return s.freed.among(names), nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+	defer cancel()
+	held, err := s.held(ctx, names)
+	return &bulk.Holdings{Held: held}, err
 }
 
 func decodeBlocks(request []byte) ([]pack.Block, error) {

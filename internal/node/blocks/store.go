@@ -68,6 +68,8 @@ type Store struct {
 
 	generation atomic.Uint64 // see bulk.Pong
 	unwritten  unwritten
+	outbox     outbox
+	freed      freed
 
 	timing       timing
 	watcher      watcher

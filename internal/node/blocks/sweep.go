@@ -2,8 +2,12 @@ package blocks
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
 	"time"
 
+	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -13,7 +17,7 @@ import (
 //
 // live must hold for every block that an update refers to, unless that block
 // passed through Put, Keep or Missing after unusedSince, and after Open. It may
-// be called concurrently.
+// be called concurrently, and again for the same block.
 func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -24,6 +28,30 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 	}
 	s.walking.Lock()
 	defer s.walking.Unlock()
+	found := verdict{unusedSince: unusedSince}
+	err := s.eachUnused(ctx, unusedSince, func(h format.Hash) {
+		if !live(h) {
+			found.starts = append(found.starts, startOf(h))
+		}
+	})
+	if err == nil && len(found.starts) > 0 {
+		slices.Sort(found.starts)
+		s.freed.add(found) // first, or repair could bring back what has just gone
+		err = s.eachUnused(ctx, unusedSince, func(h format.Hash) {
+			// Drop looks at the time again, atomically with any use.
+			if found.names(h) && !live(h) && s.disk.Drop(h, unusedSince.Add(-1)) {
+				s.cache.Invalidate(h)
+				s.counts.swept.Add(1)
+			}
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return diskError(s.disk.Compact(ctx, s.pace))
+}
+
+func (s *Store) eachUnused(ctx context.Context, since time.Time, visit func(format.Hash)) error {
 	seen := 0
 	for info := range s.disk.All() {
 		if seen++; seen%repairBatch == 0 {
@@ -31,11 +59,50 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 				return err
 			}
 		}
-		// Drop looks at the time again, atomically with any use.
-		if info.Used.Before(unusedSince) && !live(info.Hash) && s.disk.Drop(info.Hash, unusedSince.Add(-1)) {
-			s.cache.Invalidate(info.Hash)
-			s.counts.swept.Add(1)
+		if info.Used.Before(since) {
+			visit(info.Hash)
 		}
 	}
-	return diskError(s.disk.Compact(ctx, s.pace))
+	return nil
+}
+
+// A verdict is what one sweep found to be garbage, unless used since a time.
+// That holds for every copy of those blocks, on whichever node.
+type verdict struct {
+	unusedSince time.Time
+	starts      []uint64 // of the names, sorted
+}
+
+func startOf(h format.Hash) uint64 { return binary.BigEndian.Uint64(h[:]) }
+
+func (v *verdict) names(h format.Hash) bool {
+	_, found := slices.BinarySearch(v.starts, startOf(h))
+	return found
+}
+
+// verdictsKept is how many rounds another node may be behind before its repair
+// hands this one its garbage back.
+const verdictsKept = 4
+
+// freed holds the latest verdicts, newest first.
+type freed struct {
+	mu       sync.RWMutex
+	verdicts []verdict
+}
+
+func (f *freed) add(v verdict) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.verdicts = append([]verdict{v}, f.verdicts[:min(len(f.verdicts), verdictsKept-1)]...)
+}
+
+// among says which blocks were found to be garbage after their last use.
+func (f *freed) among(names bulk.Names) *bulk.Holdings {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	garbage := make([]bool, len(names))
+	for i, n := range names {
+		garbage[i] = slices.ContainsFunc(f.verdicts, func(v verdict) bool { return n.Age.Time().Before(v.unusedSince) && v.names(n.Hash) })
+	}
+	return &bulk.Holdings{Held: garbage}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
 func nothingLives(format.Hash) bool { return false }
@@ -127,4 +128,39 @@ func useFollowsBlock(t *testing.T, restart bool) {
 			t.Fatalf("node %d swept a block that was used", n.ID)
 		}
 	}
+}
+
+func (c *cluster) copied() (copies int64) {
+	for _, n := range c.nodes {
+		n.repair()
+		copies += n.Stats().Copied
+	}
+	return copies
+}
+
+func TestRepairDoesNotBringBackGarbage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	blocks, names := someBlocks(300, 100)
+	for _, n := range c.nodes {
+		for i, h := range names {
+			c.must(n.disk.Put([]pack.Block{{Hash: h, Data: blocks[i], Used: time.Now().Add(-time.Hour)}}))
+		}
+	}
+	before, since, early := c.copied(), age(), c.nodes[0]
+	live, garbage := names[:10], names[10:]
+	c.must(early.Sweep(c.ctx, func(h format.Hash) bool { return slices.Contains(live, h) }, since))
+	early.disk.Drop(live[0], time.Now())
+	if copies := c.copied() - before; copies > 2 || !c.placed(live) {
+		t.Fatalf("repair made %d copies, where one live block lacked one", copies)
+	}
+
+	// A new use overrules the sweep, and so does one that may have been forgotten.
+	c.nodes[1].disk.Claim(garbage[0], time.Now())
+	if c.copied(); !c.placed(garbage[:1]) || c.placed(garbage[1:2]) {
+		t.Error("repair did not bring back just the block that was used")
+	}
+	c.stop(c.nodes[1])
+	c.start(c.nodes[1])
+	c.settles(names)
 }

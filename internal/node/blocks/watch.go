@@ -16,10 +16,12 @@ type timing struct {
 	rest   time.Duration // at least, between rounds of repair
 	scrub  time.Duration // between readings of the whole disk
 	review time.Duration // between rounds of repair that nothing called for
+	behind time.Duration // of waiting for the object store, before saves go there directly
 }
 
 var usualTiming = timing{
 	ping: 500 * time.Millisecond, dead: time.Minute, rest: time.Second, scrub: 24 * time.Hour, review: time.Hour,
+	behind: 8 * time.Second,
 }
 
 // A watcher pings the other nodes, and calls for repair when one of them dies,

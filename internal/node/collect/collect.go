@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,10 @@ type Collector struct {
 	// Barrier makes an epoch after all that this node has proposed, and returns
 	// the size of the history that ends with it.
 	Barrier func() (uint64, error)
-	Logger  *slog.Logger
+	// Diary is an empty file, dated when the last round that was finished began.
+	// So a round that a restart cuts short, or falls on, is made up for.
+	Diary  string
+	Logger *slog.Logger
 	// Failing is set from a round that fails until one succeeds.
 	Failing atomic.Bool
 
@@ -51,7 +55,7 @@ const (
 )
 
 // A schedule has all nodes make their rounds at the same times, whenever each
-// was started. If they took turns, repair would bring back what each had freed.
+// was started. So no node holds on for long to garbage that the others have freed.
 type schedule struct {
 	// period is the time between rounds, and the least time that an upload has
 	// from its first block to its update.
@@ -75,7 +79,7 @@ func (s schedule) gap() time.Duration { return min(max(s.period/8, time.Second),
 
 // Run returns when ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	ended, done := time.Now(), time.Now()
+	ended, done := time.Now(), c.lastDone()
 	for sleep(ctx, pollEvery) == nil {
 		policy := c.Ledger.Tip().State.Policy
 		s, now := scheduleOf(policy), time.Now()
@@ -92,9 +96,24 @@ func (c *Collector) Run(ctx context.Context) {
 		if ended = time.Now(); err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
 		} else if !first {
-			done = now
+			done = c.noteDone(now)
 		}
 	}
+}
+
+func (c *Collector) lastDone() time.Time {
+	if info, err := os.Stat(c.Diary); err == nil && info.ModTime().Before(time.Now()) {
+		return info.ModTime()
+	}
+	return c.noteDone(time.Now())
+}
+
+// noteDone may fail, which at worst costs one round too many or too few.
+func (c *Collector) noteDone(t time.Time) time.Time {
+	if os.WriteFile(c.Diary, nil, 0o600) == nil {
+		os.Chtimes(c.Diary, t, t)
+	}
+	return t
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

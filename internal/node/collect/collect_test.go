@@ -238,6 +238,32 @@ func TestNodesThatRestartOftenFreeBlocks(t *testing.T) {
 	ok(t, fixture.Must(c.Client("bob").OpenFile(ctx, "/kept")).Verify(ctx, io.Discard))
 }
 
+func TestANodeThatIsDownWheneverARoundIsDueFreesBlocks(t *testing.T) {
+	t.Parallel()
+	const period = 6 * time.Second
+	c, ctx := inproc.Start(t, 1), patient(t)
+	ok(t, c.Client("alice").SetRetention(ctx, 2*period))
+	abandon := func(seed uint64) {
+		fixture.Must(c.Client("alice").Upload(ctx, "/abandoned", bytes.NewReader(noise(seed, 1<<20))))
+	}
+	freedBy := func(limit time.Time) bool {
+		for c.Stats(0).Blocks.Blocks > 0 && time.Now().Before(limit) {
+			ok(t, ctx.Err())
+			time.Sleep(20 * time.Millisecond)
+		}
+		return c.Stats(0).Blocks.Blocks == 0
+	}
+	abandon(1)
+	freedBy(time.Now().Add(time.Hour))
+	due := time.Now() // or a little earlier
+	for abandon(2); !freedBy(due.Add(period * 2 / 3)); c.Restart(0) {
+		ok(t, ctx.Err())
+		c.Stop(0)
+		due = due.Add(period)
+		time.Sleep(time.Until(due))
+	}
+}
+
 func TestARoundThatFailsShows(t *testing.T) {
 	t.Parallel()
 	c, ctx := inproc.Start(t, 2), patient(t)

@@ -50,7 +50,6 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, pace func(
 	var (
 		s       suspects
 		listing sync.Mutex
-		count   atomic.Int64
 	)
 	err = c.Blocks.Sweep(ctx, func(h format.Hash) bool {
 		listing.Lock()
@@ -62,19 +61,21 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, pace func(
 		return 0, err
 	}
 	slices.Sort(s.starts)
+	s.starts = slices.Compact(s.starts)
 	s.live = make([]atomic.Bool, len(s.starts))
 	if err := c.markLive(ctx, &s, pace); err != nil {
 		return 0, err
 	}
 	err = c.Blocks.Sweep(ctx, func(h format.Hash) bool {
 		live := s.find(h)
-		if live == nil || live.Load() {
-			return true
-		}
-		count.Add(1)
-		return false
+		return live == nil || live.Load()
 	}, unusedSince)
-	return int(count.Load()), err
+	for i := range s.live {
+		if !s.live[i].Load() {
+			freed++
+		}
+	}
+	return freed, err
 }
 
 const (

@@ -37,6 +37,8 @@ type Blocks interface {
 	Peek(h format.Hash) ([]byte, bool)
 	Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error)
 	Full() bool
+	// Behind reports whether blocks come through the log faster than they can be stored.
+	Behind() bool
 }
 
 // Config is what a front works with.

@@ -54,7 +54,7 @@ func (s *session) save(r *wire.Request, size int) error {
 	switch {
 	case f.Blocks.Full() && grows(structure):
 		v.entry.Void, v.stored = true, true
-	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
+	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed) && !f.Blocks.Behind():
 		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0
 	}
 	needsStoring, err := s.admit(v)

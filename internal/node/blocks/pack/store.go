@@ -275,6 +275,9 @@ func (s *Store) Get(h format.Hash) ([]byte, error) {
 // that replaced one, or by Compact.
 func (s *Store) Damaged() int64 { return s.damaged.Load() }
 
+// Has reports whether h is here, though perhaps not yet durably.
+func (s *Store) Has(h format.Hash) bool { return s.index.get(h).at != place{} }
+
 // Claim reports whether h is durably here, and if so notes that it was used.
 func (s *Store) Claim(h format.Hash, used time.Time) bool {
 	at := s.touch(h, used)

@@ -1,0 +1,262 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+const (
+	// offloadBatch is small, so that what the other owners said of it stays fresh.
+	offloadBatch = 256
+	// outboxBlocks is how many blocks an outbox remembers at least, and half of the most.
+	outboxBlocks = 1 << 16
+)
+
+// An outbox follows blocks from the log to the object store. The best owner
+// that has a block uploads it, and the others keep their copies until they hear
+// of that. Only an upload that began after the block's entry was committed will
+// do: the same bytes may have been uploaded long ago, and be swept just now.
+//
+// Whatever a node has forgotten, it uploads itself.
+type outbox struct {
+	mu           sync.Mutex
+	young, older map[format.Hash]parcel
+	latest       uint64 // entry of the log
+
+	oldest atomic.Pointer[time.Time] // arrival of what still waits, or nil
+	round  time.Time                 // when it began, if one is under way
+}
+
+// A parcel holds two entries of the log, or 0 for what is not known.
+type parcel struct {
+	kept     uint64 // the last that brought the block
+	uploaded uint64 // was committed before an upload began
+}
+
+func (o *outbox) find(h format.Hash) parcel {
+	if p, ok := o.young[h]; ok {
+		return p
+	}
+	return o.older[h]
+}
+
+func (o *outbox) raise(h format.Hash, to parcel) parcel {
+	p := o.find(h)
+	p = parcel{max(p.kept, to.kept), max(p.uploaded, to.uploaded)}
+	if o.young == nil || len(o.young) >= outboxBlocks {
+		o.young, o.older = map[format.Hash]parcel{}, o.young
+	}
+	o.young[h] = p
+	return p
+}
+
+// expect is called before the blocks are written.
+func (o *outbox) expect(entry uint64, blocks []pack.Block) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.latest = max(o.latest, entry)
+	for _, b := range blocks {
+		o.raise(b.Hash, parcel{kept: entry})
+	}
+}
+
+// look also returns the latest entry that is known to be committed.
+func (o *outbox) look(h format.Hash) (parcel, uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.find(h), o.latest
+}
+
+// release notes an upload that began after an entry, and drops the block unless
+// a later one has brought it again.
+func (s *Store) release(b pack.Info, after uint64) bool {
+	s.outbox.mu.Lock()
+	defer s.outbox.mu.Unlock()
+	dropped := s.outbox.raise(b.Hash, parcel{uploaded: after}).kept <= after && s.disk.Drop(b.Hash, b.Used)
+	if dropped {
+		s.counts.handedOff.Add(1)
+	}
+	return dropped
+}
+
+// Behind reports whether the object store works, but more slowly than Keep is
+// given blocks. Saves should then use Put, which makes them wait their turn.
+func (s *Store) Behind() bool {
+	oldest := s.outbox.oldest.Load()
+	return oldest != nil && time.Since(*oldest) > s.timing.behind && !s.remote.failing.Load()
+}
+
+// uploads answers another owner.
+func (s *Store) uploads(names bulk.Names) *bulk.Uploads {
+	answer := make(bulk.Uploads, len(names))
+	for i, n := range names {
+		// In this order, as a block is noted as uploaded before it is dropped.
+		answer[i].Waiting = s.remote != nil && !s.remote.failing.Load() && s.disk.Has(n.Hash)
+		p, _ := s.outbox.look(n.Hash)
+		answer[i].After = p.uploaded
+	}
+	return &answer
+}
+
+// offload takes the place of repair. It goes once over this node's blocks, to
+// see them into the object store, and reports whether that gave no trouble. A
+// round takes as many of these passes as it needs to see off all that was there.
+func (s *Store) offload() bool {
+	s.walking.Lock()
+	defer s.walking.Unlock()
+	o := &s.outbox
+	if o.round.IsZero() {
+		o.round = time.Now()
+	}
+	oldest, err := s.dispatchAll()
+	if o.oldest.Store(oldest); oldest != nil {
+		s.wantRepair()
+	}
+	var left int64 // under load there are always new blocks, which are no trouble
+	if err = errors.Join(err, s.disk.Compact(s.ctx, s.pace)); err != nil && s.ctx.Err() == nil {
+		s.Logger.Warn("could not move blocks to the object store", "error", err)
+		left, _ = s.disk.Usage()
+	}
+	s.counts.unsettled.Store(left)
+	if err != nil || oldest == nil || oldest.After(o.round) {
+		o.round = time.Time{}
+		s.counts.rounds.Add(1)
+	}
+	return err == nil
+}
+
+// dispatchAll returns when the oldest of the blocks that it had to leave arrived.
+func (s *Store) dispatchAll() (oldest *time.Time, err error) {
+	var batch []*outgoing
+	flush := func() error {
+		err := s.dispatch(batch)
+		for _, b := range batch {
+			if !b.gone {
+				oldest = earlier(oldest, b.Used)
+			}
+		}
+		batch = batch[:0]
+		return err
+	}
+	for info := range s.disk.All() {
+		s.outbox.oldest.Store(earlier(s.outbox.oldest.Load(), info.Used))
+		if batch = append(batch, &outgoing{Info: info}); len(batch) == offloadBatch {
+			if err := flush(); err != nil {
+				return oldest, err
+			}
+		}
+	}
+	err = flush()
+	return oldest, err
+}
+
+func earlier(a *time.Time, b time.Time) *time.Time {
+	if a != nil && a.Before(b) {
+		return a
+	}
+	return new(b)
+}
+
+// An outgoing block is a local one during a pass.
+type outgoing struct {
+	pack.Info
+	parcel
+	leave bool // to a better owner
+	gone  bool
+}
+
+// dispatch drops the blocks that are known to be uploaded, and uploads those
+// that no better owner is going to.
+func (s *Store) dispatch(batch []*outgoing) error {
+	s.consult(batch)
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, b := range batch {
+		switch {
+		case b.kept > 0 && b.uploaded >= b.kept:
+			b.gone = s.release(b.Info, b.uploaded)
+		case !b.leave && s.pace(ctx, b.Size+readCost) == nil:
+			group.Go(func() error { return s.send(ctx, b) })
+		}
+	}
+	err := group.Wait()
+	if err != nil {
+		s.remote.failing.Store(true)
+	}
+	return errors.Join(err, s.ctx.Err())
+}
+
+func (s *Store) send(ctx context.Context, b *outgoing) error {
+	_, latest := s.outbox.look(b.Hash)
+	block, err := s.read(b.Hash)
+	if err != nil {
+		return nil // another owner will find that this one has none
+	}
+	if err := s.putRemote(ctx, []pack.Block{{Hash: b.Hash, Data: block}}); err != nil {
+		return err
+	}
+	b.gone = s.release(b.Info, latest)
+	return nil
+}
+
+// consult asks the blocks' other owners. One that does not answer is passed over.
+func (s *Store) consult(batch []*outgoing) {
+	type question struct {
+		*outgoing
+		better bool // the owner ranks above this node
+	}
+	v, questions := s.view.Load(), map[*format.Node][]question{}
+	for _, b := range batch {
+		if b.parcel, _ = s.outbox.look(b.Hash); b.kept == 0 {
+			continue
+		}
+		better := true
+		for _, n := range top(slices.DeleteFunc(v.homes(b.Hash), s.pool.Down)) {
+			if better = better && !s.isSelf(n); !s.isSelf(n) {
+				questions[n] = append(questions[n], question{b, better})
+				// It may not have applied the entry yet.
+				b.leave = b.leave || better && time.Since(b.Used) < s.timing.rest
+			}
+		}
+	}
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	for n, about := range questions {
+		asking.Go(func() {
+			names := make(bulk.Names, len(about))
+			for i, q := range about {
+				names[i].Hash = q.Hash
+			}
+			answers := s.uploadsAt(n, names)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, a := range answers {
+				q := about[i]
+				q.uploaded, q.leave = max(q.uploaded, a.After), q.leave || q.better && a.Waiting
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// uploadsAt returns nothing if the call fails.
+func (s *Store) uploadsAt(n *format.Node, names bulk.Names) (answers bulk.Uploads) {
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	if s.pool.Call(ctx, n, bulk.KindUploads, len(names)*len(format.Hash{}), &names, &answers) != nil || len(answers) != len(names) {
+		return nil
+	}
+	return answers
+}

@@ -1,0 +1,174 @@
+package blocks
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// counting counts the requests that pass a gate.
+func counting(g *gate) *atomic.Int64 {
+	var requests atomic.Int64
+	g.Store(new(func(r *http.Request) bool {
+		if !r.URL.Query().Has("location") { // which a node asks only at first
+			requests.Add(1)
+		}
+		return true
+	}))
+	return &requests
+}
+
+// unhurried leaves every node time to apply an entry, even on a busy machine.
+func unhurried(c *cluster) { c.timing.rest, c.timing.ping = time.Second, 2*time.Second }
+
+func (c *cluster) keep(entry uint64, blocks [][]byte, nodes ...*testNode) {
+	for _, n := range nodes {
+		n.Keep(entry, blocks)
+		c.must(n.Sync())
+	}
+}
+
+func (c *cluster) offloaded(nodes ...*testNode) {
+	c.Helper()
+	for _, n := range nodes {
+		c.eventually("the kept blocks are uploaded", func() bool { return n.Stats().Blocks == 0 })
+	}
+}
+
+// wantStored asks the store alone, as a power cut can bring back dropped copies.
+func (c *cluster) wantStored(via *testNode, blocks [][]byte) {
+	c.Helper()
+	for _, block := range blocks {
+		_, err := via.remote.Get(c.ctx, format.BlockHash(block))
+		c.must(err)
+	}
+}
+
+func (c *cluster) owners(h format.Hash) (owners []*testNode) {
+	for _, n := range top(bulk.Rank(h, *c.members.Load())) {
+		owners = append(owners, c.nodes[n.ID])
+	}
+	return owners
+}
+
+func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 5, onS3(t), through(&g), unhurried)
+	blocks, _ := someBlocks(300, 1000)
+	requests := counting(&g)
+	c.keep(1, blocks, c.nodes[1:]...)
+	c.offloaded(c.nodes...)
+	c.keep(1, blocks, c.nodes[0]) // it was behind with the log
+	c.offloaded(c.nodes...)
+	each := float64(requests.Load()) / float64(len(blocks))
+	if t.Logf("%.2f requests for each block", each); each > 2.5 {
+		t.Error("that should be a mark and the block")
+	}
+	c.wantStored(c.nodes[0], blocks)
+}
+
+func TestAnotherOwnerTakesOverAnUpload(t *testing.T) {
+	t.Parallel()
+	mishaps := map[string]func(*cluster, *testNode){
+		"dies":  (*cluster).stop,
+		"hangs": func(c *cluster, n *testNode) { n.paused.Lock(); c.Cleanup(n.paused.Unlock) },
+		// Its requests go unanswered, until it takes the store to be down.
+		"cannot reach the store": func(*cluster, *testNode) {},
+	}
+	for name, mishap := range mishaps {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var g gate
+			c := newCluster(t, 3, onS3(t))
+			blocks, names := someBlocks(1, 1000)
+			owners, direct := c.owners(names[0]), c.s3
+			c.s3 = new(*direct)
+			through(&g)(c)
+			tried := make(chan struct{}, 100)
+			g.Store(new(func(r *http.Request) bool {
+				tried <- struct{}{}
+				select {
+				case <-r.Context().Done():
+				case <-t.Context().Done():
+				}
+				return false
+			}))
+			c.stop(owners[0])
+			c.start(owners[0])
+			c.s3 = direct
+
+			c.keep(1, blocks, owners[0])
+			<-tried
+			c.keep(1, blocks, owners[1:]...)
+			mishap(c, owners[0])
+			c.offloaded(owners[1:]...)
+			c.wantStored(owners[1], blocks)
+		})
+	}
+}
+
+// The best owner remembers an upload of the same bytes, which a sweep has undone.
+func TestAnEarlierUploadDoesNotCount(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, onS3(t))
+	blocks, names := someBlocks(1, 1000)
+	c.keep(1, blocks, c.nodes...)
+	c.offloaded(c.nodes...)
+	c.sweep(nothingLives, age())
+	c.wantMissing(c.client(), names, names)
+
+	c.keep(2, blocks, c.owners(names[0])[1:]...)
+	c.offloaded(c.nodes...)
+	c.wantStored(c.nodes[0], blocks)
+}
+
+// Two owners still have copies that they will drop without uploading them.
+func TestAUseOfAWaitingBlockIsMarkedInS3(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, onS3(t))
+	blocks, names := someBlocks(1, 1000)
+	owners := c.owners(names[0])
+	for _, n := range owners[1:] {
+		n.walking.Lock()
+	}
+	c.keep(1, blocks, c.nodes...)
+	c.offloaded(owners[0])
+	since := age()
+	c.wantMissing(c.client(), names, nil)
+	for _, n := range owners[1:] {
+		n.walking.Unlock()
+	}
+	c.offloaded(c.nodes...)
+	c.sweep(nothingLives, since)
+	c.wantStored(c.nodes[0], blocks)
+}
+
+func TestASlowStoreHoldsUpSavesAndRounds(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 3, onS3(t), through(&g), unhurried, func(c *cluster) { c.timing.behind = 100 * time.Millisecond })
+	blocks, names := someBlocks(1, 1000)
+	owners := c.owners(names[0])
+	owners[0].walking.Lock() // as if it had much else to upload
+	c.keep(1, blocks, c.nodes...)
+	c.eventually("saves are told to wait", owners[1].Behind)
+	rounds := owners[1].Stats().RepairRounds
+	time.Sleep(3 * c.timing.rest)
+	if s := owners[1].Stats(); s.Blocks != 1 || s.RepairRounds > rounds+1 {
+		t.Errorf("%d blocks are left after %d more rounds", s.Blocks, s.RepairRounds-rounds)
+	}
+
+	// Waiting for a store that is down would only fail saves that the nodes can hold.
+	g.Store(new(func(r *http.Request) bool { return !strings.Contains(r.URL.Path, "/blocks/") }))
+	owners[0].walking.Unlock()
+	c.eventually("saves go on", func() bool { return owners[1].Stats().Unsettled > 0 && !owners[1].Behind() })
+	g.Store(nil)
+	c.offloaded(c.nodes...)
+	c.eventually("all is well", func() bool { return owners[1].Stats().Unsettled == 0 && !owners[1].Behind() })
+}
