@@ -40,6 +40,9 @@ enrols stay, so use a cluster made for the purpose.`,
 			if o.Only, err = regexp.Compile(only); err != nil || o.Clusters < 1 || o.Nodes != 0 && o.Nodes < 3 {
 				return usagef("--only takes a regular expression, --clusters at least 1, and --nodes at least 3")
 			}
+			if o.BreakS3 && o.S3 == "" {
+				return usagef("--break-s3 needs --s3")
+			}
 			level := slog.LevelInfo
 			if verbose {
 				level = slog.LevelDebug
@@ -58,6 +61,7 @@ enrols stay, so use a cluster made for the purpose.`,
 	f.IntVar(&o.Clusters, "clusters", 8, "how many clusters run side by side")
 	f.IntVar(&o.Nodes, "nodes", 0, "how many nodes a cluster has for the faults (default 3 to 6)")
 	f.StringVar(&o.S3, "s3", "", "for the faults, keep blocks in new buckets of the throwaway store at this `URL`: http://KEY:SECRET@HOST:PORT")
+	f.BoolVar(&o.BreakS3, "break-s3", false, "add faults of that store: it goes down, hangs, errs or slows")
 	f.BoolVar(&o.Mount, "mount", false, "mount a disk for each node, to fill it and cut its power (needs root)")
 	f.StringVar(&o.Dir, "dir", os.TempDir(), "where to make the clusters")
 	f.DurationVar(&watch, "watch", 0, "only load and check a running cluster, for this long")

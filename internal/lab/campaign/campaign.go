@@ -38,6 +38,8 @@ type Options struct {
 	Nodes int
 	// S3, if set, is the store for their blocks, as http://KEY:SECRET@HOST:PORT.
 	S3 string
+	// BreakS3 adds faults of the store itself, in a proxy before it.
+	BreakS3 bool
 	// Mount gives each node a file system of its own, which takes root. Without
 	// it no disk fills up or loses power.
 	Mount bool
@@ -128,7 +130,7 @@ func (d *deck[T]) deal(count int) (hand []T) {
 func (r *run) faults(ctx context.Context) {
 	d := deck[fault]{rand: rand.New(rand.NewPCG(r.Seed, 2))}
 	for _, f := range faults {
-		if r.Only.MatchString(f.name) && (r.Mount || !f.mounts) && (f.nodes == 0 || f.nodes == r.Nodes) {
+		if r.Only.MatchString(f.name) && (r.Mount || !f.mounts) && (r.BreakS3 || !f.store) && (f.nodes == 0 || f.nodes == r.Nodes) {
 			d.cards = append(d.cards, slices.Repeat([]fault{f}, f.weight)...)
 		}
 	}

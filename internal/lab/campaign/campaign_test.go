@@ -14,6 +14,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/history"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func options(t *testing.T) Options {
@@ -97,4 +98,17 @@ func TestDiskLosesPowerAndFillsUp(t *testing.T) {
 	if err := errors.Join(d.fill(0), write("more")); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("writing to a full disk: %v", err)
 	}
+}
+
+func TestTheObjectStoreFails(t *testing.T) {
+	o := options(t)
+	if o.S3, o.BreakS3 = os.Getenv("FORKGUARD_TEST_S3"), true; o.S3 == "" {
+		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./internal/lab/campaign -run ObjectStore")
+	}
+	report := runTrial(t.Context(), &o, filepath.Join(o.Dir, "c"), 1, 3, storeFaults)
+	var text bytes.Buffer
+	if report.Print(&text); len(report.Failures) > 0 || struck(report.Faults) != len(storeFaults) {
+		t.Fatal(&text)
+	}
+	t.Log(&text)
 }

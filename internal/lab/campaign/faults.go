@@ -17,6 +17,7 @@ type fault struct {
 	weight int // how often it is drawn
 	strike func(*trial) error
 	mounts bool // it needs real file systems
+	store  bool // it strikes the object store
 	nodes  int  // if not 0, it is drawn only when all clusters have this size
 }
 
@@ -52,7 +53,7 @@ var faults = slices.Concat([]fault{
 	{name: "slow-client", weight: 2, strike: (*trial).slowClient},
 	{name: "restored-home", weight: 3, strike: (*trial).restoreHome},
 	{name: "client-power-loss", weight: 3, strike: (*trial).clientPowerLoss, mounts: true},
-}, clientKills())
+}, clientKills(), storeFaults)
 
 func one(op string) func(*trial) error {
 	return func(t *trial) error { return t.endure(t.do(op, t.target())) }

@@ -34,6 +34,7 @@ type trial struct {
 	// excused means that saves may be refused: the disks are full, or a partition
 	// lasts and hides two nodes, which may hold the only copies of a new file's blocks.
 	excused bool
+	gate    *gate // nil unless the object store is to fail
 }
 
 // runTrial inflicts the faults on a new cluster in dir, and judges the record.
@@ -57,6 +58,12 @@ func (t *trial) run(dir string, log *history.Log, nodes int, faults []fault) (er
 	store, err := newBucket(t.ctx, t.S3)
 	if err != nil {
 		return err
+	}
+	if t.BreakS3 {
+		if t.gate, err = newGate(store); err != nil {
+			return err
+		}
+		defer t.gate.Close()
 	}
 	var c cast
 	if t.cluster, c, err = found(t.ctx, cluster.Options{Dir: dir, Nodes: nodes, Binary: t.Binary, S3: store}); err != nil {
@@ -131,7 +138,7 @@ func (t *trial) inflict(f fault) error {
 // unexcused fails if any patient call has failed, but for an excused refusal.
 func (t *trial) unexcused() error {
 	for _, op := range t.failed() {
-		if !t.excused || op.Outcome != history.NotSaved {
+		if (!t.excused || op.Outcome != history.NotSaved) && !t.gate.excuses(op) {
 			return fmt.Errorf("a call failed: %v", op)
 		}
 	}
