@@ -18,6 +18,12 @@ kernel's sleep is kept: 8 µs more is 2% of what a client costs. The loser was t
 The rest was decided without a contest. The trace is parsed before the clock starts into records without
 pointers; workers keep their stacks and deadlines; answers are judged afterwards.
 
+**A stall of its own.** After 4 s at twice the peak, recovery seemed to take 8 s. We suspected the clients' back-off, their
+failover and the vouchers. But second by second the p99 was back at 7 to 9 ms within 2 s, and then *every* user stalled,
+with the dispatcher late too, exactly when the load process collected its garbage. Workers never ended, so the many that the
+overload had started were all still there for the collector to go through. Now at most 4,096 wait. That collection took
+784 and 4,014 ms before (a third run, on a crowded host, did not end in a minute), and 86 to 163 ms after, in three runs.
+
 **Around the replay.** For an hour on 12 million files, planning took five minutes and loading 213 s, which made repeats
 too dear. Measured for one share in eight and ten minutes, one run each on a busy machine:
 

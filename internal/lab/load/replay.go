@@ -16,12 +16,17 @@ import (
 // issued, and the wait counts in their latency.
 const maxInFlight = 1 << 18
 
+// maxIdle bounds the workers that wait. If all those of an overload stayed, the
+// next garbage collection would stop every user to go through their stacks.
+const maxIdle = 4096
+
 // A replay issues each operation when it is due, whatever became of the others.
 type replay struct {
 	*run
 	clients []target.Client
 	zero    time.Time
 	idle    chan *check.Record // workers wait on it
+	waiting atomic.Int64 // on idle
 	done    atomic.Int64
 }
 
@@ -29,7 +34,7 @@ func (p *replay) now() time.Duration { return p.since(p.zero) }
 
 func (p *replay) dispatch(ctx context.Context) {
 	var workers sync.WaitGroup
-	started, now := 0, time.Duration(0)
+	working, now := make(chan struct{}, maxInFlight), time.Duration(0)
 	for r := range p.history.Records() {
 		if r.Chained || r.Foreign {
 			continue
@@ -41,12 +46,16 @@ func (p *replay) dispatch(ctx context.Context) {
 		}
 		select {
 		case p.idle <- r:
+			continue
 		default:
-			if started++; started <= maxInFlight {
-				workers.Go(func() { p.work(ctx, r) })
-			} else {
-				p.idle <- r
-			}
+		}
+		select {
+		case p.idle <- r:
+		case working <- struct{}{}:
+			workers.Go(func() {
+				p.work(ctx, r)
+				<-working
+			})
 		}
 	}
 	close(p.idle)
@@ -91,12 +100,21 @@ type worker struct {
 func (p *replay) work(ctx context.Context, r *check.Record) {
 	w := &worker{cancel: func() {}}
 	defer func() { w.cancel() }()
-	for ; r != nil; r = <-p.idle {
+	for ; r != nil; r = p.next() {
 		for p.issue(ctx, w, r) && r.Next != 0 {
 			next := p.history.At(int(r.Next))
 			next.Due, r = r.End, next
 		}
 	}
+}
+
+// next waits for an operation, unless enough workers do already.
+func (p *replay) next() *check.Record {
+	defer p.waiting.Add(-1)
+	if p.waiting.Add(1) > maxIdle {
+		return nil
+	}
+	return <-p.idle
 }
 
 // issue reports whether the chain should go on. It stops at an operation that
