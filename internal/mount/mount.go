@@ -76,6 +76,7 @@ type fileSystem struct {
 	owner  fuse.Owner      // who mounted
 	source source
 	queue  *queue // nil unless Writeback
+	group  *group
 
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
@@ -136,6 +137,7 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		client:        c,
 		life:          life,
 		owner:         owner,
+		group:         &group{client: c, life: life, flying: make(chan struct{}, maxFlying)},
 		gate:          semaphore.NewWeighted(wholeGate),
 		streams:       semaphore.NewWeighted(maxStreams),
 		prefetches:    semaphore.NewWeighted(maxPrefetches),

@@ -171,10 +171,10 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 // saveNew saves a file for the first time, and returns its ID if that is known.
 func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write client.Change) (id, epoch uint64, err error) {
 	if n.exclusive || f.queue == nil {
-		saved, err := f.commit(ctx, n, at, write.IfAbsent())
+		id, epoch, err := f.create(ctx, n, at, write.IfAbsent())
 		switch {
 		case err == nil && f.queue == nil:
-			return saved.Version(0), saved.Epoch, nil
+			return id, epoch, nil
 		case n.exclusive || !errors.Is(err, client.ErrExist):
 			return 0, 0, err
 		case n.draft.size == 0:
@@ -183,6 +183,18 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write clie
 	}
 	saved, err := f.commit(ctx, n, at, write)
 	return 0, saved.Epoch, err
+}
+
+// create is commit for a new file, which may share its update with others.
+func (f *fileSystem) create(ctx context.Context, n *node, at string, write client.Change) (id, epoch uint64, err error) {
+	if f.queue != nil || n.draft.size > groupedSize {
+		saved, err := f.commit(ctx, n, at, write)
+		return saved.Version(0), saved.Epoch, err
+	}
+	if err := f.source.prepare(ctx, at); err != nil {
+		return 0, 0, err
+	}
+	return f.group.create(ctx, write)
 }
 
 // saveAll saves every draft, and waits for the queue.
