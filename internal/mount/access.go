@@ -174,9 +174,10 @@ func (c caller) maySet(info *client.Info, in *fuse.SetAttrIn) error {
 	return nil
 }
 
-// withoutPrivilege returns the mode that a write or a chown leaves.
-func withoutPrivilege(mode fs.FileMode) fs.FileMode {
-	if mode&0o010 != 0 {
+// withoutPrivilege returns the mode that the caller's write or chown leaves.
+func (c caller) withoutPrivilege(info *client.Info) fs.FileMode {
+	mode := info.Mode
+	if mode&fs.ModeSetgid != 0 && (mode&0o010 != 0 || !c.isRoot() && !c.inGroup(info.GID)) {
 		mode &^= fs.ModeSetgid
 	}
 	return mode &^ fs.ModeSetuid

@@ -99,6 +99,10 @@ func fillAttr(n *node, out *fuse.Attr) {
 	}
 	out.Blocks = (out.Size + 511) / 512
 	out.SetTimes(&info.AccessTime, &info.ModTime, &info.ChangeTime)
+	// A new file changes its directory at once, though the servers have yet to hear.
+	if file := n.newest; file != nil && file.isNew && file.opens > 0 && n.created.After(info.ChangeTime) {
+		out.SetTimes(nil, &n.created, &n.created)
+	}
 }
 
 func (f *fileSystem) describe(n *node, lease time.Duration, out *fuse.AttrOut) {
@@ -157,7 +161,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			if !resize {
 				return f.setAttr(ctx, n, attr)
 			}
-			if err := f.truncate(n, size, false); err != nil {
+			if err := f.truncate(n, size, nil); err != nil {
 				return err
 			}
 			if err := f.setAttr(ctx, n, attr); err != nil || in.Valid&fuse.FATTR_FH != 0 {
@@ -201,8 +205,8 @@ func requested(who caller, info *client.Info, in *fuse.SetAttrIn) (attr client.A
 		}
 		mode = goMode(bits)
 		attr.Mode = &mode
-	} else if drop && withoutPrivilege(mode) != mode {
-		mode = withoutPrivilege(mode)
+	} else if drop && who.withoutPrivilege(info) != mode {
+		mode = who.withoutPrivilege(info)
 		attr.Mode = &mode
 	}
 	return attr

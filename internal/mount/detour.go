@@ -45,7 +45,6 @@ const (
 // fileSystem.mu.
 type crowd struct {
 	creator uint32 // the last
-	created time.Time
 	until   time.Time
 	detours map[string]*detour
 	follows map[uint32]bool // whether each thread can follow a link here
@@ -61,12 +60,12 @@ type detour struct {
 }
 
 // noteCreate records that a thread has made a file in dir. The caller holds mu.
-func (dir *node) noteCreate(thread uint32) {
+func (dir *node) noteCreate(file *node, thread uint32) {
 	now := time.Now()
-	if dir.crowd == nil || now.Sub(dir.crowd.created) > crowdLasts && now.After(dir.crowd.until) {
+	if dir.crowd == nil || now.Sub(dir.created) > crowdLasts && now.After(dir.crowd.until) {
 		dir.crowd = &crowd{}
 	}
-	dir.crowd.creator, dir.crowd.created = thread, now
+	dir.newest, dir.created, dir.crowd.creator = file, now, thread
 }
 
 // arrive must see every lookup before it is answered. It reports whether a detour
@@ -81,7 +80,7 @@ func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missing, cro
 	switch d := c.detours[name]; {
 	case d == nil:
 		now := time.Now()
-		if thread != c.creator && now.Sub(c.created) < inLine {
+		if thread != c.creator && now.Sub(dir.created) < inLine {
 			c.until = now.Add(crowdLasts)
 		}
 		return false, unknown && now.Before(c.until) && len(c.detours) < maxCrowd

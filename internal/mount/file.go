@@ -56,7 +56,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if err := open(); err != nil {
 				return err
 			}
-			return f.truncate(n, 0, in.Mode&fuse.OPEN_KILL_SUIDGID != 0)
+			return f.truncate(n, 0, callerIf(in.Mode&fuse.OPEN_KILL_SUIDGID != 0, in.Caller))
 		})
 	})
 }
@@ -124,7 +124,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			return syscall.EFBIG
 		}
 		return n.with(ctx, func() error {
-			return f.edit(n, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, func(d *draft) error {
+			return f.edit(n, callerIf(in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.Caller), func(d *draft) error {
 				return d.write(data, int64(in.Offset))
 			})
 		})
@@ -132,7 +132,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 }
 
 // truncate sets the size of a file. The caller holds n's lock.
-func (f *fileSystem) truncate(n *node, size uint64, unprivileged bool) error {
+func (f *fileSystem) truncate(n *node, size uint64, unprivileged *caller) error {
 	if size > maxFileSize {
 		return syscall.EFBIG
 	}
@@ -142,22 +142,33 @@ func (f *fileSystem) truncate(n *node, size uint64, unprivileged bool) error {
 	})
 }
 
-// edit changes n's draft, and starts one if need be. The caller holds n's lock.
-func (f *fileSystem) edit(n *node, unprivileged bool, change func(*draft) error) error {
+func callerIf(unprivileged bool, c fuse.Caller) *caller {
+	if !unprivileged {
+		return nil
+	}
+	return new(caller(c))
+}
+
+// edit changes n's draft, and starts one if need be. An unprivileged writer
+// drops the file's privileges. The caller holds n's lock.
+func (f *fileSystem) edit(n *node, unprivileged *caller, change func(*draft) error) error {
 	f.mu.Lock()
 	if n.draft == nil {
 		n.draft = f.newDraft(n)
 	}
+	info := n.info
 	f.mu.Unlock()
 	err := change(n.draft)
+	now := time.Now()
+	attr := client.Attr{ModTime: &now}
+	if unprivileged != nil {
+		if mode := unprivileged.withoutPrivilege(&info); mode != info.Mode {
+			attr.Mode = &mode
+		}
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now := time.Now()
-	attr := client.Attr{ModTime: &now}
-	if mode := withoutPrivilege(n.info.Mode); unprivileged && mode != n.info.Mode {
-		attr.Mode = &mode
-	}
 	n.setLater(attr)
 	n.info.Size, n.refused = n.draft.size, false
 	f.follow(n)
@@ -173,7 +184,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		return n.with(ctx, func() error {
 			if end := in.Offset + in.Length; in.Mode == 0 && end > uint64(f.infoOf(n).Size) {
-				return f.truncate(n, end, in.Uid != 0)
+				return f.truncate(n, end, callerIf(in.Uid != 0, in.Caller))
 			}
 			return nil
 		})

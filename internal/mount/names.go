@@ -139,8 +139,8 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		if dir.vanished {
 			return errDirGone
 		}
-		dir.noteCreate(in.Pid)
 		n := f.add(dir, name, info)
+		dir.noteCreate(n, in.Pid)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)
 		f.introduce(n, lease, &out.EntryOut)

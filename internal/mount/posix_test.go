@@ -71,6 +71,38 @@ func TestStrangerDropsSetuidOnlyByWriting(t *testing.T) {
 	})
 }
 
+// Setgid without group execute is no privilege, and a member of the group keeps it.
+func TestOutsiderDropsSetgid(t *testing.T) {
+	needRoot(t)
+	eachMode(t, func(t *testing.T, root, _ string) {
+		name := root + "/f"
+		fd := int(open(t, name, os.O_CREATE|os.O_WRONLY).Fd())
+		for group, want := range map[int]uint32{1000: 0o2666, 1001: 0o666} {
+			for _, change := range []func() error{
+				func() error { _, err := unix.Write(fd, []byte("x")); return err },
+				func() error { return unix.Truncate(name, 0) },
+				func() error { return unix.Chown(name, 1000, -1) },
+			} {
+				check(t, errors.Join(unix.Chown(name, 1000, group), unix.Chmod(name, 0o2666), as(1000, change)))
+				if mode := lstat(t, name).Mode & 0o7777; mode != want {
+					t.Errorf("in group %d the mode is %o, want %o", group, mode, want)
+				}
+			}
+		}
+	})
+}
+
+func TestCreateChangesItsDirectoryAtOnce(t *testing.T) {
+	eachMode(t, func(t *testing.T, root, _ string) {
+		run(t, root, "mkdir d; touch -d @1 d")
+		was := lstat(t, root+"/d")
+		open(t, root+"/d/f", os.O_CREATE|os.O_WRONLY)
+		if now := lstat(t, root+"/d"); now.Mtim == was.Mtim || now.Ctim == was.Ctim {
+			t.Errorf("the times were %v and %v, and are %v and %v", was.Mtim, was.Ctim, now.Mtim, now.Ctim)
+		}
+	})
+}
+
 func TestOpeningAFIFOChecksItsMode(t *testing.T) {
 	needRoot(t)
 	eachMode(t, func(t *testing.T, root, _ string) {
