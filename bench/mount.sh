@@ -4,7 +4,8 @@
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
 # with the worst in brackets. Each time also goes to standard error as soon as
 # it is known, for one run takes over six minutes.
-# SYSTEMS and PARTS choose columns and rows.
+# SYSTEMS and PARTS choose columns and rows, and any part can run alone. Keep
+# the parts in the order below.
 #
 # Run it as root, with 30 GB free under TMPDIR:
 #   apt-get install glusterfs-server glusterfs-client moosefs-master \
@@ -13,7 +14,7 @@
 #   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
 set -euo pipefail
 : "${SYSTEMS:=default build gluster moosefs local}" # the first two are Forkguard's modes
-: "${PARTS:=one many crowd tree builds large}" # builds needs tree
+: "${PARTS:=one many crowd tree go make large}"
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
@@ -155,6 +156,13 @@ make_tree() {
   tar -cf tree.tar tree
 }
 
+# need_tree stands in for part_tree, on all systems at once and untimed.
+need_tree() {
+  [ ! -d tree ] || return 0
+  make_tree
+  printf '%s\n' $SYSTEMS | xargs -P0 -I@ sh -c 'tar -C mnt/@/@ -xf tree.tar && sync mnt/@/@'
+}
+
 part_tree() {
   make_tree
   local status='test -z "$(git -C tree status --porcelain)"'
@@ -165,10 +173,18 @@ part_tree() {
   row "git status again, 2 s later" pause "$status"
 }
 
-part_builds() {
+part_go() {
+  need_tree
   local build='GOROOT=$PWD/tree GOCACHE=$PWD/cache CGO_ENABLED=0 go build net/http'
   row "go build net/http, its cache on the mount" remount "$build"
   row "go build with nothing to do" warm "$build"
+  row "go build after a remount, its cache warm" remount "$build"
+  edit() { echo 'func edited() {}' >>"mnt/$1/$1/tree/src/net/http/status.go"; }
+  row "go build after editing one file" edit "$build"
+}
+
+part_make() {
+  need_tree
   row "make -j8 of zstd" remount "make -j8 -C tree/zstd"
 }
 
