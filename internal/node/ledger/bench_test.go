@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -71,8 +72,8 @@ func (s *estate) some() format.Path {
 
 func write(path format.Path) format.Change {
 	return format.Change{
-		Path: path, Name: make([]byte, 48), Attr: format.Attr{Mode: 0o644, Mtime: 1 << 60},
-		Content: format.Content{Size: 4000, Levels: 1, Root: format.Hash{byte(rand.Uint32())}, Secret: make([]byte, 49)},
+		Path: path, Name: make([]byte, 17+rand.IntN(4)/3*16), Attr: format.Attr{Mode: 0o644, Mtime: 1 << 60},
+		Content: format.Content{Size: 4000, Levels: 1, Root: format.Hash{byte(rand.Uint32())}, Secret: make([]byte, 33)},
 	}
 }
 
@@ -81,6 +82,9 @@ func (s *estate) entry(changes ...format.Change) ledger.Entry {
 	s.count[d]++
 	u := fx.Update(s.Tip().State.Policy, changes...)
 	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], 1<<60
+	if len(changes) == 0 {
+		u.Op, u.Update, u.SealedAt = format.OpSeal, format.Update{}, 1<<60
+	}
 	s.last[d] = u.Hash()
 	return ledger.Entry{Structure: u}
 }
@@ -104,7 +108,7 @@ func (s *estate) apply(entries ...ledger.Entry) {
 
 func (s *estate) fill() {
 	for _, dir := range s.dirs {
-		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: make([]byte, 48)}))
+		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: make([]byte, 17+rand.IntN(4)/3*16)}))
 	}
 	var changes []format.Change
 	for file := range *benchFiles {
@@ -151,7 +155,6 @@ func sample(name string) float64 {
 func openEstate(b *testing.B) *estate {
 	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir())}
 	s.plan()
-	heap.Warm(4 << 30)
 	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
 	s.Ledger = fx.Must(ledger.Open(o, genesis))
 	b.Cleanup(func() { s.Close() })
@@ -168,7 +171,7 @@ func openEstate(b *testing.B) *estate {
 	runtime.GC()
 	start = time.Now()
 	runtime.GC()
-	b.Logf("ready in %v; %.0f MB live; a collection takes %v", ready, sample("/gc/heap/live:bytes")/1e6, time.Since(start))
+	fmt.Printf("ready in %v; a collection takes %v; %s\n", ready, time.Since(start), memory())
 	return s
 }
 
@@ -176,6 +179,7 @@ func openEstate(b *testing.B) *estate {
 //
 //	go test ./internal/node/ledger -run - -bench Ledger -v -cpu 8 -benchtime 5s -files 12000000 -keep DIR
 func BenchmarkLedger(b *testing.B) {
+	heap.Warm(4 << 30)
 	s := openEstate(b)
 	b.Run("Apply6", func(b *testing.B) { s.benchApply(b, 6, 0) })
 	b.Run("Apply60", func(b *testing.B) { s.benchApply(b, 60, 0) })

@@ -1,0 +1,21 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Settle waits until Pebble has nothing to do, and returns its counts.
+func (l *Ledger) Settle() *pebble.Metrics {
+	for idle := 0; ; time.Sleep(2 * time.Millisecond) {
+		m := l.db.Metrics()
+		if idle++; m.Compact.NumInProgress+m.Flush.NumInProgress > 0 {
+			idle = 0
+			time.Sleep(50 * time.Millisecond)
+		}
+		if idle > 2 {
+			return m
+		}
+	}
+}
