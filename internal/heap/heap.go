@@ -20,6 +20,17 @@ import (
 // goroutine that allocates help to finish in time. So they are started from
 // here, and Go's own goal is only a backstop at twice the distance.
 func Headroom(least, percent uint64) (stop func()) {
+	return collect(func(live uint64) uint64 { return max(least, live*percent/100) })
+}
+
+// ForNode is Headroom for a node, whose collections cost the same however large
+// its tree is. One that is nearing 4 GB collects more often, to stay under that.
+func ForNode() (stop func()) {
+	const most, least, budget = 512 << 20, 192 << 20, 3 << 30
+	return collect(func(live uint64) uint64 { return min(max(budget-min(live, budget), least), most) })
+}
+
+func collect(roomFor func(live uint64) uint64) (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
@@ -33,7 +44,7 @@ func Headroom(least, percent uint64) (stop func()) {
 		for {
 			metrics.Read(sizes)
 			live, used := max(sizes[0].Value.Uint64(), 32<<20), sizes[1].Value.Uint64()
-			room := max(least, live*percent/100)
+			room := roomFor(live)
 			// Setting it stops the world, so small changes are not worth it.
 			if want := 200 * room / live; want > set*5/4 || want < set*4/5 {
 				debug.SetGCPercent(int(want))

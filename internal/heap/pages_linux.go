@@ -34,7 +34,7 @@ func HugePages(ctx context.Context, bytes int) {
 		for backed, tick := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; <-tick {
 			metrics.Read(sizes)
 			used := int(sizes[0].Value.Uint64() + sizes[1].Value.Uint64())
-			for want := min((used+min(used/4, 128<<20))/hugePage, len(pages)); backed < want; backed++ {
+			for want := min((used+min(used/4, 64<<20))/hugePage, len(pages)); backed < want; backed++ {
 				back(pages[backed])
 			}
 		}

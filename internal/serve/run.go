@@ -43,7 +43,7 @@ func (c *Config) Run(ctx context.Context, logTo io.Writer) error {
 // Node runs a node until ctx ends, and adds its metrics and health checks to mux.
 func Node(ctx context.Context, config node.Config, mux *http.ServeMux) error {
 	heap.HugePages(ctx, 4<<30)
-	defer heap.Headroom(512<<20, 0)() // a collection costs the same, however large the tree
+	defer heap.ForNode()()
 	running, err := node.Start(config)
 	if err != nil {
 		return err

@@ -121,8 +121,6 @@ func (b *builder) end(tickets []format.Hash) *Epoch {
 	return e
 }
 
-func placeOf(s *format.Structure) format.Stamp { return format.NewStamp(s.Device, s.Counter, 0) }
-
 func (l *Ledger) publish(e *Epoch) {
 	l.recent, l.weight = append(l.recent, e), l.weight+e.weight
 	l.subtrees.append(e.Header.Leaf())

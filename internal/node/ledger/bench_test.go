@@ -70,10 +70,18 @@ func (s *estate) some() format.Path {
 	return s.path(rank * 7919 % *benchFiles)
 }
 
+// noise stands for ciphertext, which does not compress.
+func noise(n int) (b []byte) {
+	for b = make([]byte, 0, n+8); len(b) < n; {
+		b = binary.BigEndian.AppendUint64(b, rand.Uint64())
+	}
+	return b[:n]
+}
+
 func write(path format.Path) format.Change {
 	return format.Change{
-		Path: path, Name: make([]byte, 17+rand.IntN(4)/3*16), Attr: format.Attr{Mode: 0o644, Mtime: 1 << 60},
-		Content: format.Content{Size: 4000, Levels: 1, Root: format.Hash{byte(rand.Uint32())}, Secret: make([]byte, 33)},
+		Path: path, Name: noise(17 + rand.IntN(4)/3*16), Attr: format.Attr{Mode: 0o644, Mtime: time.Now().UnixNano()},
+		Content: format.Content{Size: 4000, Levels: 1, Root: format.Hash(noise(32)), Secret: noise(33)},
 	}
 }
 
@@ -81,10 +89,13 @@ func (s *estate) entry(changes ...format.Change) ledger.Entry {
 	d := rand.IntN(benchDevices)
 	s.count[d]++
 	u := fx.Update(s.Tip().State.Policy, changes...)
-	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], 1<<60
-	if len(changes) == 0 {
-		u.Op, u.Update, u.SealedAt = format.OpSeal, format.Update{}, 1<<60
+	u.Device, u.Counter, u.Prev, u.Update.Time = format.DeviceID(d), s.count[d], s.last[d], time.Now().UnixNano()
+	if u.Settled = u.Counter - 1; len(changes) == 0 {
+		u.Op, u.Update, u.SealedAt = format.OpSeal, format.Update{}, u.Update.Time
 	}
+	u.Nonce, u.Signature = [16]byte(noise(16)), format.Signature(noise(64))
+	u.View.Size = s.index - min(s.index, rand.Uint64N(100))
+	u.View.Root = format.BlockHash(binary.AppendUvarint(nil, u.View.Size))
 	s.last[d] = u.Hash()
 	return ledger.Entry{Structure: u}
 }
@@ -108,7 +119,7 @@ func (s *estate) apply(entries ...ledger.Entry) {
 
 func (s *estate) fill() {
 	for _, dir := range s.dirs {
-		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: make([]byte, 17+rand.IntN(4)/3*16)}))
+		s.apply(s.entry(format.Change{Action: format.MakeDir, Path: dir, Name: noise(17 + rand.IntN(4)/3*16)}))
 	}
 	var changes []format.Change
 	for file := range *benchFiles {

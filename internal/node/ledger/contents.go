@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -18,38 +18,49 @@ func (visit ContentFunc) content(n *format.Content) error {
 	return visit(n.Root, n.Levels)
 }
 
-// leaves returns what scans the records of present or of old leaves.
-func (visit ContentFunc) leaves(pace func() error) func(k, record []byte) error {
-	return func(k, record []byte) error {
-		var e format.Entry
-		if len(record) == 0 || record[0] != 0 || format.Stamp(binary.BigEndian.Uint64(k)) == registryDir {
-			return pace()
+// present visits the files at some checkpoints, which are in order.
+func (l *Ledger) present(checkpoints []uint64, pace func() error, visit ContentFunc) error {
+	return l.eachDir(func(dir format.Stamp) error {
+		for left := checkpoints; len(left) > 0 && dir != registryDir; {
+			s, err := l.readDir(dir, left[len(left)-1])
+			for i := 0; i < len(s.items) && err == nil; i++ {
+				var e format.Entry
+				if record := s.items[i].record; record[0] == 0 {
+					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content), pace())
+				}
+			}
+			if err = cmp.Or(err, pace()); err != nil {
+				return err
+			}
+			older, _ := slices.BinarySearch(left, s.newest) // at the others it was the same
+			left = left[:older]
 		}
-		return cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content), pace())
-	}
+		return nil
+	})
 }
 
 // PresentContents visits every file in the last checkpoint. pace is called for
 // each record that it looks at.
 func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
-	return l.scan(l.db, key(keyLeaf), visit.leaves(pace))
+	return l.present([]uint64{l.Saved()}, pace, visit)
 }
 
-// Contents also visits those in every earlier state that is kept.
+// Contents also visits those in every earlier state that is kept. It may not
+// run beside Prune.
 func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 	kept, err := l.kept()
 	if err != nil {
 		return err
 	}
-	disk := l.db.NewSnapshot()
-	defer disk.Close()
-	for _, kind := range []byte{keyLeaf, keyOldLeaf} {
-		if err := l.scan(disk, key(kind), visit.leaves(pace)); err != nil {
-			return err
-		}
+	var checkpoints []uint64
+	for _, s := range kept {
+		checkpoints = append(checkpoints, s.checkpoint)
 	}
-	// A version that came and went between two checkpoints is only in its epoch.
-	return l.scan(disk, key(keyCounted), func(k, value []byte) error {
+	if err := l.present(checkpoints, pace, visit); err != nil {
+		return err
+	}
+	// What came after one of those checkpoints is in an epoch.
+	return scan(l.db, key(keyCounted), func(k, value []byte) error {
 		var counted []format.Counted
 		if !kept.holds(lastNumber(k) + 1) {
 			return nil

@@ -25,9 +25,9 @@ func TestASlowScanLetsOldTablesGo(t *testing.T) {
 	defer db.Close()
 	write := func(numbers ...uint64) {
 		for _, n := range numbers {
-			check(db.Set(key(keyLeaf, n), make([]byte, size), pebble.NoSync))
+			check(db.Set(key(keyLayer, n), make([]byte, size), pebble.NoSync))
 		}
-		check(db.Compact(context.Background(), key(keyLeaf), key(keyLeaf+1), false))
+		check(db.Compact(context.Background(), key(keyLayer), key(keyLayer+1), false))
 	}
 	var all []uint64
 	for n := range uint64(records) {
@@ -37,7 +37,7 @@ func TestASlowScanLetsOldTablesGo(t *testing.T) {
 
 	for _, backwards := range []bool{false, true} {
 		disk := db.NewSnapshot()
-		c, err := newCursor(disk, prefixed(key(keyLeaf)))
+		c, err := newCursor(disk, prefixed(key(keyLayer)))
 		check(err)
 		start, step := c.First, c.Next
 		if backwards {

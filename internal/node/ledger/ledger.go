@@ -7,8 +7,6 @@
 package ledger
 
 import (
-	"cmp"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -113,7 +111,8 @@ type Ledger struct {
 	views   views
 	failure failure
 
-	saving sync.Mutex // held for the whole of a checkpoint
+	saving  sync.Mutex // held for the whole of a checkpoint
+	tallies tallies    // of the last one's directories
 
 	mu         sync.RWMutex
 	recent     []*Epoch // the newest epochs; those from firstWhole on are whole
@@ -199,33 +198,6 @@ func countedList(list *[]format.Counted) codec.Value {
 	return codec.Func(func(c *codec.Coder) { codec.List(c, list, proof.MaxCounted) })
 }
 
-// Find returns the epoch that holds a device's counted structure, and where.
-func (l *Ledger) Find(d format.DeviceID, counter uint32) (*Epoch, int, error) {
-	place := format.NewStamp(d, counter, 0)
-	number, err := l.epochOf(place)
-	if err != nil {
-		return nil, 0, err
-	}
-	e, err := l.Epoch(number)
-	for i := 0; err == nil && i < len(e.Counted); i++ {
-		if placeOf(&e.Counted[i].Structure) == place {
-			return e, i, nil
-		}
-	}
-	return nil, 0, cmp.Or(err, fmt.Errorf("epoch %d lacks structure %d of device %d", number, counter, d))
-}
-
-// epochOf returns the number of the epoch that holds the structure at a place.
-func (l *Ledger) epochOf(place format.Stamp) (number uint64, err error) {
-	l.mu.RLock()
-	number, ok := l.places[place]
-	l.mu.RUnlock()
-	if !ok {
-		err = l.get(key(keyPlace, uint64(place)), integer(&number))
-	}
-	return number, err
-}
-
 // Amendments returns those numbered from from up to, and without, to.
 func (l *Ledger) Amendments(from, to uint64) []format.Amendment {
 	l.mu.RLock()
@@ -245,7 +217,7 @@ func (l *Ledger) Grants(d format.DeviceID) (grants []format.Grant, err error) {
 		}
 	}
 	l.mu.RUnlock()
-	err = l.scan(l.db, key(keyGrant, uint64(d)), func(_, value []byte) error {
+	err = scan(l.db, key(keyGrant, uint64(d)), func(_, value []byte) error {
 		grants = append(grants, format.Grant{})
 		return codec.Decode(append([]byte(nil), value...), &grants[len(grants)-1])
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -58,7 +59,7 @@ func (l *Ledger) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 // none that is still kept did.
 func (l *Ledger) lastChange(at uint64, path format.Path, trail state.Trail) (last uint64, err error) {
 	for _, version := range append(trail.Above, trail.Version()) {
-		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0))
+		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0), math.MaxInt64)
 		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 			return 0, err
 		}

@@ -29,7 +29,7 @@ var (
 //	go test ./internal/node/ledger -run - -bench Peak -v -benchtime 1x -files 12000000 -seconds 600 -keep DIR
 func BenchmarkPeak(b *testing.B) {
 	heap.HugePages(context.Background(), 4<<30)
-	defer heap.Headroom(512<<20, 0)()
+	defer heap.ForNode()()
 	s := openEstate(b)
 	s.Settle()
 	var (
@@ -91,7 +91,7 @@ func (s *estate) extras(middle uint64) {
 	s.index++
 	s.Apply(s.index, []ledger.Item{{Limits: &ledger.Limits{Horizon: middle}}})
 	s.Checkpoint(nothing)
-	pruning.add(func() { fx.Must(s.Prune(nothing)); s.Settle() })
+	pruning.add(func() { fx.Must(s.Prune(nothing)); time.Sleep(10 * time.Second); s.Settle() }) // Pebble first weighs what was deleted
 	fmt.Printf("pruning: %v, %d MB are left\n", pruning, s.Settle().DiskSpaceUsage()/1e6)
 }
 

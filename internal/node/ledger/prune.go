@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -63,10 +62,10 @@ func (k stretches) needs(from, to uint64) bool {
 // A pruner deletes in small batches. Any prefix of its work leaves a good ledger.
 type pruner struct {
 	*Ledger
-	disk    *pebble.Snapshot
 	batch   *pebble.Batch
 	pace    func() error
 	kept    stretches
+	owed    map[format.Stamp]uint64 // the epochs, by place
 	deleted int
 }
 
@@ -77,12 +76,11 @@ func (l *Ledger) Prune(pace func() error) (int, error) {
 	if err != nil || kept.floor() == 1 {
 		return 0, err
 	}
-	p := &pruner{Ledger: l, disk: l.db.NewSnapshot(), batch: l.db.NewBatch(), pace: pace, kept: kept}
-	defer p.disk.Close()
+	p := &pruner{Ledger: l, batch: l.db.NewBatch(), pace: pace, kept: kept, owed: map[format.Stamp]uint64{}}
 	defer p.batch.Close()
-	// Checkpoints go first: that is how a reader of one learns that it is too late.
-	for _, step := range []func() error{p.checkpoints, p.epochs, p.oldLeaves, p.subtrees} {
-		if err := step(); err != nil {
+	// Checkpoints go early: that is how a reader of one learns that it is too late.
+	for _, step := range []func() error{p.findOwed, p.keepOwed, p.checkpoints, p.epochs, p.layers, p.subtrees} {
+		if err := cmp.Or(step(), p.commit()); err != nil {
 			return p.deleted, err
 		}
 	}
@@ -92,62 +90,87 @@ func (l *Ledger) Prune(pace func() error) (int, error) {
 	return p.deleted, err
 }
 
-func (p *pruner) delete(k []byte) error {
-	p.batch.Delete(k, nil)
-	if p.deleted++; p.batch.Count() < 1024 {
-		return nil
-	}
-	return p.commit()
-}
-
 func (p *pruner) commit() error {
 	defer p.batch.Reset()
 	return p.batch.Commit(pebble.NoSync)
 }
 
-// filter deletes the keys in a range that keep rejects.
-func (p *pruner) filter(from, to []byte, keep func(k, value []byte) (bool, error)) error {
-	it, err := newCursor(p.disk, &pebble.IterOptions{LowerBound: from, UpperBound: to})
+func (p *pruner) commitIfFull() error {
+	if p.batch.Count() < 1024 {
+		return nil
+	}
+	return p.commit()
+}
+
+// each visits the keys in a range.
+func (p *pruner) each(from, to []byte, visit func(k, value []byte) error) error {
+	it, err := newCursor(p.db, &pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}
 	for it.First(); it.Valid() && err == nil; it.Next() {
-		var stays bool
-		if stays, err = keep(it.Key(), it.Value()); err == nil && !stays {
-			err = p.delete(it.Key())
-		}
-		err = cmp.Or(err, p.pace())
+		err = cmp.Or(visit(it.Key(), it.Value()), p.commitIfFull(), p.pace())
 	}
-	return cmp.Or(err, it.Close(), p.commit())
+	return cmp.Or(err, it.Close())
 }
+
+// filter deletes the keys of a kind that keep rejects, one by one.
+func (p *pruner) filter(kind byte, keep func(k []byte) bool) error {
+	return p.each(key(kind), key(kind+1), func(k, _ []byte) error {
+		if keep(k) {
+			return nil
+		}
+		p.deleted++
+		return p.batch.Delete(k, nil)
+	})
+}
+
+// clear is filter for a range to which no key is ever added. It deletes whole
+// runs, so that Pebble can drop their tables without reading them.
+func (p *pruner) clear(from, to []byte, keep func(k, value []byte) (bool, error)) error {
+	var run []byte // its first key
+	err := p.each(from, to, func(k, value []byte) error {
+		stays, err := keep(k, value)
+		switch {
+		case err != nil:
+		case stays && run != nil:
+			err, run = p.batch.DeleteRange(run, k, nil), nil
+		case !stays:
+			if p.deleted++; run == nil {
+				run = bytes.Clone(k)
+			}
+		}
+		return err
+	})
+	if err != nil || run == nil {
+		return err
+	}
+	return p.batch.DeleteRange(run, to, nil)
+}
+
+func keepNone(_, _ []byte) (bool, error) { return false, nil }
 
 func (p *pruner) checkpoints() error {
 	defer p.views.clear()
-	return p.filter(key(keyCheckpoint), key(keyCheckpoint, p.kept.floor()), func(k, _ []byte) (bool, error) {
+	err := p.clear(key(keyCheckpoint), key(keyCheckpoint, p.kept.floor()), func(k, _ []byte) (bool, error) {
 		return p.kept.needs(lastNumber(k), lastNumber(k)+1), nil
 	})
+	return cmp.Or(err, p.commit())
 }
 
 func (p *pruner) epochs() error {
-	owed, err := p.owed()
-	if err != nil {
-		return err
+	floor, owed := p.kept.floor(), map[uint64]bool{}
+	for _, number := range p.owed {
+		owed[number] = true
 	}
-	floor := p.kept.floor()
 	stays := func(number uint64) bool { return owed[number] || p.kept.holds(number+1) }
-	err = p.filter(key(keyPlace), key(keyPlace+1), func(_, value []byte) (bool, error) {
-		number, _ := binary.Uvarint(value)
-		return number >= floor || owed[number], nil
-	})
-	if err != nil {
-		return err
-	}
 	var last format.Header
 	return cmp.Or(
-		p.filter(key(keyRemoval), key(keyRemoval+1), func(k, _ []byte) (bool, error) { return lastNumber(k) >= floor, nil }),
-		p.filter(key(keyCounted), key(keyCounted, floor), func(k, _ []byte) (bool, error) { return stays(lastNumber(k)), nil }),
+		p.clear(key(keyPlaces), key(keyPlaces, floor+1), keepNone),
+		p.filter(keyRemoval, func(k []byte) bool { return lastNumber(k) >= floor }),
+		p.clear(key(keyCounted), key(keyCounted, floor), func(k, _ []byte) (bool, error) { return stays(lastNumber(k)), nil }),
 		// The first header of each policy stays, for policyAt.
-		p.filter(key(keyHeader), key(keyHeader, floor), func(k, value []byte) (bool, error) {
+		p.clear(key(keyHeader), key(keyHeader, floor), func(k, value []byte) (bool, error) {
 			before := last.Policy
 			err := codec.Decode(value, &last)
 			return stays(lastNumber(k)) || last.Policy != before, err
@@ -155,65 +178,77 @@ func (p *pruner) epochs() error {
 	)
 }
 
-// owed returns the expired epochs that a device may still be waiting to hear
+// findOwed finds the expired epochs that a device may still be waiting to hear
 // of, however long it stays away: those of its last structure, and of any
 // before it whose results it did not know by then.
-func (p *pruner) owed() (map[uint64]bool, error) {
-	_, vector, err := p.vectorBefore(p.kept.floor())
-	owed := map[uint64]bool{}
+func (p *pruner) findOwed() error {
+	floor := p.kept.floor()
+	_, vector, err := p.vectorBefore(floor)
 	for _, d := range p.Tip().State.Policy.Devices {
 		last := vector.At(d.ID.Slot())
 		if err != nil || last == 0 || d.Revoked {
 			continue
 		}
-		e, i, err := p.Find(d.ID, last)
+		e, i, err := p.find(d.ID, last, floor)
 		if err = cmp.Or(err, p.pace()); err != nil {
-			return nil, err
+			return err
 		}
-		for n := last; n > e.Counted[i].Structure.Settled && last-n <= wire.MaxWindow; n-- {
-			number, err := p.epochOf(format.NewStamp(d.ID, n, 0))
-			if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-				return nil, err
+		p.owed[placeOf(&e.Counted[i].Structure)] = e.Header.Number
+		for n, by := last-1, e.Size(); n > e.Counted[i].Structure.Settled && last-n <= wire.MaxWindow; n-- {
+			place := format.NewStamp(d.ID, n, 0)
+			number, err := p.epochOf(place, by)
+			if err = cmp.Or(p.pace(), err); err == nil {
+				p.owed[place], by = number, number+1
+			} else if !errors.Is(err, pebble.ErrNotFound) {
+				return err
 			}
-			owed[number] = true
 		}
-		owed[e.Header.Number] = true
 	}
-	return owed, err
+	return err
 }
 
-// oldLeaves keeps each record that a kept checkpoint held: those from the one
-// that replaced its forerunner, up to the one that replaced it.
-func (p *pruner) oldLeaves() error {
-	var (
-		place []byte
-		from  uint64
-	)
-	return p.filter(key(keyOldLeaf), key(keyOldLeaf+1), func(k, value []byte) (bool, error) {
-		if at := k[:len(k)-8]; !bytes.Equal(at, place) {
-			place, from = append(place[:0], at...), 0
+// keepOwed gives those a record each, since their checkpoints' lists will go.
+func (p *pruner) keepOwed() error {
+	for place, number := range p.owed {
+		if err := cmp.Or(p.batch.Set(key(keyOwed, uint64(place)), codec.Encode(integer(&number)), nil), p.commitIfFull()); err != nil {
+			return err
 		}
-		to := lastNumber(k)
-		needed := p.kept.needs(from, to)
-		if from = to; needed && len(value) == 0 && to <= p.kept.floor() {
-			// "Nothing was here" matters only while something is. Otherwise every
-			// name that came and went after a snapshot would leave a record.
-			return p.filledAfter(place, to)
-		}
-		return needed, nil
+	}
+	return p.filter(keyOwed, func(k []byte) bool {
+		_, owed := p.owed[format.Stamp(lastNumber(k))]
+		return owed
 	})
 }
 
-// filledAfter reports whether a place has a later old record, or a present one.
-func (p *pruner) filledAfter(place []byte, size uint64) (bool, error) {
-	it, err := p.disk.NewIter(nil)
-	if err != nil {
-		return false, err
-	}
-	leaf := append([]byte{keyLeaf}, place[1:]...)
-	later := it.SeekGE(binary.BigEndian.AppendUint64(slices.Clip(place), size+1)) && bytes.HasPrefix(it.Key(), place)
-	filled := later || it.SeekGE(leaf) && bytes.Equal(it.Key(), leaf)
-	return filled, it.Close()
+// layers keeps those that make up a directory at a kept checkpoint. The others
+// lie under a full layer, which hides them, so they may go in any order.
+func (p *pruner) layers() error {
+	return p.eachDir(func(dir format.Stamp) error {
+		var (
+			last  layer
+			cover uint64 = math.MaxUint64 // the size of the nearest full layer above
+			empty []byte                  // the lowest of those that stay, if it has no items
+		)
+		err := p.clear(layersFrom(dir, p.kept.floor()), layersFrom(dir, 0), func(k, page []byte) (bool, error) {
+			y, err := layerOf(k)
+			if last.full && y != last {
+				cover = last.size
+			}
+			last = y
+			stays := p.kept.needs(y.size, cover)
+			if stays {
+				if empty = nil; len(page) == 0 {
+					empty = bytes.Clone(k)
+				}
+			}
+			return stays, err
+		})
+		if err == nil && empty != nil { // it has nothing left to hide
+			p.deleted++
+			err = p.batch.Delete(empty, nil)
+		}
+		return err
+	})
 }
 
 // Of the history's hash tree, the leaves stay for ever: a device that comes
@@ -224,7 +259,7 @@ const thinnedLevels = 4
 func (p *pruner) subtrees() (err error) {
 	for level := uint64(1); level <= thinnedLevels && err == nil; level++ {
 		if count := p.kept.floor() >> level; count > loadedSubtrees {
-			err = p.filter(key(keySubtree, level), key(keySubtree, level, count-loadedSubtrees), func(_, _ []byte) (bool, error) { return false, nil })
+			err = p.clear(key(keySubtree, level), key(keySubtree, level, count-loadedSubtrees), keepNone)
 		}
 	}
 	return err

@@ -29,7 +29,7 @@ func (l *Ledger) Snapshot(w io.Writer) error {
 	}
 	disk := l.db.NewSnapshot()
 	defer disk.Close()
-	err := l.scan(disk, nil, func(k, value []byte) error { return cmp.Or(write(k), write(value)) })
+	err := scan(disk, nil, func(k, value []byte) error { return cmp.Or(write(k), write(value)) })
 	if err != nil {
 		return err
 	}

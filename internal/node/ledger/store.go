@@ -25,14 +25,14 @@ const (
 	keyHeader     = 'h' // epoch -> Header
 	keyCounted    = 'e' // epoch -> its structures and results, if it has any
 	keySubtree    = 't' // height, index -> Hash
-	keyPlace      = 's' // a structure's stamp -> epoch
+	keyPlaces     = 'p' // size of a checkpoint -> the stamps and epochs of its structures
+	keyOwed       = 's' // an expired structure's stamp -> epoch
 	keyRemoval    = 'r' // hash of a path, epoch that removed it or moved it away -> nothing
 	keyLimits     = 'z' // -> Limits
 	keyAmendment  = 'a' // number -> Amendment
 	keyGrant      = 'g' // device, key -> Grant
 	keyCheckpoint = 'k' // size -> the vector
-	keyLeaf       = 'l' // directory, tag -> record
-	keyOldLeaf    = 'o' // directory, tag, size of the checkpoint that replaced it -> record, or nothing
+	keyLayer      = 'l' // directory, the complement of a checkpoint's size, page -> items
 )
 
 func key(kind byte, numbers ...uint64) []byte {
@@ -45,7 +45,7 @@ func key(kind byte, numbers ...uint64) []byte {
 
 func integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { codec.Uint(c, n) }) }
 
-const storeVersion = 1
+const storeVersion = 2
 
 // meta says where the last checkpoint stands.
 type meta struct {
@@ -117,16 +117,27 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 		Logger:                pebbleLogger{disk.logger},
 		FormatMajorVersion:    pebble.FormatNewest,
 		CacheSize:             32 << 20,
-		MemTableSize:          64 << 20,
-		L0CompactionThreshold: 4,
+		MemTableSize:          32 << 20,
+		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 100,
-		LBaseMaxBytes:         512 << 20,
+		LBaseMaxBytes:         256 << 20,
 		EventListener:         &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { damaged(i.Details) }},
 	}
 	// Hashes and ciphertext do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].BlockSize = 16 << 10
 	options.TargetFileSizes[0] = 16 << 20
+	// Little is read and much is written, which wants more levels and smaller steps.
+	options.Experimental.LevelMultiplier = 5
+	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
+	// No table holds two kinds of key. Those of epochs then overlap nothing, and
+	// need not be rewritten along with the layers.
+	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(first) == 0 || first[0] == 0xff {
+			return pebble.SpanPolicy{}, nil, nil
+		}
+		return pebble.SpanPolicy{}, key(first[0] + 1), nil
+	}
 	db, err := pebble.Open(o.Dir, options)
 	disk.patient.Store(o.Closing != nil)
 	if err != nil && !isSystemError(err) {
@@ -141,7 +152,8 @@ func Open(o Options, genesis *format.Genesis) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	l := &Ledger{genesis: genesis.Amendment, places: map[format.Stamp]uint64{}, failure: failure{done: make(chan struct{})}}
+	l := &Ledger{genesis: genesis.Amendment, places: map[format.Stamp]uint64{}, tallies: tallies{}, failure: failure{done: make(chan struct{})}}
+	l.views.building = make(chan struct{}, viewBuilders)
 	if l.db, err = openDB(o, l.failure.set); err != nil {
 		return nil, err
 	}
@@ -182,7 +194,7 @@ func (l *Ledger) found(genesis *format.Genesis, header format.Header, m *meta) e
 
 // load brings the last checkpoint into memory, checking it against its header.
 func (l *Ledger) load(founding *state.Policy, m *meta) error {
-	err := l.scan(l.db, key(keyAmendment), func(_, value []byte) error {
+	err := scan(l.db, key(keyAmendment), func(_, value []byte) error {
 		l.amendments = append(l.amendments, format.Amendment{})
 		return codec.Decode(bytes.Clone(value), &l.amendments[len(l.amendments)-1])
 	})
@@ -276,7 +288,7 @@ func prefixed(prefix []byte) *pebble.IterOptions {
 
 // scan visits each key that starts with prefix. visit must not keep the slices.
 // Unless r is a snapshot, it may see what is written meanwhile.
-func (l *Ledger) scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) error {
+func scan(r pebble.Reader, prefix []byte, visit func(rest, value []byte) error) error {
 	it, err := newCursor(r, prefixed(prefix))
 	if err != nil {
 		return err
@@ -299,6 +311,7 @@ func (l *Ledger) Durable() uint64 {
 func (l *Ledger) Checkpoint(sync func() error) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
+	l.views.age()
 	l.mu.Lock()
 	vouches := l.vouches.Load()
 	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), vouches == l.savedVouches && l.index == l.savedIndex
@@ -312,6 +325,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	for _, e := range epochs {
 		b.putEpoch(e)
 	}
+	b.putPlaces(epochs, m.Size)
 	for i, a := range l.Amendments(from.State.Policy.Number+1, to.State.Policy.Number+1) {
 		b.put(key(keyAmendment, from.State.Policy.Number+1+uint64(i)), &a)
 	}
@@ -322,13 +336,15 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	}
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
 	b.put(key(keyLimits), &limits)
-	if err := cmp.Or(b.putLeaves(from.version, to.version, m.Size), sync(), l.Err()); err != nil {
+	tallies, err := b.putDirs(from.version, to.version, m.Size, l.tallies)
+	if err = cmp.Or(err, sync(), l.Err()); err != nil {
 		b.Close()
 		return err
 	}
 	if err := b.commit(&m); err != nil {
 		return err
 	}
+	l.tallies.update(tallies)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.saved, l.savedIndex, l.savedLimits, l.savedVouches = to, m.Index, limits, vouches
@@ -355,7 +371,6 @@ func (b *batch) putEpoch(e *Epoch) {
 		b.put(key(keyCounted, number), countedList(&e.Counted))
 	}
 	for i := range e.Counted {
-		b.put(key(keyPlace, uint64(placeOf(&e.Counted[i].Structure))), integer(&number))
 		for path := range removals(&e.Counted[i]) {
 			b.Set(binary.BigEndian.AppendUint64(removalKey(path), number), nil, nil)
 		}

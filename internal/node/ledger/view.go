@@ -3,8 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"sync"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/forest"
@@ -47,83 +45,6 @@ func (e *Epoch) Turn(r format.RuleID) format.Turn {
 	w.Record()
 	defer w.Release()
 	return e.State.Turn(&w, r)
-}
-
-// views are the old ones used last. A client that replays or lists asks for the
-// same one, or the next, many times.
-type views struct {
-	mu   sync.Mutex
-	used []*View
-}
-
-const (
-	keptViews   = 8
-	maxViewWork = 200_000
-)
-
-// nearest returns the view after an epoch, or else the latest before it that
-// epochs can be applied to, or nil.
-func (vs *views) nearest(number uint64) (best *View) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	for _, v := range vs.used {
-		if v.version != nil && (v.Header.Number != number || v.version.Fading()) {
-			continue
-		}
-		if v.Header.Number <= number && (best == nil || v.Header.Number > best.Header.Number) {
-			best = v
-		}
-	}
-	return best
-}
-
-// keep remembers v in place of the view that it grew from.
-func (vs *views) keep(v, from *View) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	vs.used = slices.DeleteFunc(vs.used, func(u *View) bool { return u == from || u.Header.Number == v.Header.Number })
-	if v.work < maxViewWork {
-		vs.used = append(vs.used, v)
-	}
-	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
-}
-
-func (vs *views) clear() {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	vs.used = nil
-}
-
-// View returns the state at a size of the history, from 1 up to the tip's.
-func (l *Ledger) View(size uint64) (*View, error) {
-	l.mu.RLock()
-	e := l.inMemory(size - 1)
-	l.mu.RUnlock()
-	if e != nil && e.State != nil {
-		return e.view(), nil
-	}
-	start := l.views.nearest(size - 1)
-	if start == nil || start.Header.Number != size-1 {
-		checkpoint, err := l.checkpointBefore(size)
-		if err != nil {
-			return nil, err
-		}
-		if start == nil || start.Header.Number < checkpoint.Header.Number {
-			start = checkpoint
-		}
-	}
-	v := start
-	for v.Header.Number+1 < size {
-		e, err := l.Epoch(v.Header.Number + 1)
-		if err == nil {
-			v, err = l.step(v, e)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	l.views.keep(v, start)
-	return v, nil
 }
 
 func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {

@@ -1,0 +1,253 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/forest"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// On disk a trie is only its leaves, under its directory's ID, so a change costs
+// one record and not a path of nodes, and a renamed directory's children stay
+// where they are.
+//
+// A checkpoint adds a layer to each directory that has changed: the new records,
+// or all of them once half of what is stored has been replaced. No layer is ever
+// changed. A directory at any checkpoint, the last one included, is the layers
+// from there back to a full one, which is at most about twice its size to read.
+
+// No entry has these IDs.
+const (
+	rootDir     format.Stamp = 0
+	registryDir format.Stamp = 1
+)
+
+// The places of the two tries in a version.
+const filesRoot, registryRoot = 0, 1
+
+// idOf returns the ID in an entry, which is its second field.
+func idOf(value []byte) format.Stamp {
+	id, _ := binary.Uvarint(value[min(len(value), 1):]) // if it is damaged, the directory's hash will tell
+	return format.Stamp(id)
+}
+
+// A record is 0 and a value, or 1, the hash of a directory's children and a value.
+// An empty one removes its tag.
+func appendRecord(b []byte, leaf *forest.Leaf) []byte {
+	if leaf.IsDir {
+		return append(append(append(b, 1), leaf.ChildrenHash[:]...), leaf.Value...)
+	}
+	return append(append(b, 0), leaf.Value...)
+}
+
+// parseRecord returns the leaf in a record, which it keeps. A directory's
+// children are a stub whose ref is its ID.
+func parseRecord(room *tree.Room, tag format.Tag, record []byte, from tree.Source) *tree.Node {
+	if record[0] == 0 {
+		return room.Leaf(tag, record[1:])
+	}
+	value := record[33:]
+	return tree.Dir(tag, value, tree.Stub(format.Hash(record[1:]), from, uint64(idOf(value))))
+}
+
+// An item is a tag and a record. A page holds several, each record after its length.
+type item struct {
+	tag    format.Tag
+	record []byte
+}
+
+func (i item) compare(j item) int {
+	if x, y := binary.BigEndian.Uint64(i.tag[:]), binary.BigEndian.Uint64(j.tag[:]); x != y {
+		return cmp.Compare(x, y)
+	}
+	return bytes.Compare(i.tag[8:], j.tag[8:])
+}
+
+var errLayer = errors.New("a malformed layer")
+
+func appendItems(items []item, page []byte) ([]item, error) {
+	const tag = len(format.Tag{})
+	for len(page) > 0 {
+		size, n := binary.Uvarint(page[min(tag, len(page)):])
+		if n <= 0 || size > uint64(len(page)-tag-n) {
+			return nil, errLayer
+		}
+		end := tag + n + int(size)
+		record := page[tag+n : end : end]
+		if size > 0 && record[0] != 0 && (record[0] != 1 || size < 33) {
+			return nil, errLayer
+		}
+		items, page = append(items, item{format.Tag(page), record}), page[end:]
+	}
+	return items, nil
+}
+
+// A tally says how many bytes of items a directory has, and how many are in the
+// layers that make it up.
+type tally struct{ live, stored int }
+
+type tallies map[format.Stamp]tally
+
+func itemBytes(record []byte) int { return len(format.Tag{}) + 1 + len(record) }
+
+// change counts an item that puts one record, or none, in place of another.
+func (t *tally) change(records [2][]byte) {
+	if records[0] != nil {
+		t.live -= itemBytes(records[0])
+	}
+	if t.stored += itemBytes(records[1]); records[1] != nil {
+		t.live += itemBytes(records[1])
+	}
+}
+
+// wasteful reports whether a full layer is due. An empty directory needs one so
+// that the others can expire.
+func (t tally) wasteful() bool { return t.live == 0 || t.stored > 2*t.live+2048 }
+
+func (ts tallies) update(changed tallies) {
+	for dir, t := range changed {
+		if ts[dir] = t; t.live == 0 {
+			delete(ts, dir)
+		}
+	}
+}
+
+// A layer is one or more pages, which are sorted by tag.
+type layer struct {
+	dir  format.Stamp
+	size uint64 // of its checkpoint
+	full bool
+}
+
+const pageBytes = 64 << 10
+
+// layersFrom returns where a directory's layers of at most a size begin.
+func layersFrom(dir format.Stamp, size uint64) []byte { return key(keyLayer, uint64(dir), ^size) }
+
+func (y layer) key(page uint32) []byte {
+	if page <<= 1; y.full {
+		page++
+	}
+	return binary.BigEndian.AppendUint32(layersFrom(y.dir, y.size), page)
+}
+
+func layerOf(k []byte) (layer, error) {
+	if len(k) != 21 {
+		return layer{}, errLayer
+	}
+	return layer{format.Stamp(binary.BigEndian.Uint64(k[1:])), ^binary.BigEndian.Uint64(k[9:]), k[20]&1 == 1}, nil
+}
+
+// A layerWriter uses its batch's buffer.
+type layerWriter struct {
+	*batch
+	layer
+	pages  uint32
+	filled int
+}
+
+func (w *layerWriter) add(tag format.Tag, record []byte) {
+	if w.filled >= pageBytes {
+		w.flush()
+	}
+	w.buf = append(binary.AppendUvarint(append(w.buf[:w.filled], tag[:]...), uint64(len(record))), record...)
+	w.filled = len(w.buf)
+}
+
+func (w *layerWriter) flush() {
+	w.Set(w.layer.key(w.pages), w.buf[:w.filled], nil)
+	w.pages, w.filled = w.pages+1, 0
+}
+
+// A listing is a directory at a checkpoint.
+type listing struct {
+	items []item // in order
+	tally
+	newest uint64 // the size of its top layer
+}
+
+// readDir returns a directory as it was at the last checkpoint of at most a size.
+func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
+	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, 0)})
+	if err != nil {
+		return s, err
+	}
+	var (
+		items [2][]item // of the layers above, newest first, and of the full one
+		buf   []byte
+		last  layer
+	)
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		var y layer
+		if y, err = layerOf(it.Key()); err != nil || last.full && y != last {
+			break
+		}
+		page, list := it.Value(), &items[0]
+		if last = y; y.full {
+			list = &items[1]
+		}
+		s.newest = max(s.newest, y.size)
+		buf = append(spare(buf, len(page)), page...)
+		*list, err = appendItems(*list, buf)
+	}
+	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
+		return s, l.failure.set(err)
+	}
+	s.merge(items[0], items[1])
+	return s, err
+}
+
+// merge keeps the first item of each tag, unless that removes it.
+func (s *listing) merge(above, full []item) {
+	order := make([]int32, len(above))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(i, j int32) int { return cmp.Or(above[i].compare(above[j]), int(i-j)) })
+	s.items = make([]item, 0, len(above)+len(full))
+	for last, next := (*item)(nil), (*item)(nil); len(order)+len(full) > 0; {
+		if len(full) == 0 || len(order) > 0 && above[order[0]].compare(full[0]) <= 0 {
+			next, order = &above[order[0]], order[1:]
+		} else {
+			next, full = &full[0], full[1:]
+		}
+		if s.stored += itemBytes(next.record); last != nil && last.compare(*next) >= 0 {
+			continue // replaced; or out of order, which the directory's hash will tell
+		}
+		if last = next; len(next.record) > 0 {
+			s.items, s.live = append(s.items, *next), s.live+itemBytes(next.record)
+		}
+	}
+}
+
+// eachDir visits every directory that has a layer. It holds no iterator
+// meanwhile, which would keep replaced tables on the disk.
+func (l *Ledger) eachDir(visit func(dir format.Stamp) error) error {
+	var dirs []format.Stamp
+	for from := key(keyLayer); ; from = layersFrom(dirs[len(dirs)-1], 0) {
+		it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyLayer + 1)})
+		if err != nil {
+			return err
+		}
+		dirs = dirs[:0]
+		for it.First(); it.Valid() && len(dirs) < 256 && err == nil; it.SeekGE(layersFrom(dirs[len(dirs)-1], 0)) {
+			var y layer
+			y, err = layerOf(it.Key())
+			dirs = append(dirs, y.dir)
+		}
+		err = cmp.Or(it.Close(), err)
+		for i := 0; i < len(dirs) && err == nil; i++ {
+			err = visit(dirs[i])
+		}
+		if err != nil || len(dirs) == 0 {
+			return err
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+func leavesOf(room *tree.Room, items []item, from tree.Source) []*tree.Node {
+	leaves := make([]*tree.Node, len(items))
+	for i := range items {
+		leaves[i] = parseRecord(room, items[i].tag, items[i].record, from)
+	}
+	return leaves
+}
+
+func buildDir(room *tree.Room, dir format.Stamp, leaves []*tree.Node, depth int, want format.Hash) (*tree.Node, error) {
+	n := room.Build(leaves, depth)
+	if n.Hash() != want {
+		return nil, fmt.Errorf("directory %d does not match its hash", dir)
+	}
+	return n, nil
+}
+
+// A loader plants the whole current tree, on every core.
+type loader struct {
+	ledger *Ledger
+	spare  chan struct{}
+	mu     sync.Mutex // for the ledger's tallies
+}
+
+func newLoader(l *Ledger) *loader {
+	return &loader{ledger: l, spare: make(chan struct{}, runtime.GOMAXPROCS(0))}
+}
+
+func (ld *loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
+	room := tree.Borrow()
+	defer room.Release()
+	s, err := ld.ledger.readDir(dir, math.MaxUint64)
+	ld.mu.Lock()
+	ld.ledger.tallies[dir] = s.tally
+	ld.mu.Unlock()
+	leaves := leavesOf(room, s.items, nil)
+	var (
+		running sync.WaitGroup
+		failed  sync.Mutex
+	)
+	for i, leaf := range leaves {
+		if leaf.Children() == nil {
+			continue
+		}
+		load := func() {
+			value := new(tree.Walk).Value(leaf)
+			children, childErr := ld.dir(idOf(value), leaf.Children().Hash())
+			leaves[i] = tree.Dir(leaf.Tag(), value, children)
+			failed.Lock()
+			defer failed.Unlock()
+			err = cmp.Or(err, childErr)
+		}
+		select {
+		case ld.spare <- struct{}{}:
+			running.Go(func() { load(); <-ld.spare })
+		default:
+			load()
+		}
+	}
+	if running.Wait(); err != nil {
+		return nil, err
+	}
+	n, err := buildDir(room, dir, leaves, 0, want)
+	if err != nil {
+		return nil, err
+	}
+	return ld.ledger.forest.Plant(n), nil
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// views are the old ones used last. A client that replays or lists asks for the
+// same one, or the next, many times.
+type views struct {
+	mu   sync.Mutex
+	used []keptView // the latest last
+	// building bounds the states that are being rebuilt, each of which can take
+	// a few hundred megabytes. Those who wait mostly find theirs nearly made.
+	building chan struct{}
+}
+
+type keptView struct {
+	*View
+	since time.Time
+}
+
+const (
+	keptViews    = 8
+	maxViewWork  = 200_000 // in one view
+	sharedWork   = 20_000  // in all but the latest two
+	viewLife     = time.Minute
+	viewBuilders = 2
+)
+
+// nearest returns the view after an epoch, or else the latest before it that
+// epochs can be applied to, or nil.
+func (vs *views) nearest(number uint64) (best *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	for _, v := range vs.used {
+		if v.version != nil && (v.Header.Number != number || v.version.Fading()) {
+			continue
+		}
+		if v.Header.Number <= number && (best == nil || v.Header.Number > best.Header.Number) {
+			best = v.View
+		}
+	}
+	return best
+}
+
+// keep remembers v in place of the view that it grew from.
+func (vs *views) keep(v, from *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = slices.DeleteFunc(vs.used, func(u keptView) bool { return u.View == from || u.Header.Number == v.Header.Number })
+	if v.work < maxViewWork {
+		vs.used = append(vs.used, keptView{v, time.Now()})
+	}
+	for i, work := len(vs.used)-3, 0; i >= 0; i-- {
+		if work+vs.used[i].work > sharedWork {
+			vs.used = slices.Delete(vs.used, i, i+1)
+		} else {
+			work += vs.used[i].work
+		}
+	}
+	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
+}
+
+// age forgets those that nobody has used for a while.
+func (vs *views) age() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = slices.DeleteFunc(vs.used, func(u keptView) bool { return time.Since(u.since) > viewLife })
+}
+
+func (vs *views) clear() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = nil
+}
+
+// View returns the state at a size of the history, from 1 up to the tip's.
+func (l *Ledger) View(size uint64) (*View, error) {
+	l.mu.RLock()
+	e := l.inMemory(size - 1)
+	l.mu.RUnlock()
+	if e != nil && e.State != nil {
+		return e.view(), nil
+	}
+	start, err := l.startFor(size)
+	if err == nil && start.Header.Number+1 < size {
+		l.views.building <- struct{}{}
+		defer func() { <-l.views.building }()
+		start, err = l.startFor(size)
+	}
+	v := start
+	for err == nil && v.Header.Number+1 < size {
+		if e, err = l.Epoch(v.Header.Number + 1); err == nil {
+			v, err = l.step(v, e)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.views.keep(v, start)
+	return v, nil
+}
+
+// startFor returns the view from which the fewest epochs lead to a size.
+func (l *Ledger) startFor(size uint64) (*View, error) {
+	start := l.views.nearest(size - 1)
+	if start != nil && start.Header.Number == size-1 {
+		return start, nil
+	}
+	checkpoint, err := l.checkpointBefore(size)
+	if err != nil || start == nil || start.Header.Number < checkpoint.Header.Number {
+		return checkpoint, err
+	}
+	return start, nil
+}
