@@ -35,53 +35,22 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		entries, err := f.unread(ctx, dir, in)
-		for i := 0; i < len(entries) && out.AddDirEntry(entries[i]); i++ {
-		}
-		return err
-	})
-}
-
-// ReadDirPlus also looks the names up, for a program that is likely to. The
-// kernel asks for it only with Stale, and takes an empty answer as none.
-func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		entries, err := f.unread(ctx, dir, in)
-		if err != nil || len(entries) == 0 {
-			return err
-		}
-		who := caller(in.Caller)
-		searches := f.permit(ctx, who, dir, fuse.X_OK) == nil
-		return f.enter(ctx, 1, func() error {
-			for _, entry := range entries {
-				found := out.AddDirLookupEntry(entry)
-				if found == nil {
-					break
-				}
-				if searches && entry.Name != "." && entry.Name != ".." {
-					searches = f.lookup(ctx, who, dir, entry.Name, found) == nil
-				}
+		f.mu.Lock()
+		l := f.listings[in.Fh]
+		f.mu.Unlock()
+		if in.Offset == 0 || l.entries == nil {
+			err := f.enter(ctx, 1, func() (err error) {
+				l.entries, err = f.list(ctx, dir)
+				return err
+			})
+			if err != nil {
+				return err
 			}
-			return nil
-		})
+		}
+		for i := in.Offset; i < uint64(len(l.entries)) && out.AddDirEntry(l.entries[i]); i++ {
+		}
+		return nil
 	})
-}
-
-// unread returns the entries of an open directory from a request's offset on.
-func (f *fileSystem) unread(ctx context.Context, dir *node, in *fuse.ReadIn) (_ []fuse.DirEntry, err error) {
-	f.mu.Lock()
-	l := f.listings[in.Fh]
-	f.mu.Unlock()
-	if in.Offset == 0 || l.entries == nil {
-		err = f.enter(ctx, 1, func() (err error) {
-			l.entries, err = f.list(ctx, dir)
-			return err
-		})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return l.entries[min(in.Offset, uint64(len(l.entries))):], nil
 }
 
 // list returns what a directory holds, with the files being created in it here.

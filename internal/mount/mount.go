@@ -163,13 +163,10 @@ func (o *Options) forKernel() fuse.MountOptions {
 		Name:                     fsName,
 		AllowOther:               o.AllowOther,
 		MaxBackground:            128,
-		DisableReadDirPlus:       o.Stale == 0,
+		DisableReadDirPlus:       true,
 		ExplicitDataCacheControl: true,
 		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2, // which saves a request for each write
 		Logger:                   slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
-	}
-	if o.Stale > 0 {
-		k.ExtraCapabilities |= fuse.CAP_READDIRPLUS_AUTO
 	}
 	if o.Stale > 0 && o.AllowOther {
 		// The kernel answers much from its cache, so it has to check modes too.
