@@ -39,5 +39,9 @@ asking, `fstat` looks like `stat`, and `chown(-1, -1)` looks like what comes bef
 test found the last two. In those cases, and only when about to refuse, the mount looks in /proc at what the
 calling thread is doing.
 
-**Creates in one directory** each make a fresh read under the directory's lock, so
-[they wait in line](filling-one-directory.md).
+A comparison of 3,412 set cases with ext4 (each kind of entry, as four users) later found two more: setgid must go when
+someone outside the group writes, even without group execute, and a directory's times must move at a create, not only
+at its `close`. What still differs is in [the table](../docs/mount.md#where-it-differs-from-a-local-disk).
+
+**Creates in one directory** would each make a fresh read under the directory's lock, but for
+[a detour](filling-one-directory.md).

@@ -39,8 +39,7 @@ entries with `tar` took 0.64, 0.44 and 0.40 against 0.66, 0.83 and 0.62. We did 
 **Waking all who wait for the device's journal at once gained nothing that we could measure**, so the mutex
 stays. 2,000 files from 32 threads took 1.46 to 2.15 with it, and 1.54 to 2.05 without.
 
-**Creates in one directory** stay in line: [the one way around that we found](filling-one-directory.md) could give
-a stale answer.
+**Creates in one directory** have [an entry of their own](filling-one-directory.md).
 
 ## Later: do not sleep between a program's calls
 
@@ -60,3 +59,30 @@ On two cores it gains little and slows the saves, so there it is off. Lingering 
 Taking over the loop nearly lost one of go-fuse's precautions. Go's `os.Open` makes the kernel send `POLL` in a
 way that can stop all goroutines, and other commands run inside the mount's process and open its files.
 `TestMountReadsItsOwnFile` does that with one thread.
+
+## Later still: more tries at the modes for builds, none kept
+
+`git status` after a remount takes 0.25 s: 0.12 for 4,000 lookups from several threads, and 0.09 for four requests,
+one after another, in each of 473 directories. A request then takes about 50 µs, of which ours are 10. Four runs each,
+in turn, at loads of 42 to 48; only the last variant is in the history.
+
+| `git status` after a remount | without | with |
+| --- | --- | --- |
+| eight workers linger, not one | 0.23 to 0.29 | 0.25 to 0.26 |
+| the sleeping worker is not woken while one lingers | the same runs | 0.23 to 0.26 |
+| every listing fetches those below it, without bound | the same runs | 0.20 to 0.21 |
+| listings look their names up (`READDIRPLUS`; 052417d, removed in 41f94f6) | 0.25 | 0.25 to 0.27 |
+
+Fetching listings ahead gains a sixth at best. A real one would need bounds, and would have to keep out of protected
+directories, whose writers could otherwise stall the mount. `READDIRPLUS` took `du` from 0.52 to 0.32, but git asks for
+attributes before it lists, and a Go build from a warm cache took 0.50 against 0.52.
+
+**A full build takes 5 to 12% longer than on a local disk** (24% in one run of the script), and the better peer takes
+1.5 times as long as that disk, so nothing can be twice as fast as it.
+`go build net/http`, six rounds in turn: 7.9 to 8.8 locally, and 8.3 to 9.5 on the mount. With only the
+sources on the mount it took 7.9 to 8.3, so the rest is the compiler's cache. We guessed at `close`, which waits for
+the upload of a file over 256 KB, 0.6 s in all. But a `close` that waited for nothing gave 9.0 to 9.2 against 8.6 to 9.5.
+
+**The kernel caches nothing in the last tenth of a head's life.** A build with nothing to do that falls there makes
+31,000 requests for names and attributes, and takes 0.56 s instead of 0.31. That margin is what keeps a stalled
+thread from showing an old answer after a newer one, so it stays.
