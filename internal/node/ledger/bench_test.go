@@ -26,6 +26,7 @@ import (
 
 var (
 	benchFiles = flag.Int("files", 200_000, "in the benchmark's tree")
+	benchSkew  = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
 	benchDir   = flag.String("keep", "", "a folder that keeps the benchmark's ledger for the next run")
 )
 
@@ -64,9 +65,9 @@ func (s *estate) path(file int) format.Path {
 	return append(slices.Clip(s.dirs[sort.SearchInts(s.first, file+1)-1]), tagOf(file))
 }
 
-// some returns the path of a file: half are among a hundredth of them.
+// some returns the path of a file: by default, half are among a hundredth of them.
 func (s *estate) some() format.Path {
-	rank := int(float64(*benchFiles) * math.Pow(rand.Float64(), 6.6))
+	rank := int(float64(*benchFiles) * math.Pow(rand.Float64(), *benchSkew))
 	return s.path(rank * 7919 % *benchFiles)
 }
 

@@ -206,11 +206,7 @@ func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
 
 // merge keeps the first item of each tag, unless that removes it.
 func (s *listing) merge(above, full []item) {
-	order := make([]int32, len(above))
-	for i := range order {
-		order[i] = int32(i)
-	}
-	slices.SortFunc(order, func(i, j int32) int { return cmp.Or(above[i].compare(above[j]), int(i-j)) })
+	order := stableOrder(above)
 	s.items = make([]item, 0, len(above)+len(full))
 	for last, next := (*item)(nil), (*item)(nil); len(order)+len(full) > 0; {
 		if len(full) == 0 || len(order) > 0 && above[order[0]].compare(full[0]) <= 0 {
@@ -225,6 +221,25 @@ func (s *listing) merge(above, full []item) {
 			s.items, s.live = append(s.items, *next), s.live+itemBytes(next.record)
 		}
 	}
+}
+
+// stableOrder returns the indexes of items by their tags. It first sorts plain
+// numbers, which is several times faster: the start of a tag, and then an index.
+func stableOrder(items []item) []uint64 {
+	order := make([]uint64, len(items))
+	for i := range items {
+		order[i] = uint64(binary.BigEndian.Uint32(items[i].tag[:]))<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	for rest := order; len(rest) > 0; {
+		start, n := rest[0]>>32, 0
+		for ; n < len(rest) && rest[n]>>32 == start; n++ {
+			rest[n] &= 1<<32 - 1
+		}
+		slices.SortFunc(rest[:n], func(i, j uint64) int { return cmp.Or(items[i].compare(items[j]), cmp.Compare(i, j)) })
+		rest = rest[n:]
+	}
+	return order
 }
 
 // eachDir visits every directory that has a layer. It holds no iterator

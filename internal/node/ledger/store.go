@@ -123,8 +123,8 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 		LBaseMaxBytes:         256 << 20,
 		EventListener:         &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { damaged(i.Details) }},
 	}
-	// Hashes and ciphertext do not compress.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Hashes and ciphertext do not compress, but many are repeated: paths, and views.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Levels[0].BlockSize = 16 << 10
 	options.TargetFileSizes[0] = 16 << 20
 	// Little is read and much is written, which wants more levels and smaller steps.
