@@ -130,6 +130,7 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 	// Little is read and much is written, which wants more levels and smaller steps.
 	options.Experimental.LevelMultiplier = 5
 	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
+	options.Experimental.ReadSamplingMultiplier = -1 // or scanning a range has it compacted
 	// No table holds two kinds of key. Those of epochs then overlap nothing, and
 	// need not be rewritten along with the layers.
 	options.Experimental.SpanPolicyFunc = func(first []byte) (pebble.SpanPolicy, []byte, error) {
