@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,7 +29,9 @@ const (
 // HugePages asks for them in so many bytes of the heap that is yet to be used.
 // Until ctx ends, it has the kernel back them a little before they are needed.
 func HugePages(ctx context.Context, bytes int) {
+	release := holdGarbage()
 	pages := reserve(bytes)
+	release()
 	go func() {
 		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 		for backed, tick := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; <-tick {
@@ -41,18 +44,40 @@ func HugePages(ctx context.Context, bytes int) {
 	}()
 }
 
-// Warm is HugePages that has the kernel back all of them now.
+// Warm is HugePages that has the kernel back all of them now, and the gaps in the
+// older heap too, which Go fills first.
 func Warm(bytes int) {
-	var backing sync.WaitGroup
+	const threads, smallPage = 8, 4 << 10
+	defer holdGarbage()()
 	pages := reserve(bytes)
-	for some := range slices.Chunk(pages, len(pages)/8+1) {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	var backing sync.WaitGroup
+	for some := range slices.Chunk(pages, len(pages)/threads+1) {
 		backing.Go(func() {
 			for _, page := range some {
 				back(page)
 			}
+			for range stats.HeapIdle / threads / (2 * smallPage) {
+				gap := new([2 * smallPage]byte) // Go's own page
+				gap[0], gap[smallPage] = 1, 1
+				onHeap.Store(gap)
+			}
 		})
 	}
 	backing.Wait()
+}
+
+// onHeap keeps what it is given off the stack.
+var onHeap atomic.Value
+
+// holdGarbage keeps Go from using the same memory twice, until release.
+func holdGarbage() (release func()) {
+	percent := debug.SetGCPercent(-1)
+	return func() {
+		runtime.GC()
+		debug.SetGCPercent(percent)
+	}
 }
 
 // reserve grows the heap, touching nothing, and returns the new pages in the order
@@ -62,7 +87,6 @@ func reserve(bytes int) (pages []uintptr) {
 	if syscall.Sysinfo(&machine) != nil {
 		return nil
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for range min(uint64(bytes), uint64(machine.Totalram)*uint64(machine.Unit)/3) / part {
 		room := make([]byte, part)
 		syscall.Madvise(room, syscall.MADV_HUGEPAGE) // without them it is only slower
@@ -70,7 +94,6 @@ func reserve(bytes int) (pages []uintptr) {
 			pages = append(pages, uintptr(unsafe.Pointer(&room[i])))
 		}
 	}
-	runtime.GC()
 	slices.Sort(pages)
 	return pages
 }
