@@ -126,6 +126,7 @@ func Open(c Config) (*Device, error) {
 	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
+	d.sealAfter = drawSealAfter()
 	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)
 	d.gathering.timer.Stop() // or it would keep a closed device in memory
 	for i, r := range unsettled {

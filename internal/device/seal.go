@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,15 +11,18 @@ import (
 )
 
 const (
-	// A seal is sent a little before it is due, so that it is rarely waited for.
-	sealAfter   = 1700 * time.Millisecond
 	sealOverdue = 2 * time.Second
 	// Heads that only reads have seen are forced to disk this often.
 	syncEvery = time.Second
 )
 
+// drawSealAfter is a little before a seal is overdue, so that one is rarely waited
+// for. It differs among devices, or all that began together would seal together.
+func drawSealAfter() time.Duration { return 1400*time.Millisecond + rand.N(350*time.Millisecond) }
+
 // sealing is what the device does by the clock.
 type sealing struct {
+	sealAfter     time.Duration
 	unsealedSince time.Time // when the oldest unsealed operation finished, or zero
 	noting        int       // callers that want all operations sealed
 	unrecorded    bool      // the memory has moved since the journal's last entry
@@ -45,7 +49,7 @@ func (d *Device) tend() {
 	}
 	d.watch(now)
 	if !d.unsealedSince.IsZero() {
-		if due := d.unsealedSince.Add(sealAfter); now.Before(due) {
+		if due := d.unsealedSince.Add(d.sealAfter); now.Before(due) {
 			d.arm(due)
 		} else {
 			d.sealSoon()
@@ -84,7 +88,7 @@ func (d *Device) acknowledged(f *flight) {
 	if f.signed.After(d.unsealedSince) {
 		d.unsealedSince = f.signed.Add(1)
 	}
-	d.arm(d.unsealedSince.Add(sealAfter))
+	d.arm(d.unsealedSince.Add(d.sealAfter))
 }
 
 // awaitSeals waits until done holds, sealing as needed, and gives up if the
@@ -142,7 +146,7 @@ func (d *Device) noteFinished() error {
 	before := d.v.Finished
 	if d.v.Finish(); d.unsealedSince.IsZero() && !d.v.Sealed() {
 		d.unsealedSince = time.Now()
-		d.arm(d.unsealedSince.Add(sealAfter))
+		d.arm(d.unsealedSince.Add(d.sealAfter))
 	}
 	d.unrecorded = d.unrecorded || d.v.Finished != before
 	return d.record()
