@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/tcp"
 )
 
 // A System makes clients.
@@ -26,7 +27,7 @@ func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d != nil {
 		return d(ctx, addr)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	return tcp.Dial(ctx, addr)
 }
 
 // A Client is one user's access to a system. It is safe for concurrent use.
