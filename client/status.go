@@ -8,7 +8,6 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tcp"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -56,7 +55,7 @@ func (m *meter) dialer(dial wire.DialFunc) wire.DialFunc {
 		if dial != nil {
 			conn, err = dial(ctx, addr)
 		} else {
-			conn, err = tcp.Dial(ctx, addr)
+			conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 		if err != nil {
 			return nil, err

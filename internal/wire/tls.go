@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/tcp"
 )
 
 // A Service is what a connection is for. It is agreed in the handshake, and
@@ -35,7 +34,9 @@ type Endpoint struct {
 // NewEndpoint returns an endpoint for key. A nil dial means plain TCP.
 func NewEndpoint(key format.PrivateKey, dial DialFunc) *Endpoint {
 	if dial == nil {
-		dial = tcp.Dial
+		dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
 	}
 	// The certificate only carries the key: nobody reads its names or dates.
 	seed := key.Seed()
@@ -98,7 +99,6 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service
 			continue
 		}
 		go func() {
-			socket := tcp.Direct(socket)
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
 			limit, cancel := context.WithTimeout(ctx, 10*time.Second)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"forkguard.dev/forkguard/internal/tcp"
 )
 
 // Cuts says what one process cannot do.
@@ -106,7 +104,7 @@ type conn struct {
 
 // Wrap puts a connection to peer on the network.
 func (n *Network) Wrap(socket net.Conn, peer string) net.Conn {
-	return &conn{Conn: tcp.Direct(socket), network: n, peer: peer, closed: make(chan struct{})}
+	return &conn{Conn: socket, network: n, peer: peer, closed: make(chan struct{})}
 }
 
 func (c *conn) Read(p []byte) (int, error) {

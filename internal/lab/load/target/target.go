@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
-	"forkguard.dev/forkguard/internal/tcp"
 )
 
 // A System makes clients.
@@ -27,7 +26,7 @@ func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d != nil {
 		return d(ctx, addr)
 	}
-	return tcp.Dial(ctx, addr)
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
 // A Client is one user's access to a system. It is safe for concurrent use.
