@@ -8,10 +8,16 @@ went, and a node took over a minute over one round of uploads.
     taskset -c 0-5 sudo unshare -m .ci/ceph sh -c './forkguard dev campaign --mount --dir /dev/shm \
         --attacks 0 --crowd 0 --s3 $FORKGUARD_TEST_S3 --clusters 3 --faults 160'
 
-| | requests for each block (`TestOneOwnerUploadsEachSmallBlock`) | that campaign, one run each |
+One upload for each block took the store's requests from 6.00 to 2.00 (`TestOneOwnerUploadsEachSmallBlock`). That was not
+enough. These are all the runs of that command, in order, on a shared machine whose other work also used those six cores:
+
+| | result | slowest fault that passed |
 | --- | --- | --- |
-| every owner uploads (85fb127) | 6.00 | three clusters of four failed, after 105 faults in all |
-| one uploads, and the others ask it | 2.00 | 160 faults, no failure |
+| every owner uploads (85fb127) | three clusters of four failed, each on a round of uploads | |
+| one uploads; saves go straight to the store once a block has waited 8 s (5fdc77d) | passed once, and then one cluster failed on a round | 52 s |
+| and a replayed block is looked for before it is uploaded | one failed on a round | 69 s |
+| and floods are stopped early, and saves queue for the store | passed once; after a small change, a user got nothing saved for 65 s in a flood | 36, 50 s |
+| saves wait for the node to catch up instead, and receipts are on disk | passed twice | 19 s |
 
 **Not built.** Many blocks in one object would cost less still, but needs an index from names to objects that outlives the
 nodes, and a sweep that rewrites objects while others use them. The others could look in the store and not ask the uploader,
@@ -32,10 +38,24 @@ upload of its own: silence, a restart, or a backlog beyond the 65,000 blocks tha
 writes, and no copy goes before the store has the block. A round still ends only when all that was on the disk at its start
 has gone, whoever uploaded it, so the campaign's demand means what it did.
 
-**A bound.** A third of the cost only moves the point at which the store falls behind. So once a block has waited 8 s, and
-uploads do work, a node stops putting blocks in the log, and its saves wait for the store. In the fault store-slow, which
-allows 40 requests a second, one node held 403 blocks after 8 s and 351 after 16. Without the bound it held 589, then 1,765,
-and 2,331 after a minute. The first form of that fault passed without the bound too, because the load's workers all ended up
-waiting for their few large files; it now adds a worker that saves only small ones.
+**Replays.** A node that has lost its ledger replays the log, and gets up to 4,000 old blocks at once in the campaign. If its
+peers have restarted, none knows that those were uploaded, and new blocks waited behind them. So an object now says which entry
+brought it, and one look replaces two writes; such strays also get only part of each pass. On the starved store even the looks
+ran at 15 to 130 a second, so nodes now keep their receipts on disk too, and the look is for when those are lost.
 
-When the store is down, rather than slow, small saves still go through the log: the nodes can hold them until their disks fill.
+**Holding saves back.** A third of the cost only moves the point at which the store falls behind, and one cluster's flood slows
+the store for all. The first failure with one uploader was put down to a replay alone. The next had none that its logs showed,
+and fell in another cluster's overload.
+
+- Sending saves straight to the store after 8 s let 8 s of a flood in, and then had up to 64 requests a node compete with the
+  uploads that were already late. A node now looks ahead, from its count of blocks and the time that an upload takes.
+- A queue for eight turns at the store was unfair. A save that had joined it stayed there, behind a flood's hundreds,
+  though its node caught up every few seconds and newer saves then went through the log.
+- Now a save waits for either a turn or the node's catching up, so no queue outlives the backlog. After 16 s, or if its upload
+  fails, it goes into the log after all. So this is a brake and no hard bound, but it never fails a save.
+
+In the fault store-slow, which allows 40 requests a second, a node with no brake held 589 blocks after 8 s, then 1,765, and
+2,331 after a minute. With the first brake it held 403 and then 351. The first form of that fault passed with none, because the
+load's workers all ended up waiting for their few large files; it now adds a worker that saves only small ones.
+
+When the store is down, rather than slow, small saves go through the log at once: the nodes can hold them until their disks fill.

@@ -61,7 +61,7 @@ func newCluster(t testing.TB, size int, options ...func(*cluster)) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{TB: t, ctx: ctx, newDisk: func() (vfs.FS, string) { return vfs.NewCrashableMem(), "/blocks" }}
-	c.timing = timing{ping: 250 * time.Millisecond, dead: time.Hour, rest: 20 * time.Millisecond, scrub: time.Hour, review: time.Hour}
+	c.timing = timing{ping: 250 * time.Millisecond, dead: time.Hour, rest: 20 * time.Millisecond, scrub: time.Hour, review: time.Hour, behind: time.Hour}
 	for _, option := range options {
 		option(c)
 	}

@@ -2,10 +2,10 @@ package blocks
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,82 +18,22 @@ import (
 const (
 	// offloadBatch is small, so that what the other owners said of it stays fresh.
 	offloadBatch = 256
-	// outboxBlocks is how many blocks an outbox remembers at least, and half of the most.
-	outboxBlocks = 1 << 16
+	// A pass spends this many rests on strays, and then puts the others off. A
+	// replay of the log makes thousands, and new blocks must not wait for those.
+	strayTime = 3
 )
-
-// An outbox follows blocks from the log to the object store. The best owner
-// that has a block uploads it, and the others keep their copies until they hear
-// of that. Only an upload that began after the block's entry was committed will
-// do: the same bytes may have been uploaded long ago, and be swept just now.
-//
-// Whatever a node has forgotten, it uploads itself.
-type outbox struct {
-	mu           sync.Mutex
-	young, older map[format.Hash]parcel
-	latest       uint64 // entry of the log
-
-	oldest atomic.Pointer[time.Time] // arrival of what still waits, or nil
-	round  time.Time                 // when it began, if one is under way
-}
-
-// A parcel holds two entries of the log, or 0 for what is not known.
-type parcel struct {
-	kept     uint64 // the last that brought the block
-	uploaded uint64 // was committed before an upload began
-}
-
-func (o *outbox) find(h format.Hash) parcel {
-	if p, ok := o.young[h]; ok {
-		return p
-	}
-	return o.older[h]
-}
-
-func (o *outbox) raise(h format.Hash, to parcel) parcel {
-	p := o.find(h)
-	p = parcel{max(p.kept, to.kept), max(p.uploaded, to.uploaded)}
-	if o.young == nil || len(o.young) >= outboxBlocks {
-		o.young, o.older = map[format.Hash]parcel{}, o.young
-	}
-	o.young[h] = p
-	return p
-}
-
-// expect is called before the blocks are written.
-func (o *outbox) expect(entry uint64, blocks []pack.Block) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.latest = max(o.latest, entry)
-	for _, b := range blocks {
-		o.raise(b.Hash, parcel{kept: entry})
-	}
-}
-
-// look also returns the latest entry that is known to be committed.
-func (o *outbox) look(h format.Hash) (parcel, uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.find(h), o.latest
-}
 
 // release notes an upload that began after an entry, and drops the block unless
 // a later one has brought it again.
 func (s *Store) release(b pack.Info, after uint64) bool {
 	s.outbox.mu.Lock()
 	defer s.outbox.mu.Unlock()
+	s.outbox.unsaved = binary.BigEndian.AppendUint64(append(s.outbox.unsaved, b.Hash[:]...), after)
 	dropped := s.outbox.raise(b.Hash, parcel{uploaded: after}).kept <= after && s.disk.Drop(b.Hash, b.Used)
 	if dropped {
 		s.counts.handedOff.Add(1)
 	}
 	return dropped
-}
-
-// Behind reports whether the object store works, but more slowly than Keep is
-// given blocks. Saves should then use Put, which makes them wait their turn.
-func (s *Store) Behind() bool {
-	oldest := s.outbox.oldest.Load()
-	return oldest != nil && time.Since(*oldest) > s.timing.behind && !s.remote.failing.Load()
 }
 
 // uploads answers another owner.
@@ -138,8 +78,15 @@ func (s *Store) offload() bool {
 // dispatchAll returns when the oldest of the blocks that it had to leave arrived.
 func (s *Store) dispatchAll() (oldest *time.Time, err error) {
 	var batch []*outgoing
+	allowance := strayTime * s.timing.rest
 	flush := func() error {
-		err := s.dispatch(batch)
+		s.consult(batch)
+		began := time.Now()
+		err := s.dispatch(batch, allowance > 0)
+		s.outbox.save(s.remote.receipts)
+		if slices.ContainsFunc(batch, (*outgoing).stray) {
+			allowance -= time.Since(began)
+		}
 		for _, b := range batch {
 			if !b.gone {
 				oldest = earlier(oldest, b.Used)
@@ -171,21 +118,27 @@ func earlier(a *time.Time, b time.Time) *time.Time {
 type outgoing struct {
 	pack.Info
 	parcel
-	leave bool // to a better owner
-	gone  bool
+	leave    bool // to a better owner
+	answered bool // by another owner
+	awaited  bool // another owner has a copy too
+	gone     bool
 }
+
+// stray reports whether the other owners are done with a block, or never had it,
+// and know of no upload.
+func (b *outgoing) stray() bool { return b.answered && !b.awaited && b.uploaded < b.kept }
 
 // dispatch drops the blocks that are known to be uploaded, and uploads those
 // that no better owner is going to.
-func (s *Store) dispatch(batch []*outgoing) error {
-	s.consult(batch)
+func (s *Store) dispatch(batch []*outgoing, strays bool) error {
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, b := range batch {
 		switch {
 		case b.kept > 0 && b.uploaded >= b.kept:
 			b.gone = s.release(b.Info, b.uploaded)
-		case !b.leave && s.pace(ctx, b.Size+readCost) == nil:
+		case b.leave, b.stray() && (!strays || s.fresh(b)):
+		case s.pace(ctx, b.Size+readCost) == nil:
 			group.Go(func() error { return s.send(ctx, b) })
 		}
 	}
@@ -196,13 +149,22 @@ func (s *Store) dispatch(batch []*outgoing) error {
 	return errors.Join(err, s.ctx.Err())
 }
 
+// fresh reports whether the other owners may not have applied a block's entry yet.
+func (s *Store) fresh(b *outgoing) bool { return time.Since(b.Used) < s.timing.rest }
+
 func (s *Store) send(ctx context.Context, b *outgoing) error {
+	if b.stray() {
+		if there, err := s.remote.CameFrom(ctx, b.Hash, b.kept); there || err != nil {
+			b.gone = there && s.release(b.Info, b.kept)
+			return err
+		}
+	}
 	_, latest := s.outbox.look(b.Hash)
 	block, err := s.read(b.Hash)
 	if err != nil {
 		return nil // another owner will find that this one has none
 	}
-	if err := s.putRemote(ctx, []pack.Block{{Hash: b.Hash, Data: block}}); err != nil {
+	if err := s.putObject(ctx, b.Hash, block, b.kept); err != nil {
 		return err
 	}
 	b.gone = s.release(b.Info, latest)
@@ -224,8 +186,7 @@ func (s *Store) consult(batch []*outgoing) {
 		for _, n := range top(slices.DeleteFunc(v.homes(b.Hash), s.pool.Down)) {
 			if better = better && !s.isSelf(n); !s.isSelf(n) {
 				questions[n] = append(questions[n], question{b, better})
-				// It may not have applied the entry yet.
-				b.leave = b.leave || better && time.Since(b.Used) < s.timing.rest
+				b.leave = b.leave || better && s.fresh(b)
 			}
 		}
 	}
@@ -245,6 +206,7 @@ func (s *Store) consult(batch []*outgoing) {
 			for i, a := range answers {
 				q := about[i]
 				q.uploaded, q.leave = max(q.uploaded, a.After), q.leave || q.better && a.Waiting
+				q.answered, q.awaited = true, q.awaited || a.Waiting
 			}
 		})
 	}

@@ -33,10 +33,11 @@ func (c *cluster) keep(entry uint64, blocks [][]byte, nodes ...*testNode) {
 	}
 }
 
+// offloaded waits for the packs to go too, or a restart would bring the blocks back.
 func (c *cluster) offloaded(nodes ...*testNode) {
 	c.Helper()
 	for _, n := range nodes {
-		c.eventually("the kept blocks are uploaded", func() bool { return n.Stats().Blocks == 0 })
+		c.eventually("the kept blocks are uploaded", func() bool { return n.Stats().Bytes == 0 })
 	}
 }
 
@@ -71,6 +72,58 @@ func TestOneOwnerUploadsEachSmallBlock(t *testing.T) {
 		t.Error("that should be a mark and the block")
 	}
 	c.wantStored(c.nodes[0], blocks)
+}
+
+// A node that has lost its ledger replays the whole log, after all have restarted.
+func TestAReplayUploadsNothingAgainAndHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 3, onS3(t), through(&g), func(c *cluster) { c.timing.ping = 2 * time.Second })
+	old, _ := someBlocks(3*offloadBatch, 100)
+	c.keep(1, old, c.nodes...)
+	c.offloaded(c.nodes...)
+	for _, n := range c.nodes {
+		c.stop(n)
+		c.start(n)
+	}
+	c.offloaded(c.nodes...)
+	requests := counting(&g)
+	c.keep(1, old, c.nodes[0])
+	if c.offloaded(c.nodes...); requests.Load() > 0 {
+		t.Errorf("%d requests for blocks whose receipts are on disk", requests.Load())
+	}
+	for _, n := range c.nodes {
+		c.stop(n)
+		c.must(n.fs.RemoveAll(n.fs.PathJoin(n.dir, "uploaded")))
+		c.start(n)
+	}
+
+	var looks, writes atomic.Int64
+	g.Store(new(func(r *http.Request) bool {
+		switch r.Method {
+		case http.MethodHead:
+			looks.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		case http.MethodPut:
+			writes.Add(1)
+		}
+		return true
+	}))
+	fresh, _ := someBlocks(30, 100)
+	c.nodes[0].walking.Lock()
+	c.keep(1, old, c.nodes[0])
+	c.keep(2, fresh, c.nodes...)
+	time.Sleep(time.Second)
+	c.nodes[0].walking.Unlock()
+	c.offloaded(c.nodes[1:]...)
+	if looks.Load() >= int64(len(old)) {
+		t.Error("the new blocks waited for all the old ones")
+	}
+	c.offloaded(c.nodes[0])
+	if n := writes.Load(); n > 6*int64(len(fresh)) {
+		t.Errorf("%d writes for %d new blocks", n, len(fresh))
+	}
+	c.wantStored(c.nodes[0], fresh)
 }
 
 func TestAnotherOwnerTakesOverAnUpload(t *testing.T) {
@@ -126,6 +179,13 @@ func TestAnEarlierUploadDoesNotCount(t *testing.T) {
 	c.keep(2, blocks, c.owners(names[0])[1:]...)
 	c.offloaded(c.nodes...)
 	c.wantStored(c.nodes[0], blocks)
+
+	// Nor does the object count, while it is there: it needs a new mark.
+	since := age()
+	c.keep(3, blocks, c.nodes[0])
+	c.offloaded(c.nodes...)
+	c.sweep(nothingLives, since)
+	c.wantStored(c.nodes[0], blocks)
 }
 
 // Two owners still have copies that they will drop without uploading them.
@@ -171,4 +231,27 @@ func TestASlowStoreHoldsUpSavesAndRounds(t *testing.T) {
 	g.Store(nil)
 	c.offloaded(c.nodes...)
 	c.eventually("all is well", func() bool { return owners[1].Stats().Unsettled == 0 && !owners[1].Behind() })
+}
+
+func TestAFloodIsHeldUpBeforeItsBlocksAreOld(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 1, onS3(t), through(&g), func(c *cluster) { c.timing.behind = usualTiming.behind })
+	g.Store(new(func(*http.Request) bool { time.Sleep(200 * time.Millisecond); return true }))
+	n := c.nodes[0]
+	blocks, _ := someBlocks(1000, 100)
+	c.must(n.Put(c.ctx, blocks[:32]))
+	n.walking.Lock()
+	defer n.walking.Unlock()
+	if c.keep(1, blocks[:10], n); n.Behind() {
+		t.Error("a few blocks hold saves up")
+	}
+	if c.keep(2, blocks, n); !n.Behind() {
+		t.Error("a flood does not")
+	}
+	late, _ := someBlocks(2, 100)
+	if !n.Detain(c.ctx, late) {
+		t.Error("a latecomer was not sent to the store")
+	}
+	c.wantStored(n, late)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
@@ -25,8 +26,11 @@ type S3Config struct {
 // store's own disk holds only what Keep was given, until that is uploaded.
 type remote struct {
 	*bucket.Bucket
-	cache   *pack.Store
-	failing atomic.Bool // from when offloading fails until any upload works
+	cache    *pack.Store
+	receipts *pack.Store  // the outbox's
+	failing  atomic.Bool  // from when offloading fails until any upload works
+	putTime  atomic.Int64 // what the upload of a small block has lately taken
+	turns    *semaphore.Weighted
 }
 
 // requestsAtOnce is how many blocks one call has under way in the object store.
@@ -37,7 +41,12 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	s.remote = &remote{Bucket: b, cache: cache}
+	receipts, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "uploaded"))
+	if err != nil {
+		return errors.Join(err, cache.Close())
+	}
+	s.outbox.load(receipts)
+	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, turns: semaphore.NewWeighted(latecomers)}
 	s.every(s.timing.rest, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
 		if _, size := cache.Usage(); s.diskFull() {
@@ -82,16 +91,22 @@ func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
 	for _, b := range blocks {
-		group.Go(func() error {
-			err := s.remote.Put(ctx, b.Hash, b.Data)
-			if err == nil {
-				s.remote.failing.Store(false)
-				s.stash(b.Hash, b.Data)
-			}
-			return err
-		})
+		group.Go(func() error { return s.putObject(ctx, b.Hash, b.Data, 0) })
 	}
 	return group.Wait()
+}
+
+func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+	began := time.Now()
+	if err := s.remote.Put(ctx, h, block, entry); err != nil {
+		return err
+	}
+	if usual := &s.remote.putTime; len(block) <= pack.Small {
+		usual.Store((15*usual.Load() + int64(time.Since(began))) / 16)
+	}
+	s.remote.failing.Store(false)
+	s.stash(h, block)
+	return nil
 }
 
 // claimRemote says which blocks are in the object store, once it has uploaded

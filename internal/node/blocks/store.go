@@ -179,7 +179,7 @@ func (s *Store) Close() error {
 	s.running.Wait()
 	s.cache.StopAllGoroutines()
 	if s.remote != nil {
-		return errors.Join(s.disk.Close(), s.remote.cache.Close())
+		return errors.Join(s.disk.Close(), s.remote.cache.Close(), s.remote.receipts.Close())
 	}
 	return s.disk.Close()
 }

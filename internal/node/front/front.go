@@ -39,6 +39,8 @@ type Blocks interface {
 	Full() bool
 	// Behind reports whether blocks come through the log faster than they can be stored.
 	Behind() bool
+	// Detain waits while that is so, and reports whether it has stored the blocks meanwhile.
+	Detain(ctx context.Context, blocks [][]byte) bool
 }
 
 // Config is what a front works with.

@@ -47,15 +47,16 @@ func (s *session) save(r *wire.Request, size int) error {
 	if structure.View.Size == 0 || !f.Ledger.Holds(structure.View) {
 		return refusal(wire.BadRequest, "the structure was signed on another history")
 	}
-	carried, absent := 0, uncarried(r)
+	carried, absent, detained := 0, uncarried(r), false
 	for _, b := range r.Blocks {
 		carried += len(b)
 	}
 	switch {
 	case f.Blocks.Full() && grows(structure):
 		v.entry.Void, v.stored = true, true
-	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed) && !f.Blocks.Behind():
-		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0
+	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
+		detained = carried > 0 && f.Blocks.Behind()
+		v.entry.Blocks, r.Blocks, v.stored = r.Blocks, nil, len(absent) == 0 && !detained
 	}
 	needsStoring, err := s.admit(v)
 	if needsStoring {
@@ -128,6 +129,7 @@ func (s *session) admit(v *save) (bool, error) {
 func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 	f := s.front
 	checked := f.Ledger.Tip().Size()
+	relieved := len(v.entry.Blocks) > 0 && f.Blocks.Detain(s.ctx, v.entry.Blocks)
 	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
 	defer cancel()
 	var (
@@ -151,6 +153,9 @@ func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 	if ctx.Err() != nil {
 		s.refuse(wire.NotReady, "too few nodes are storing blocks")
 		return
+	}
+	if relieved {
+		v.entry.Blocks = nil
 	}
 	v.stored, v.entry.Checked, v.entry.Void = true, checked, err != nil || len(missing) > 0
 	if v.entry.Void {

@@ -147,10 +147,10 @@ func classify(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %v", bulk.ErrBackend, err)
 }
 
-func (b *Bucket) write(ctx context.Context, key string, data []byte) error {
+func (b *Bucket) write(ctx context.Context, key string, data []byte, metadata map[string]string) error {
 	return b.do(ctx, func(ctx context.Context) error {
 		_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)),
-			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true})
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, UserMetadata: metadata})
 		return err
 	})
 }
@@ -169,11 +169,12 @@ func (b *Bucket) read(ctx context.Context, key string) (data []byte, err error) 
 	return data, err
 }
 
-func (b *Bucket) stat(ctx context.Context, key string) error {
-	return b.do(ctx, func(ctx context.Context) error {
-		_, err := b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+func (b *Bucket) stat(ctx context.Context, key string) (info minio.ObjectInfo, err error) {
+	err = b.do(ctx, func(ctx context.Context) error {
+		info, err = b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
 		return err
 	})
+	return info, err
 }
 
 // list visits the keys that start with prefix, in order.
@@ -202,26 +203,34 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 // mark records a use. It comes before the block is written or found, so a
 // sweep that deletes the block afterwards sees it and puts the block back.
 func (b *Bucket) mark(ctx context.Context, h format.Hash) error {
-	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, time.Now().UnixNano())), nil)
+	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, time.Now().UnixNano())), nil, nil)
 }
 
-// Put stores a block.
-func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte) error {
+const entryField = "Entry"
+
+// Put stores a block, and with it which entry of the log brought it, or 0.
+func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
 	if err := b.mark(ctx, h); err != nil {
 		return err
 	}
-	return b.write(ctx, b.key("blocks", h.String()), block)
+	return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
+}
+
+// CameFrom reports whether h is there, and was last put for an entry of the log.
+func (b *Bucket) CameFrom(ctx context.Context, h format.Hash, entry uint64) (bool, error) {
+	info, err := b.stat(ctx, b.key("blocks", h.String()))
+	return err == nil && info.UserMetadata[entryField] == fmt.Sprint(entry), unlessGone(err)
 }
 
 // Claim reports whether the bucket holds h, and if so counts as a use of it.
 func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	key := b.key("blocks", h.String())
-	err := b.stat(ctx, key) // spares new blocks the mark
+	_, err := b.stat(ctx, key) // spares new blocks the mark
 	if err == nil {
 		err = b.mark(ctx, h)
 	}
 	if err == nil {
-		err = b.stat(ctx, key)
+		_, err = b.stat(ctx, key)
 	}
 	if errors.Is(err, bulk.ErrMissing) {
 		return false, nil

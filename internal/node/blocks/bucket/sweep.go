@@ -62,7 +62,7 @@ func (s Sweep) Run(ctx context.Context, first byte) error {
 	})
 }
 
-// unlessGone forgives the error of finding that another sweep was faster.
+// unlessGone forgives the error of finding no object, as when another sweep was faster.
 func unlessGone(err error) error {
 	if errors.Is(err, bulk.ErrMissing) {
 		return nil

@@ -302,6 +302,9 @@ func (s *Store) syncPlace(at place) error {
 	return f.sync(at.offset + 1)
 }
 
+// Count returns the number of blocks.
+func (s *Store) Count() int64 { return s.count.Load() }
+
 // Usage returns the number of blocks, and the size of the packs they are in.
 func (s *Store) Usage() (blocks, bytes int64) {
 	for _, f := range s.allFiles() {

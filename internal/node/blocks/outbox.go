@@ -1,0 +1,97 @@
+package blocks
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
+)
+
+const (
+	// outboxBlocks is how many blocks an outbox remembers at least, and half of the most.
+	outboxBlocks = 1 << 16
+	// A receipt is a block's name, and the entry after which it was uploaded.
+	receiptSize = len(format.Hash{}) + 8
+)
+
+// An outbox follows blocks from the log to the object store. The best owner
+// that has a block uploads it, and the others keep their copies until they hear
+// of that. Only an upload that began after the block's entry was committed will
+// do: the same bytes may have been uploaded long ago, and be swept just now.
+//
+// What all have forgotten is looked for in the store, or else uploaded again.
+type outbox struct {
+	mu           sync.Mutex
+	young, older map[format.Hash]parcel
+	latest       uint64 // entry of the log
+	unsaved      []byte // receipts
+
+	oldest atomic.Pointer[time.Time] // arrival of what still waits, or nil
+	round  time.Time                 // when it began, if one is under way
+}
+
+// A parcel holds two entries of the log, or 0 for what is not known.
+type parcel struct {
+	kept     uint64 // the last that brought the block
+	uploaded uint64 // was committed before an upload began
+}
+
+func (o *outbox) find(h format.Hash) parcel {
+	if p, ok := o.young[h]; ok {
+		return p
+	}
+	return o.older[h]
+}
+
+func (o *outbox) raise(h format.Hash, to parcel) parcel {
+	p := o.find(h)
+	p = parcel{max(p.kept, to.kept), max(p.uploaded, to.uploaded)}
+	if o.young == nil || len(o.young) >= outboxBlocks {
+		o.young, o.older = map[format.Hash]parcel{}, o.young
+	}
+	o.young[h] = p
+	return p
+}
+
+// expect is called before the blocks are written.
+func (o *outbox) expect(entry uint64, blocks []pack.Block) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.latest = max(o.latest, entry)
+	for _, b := range blocks {
+		o.raise(b.Hash, parcel{kept: entry})
+	}
+}
+
+// look also returns the latest entry that is known to be committed.
+func (o *outbox) look(h format.Hash) (parcel, uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.find(h), o.latest
+}
+
+// save writes the new receipts as one block, which so checks itself. They only
+// spare work, so they are not synced, and failure does not matter.
+func (o *outbox) save(to *pack.Store) {
+	o.mu.Lock()
+	receipts := o.unsaved
+	o.unsaved = nil
+	o.mu.Unlock()
+	if len(receipts) > 0 {
+		to.Write([]pack.Block{{Hash: format.BlockHash(receipts), Data: receipts}})
+		to.Trim(int64(2 * outboxBlocks * receiptSize))
+	}
+}
+
+func (o *outbox) load(from *pack.Store) {
+	for info := range from.All() {
+		receipts, _ := from.Get(info.Hash)
+		for r := range slices.Chunk(receipts, receiptSize) {
+			o.raise(format.Hash(r), parcel{uploaded: binary.BigEndian.Uint64(r[len(format.Hash{}):])})
+		}
+	}
+}
