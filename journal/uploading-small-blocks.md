@@ -17,7 +17,7 @@ enough. These are all the runs of that command, in order, on a shared machine wh
 | one uploads; saves go straight to the store once a block has waited 8 s (5fdc77d) | passed once, and then one cluster failed on a round | 52 s |
 | and a replayed block is looked for before it is uploaded | one failed on a round | 69 s |
 | and floods are stopped early, and saves queue for the store | passed once; after a small change, a user got nothing saved for 65 s in a flood | 36, 50 s |
-| saves wait for the node to catch up instead, and receipts are on disk | passed twice | 19 s |
+| saves wait for the node to catch up instead, and receipts are on disk | passed three times of three | 19 s |
 
 **Not built.** Many blocks in one object would cost less still, but needs an index from names to objects that outlives the
 nodes, and a sweep that rewrites objects while others use them. The others could look in the store and not ask the uploader,
