@@ -26,7 +26,7 @@ func Headroom(least, percent uint64) (stop func()) {
 // ForNode is Headroom for a node, whose collections cost the same however large
 // its tree is. One that is nearing 4 GB collects more often, to stay under that.
 func ForNode() (stop func()) {
-	const most, least, budget = 512 << 20, 192 << 20, 3 << 30
+	const most, least, budget = 512 << 20, 160 << 20, 3 << 30
 	return collect(func(live uint64) uint64 { return min(max(budget-min(live, budget), least), most) })
 }
 

@@ -35,7 +35,7 @@ type loader struct {
 }
 
 func newLoader(l *Ledger) *loader {
-	return &loader{ledger: l, spare: make(chan struct{}, 4*runtime.GOMAXPROCS(0))} // many only wait for their children
+	return &loader{ledger: l, spare: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
 }
 
 func (ld *loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {

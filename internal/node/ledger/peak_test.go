@@ -117,8 +117,9 @@ func (c *cost) add(work func()) {
 }
 
 func memory() string {
-	return fmt.Sprintf("%.0f MB live, %.0f resident, %.0f at most",
-		sample("/gc/heap/live:bytes")/1e6, proc("status", "VmRSS:")*1024/1e6, proc("status", "VmHWM:")*1024/1e6)
+	return fmt.Sprintf("%.0f MB live, %.0f held by Go, %.0f resident, %.0f at most", sample("/gc/heap/live:bytes")/1e6,
+		(sample("/memory/classes/total:bytes")-sample("/memory/classes/heap/released:bytes"))/1e6,
+		proc("status", "VmRSS:")*1024/1e6, proc("status", "VmHWM:")*1024/1e6)
 }
 
 func proc(file, label string) (n float64) {

@@ -116,7 +116,7 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 		FS:                    disk,
 		Logger:                pebbleLogger{disk.logger},
 		FormatMajorVersion:    pebble.FormatNewest,
-		CacheSize:             96 << 20, // of which two memtables take their size
+		CacheSize:             32 << 20,
 		MemTableSize:          32 << 20,
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 100,
