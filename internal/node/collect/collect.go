@@ -95,7 +95,7 @@ func (c *Collector) Run(ctx context.Context) {
 		c.Failing.Store(err != nil)
 		if ended = time.Now(); err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
-		} else if !first {
+		} else if err == nil && !first {
 			done = c.noteDone(now)
 		}
 	}

@@ -1,0 +1,60 @@
+package collect_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/collect"
+	"forkguard.dev/forkguard/internal/node/ledger"
+)
+
+// A stopper is a block store whose node is shut down in the middle of a sweep.
+type stopper struct {
+	collect.Blocks
+	stop func()
+}
+
+func (s stopper) Sweep(ctx context.Context, _ func(format.Hash) bool, _ time.Time) error {
+	s.stop()
+	return ctx.Err()
+}
+
+func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
+	t.Parallel()
+	team := fixture.NewTeam(0)
+	server, admin := team.Server(), team.Client(0)
+	defer server.Close()
+	settings := admin.Policy.Settings
+	settings.Retention = 2
+	amendment := team.Amendment(admin.Policy, 0, format.Edits{Settings: &settings})
+	server.OrderOps(admin.Count(format.Structure{Op: format.OpAmend, Amendment: amendment}))
+
+	diary, long := filepath.Join(t.TempDir(), "diary"), time.Now().Add(-time.Hour).Truncate(time.Second)
+	ok(t, os.WriteFile(diary, nil, 0o600))
+	ok(t, os.Chtimes(diary, long, long))
+	limit := patient(t)
+	ctx, stop := context.WithCancel(limit)
+	defer stop()
+	c := collect.Collector{
+		Ledger: server.Ledger, Blocks: stopper{stop: stop}, Diary: diary, Logger: slog.New(slog.DiscardHandler),
+		Propose: func(encoded []byte) error {
+			var item ledger.Item
+			ok(t, codec.Decode(encoded, &item))
+			server.Limit(*item.Limits)
+			return server.Checkpoint(func() error { return nil })
+		},
+		Barrier: func() (uint64, error) { return server.Size(), nil },
+	}
+	c.Run(ctx)
+	ok(t, limit.Err())
+	if done := fixture.Must(os.Stat(diary)).ModTime(); !done.Equal(long) {
+		t.Errorf("the round counts as done at %v", done)
+	}
+}
