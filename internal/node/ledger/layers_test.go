@@ -125,3 +125,28 @@ func TestOwedStructuresOutliveTheirCheckpoints(t *testing.T) {
 		t.Error("a structure that nobody waits for was kept")
 	}
 }
+
+// Clients choose the tags, so an outline can have long runs of empty sides.
+func TestOldDirectoriesOfChosenTags(t *testing.T) {
+	a := newAging(t)
+	was := map[uint64]map[format.Hash]bool{}
+	for round := range 3 {
+		var changes []format.Change
+		for i := range 200 {
+			c := a.write("f")
+			c.Path[0] = format.Tag{0: byte(1 + i%2*200), len(format.Tag{}) - 3: byte(round), len(format.Tag{}) - 2: byte(i)}.Name()
+			changes = append(changes, c)
+		}
+		if status := a.save(fx.Update(a.client.Policy, changes...), 0); status != format.OK {
+			t.Fatal(status)
+		}
+		was[a.Size()] = a.files(a.Size())
+		fx.Must(0, a.Checkpoint(unpaced))
+	}
+	a.Restart()
+	for size, want := range was {
+		if got := a.files(size); len(got) < 200 || !reflect.DeepEqual(got, want) {
+			t.Errorf("size %d has %d files, and had %d", size, len(got), len(want))
+		}
+	}
+}
