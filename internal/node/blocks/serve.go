@@ -28,17 +28,31 @@ const (
 	workLimit = 10 * time.Second
 )
 
-var errLeaving = errors.New("this node is being drained")
+var (
+	errLeaving   = errors.New("this node is being drained")
+	errNodesOnly = errors.New("only nodes may make that call")
+)
+
+// nodesOnly are the calls about one node's disk. They take the caller's word for
+// when a block was used.
+var nodesOnly = []wire.Kind{bulk.KindHold, bulk.KindHave, bulk.KindUploads, bulk.KindFreed}
+
+func (s *Store) fromNode(conn *wire.Conn) bool {
+	nodes := s.view.Load().nodes
+	return len(nodes) == 0 || slices.ContainsFunc(nodes, func(n format.Node) bool { return n.Key == conn.Peer })
+}
 
 // Serve answers a node or an enrolled client until the connection ends.
 func (s *Store) Serve(conn *wire.Conn) {
 	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
 	limit, budget := clientCalls, s.arrivals
-	nodes := s.view.Load().nodes
-	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(n format.Node) bool { return n.Key == conn.Peer }) {
+	if s.fromNode(conn) {
 		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
 	}
 	wire.ServeCallsWithin(budget, conn, limit, func(kind wire.Kind, request []byte) (codec.Value, error) {
+		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
+			return nil, errNodesOnly
+		}
 		result, err := s.answer(kind, request)
 		for _, known := range bulk.Refusals {
 			if errors.Is(err, known) {
