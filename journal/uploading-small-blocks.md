@@ -37,6 +37,9 @@ A node leaves a block to a better owner only while that one says that it has it 
 upload of its own: silence, a restart, or a backlog beyond the 65,000 blocks that it is sure to remember. So a mistake costs
 writes, and no copy goes before the store has the block. A round still ends only when all that was on the disk at its start
 has gone, whoever uploaded it, so the campaign's demand means what it did.
+At first it did not quite: after a pass that failed, any pass that worked cleared the count of unsettled blocks, even one that
+left old ones behind, and a round passed over what had come in the 100 ms before it. The runs in the table were made with both
+gaps open (`TestBlocksStayUnsettledUntilARoundHasSeenThemOff`).
 
 **Replays.** A node that has lost its ledger replays the log, and gets up to 4,000 old blocks at once in the campaign. If its
 peers have restarted, none knows that those were uploaded, and new blocks waited behind them. So an object now says which entry

@@ -56,7 +56,7 @@ func (s *Store) offload() bool {
 	defer s.walking.Unlock()
 	o := &s.outbox
 	if o.round.IsZero() {
-		o.round = time.Now()
+		o.round = time.Now().Add(pack.TickLength)
 	}
 	oldest, err := s.dispatchAll()
 	if o.oldest.Store(oldest); oldest != nil {
@@ -67,9 +67,9 @@ func (s *Store) offload() bool {
 		s.Logger.Warn("could not move blocks to the object store", "error", err)
 		left, _ = s.disk.Usage()
 	}
-	s.counts.unsettled.Store(left)
 	if err != nil || oldest == nil || oldest.After(o.round) {
 		o.round = time.Time{}
+		s.counts.unsettled.Store(left) // only now: a pass that works may still leave old blocks
 		s.counts.rounds.Add(1)
 	}
 	return err == nil

@@ -255,3 +255,27 @@ func TestAFloodIsHeldUpBeforeItsBlocksAreOld(t *testing.T) {
 	}
 	c.wantStored(n, late)
 }
+
+// Whoever watches the gauge must not be told that all is well too early.
+func TestBlocksStayUnsettledUntilARoundHasSeenThemOff(t *testing.T) {
+	t.Parallel()
+	var g gate
+	c := newCluster(t, 3, onS3(t), through(&g), func(c *cluster) { c.timing.rest, c.timing.ping = time.Hour, 10*time.Second })
+	blocks, names := someBlocks(1, 1000)
+	owners := c.owners(names[0])
+	n := owners[1]
+	other, _ := someBlocks(1, 1000)
+	c.keep(0, other, n) // of no known entry, so it is left to nobody
+	c.keep(1, blocks, c.nodes...)
+	g.Store(new(func(*http.Request) bool { return false }))
+	if n.offload() {
+		t.Fatal("a pass worked without the store")
+	}
+	g.Store(nil)
+	if !n.offload() || n.Stats().Blocks != 1 || n.Stats().Unsettled == 0 {
+		t.Errorf("while a block waits for its best owner: %+v", n.Stats())
+	}
+	if !owners[0].offload() || !n.offload() || n.Stats().Blocks != 0 || n.Stats().Unsettled != 0 {
+		t.Errorf("in the end: %+v", n.Stats())
+	}
+}

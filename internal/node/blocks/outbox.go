@@ -31,7 +31,7 @@ type outbox struct {
 	unsaved      []byte // receipts
 
 	oldest atomic.Pointer[time.Time] // arrival of what still waits, or nil
-	round  time.Time                 // when it began, if one is under way
+	round  time.Time                 // the last arrival that it must see off, if one is under way
 }
 
 // A parcel holds two entries of the log, or 0 for what is not known.

@@ -40,16 +40,17 @@ type Block struct {
 type tick uint32
 
 const (
-	tickLength = 100 * time.Millisecond
+	// TickLength is the most by which a time of use is rounded up.
+	TickLength = 100 * time.Millisecond
 	ticksFrom  = 365 * 24 * time.Hour
 )
 
 // tick rounds up, so that no block looks older than it is.
 func (s *Store) tick(t time.Time) tick {
-	return tick((max(t.Sub(s.time(0)), 0) + tickLength - 1) / tickLength)
+	return tick((max(t.Sub(s.time(0)), 0) + TickLength - 1) / TickLength)
 }
 
-func (s *Store) time(t tick) time.Time { return s.opened.Add(time.Duration(t)*tickLength - ticksFrom) }
+func (s *Store) time(t tick) time.Time { return s.opened.Add(time.Duration(t)*TickLength - ticksFrom) }
 
 // Opened returns the time before which uses may have been forgotten.
 func (s *Store) Opened() time.Time { return s.opened }
