@@ -1,15 +1,17 @@
 package device
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
 
-// A device with many reads in flight signs and sends at most one structure in
-// gatherFor, which is less than a read waits for its epoch anyway.
+// A device with several reads in flight signs and sends at most one structure in a
+// window. That is short beside a read's wait for its epoch, and grows when answers
+// lag, so that an overloaded cluster is sent fewer and larger requests.
 const (
-	gatherAbove = 3
-	gatherFor   = time.Millisecond
+	gatherAbove          = 3
+	minWindow, maxWindow = 400 * time.Microsecond, 200 * time.Millisecond
 )
 
 // gathering holds the reads that wait to share a signature. It has a lock of its
@@ -22,6 +24,9 @@ type gathering struct {
 	calls []*readCall
 	taken time.Time
 	due   bool // somebody is on the way to take them
+
+	fastest time.Duration // of this session's answers: distance is no sign of load
+	stretch time.Duration // what lag adds to the window
 }
 
 // add reports whether the caller is to send the reads now. open counts all the
@@ -33,8 +38,8 @@ func (g *gathering) add(call *readCall, open int) bool {
 	if g.due {
 		return false
 	}
-	wait := gatherFor - time.Since(g.taken)
-	if g.due = open-len(g.calls) < gatherAbove || wait <= 0; !g.due && len(g.calls) == 1 {
+	wait, flying := minWindow+g.stretch-time.Since(g.taken), open-len(g.calls)
+	if g.due = wait <= 0 || flying == 0 || flying < gatherAbove && g.stretch < minWindow; !g.due && len(g.calls) == 1 {
 		g.timer.Reset(wait)
 	}
 	return g.due
@@ -47,6 +52,22 @@ func (g *gathering) take() (calls []*readCall) {
 		g.taken = time.Now()
 	}
 	return calls
+}
+
+// answered takes the time that a read spent with the servers. The window shrinks at
+// once but grows by steps, so that one stall does not hold up the reads after it.
+func (g *gathering) answered(took time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fastest = min(cmp.Or(g.fastest, took), took)
+	g.stretch = min(max(took/2-g.fastest, 0), 2*(g.stretch+minWindow), maxWindow-minWindow)
+}
+
+// forget is called when a session begins, as its node may be further away.
+func (g *gathering) forget() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fastest = 0
 }
 
 // fail is called with the device's mutex held.

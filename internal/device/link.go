@@ -155,6 +155,7 @@ func (d *Device) session(node format.Node, failures int) error {
 	if err == nil {
 		now := time.Now()
 		d.conn, d.addr, d.heard, d.answered, d.sent = conn, node.Addr, now, now, 0
+		d.gathering.forget()
 		d.resendReads(conn)
 		d.push()
 	}

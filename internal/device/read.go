@@ -48,6 +48,7 @@ type readCall struct {
 	glances int
 	request wire.Ask
 	op      *verify.Op // once it is signed
+	sent    time.Time  // first
 	done    chan struct{}
 	block   chan []byte // made if the block is to follow
 
@@ -206,14 +207,16 @@ func (d *Device) sendReads() {
 
 func (d *Device) expectReads(calls []*readCall, ops []verify.Op) *wire.Reads {
 	frame := &wire.Reads{Structure: ops[0].Structure, Asks: make([]wire.Ask, len(calls))}
+	now := time.Now()
 	if d.fatal == nil {
-		d.expect(time.Now())
+		d.expect(now)
 	}
 	for i, call := range calls {
 		if d.fatal != nil {
 			call.fail(d.fatal)
 		}
 		d.lastRead++
+		call.sent = now
 		call.op, call.request.ID, call.request.Part = &ops[i], d.lastRead, ops[i].Part
 		// A quick answer is from the accepted head, which may be below a floor.
 		call.request.Quick = call.request.Quick && len(d.v.Floors) == 0
@@ -254,6 +257,9 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 	// Once here for all of them spares each caller the mutex, and a write.
 	awaited := func(r verify.ReadResult) bool { return !d.reads[r.ID].finished && !r.Again }
 	released := d.mayFinish() && len(d.v.Floors) == 0 && slices.ContainsFunc(results, awaited) && d.noteFinished() == nil
+	if len(results) > 0 {
+		d.gathering.answered(d.heard.Sub(d.reads[results[len(results)-1].ID].sent))
+	}
 	for _, result := range results {
 		r := d.reads[result.ID]
 		delete(d.reads, result.ID)
