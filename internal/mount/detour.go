@@ -31,6 +31,8 @@ import (
 // waited for it: a walk cannot end between reading a link and looking up its
 // target, or between finding an entry bad and looking it up anew. Whatever could
 // make the kernel skip one of them spoils the detour, and they ask the servers.
+// A thread can be killed at any point, though, and its ID given to another. So
+// the answer goes only to a thread with the same mark.
 
 const (
 	// A lookup that comes this soon after another thread's create was in line.
@@ -56,6 +58,7 @@ type detour struct {
 	link    uint64
 	lookups int // that the thread has made since
 	missing bool
+	mark    string // of the thread that waited for the read
 	spoiled bool
 }
 
@@ -68,14 +71,15 @@ func (dir *node) noteCreate(file *node, thread uint32) {
 	dir.newest, dir.created, dir.crowd.creator = file, now, thread
 }
 
-// arrive must see every lookup before it is answered. It reports whether a detour
-// has just found the name missing, or else whether one should begin.
-func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missing, crowded bool) {
+// arrive must see every lookup before it is answered. If a detour has found the
+// name missing, it returns the mark of the thread that may be told so. Or else it
+// reports whether a detour should begin.
+func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missingFor string, crowded bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c, unknown := dir.crowd, dir.children[name] == nil && !f.noDetours
 	if c == nil {
-		return false, false
+		return "", false
 	}
 	switch d := c.detours[name]; {
 	case d == nil:
@@ -83,15 +87,21 @@ func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missing, cro
 		if thread != c.creator && now.Sub(dir.created) < inLine {
 			c.until = now.Add(crowdLasts)
 		}
-		return false, unknown && now.Before(c.until) && len(c.detours) < maxCrowd
+		return "", unknown && now.Before(c.until) && len(c.detours) < maxCrowd
 	case d.thread != thread:
 		d.spoiled = true // the answer to this lookup takes the link away
-		return false, false
+		return "", false
 	default:
 		if d.lookups++; d.lookups == 2 {
 			delete(c.detours, name)
 		}
-		return d.missing && !d.spoiled && unknown && f.nodes[d.link] != nil, false
+		if !d.missing || d.spoiled || !unknown || f.nodes[d.link] == nil {
+			return "", false
+		}
+		if d.lookups == 2 {
+			dir.vanished = false // only under the kernel's lock, or another's create would go by it
+		}
+		return d.mark, false
 	}
 }
 
@@ -140,6 +150,7 @@ func (f *fileSystem) await(ctx context.Context, thread uint32, link *node) error
 	if d == nil || d.link != link.id || d.thread != thread {
 		return nil
 	}
+	mark := kernel.Thread(thread).Mark()
 	return f.enter(ctx, 1, func() error {
 		_, err := f.source.stat(ctx, path.Join(f.pathOf(dir), link.name), false)
 		if ctx.Err() != nil {
@@ -147,9 +158,7 @@ func (f *fileSystem) await(ctx context.Context, thread uint32, link *node) error
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if d.missing = errors.Is(err, client.ErrNotExist); d.missing {
-			dir.vanished = false
-		} else {
+		if d.missing, d.mark = errors.Is(err, client.ErrNotExist), mark; !d.missing {
 			dir.crowd.until = time.Time{} // it gained nothing, and the lookups will find out why
 		}
 		return nil

@@ -154,3 +154,75 @@ func TestNoDetourWhereLinksAreNotFollowed(t *testing.T) {
 	}
 	run(t, root, `unshare -m sh -euc '`+forbid+`; for i in $(seq 30); do : >d/$i; done'`)
 }
+
+// wantFoundAfter has a thread die while it asks for a missing name, as end
+// arranges. Then bob makes the name, and a later call with the dead thread's ID
+// must find it.
+func wantFoundAfter(t *testing.T, end func(path string) (found func() bool)) {
+	cluster := startCluster(t)
+	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
+	crowded(t, root)
+	for i := range 30 {
+		name := fmt.Sprint("/", i)
+		found := end(root + name)
+		_, err := bob.WriteFile(t.Context(), name, nil)
+		check(t, err)
+		if !found() {
+			t.Errorf("%s was saved, and a later call did not find it", name)
+		}
+	}
+}
+
+func TestDetourDiesWithItsThread(t *testing.T) {
+	needRoot(t)
+	needTools(t, "unshare")
+	if os.Getpid() != 1 { // IDs may be chosen only in a namespace of our own
+		alone := []string{"--pid", "--fork", "--mount-proc"}
+		if exec.Command("unshare", append(alone, "true")...).Run() != nil {
+			t.Skip("no PID namespace can be made here")
+		}
+		if out, err := exec.Command("unshare", append(alone, os.Args[0], "-test.run=^"+t.Name()+"$")...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	wantFoundAfter(t, func(path string) func() bool {
+		victim := exec.Command("sh", "-c", `while :; do true >"$0/f"; done`, path)
+		check(t, victim.Start())
+		time.Sleep(50 * time.Millisecond)
+		check(t, victim.Process.Kill())
+		_ = victim.Wait()
+		return func() bool {
+			const heir = `echo $(($1 - 1)) >/proc/sys/kernel/ns_last_pid; (test -e "$0"); exit`
+			return exec.Command("sh", "-c", heir, path, fmt.Sprint(victim.Process.Pid)).Run() == nil
+		}
+	})
+}
+
+// As a program of its own, this has its first thread ask for a name until
+// another calls exec, which ends the first and takes its ID.
+func init() {
+	path := os.Getenv("FORKGUARD_EXEC_OVER")
+	if path == "" {
+		return
+	}
+	time.AfterFunc(100*time.Millisecond, func() {
+		panic(unix.Exec("/bin/sh", []string{"sh", "-c", `echo; read _; test -e "$0"`, path}, nil))
+	})
+	for {
+		_, _ = os.Create(path + "/f")
+	}
+}
+
+func TestDetourDoesNotOutliveAnExec(t *testing.T) {
+	wantFoundAfter(t, func(path string) func() bool {
+		cmd := exec.Command(os.Args[0])
+		cmd.Env = append(os.Environ(), "FORKGUARD_EXEC_OVER="+path)
+		in, errIn := cmd.StdinPipe()
+		out, errOut := cmd.StdoutPipe()
+		check(t, errors.Join(errIn, errOut, cmd.Start()))
+		_, err := out.Read(make([]byte, 1))
+		check(t, err)
+		return func() bool { return errors.Join(in.Close(), cmd.Wait()) == nil }
+	})
+}

@@ -3,6 +3,7 @@
 package kernel
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"runtime"
@@ -74,6 +75,22 @@ func (t Thread) Opening() (flags uint32, ok bool) {
 		return uint32(call[2]), true
 	}
 	return 0, false
+}
+
+// Mark tells the thread from a later one with its ID, and stays the same while it
+// waits in one call. It is "" if unknown.
+//
+// The time of its start is not enough: a thread that calls exec takes over both
+// that and the ID from its process's first. But it gets a new stack, at a random
+// address, and keeps its own count of page faults.
+func (t Thread) Mark() string {
+	const faults, start, stack = 7, 19, 25 // among the fields after the name
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", t))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) <= stack {
+		return ""
+	}
+	return fields[faults] + " " + fields[start] + " " + fields[stack]
 }
 
 // FollowsLinks reports whether the thread is known to follow symlinks on every
