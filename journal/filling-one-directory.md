@@ -69,6 +69,26 @@ Our first version forgot a detour as soon as the name turned out to exist. The n
 Another test saw a new file as "(deleted)" in `/proc/self/fd`, when two threads create one name at once. That happens
 without detours too (53 times in 600, aimed at), and we take it for the kernel's dropping the entry while it is filled.
 
+### What a review found
+
+**A stale "missing".** The second lookup is not sure to come if the thread is killed. The answer stayed behind, for
+whoever next had that thread's ID: a new process, or at once a sibling that calls `exec`. Aimed at, about one such
+call in ten missed a file that another machine had saved (`TestDetourDiesWithItsThread`,
+`TestDetourDoesNotOutliveAnExec`). Now the thread must also have the same mark in `/proc` as when it waited.
+
+| 32 threads, one directory, medians of seven in turn | seconds | before |
+| --- | --- | --- |
+| its start time; no detour for a process's first thread if it has siblings, as `exec` passes that time on | 1.42 | 1.10 |
+| its start time, stack address and count of page faults, first read under the lock | 1.02 | 0.91 |
+| the same, first read in `READLINK` (kept) | 0.98 | 0.87 |
+
+The first loses the gain over MooseFS, since one thread in line holds up all. What we kept is not a proof for `exec`:
+the heir would pass if it had exactly as many page faults and its stack at the same address, which is one of many
+millions unless randomization is off. We also assume that the kernel does not run out of memory between the steps.
+
+**`ELOOP` too soon.** Each link of a chain that the mount had not seen took a detour of its own, and so counted twice
+(`TestALongChainOfLinksInACrowd`). A thread whose detour finds something now gets no more in that crowd.
+
 Not built:
 
 - **Counting the caller's sleeps in `/proc`**, or noting its lookup of the directory. Neither shows that it has not

@@ -49,7 +49,7 @@ type crowd struct {
 	creator uint32 // the last
 	until   time.Time
 	detours map[string]*detour
-	follows map[uint32]bool // whether each thread can follow a link here
+	follows map[uint32]bool // whether each thread may be given a link here
 }
 
 // A detour is one thread's way to one name.
@@ -66,7 +66,7 @@ type detour struct {
 func (dir *node) noteCreate(file *node, thread uint32) {
 	now := time.Now()
 	if dir.crowd == nil || now.Sub(dir.created) > crowdLasts && now.After(dir.crowd.until) {
-		dir.crowd = &crowd{}
+		dir.crowd = &crowd{detours: map[string]*detour{}, follows: map[uint32]bool{}}
 	}
 	dir.newest, dir.created, dir.crowd.creator = file, now, thread
 }
@@ -121,8 +121,8 @@ func (f *fileSystem) divert(who caller, dir *node, name string, out *fuse.EntryO
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if c.follows == nil || len(c.follows) >= maxCrowd {
-		c.follows = map[uint32]bool{}
+	if len(c.follows) >= maxCrowd {
+		clear(c.follows)
 	}
 	if c.follows[who.Pid] = follows; !follows {
 		return false
@@ -130,9 +130,6 @@ func (f *fileSystem) divert(who caller, dir *node, name string, out *fuse.EntryO
 	// In a sticky directory, only its owner may follow a link.
 	link := newNode(f.next(), client.Info{Mode: fs.ModeSymlink | fs.ModePerm, UID: who.Uid, GID: who.Gid, Target: name})
 	link.parent, link.name, f.nodes[link.id] = dir, name, link
-	if c.detours == nil {
-		c.detours = map[string]*detour{}
-	}
 	c.detours[name] = &detour{thread: who.Pid, link: link.id}
 	f.introduce(link, 0, out)
 	return true
@@ -159,7 +156,9 @@ func (f *fileSystem) await(ctx context.Context, thread uint32, link *node) error
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if d.missing, d.mark = errors.Is(err, client.ErrNotExist), mark; !d.missing {
-			dir.crowd.until = time.Time{} // it gained nothing, and the lookups will find out why
+			// It gained nothing, and the lookups will find out why. The walk may go
+			// on, and has no more links to spare.
+			dir.crowd.until, dir.crowd.follows[thread] = time.Time{}, false
 		}
 		return nil
 	})

@@ -226,3 +226,19 @@ func TestDetourDoesNotOutliveAnExec(t *testing.T) {
 		return func() bool { return errors.Join(in.Close(), cmd.Wait()) == nil }
 	})
 }
+
+// A path may hold 40 links, and detours may take only one of them.
+func TestALongChainOfLinksInACrowd(t *testing.T) {
+	cluster := startCluster(t)
+	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
+	crowded(t, root)
+	for round := range 5 {
+		var chain []client.Change
+		for i := range 39 {
+			chain = append(chain, client.Symlink(fmt.Sprint("/", round, "-", i), fmt.Sprint(round, "-", i+1), client.Attr{}))
+		}
+		_, err := bob.Apply(t.Context(), chain...)
+		check(t, err)
+		run(t, root, fmt.Sprint(": >", round, "-0"))
+	}
+}
