@@ -39,7 +39,9 @@ func (g *gathering) add(call *readCall, open int) bool {
 		return false
 	}
 	wait, flying := minWindow+g.stretch-time.Since(g.taken), open-len(g.calls)
-	if g.due = wait <= 0 || flying == 0 || flying < gatherAbove && g.stretch < minWindow; !g.due && len(g.calls) == 1 {
+	lagging := g.stretch >= minWindow
+	g.due = wait <= 0 || flying == 0 || flying < gatherAbove && !lagging
+	if !g.due && len(g.calls) == 1 {
 		g.timer.Reset(wait)
 	}
 	return g.due
@@ -54,8 +56,9 @@ func (g *gathering) take() (calls []*readCall) {
 	return calls
 }
 
-// answered takes the time that a read spent with the servers. The window shrinks at
-// once but grows by steps, so that one stall does not hold up the reads after it.
+// answered takes the time that a read spent with the servers. The window stretches
+// by half of what that took beyond twice the fastest. It shrinks at once but grows
+// by steps, so that one stall does not hold up the reads after it.
 func (g *gathering) answered(took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

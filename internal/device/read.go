@@ -48,7 +48,7 @@ type readCall struct {
 	glances int
 	request wire.Ask
 	op      *verify.Op // once it is signed
-	sent    time.Time  // first
+	sent    time.Time  // for the first time
 	done    chan struct{}
 	block   chan []byte // made if the block is to follow
 

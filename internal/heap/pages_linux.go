@@ -71,7 +71,8 @@ func Warm(bytes int) {
 // onHeap keeps what it is given off the stack.
 var onHeap atomic.Value
 
-// holdGarbage keeps Go from using the same memory twice, until release.
+// holdGarbage turns collection off until release, so that each allocation touches
+// new memory.
 func holdGarbage() (release func()) {
 	percent := debug.SetGCPercent(-1)
 	return func() {

@@ -28,7 +28,7 @@ type Plan struct {
 	ops     int         // of this share
 	length  time.Duration
 
-	keep    string
+	keep    string // the file that describes the tree between runs, or ""
 	origin  origin
 	resumed bool // the tree is there already
 }

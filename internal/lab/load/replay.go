@@ -26,7 +26,7 @@ type replay struct {
 	clients []target.Client
 	zero    time.Time
 	idle    chan *check.Record // workers wait on it
-	waiting atomic.Int64 // on idle
+	waiting atomic.Int64       // on idle
 	done    atomic.Int64
 }
 

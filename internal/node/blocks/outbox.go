@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// outboxBlocks is how many blocks an outbox remembers at least, and half of the most.
+	// An outbox remembers between outboxBlocks and twice as many.
 	outboxBlocks = 1 << 16
 	// A receipt is a block's name, and the entry after which it was uploaded.
 	receiptSize = len(format.Hash{}) + 8
@@ -47,6 +47,7 @@ func (o *outbox) find(h format.Hash) parcel {
 	return o.older[h]
 }
 
+// raise merges news of a block with what is known, and returns the result.
 func (o *outbox) raise(h format.Hash, to parcel) parcel {
 	p := o.find(h)
 	p = parcel{max(p.kept, to.kept), max(p.uploaded, to.uploaded)}
@@ -67,7 +68,7 @@ func (o *outbox) expect(entry uint64, blocks []pack.Block) {
 	}
 }
 
-// look also returns the latest entry that is known to be committed.
+// look returns what is known of a block, and the latest entry that is known to be committed.
 func (o *outbox) look(h format.Hash) (parcel, uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -93,13 +93,13 @@ type stock struct {
 // must allow for a use that it alone heard of, and forgot in a restart.
 func (s *Store) lastUse(b *stock) time.Time {
 	if b.surplus {
-		return s.latestUse(b)
+		return s.idleSince(b)
 	}
 	return b.Used
 }
 
-// latestUse is a time since which the block has certainly not been used here.
-func (s *Store) latestUse(b *stock) time.Time {
+// idleSince is a time since which the block has certainly not been used here.
+func (s *Store) idleSince(b *stock) time.Time {
 	if opened := s.disk.Opened(); b.Used.Before(opened) {
 		return opened
 	}
@@ -171,7 +171,7 @@ func (s *Store) wanted(n *format.Node, lacking []*stock) (wanted []*stock) {
 	}
 	names := make(bulk.Names, len(lacking))
 	for i, b := range lacking {
-		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(s.latestUse(b))}
+		names[i] = bulk.Name{Hash: b.Hash, Age: bulk.AgeOf(s.idleSince(b))}
 	}
 	garbage, err := s.pool.Ask(n, bulk.KindFreed, names)
 	for i, b := range lacking {

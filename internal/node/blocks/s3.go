@@ -30,7 +30,8 @@ type remote struct {
 	receipts *pack.Store  // the outbox's
 	failing  atomic.Bool  // from when offloading fails until any upload works
 	putTime  atomic.Int64 // what the upload of a small block has lately taken
-	turns    *semaphore.Weighted
+
+	turns *semaphore.Weighted // for latecomers
 }
 
 // requestsAtOnce is how many blocks one call has under way in the object store.

@@ -39,7 +39,7 @@ func (s *Store) Sweep(ctx context.Context, live func(format.Hash) bool, unusedSi
 		s.freed.add(found) // first, or repair could bring back what has just gone
 		err = s.eachUnused(ctx, unusedSince, func(h format.Hash) {
 			// Drop looks at the time again, atomically with any use.
-			if found.names(h) && !live(h) && s.disk.Drop(h, unusedSince.Add(-1)) {
+			if found.condemns(h) && !live(h) && s.disk.Drop(h, unusedSince.Add(-1)) {
 				s.cache.Invalidate(h)
 				s.counts.swept.Add(1)
 			}
@@ -75,7 +75,7 @@ type verdict struct {
 
 func startOf(h format.Hash) uint64 { return binary.BigEndian.Uint64(h[:]) }
 
-func (v *verdict) names(h format.Hash) bool {
+func (v *verdict) condemns(h format.Hash) bool {
 	_, found := slices.BinarySearch(v.starts, startOf(h))
 	return found
 }
@@ -102,7 +102,7 @@ func (f *freed) among(names bulk.Names) *bulk.Holdings {
 	defer f.mu.RUnlock()
 	garbage := make([]bool, len(names))
 	for i, n := range names {
-		garbage[i] = slices.ContainsFunc(f.verdicts, func(v verdict) bool { return n.Age.Time().Before(v.unusedSince) && v.names(n.Hash) })
+		garbage[i] = slices.ContainsFunc(f.verdicts, func(v verdict) bool { return n.Age.Time().Before(v.unusedSince) && v.condemns(n.Hash) })
 	}
 	return &bulk.Holdings{Held: garbage}
 }

@@ -129,7 +129,7 @@ func (s *session) admit(v *save) (bool, error) {
 func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 	f := s.front
 	checked := f.Ledger.Tip().Size()
-	relieved := len(v.entry.Blocks) > 0 && f.Blocks.Detain(s.ctx, v.entry.Blocks)
+	storedDirectly := len(v.entry.Blocks) > 0 && f.Blocks.Detain(s.ctx, v.entry.Blocks)
 	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
 	defer cancel()
 	var (
@@ -154,7 +154,7 @@ func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 		s.refuse(wire.NotReady, "too few nodes are storing blocks")
 		return
 	}
-	if relieved {
+	if storedDirectly { // so the log need not carry them
 		v.entry.Blocks = nil
 	}
 	v.stored, v.entry.Checked, v.entry.Void = true, checked, err != nil || len(missing) > 0

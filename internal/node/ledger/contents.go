@@ -25,7 +25,7 @@ func (l *Ledger) present(checkpoints []uint64, pace func() error, visit ContentF
 			s, err := l.readDir(dir, left[len(left)-1])
 			for i := 0; i < len(s.items) && err == nil; i++ {
 				var e format.Entry
-				if record := s.items[i].record; record[0] == 0 {
+				if record := s.items[i].record; record[0] == plainRecord {
 					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content), pace())
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/node/forest"
 )
 
+// A slot is where a leaf is.
 type slot struct {
 	dir format.Stamp
 	tag format.Tag
@@ -29,7 +30,7 @@ type diff struct {
 // A changed leaf is one side of a difference, or both.
 type changed struct {
 	slot
-	records [2][]byte
+	records [2][]byte // before and after
 }
 
 func (d *diff) compare(dir format.Stamp, tries [2]forest.Trie) {
@@ -93,7 +94,7 @@ func (d *diff) sorted() []changed {
 }
 
 func (d *diff) record(leaf *forest.Leaf) []byte {
-	d.buf = spare(d.buf, 33+len(leaf.Value))
+	d.buf = spare(d.buf, dirValueAt+len(leaf.Value))
 	d.buf = appendRecord(d.buf, leaf)
 	return slices.Clip(d.buf)
 }
@@ -123,7 +124,7 @@ func (b *batch) putDirs(from, to *forest.Version, size uint64, old tallies) (tal
 		dir, n := leaves[0].dir, 0
 		t := old[dir]
 		for ; n < len(leaves) && leaves[n].dir == dir; n++ {
-			t.change(leaves[n].records)
+			t.change(leaves[n].records[0], leaves[n].records[1])
 		}
 		w := layerWriter{batch: b, layer: layer{dir: dir, size: size, full: t.wasteful()}}
 		if w.full {

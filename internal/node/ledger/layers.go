@@ -38,22 +38,28 @@ func idOf(value []byte) format.Stamp {
 	return format.Stamp(id)
 }
 
-// A record is 0 and a value, or 1, the hash of a directory's children and a value.
-// An empty one removes its tag.
+// A record is one of these bytes and what follows it. An empty record removes its tag.
+const (
+	plainRecord = 0 // a value
+	dirRecord   = 1 // the hash of a directory's children, and a value
+
+	dirValueAt = 1 + len(format.Hash{})
+)
+
 func appendRecord(b []byte, leaf *forest.Leaf) []byte {
 	if leaf.IsDir {
-		return append(append(append(b, 1), leaf.ChildrenHash[:]...), leaf.Value...)
+		return append(append(append(b, dirRecord), leaf.ChildrenHash[:]...), leaf.Value...)
 	}
-	return append(append(b, 0), leaf.Value...)
+	return append(append(b, plainRecord), leaf.Value...)
 }
 
 // parseRecord returns the leaf in a record, which it keeps. A directory's
 // children are a stub whose ref is its ID.
 func parseRecord(room *tree.Room, tag format.Tag, record []byte, from tree.Source) *tree.Node {
-	if record[0] == 0 {
+	if record[0] == plainRecord {
 		return room.Leaf(tag, record[1:])
 	}
-	value := record[33:]
+	value := record[dirValueAt:]
 	return tree.Dir(tag, value, tree.Stub(format.Hash(record[1:]), from, uint64(idOf(value))))
 }
 
@@ -81,7 +87,7 @@ func appendItems(items []item, page []byte) ([]item, error) {
 		}
 		end := tag + n + int(size)
 		record := page[tag+n : end : end]
-		if size > 0 && record[0] != 0 && (record[0] != 1 || size < 33) {
+		if size > 0 && record[0] != plainRecord && (record[0] != dirRecord || len(record) < dirValueAt) {
 			return nil, errLayer
 		}
 		items, page = append(items, item{format.Tag(page), record}), page[end:]
@@ -97,13 +103,13 @@ type tallies map[format.Stamp]tally
 
 func itemBytes(record []byte) int { return len(format.Tag{}) + 1 + len(record) }
 
-// change counts an item that puts one record, or none, in place of another.
-func (t *tally) change(records [2][]byte) {
-	if records[0] != nil {
-		t.live -= itemBytes(records[0])
+// change counts an item that puts one record in place of another. Either may be nil.
+func (t *tally) change(before, after []byte) {
+	if before != nil {
+		t.live -= itemBytes(before)
 	}
-	if t.stored += itemBytes(records[1]); records[1] != nil {
-		t.live += itemBytes(records[1])
+	if t.stored += itemBytes(after); after != nil {
+		t.live += itemBytes(after)
 	}
 }
 
@@ -128,9 +134,11 @@ type layer struct {
 
 const pageBytes = 64 << 10
 
-// layersFrom returns where a directory's layers of at most a size begin.
+// layersFrom returns where a directory's layers of at most a size begin. The newest
+// sorts first, and no layer has size 0, so that is where they end.
 func layersFrom(dir format.Stamp, size uint64) []byte { return key(keyLayer, uint64(dir), ^size) }
 
+// key ends with the number of the page, and then one bit that says whether y is full.
 func (y layer) key(page uint32) []byte {
 	if page <<= 1; y.full {
 		page++
@@ -145,7 +153,7 @@ func layerOf(k []byte) (layer, error) {
 	return layer{format.Stamp(binary.BigEndian.Uint64(k[1:])), ^binary.BigEndian.Uint64(k[9:]), k[20]&1 == 1}, nil
 }
 
-// A layerWriter uses its batch's buffer.
+// A layerWriter cuts a layer's items into pages, in its batch's buffer.
 type layerWriter struct {
 	*batch
 	layer
@@ -180,7 +188,8 @@ func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
 		return s, err
 	}
 	var (
-		items [2][]item // of the layers above, newest first, and of the full one
+		above []item // of the layers above the full one, newest first
+		full  []item
 		buf   []byte
 		last  layer
 	)
@@ -189,9 +198,9 @@ func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
 		if y, err = layerOf(it.Key()); err != nil || last.full && y != last {
 			break
 		}
-		page, list := it.Value(), &items[0]
+		page, list := it.Value(), &above
 		if last = y; y.full {
-			list = &items[1]
+			list = &full
 		}
 		s.newest = max(s.newest, y.size)
 		buf = append(spare(buf, len(page)), page...)
@@ -200,7 +209,7 @@ func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
 	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
 		return s, l.failure.set(err)
 	}
-	s.merge(items[0], items[1])
+	s.merge(above, full)
 	return s, err
 }
 

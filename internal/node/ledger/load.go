@@ -30,12 +30,12 @@ func buildDir(room *tree.Room, dir format.Stamp, leaves []*tree.Node, depth int,
 // A loader plants the whole current tree, on every core.
 type loader struct {
 	ledger *Ledger
-	spare  chan struct{}
-	mu     sync.Mutex // for the ledger's tallies
+	busy   chan struct{} // a place for each goroutine
+	mu     sync.Mutex    // for the ledger's tallies
 }
 
 func newLoader(l *Ledger) *loader {
-	return &loader{ledger: l, spare: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
+	return &loader{ledger: l, busy: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
 }
 
 func (ld *loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
@@ -63,8 +63,8 @@ func (ld *loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
 			err = cmp.Or(err, childErr)
 		}
 		select {
-		case ld.spare <- struct{}{}:
-			running.Go(func() { load(); <-ld.spare })
+		case ld.busy <- struct{}{}:
+			running.Go(func() { load(); <-ld.busy })
 		default:
 			load()
 		}

@@ -29,7 +29,8 @@ type oldDirs struct {
 	listings bounded[[]item]
 }
 
-// A bounded map is emptied when it is full. The latest always fits.
+// A bounded map is emptied when its values weigh too much. None counts for more than
+// a quarter of that, so a few huge directories do not keep pushing each other out.
 type bounded[V any] struct {
 	held   map[format.Stamp]V
 	weight int
@@ -78,7 +79,8 @@ func (o *oldDirs) Open(_ *tree.Room, stub *tree.Node, _ int) error {
 	return nil
 }
 
-// outline returns that of the hashed trie of a part. items are the directory's.
+// outline copies the upper branches of n, which is the trie of part p of a directory's
+// items, and puts stubs in place of the rest.
 func (o *oldDirs) outline(n *tree.Node, p oldPart, items []item, depth int) *tree.Node {
 	if p.to-p.from <= partLeaves {
 		return tree.Stub(n.Hash(), p, 0)

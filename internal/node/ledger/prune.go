@@ -53,7 +53,7 @@ func (k stretches) holds(size uint64) bool {
 	return k[i].checkpoint <= size
 }
 
-// needs reports whether a checkpoint from one size up to, and without, another is.
+// needs reports whether any checkpoint is kept whose size is in [from, to).
 func (k stretches) needs(from, to uint64) bool {
 	i, _ := slices.BinarySearchFunc(k, from, func(s stretch, size uint64) int { return cmp.Compare(s.checkpoint, size) })
 	return to > k.floor() || i < len(k) && k[i].checkpoint < to

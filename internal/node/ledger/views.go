@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// views are the old ones used last. A client that replays or lists asks for the
+// views caches the old views that were used last. A client that replays or lists asks for the
 // same one, or the next, many times.
 type views struct {
 	mu   sync.Mutex
