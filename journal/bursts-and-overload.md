@@ -11,7 +11,7 @@ The slow slices were of three kinds.
 
 ## The first half second
 
-It had a p99 of 100 to 250, and is 2% of a run of 25 s. The nodes took almost no page faults then; the process
+On a machine that had just started it had a p99 of 100 to 250, and it is 2% of a run of 25 s. The nodes took almost no page faults then; the process
 that runs the clients took 100,000. Loading the tree had left gaps in its heap, Go had given them back, and it fills
 gaps before the pages that we had warmed. `heap.Warm` now backs them too, which left 1,800 faults. The tool also sizes
 that heap so that a short run ends without a collection, where one used to fall at five sixths of it.
