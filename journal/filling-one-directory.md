@@ -80,11 +80,12 @@ call in ten missed a file that another machine had saved (`TestDetourDiesWithIts
 | --- | --- | --- |
 | its start time; no detour for a process's first thread if it has siblings, as `exec` passes that time on | 1.42 | 1.10 |
 | its start time, stack address and count of page faults, first read under the lock | 1.02 | 0.91 |
-| the same, first read in `READLINK` (kept) | 0.98 | 0.87 |
+| the same, first read in `READLINK` | 0.98 | 0.87 |
 
-The first loses the gain over MooseFS, since one thread in line holds up all. What we kept is not a proof for `exec`:
-the heir would pass if it had exactly as many page faults and its stack at the same address, which is one of many
-millions unless randomization is off. We also assume that the kernel does not run out of memory between the steps.
+The last (10e609f) is no proof for `exec`: the heir would pass if it had exactly as many page faults and its stack at the
+same address. That is very unlikely, but it would be a wrong answer, so we kept the first rule as well, and pay for it.
+Where a process's first thread is among those that create, as in our benchmark, it waits in line and holds up all, which loses
+the gain over MooseFS. We still assume that the kernel does not run out of memory between the steps.
 
 **`ELOOP` too soon.** Each link of a chain that the mount had not seen took a detour of its own, and so counted twice
 (`TestALongChainOfLinksInACrowd`). A thread whose detour finds something now gets no more in that crowd.

@@ -116,7 +116,7 @@ func (f *fileSystem) divert(who caller, dir *node, name string, out *fuse.EntryO
 	follows, known := c.follows[who.Pid]
 	f.mu.Unlock()
 	if !known {
-		follows = thread.FollowsLinks(fsName)
+		follows = thread.FollowsLinks(fsName) && thread.Mark() != ""
 	}
 
 	f.mu.Lock()

@@ -77,19 +77,17 @@ func (t Thread) Opening() (flags uint32, ok bool) {
 	return 0, false
 }
 
-// Mark tells the thread from a later one with its ID, and stays the same while it
-// waits in one call. It is "" if unknown.
-//
-// The time of its start is not enough: a thread that calls exec takes over both
-// that and the ID from its process's first. But it gets a new stack, at a random
-// address, and keeps its own count of page faults.
+// Mark tells the thread from any later one with its ID. It is "" if nothing can: a
+// sibling that calls exec takes over both the ID and the time of start from its
+// process's first thread.
 func (t Thread) Mark() string {
-	const faults, start, stack = 7, 19, 25 // among the fields after the name
+	const faults, threads, start, stack = 7, 17, 19, 25 // among the fields after the name
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", t))
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
-	if len(fields) <= stack {
+	if len(fields) <= stack || fields[threads] != "1" && unix.Tgkill(int(t), int(t), 0) != unix.ESRCH {
 		return ""
 	}
+	// The start is counted in ticks of 10 ms. The rest stays the same within one call.
 	return fields[faults] + " " + fields[start] + " " + fields[stack]
 }
 
