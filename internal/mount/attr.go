@@ -99,8 +99,9 @@ func fillAttr(n *node, out *fuse.Attr) {
 	}
 	out.Blocks = (out.Size + 511) / 512
 	out.SetTimes(&info.AccessTime, &info.ModTime, &info.ChangeTime)
-	// A new file changes its directory at once, though the servers have yet to hear.
-	if file := n.newest; file != nil && file.isNew && file.opens > 0 && n.created.After(info.ChangeTime) {
+	// A new file changes its directory at once, though the servers, or a stale view of
+	// them, have yet to show it.
+	if info.ChangeTime.Equal(n.beforeCreate) && n.created.After(info.ChangeTime) {
 		out.SetTimes(nil, &n.created, &n.created)
 	}
 }

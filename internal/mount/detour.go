@@ -63,12 +63,12 @@ type detour struct {
 }
 
 // noteCreate records that a thread has made a file in dir. The caller holds mu.
-func (dir *node) noteCreate(file *node, thread uint32) {
+func (dir *node) noteCreate(thread uint32) {
 	now := time.Now()
 	if dir.crowd == nil || now.Sub(dir.created) > crowdLasts && now.After(dir.crowd.until) {
 		dir.crowd = &crowd{detours: map[string]*detour{}, follows: map[uint32]bool{}}
 	}
-	dir.newest, dir.created, dir.crowd.creator = file, now, thread
+	dir.beforeCreate, dir.created, dir.crowd.creator = dir.info.ChangeTime, now, thread
 }
 
 // arrive must see every lookup before it is answered. If a detour has found the

@@ -140,7 +140,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return errDirGone
 		}
 		n := f.add(dir, name, info)
-		dir.noteCreate(n, in.Pid)
+		dir.noteCreate(in.Pid)
 		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
 		n.open(true, &out.OpenOut)
 		f.introduce(n, lease, &out.EntryOut)

@@ -45,9 +45,11 @@ type node struct {
 	vanished bool             // the last lookup in it found that another machine has taken it away
 	movedTo  string           // where another machine has put it
 	misses   int              // of a directory: how many of its files had to be fetched
-	newest   *node            // of a directory: the file that was last created in it here
-	created  time.Time        // and when
-	crowd    *crowd           // of a directory in which files have been created
+
+	// Of a directory in which files have been created here.
+	crowd        *crowd
+	created      time.Time // the last of them
+	beforeCreate time.Time // its ChangeTime then
 
 	opens, writers int
 	file           *version    // reads the saved version while the node is open

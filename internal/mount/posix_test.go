@@ -96,9 +96,18 @@ func TestCreateChangesItsDirectoryAtOnce(t *testing.T) {
 	eachMode(t, func(t *testing.T, root, _ string) {
 		run(t, root, "mkdir d; touch -d @1 d")
 		was := lstat(t, root+"/d")
-		open(t, root+"/d/f", os.O_CREATE|os.O_WRONLY)
-		if now := lstat(t, root+"/d"); now.Mtim == was.Mtim || now.Ctim == was.Ctim {
-			t.Errorf("the times were %v and %v, and are %v and %v", was.Mtim, was.Ctim, now.Mtim, now.Ctim)
+		changed := func(when string) {
+			if now := lstat(t, root+"/d"); now.Mtim == was.Mtim || now.Ctim == was.Ctim {
+				t.Errorf("%s: the times were %v and %v, and are %v and %v", when, was.Mtim, was.Ctim, now.Mtim, now.Ctim)
+			}
+		}
+		file := open(t, root+"/d/f", os.O_CREATE|os.O_WRONLY)
+		changed("open")
+		check(t, file.Close())
+		changed("closed")
+		run(t, root, "touch -d @1 d")
+		if now := lstat(t, root+"/d"); now.Mtim != was.Mtim {
+			t.Errorf("the time was set back, and is %v", now.Mtim)
 		}
 	})
 }
