@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What the campaign does not reach, checked through the command line and real
-# mounts alone while nodes are killed, paused and cut off under load.
+# mounts alone while nodes are killed, paused, cut off and wiped under load.
 #
 #   internal/lab/campaign/outside.sh FORKGUARD [SECONDS]
 #
@@ -8,7 +8,7 @@
 set -u
 fg=$(realpath "$1") length=${2:-90} dir=$(mktemp -d)
 cd "$dir" || exit
-trap 'umount -l m1 m2 m4 2>/dev/null; for c in c h; do "$fg" dev down $c 2>/dev/null; done' EXIT
+trap 'umount -l m1 m2 m4 2>/dev/null; for c in c d h; do "$fg" dev down $c 2>/dev/null; done' EXIT
 
 cluster=c
 as() { "$fg" --home "$dir/$cluster/users/$1" --timeout 90s "${@:2}"; }
@@ -236,12 +236,132 @@ forks() {
   done
 }
 
+# One of many threads that fill a directory through both mounts. Each opens, as if to
+# create it, what the other mount has just saved. All race for some names too.
+fill() {
+  local i a name got
+  for ((i = 1; ; i++)); do
+    going || return
+    a=$((1 + ($1 + i) % 2)) name=$1-$i got=
+    [ -e "m$((3 - a))/crowd/$name" ] && expect crowd-absent "" "$name"
+    tee "m$a/crowd/$name" <<<"$name$padding" >/dev/null 2>>output
+    expect crowd-close 0 $?
+    read -r got _ <>"m$((3 - a))/crowd/$name"
+    expect crowd-open "$name" "$got"
+    echo "$name" >>made
+    ((i % 8)) || if (set -C && : >"m$a/crowd/race$i") 2>/dev/null; then echo race$i >>won; else echo race$i >>lost; fi
+  done
+}
+
+tree() { (cd "$1" && grep -r '' . | LC_ALL=C sort | sum); }
+logged() { as "$1" log --json "${@:2}" /kept/last 2>>output | jq -r '"\(.epoch) \(.version)"'; }
+horizon() { as dave retention | awk '/horizon/ {print $2}'; }
+
+# Changes a few files here and in a local mirror, and notes what each state must hold.
+chronicle() {
+  local i epoch version
+  for ((i = 1; ; i++)); do
+    going || return
+    echo $i | tee mirror/f$((i % 23)) >mirror/last
+    exits put 0 as alice put mirror/last /kept/f$((i % 23))
+    rm mirror/f$((i * 7 % 23)) 2>/dev/null && exits rm 0 as alice rm /kept/f$((i * 7 % 23))
+    exits put 0 as alice put mirror/last /kept/last
+    read -r epoch version < <(logged alice -n 1)
+    if ((i % 10 == 1)); then
+      sort made >before$i
+      exits snapshot 0 as alice snapshot add s$i
+      as alice ls --at s$i /crowd | sort >listed$i
+      expect snapshot-holds 0 "$(comm -23 before$i listed$i | wc -l)"
+    fi
+    echo "$i $epoch $(tree mirror) $version" >>states
+    sleep 0.2
+  done
+}
+
+# recall I EPOCH SUM: a state is as it was, or has truly expired. A snapshot never does.
+recall() {
+  rm -rf old d/users/dave/cache
+  if as dave get -r --at "$2" /kept old 2>why; then
+    expect old-tree "$3" "$(tree old)"
+  else
+    expect old-expired "1 1" "$(grep -c expired why) $(($(horizon) > $2))"
+  fi
+  (($1 % 10 == 1)) || return
+  rm -rf old
+  exits old-snapshot 0 as dave get -r --at s$1 /kept old
+  expect old-snapshot "$3" "$(tree old)"
+  expect old-listing "$(sum <listed$1)" "$(as dave ls --at s$1 /crowd | sort | sum)"
+}
+
+# The log is the last versions that were written, with all since the horizon. The
+# oldest may bear the horizon's epoch in place of its own.
+recall_log() {
+  local known=$(cut -d' ' -f2,4 states) got
+  got=$(logged dave | tac | awk -v last="${known##* }" '$2 <= last')
+  expect old-log "$(tail -n "$(grep -c . <<<"$got")" <<<"$known" | cut -d' ' -f2 | sum)" "$(awk 'NF {print $2}' <<<"$got" | sum)"
+  expect old-log-whole 0 "$(awk -v since="$(horizon)" '$1 > since' <<<"$known" | grep -cvxFf <(echo "$got"))"
+}
+
+remember() {
+  while going; do
+    [ -s states ] || continue
+    recall $(shuf -n 1 states)
+    recall $(tail -n 30 states | shuf -n 1)
+    recall_log
+  done
+}
+
+# In the end every disk has been wiped, so all that is read has been handed on.
+ruin() {
+  local n all
+  for n in 0 1 2 3 4; do
+    exits fault 0 "$fg" dev fault d kill leader
+    sleep 2
+    exits heal 0 "$fg" dev fault d heal
+    ((n % 2)) && for all in 0 1 2 3 4; do exits fault 0 "$fg" dev fault d kill $all; done
+    exits heal 0 "$fg" dev fault d heal
+    sleep 3
+    exits fault 0 "$fg" dev fault d wipe $n
+    exits heal 0 "$fg" dev fault d heal
+    sleep 15 # for repair, and a round of collection
+  done
+  touch stop
+}
+
+crowd_and_history() {
+  local jobs=() job state padding=$(printf '%16000s' .) # enough to have the Raft log cut
+  cluster=d
+  "$fg" dev up d --nodes 5 --users alice,bob,carol,dave >/dev/null || exit
+  as alice retention 20s
+  as alice mkdir /crowd && as alice mkdir /kept
+  rm stop && mkdir mirror && touch made
+  as bob mount m1 2>>output &
+  as carol mount m2 2>>output &
+  until mountpoint -q m1 && mountpoint -q m2; do sleep 0.1; done
+  for job in {1..32}; do fill $job & jobs+=($!); done
+  for job in chronicle remember; do $job & jobs+=($!); done
+  ruin
+  wait "${jobs[@]}"
+  umount m1 m2 && wait
+  while read -r state; do recall $state; done <states
+  recall_log
+  expect crowd-winners "$(sort -u won lost | sum)" "$(sort won | sum)"
+  exits crowd-kept 0 as dave get -r /crowd all
+  expect crowd-kept "$(sort made won | sum)" "$(ls all | sort | sum)"
+  expect crowd-kept "$(sed 's/.*/&:& ./' made | sort | sum)" "$(cd all && grep -r '' | tr -s ' ' | sort | sum)"
+  exits audit 0 as dave audit
+  exits check 0 as alice check
+  expect expiring 1 $(($(horizon) > 1))
+  expect handed-on yes "$(grep -qs 'restored a snapshot' d/nodes/*/log && echo yes)"
+}
+
 honest
 people
 writeback
 restore
 forks
+crowd_and_history
 cut -d: -f1 record | sort | uniq -c
 grep ^FAILED record && { echo "see $dir"; exit 1; }
 trap - EXIT
-"$fg" dev down c && "$fg" dev down h && rm -rf "$dir"
+"$fg" dev down c && "$fg" dev down d && "$fg" dev down h && rm -rf "$dir"

@@ -17,6 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/lab/history"
 	"forkguard.dev/forkguard/internal/node/blocks"
@@ -92,7 +95,8 @@ func (g *gate) during(m mishap, meanwhile func() error) error {
 // excuses reports whether a call failed in an outage, and said so clearly. A void
 // update also fails those that its device signed before it heard of that.
 func (g *gate) excuses(op *history.Op) bool {
-	if g == nil || op.Outcome != history.NotSaved && !strings.Contains(op.Error, bulk.ErrBackend.Error()) {
+	named := op.Outcome == history.NoAnswer && strings.Contains(op.Error, bulk.ErrBackend.Error())
+	if g == nil || op.Outcome != history.NotSaved && !named {
 		return false
 	}
 	const aftermath = int64(2 * time.Second)
@@ -153,10 +157,37 @@ func (o *outage) crawl(w http.ResponseWriter, r *http.Request) {
 	o.store.ServeHTTP(w, r)
 }
 
+// storeFails keeps up a mishap, while one more device makes only small saves.
+// Those need no store, so none of them is excused, and they must go on meanwhile.
+func (t *trial) storeFails(m mishap, meanwhile func() error) error {
+	a, err := t.open(t.ctx, "extra0", client.Options{})
+	if err != nil {
+		return err
+	}
+	defer within(patience, a.Close)
+	w := sharedWorker(a, unique(), t.prefix)
+	w.folder = func(*worker, bool) string { return fmt.Sprint(workDir, "/small", now()/int64(folderLife)) }
+	return t.gate.during(m, func() error {
+		var saves errgroup.Group
+		var over atomic.Bool
+		saves.Go(func() error {
+			for n := 0; (n < 3 || !over.Load()) && sleep(t.ctx, thinkTime); n++ {
+				if op := within(patience, w.save); op.Outcome != history.OK {
+					return fmt.Errorf("a small save failed: %v", op)
+				}
+			}
+			return nil
+		})
+		err := meanwhile()
+		over.Store(true)
+		return errors.Join(err, saves.Wait())
+	})
+}
+
 // storeSuffers ends by demanding that the blocks which waited are uploaded.
 func storeSuffers(m mishap, length time.Duration) func(*trial) error {
 	return func(t *trial) error {
-		if err := t.gate.during(m, func() error { sleep(t.ctx, length); return nil }); err != nil {
+		if err := t.storeFails(m, func() error { sleep(t.ctx, length); return nil }); err != nil {
 			return err
 		}
 		return t.repair(-1)
@@ -168,7 +199,7 @@ func storeSuffers(m mishap, length time.Duration) func(*trial) error {
 func (t *trial) slowStore() error {
 	n, d := t.target(), t.devices[1]
 	w := sharedWorker(d.actor, t.rand.Uint64(), t.prefix)
-	err := t.gate.during((*outage).crawl, func() error {
+	err := t.storeFails((*outage).crawl, func() error {
 		ctx, stop := context.WithCancel(t.ctx)
 		defer stop()
 		t.running.Go(func() {
@@ -193,7 +224,7 @@ func (t *trial) slowStore() error {
 // wipeInOutage loses a disk while the nodes have the only copies of new blocks.
 func (t *trial) wipeInOutage() error {
 	n := t.target()
-	err := t.gate.during((*outage).refuse, func() error {
+	err := t.storeFails((*outage).refuse, func() error {
 		piling := func() bool { return t.metric(n, "blocks_unsettled") > 0 }
 		if err := await(t.ctx, fmt.Sprint("node ", n, " to report its waiting blocks"), piling); err != nil {
 			return err
