@@ -45,7 +45,7 @@ func TestRecoveryFromABackup(t *testing.T) {
 	s.exits(1, "carol compare old", "another generation")
 
 	s.prints("bob recover | cut -d' ' -f2-", "mkdir /new\nwrite /new/small\nwrite /both\nremove /gone\nwrite /big\n")
-	s.exits(1, "bob recover --save-again", "yours is /both.cut-off", "NOT saved again: write /big", "neither on this device")
+	s.exits(1, "bob recover --save-again", "Cut off: 5 changes", "yours is /both.cut-off", "NOT saved again: write /big", "neither on this device")
 	s.prints("carol ls /; carol cat /new/small; carol cat /both; carol cat /both.cut-off", "both\nboth.cut-off\nkept\nnew\n2\ncarol\nbob\n")
 	s.prints("bob recover --forget | cut -d' ' -f2-; bob recover", "write /big\n")
 	s.prints("alice recover --save-again >/dev/null; bob cat /a; bob note | carol compare -", "a\nconsistent\n")

@@ -50,7 +50,7 @@ and places in groups and rules that this device knew to be taken away.`,
 					return err
 				}
 				a.say("Signed. Tell everyone who has an alarm to run 'forkguard recover'.")
-				return a.reportRecovery(c, r)
+				return a.reportRecovery(c, r, true)
 			})
 		},
 	}
@@ -107,7 +107,7 @@ somebody has changed a file since, your version goes beside it as NAME.cut-off.`
 				if r == nil && !again && !forget {
 					a.say("This device has no alarm.")
 				}
-				if err := a.reportRecovery(c, r); err != nil {
+				if err := a.reportRecovery(c, r, !again && !forget); err != nil {
 					return err
 				}
 				switch {
@@ -126,7 +126,8 @@ somebody has changed a file since, your version goes beside it as NAME.cut-off.`
 	return cmd
 }
 
-func (a *app) reportRecovery(c *client.Client, r *client.Recovery) error {
+// reportRecovery lists the saves that were cut off and, if advise, what can be done about them.
+func (a *app) reportRecovery(c *client.Client, r *client.Recovery, advise bool) error {
 	if r != nil {
 		a.say("Recovered: %s chose epoch %d to go on from, as generation %d.\nThe evidence is now in %s",
 			printable(r.By), r.Head.Size, r.Generation, r.Evidence)
@@ -139,8 +140,10 @@ func (a *app) reportRecovery(c *client.Client, r *client.Recovery) error {
 		}
 	}
 	list, err := c.CutOff()
-	if len(list) > 0 {
+	if len(list) > 0 && advise {
 		a.say("Cut off, until 'forkguard recover --save-again' or '--forget': %s.", count(len(list), "change"))
+	} else if len(list) > 0 {
+		a.say("Cut off: %s.", count(len(list), "change"))
 	}
 	for _, x := range list {
 		fmt.Fprintf(a.stdout, "%s %s\n", x.When.Format(time.RFC3339), describeCutOff(x))

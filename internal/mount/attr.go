@@ -130,7 +130,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (target []byte, status fuse.Status) {
 	status = f.serve(interrupt, h, func(ctx context.Context, n *node) error {
 		target = []byte(f.infoOf(n).Target)
-		return f.await(ctx, h.Pid, n)
+		return f.awaitDetour(ctx, h.Pid, n)
 	})
 	return target, status
 }

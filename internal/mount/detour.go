@@ -46,8 +46,8 @@ const (
 // A crowd is the threads that create files in one directory. It is guarded by
 // fileSystem.mu.
 type crowd struct {
-	creator uint32 // the last
-	until   time.Time
+	creator uint32    // the thread that created last
+	until   time.Time // detours are made
 	detours map[string]*detour
 	follows map[uint32]bool // whether each thread may be given a link here
 }
@@ -71,10 +71,10 @@ func (dir *node) noteCreate(thread uint32) {
 	dir.beforeCreate, dir.created, dir.crowd.creator = dir.info.ChangeTime, now, thread
 }
 
-// arrive must see every lookup before it is answered. If a detour has found the
+// noteLookup must see every lookup before it is answered. If a detour has found the
 // name missing, it returns the mark of the thread that may be told so. Or else it
 // reports whether a detour should begin.
-func (f *fileSystem) arrive(thread uint32, dir *node, name string) (missingFor string, crowded bool) {
+func (f *fileSystem) noteLookup(thread uint32, dir *node, name string) (missingFor string, crowded bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c, unknown := dir.crowd, dir.children[name] == nil && !f.noDetours
@@ -135,8 +135,8 @@ func (f *fileSystem) divert(who caller, dir *node, name string, out *fuse.EntryO
 	return true
 }
 
-// await makes the read of the detour that a link stands for, if it does.
-func (f *fileSystem) await(ctx context.Context, thread uint32, link *node) error {
+// awaitDetour makes the fresh read, if the link is that of one of the thread's detours.
+func (f *fileSystem) awaitDetour(ctx context.Context, thread uint32, link *node) error {
 	f.mu.Lock()
 	dir := link.parent
 	var d *detour

@@ -206,7 +206,7 @@ func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() erro
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		missingFor, crowded := f.arrive(h.Pid, dir, name)
+		missingFor, crowded := f.noteLookup(h.Pid, dir, name)
 		if err := f.permit(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
 			return err
 		}

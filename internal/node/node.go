@@ -139,6 +139,14 @@ func (n *Node) Front() *front.Front {
 	return nil
 }
 
+func (n *Node) sendBackup(conn *wire.Conn) {
+	if err := backup.Serve(conn, n.replica.Load().backup); err != nil {
+		n.config.Logger.Warn("could not send a backup", "error", err)
+	} else {
+		n.config.Logger.Info("sent a backup")
+	}
+}
+
 func (n *Node) serve(conn *wire.Conn) {
 	isNode := slices.ContainsFunc(*n.members.Load(), func(m format.Node) bool {
 		return m.Key == conn.Peer && m.State != format.NodeRemoved
@@ -150,7 +158,7 @@ func (n *Node) serve(conn *wire.Conn) {
 		n.replica.Load().log.Load().Serve(conn)
 	case conn.Service == backup.Service:
 		if isNode {
-			n.config.Logger.Info("sent a backup", "error", backup.Serve(conn, n.replica.Load().backup))
+			n.sendBackup(conn)
 		}
 	case isNode && conn.Service == mesh.Service:
 		n.mesh.Serve(conn)

@@ -88,7 +88,8 @@ func (c *Config) checkMembership(n *node.Config) error {
 		n.Join = append(n.Join, format.Node{ID: format.NodeID(id), Key: peer.Key, Addr: peer.Addr})
 	}
 	if !slices.ContainsFunc(slices.Concat(founders, n.Join), func(m format.Node) bool { return m.Key == key.Public() }) {
-		return badField("join", "this node (%v) is not in the genesis", key.Public(), "have an administrator add it, and list every node here")
+		return badField("join", "this node (%v) is not in the genesis", key.Public(),
+			"have an administrator run 'forkguard node add', and copy the join line from there into node.toml")
 	}
 	return nil
 }
