@@ -89,6 +89,8 @@ the gain over MooseFS. We still assume that the kernel does not run out of memor
 
 **`ELOOP` too soon.** Each link of a chain that the mount had not seen took a detour of its own, and so counted twice
 (`TestALongChainOfLinksInACrowd`). A thread whose detour finds something now gets no more in that crowd.
+That test still failed on a busy machine: a pause of 100 ms began a new crowd, which knew nothing of the walk. Stopping
+the server in mid-walk showed it five times in five (`TestALongChainOfLinksInACrowdThatStalls`). A crowd is now remembered for a minute.
 
 Not built:
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
 	"time"
 
@@ -39,6 +40,9 @@ const (
 	inLine = time.Millisecond
 	// crowdLasts is how long detours are made after that.
 	crowdLasts = 100 * time.Millisecond
+	// crowdKept is how long a crowd is remembered. A walk that outlasts a pause
+	// must not be sent on a second detour.
+	crowdKept = time.Minute
 	// maxCrowd bounds the detours and the threads of one crowd.
 	maxCrowd = 1024
 )
@@ -65,8 +69,10 @@ type detour struct {
 // noteCreate records that a thread has made a file in dir. The caller holds mu.
 func (dir *node) noteCreate(thread uint32) {
 	now := time.Now()
-	if dir.crowd == nil || now.Sub(dir.created) > crowdLasts && now.After(dir.crowd.until) {
+	if idle := now.Sub(dir.created); dir.crowd == nil || idle > crowdKept {
 		dir.crowd = &crowd{detours: map[string]*detour{}, follows: map[uint32]bool{}}
+	} else if idle > crowdLasts { // its threads may be others by now, so look at their mounts again
+		maps.DeleteFunc(dir.crowd.follows, func(_ uint32, follows bool) bool { return follows })
 	}
 	dir.beforeCreate, dir.created, dir.crowd.creator = dir.info.ChangeTime, now, thread
 }

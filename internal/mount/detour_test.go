@@ -233,12 +233,34 @@ func TestALongChainOfLinksInACrowd(t *testing.T) {
 	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
 	crowded(t, root)
 	for round := range 5 {
-		var chain []client.Change
-		for i := range 39 {
-			chain = append(chain, client.Symlink(fmt.Sprint("/", round, "-", i), fmt.Sprint(round, "-", i+1), client.Attr{}))
-		}
-		_, err := bob.Apply(t.Context(), chain...)
-		check(t, err)
-		run(t, root, fmt.Sprint(": >", round, "-0"))
+		run(t, root, ": >"+longChain(t, bob, round))
 	}
+}
+
+// The same holds if the crowd pauses and gathers again in the middle of the walk.
+func TestALongChainOfLinksInACrowdThatStalls(t *testing.T) {
+	cluster := startCluster(t)
+	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
+	crowded(t, root)
+	for round := range 5 {
+		first := longChain(t, bob, round)
+		opened := make(chan error, 1)
+		go func() { opened <- os.WriteFile(root+"/"+first, nil, 0o644) }()
+		time.Sleep(time.Duration(round) * 10 * time.Millisecond)
+		cluster.Stop(0)
+		time.Sleep(200 * time.Millisecond)
+		cluster.Restart(0)
+		check(t, <-opened)
+	}
+}
+
+// longChain makes 39 symlinks that lead to a missing name, and returns the first.
+func longChain(t *testing.T, c *client.Client, round int) string {
+	var chain []client.Change
+	for i := range 39 {
+		chain = append(chain, client.Symlink(fmt.Sprint("/", round, "-", i), fmt.Sprint(round, "-", i+1), client.Attr{}))
+	}
+	_, err := c.Apply(t.Context(), chain...)
+	check(t, err)
+	return fmt.Sprint(round, "-0")
 }
