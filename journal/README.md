@@ -1,0 +1,65 @@
+# The journal
+
+Why Forkguard is as it is. Each entry has a problem, what was tried, the figures and the wrong guesses. An entry
+describes the day on which it was written; [docs](../docs) describes the code as it is now.
+
+## The protocol
+
+- [replies-form-one-chain](replies-form-one-chain.md): how many operations in flight stay on one history.
+- [quick-reads](quick-reads.md): reads that wait for no vouch.
+- [choosing-vouchers](choosing-vouchers.md): who vouches, and what happens when they fall behind.
+- [files-beside-a-path](files-beside-a-path.md): shorter proofs, by keeping files apart from subdirectories.
+- [protected-directories](protected-directories.md): a writer signs what such a directory holds.
+- [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.
+- [names-and-keys](names-and-keys.md): encrypting names and contents in few bytes.
+
+## Forks and the past
+
+- [finding-forks](finding-forks.md): how soon swapping notes shows a fork.
+- [leaving-a-history](leaving-a-history.md): going on after an alarm.
+- [proving-a-log](proving-a-log.md): showing that no version was left out.
+- [expiring-history](expiring-history.md): forgetting without trusting the servers' clocks.
+
+## Ordering
+
+- [ordering-latency](ordering-latency.md): the time from proposing an item to applying it.
+- [raft-log-store](raft-log-store.md): why the log is in plain files.
+- [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md): when a restarted node may vote.
+- [pacing](pacing.md): how often to make an epoch.
+
+## Storage
+
+- [holding-the-tree](holding-the-tree.md): the tree in a node's memory.
+- [layers-on-disk](layers-on-disk.md): the tree and its history on a node's disk.
+- [a-full-disk](a-full-disk.md): a disk that fills in mid-write.
+- [cutting-files](cutting-files.md): where files are cut into blocks.
+- [small-files](small-files.md): whether a small block travels with its update.
+- [blocks-on-disk](blocks-on-disk.md): pack files, not Pebble.
+- [moving-blocks](moving-blocks.md): hedged reads, and one upload.
+- [uploading-small-blocks](uploading-small-blocks.md): to S3 from one owner, not three.
+- [sweeping-blocks](sweeping-blocks.md): freeing garbage without losing a block.
+
+## Speed
+
+- [one-machine-ceiling](one-machine-ceiling.md): where the CPU goes.
+- [garbage-and-locks](garbage-and-locks.md): why the slowest 1% was ten times the median.
+- [bursts-and-overload](bursts-and-overload.md): what was left of the p99 after that.
+- [spreading-clients](spreading-clients.md): which node a client uses.
+- [fewer-hops](fewer-hops.md): where a request waits in a cluster.
+
+## The mount and the commands
+
+- [one-read-per-call](one-read-per-call.md): fresh answers without a read for each name in a path.
+- [saving-from-the-mount](saving-from-the-mount.md): when a file is saved, and under which inode number.
+- [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.
+- [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
+- [sharing-a-home](sharing-a-home.md): several commands on one device.
+
+## Testing
+
+- [testing-the-verifier](testing-the-verifier.md): showing that each of its checks is there.
+- [hostile-server](hostile-server.md): an adversary outside the node, and what it found.
+- [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
+- [judging-a-record](judging-a-record.md): checking the promises without believing the system.
+- [load-open-loop](load-open-loop.md): issuing operations on time.
+- [load-checking-answers](load-checking-answers.md): checking millions of answers.
