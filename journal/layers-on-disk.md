@@ -82,6 +82,9 @@ an old directory would then be scattered over thousands of places.
 
 - **A file still takes 185 bytes of memory**, of which 150 are its tag and entry, mostly ciphertext and a hash. Larger packs
   would save [a few percent, and slow every proof](holding-the-tree.md). Memory grows with the files, and the arena never shrinks.
+- **Expired history can stay on disk for longer.** Under fast overwriting a small ledger [kept growing](../docs/history.md#space-and-cost) for as long as we watched.
+  The likely cause is that tables which overlap nothing stay in level 0 until there are 500, and are not dropped from there.
+  Lowering that to 80 showed no clear gain in a run of 150 s, which was too short to tell.
 - **Applying is no cheaper.** Over a third of it is SHA-256.
 - **An old state between two checkpoints still costs over ten seconds of CPU** on a tree of this size.
 
