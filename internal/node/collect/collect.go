@@ -147,6 +147,9 @@ func (c *Collector) round(ctx context.Context, retention time.Duration, spared t
 		return err
 	}
 	c.last = now
+	if err := c.Ledger.Compact(ctx); err != nil && ctx.Err() == nil {
+		c.Logger.Warn("expired history stays on the disk for now", "error", err)
+	}
 	c.Logger.Info("collected garbage", "horizon", c.Ledger.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }

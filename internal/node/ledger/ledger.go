@@ -110,6 +110,7 @@ type Ledger struct {
 	forest  forest.Forest // belongs to the goroutine that applies
 	views   views
 	failure failure
+	expired map[byte]expired // by kind of key; belongs to the goroutine that prunes
 
 	saving  sync.Mutex // held for the whole of a checkpoint
 	tallies tallies    // of the last one's directories

@@ -136,6 +136,7 @@ func (p *pruner) clear(from, to []byte, keep func(k, value []byte) (bool, error)
 		case stays && run != nil:
 			err, run = p.batch.DeleteRange(run, k, nil), nil
 		case !stays:
+			p.noteExpired(to, len(k)+len(value))
 			if p.deleted++; run == nil {
 				run = bytes.Clone(k)
 			}

@@ -153,7 +153,7 @@ func Open(o Options, genesis *format.Genesis) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	l := &Ledger{genesis: genesis.Amendment, places: map[format.Stamp]uint64{}, tallies: tallies{}, failure: failure{done: make(chan struct{})}}
+	l := &Ledger{genesis: genesis.Amendment, places: map[format.Stamp]uint64{}, tallies: tallies{}, expired: map[byte]expired{}, failure: failure{done: make(chan struct{})}}
 	l.views.building = make(chan struct{}, viewBuilders)
 	if l.db, err = openDB(o, l.failure.set); err != nil {
 		return nil, err
