@@ -8,6 +8,7 @@
 # cases run on etcd instead. MORE holds further flags for "dev load". It needs jq. The columns are:
 # operations; per cent failed; wrong/lost/alarms; median and p99 of reads, then of saves; p99 of first
 # operations; longest stall; overhead for an operation and for a save; ms of the slowest large save and read.
+# With several multiples, as in 0.5,1,2, a row follows for each: its medians and p99s, and its slowest operation.
 set -euo pipefail
 
 declare -A cases=(
@@ -15,6 +16,7 @@ declare -A cases=(
   [peak]="--generate peak"
   [D]="--generate crowd"
   [E]="--generate faults --duration 18s"
+  [E-follower]=""
   [E-vouchers]="--generate vouchers --duration 10s"
   [F-saves]="--generate writes --users 4000"
   [F-mix]="--generate peak --users 4000"
@@ -22,7 +24,7 @@ declare -A cases=(
   [J]="--timeout 30s"
   [K]="--generate peak --delay 20ms"
 )
-(($# >= 2)) || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
+(($# >= 2)) || { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
 binary=$(realpath "$1") scale=$2
 shift 2
 (($#)) || set -- A peak D E E-vouchers F-saves F-mix G J K
@@ -45,17 +47,28 @@ large_file() {
   echo "$trace"
 }
 
+# Node 4 is killed after 2 s. Node 0 leads a new cluster; had that changed, the stall would show it.
+lost_follower() {
+  # shellcheck disable=SC2086
+  "$binary" dev trace "$trace/" --generate peak "${recipe[@]}" ${MORE-}
+  printf '2000000\t-\tkill\t4\n' | sort -snm -o "$trace/ops.tsv" - "$trace/ops.tsv"
+  echo "$trace"
+}
+
 for name; do
   flags=${cases[$name]}
+  [[ $name != E-follower ]] || flags+=" $(lost_follower)"
   [[ $name != J ]] || flags+=" $(large_file)"
   # A run in which operations failed exits with 1, and still has its figures.
   # shellcheck disable=SC2086
   { load --json --quick-check --timeout 3s "${recipe[@]}" $flags ${MORE-} || true; } |
     jq -rs --arg name "$name ×$scale" '
-      def ms: if . >= 3600000 then "failed" else . * 10 | round / 10 end;
+      def ms: if . >= 3600000 then "failed" else . * 100 | round / 100 end;
+      def times: .read.p50_ms, .read.p99_ms, .save.p50_ms, .save.p99_ms | ms;
       .[0] | if . == null then [$name, "no report"] else
       [$name, .ops, (.failed * 100000 / .ops | ceil / 1000), "\(.wrong)/\(.lost)/\(.alarms)",
-       (.read.p50_ms, .read.p99_ms, .save.p50_ms, .save.p99_ms, .first_op_p99_ms | ms), .longest_stall_ms,
-       (.overhead_bytes_per_op, .overhead_bytes_per_save | round), (.large_save.max_ms, .large_read.max_ms | ms)] end
+       times, (.first_op_p99_ms | ms), .longest_stall_ms,
+       (.overhead_bytes_per_op, .overhead_bytes_per_save | round), (.large_save.max_ms, .large_read.max_ms | ms)],
+      (.steps[]? | ["×\(.scale)", times, ([.read.max_ms, .save.max_ms] | max | ms)]) end
       | "| " + (map(tostring) | join(" | ")) + " |"'
 done
