@@ -244,7 +244,7 @@ fill() {
     going || return
     a=$((1 + ($1 + i) % 2)) name=$1-$i got=
     [ -e "m$((3 - a))/crowd/$name" ] && expect crowd-absent "" "$name"
-    tee "m$a/crowd/$name" <<<"$name$padding" >/dev/null 2>>output
+    tee "m$a/crowd/$name" <<<"$name${padding:i % 2 * 15900}" >/dev/null 2>>output
     expect crowd-close 0 $?
     read -r got _ <>"m$((3 - a))/crowd/$name"
     expect crowd-open "$name" "$got"
@@ -311,6 +311,14 @@ remember() {
   done
 }
 
+# 160 MB of entries have the Raft log cut, so that a wiped node must be sent a ledger.
+ballast() {
+  local i
+  mkdir links
+  for i in {1..1000}; do ln -s "${padding::4000}" links/$i; done
+  for i in {1..40}; do exits ballast 0 as alice put -r links /links/$i; done
+}
+
 # In the end every disk has been wiped, so all that is read has been handed on.
 ruin() {
   local n all
@@ -321,6 +329,7 @@ ruin() {
     ((n % 2)) && for all in 0 1 2 3 4; do exits fault 0 "$fg" dev fault d kill $all; done
     exits heal 0 "$fg" dev fault d heal
     sleep 3
+    ((n == 2)) && ballast
     exits fault 0 "$fg" dev fault d wipe $n
     exits heal 0 "$fg" dev fault d heal
     sleep 15 # for repair, and a round of collection
@@ -329,7 +338,7 @@ ruin() {
 }
 
 crowd_and_history() {
-  local jobs=() job state padding=$(printf '%16000s' .) # enough to have the Raft log cut
+  local jobs=() job state padding=$(printf '%16000s' .)
   cluster=d
   "$fg" dev up d --nodes 5 --users alice,bob,carol,dave >/dev/null || exit
   as alice retention 20s
@@ -352,7 +361,7 @@ crowd_and_history() {
   exits audit 0 as dave audit
   exits check 0 as alice check
   expect expiring 1 $(($(horizon) > 1))
-  expect handed-on yes "$(grep -qs 'restored a snapshot' d/nodes/*/log && echo yes)"
+  expect handed-on 3 "$(grep -l 'restored a snapshot' d/nodes/[234]/log | wc -l)"
 }
 
 honest
