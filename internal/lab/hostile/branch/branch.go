@@ -88,6 +88,8 @@ func (b *Branch) Vouches() []format.Vouch {
 }
 
 func (b *Branch) bestVouches() []format.Vouch {
+	// A Rewind may have taken back what they vouch for.
+	maps.DeleteFunc(b.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > b.history.Size() })
 	return slices.SortedFunc(maps.Values(b.vouches), func(x, y format.Vouch) int { return cmp.Compare(y.Size, x.Size) })
 }
 
