@@ -56,7 +56,8 @@ took up to 30 s. Loading reads replaced leaves too, so it slows as a tree ages: 
     go test ./internal/node/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 0 -keep DIR     # fills it
     go test ./internal/node/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 1200 -extras -keep DIR
 
-**This was not run on a cluster**, and no gain in a p99 has been shown.
+On 40 machines a node then took a third less CPU than in the hour, and the p99 was half: see [benchmarks.md](../docs/benchmarks.md#on-separate-machines).
+Those were other machines on another day, and other changes came with it.
 
 ## What was tried
 
@@ -78,13 +79,24 @@ about 1% of a node's CPU, and history's disk is what an operator runs out of.
 Not built: a pure log with a rolling copy of the tree, and keys that begin with the time. Neither needs compaction, but
 an old directory would then be scattered over thousands of places.
 
+## Expired history that stayed
+
+We had expected Pebble to drop deleted ranges by itself. Under fast overwriting a small ledger kept growing instead, most likely
+because tables that overlap nothing stay in level 0 until there are 500. Lowering that to 80 showed no clear gain in 150 s.
+So a round now asks for the compaction of each kind of key of which 32 MB, and a third of its tables, have expired. What is
+rewritten is then at most three times what was freed. `bench/collect.sh space` with files of 128 bytes, one run each, side by side:
+
+| tables, MB, after each minute | |
+| --- | --- |
+| left to Pebble | 43, 77, 123, 200, 264, 351, 462, 579 |
+| compacted (567f37d) | 55, 44, 87, 98, 89, 151, 66, 108 |
+
+The count of what has expired is in memory, so after a restart some may wait for the next 32 MB. This has not run on a large tree.
+
 ## What was not achieved
 
 - **A file still takes 185 bytes of memory**, of which 150 are its tag and entry, mostly ciphertext and a hash. Larger packs
   would save [a few percent, and slow every proof](holding-the-tree.md). Memory grows with the files, and the arena never shrinks.
-- **Expired history can stay on disk for longer.** Under fast overwriting a small ledger [kept growing](../docs/history.md#space-and-cost) for as long as we watched.
-  The likely cause is that tables which overlap nothing stay in level 0 until there are 500, and are not dropped from there.
-  Lowering that to 80 showed no clear gain in a run of 150 s, which was too short to tell.
 - **Applying is no cheaper.** Over a third of it is SHA-256.
 - **An old state between two checkpoints still costs over ten seconds of CPU** on a tree of this size.
 
