@@ -22,9 +22,10 @@ func TestCommandsBesideAMount(t *testing.T) {
 	s.prints("alice put mnt/a /d/c; alice get -r /d mnt/e; bob cat /e/c", "1\n")
 
 	s.ok("alice snapshot add before; echo 3 >mnt/a; mkdir past")
-	past := s.background("exec forkguard --home c/users/alice mount --at before past")
+	past := s.background("exec forkguard --home c/users/alice mount --at before past 2>past.log")
 	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "past"), syscall.MNT_DETACH) })
-	s.prints("until mountpoint -q past; do sleep 0.05; done; cat past/a mnt/a; umount past", "1\n3\n")
+	// It shows as a mount a moment sooner, while it still has a file of its own open there.
+	s.prints("until grep -qs 'mounted on' past.log; do sleep 0.05; done; cat past/a mnt/a; umount past", "1\n3\n")
 	if err := past.Wait(); err != nil {
 		t.Fatal(err)
 	}
