@@ -66,8 +66,8 @@ servers' cores either, and `--split-cores=false` shows the other figure.
 | 1.6 ms | 9.1, 6.0, 5.1 | 20, 51, 12 |
 | 1.3 ms, and a busy device gathers reads for 0.5 ms, not 1 | 6.4, 5.0, 5.0 | 29, 36, 15 |
 
-Those runs of 6 s flattered it. With a million files and for 30 s, the p99s were 27 and 33 ms
-([benchmarks.md](../docs/benchmarks.md)), and what was left is traced in [bursts-and-overload.md](bursts-and-overload.md).
+Those runs of 6 s flattered it. With a million files and for 30 s, the p99s were 27 and 33 ms,
+and what was left is traced in [bursts-and-overload.md](bursts-and-overload.md).
 
 ## What did not work
 
