@@ -3,8 +3,9 @@
 #
 #   bench/collect.sh waits [ARGS...]   p99 with and without collection, in turn
 #   bench/collect.sh space [PERIOD]    node 0's disk under steady overwriting
+#   bench/collect.sh growth [ARGS...]  each node's memory and disk, by the minute, on a tree that keeps its size
 #
-# ARGS go to "forkguard dev load". For waits, NODES is the size of the cluster (3).
+# ARGS go to "forkguard dev load". For waits and growth, NODES is the size of the cluster (3).
 set -euo pipefail
 mode=$1; shift
 dir=$(mktemp -d)
@@ -45,6 +46,18 @@ space() {
       "(tables $(cat "$dir"/c/nodes/0/data/ledger/*.sst 2>/dev/null | wc -c | awk '{print int($1/1e6)}'))"
   done
   wait
+}
+
+growth() {
+  start "${NODES:-3}" 10m
+  forkguard dev load --cluster "$dir/c" --generate churn --quick-check --json "$@" &
+  while sleep 60 && kill -0 $! 2>/dev/null; do
+    for node in "$dir"/c/nodes/*; do
+      echo "$SECONDS s, node ${node##*/}: $(($(ps -o rss= "$(cat "$node/pid")") / 1024)) MiB in memory," \
+        "$(du -sm "$node/data" 2>/dev/null | cut -f1) on disk, $(grep -c 'collected garbage' "$node/log") rounds"
+    done
+  done
+  wait $!
 }
 
 "$mode" "$@"

@@ -61,6 +61,7 @@ func newDevTrace(a *app) *cobra.Command {
   peak     builds and developers: many stats and misses, mostly small files
   crowd    the peak, with 90% of the updates from 200 users in one directory
   writes   1 KB saves alone, evenly from all users
+  churn    the peak's updates and a tenth of its reads, on a tree that keeps its size
   faults   the peak, while the leader is killed, paused and cut off, and a node wiped
   vouchers the peak, while the users who vouch are killed, and later paused
   return   the peak from 5% of the users; near the end the rest return within 3 s

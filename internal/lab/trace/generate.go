@@ -21,7 +21,7 @@ const (
 )
 
 // Profiles names the kinds of traffic that can be generated.
-var Profiles = []string{"peak", "crowd", "writes", "faults", "vouchers", "return", "solo"}
+var Profiles = []string{"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo"}
 
 // A Recipe says what to generate. Equal recipes give equal traces.
 type Recipe struct {

@@ -14,6 +14,9 @@ const (
 
 	buildReads = 20 // then a write and a rename
 	sweepStats = 16
+
+	// The "churn" profile keeps this many of the files that it makes, and of the directories.
+	churnFiles, churnDirs = 20_000, 1_000
 )
 
 // traffic is one pass over a generator's operations.
@@ -85,6 +88,8 @@ func (t *traffic) activities() []activity {
 		return []activity{{PeakUpdates, func() {
 			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(), ".o"), Size: 1024})
 		}}}
+	case "churn":
+		return mix[1:3]
 	case "crowd":
 		mix[0].rate += builds * buildReads * 0.9
 		mix[1].rate /= 10
@@ -222,15 +227,19 @@ func (t *traffic) write(user int, path string) Line {
 }
 
 func (t *traffic) update() {
-	user := t.user()
+	user, churn := t.user(), t.Profile == "churn"
 	switch pick := t.rng.IntN(100); {
+	case churn && len(t.made) > churnFiles:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.made)})
+	case churn && len(t.madeDirs) > churnDirs:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.madeDirs)})
 	case pick < 40:
 		t.emit(t.write(user, t.path(t.file())))
 	case pick < 44:
 		dir := t.newPath(t.anyDir(), ".d")
 		t.madeDirs = append(t.madeDirs, dir)
 		t.emit(Line{User: user, Op: Mkdir, Path: dir})
-	case pick < 45 && len(t.madeDirs) > 0:
+	case pick < 45 && len(t.madeDirs) > 0 && !churn:
 		t.emit(Line{User: user, Op: Rename, Path: t.take(&t.madeDirs), To: t.newPath(t.anyDir(), ".d")})
 	case pick < 46 && len(t.madeDirs) > 0:
 		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.madeDirs)})
@@ -240,7 +249,7 @@ func (t *traffic) update() {
 		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.made)})
 	default:
 		dir := t.anyDir()
-		if len(t.madeDirs) > 0 && t.rng.IntN(5) == 0 {
+		if len(t.madeDirs) > 0 && t.rng.IntN(5) == 0 && !churn { // which must be able to remove them
 			dir = t.madeDirs[t.rng.IntN(len(t.madeDirs))]
 		}
 		path := t.newPath(dir, ".o")
@@ -272,7 +281,11 @@ func (t *traffic) build() {
 	output := t.write(user, t.newPath(dir, ".tmp"))
 	output.Chained = true
 	t.emit(output)
-	t.emit(Line{Chained: true, User: user, Op: Rename, Path: output.Path, To: t.newPath(dir, ".o")})
+	final := t.newPath(dir, ".o")
+	if t.Profile == "churn" {
+		t.made = append(t.made, final)
+	}
+	t.emit(Line{Chained: true, User: user, Op: Rename, Path: output.Path, To: final})
 }
 
 // sweep is one user asking about many neighbouring files at once.
