@@ -25,12 +25,14 @@ func Headroom(least, percent uint64) (stop func()) {
 
 // ForNode is Headroom for a node, whose collections cost the same however large
 // its tree is. One that is nearing 4 GB collects more often, to stay under that.
-func ForNode() (stop func()) {
+func ForNode() (stop func()) { return collect(nodeRoom) }
+
+func nodeRoom(live uint64) uint64 {
 	const (
-		least, most = 160 << 20, 512 << 20 // of headroom
+		least, most = 160 << 20, 320 << 20 // of headroom
 		budget      = 3 << 30              // for what is live and the headroom together
 	)
-	return collect(func(live uint64) uint64 { return min(max(budget-min(live, budget), least), most) })
+	return min(max(budget-min(live, budget), least), most)
 }
 
 // collect starts a collection whenever the heap has used up its room.

@@ -24,24 +24,39 @@ const (
 	// Go clears all of an allocation if any of it was ever used, so the heap is
 	// taken in parts.
 	part = 64 << 20
+	// A heap of this size is at work, and may fill its headroom faster than pages
+	// can be backed.
+	busy = 96 << 20
 )
 
-// HugePages asks for them in so many bytes of the heap that is yet to be used.
-// Until ctx ends, it has the kernel back them a little before they are needed.
+// HugePages asks for them in so many bytes of a node's heap that are yet to be used.
+// Until ctx ends, it has the kernel back those that will be needed by the next collection.
 func HugePages(ctx context.Context, bytes int) {
 	release := holdGarbage()
 	pages := reserve(bytes)
 	release()
+	debug.FreeOSMemory() // or Go would do that bit by bit, and undo the backing
 	go func() {
-		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+		sizes := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/live:bytes"}}
 		for backed, tick := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; <-tick {
 			metrics.Read(sizes)
-			used := int(sizes[0].Value.Uint64() + sizes[1].Value.Uint64())
-			for want := min((used+min(used/4, 64<<20))/hugePage, len(pages)); backed < want; backed++ {
+			objects, unused, live := sizes[0].Value.Uint64(), sizes[1].Value.Uint64(), sizes[2].Value.Uint64()
+			for want := min(int(reach(objects, unused, live)/hugePage), len(pages)); backed < want; backed++ {
 				back(pages[backed])
 			}
 		}
 	}()
+}
+
+// reach guesses how far the heap will extend at the next collection. Stacks and the
+// gaps between large objects take it well past the sum of its objects, but a node
+// that is short of memory allows little for that.
+func reach(objects, unused, live uint64) uint64 {
+	if objects < busy {
+		return (objects + unused) * 5 / 4
+	}
+	room := nodeRoom(live)
+	return max(objects, live+room) + unused + max(room-128<<20, 64<<20)
 }
 
 // Warm is HugePages that has the kernel back all of them now, and the gaps in the
