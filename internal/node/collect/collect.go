@@ -6,6 +6,7 @@ package collect
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"os"
@@ -65,7 +66,7 @@ type schedule struct {
 
 func scheduleOf(p *state.Policy) schedule {
 	period := min(max(p.Retention()/2, time.Second), 24*time.Hour)
-	return schedule{period, time.Duration(startOf(p.FS) % uint64(period))}
+	return schedule{period, time.Duration(binary.BigEndian.Uint64(p.FS[:]) % uint64(period))}
 }
 
 // latest returns when a round was last due, as of t.
