@@ -66,14 +66,15 @@ type Client struct {
 	traffic  meter
 	endpoint *wire.Endpoint
 
-	device *device.Device
-	keys   *keyring
-	bulk   *bulk.Client
-	cache  *cache.Cache
-	hints  hints
-	writer *content.Writer
-	diary  *diary
-	viewed sync.Map // the ids of protected directories that ViewOf waits for
+	device   *device.Device
+	keys     *keyring
+	bulk     *bulk.Client
+	up, down *bulk.Pacer
+	cache    *cache.Cache
+	hints    hints
+	writer   *content.Writer
+	diary    *diary
+	viewed   sync.Map // the ids of protected directories that ViewOf waits for
 
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once
@@ -106,6 +107,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	}
 	c.keys = newKeyring(dir, c.device, key)
 	c.bulk = bulk.NewClient(c.endpoint, c.nodes)
+	c.up, c.down = c.bulk.NewPacer(), c.bulk.NewPacer()
 	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
 		c.device.CountBadAnswer()
 		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)

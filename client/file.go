@@ -74,7 +74,7 @@ func (f *File) WriteTo(ctx context.Context, w io.Writer) (n int64, err error) {
 	case f.atHand():
 		n, err = f.writeSmall(w)
 	default:
-		n, err = content.NewReader(f.info.ref, f.getter(f.info.Size <= maxCachedStream)).Copy(ctx, w)
+		n, err = content.Copy(ctx, w, f.info.ref, f.getter(f.info.Size <= maxCachedStream))
 	}
 	return n, fail("read", f.path, err)
 }
@@ -99,7 +99,7 @@ func (f *File) writeSmall(w io.Writer) (int64, error) {
 // shows that they still have the file.
 func (f *File) Verify(ctx context.Context, w io.Writer) (err error) {
 	if err = f.regular(); err == nil {
-		_, err = content.NewReader(f.info.ref, f.fetch).Copy(ctx, w)
+		_, err = content.Copy(ctx, w, f.info.ref, f.fetch)
 	}
 	return fail("verify", f.path, err)
 }
@@ -140,6 +140,7 @@ func (f *File) getter(keep bool) content.Getter {
 func (f *File) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
 	for c := f.client; ; {
 		asked := c.nodes()
+		c.down.Wait(ctx, int(min(f.info.Size, content.UsualLeaf)))
 		block, denial := c.bulk.Get(ctx, h)
 		if !errors.Is(denial, bulk.ErrMissing) {
 			return block, denial
@@ -212,8 +213,9 @@ func (c *Client) putBlock(ctx context.Context, h format.Hash, block []byte) erro
 			return err
 		}
 	}
+	c.up.Wait(ctx, len(block))
 	c.traffic.countBlock(block)
-	return c.bulk.Put(ctx, [][]byte{block})
+	return c.bulk.PutOne(ctx, h, block)
 }
 
 // bytesPerHint is how much of the memory cache there is for each hint.

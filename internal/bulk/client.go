@@ -119,6 +119,14 @@ func (c *Client) Put(ctx context.Context, blocks [][]byte) error {
 	return group.Wait()
 }
 
+// PutOne is Put for a block whose name is known, which saves hashing it again.
+func (c *Client) PutOne(ctx context.Context, h format.Hash, block []byte) error {
+	if err := CheckSize(block); err != nil {
+		return err
+	}
+	return c.put(ctx, h, Blocks{{Data: block}})
+}
+
 func (c *Client) put(ctx context.Context, near format.Hash, batch Blocks) error {
 	r := race[struct{}]{client: c, near: near, watch: &c.puts, least: putPatience}
 	r.ask = func(n *format.Node) (struct{}, error) {

@@ -24,6 +24,7 @@ const (
 	KindSeek                         // like Fetch, but the node first catches up with the log, or refuses
 	KindUploads                      // Names -> Uploads: how far are they on their way to the object store?
 	KindFreed                        // Names -> Holdings: which did this node find to be garbage, after their last use?
+	KindIdle                         // nothing -> Idle
 )
 
 const (
@@ -137,6 +138,11 @@ func (p *Pong) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Generation)
 	c.Bool(&p.Full)
 }
+
+// Idle says that the cluster has nothing to do but move blocks.
+type Idle bool
+
+func (i *Idle) Code(c *codec.Coder) { c.Bool((*bool)(i)) }
 
 // CheckSize rejects a block that is empty or too large.
 func CheckSize(block []byte) error {

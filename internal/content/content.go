@@ -16,6 +16,8 @@ import (
 const (
 	// Small is the size of the largest file that travels with an update or a read.
 	Small = 64 << 10
+	// UsualLeaf is the mean size of a large file's blocks.
+	UsualLeaf = minLeaf + 1<<averageBits
 
 	minLeaf     = 768 << 10
 	maxLeaf     = 4 << 20

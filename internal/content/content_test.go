@@ -79,7 +79,7 @@ func TestRoundTrip(t *testing.T) {
 			tallest = max(tallest, ref.Levels)
 			r := NewReader(ref, s.get)
 			var out bytes.Buffer
-			if _, err := r.Copy(t.Context(), &out); err != nil || !bytes.Equal(out.Bytes(), data) {
+			if _, err := Copy(t.Context(), &out, ref, s.get); err != nil || !bytes.Equal(out.Bytes(), data) {
 				t.Fatalf("size %d, fanout %d: got %d bytes, %v", size, fanout, out.Len(), err)
 			}
 			var readers sync.WaitGroup
@@ -163,11 +163,14 @@ func TestFailuresAreReported(t *testing.T) {
 	leaf, _ := r.locate(t.Context(), 3<<20)
 	block := s.blocks[leaf.Root]
 	delete(s.blocks, leaf.Root)
-	if n, err := r.Copy(t.Context(), io.Discard); err != errGone || uint64(n) != leaf.start {
+	if n, err := r.ReadAt(t.Context(), data, 0); err != errGone || uint64(n) != leaf.start {
+		t.Errorf("read %d bytes of %d, %v", n, leaf.start, err)
+	}
+	if n, err := Copy(t.Context(), io.Discard, r.root, s.get); err != errGone || uint64(n) != leaf.start {
 		t.Errorf("copied %d bytes of %d, %v", n, leaf.start, err)
 	}
 	s.keep(leaf.Ref, block)
-	if _, err := r.Copy(t.Context(), io.Discard); err != nil {
+	if _, err := r.ReadAt(t.Context(), data, 0); err != nil {
 		t.Errorf("once the block is back: %v", err)
 	}
 }
@@ -196,7 +199,7 @@ func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
 		"long index":        sized(index(leaf, leaf), 5),
 		"empty child":       index(leaf, sized(leaf, 0)),
 	} {
-		if _, err := NewReader(ref, s.get).Copy(t.Context(), io.Discard); !errors.Is(err, secret.ErrGarbled) {
+		if _, err := Copy(t.Context(), io.Discard, ref, s.get); !errors.Is(err, secret.ErrGarbled) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -220,6 +223,6 @@ func BenchmarkCopy(b *testing.B) {
 	ref := s.write(b, generation(1), fanout, noise(256<<20))
 	b.SetBytes(int64(ref.Size))
 	for b.Loop() {
-		NewReader(ref, s.get).Copy(b.Context(), io.Discard)
+		Copy(b.Context(), io.Discard, ref, s.get)
 	}
 }

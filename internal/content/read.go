@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 const (
@@ -25,6 +27,7 @@ const (
 type Reader struct {
 	root Ref
 	get  Getter
+	once bool // each piece has one user, who gives its memory back
 	// The index last used at each level.
 	indexes [maxLevels + 1]atomic.Pointer[index]
 
@@ -52,6 +55,7 @@ type piece struct {
 	span
 	done    chan struct{}
 	plain   []byte
+	loan    *spare.Loan
 	err     error
 	expired bool
 }
@@ -77,11 +81,12 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, off uint64) (n int, err e
 	return n, err
 }
 
-// Copy writes the whole file to w.
-func (r *Reader) Copy(ctx context.Context, w io.Writer) (n int64, err error) {
-	if err := r.root.check(); err != nil {
+// Copy writes the whole file at root to w.
+func Copy(ctx context.Context, w io.Writer, root Ref, get Getter) (n int64, err error) {
+	if err := root.check(); err != nil {
 		return 0, err
 	}
+	r := &Reader{root: root, get: get, once: true}
 	err = r.each(ctx, 0, r.root.Size, 0, func(part []byte) error {
 		written, err := w.Write(part)
 		n += int64(written)
@@ -130,6 +135,7 @@ func (r *Reader) each(ctx context.Context, off, end, ahead uint64, use func([]by
 		if err != nil {
 			return err
 		}
+		p.loan.Return()
 		off = p.end()
 	}
 	return nil
@@ -169,6 +175,9 @@ func (r *Reader) piece(ctx context.Context, off, reading uint64) (*piece, error)
 		r.pieces = slices.Delete(r.pieces, 0, 1)
 	}
 	p := &piece{span: leaf, done: make(chan struct{})}
+	if r.once {
+		p.loan = new(spare.Loan)
+	}
 	r.pieces = append(r.pieces, p)
 	go r.fetch(context.WithoutCancel(ctx), p)
 	return p, nil
@@ -180,7 +189,7 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer cancel()
 	block, err := r.get(ctx, p.Root)
 	if err == nil {
-		p.plain, err = p.OpenLeaf(nil, block)
+		p.plain, err = p.OpenLeaf(p.loan.Take(len(block)), block)
 	}
 	if err != nil {
 		p.err, p.expired = err, ctx.Err() != nil && errors.Is(err, ctx.Err())

@@ -47,7 +47,7 @@ func TestRewrite(t *testing.T) {
 			t.Errorf("round %d read %d bytes", round, source.bytes)
 		}
 		var got bytes.Buffer
-		if _, err := NewReader(ref, s.get).Copy(t.Context(), &got); err != nil || !bytes.Equal(got.Bytes(), data) {
+		if _, err := Copy(t.Context(), &got, ref, s.get); err != nil || !bytes.Equal(got.Bytes(), data) {
 			t.Fatalf("round %d: %d bytes, want %d: %v", round, got.Len(), len(data), err)
 		}
 	}

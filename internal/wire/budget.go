@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 const (
@@ -21,8 +23,9 @@ type Budget struct{ room *semaphore.Weighted }
 // NewBudget returns one of at least MaxFrame bytes.
 func NewBudget(bytes int64) *Budget { return &Budget{semaphore.NewWeighted(max(bytes, MaxFrame))} }
 
-// recv is conn.Recv. The caller must release the size of the body.
-func (b *Budget) recv(conn *Conn) (Kind, []byte, error) {
+// recv is conn.Recv, into loan's memory if there is one. The caller must release
+// the size of the body.
+func (b *Budget) recv(conn *Conn, loan *spare.Loan) (Kind, []byte, error) {
 	kind, size, err := conn.readPrefix()
 	if err != nil {
 		return 0, nil, err
@@ -31,7 +34,11 @@ func (b *Budget) recv(conn *Conn) (Kind, []byte, error) {
 		b.room.Acquire(context.Background(), int64(size)) // every holder lets go in time
 		defer time.AfterFunc(arrivalLimit, func() { conn.Close() }).Stop()
 	}
-	body, err := conn.readBody(nil, size)
+	var room []byte
+	if loan != nil && spare.Lends(size) {
+		room = loan.Take(size)[:0]
+	}
+	body, err := conn.readBody(room, size)
 	if err != nil {
 		b.release(size)
 	}

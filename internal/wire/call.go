@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 // A call is a frame whose body starts with an 8-byte number. Its answer is a
@@ -23,14 +24,24 @@ func (r Refusal) Error() string { return fmt.Sprintf("the peer refused: %.300q",
 
 type numbered struct {
 	id   [8]byte
+	mu   sync.Mutex
 	body codec.Value
 }
 
 func (n *numbered) Code(c *codec.Coder) {
 	c.Fixed(n.id[:])
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.body != nil {
 		n.body.Code(c)
 	}
+}
+
+// withdraw empties a call that still waits to be sent. Its answer would find nobody.
+func (n *numbered) withdraw() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.body = nil
 }
 
 type answer struct {
@@ -82,6 +93,7 @@ func (c *Caller) forget(id [8]byte) chan answer {
 }
 
 // Call sends request and decodes the answer into result. Either may be nil.
+// Once it has returned, request is not looked at again.
 func (c *Caller) Call(ctx context.Context, kind Kind, request, result codec.Value) error {
 	call, ch := &numbered{body: request}, make(chan answer, 1)
 	c.mu.Lock()
@@ -90,6 +102,7 @@ func (c *Caller) Call(ctx context.Context, kind Kind, request, result codec.Valu
 	c.waiting[call.id] = ch
 	c.mu.Unlock()
 	defer c.forget(call.id)
+	defer call.withdraw()
 
 	// Sending blocks if the peer has stopped reading, and ctx must still count.
 	failed := make(chan error, 1)
@@ -139,26 +152,43 @@ type Handler func(kind Kind, request []byte) (codec.Value, error)
 
 // ServeCalls answers the calls on conn, at most limit at once, until it ends.
 // It returns when every handler has.
-func ServeCalls(conn *Conn, limit int, handle Handler) { ServeCallsWithin(nil, conn, limit, handle) }
+func ServeCalls(conn *Conn, limit int, handle Handler) {
+	serve(nil, conn, limit, false, func(kind Kind, request []byte, _ *spare.Loan) (codec.Value, error) {
+		return handle(kind, request)
+	})
+}
 
-// ServeCallsWithin is ServeCalls that keeps to a budget, unless that is nil.
-func ServeCallsWithin(budget *Budget, conn *Conn, limit int, handle Handler) {
+// A BulkHandler is a Handler whose request is part of a loan, which it may add
+// to. The loan is returned when the answer has been sent.
+type BulkHandler func(kind Kind, request []byte, loan *spare.Loan) (codec.Value, error)
+
+// ServeBulk is ServeCalls for large calls. It keeps to a budget, unless that is nil.
+func ServeBulk(budget *Budget, conn *Conn, limit int, handle BulkHandler) {
+	serve(budget, conn, limit, true, handle)
+}
+
+func serve(budget *Budget, conn *Conn, limit int, lend bool, handle BulkHandler) {
 	slots := make(chan struct{}, limit)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer conn.Close()
 	for {
-		kind, body, err := budget.recv(conn)
+		var loan *spare.Loan
+		if lend {
+			loan = new(spare.Loan)
+		}
+		kind, body, err := budget.recv(conn, loan)
 		if err != nil || len(body) < 8 {
 			return
 		}
 		slots <- struct{}{}
 		running.Go(func() {
 			defer func() { <-slots }()
+			defer loan.Return()
 			id := [8]byte(body)
-			result, err := handle(kind, body[8:])
+			result, err := handle(kind, body[8:], loan)
 			if budget.release(len(body)); err == nil {
-				err = conn.Send(kindResult, &numbered{id, result})
+				err = conn.Send(kindResult, &numbered{id: id, body: result})
 			}
 			if err != nil {
 				refusal, relayed := err.(Refusal)
@@ -166,7 +196,7 @@ func ServeCallsWithin(budget *Budget, conn *Conn, limit int, handle Handler) {
 					refusal = Refusal(err.Error())
 				}
 				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(refusal)) })
-				conn.Send(kindRefusal, &numbered{id, text})
+				conn.Send(kindRefusal, &numbered{id: id, body: text})
 			}
 		})
 	}

@@ -153,6 +153,25 @@ func TestCalls(t *testing.T) {
 	}
 }
 
+func TestAnAbandonedCallLetsGoOfItsRequest(t *testing.T) {
+	near, far := net.Pipe()
+	conn, peer := newConn(near, near, format.PublicKey{}, Archive), newConn(far, far, format.PublicKey{}, Archive)
+	defer conn.Close()
+	jam := make([]byte, maxQueued)
+	go conn.Send(0, raw(jam))
+	peer.readPrefix()      // so that one is being written,
+	conn.Send(0, raw(jam)) // and this one fills the queue
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	NewCaller(conn).Call(ended, 1, raw([]byte("by now another's")), nil)
+	peer.readBody(nil, len(jam))
+	peer.Recv()
+	if kind, body, err := peer.Recv(); kind != 1 || len(body) != 8 {
+		t.Errorf("a call of kind %d: %q, %v", kind, body, err)
+	}
+}
+
 func TestAnswerWithoutANumberEndsTheConnection(t *testing.T) {
 	caller := NewCaller(connect(t, func(c *Conn) {
 		c.Recv()

@@ -254,6 +254,23 @@ func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 	c.settles(names)
 }
 
+// The memory that an upload came in must not be used again while a copy is owed.
+func TestLateThirdCopiesAreIntact(t *testing.T) {
+	c := newCluster(t, 3)
+	client, late := c.client(), c.nodes[2]
+	blocks, names := someBlocks(30, 100<<10)
+	late.paused.Lock()
+	for _, b := range blocks {
+		c.must(client.Pool().Call(c.ctx, &c.nodes[0].Node, bulk.KindPut, len(b), &bulk.Blocks{{Data: b}}, nil))
+	}
+	late.paused.Unlock()
+	c.eventually("the third copies arrive", func() bool { return c.placed(names) })
+	if n := late.disk.Count(); n != int64(len(blocks)) {
+		t.Errorf("the late node was sent %d different blocks", n)
+	}
+	c.wantBlocks(late, blocks)
+}
+
 func TestKeptBlocksWaitForRoomWithinABound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("moves many megabytes")

@@ -103,7 +103,7 @@ func (s *Store) replicate(ctx context.Context, h format.Hash) error {
 	if err != nil {
 		return err
 	}
-	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}})
+	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}}, nil)
 }
 
 // A tally is the state of the search for one block's copies.

@@ -160,7 +160,7 @@ func (s *Store) send(ctx context.Context, b *outgoing) error {
 		}
 	}
 	_, latest := s.outbox.look(b.Hash)
-	block, err := s.read(b.Hash)
+	block, err := s.read(b.Hash, nil)
 	if err != nil {
 		return nil // another owner will find that this one has none
 	}

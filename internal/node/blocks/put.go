@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 // spareAfter is how long a put waits before it also tries a spare node. One
@@ -26,16 +27,18 @@ func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
 		named[i] = pack.Block{Hash: format.BlockHash(data), Data: data, Used: now}
 		s.remember(named[i].Hash, data)
 	}
-	return s.put(ctx, named)
+	return s.put(ctx, named, nil)
 }
 
-func (s *Store) put(ctx context.Context, blocks []pack.Block) error {
+// put shares loan, which the blocks may be part of, with whatever outlives the call.
+func (s *Store) put(ctx context.Context, blocks []pack.Block, loan *spare.Loan) error {
 	if s.remote != nil {
+		loan.Share() // for good: net/http may read a body after it has answered
 		return s.putRemote(ctx, blocks)
 	}
 	for batch := range bulk.Batches(blocks, func(b pack.Block) int { return len(b.Data) }) {
 		err := s.pool.Retry(ctx, func() (bool, error) {
-			err := s.spread(ctx, batch)
+			err := s.spread(ctx, batch, loan)
 			return err == nil || errors.Is(err, bulk.ErrFull), err
 		})
 		if err != nil {
@@ -48,6 +51,7 @@ func (s *Store) put(ctx context.Context, blocks []pack.Block) error {
 // A spread is one attempt to replicate a batch.
 type spread struct {
 	store        *Store
+	loan         *spare.Loan
 	need, active int
 	failure      error // the latest
 	blocks       []*spreading
@@ -69,12 +73,12 @@ type receipt struct {
 	err    error
 }
 
-func (s *Store) spread(ctx context.Context, batch []pack.Block) error {
+func (s *Store) spread(ctx context.Context, batch []pack.Block, loan *spare.Loan) error {
 	v := s.view.Load()
 	if v.active == 0 {
 		return errors.New("no active node is known")
 	}
-	sp := &spread{store: s, need: v.need(), active: v.active, short: len(batch), receipts: make(chan receipt), over: make(chan struct{})}
+	sp := &spread{store: s, loan: loan, need: v.need(), active: v.active, short: len(batch), receipts: make(chan receipt), over: make(chan struct{})}
 	defer close(sp.over)
 	for _, b := range batch {
 		sp.blocks = append(sp.blocks, &spreading{Block: b, untried: bulk.Prefer(v.homes(b.Hash), s.pool.Down)})
@@ -118,6 +122,7 @@ func (sp *spread) send(blocks []*spreading, n int) {
 	}
 	for node, share := range shares {
 		sp.pending++
+		sp.loan.Share()
 		go sp.deliver(node, share)
 	}
 }
@@ -129,6 +134,7 @@ func (sp *spread) deliver(n *format.Node, share []*spreading) {
 		blocks[i] = b.Block
 	}
 	err := sp.store.holdAt(n, blocks)
+	sp.loan.Return()
 	if err != nil && !sp.store.pool.Down(n) {
 		sp.store.Refill() // no ping will tell the others that it lacks these
 	}

@@ -191,7 +191,7 @@ func (s *Store) copyTo(n *format.Node, batch []*stock) error {
 		if err := s.pace(s.ctx, b.Size+readCost); err != nil {
 			return err
 		}
-		if data, err := s.read(b.Hash); err == nil {
+		if data, err := s.read(b.Hash, nil); err == nil {
 			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: s.lastUse(b)}), append(sent, b)
 		}
 	}
@@ -213,7 +213,7 @@ func (s *Store) scrubLoop() {
 			if s.pace(s.ctx, 4*(info.Size+readCost)) != nil {
 				return
 			}
-			s.read(info.Hash)
+			s.read(info.Hash, nil)
 			s.counts.scrubbed.Add(1)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/blocks/bucket"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 // S3Config puts the blocks in an object store. It must be the same on all nodes.
@@ -67,9 +68,9 @@ func (s *Store) stash(h format.Hash, block []byte) {
 	}
 }
 
-// fetch returns a block without asking other nodes.
-func (s *Store) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
-	if block, ok := s.Peek(h); ok {
+// fetch returns a block without asking other nodes. A large one may be part of loan.
+func (s *Store) fetch(ctx context.Context, h format.Hash, loan *spare.Loan) ([]byte, error) {
+	if block, ok := s.peek(h, loan); ok {
 		return block, nil
 	}
 	if s.remote == nil {

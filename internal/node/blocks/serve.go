@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/spare"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -49,11 +50,11 @@ func (s *Store) Serve(conn *wire.Conn) {
 	if s.fromNode(conn) {
 		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
 	}
-	wire.ServeCallsWithin(budget, conn, limit, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	wire.ServeBulk(budget, conn, limit, func(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
 		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
 			return nil, errNodesOnly
 		}
-		result, err := s.answer(kind, request)
+		result, err := s.answer(kind, request, loan)
 		for _, known := range bulk.Refusals {
 			if errors.Is(err, known) {
 				return nil, known
@@ -63,10 +64,12 @@ func (s *Store) Serve(conn *wire.Conn) {
 	})
 }
 
-func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
+func (s *Store) answer(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
 	switch kind {
 	case bulk.KindPing:
 		return &bulk.Pong{Generation: s.generation.Load(), Full: s.diskFull()}, nil
+	case bulk.KindIdle:
+		return new(bulk.Idle(s.Idle == nil || s.Idle())), nil
 	case bulk.KindFetch, bulk.KindSeek:
 		var h format.Hash
 		if err := codec.Decode(request, &h); err != nil {
@@ -77,7 +80,7 @@ func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 				return nil, err
 			}
 		}
-		block, err := s.fetch(s.ctx, h)
+		block, err := s.fetch(s.ctx, h, loan)
 		if errors.Is(err, ErrNotFound) {
 			err = nil
 		}
@@ -90,7 +93,7 @@ func (s *Store) answer(kind wire.Kind, request []byte) (codec.Value, error) {
 		if kind == bulk.KindHold {
 			return nil, s.hold(blocks)
 		}
-		return nil, s.upload(blocks, int64(len(request)))
+		return nil, s.upload(blocks, int64(len(request)), loan)
 	case bulk.KindMissing, bulk.KindHave, bulk.KindUploads, bulk.KindFreed:
 		var names bulk.Names
 		if err := codec.Decode(request, &names); err != nil {
@@ -133,7 +136,7 @@ func decodeBlocks(request []byte) ([]pack.Block, error) {
 
 // upload stores a client's blocks. It waits its turn for a short while only, so
 // that under overload the excess is refused and not kept in memory.
-func (s *Store) upload(blocks []pack.Block, size int64) error {
+func (s *Store) upload(blocks []pack.Block, size int64, loan *spare.Loan) error {
 	turn, cancel := context.WithTimeout(s.ctx, time.Second)
 	defer cancel()
 	if s.CutOff != nil && s.CutOff() || s.intake.Acquire(turn, size) != nil {
@@ -142,7 +145,7 @@ func (s *Store) upload(blocks []pack.Block, size int64) error {
 	defer s.intake.Release(size)
 	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
 	defer cancel()
-	err := s.put(ctx, blocks)
+	err := s.put(ctx, blocks, loan)
 	if s.remote != nil && errors.Is(err, context.DeadlineExceeded) {
 		return bulk.ErrBackend // it answers some requests, but not these
 	}
@@ -157,6 +160,10 @@ func (s *Store) hold(blocks []pack.Block) error {
 	}
 	if !s.fits(sizeOf(blocks)) {
 		return bulk.ErrFull
+	}
+	for i, b := range blocks {
+		// Readers ask the best owner, so the others' memory is better spent on blocks of their own.
+		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.homes(b.Hash), s.isSelf) != 0
 	}
 	err := s.disk.Put(blocks)
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(top(v.homes(b.Hash)), s.isSelf) }

@@ -25,6 +25,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/blocks/bucket"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
+	"forkguard.dev/forkguard/internal/spare"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -50,6 +51,9 @@ type Config struct {
 	// CatchUp, unless nil, returns once Keep has had all that was committed
 	// before the call, or fails.
 	CatchUp func() error
+	// Idle, unless nil, reports whether the cluster has no operations that a large
+	// transfer could hold up.
+	Idle func() bool
 }
 
 // A Store gives one node access to all of the cluster's blocks. It is safe for
@@ -185,16 +189,18 @@ func (s *Store) Close() error {
 }
 
 // Peek returns a block if it is in this node's memory or on its disk.
-func (s *Store) Peek(h format.Hash) ([]byte, bool) {
+func (s *Store) Peek(h format.Hash) ([]byte, bool) { return s.peek(h, nil) }
+
+func (s *Store) peek(h format.Hash, loan *spare.Loan) ([]byte, bool) {
 	if block, ok := s.cache.GetIfPresent(h); ok {
 		return block, true
 	}
 	if block, ok := s.unwritten.get(h); ok { // first, as it moves from there to the disk
 		return block, true
 	}
-	block, err := s.read(h)
+	block, err := s.read(h, loan)
 	if err != nil && s.remote != nil {
-		block, err = s.remote.cache.Get(h)
+		block, err = s.remote.cache.GetIn(h, loan)
 	}
 	if err == nil {
 		s.remember(h, block)
@@ -203,8 +209,8 @@ func (s *Store) Peek(h format.Hash) ([]byte, bool) {
 }
 
 // read returns a block from the disk, and calls for a new copy of a bad one.
-func (s *Store) read(h format.Hash) ([]byte, error) {
-	block, err := s.disk.Get(h)
+func (s *Store) read(h format.Hash, loan *spare.Loan) ([]byte, error) {
+	block, err := s.disk.GetIn(h, loan)
 	if errors.Is(err, pack.ErrDamaged) && s.ctx.Err() == nil {
 		s.Logger.Warn("dropped a block", "block", h, "error", err)
 		s.Refill()
@@ -228,7 +234,7 @@ func (s *Store) remember(h format.Hash, block []byte) {
 // Get returns the block named h from wherever it is. While some node that
 // could have it is silent, Get keeps trying until ctx ends.
 func (s *Store) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	block, err := s.fetch(ctx, h)
+	block, err := s.fetch(ctx, h, nil)
 	if v := s.view.Load(); err == nil || len(v.nodes) > 0 && len(v.others) == 0 {
 		return block, err
 	}

@@ -81,6 +81,7 @@ type Front struct {
 
 	mu       lock
 	tip      *ledger.Epoch
+	tipAt    time.Time
 	devices  map[format.PublicKey]format.DeviceID
 	sessions map[format.DeviceID][]*session
 	guests   map[*wire.Conn]struct{}
@@ -171,6 +172,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 	defer f.mu.Unlock()
 	for _, e := range epochs {
 		old := f.tip
+		f.tipAt = now
 		if f.tip = e; e.Header.Policy != old.Header.Policy {
 			f.policyChanged()
 		}
@@ -186,6 +188,13 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 	f.hearEarly(now)
 	f.review(now)
 	f.propose(now)
+}
+
+// Idle reports whether nobody, at any node, has read or saved for a moment.
+func (f *Front) Idle() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.tipAt) > 50*time.Millisecond
 }
 
 func (f *Front) policyChanged() {

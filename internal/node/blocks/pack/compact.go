@@ -128,7 +128,7 @@ func (s *Store) evacuate(ctx context.Context, f *file, pace func(context.Context
 		if err := pace(ctx, int(r.size)); err != nil {
 			return err
 		}
-		data, err := f.read(r.offset, r.hash)
+		data, err := f.read(r.offset, r.hash, nil)
 		if err != nil {
 			if s.move(r.hash, from, place{}) {
 				s.damaged.Add(1)

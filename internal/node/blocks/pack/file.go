@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 // A pack file is a run of records, each a header and a block. The header is
@@ -171,7 +172,7 @@ func (f *file) close() error {
 var pages = sync.Pool{New: func() any { return new([4096]byte) }}
 
 // read returns the block at offset if it is intact and named h.
-func (f *file) read(offset uint32, h format.Hash) ([]byte, error) {
+func (f *file) read(offset uint32, h format.Hash, loan *spare.Loan) ([]byte, error) {
 	// The index has no room for sizes, but most blocks fit in the first read.
 	page := pages.Get().(*[4096]byte)
 	defer pages.Put(page)
@@ -183,7 +184,7 @@ func (f *file) read(offset uint32, h format.Hash) ([]byte, error) {
 	if size == 0 {
 		return nil, errors.New("bad header")
 	}
-	block := make([]byte, size)
+	block := loan.Take(size)
 	if copy(block, page[headerSize:n]) < size {
 		if got, err := f.readAt(block[n-headerSize:], int64(offset)+int64(n)); got < size+headerSize-n {
 			return nil, errors.Join(io.ErrUnexpectedEOF, err)

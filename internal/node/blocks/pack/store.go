@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/spare"
 )
 
 var (
@@ -32,6 +33,7 @@ type Block struct {
 	Hash format.Hash
 	Data []byte
 	Used time.Time // when somebody last relied on it
+	Cold bool      // unlikely to be read here, so Put leaves it out of the kernel's cache
 }
 
 // A tick is a time of use, in tenths of a second since a year before the store
@@ -251,7 +253,10 @@ func (s *Store) allFiles() []*file {
 }
 
 // Get returns a block that matches h, or ErrAbsent or ErrDamaged.
-func (s *Store) Get(h format.Hash) ([]byte, error) {
+func (s *Store) Get(h format.Hash) ([]byte, error) { return s.GetIn(h, nil) }
+
+// GetIn is Get that takes the memory from loan.
+func (s *Store) GetIn(h format.Hash, loan *spare.Loan) ([]byte, error) {
 	for {
 		at := s.index.get(h).at
 		if at == (place{}) {
@@ -260,7 +265,7 @@ func (s *Store) Get(h format.Hash) ([]byte, error) {
 		var block []byte
 		err := errClosed
 		if f := s.file(at.pack); f != nil {
-			block, err = f.read(at.offset, h)
+			block, err = f.read(at.offset, h, loan)
 		}
 		if err == nil {
 			return block, nil

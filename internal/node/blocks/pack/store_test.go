@@ -37,7 +37,7 @@ func newBlock(size int) Block {
 	for i := 0; i < size; i += 8 {
 		order.PutUint64(data[i:], rand.Uint64())
 	}
-	return Block{format.BlockHash(data[:size]), data[:size], time.Now()}
+	return Block{Hash: format.BlockHash(data[:size]), Data: data[:size], Used: time.Now()}
 }
 
 func newBlocks(n, size int) (blocks []Block) {

@@ -27,7 +27,13 @@ type lane struct {
 // Put stores blocks durably.
 func (s *Store) Put(blocks []Block) error {
 	places, err := s.write(blocks)
-	return errors.Join(err, s.syncPlaces(places))
+	err = errors.Join(err, s.syncPlaces(places))
+	for i, at := range places {
+		if f := s.file(at.pack); f != nil && blocks[i].Cold {
+			f.evict(at.offset, len(blocks[i].Data))
+		}
+	}
+	return err
 }
 
 // Write stores blocks that may be lost in a crash until the next Sync.
@@ -86,7 +92,7 @@ func (s *Store) inspect(at place, h format.Hash) (usable, damaged bool) {
 	if f == nil || f.failed() {
 		return false, false
 	}
-	_, err := f.read(at.offset, h)
+	_, err := f.read(at.offset, h, nil)
 	return err == nil, err != nil
 }
 
@@ -115,10 +121,8 @@ func (s *Store) append(b Block) (place, error) {
 	}
 	f := l.file
 	r := row{b.Hash, f.length(), uint32(len(b.Data))}
-	header := r.header()
-	l.buffer = append(append(l.buffer[:0], header[:]...), b.Data...)
 	// A failed write leaves a torn tail, which the next one writes over.
-	if _, err := f.disk.WriteAt(l.buffer, int64(r.offset)); err != nil {
+	if err := l.write(r, b.Data); err != nil {
 		return place{}, err
 	}
 	f.mu.Lock()
@@ -126,6 +130,21 @@ func (s *Store) append(b Block) (place, error) {
 	f.rows = append(f.rows, r)
 	f.size += headerSize + r.size
 	return place{f.number, r.offset}, nil
+}
+
+// write copies a small block to save a system call, and does the opposite for a large one.
+func (l *lane) write(r row, data []byte) error {
+	header, at := r.header(), int64(r.offset)
+	if len(data) <= Small {
+		l.buffer = append(append(l.buffer[:0], header[:]...), data...)
+		_, err := l.file.disk.WriteAt(l.buffer, at)
+		return err
+	}
+	_, err := l.file.disk.WriteAt(header[:], at)
+	if err == nil {
+		_, err = l.file.disk.WriteAt(data, at+headerSize)
+	}
+	return err
 }
 
 func (s *Store) create() (*file, error) {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package pack
+
+func (f *file) evict(offset uint32, size int) {}

@@ -1,0 +1,29 @@
+package spare
+
+import "testing"
+
+func TestBuffersAreTakenBackByTheLastReturn(t *testing.T) {
+	var loan Loan
+	large, small := loan.Take(1<<20+1), loan.Take(100)
+	large[0], small[0] = 1, 1
+	loan.Share()
+	if loan.Return(); large[0] != 1 {
+		t.Fatal("it was wiped while it was shared")
+	}
+	if loan.Return(); large[0] != 0 || small[0] != 1 {
+		t.Fatal("only the large one should have been wiped")
+	}
+}
+
+func TestAnySizeCanBeTaken(t *testing.T) {
+	for _, loan := range []*Loan{nil, {}} {
+		for bit := range 25 {
+			for size := 1<<bit - 1; size <= 1<<bit+1; size++ {
+				if b := loan.Take(size); len(b) != size || cap(b) != size {
+					t.Errorf("asked for %d, got %d of %d", size, len(b), cap(b))
+				}
+			}
+		}
+		loan.Return()
+	}
+}
