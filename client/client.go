@@ -107,8 +107,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	}
 	c.keys = newKeyring(dir, c.device, key)
 	c.bulk = bulk.NewClient(c.endpoint, c.nodes)
-	probe := func() { c.Stat(context.Background(), "/") }
-	c.up, c.down = bulk.NewPacer(probe), bulk.NewPacer(probe)
+	c.up, c.down = c.bulk.NewPacer(), c.bulk.NewPacer()
 	c.bulk.OnBad = func(node format.NodeID, block format.Hash) {
 		c.device.CountBadAnswer()
 		c.log.Warn("a node sent a corrupt block", "node", node, "block", block)

@@ -2,8 +2,11 @@ package bulk
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
+
+	"forkguard.dev/forkguard/internal/format"
 )
 
 const (
@@ -13,60 +16,68 @@ const (
 	sharedRate = 350e6
 	// burst is how far ahead of that rate it may be.
 	burst = 12 * time.Millisecond
-	// How often it times a read, and how much slower than the fastest one may be.
-	askEvery, slack = 20 * time.Millisecond, 3 * time.Millisecond
+	// How often it asks whether the cluster is idle, and how long it believes a yes.
+	askEvery, believeFor = 100 * time.Millisecond, time.Second
 )
 
 // A Pacer makes large transfers in one direction leave room for others. A client
 // that stays under the rate neither waits nor asks anything.
 type Pacer struct {
-	probe func() // makes a small fresh read
+	client *Client
 
-	mu      sync.Mutex
-	paidTo  time.Time // when all that was let through would be done
-	asked   time.Time
-	rate    float64
-	fastest time.Duration
+	mu     sync.Mutex
+	paidTo time.Time // when all that was let through would be done, at sharedRate
+	asked  time.Time
+	idleAt time.Time     // of the last answer, if it was a yes
+	idle   chan struct{} // closed by the next yes
 }
 
-// NewPacer returns a pacer that speeds up for as long as probe stays fast.
-func NewPacer(probe func()) *Pacer { return &Pacer{probe: probe, rate: sharedRate, fastest: time.Hour} }
+// NewPacer returns a pacer that asks c's nodes.
+func (c *Client) NewPacer() *Pacer { return &Pacer{client: c, idle: make(chan struct{})} }
 
 // Wait returns when about size bytes may be moved, or ctx has ended.
 func (p *Pacer) Wait(ctx context.Context, size int) {
 	if size <= heavy {
 		return
 	}
-	if delay := p.book(size); delay > 0 {
+	if delay, idle := p.book(size); delay > 0 {
 		select {
 		case <-time.After(delay):
+		case <-idle:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (p *Pacer) book(size int) time.Duration {
+func (p *Pacer) book(size int) (delay time.Duration, idle <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	ahead := max(p.paidTo.Sub(now), 0)
-	if (ahead > burst || p.rate > sharedRate) && now.Sub(p.asked) > askEvery {
+	if ahead > burst && now.Sub(p.asked) > askEvery {
 		p.asked = now
 		go p.ask()
 	}
-	p.paidTo = now.Add(ahead + time.Duration(float64(size)/p.rate*1e9))
-	return ahead - burst
+	if ahead > burst && now.Sub(p.idleAt) < believeFor {
+		return 0, nil
+	}
+	p.paidTo = now.Add(ahead + time.Duration(float64(size)/sharedRate*1e9))
+	return ahead - burst, p.idle
 }
 
+// ask takes a node's word. A false one costs only speed.
 func (p *Pacer) ask() {
-	began := time.Now()
-	p.probe()
-	took := time.Since(began)
+	nodes := p.client.order(format.Hash{byte(rand.Int())})
+	if len(nodes) == 0 {
+		return
+	}
+	var idle Idle
+	err := p.client.pool.Call(context.Background(), nodes[0], KindIdle, 0, nil, &idle)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.fastest = min(p.fastest, took); took < p.fastest+slack {
-		p.rate = min(p.rate*1.1, 10*sharedRate)
-	} else {
-		p.rate = max(p.rate*0.8, sharedRate)
+	if p.idleAt = (time.Time{}); idle && err == nil {
+		close(p.idle)
+		p.idleAt, p.idle = time.Now(), make(chan struct{})
+		p.paidTo = p.idleAt
 	}
 }
