@@ -42,7 +42,7 @@ load() {
 
 # One more user saves 2 GB beside the others' traffic, reads it back, and removes it.
 large_file() {
-  "$binary" dev trace "$trace/" --generate peak "${recipe[@]}" --duration 10s
+  "$binary" dev trace "$trace/" --generate peak "${recipe[@]}" --duration 12s
   sed -i '1i 0\t1000\twrite\t/large\t2000000000\n+\t1000\tread\t/large\n+\t1000\tremove\t/large' "$trace/ops.tsv"
   echo "$trace"
 }

@@ -120,14 +120,14 @@ func (f *File) readAll(ctx context.Context) ([]byte, error) {
 }
 
 func (f *File) getter(keep bool) content.Getter {
-	return func(ctx context.Context, h format.Hash) ([]byte, error) {
+	return func(ctx context.Context, h format.Hash, size int) ([]byte, error) {
 		if f.block != nil && h == f.info.ref.Root {
 			return f.block, nil
 		}
 		if block := f.client.cache.Get(h); block != nil {
 			return block, nil
 		}
-		block, err := f.fetch(ctx, h)
+		block, err := f.fetch(ctx, h, size)
 		if f.client.traffic.countBlock(block); err == nil && keep {
 			f.client.cache.Put(h, block)
 		}
@@ -137,10 +137,10 @@ func (f *File) getter(keep bool) content.Getter {
 
 // fetch gets a block from the servers. If they all deny having it, that is
 // tampering unless they can prove that this version may have expired.
-func (f *File) fetch(ctx context.Context, h format.Hash) ([]byte, error) {
+func (f *File) fetch(ctx context.Context, h format.Hash, size int) ([]byte, error) {
 	for c := f.client; ; {
 		asked := c.nodes()
-		c.down.Wait(ctx, int(min(f.info.Size, content.UsualLeaf)))
+		c.down.Wait(ctx, size)
 		block, denial := c.bulk.Get(ctx, h)
 		if !errors.Is(denial, bulk.ErrMissing) {
 			return block, denial

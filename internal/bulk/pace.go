@@ -16,6 +16,9 @@ const (
 	sharedRate = 350e6
 	// burst is how far ahead of that rate it may be.
 	burst = 12 * time.Millisecond
+	// A block under this size is a whole file, or the end of one. It goes ahead of the
+	// blocks that a stream has asked for in advance.
+	shortBlock, headStart = 768 << 10, 200 * time.Millisecond
 	// How often it asks whether the cluster is idle, and how long it believes a yes.
 	askEvery, believeFor = 100 * time.Millisecond, time.Second
 )
@@ -40,7 +43,11 @@ func (p *Pacer) Wait(ctx context.Context, size int) {
 	if size <= heavy {
 		return
 	}
-	if delay, idle := p.book(size); delay > 0 {
+	delay, idle := p.book(size)
+	if size < shortBlock {
+		delay -= headStart
+	}
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-idle:

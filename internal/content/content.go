@@ -16,8 +16,6 @@ import (
 const (
 	// Small is the size of the largest file that travels with an update or a read.
 	Small = 64 << 10
-	// UsualLeaf is the mean size of a large file's blocks.
-	UsualLeaf = minLeaf + 1<<averageBits
 
 	minLeaf     = 768 << 10
 	maxLeaf     = 4 << 20
@@ -35,8 +33,8 @@ type Ref struct {
 }
 
 // A Getter returns the block with a hash, already checked against it. The
-// block is not modified.
-type Getter func(context.Context, format.Hash) ([]byte, error)
+// block is not modified. It holds about size bytes of the file: none, if it is an index.
+type Getter func(ctx context.Context, hash format.Hash, size int) ([]byte, error)
 
 // A Putter stores a block, and returns once it is safe.
 type Putter func(ctx context.Context, hash format.Hash, block []byte) error

@@ -32,7 +32,7 @@ func (s *store) put(_ context.Context, h format.Hash, block []byte) error {
 
 var errGone = errors.New("no such block")
 
-func (s *store) get(_ context.Context, h format.Hash) ([]byte, error) {
+func (s *store) get(_ context.Context, h format.Hash, _ int) ([]byte, error) {
 	s.Lock()
 	defer s.Unlock()
 	if s.fetched++; s.blocks[h] == nil {

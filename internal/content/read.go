@@ -187,7 +187,7 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer close(p.done)
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	block, err := r.get(ctx, p.Root)
+	block, err := r.get(ctx, p.Root, int(p.Size))
 	if err == nil {
 		p.plain, err = p.OpenLeaf(p.loan.Take(len(block)), block)
 	}
@@ -223,7 +223,7 @@ func (r *Reader) locate(ctx context.Context, off uint64) (span, error) {
 }
 
 func (r *Reader) loadIndex(ctx context.Context, at span) (*index, error) {
-	block, err := r.get(ctx, at.Root)
+	block, err := r.get(ctx, at.Root, 0)
 	if err != nil {
 		return nil, err
 	}

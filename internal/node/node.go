@@ -77,7 +77,7 @@ func Start(c Config) (_ *Node, err error) {
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
 		CutOff:  func() bool { return !n.replica.Load().Status().Ready },
 		CatchUp: func() error { _, err := n.Front().Barrier(); return err },
-		Idle:    func() bool { f := n.Front(); return f != nil && f.Idle() },
+		Idle:    func() bool { r := n.replica.Load(); return r != nil && r.Status().Ready && n.Front().Idle() },
 	})
 	if err != nil {
 		return nil, err

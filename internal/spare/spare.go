@@ -8,8 +8,12 @@ import (
 	"sync"
 )
 
-// Sizes are powers of two. Anything smaller or larger is left to the collector.
-const leastBits, mostBits = 17, 23
+const (
+	// Sizes are powers of two. Anything smaller or larger is left to the collector.
+	leastBits, mostBits = 17, 23
+	// slack lets a block of a round size fit together with its wrapping.
+	slack = 8 << 10
+)
 
 var pools [mostBits + 1]sync.Pool
 
@@ -22,9 +26,17 @@ type Loan struct {
 }
 
 // Lends reports whether a buffer of this size would be used again.
-func Lends(size int) bool { return size > 1<<(leastBits-1) && size <= 1<<mostBits }
+func Lends(size int) bool { return size > 1<<(leastBits-1) && size <= 1<<mostBits+slack }
 
-func class(size int) int { return bits.Len(uint(size - 1)) }
+// Footprint returns the memory that taking size bytes may hold.
+func Footprint(size int) int {
+	if !Lends(size) {
+		return size
+	}
+	return 1<<class(size) + slack
+}
+
+func class(size int) int { return max(bits.Len(uint(size-slack-1)), leastBits) }
 
 // Take returns size bytes, which may still hold what their last user left.
 func (l *Loan) Take(size int) []byte {
@@ -33,7 +45,7 @@ func (l *Loan) Take(size int) []byte {
 	}
 	b, _ := pools[class(size)].Get().(*[]byte)
 	if b == nil {
-		b = new(make([]byte, 1<<class(size)))
+		b = new(make([]byte, Footprint(size)))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -60,6 +72,8 @@ func (l *Loan) Return() {
 	defer l.mu.Unlock()
 	if l.sharers--; l.sharers >= 0 {
 		return
+	} else if l.sharers < -1 {
+		panic("a loan was returned more often than it was shared")
 	}
 	for _, b := range l.taken {
 		clear((*b)[:256]) // so that whoever held on to it finds out in the first test

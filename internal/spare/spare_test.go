@@ -18,8 +18,8 @@ func TestBuffersAreTakenBackByTheLastReturn(t *testing.T) {
 func TestAnySizeCanBeTaken(t *testing.T) {
 	for _, loan := range []*Loan{nil, {}} {
 		for bit := range 25 {
-			for size := 1<<bit - 1; size <= 1<<bit+1; size++ {
-				if b := loan.Take(size); len(b) != size || cap(b) != size {
+			for _, size := range []int{1<<bit - 1, 1 << bit, 1<<bit + 1, 1<<bit + slack, 1<<bit + slack + 1} {
+				if b := loan.Take(size); len(b) != size || cap(b) != size || Footprint(size) < size {
 					t.Errorf("asked for %d, got %d of %d", size, len(b), cap(b))
 				}
 			}

@@ -31,7 +31,7 @@ func (b *Budget) recv(conn *Conn, loan *spare.Loan) (Kind, []byte, error) {
 		return 0, nil, err
 	}
 	if b != nil && size > freeBytes {
-		b.room.Acquire(context.Background(), int64(size)) // every holder lets go in time
+		b.room.Acquire(context.Background(), int64(spare.Footprint(size))) // every holder lets go in time
 		defer time.AfterFunc(arrivalLimit, func() { conn.Close() }).Stop()
 	}
 	var room []byte
@@ -47,6 +47,6 @@ func (b *Budget) recv(conn *Conn, loan *spare.Loan) (Kind, []byte, error) {
 
 func (b *Budget) release(size int) {
 	if b != nil && size > freeBytes {
-		b.room.Release(int64(size))
+		b.room.Release(int64(spare.Footprint(size)))
 	}
 }

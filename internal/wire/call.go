@@ -153,30 +153,25 @@ type Handler func(kind Kind, request []byte) (codec.Value, error)
 // ServeCalls answers the calls on conn, at most limit at once, until it ends.
 // It returns when every handler has.
 func ServeCalls(conn *Conn, limit int, handle Handler) {
-	serve(nil, conn, limit, false, func(kind Kind, request []byte, _ *spare.Loan) (codec.Value, error) {
+	noLoan := func() *spare.Loan { return nil }
+	ServeBulk(nil, conn, limit, noLoan, func(kind Kind, request []byte, _ *spare.Loan) (codec.Value, error) {
 		return handle(kind, request)
 	})
 }
 
 // A BulkHandler is a Handler whose request is part of a loan, which it may add
-// to. The loan is returned when the answer has been sent.
+// to. The loan lasts until its result has been sent.
 type BulkHandler func(kind Kind, request []byte, loan *spare.Loan) (codec.Value, error)
 
-// ServeBulk is ServeCalls for large calls. It keeps to a budget, unless that is nil.
-func ServeBulk(budget *Budget, conn *Conn, limit int, handle BulkHandler) {
-	serve(budget, conn, limit, true, handle)
-}
-
-func serve(budget *Budget, conn *Conn, limit int, lend bool, handle BulkHandler) {
+// ServeBulk is ServeCalls for large calls. It keeps to a budget, unless that is
+// nil, and reads each request into a loan from newLoan, unless that gives nil.
+func ServeBulk(budget *Budget, conn *Conn, limit int, newLoan func() *spare.Loan, handle BulkHandler) {
 	slots := make(chan struct{}, limit)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer conn.Close()
 	for {
-		var loan *spare.Loan
-		if lend {
-			loan = new(spare.Loan)
-		}
+		loan := newLoan()
 		kind, body, err := budget.recv(conn, loan)
 		if err != nil || len(body) < 8 {
 			return
@@ -184,9 +179,13 @@ func serve(budget *Budget, conn *Conn, limit int, lend bool, handle BulkHandler)
 		slots <- struct{}{}
 		running.Go(func() {
 			defer func() { <-slots }()
-			defer loan.Return()
 			id := [8]byte(body)
 			result, err := handle(kind, body[8:], loan)
+			if err != nil || result == nil {
+				loan.Return() // or a peer that does not read would hold it outside the budget
+			} else {
+				defer loan.Return()
+			}
 			if budget.release(len(body)); err == nil {
 				err = conn.Send(kindResult, &numbered{id: id, body: result})
 			}

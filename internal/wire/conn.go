@@ -148,7 +148,8 @@ func (c *Conn) readPrefix() (Kind, int, error) {
 	return Kind(c.prefix[4]), size, nil
 }
 
-// readBody lets memory follow the bytes that arrive, not the size that was announced.
+// readBody fills body. Any more memory follows the bytes that arrive, not the size
+// that was announced.
 func (c *Conn) readBody(body []byte, size int) ([]byte, error) {
 	for len(body) < size {
 		have := len(body)

@@ -129,3 +129,25 @@ func TestPeakHasItsShape(t *testing.T) {
 		}
 	}
 }
+
+func TestChurnKeepsTheTreesSize(t *testing.T) {
+	files, lines, _ := generate(t, Recipe{"churn", 7, 0, 1000, 1000, []float64{1}, 60 * time.Second, 50 << 20})
+	present := map[string]bool{}
+	for _, f := range files {
+		present[f.Path] = true
+	}
+	for _, l := range lines {
+		switch l.Op {
+		case Write, Mkdir:
+			present[l.Path] = true
+		case Rename:
+			present[l.To] = true
+			fallthrough
+		case Remove:
+			delete(present, l.Path)
+		}
+	}
+	if added := len(present) - len(files); added < churnFiles || added > churnFiles+churnDirs+100 {
+		t.Errorf("it grew by %d", added)
+	}
+}

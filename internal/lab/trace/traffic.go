@@ -77,28 +77,24 @@ type activity struct {
 
 func (t *traffic) activities() []activity {
 	const builds, sweeps = PeakUpdates / 10, PeakReads / 20 / sweepStats
-	mix := []activity{
-		{PeakReads - builds*buildReads - sweeps*sweepStats, func() { t.emit(t.read(t.user())) }},
-		{PeakUpdates - 2*builds, t.update},
-		{builds, t.build},
-		{sweeps, t.sweep},
-	}
+	reading := activity{PeakReads - builds*buildReads - sweeps*sweepStats, func() { t.emit(t.read(t.user())) }}
+	updating, building, sweeping := activity{PeakUpdates - 2*builds, t.update}, activity{builds, t.build}, activity{sweeps, t.sweep}
 	switch t.Profile {
 	case "writes":
 		return []activity{{PeakUpdates, func() {
 			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(), ".o"), Size: 1024})
 		}}}
 	case "churn":
-		return mix[1:3]
+		return []activity{updating, building}
 	case "crowd":
-		mix[0].rate += builds * buildReads * 0.9
-		mix[1].rate /= 10
-		mix[2].rate /= 10
-		return append(mix, activity{PeakUpdates * 0.9, func() {
+		reading.rate += builds * buildReads * 0.9
+		updating.rate /= 10
+		building.rate /= 10
+		return []activity{reading, updating, building, sweeping, {PeakUpdates * 0.9, func() {
 			t.emit(t.write(t.rng.IntN(min(t.Users, crowdWriters)), t.newPath(crowdDir, ".o")))
-		}})
+		}}}
 	}
-	return mix
+	return []activity{reading, updating, building, sweeping}
 }
 
 // hold emits traffic at a multiple of the peak until end. One tenth of a

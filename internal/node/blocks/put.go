@@ -33,7 +33,6 @@ func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
 // put shares loan, which the blocks may be part of, with whatever outlives the call.
 func (s *Store) put(ctx context.Context, blocks []pack.Block, loan *spare.Loan) error {
 	if s.remote != nil {
-		loan.Share() // for good: net/http may read a body after it has answered
 		return s.putRemote(ctx, blocks)
 	}
 	for batch := range bulk.Batches(blocks, func(b pack.Block) int { return len(b.Data) }) {

@@ -50,7 +50,7 @@ func (s *Store) Serve(conn *wire.Conn) {
 	if s.fromNode(conn) {
 		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
 	}
-	wire.ServeBulk(budget, conn, limit, func(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
+	wire.ServeBulk(budget, conn, limit, s.newLoan, func(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
 		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
 			return nil, errNodesOnly
 		}
@@ -64,12 +64,19 @@ func (s *Store) Serve(conn *wire.Conn) {
 	})
 }
 
+func (s *Store) newLoan() *spare.Loan {
+	if s.remote != nil {
+		return nil // net/http may read an upload even after it has returned
+	}
+	return new(spare.Loan)
+}
+
 func (s *Store) answer(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
 	switch kind {
 	case bulk.KindPing:
 		return &bulk.Pong{Generation: s.generation.Load(), Full: s.diskFull()}, nil
 	case bulk.KindIdle:
-		return new(bulk.Idle(s.Idle == nil || s.Idle())), nil
+		return new(bulk.Idle(s.Idle != nil && s.Idle())), nil
 	case bulk.KindFetch, bulk.KindSeek:
 		var h format.Hash
 		if err := codec.Decode(request, &h); err != nil {

@@ -190,11 +190,12 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 	f.propose(now)
 }
 
-// Idle reports whether nobody, at any node, has read or saved for a moment.
+// Idle reports whether nobody, at any node, has read or saved for a moment, and
+// not because they are kept waiting.
 func (f *Front) Idle() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.tipAt) > 50*time.Millisecond
+	return len(f.busy) == 0 && time.Since(f.tipAt) > 50*time.Millisecond
 }
 
 func (f *Front) policyChanged() {
