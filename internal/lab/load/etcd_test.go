@@ -1,18 +1,18 @@
 package load
 
 import (
-	"net"
 	"os/exec"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/load/loadtest"
 	"forkguard.dev/forkguard/internal/lab/load/target"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func freeAddr(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := loopback.Listen() // others' connections could take a port that the system chose
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,6 +27,7 @@ func TestEtcd(t *testing.T) {
 	addr := freeAddr(t)
 	etcd := exec.Command("etcd", "--data-dir", t.TempDir()+"/etcd", "--listen-peer-urls", "http://"+freeAddr(t),
 		"--listen-client-urls", "http://"+addr, "--advertise-client-urls", "http://"+addr)
+	etcd.Stderr = t.Output()
 	if err := etcd.Start(); err != nil {
 		t.Fatal(err)
 	}
