@@ -29,7 +29,7 @@ func ForNode() (stop func()) { return collect(nodeRoom) }
 
 func nodeRoom(live uint64) uint64 {
 	const (
-		least, most = 160 << 20, 320 << 20 // of headroom
+		least, most = 160 << 20, 512 << 20 // of headroom
 		budget      = 3 << 30              // for what is live and the headroom together
 	)
 	return min(max(budget-min(live, budget), least), most)

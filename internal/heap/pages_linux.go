@@ -48,15 +48,13 @@ func HugePages(ctx context.Context, bytes int) {
 	}()
 }
 
-// reach guesses how far the heap will extend at the next collection. Stacks and the
-// gaps between large objects take it well past the sum of its objects, but a node
-// that is short of memory allows little for that.
+// reach guesses how far the heap will extend at the next collection.
 func reach(objects, unused, live uint64) uint64 {
 	if objects < busy {
 		return (objects + unused) * 5 / 4
 	}
-	room := nodeRoom(live)
-	return max(objects, live+room) + unused + max(room-128<<20, 64<<20)
+	const stacksAndGaps = 64 << 20
+	return max(objects, live+nodeRoom(live)) + unused + stacksAndGaps
 }
 
 // Warm is HugePages that has the kernel back all of them now, and the gaps in the
