@@ -4,11 +4,11 @@
 #
 #   internal/lab/campaign/outside.sh FORKGUARD [SECONDS]
 #
-# It needs jq and FUSE. Every line of the record says what was sent and got.
+# It needs jq, curl and FUSE. Every line of the record says what was sent and got.
 set -u
 fg=$(realpath "$1") length=${2:-90} dir=$(mktemp -d)
 cd "$dir" || exit
-trap 'umount -l m1 m2 m4 2>/dev/null; for c in c d h; do "$fg" dev down $c 2>/dev/null; done' EXIT
+trap 'umount -l m1 m2 m4 2>/dev/null; for c in c d e h; do "$fg" dev down $c 2>/dev/null; done' EXIT
 
 cluster=c
 as() { "$fg" --home "$dir/$cluster/users/$1" --timeout 90s "${@:2}"; }
@@ -364,13 +364,127 @@ crowd_and_history() {
   expect handed-on 3 "$(grep -l 'restored a snapshot' d/nodes/[234]/log | wc -l)"
 }
 
+# send USER PATH BYTES: saves new random bytes. An upload may be refused only if it outlasted a round of collection.
+send() {
+  local sum code start
+  head -c "$3" /dev/urandom >"up-$1"
+  sum=$(sum <"up-$1") start=$SECONDS
+  echo "put $2 $sum" >>calls
+  as "$1" put "up-$1" "$2" 2>"why-$1"
+  code=$?
+  cat "why-$1" >>warnings
+  if ((code == 1 && SECONDS - start >= 10)) && grep -q 'not saved' "why-$1"; then
+    echo "unsaved $2 $sum" >>calls
+  else
+    ((code)) || echo "saved $2 $sum" >>calls
+    expect large-put 0 $code
+  fi
+}
+
+# fetch USER PATH: reads from the servers. A version may expire only if the read outlasted the retention.
+fetch() {
+  local got start=$SECONDS
+  rm -rf "e/users/$1/cache"
+  echo "get $2 $1" >>calls
+  got=$(as "$1" cat "$2" 2>"why-$1" | sum; exit "${PIPESTATUS[0]}")
+  local code=$?
+  cat "why-$1" >>warnings
+  if ((code == 1 && SECONDS - start >= 20)) && grep -q expired "why-$1"; then
+    echo "expired $2 $1" >>calls
+  else
+    ((code)) || echo "got $2 $1 $got" >>calls
+    expect large-get 0 $code
+  fi
+}
+
+# Each path has one writer, so its versions are in order. A read gives one that had been sent, was
+# not refused, and is no older than any that had been saved or read before it began.
+judge() {
+  awk '$1 == "put" { number[$2, $3] = NR }
+    $1 == "get" { due[$3] = latest[$2] }
+    $1 == "unsaved" { refused[number[$2, $3]] }
+    $1 == "saved" || $1 == "got" { n = number[$2, $NF]; if (n > latest[$2]) latest[$2] = n }
+    $1 == "got" { seen[n]; print (n && n >= due[$3] ? "ok" : "FAILED"), "large-version: line " NR ", " $0 }
+    END { for (n in refused) print (n in seen ? "FAILED" : "ok"), "large-unsaved: line " n }' calls
+}
+
+saved() { awk '$1 == "saved" {print $2}' calls | sort -u; }
+metric() { curl -s "http://$(<"e/nodes/$1/pprof")/metrics" | awk -v name="forkguard_node_$2" '$1 == name {print $2}'; }
+
+sender() {
+  local sizes=(100000 700000 3000000 9000000) i
+  for ((i = 1; ; i++)); do
+    going || return
+    send "$1" "/$1/$((i % 5))" $((sizes[i % 4] + RANDOM))
+    sleep 0.4
+  done
+}
+
+fetcher() { while going; do fetch "$1" "$(saved | shuf -n 1)"; done; }
+
+# strike KIND NODE SECONDS: breaks a node in the midst of an upload of 200 MB, whose job it leaves in $upload.
+strike() {
+  local path=/alice/$((strikes++ % 4)) sent
+  sent=$(grep -c "^put $path " calls)
+  send alice $path 200000000 &
+  upload=$!
+  while (($(grep -c "^put $path " calls) == sent)); do sleep 0.05; done
+  sleep 0.4
+  exits fault 0 "$fg" dev fault e "$1" "$2"
+  sleep "$3"
+}
+
+# mend NODE: restarts a wiped node, and waits until the others have sent it its blocks.
+mend() {
+  local n rounds=() limit=$((SECONDS + 120))
+  for n in 0 1 2 3 4; do ((n == $1)) || rounds[n]=$(metric $n repair_rounds_total); done
+  exits heal 0 "$fg" dev fault e heal
+  for n in "${!rounds[@]}"; do
+    until (($(metric "$n" repair_rounds_total) > rounds[n] && $(metric "$n" blocks_unsettled) == 0 || SECONDS > limit)); do sleep 0.5; done
+  done
+  expect repaired 1 $((SECONDS <= limit))
+}
+
+# Large blocks pass through buffers that are used again. The silences outlast the limits on a dial and on a call.
+large_files() {
+  local jobs=() job strikes=0 upload
+  cluster=e
+  "$fg" dev up e --nodes 5 --users alice,w1,w2,w3,w4,r1,r2,r3,r4 >/dev/null || exit
+  as alice retention 20s
+  rm -f stop
+  send alice /first 50000000
+  for job in 1 2 3 4; do
+    sender w$job & jobs+=($!)
+    fetcher r$job & jobs+=($!)
+  done
+  for job in 'kill leader 3' 'pause any 8' 'cut leader 8' 'kill any 3' 'pause leader 35' 'cut any 35'; do
+    # shellcheck disable=SC2086 # three arguments
+    strike $job
+    exits heal 0 "$fg" dev fault e heal
+    wait "$upload"
+  done
+  for job in 0 1 2 3 4; do
+    strike wipe $job 2
+    mend $job
+    wait "$upload"
+  done
+  touch stop
+  wait "${jobs[@]}"
+  for job in $(saved); do fetch alice "$job"; done
+  judge >>record
+  exits check 0 as alice check
+  expect large-freed 5 "$(grep -l 'collected garbage.* blocks=[1-9]' e/nodes/*/log | wc -l)"
+  expect large-undamaged "" "$(grep -E '(dropped a|bad|corrupt) block|panic' warnings e/nodes/*/log | head -n 3)"
+}
+
 honest
 people
 writeback
 restore
 forks
 crowd_and_history
+large_files
 cut -d: -f1 record | sort | uniq -c
 grep ^FAILED record && { echo "see $dir"; exit 1; }
 trap - EXIT
-"$fg" dev down c && "$fg" dev down d && "$fg" dev down h && rm -rf "$dir"
+"$fg" dev down c && "$fg" dev down d && "$fg" dev down e && "$fg" dev down h && rm -rf "$dir"
