@@ -24,8 +24,16 @@ func (s *session) answer() {
 }
 
 func (s *session) respond() error {
-	f := s.front
+	f, endTurn := s.front, func() {}
 	f.mu.Lock()
+	if s.refusal == nil && s.ready() && s.startsOld() {
+		f.mu.Unlock()
+		var err error
+		if endTurn, err = s.takeOldTurn(); err != nil {
+			return err
+		}
+		f.mu.Lock()
+	}
 	if s.replays() {
 		s.slowDown(s.quick)
 		s.quick = nil
@@ -43,6 +51,9 @@ func (s *session) respond() error {
 		s.slowDown(slow)
 		f.review(time.Now())
 		f.mu.Unlock()
+	}
+	if refuse != nil || !due {
+		endTurn()
 	}
 	switch {
 	case refuse != nil:
@@ -64,7 +75,7 @@ func (s *session) respond() error {
 		}
 		err = f.Ledger.Err()
 	}
-	if err != nil {
+	if endTurn(); err != nil { // before sending, which can block
 		f.Logger.Error("cannot build a reply", "device", s.device, "error", err)
 		return err
 	}

@@ -136,7 +136,7 @@ func (l *Ledger) publish(e *Epoch) {
 // trim lets go of what is old and safely on disk.
 func (l *Ledger) trim() {
 	first := l.recent[0].Header.Number
-	for l.firstWhole < l.saved.Header.Number && (l.tip().Size()-l.firstWhole > wholeEpochs || l.weight > wholeWeight) {
+	for l.firstWhole < l.saved.Header.Number && l.tooManyWhole() {
 		e := l.recent[l.firstWhole-first]
 		for i := range e.Counted {
 			delete(l.places, placeOf(&e.Counted[i].Structure))
@@ -148,4 +148,12 @@ func (l *Ledger) trim() {
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
 	l.subtrees.trim(l.saved.Size())
+}
+
+func (l *Ledger) tooManyWhole() bool {
+	whole := l.tip().Size() - l.firstWhole
+	if l.firstWhole+1 == l.pinned.Load() {
+		return whole > pinnedEpochs || l.weight > pinnedWeight
+	}
+	return whole > wholeEpochs || l.weight > wholeWeight
 }

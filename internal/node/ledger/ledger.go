@@ -25,6 +25,8 @@ const (
 	wholeEpochs = 1024
 	wholeWeight = 20_000
 	lightEpochs = 16_384
+	// The pinned state, and so all since, may stay for longer.
+	pinnedEpochs, pinnedWeight = lightEpochs, 3 * wholeWeight
 	// An entry of the log that is heavier than this becomes several epochs.
 	epochWeight = format.MaxChanges
 )
@@ -109,6 +111,7 @@ type Ledger struct {
 	genesis format.Amendment
 	forest  forest.Forest // belongs to the goroutine that applies
 	views   views
+	replays oldReplays
 	failure failure
 	expired map[byte]expired // by kind of key; belongs to the goroutine that prunes
 
@@ -128,6 +131,7 @@ type Ledger struct {
 
 	// Set for every vouch, so outside the mutex that proofs are made under.
 	vouches      atomic.Pointer[[]format.Vouch]
+	pinned       atomic.Uint64
 	savedVouches *[]format.Vouch // guarded by saving
 
 	limits, savedLimits Limits // at the tip, and at the last checkpoint
@@ -149,6 +153,18 @@ func (l *Ledger) inMemory(number uint64) *Epoch {
 	}
 	return nil
 }
+
+// Recent reports whether the state at a size of the history is in memory.
+func (l *Ledger) Recent(size uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return size > l.firstWhole
+}
+
+// Pin keeps the state at a size in memory for longer than others, in place of the
+// one pinned before. Vouchers who have fallen behind go on from there, and from
+// the disk they would fall further behind.
+func (l *Ledger) Pin(size uint64) { l.pinned.Store(size) }
 
 // Backlog estimates how much is not yet in a checkpoint, in units of Weight.
 func (l *Ledger) Backlog() int {

@@ -100,7 +100,7 @@ func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
 		if err != nil {
 			return nil, err
 		}
-		epochs, bytes = append(epochs, *e), bytes+len(e.Files)+len(e.Registry)+sizeOf(e.Counted)
+		epochs, bytes = append(epochs, *e), bytes+replaySize(e)
 	}
 	return epochs, nil
 }

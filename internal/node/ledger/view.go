@@ -73,6 +73,9 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 
 // Replay returns what a client needs to replay an epoch after the genesis.
 func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
+	if replay := l.replays.get(number); replay != nil {
+		return replay, nil
+	}
 	e, err := l.Epoch(number)
 	switch {
 	case err != nil:
@@ -95,7 +98,11 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	if before.version == nil {
 		l.views.keep(after, before)
 	}
-	return l.replayOf(before, e)
+	replay, err := l.replayOf(before, e)
+	if err == nil {
+		l.replays.put(replay)
+	}
+	return replay, err
 }
 
 // replayOf applies e to the state before it, only to see what that looks at.

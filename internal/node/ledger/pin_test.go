@@ -1,0 +1,36 @@
+package ledger_test
+
+import (
+	"testing"
+
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+)
+
+func (s *story) idle(epochs int) {
+	for i := range epochs {
+		if s.OrderOps(); i%500 == 0 {
+			s.checkpoint()
+		}
+	}
+}
+
+func TestThePinnedStateStaysLongerButNotForEver(t *testing.T) {
+	s := newStory(t)
+	s.idle(10)
+	s.Pin(5)
+	if s.idle(3000); !s.Recent(5) || s.Recent(4) {
+		t.Fatal("it should be the oldest in memory")
+	}
+	if s.idle(15_000); s.Recent(5) || s.Recent(s.Size()-2000) || !s.Recent(s.Size()-1000) {
+		t.Fatal("only the usual ones should be left")
+	}
+}
+
+func TestAnOldReplayIsMadeOnce(t *testing.T) {
+	s := newStory(t)
+	s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(func(int) int { return 0 })})...)
+	number := s.Size() - 1
+	if s.idle(2000); s.Recent(number) || fx.Must(s.Replay(number)) != fx.Must(s.Replay(number)) {
+		t.Fatal("it is not old, or was made twice")
+	}
+}
