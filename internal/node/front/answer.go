@@ -26,11 +26,11 @@ func (s *session) answer() {
 func (s *session) respond() error {
 	f, endTurn := s.front, func() {}
 	f.mu.Lock()
-	if s.refusal == nil && s.ready() && s.startsOld() {
+	if queue := s.oldQueue(); queue != nil {
 		f.mu.Unlock()
-		var err error
-		if endTurn, err = s.takeOldTurn(); err != nil {
-			return err
+		if endTurn = s.awaitOldTurn(queue); endTurn == nil {
+			s.signal() // to look again, or to see that it has ended
+			return nil
 		}
 		f.mu.Lock()
 	}
@@ -100,15 +100,14 @@ func (s *session) respond() error {
 
 // plan decides how far the next reply goes, and whether one is due.
 func (s *session) plan() (plan ledger.Plan, due bool) {
-	f, need, base := s.front, s.need(), s.cursor.Size
+	f := s.front
 	if !s.ready() {
 		return plan, false
 	}
-	replays := s.replays()
-	if !s.noVouches && f.vouched.Size > base && (need > base || replays) {
+	if s.jumps() {
 		plan.Jump = f.vouched
 	}
-	if replays {
+	if s.replays() {
 		plan.ReplayTo = f.tip.Size()
 	}
 	for _, r := range s.reads[:min(len(s.reads), proof.MaxAnswers/2)] {
@@ -121,6 +120,12 @@ func (s *session) plan() (plan ledger.Plan, due bool) {
 		plan.Saves = append(plan.Saves, ledger.Save{Counter: v.entry.Structure.Counter, Hash: v.hash})
 	}
 	return plan, true
+}
+
+// jumps reports whether the next reply starts from the vouched head.
+func (s *session) jumps() bool {
+	base := s.cursor.Size
+	return !s.noVouches && s.front.vouched.Size > base && (s.need() > base || s.replays())
 }
 
 // attach adds the blocks that are at hand, and returns the reads that lack theirs.

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/punctual"
@@ -80,7 +78,7 @@ type Front struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	signed   [256]atomic.Pointer[signedHead]
-	oldTurns *semaphore.Weighted
+	oldTurns oldTurns
 
 	mu       lock
 	tip      *ledger.Epoch
@@ -119,7 +117,7 @@ func (l *lock) Unlock() {
 // New starts a front.
 func New(c Config) *Front {
 	f := &Front{
-		Config: c, oldTurns: semaphore.NewWeighted(oldReplies), tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
+		Config: c, oldTurns: newOldTurns(), tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
 		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
 		balancer: balancer{sentAway: map[format.DeviceID]time.Time{}, loads: map[format.NodeID]heardLoad{}},
 		panel:    panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -11,34 +13,52 @@ import (
 // a large tree. Its client would give up, and it and others would ask again. If all
 // of those replies were begun, none would end. So they take turns, and those
 // whose clients have gone drop out.
-const oldReplies = 2
-
-// startsOld reports whether the session's next reply needs such a state.
-func (s *session) startsOld() bool {
-	size := s.cursor.Size
-	if !s.noVouches {
-		size = max(size, s.front.vouched.Size)
-	}
-	return size < s.front.tip.Size() && !s.front.Ledger.Recent(size)
+type oldTurns struct {
+	// Everyone waits for the first kind, so nobody may crowd it out with the second.
+	vouching, alone *semaphore.Weighted
 }
 
-// takeOldTurn waits for a turn at old states. Until that is over, the client is
-// told that the node lives.
-func (s *session) takeOldTurn() (over func(), err error) {
-	ctx, hush := context.WithCancel(s.ctx)
+func newOldTurns() oldTurns { return oldTurns{semaphore.NewWeighted(2), semaphore.NewWeighted(2)} }
+
+// oldQueue returns where the session's next reply must wait its turn, or nil. The
+// front's mutex is held.
+func (s *session) oldQueue() *semaphore.Weighted {
+	f, base := s.front, s.cursor.Size
+	if s.refusal != nil || !s.ready() {
+		return nil
+	}
+	if s.jumps() {
+		base = f.vouched.Size
+	}
+	switch {
+	case base >= f.tip.Size() || f.Ledger.Recent(base):
+		return nil
+	case base == f.vouched.Size || s.following():
+		return f.oldTurns.vouching
+	}
+	return f.oldTurns.alone
+}
+
+// awaitOldTurn returns when the session has a turn, or nil if it has ended or needs
+// none any more. Until over is called, the client is told that the node lives.
+func (s *session) awaitOldTurn(queue *semaphore.Weighted) (over func()) {
+	ctx, stop := context.WithCancel(s.ctx)
 	s.workers.Go(func() {
-		for tick := time.Tick(beatEvery); ; {
+		defer stop()
+		for tick, needed := time.Tick(beatEvery), true; needed; {
 			select {
 			case <-tick:
-				s.conn.Send(wire.KindBeat, wire.Nothing)
 			case <-ctx.Done():
 				return
 			}
+			s.conn.Send(wire.KindBeat, wire.Nothing)
+			s.front.mu.Lock()
+			needed = s.oldQueue() != nil
+			s.front.mu.Unlock()
 		}
 	})
-	if err := s.front.oldTurns.Acquire(s.ctx, 1); err != nil {
-		hush()
-		return nil, err
+	if queue.Acquire(ctx, 1) != nil {
+		return nil
 	}
-	return func() { hush(); s.front.oldTurns.Release(1) }, nil
+	return func() { stop(); queue.Release(1) }
 }

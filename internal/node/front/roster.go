@@ -82,6 +82,7 @@ func (f *Front) sample(now time.Time) {
 	}
 	copy(f.past[:], f.past[1:])
 	f.past[len(f.past)-1], f.sampled = sizes{f.tip.Size(), f.vouched.Size}, now
+	f.Ledger.Pin(f.past[0].vouched) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].tip {
 		f.silence, f.advanced = f.silence*99/100, now
 	}

@@ -222,6 +222,5 @@ func (f *Front) accept(vouches []format.Vouch) bool {
 		vouched.Vouches = append(vouched.Vouches, proof.Vouched{Vouch: v, Ahead: f.Ledger.Span(vouched.Size, v.Size)})
 	}
 	f.vouched = vouched
-	f.Ledger.Pin(vouched.Size)
 	return true
 }
