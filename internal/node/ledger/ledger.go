@@ -111,7 +111,8 @@ type Ledger struct {
 	genesis format.Amendment
 	forest  forest.Forest // belongs to the goroutine that applies
 	views   views
-	replays oldReplays
+	replays memo[*proof.Epoch]
+	epochs  memo[*Epoch]
 	failure failure
 	expired map[byte]expired // by kind of key; belongs to the goroutine that prunes
 

@@ -26,11 +26,15 @@ func TestThePinnedStateStaysLongerButNotForEver(t *testing.T) {
 	}
 }
 
-func TestAnOldReplayIsMadeOnce(t *testing.T) {
+func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	s := newStory(t)
 	s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(func(int) int { return 0 })})...)
 	number := s.Size() - 1
 	if s.idle(2000); s.Recent(number) || fx.Must(s.Replay(number)) != fx.Must(s.Replay(number)) {
-		t.Fatal("it is not old, or was made twice")
+		t.Fatal("it is not old, or its replay was made twice")
+	}
+	first, _, err := s.Find(0, 1)
+	if second, _, _ := s.Find(0, 1); err != nil || first != second {
+		t.Fatalf("it was read twice, or not at all: %v", err)
 	}
 }

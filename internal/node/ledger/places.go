@@ -44,13 +44,25 @@ func (l *Ledger) find(d format.DeviceID, counter uint32, by uint64) (*Epoch, int
 	if err != nil {
 		return nil, 0, err
 	}
-	e, err := l.Epoch(number)
+	e, err := l.sharedEpoch(number)
 	for i := 0; err == nil && i < len(e.Counted); i++ {
 		if placeOf(&e.Counted[i].Structure) == place {
 			return e, i, nil
 		}
 	}
 	return nil, 0, cmp.Or(err, fmt.Errorf("epoch %d lacks structure %d of device %d", number, counter, d))
+}
+
+// sharedEpoch is Epoch for one that may hold thousands of saves that await their
+// answers. Reading it anew for each would take minutes.
+func (l *Ledger) sharedEpoch(number uint64) (*Epoch, error) {
+	if l.Recent(number + 1) {
+		return l.Epoch(number)
+	}
+	return l.epochs.get(number, func() (*Epoch, int, error) {
+		e, err := l.readEpoch(number)
+		return e, headerBytes + sizeOf(e.Counted), err
+	})
 }
 
 // epochOf returns the number of the epoch that holds the structure at a place,

@@ -313,6 +313,8 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	l.saving.Lock()
 	defer l.saving.Unlock()
 	l.views.age()
+	l.replays.age()
+	l.epochs.age()
 	l.mu.Lock()
 	vouches := l.vouches.Load()
 	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), vouches == l.savedVouches && l.index == l.savedIndex

@@ -73,9 +73,24 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 
 // Replay returns what a client needs to replay an epoch after the genesis.
 func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
-	if replay := l.replays.get(number); replay != nil {
-		return replay, nil
+	if l.Recent(number) {
+		return l.replay(number)
 	}
+	return l.replays.get(number, func() (*proof.Epoch, int, error) {
+		replay, err := l.replay(number)
+		if err != nil {
+			return nil, 0, err
+		}
+		return replay, headerBytes + replaySize(replay), nil
+	})
+}
+
+// headerBytes is about what an epoch with nothing in it takes in memory.
+const headerBytes = 512
+
+func replaySize(e *proof.Epoch) int { return len(e.Files) + len(e.Registry) + sizeOf(e.Counted) }
+
+func (l *Ledger) replay(number uint64) (*proof.Epoch, error) {
 	e, err := l.Epoch(number)
 	switch {
 	case err != nil:
@@ -98,11 +113,7 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	if before.version == nil {
 		l.views.keep(after, before)
 	}
-	replay, err := l.replayOf(before, e)
-	if err == nil {
-		l.replays.put(replay)
-	}
-	return replay, err
+	return l.replayOf(before, e)
 }
 
 // replayOf applies e to the state before it, only to see what that looks at.
