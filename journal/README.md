@@ -44,6 +44,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [one-machine-ceiling](one-machine-ceiling.md): where the CPU goes.
 - [garbage-and-locks](garbage-and-locks.md): why the slowest 1% was ten times the median.
 - [bursts-and-overload](bursts-and-overload.md): what was left of the p99 after that.
+- [large-beside-small](large-beside-small.md): why a large transfer held up everyone.
+- [vouchers-far-behind](vouchers-far-behind.md): a collapse that only a large tree showed, and an hour's memory.
 - [spreading-clients](spreading-clients.md): which node a client uses.
 - [fewer-hops](fewer-hops.md): where a request waits in a cluster.
 
