@@ -30,7 +30,8 @@ func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	s := newStory(t)
 	s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(func(int) int { return 0 })})...)
 	number := s.Size() - 1
-	if s.idle(2000); s.Recent(number) || fx.Must(s.Replay(number)) != fx.Must(s.Replay(number)) {
+	s.idle(2000)
+	if replay := fx.Must(s.Replay(number)); s.Recent(number) || replay != fx.Must(s.Replay(number)) {
 		t.Fatal("it is not old, or its replay was made twice")
 	}
 	first, _, err := s.Find(0, 1)
