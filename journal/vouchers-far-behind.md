@@ -6,7 +6,7 @@ The load is `churn`: the peak's updates and a tenth of its reads, on a tree that
 ## The first hour
 
 `d37d1d8` made 32 million operations with none failed, wrong or lost. The tree's memory stayed at 2,418 MB for 43 minutes, and then took
-73 MB more in one burst. But a node as a whole rose from 3.6 GiB to between 3.7 and 4.1, and for a moment to 4.3.
+73 MB more in one burst. But a node as a whole rose from 3.5 GiB to between 3.7 and 4.1, and for a moment to 4.3.
 
 The first step came with the sweep. It listed its 13 million suspects in one slice, and had a four-byte flag for each: 165 MB, and several times that
 in outgrown copies, each of which needed a new piece of the heap. Go keeps a tenth more than the most that was lately in use, so little came back.
@@ -48,7 +48,8 @@ and it does nothing for a restart.
 
 ## What is left
 
-With all of this, 32 minutes of the first load had nothing failed, and a node held 4.05 GiB at most. That is still a tenth more than it began with. A whole hour has not been run again.
+With all of this, 32 minutes of the first load had nothing failed, and a node held 4.05 GiB at most. It ended a tenth above where it began,
+level with the first run at that time, so the smaller sweep has shown no lasting gain. A whole hour has not been run again.
 
 Calls to the archive (`log`, `diff`, `--at`, `audit`) take no turns, and go on when their client has given up. Many users who read old states of a large tree
 at once could still pile up. No test in the suite has a tree that is large enough to show any of this; it tests the pin, the turns and the sharing one by one.
