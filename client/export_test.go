@@ -27,3 +27,13 @@ func (c *Client) Forge(ctx context.Context, h Change, forge func(*secret.Zone, *
 	_, err = (&Pending{client: c, update: pending, changes: []Change{h}}).Wait(ctx)
 	return err
 }
+
+// Stored returns what the servers hold of a small file.
+func (c *Client) Stored(ctx context.Context, path string) (format.Content, []byte, error) {
+	a, err := c.fresh().fetch(ctx, path)
+	if err != nil {
+		return format.Content{}, nil, err
+	}
+	block, err := c.bulk.Get(ctx, a.Entry.Content.Root)
+	return a.Entry.Content, block, err
+}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"os"
@@ -41,6 +42,32 @@ func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 	}
 	alice.reads("/d/good", "x")
 	alice.apply(client.RemoveAll("/d"))
+}
+
+// Bob uses none of the zone's keys: he is a writer who may not read, or no longer.
+// He names the root of Alice's file with a key that he knows, and she copies that.
+func TestACopyGivesAwayNoKey(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(alice.file("/secret", "the release key"))
+	target, block, err := alice.Stored(alice.ctx, "/secret")
+	alice.ok(err)
+	bob.ok(bob.Forge(bob.ctx, bob.file("/bait", "y"), func(_ *secret.Zone, c *format.Change) {
+		c.Content = target
+		c.Content.Secret = nil // which leaves a reader with a key of zeros
+	}))
+	bait, before := alice.stat("/bait"), alice.view()
+	alice.apply(client.Remove("/bait"), client.Write("/copy", alice.OpenInfo(bait).Content(), none))
+	alice.ok(before.Restore(alice.ctx, "/bait", nil))
+
+	for _, path := range []string{"/bait", "/copy"} {
+		copied, _, err := alice.Stored(alice.ctx, path)
+		alice.ok(err)
+		var key secret.BlockKey
+		subtle.XORBytes(key[:], target.Secret[1:], copied.Secret[1:])
+		if plain, err := key.Open(block); err == nil {
+			t.Errorf("with %s, the servers can read %q", path, plain)
+		}
+	}
 }
 
 // Its readers would take a block that never came for one that is withheld.
