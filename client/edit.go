@@ -25,7 +25,7 @@ func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, erro
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	return &Content{ref, block}, nil
+	return &Content{ref, block, true}, nil
 }
 
 // Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
@@ -42,7 +42,7 @@ func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, 
 	if block != nil {
 		c.cache.Put(ref.Root, block)
 	}
-	return &Content{ref, block}, nil
+	return &Content{ref, block, true}, nil
 }
 
 // OpenCached is [Client.OpenInfo] that also reports whether the whole file is in

@@ -183,6 +183,7 @@ func (f *File) Content() *Content { return &Content{ref: f.info.ref} }
 type Content struct {
 	ref   content.Ref
 	block []byte // the only one, if it has not been stored
+	own   bool   // this client encrypted it, so ref's key is truly that of its root
 }
 
 // Size returns the number of bytes.
@@ -200,7 +201,7 @@ func (c *Client) Upload(ctx context.Context, path string, r io.Reader) (*Content
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	return &Content{ref, block}, nil
+	return &Content{ref, block, true}, nil
 }
 
 // Asking if the servers have a block costs a round trip, which a smaller one is

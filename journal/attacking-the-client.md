@@ -68,3 +68,9 @@ Three more got through, each shown by a test that failed first.
 - **A log's oldest version** came from the horizon, and was not held against the chain (`protected-past`).
 - **`/proc` gives a system call's number, but not whose.** The mount took a 32-bit `open` for a 64-bit `fstat`,
   and let it past a closed directory.
+
+## A third reading
+
+Lent buffers, the pacer, the main path and `get -r` were read again, and nothing got through there. One older hole did.
+A root's key was encrypted with the root's hash as nonce. A writer without the zone's keys could name a secret file's root with a key
+that he knew, and whoever restored or copied that entry gave away the secret file's key. Copies now take a random nonce (`TestACopyGivesAwayNoKey`).

@@ -53,17 +53,26 @@ func (k *BlockKey) OpenIn(room, block []byte) ([]byte, error) {
 }
 
 // SealRoot encrypts the key of a file's root block. The block's hash is the
-// nonce: it repeats only when the key does. The entry's signature vouches for
-// the result, and a wrong key would not open the block.
+// nonce, so the caller must have made that block with that key: then it repeats
+// only when the key does. The entry's signature vouches for the result, and a
+// wrong key would not open the block.
 func (z *Zone) SealRoot(key BlockKey, root format.Hash) []byte {
 	return append(z.newest.prefix(len(key)), ctr(z.newest.roots(), [aes.BlockSize]byte(root[:]), key[:])...)
 }
 
-// OpenRoot undoes SealRoot, and says which generation did it.
+// SealCopiedRoot is SealRoot for a key from somebody's entry, with a random nonce.
+// Its writer may have paired a key that he knows with another file's root, and
+// SealRoot would show him the very bytes that hide that file's key.
+func (z *Zone) SealCopiedRoot(key BlockKey) []byte { return z.Seal(copiedRoot, key[:]) }
+
+// OpenRoot undoes either, and says which generation did it.
 func (z *Zone) OpenRoot(sealed []byte, root format.Hash) (key BlockKey, g *Generation, err error) {
 	g, body := z.split(sealed)
-	if g == nil || len(body) != len(key) {
+	if g != nil && len(body) == len(key) {
+		return BlockKey(ctr(g.roots(), [aes.BlockSize]byte(root[:]), body)), g, nil
+	}
+	if body, err = z.Open(copiedRoot, sealed); err != nil || len(body) != len(key) {
 		return key, nil, ErrGarbled
 	}
-	return BlockKey(ctr(g.roots(), [aes.BlockSize]byte(root[:]), body)), g, nil
+	return BlockKey(body), g, nil
 }

@@ -170,6 +170,7 @@ type Purpose byte
 const (
 	Target Purpose = iota
 	Xattrs
+	copiedRoot
 )
 
 // Overhead is the most that Seal adds to a value.
