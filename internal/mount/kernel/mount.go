@@ -50,7 +50,9 @@ func attachWithHelper(dir string, options []string) (int, error) {
 	defer theirs.Close()
 	helper := exec.Command("fusermount3", "-o", strings.Join(options, ","), "--", dir)
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
-	if out, err := helper.CombinedOutput(); err != nil {
+	if out, err := helper.CombinedOutput(); errors.Is(err, exec.ErrNotFound) {
+		return 0, errors.New("fusermount3 is missing: install the package fuse3")
+	} else if err != nil {
 		return 0, fmt.Errorf("%w: %s", err, bytes.TrimSpace(out))
 	}
 	control := make([]byte, unix.CmsgSpace(4))
