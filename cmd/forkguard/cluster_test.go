@@ -134,6 +134,14 @@ func TestServeAlone(t *testing.T) {
 	s.prints("forkguard cat /f", "alone\n")
 }
 
+func TestNewcomerIsToldWhatToDo(t *testing.T) {
+	s := newShell(t)
+	s.exits(1, "forkguard ls /", "forkguard join", "--home")
+	s.exits(1, "forkguard init --user ada; forkguard ls /", "forkguard join")
+	s.ok("forkguard node init n --addr " + freeAddr(t) + " >name; forkguard found $(cat name)")
+	s.exits(1, "forkguard found -o second $(cat name)", "give another --home")
+}
+
 func TestOneNodeIsReplacedByAnother(t *testing.T) {
 	s := newShell(t)
 	addr, monitor := freeAddr(t), freeAddr(t)

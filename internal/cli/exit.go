@@ -62,8 +62,9 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 			a.say("'forkguard cluster status' shows what the nodes are waiting for.")
 		}
 		code = exitNoAnswer
-	case errors.Is(err, client.ErrNoDevice):
-		a.say("forkguard: %v\nName a device's folder with --home or FORKGUARD_HOME, or make one with 'forkguard init'.", err)
+	case errors.Is(err, client.ErrNoDevice), errors.Is(err, client.ErrNotJoined):
+		a.say("forkguard: %v\nJoin a file system with 'forkguard join', or start one with 'forkguard serve' or 'forkguard found'.", err)
+		a.say("To use another device's folder, give --home or set FORKGUARD_HOME.")
 		code = exitFailed
 	default:
 		a.say("forkguard: %v", err)

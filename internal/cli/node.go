@@ -129,6 +129,9 @@ func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, g
 	if err == nil {
 		genesis, err = client.Found(ctx, client.Options{Home: home, Passphrase: a.passphrase}, nodes)
 	}
+	if errors.Is(err, client.ErrExist) {
+		err = fmt.Errorf("the device in %s already belongs to a file system: give another --home", home)
+	}
 	if err != nil {
 		os.Remove(genesisPath)
 		return err
