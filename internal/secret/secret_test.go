@@ -62,6 +62,19 @@ func TestOldKeysAreNoHelpWithNewCiphertexts(t *testing.T) {
 	}
 }
 
+func TestOnlyAWholeCopiedKeyOpens(t *testing.T) {
+	zones, _ := chain(t, 2)
+	old, z, key := zones[0], zones[1], BlockKey{7}
+	if got, g, err := z.OpenRoot(old.SealCopiedRoot(key), format.Hash{}); got != key || err != nil || g.id != old.newest.id {
+		t.Errorf("opened as %x, %v", got, err)
+	}
+	for _, sealed := range [][]byte{z.Seal(copiedRoot, key[1:]), z.Seal(Target, key[:])} {
+		if _, _, err := z.OpenRoot(sealed, format.Hash{}); err != ErrGarbled {
+			t.Errorf("%x gave %v", sealed, err)
+		}
+	}
+}
+
 func TestOnlyLegalNamesAtTheirOwnTagOpen(t *testing.T) {
 	zones, _ := chain(t, 1)
 	z := zones[0]
