@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The tests in this file run the real program, and real tools on it.
@@ -245,14 +246,15 @@ func TestUserWhoIsNotRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("every test is run by such a user")
 	}
+	if info, err := os.Stat("/dev/fuse"); err != nil || info.Mode()&0o006 != 0o006 {
+		skip.Loudly(t, "mounting as a user who is not root", "this machine keeps /dev/fuse for root")
+	}
 	needTools(t, "fusermount3", "unshare", "setpriv")
 	t.Parallel()
-	// In a namespace of its own, /dev/fuse gets the mode that udev would give it.
-	run(t, publicDir(t), `cp -r `+c.Home("alice")+` home; cp `+clustertest.Build(t)+` forkguard; mkdir mnt dev
+	run(t, publicDir(t), `cp -r `+c.Home("alice")+` home; cp `+clustertest.Build(t)+` forkguard; mkdir mnt
 		echo theirs | ./forkguard --home `+c.Home("bob")+` put - /d/f
 		chown -R nobody home mnt
 		unshare --mount --pid --fork --mount-proc bash -euc '
-			mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229; mount --bind dev/fuse /dev/fuse
 			setpriv --reuid nobody --regid nogroup --clear-groups bash -euc "
 				./forkguard --home home mount mnt &
 				until mountpoint -q mnt; do kill -0 \$!; sleep 0.05; done
