@@ -12,6 +12,9 @@ import (
 type Desk struct {
 	walk  tree.Walk
 	bytes []byte
+	// The epochs that reads were found Unchanged since. A checkpoint can drop one from
+	// the ledger before the reply is made, and rebuilding it takes seconds on a large tree.
+	since []*Epoch
 }
 
 var desks = sync.Pool{New: func() any { return new(Desk) }}
@@ -33,9 +36,20 @@ func (d *Desk) Clear() {
 // Release ends the life of the reply that was made on d.
 func (d *Desk) Release() {
 	d.walk.Release()
-	if *d = (Desk{bytes: d.bytes[:0]}); cap(d.bytes) <= 2*replyBytes {
+	clear(d.since)
+	if *d = (Desk{bytes: d.bytes[:0], since: d.since[:0]}); cap(d.bytes) <= 2*replyBytes {
 		desks.Put(d)
 	}
+}
+
+// view is Ledger.View, but for a state that d still has.
+func (d *Desk) view(l *Ledger, size uint64) (*View, error) {
+	for _, e := range d.since {
+		if e.Size() == size && !e.version.Fading() {
+			return e.view(), nil
+		}
+	}
+	return l.View(size)
 }
 
 func (d *Desk) witness(root *tree.Node) []byte {

@@ -19,3 +19,10 @@ func (l *Ledger) Settle() *pebble.Metrics {
 		}
 	}
 }
+
+// OldViews counts the states that were lately taken from the disk.
+func (l *Ledger) OldViews() int {
+	l.views.mu.Lock()
+	defer l.views.mu.Unlock()
+	return len(l.views.used)
+}

@@ -1,9 +1,13 @@
 package ledger_test
 
 import (
+	"bytes"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/ledger"
 )
 
 func (s *story) idle(epochs int) {
@@ -37,5 +41,29 @@ func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	first, _, err := s.Find(0, 1)
 	if second, _, _ := s.Find(0, 1); err != nil || first != second {
 		t.Fatalf("it was read twice, or not at all: %v", err)
+	}
+}
+
+func TestAQuickReadOutlastsACheckpoint(t *testing.T) {
+	s := newStory(t)
+	s.save(fx.Write("read", 1))
+	size := s.Size()
+	s.save(fx.Write("other", 2))
+	tip, read := s.Tip(), &ledger.Read{Queries: []format.Query{{Path: fx.Path("read")}}}
+	read.Epoch = tip.Header.Number
+	ask := func(meanwhile func()) []byte {
+		desk := ledger.NewDesk()
+		defer desk.Release()
+		if !s.Unchanged(size, tip, read.Queries, desk) {
+			t.Fatal("the read is not a quick one")
+		}
+		meanwhile()
+		return codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Quick: []*ledger.Read{read}, Tip: tip, Desk: desk})))
+	}
+	if want := ask(func() {}); !bytes.Equal(ask(func() { s.idle(2000) }), want) {
+		t.Error("the replies differ")
+	}
+	if s.Recent(size) || s.OldViews() > 0 {
+		t.Error("the state is not old, or was rebuilt from the disk")
 	}
 }

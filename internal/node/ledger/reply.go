@@ -167,7 +167,7 @@ func (b *reply) reads(plan *Plan) error {
 	if b.Latest == nil && len(reads)+len(plan.Quick) == 0 {
 		return nil
 	}
-	v, err := b.View(b.size())
+	v, err := plan.Desk.view(b.Ledger, b.size())
 	if err != nil {
 		return err
 	}
@@ -202,8 +202,13 @@ func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query, d *D
 	l.mu.RLock()
 	e, horizon := l.inMemory(size-1), l.limits.Horizon
 	l.mu.RUnlock()
-	w := &d.walk
-	return size >= horizon && e != nil && e.State != nil && e.Header.Policy == tip.Header.Policy && e.State.Unchanged(w, tip.State.Files, queries) && w.Err() == nil
+	if size < horizon || e == nil || e.State == nil || e.Header.Policy != tip.Header.Policy {
+		return false
+	}
+	if !slices.Contains(d.since, e) {
+		d.since = append(d.since, e)
+	}
+	return e.State.Unchanged(&d.walk, tip.State.Files, queries) && d.walk.Err() == nil
 }
 
 // onward leads the client past the new head: to the one that it already rests
