@@ -21,6 +21,9 @@ import (
 const (
 	callTimeout = 1500 * time.Millisecond
 	archiveIdle = 10 * time.Second
+	// A node that beats is rebuilding an old state, or will be. Asking another would
+	// double the work, so it gets this many timeouts.
+	beatingTimeouts = 16
 )
 
 // archive is the connection for questions that need no place in the order.
@@ -82,6 +85,27 @@ func (d *Device) dial(ctx context.Context, attempt int, timeout time.Duration) (
 	return made, nil
 }
 
+// patience returns a context that ends after a timeout without a beat, or many with.
+func (a *archive) patience(ctx context.Context, caller *wire.Caller, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, beatingTimeouts*timeout)
+	go func() {
+		defer cancel()
+		for wait := timeout; wait > 0; wait = timeout - time.Since(caller.LastBeat()) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
+			a.mu.Lock()
+			if a.caller == caller {
+				a.idle.Reset(archiveIdle + timeout)
+			}
+			a.mu.Unlock()
+		}
+	}()
+	return ctx, cancel
+}
+
 // call asks one node after another until check accepts an answer.
 func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.Kind, request codec.Value, check func(P) error) (P, error) {
 	var lie error
@@ -89,7 +113,7 @@ func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.K
 		result, timeout := P(new(T)), stretch(callTimeout, 2*attempt)
 		caller, err := d.dial(ctx, attempt, timeout)
 		if err == nil {
-			limit, cancel := context.WithTimeout(ctx, timeout)
+			limit, cancel := d.archive.patience(ctx, caller, timeout)
 			err = caller.Call(limit, kind, request, result)
 			cancel()
 		}

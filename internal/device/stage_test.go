@@ -35,6 +35,7 @@ type stage struct {
 	alice *verify.Client
 	bob   *Device
 	who   func() format.DeviceID // answers CallWho
+	delay func(*wire.Conn)       // comes before each answer of the archive
 }
 
 func newStage(t *testing.T) *stage {
@@ -49,7 +50,14 @@ func emptyStage(t *testing.T) *stage {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	s := &stage{Server: team.Server(), t: t, ctx: ctx, alice: team.Client(alice)}
 	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
-	go wire.NewEndpoint(team.Node, nil).Serve(ctx, l, []wire.Service{wire.Archive}, func(c *wire.Conn) { wire.ServeCalls(c, 4, s.archive) })
+	go wire.NewEndpoint(team.Node, nil).Serve(ctx, l, []wire.Service{wire.Archive}, func(c *wire.Conn) {
+		wire.ServeCalls(c, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
+			if s.delay != nil {
+				s.delay(c)
+			}
+			return s.archive(kind, request)
+		})
+	})
 	s.bob = fx.Must(Open(Config{
 		Dir: t.TempDir(), Key: team.Keys[bob], FS: team.Policy.FS, Nodes: team.Policy.Nodes,
 		Endpoint: wire.NewEndpoint(team.Keys[bob], func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", l.Addr().String()) }),

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/spare"
@@ -15,7 +16,11 @@ import (
 const (
 	kindResult Kind = iota
 	kindRefusal
+	kindBeat // answers nothing, and has the number 0, which no call has
 )
+
+// Beat tells the caller on conn that some call is slow, but not forgotten.
+func Beat(conn *Conn) error { return conn.Send(kindBeat, new(numbered)) }
 
 // A Refusal is an error that the peer reported. Nothing proves that it is true.
 type Refusal string
@@ -58,6 +63,7 @@ type Caller struct {
 	mu      sync.Mutex
 	last    uint64
 	waiting map[[8]byte]chan answer
+	beat    time.Time
 }
 
 // NewCaller takes over conn.
@@ -78,7 +84,11 @@ func (c *Caller) receive() {
 		if c.err = err; err != nil {
 			return
 		}
-		if ch := c.forget([8]byte(body)); ch != nil {
+		if kind == kindBeat {
+			c.mu.Lock()
+			c.beat = time.Now()
+			c.mu.Unlock()
+		} else if ch := c.forget([8]byte(body)); ch != nil {
 			ch <- answer{kind, body[8:]}
 		}
 	}
@@ -132,6 +142,13 @@ func (c *Caller) Call(ctx context.Context, kind Kind, request, result codec.Valu
 		return nil
 	}
 	return codec.Decode(a.body, result)
+}
+
+// LastBeat returns when the peer last sent a Beat, or the zero time.
+func (c *Caller) LastBeat() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.beat
 }
 
 // Broken reports whether the connection has ended.

@@ -23,7 +23,9 @@ func (f *Front) serveArchive(conn *wire.Conn) {
 		if err != nil {
 			return nil, err
 		}
-		result, err := f.call(device, kind, request)
+		turn := archiveTurn{front: f, conn: conn, device: device}
+		defer turn.end()
+		result, err := f.call(ledger.Archive{Ledger: f.Ledger, Pace: turn.pace}, device, kind, request)
 		return result, cmp.Or(f.Ledger.Err(), expiry(err))
 	})
 }
@@ -51,8 +53,7 @@ func (f *Front) reach(from, to uint64) error {
 	return nil
 }
 
-func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (codec.Value, error) {
-	l := f.Ledger
+func (f *Front) call(l ledger.Archive, device format.DeviceID, kind wire.Kind, request []byte) (codec.Value, error) {
 	switch kind {
 	case wire.CallWho:
 		return &wire.Who{Genesis: l.Amendments(0, 1)[0], Device: device}, nil
@@ -67,11 +68,11 @@ func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (co
 		vouches := wire.Vouches(l.Vouches())
 		return &vouches, nil
 	case wire.CallLook:
-		return f.look(request)
+		return f.look(l, request)
 	case wire.CallTrace:
-		return f.trace(request)
+		return f.trace(l, request)
 	case wire.CallCompare:
-		return f.compare(request)
+		return f.compare(l, request)
 	case wire.CallRecords:
 		return f.records(request)
 	case wire.CallProbe:
@@ -93,7 +94,7 @@ func (f *Front) call(device format.DeviceID, kind wire.Kind, request []byte) (co
 	case wire.CallHorizon:
 		return l.Expiry(r.To)
 	case wire.CallEpochs:
-		epochs, err := l.Replays(r.From, r.To)
+		epochs, err := l.Epochs(r.From, r.To)
 		return (*wire.Epochs)(&epochs), err
 	}
 	return nil, errors.New("unknown call")
@@ -109,7 +110,7 @@ func (f *Front) amendments(r wire.Range) (codec.Value, error) {
 	return (*wire.Amendments)(&amendments), nil
 }
 
-func (f *Front) look(request []byte) (codec.Value, error) {
+func (f *Front) look(l ledger.Archive, request []byte) (codec.Value, error) {
 	var look wire.Look
 	if err := codec.Decode(request, &look); err != nil {
 		return nil, err
@@ -120,7 +121,7 @@ func (f *Front) look(request []byte) (codec.Value, error) {
 	if err := f.reach(look.At, look.Head); err != nil {
 		return nil, err
 	}
-	return f.Ledger.Archived(look.At, look.Head, look.Queries)
+	return l.Archived(look.At, look.Head, look.Queries)
 }
 
 func (f *Front) probe(request []byte) (codec.Value, error) {

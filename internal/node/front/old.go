@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -15,10 +16,14 @@ import (
 // whose clients have gone drop out.
 type oldTurns struct {
 	// Everyone waits for the first kind, so nobody may crowd it out with the second.
-	vouching, alone *semaphore.Weighted
+	vouching, alone, archive *semaphore.Weighted
+	// Each user has one place in the archive's queue. The front's mutex guards the map.
+	places map[format.UserID]*semaphore.Weighted
 }
 
-func newOldTurns() oldTurns { return oldTurns{semaphore.NewWeighted(2), semaphore.NewWeighted(2)} }
+func newOldTurns() oldTurns {
+	return oldTurns{semaphore.NewWeighted(2), semaphore.NewWeighted(2), semaphore.NewWeighted(2), map[format.UserID]*semaphore.Weighted{}}
+}
 
 // oldQueue returns where the session's next reply must wait its turn, or nil. The
 // front's mutex is held.
@@ -61,4 +66,67 @@ func (s *session) awaitOldTurn(queue *semaphore.Weighted) (over func()) {
 		return nil
 	}
 	return func() { stop(); queue.Release(1) }
+}
+
+// An archiveTurn belongs to one call, which takes it only if a state must be rebuilt.
+type archiveTurn struct {
+	front  *Front
+	conn   *wire.Conn
+	device format.DeviceID
+
+	ctx  context.Context // nil until the turn is needed
+	stop context.CancelFunc
+	held []*semaphore.Weighted
+}
+
+// pace waits for the turn when it is first called. It fails once the client has gone.
+func (t *archiveTurn) pace() error {
+	if t.ctx != nil {
+		return t.ctx.Err()
+	}
+	t.ctx, t.stop = context.WithCancel(t.front.ctx)
+	go t.beat()
+	for _, queue := range []*semaphore.Weighted{t.place(), t.front.oldTurns.archive} {
+		if err := queue.Acquire(t.ctx, 1); err != nil {
+			return err
+		}
+		t.held = append(t.held, queue)
+	}
+	return nil
+}
+
+func (t *archiveTurn) place() *semaphore.Weighted {
+	f := t.front
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	user := f.tip.State.Policy.Devices[t.device].User
+	if f.oldTurns.places[user] == nil {
+		f.oldTurns.places[user] = semaphore.NewWeighted(1)
+	}
+	return f.oldTurns.places[user]
+}
+
+// beat keeps the client from asking another node, and finds out when it has gone.
+// Reading would not: a connection that is full of calls is not read.
+func (t *archiveTurn) beat() {
+	defer t.stop()
+	for tick := time.Tick(beatEvery); ; {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-tick:
+		}
+		if wire.Beat(t.conn) != nil {
+			return
+		}
+	}
+}
+
+func (t *archiveTurn) end() {
+	if t.ctx != nil {
+		t.stop()
+	}
+	for _, queue := range t.held {
+		queue.Release(1)
+	}
 }

@@ -17,7 +17,7 @@ func expiry(err error) error {
 	return err
 }
 
-func (f *Front) trace(request []byte) (codec.Value, error) {
+func (f *Front) trace(l ledger.Archive, request []byte) (codec.Value, error) {
 	var t wire.Trace
 	if err := codec.Decode(request, &t); err != nil {
 		return nil, err
@@ -25,10 +25,10 @@ func (f *Front) trace(request []byte) (codec.Value, error) {
 	if err := f.reach(t.At, t.Head); err != nil {
 		return nil, err
 	}
-	return f.Ledger.Trace(t.At, t.Head, t.Path)
+	return l.Trace(t.At, t.Head, t.Path)
 }
 
-func (f *Front) compare(request []byte) (codec.Value, error) {
+func (f *Front) compare(l ledger.Archive, request []byte) (codec.Value, error) {
 	var c wire.Compare
 	if err := codec.Decode(request, &c); err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (f *Front) compare(request []byte) (codec.Value, error) {
 	if err := cmp.Or(f.reach(c.At[0], c.Head), f.reach(c.At[1], c.Head)); err != nil {
 		return nil, err
 	}
-	return f.Ledger.Compare(c.At, c.Head, c.Dir, c.After)
+	return l.Compare(c.At, c.Head, c.Dir, c.After)
 }
 
 func (f *Front) records(request []byte) (codec.Value, error) {

@@ -34,7 +34,7 @@ const benchDevices = 4000
 
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
-	*ledger.Ledger
+	ledger.Archive
 	dirs  []format.Path
 	first []int // each directory's first file
 	index uint64

@@ -224,7 +224,7 @@ func TestReadersAndCheckpointsRunBesideApply(t *testing.T) {
 		func() error { _, err := l.Replays(1, l.Tip().Size()); return err },
 		func() error {
 			size := l.Tip().Size()
-			_, err := l.Archived(1+rand.N(size), size, []format.Query{{Ask: format.List, Limit: 50}})
+			_, err := ledger.Archive{Ledger: l}.Archived(1+rand.N(size), size, []format.Query{{Ask: format.List, Limit: 50}})
 			return err
 		},
 	} {

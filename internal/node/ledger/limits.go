@@ -76,16 +76,16 @@ func (l *Ledger) retained(size uint64) error {
 }
 
 // Expiry proves the horizon to a client whose head has a size.
-func (l *Ledger) Expiry(head uint64) (*proof.Expiry, error) {
-	limits := l.Limits()
+func (a Archive) Expiry(head uint64) (*proof.Expiry, error) {
+	limits := a.Limits()
 	if limits.Horizon > head {
 		return nil, errors.New("the head is older than the horizon")
 	}
 	size := max(limits.Horizon, 1)
-	v, err := l.View(size)
+	v, err := a.view(size)
 	if err != nil {
 		return nil, err
 	}
-	past, err := l.Past(size-1, head)
+	past, err := a.Past(size-1, head)
 	return &proof.Expiry{Past: past, Marks: limits.Marks, Vector: v.Vector.Delta()}, err
 }

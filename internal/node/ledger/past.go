@@ -17,29 +17,29 @@ import (
 )
 
 // Trace shows the last epoch that changed what lies along a path, as of a size.
-func (l *Ledger) Trace(at, head uint64, path format.Path) (*proof.Trace, error) {
+func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) {
 	var trail state.Trail
-	now, err := l.archive(at, head, func(v *View, w *tree.Walk) error {
+	now, err := a.prove(at, head, func(v *View, w *tree.Walk) error {
 		trail = v.Trail(w, path)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	number, err := l.lastChange(at, path, trail)
+	number, err := a.lastChange(at, path, trail)
 	if err != nil {
 		return nil, err
 	}
-	t, horizon := &proof.Trace{Now: *now}, l.Horizon()
+	t, horizon := &proof.Trace{Now: *now}, a.Horizon()
 	if number >= horizon {
-		e, err := l.Epoch(number)
-		past, pastErr := l.Past(number, head)
+		e, err := a.Epoch(number)
+		past, pastErr := a.Past(number, head)
 		if err = cmp.Or(err, pastErr); err != nil {
 			return nil, err
 		}
 		t.Epoch, t.Counted = &past, e.Counted
 	}
-	then, err := l.archive(min(max(number, horizon), at), head, func(v *View, w *tree.Walk) (err error) {
+	then, err := a.prove(min(max(number, horizon), at), head, func(v *View, w *tree.Walk) (err error) {
 		if v.Trail(w, path); t.Epoch != nil {
 			_, _, err = v.Retrace(w, &t.Epoch.Header, t.Counted, path)
 		}
@@ -122,10 +122,10 @@ func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err erro
 func lastNumber(k []byte) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
 
 // Compare shows a page of a directory's differences between two sizes.
-func (l *Ledger) Compare(at [2]uint64, head uint64, dir format.Path, after *format.Tag) (*proof.Comparison, error) {
+func (a Archive) Compare(at [2]uint64, head uint64, dir format.Path, after *format.Tag) (*proof.Comparison, error) {
 	var second *proof.Archived
-	first, err := l.archive(at[0], head, func(v0 *View, w0 *tree.Walk) (err error) {
-		second, err = l.archive(at[1], head, func(v1 *View, w1 *tree.Walk) error {
+	first, err := a.prove(at[0], head, func(v0 *View, w0 *tree.Walk) (err error) {
+		second, err = a.prove(at[1], head, func(v1 *View, w1 *tree.Walk) error {
 			state.Compare([2]*tree.Walk{w0, w1}, [2]*state.State{v0.State, v1.State}, dir, after)
 			return nil
 		})

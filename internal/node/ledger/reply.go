@@ -91,12 +91,16 @@ func (b *reply) size() uint64 { return b.base + uint64(len(b.Epochs)) }
 
 // Replays returns the epochs from one size of the history to another, or as
 // many of the first as suit one message.
-func (l *Ledger) Replays(from, to uint64) (epochs []proof.Epoch, err error) {
+func (l *Ledger) Replays(from, to uint64) ([]proof.Epoch, error) {
+	return l.replayEach(from, to, l.Replay)
+}
+
+func (l *Ledger) replayEach(from, to uint64, replay func(uint64) (*proof.Epoch, error)) (epochs []proof.Epoch, err error) {
 	if from < to && from < l.Horizon() {
 		return nil, ErrExpired
 	}
 	for bytes := 0; from < to && len(epochs) < replyEpochs && bytes < replyBytes; from++ {
-		e, err := l.Replay(from)
+		e, err := replay(from)
 		if err != nil {
 			return nil, err
 		}

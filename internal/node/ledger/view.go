@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -74,10 +73,10 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 // Replay returns what a client needs to replay an epoch after the genesis.
 func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 	if l.Recent(number) {
-		return l.replay(number)
+		return l.replay(number, l.View)
 	}
 	return l.replays.get(number, func() (*proof.Epoch, int, error) {
-		replay, err := l.replay(number)
+		replay, err := l.replay(number, l.View)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -90,7 +89,7 @@ const headerBytes = 512
 
 func replaySize(e *proof.Epoch) int { return len(e.Files) + len(e.Registry) + sizeOf(e.Counted) }
 
-func (l *Ledger) replay(number uint64) (*proof.Epoch, error) {
+func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*proof.Epoch, error) {
 	e, err := l.Epoch(number)
 	switch {
 	case err != nil:
@@ -102,7 +101,7 @@ func (l *Ledger) replay(number uint64) (*proof.Epoch, error) {
 			return replay, nil
 		}
 	}
-	before, err := l.View(number)
+	before, err := view(number)
 	if err != nil {
 		return nil, err
 	}
@@ -133,35 +132,6 @@ func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
 // Witness returns the parts of v that a recording walk has looked at.
 func (v *View) Witness(w *tree.Walk) proof.Witness {
 	return proof.Witness{Files: w.Witness(v.Files), Registry: w.Witness(v.Registry)}
-}
-
-// Archived answers queries at one size of the history, with proof against another.
-func (l *Ledger) Archived(at, head uint64, queries []format.Query) (*proof.Archived, error) {
-	return l.archive(at, head, func(v *View, w *tree.Walk) error {
-		for i := range queries {
-			v.Visit(w, &queries[i])
-		}
-		return nil
-	})
-}
-
-// archive proves whatever look sees of the state at one size of the history.
-func (l *Ledger) archive(at, head uint64, look func(*View, *tree.Walk) error) (*proof.Archived, error) {
-	if err := l.retained(at); err != nil {
-		return nil, err
-	}
-	v, err := l.View(at)
-	if err != nil {
-		return nil, err
-	}
-	w := new(tree.Walk)
-	w.Record()
-	defer w.Release()
-	if err := look(v, w); err != nil {
-		return nil, cmp.Or(w.Err(), err)
-	}
-	past, err := l.Past(at-1, head)
-	return &proof.Archived{Past: past, Witness: v.Witness(w)}, cmp.Or(err, w.Err(), l.Err())
 }
 
 // policyNumber returns the number of the amendment with a hash.

@@ -11,8 +11,8 @@ import (
 type views struct {
 	mu   sync.Mutex
 	used []keptView // the latest last
-	// building bounds the states that are being rebuilt, each of which can take
-	// a few hundred megabytes. Those who wait mostly find theirs nearly made.
+	// building bounds the states that are being rebuilt for sessions, each of which can
+	// take a few hundred megabytes. Those who wait mostly find theirs nearly made.
 	building chan struct{}
 }
 
@@ -78,11 +78,8 @@ func (vs *views) clear() {
 
 // View returns the state at a size of the history, from 1 up to the tip's.
 func (l *Ledger) View(size uint64) (*View, error) {
-	l.mu.RLock()
-	e := l.inMemory(size - 1)
-	l.mu.RUnlock()
-	if e != nil && e.State != nil {
-		return e.view(), nil
+	if v := l.atHand(size); v != nil {
+		return v, nil
 	}
 	start, err := l.startFor(size)
 	if err == nil && start.Header.Number+1 < size {
@@ -90,14 +87,44 @@ func (l *Ledger) View(size uint64) (*View, error) {
 		defer func() { <-l.views.building }()
 		start, err = l.startFor(size)
 	}
-	v := start
-	for err == nil && v.Header.Number+1 < size {
-		if e, err = l.Epoch(v.Header.Number + 1); err == nil {
-			v, err = l.step(v, e)
-		}
-	}
 	if err != nil {
 		return nil, err
+	}
+	return l.rebuild(start, size, nil)
+}
+
+// atHand returns the state at a size if it is recent or kept, or else nil.
+func (l *Ledger) atHand(size uint64) *View {
+	l.mu.RLock()
+	e := l.inMemory(size - 1)
+	l.mu.RUnlock()
+	if e != nil && e.State != nil {
+		return e.view()
+	}
+	v := l.views.nearest(size - 1)
+	if v == nil || v.Header.Number != size-1 {
+		return nil
+	}
+	l.views.keep(v, nil)
+	return v
+}
+
+// rebuild applies epochs to start, up to a size. If pace stops it, the next to ask
+// goes on from there.
+func (l *Ledger) rebuild(start *View, size uint64, pace Pace) (*View, error) {
+	v := start
+	for v.Header.Number+1 < size {
+		if err := pace.wait(); err != nil {
+			l.views.keep(v, start)
+			return nil, err
+		}
+		e, err := l.Epoch(v.Header.Number + 1)
+		if err == nil {
+			v, err = l.step(v, e)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	l.views.keep(v, start)
 	return v, nil
