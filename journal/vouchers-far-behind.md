@@ -51,8 +51,7 @@ and it does nothing for a restart.
 With all of this, 32 minutes of the first load had nothing failed, and a node held 4.05 GiB at most. It ended a tenth above where it began,
 level with the first run at that time, so the smaller sweep has shown no lasting gain. A whole hour has not been run again.
 
-Calls to the archive (`log`, `diff`, `--at`, `audit`) take no turns, and go on when their client has given up. Many users who read old states of a large tree
-at once could still pile up. No test in the suite has a tree that is large enough to show any of this; it tests the pin, the turns and the sharing one by one.
+No test in the suite has a tree that is large enough to show any of this; it tests the pin, the turns and the sharing one by one.
 
 To repeat the last row:
 
@@ -60,3 +59,23 @@ To repeat the last row:
     forkguard dev load --cluster /dev/shm/c --generate churn --files 12000000 --users 4000 --max-gb 1 --duration 70s --timeout 60s --quick-check
     # five seconds into its replay, elsewhere:
     kill -9 $(cat /dev/shm/c/nodes/*/pid); sleep 1; forkguard dev up /dev/shm/c --timeout 2m
+
+### The archive had the same hole
+
+Its calls (`log`, `diff`, `--at`, `audit`) queued for the same two builders as vouching, and stayed when their client had gone. A client gave a node 1.5 s
+and then asked the next, so one read became many. Now a call that must rebuild a state takes one of two turns of the archive's own, and a user has one place in
+that queue. Recent and kept states need no turn. The node sends beats meanwhile, and the client waits up to 24 s at first for a node that beats. When a beat
+cannot be sent, the call leaves the queue, or stops after the epoch in hand and keeps what it has built.
+
+Three nodes and all clients shared 8 cores, with 1 million files after 40 s of `churn`. Then 100 users each ran `stat --at` on another old epoch at once. Each column is one run.
+
+| | `--timeout 5s`, before | after | `--timeout 90s`, before | after |
+| --- | --- | --- | --- | --- |
+| answered | 0 | 8 | 50 | 100, in 56 s |
+| the nodes' CPU once the clients had left | all cores, still after 45 s | idle in 4 s | all cores, still after 45 s | idle in 4 s |
+| one more old read at that time | none in 20 s | 2.9 s | none in 20 s | 3.4 s |
+| largest node, from 1.1 GiB | 2.8 GiB | 1.7 GiB | 2.9 GiB | 2.7 GiB |
+| an ordinary `cat`, median and slowest | 56 and 501 ms | 28 and 354 ms | 62 and 642 ms | 36 and 132 ms |
+
+This was not run with 12 million files, or beside a load. Rebuilding is no faster, and a node may now rebuild four states at once and not two.
+A program that cancels one call but keeps its connection leaves that call in the queue until the connection idles out.
