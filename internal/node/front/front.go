@@ -191,12 +191,14 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 	f.propose(now)
 }
 
+const idleAfter = 50 * time.Millisecond
+
 // Idle reports whether nobody, at any node, has read or saved for a moment, and
 // not because they are kept waiting.
 func (f *Front) Idle() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.busy) == 0 && time.Since(f.tipAt) > 50*time.Millisecond
+	return len(f.busy) == 0 && time.Since(f.tipAt) > idleAfter
 }
 
 func (f *Front) policyChanged() {
