@@ -3,7 +3,7 @@
 #
 #   bench/collect.sh waits [ARGS...]   p99 with and without collection, in turn
 #   bench/collect.sh space [PERIOD]    node 0's disk under steady overwriting
-#   bench/collect.sh growth [ARGS...]  each node's memory and disk, by the minute, on a tree that keeps its size
+#   bench/collect.sh growth [ARGS...]  each node's memory and disk, by the minute, on a tree that keeps its size; then a restart
 #
 # ARGS go to "forkguard dev load". For waits and growth, NODES is the size of the cluster (3).
 set -euo pipefail
@@ -50,7 +50,8 @@ space() {
 
 growth() {
   start "${NODES:-3}" 10m
-  forkguard dev load --cluster "$dir/c" --generate churn --quick-check --json "$@" &
+  # Left to itself the tool would take 32 GB, for the sake of its own latency.
+  GOGC=150 forkguard dev load --cluster "$dir/c" --generate churn --quick-check --json "$@" &
   while sleep 60 && kill -0 $! 2>/dev/null; do
     for node in "$dir"/c/nodes/*; do
       echo "$SECONDS s, node ${node##*/}: $(($(ps -o rss= "$(cat "$node/pid")") / 1024)) MiB in memory," \
@@ -58,6 +59,15 @@ growth() {
     done
   done
   wait $!
+  for pid in $(cat "$dir"/c/nodes/*/pid); do
+    awk '/VmHWM/ { print "at most", int($2 / 1024), "MiB" }' "/proc/$pid/status"
+    kill -KILL "$pid"
+  done
+  sleep 5 # for the kernel to take back their memory
+  SECONDS=0
+  forkguard dev up "$dir/c" --timeout 5m >/dev/null 2>&1
+  forkguard --home "$dir/c/users/other" --timeout 5m ls / >/dev/null
+  echo "serving $SECONDS s after a restart"
 }
 
 "$mode" "$@"
