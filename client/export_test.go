@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // Forge saves a change that forge has altered after its encryption, with more
@@ -36,4 +38,42 @@ func (c *Client) Stored(ctx context.Context, path string) (format.Content, []byt
 	}
 	block, err := c.bulk.Get(ctx, a.Entry.Content.Root)
 	return a.Entry.Content, block, err
+}
+
+// Signed returns what the history holds of every write to a path, void or not.
+func (c *Client) Signed(ctx context.Context, path string) (all []format.Content, err error) {
+	at, err := c.locate(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	node := c.device.Known().Nodes[0]
+	conn, err := wire.NewEndpoint(c.key, nil).Dial(ctx, node.Addr, node.Key, wire.Archive)
+	if err != nil {
+		return nil, err
+	}
+	caller := wire.NewCaller(conn)
+	defer caller.Close()
+	for from, end := uint64(1), c.device.Head().Size; from < end; {
+		var epochs wire.Epochs
+		if err := caller.Call(ctx, wire.CallEpochs, &wire.Range{From: from, To: end}, &epochs); err != nil {
+			return nil, err
+		}
+		for _, e := range epochs {
+			for _, n := range e.Counted {
+				for _, h := range n.Structure.Update.Changes {
+					if slices.Equal(h.Path, at.tags) {
+						all = append(all, h.Content)
+					}
+				}
+			}
+		}
+		from += uint64(len(epochs))
+	}
+	return all, nil
+}
+
+// Zone returns the keys that this device has for a path.
+func (c *Client) Zone(ctx context.Context, path string) (*secret.Zone, error) {
+	at, err := c.locate(ctx, path)
+	return at.zone, err
 }

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/secret"
 )
 
@@ -66,6 +69,32 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 		subtle.XORBytes(key[:], target.Secret[1:], copied.Secret[1:])
 		if plain, err := key.Open(block); err == nil {
 			t.Errorf("with %s, the servers can read %q", path, plain)
+		}
+	}
+}
+
+// An update under old keys is void, but the history keeps it, with the file's key.
+func TestAPutAfterARevocationGivesAwayNoKey(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	bob.apply(bob.file("/old", "the release key"))
+	stolen := must(as(t, cluster, "carol").Zone(alice.ctx, "/new"))
+	cluster.CloseClient("carol")
+	cluster.CloseClient("bob")
+	alice.ok(alice.Revoke(alice.ctx, "carol"))
+
+	put := exec.CommandContext(alice.ctx, clustertest.Build(t), "--home", cluster.Home("bob"), "put", "-", "/new")
+	put.Stdin = strings.NewReader("the new release key")
+	alice.ok(put.Run())
+	_, block, err := alice.Stored(alice.ctx, "/new")
+	alice.ok(err)
+	signed := must(alice.Signed(alice.ctx, "/new"))
+	if len(signed) == 0 {
+		t.Error("the history lacks the write")
+	}
+	for _, c := range signed {
+		key, _, _ := stolen.OpenRoot(c.Secret, c.Root)
+		if plain, err := key.Open(block); err == nil {
+			t.Errorf("the revoked device can read %q", plain)
 		}
 	}
 }
