@@ -22,6 +22,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/cache"
@@ -44,6 +45,9 @@ type Options struct {
 	MemoryBytes int64
 	// Window is how many updates may be in flight, if not zero.
 	Window int
+	// KeysTimeout is how long a save by an idle client waits to learn whether the keys
+	// have changed, before it is signed with those at hand: 15 s if zero.
+	KeysTimeout time.Duration
 	// NoVouches makes the client replay all of the history itself. The home's
 	// settings can say so too.
 	NoVouches bool
@@ -76,6 +80,8 @@ type Client struct {
 	diary    *diary
 	viewed   sync.Map // the ids of protected directories that ViewOf waits for
 
+	keysTimeout time.Duration
+
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once
 }
@@ -88,7 +94,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	if err != nil {
 		return nil, fail("open", "", err)
 	}
-	c := &Client{key: key, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler))}
+	c := &Client{key: key, log: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)), keysTimeout: cmp.Or(o.KeysTimeout, 15*time.Second)}
 	if c.fs, c.seeds = settings.Pinned(); c.fs == (format.Hash{}) {
 		return nil, fail("open", "", fmt.Errorf("%s: %w", dir, ErrNotJoined))
 	}

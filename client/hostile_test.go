@@ -6,15 +6,12 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/secret"
 )
 
@@ -74,7 +71,7 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 }
 
 // An update under old keys is void, but the history keeps it, with the file's key.
-func TestAPutAfterARevocationGivesAwayNoKey(t *testing.T) {
+func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	bob.apply(bob.file("/old", "the release key"))
 	stolen := must(as(t, cluster, "carol").Zone(alice.ctx, "/new"))
@@ -82,9 +79,8 @@ func TestAPutAfterARevocationGivesAwayNoKey(t *testing.T) {
 	cluster.CloseClient("bob")
 	alice.ok(alice.Revoke(alice.ctx, "carol"))
 
-	put := exec.CommandContext(alice.ctx, clustertest.Build(t), "--home", cluster.Home("bob"), "put", "-", "/new")
-	put.Stdin = strings.NewReader("the new release key")
-	alice.ok(put.Run())
+	bob = as(t, cluster, "bob")
+	must(bob.WriteFile(bob.ctx, "/new", []byte("the new release key")))
 	_, block, err := alice.Stored(alice.ctx, "/new")
 	alice.ok(err)
 	signed := must(alice.Signed(alice.ctx, "/new"))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
@@ -193,6 +194,25 @@ func (c *Client) freshPolicy(ctx context.Context) (*state.Policy, error) {
 		return nil, err
 	}
 	return reading.Policy, nil
+}
+
+// keysLife is how long a client goes on using keys without word from the servers.
+const keysLife = 10 * time.Second
+
+// checkKeys has an idle client learn of any revocation before it signs. An update
+// under old keys is void, but the history keeps it for the revoked device to read.
+// If no answer comes, there is still time to sign, so that the save can apply later.
+func (c *Client) checkKeys(ctx context.Context) {
+	if time.Since(c.device.Informed()) < keysLife {
+		return
+	}
+	timeout := c.keysTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.freshPolicy(ctx) // the save will meet any error too
 }
 
 func (c *Client) locate(ctx context.Context, path string) (at place, err error) {

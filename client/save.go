@@ -61,10 +61,13 @@ type Pending struct {
 // Submit is Apply that returns as soon as the update has its place in line:
 // nothing that this client submits later can be applied before it. Always Wait:
 // after ErrNotSaved, later updates are refused until that has been seen.
+//
+// A client that has had no answer for ten seconds first makes a read, to learn of new keys.
 func (c *Client) Submit(ctx context.Context, changes ...Change) (*Pending, error) {
 	if len(changes) == 0 || len(changes) > MaxChanges {
 		return nil, fail("save", "", because(ErrInvalid, "an update holds 1 to %d changes", MaxChanges))
 	}
+	c.checkKeys(ctx)
 	p := &Pending{client: c, changes: slices.Clone(changes)}
 	var (
 		draft  device.Draft

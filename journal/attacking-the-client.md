@@ -74,3 +74,16 @@ Three more got through, each shown by a test that failed first.
 Lent buffers, the pacer, the main path and `get -r` were read again, and nothing got through there. One older hole did.
 A root's key was encrypted with the root's hash as nonce. A writer without the zone's keys could name a secret file's root with a key
 that he knew, and whoever restored or copied that entry gave away the secret file's key. Copies now take a random nonce (`TestACopyGivesAwayNoKey`).
+
+**A void update is not a forgotten one.** An idle device signed its first update after a revocation under the old keys, and the history
+kept that, so the revoked device could read the very file that replaced a secret. The documents had denied it.
+
+| option | |
+| --- | --- |
+| read before every save | closes it, for a second round trip on every save |
+| read in `put` alone | leaves the API, `mkdir`, `mv` and the mount |
+| refuse to sign without an answer | a save that meets an outage could no longer apply later, which `TestNoAnswer` demands |
+| keep only the hash of a void update | a new format, and no help against servers that keep what they are sent |
+| **read if there has been no answer for 10 s** | free for a busy device; leaves those 10 s, and servers that stall the read |
+
+We took the last (`TestASaveAfterARevocationGivesAwayNoKey`), and [keys.md](../docs/keys.md) says what is left.

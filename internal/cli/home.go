@@ -138,6 +138,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	if a.home, err = a.homeDir(); err != nil {
 		return nil, nil, err
 	}
+	o.KeysTimeout = a.timeout / 2
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
 	ask := func() *share.Visit {
 		if !mayVisit {

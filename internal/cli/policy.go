@@ -97,9 +97,9 @@ func newRevoke(a *app) *cobra.Command {
 			names := strings.SplitN(args[0], "/", 2)
 			return c.Revoke(ctx, names[0], names[1:]...)
 		})
-	cmd.Long = `Shut out a device for good, or all the devices of a user. What is written from now
-on is under new keys. The device can still decrypt what was written before, if it
-gets hold of it: change any secrets that it could read.`
+	cmd.Long = `Shut out a device for good, or all the devices of a user. Within ten seconds all
+who can reach the servers write under new keys. The device can still decrypt what was
+written before, if it gets hold of it: change any secrets that it could read.`
 	return cmd
 }
 

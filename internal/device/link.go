@@ -34,8 +34,9 @@ type link struct {
 	failures   int  // sessions in a row that answered nothing
 
 	heard, answered time.Time
-	suspicion       error // the last false answer, until a good one comes
-	liars, deniers  int   // how many sessions in a row ended so
+	informed        time.Time // when a read or save was last answered
+	suspicion       error     // the last false answer, until a good one comes
+	liars, deniers  int       // how many sessions in a row ended so
 
 	badAnswers, replayed uint64
 }
@@ -242,6 +243,9 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.policyChanged()
 	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
 	answers := len(accepted.Reads) + len(accepted.Saves)
+	if answers > 0 {
+		d.informed = now
+	}
 	if answers > 0 || accepted.Restored {
 		d.failures, d.liars, d.deniers, d.suspicion, d.answered = 0, 0, 0, nil, now
 	} else if len(reply.Epochs) > 0 && d.v.NoVouches || len(reply.Epochs) > 16 || size > 1<<20 {
