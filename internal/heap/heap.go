@@ -24,50 +24,43 @@ func Headroom(least, percent uint64) (stop func()) {
 }
 
 // ForNode is Headroom for a node, whose collections cost the same however large
-// its tree is. One that is nearing 4 GB collects more often and keeps less in
-// reserve, to stay under that.
-func ForNode() (stop func()) {
-	stopCollecting, stopTrimming := collect(nodeRoom), trim()
-	return func() { stopTrimming(); stopCollecting() }
+// its tree is. One that is nearing 4 GB collects more often, to stay under that.
+func ForNode() (stop func()) { return collect(nodeRoom) }
+
+func nodeRoom(live uint64) uint64 {
+	const (
+		least, most = 160 << 20, 512 << 20 // of headroom
+		budget      = 3 << 30              // for what is live and the headroom together
+	)
+	return min(max(budget-min(live, budget), least), most)
 }
-
-const (
-	leastRoom, mostRoom = 160 << 20, 512 << 20
-	budget              = 3 << 30 // for what is live and the room together
-)
-
-func nodeRoom(live uint64) uint64 { return min(max(budget-min(live, budget), leastRoom), mostRoom) }
 
 // collect starts a collection whenever the heap has used up its room.
 func collect(roomFor func(live uint64) uint64) (stop func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	sizes, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}, uint64(100)
-	halt := often(func() {
-		metrics.Read(sizes)
-		live, used := max(sizes[0].Value.Uint64(), 32<<20), sizes[1].Value.Uint64()
-		room := roomFor(live)
-		// Setting it stops the world, so small changes are not worth it.
-		if want := 200 * room / live; want > set*5/4 || want < set*4/5 {
-			debug.SetGCPercent(int(want))
-			set = want
-		}
-		if used > live+room {
-			runtime.GC()
-		}
-	})
-	return func() { halt(); debug.SetGCPercent(100) }
-}
-
-func often(f func()) (stop func()) {
 	var running sync.WaitGroup
 	done := make(chan struct{})
 	running.Go(func() {
-		for tick := time.Tick(50 * time.Millisecond); ; {
-			f()
+		ticker := time.NewTicker(50 * time.Millisecond)
+		defer ticker.Stop()
+		defer debug.SetGCPercent(100)
+		sizes, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}, uint64(100)
+		for {
+			metrics.Read(sizes)
+			live, used := max(sizes[0].Value.Uint64(), 32<<20), sizes[1].Value.Uint64()
+			room := roomFor(live)
+			// Setting it stops the world, so small changes are not worth it.
+			if want := 200 * room / live; want > set*5/4 || want < set*4/5 {
+				debug.SetGCPercent(int(want))
+				set = want
+			}
+			if used > live+room {
+				runtime.GC()
+			}
 			select {
-			case <-tick:
+			case <-ticker.C:
 			case <-done:
 				return
 			}
