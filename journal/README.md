@@ -46,6 +46,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [bursts-and-overload](bursts-and-overload.md): what was left of the p99 after that.
 - [large-beside-small](large-beside-small.md): why a large transfer held up everyone.
 - [vouchers-far-behind](vouchers-far-behind.md): a collapse that only a large tree showed, and an hour's memory.
+- [a-nodes-memory](a-nodes-memory.md): why it rose in steps, and why it is not given back.
 - [spreading-clients](spreading-clients.md): which node a client uses.
 - [fewer-hops](fewer-hops.md): where a request waits in a cluster.
 

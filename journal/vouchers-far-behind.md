@@ -49,7 +49,7 @@ and it does nothing for a restart.
 ## What is left
 
 With all of this, 32 minutes of the first load had nothing failed, and a node held 4.05 GiB at most. It ended a tenth above where it began,
-level with the first run at that time, so the smaller sweep has shown no lasting gain. A whole hour has not been run again.
+level with the first run at that time, so the smaller sweep has shown no lasting gain. The steps had [another cause](a-nodes-memory.md).
 
 No test in the suite has a tree that is large enough to show any of this; it tests the pin, the turns and the sharing one by one.
 
