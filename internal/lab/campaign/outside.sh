@@ -8,7 +8,7 @@
 set -u
 fg=$(realpath "$1") length=${2:-90} dir=$(mktemp -d)
 cd "$dir" || exit
-trap 'umount -l m1 m2 m4 2>/dev/null; for c in c d e h; do "$fg" dev down $c 2>/dev/null; done' EXIT
+trap 'umount -l m1 m2 m4 2>/dev/null; for c in c d e f h; do "$fg" dev down $c 2>/dev/null; done' EXIT
 
 cluster=c
 as() { "$fg" --home "$dir/$cluster/users/$1" --timeout 90s "${@:2}"; }
@@ -255,7 +255,7 @@ fill() {
 
 tree() { (cd "$1" && grep -r '' . | LC_ALL=C sort | sum); }
 logged() { as "$1" log --json "${@:2}" /kept/last 2>>output | jq -r '"\(.epoch) \(.version)"'; }
-horizon() { as dave retention | awk '/horizon/ {print $2}'; }
+horizon() { as "${1:-dave}" retention | awk '/horizon/ {print $2}'; }
 
 # Changes a few files here and in a local mirror, and notes what each state must hold.
 chronicle() {
@@ -477,6 +477,111 @@ large_files() {
   expect large-undamaged "" "$(grep -E '(dropped a|bad|corrupt) block|panic' warnings e/nodes/*/log | head -n 3)"
 }
 
+# Changes files here and in a local mirror, and notes each state's epoch, age and contents.
+annals() {
+  local i began
+  for ((i = 1; ; i++)); do
+    going || return
+    echo $i | tee pages/f$((i % 7)) >pages/last
+    exits put 0 as alice put pages/last /kept/f$((i % 7))
+    rm pages/f$((i * 3 % 7)) 2>/dev/null && exits rm 0 as alice rm /kept/f$((i * 3 % 7))
+    began=$SECONDS
+    exits put 0 as alice put pages/last /kept/last
+    (cd pages && grep -r '' . | LC_ALL=C sort) >page$i
+    echo "$i $began $(logged alice -n 1)" >>years
+    sleep 0.2
+  done
+}
+
+# Heavy epochs push the others out of memory, and make them slow to rebuild.
+bulk() {
+  local i
+  mkdir many && touch many/{1..1000}
+  for ((i = 0; ; i++)); do
+    going || return
+    exits bulk 0 as bob put -r many /bulk/$i
+    sleep 0.3
+  done
+}
+
+# What diff must say of two states.
+changes() {
+  awk -F: '{ sub(/^\./, "/kept") } NR == FNR { old[$1] = $2; next }
+    { if (!($1 in old)) print "+", $1; else if (old[$1] != $2) print "M", $1; delete old[$1] }
+    END { for (name in old) print "-", name }' "page$1" "page$2" | LC_ALL=C sort
+}
+
+# lapsed USER EPOCH BEGAN: a call may fail only for a state that is behind the horizon, and a whole period old.
+lapsed() {
+  expect archive-expired "1 1 1" "$(grep -c expired "why-$1") $(($(horizon "$1") > $2)) $((SECONDS - $3 >= 40))"
+}
+
+# Asks about the past at random. Before each question it is killed in the midst of another.
+historian() {
+  local i began epoch j later known got asked=(audit "log /kept/last")
+  while going; do
+    read -r i began epoch _ j _ later _ < <(tail -n 80 years | shuf -n 2 | sort -n | xargs)
+    asked[2]="ls --at $((epoch + 1)) /bulk" asked[3]="diff --from $((epoch + 1))"
+    # shellcheck disable=SC2086 # several arguments
+    timeout --foreground -s KILL "0.$((RANDOM % 3))$((1 + RANDOM % 9))" "$fg" --home "f/users/$1" ${asked[RANDOM % 4]} >/dev/null 2>>output
+    got=$?
+    ((got == 137)) && echo "ok archive-abandoned: by $1" >>record
+    expect archive-alarm 0 $((got == 4))
+    rm -rf "old-$1" "f/users/$1/cache"
+    if as "$1" get -r --at "$epoch" /kept "old-$1" 2>"why-$1"; then
+      expect archive-at "$(sum <"page$i")" "$(tree "old-$1")"
+    else lapsed "$1" "$epoch" "$began"; fi
+    if got=$(as "$1" diff --from "$epoch" --to "$later" /kept 2>"why-$1"); then
+      expect archive-diff "$(changes "$i" "$j" | xargs)" "$(LC_ALL=C sort <<<"$got" | xargs)"
+    else lapsed "$1" "$epoch" "$began"; fi
+    known=$(cut -d' ' -f3,4 years) # the rest is as in recall_log
+    got=$(logged "$1" | tac | awk -v last="${known##* }" '$2 <= last')
+    expect archive-log "$(tail -n "$(grep -c . <<<"$got")" <<<"$known" | cut -d' ' -f2 | sum)" "$(awk 'NF {print $2}' <<<"$got" | sum)"
+    expect archive-log-whole 0 "$(awk -v since="$(horizon "$1")" '$1 > since' <<<"$known" | grep -cvxFf <(echo "$got"))"
+    ((RANDOM % 12)) || exits archive-audit 0 as "$1" audit
+  done
+}
+
+# A restored file has its key in the long form. Each is removed and restored twice, so once from that form.
+revive() {
+  local i user epoch
+  for ((i = 1; ; i++)); do
+    going || return
+    exits put 0 as carol put - /back/$i < <(version $i)
+    for user in dave carol; do
+      epoch=$(as $user log --json -n 1 /back/$i | jq .epoch)
+      exits rm 0 as $user rm /back/$i
+      exits revive 0 as $user restore --at "$epoch" /back/$i
+      rm -rf f/users/erin/cache
+      expect revived "$(version $i | sum)" "$(as erin cat /back/$i | sum)"
+    done
+    echo $i >>revived
+    sleep 0.5
+  done
+}
+
+archive() {
+  local jobs=() job length=$((SECONDS + length))
+  cluster=f
+  "$fg" dev up f --nodes 5 --users "alice,bob,carol,dave,erin$(printf ,h%d {1..8})" >/dev/null || exit
+  as alice retention 40s
+  for job in kept back bulk; do as alice mkdir /$job; done
+  rm -f stop && mkdir pages && touch years
+  for job in annals bulk revive; do $job & jobs+=($!); done
+  until (($(wc -l <years) >= 6)); do sleep 0.1; done
+  for job in {1..8}; do historian h$job & jobs+=($!); done
+  faults
+  wait "${jobs[@]}"
+  for job in 0 1 2 3 4; do exits fault 0 "$fg" dev fault f kill $job; done
+  exits heal 0 "$fg" dev fault f heal
+  rm -rf f/users/erin/cache
+  for job in $(<revived); do expect revived "$(version "$job" | sum)" "$(as erin cat "/back/$job" | sum)"; done
+  for job in {1..8}; do as h$job note >note && exits notes 0 as alice compare note; done
+  exits audit 0 as h1 audit
+  exits check 0 as alice check
+  expect expiring 1 $(($(horizon) > 1))
+}
+
 honest
 people
 writeback
@@ -484,7 +589,8 @@ restore
 forks
 crowd_and_history
 large_files
+archive
 cut -d: -f1 record | sort | uniq -c
 grep ^FAILED record && { echo "see $dir"; exit 1; }
 trap - EXIT
-"$fg" dev down c && "$fg" dev down d && "$fg" dev down e && "$fg" dev down h && rm -rf "$dir"
+"$fg" dev down c && "$fg" dev down d && "$fg" dev down e && "$fg" dev down f && "$fg" dev down h && rm -rf "$dir"
