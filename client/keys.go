@@ -203,7 +203,8 @@ const keysLife = 10 * time.Second
 // under old keys is void, but the history keeps it for the revoked device to read.
 // If no answer comes, there is still time to sign, so that the save can apply later.
 func (c *Client) checkKeys(ctx context.Context) {
-	if time.Since(c.device.Informed()) < keysLife {
+	// Only the wall clock runs while a laptop sleeps.
+	if at := c.device.Informed(); max(time.Since(at), time.Since(at.Round(0))) < keysLife {
 		return
 	}
 	timeout := c.keysTimeout

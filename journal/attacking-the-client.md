@@ -84,6 +84,6 @@ kept that, so the revoked device could read the very file that replaced a secret
 | read in `put` alone | leaves the API, `mkdir`, `mv` and the mount |
 | refuse to sign without an answer | a save that meets an outage could no longer apply later, which `TestNoAnswer` demands |
 | keep only the hash of a void update | a new format, and no help against servers that keep what they are sent |
-| **read if there has been no answer for 10 s** | free for a busy device; leaves those 10 s, and servers that stall the read |
+| **read if there has been no answer for 10 s** | free for a busy device; leaves those 10 s, guesses at contents that were encrypted before the read, and servers that stall the read |
 
 We took the last (`TestASaveAfterARevocationGivesAwayNoKey`), and [keys.md](../docs/keys.md) says what is left.

@@ -97,9 +97,10 @@ func newRevoke(a *app) *cobra.Command {
 			names := strings.SplitN(args[0], "/", 2)
 			return c.Revoke(ctx, names[0], names[1:]...)
 		})
-	cmd.Long = `Shut out a device for good, or all the devices of a user. Within ten seconds all
-who can reach the servers write under new keys. The device can still decrypt what was
-written before, if it gets hold of it: change any secrets that it could read.`
+	cmd.Long = `Shut out a device for good, or all the devices of a user. Others write under new
+keys once they have heard, which any read does for them. The device can still decrypt
+what was written before, if it gets hold of it: change any secrets that it could read,
+here or on a device that has made a read since.`
 	return cmd
 }
 
