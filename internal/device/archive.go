@@ -108,8 +108,17 @@ func (a *archive) patience(ctx context.Context, caller *wire.Caller, timeout tim
 
 // call asks one node after another until check accepts an answer.
 func call[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.Kind, request codec.Value, check func(P) error) (P, error) {
+	return callAnew(ctx, d, kind, func(int) (codec.Value, error) { return request, nil }, check)
+}
+
+// callAnew is call with a request that is made for each attempt.
+func callAnew[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wire.Kind, ask func(attempt int) (codec.Value, error), check func(P) error) (P, error) {
 	var lie error
 	for attempt, liars, deniers := 0, 0, 0; ctx.Err() == nil; attempt++ {
+		request, err := ask(attempt)
+		if err != nil {
+			return nil, err
+		}
 		result, timeout := P(new(T)), stretch(callTimeout, 2*attempt)
 		caller, err := d.dial(ctx, attempt, timeout)
 		if err == nil {

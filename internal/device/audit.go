@@ -44,14 +44,21 @@ func (d *Device) asker() *Device {
 // an alarm has none: it audits the head in question, and still returns an *Alarm.
 func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	d := a.device
-	_, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}})
-	earlier := d.Status().Alarm
-	if earlier == nil && err != nil {
+	var goal format.Checkpoint
+	renew := func() error {
+		_, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}})
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		goal = d.v.Head
 		return err
 	}
-	d.mu.Lock()
-	goal := d.v.Head
-	d.mu.Unlock()
+	err := renew()
+	earlier := d.Status().Alarm
+	if earlier != nil {
+		renew = func() error { return nil }
+	} else if err != nil {
+		return err
+	}
 	switch {
 	case earlier == nil:
 	case earlier.Evidence.FalseState != nil:
@@ -61,7 +68,7 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	}
 	asker := d.asker()
 	defer asker.archive.drop(nil)
-	lie, err := a.replay(ctx, asker, &goal, progress)
+	lie, err := a.replay(ctx, asker, &goal, renew, progress)
 	switch {
 	case lie != nil:
 		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
@@ -72,12 +79,12 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	return err
 }
 
-func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoint, progress func()) (lie *verify.Alarm, err error) {
-	end := goal.Head().Size
+func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error, progress func()) (lie *verify.Alarm, err error) {
 	if a.replayer == nil {
-		err = a.start(ctx, asker, goal)
+		err = a.start(ctx, asker, goal, renew)
 	}
-	for err == nil && lie == nil && a.Head.Size < end {
+	for err == nil && lie == nil && a.Head.Size < goal.Head().Size {
+		end := goal.Head().Size
 		_, err = call(ctx, asker, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
 			rest, err := asker.prefix(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
 			if err != nil {
@@ -96,22 +103,29 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 			return nil
 		})
 		if errors.Is(err, wire.ErrExpired) {
-			err = a.start(ctx, asker, goal)
+			err = a.start(ctx, asker, goal, renew)
 		}
 		progress()
 	}
 	return lie, err
 }
 
-// start goes to the horizon, which must lie ahead.
-func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoint) error {
-	head := goal.Head()
-	_, err := call(ctx, asker, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, func(e *proof.Expiry) error {
+// start goes to the horizon, which must lie ahead. If a node does not show it, it
+// may have passed the goal too, so renew moves that on.
+func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
+	ask := func(attempt int) (_ codec.Value, err error) {
+		if attempt > 0 {
+			err = renew()
+			asker.known.Store(a.device.Known())
+		}
+		return &wire.Range{From: 1, To: goal.Head().Size}, err
+	}
+	_, err := callAnew(ctx, asker, wire.CallHorizon, ask, func(e *proof.Expiry) error {
 		policy, err := asker.policyWith(ctx, e.Header.Policy)
 		if err != nil {
 			return err
 		}
-		h, err := a.device.checkHorizon(e, head, policy)
+		h, err := a.device.checkHorizon(e, goal.Head(), policy)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package collect_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,5 +43,21 @@ func TestAuditAndRecoveryNeedNothingThatHasExpired(t *testing.T) {
 	ok(t, alice.SaveAgain(ctx, func(_ client.CutOff, _ string, left error) { ok(t, left) }))
 	if got, _, err := c.Client("bob").ReadFile(ctx, "/late"); string(got) != "late" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAnAuditThatTheHorizonOvertakesGoesOn(t *testing.T) {
+	t.Parallel()
+	c, ctx := inproc.Start(t, 1), patient(t)
+	alice := c.Client("alice")
+	for range 300 { // more epochs than one message holds
+		fixture.Must(alice.Stat(ctx, "/"))
+	}
+	audited, err := c.Client("carol").Auditor().Advance(ctx, sync.OnceFunc(func() {
+		ok(t, alice.SetRetention(ctx, time.Second))
+		outlast(t, ctx, c)
+	}))
+	if err != nil || audited.From <= 300 || audited.Head.Size < audited.From {
+		t.Errorf("audited %+v: %v", audited, err)
 	}
 }
