@@ -98,9 +98,9 @@ func newRevoke(a *app) *cobra.Command {
 			return c.Revoke(ctx, names[0], names[1:]...)
 		})
 	cmd.Long = `Shut out a device for good, or all the devices of a user. Others write under new
-keys once they have heard, which any read does for them. The device can still decrypt
+keys once they have heard, which any fresh read brings about. The device can still decrypt
 what was written before, if it gets hold of it: change any secrets that it could read,
-here or on a device that has made a read since.`
+here or on a device that has made such a read since.`
 	return cmd
 }
 
