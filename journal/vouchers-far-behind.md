@@ -3,6 +3,8 @@
 All of this is on one machine: three nodes with 12 million files each, and 4,000 users, together on 12 cores, with the data in memory.
 The load is `churn`: the peak's updates and a tenth of its reads, on a tree that keeps its size. History expires after ten minutes.
 
+![The nodes' memory in three runs](first-hours.svg)
+
 ## The first hour
 
 `d37d1d8` made 32 million operations with none failed, wrong or lost. The tree's memory stayed at 2,418 MB for 43 minutes, and then took
