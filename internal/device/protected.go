@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -30,32 +31,56 @@ func protectedBy(p *state.Policy, changes []format.Change) *format.Rule {
 	return nil
 }
 
-// rehearse works out what an update makes of a protected directory, and returns
-// that as the next link, unsigned. If the update would be refused, that is its outcome.
-func (d *Device) rehearse(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (*format.Link, Saved, error) {
+// A rehearsal says how to go on with an update that names a protected directory.
+// If all fields are nil, it writes only outside such directories and needs no link.
+type rehearsal struct {
+	link      *format.Link // the next link, unsigned
+	outcome   *Saved       // set if the update is refused or writes nothing, and so need not be sent
+	elsewhere *format.Rule // set if it writes in another protected directory, and must be rehearsed there
+}
+
+// rehearse works out what an update would do. The rule is only a guess at where
+// it writes, because a change such as EnsureDir may turn out to write nothing.
+func (d *Device) rehearse(p *state.Policy, guess *format.Rule, u format.Update, first format.Stamp) (rehearsal, error) {
+	r, err := d.rehearseIn(p, guess, u, first)
+	if r.elsewhere != nil {
+		r, err = d.rehearseIn(p, r.elsewhere, u, first)
+	}
+	if r.elsewhere != nil { // the state has moved between the two
+		return rehearsal{}, errAgain
+	}
+	return r, err
+}
+
+func (d *Device) rehearseIn(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (rehearsal, error) {
 	r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Rehearse, Path: rule.Path, Update: u, Stamp: first}}})
 	if err != nil {
-		return nil, Saved{}, err
-	}
-	if r.Policy != p {
-		return nil, Saved{}, errAgain
+		return rehearsal{}, err
 	}
 	f := &r.Found[0]
-	if f.Rehearsal.Status != format.OK || f.Rehearsed == f.Tree {
-		// Nothing would change, so the read stands for the update.
-		return nil, Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}, nil
+	switch {
+	case r.Policy != p:
+		return rehearsal{}, errAgain
+	case f.Status != format.OK: // nothing was rehearsed, so the zero result below would pass for success
+		return rehearsal{}, fmt.Errorf("%w: its protected directory cannot be read: %v", ErrNotSaved, f.Status)
+	case f.Rehearsal.Status != format.OK, !f.Writes:
+		return rehearsal{outcome: &Saved{Result: f.Rehearsal, Size: r.Size, Place: r.Size<<24 - 1}}, nil
+	case f.WritesIn == nil:
+		return rehearsal{}, nil
+	case f.WritesIn.ID != rule.ID:
+		return rehearsal{elsewhere: f.WritesIn}, nil
 	}
 	if f.Turn.Open(r.Size) {
 		if f.Turn.Held() {
 			pause(d.ctx, 1)
 		}
-		return nil, Saved{}, errAgain // the next rehearsal waits for a writer's turn
+		return rehearsal{}, errAgain // the next rehearsal waits for a writer's turn
 	}
 	link := &format.Link{Rule: rule.ID, Length: 1, Root: f.Rehearsed, Device: first.Device()}
 	if f.Tip != nil {
 		link.Length, link.Prev = f.Tip.Length+1, f.Tip.Hash()
 	}
-	return link, Saved{}, nil
+	return rehearsal{link: link}, nil
 }
 
 // confirm holds the vouched outcome of an update against the chain itself.

@@ -93,9 +93,14 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	case p.draft.Edits != nil:
 		s, err = d.amendment(p.policy, me, *p.draft.Edits)
 	case rule != nil:
-		s.Update.Link, saved, err = d.rehearse(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))
+		var r rehearsal
+		r, err = d.rehearse(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))
+		if r.outcome != nil {
+			return *r.outcome, nil
+		}
+		s.Update.Link = r.link
 	}
-	if err != nil || saved.Size > 0 {
+	if err != nil {
 		return saved, err
 	}
 	f, err := d.fly(s, p, counter)
@@ -103,8 +108,8 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 		return saved, err
 	}
 	status := f.saved.Result.Status
-	if s.Update.Link != nil {
-		if err := d.confirm(rule, f.op.Update.Link, status); err != nil {
+	if link := s.Update.Link; link != nil {
+		if err := d.confirm(&p.policy.Rules[link.Rule], f.op.Update.Link, status); err != nil {
 			return saved, err
 		}
 	}
@@ -112,7 +117,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	defer d.mu.Unlock()
 	d.slowSigned, p.outrun = false, status == format.StaleLink && s.Op == format.OpAmend
 	switch {
-	case p.outrun, status == format.StaleLink && s.Update.Link != nil,
+	case p.outrun, status == format.StaleLink && rule != nil,
 		status == format.Conflict && s.Op == format.OpAmend,
 		status == format.Void && s.Op == format.OpUpdate && s.Update.Secrecy != d.v.Policy.Secrecy:
 		return saved, errAgain

@@ -41,6 +41,8 @@ type Found struct {
 
 	Rehearsal format.Result // what the update would come to
 	Rehearsed format.Hash   // and the directory's hash after it
+	Writes    bool          // whether it would write anywhere at all
+	WritesIn  *format.Rule  // the protected directory that it would write in, if any
 }
 
 // Look answers a query. The answer holds if w ends without an error.
@@ -88,6 +90,8 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 		ed, f.Rehearsal = s.edit(w, &q.Update, q.Stamp)
 		after, _ := descend(w, ed.root, q.Path, nil)
 		f.Rehearsed = after.Hash()
+		f.Writes = ed.wrote
+		f.WritesIn = ed.protected
 	}
 	return f
 }
