@@ -27,6 +27,34 @@ func TestFullDiskOfAClient(t *testing.T) {
 	s.prints("rm c/users/fill; alice cat /f; echo more | alice put - /g; bob cat /g", "kept\nmore\n")
 }
 
+func TestAnAlarmSurvivesAFullDisk(t *testing.T) {
+	s := newShell(t)
+	s.smallDisk("small")
+	s.ok(`forkguard dev up c --hostile; mv c/users/bob small; ln -s $PWD/small/bob c/users/bob
+		echo old | alice put - /f; bob ls /; forkguard dev attack c fork alice bob
+		echo new | alice put - /f; bob mkdir /d; alice note >note; ! cat /dev/zero >small/fill`)
+	s.exits(4, "bob compare note", "ALARM")
+	s.exits(4, "bob status", "ALARM")
+	s.ok("rm small/fill")
+	s.exits(4, "bob cat /f", "ALARM")
+	s.shows(s.exits(4, "forkguard evidence small/bob/state/alarm"), "signed by: node")
+}
+
+// The listener holds the home, as a mount does, and runs the other commands on its client.
+func TestALongRunningClientResumesWhenThereIsRoom(t *testing.T) {
+	s := newShell(t)
+	s.smallDisk("small")
+	s.ok("forkguard dev up c --nodes 1; mv c/users/bob small; ln -s $PWD/small/bob c/users/bob; head -c 60000 /dev/urandom >data")
+	s.background("exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
+	s.ok(listening + "at bob.log; echo kept | bob put - /f")
+	for range 3 {
+		s.ok("! cat /dev/zero >small/fill")
+		s.exits(1, "bob put data /g", "no space left on device")
+		s.prints("rm small/fill; bob cat /f; echo more | bob put - /g; alice cat /g", "kept\nmore\n")
+	}
+	s.prints("bob note | alice compare -", "consistent\n")
+}
+
 func TestFullDiskOfAServer(t *testing.T) {
 	s := newShell(t)
 	s.smallDisk("c/nodes/0/data")

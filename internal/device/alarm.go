@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
@@ -36,7 +35,7 @@ func readAlarm(dir string) (*Alarm, error) {
 	}
 	var a verify.Alarm
 	if codec.Decode(data, &a) != nil {
-		a = verify.Alarm{Reason: "an alarm was raised, and its evidence has since been damaged"}
+		a = verify.Alarm{Reason: "an alarm was raised, and its evidence could not be saved or has since been damaged"}
 	}
 	return &Alarm{a.Reason, path, a.Evidence}, nil
 }
@@ -53,7 +52,7 @@ func (d *Device) judge(err error) error {
 	}
 	found.Amendments = d.keptAmendments()
 	a := &Alarm{found.Reason, filepath.Join(d.config.Dir, alarmFile), found.Evidence}
-	if err := durable.WriteFile(a.Path, codec.Encode(found)); err != nil {
+	if err := storeAlarm(d.config.Dir, found); err != nil {
 		a.Reason += fmt.Sprintf(" (the evidence could not be saved: %v)", err)
 	}
 	d.config.Logger.Error("alarm", "reason", a.Reason, "evidence", a.Path)

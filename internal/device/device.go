@@ -72,10 +72,11 @@ type Device struct {
 	mu        sync.Mutex // guards all that follows
 	v         verify.Client
 	enrolled  bool           // the policy has confirmed v.Device
-	fatal     error          // an alarm, a journal that cannot be written, or ErrClosed
+	fatal     error          // an alarm, or ErrClosed
 	changed   chan struct{}  // closed when something that callers wait for happens
 	vouches   []format.Vouch // the last that it accepted
 	sightings verify.Sightings
+	unkept    []byte // records of amendments that the disk has yet to take
 
 	asking
 	pipeline
@@ -123,6 +124,8 @@ func Open(c Config) (*Device, error) {
 	}
 	if alarm != nil {
 		d.fatal = alarm
+	} else {
+		reserveRoom(c.Dir) // if this fails, so does the journal's first write
 	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
@@ -312,7 +315,7 @@ func (d *Device) Close(ctx context.Context) error {
 			err = d.sealAll(ctx)
 		}
 		if d.fatal == nil {
-			d.record()
+			err = cmp.Or(err, d.record())
 		}
 	}
 	d.die(ErrClosed)

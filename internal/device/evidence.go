@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,14 +53,32 @@ func (d *Device) keep(r *proof.Reply, verdict error) {
 }
 
 func (d *Device) keepAmendments(amendments ...format.Amendment) {
-	f, err := os.OpenFile(filepath.Join(d.config.Dir, amendmentsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err == nil {
-		_, err = f.Write(appendRecord(nil, (*wire.Amendments)(&amendments)))
-		err = cmp.Or(err, f.Sync(), f.Close())
+	d.unkept = append(d.unkept, appendRecord(nil, (*wire.Amendments)(&amendments))...)
+	d.flushAmendments()
+}
+
+// flushAmendments adds to the file what it lacks. The journal waits for that, since
+// amendments are sent only once. d.mu is held.
+func (d *Device) flushAmendments() error {
+	if len(d.unkept) == 0 {
+		return nil
 	}
+	f, err := os.OpenFile(filepath.Join(d.config.Dir, amendmentsFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		d.config.Logger.Warn("cannot keep the policy's amendments, which evidence needs", "error", err)
+		return err
 	}
+	defer f.Close()
+	end, err := f.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(d.unkept)
+	if err := cmp.Or(err, f.Sync()); err != nil {
+		f.Truncate(end) // a torn record would hide all later ones
+		return err
+	}
+	d.unkept = nil
+	return nil
 }
 
 // keptAmendments returns the longest good chain from the genesis on.

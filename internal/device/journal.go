@@ -107,7 +107,28 @@ type journal struct {
 	mu              sync.Mutex
 	file            *os.File // nil until the first write
 	written, synced uint64
-	err             error
+	err             error // of a write or a sync; the file is then never added to or trusted again
+}
+
+// sound reports whether this run has written the file, and nothing has failed since.
+func (j *journal) sound() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.file != nil && j.err == nil
+}
+
+// failed reports whether a write or a sync has failed since the file was last replaced.
+func (j *journal) failed() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.err != nil
+}
+
+func (j *journal) fail(err error) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.err = cmp.Or(err, j.err)
+	return j.err
 }
 
 // openJournal returns the memory on disk, and the requests that go with its
@@ -125,11 +146,6 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 	if unsettled, err = replayJournal(data, &m); err != nil {
 		return nil, m, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	if len(unsettled) > 0 { // they will be sent, and their run may have died before its sync
-		if err := syncFile(path); err != nil {
-			return nil, m, nil, err
-		}
-	}
 	for _, r := range unsettled {
 		m.Pending = append(m.Pending, &verify.Op{Structure: r.Structure, Hash: r.Structure.Hash()})
 	}
@@ -142,14 +158,6 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 		}
 	}
 	return j, m, unsettled, nil
-}
-
-func syncFile(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(f.Sync(), f.Close())
 }
 
 func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, err error) {
@@ -188,8 +196,8 @@ func (j *journal) policyPath(h format.Hash) string {
 // write adds an entry, or starts the file anew with all of the memory.
 func (j *journal) write(e entry, m *verify.Memory, inFlight []*flight) error {
 	e.Version, e.Progress = journalVersion, m.Progress
-	if j.file == nil || j.size > 2*j.base+journalSlack || m.Policy != nil && m.Policy.Hash != j.policy {
-		return j.rewrite(m, inFlight)
+	if !j.sound() || j.size > 2*j.base+journalSlack || m.Policy != nil && m.Policy.Hash != j.policy {
+		return j.fail(j.rewrite(m, inFlight))
 	}
 	j.entry = e
 	j.buf, j.entry = appendRecord(j.buf, &j.entry), entry{}
@@ -200,16 +208,20 @@ func (j *journal) write(e entry, m *verify.Memory, inFlight []*flight) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.written++
-	return err
+	j.err = cmp.Or(j.err, err)
+	return j.err
 }
 
 func (j *journal) rewrite(m *verify.Memory, inFlight []*flight) error {
-	oldPolicy := j.policy
+	if err := reserveRoom(j.dir); err != nil {
+		return err
+	}
+	policy := j.policy
 	if m.Policy != nil && m.Policy.Hash != j.policy {
 		if err := durable.WriteFile(j.policyPath(m.Policy.Hash), appendRecord(nil, m.Policy)); err != nil {
 			return err
 		}
-		j.policy = m.Policy.Hash
+		policy = m.Policy.Hash
 	}
 	e := entry{Version: journalVersion, Progress: m.Progress, Standing: &m.Standing, Floors: (*floors)(&m.Floors)}
 	for _, f := range inFlight {
@@ -220,8 +232,9 @@ func (j *journal) rewrite(m *verify.Memory, inFlight []*flight) error {
 	if err != nil {
 		return err
 	}
-	if oldPolicy != j.policy {
-		os.Remove(j.policyPath(oldPolicy))
+	if policy != j.policy {
+		os.Remove(j.policyPath(j.policy))
+		j.policy = policy
 	}
 	j.syncing.Lock()
 	defer j.syncing.Unlock()
@@ -231,6 +244,7 @@ func (j *journal) rewrite(m *verify.Memory, inFlight []*flight) error {
 		j.file.Close()
 	}
 	j.file, j.size, j.base, j.synced = file, len(record), len(record), j.written
+	j.err = nil
 	return nil
 }
 
@@ -249,7 +263,8 @@ func (j *journal) sync() error {
 		j.mu.Unlock()
 		err := file.Sync()
 		j.mu.Lock()
-		j.synced, j.err = written, err
+		j.synced = written
+		j.err = cmp.Or(j.err, err) // an append may have failed meanwhile
 	}
 	return j.err
 }

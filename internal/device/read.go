@@ -164,6 +164,9 @@ func (d *Device) settleInherited(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.fatal == nil && !settled() {
+		if err := d.repairJournal(); err != nil {
+			return err
+		}
 		d.expect(time.Now())
 	}
 	err := d.await(ctx, settled)

@@ -114,7 +114,10 @@ func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, e
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.fatal == nil && d.outstanding() {
+	if err := d.repairJournal(); err != nil {
+		return nil, err
+	}
+	if d.outstanding() {
 		d.expect(time.Now()) // what an earlier run left may be in the way, and not yet sent
 	}
 	if err := d.await(ctx, func() bool { return len(d.inFlight)+len(d.slow) < d.config.Window && d.heldBytes() < wire.MaxRequest }); err != nil {
@@ -162,6 +165,9 @@ func (t *Draft) structure(p *state.Policy) format.Structure {
 
 // count signs a structure, journals it and has it sent. d.mu is held.
 func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
+	if err := d.repairJournal(); err != nil {
+		return nil, err
+	}
 	now := time.Now()
 	d.expect(now)
 	if s.Nonce = nonce(); s.Op == format.OpSeal {
@@ -171,6 +177,9 @@ func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
 	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}
 	d.inFlight = append(d.inFlight, f)
 	if err := d.write(entry{Signed: []wire.Request{*f.request}}); err != nil {
+		if len(with.Changes) > 0 || with.Edits != nil {
+			err = fmt.Errorf("%w; %w", err, ErrMayApply) // it is sent once the journal is repaired
+		}
 		return nil, err
 	}
 	d.push()
@@ -185,6 +194,10 @@ func (d *Device) push() {
 		return
 	}
 	d.pushing = true
+	if d.repairJournal() != nil {
+		d.pushing = false
+		return
+	}
 	d.running.Go(func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -197,7 +210,9 @@ func (d *Device) push() {
 				conn.Send(wire.KindRequest, flights[i].request) // if it fails, the next session sends it
 			}
 			d.mu.Lock()
-			d.journalFailed(err)
+			if d.journalFailed(err) != nil {
+				d.hangUp() // the next session starts again from the first of them
+			}
 		}
 		d.pushing = false
 	})

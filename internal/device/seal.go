@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,6 +47,9 @@ func (d *Device) tend() {
 		return
 	}
 	d.watch(now)
+	if d.journal.failed() && d.repairJournal() != nil {
+		return
+	}
 	if !d.unsealedSince.IsZero() {
 		if due := d.unsealedSince.Add(d.sealAfter); now.Before(due) {
 			d.arm(due)
@@ -75,7 +77,7 @@ func (d *Device) sealSoon() {
 		return view >= d.v.Finished || view > d.v.Covered && !f.signed.Before(d.unsealedSince)
 	}
 	if d.enrolled && d.fatal == nil && !d.announcing && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
-		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure is in d.fatal
+		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
 	}
 }
 
@@ -102,7 +104,7 @@ func (d *Device) awaitSeals(ctx context.Context, done func() bool) error {
 		if d.sealSoon(); d.outstanding() {
 			d.expect(time.Now()) // it may be an earlier run's
 		}
-		return false
+		return d.failed != failed
 	})
 	if err == nil && !done() {
 		return d.failure
@@ -161,17 +163,19 @@ func (d *Device) record() error {
 
 // write adds an entry to the journal, with the present head. d.mu is held.
 func (d *Device) write(e entry) error {
-	d.journalFailed(d.journal.write(e, &d.v.Memory, d.inFlight))
+	repairing := d.journal.failed()
+	if err := d.flushAmendments(); err != nil {
+		return d.journalFailed(d.journal.fail(err))
+	}
+	if err := d.journal.write(e, &d.v.Memory, d.inFlight); err != nil {
+		return d.journalFailed(err)
+	}
 	if d.unrecorded = false; d.unsynced.IsZero() {
 		d.unsynced = time.Now()
 		d.arm(d.unsynced.Add(syncEvery * 9 / 10))
 	}
-	return d.fatal
-}
-
-// journalFailed stops the device: one that cannot remember must not go on.
-func (d *Device) journalFailed(err error) {
-	if err != nil {
-		d.die(fmt.Errorf("cannot write the journal: %w", err))
+	if repairing {
+		d.push()
 	}
+	return d.fatal
 }

@@ -53,6 +53,7 @@ var faults = slices.Concat([]fault{
 	{name: "slow-client", weight: 2, strike: (*trial).slowClient},
 	{name: "restored-home", weight: 3, strike: (*trial).restoreHome},
 	{name: "client-power-loss", weight: 3, strike: (*trial).clientPowerLoss, mounts: true},
+	{name: "client-full-disk", weight: 3, strike: (*trial).clientFullDisk, mounts: true},
 }, clientKills(), storeFaults)
 
 func one(op string) func(*trial) error {
