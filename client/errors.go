@@ -40,6 +40,9 @@ var (
 	ErrNoAnswer = device.ErrNoAnswer
 	// ErrMayApply comes with ErrNoAnswer if an update was sent: it may still be saved.
 	ErrMayApply = device.ErrMayApply
+	// ErrOutcomeUnknown is an ErrMayApply that no waiting will resolve. It takes a
+	// copied home, and a wait for the answer that outlasts the retention period.
+	ErrOutcomeUnknown = device.ErrOutcomeUnknown
 	// ErrNotSaved means that an update was not applied, and never will be.
 	ErrNotSaved = device.ErrNotSaved
 	// ErrNoSpace means that a disk is full, here or on the servers.
@@ -108,7 +111,7 @@ var refusals = map[format.Status]error{
 
 // kinds are tried in order, so that nothing milder hides tampering.
 var kinds = []error{
-	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrClosed,
+	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated,

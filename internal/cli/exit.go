@@ -70,7 +70,7 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 		a.say("forkguard: %v", err)
 		code = exitFailed
 	}
-	if errors.Is(err, client.ErrMayApply) {
+	if errors.Is(err, client.ErrMayApply) && !errors.Is(err, client.ErrOutcomeUnknown) {
 		a.say(mayApply)
 	}
 	return int(code)

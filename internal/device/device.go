@@ -81,6 +81,7 @@ type Device struct {
 	asking
 	pipeline
 	sealing
+	sharing
 	link
 }
 

@@ -39,6 +39,8 @@ type entry struct {
 	Version  uint8
 	Progress verify.Progress
 	Standing *verify.Standing
+	Copies   *format.Copies
+	Identity *format.Hash // of the file, in its first entry: see identity.go
 	Floors   *floors
 	Signed   []wire.Request // new counted structures, with their blocks
 	Dropped  bool           // all earlier ones are given up
@@ -54,6 +56,8 @@ func (e *entry) Code(c *codec.Coder) {
 	}
 	e.Progress.Code(c)
 	codec.Option(c, &e.Standing)
+	codec.Option(c, &e.Copies)
+	codec.Option(c, &e.Identity)
 	codec.Option(c, &e.Floors)
 	codec.List(c, &e.Signed, 2*wire.MaxWindow)
 	c.Bool(&e.Dropped)
@@ -96,11 +100,12 @@ func holdsRecord(b []byte) bool {
 
 // A journal is written under the device's mutex, and synced outside it.
 type journal struct {
-	dir        string
-	entry      entry // is encoded from here, or each would be allocated
-	buf        []byte
-	size, base int
-	policy     format.Hash
+	dir          string
+	entry        entry // is encoded from here, or each would be allocated
+	buf          []byte
+	size, base   int
+	policy       format.Hash
+	declarations uint32 // that the last table of copies in the file reflects
 
 	syncing sync.Mutex // held for the length of a sync, and to replace the file
 
@@ -146,6 +151,7 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 	if unsettled, err = replayJournal(data, &m); err != nil {
 		return nil, m, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
+	m.MustDeclare = m.MustDeclare || wasCopied(path, data)
 	for _, r := range unsettled {
 		m.Pending = append(m.Pending, &verify.Op{Structure: r.Structure, Hash: r.Structure.Hash()})
 	}
@@ -177,6 +183,9 @@ func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, er
 		if m.Progress = e.Progress; e.Standing != nil {
 			m.Standing = *e.Standing
 		}
+		if e.Copies != nil {
+			m.Copies = *e.Copies
+		}
 		if e.Floors != nil {
 			m.Floors = *e.Floors
 		}
@@ -198,6 +207,10 @@ func (j *journal) write(e entry, m *verify.Memory, inFlight []*flight) error {
 	e.Version, e.Progress = journalVersion, m.Progress
 	if !j.sound() || j.size > 2*j.base+journalSlack || m.Policy != nil && m.Policy.Hash != j.policy {
 		return j.fail(j.rewrite(m, inFlight))
+	}
+	if n := m.Standing.Vector.At(format.DeclarationsSlot); e.Standing != nil && n != j.declarations {
+		e.Copies = &m.Copies
+		j.declarations = n
 	}
 	j.entry = e
 	j.buf, j.entry = appendRecord(j.buf, &j.entry), entry{}
@@ -223,15 +236,20 @@ func (j *journal) rewrite(m *verify.Memory, inFlight []*flight) error {
 		}
 		policy = m.Policy.Hash
 	}
-	e := entry{Version: journalVersion, Progress: m.Progress, Standing: &m.Standing, Floors: (*floors)(&m.Floors)}
+	e := entry{Version: journalVersion, Progress: m.Progress, Standing: &m.Standing, Copies: &m.Copies, Floors: (*floors)(&m.Floors)}
 	for _, f := range inFlight {
 		e.Signed = append(e.Signed, *f.request)
 	}
-	record := appendRecord(nil, &e)
-	file, err := durable.Replace(filepath.Join(j.dir, journalFile), record)
+	var record []byte
+	file, err := durable.ReplaceWith(filepath.Join(j.dir, journalFile), func(newFile string) []byte {
+		e.Identity = identityOf(newFile)
+		record = appendRecord(nil, &e)
+		return record
+	})
 	if err != nil {
 		return err
 	}
+	j.declarations = m.Standing.Vector.At(format.DeclarationsSlot)
 	if policy != j.policy {
 		os.Remove(j.policyPath(j.policy))
 		j.policy = policy

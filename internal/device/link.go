@@ -205,6 +205,11 @@ func (d *Device) receive(kind wire.Kind, body []byte) error {
 		defer d.mu.Unlock()
 		d.heard = time.Now()
 		return nil
+	case wire.KindYield:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.yield()
+		return nil
 	case wire.KindDiverged:
 		var divergence proof.Divergence
 		if err := codec.Decode(body, &divergence); err != nil {

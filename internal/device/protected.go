@@ -135,6 +135,7 @@ func (d *Device) takeTurn(u *format.Update, p *Pending) error {
 	switch status := f.saved.Result.Status; {
 	case err != nil:
 		return err
+	case f.dropped || f.unknown:
 	case status == format.OK:
 		p.turns++
 		return nil

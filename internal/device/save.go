@@ -71,6 +71,9 @@ type flight struct {
 	settled bool
 	saved   Saved
 	full    bool
+	// Another copy of the home has moved on, and the structure is either proved
+	// not to be in the history, or may be.
+	dropped, unknown bool
 }
 
 // The pipeline is the device's updates, in order.
@@ -92,7 +95,7 @@ type pipeline struct {
 	failure error
 }
 
-var errAfterVoid = fmt.Errorf("%w, because an earlier one was not", ErrNotSaved)
+var errAfterVoid = fmt.Errorf("%w, because an earlier one failed", ErrNotSaved)
 
 // Submit gives an update its place in the device's order. build is called
 // again if the policy changes before the update is applied.
@@ -120,7 +123,7 @@ func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, e
 	if d.outstanding() {
 		d.expect(time.Now()) // what an earlier run left may be in the way, and not yet sent
 	}
-	if err := d.await(ctx, func() bool { return len(d.inFlight)+len(d.slow) < d.config.Window && d.heldBytes() < wire.MaxRequest }); err != nil {
+	if err := d.await(ctx, d.mayTakeUpdate); err != nil {
 		return nil, err
 	}
 	if d.unseen = slices.DeleteFunc(d.unseen, func(p *Pending) bool { return p.seen.Load() }); len(d.unseen) > 0 {
@@ -137,6 +140,10 @@ func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, e
 	}
 	f.update = p
 	return p, nil
+}
+
+func (d *Device) mayTakeUpdate() bool {
+	return !d.yielding && len(d.inFlight)+len(d.slow) < d.config.Window && d.heldBytes() < wire.MaxRequest
 }
 
 func (d *Device) heldBytes() (n int) {
@@ -240,17 +247,12 @@ func (d *Device) settle(a *verify.Accepted, reply *wire.Reply, size int) {
 		f.saved = Saved{r.Result, r.Epoch + 1, r.Epoch<<24 | uint64(r.Place), format.NewStamp(f.op.Device, f.op.Counter, 0), head}
 		if d.acknowledged(f); f.op.Op != format.OpSeal {
 			d.saveBytes.Add(int64(f.size + share + framing))
+			d.served = d.served || !d.yielding && f.op.Update.Announcement == nil
 			d.conclude(f)
 		}
 	}
 	if a.Restored {
-		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
-	}
-	for _, f := range dropped {
-		f.settled, f.saved.Result.Status = true, format.Void
-		if f.op.Op != format.OpSeal {
-			d.notSaved(f, fmt.Errorf("%w: another copy of this device has used its counter", ErrNotSaved))
-		}
+		d.giveUp(dropped, a, reply.Latest)
 	}
 }
 

@@ -41,14 +41,14 @@ func (d *Device) runSlow() {
 	defer d.mu.Unlock()
 	isUpdate := func(f *flight) bool { return f.op.Op != format.OpSeal }
 	for len(d.slow) > 0 {
-		err := d.await(d.ctx, func() bool { return !slices.ContainsFunc(d.inFlight, isUpdate) })
+		err := d.await(d.ctx, func() bool { return !d.yielding && !slices.ContainsFunc(d.inFlight, isUpdate) })
 		p, saved := d.slow[0], Saved{}
 		if err == nil && !p.finished {
 			d.mu.Unlock()
 			saved, err = d.attempt(p)
 			d.mu.Lock()
 		}
-		if err != nil && d.slowSigned {
+		if err != nil && d.slowSigned && !errors.Is(err, ErrMayApply) {
 			err = fmt.Errorf("%w; %w", err, ErrMayApply)
 		}
 		if d.slowSigned = false; errors.Is(err, errAgain) {
@@ -107,6 +107,9 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	if err != nil {
 		return saved, err
 	}
+	if f.dropped || f.unknown {
+		return d.afterGivingUp(f, rule)
+	}
 	status := f.saved.Result.Status
 	if link := s.Update.Link; link != nil {
 		if err := d.confirm(&p.policy.Rules[link.Rule], f.op.Update.Link, status); err != nil {
@@ -142,7 +145,7 @@ func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, e
 		if err := d.takeTurn(&s.Update, p); err != nil {
 			return nil, err
 		}
-		if p.finished {
+		if p.finished || d.v.NextCounter() != counter+1 {
 			return nil, errAgain
 		}
 	}

@@ -126,7 +126,7 @@ func TestDeltas(t *testing.T) {
 }
 
 func TestBadDeltas(t *testing.T) {
-	tooLong := make(Vector, MaxProtected+MaxDevices+1)
+	tooLong := make(Vector, DeviceID(MaxDevices).Slot()+1)
 	tooLong[len(tooLong)-1] = 1
 	for name, d := range map[string]Delta{
 		"a byte of padding":   append(Vector{1}.Delta(), 0),

@@ -75,6 +75,8 @@ type Structure struct {
 	// Unchecked counts the last epochs of the view that the device had only been
 	// shown, by quick reads, and had not accepted.
 	Unchecked uint64
+	// Declares says that this is the first structure of a copy of the device's home.
+	Declares bool
 
 	Queries   []Query    // OpRead
 	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
@@ -103,6 +105,7 @@ func (s *Structure) body(c *codec.Coder) {
 	s.Prev.Code(c)
 	codec.Uint(c, &s.Settled)
 	codec.Uint(c, &s.Unchecked)
+	c.Bool(&s.Declares)
 	switch s.Op {
 	case OpSeal:
 		codec.Int(c, &s.SealedAt)

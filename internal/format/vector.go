@@ -9,16 +9,16 @@ import (
 	"slices"
 )
 
-// A Vector holds the length of each protected directory's chain, and then the
-// counter of each device's latest counted structure. Missing slots are zero,
-// and the last slot never is.
+// A Vector holds the length of each protected directory's chain, the number of
+// declarations, and then the counter of each device's latest counted structure.
+// Missing slots are zero, and the last slot never is.
 type Vector []uint32
 
 // A Slot is a place in the vector.
 type Slot uint32
 
 // Slot returns the device's place in the vector.
-func (d DeviceID) Slot() Slot { return MaxProtected + Slot(d) }
+func (d DeviceID) Slot() Slot { return DeclarationsSlot + 1 + Slot(d) }
 
 // Slot returns a protected directory's place in the vector.
 func (r *Rule) Slot() Slot { return Slot(r.Chain - 1) }
@@ -112,12 +112,29 @@ func (v Vector) Plus(d Delta) (Vector, error) {
 	for slot := int64(-1); !r.done(); {
 		gap, rise := r.gamma(), r.gamma()
 		slot += int64(gap)
-		if gap == 0 || rise == 0 || slot >= MaxProtected+MaxDevices || v.At(Slot(slot)) > math.MaxUint32-rise {
+		if gap == 0 || rise == 0 || slot >= int64(DeviceID(MaxDevices).Slot()) || v.At(Slot(slot)) > math.MaxUint32-rise {
 			return nil, errDelta
 		}
 		v.Add(Slot(slot), rise)
 	}
 	return v, nil
+}
+
+// Rise returns how much one counter rose. It reads no further than that slot.
+func (d Delta) Rise(s Slot) uint32 {
+	r := bitReader{rest: d}
+	for slot := int64(-1); !r.done() && slot < int64(s); {
+		gap := r.gamma()
+		rise := r.gamma()
+		slot += int64(gap)
+		if gap == 0 {
+			break
+		}
+		if slot == int64(s) {
+			return rise
+		}
+	}
+	return 0
 }
 
 type bitReader struct {

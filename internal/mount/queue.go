@@ -151,7 +151,11 @@ func (q *queue) save(ctx context.Context, batch []*ticket) {
 		q.save(ctx, batch[len(batch)/2:])
 	default:
 		// The cause is not wrapped: its errno would mislead the call that reports it.
-		err = fmt.Errorf("%s was not saved: %v", batch[0].path, err)
+		outcome := "was not saved"
+		if errors.Is(err, client.ErrMayApply) {
+			outcome = "is not known to be saved"
+		}
+		err = fmt.Errorf("%s %s: %v", batch[0].path, outcome, err)
 		q.mu.Lock()
 		q.untold = err
 		q.broken++

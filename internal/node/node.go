@@ -181,6 +181,8 @@ func (n *Node) hear(message []byte) {
 		n.Front().Hear(*news.Word)
 	case news.Load != nil:
 		n.Front().HearLoad(*news.Load)
+	case news.Yield != nil:
+		n.Front().HearYield(news.Yield.Device)
 	}
 }
 

@@ -54,6 +54,9 @@ type Reply struct {
 	// Latest is the device's last structure, if it is not one that the client
 	// knows: its home was restored from a backup, or copied.
 	Latest *format.Structure
+	// Rival may come with Latest, to show that the client's structures from some
+	// counter on are not in the history.
+	Rival *Rival
 	Witness
 }
 
@@ -80,6 +83,9 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, &r.Reads, MaxAnswers)
 	codec.List(c, &r.Saves, MaxAnswers)
 	codec.Option(c, &r.Latest)
+	if r.Latest != nil {
+		codec.Option(c, &r.Rival)
+	}
 	r.Witness.Code(c)
 }
 
@@ -217,6 +223,19 @@ func (s *Save) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Epoch)
 	s.Result.Code(c)
 	s.Place.Code(c)
+}
+
+// A Rival is a structure that another copy of a device signed, and where it is.
+type Rival struct {
+	format.Counted
+	Epoch uint64
+	Place format.Inclusion
+}
+
+func (r *Rival) Code(c *codec.Coder) {
+	r.Counted.Code(c)
+	codec.Uint(c, &r.Epoch)
+	r.Place.Code(c)
 }
 
 // An Archived answers queries at an epoch that the client's head covers.

@@ -17,7 +17,7 @@ import (
 // A State is the file system between two epochs. It is immutable.
 type State struct {
 	Files    *tree.Node
-	Registry *tree.Node // each device's record, and each protected directory's links and turn
+	Registry *tree.Node // each device's record, the copies of homes, and each protected directory's links and turn
 	Vector   format.Vector
 	Policy   *Policy
 }
@@ -102,6 +102,9 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 		result.Status = format.Denied
 	default:
 		result.Status = e.amend(s.Amendment)
+	}
+	if s.Declares {
+		e.declare(s.Device, h)
 	}
 	record.Last = h
 	e.setRecord(e.walk, deviceTag(s.Device), &record)

@@ -52,6 +52,11 @@ type Progress struct {
 	Settled uint32
 	Last    format.Hash
 
+	// Copy is the id in this home's last acknowledged declaration. MustDeclare says
+	// that it has since found itself to be a copy, or to have one.
+	Copy        format.CopyID
+	MustDeclare bool
+
 	// Finished is the size of the head when an operation last finished, and
 	// Covered that of the largest view in an acknowledged counted structure.
 	Finished, Covered uint64
@@ -68,6 +73,8 @@ func (p *Progress) Code(c *codec.Coder) {
 	codec.Option(c, &p.Ahead)
 	codec.Uint(c, &p.Settled)
 	p.Last.Code(c)
+	p.Copy.Code(c)
+	c.Bool(&p.MustDeclare)
 	codec.Uint(c, &p.Finished)
 	codec.Uint(c, &p.Covered)
 	codec.Int(c, &p.Active)
@@ -81,8 +88,9 @@ type Memory struct {
 	Progress
 	Policy   *state.Policy // that of Head
 	Standing Standing
-	Pending  []*Op  // counted structures without a result, in order
-	Floors   []Note // others' heads, not yet proved to be on this history
+	Copies   format.Copies // as of Standing
+	Pending  []*Op         // counted structures without a result, in order
+	Floors   []Note        // others' heads, not yet proved to be on this history
 }
 
 // NewMemory returns the memory of a device that has seen only the genesis of
@@ -181,6 +189,8 @@ func (c *Client) NextCounter() uint32 { return c.Settled + uint32(len(c.Pending)
 func (c *Client) Count(s format.Structure) *Op {
 	s.Device, s.View = c.Device, c.Newest().Head()
 	s.Counter, s.Prev, s.Settled, s.Unchecked = c.NextCounter(), c.Last, c.Settled, s.View.Size-c.Size()
+	s.Declares = c.MustDeclare
+	c.MustDeclare = false
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
 	}

@@ -17,8 +17,15 @@ type Note struct {
 	Head   format.Checkpoint
 	// A device that has seen no more than the genesis has zero values here and
 	// in Head: no node needs to have signed those.
-	Standing  Standing
-	Sealed    bool
+	Standing Standing
+	Sealed   bool
+	// Device and Copy say which copy of which home wrote the note, and Copies which
+	// ones hold the counters in Standing. They rest on the author's word, as
+	// Sealed does, and can only turn "consistent" into "unproven".
+	Device format.DeviceID
+	Copy   format.CopyID
+	Copies format.Copies
+
 	Signature format.Signature
 }
 
@@ -28,6 +35,9 @@ func (n *Note) body(c *codec.Coder) {
 	n.Head.Code(c)
 	n.Standing.Code(c)
 	c.Bool(&n.Sealed)
+	codec.Uint(c, &n.Device)
+	n.Copy.Code(c)
+	n.Copies.Code(c)
 }
 
 func (n *Note) Code(c *codec.Coder) {
@@ -42,7 +52,7 @@ func (n *Note) claim() format.Claim {
 // Note returns the client's note. The caller names the file system, for a
 // device that has never met a server has no policy.
 func (c *Client) Note(fs format.Hash) *Note {
-	n := &Note{FS: fs, Author: c.Key.Public(), Sealed: c.Sealed()}
+	n := &Note{FS: fs, Author: c.Key.Public(), Sealed: c.Sealed(), Device: c.Device, Copy: c.Copy, Copies: c.Copies}
 	if c.Head.Header.Number > 0 {
 		n.Head = c.Head
 	}
@@ -136,6 +146,7 @@ func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Ver
 			return Unproven, errors.New("too many notes await the servers' proof")
 		}
 		floor := *theirs
+		floor.Copies = nil
 		if floor.Standing.Size() == 1 {
 			floor.Standing = Standing{} // nobody signed it, and its vector can be huge
 		}
@@ -143,7 +154,7 @@ func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Ver
 	}
 	// The later vector holds the other device's seal, and that was ordered only
 	// after a check that all its device had finished lies on the same history.
-	if mine.Sealed && theirs.Sealed {
+	if mine.Sealed && theirs.Sealed && countersSettle(mine, theirs) {
 		return Consistent, nil
 	}
 	return Unproven, nil

@@ -16,8 +16,11 @@ type Accepted struct {
 	Reads []ReadResult
 	Saves []SaveResult
 	// Restored means that another copy of this device's home has used its
-	// counter. Dropped are the pending structures, which can now never apply.
+	// counter, and nothing is pending any more. Unknown are the first of the
+	// structures that were: they may be in the history, and nobody has shown
+	// whether. Dropped are the rest, which are not in it and never can be.
 	Restored bool
+	Unknown  []*Op
 	Dropped  []*Op
 	// Horizon, if not 0, is the size that the head jumped to because the epochs
 	// before it have expired.
@@ -142,6 +145,9 @@ func (k *check) advance() error {
 	}
 	if !k.countsChains(vector) {
 		return k.falseState("the vector leaves out an update to a protected directory")
+	}
+	if err := k.followCopies(vector); err != nil {
+		return err
 	}
 	k.Standing = Standing{k.Head, vector}
 	return nil
@@ -271,6 +277,9 @@ func (k *check) answerSaves() error {
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
 		k.Covered = max(k.Covered, op.View.Size)
+		if op.Declares {
+			k.Copy = format.CopyIDOf(op.Hash)
+		}
 		if signed, dated := op.Time(); dated {
 			k.Active = signed
 		}
@@ -279,33 +288,6 @@ func (k *check) answerSaves() error {
 	if r.Latest != nil {
 		return k.adopt(r.Latest)
 	}
-	return nil
-}
-
-// adopt goes on from a structure that another copy of this device signed.
-func (k *check) adopt(latest *format.Structure) error {
-	h := latest.Hash()
-	if latest.Device != k.Device || !k.Key.Public().Signed(format.StructureClaim(k.Policy.FS, h), latest.Signature) {
-		return badProof("a structure said to be this device's is not")
-	}
-	if latest.Counter <= k.Settled || latest.Counter != k.Standing.Vector.At(k.Device.Slot()) {
-		return badProof("a structure said to be this device's latest is not")
-	}
-	for _, op := range k.Pending {
-		if op.Hash == h {
-			return badProof("a pending structure was passed off as another's")
-		}
-	}
-	s, err := open(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
-	if err != nil {
-		return err
-	}
-	var w tree.Walk
-	if s.Device(&w, k.Device).Last != h {
-		return badProof("a structure said to be this device's latest is not in the state")
-	}
-	k.out.Restored, k.out.Dropped = true, k.Pending
-	k.Pending, k.Settled, k.Last = nil, latest.Counter, h
 	return nil
 }
 

@@ -23,6 +23,7 @@ const (
 	KindBeat     // nothing: the node is alive and in touch with the others
 
 	KindReads // Reads, from the client
+	KindYield // nothing, from the node: another copy of the device is waiting for the counter
 )
 
 // Limits of a request.

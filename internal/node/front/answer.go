@@ -14,6 +14,7 @@ import (
 func (s *session) answer() {
 	defer context.AfterFunc(s.ctx, s.signal)()
 	for <-s.wake; s.ctx.Err() == nil; <-s.wake {
+		s.sendYield()
 		if err := s.respond(); err != nil {
 			if _, polite := err.(*wire.Refuse); !polite {
 				s.conn.Close()
@@ -165,7 +166,7 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, reads []*re
 	}
 	s.saves = s.saves[len(reply.Saves):]
 	if reply.Latest != nil {
-		s.refuse(wire.NotReady, "another copy of this device has moved on: start again")
+		s.lostCounter()
 	}
 	if len(reply.Epochs) > 0 {
 		s.unvouched++

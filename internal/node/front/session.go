@@ -34,6 +34,7 @@ type session struct {
 	workers sync.WaitGroup // the one that answers, and those that fetch or store blocks
 	fetches chan struct{}
 	wake    chan struct{}
+	yield   atomic.Bool // the client is to be told that another copy of its device waits
 
 	device    format.DeviceID
 	key       format.PublicKey

@@ -37,8 +37,9 @@ func (l *Load) Code(c *codec.Coder) {
 
 // News is what nodes tell each other outside the log.
 type News struct {
-	Word *Word
-	Load *Load
+	Word  *Word
+	Load  *Load
+	Yield *Yield
 	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
 	Urgent func(format.NodeID) bool
 }
@@ -46,6 +47,7 @@ type News struct {
 func (n *News) Code(c *codec.Coder) {
 	codec.Option(c, &n.Word)
 	codec.Option(c, &n.Load)
+	codec.Option(c, &n.Yield)
 }
 
 type balancer struct {

@@ -64,6 +64,9 @@ func (b *builder) bound() int {
 	for _, o := range b.orders {
 		s := &o.Structure
 		lookups++ // its device's record
+		if s.Declares {
+			lookups += 2
+		}
 		if s.Update.Link != nil || s.Update.Announcement != nil {
 			lookups += 3
 		}

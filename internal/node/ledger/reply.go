@@ -71,7 +71,7 @@ func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 	}
 	err := cmp.Or(b.replay(plan.ReplayTo), b.saves(plan.Saves))
 	if err == nil {
-		err = cmp.Or(b.reads(&plan), b.steps(), b.onward(c, plan.Tip), b.vector(c), l.Err())
+		err = cmp.Or(b.vector(c), b.reads(&plan), b.steps(), b.onward(c, plan.Tip), l.Err())
 	}
 	c.Size = b.size()
 	return b.Reply, err
@@ -118,9 +118,8 @@ func (b *reply) replay(to uint64) (err error) {
 func (b *reply) saves(saves []Save) error {
 	for _, save := range saves {
 		e, i, err := b.Find(b.old.Device, save.Counter)
-		if errors.Is(err, pebble.ErrNotFound) { // pruned, so another copy of the device knew its result
-			b.wantVector = true
-			return b.latest()
+		if errors.Is(err, pebble.ErrNotFound) {
+			return b.pruned(save.Counter)
 		}
 		if err != nil || e.Size() > b.size() {
 			return err
@@ -128,7 +127,7 @@ func (b *reply) saves(saves []Save) error {
 		b.wantVector = true
 		n := &e.Counted[i]
 		if format.CountedLeaf(save.Hash, n.Structure.Signature, n.Result) != e.List[0][i] {
-			return b.latest()
+			return b.displaced(save.Counter, e, i)
 		}
 		b.named = append(b.named, e.Header.Number)
 		b.Saves = append(b.Saves, proof.Save{
@@ -136,19 +135,6 @@ func (b *reply) saves(saves []Save) error {
 		})
 	}
 	return nil
-}
-
-// latest shows a client that another copy of its device has moved on.
-func (b *reply) latest() error {
-	v, err := b.View(b.size())
-	if err != nil {
-		return err
-	}
-	e, i, err := b.Find(b.old.Device, v.Vector.At(b.old.Device.Slot()))
-	if err == nil {
-		b.Latest = &e.Counted[i].Structure
-	}
-	return err
 }
 
 // Cost estimates the size of the answer to some queries, in single lookups.
@@ -168,7 +154,8 @@ func (b *reply) reads(plan *Plan) error {
 		}
 		cost += 1 + Cost(r.Queries)
 	}
-	if b.Latest == nil && len(reads)+len(plan.Quick) == 0 {
+	declarations := b.newDeclarations()
+	if b.Latest == nil && declarations == 0 && len(reads)+len(plan.Quick) == 0 {
 		return nil
 	}
 	v, err := plan.Desk.view(b.Ledger, b.size())
@@ -178,6 +165,10 @@ func (b *reply) reads(plan *Plan) error {
 	w := &plan.Desk.walk
 	if b.Latest != nil {
 		v.Device(w, b.old.Device)
+	}
+	if declarations > 0 {
+		all := v.Vector.At(format.DeclarationsSlot)
+		v.Copies(w, nil, all-declarations, all)
 	}
 	for _, r := range plan.Quick {
 		if r.Epoch >= b.size() {

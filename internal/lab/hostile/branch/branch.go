@@ -223,6 +223,7 @@ func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
 		r.Epochs = h.replays(c.Size, h.Size())
 		if withVector || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
 			r.Vector, r.Whole = h.At(c.Size).State.Vector.Delta(), true
+			r.Witness = Answers(&h.At(c.Size+uint64(len(r.Epochs))).State, nil)
 		}
 		if c.Size += uint64(len(r.Epochs)); c.Size > from {
 			r.Signature = b.checkpoint(c.Size).Signature

@@ -225,6 +225,7 @@ func Witness(s *state.State, look func(*tree.Walk)) proof.Witness {
 // Answers returns the parts of s that answer queries.
 func Answers(s *state.State, queries []format.Query) proof.Witness {
 	return Witness(s, func(w *tree.Walk) {
+		s.Copies(w, nil, 0, s.Vector.At(format.DeclarationsSlot))
 		for i := range queries {
 			s.Look(w, &queries[i])
 		}

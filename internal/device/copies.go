@@ -1,0 +1,164 @@
+package device
+
+import (
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// Copies of one home share their device's counter. One that finds it used goes
+// on from the other's latest structure, and signs its own updates again.
+//
+// It does that only for updates of this run that are proved not to be in the
+// history. One that it found in the journal may be in another copy's journal
+// too, and both would repeat it.
+
+// ErrOutcomeUnknown means that an update was saved or not, and nobody can tell
+// which any more. It is also an ErrMayApply, so that no caller repeats it.
+var ErrOutcomeUnknown error = outcomeUnknown{}
+
+type outcomeUnknown struct{}
+
+func (outcomeUnknown) Is(target error) bool { return target == ErrMayApply }
+func (outcomeUnknown) Error() string {
+	return "whether the update was saved can no longer be known: another copy of this home has gone on, and the history of that time has expired"
+}
+
+// giveUp ends the flights whose counters another copy has used. d.mu is held.
+func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.Structure) {
+	if !d.warnedOfCopy {
+		d.warnedOfCopy = true
+		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
+	}
+	d.lostCounter(latest)
+	d.hangUp()        // the node ends such a session, so nothing more should be sent on it
+	d.arm(time.Now()) // a seal may have been among them
+	for i, f := range flights {
+		f.settled = true
+		f.saved.Result.Status = format.Void
+		f.unknown = i < len(a.Unknown)
+		f.dropped = !f.unknown
+		switch {
+		case f.op.Op == format.OpSeal || f.op.Update.Announcement != nil:
+		case f.signed.IsZero():
+			d.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
+		case f.update != nil: // the slow lane sees to its own
+			d.redo(f)
+		}
+	}
+}
+
+// redo sees to a pipelined update that has lost its place.
+func (d *Device) redo(f *flight) {
+	if err := d.signAgain(f); err != nil {
+		d.lost = d.v.Settled // which stops all that were signed with it
+		d.notSaved(f, err)
+	}
+}
+
+// signAgain gives an update a new place, if that is safe.
+func (d *Device) signAgain(f *flight) error {
+	p := f.update
+	switch {
+	case f.unknown:
+		return ErrOutcomeUnknown
+	case p.finished || f.op.Settled < d.lost:
+		return errAfterVoid
+	case f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p):
+		d.goSlow(p)
+		return nil
+	}
+	next, err := d.count(p.draft.structure(p.policy), &p.draft)
+	if err == nil {
+		next.update = p
+	}
+	return err
+}
+
+// afterGivingUp returns the outcome of a flight of the slow lane that giveUp
+// ended, or errAgain. If the flight holds a link, rule is its directory's.
+func (d *Device) afterGivingUp(f *flight, rule *format.Rule) (saved Saved, err error) {
+	switch {
+	case f.op.Update.Link != nil:
+		saved, err = d.findLink(f, rule)
+	case f.unknown:
+		err = ErrOutcomeUnknown
+	}
+	if err != nil {
+		return saved, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.slowSigned = false
+	if saved.Size == 0 {
+		return saved, errAgain
+	}
+	return saved, nil
+}
+
+// findLink looks for a flight's link in its chain, which never expires. It
+// returns a zero outcome if the link is not there.
+func (d *Device) findLink(f *flight, rule *format.Rule) (saved Saved, err error) {
+	link := f.op.Update.Link
+	links, err := d.linksSince(d.ctx, rule, link.Length-1)
+	if err != nil {
+		return saved, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	status := format.Void
+	i := slices.IndexFunc(links.Links, func(l format.PlacedLink) bool { return l.Link == *link })
+	if i >= 0 && f.unknown {
+		status = format.OK
+		epoch := links.Links[i].Epoch
+		saved = Saved{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: d.v.Head.Head()}
+	}
+	return saved, d.judge(d.v.Linked(link, status, links))
+}
+
+// A copy that is asked to yield signs no new update for a while. The pause
+// doubles until it is long enough for the other copy, which may be far away.
+const (
+	minYield = 40 * time.Millisecond
+	maxYield = 4 * time.Second
+)
+
+// sharing is how a device takes turns with other copies of its home.
+type sharing struct {
+	warnedOfCopy bool
+	// served says that an update has been acknowledged since the last pause or
+	// loss. Only then does the device yield, so that it cannot starve either.
+	served   bool
+	yielding bool
+	yielded  bool // since the last loss
+	yieldFor time.Duration
+}
+
+// yield is called, with d.mu held, when a node says that another copy is waiting.
+func (d *Device) yield() {
+	if !d.served || d.yielding {
+		return
+	}
+	d.served = false
+	d.yielding = true
+	d.yielded = true
+	d.yieldFor = min(max(2*d.yieldFor, minYield), maxYield)
+	time.AfterFunc(d.yieldFor, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.yielding = false
+		d.announce()
+	})
+}
+
+// lostCounter shortens the next pause if the last let the other copy finish
+// something. An announcement is only half of an update.
+func (d *Device) lostCounter(latest *format.Structure) {
+	if d.yielded && latest.Update.Announcement == nil {
+		d.yieldFor /= 4
+	}
+	d.yielded = false
+	d.served = false
+}
