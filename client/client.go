@@ -58,6 +58,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Dial replaces plain TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Clock replaces time.Now for the dates that the client signs and checks.
+	Clock func() time.Time
 }
 
 // A Client is a device's way into its file system.
@@ -105,7 +107,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	c.device, err = device.Open(device.Config{
 		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: c.endpoint,
 		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, SyncReads: settings.SyncReads,
-		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log,
+		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log, Clock: o.Clock,
 	})
 	if err != nil {
 		c.lock.Close()

@@ -51,6 +51,9 @@ var (
 	ErrNotEnrolled = device.ErrNotEnrolled
 	// ErrClosed means that Close was called.
 	ErrClosed = device.ErrClosed
+	// ErrClock means that this device's clock disagrees with the servers', or did
+	// when it last worked, so that it cannot accept that old history has expired.
+	ErrClock = device.ErrClock
 	// ErrTampering means a false answer, or that every node denies having a block
 	// that has not expired. If it lasts, errors.As finds an *Alarm.
 	ErrTampering = device.ErrTampering
@@ -111,7 +114,7 @@ var refusals = map[format.Status]error{
 
 // kinds are tried in order, so that nothing milder hides tampering.
 var kinds = []error{
-	ErrTampering, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
+	ErrTampering, ErrClock, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated,

@@ -20,6 +20,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [a-full-home](a-full-home.md): keeping an alarm, and going on, when a client's disk is full.
 - [proving-a-log](proving-a-log.md): showing that no version was left out.
 - [expiring-history](expiring-history.md): forgetting without trusting the servers' clocks.
+- [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
 
 ## Ordering
 

@@ -140,8 +140,8 @@ func callAnew[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wi
 		d.mu.Lock()
 		fatal, nodes := d.fatal, len(d.nodes())
 		if isLie(err) {
-			d.config.Logger.Warn("a node's answer failed verification", "error", err)
-			lie, liars, d.badAnswers = err, liars+1, d.badAnswers+1
+			lie = d.suspect(lie, err)
+			liars++
 		} else if errors.Is(err, wire.ErrNotEnrolled) {
 			deniers++
 		}

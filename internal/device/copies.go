@@ -70,7 +70,7 @@ func (d *Device) signAgain(f *flight) error {
 		d.goSlow(p)
 		return nil
 	}
-	next, err := d.count(p.draft.structure(p.policy), &p.draft)
+	next, err := d.count(p.draft.structure(p.policy, d.config.Clock()), &p.draft)
 	if err == nil {
 		next.update = p
 	}

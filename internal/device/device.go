@@ -46,6 +46,7 @@ type Config struct {
 	SyncReads bool // force the head to disk before a read returns, and not within a second
 	OnAlarm   func(*Alarm)
 	Logger    *slog.Logger
+	Clock     func() time.Time // the calendar; the default is time.Now
 }
 
 // A Device is safe for concurrent use.
@@ -83,6 +84,7 @@ type Device struct {
 	sealing
 	sharing
 	link
+	clocks
 }
 
 // A turn is a lock, or a few, that can be waited for with a context.
@@ -109,6 +111,9 @@ func (t turn) give() { <-t }
 func Open(c Config) (*Device, error) {
 	c.Window = min(cmp.Or(c.Window, 64), wire.MaxWindow-8)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 	d := &Device{
 		config: c, asking: asking{reads: map[uint64]*readCall{}},
 		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
@@ -280,6 +285,9 @@ func noAnswer(ctx context.Context, lie error) error {
 }
 
 func tampering(lie error) error {
+	if errors.Is(lie, ErrClock) {
+		return lie
+	}
 	return fmt.Errorf("%w: no node gave a good answer: %w", ErrTampering, lie)
 }
 

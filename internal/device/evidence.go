@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/durable"
@@ -138,7 +139,8 @@ func readSightings(dir string) (s verify.Sightings) {
 func (d *Device) sight(r *verify.SaveResult) {
 	signed, dated := r.Op.Time()
 	retention := d.v.Policy.Retention()
-	if !dated || retention == 0 || !d.sightings.Add(verify.Sighting{Time: signed, Epoch: r.Epoch}, retention) {
+	disputed := !d.nodeDate.IsZero() && time.Unix(0, signed).Sub(d.nodeDate) > retention/4
+	if !dated || retention == 0 || !d.sightings.Add(verify.Sighting{Time: signed, Epoch: r.Epoch, Disputed: disputed}, retention) {
 		return
 	}
 	d.running.Go(func() {

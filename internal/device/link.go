@@ -122,8 +122,7 @@ func (d *Device) sessionEnded(node format.Node, nodes int, err error) {
 	switch {
 	case d.fatal != nil:
 	case isLie(err):
-		d.config.Logger.Warn("a node's answer failed verification", "node", node.Addr, "error", err)
-		d.suspicion, d.badAnswers = fmt.Errorf("%s: %w", node.Addr, err), d.badAnswers+1
+		d.suspicion = d.suspect(d.suspicion, fmt.Errorf("%s: %w", node.Addr, err))
 		if d.liars++; d.liars >= nodes {
 			d.liars = 0
 			d.failAll(tampering(d.suspicion))
@@ -235,11 +234,12 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	if d.fatal != nil {
 		return nil, d.fatal
 	}
-	d.v.Now = time.Now()
+	d.v.Now = d.config.Clock()
+	d.hearDate(reply.Date, d.v.Now)
 	accepted, err := d.v.Accept(&reply.Reply)
 	d.keep(&reply.Reply, err)
 	if err != nil {
-		return nil, d.judge(err)
+		return nil, d.judge(d.blameClock(err, d.v.Now))
 	}
 	if accepted.Horizon > 0 {
 		d.config.Logger.Warn("older history has expired, so this device starts from the horizon, on the word of those who dated it", "epoch", accepted.Horizon)

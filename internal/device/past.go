@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -67,19 +66,19 @@ func (d *Device) horizonOf(ctx context.Context, node *wire.Caller) (*Horizon, er
 
 func (d *Device) checkHorizon(e *proof.Expiry, head format.Head, policy *state.Policy) (*Horizon, error) {
 	d.mu.Lock()
-	seen, now := d.sightings, time.Now()
-	d.mu.Unlock()
+	defer d.mu.Unlock()
+	now := d.config.Clock()
 	vector, err := verify.Expiry(e, head, policy, now)
 	if err != nil {
-		return nil, err
+		return nil, d.blameClock(err, now)
 	}
 	h := &Horizon{e.Before, e.Header, policy, vector, nil}
 	if h.Size() > 1 {
 		h.Marks = e.Marks
 	}
-	if err := seen.Allow(h.Size(), policy.Retention(), now); err != nil {
+	if err := d.sightings.Allow(h.Size(), policy.Retention(), now); err != nil {
 		users, _ := h.Daters()
-		return nil, fmt.Errorf("%w; the horizon was dated by %q", err, users)
+		return nil, d.blameClock(fmt.Errorf("%w; the horizon was dated by %q", err, users), now)
 	}
 	return h, nil
 }

@@ -95,7 +95,7 @@ func (d *Device) confirm(rule *format.Rule, link *format.Link, status format.Sta
 }
 
 func (d *Device) countAnnouncement(p *Pending, rule format.RuleID, length uint32) (*flight, error) {
-	s, lease := new(Draft).structure(p.policy), min(firstLease<<min(p.turns, 8), format.MaxLease)
+	s, lease := new(Draft).structure(p.policy, d.config.Clock()), min(firstLease<<min(p.turns, 8), format.MaxLease)
 	s.Update.Announcement = &format.Announcement{Rule: rule, Length: length, Lease: uint16(lease)}
 	return d.count(s, &Draft{})
 }

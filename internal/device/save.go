@@ -134,7 +134,7 @@ func (d *Device) Submit(ctx context.Context, build func(*state.Policy) (Draft, e
 		d.goSlow(p)
 		return p, nil
 	}
-	f, err := d.count(p.draft.structure(policy), &p.draft)
+	f, err := d.count(p.draft.structure(policy, d.config.Clock()), &p.draft)
 	if err != nil {
 		return nil, err
 	}
@@ -166,8 +166,8 @@ func (t *Draft) check() error {
 	return nil
 }
 
-func (t *Draft) structure(p *state.Policy) format.Structure {
-	return format.Structure{Op: format.OpUpdate, Update: format.Update{Time: time.Now().UnixNano(), Secrecy: p.Secrecy, Changes: t.Changes}}
+func (t *Draft) structure(p *state.Policy, now time.Time) format.Structure {
+	return format.Structure{Op: format.OpUpdate, Update: format.Update{Time: now.UnixNano(), Secrecy: p.Secrecy, Changes: t.Changes}}
 }
 
 // count signs a structure, journals it and has it sent. d.mu is held.
@@ -178,7 +178,7 @@ func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
 	now := time.Now()
 	d.expect(now)
 	if s.Nonce = nonce(); s.Op == format.OpSeal {
-		s.SealedAt = now.UnixNano()
+		s.SealedAt = d.config.Clock().UnixNano()
 	}
 	op := d.v.Count(s)
 	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}

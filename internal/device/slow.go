@@ -88,7 +88,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	d.mu.Lock()
 	me, counter := d.v.Device, d.v.NextCounter()
 	d.mu.Unlock()
-	s, rule := p.draft.structure(p.policy), protectedBy(p.policy, p.draft.Changes)
+	s, rule := p.draft.structure(p.policy, d.config.Clock()), protectedBy(p.policy, p.draft.Changes)
 	switch {
 	case p.draft.Edits != nil:
 		s, err = d.amendment(p.policy, me, *p.draft.Edits)

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -40,6 +41,8 @@ type Config struct {
 	// S3, if set, keeps the blocks in an object store.
 	S3     *blocks.S3Config
 	Logger *slog.Logger
+	// Clock replaces time.Now as the calendar.
+	Clock func() time.Time
 }
 
 // A Node is a running server.
@@ -69,6 +72,9 @@ func Start(c Config) (_ *Node, err error) {
 		}
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 	n := &Node{config: c, failed: make(chan error, 1)}
 	if err := n.identify(); err != nil {
 		return nil, err

@@ -106,12 +106,18 @@ func (r *replica) openBooks() error {
 	}
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
+		Clock:     n.config.Clock,
 		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup
+	ages := &collect.Timekeeper{
+		Self: n.self, Ledger: l, Propose: r.Propose, File: n.path("ages"), Clock: n.config.Clock, Logger: n.config.Logger,
+	}
+	collecting.Go(func() { ages.Run(ctx) })
 	collector := &collect.Collector{
+		Ages: ages, Clock: n.config.Clock,
 		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, Diary: n.path("collected"), Logger: n.config.Logger,
 	}
 	collecting.Go(func() { collector.Run(ctx) })

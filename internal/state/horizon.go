@@ -10,6 +10,10 @@ import (
 // Retention returns how long servers must keep old states, or 0 for ever.
 func (p *Policy) Retention() time.Duration { return time.Duration(p.Settings.Retention) * time.Second }
 
+// ClockSlack is how much longer than a retention period honest nodes wait, for
+// the sake of clients whose clocks are a little behind.
+func ClockSlack(retention time.Duration) time.Duration { return min(retention/8, time.Hour) }
+
 // Keeps reports whether the state at a size of the history is a snapshot.
 func (p *Policy) Keeps(size uint64) bool {
 	return slices.ContainsFunc(p.Snapshots, func(s format.Snapshot) bool { return s.Size == size })

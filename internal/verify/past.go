@@ -159,7 +159,7 @@ func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now 
 		}
 	}
 	if !policy.Expires(structures, now) {
-		return badProof("by this device's clock, too few users say that the horizon is as old as the retention period")
+		return &DateError{Retention: policy.Retention(), why: "by this device's clock, too few users say that the horizon is as old as the retention period"}
 	}
 	return nil
 }
@@ -168,8 +168,11 @@ func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now 
 // A client that was at work lately cannot be behind any true horizon, so users
 // who backdate their marks cannot make it skip a replay.
 func (k *check) skipExpired() error {
-	if k.Active > k.Now.Add(-k.Policy.Retention()/2).UnixNano() {
-		return badProof("epochs are said to have expired that are newer than this device's last work")
+	retention := k.Policy.Retention()
+	active := time.Unix(0, k.Active)
+	// A date far in the future comes from a wrong clock, and says nothing.
+	if k.Now.Sub(active).Abs() < retention/2 {
+		return &DateError{retention, active, "epochs are said to have expired that are newer than this device's last work"}
 	}
 	k.out.Horizon = k.line.Size
 	return expires(k.reply.Marks, k.line, k.Policy, k.Now)

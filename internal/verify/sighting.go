@@ -8,16 +8,31 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 )
 
+// A DateError is a bad proof of a horizon that a wrong clock could explain as well
+// as a lie could. It wraps ErrProof.
+type DateError struct {
+	Retention time.Duration
+	// OwnDate is that of the device's own work, if the horizon contradicts it.
+	OwnDate time.Time
+	why     string
+}
+
+func (e *DateError) Error() string { return badProof(e.why).Error() }
+func (e *DateError) Unwrap() error { return ErrProof }
+
 // A Sighting is a device's own knowledge that an epoch, and so each later one,
 // was made after a time: it holds something that the device signed then.
 type Sighting struct {
 	Time  int64
 	Epoch uint64
+	// Disputed says that the node which acknowledged it gave an earlier date.
+	Disputed bool
 }
 
 func (s *Sighting) Code(c *codec.Coder) {
 	codec.Int(c, &s.Time)
 	codec.Uint(c, &s.Epoch)
+	c.Bool(&s.Disputed)
 }
 
 // Sightings are a few from the last half of the retention period, oldest first.
@@ -35,21 +50,37 @@ func (s Sighting) recent(within time.Duration, now time.Time) bool {
 }
 
 // Add keeps a sighting, and reports that it did, unless the last is nearly as new.
+// Those that now lie in the future were dated by a clock that ran ahead, and go.
 func (s *Sightings) Add(next Sighting, retention time.Duration) bool {
 	now := time.Unix(0, next.Time)
-	if n := len(*s); n > 0 && (*s)[n-1].recent(retention/2/sightingsKept, now) {
-		return false
+	if n := len(*s); n > 0 {
+		last := (*s)[n-1]
+		if last.recent(retention/2/sightingsKept, now) && (last.Disputed || !next.Disputed) {
+			return false
+		}
 	}
-	*s = append(slices.Clone((*s)[max(len(*s)+1-sightingsKept, 0):]), next)
+	past := slices.DeleteFunc(slices.Clone(*s), func(seen Sighting) bool { return seen.Time > next.Time })
+	*s = append(past[max(len(past)+1-sightingsKept, 0):], next)
 	return true
+}
+
+// Disputed reports whether the device's clock was ahead of its node's at a date
+// that is still recent enough to be held against a horizon.
+func (s Sightings) Disputed(retention time.Duration, now time.Time) bool {
+	// A sighting stands for the work that followed it, until the next was due.
+	within := retention/2 + retention/2/sightingsKept
+	return slices.ContainsFunc(s, func(seen Sighting) bool {
+		return seen.Disputed && now.Sub(time.Unix(0, seen.Time)) < within
+	})
 }
 
 // Allow checks a horizon that its marks prove against what the device has seen.
 func (s Sightings) Allow(horizon uint64, retention time.Duration, now time.Time) error {
 	for _, seen := range s {
 		if seen.Epoch < horizon && seen.recent(retention/2, now) {
-			return badProof(fmt.Sprintf("epoch %d is said to have expired, but this device saw it made %v ago",
-				seen.Epoch, now.Sub(time.Unix(0, seen.Time)).Round(time.Second)))
+			date := time.Unix(0, seen.Time)
+			why := fmt.Sprintf("epoch %d is said to have expired, but this device saw it made %v ago", seen.Epoch, now.Sub(date).Round(time.Second))
+			return &DateError{retention, date, why}
 		}
 	}
 	return nil

@@ -121,13 +121,15 @@ func (r *Ask) Wants(found *format.Entry) bool {
 type Reply struct {
 	proof.Reply
 	Blocks []Block
-	Full   bool // why updates are void, if any are
+	Full   bool   // why updates are void, if any are
+	Date   uint64 // by the node's calendar, in Unix milliseconds, or 0; nothing proves it
 }
 
 func (r *Reply) Code(c *codec.Coder) {
 	r.Reply.Code(c)
 	codec.List(c, &r.Blocks, proof.MaxAnswers)
 	c.Bool(&r.Full)
+	codec.Uint(c, &r.Date)
 }
 
 // A Block belongs to a read. It is empty if the node could not get it.

@@ -54,7 +54,7 @@ var faults = slices.Concat([]fault{
 	{name: "restored-home", weight: 3, strike: (*trial).restoreHome},
 	{name: "client-power-loss", weight: 3, strike: (*trial).clientPowerLoss, mounts: true},
 	{name: "client-full-disk", weight: 3, strike: (*trial).clientFullDisk, mounts: true},
-}, clientKills(), storeFaults)
+}, clockFaults, clientKills(), storeFaults)
 
 func one(op string) func(*trial) error {
 	return func(t *trial) error { return t.endure(t.do(op, t.target())) }

@@ -87,6 +87,7 @@ type load struct {
 type steady struct {
 	*actor
 	reads, saves atomic.Int64
+	skew         atomic.Int64 // how far its calendar is ahead
 }
 
 func startLoad(ctx context.Context, c cast, prefix string, seeds *rand.Rand) (*load, error) {
@@ -97,12 +98,13 @@ func startLoad(ctx context.Context, c cast, prefix string, seeds *rand.Rand) (*l
 	}
 	ctx, l.stop = context.WithCancel(ctx)
 	for i, name := range names {
-		a, err := c.open(ctx, name, client.Options{NoVouches: i == 0})
+		d := new(steady)
+		a, err := c.open(ctx, name, client.Options{NoVouches: i == 0, Clock: d.clock})
 		if err != nil {
 			l.close()
 			return nil, err
 		}
-		d := &steady{actor: a}
+		d.actor = a
 		l.devices = append(l.devices, d)
 		for range workersPerDevice {
 			w := sharedWorker(a, seeds.Uint64(), prefix)

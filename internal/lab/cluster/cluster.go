@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,7 @@ type Cluster struct {
 	binary    string
 	temporary bool
 	cutting   sync.Mutex
+	skew      atomic.Int64 // in a node's process, how far its calendar is ahead
 }
 
 // Up creates a cluster, or starts those of its nodes that are not running, and

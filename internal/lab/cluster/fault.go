@@ -92,6 +92,10 @@ func (c *Cluster) Repartition(a, b []int) error {
 	return c.cut(only)
 }
 
+// SetClocks makes the calendars of some nodes jump ahead of the true one, or
+// behind it, and sets the others right. Heal sets them all right.
+func (c *Cluster) SetClocks(ahead map[int]time.Duration) error { return c.cut(cuts{Clocks: ahead}) }
+
 // Heal reconnects, resumes and restarts every node. It does not Wait.
 func (c *Cluster) Heal(context.Context) error {
 	if err := c.reconnect(); err != nil {
@@ -107,7 +111,9 @@ func (c *Cluster) Heal(context.Context) error {
 type cuts struct {
 	Isolated []int    `json:"isolated"`
 	Silent   [][2]int `json:"silent"` // from, to
-	replace  bool
+	// Clocks says how far nodes' calendars are ahead of the true one.
+	Clocks  map[int]time.Duration `json:"clocks,omitempty"`
+	replace bool
 }
 
 const (
@@ -128,6 +134,9 @@ func (c *Cluster) cut(more cuts) error {
 		all = c.cuts()
 	}
 	all.Isolated, all.Silent = append(all.Isolated, more.Isolated...), append(all.Silent, more.Silent...)
+	if more.Clocks != nil {
+		all.Clocks = more.Clocks
+	}
 	if err := c.store(cutsFile, all); err != nil {
 		return err
 	}
@@ -179,5 +188,6 @@ func (c *Cluster) applyCuts(n int, network *netcut.Network) {
 		}
 	}
 	network.Set(own)
+	c.skew.Store(int64(all.Clocks[n]))
 	os.Remove(c.NodePath(n, "cuts-unread"))
 }

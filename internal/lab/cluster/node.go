@@ -57,6 +57,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	config := node.Config{
 		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis, Join: join,
 		Listener: network.Listener(l), Dial: network.Dial, Logger: log, S3: c.spec.S3,
+		Clock: func() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) },
 	}
 	if c.spec.Hostile != nil {
 		return c.runBetrayed(ctx, n, config, &network, mux, started)

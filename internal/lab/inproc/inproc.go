@@ -33,6 +33,7 @@ type Cluster struct {
 	infos   []client.NodeInfo
 	nodes   []*node.Node // nil while stopped
 	clients map[string]*client.Client
+	skews   sync.Map // how far a node's or a user's clock is off, by number or name
 }
 
 // Start returns a cluster that is ready, with the users enrolled. The first is
@@ -84,7 +85,7 @@ func (c *Cluster) start(i int, l net.Listener) {
 	}
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
-		Genesis: c.Genesis, Listener: l, Join: all,
+		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i),
 	})
 	c.must(err)
 	c.nodes[i] = n
@@ -111,6 +112,20 @@ func (c *Cluster) Stats(i int) node.Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nodes[i].Stats()
+}
+
+// SetNodeClock puts node i's calendar ahead of the true one, or behind it.
+func (c *Cluster) SetNodeClock(i int, ahead time.Duration) { c.skews.Store(i, ahead) }
+
+// SetUserClock does the same for the client that Client returns.
+func (c *Cluster) SetUserClock(user string, ahead time.Duration) { c.skews.Store(user, ahead) }
+
+func (c *Cluster) clock(owner any) func() time.Time {
+	return func() time.Time {
+		stored, _ := c.skews.Load(owner)
+		ahead, _ := stored.(time.Duration)
+		return time.Now().Add(ahead)
+	}
 }
 
 // NodeDir returns the folder of node i, which holds "key" and "data".
@@ -143,7 +158,7 @@ func (c *Cluster) Client(user string) *client.Client {
 	if c.clients[user] == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
-		opened, err := client.Open(ctx, client.Options{Home: c.Home(user)})
+		opened, err := client.Open(ctx, client.Options{Home: c.Home(user), Clock: c.clock(user)})
 		c.must(err)
 		c.clients[user] = opened
 	}

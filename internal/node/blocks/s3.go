@@ -135,7 +135,13 @@ func (s *Store) claimRemote(ctx context.Context, names bulk.Names, copies []int)
 
 // sweepRemote sweeps this node's share of the 256 parts of the object store.
 func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
-	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince}
+	skew, err := s.remote.Skew(ctx, s.Self)
+	if err != nil {
+		return err
+	}
+	// The calendar may have been changed since unusedSince was read from it.
+	unusedSince = time.Now().Add(-time.Since(unusedSince))
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
 	sweep.Freed = func(h format.Hash) {
 		s.cache.Invalidate(h)
 		s.remote.cache.Drop(h, time.Now())

@@ -29,6 +29,8 @@ type Blocks interface {
 type Collector struct {
 	Ledger  *ledger.Ledger
 	Blocks  Blocks
+	Ages    *Timekeeper
+	Clock   func() time.Time // the calendar, which says when rounds are due
 	Propose func(item []byte) error
 	// Barrier makes an epoch after all that this node has proposed, and returns
 	// the size of the history that ends with it.
@@ -83,16 +85,20 @@ func (c *Collector) Run(ctx context.Context) {
 	ended, done := time.Now(), c.lastDone()
 	for sleep(ctx, pollEvery) == nil {
 		policy := c.Ledger.Tip().State.Policy
-		s, now := scheduleOf(policy), time.Now()
+		s := scheduleOf(policy)
+		now := c.Clock().Round(0)
+		if done.After(now) { // the clock was set back
+			done = now
+		}
 		// The first round frees no blocks, so it comes early and stands for no other.
 		first, wait := c.last.size == 0, s.gap()
 		if first || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
-		if policy.Retention() == 0 || now.Sub(ended) < wait || !first && !s.latest(now).After(done) {
+		if policy.Retention() == 0 || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
-		err := c.round(ctx, policy.Retention(), s.latest(now).Add(-s.period))
+		err := c.round(ctx, policy.Retention(), now.Sub(s.latest(now))+s.period)
 		c.Failing.Store(err != nil)
 		if ended = time.Now(); err != nil && ctx.Err() == nil {
 			c.Logger.Warn("cannot collect garbage for now", "error", err)
@@ -103,10 +109,10 @@ func (c *Collector) Run(ctx context.Context) {
 }
 
 func (c *Collector) lastDone() time.Time {
-	if info, err := os.Stat(c.Diary); err == nil && info.ModTime().Before(time.Now()) {
+	if info, err := os.Stat(c.Diary); err == nil && info.ModTime().Before(c.Clock()) {
 		return info.ModTime()
 	}
-	return c.noteDone(time.Now())
+	return c.noteDone(c.Clock().Round(0))
 }
 
 // noteDone may fail, which at worst costs one round too many or too few.
@@ -125,11 +131,10 @@ func sleep(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-// round frees no block that was used after spared, or after the last round.
-func (c *Collector) round(ctx context.Context, retention time.Duration, spared time.Time) error {
+// round frees no block that was used within grace, or after the last round.
+func (c *Collector) round(ctx context.Context, retention, grace time.Duration) error {
 	began, last, pace := time.Now(), c.last, newPacer(ctx)
-	// Clients check the horizon by their own clocks, which may be a little behind.
-	limits, err := c.Ledger.FindHorizon(began.Add(-min(retention/8, time.Hour)), pace)
+	limits, err := c.nextHorizon(retention, pace)
 	if err != nil {
 		return err
 	}
@@ -141,8 +146,8 @@ func (c *Collector) round(ctx context.Context, retention time.Duration, spared t
 	pruned, err := c.Ledger.Prune(pace)
 	freed := 0
 	if err == nil && last.size > 0 {
-		// Counted from last.time, which a change of the clock does not move.
-		freed, err = c.sweep(ctx, last.time.Add(min(spared.Sub(last.time), 0)), pace)
+		// Counted back from began, in time that a change of the calendar does not move.
+		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))), pace)
 	}
 	if err != nil {
 		return err
@@ -153,6 +158,27 @@ func (c *Collector) round(ctx context.Context, retention time.Duration, spared t
 	}
 	c.Logger.Info("collected garbage", "horizon", c.Ledger.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
 	return nil
+}
+
+// nextHorizon returns the limits of a later horizon, or zero ones. Its marks are
+// judged by the date that the nodes agree on, and not by this node's.
+func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (ledger.Limits, error) {
+	_, date := c.Ledger.AgreedAge()
+	limits, err := c.Ledger.FindHorizon(date.Add(-state.ClockSlack(retention)), pace)
+	if err != nil || limits.Horizon == 0 {
+		return limits, err
+	}
+	// The votes are on the present period. Clients go by the one at the horizon,
+	// which may have been longer.
+	header, err := c.Ledger.Header(limits.Horizon - 1)
+	if err != nil {
+		return ledger.Limits{}, err
+	}
+	then, err := c.Ledger.Policy(&header)
+	if err != nil || c.Ages.Old(max(retention, then.Retention())) < limits.Horizon {
+		return ledger.Limits{}, err
+	}
+	return limits, nil
 }
 
 // agree puts limits through the log, and waits until a checkpoint holds them.

@@ -43,7 +43,7 @@ func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
 	ctx, stop := context.WithCancel(limit)
 	defer stop()
 	c := collect.Collector{
-		Ledger: server.Ledger, Blocks: stopper{stop: stop}, Diary: diary, Logger: slog.New(slog.DiscardHandler),
+		Ledger: server.Ledger, Blocks: stopper{stop: stop}, Diary: diary, Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
 		Propose: func(encoded []byte) error {
 			var item ledger.Item
 			ok(t, codec.Decode(encoded, &item))

@@ -80,7 +80,7 @@ func (s *session) respond() error {
 		f.Logger.Error("cannot build a reply", "device", s.device, "error", err)
 		return err
 	}
-	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full()}
+	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full(), Date: f.date()}
 	reads = slices.Concat(reads[:len(proved.Reads)-len(quick)], quick)
 	late := attach(reply, reads)
 	// Before the client can react to it.
@@ -144,6 +144,16 @@ func attach(reply *wire.Reply, reads []*read) (late []*read) {
 		reply.Blocks, size = append(reply.Blocks, wire.Block{ID: r.ID, Data: b.data}), size+len(b.data)
 	}
 	return late
+}
+
+// date returns what a reply says of the calendar. It is never before the date by
+// which the horizon was judged, even if this node's clock has since been set back.
+func (f *Front) date() uint64 {
+	if f.Clock == nil {
+		return 0
+	}
+	nanos := max(f.Clock().UnixNano(), f.Ledger.HorizonDate())
+	return uint64(time.Duration(nanos).Milliseconds())
 }
 
 // answered takes what a reply settles off the session's hands.

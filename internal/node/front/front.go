@@ -54,6 +54,7 @@ type Config struct {
 	// Condition gives what a NodeStatus says of the rest of the node.
 	Condition func() (drained bool, trouble string)
 	Logger    *slog.Logger
+	Clock     func() time.Time // the calendar; without one, replies bear no date
 }
 
 // Stats count what a front has done.

@@ -18,11 +18,15 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		tickets = make([]format.Hash, len(items))
 		b       = l.begin(l.Tip())
 		limits  = l.Limits()
+		ages    = l.ages // which only this goroutine changes
 	)
 	b.prepare(items)
 	for i := range items {
 		tickets[i] = items[i].Tickets
-		limits.raise(items[i].Limits)
+		ages.cast(items[i].Age, b.apply.Policy)
+		if limits.raise(items[i].Limits) {
+			_, ages.horizonDate = ages.agreed(b.apply.Policy)
+		}
 		for j := range items[i].Entries {
 			entry := &items[i].Entries[j]
 			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
@@ -45,6 +49,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		l.publish(e)
 	}
 	l.index, l.limits = index, limits
+	l.ages = ages
 	l.trim()
 	oldest := l.inMemory(l.firstWhole).version
 	l.mu.Unlock()

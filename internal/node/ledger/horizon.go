@@ -19,10 +19,12 @@ import (
 const maxMarkWeight = 16
 
 // FindHorizon returns the latest horizon that the structures on disk prove at a
-// time. The limits are zero if that is no later than the present one.
+// time. The limits are zero if that is no later than the present one. Whatever
+// dates they bear, it looks only at epochs that a majority of the nodes find old.
 func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	horizon, policy := l.Horizon(), l.Tip().State.Policy
-	it, err := newCursor(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted + 1)})
+	old, _ := l.AgreedAge()
+	it, err := newCursor(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted, max(old, horizon+1))})
 	if err != nil {
 		return Limits{}, err
 	}

@@ -36,6 +36,7 @@ type Item struct {
 	Tickets format.Hash // the root of a list of them, which also names the item
 	Entries []Entry
 	Limits  *Limits
+	Age     *AgeVote
 	Node    format.NodeID // where its entries' answers are awaited; only a hint
 }
 
@@ -55,6 +56,7 @@ func (it *Item) Code(c *codec.Coder) {
 	if it.Limits != nil {
 		it.Limits.Code(c)
 	}
+	codec.Option(c, &it.Age)
 }
 
 // An Entry is a counted structure whose signature the proposer has checked.
@@ -136,6 +138,7 @@ type Ledger struct {
 	savedVouches *[]format.Vouch // guarded by saving
 
 	limits, savedLimits Limits // at the tip, and at the last checkpoint
+	ages                ageVotes
 }
 
 // Tip returns the newest epoch.

@@ -27,13 +27,18 @@ func (m *Limits) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Fence)
 }
 
-func (m *Limits) raise(to *Limits) {
+// raise reports whether the horizon rose.
+func (m *Limits) raise(to *Limits) bool {
 	if to == nil {
-		return
+		return false
 	}
-	if m.Fence = max(m.Fence, to.Fence); to.Horizon > m.Horizon {
-		m.Horizon, m.Marks = to.Horizon, to.Marks
+	m.Fence = max(m.Fence, to.Fence)
+	if to.Horizon <= m.Horizon {
+		return false
 	}
+	m.Horizon = to.Horizon
+	m.Marks = to.Marks
+	return true
 }
 
 // voids reports whether an entry comes too late: it counts on blocks, or names

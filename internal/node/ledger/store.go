@@ -29,6 +29,7 @@ const (
 	keyOwed       = 's' // an expired structure's stamp -> epoch
 	keyRemoval    = 'r' // hash of a path, epoch that removed it or moved it away -> nothing
 	keyLimits     = 'z' // -> Limits
+	keyAges       = 'v' // -> ageVotes
 	keyAmendment  = 'a' // number -> Amendment
 	keyGrant      = 'g' // device, key -> Grant
 	keyCheckpoint = 'k' // size -> the vector
@@ -208,9 +209,12 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 	}
 	tip.State = new(state.State)
 	s, loader := tip.State, newLoader(l)
-	var errs [5]error
+	var errs [6]error
 	if err := l.get(key(keyLimits), &l.limits); !errors.Is(err, pebble.ErrNotFound) {
 		l.savedLimits, errs[4] = l.limits, err
+	}
+	if err := l.get(key(keyAges), &l.ages); !errors.Is(err, pebble.ErrNotFound) {
+		errs[5] = err
 	}
 	s.Policy, errs[0] = founding.Amend(l.amendments[1:]...)
 	_, s.Vector, errs[1] = l.vectorBefore(m.Size)
@@ -320,6 +324,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	from, to, epochs, idle := l.saved, l.tip(), l.unsaved(), vouches == l.savedVouches && l.index == l.savedIndex
 	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), *vouches}
 	limits := l.limits
+	ages := l.ages
 	l.mu.Unlock()
 	if idle {
 		return nil
@@ -339,6 +344,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	}
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
 	b.put(key(keyLimits), &limits)
+	b.put(key(keyAges), &ages)
 	tallies, err := b.putDirs(from.version, to.version, m.Size, l.tallies)
 	if err = cmp.Or(err, sync(), l.Err()); err != nil {
 		b.Close()

@@ -26,6 +26,7 @@ type Sweep struct {
 	Live        func(format.Hash) bool
 	UnusedSince time.Time
 	Freed       func(format.Hash)
+	Skew        time.Duration // see Bucket.Skew
 }
 
 // Run sweeps the blocks whose names start with a byte.
@@ -33,7 +34,7 @@ func (s Sweep) Run(ctx context.Context, first byte) error {
 	part := fmt.Sprintf("%02x", first)
 	err := s.list(ctx, s.key("trash", part), func(o minio.ObjectInfo) error {
 		err := s.copy(ctx, o.Key, s.key("blocks", path.Base(path.Dir(o.Key))))
-		if err == nil && o.LastModified.Before(s.UnusedSince) { // or its node may still need it
+		if err == nil && o.LastModified.Add(-s.Skew).Before(s.UnusedSince) { // or its node may still need it
 			err = s.remove(ctx, o.Key)
 		}
 		return unlessGone(err)
@@ -43,7 +44,7 @@ func (s Sweep) Run(ctx context.Context, first byte) error {
 	}
 	used := map[string]bool{}
 	err = s.list(ctx, s.key("used", part), func(o minio.ObjectInfo) error {
-		if !s.recent(o.Key) {
+		if !s.recent(o) {
 			return s.remove(ctx, o.Key)
 		}
 		used[path.Base(path.Dir(o.Key))] = true
@@ -70,9 +71,38 @@ func unlessGone(err error) error {
 	return err
 }
 
-func (s Sweep) recent(mark string) bool {
-	nanos, err := strconv.ParseInt(path.Base(mark), 10, 64)
-	return err != nil || !time.Unix(0, nanos).Before(s.UnusedSince)
+// storeClockGrain covers the whole seconds that some stores date objects in.
+const storeClockGrain = 2 * time.Second
+
+// recent reports whether a mark is of a use since UnusedSince. Its name has the
+// date by the clock of the node that made it. If that node's clock is behind this
+// one's, the store's own date for the object shows it, and counts instead.
+func (s Sweep) recent(mark minio.ObjectInfo) bool {
+	nanos, err := strconv.ParseInt(path.Base(mark.Key), 10, 64)
+	if err != nil {
+		return true
+	}
+	used := time.Unix(0, nanos)
+	byStore := mark.LastModified.Add(-s.Skew)
+	if byStore.Sub(used) > storeClockGrain {
+		used = byStore.Add(storeClockGrain)
+	}
+	return !used.Before(s.UnusedSince)
+}
+
+// Skew measures how far the store's clock is ahead of this node's. It errs low,
+// which makes objects look newer than they are.
+func (b *Bucket) Skew(ctx context.Context, node format.NodeID) (skew time.Duration, err error) {
+	key := b.key("clock", fmt.Sprint(node, "/now"))
+	if err := b.write(ctx, key, nil, nil); err != nil {
+		return 0, err
+	}
+	written := time.Now()
+	info, err := b.stat(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	return info.LastModified.Sub(written), b.remove(ctx, key)
 }
 
 func (s Sweep) free(ctx context.Context, h format.Hash) error {
@@ -85,7 +115,7 @@ func (s Sweep) free(ctx context.Context, h format.Hash) error {
 	}
 	wanted := false
 	err := s.list(ctx, s.key("used", h.String()), func(o minio.ObjectInfo) error {
-		wanted = wanted || s.recent(o.Key)
+		wanted = wanted || s.recent(o)
 		return nil
 	})
 	if err == nil && wanted {

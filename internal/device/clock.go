@@ -1,0 +1,86 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// ErrClock means that the device cannot accept that old history has expired,
+// because its clock and the servers' disagree, or did when it last worked.
+var ErrClock = errors.New("this device's clock is wrong, or was")
+
+// A difference between the device's clock and its node's is reported from this size on.
+const notableSkew = time.Hour
+
+// clocks is what a device knows of its node's calendar. Nothing proves that, so
+// it never makes an answer acceptable. It only decides how a refusal is worded.
+type clocks struct {
+	nodeDate   time.Time // in the last reply, or zero
+	warnedSkew bool
+}
+
+// hearDate takes the date in a reply, in Unix milliseconds. d.mu is held.
+func (d *Device) hearDate(millis uint64, now time.Time) {
+	if millis == 0 {
+		return
+	}
+	d.nodeDate = time.UnixMilli(int64(millis))
+	if !d.warnedSkew && d.nodeDate.Sub(now).Abs() > notableSkew {
+		d.warnedSkew = true
+		d.config.Logger.Warn("this device's clock and a node's disagree, so one of them is wrong",
+			"here", formatDate(now), "there", formatDate(d.nodeDate))
+	}
+}
+
+func formatDate(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
+
+// blameClock turns a refusal that rests on dates into ErrClock, if a clock that is
+// or was wrong would explain it. Other errors pass. d.mu is held.
+func (d *Device) blameClock(err error, now time.Time) error {
+	refusal, ok := errors.AsType[*verify.DateError](err)
+	if !ok {
+		return err
+	}
+	if d.nodeDate.Sub(now) > state.ClockSlack(refusal.Retention)/2 {
+		return clockError{err, fmt.Sprintf("it says %s, and the servers say %s. Set it right. If it is right, the servers are expiring history early",
+			formatDate(now), formatDate(d.nodeDate))}
+	}
+	if refusal.OwnDate.IsZero() || !d.sightings.Disputed(refusal.Retention, now) {
+		return err
+	}
+	return clockError{err, fmt.Sprintf("it dated its own work %s while it was ahead of the servers' clocks. Wait until %s, or join as a new device",
+		formatDate(refusal.OwnDate), formatDate(refusal.OwnDate.Add(refusal.Retention/2)))}
+}
+
+// A clockError is still a bad proof, so the device tries the other nodes, but it
+// accuses nobody.
+type clockError struct {
+	refusal error
+	advice  string
+}
+
+func (e clockError) Error() string {
+	return fmt.Sprintf("%v, so it cannot accept that old history has expired: %s", ErrClock, e.advice)
+}
+
+func (e clockError) Unwrap() []error { return []error{ErrClock, e.refusal} }
+
+// suspect notes an answer that failed verification, and returns what to report if
+// no good one comes. One node with a wrong clock of its own does not turn a matter
+// of clocks into tampering. d.mu is held.
+func (d *Device) suspect(earlier, err error) error {
+	sameCause := errors.Is(earlier, ErrClock) && errors.As(err, new(*verify.DateError))
+	switch {
+	case errors.Is(err, ErrClock):
+		return err
+	case sameCause:
+		return earlier
+	}
+	d.config.Logger.Warn("a node's answer failed verification", "error", err)
+	d.badAnswers++
+	return err
+}
