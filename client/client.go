@@ -46,7 +46,8 @@ type Options struct {
 	// Window is how many updates may be in flight, if not zero.
 	Window int
 	// KeysTimeout is how long a save by an idle client waits to learn whether the keys
-	// have changed, before it is signed with those at hand: 15 s if zero.
+	// have changed, before it is signed with those at hand: 15 s if zero. It is not sent
+	// until they are confirmed.
 	KeysTimeout time.Duration
 	// NoVouches makes the client replay all of the history itself. The home's
 	// settings can say so too.

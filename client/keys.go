@@ -196,15 +196,11 @@ func (c *Client) freshPolicy(ctx context.Context) (*state.Policy, error) {
 	return reading.Policy, nil
 }
 
-// keysLife is how long a client goes on using keys without word from the servers.
-const keysLife = 10 * time.Second
-
-// checkKeys has an idle client learn of any revocation before it signs. An update
-// under old keys is void, but the history keeps it for the revoked device to read.
-// If no answer comes, there is still time to sign, so that the save can apply later.
+// checkKeys has an idle client learn of any revocation before it encrypts. If no
+// answer comes, there is still time to sign, so that the save can apply later: the
+// device sends it only once it has confirmed the keys.
 func (c *Client) checkKeys(ctx context.Context) {
-	// Only the wall clock runs while a laptop sleeps.
-	if at := c.device.Informed(); max(time.Since(at), time.Since(at.Round(0))) < keysLife {
+	if c.device.KeysConfirmed() {
 		return
 	}
 	timeout := c.keysTimeout

@@ -164,14 +164,6 @@ func (d *Device) policyChanged() {
 // Known returns the policy at the accepted head, or nil before the first contact.
 func (d *Device) Known() *state.Policy { return d.known.Load() }
 
-// Informed returns when a read or save last brought the policy up to date, or the
-// zero time if none has since Open.
-func (d *Device) Informed() time.Time {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.informed
-}
-
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
 func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {

@@ -34,7 +34,7 @@ type link struct {
 	failures   int  // sessions in a row that answered nothing
 
 	heard, answered time.Time
-	informed        time.Time // when a read or save was last answered
+	confirmed       time.Time // when the newest operation to be answered began: see confirm.go
 	suspicion       error     // the last false answer, until a good one comes
 	liars, deniers  int       // how many sessions in a row ended so
 
@@ -248,9 +248,6 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.policyChanged()
 	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
 	answers := len(accepted.Reads) + len(accepted.Saves)
-	if answers > 0 {
-		d.informed = now
-	}
 	if answers > 0 || accepted.Restored {
 		d.failures, d.liars, d.deniers, d.suspicion, d.answered = 0, 0, 0, nil, now
 	} else if len(reply.Epochs) > 0 && d.v.NoVouches || len(reply.Epochs) > 16 || size > 1<<20 {

@@ -53,6 +53,9 @@ func (d *Device) rehearse(p *state.Policy, guess *format.Rule, u format.Update, 
 }
 
 func (d *Device) rehearseIn(p *state.Policy, rule *format.Rule, u format.Update, first format.Stamp) (rehearsal, error) {
+	if err := d.mayRehearse(&u); err != nil {
+		return rehearsal{}, err
+	}
 	r, err := d.fresh(d.ctx, Read{Queries: []format.Query{{Ask: format.Rehearse, Path: rule.Path, Update: u, Stamp: first}}})
 	if err != nil {
 		return rehearsal{}, err

@@ -30,6 +30,7 @@ type Read struct {
 
 	began   uint64 // see verify.Op
 	glances int    // how many of the last queries wait for no writer's turn
+	forKeys bool   // what an earlier run left waits for this read, and not the reverse
 }
 
 // A Reading is a verified answer.
@@ -133,8 +134,10 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 
 // ask sends one read and waits for its answer.
 func (d *Device) ask(ctx context.Context, r Read) (*readCall, error) {
-	if err := d.settleInherited(ctx); err != nil {
-		return nil, err
+	if !r.forKeys {
+		if err := d.settleInherited(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := d.readSlots.take(ctx); err != nil {
 		return nil, err
@@ -265,6 +268,7 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 	}
 	for _, result := range results {
 		r := d.reads[result.ID]
+		d.confirmSince(r.sent)
 		delete(d.reads, result.ID)
 		d.readSlots.give()
 		if r.finished {

@@ -78,10 +78,11 @@ type flight struct {
 
 // The pipeline is the device's updates, in order.
 type pipeline struct {
-	inFlight  []*flight // parallel to v.Pending
-	sent      int       // how many of them the present session has been sent
-	pushing   bool
-	submitted uint64
+	inFlight   []*flight // parallel to v.Pending
+	sent       int       // how many of them the present session has been sent
+	pushing    bool
+	confirming bool // a read is on its way to confirm the keys
+	submitted  uint64
 
 	slow       []*Pending // see slow.go
 	slowBusy   bool
@@ -209,12 +210,16 @@ func (d *Device) push() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		for d.conn != nil && d.sent < len(d.inFlight) {
-			conn, flights := d.conn, d.inFlight[d.sent:]
-			d.sent = len(d.inFlight)
+			conn := d.conn
+			requests := d.takeSendable()
+			if len(requests) == 0 {
+				d.confirmThenPush()
+				break
+			}
 			d.mu.Unlock()
 			err := d.journal.sync()
-			for i := 0; err == nil && i < len(flights); i++ {
-				conn.Send(wire.KindRequest, flights[i].request) // if it fails, the next session sends it
+			for i := 0; err == nil && i < len(requests); i++ {
+				conn.Send(wire.KindRequest, requests[i]) // if it fails, the next session sends it
 			}
 			d.mu.Lock()
 			if d.journalFailed(err) != nil {
@@ -243,6 +248,7 @@ func (d *Device) settle(a *verify.Accepted, reply *wire.Reply, size int) {
 	for i, f := range settled {
 		r := a.Saves[i]
 		d.sight(&r)
+		d.confirmSince(f.signed)
 		f.settled, f.full = true, reply.Full
 		f.saved = Saved{r.Result, r.Epoch + 1, r.Epoch<<24 | uint64(r.Place), format.NewStamp(f.op.Device, f.op.Counter, 0), head}
 		if d.acknowledged(f); f.op.Op != format.OpSeal {

@@ -33,6 +33,8 @@ const (
 	DomainKeyCheck
 	DomainProbe
 	DomainRecord
+	DomainChanges
+	DomainRequest
 )
 
 // A Hash is a SHA-256 digest.

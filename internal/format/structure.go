@@ -83,6 +83,10 @@ type Structure struct {
 	Update    Update     // OpUpdate
 	Amendment *Amendment // OpAmend
 
+	// Redacted says that Digest stands in for an update's changes: see Redact.
+	Redacted bool
+	Digest   Hash
+
 	Signature Signature
 }
 
@@ -111,6 +115,7 @@ func (s *Structure) body(c *codec.Coder) {
 		codec.Int(c, &s.SealedAt)
 	case OpUpdate:
 		s.Update.Code(c)
+		s.codeRedaction(c)
 	case OpAmend:
 		if c.Reading() {
 			s.Amendment = new(Amendment)
@@ -128,7 +133,13 @@ func (s *Structure) Code(c *codec.Coder) {
 }
 
 // Hash names the structure. For a read it is also the ticket.
-func (s *Structure) Hash() Hash { return SumOf(DomainStructure, codec.Func(s.body)) }
+func (s *Structure) Hash() Hash {
+	if s.Op == OpUpdate && !s.Redacted {
+		redacted := s.Redact()
+		return SumOf(DomainStructure, codec.Func(redacted.body))
+	}
+	return SumOf(DomainStructure, codec.Func(s.body))
+}
 
 // Items counts its queries and changes. Each can take 3 bytes in a message and
 // over 200 in memory.
@@ -179,6 +190,10 @@ type Counted struct {
 func (n *Counted) Code(c *codec.Coder) {
 	n.Structure.Code(c)
 	n.Result.Code(c)
+	// Or a server could hide what an update did, or make a true epoch look false.
+	if n.Structure.Redacted && n.Result.Status != Void {
+		c.Fail("a redacted update that is not void")
+	}
 }
 
 // CountedLeaf returns the element of an epoch's list for the structure with

@@ -93,7 +93,7 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 	switch {
 	case s.Op == format.OpSeal:
 	// What was signed in ignorance of a void update may have depended on it.
-	case void, record.Void > s.Settled, s.Op == format.OpUpdate && s.Update.Secrecy != e.Policy.Secrecy:
+	case void, s.Redacted, record.Void > s.Settled, s.Op == format.OpUpdate && s.Update.Secrecy != e.Policy.Secrecy:
 		result.Status, record.Void = format.Void, s.Counter
 	case s.Op == format.OpUpdate:
 		result = e.update(s)

@@ -52,6 +52,10 @@ func (s *session) save(r *wire.Request, size int) error {
 		carried += len(b)
 	}
 	switch {
+	case structure.Op == format.OpUpdate && structure.Update.Secrecy < policy.Secrecy:
+		// It is sure to be void, so neither the log nor the disks need to hold it.
+		v.entry.Structure = structure.Redact()
+		v.stored = true
 	case f.Blocks.Full() && grows(structure):
 		v.entry.Void, v.stored = true, true
 	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):

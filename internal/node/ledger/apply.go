@@ -103,6 +103,9 @@ func (b *builder) add(entry *Entry, void bool) {
 	if err != nil {
 		return
 	}
+	if result.Status == format.Void {
+		s = new(s.Redact()) // all that anyone is ever shown of it comes from b.Counted
+	}
 	b.orders = append(b.orders, order{entry, void})
 	b.Counted, b.weight = append(b.Counted, format.Counted{Structure: *s, Result: result}), b.weight+Weight(s)
 	if s.Op == format.OpAmend && result.Status == format.OK {
