@@ -204,11 +204,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	}
 	if ref := &h.content.ref; ref.Levels > 0 {
 		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root}
-		if h.content.own {
-			sealed.Content.Secret = at.zone.SealRoot(ref.Key, ref.Root)
-		} else {
-			sealed.Content.Secret = at.zone.SealCopiedRoot(ref.Key)
-		}
+		sealed.Content.Secret = at.zone.WrapKey(ref.Key, &sealed.Content)
 	} else if sealed.Action == format.WriteSymlink {
 		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Seal(secret.Target, []byte(h.target))}
 	}

@@ -81,6 +81,7 @@ type Client struct {
 	hints    hints
 	writer   *content.Writer
 	diary    *diary
+	uploads  *uploadLog
 	viewed   sync.Map // the ids of protected directories that ViewOf waits for
 
 	keysTimeout time.Duration
@@ -125,6 +126,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	c.cache = cache.New(dir.Cache(), memory, cmp.Or(o.CacheBytes, 1<<30))
 	c.hints.limit = int(memory / bytesPerHint)
 	c.diary = newDiary(dir.State(), key, o.CacheBytes >= 0, c.log)
+	c.uploads = newUploadLog(dir.State(), key)
 	c.writer = content.NewWriter(c.putBlock)
 	return c, nil
 }
@@ -161,6 +163,7 @@ func (c *Client) Close(ctx context.Context) (err error) {
 		c.bulk.Close()
 		c.cache.Close()
 		c.diary.close()
+		c.uploads.ring.Close()
 		err = errors.Join(err, c.lock.Close())
 	})
 	return fail("close", "", err)

@@ -17,32 +17,38 @@ type Extent = content.Extent
 // a large file it reads and sends only the blocks that the edit touches, and
 // holes take no room.
 func (f *File) Rewrite(ctx context.Context, path string, e Edit) (*Content, error) {
-	at, err := f.client.locate(ctx, path)
+	c := f.client
+	if _, err := c.locate(ctx, path); err != nil {
+		return nil, fail("upload", path, err)
+	}
+	base := func(ctx context.Context) (content.Base, error) {
+		at, err := c.locateConfirmed(ctx, path)
+		if err != nil {
+			return content.Base{}, err
+		}
+		return f.base(path, at.zone), nil
+	}
+	ref, block, err := c.writer.Rewrite(ctx, base, content.NewReader(f.info.ref, f.getter(true)), e)
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	ref, block, err := f.client.writer.Rewrite(ctx, at.zone.Newest(), content.NewReader(f.info.ref, f.getter(true)), e)
-	if err != nil {
-		return nil, fail("upload", path, err)
-	}
-	return &Content{ref, block, true}, nil
+	return &Content{ref, block}, nil
 }
 
 // Seal is [Client.Upload] for up to 768 KB that waits for no server: the bytes
 // are sent with their update. They go into the cache too, for [Client.OpenCached].
 func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, error) {
-	at, err := c.locate(ctx, path)
-	if err != nil {
+	if _, err := c.locate(ctx, path); err != nil {
 		return nil, fail("upload", path, err)
 	}
-	ref, block, err := content.Seal(at.zone.Newest(), data)
+	ref, block, err := content.Seal(data)
 	if err != nil {
 		return nil, fail("upload", path, because(ErrInvalid, "%v", err))
 	}
 	if block != nil {
 		c.cache.Put(ref.Root, block)
 	}
-	return &Content{ref, block, true}, nil
+	return &Content{ref, block}, nil
 }
 
 // OpenCached is [Client.OpenInfo] that also reports whether the whole file is in
@@ -56,7 +62,12 @@ func (c *Client) OpenCached(info Info) (f *File, cached bool) {
 // WithContent returns i as it is once n has been written to the file, so that
 // [Client.OpenInfo] can read that version back. Version becomes 0.
 func (i Info) WithContent(n *Content) Info {
-	i.Size, i.Tree, i.Version, i.ref, i.generation = n.Size(), n.ref.Root, 0, n.ref, nil
+	i.Size = n.Size()
+	i.Tree = n.ref.Root
+	i.Version = 0
+	i.ref = n.ref
+	i.locked = false
+	i.generation = nil
 	return i
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/wire"
@@ -46,6 +47,31 @@ func (c *Client) Signed(ctx context.Context, path string) (all []format.Content,
 	if err != nil {
 		return nil, err
 	}
+	history, err := c.History(ctx)
+	for _, n := range history {
+		for _, h := range n.Structure.Update.Changes {
+			if slices.Equal(h.Path, at.tags) {
+				all = append(all, h.Content)
+			}
+		}
+	}
+	return all, err
+}
+
+// History returns every counted structure, as any user can get it by replaying
+// epochs and by asking for records.
+func (c *Client) History(ctx context.Context) (all []format.Counted, err error) {
+	if _, err := c.freshPolicy(ctx); err != nil {
+		return nil, err
+	}
+	end := c.device.Head().Size
+	err = c.device.Records(ctx, 1, end, func(r *proof.Record) error {
+		all = append(all, r.Counted...)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	node := c.device.Known().Nodes[0]
 	conn, err := wire.NewEndpoint(c.key, nil).Dial(ctx, node.Addr, node.Key, wire.Archive)
 	if err != nil {
@@ -53,19 +79,13 @@ func (c *Client) Signed(ctx context.Context, path string) (all []format.Content,
 	}
 	caller := wire.NewCaller(conn)
 	defer caller.Close()
-	for from, end := uint64(1), c.device.Head().Size; from < end; {
+	for from := uint64(1); from < end; {
 		var epochs wire.Epochs
 		if err := caller.Call(ctx, wire.CallEpochs, &wire.Range{From: from, To: end}, &epochs); err != nil {
 			return nil, err
 		}
 		for _, e := range epochs {
-			for _, n := range e.Counted {
-				for _, h := range n.Structure.Update.Changes {
-					if slices.Equal(h.Path, at.tags) {
-						all = append(all, h.Content)
-					}
-				}
-			}
+			all = append(all, e.Counted...)
 		}
 		from += uint64(len(epochs))
 	}

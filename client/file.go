@@ -32,7 +32,9 @@ type File struct {
 }
 
 // OpenInfo returns the version that a Stat or a listing showed. It asks no server.
-func (c *Client) OpenInfo(info Info) *File { return &File{client: c, path: info.Name, info: info} }
+func (c *Client) OpenInfo(info Info) *File {
+	return &File{client: c, path: info.Name, info: info.unlocked()}
+}
 
 // Info describes the file.
 func (f *File) Info() Info { return f.info }
@@ -158,20 +160,15 @@ func (f *File) fetch(ctx context.Context, h format.Hash, size int) ([]byte, erro
 	}
 }
 
-// Matches reports whether r holds the same bytes as the file. It asks no
-// server: it encrypts r as the file was and compares hashes. So it is sure when
-// it says yes, but says no to a copy made under other keys.
+// Matches reports whether r holds the same bytes as the file. It encrypts r as
+// the file was and compares hashes, so it fetches only the small blocks that list
+// a large file's others. It says no if those cannot be read.
 func (f *File) Matches(ctx context.Context, r io.Reader) (bool, error) {
 	if f.regular() != nil {
 		return false, nil
 	}
-	if f.info.generation == nil {
-		n, err := io.Copy(io.Discard, io.LimitReader(r, 1))
-		return n == 0 && f.info.Size == 0 && err == nil, fail("compare", f.path, err)
-	}
-	discard := func(context.Context, format.Hash, []byte) error { return nil }
-	ref, _, err := content.NewWriter(discard).Write(ctx, f.info.generation, r)
-	return err == nil && ref == f.info.ref, fail("compare", f.path, err)
+	same, err := content.Matches(ctx, r, f.info.ref, f.getter(true))
+	return same, fail("compare", f.path, err)
 }
 
 // Content returns the file's bytes in the form that [Write] takes, for a copy
@@ -183,33 +180,29 @@ func (f *File) Content() *Content { return &Content{ref: f.info.ref} }
 type Content struct {
 	ref   content.Ref
 	block []byte // the only one, if it has not been stored
-	own   bool   // this client encrypted it, so ref's key is truly that of its root
 }
 
 // Size returns the number of bytes.
 func (n *Content) Size() int64 { return int64(n.ref.Size) }
 
-// Upload encrypts and stores all of r, in constant memory, with the keys that
-// path would have. Nothing shows in the tree until a [Write] is applied. Up to
-// 64 KB are not sent now, but with that update.
+// Upload encrypts and stores all of r, in constant memory, for the file at path.
+// Nothing shows in the tree until a [Write] is applied. Up to 64 KB are not sent
+// now, but with that update. Of 256 KB or more, no block is sent that the file at
+// path has already, or that this device has lately sent for its directory.
 func (c *Client) Upload(ctx context.Context, path string, r io.Reader) (*Content, error) {
-	at, err := c.locate(ctx, path)
+	if _, err := c.locate(ctx, path); err != nil {
+		return nil, fail("upload", path, err)
+	}
+	base := func(ctx context.Context) (content.Base, error) { return c.baseFor(ctx, path) }
+	ref, block, err := c.writer.Write(ctx, base, r)
 	if err != nil {
 		return nil, fail("upload", path, err)
 	}
-	ref, block, err := c.writer.Write(ctx, at.zone.Newest(), r)
-	if err != nil {
-		return nil, fail("upload", path, err)
-	}
-	return &Content{ref, block, true}, nil
+	return &Content{ref, block}, nil
 }
 
-// Asking if the servers have a block costs a round trip, which a smaller one is
-// not worth.
-const minAsked = 256 << 10
-
 func (c *Client) putBlock(ctx context.Context, h format.Hash, block []byte) error {
-	if len(block) >= minAsked {
+	if len(block) >= content.MinReused {
 		if missing, err := c.bulk.Missing(ctx, []format.Hash{h}); err != nil || len(missing) == 0 {
 			return err
 		}

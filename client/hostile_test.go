@@ -53,7 +53,7 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 	alice.ok(err)
 	bob.ok(bob.Forge(bob.ctx, bob.file("/bait", "y"), func(_ *secret.Zone, c *format.Change) {
 		c.Content = target
-		c.Content.Secret = nil // which leaves a reader with a key of zeros
+		c.Content.Secret = nil
 	}))
 	bait, before := alice.stat("/bait"), alice.view()
 	alice.apply(client.Remove("/bait"), client.Write("/copy", alice.OpenInfo(bait).Content(), none))
@@ -63,14 +63,15 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 		copied, _, err := alice.Stored(alice.ctx, path)
 		alice.ok(err)
 		var key secret.BlockKey
-		subtle.XORBytes(key[:], target.Secret[1:], copied.Secret[1:])
+		tail := func(wrapped []byte) []byte { return wrapped[len(wrapped)-len(key):] }
+		subtle.XORBytes(key[:], tail(target.Secret), tail(copied.Secret))
 		if plain, err := key.Open(block); err == nil {
 			t.Errorf("with %s, the servers can read %q", path, plain)
 		}
 	}
 }
 
-// An update under old keys is void, but the history keeps it, with the file's key.
+// An update under old keys would show the servers the file's key.
 func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	bob.apply(bob.file("/old", "the release key"))
@@ -88,7 +89,8 @@ func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 		t.Error("the history lacks the write")
 	}
 	for _, c := range signed {
-		key, _, _ := stolen.OpenRoot(c.Secret, c.Root)
+		wrapped := stolen.ParseKey(c.Secret)
+		key, _ := wrapped.Unwrap(&c)
 		if plain, err := key.Open(block); err == nil {
 			t.Errorf("the revoked device can read %q", plain)
 		}

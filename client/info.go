@@ -35,8 +35,28 @@ type Info struct {
 	// Epoch is the size of the history at which this was read.
 	Epoch uint64
 
+	// ref lacks its key for as long as locked is set: see unlocked.
 	ref        content.Ref
+	locked     bool
+	wrapped    secret.WrappedKey
 	generation *secret.Generation // that ref's key was under
+}
+
+// unlocked returns i with the key of its contents. If its writer wrapped that
+// wrongly it gets a random one, so that no block opens.
+func (i Info) unlocked() Info {
+	if !i.locked {
+		return i
+	}
+	i.locked = false
+	key, err := i.wrapped.Unwrap(&format.Content{Size: i.ref.Size, Levels: i.ref.Levels, Root: i.ref.Root})
+	if err != nil {
+		i.ref.Key = secret.NewBlockKey()
+		return i
+	}
+	i.ref.Key = key
+	i.generation = i.wrapped.Generation
+	return i
 }
 
 // IsDir reports whether i describes a directory.
@@ -80,9 +100,8 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 		info.Mode, info.Target, info.Size = info.Mode|fs.ModeSymlink, string(target), int64(len(target))
 	default:
 		info.ref = content.Ref{Size: e.Content.Size, Levels: e.Content.Levels, Root: e.Content.Root}
-		if e.Content.Levels > 0 {
-			info.ref.Key, info.generation, err = d.zone.OpenRoot(e.Content.Secret, e.Content.Root)
-		}
+		info.locked = e.Content.Levels > 0
+		info.wrapped = d.zone.ParseKey(e.Content.Secret)
 	}
 	if len(e.Xattrs) > 0 && err == nil {
 		info.Xattrs, err = openXattrs(d.zone, e.Xattrs)

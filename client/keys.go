@@ -69,7 +69,7 @@ func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) 
 	if err != nil {
 		return nil, err
 	}
-	keys, err := secret.NewZone(p.Keys[:key.ID+1], s)
+	keys, err := secret.NewZone(p.FS, p.Keys[:key.ID+1], s)
 	if err != nil {
 		return nil, err
 	}
@@ -218,4 +218,14 @@ func (c *Client) locate(ctx context.Context, path string) (at place, err error) 
 		return err
 	})
 	return at, err
+}
+
+// locateConfirmed is locate that first makes a read, unless the keys are confirmed.
+func (c *Client) locateConfirmed(ctx context.Context, path string) (place, error) {
+	if !c.device.KeysConfirmed() {
+		if _, err := c.freshPolicy(ctx); err != nil {
+			return place{}, err
+		}
+	}
+	return c.locate(ctx, path)
 }

@@ -289,7 +289,7 @@ func TestRevocation(t *testing.T) {
 	alice.is(alice.Enrol(alice.ctx, request), client.ErrInvalid)
 
 	bob.apply(bob.file("/after", "same"))
-	if bob.stat("/after").Tree == bob.stat("/before").Tree {
+	if bob.keyOf("/after") == bob.keyOf("/before") {
 		t.Error("the keys did not change")
 	}
 	cluster.Enrol("dave")
@@ -442,7 +442,7 @@ func TestAViewOutlivesARotation(t *testing.T) {
 		t.Errorf("%q, %v", data, err)
 	}
 	bob.apply(bob.file("/g", "old"))
-	if old, _ := view.Stat(bob.ctx, "/f"); old.Tree == bob.stat("/g").Tree {
+	if bob.keyOf("/g") != bob.keyOf("/f") {
 		t.Error("the view brought back the old keys")
 	}
 }

@@ -159,7 +159,7 @@ func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
 	if err != nil {
 		return nil, fail("open", path, err)
 	}
-	f := &File{client: v.client, path: path, info: a.entry(), block: a.block}
+	f := &File{client: v.client, path: path, info: a.entry().unlocked(), block: a.block}
 	if err := f.regular(); err != nil {
 		return nil, fail("open", path, err)
 	}

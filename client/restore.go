@@ -14,7 +14,7 @@ func Recreate(path string, info Info) Change {
 	case info.IsDir():
 		return Mkdir(path, attr)
 	case info.Mode.IsRegular():
-		return Write(path, &Content{ref: info.ref}, attr)
+		return Write(path, &Content{ref: info.unlocked().ref}, attr)
 	default:
 		return Symlink(path, info.Target, attr)
 	}

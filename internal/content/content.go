@@ -1,6 +1,6 @@
 // Package content turns a stream of bytes into a tree of encrypted blocks, and
 // back. Leaves are cut where the contents say, so an edit changes few of them.
-// Each block has its own key, held by the index above it.
+// Each block has its own random key, held by the index above it.
 package content
 
 import (
@@ -30,6 +30,7 @@ type Ref struct {
 	Levels uint8 // as in format.Content
 	Root   format.Hash
 	Key    secret.BlockKey
+	Digest secret.Digest // of a leaf's bytes, if it is known
 }
 
 // A Getter returns the block with a hash, already checked against it. The
@@ -49,20 +50,20 @@ func (r *Ref) check() error {
 }
 
 // sealLeaf encrypts plain in place.
-func sealLeaf(g *secret.Generation, plain []byte) (Ref, []byte) {
-	ref := Ref{Size: uint64(len(plain)), Levels: 1, Key: g.BlockKey(1, plain)}
+func sealLeaf(plain []byte) (Ref, []byte) {
+	ref := Ref{Size: uint64(len(plain)), Levels: 1, Key: secret.NewBlockKey()}
 	block := ref.Key.Seal(plain)
 	ref.Root = format.BlockHash(block)
 	return ref, block
 }
 
-// Seal encrypts a file of one leaf, as a Writer would, and stores nothing.
-func Seal(g *secret.Generation, plain []byte) (ref Ref, block []byte, err error) {
+// Seal encrypts a file of one leaf, and stores nothing.
+func Seal(plain []byte) (ref Ref, block []byte, err error) {
 	switch {
 	case len(plain) > minLeaf:
 		return Ref{}, nil, fmt.Errorf("%d bytes are more than one block holds", len(plain))
 	case len(plain) > 0:
-		ref, block = sealLeaf(g, append(make([]byte, 0, len(plain)+secret.BlockOverhead), plain...))
+		ref, block = sealLeaf(append(make([]byte, 0, len(plain)+secret.BlockOverhead), plain...))
 	}
 	return ref, block, nil
 }
@@ -76,26 +77,26 @@ func (r *Ref) OpenLeaf(room, block []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// keysAndSizes is the layout of what an index hides.
-func keysAndSizes(children []Ref) codec.Func {
+// indexSecret is the layout of what an index hides.
+func indexSecret(children []Ref) codec.Func {
 	return func(c *codec.Coder) {
 		for i := range children {
 			c.Fixed(children[i].Key[:])
+			c.Fixed(children[i].Digest[:])
 			codec.Uint(c, &children[i].Size)
 		}
 	}
 }
 
-func sealIndex(g *secret.Generation, children []Ref) (Ref, []byte) {
+func sealIndex(children []Ref) (Ref, []byte) {
 	ref := Ref{Levels: children[0].Levels + 1}
 	var index format.Index
 	for _, child := range children {
 		ref.Size += child.Size
 		index.Children = append(index.Children, child.Root)
 	}
-	plain := codec.Encode(keysAndSizes(children))
-	ref.Key = g.BlockKey(ref.Levels, plain)
-	index.Secret = ref.Key.Seal(plain)
+	ref.Key = secret.NewBlockKey()
+	index.Secret = ref.Key.Seal(codec.Encode(indexSecret(children)))
 	block := codec.Encode(&index)
 	ref.Root = format.BlockHash(block)
 	return ref, block
@@ -110,7 +111,7 @@ func (r *Ref) openIndex(block []byte) ([]Ref, error) {
 	}
 	children := make([]Ref, len(index.Children))
 	plain, err := r.Key.Open(index.Secret)
-	if err != nil || codec.Decode(plain, keysAndSizes(children)) != nil {
+	if err != nil || codec.Decode(plain, indexSecret(children)) != nil {
 		return nil, garbled("an index of the file")
 	}
 	left := r.Size

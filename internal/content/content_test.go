@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/iotest"
@@ -47,9 +46,14 @@ func (s *store) keep(ref Ref, block []byte) Ref {
 }
 
 func generation(n byte) *secret.Generation {
-	z, _ := secret.NewZone([]format.Key{{}}, secret.Secret{n})
+	z, _ := secret.NewZone(format.Hash{}, []format.Key{{}}, secret.Secret{n})
 	return z.Newest()
 }
+
+func (b Base) get(context.Context) (Base, error) { return b, nil }
+
+// fresh is for a file that replaces none.
+var fresh = Base{Keys: generation(1)}
 
 func noise(size int) []byte {
 	data := make([]byte, size)
@@ -57,10 +61,10 @@ func noise(size int) []byte {
 	return data
 }
 
-func (s *store) write(t testing.TB, g *secret.Generation, fanout int, data []byte) Ref {
+func (s *store) write(t testing.TB, base Base, fanout int, data []byte) Ref {
 	w := NewWriter(s.put)
 	w.fanout = fanout
-	ref, small, err := w.Write(t.Context(), g, bytes.NewReader(data))
+	ref, small, err := w.Write(t.Context(), base.get, bytes.NewReader(data))
 	if err != nil || (small != nil) != (len(data) > 0 && len(data) <= Small) {
 		t.Fatalf("%d bytes: a small block of %d, %v", len(data), len(small), err)
 	}
@@ -71,11 +75,11 @@ func (s *store) write(t testing.TB, g *secret.Generation, fanout int, data []byt
 }
 
 func TestRoundTrip(t *testing.T) {
-	g, all, tallest := generation(1), noise(13<<20), uint8(0)
+	all, tallest := noise(13<<20), uint8(0)
 	for _, size := range []int{0, 1, Small, Small + 1, minLeaf, minLeaf + 1, 2 << 20, 4 << 20, 6 << 20, 9 << 20, len(all)} {
 		for _, fanout := range []int{2, 3, fanout} {
 			s, data := newStore(), all[:size]
-			ref := s.write(t, g, fanout, data)
+			ref := s.write(t, fresh, fanout, data)
 			tallest = max(tallest, ref.Levels)
 			r := NewReader(ref, s.get)
 			var out bytes.Buffer
@@ -101,24 +105,9 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
-func TestAnInsertionChangesFewBlocks(t *testing.T) {
-	s, data := newStore(), noise(24<<20)
-	s.write(t, generation(1), fanout, data)
-	before := len(s.blocks)
-	s.write(t, generation(1), fanout, slices.Insert(data, 5<<20, 'x'))
-	if added := len(s.blocks) - before; added > 4 {
-		t.Errorf("%d new blocks, beside %d", added, before)
-	}
-	before = len(s.blocks)
-	s.write(t, generation(2), fanout, data)
-	if added := len(s.blocks) - before; added < 12 {
-		t.Errorf("other keys made only %d new blocks", added)
-	}
-}
-
 func TestARangeFetchesOnlyItsBlocks(t *testing.T) {
 	s := newStore()
-	r := NewReader(s.write(t, generation(1), fanout, noise(24<<20)), s.get)
+	r := NewReader(s.write(t, fresh, fanout, noise(24<<20)), s.get)
 	for _, off := range []uint64{11 << 20, 11<<20 + 1} {
 		if _, err := r.ReadAt(t.Context(), make([]byte, 1), off); err != nil || s.fetched != 2 {
 			t.Errorf("fetched %d blocks, %v", s.fetched, err)
@@ -128,7 +117,7 @@ func TestARangeFetchesOnlyItsBlocks(t *testing.T) {
 
 func TestAStreamIsReadAheadAndFetchedOnce(t *testing.T) {
 	s, p := newStore(), make([]byte, 128<<10)
-	r := NewReader(s.write(t, generation(1), fanout, noise(48<<20)), s.get)
+	r := NewReader(s.write(t, fresh, fanout, noise(48<<20)), s.get)
 	for off := uint64(0); off < 48<<20; off += uint64(len(p)) {
 		if _, err := r.ReadAt(t.Context(), p, off); err != nil {
 			t.Fatal(err)
@@ -146,20 +135,20 @@ func TestAStreamIsReadAheadAndFetchedOnce(t *testing.T) {
 }
 
 func TestFailuresAreReported(t *testing.T) {
-	g, data := generation(1), noise(6<<20)
+	data := noise(6 << 20)
 	for _, size := range []int{10, len(data)} {
 		cut := io.MultiReader(bytes.NewReader(data[:size]), iotest.ErrReader(io.ErrUnexpectedEOF))
-		if _, _, err := NewWriter(newStore().put).Write(t.Context(), g, cut); !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, _, err := NewWriter(newStore().put).Write(t.Context(), fresh.get, cut); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Errorf("a stream cut after %d bytes: %v", size, err)
 		}
 	}
 	w := NewWriter(func(context.Context, format.Hash, []byte) error { return errGone })
-	if _, _, err := w.Write(t.Context(), g, rand.NewChaCha8([32]byte{})); err != errGone || !w.window.TryAcquire(writeWindow) {
+	if _, _, err := w.Write(t.Context(), fresh.get, rand.NewChaCha8([32]byte{})); err != errGone || !w.window.TryAcquire(writeWindow) {
 		t.Errorf("an endless stream to a failing store: %v", err)
 	}
 
 	s := newStore()
-	r := NewReader(s.write(t, g, fanout, data), s.get)
+	r := NewReader(s.write(t, fresh, fanout, data), s.get)
 	leaf, _ := r.locate(t.Context(), 3<<20)
 	block := s.blocks[leaf.Root]
 	delete(s.blocks, leaf.Root)
@@ -176,10 +165,10 @@ func TestFailuresAreReported(t *testing.T) {
 }
 
 func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
-	g, s := generation(1), newStore()
-	leaf := s.keep(sealLeaf(g, []byte("abc")))
+	s := newStore()
+	leaf := s.keep(sealLeaf([]byte("abc")))
 	with := func(r Ref, edit func(*Ref)) Ref { edit(&r); return r }
-	index := func(children ...Ref) Ref { return s.keep(sealIndex(g, children)) }
+	index := func(children ...Ref) Ref { return s.keep(sealIndex(children)) }
 	sized := func(r Ref, n uint64) Ref { return with(r, func(r *Ref) { r.Size = n }) }
 	tower := leaf
 	for range maxLevels {
@@ -204,23 +193,23 @@ func TestAHostileWriterGetsOnlyErrors(t *testing.T) {
 		}
 	}
 	huge := sized(index(leaf), 1<<63-1)
-	wraps, block := sealIndex(g, []Ref{huge, huge, sized(huge, 5)})
+	wraps, block := sealIndex([]Ref{huge, huge, sized(huge, 5)})
 	if _, err := wraps.openIndex(block); err == nil {
 		t.Error("sizes that wrap around were accepted")
 	}
 }
 
 func BenchmarkWrite(b *testing.B) {
-	g, data := generation(1), noise(256<<20)
+	data := noise(256 << 20)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		NewWriter(func(context.Context, format.Hash, []byte) error { return nil }).Write(b.Context(), g, bytes.NewReader(data))
+		NewWriter(func(context.Context, format.Hash, []byte) error { return nil }).Write(b.Context(), fresh.get, bytes.NewReader(data))
 	}
 }
 
 func BenchmarkCopy(b *testing.B) {
 	s := newStore()
-	ref := s.write(b, generation(1), fanout, noise(256<<20))
+	ref := s.write(b, fresh, fanout, noise(256<<20))
 	b.SetBytes(int64(ref.Size))
 	for b.Loop() {
 		Copy(b.Context(), io.Discard, ref, s.get)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"io"
 	"sync"
-
-	"forkguard.dev/forkguard/internal/secret"
 )
 
 // An Extent is the bytes of a file from Start up to End.
@@ -22,16 +20,16 @@ type Edit struct {
 // Rewrite is Write for a new version of the file that old reads. Of a large
 // file it reads and stores only the leaves that the edit touches, and the holes
 // all share one leaf.
-func (w *Writer) Rewrite(ctx context.Context, g *secret.Generation, old *Reader, e Edit) (ref Ref, small []byte, err error) {
+func (w *Writer) Rewrite(ctx context.Context, base BaseFunc, old *Reader, e Edit) (ref Ref, small []byte, err error) {
 	if e.Size <= maxLeaf {
-		return w.Write(ctx, g, sized{io.NewSectionReader(e.Bytes, 0, e.Size)})
+		return w.Write(ctx, base, sized{io.NewSectionReader(e.Bytes, 0, e.Size)})
 	}
 	if err := old.root.check(); err != nil {
 		return Ref{}, nil, err
 	}
-	ref, err = w.build(ctx, g, func(ctx context.Context, b *builder) error {
+	ref, err = w.build(ctx, base, func(ctx context.Context, b *builder) error {
 		hole := sync.OnceValues(func() (Ref, error) {
-			ref, block := sealLeaf(g, make([]byte, maxLeaf))
+			ref, block := b.sealer.seal(make([]byte, maxLeaf))
 			return ref, w.put(ctx, ref.Root, block)
 		})
 		var done int64 // the bytes before this have their leaves

@@ -19,8 +19,8 @@ func (c *countedReader) ReadAt(p []byte, off int64) (int, error) {
 }
 
 func TestRewrite(t *testing.T) {
-	g, s, data := generation(1), newStore(), noise(40<<20)
-	ref, random := s.write(t, g, 4, data), rand.New(rand.NewPCG(1, 2))
+	s, data := newStore(), noise(40<<20)
+	ref, random := s.write(t, fresh, 4, data), rand.New(rand.NewPCG(1, 2))
 	for round := range 12 {
 		// The first edit changes one byte, the second adds a hole, and the rest do anything.
 		e := Edit{Size: int64(len(data)), Kept: int64(len(data))}
@@ -40,7 +40,7 @@ func TestRewrite(t *testing.T) {
 		source := &countedReader{ReaderAt: bytes.NewReader(data)}
 		e.Bytes = source
 		var err error
-		if ref, _, err = NewWriter(s.put).Rewrite(t.Context(), g, NewReader(ref, s.get), e); err != nil {
+		if ref, _, err = NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s.get), e); err != nil {
 			t.Fatal(err)
 		}
 		if round < 2 && source.bytes > maxLeaf+minLeaf {

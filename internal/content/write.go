@@ -32,16 +32,26 @@ func NewWriter(put Putter) *Writer {
 
 // Write encrypts and stores all of r. The only block of a Small file is not
 // stored but returned, to travel with its update.
-func (w *Writer) Write(ctx context.Context, g *secret.Generation, r io.Reader) (ref Ref, small []byte, err error) {
+func (w *Writer) Write(ctx context.Context, base BaseFunc, r io.Reader) (ref Ref, small []byte, err error) {
 	head, err := readHead(r)
-	switch {
-	case err != nil || len(head) == 0:
+	if err != nil || len(head) == 0 {
 		return Ref{}, nil, err
-	case len(head) > minLeaf:
-		ref, err = w.writeLarge(ctx, g, io.MultiReader(bytes.NewReader(head), r))
+	}
+	if len(head) > minLeaf {
+		ref, err = w.build(ctx, base, func(ctx context.Context, b *builder) error {
+			return b.addBytes(ctx, io.MultiReader(bytes.NewReader(head), r))
+		})
 		return ref, nil, err
 	}
-	ref, block := sealLeaf(g, head)
+	seal := sealLeaf
+	if len(head) >= MinReused {
+		sealer, err := newLeafSealer(ctx, base)
+		if err != nil {
+			return Ref{}, nil, err
+		}
+		seal = sealer.seal
+	}
+	ref, block := seal(head)
 	if ref.Size <= Small {
 		return ref, block, nil
 	}
@@ -73,25 +83,25 @@ func (s strictReader) Read(p []byte) (int, error) {
 
 var leafBuffers = sync.Pool{New: func() any { return new([maxLeaf]byte) }}
 
-func (w *Writer) writeLarge(ctx context.Context, g *secret.Generation, r io.Reader) (Ref, error) {
-	return w.build(ctx, g, func(ctx context.Context, b *builder) error { return b.addBytes(ctx, r) })
-}
-
 // A builder takes the leaves of one file, in order. It encrypts and stores each
 // in a goroutine of its own, and builds the indexes in another.
 type builder struct {
 	*Writer
-	generation *secret.Generation
-	work       *errgroup.Group
-	leaves     chan chan Ref
+	sealer *leafSealer
+	work   *errgroup.Group
+	leaves chan chan Ref
 }
 
 // build returns the root above the leaves that feed adds: at least one.
-func (w *Writer) build(ctx context.Context, g *secret.Generation, feed func(context.Context, *builder) error) (root Ref, err error) {
+func (w *Writer) build(ctx context.Context, base BaseFunc, feed func(context.Context, *builder) error) (root Ref, err error) {
+	sealer, err := newLeafSealer(ctx, base)
+	if err != nil {
+		return Ref{}, err
+	}
 	work, ctx := errgroup.WithContext(ctx)
-	b := &builder{w, g, work, make(chan chan Ref, writeWindow/minLeaf)}
+	b := &builder{w, sealer, work, make(chan chan Ref, writeWindow/minLeaf)}
 	work.Go(func() (err error) {
-		root, err = w.buildIndexes(ctx, g, b.leaves)
+		root, err = w.buildIndexes(ctx, b.leaves)
 		return err
 	})
 	if err := feed(ctx, b); err == nil {
@@ -104,7 +114,7 @@ func (w *Writer) build(ctx context.Context, g *secret.Generation, feed func(cont
 }
 
 func (b *builder) addBytes(ctx context.Context, r io.Reader) error {
-	return b.cut(ctx, b.generation, r, func(plain []byte) error {
+	return b.cut(ctx, b.sealer.Keys, r, func(plain []byte) error {
 		size := int64(len(plain))
 		if err := b.window.Acquire(ctx, size); err != nil {
 			return err
@@ -113,7 +123,7 @@ func (b *builder) addBytes(ctx context.Context, r io.Reader) error {
 		sealed := make(chan Ref, 1)
 		b.work.Go(func() error {
 			defer b.window.Release(size)
-			ref, block := sealLeaf(b.generation, plain)
+			ref, block := b.sealer.seal(plain)
 			sealed <- ref
 			return b.put(ctx, ref.Root, block)
 		})
@@ -159,10 +169,10 @@ func (w *Writer) cut(ctx context.Context, g *secret.Generation, r io.Reader, lea
 }
 
 // buildIndexes keeps one unfinished index for each level, and returns the root.
-func (w *Writer) buildIndexes(ctx context.Context, g *secret.Generation, leaves <-chan chan Ref) (Ref, error) {
+func (w *Writer) buildIndexes(ctx context.Context, leaves <-chan chan Ref) (Ref, error) {
 	var open [maxLevels + 1][]Ref
 	finish := func(level int) error {
-		ref, block := sealIndex(g, open[level])
+		ref, block := sealIndex(open[level])
 		open[level], open[level+1] = open[level][:0], append(open[level+1], ref)
 		return w.put(ctx, ref.Root, block)
 	}

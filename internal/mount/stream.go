@@ -25,7 +25,7 @@ const (
 
 // A stream uploads a draft while it grows, so that close has little left to do.
 // Nothing shows in the tree until then. If it fails or is stopped, the draft is
-// saved like any other, and the servers say which blocks they have already.
+// saved like any other, and the blocks that got through are not sent again.
 type stream struct {
 	file *os.File
 	read int64

@@ -5,13 +5,15 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/restic/chunker"
 
 	"forkguard.dev/forkguard/internal/format"
 )
 
-// A BlockKey encrypts one plaintext and no other, so its nonce can be fixed.
+// A BlockKey is random. Only one ciphertext under it ever leaves the device, so
+// its nonce can be fixed.
 type BlockKey [32]byte
 
 // BlockOverhead is what encryption adds to a block.
@@ -19,19 +21,8 @@ const BlockOverhead = 16
 
 var zeroNonce [12]byte
 
-// BlockKey returns the key for a block's plaintext. Equal blocks of one
-// generation get equal keys and so are stored once, yet without the secret
-// nobody can confirm a guess. level is 1 for data, and more for indexes.
-func (g *Generation) BlockKey(level uint8, plain []byte) BlockKey {
-	mac := hmac.New(sha256.New, g.blocks())
-	mac.Write([]byte{level})
-	mac.Write(plain)
-	return BlockKey(mac.Sum(nil))
-}
-
-// Polynomial decides where files are cut. It is secret so that the sizes of
-// blocks are not a ready fingerprint of a known file.
-func (g *Generation) Polynomial() chunker.Pol { return g.polynomial() }
+// NewBlockKey returns the key for a new block.
+func NewBlockKey() BlockKey { return BlockKey(New()) }
 
 func (k *BlockKey) aead() cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(k[:])))) }
 
@@ -52,27 +43,64 @@ func (k *BlockKey) OpenIn(room, block []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// SealRoot encrypts the key of a file's root block. The block's hash is the
-// nonce, so the caller must have made that block with that key: then it repeats
-// only when the key does. The entry's signature vouches for the result, and a
-// wrong key would not open the block.
-func (z *Zone) SealRoot(key BlockKey, root format.Hash) []byte {
-	return append(z.newest.prefix(len(key)), ctr(z.newest.roots(), [aes.BlockSize]byte(root[:]), key[:])...)
+// A Digest lets a writer find a block that holds some plaintext already. It is
+// only ever stored encrypted.
+type Digest [16]byte
+
+// Digest is keyed by the generation, so no block is found whose key was known to
+// someone who has since ceased to be a reader.
+func (g *Generation) Digest(plain []byte) Digest {
+	mac := hmac.New(sha256.New, g.digests())
+	mac.Write(plain)
+	return Digest(mac.Sum(nil))
 }
 
-// SealCopiedRoot is SealRoot for a key from somebody's entry, with a random nonce.
-// Its writer may have paired a key that he knows with another file's root, and
-// SealRoot would show him the very bytes that hide that file's key.
-func (z *Zone) SealCopiedRoot(key BlockKey) []byte { return z.Seal(copiedRoot, key[:]) }
+// Polynomial decides where files are cut. It is secret so that the sizes of
+// blocks are not a ready fingerprint of a known file.
+func (g *Generation) Polynomial() chunker.Pol { return g.polynomial() }
 
-// OpenRoot undoes either, and says which generation did it.
-func (z *Zone) OpenRoot(sealed []byte, root format.Hash) (key BlockKey, g *Generation, err error) {
-	g, body := z.split(sealed)
-	if g != nil && len(body) == len(key) {
-		return BlockKey(ctr(g.roots(), [aes.BlockSize]byte(root[:]), body)), g, nil
+// WrapKey encrypts the key of a file's root block. It opens only beside the same
+// root, size and levels.
+func (z *Zone) WrapKey(key BlockKey, of *format.Content) []byte {
+	sealed := must(z.newest.roots().EncryptDeterministically(key[:], associatedData(of)))
+	return append(z.newest.prefix(len(sealed)), sealed...)
+}
+
+func associatedData(of *format.Content) []byte {
+	data := make([]byte, 0, len(of.Root)+8+1)
+	data = append(data, of.Root[:]...)
+	data = binary.BigEndian.AppendUint64(data, of.Size)
+	return append(data, of.Levels)
+}
+
+// A WrappedKey is a file's key that has not been decrypted yet. Most of those in
+// a listing never are.
+type WrappedKey struct {
+	// Generation is the one that it claims to be under, or nil if it is malformed.
+	Generation *Generation
+
+	sealed [sivOverhead + len(BlockKey{})]byte
+}
+
+// ParseKey takes what WrapKey returned.
+func (z *Zone) ParseKey(wrapped []byte) WrappedKey {
+	var w WrappedKey
+	g, body := z.split(wrapped)
+	if len(body) == len(w.sealed) {
+		w.Generation = g
+		copy(w.sealed[:], body)
 	}
-	if body, err = z.Open(copiedRoot, sealed); err != nil || len(body) != len(key) {
-		return key, nil, ErrGarbled
+	return w
+}
+
+// Unwrap undoes WrapKey.
+func (w *WrappedKey) Unwrap(of *format.Content) (BlockKey, error) {
+	if w.Generation == nil {
+		return BlockKey{}, ErrGarbled
 	}
-	return BlockKey(body), g, nil
+	key, err := w.Generation.roots().DecryptDeterministically(w.sealed[:], associatedData(of))
+	if err != nil {
+		return BlockKey{}, ErrGarbled
+	}
+	return BlockKey(key), nil
 }

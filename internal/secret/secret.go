@@ -41,15 +41,20 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+const (
+	keySize    = 32
+	infoPrefix = "forkguard1 "
+)
+
 func (s Secret) derive(purpose string) []byte {
-	return must(hkdf.Expand(sha256.New, s[:], "forkguard1 "+purpose, 32))
+	return must(hkdf.Expand(sha256.New, s[:], infoPrefix+purpose, keySize))
 }
 
-func (s Secret) cipher(purpose string) cipher.Block { return must(aes.NewCipher(s.derive(purpose))) }
-
-func (s Secret) box(purpose string) cipher.AEAD {
-	return must(cipher.NewGCMWithRandomNonce(s.cipher(purpose)))
+func newBox(key []byte) cipher.AEAD {
+	return must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key))))
 }
+
+func (s Secret) box(purpose string) cipher.AEAD { return newBox(s.derive(purpose)) }
 
 func (s Secret) check() format.Hash { return format.Sum(format.DomainKeyCheck, s[:]) }
 

@@ -2,6 +2,7 @@ package secret
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 	"testing"
@@ -17,7 +18,7 @@ func chain(t testing.TB, n int) (zones []*Zone, keys []format.Key) {
 		s := Secret{byte(i + 1)}
 		keys = append(keys, New().Announce(format.KeyID(2*i), 9, nil), s.Announce(format.KeyID(2*i+1), 0, last))
 		var err error
-		if last, err = NewZone(keys, s); err != nil {
+		if last, err = NewZone(format.Hash{}, keys, s); err != nil {
 			t.Fatal(err)
 		}
 		zones = append(zones, last)
@@ -28,15 +29,15 @@ func chain(t testing.TB, n int) (zones []*Zone, keys []format.Key) {
 func TestNewerKeysReadOlderButNotTheReverse(t *testing.T) {
 	zones, _ := chain(t, 3)
 	for w, writer := range zones {
-		tag, key, root := writer.Tag("plan.txt"), BlockKey{7}, format.Hash{1}
-		name, value, sealedKey := writer.SealName("plan.txt", tag), writer.Seal(Target, []byte("x")), writer.SealRoot(key, root)
+		tag, key, root := writer.Tag("plan.txt"), BlockKey{7}, &format.Content{}
+		name, value, sealedKey := writer.SealName("plan.txt", tag), writer.Seal(Target, []byte("x")), writer.WrapKey(key, root)
 		for r, reader := range zones {
 			if reader.Tag("plan.txt") != tag {
 				t.Errorf("generations %d and %d disagree on a tag", w, r)
 			}
 			gotName, _ := reader.OpenName(name, tag)
 			gotValue, _ := reader.Open(Target, value)
-			gotKey, _, _ := reader.OpenRoot(sealedKey, root)
+			gotKey, _ := unwrap(reader, sealedKey, root)
 			for _, read := range []bool{gotName == "plan.txt", string(gotValue) == "x", gotKey == key} {
 				if read != (r >= w) {
 					t.Errorf("generation %d reading generation %d: %v", r, w, read)
@@ -49,28 +50,62 @@ func TestNewerKeysReadOlderButNotTheReverse(t *testing.T) {
 func TestOldKeysAreNoHelpWithNewCiphertexts(t *testing.T) {
 	zones, _ := chain(t, 2)
 	tag := zones[1].Tag("plan")
-	name, key := zones[1].SealName("plan", tag), zones[1].SealRoot(BlockKey{7}, format.Hash{})
+	name, key := zones[1].SealName("plan", tag), zones[1].WrapKey(BlockKey{7}, &format.Content{})
 	name[0], key[0] = 1, 1 // relabelled as under the old key
 	if _, err := zones[0].OpenName(name, tag); err == nil {
 		t.Error("an old key opened a new name")
 	}
-	if got, _, _ := zones[0].OpenRoot(key, format.Hash{}); got == (BlockKey{7}) {
+	if _, err := unwrap(zones[0], key, &format.Content{}); err == nil {
 		t.Error("an old key opened a new root")
 	}
-	if zones[0].Newest().BlockKey(1, []byte("a")) == zones[1].Newest().BlockKey(1, []byte("a")) {
-		t.Error("an old key can confirm new contents")
+	if zones[0].Newest().Digest([]byte("a")) == zones[1].Newest().Digest([]byte("a")) {
+		t.Error("blocks from before a rotation can be found")
 	}
 }
 
-func TestOnlyAWholeCopiedKeyOpens(t *testing.T) {
-	zones, _ := chain(t, 2)
-	old, z, key := zones[0], zones[1], BlockKey{7}
-	if got, g, err := z.OpenRoot(old.SealCopiedRoot(key), format.Hash{}); got != key || err != nil || g.id != old.newest.id {
-		t.Errorf("opened as %x, %v", got, err)
+func unwrap(z *Zone, wrapped []byte, of *format.Content) (BlockKey, error) {
+	parsed := z.ParseKey(wrapped)
+	return parsed.Unwrap(of)
+}
+
+func TestCiphertextsAreBoundToTheirContext(t *testing.T) {
+	zone := func(fs byte, id format.KeyID, rule format.RuleID) *Zone {
+		return must(NewZone(format.Hash{fs}, []format.Key{{ID: id, Zone: rule}}, Secret{1}))
 	}
-	for _, sealed := range [][]byte{z.Seal(copiedRoot, key[1:]), z.Seal(Target, key[:])} {
-		if _, _, err := z.OpenRoot(sealed, format.Hash{}); err != ErrGarbled {
-			t.Errorf("%x gave %v", sealed, err)
+	home := zone(0, 0, 0)
+	file := format.Content{Size: 5, Levels: 1, Root: format.Hash{1}}
+	wrapped := home.WrapKey(BlockKey{7}, &file)
+	if key, err := unwrap(home, wrapped, &file); key != (BlockKey{7}) {
+		t.Fatalf("at home it opens as %x, %v", key, err)
+	}
+	for name, other := range map[string]*Zone{"file system": zone(1, 0, 0), "key": zone(0, 1, 0), "zone": zone(0, 0, 1)} {
+		relabel := func(sealed []byte) []byte { return append(other.newest.prefix(0), sealed[1:]...) }
+		_, keyErr := unwrap(other, relabel(wrapped), &file)
+		_, nameErr := other.OpenName(relabel(home.SealName("a", other.Tag("a"))), other.Tag("a"))
+		_, valueErr := other.Open(Target, relabel(home.Seal(Target, []byte("a"))))
+		if keyErr == nil || nameErr == nil || valueErr == nil {
+			t.Errorf("in another %s: %v, %v, %v", name, keyErr, nameErr, valueErr)
+		}
+	}
+	for name, other := range map[string]format.Content{
+		"size":   {Size: 6, Levels: 1, Root: file.Root},
+		"levels": {Size: 5, Levels: 2, Root: file.Root},
+		"root":   {Size: 5, Levels: 1},
+	} {
+		if _, err := unwrap(home, wrapped, &other); err != ErrGarbled {
+			t.Errorf("beside another %s: %v", name, err)
+		}
+	}
+	damaged := [][]byte{nil, wrapped[:len(wrapped)-1], append(bytes.Clone(wrapped), 0)}
+	damaged = append(damaged, append(binary.AppendUvarint(nil, 1<<32), wrapped[1:]...)) // 0 in 32 bits
+	for i := range wrapped {
+		flipped := bytes.Clone(wrapped)
+		flipped[i] ^= 1
+		damaged = append(damaged, flipped)
+	}
+	for _, bad := range damaged {
+		if _, err := unwrap(home, bad, &file); err != ErrGarbled {
+			t.Errorf("%x gave %v", bad, err)
 		}
 	}
 }
@@ -119,7 +154,7 @@ func TestGrantsAreCheckedAgainstThePolicy(t *testing.T) {
 func TestABrokenChainIsAnError(t *testing.T) {
 	_, keys := chain(t, 2)
 	keys[1].Check[0]++
-	if _, err := NewZone(keys, Secret{2}); err == nil {
+	if _, err := NewZone(format.Hash{}, keys, Secret{2}); err == nil {
 		t.Error("no error")
 	}
 }
@@ -128,8 +163,9 @@ func TestABrokenChainIsAnError(t *testing.T) {
 func TestVectors(t *testing.T) {
 	s := Secret(bytes.Repeat([]byte{1}, 32))
 	announced := s.Announce(0, 0, nil)
-	z, _ := NewZone([]format.Key{announced}, s)
-	tag, key := z.Tag("hello.txt"), z.Newest().BlockKey(1, []byte("hello\n"))
+	z, _ := NewZone(format.Hash(bytes.Repeat([]byte{2}, 32)), []format.Key{announced}, s)
+	tag, key := z.Tag("hello.txt"), BlockKey(bytes.Repeat([]byte{3}, 32))
+	digest := z.Newest().Digest([]byte("hello\n"))
 	block := key.Seal([]byte("hello\n"))
 	for _, v := range []struct {
 		name string
@@ -137,11 +173,11 @@ func TestVectors(t *testing.T) {
 		want string
 	}{
 		{"check", announced.Check[:], "b58821a134127938b3a731f515e11b8052cbf14cf9e9b82a76e8ea34b9dcd8ba"},
-		{"tag", tag[:], "1c4f21a4d4097d7942d31200d7ec3572"},
-		{"name", z.SealName("hello.txt", tag), "00d41e6f7e8f448dbf94e9390707842183"},
-		{"block key", key[:], "6a65c0cc4385a9f68e1f3906654a78bd1bf3e5b6437bc43a91f7e83e6388970b"},
-		{"block", block, "4e9e1b2c2c4e1c12ee570d0d4ca17d499b9ae654c953"},
-		{"root", z.SealRoot(key, format.BlockHash(block)), "0024e7d7e09fe354ef0d5484e27d11720f1d97e0b0e676e36b1441995e65a8015c"},
+		{"tag", tag[:], "783bce425d77cd4664e8012ed6781ea0"},
+		{"name", z.SealName("hello.txt", tag), "00c0af97f81d560c1ebd82231ece3f53a93e9a944ba8aa6004112fa1ff5e2a5304"},
+		{"digest", digest[:], "0f812df45958f76b4add8f24b36e5244"},
+		{"block", block, "0941eab2c66975e0ffd66917e22c788ad8aa8f92ebc4"},
+		{"root", z.WrapKey(key, &format.Content{Size: 6, Levels: 1, Root: format.BlockHash(block)}), "00778539154ea8ada5431550b1785df30c8f978b8c4ca4840b0de20d4643b34448358540ab301b7b89226a91272aa8b0c0"},
 	} {
 		if got := hex.EncodeToString(v.got); got != v.want {
 			t.Errorf("%s is %s", v.name, got)
@@ -159,7 +195,7 @@ func FuzzOpen(f *testing.F) {
 			t.Errorf("opened as %q", name)
 		}
 		z.Open(Target, sealed)
-		z.OpenRoot(sealed, format.Hash{})
+		unwrap(z, sealed, &format.Content{})
 	})
 }
 

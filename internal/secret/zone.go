@@ -4,19 +4,19 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/restic/chunker"
+	siv "github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"forkguard.dev/forkguard/internal/format"
 )
@@ -38,46 +38,61 @@ type Generation struct {
 	secret Secret
 	check  format.Hash
 	// Each is derived when it is first needed: most generations never are.
-	names, roots func() cipher.Block
+	names, roots func() *siv.AESSIV
 	values       func() cipher.AEAD
-	blocks       func() []byte
+	digests      func() []byte
 	polynomial   func() chunker.Pol
+	context      []byte // the file system, the zone and the key's number
 }
 
-func newGeneration(id format.KeyID, s Secret) *Generation {
-	return &Generation{
-		id:     id,
-		secret: s,
-		check:  s.check(),
-		names:  sync.OnceValue(func() cipher.Block { return s.cipher("names") }),
-		roots:  sync.OnceValue(func() cipher.Block { return s.cipher("roots") }),
-		values: sync.OnceValue(func() cipher.AEAD { return s.box("values") }),
-		blocks: sync.OnceValue(func() []byte { return s.derive("blocks") }),
-		polynomial: sync.OnceValue(func() chunker.Pol {
-			return must(chunker.DerivePolynomial(rand.NewChaCha8([32]byte(s.derive("chunks")))))
-		}),
-	}
+// sivOverhead is what AES-SIV adds to a plaintext.
+const sivOverhead = aes.BlockSize
+
+func newGeneration(fs format.Hash, key *format.Key, s Secret) *Generation {
+	g := &Generation{id: key.ID, secret: s, check: s.check()}
+	g.context = binary.BigEndian.AppendUint32(fs[:], uint32(key.Zone))
+	g.context = binary.BigEndian.AppendUint32(g.context, uint32(key.ID))
+	g.names = sync.OnceValue(func() *siv.AESSIV { return g.siv("names") })
+	g.roots = sync.OnceValue(func() *siv.AESSIV { return g.siv("roots") })
+	g.values = sync.OnceValue(func() cipher.AEAD { return newBox(g.derive("values", keySize)) })
+	g.digests = sync.OnceValue(func() []byte { return g.derive("digests", keySize) })
+	g.polynomial = sync.OnceValue(func() chunker.Pol {
+		seed := [keySize]byte(g.derive("chunks", keySize))
+		return must(chunker.DerivePolynomial(rand.NewChaCha8(seed)))
+	})
+	return g
 }
 
-// NewZone follows the chain back from s, the secret of the last of keys. Keys
-// of other zones are skipped.
-func NewZone(keys []format.Key, s Secret) (*Zone, error) {
+// derive returns a key for one purpose in one context, so that no ciphertext can
+// be moved to another file system, zone or key number.
+func (g *Generation) derive(purpose string, size int) []byte {
+	return must(hkdf.Expand(sha256.New, g.secret[:], infoPrefix+purpose+string(g.context), size))
+}
+
+func (g *Generation) siv(purpose string) *siv.AESSIV {
+	return must(siv.NewAESSIV(g.derive(purpose, siv.AESSIVKeySize)))
+}
+
+// NewZone follows the chain back from s, the secret of the last of keys, in the
+// file system fs. Keys of other zones are skipped.
+func NewZone(fs format.Hash, keys []format.Key, s Secret) (*Zone, error) {
 	key := &keys[len(keys)-1]
-	z := &Zone{newest: newGeneration(key.ID, s)}
+	z := &Zone{newest: newGeneration(fs, key, s)}
 	z.generations = map[format.KeyID]*Generation{key.ID: z.newest}
-	for i := len(keys) - 2; i >= 0 && len(key.Previous) > 0; i-- {
-		if keys[i].Zone != key.Zone {
+	for i := len(keys) - 2; i >= 0; i-- {
+		if keys[i].Zone != key.Zone || len(key.Previous) == 0 {
 			continue
 		}
-		raw, err := s.box("previous").Open(nil, nil, key.Previous, nil)
+		raw, _ := s.box("previous").Open(nil, nil, key.Previous, nil) // if it fails, nothing matches
 		previous, ok := matching(&keys[i], raw)
-		if err != nil || !ok {
+		if !ok {
 			return nil, fmt.Errorf("key %d of the policy: %w", key.ID, ErrGarbled)
 		}
-		key, s = &keys[i], previous
-		z.generations[key.ID] = newGeneration(key.ID, s)
+		key = &keys[i]
+		s = previous
+		z.generations[key.ID] = newGeneration(fs, key, s)
 	}
-	z.tagger = hmac.New(sha256.New, s.derive("tags"))
+	z.tagger = hmac.New(sha256.New, z.generations[key.ID].derive("tags", keySize))
 	return z, nil
 }
 
@@ -141,12 +156,12 @@ func (z *Zone) Tag(name string) format.Tag {
 // namePadding blurs the lengths of names.
 const namePadding = 8
 
-// SealName encrypts a name. This is the SIV construction: the tag, which the
-// entry has anyway, is both the nonce and the authenticator.
+// SealName encrypts a name, bound to the tag that its entry has.
 func (z *Zone) SealName(name string, tag format.Tag) []byte {
 	padded := make([]byte, (len(name)+namePadding-1)/namePadding*namePadding)
 	copy(padded, name)
-	return append(z.newest.prefix(len(padded)), ctr(z.newest.names(), tag, padded)...)
+	sealed := must(z.newest.names().EncryptDeterministically(padded, tag[:]))
+	return append(z.newest.prefix(len(sealed)), sealed...)
 }
 
 // OpenName decrypts the name of the entry at tag. It returns only a legal name
@@ -157,7 +172,9 @@ func (z *Zone) OpenName(sealed []byte, tag format.Tag) (string, error) {
 	if g == nil {
 		return "", ErrGarbled
 	}
-	name := string(bytes.TrimRight(ctr(g.names(), tag, body), "\x00"))
+	padded, _ := g.names().DecryptDeterministically(body, tag[:]) // if it fails, the name is empty
+	name := string(bytes.TrimRight(padded, "\x00"))
+	// A reader of the zone can encrypt any name under any tag.
 	if CheckName(name) != nil || z.Tag(name) != tag {
 		return "", ErrGarbled
 	}
@@ -170,7 +187,6 @@ type Purpose byte
 const (
 	Target Purpose = iota
 	Xattrs
-	copiedRoot
 )
 
 // Overhead is the most that Seal adds to a value.
@@ -189,20 +205,4 @@ func (z *Zone) Open(p Purpose, sealed []byte) ([]byte, error) {
 		}
 	}
 	return nil, ErrGarbled
-}
-
-// ctr is cipher.NewCTR for a few bytes. That one copies the key schedule each
-// time, which was a sixth of all that a client allocated.
-func ctr(block cipher.Block, iv [aes.BlockSize]byte, text []byte) []byte {
-	stream := make([]byte, (len(text)+len(iv)-1)/len(iv)*len(iv))
-	high, low := binary.BigEndian.Uint64(iv[:]), binary.BigEndian.Uint64(iv[8:])
-	for part := range slices.Chunk(stream, len(iv)) {
-		binary.BigEndian.PutUint64(part, high)
-		binary.BigEndian.PutUint64(part[8:], low)
-		block.Encrypt(part, part)
-		if low++; low == 0 {
-			high++
-		}
-	}
-	return stream[:subtle.XORBytes(stream, stream, text)]
 }

@@ -266,3 +266,10 @@ func TestOnlyTheParentsTimesMove(t *testing.T) {
 		t.Error("a server decodes what it only has to prove")
 	}
 }
+
+func TestARedactedUpdateIsVoid(t *testing.T) {
+	w := newWorld(t)
+	redacted := w.update(1)
+	redacted.Redacted = true
+	w.expect(format.Void, redacted)
+}
