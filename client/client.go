@@ -22,6 +22,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/bulk"
@@ -85,6 +86,7 @@ type Client struct {
 	viewed   sync.Map // the ids of protected directories that ViewOf waits for
 
 	keysTimeout time.Duration
+	lastUpdate  atomic.Uint64 // see LastUpdate
 
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once

@@ -132,6 +132,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	if err != nil {
 		return Saved{}, p.fail(0, err)
 	}
+	p.client.noteUpdate(saved.Size)
 	if saved.Result.Status != format.OK {
 		return Saved{}, p.fail(min(int(saved.Result.Change), len(p.changes)-1), refusals[saved.Result.Status])
 	}
@@ -147,4 +148,17 @@ func (p *Pending) fail(i int, err error) error {
 	e := *fail(p.changes[i].op, p.changes[i].path, err).(*Error)
 	e.Change = i
 	return &e
+}
+
+// LastUpdate returns the epoch of the newest update whose outcome this client has
+// reported, be it saved or refused. A [View] of an earlier epoch misses it.
+func (c *Client) LastUpdate() uint64 { return c.lastUpdate.Load() }
+
+func (c *Client) noteUpdate(epoch uint64) {
+	for {
+		last := c.lastUpdate.Load()
+		if epoch <= last || c.lastUpdate.CompareAndSwap(last, epoch) {
+			return
+		}
+	}
 }

@@ -33,8 +33,7 @@ are meant to be used together, for builds:
 --stale gives up freshness: others' changes may take that long to show. They still
 show in order, and your own show at once.
 
---writeback gives up close: changes are saved in order a moment later, and only
-fsync waits for them. Only then is a failure reported, O_EXCL's among them.`,
+--writeback may defer a save only under an exclusive lease, and none is taken yet.`,
 		Example: "  forkguard mount ~/team\n  forkguard mount --stale 10s --writeback /build",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -11,16 +11,18 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
-// This file checks modes and owners. The kernel could, but it would ask for the
-// attributes of every directory on every path, and those requests look just
-// like a stat, which must be fresh. Modes keep the users of one machine apart;
-// what a device may do is up to the policy, which every client enforces.
+// This file checks modes and owners on a private mount. The kernel could, but it
+// would ask for the attributes of every directory on every path, and those
+// requests look just like a stat, which must be fresh. Only the user who mounted
+// gets this far, so these checks prevent accidents and protect nobody.
+//
+// With AllowOther the kernel does check, at that price, and nothing is checked
+// here. What a device may do is up to the policy, which every client enforces.
 
 // A caller is the thread that made a request.
 type caller fuse.Caller
@@ -60,19 +62,11 @@ func wanted(flags uint32) uint32 {
 	return want
 }
 
-// mayOpenFIFO is false if the lookup that found info is part of an open that its
-// mode forbids. The kernel opens a FIFO by itself, and asks nothing more.
-func (c caller) mayOpenFIFO(info *client.Info) bool {
-	if unixMode(info)&syscall.S_IFMT != syscall.S_IFIFO || c.may(info, fuse.R_OK|fuse.W_OK) {
-		return true
-	}
-	const exclusive = unix.O_CREAT | unix.O_EXCL
-	flags, ok := kernel.Thread(c.Pid).Opening()
-	return !ok || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&exclusive == exclusive || c.may(info, wanted(flags))
-}
-
 // allow checks the mode of one node.
 func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32) error {
+	if f.AllowOther {
+		return nil
+	}
 	info := f.infoOf(n)
 	if !who.may(&info, want) && info.IsDir() {
 		// What we know of a directory may be old. Never refuse on that.
@@ -90,44 +84,30 @@ func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32
 // reach checks that every directory above n may be searched. The kernel walks
 // through those that it has cached without asking.
 func (f *fileSystem) reach(ctx context.Context, who caller, n *node) error {
-	for dir := n; !who.isRoot(); {
+	for dir := n; !who.isRoot() && !f.AllowOther; {
 		f.mu.Lock()
 		dir = dir.parent
 		f.mu.Unlock()
 		if dir == nil {
 			break
 		}
-		if err := f.allow(ctx, who, dir, fuse.X_OK); err == syscall.EACCES && f.startsBelow(who, dir, n) {
-			break
-		} else if err != nil {
+		if err := f.allow(ctx, who, dir, fuse.X_OK); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// reachOrHold is reach for the requests that a call with a descriptor can make.
-// A caller can fake being in one, so no request about a name may come here.
-func (f *fileSystem) reachOrHold(ctx context.Context, who caller, n *node) error {
-	err := f.reach(ctx, who, n)
-	if err == syscall.EACCES && kernel.Thread(who.Pid).UsesDescriptor() {
+// reachUnlessOpen is reach for the requests that a call with a descriptor can
+// make too. Only a directory needs it, as the lookup of a file has checked the way.
+func (f *fileSystem) reachUnlessOpen(ctx context.Context, who caller, n *node) error {
+	f.mu.Lock()
+	skip := n.opens > 0 || !n.info.IsDir()
+	f.mu.Unlock()
+	if skip {
 		return nil
 	}
-	return err
-}
-
-// startsBelow reports whether the caller's working directory gives it a way to n
-// that avoids dir, which lies above n.
-func (f *fileSystem) startsBelow(who caller, dir, n *node) bool {
-	cwd := kernel.Thread(who.Pid).WorksIn(f.dir)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for ; cwd != 0 && n != nil && n != dir; n = n.parent {
-		if inode(&n.info) == cwd {
-			return true
-		}
-	}
-	return false
+	return f.reach(ctx, who, n)
 }
 
 // permit checks both the way to n and its mode.
@@ -144,7 +124,7 @@ func (f *fileSystem) permitRemove(ctx context.Context, who caller, dir, n *node)
 		return err
 	}
 	parent, info := f.infoOf(dir), f.infoOf(n)
-	if parent.Mode&fs.ModeSticky != 0 && !who.owns(&parent) && !who.owns(&info) {
+	if !f.AllowOther && parent.Mode&fs.ModeSticky != 0 && !who.owns(&parent) && !who.owns(&info) {
 		return syscall.EPERM
 	}
 	return nil

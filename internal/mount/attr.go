@@ -13,7 +13,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 const (
@@ -106,31 +105,29 @@ func fillAttr(n *node, out *fuse.Attr) {
 	}
 }
 
-func (f *fileSystem) describe(n *node, lease time.Duration, out *fuse.AttrOut) {
+func (f *fileSystem) describe(n *node, out *fuse.AttrOut) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	fillAttr(n, &out.Attr)
-	out.SetTimeout(attrLease(n, lease))
+	out.SetTimeout(n.attrTimeout())
 }
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		// Taken first, the lease cannot be that of a newer head than the answer.
-		lease := f.source.lease()
 		if info := f.infoOf(n); info.IsDir() {
-			if err := cmp.Or(f.reachOrHold(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
+			if err := cmp.Or(f.reachUnlessOpen(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
 		}
-		f.describe(n, lease, out)
+		f.describe(n, out)
 		return nil
 	})
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (target []byte, status fuse.Status) {
-	status = f.serve(interrupt, h, func(ctx context.Context, n *node) error {
+	status = f.serve(interrupt, h, func(_ context.Context, n *node) error {
 		target = []byte(f.infoOf(n).Target)
-		return f.awaitDetour(ctx, h.Pid, n)
+		return nil
 	})
 	return target, status
 }
@@ -139,21 +136,21 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)
 		if info := f.infoOf(n); info.IsDir() && !who.isRoot() {
-			if err := cmp.Or(f.reachOrHold(ctx, who, n), f.refresh(ctx, n)); err != nil {
+			if err := cmp.Or(f.reachUnlessOpen(ctx, who, n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
 		}
-		defer f.describe(n, 0, out)
+		defer f.describe(n, out)
 		return n.with(ctx, func() error {
 			info := f.infoOf(n)
-			if err := who.maySet(&info, in); err != nil {
+			if err := who.maySet(&info, in); err != nil && !f.AllowOther {
 				return err
 			}
 			attr := requested(who, &info, in)
 			// chown(-1, -1) looks just like what comes before a write, which anyone
 			// may ask for. The write itself drops the privilege, so nothing need change.
 			if in.Valid == 0 && attr.Mode != nil && !who.owns(&info) {
-				if !f.beingWritten(n) || kernel.Thread(who.Pid).Chowning() {
+				if !f.beingWritten(n) {
 					return syscall.EPERM
 				}
 				return nil
@@ -252,18 +249,14 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	now := time.Now()
 	attr.ChangeTime = &now
 	return f.enter(ctx, 1, func() error {
-		at, epoch, err := f.update(ctx, n, func(at string) client.Change { return client.SetAttr(at, attr) })
+		_, saved, err := f.update(ctx, n, func(at string) client.Change { return client.SetAttr(at, attr) })
 		if err != nil {
 			return err
 		}
-		set := func(info *client.Info) {
-			apply(info, attr, now)
-			info.Epoch = max(info.Epoch, epoch)
-		}
-		f.source.alter(at, set)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		set(&n.info)
+		apply(&n.info, attr, now)
+		n.info.Epoch = max(n.info.Epoch, saved.Epoch)
 		n.changed = f.next()
 		return nil
 	})

@@ -22,6 +22,7 @@ type listing struct {
 
 func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+		f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
 		if err := cmp.Or(f.refresh(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
 			return err
 		}
@@ -29,6 +30,7 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 		defer f.mu.Unlock()
 		out.Fh = f.next()
 		f.listings[out.Fh] = &listing{}
+		dir.opens++
 		return nil
 	})
 }
@@ -67,7 +69,7 @@ func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, erro
 		}
 	}
 	f.mu.Unlock()
-	for info, err := range f.source.list(ctx, at) {
+	for info, err := range f.source().list(ctx, at) {
 		if err != nil {
 			return nil, err
 		}
@@ -77,21 +79,13 @@ func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, erro
 	return slices.CompactFunc(entries, func(a, b fuse.DirEntry) bool { return a.Name == b.Name }), nil
 }
 
-// checkEmpty finds what the servers cannot: entries that are not saved yet. With
-// writeback their refusal would come too late, so it looks at the rest as well.
-func (f *fileSystem) checkEmpty(ctx context.Context, dir *node) error {
+// checkEmpty finds what the servers cannot: entries that are not saved yet.
+func (f *fileSystem) checkEmpty(dir *node) error {
 	f.mu.Lock()
-	at, busy := dir.path(), false
+	defer f.mu.Unlock()
 	for _, n := range dir.children {
-		busy = busy || n.isNew
-	}
-	f.mu.Unlock()
-	if busy {
-		return syscall.ENOTEMPTY
-	}
-	if f.Writeback {
-		for _, err := range f.source.list(ctx, at) {
-			return cmp.Or(err, error(syscall.ENOTEMPTY))
+		if n.isNew {
+			return syscall.ENOTEMPTY
 		}
 	}
 	return nil
@@ -101,6 +95,10 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.listings, in.Fh)
+	if dir := f.nodes[in.NodeId]; dir != nil {
+		dir.opens--
+		f.collect(dir)
+	}
 }
 
 func (f *fileSystem) FsyncDir(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -16,25 +15,10 @@ import (
 // draftMemory is the largest draft that stays in memory.
 const draftMemory = 256 << 10
 
-// A version reads the saved content of a file.
-type version struct {
-	*client.File
-	// queue is set while the content may still be waiting in it.
-	queue atomic.Pointer[queue]
-}
-
-func (v *version) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
-	if err := v.queue.Load().drain(ctx); err != nil {
-		return 0, err
-	}
-	v.queue.Store(nil)
-	return v.File.ReadAt(ctx, p, off)
-}
-
 // A draft is a file that is being written: what was written since the last
 // save, laid over the saved version. What neither covers reads as zeros.
 type draft struct {
-	base    *version
+	base    *client.File
 	kept    int64 // how much of base no truncation has cut off
 	size    int64
 	written []client.Extent // sorted, and none touches another
@@ -158,7 +142,7 @@ func (d *draft) readBase(ctx context.Context, p []byte, off int64) error {
 }
 
 // upload stores the draft. Of a large file, only what has changed is read. A
-// small one goes with its update, so that writeback need not wait for it.
+// small one goes with its update, which saves a round trip.
 func (d *draft) upload(ctx context.Context, c *client.Client, path string) (*client.Content, error) {
 	if d.size <= draftMemory {
 		data := make([]byte, d.size)

@@ -35,7 +35,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		writing := want&fuse.W_OK != 0
 		if writing {
-			if err := f.client.MayWrite(ctx, f.pathOf(n)); err != nil {
+			if err := f.prepareWriting(ctx, n); err != nil {
 				return err
 			}
 		}
@@ -61,6 +61,29 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	})
 }
 
+// prepareWriting refuses now what the policy would refuse at close. It also
+// keeps a program from editing a version that only a stale view still shows.
+func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	at := n.path()
+	mayBeStale := f.snapshot != nil && n.draft == nil && !n.gone
+	f.mu.Unlock()
+	if err := f.client.MayWrite(ctx, at); err != nil || !mayBeStale || !f.snapshot.usable() {
+		return err
+	}
+	f.snapshot.expire()
+	newest, err := f.client.Stat(ctx, at)
+	if err != nil && !isMissing(err) {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.draft == nil && (err != nil || !n.shows(&newest)) {
+		return syscall.ESTALE // The kernel looks the name up again.
+	}
+	return nil
+}
+
 // open counts a new handle. The caller holds mu.
 func (n *node) open(writing bool, out *fuse.OpenOut) {
 	n.opens++
@@ -72,19 +95,16 @@ func (n *node) open(writing bool, out *fuse.OpenOut) {
 }
 
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
-func (f *fileSystem) saved(n *node) *version {
-	if n.file == nil {
-		file, cached := f.client.OpenCached(n.info)
-		n.file = &version{File: file}
-		switch {
-		case cached || n.info.Size == 0:
-		case n.info.Version == 0: // it was written here
-			n.file.queue.Store(f.queue)
-		case n.info.Size <= prefetchFile:
-			f.missed(n.parent)
-		}
+func (f *fileSystem) saved(n *node) *client.File {
+	if n.file != nil {
+		return n.file
 	}
-	return n.file
+	file, cached := f.client.OpenCached(n.info)
+	if !cached && n.info.Size > 0 && n.info.Size <= prefetchFile {
+		f.missed(n.parent)
+	}
+	n.file = file
+	return file
 }
 
 // newDraft returns a draft that is the same as n's saved version. The caller holds mu.
@@ -96,7 +116,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte
 	var size int
 	status := f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		// A draft needs the lock. A saved version can be read by many at once.
-		var file *version
+		var file *client.File
 		err = n.with(ctx, func() (err error) {
 			if n.draft != nil {
 				size, err = n.draft.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
@@ -203,12 +223,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		return n.with(ctx, func() error {
-			if err := f.save(ctx, n); err != nil {
-				return err
-			}
-			return f.queue.sync(ctx, n.ticket)
-		})
+		return n.with(ctx, func() error { return f.save(ctx, n) })
 	})
 }
 

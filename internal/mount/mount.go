@@ -27,7 +27,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,8 +40,8 @@ import (
 type Options struct {
 	// Stale lets reads come from a verified head that is at most this old.
 	Stale time.Duration
-	// Writeback lets calls return before they are saved. They are saved in
-	// order, and fsync waits for all of them.
+	// Writeback lets calls return before they are saved, but only under an
+	// exclusive lease. So far the mount takes none, and saves every change at once.
 	Writeback bool
 	// At, if set, is a tree of the past to show instead, read-only.
 	At *client.View
@@ -65,18 +64,17 @@ type Mount struct {
 
 // A fileSystem answers the kernel's requests.
 //
-// Locks are taken in this order: a node's, the gate, the source's, mu. Only the
+// Locks are taken in this order: a node's, the gate, the snapshot's, mu. Only the
 // first two are held while waiting for servers, and both can be given up on.
 type fileSystem struct {
 	fuse.RawFileSystem
 	Options
-	dir    string
-	client *client.Client
-	life   context.Context // ends when the mount does
-	owner  fuse.Owner      // who mounted
-	source source
-	queue  *queue // nil unless Writeback
-	group  *group
+	dir      string
+	client   *client.Client
+	life     context.Context // ends when the mount does
+	owner    fuse.Owner      // who mounted
+	snapshot *snapshot       // nil unless Stale or At
+	group    *group
 
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
@@ -93,7 +91,6 @@ type fileSystem struct {
 	rewalking map[uint32]bool    // threads that were last told ESTALE
 	calls     map[*call]struct{} // under way, and not watched yet
 	watching  bool
-	noDetours bool
 	serial    uint64 // the last number given to a node, a listing or a change
 }
 
@@ -105,10 +102,8 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	if o.At != nil {
 		o.Stale = maxAge
 	}
-	if _, err := os.Stat(dir); errors.Is(err, syscall.ENOTCONN) {
-		_ = kernel.Detach(dir) // left by a mount that was killed; if it stays, mounting says so
-	} else if err != nil {
-		return nil, fmt.Errorf("mount: %w", err)
+	if err := kernel.DetachDead(dir); err != nil {
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	life, stop := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, dir, o)
@@ -118,9 +113,6 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	go f.prune(conn)
-	if f.queue != nil {
-		go f.queue.run(life)
-	}
 	return &Mount{f, conn, stop}, nil
 }
 
@@ -145,15 +137,10 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		nodes:         map[uint64]*node{root.id: root},
 		listings:      map[uint64]*listing{},
 		calls:         map[*call]struct{}{},
-		noDetours:     o.Stale > 0 || o.Writeback,
 		serial:        root.id,
 	}
-	if o.Writeback {
-		f.queue = newQueue(c, o.Logger, func() { f.source.expire() })
-	}
-	f.source = fresh{c, f.queue}
 	if o.Stale > 0 {
-		f.source = &snapshot{client: c, queue: f.queue, at: o.At, age: min(o.Stale, maxAge)}
+		f.snapshot = &snapshot{client: c, at: o.At, age: min(o.Stale, maxAge)}
 	}
 	return f
 }
@@ -168,8 +155,8 @@ func (o *Options) forKernel() fuse.MountOptions {
 		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2, // which saves a request for each write
 		Logger:                   slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}
-	if o.Stale > 0 && o.AllowOther {
-		// The kernel answers much from its cache, so it has to check modes too.
+	if o.AllowOther {
+		// Only the kernel can keep users apart: see access.go.
 		k.Options = []string{"default_permissions"}
 	}
 	if o.At != nil {

@@ -132,7 +132,7 @@ func runJob(ctx context.Context, text string) error {
 func mountMetered(t *testing.T, c *inproc.Cluster, user string, o mount.Options) (dir string, traffic func() (sent, received int)) {
 	t.Helper()
 	c.CloseClient(user)
-	dir, o.AllowOther = publicDir(t), os.Geteuid() == 0
+	dir = publicDir(t)
 	text, errText := json.Marshal(job{c.Home(user), dir, o})
 	cmd := exec.Command(os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), "GORACE=atexit_sleep_ms=0", "FORKGUARD_MOUNT_JOB="+string(text)), t.Output()

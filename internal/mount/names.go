@@ -48,9 +48,6 @@ func attrOf(info client.Info) client.Attr {
 
 // make saves a new entry, which must not exist yet, and tells the kernel of it.
 func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out *fuse.EntryOut) error {
-	if f.Writeback {
-		chooseInode(&info)
-	}
 	return f.enter(ctx, 1, func() error {
 		at := path.Join(f.pathOf(dir), info.Name)
 		var change client.Change
@@ -62,21 +59,16 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		default:
 			change = client.Write(at, nil, attrOf(info)).IfAbsent()
 		}
-		var made node
-		saved, err := f.commit(ctx, &made, at, change)
+		saved, err := applyAll(ctx, f.client, change)
 		if err != nil {
 			return err
 		}
-		if !f.Writeback {
-			info.ID, info.Epoch = saved.Version(0), saved.Epoch
-		}
-		f.source.put(at, info)
-		lease := f.source.lease()
+		info.ID = saved.Version(0)
+		info.Version = info.ID
+		info.Epoch = saved.Epoch
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		n := f.add(dir, info.Name, info)
-		n.ticket = made.ticket
-		f.introduce(n, lease, out)
+		f.add(dir, info.Name, info).introduce(out)
 		return nil
 	})
 }
@@ -122,8 +114,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		if err != nil {
 			return err
 		}
-		exclusive := in.Flags&syscall.O_EXCL != 0
-		if exclusive && !f.Writeback {
+		if in.Flags&syscall.O_EXCL != 0 {
 			if err := f.make(ctx, dir, info, &out.EntryOut); err != nil {
 				return err
 			}
@@ -133,17 +124,19 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return nil
 		}
 		chooseInode(&info)
-		lease := f.source.lease()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if dir.vanished {
 			return errDirGone
 		}
 		n := f.add(dir, name, info)
-		dir.noteCreate(in.Pid)
-		n.draft, n.unsaved, n.isNew, n.exclusive = f.newDraft(n), attrOf(info), true, exclusive
+		dir.beforeCreate = dir.info.ChangeTime
+		dir.created = time.Now()
+		n.draft = f.newDraft(n)
+		n.unsaved = attrOf(info)
+		n.isNew = true
 		n.open(true, &out.OpenOut)
-		f.introduce(n, lease, &out.EntryOut)
+		n.introduce(&out.EntryOut)
 		return nil
 	})
 }
@@ -190,15 +183,14 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 				at, isNew, isDir := path.Join(dir.path(), name), n.isNew, n.info.IsDir()
 				f.mu.Unlock()
 				if isDir {
-					if err := f.checkEmpty(ctx, n); err != nil {
+					if err := f.checkEmpty(n); err != nil {
 						return err
 					}
 				}
 				if !isNew {
-					if _, err := f.commit(ctx, n, at, change(at)); err != nil {
+					if _, err := applyAll(ctx, f.client, change(at)); err != nil {
 						return err
 					}
-					f.source.remove(at)
 				}
 				f.mu.Lock()
 				defer f.mu.Unlock()
@@ -275,22 +267,16 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		from, to := path.Join(r.from.path(), n.name), path.Join(r.to.path(), r.name)
 		f.mu.Unlock()
 		if r.replaced != nil && weight == wholeGate {
-			if err := f.checkEmpty(ctx, r.replaced); err != nil {
+			if err := f.checkEmpty(r.replaced); err != nil {
 				return err
 			}
 		}
-		if err := f.source.prepare(ctx, to); err != nil {
-			return err
-		}
 		// The ctime that programs are shown now is the one that must be saved.
 		now := time.Now()
-		saved, err := f.commit(ctx, n, from, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
+		saved, err := applyAll(ctx, f.client, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
 		if err != nil {
 			return err
 		}
-		moved := func(info *client.Info) { info.ChangeTime, info.Epoch = now, max(info.Epoch, saved.Epoch) }
-		f.source.alter(from, moved)
-		f.source.move(from, to)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if r.replaced != nil {
@@ -298,7 +284,8 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		}
 		n.detach()
 		n.attach(r.to, r.name)
-		moved(&n.info)
+		n.info.ChangeTime = now
+		n.info.Epoch = max(n.info.Epoch, saved.Epoch)
 		n.changed = f.next()
 		return nil
 	})

@@ -19,10 +19,10 @@ const (
 	// maxNodes is how many inodes the kernel may hold before it is asked to
 	// drop some. It would keep millions.
 	maxNodes = 100_000
-	// dirLease is how long the kernel may walk through a directory without asking.
-	dirLease = time.Second
-	// fileLease covers only fstat: every walk to a file brings its attributes anew.
-	fileLease = time.Hour
+	// dirTimeout is how long the kernel may walk through a directory without asking.
+	dirTimeout = time.Second
+	// fileTimeout covers only fstat: every walk to a file brings its attributes anew.
+	fileTimeout = time.Hour
 )
 
 // A node is an inode that the kernel knows: a directory's path, or one version
@@ -30,9 +30,7 @@ const (
 type node struct {
 	id uint64
 	// lock is held to use draft's bytes, and to change or move the entry.
-	lock chan struct{}
-	// ticket is its last queued change, and is guarded by lock.
-	ticket *ticket
+	lock mutex
 
 	// The rest is guarded by fileSystem.mu.
 	parent   *node
@@ -47,31 +45,27 @@ type node struct {
 	misses   int              // of a directory: how many of its files had to be fetched
 
 	// Of a directory in which files have been created here.
-	crowd        *crowd
 	created      time.Time // the last of them
 	beforeCreate time.Time // its ChangeTime then
 
 	opens, writers int
-	file           *version    // reads the saved version while the node is open
-	draft          *draft      // set while there is something to save; written under both locks
-	unsaved        client.Attr // attributes to save with the draft
-	isNew          bool        // the draft is of a file that has no entry yet
-	exclusive      bool        // and that must not replace one
-	refused        bool        // the last save failed, and the program was told
+	file           *client.File // reads the saved version while the node is open
+	draft          *draft       // set while there is something to save; written under both locks
+	unsaved        client.Attr  // attributes to save with the draft
+	isNew          bool         // the draft is of a file that has no entry yet
+	refused        bool         // the last save failed, and the program was told
 }
 
 func newNode(id uint64, info client.Info) *node {
-	return &node{id: id, lock: make(chan struct{}, 1), info: info}
+	return &node{id: id, lock: newMutex(), info: info}
 }
 
 // with calls do while holding n's lock.
 func (n *node) with(ctx context.Context, do func() error) error {
-	select {
-	case n.lock <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := n.lock.lock(ctx); err != nil {
+		return err
 	}
-	defer func() { <-n.lock }()
+	defer n.lock.unlock()
 	return do()
 }
 
@@ -143,59 +137,59 @@ func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
 	return n
 }
 
-// introduce gives the kernel a reference to n. The caller holds mu and the gate.
-func (f *fileSystem) introduce(n *node, lease time.Duration, out *fuse.EntryOut) {
+// introduce gives the kernel a reference to n. Unless n is a directory, the
+// kernel must look its name up again for the next call. The caller holds mu.
+func (n *node) introduce(out *fuse.EntryOut) {
 	n.lookups++
 	out.NodeId = n.id
 	fillAttr(n, &out.Attr)
-	out.SetEntryTimeout(lease)
-	out.SetAttrTimeout(attrLease(n, lease))
-	if n.info.IsDir() && f.Stale == 0 {
-		out.SetEntryTimeout(dirLease)
+	out.SetAttrTimeout(n.attrTimeout())
+	if n.info.IsDir() {
+		out.SetEntryTimeout(dirTimeout)
 	}
 }
 
-func attrLease(n *node, lease time.Duration) time.Duration {
+func (n *node) attrTimeout() time.Duration {
 	if n.info.IsDir() {
-		return lease
+		return 0
 	}
-	return fileLease
+	return fileTimeout
 }
 
 // wholeGate is the weight that shuts the gate.
 const wholeGate = 1 << 30
 
-// enter calls do at a moment when paths stay as they are and the source is
+// enter calls do at a moment when paths stay as they are and the snapshot is
 // young enough. A weight of wholeGate keeps everybody else out.
 func (f *fileSystem) enter(ctx context.Context, weight int64, do func() error) error {
 	for {
-		if err := f.enterOnce(ctx, weight, do); !errors.Is(err, client.ErrOutdated) {
+		err := f.enterOnce(ctx, weight, do)
+		if !errors.Is(err, client.ErrOutdated) || f.At != nil {
 			return err
 		}
-		// Only a first visit to a protected directory can end so. The head must live
-		// out its time, for the kernel has been told things from it.
-		select {
-		case <-time.After(min(f.Stale, maxAge)):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		// This was the first visit to a protected directory. The next view covers it.
+		f.snapshot.expire()
 	}
 }
 
+// renewSnapshot takes a new view if a call that began then may not use the old one.
+func (f *fileSystem) renewSnapshot(ctx context.Context, began time.Time) error {
+	if !f.snapshot.due(began) {
+		return nil
+	}
+	if err := f.gate.Acquire(ctx, wholeGate); err != nil {
+		return err
+	}
+	defer f.gate.Release(wholeGate)
+	if !f.snapshot.due(began) {
+		return nil
+	}
+	return f.snapshot.advance(ctx)
+}
+
 func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() error) error {
-	began := time.Now()
-	if !f.source.covers(began) {
-		if err := f.gate.Acquire(ctx, wholeGate); err != nil {
-			return err
-		}
-		var err error
-		if !f.source.covers(began) {
-			err = f.source.advance(ctx)
-		}
-		f.gate.Release(wholeGate)
-		if err != nil {
-			return err
-		}
+	if err := f.renewSnapshot(ctx, time.Now()); err != nil {
+		return err
 	}
 	if err := f.gate.Acquire(ctx, weight); err != nil {
 		return err
@@ -206,20 +200,15 @@ func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() erro
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		missingFor, crowded := f.noteLookup(h.Pid, dir, name)
 		if err := f.permit(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
 			return err
 		}
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
 		}
-		missing := missingFor != "" && missingFor == kernel.Thread(h.Pid).Mark()
-		if missing || crowded && f.divert(caller(h.Caller), dir, name, out) {
-			return nil
-		}
 		return f.enter(ctx, 1, func() error {
 			for {
-				if err := f.lookup(ctx, caller(h.Caller), dir, name, out); err != errOvertaken {
+				if err := f.lookup(ctx, dir, name, out); err != errOvertaken {
 					return err
 				}
 			}
@@ -230,12 +219,11 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 // errOvertaken says that this mount changed an entry while it was being read.
 var errOvertaken = errors.New("overtaken")
 
-func (f *fileSystem) lookup(ctx context.Context, who caller, dir *node, name string, out *fuse.EntryOut) error {
-	lease := f.source.lease()
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fuse.EntryOut) error {
 	f.mu.Lock()
 	if n := dir.children[name]; n != nil && n.draft != nil {
 		defer f.mu.Unlock()
-		f.introduce(n, lease, out)
+		n.introduce(out)
 		return nil
 	}
 	at, began := path.Join(dir.path(), name), f.serial
@@ -243,16 +231,13 @@ func (f *fileSystem) lookup(ctx context.Context, who caller, dir *node, name str
 
 	// Most lookups come before an open, so a small file's bytes come along,
 	// unless the last few were made by something like ls -l or git status.
-	info, err := f.source.stat(ctx, at, f.unopened.Load() < 8)
+	info, err := f.source().stat(ctx, at, f.unopened.Load() < 8)
 	// ESTALE would not do for a directory that is gone: mkdir hands it on.
 	missing := errors.Is(err, client.ErrNotExist) || err == errDirGone
 	if err != nil && !missing {
 		return err
 	}
 	f.adopt(&info)
-	if !who.mayOpenFIFO(&info) {
-		return syscall.EACCES
-	}
 	if !missing && info.Mode.IsRegular() {
 		f.unopened.Add(1)
 	}
@@ -268,14 +253,13 @@ func (f *fileSystem) lookup(ctx context.Context, who caller, dir *node, name str
 		if n != nil {
 			n.detach()
 		}
-		out.SetEntryTimeout(lease) // with no node, this is a miss that the kernel may keep
-		return nil
+		return nil // An answer with no node is a miss.
 	case n != nil && n.shows(&info):
 		n.info = info
 	default:
 		n = f.add(dir, name, info)
 	}
-	f.introduce(n, lease, out)
+	n.introduce(out)
 	return nil
 }
 
@@ -301,7 +285,7 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 		return nil
 	}
 	return f.enter(ctx, 1, func() error {
-		info, err := f.source.stat(ctx, f.pathOf(n), false)
+		info, err := f.source().stat(ctx, f.pathOf(n), false)
 		switch {
 		case errors.Is(err, client.ErrNotExist):
 			return errDirGone
@@ -327,7 +311,7 @@ func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = f.enter(ctx, 1, func() error {
-		info, err := f.source.stat(ctx, "/", false)
+		info, err := f.source().stat(ctx, "/", false)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if now := time.Now(); err == nil && root.info.Tree != info.Tree {
@@ -348,7 +332,7 @@ func (f *fileSystem) Forget(id, lookups uint64) {
 
 // collect drops n if nothing refers to it. The caller holds mu.
 func (f *fileSystem) collect(n *node) {
-	if n.lookups == 0 && n.opens == 0 {
+	if n.lookups == 0 && n.opens == 0 && n.id != fuse.FUSE_ROOT_ID {
 		n.detach()
 		delete(f.nodes, n.id)
 	}
@@ -378,9 +362,6 @@ func (f *fileSystem) prune(conn *kernel.Conn) {
 		}
 		f.mu.Unlock()
 		if conn.Prune(ids) != nil {
-			f.mu.Lock()
-			f.noDetours = true // what follows could take a link away unseen
-			f.mu.Unlock()
 			for _, forget := range fallback {
 				forget()
 			}

@@ -42,12 +42,11 @@ func (f *fileSystem) prefetch(dir *node) {
 	var files []*client.File
 	_ = f.enter(ctx, 1, func() error {
 		room := int64(prefetchBytes)
-		for info, err := range f.source.list(ctx, f.pathOf(dir)) {
+		for info, err := range f.source().list(ctx, f.pathOf(dir)) {
 			if err != nil || room <= 0 {
 				return err
 			}
-			// One with no version was written here, and may not be saved yet.
-			if info.Mode.IsRegular() && info.Size <= prefetchFile && info.Version != 0 {
+			if info.Mode.IsRegular() && info.Size <= prefetchFile {
 				files, room = append(files, f.client.OpenInfo(info)), room-max(info.Size, 1<<10)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -39,7 +40,11 @@ func TestAgainstLocalDirectory(t *testing.T) {
 		steps /= 4
 	}
 	defer syscall.Umask(syscall.Umask(0))
-	for mode, options := range modes {
+	variants := maps.Clone(modes)
+	if os.Geteuid() == 0 {
+		variants["allow-other"] = mount.Options{AllowOther: true}
+	}
+	for mode, options := range variants {
 		for seed := range uint64(*seeds) {
 			t.Run(fmt.Sprint(mode, seed), func(t *testing.T) {
 				name := fmt.Sprint(mode, seed)

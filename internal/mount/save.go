@@ -12,23 +12,6 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// commit changes the entry at a path: at once, or through the queue, in which
-// case the result is zero. The caller is inside the gate, and holds n's lock if
-// others know n.
-func (f *fileSystem) commit(ctx context.Context, n *node, at string, changes ...client.Change) (client.Saved, error) {
-	if err := f.source.prepare(ctx, at); err != nil {
-		return client.Saved{}, err
-	}
-	if f.queue == nil {
-		return applyAll(ctx, f.client, changes...)
-	}
-	t, err := f.queue.add(ctx, at, changes)
-	if err == nil {
-		n.ticket = t
-	}
-	return client.Saved{}, err
-}
-
 // applyAll is Apply that sends an update again if the servers ordered it as not
 // saved, as they may when a node fails at a bad moment.
 func applyAll(ctx context.Context, c *client.Client, changes ...client.Change) (saved client.Saved, err error) {
@@ -40,41 +23,53 @@ func applyAll(ctx context.Context, c *client.Client, changes ...client.Change) (
 	return saved, err
 }
 
-// follows reports whether an open file is followed when another machine moves
-// it. That takes an ID that was fresh at the open, and an answer to act on.
-func (f *fileSystem) follows() bool { return f.Stale == 0 && !f.Writeback }
+// isMissing reports whether err says that nothing is at a path.
+func isMissing(err error) bool {
+	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir)
+}
 
 // update changes the entry that n stands for, wherever it is by now, and
-// returns its path. If another machine has removed it, nothing is saved, as
-// with any unlinked file.
-func (f *fileSystem) update(ctx context.Context, n *node, change func(at string) client.Change) (at string, epoch uint64, err error) {
+// returns its path. If another machine has removed it, the path is empty and
+// nothing is saved, as with any unlinked file.
+func (f *fileSystem) update(ctx context.Context, n *node, change func(at string) client.Change) (at string, saved client.Saved, err error) {
 	f.mu.Lock()
-	at, info, open := n.path(), n.info, n.opens > 0
+	at = n.path()
+	info := n.info
+	open := n.opens > 0
 	f.mu.Unlock()
-	if !f.follows() || info.ID == 0 || info.IsDir() {
-		saved, err := f.commit(ctx, n, at, change(at))
-		return at, saved.Epoch, err
+	if info.ID == 0 || info.IsDir() {
+		saved, err = applyAll(ctx, f.client, change(at))
+		return at, saved, err
 	}
-	for {
-		saved, err := f.commit(ctx, n, at, change(at).IfID(info.ID))
-		if !errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrNotExist) &&
-			!errors.Is(err, client.ErrNotDir) && !errors.Is(err, client.ErrIsDir) {
-			return at, saved.Epoch, err
+	for at != "" {
+		saved, err = applyAll(ctx, f.client, change(at).IfID(info.ID))
+		if !isMissing(err) && !errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrIsDir) {
+			return at, saved, err
 		}
 		if !open {
-			return at, 0, syscall.ESTALE // the call came by path, and the kernel looks it up again
+			return at, saved, syscall.ESTALE // The call came by path, and the kernel looks it up again.
 		}
-		if at, err = f.search(ctx, at, info.ID); err != nil {
-			return at, 0, err
-		}
-		f.mu.Lock()
-		n.detach()
-		n.movedTo, n.gone = at, at == ""
-		f.mu.Unlock()
-		if at == "" {
-			return at, 0, nil
+		at, err = f.relocate(ctx, n)
+		if err != nil {
+			return at, saved, err
 		}
 	}
+	return "", client.Saved{}, nil
+}
+
+// relocate finds an open file that another machine has taken from its path. It
+// returns the new path, which is empty if the file was removed.
+func (f *fileSystem) relocate(ctx context.Context, n *node) (string, error) {
+	at, err := f.search(ctx, f.pathOf(n), f.infoOf(n).ID)
+	if err != nil {
+		return "", err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.detach()
+	n.movedTo = at
+	n.gone = at == ""
+	return at, nil
 }
 
 // searchLimit is how many entries are looked at to find a file that has moved.
@@ -143,61 +138,51 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 	f.mu.Unlock()
 	var id, epoch uint64
 	if isNew {
-		id, epoch, err = f.saveNew(ctx, n, at, client.Write(at, content, attr))
+		id, epoch, err = f.saveNew(ctx, n, client.Write(at, content, attr))
 	} else {
-		at, epoch, err = f.update(ctx, n, func(at string) client.Change { return client.Write(at, content, attr) })
+		var saved client.Saved
+		at, saved, err = f.update(ctx, n, func(at string) client.Change { return client.Write(at, content, attr) })
+		epoch = saved.Epoch
 	}
 	if err != nil || at == "" {
 		return err
 	}
 
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	if isNew {
 		n.info.ID = id
 	}
 	n.info = n.info.WithContent(content)
 	n.info.Epoch = max(n.info.Epoch, epoch)
-	info := n.info
-	f.mu.Unlock()
-	f.source.put(at, info) // before the draft goes, as lookups then turn to the source
-
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	n.draft.discard()
 	n.draft, n.file, n.unsaved, n.isNew, n.refused, n.changed = nil, nil, client.Attr{}, false, false, f.next()
 	return nil
 }
 
 // saveNew saves a file for the first time, and returns its ID if that is known.
-func (f *fileSystem) saveNew(ctx context.Context, n *node, at string, write client.Change) (id, epoch uint64, err error) {
-	if n.exclusive || f.queue == nil {
-		id, epoch, err := f.create(ctx, n, at, write.IfAbsent())
-		switch {
-		case err == nil && f.queue == nil:
-			return id, epoch, nil
-		case n.exclusive || !errors.Is(err, client.ErrExist):
-			return 0, 0, err
-		case n.draft.size == 0:
-			return 0, 0, nil // another machine made it meanwhile, and a touch must not empty it
-		}
+func (f *fileSystem) saveNew(ctx context.Context, n *node, write client.Change) (id, epoch uint64, err error) {
+	id, epoch, err = f.create(ctx, n, write.IfAbsent())
+	if !errors.Is(err, client.ErrExist) {
+		return id, epoch, err
 	}
-	saved, err := f.commit(ctx, n, at, write)
+	if n.draft.size == 0 {
+		return 0, 0, nil // Another machine made it meanwhile, and a touch must not empty it.
+	}
+	saved, err := applyAll(ctx, f.client, write)
 	return 0, saved.Epoch, err
 }
 
-// create is commit for a new file, which may share its update with others.
-func (f *fileSystem) create(ctx context.Context, n *node, at string, write client.Change) (id, epoch uint64, err error) {
-	if f.queue != nil || n.draft.size > groupedSize {
-		saved, err := f.commit(ctx, n, at, write)
-		return saved.Version(0), saved.Epoch, err
+// create saves a new file, which may share its update with others.
+func (f *fileSystem) create(ctx context.Context, n *node, write client.Change) (id, epoch uint64, err error) {
+	if n.draft.size <= groupedSize {
+		return f.group.create(ctx, write)
 	}
-	if err := f.source.prepare(ctx, at); err != nil {
-		return 0, 0, err
-	}
-	return f.group.create(ctx, write)
+	saved, err := applyAll(ctx, f.client, write)
+	return saved.Version(0), saved.Epoch, err
 }
 
-// saveAll saves every draft, and waits for the queue.
+// saveAll saves every draft.
 func (f *fileSystem) saveAll(ctx context.Context) error {
 	var drafts []*node
 	f.mu.Lock()
@@ -212,9 +197,6 @@ func (f *fileSystem) saveAll(ctx context.Context) error {
 		if err := n.with(ctx, func() error { return f.save(ctx, n) }); err != nil {
 			errs = append(errs, fmt.Errorf("%s was still open, and may not be saved: %w", f.pathOf(n), err))
 		}
-	}
-	if err := f.queue.sync(ctx, nil); err != nil {
-		errs = append(errs, fmt.Errorf("writeback did not finish: %w", err))
 	}
 	return errors.Join(errs...)
 }

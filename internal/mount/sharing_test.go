@@ -355,15 +355,16 @@ func TestCreateInARemovedDirectoryFailsAtOnce(t *testing.T) {
 	wantErr(t, err, syscall.ENOENT)
 }
 
-func TestWritebackStopsAtAFailure(t *testing.T) {
+func TestWritebackReportsARefusalAtClose(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{Stale: time.Minute, Writeback: true}, mount.Options{})
 	write(t, a+"/original", "text")
 	check(t, errors.Join(os.Mkdir(a+"/d", 0o755), fsync(a)))
-	// Alice copies into a directory that is gone, and then deletes.
+	// Alice copies into a directory that is gone.
 	f := open(t, a+"/d/copy", os.O_WRONLY|os.O_CREATE)
 	check(t, os.Remove(b+"/d"))
 	_, err := f.WriteString("text")
-	wantErr(t, errors.Join(err, f.Close(), os.Remove(a+"/original"), fsync(a)), syscall.EIO)
+	check(t, err)
+	wantErr(t, f.Close(), syscall.ENOENT)
 	wantFile(t, b+"/original", "text")
 	write(t, a+"/later", "works")
 	check(t, fsync(a+"/later"))

@@ -29,7 +29,7 @@ func visibleXattr(name string) bool {
 func (f *fileSystem) readXattrs(interrupt <-chan struct{}, h *fuse.InHeader, want uint32, dest []byte,
 	pick func(map[string][]byte) ([]byte, error)) (size uint32, status fuse.Status) {
 	status = f.serve(interrupt, h, func(ctx context.Context, n *node) error {
-		if err := cmp.Or(f.refresh(ctx, n), f.reachOrHold(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, want)); err != nil {
+		if err := cmp.Or(f.refresh(ctx, n), f.reachUnlessOpen(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, want)); err != nil {
 			return err
 		}
 		value, err := pick(f.infoOf(n).Xattrs)
@@ -85,7 +85,7 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, h, func(ctx context.Context, n *node) error {
-		if err := cmp.Or(f.refresh(ctx, n), f.reachOrHold(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, fuse.W_OK)); err != nil {
+		if err := cmp.Or(f.refresh(ctx, n), f.reachUnlessOpen(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, fuse.W_OK)); err != nil {
 			return err
 		}
 		if info := f.infoOf(n); info.IsDir() && info.Mode&fs.ModeSticky != 0 && !caller(h.Caller).owns(&info) {

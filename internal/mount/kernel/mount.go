@@ -1,8 +1,7 @@
 //go:build linux
 
-// Package kernel is the mount's side of Linux: it mounts, carries requests
-// between /dev/fuse and go-fuse, and finds out what a calling thread is doing.
-// It knows nothing of Forkguard.
+// Package kernel is the mount's side of Linux: it mounts, and carries requests
+// between /dev/fuse and go-fuse. It knows nothing of Forkguard.
 package kernel
 
 import (
@@ -78,4 +77,20 @@ func Detach(dir string) error {
 		return fmt.Errorf("unmount %s: %w: %s", dir, err, bytes.TrimSpace(out))
 	}
 	return nil
+}
+
+// DetachDead detaches every mount on dir whose process has been killed. It asks
+// with statfs, because the kernel may answer a stat from its cache.
+func DetachDead(dir string) error {
+	for {
+		switch err := unix.Statfs(dir, new(unix.Statfs_t)); err {
+		case unix.EINTR:
+		case unix.ENOTCONN, unix.ECONNABORTED:
+			if err := Detach(dir); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
 }
