@@ -149,7 +149,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	}
 	trial := format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: me, Edits: *edits}
 	trial.Signature = c.key.Sign(trial.Claim(p.FS))
-	if _, err := p.Amend(trial); err != nil {
+	if _, err := p.Preview(&trial); err != nil {
 		return device.Draft{}, because(ErrInvalid, "%v", err)
 	}
 	return device.Draft{Edits: edits, Grants: d.grants}, nil

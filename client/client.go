@@ -104,12 +104,16 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	if c.fs, c.seeds = settings.Pinned(); c.fs == (format.Hash{}) {
 		return nil, fail("open", "", fmt.Errorf("%s: %w", dir, ErrNotJoined))
 	}
+	invitation, err := invited(settings)
+	if err != nil {
+		return nil, fail("open", "", err)
+	}
 	if c.lock, err = dir.Lock(ctx); err != nil {
 		return nil, fail("open", "", err)
 	}
 	c.endpoint = wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
 	c.device, err = device.Open(device.Config{
-		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Endpoint: c.endpoint,
+		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Invited: invitation, Endpoint: c.endpoint,
 		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, SyncReads: settings.SyncReads,
 		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log, Clock: o.Clock,
 	})

@@ -30,6 +30,9 @@ var (
 	ErrNameTooLong = secret.ErrLongName
 	// ErrExpired means that a state is older than the policy has servers keep.
 	ErrExpired = device.ErrExpired
+	// ErrUnprotected means that an old state has something where a protected
+	// directory is now, which none of its writers signed.
+	ErrUnprotected = device.ErrUnprotected
 	// ErrGarbled means that a file's writer signed something unreadable.
 	ErrGarbled = secret.ErrGarbled
 )
@@ -117,7 +120,7 @@ var kinds = []error{
 	ErrTampering, ErrClock, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
-	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated,
+	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/home"
 	"forkguard.dev/forkguard/internal/secret"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A Request asks an administrator to enrol a device. It holds nothing secret,
@@ -160,6 +161,8 @@ func SetPassphrase(o Options, passphrase []byte) error {
 type Invite struct {
 	FS    [32]byte // the file system's id, which pins its administrators
 	nodes []format.Node
+	// The newcomer works only under this version of the policy, or a later one.
+	policy verify.Invitation
 }
 
 // An invitation names only a few servers, to stay short.
@@ -167,16 +170,20 @@ const maxInvited = 8
 
 func (i *Invite) code(c *codec.Coder) {
 	c.Fixed(i.FS[:])
+	i.policy.Code(c)
 	if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
 		c.Fail("empty invitation")
 	}
 }
 
 // Invitation returns one word that tells a newcomer which file system to trust,
-// and where its servers are. It is not secret and admits nobody, but it must
-// reach the newcomer unchanged.
+// where its servers are, and how far its policy has come as far as c knows. It is
+// not secret and admits nobody, but it must reach the newcomer unchanged.
 func (c *Client) Invitation() string {
-	invite := Invite{FS: c.fs}
+	invite := Invite{FS: c.fs, policy: verify.Invitation{Policy: c.fs}}
+	if p := c.device.Known(); p != nil {
+		invite.policy = verify.Invitation{Number: p.Number, Policy: p.Hash}
+	}
 	for _, n := range c.nodes() {
 		if n.State == format.NodeActive && len(invite.nodes) < maxInvited {
 			invite.nodes = append(invite.nodes, n)
@@ -207,7 +214,21 @@ func Accept(dir, invitation string) error {
 			"it is for file system %.16x, but this device belongs to %.16x", invite.FS[:], pinned[:]))
 	}
 	settings.Pin(invite.FS, invite.nodes)
+	settings.Invited = codec.Encode(&invite.policy)
 	return fail("accept", "invitation", home.Dir(dir).SetSettings(settings))
+}
+
+// invited returns the version of the policy that a home's invitation named. A
+// founder has none.
+func invited(s *home.Settings) (*verify.Invitation, error) {
+	if len(s.Invited) == 0 {
+		return nil, nil
+	}
+	i := new(verify.Invitation)
+	if codec.Decode(s.Invited, i) != nil {
+		return nil, ErrBrokenHome
+	}
+	return i, nil
 }
 
 // NodeInfo is how to find a server and know it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // Policy is who is who. Only administrators can change it, with the methods of
@@ -12,9 +13,11 @@ import (
 type Policy struct {
 	Number   uint64 // of changes so far
 	Vouchers int    // how many users must vouch for a state
-	Users    []User
-	Groups   []string
-	Nodes    []Node
+	// VoucherGroup, unless it is empty, is the only group whose vouches count.
+	VoucherGroup string
+	Users        []User
+	Groups       []string
+	Nodes        []Node
 }
 
 // A User is a person or a build account.
@@ -43,8 +46,9 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 	for _, g := range p.Groups {
 		policy.Groups = append(policy.Groups, g.Name)
 	}
+	policy.VoucherGroup = voucherGroup(p)
 	for _, u := range p.Users {
-		user := User{Name: u.Name, Admin: u.Admin, Vouches: !u.NoVouch}
+		user := User{Name: u.Name, Admin: u.Admin, Vouches: p.MayVouch(u.ID)}
 		for _, g := range u.Groups {
 			if int(g) < len(p.Groups) {
 				user.Groups = append(user.Groups, p.Groups[g].Name)
@@ -161,6 +165,31 @@ func (c *Client) SetVouchers(ctx context.Context, n int) error {
 		d.Settings.Vouchers = uint32(n)
 		return nil
 	})
+}
+
+// SetVoucherGroup has only the vouches of a group's members count, or with
+// [Everyone] those of all users. While too few of the members are at work, every
+// device replays all updates itself, which is slow. For administrators.
+func (c *Client) SetVoucherGroup(ctx context.Context, group string) error {
+	return c.amend(ctx, "set vouchers", group, func(d *draft) error {
+		if group == Everyone {
+			d.Settings.VoucherGroup = 0
+			return nil
+		}
+		id, err := d.group(group)
+		if err == nil {
+			d.Settings.VoucherGroup = uint32(id) + 1
+		}
+		return err
+	})
+}
+
+// voucherGroup returns the name of the only group whose vouches count, or "".
+func voucherGroup(p *state.Policy) string {
+	if p.Settings.VoucherGroup == 0 {
+		return ""
+	}
+	return p.Groups[p.Settings.VoucherGroup-1].Name
 }
 
 const (

@@ -120,7 +120,7 @@ func (d *draft) carryOver(had *state.Policy) {
 		then := &had.Users[i]
 		if u, err := d.user(then.Name); err == nil {
 			groups := groupNames(had, then)
-			u.Admin, u.NoVouch = u.Admin && then.Admin, u.NoVouch || then.NoVouch
+			u.Admin, u.NoVouch = u.Admin && then.Admin, u.NoVouch || !had.MayVouch(then.ID)
 			u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), func(g format.GroupID) bool {
 				return int(g) >= len(d.Groups) || !slices.Contains(groups, d.Groups[g].Name)
 			})
@@ -195,7 +195,7 @@ func facts(p *state.Policy) map[string]bool {
 	}
 	for _, u := range p.Users {
 		say(u.Admin, "%s is an administrator", u.Name)
-		say(u.NoVouch, "%s may not vouch", u.Name)
+		say(!p.MayVouch(u.ID), "%s may not vouch", u.Name)
 		for _, group := range groupNames(p, &u) {
 			say(true, "%s is in group %s", u.Name, group)
 		}

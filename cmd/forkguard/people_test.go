@@ -65,3 +65,12 @@ func TestPassphrase(t *testing.T) {
 	s.ok("cmp c/users/bob/key locked; FORKGUARD_PASSPHRASE=sesame bob mkdir /d; FORKGUARD_PASSPHRASE=sesame bob passphrase --remove; bob ls /d")
 	s.exits(1, "echo junk >c/users/bob/key; bob ls /", "damaged")
 }
+
+func TestAGroupThatVouches(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; alice group add staff alice bob")
+	s.exits(1, "alice vouchers --group nobody", "nobody")
+	s.prints("alice vouchers --group staff; carol vouchers", "2 of group staff\n")
+	s.prints("echo new | carol put - /f; alice cat /f; bob cat /f; carol user list | grep -c no-vouch", "new\nnew\n1\n")
+	s.prints("alice vouchers --group everyone; carol vouchers", "2\n")
+}

@@ -75,8 +75,9 @@ func newInvite(a *app) *cobra.Command {
 		Use:   "invite",
 		Short: "Print an invitation to this file system",
 		Long: `Print the one word that a newcomer gives to 'forkguard join'. It pins this file
-system and its servers. It is the same for everyone and admits nobody, so it can
-be published, wherever it cannot be altered.`,
+system, its servers and the policy as this device last saw it. It is the same for
+everyone and admits nobody, so it can be published, wherever it cannot be altered.
+Print a new one after revoking an administrator's device, and after ending a fork.`,
 		Example: "  forkguard invite > invitation.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -202,19 +202,42 @@ cannot be moved or removed while it has the rule, nor can those above it.`
 }
 
 func newVouchers(a *app) *cobra.Command {
-	return a.policyCommand("vouchers [N]", "Show or set how many users must vouch for a state", "vouchers 3", cobra.MaximumNArgs(1),
+	var group string
+	cmd := a.policyCommand("vouchers [N]", "Show or set how many users must vouch for a state, and who may", "vouchers 3 --group release", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			if len(args) == 0 {
-				policy, err := c.Policy(ctx)
-				if err == nil {
-					_, err = fmt.Fprintln(a.stdout, policy.Vouchers)
-				}
-				return err
+			if len(args) == 0 && group == "" {
+				return a.printVouchers(ctx, c)
 			}
-			n, err := strconv.Atoi(args[0])
-			if err != nil {
-				return usagef("%q is not a number", args[0])
-			}
-			return c.SetVouchers(ctx, n)
+			return setVouchers(ctx, c, args, strings.TrimPrefix(group, "@"))
 		})
+	cmd.Long = `Show or set how many users must vouch for a state before others accept it without
+replaying. With --group, only that group's vouches count. Keep enough of its members
+at work, or every device has to replay every update itself.`
+	cmd.Flags().StringVar(&group, "group", "", "count only the vouches of this `group`, or of \"everyone\"")
+	return cmd
+}
+
+func (a *app) printVouchers(ctx context.Context, c *client.Client) error {
+	policy, err := c.Policy(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(a.stdout, "%d%s\n", policy.Vouchers, when(policy.VoucherGroup != "", " of group "+policy.VoucherGroup))
+	return err
+}
+
+func setVouchers(ctx context.Context, c *client.Client, args []string, group string) error {
+	if len(args) > 0 {
+		n, err := strconv.Atoi(args[0])
+		if err != nil {
+			return usagef("%q is not a number", args[0])
+		}
+		if err := c.SetVouchers(ctx, n); err != nil {
+			return err
+		}
+	}
+	if group == "" {
+		return nil
+	}
+	return c.SetVoucherGroup(ctx, group)
 }

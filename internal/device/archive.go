@@ -26,6 +26,10 @@ const (
 	beatingTimeouts = 16
 )
 
+// ErrUnprotected means that an old state has something where a protected directory
+// is now. None of its writers signed that.
+var ErrUnprotected = errors.New("that state is from before the directory was protected, so its writers have not signed it")
+
 // archive is the connection for questions that need no place in the order.
 type archive struct {
 	mu          sync.Mutex
@@ -186,12 +190,15 @@ func (d *Device) archived(ctx context.Context, r Read) (*Reading, error) {
 	}
 	reading := &Reading{Size: r.At}
 	_, err := call(ctx, d, wire.CallLook, &wire.Look{At: r.At, Head: head.Size, Queries: r.Queries}, func(a *proof.Archived) (err error) {
-		if reading.Policy, err = d.policyWith(ctx, a.Header.Policy); err == nil {
+		if reading.Policy, err = d.policyOf(ctx, &a.Header); err == nil {
 			reading.Found, err = verify.Archived(a, head, r.At, reading.Policy, r.Queries)
 		}
 		return err
 	})
 	for i := 0; err == nil && i < len(r.Queries); i++ {
+		if verify.BeforeProtection(reading.Policy, d.Known(), &r.Queries[i], &reading.Found[i]) {
+			return nil, ErrUnprotected
+		}
 		if rule := reading.Policy.Rule(r.Queries[i].Path); rule.Chain > 0 {
 			err = d.onChain(ctx, reading, rule, &reading.Found[i])
 		}
@@ -232,6 +239,12 @@ func (d *Device) linksSince(ctx context.Context, rule *format.Rule, since uint32
 			return f, nil
 		}
 	}
+}
+
+// policyOf returns the version of the policy that an old header must have. The
+// caller's verification fails if it claims another.
+func (d *Device) policyOf(ctx context.Context, old *format.Header) (*state.Policy, error) {
+	return d.policyWith(ctx, d.Known().HashAt(old.Number+1))
 }
 
 // policyWith returns the version of the policy that has a hash.

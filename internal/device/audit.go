@@ -121,7 +121,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 		return &wire.Range{From: 1, To: goal.Head().Size}, err
 	}
 	_, err := callAnew(ctx, asker, wire.CallHorizon, ask, func(e *proof.Expiry) error {
-		policy, err := asker.policyWith(ctx, e.Header.Policy)
+		policy, err := asker.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,8 @@ type Config struct {
 	Dir       string
 	Key       format.PrivateKey
 	FS        format.Hash
-	Nodes     []format.Node // to start from: the policy's take over
+	Nodes     []format.Node      // to start from: the policy's take over
+	Invited   *verify.Invitation // that a new device must meet, if any
 	Endpoint  *wire.Endpoint
 	Window    int // updates in flight; the default is 64
 	NoVouches bool
@@ -133,6 +134,9 @@ func Open(c Config) (*Device, error) {
 	} else {
 		reserveRoom(c.Dir) // if this fails, so does the journal's first write
 	}
+	if d.v.Invited != nil {
+		d.v.Invited = cmp.Or(c.Invited, d.v.Invited) // a new invitation replaces one that was never met
+	}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.timer = time.AfterFunc(time.Hour, d.tend)
 	d.sealAfter = drawSealAfter()
@@ -152,7 +156,8 @@ func Open(c Config) (*Device, error) {
 // policyChanged is called with d.mu held.
 func (d *Device) policyChanged() {
 	p, key := d.v.Policy, d.config.Key.Public()
-	if d.known.Swap(p) == p || d.enrolled {
+	d.known.Store(p)
+	if p == nil || d.enrolled || d.v.Invited != nil {
 		return
 	}
 	if i := slices.IndexFunc(p.Devices, func(e format.Device) bool { return e.Key == key }); i >= 0 {
@@ -210,6 +215,7 @@ func (d *Device) start(ctx context.Context) error {
 	}
 	if d.v.Policy == nil {
 		memory.Floors = d.v.Floors
+		memory.Invited = d.config.Invited
 		d.v.Memory = memory
 		d.keepAmendments(who.Genesis)
 		d.policyChanged()

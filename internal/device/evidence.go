@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -28,8 +29,9 @@ const (
 	sightingsFile  = "sightings"
 )
 
-// keep is given each reply with the verdict on it. d.mu is held.
-func (d *Device) keep(r *proof.Reply, verdict error) {
+// keep is given each reply with the header that it started from, and the verdict
+// on it. d.mu is held.
+func (d *Device) keep(r *proof.Reply, before *format.Header, verdict error) {
 	if verdict != nil && !errors.As(verdict, new(*verify.Alarm)) {
 		return
 	}
@@ -43,12 +45,12 @@ func (d *Device) keep(r *proof.Reply, verdict error) {
 		return
 	}
 	amendments := slices.Clip(r.Amendments)
+	if len(r.Steps) > 0 {
+		before = &r.Steps[len(r.Steps)-1].Header
+	}
 	for i := range r.Epochs {
-		for _, n := range r.Epochs[i].Counted {
-			if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
-				amendments = append(amendments, *n.Structure.Amendment)
-			}
-		}
+		amendments = append(amendments, state.Placed(before, r.Epochs[i].Counted)...)
+		before = &r.Epochs[i].Header
 	}
 	d.keepAmendments(amendments...)
 }

@@ -236,8 +236,9 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	}
 	d.v.Now = d.config.Clock()
 	d.hearDate(reply.Date, d.v.Now)
+	before := d.v.Head.Header
 	accepted, err := d.v.Accept(&reply.Reply)
-	d.keep(&reply.Reply, err)
+	d.keep(&reply.Reply, &before, err)
 	if err != nil {
 		return nil, d.judge(d.blameClock(err, d.v.Now))
 	}

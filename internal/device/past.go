@@ -57,7 +57,7 @@ func (d *Device) horizonOf(ctx context.Context, node *wire.Caller) (*Horizon, er
 	if err := node.Call(limit, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, e); err != nil {
 		return nil, err
 	}
-	policy, err := d.policyWith(ctx, e.Header.Policy)
+	policy, err := d.policyOf(ctx, &e.Header)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +122,8 @@ func (d *Device) startsAt(ctx context.Context, size uint64) error {
 }
 
 func (d *Device) policiesOf(ctx context.Context, a, b *proof.Archived) (policies [2]*state.Policy, err error) {
-	if policies[0], err = d.policyWith(ctx, a.Header.Policy); err == nil {
-		policies[1], err = d.policyWith(ctx, b.Header.Policy)
+	if policies[0], err = d.policyOf(ctx, &a.Header); err == nil {
+		policies[1], err = d.policyOf(ctx, &b.Header)
 	}
 	return policies, err
 }
@@ -188,9 +188,10 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 }
 
 // chained holds states of a protected directory against its chain, so that they
-// do not rest on vouches. Any other path passes.
+// do not rest on vouches. A path that is protected neither under p nor now passes.
 func (d *Device) chained(ctx context.Context, p *state.Policy, path format.Path, sizes ...uint64) (err error) {
-	for i := 0; i < len(sizes) && err == nil && p.Rule(path).Chain > 0; i++ {
+	protected := p.Rule(path).Chain > 0 || verify.ProtectedSince(p, d.Known(), path)
+	for i := 0; i < len(sizes) && err == nil && protected; i++ {
 		_, err = d.archived(ctx, Read{At: sizes[i], Queries: []format.Query{{Ask: format.Stat, Path: path}}})
 	}
 	return err

@@ -47,6 +47,7 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	c := d.config
 	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
+	c.Invited = nil // it may name the branch that is being left
 	if err := os.RemoveAll(c.Dir); err != nil {
 		return nil, err
 	}
@@ -142,7 +143,4 @@ func (d *Device) Unsettled() (n int) {
 }
 
 // Follows reports whether the device's policy is p, or grew out of it.
-func (d *Device) Follows(p *state.Policy) bool {
-	chain := d.keptAmendments()
-	return p.Number < uint64(len(chain)) && chain[p.Number].Hash() == p.Hash
-}
+func (d *Device) Follows(p *state.Policy) bool { return d.Known().Had(p.Number, p.Hash) }

@@ -166,7 +166,7 @@ func (d *Device) amendment(p *state.Policy, me format.DeviceID, edits format.Edi
 		return a
 	}
 	edits.Rules = slices.Clone(edits.Rules)
-	next, err := p.Amend(*sign())
+	next, err := p.Preview(sign())
 	for i := 0; err == nil && i < len(p.Rules); i++ {
 		rule := next.Rules[i]
 		if !rule.Protects() {

@@ -35,6 +35,7 @@ const (
 	DomainRecord
 	DomainChanges
 	DomainRequest
+	DomainPolicy
 )
 
 // A Hash is a SHA-256 digest.

@@ -186,7 +186,8 @@ func (p *Checkpoint) Head() Head {
 }
 
 // A Vouch is a device's word that it had reason to accept the history at size
-// Base, and replayed every epoch from there to size Size.
+// Base, and replayed every epoch from there to size Size. It counts only for heads
+// that have the same policy as the one at Size.
 type Vouch struct {
 	Device     DeviceID
 	Base, Size uint64
@@ -203,9 +204,11 @@ func (v *Vouch) Code(c *codec.Coder) {
 	}
 }
 
-// Claim returns what the device signs. root is that of the history at v.Size.
-func (v *Vouch) Claim(fs, root Hash) Claim {
-	return Claim{DomainVouch, fs, SumOf(DomainVouch, codec.Func(func(c *codec.Coder) {
+// Claim returns what the device signs, given the hash of its policy and the root
+// of the history at v.Size. The policy's hash takes the place of the file
+// system's id, which it covers.
+func (v *Vouch) Claim(policy, root Hash) Claim {
+	return Claim{DomainVouch, policy, SumOf(DomainVouch, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &v.Device)
 		codec.Uint(c, &v.Base)
 		codec.Uint(c, &v.Size)

@@ -173,6 +173,9 @@ const ApplyVersion = 1
 type Settings struct {
 	Apply    uint32 // the version of apply in force
 	Vouchers uint32 // how many distinct users must vouch for a head
+	// VoucherGroup, if not 0, is one more than the id of the only group whose
+	// members' vouches count.
+	VoucherGroup uint32
 	// Retention is how many seconds servers must keep a state after it has been
 	// replaced. Zero means for ever.
 	Retention uint32
@@ -185,6 +188,7 @@ type Settings struct {
 func (s *Settings) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Apply)
 	codec.Uint(c, &s.Vouchers)
+	codec.Uint(c, &s.VoucherGroup)
 	codec.Uint(c, &s.Retention)
 	codec.Uint(c, &s.Generation)
 	s.Resume.Code(c)
@@ -243,6 +247,28 @@ type Amendment struct {
 	Admin  DeviceID
 	Edits
 	Signature Signature
+	// Place is not signed, for apply sets it. The next amendment's Prev covers it.
+	Place Place
+}
+
+// A Place is where an amendment applied. The policy's hash covers it, so the
+// same amendment on top of any other state gives another policy. That of
+// amendment 0 is zeros.
+type Place struct {
+	Epoch uint64
+	After Hash // the leaf hash of the header before that epoch
+}
+
+func (p *Place) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Epoch)
+	p.After.Code(c)
+}
+
+// At returns a copy of a that has a place.
+func (a *Amendment) At(place Place) Amendment {
+	placed := *a
+	placed.Place = place
+	return placed
 }
 
 func (a *Amendment) body(c *codec.Coder) {
@@ -252,16 +278,35 @@ func (a *Amendment) body(c *codec.Coder) {
 	a.Edits.Code(c)
 }
 
-func (a *Amendment) Code(c *codec.Coder) {
+// codeSigned codes a as a structure holds it, before it has a place.
+func (a *Amendment) codeSigned(c *codec.Coder) {
 	a.body(c)
 	a.Signature.Code(c)
 }
 
+func (a *Amendment) Code(c *codec.Coder) {
+	a.codeSigned(c)
+	if a.Number > 0 {
+		a.Place.Code(c)
+	}
+}
+
+func (a *Amendment) digest() Hash { return SumOf(DomainAmendment, codec.Func(a.body)) }
+
 // Hash names the policy as it stands after a.
-func (a *Amendment) Hash() Hash { return SumOf(DomainAmendment, codec.Func(a.body)) }
+func (a *Amendment) Hash() Hash {
+	digest := a.digest()
+	if a.Number == 0 {
+		return digest
+	}
+	return SumOf(DomainPolicy, codec.Func(func(c *codec.Coder) {
+		digest.Code(c)
+		a.Place.Code(c)
+	}))
+}
 
 // Claim returns what the administrator signs.
-func (a *Amendment) Claim(fs Hash) Claim { return Claim{DomainAmendment, fs, a.Hash()} }
+func (a *Amendment) Claim(fs Hash) Claim { return Claim{DomainAmendment, fs, a.digest()} }
 
 // A Genesis is what the first nodes start from. It holds no secret.
 type Genesis struct {

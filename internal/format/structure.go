@@ -120,7 +120,7 @@ func (s *Structure) body(c *codec.Coder) {
 		if c.Reading() {
 			s.Amendment = new(Amendment)
 		}
-		s.Amendment.Code(c)
+		s.Amendment.codeSigned(c)
 	}
 	if s.Op >= ops {
 		c.Fail("unknown operation")

@@ -58,6 +58,8 @@ type Settings struct {
 	// FS and Nodes are empty until the device founds or joins a file system.
 	FS    []byte `json:",omitempty"`
 	Nodes []Node `json:",omitempty"`
+	// Invited is the version of the policy that the invitation named, encoded.
+	Invited []byte `json:",omitempty"`
 
 	OnAlarm   string `json:",omitempty"` // a shell command
 	NoVouches bool   `json:",omitempty"`

@@ -99,7 +99,7 @@ func (size traffic) pass(c *inproc.Cluster) {
 	head := l.Head(l.Tip().Size())
 	for _, d := range policy.Devices[first+1 : first+3] {
 		v, key := format.Vouch{Device: d.ID, Base: 1, Size: head.Size}, fx.Must(home.Dir(c.Home(policy.Users[d.User].Name)).Key(nil))
-		v.Signature = key.Sign(v.Claim(policy.FS, head.Root))
+		v.Signature = key.Sign(v.Claim(policy.Hash, head.Root))
 		vouches = append(vouches, v)
 	}
 	checkpoint(vouches...)

@@ -53,14 +53,19 @@ func (r *Records) Code(c *codec.Coder) {
 }
 
 // A Mark is a seal or an update, shown for its time and its view: by then, its
-// device had accepted some head. Ahead leads from that head to the view.
+// device had accepted some head.
 type Mark struct {
 	Structure format.Structure
-	Ahead     []format.Hash
+	// Accepted leads from that head to the last one that the device had accepted,
+	// if it is a later one, and so shows the device's policy. Ahead leads on to
+	// the view.
+	Accepted *Step
+	Ahead    []format.Hash
 }
 
 func (m *Mark) Code(c *codec.Coder) {
 	m.Structure.Code(c)
+	codec.Option(c, &m.Accepted)
 	format.CodeSpan(c, &m.Ahead)
 }
 

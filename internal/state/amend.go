@@ -18,7 +18,8 @@ func Founding(a *format.Amendment) (*Policy, error) {
 	if a.Number != 0 {
 		return nil, ErrOutOfTurn
 	}
-	p := &Policy{FS: a.Hash(), Hash: a.Hash()}
+	fs := a.Hash()
+	p := &Policy{FS: fs, Hash: fs, Versions: []Version{{Hash: fs}}}
 	if err := p.edit(&a.Edits); err != nil {
 		return nil, err
 	}
@@ -38,9 +39,10 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
 	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
 	next.Snapshots = slices.Clone(p.Snapshots)
+	next.Versions = slices.Clone(p.Versions)
 	for i := range amendments {
 		a := &amendments[i]
-		if a.Number != next.Number+1 || a.Prev != next.Hash {
+		if a.Number != next.Number+1 || a.Prev != next.Hash || a.Place.Epoch < next.Since() {
 			return nil, ErrOutOfTurn
 		}
 		if err := next.authorised(a); err != nil {
@@ -49,7 +51,9 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 		if err := next.edit(&a.Edits); err != nil {
 			return nil, err
 		}
-		next.Number, next.Hash = a.Number, a.Hash()
+		next.Number = a.Number
+		next.Hash = a.Hash()
+		next.Versions = append(next.Versions, Version{a.Place.Epoch, next.Hash})
 	}
 	if err := next.check(); err != nil {
 		return nil, err
@@ -137,6 +141,8 @@ func (p *Policy) check() error {
 		return fmt.Errorf("the policy asks for version %d of apply, and this program has version %d", p.Settings.Apply, format.ApplyVersion)
 	case p.Settings.Vouchers == 0 || p.Settings.Vouchers > format.MaxVouchers:
 		return fmt.Errorf("from 1 to %d users must vouch", format.MaxVouchers)
+	case int(p.Settings.VoucherGroup) > len(p.Groups):
+		return errors.New("the group that must vouch does not exist")
 	case !slices.ContainsFunc(p.Devices, isAdmin):
 		return errors.New("the last administrator cannot be removed")
 	case !slices.ContainsFunc(p.Nodes, isActive):

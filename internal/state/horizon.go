@@ -25,7 +25,7 @@ func (p *Policy) Dates(s *format.Structure, now time.Time) bool {
 	signed, dated := s.Time()
 	d := p.Device(s.Device)
 	return dated && p.Retention() > 0 && signed <= now.Add(-p.Retention()).UnixNano() &&
-		d != nil && (p.Users[d.User].Admin || !p.Users[d.User].NoVouch)
+		d != nil && (p.Users[d.User].Admin || p.MayVouch(d.User))
 }
 
 // Expires reports whether marks, which the caller has found signed by devices

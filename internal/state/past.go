@@ -87,7 +87,7 @@ func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Coun
 			continue
 		}
 		if by.Op == format.OpAmend {
-			if now.Policy, err = now.Policy.Amend(*by.Amendment); err != nil {
+			if now.Policy, err = now.Policy.Preview(by.Amendment); err != nil {
 				return nil, last, err
 			}
 		}

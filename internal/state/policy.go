@@ -29,6 +29,9 @@ type Policy struct {
 
 	Snapshots []format.Snapshot
 
+	// Versions has one element for each amendment, the first included.
+	Versions []Version
+
 	ruled *ruledDir
 }
 
@@ -52,6 +55,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.List(c, &p.Rules, format.MaxDevices)
 	codec.List(c, &p.Keys, format.MaxDevices)
 	codec.List(c, &p.Snapshots, format.MaxSnapshots)
+	codec.List(c, &p.Versions, format.MaxDevices)
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
 	}
@@ -83,6 +87,12 @@ func (p *Policy) Contains(s *format.Set, u format.UserID) bool {
 func (p *Policy) Writes(id format.DeviceID, r *format.Rule) bool {
 	d := p.Device(id)
 	return d != nil && p.Contains(&r.Writers, d.User)
+}
+
+// MayVouch reports whether a user's vouches count.
+func (p *Policy) MayVouch(id format.UserID) bool {
+	user, group := &p.Users[id], p.Settings.VoucherGroup
+	return !user.NoVouch && (group == 0 || slices.Contains(user.Groups, format.GroupID(group-1)))
 }
 
 // Rule returns the rule that governs what is inside dir.

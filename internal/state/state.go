@@ -61,13 +61,14 @@ type Epoch struct {
 	Raised []format.Slot // each rise of the vector, in order
 
 	walk   *tree.Walk
+	before format.Header // of the epoch before
 	header format.Header
 	leaves []format.Hash
 }
 
 // Begin starts the epoch that follows s, whose header is last.
 func (s *State) Begin(w *tree.Walk, last *format.Header) *Epoch {
-	e := &Epoch{State: *s, walk: w, header: *last}
+	e := &Epoch{State: *s, walk: w, before: *last, header: *last}
 	e.header.Number++
 	return e
 }
@@ -147,7 +148,7 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 }
 
 func (e *Epoch) amend(a *format.Amendment) format.Status {
-	p, err := e.Policy.Amend(*a)
+	p, err := e.Policy.Amend(a.At(placeAfter(&e.before)))
 	switch {
 	case errors.Is(err, ErrOutOfTurn):
 		return format.Conflict

@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -65,8 +66,8 @@ func (s *Split) holds() bool {
 }
 
 // A Clash is two signed heads that cannot be on one history: they are of one
-// size and differ, or a counter is higher in the earlier. A vector may be left
-// out where it is not needed.
+// size and differ, a counter is higher in the earlier, or the policy of the first
+// rules out that of the second. A vector may be left out where it is not needed.
 type Clash [2]Standing
 
 func (x *Clash) Code(c *codec.Coder) {
@@ -84,6 +85,25 @@ func (x *Clash) holds() bool {
 	}
 	return !late.Vector.Covers(early.Vector) &&
 		early.Vector.Hash() == early.Header.Vector && late.Vector.Hash() == late.Header.Vector
+}
+
+// proves is holds for someone who can look up policies by their hashes.
+func (x *Clash) proves(policies func(format.Hash) *state.Policy) bool {
+	if x.holds() {
+		return true
+	}
+	p := policies(x[0].Header.Policy)
+	return p != nil && rulesOut(p, &x[0].Header, &x[1].Header)
+}
+
+// rulesOut reports whether p, the policy of one header, shows another header to
+// be of a different history. An earlier header must have the version of its
+// time, and a later one cannot have a version that p has replaced.
+func rulesOut(p *state.Policy, own, other *format.Header) bool {
+	if other.Number <= own.Number {
+		return !p.Governed(other)
+	}
+	return slices.ContainsFunc(p.Versions[:p.Number], func(v state.Version) bool { return v.Hash == other.Policy })
 }
 
 // A FalseEpoch is an epoch that fails its replay, in a signed history.
@@ -153,7 +173,7 @@ func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *
 	switch {
 	case e.Split != nil && e.Split.holds():
 		heads = append(heads, &e.Split.Head, &e.Split.From.Head)
-	case e.Clash != nil && e.Clash.holds():
+	case e.Clash != nil && e.Clash.proves(policies):
 		heads = append(heads, &e.Clash[0].Checkpoint, &e.Clash[1].Checkpoint)
 	case e.FalseEpoch != nil && e.FalseEpoch.holds(policies(e.FalseEpoch.Base.Policy)):
 		heads = append(heads, &e.FalseEpoch.Signed)

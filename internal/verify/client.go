@@ -66,6 +66,10 @@ type Progress struct {
 
 	Chains []Chain
 	Owed   []format.Head // the views of new links, until Place finds them on this history
+
+	// Invited is set until the policy has come as far as the device's invitation.
+	// The device must do no work before then.
+	Invited *Invitation
 }
 
 func (p *Progress) Code(c *codec.Coder) {
@@ -80,6 +84,7 @@ func (p *Progress) Code(c *codec.Coder) {
 	codec.Int(c, &p.Active)
 	codec.List(c, &p.Chains, format.MaxProtected)
 	codec.List(c, &p.Owed, maxOwed)
+	codec.Option(c, &p.Invited)
 }
 
 // Memory is all that a client must keep across restarts. Its parts are

@@ -36,10 +36,11 @@ func (a *Alarm) Check() (*Finding, error) {
 		return nil, errors.New("the heads are of different generations, which an administrator may have allowed")
 	}
 	f := &Finding{Policy: newest}
-	f.Nodes, err = e.Check(func(h format.Hash) *state.Policy {
+	policies := func(h format.Hash) *state.Policy {
 		p, _ := OldPolicy(a.Amendments, fs, h)
 		return p
-	}, newest)
+	}
+	f.Nodes, err = e.Check(policies, newest)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func (a *Alarm) Check() (*Finding, error) {
 	switch {
 	case e.Split != nil && e.Split.holds():
 		f.What = fmt.Sprintf(two, e.Split.Head.Head().Size, e.Split.From.Head.Head().Size)
-	case e.Clash != nil && e.Clash.holds():
+	case e.Clash != nil && e.Clash.proves(policies):
 		f.What = fmt.Sprintf(two, e.Clash[0].Size(), e.Clash[1].Size())
 	default:
 		f.What = fmt.Sprintf("a history was signed whose epoch %d fails its replay", e.FalseEpoch.Epoch.Header.Number)
@@ -83,8 +84,15 @@ func (f *FalseEpoch) Line() format.Frontier {
 func (f *FalseEpoch) Backed(v *proof.Vouched, p *state.Policy) bool {
 	line := f.Line()
 	rest, ok := line.Extend(v.Size, v.Ahead)
-	return ok && len(rest) == 0 && int(v.Device) < len(p.Devices) &&
-		p.Devices[v.Device].Key.Signed(v.Claim(p.FS, line.Head().Root), v.Signature)
+	if !ok || len(rest) > 0 || int(v.Device) >= len(p.Devices) {
+		return false
+	}
+	// A liar can sign any policy, and a client takes the one of its own head.
+	root := line.Head().Root
+	first := p.NumberAt(f.Epoch.Header.Number)
+	return slices.ContainsFunc(p.Versions[first:], func(version state.Version) bool {
+		return p.Devices[v.Device].Key.Signed(v.Claim(version.Hash, root), v.Signature)
+	})
 }
 
 // Audit replays epochs that lead towards a signed head. rest shows the history

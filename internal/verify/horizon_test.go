@@ -28,7 +28,7 @@ func aged(t *testing.T) (scene, *verify.Client) {
 // marks are devices' word that the history of size 3 was there at noon.
 func (s scene) marks(by ...format.DeviceID) (marks proof.Marks) {
 	for _, d := range by {
-		m := proof.Mark{Structure: format.Structure{Device: d, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.Head(4)}, Ahead: s.Span(3, 4)}
+		m := fx.Must(s.Mark(&format.Structure{Device: d, Op: format.OpSeal, SealedAt: noon.UnixNano(), View: s.Head(4)}, 3))
 		marks = append(marks, signMark(m))
 	}
 	return marks
@@ -66,6 +66,8 @@ func TestExpiry(t *testing.T) {
 		"a stranger's mark": func(e *proof.Expiry) { e.Marks[0].Structure.Device = 9 },
 		"a fork's mark":     mark(func(m *format.Structure) { m.View.Root[0]++ }),
 		"a quick head":      mark(func(m *format.Structure) { m.Unchecked = 2 }),
+		"a hidden policy":   func(e *proof.Expiry) { e.Marks[0].Accepted, e.Marks[0].Ahead = nil, s.Span(3, 4) },
+		"a gap too long":    func(e *proof.Expiry) { e.Marks[0].Accepted.Gap = []format.Hash{{}} },
 		"a mark too new":    mark(func(m *format.Structure) { m.SealedAt++ }),
 		"a mark of no time": mark(func(m *format.Structure) { m.Op = format.OpRead }),
 	} {

@@ -125,11 +125,27 @@ func clash(mine, theirs *Note) *Clash {
 	return nil
 }
 
+// policyClash returns what shows that a note's policy is none that the client's
+// history can have, or nil. Keys that were revoked can make up any vector for a
+// device that has not heard of it, but they cannot make up this.
+func (c *Client) policyClash(theirs *Note) *Clash {
+	if c.Head.Header.Number == 0 {
+		return nil
+	}
+	for _, other := range []*format.Checkpoint{&theirs.Head, &theirs.Standing.Checkpoint} {
+		if other.Header.Number > 0 && rulesOut(c.Policy, &c.Head.Header, &other.Header) {
+			return &Clash{{Checkpoint: c.Head}, {Checkpoint: *other}}
+		}
+	}
+	return nil
+}
+
 // maxFloors bounds the notes that can wait for a server's proof.
 const maxFloors = 256
 
 // Compare judges another device's note with no help from a server, and makes
-// it a floor. Both sides reach the same verdict. Forked comes with an *Alarm.
+// it a floor. Forked comes with an *Alarm. Both sides reach the same verdict, unless
+// only the amendments that one of them holds show the fork.
 func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Verdict, error) {
 	if err := theirs.check(fs, nodes); err != nil {
 		return Unproven, err
@@ -139,6 +155,9 @@ func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Ver
 		return Unproven, ErrStaleNote
 	}
 	if x := clash(mine, theirs); x != nil {
+		return Forked, forkAlarm(x)
+	}
+	if x := c.policyClash(theirs); x != nil {
 		return Forked, forkAlarm(x)
 	}
 	if theirs.Head.Header.Number > 0 && !slices.ContainsFunc(c.Floors, func(f Note) bool { return f.Signature == theirs.Signature }) {
@@ -186,6 +205,9 @@ func (c *Client) PassFloor(head *format.Checkpoint, p *proof.Prefix) error {
 		return c.Diverged(&floor.Head, &proof.Divergence{Head: *head, Prefix: p})
 	}
 	if x := (&Clash{floor.Standing, c.Standing}); x.holds() {
+		return forkAlarm(x)
+	}
+	if x := c.policyClash(floor); x != nil {
 		return forkAlarm(x)
 	}
 	c.Floors = c.Floors[1:]

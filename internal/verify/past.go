@@ -153,8 +153,8 @@ func Expiry(e *proof.Expiry, head format.Head, policy *state.Policy, now time.Ti
 func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now time.Time) error {
 	structures := make([]*format.Structure, len(marks))
 	for i := range marks {
-		s := &marks[i].Structure
-		if structures[i] = s; s.Accepted() < line.Size || !line.Reaches(s.View, marks[i].Ahead) || !signed(policy, s) {
+		structures[i] = &marks[i].Structure
+		if !covers(&marks[i], line, policy) || !signed(policy, structures[i]) {
 			return badProof("a mark of the horizon is not a device's word on this history")
 		}
 	}
@@ -162,6 +162,21 @@ func expires(marks proof.Marks, line format.Frontier, policy *state.Policy, now 
 		return &DateError{Retention: policy.Retention(), why: "by this device's clock, too few users say that the horizon is as old as the retention period"}
 	}
 	return nil
+}
+
+// covers reports whether a mark's device had accepted a line, and still held
+// the policy at its end. With another policy, it may have jumped over that line
+// on the word of keys that no longer count.
+func covers(m *proof.Mark, line format.Frontier, policy *state.Policy) bool {
+	line = line.Clone()
+	if step := m.Accepted; step != nil {
+		rest, ok := line.Extend(step.Header.Number, step.Gap)
+		if !ok || len(rest) > 0 || step.Header.Policy != policy.Hash {
+			return false
+		}
+		line.Append(&step.Header)
+	}
+	return m.Structure.Accepted() == line.Size && line.Reaches(m.Structure.View, m.Ahead)
 }
 
 // skipExpired accepts a jump to the horizon, on the word of those who dated it.

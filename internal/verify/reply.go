@@ -82,7 +82,7 @@ func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
 	*k = check{Client: *c, reply: r, line: c.Head.FrontierIn(room.line[:]), parser: tree.NewParser(), room: room}
 	defer k.release()
 	onward := func() error { return k.goOnward(c.Size()) }
-	for _, step := range []func() error{k.advance, onward, k.answerSaves, k.answerReads} {
+	for _, step := range []func() error{k.advance, k.meetInvitation, onward, k.answerSaves, k.answerReads} {
 		if err := step(); err != nil {
 			return Accepted{}, err
 		}
@@ -163,6 +163,7 @@ func (k *check) append(h *format.Header) bool {
 // jump follows the steps, if enough users vouch for where they lead.
 func (k *check) jump() error {
 	r := k.reply
+	from := k.line.Size
 	for i := range r.Steps {
 		step := &r.Steps[i]
 		if rest, ok := k.line.Extend(step.Header.Number, step.Gap); !ok || len(rest) > 0 {
@@ -181,6 +182,9 @@ func (k *check) jump() error {
 	if policy.Hash != k.Head.Header.Policy {
 		return badProof("the policy does not match the head")
 	}
+	if len(r.Amendments) > 0 && (r.Amendments[0].Place.Epoch < from || policy.Since() >= k.line.Size) {
+		return badProof("an amendment is placed outside the epochs that were passed over")
+	}
 	k.Policy = policy
 	if len(r.Marks) > 0 {
 		return k.skipExpired()
@@ -192,13 +196,14 @@ func (k *check) jump() error {
 }
 
 // vouched reports whether enough distinct users vouch for the line, or for
-// histories that extend it.
+// histories that extend it. Each must have held this very policy. A voucher with
+// another may have jumped here on the word of keys that no longer count.
 func (k *check) vouched() bool {
 	users, head := make(map[format.UserID]bool, 4), k.line.Head()
 	for i := range k.reply.Vouches {
 		v := &k.reply.Vouches[i]
 		device, root := k.Policy.Device(v.Device), head.Root
-		if device == nil || k.Policy.Users[device.User].NoVouch {
+		if device == nil || !k.Policy.MayVouch(device.User) {
 			return false
 		}
 		if v.Size != head.Size || len(v.Ahead) > 0 {
@@ -208,7 +213,7 @@ func (k *check) vouched() bool {
 			}
 			root = line.Head().Root
 		}
-		if !device.Key.Signed(v.Claim(k.Policy.FS, root), v.Signature) {
+		if !device.Key.Signed(v.Claim(k.Policy.Hash, root), v.Signature) {
 			return false
 		}
 		users[device.User] = true
@@ -230,7 +235,7 @@ func (k *check) replay(from *Replayer, haveVector bool) error {
 	}
 	k.Policy = from.Policy
 	v := &format.Vouch{Device: k.Device, Base: base, Size: k.line.Size}
-	v.Signature = k.Key.Sign(v.Claim(k.Policy.FS, k.line.Head().Root))
+	v.Signature = k.Key.Sign(v.Claim(k.Policy.Hash, k.line.Head().Root))
 	k.out.Vouch = v
 	return nil
 }

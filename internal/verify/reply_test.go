@@ -63,9 +63,12 @@ func TestJump(t *testing.T) {
 		"a forged vouch":       func(r *proof.Reply) { r.Vouches[0].Signature[0]++ },
 		"a vouch for a fork":   func(r *proof.Reply) { r.Vouches[0].Ahead[0][0]++ },
 		"a vouch's long proof": func(r *proof.Reply) { r.Vouches[0].Ahead = append(r.Vouches[0].Ahead, format.Hash{}) },
-		"an old vouch":         func(r *proof.Reply) { r.Vouches[0] = proof.Vouched{Vouch: team.Vouch(mallory, s.Head(3))} },
+		"an old vouch":         func(r *proof.Reply) { r.Vouches[0] = proof.Vouched{Vouch: s.Vouch(mallory, 3)} },
 		"a vouch's false size": func(r *proof.Reply) {
-			r.Vouches[0] = proof.Vouched{Vouch: team.Vouch(mallory, format.Head{Size: 9, Root: s.Head(4).Root})}
+			r.Vouches[0] = proof.Vouched{Vouch: team.VouchUnder(a.Policy.Hash, mallory, format.Head{Size: 9, Root: s.Head(4).Root})}
+		},
+		"a vouch under the old policy": func(r *proof.Reply) {
+			r.Vouches[0] = proof.Vouched{Vouch: team.Vouch(mallory, s.Head(4))}
 		},
 		"an unsigned head":   func(r *proof.Reply) { r.Signature[0]++ },
 		"an unknown node":    func(r *proof.Reply) { r.Node++ },

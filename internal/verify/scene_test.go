@@ -117,7 +117,7 @@ func (s scene) jump(c *verify.Client, reads ...*verify.Op) *proof.Reply {
 func (s scene) vouched(size uint64, by ...format.DeviceID) *ledger.Vouched {
 	var vouches []format.Vouch
 	for _, d := range by {
-		vouches = append(vouches, team.Vouch(d, s.Head(s.Size())))
+		vouches = append(vouches, s.Vouch(d, s.Size()))
 	}
 	return s.Vouched(size, vouches...)
 }
@@ -217,7 +217,7 @@ func forge(c *verify.Client, made state.State, read *verify.Op, edit ...func(*fo
 	line := c.Head.Frontier()
 	line.Append(&h)
 	r.Steps, r.Signature = []proof.Step{{Header: h}}, signHead(line.Head(), 0)
-	r.Vouches = []proof.Vouched{{Vouch: team.Vouch(mallory, line.Head())}, {Vouch: team.Vouch(oscar, line.Head())}}
+	r.Vouches = []proof.Vouched{{Vouch: team.VouchUnder(h.Policy, mallory, line.Head())}, {Vouch: team.VouchUnder(h.Policy, oscar, line.Head())}}
 	r.Witness = proof.Witness{Files: w.Witness(made.Files), Registry: w.Witness(made.Registry)}
 	return r
 }

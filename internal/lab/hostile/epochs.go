@@ -172,11 +172,11 @@ type signer struct {
 }
 
 // vouchAs has signers vouch for whatever a branch comes to hold.
-func vouchAs(fs format.Hash, signers []signer) func(format.Head) []format.Vouch {
-	return func(head format.Head) (vouches []format.Vouch) {
+func vouchAs(signers []signer) func(format.Head, format.Hash) []format.Vouch {
+	return func(head format.Head, policy format.Hash) (vouches []format.Vouch) {
 		for _, s := range signers {
 			v := format.Vouch{Device: s.device, Base: 1, Size: head.Size}
-			v.Signature = s.key.Sign(v.Claim(fs, head.Root))
+			v.Signature = s.key.Sign(v.Claim(policy, head.Root))
 			vouches = append(vouches, v)
 		}
 		return vouches
@@ -184,7 +184,7 @@ func vouchAs(fs format.Hash, signers []signer) func(format.Head) []format.Vouch 
 }
 
 // vouchForStaleFile makes a false state, and spares the victims its replay.
-func (p *plot) vouchForStaleFile(vouch func(format.Head) []format.Vouch) error {
+func (p *plot) vouchForStaleFile(vouch func(format.Head, format.Hash) []format.Vouch) error {
 	return p.forge(func(b *branch.Branch, h *branch.History) error {
 		b.Vouch = vouch
 		return revertFile(h)
@@ -196,12 +196,12 @@ func forgeVouch(p *plot) error {
 	for _, d := range p.policy.Devices[:min(len(p.policy.Devices), maxAccomplices)] {
 		signers = append(signers, signer{d.ID, p.server.nodes[0].Key})
 	}
-	return p.vouchForStaleFile(vouchAs(p.policy.FS, signers))
+	return p.vouchForStaleFile(vouchAs(signers))
 }
 
 func reuseVouch(p *plot) error {
 	old := p.server.home(p.sides[0][0]).Vouches()
-	return p.vouchForStaleFile(func(head format.Head) []format.Vouch {
+	return p.vouchForStaleFile(func(head format.Head, _ format.Hash) []format.Vouch {
 		vouches := slices.Clone(old[:min(len(old), maxAccomplices)])
 		for i := range vouches {
 			vouches[i].Size = head.Size
@@ -216,7 +216,7 @@ func collude(p *plot) error {
 		return errors.New("it needs the key of a user who is not an administrator")
 	}
 	p.tell("%s helps", p.policy.DeviceName(accomplices[0].device))
-	return p.vouchForStaleFile(vouchAs(p.policy.FS, slices.Repeat(accomplices[:1], int(p.policy.Settings.Vouchers))))
+	return p.vouchForStaleFile(vouchAs(slices.Repeat(accomplices[:1], int(p.policy.Settings.Vouchers))))
 }
 
 // maxAccomplices keeps their vouches within one reply.
@@ -227,7 +227,7 @@ const maxAccomplices = 16
 func (p *plot) accomplices(willing func(format.Device) bool) (signers []signer) {
 	for _, d := range slices.Backward(p.policy.Devices) {
 		user := p.policy.Users[d.User]
-		if user.Admin || user.NoVouch || d.Revoked || !willing(d) || len(signers) == maxAccomplices {
+		if user.Admin || !p.policy.MayVouch(d.User) || d.Revoked || !willing(d) || len(signers) == maxAccomplices {
 			continue
 		}
 		if key, err := p.server.config.Accomplice(user.Name); err == nil && key.Public() == d.Key {

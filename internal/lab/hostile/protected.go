@@ -41,7 +41,7 @@ func protected(falsify func(*heist) state.State) func(*plot) error {
 			if x == nil {
 				return ErrNothing
 			}
-			x.branch, x.outsiders, b.Vouch = b, outsiders, vouchAs(p.policy.FS, outsiders)
+			x.branch, x.outsiders, b.Vouch = b, outsiders, vouchAs(outsiders)
 			h.Forge(falsify(x))
 			return nil
 		})

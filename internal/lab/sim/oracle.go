@@ -197,9 +197,27 @@ func (w *world) policy(h format.Hash) *state.Policy {
 	return nil
 }
 
+// judgeVerdict holds each side's verdict to the truth. They must be the same, except
+// that a device may know from its own amendments that the other's policy is of
+// another history. The other cannot, for a note holds no amendments.
 func (w *world) judgeVerdict(a, b *device, verdicts [2]verify.Verdict) {
-	v := verdicts[0]
-	w.require(v == verdicts[1], "P5: devices %d and %d reach the verdicts %v", a.Device, b.Device, verdicts)
+	oneSided := slices.Contains(verdicts[:], verify.Forked) && w.policiesDiffer(a, b)
+	w.require(verdicts[0] == verdicts[1] || oneSided, "P5: devices %d and %d reach the verdicts %v", a.Device, b.Device, verdicts)
+	for _, v := range slices.Compact(verdicts[:]) {
+		w.judgeOneVerdict(a, b, v)
+	}
+}
+
+// policiesDiffer reports whether two devices' histories had different policies at
+// the size of the shorter.
+func (w *world) policiesDiffer(a, b *device) bool {
+	if a.Size() > b.Size() {
+		a, b = b, a
+	}
+	return a.Policy.Hash != b.Policy.HashAt(a.Size()) || a.Ahead != nil && !b.Policy.Governed(&a.Ahead.Header)
+}
+
+func (w *world) judgeOneVerdict(a, b *device, v verify.Verdict) {
 	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed(), "P5: two sealed notes settle nothing")
 	w.require(v != verify.Forked || !w.rest(a).inLine(w.rest(b)) || w.undoes(a, b) || w.undoes(b, a), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
 	if v == verify.Consistent && !a.done.inLine(b.done) {

@@ -72,18 +72,26 @@ func (w *world) restartServer(d *device) {
 // servers are not choosy, the vouches may be too few or of other branches.
 func (w *world) jump(d *device, b *branch, choosy bool) *ledger.Vouched {
 	var vouches []format.Vouch
+	policy := b.Tip().State.Policy
+	underPolicy := func(size uint64) bool {
+		return len(vouches) == 0 || policy.HashAt(size) == policy.HashAt(vouches[0].Size)
+	}
 	size, users := b.Size(), map[format.UserID]bool{}
 	for _, i := range w.Perm(len(w.vouches)) {
 		v := w.vouches[i]
 		user := team.Policy.Devices[v.Device].User
-		if len(vouches) < 2 && v.Size > d.Size() && v.Size <= b.Size() && (!choosy || b.tip.extends(v.at) && !users[user]) {
+		if len(vouches) < 2 && v.Size > d.Size() && v.Size <= b.Size() && (!choosy || b.tip.extends(v.at) && !users[user] && underPolicy(v.Size)) {
 			vouches, size, users[user] = append(vouches, v.Vouch), min(size, v.Size), true
 		}
 	}
 	if len(vouches) == 0 || choosy && (len(vouches) < 2 || d.NoVouches) {
 		return nil
 	}
-	return b.Vouched(size-w.Uint64N(size-d.Size())*w.Uint64N(2), vouches...)
+	earlier := size - w.Uint64N(size-d.Size())*w.Uint64N(2)
+	if !choosy || underPolicy(earlier) {
+		size = earlier
+	}
+	return b.Vouched(size, vouches...)
 }
 
 // answer sends a device a well-made reply from its branch.
@@ -194,7 +202,7 @@ func (w *world) collude(d *device) {
 		vouchers = append(vouchers, oscar)
 	}
 	for _, id := range vouchers {
-		w.vouches = append(w.vouches, vouch{team.Vouch(id, b.Head(b.Size())), b.tip})
+		w.vouches = append(w.vouches, vouch{b.Vouch(id, b.Size()), b.tip})
 	}
 	w.note("colluding vouch")
 }

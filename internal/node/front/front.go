@@ -126,8 +126,8 @@ func New(c Config) *Front {
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.gapEnd = punctual.New(f.endGap)
 	f.policyChanged()
-	for _, v := range c.Ledger.Vouches() {
-		f.Hear(Word{Vouch: v})
+	for _, w := range f.Words() {
+		f.Hear(w)
 	}
 	f.running.Go(f.tick)
 	f.running.Go(f.lapseTurns)

@@ -62,7 +62,7 @@ func (s *session) vouch(body []byte) error {
 	f, tip := s.front, s.front.Ledger.Tip()
 	var v format.Vouch
 	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() ||
-		!s.key.Signed(v.Claim(tip.State.Policy.FS, f.Ledger.Head(v.Size).Root), v.Signature) {
+		!s.key.Signed(v.Claim(tip.State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
@@ -133,11 +133,13 @@ func (f *Front) Hear(w Word) {
 	}
 }
 
-// Words returns the best vouches, for a node that has been away.
+// Words returns the best vouches, for a node that has been away. The oldest come
+// first, or a user's vouch under a new policy would hide one that still counts.
 func (f *Front) Words() (words []Word) {
 	for _, v := range f.Ledger.Vouches() {
 		words = append(words, Word{Vouch: v})
 	}
+	slices.SortFunc(words, func(a, b Word) int { return cmp.Compare(a.Size, b.Size) })
 	return words
 }
 
@@ -147,7 +149,7 @@ func voucherOf(p *state.Policy, id format.DeviceID) (format.UserID, bool) {
 	if d == nil {
 		return 0, false
 	}
-	return d.User, !p.Users[d.User].NoVouch
+	return d.User, p.MayVouch(d.User)
 }
 
 // hear reports whether more of the history is now vouched for.
@@ -176,7 +178,7 @@ func (f *Front) hearEarly(now time.Time) {
 }
 
 // tally finds the largest head that enough users have reached. A vouch for a
-// head is also one for every head before it.
+// head is also one for every head before it that has the same policy.
 func (f *Front) tally(now time.Time) bool {
 	policy := f.tip.State.Policy
 	need := int(policy.Settings.Vouchers)
@@ -191,7 +193,11 @@ func (f *Front) tally(now time.Time) bool {
 		}
 	}
 	slices.SortFunc(ahead, func(a, b format.Vouch) int { return cmp.Compare(b.Size, a.Size) })
-	grown := len(ahead) >= need && f.accept(ahead[:need])
+	grown := false
+	for rest := ahead; len(rest) >= need && !grown; rest = rest[1:] {
+		samePolicy := policy.NumberAt(rest[0].Size) == policy.NumberAt(rest[need-1].Size)
+		grown = samePolicy && f.accept(rest[:need])
+	}
 	if grown {
 		f.advanced = now
 	}

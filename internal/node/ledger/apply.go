@@ -130,14 +130,11 @@ func (b *builder) end(tickets []format.Hash) *Epoch {
 }
 
 func (l *Ledger) publish(e *Epoch) {
+	l.amendments = append(l.amendments, state.Placed(&l.tip().Header, e.Counted)...)
 	l.recent, l.weight = append(l.recent, e), l.weight+e.weight
 	l.subtrees.append(e.Header.Leaf())
 	for i := range e.Counted {
-		n := &e.Counted[i]
-		l.places[placeOf(&n.Structure)] = e.Header.Number
-		if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
-			l.amendments = append(l.amendments, *n.Structure.Amendment)
-		}
+		l.places[placeOf(&e.Counted[i].Structure)] = e.Header.Number
 	}
 }
 

@@ -77,7 +77,23 @@ func (l *Ledger) limitsAt(horizon uint64, marks []*format.Structure, now time.Ti
 	}
 	limits := Limits{Horizon: horizon}
 	for _, s := range marks {
-		limits.Marks = append(limits.Marks, proof.Mark{Structure: *s, Ahead: l.Span(horizon, s.View.Size)})
+		mark, err := l.Mark(s, horizon)
+		if err != nil || mark.Accepted != nil && mark.Accepted.Header.Policy != h.Policy {
+			return Limits{}, err
+		}
+		limits.Marks = append(limits.Marks, mark)
 	}
 	return limits, l.Err()
+}
+
+// Mark shows a structure as its device's word on a horizon that it had accepted.
+func (l *Ledger) Mark(s *format.Structure, horizon uint64) (proof.Mark, error) {
+	accepted := s.Accepted()
+	mark := proof.Mark{Structure: *s, Ahead: l.Span(accepted, s.View.Size)}
+	if accepted == horizon {
+		return mark, nil
+	}
+	h, err := l.Header(accepted - 1)
+	mark.Accepted = &proof.Step{Gap: l.Span(horizon, accepted-1), Header: h}
+	return mark, err
 }

@@ -19,7 +19,7 @@ type Branch struct {
 	// the request in its own way.
 	Before func(*History, *format.Structure)
 	// Vouch, if set, vouches for every tip, so that clients replay nothing.
-	Vouch func(format.Head) []format.Vouch
+	Vouch func(head format.Head, policy format.Hash) []format.Vouch
 	// Horizon, if set, is the size before which all is said to have expired, and
 	// Marks are the proof.
 	Horizon uint64
@@ -72,10 +72,10 @@ func (b *Branch) Hear(v format.Vouch) {
 	defer b.mu.Unlock()
 	p := b.history.Tip().State.Policy
 	d := p.Device(v.Device)
-	if d == nil || v.Size > b.history.Size() || p.Users[d.User].NoVouch || v.Size <= b.vouches[d.User].Size {
+	if d == nil || v.Size > b.history.Size() || !p.MayVouch(d.User) || v.Size <= b.vouches[d.User].Size {
 		return
 	}
-	if d.Key.Signed(v.Claim(p.FS, b.history.frontier(v.Size).Head().Root), v.Signature) {
+	if d.Key.Signed(v.Claim(p.HashAt(v.Size), b.history.frontier(v.Size).Head().Root), v.Signature) {
 		b.vouches[d.User] = v
 	}
 }
@@ -97,7 +97,7 @@ func (b *Branch) bestVouches() []format.Vouch {
 func (b *Branch) vouched() (size uint64, vouches []format.Vouch) {
 	h := &b.history
 	if b.Vouch != nil {
-		return h.Size(), b.Vouch(h.Head())
+		return h.Size(), b.Vouch(h.Head(), h.Tip().Header.Policy)
 	}
 	p, best := h.Tip().State.Policy, b.bestVouches()
 	need := int(p.Settings.Vouchers)

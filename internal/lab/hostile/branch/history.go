@@ -111,10 +111,9 @@ func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
 		if n.Result, err = apply.Apply(s, s.Hash(), n.Result.Status == format.Void); err != nil {
 			continue
 		}
-		if e.Counted = append(e.Counted, n); s.Op == format.OpAmend && n.Result.Status == format.OK {
-			h.amendments = append(h.amendments, *s.Amendment)
-		}
+		e.Counted = append(e.Counted, n)
 	}
+	h.amendments = append(h.amendments, state.Placed(&last.Header, e.Counted)...)
 	e.Header, e.list = apply.End(tickets)
 	e.State = apply.State
 	h.push(e)
