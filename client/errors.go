@@ -13,6 +13,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/home"
 	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // Refusals. They are verified like any other answer, and nothing was changed.
@@ -28,6 +29,9 @@ var (
 	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule, or holds one that does
 	ErrCrossZone   = errors.New(format.CrossZone.String()) // copy and remove instead
 	ErrNameTooLong = secret.ErrLongName
+	// ErrTooLarge means that an update or a read would take more work than one may.
+	// Send its changes in several updates.
+	ErrTooLarge = state.ErrTooLarge
 	// ErrExpired means that a state is older than the policy has servers keep.
 	ErrExpired = device.ErrExpired
 	// ErrUnprotected means that an old state has something where a protected
@@ -113,6 +117,7 @@ var refusals = map[format.Status]error{
 	format.NotDir: ErrNotDir, format.IsDir: ErrIsDir, format.NotEmpty: ErrNotEmpty,
 	format.Conflict: ErrConflict, format.Denied: ErrPermission, format.Invalid: ErrInvalid,
 	format.Pinned: ErrPinned, format.CrossZone: ErrCrossZone, format.StaleLink: ErrNotSaved,
+	format.TooLarge: ErrTooLarge, format.TooDeep: because(ErrNameTooLong, "%s", format.TooDeep),
 }
 
 // kinds are tried in order, so that nothing milder hides tampering.
@@ -120,7 +125,7 @@ var kinds = []error{
 	ErrTampering, ErrClock, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
-	ErrConflict, ErrPinned, ErrCrossZone, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
+	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

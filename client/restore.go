@@ -101,10 +101,11 @@ func (r *restorer) add(ctx context.Context, changes ...Change) error {
 	return r.save(ctx, batch)
 }
 
-// save splits a batch that reaches into a protected directory and out of it.
+// save splits a batch that reaches into a protected directory and out of it, or
+// that is too much work for one update.
 func (r *restorer) save(ctx context.Context, batch []Change) error {
 	_, err := r.view.client.Apply(ctx, batch...)
-	if half := len(batch) / 2; half > 0 && errors.Is(err, ErrCrossZone) {
+	if half := len(batch) / 2; half > 0 && (errors.Is(err, ErrCrossZone) || errors.Is(err, ErrTooLarge)) {
 		if err := r.save(ctx, batch[:half]); err != nil {
 			return err
 		}

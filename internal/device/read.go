@@ -271,6 +271,9 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 		d.confirmSince(r.sent)
 		delete(d.reads, result.ID)
 		d.readSlots.give()
+		if result.TooLarge {
+			r.fail(state.ErrTooLarge)
+		}
 		if r.finished {
 			continue
 		}

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -162,7 +161,7 @@ func (t *Draft) check() error {
 	}
 	data := codec.Encode(&r)
 	if t.size = len(data); t.size > wire.MaxRequest-64<<10 || codec.Decode(data, new(wire.Request)) != nil {
-		return errors.New("the update is too large")
+		return state.ErrTooLarge
 	}
 	return nil
 }

@@ -103,6 +103,9 @@ const (
 	Pinned    // the directory has a rule, or one lies below it
 	CrossZone // it spans directories with different keys or protection
 	StaleLink // the protected directory has changed since the link was made, or it is not that writer's turn
+	TooLarge  // it would take more work than one update may
+	TooDeep   // it would put something more than MaxDepth names from the root
+	statuses
 )
 
 var statusNames = [...]string{
@@ -110,6 +113,8 @@ var statusNames = [...]string{
 	"is a directory", "directory not empty", "changed meanwhile", "permission denied",
 	"invalid request", "held in place by a rule", "crosses into other keys or protection",
 	"the protected directory changed meanwhile",
+	"too much work for one operation: split it into smaller ones",
+	"it would make a path more than 256 names deep",
 }
 
 func (s Status) String() string {
@@ -128,7 +133,7 @@ type Result struct {
 func (r *Result) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Status)
 	codec.Uint(c, &r.Change)
-	if r.Status > StaleLink {
+	if r.Status >= statuses {
 		c.Fail("unknown status")
 	}
 }

@@ -150,6 +150,7 @@ type Entry struct {
 	Name    []byte // encrypted
 	Attr
 	Content Content
+	Height  uint8 // of a directory: at least the levels of directories below it, or 255
 }
 
 func (e *Entry) Code(c *codec.Coder) {
@@ -161,5 +162,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.Attr.Code(c)
 	if e.Kind != Dir {
 		e.Content.Code(c)
+	} else {
+		codec.Uint(c, &e.Height)
 	}
 }

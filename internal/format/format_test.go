@@ -17,7 +17,7 @@ func TestValuesOutOfRangeDoNotDecode(t *testing.T) {
 		"page":       &Query{Ask: List, Limit: MaxPage + 1},
 		"op":         &Structure{Op: ops},
 		"lease":      &Announcement{Lease: MaxLease + 1},
-		"status":     &Result{Status: StaleLink + 1},
+		"status":     &Result{Status: statuses},
 		"rehearsals": &Structure{Queries: slices.Repeat([]Query{{Ask: Rehearse, Update: Update{Changes: make([]Change, MaxChanges)}}}, 2)},
 		"header":     &Header{Number: MaxHistory},
 		"head":       &Head{Size: MaxHistory + 1},

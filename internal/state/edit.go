@@ -16,6 +16,7 @@ type editor struct {
 	root   *tree.Node
 	time   int64
 	stamp  format.Stamp // of the change under way
+	limit  int          // the walk's cost at which the update is too large
 
 	wrote     bool
 	protected *format.Rule // the protected directory that it wrote in, if any
@@ -23,14 +24,21 @@ type editor struct {
 
 func (s *State) edit(w *tree.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
 	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
 	for i := range u.Changes {
 		ed.stamp = first + format.Stamp(i)
-		if status := ed.change(&u.Changes[i]); status != format.OK {
+		status := format.TooLarge
+		if !ed.overspent() {
+			status = ed.change(&u.Changes[i])
+		}
+		if status != format.OK {
 			return ed, format.Result{Status: status, Change: uint16(i)}
 		}
 	}
 	return ed, format.Result{}
 }
+
+func (ed *editor) overspent() bool { return ed.walk.Cost() > ed.limit }
 
 // descend returns the trie of the directory at path. If above is not nil, it
 // gathers the hash of each trie on the way, that one included.
@@ -222,8 +230,13 @@ func (ed *editor) rename(c *format.Change, leaf *tree.Node, e *format.Entry) for
 	if ed.policy.Zone(c.Path) != ed.policy.Zone(c.To) {
 		return format.CrossZone
 	}
+	if len(c.To) > len(c.Path) {
+		if status := ed.fitsAt(len(c.To), leaf, e); status != format.OK {
+			return status
+		}
+	}
 	e.Name, e.Ctime = c.Name, ed.time
-	ed.root = ed.set(ed.root, c.Path, leaf.Tag(), nil, true)
+	ed.root, _ = ed.set(ed.root, c.Path, placement{tag: leaf.Tag(), namesChange: true})
 	ed.put(c.To, e, leaf, true)
 	return format.OK
 }
@@ -239,7 +252,7 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
 	case ed.policy.pinned(c.Path):
 		return format.Pinned
 	}
-	ed.root = ed.set(ed.root, c.Path, leaf.Tag(), nil, true)
+	ed.root, _ = ed.set(ed.root, c.Path, placement{tag: leaf.Tag(), namesChange: true})
 	return format.OK
 }
 
@@ -255,26 +268,45 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName
 		}
 		leaf = tree.Dir(tag, ed.walk.Value(leaf), children)
 	}
-	ed.root = ed.set(ed.root, path, leaf.Tag(), leaf, newName)
+	p := placement{tag: leaf.Tag(), leaf: leaf, namesChange: newName}
+	if newName {
+		p.height = heightAbove(e)
+	}
+	ed.root, _ = ed.set(ed.root, path, p)
 }
 
-// set returns dir with leaf at path, under tag in its parent. If a name comes or
-// goes, the parent's times move, as programs expect.
-func (ed *editor) set(dir *tree.Node, path format.Path, tag format.Tag, leaf *tree.Node, namesChange bool) *tree.Node {
-	if len(path) > 1 {
-		parent := ed.walk.Get(dir, path[0])
-		if parent == nil {
-			return dir // the walk has failed
-		}
-		children := ed.set(parent.Children(), path[1:], tag, leaf, namesChange)
-		if len(path) == 2 && namesChange {
-			e := decodeEntry(ed.walk.Value(parent))
-			e.Mtime, e.Ctime = ed.time, ed.time
-			leaf = tree.Dir(path[0], codec.Encode(&e), children)
-		} else {
-			leaf = ed.walk.WithChildren(parent, children)
-		}
-		tag = path[0]
+// A placement is a leaf, or nil for none, on its way into a directory.
+type placement struct {
+	tag         format.Tag
+	leaf        *tree.Node
+	namesChange bool  // so the directory's times move, as programs expect
+	height      uint8 // the least that the directory must then have
+}
+
+// set returns the trie dir with a placement made at path, and the least height
+// that the directory of that trie must now have.
+func (ed *editor) set(dir *tree.Node, path format.Path, p placement) (*tree.Node, uint8) {
+	if len(path) == 1 {
+		return ed.walk.Set(dir, p.tag, p.leaf), p.height
 	}
-	return ed.walk.Set(dir, tag, leaf)
+	parent := ed.walk.Get(dir, path[0])
+	if parent == nil {
+		return dir, 0 // the walk has failed
+	}
+	children, height := ed.set(parent.Children(), path[1:], p)
+	touched := len(path) == 2 && p.namesChange
+	if !touched && height == 0 {
+		return ed.walk.Set(dir, path[0], ed.walk.WithChildren(parent, children)), 0
+	}
+	e := decodeEntry(ed.walk.Value(parent))
+	if touched {
+		e.Mtime = ed.time
+		e.Ctime = ed.time
+	}
+	var above uint8
+	if height > e.Height {
+		e.Height = height
+		above = heightAbove(&e)
+	}
+	return ed.walk.Set(dir, path[0], tree.Dir(path[0], codec.Encode(&e), children)), above
 }

@@ -130,8 +130,9 @@ func alike(w *tree.Walk, now, later *tree.Node, path format.Path) bool {
 
 func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
 	count, size := 0, 0
+	limit := w.Cost() + maxPageCost
 	w.Range(dir, q.After, func(_ *tree.Node, value []byte) bool {
-		if f.More = count == int(q.Limit) || size > maxPageBytes; !f.More {
+		if f.More = count == int(q.Limit) || size > maxPageBytes || w.Cost() > limit; !f.More {
 			count, size = count+1, size+len(value)
 		}
 		return !f.More
@@ -141,7 +142,7 @@ func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
 	}
 	f.Children = make([]Listed, 0, count)
 	values := make([]byte, 0, size)
-	w.Range(dir, q.After, func(leaf *tree.Node, value []byte) bool {
+	w.RangeAgain(dir, q.After, func(leaf *tree.Node, value []byte) bool {
 		values = append(values, value...)
 		f.Children = append(f.Children, Listed{leaf.Tag(), leaf.Children().Hash(), values[len(values)-len(value):]})
 		return len(f.Children) < count
@@ -149,8 +150,9 @@ func (f *Found) list(w *tree.Walk, dir *tree.Node, q *format.Query, keep bool) {
 }
 
 func (s *State) links(w *tree.Walk, f *Found, q *format.Query) {
+	limit := w.Cost() + maxPageCost
 	for n := q.Since; n < f.Tip.Length; n++ {
-		if f.More = len(f.Links) == int(q.Limit); f.More {
+		if f.More = len(f.Links) == int(q.Limit) || w.Cost() > limit; f.More {
 			return
 		}
 		l := s.link(w, f.Tip.Rule, n+1)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -91,7 +92,7 @@ func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Coun
 				return nil, last, err
 			}
 		}
-		ed := &editor{walk: w, policy: now.Policy, root: now.Files, time: by.Update.Time}
+		ed := &editor{walk: w, policy: now.Policy, root: now.Files, time: by.Update.Time, limit: math.MaxInt}
 		for j := range by.Update.Changes {
 			c := &by.Update.Changes[j]
 			ed.stamp = format.NewStamp(by.Device, by.Counter, j)

@@ -148,6 +148,8 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 }
 
 func (e *Epoch) amend(a *format.Amendment) format.Status {
+	limit := e.walk.Cost() + MaxCost - len(codec.Encode(a))
+	e.walk.Charge(amendmentCost)
 	p, err := e.Policy.Amend(a.At(placeAfter(&e.before)))
 	switch {
 	case errors.Is(err, ErrOutOfTurn):
@@ -158,6 +160,9 @@ func (e *Epoch) amend(a *format.Amendment) format.Status {
 		return format.Invalid
 	}
 	for _, r := range a.Rules {
+		if e.walk.Cost() > limit {
+			return format.TooLarge
+		}
 		dir, status := descend(e.walk, e.Files, r.Path, nil)
 		if status != format.OK {
 			return status

@@ -113,7 +113,7 @@ func (p *putter) save(batch [][]client.Change) error {
 	}
 	_, err := p.client.Apply(p.ctx, changes...)
 	p.observer.Advanced(0)
-	if half := len(batch) / 2; half > 0 && errors.Is(err, client.ErrCrossZone) {
+	if half := len(batch) / 2; half > 0 && (errors.Is(err, client.ErrCrossZone) || errors.Is(err, client.ErrTooLarge)) {
 		if err := p.save(batch[:half]); err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ type Walk struct {
 	recording bool
 	editing   bool // so every level will be opened in the end
 	err       error
-	read      int
+	cost      int
 }
 
 // Record makes a new walk remember what it looks at, for Witness. It does so
@@ -32,9 +32,6 @@ func (w *Walk) Release() {
 	w.room.Release()
 	w.room, w.recording = nil, false
 }
-
-// BytesRead returns the total length of what Value has returned.
-func (w *Walk) BytesRead() int { return w.read }
 
 // Err returns the first failure to find a part.
 func (w *Walk) Err() error { return w.err }
@@ -83,17 +80,17 @@ func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 		if w.recording && !w.editing {
 			n, depth = w.skip(n, depth, tag)
 		}
-		switch n = w.open(n, depth); {
-		case n == nil:
-			return nil
-		case !n.IsLeaf():
-			n = n.child[bit(&tag, depth)]
-		case n.tag == tag:
-			return n
-		default:
-			return nil
+		n = w.open(n, depth)
+		if n == nil || n.IsLeaf() {
+			break
 		}
+		n = n.child[bit(&tag, depth)]
 	}
+	w.cost += depth*branchCost + leafCost
+	if n == nil || n.tag != tag {
+		return nil
+	}
+	return n
 }
 
 // Alike reports whether two hashed tries hold the same at a path, with all that
@@ -105,6 +102,7 @@ func (w *Walk) Alike(a, b *Node, path format.Path) bool {
 			return false
 		}
 		if w.isBranch(a, depth) && w.isBranch(b, depth) {
+			w.cost += branchCost
 			side := bit(&path[0], depth)
 			a, b = w.open(a, depth).child[side], w.open(b, depth).child[side]
 			continue
@@ -132,17 +130,19 @@ func (w *Walk) Value(leaf *Node) []byte {
 	if n := leaf.valued(); w.recording && n.room == w.room {
 		n.whole = true
 	}
-	w.read += len(leaf.data)
+	w.cost += len(leaf.data)
 	return leaf.data
 }
 
 // Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
 func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node {
 	w.editing = true
+	w.cost += 2 * leafCost // a removal looks at a sibling too
 	return w.set(n, 0, &tag, leaf)
 }
 
 func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
+	w.cost += branchCost
 	n = w.open(n, depth)
 	if n == nil || n.IsLeaf() && n.tag == *tag {
 		return leaf
@@ -188,11 +188,20 @@ func (w *Walk) Range(n *Node, after *format.Tag, visit func(leaf *Node, value []
 	w.rangeFrom(n, 0, after, visit)
 }
 
+// RangeAgain repeats a Range that w has just made, at no cost.
+func (w *Walk) RangeAgain(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
+	cost := w.cost
+	w.rangeFrom(n, 0, after, visit)
+	w.cost = cost
+}
+
 func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node, []byte) bool) bool {
+	w.cost += branchCost
 	switch n = w.open(n, depth); {
 	case n == nil:
 		return true
 	case n.IsLeaf():
+		w.cost += leafCost
 		return !follows(n, after) || yield(n, w.Value(n))
 	case after != nil && bit(after, depth) == 1:
 		return w.rangeFrom(n.child[1], depth+1, after, yield)

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -34,8 +35,10 @@ type ReadResult struct {
 	ID    uint64
 	Found []state.Found
 	Began uint64 // the size of the history that ends with its first ticket
-	Again bool   // a protected directory's chain needs more links, or is about to grow: ask anew
-	Owes  bool   // the answer holds only once Place has taken all that is now in Owed
+	// TooLarge means that the queries cost more than a read may, and have no answers.
+	TooLarge bool
+	Again    bool // a protected directory's chain needs more links, or is about to grow: ask anew
+	Owes     bool // the answer holds only once Place has taken all that is now in Owed
 }
 
 // A SaveResult is how a counted structure ended.
@@ -324,6 +327,10 @@ func (k *check) answerReads() error {
 			}
 		}
 		found, err := look(s, op.queries())
+		if errors.Is(err, state.ErrTooLarge) {
+			k.out.Reads = append(k.out.Reads, ReadResult{ID: read.ID, TooLarge: true})
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -351,14 +358,11 @@ func open(p *tree.Parser, w *proof.Witness, h *format.Header, policy *state.Poli
 
 func look(s *state.State, queries []format.Query) ([]state.Found, error) {
 	var w tree.Walk
-	found := make([]state.Found, len(queries))
-	for i := range queries {
-		found[i] = s.Look(&w, &queries[i])
-	}
+	found, tooLarge := s.LookAll(&w, queries)
 	if err := w.Err(); err != nil {
 		return nil, badProof(err.Error())
 	}
-	return found, nil
+	return found, tooLarge
 }
 
 // Archived verifies answers about an earlier state, that of the given size in

@@ -81,6 +81,10 @@ func (s *session) respond() error {
 		return err
 	}
 	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full(), Date: f.date()}
+	if i := slices.IndexFunc(quick, func(r *read) bool { return !r.Answered }); i >= 0 {
+		slow = append(slow, quick[i:]...) // the reply had no room for them
+		quick = quick[:i]
+	}
 	reads = slices.Concat(reads[:len(proved.Reads)-len(quick)], quick)
 	late := attach(reply, reads)
 	// Before the client can react to it.

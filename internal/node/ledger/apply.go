@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
@@ -19,6 +20,8 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		b       = l.begin(l.Tip())
 		limits  = l.Limits()
 		ages    = l.ages // which only this goroutine changes
+		began   = time.Now()
+		used    usage
 	)
 	b.prepare(items)
 	for i := range items {
@@ -29,15 +32,20 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		}
 		for j := range items[i].Entries {
 			entry := &items[i].Entries[j]
-			if b.weight > 0 && b.weight+Weight(&entry.Structure) > epochWeight {
-				made = append(made, b.finish(nil)...)
+			if used.exhausted(b.apply.Policy, &entry.Structure) {
+				continue
+			}
+			if b.fullFor(&entry.Structure) {
+				made = append(made, b.end(nil))
 				b = l.begin(made[len(made)-1])
 			}
-			b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
+			cost := b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
+			used.add(b.apply.Policy, entry.Structure.Device, cost)
 		}
 	}
-	made = append(made, b.finish(tickets)...)
+	made = append(made, b.end(tickets))
 	last := made[len(made)-1]
+	last.Took = used.divide(time.Since(began))
 	for i := range items {
 		if len(items[i].Entries) > 0 {
 			last.Savers = append(last.Savers, items[i].Node)
@@ -68,7 +76,7 @@ type builder struct {
 	before *Epoch
 	walk   tree.Walk
 	apply  *state.Epoch
-	orders []order
+	cost   int // of its structures
 }
 
 func (l *Ledger) begin(before *Epoch) *builder {
@@ -93,24 +101,34 @@ func (b *builder) prepare(items []Item) {
 		}
 	}
 	count = min(count, epochWeight)
-	b.Counted, b.orders = slices.Grow(b.Counted, count), slices.Grow(b.orders, count)
+	b.Counted = slices.Grow(b.Counted, count)
 	b.before.version.Warm(filesRoot, paths)
 }
 
-func (b *builder) add(entry *Entry, void bool) {
+// fullFor reports whether a structure must begin another epoch.
+func (b *builder) fullFor(s *format.Structure) bool {
+	return b.cost > epochCost || b.weight > 0 && b.weight+Weight(s) > epochWeight
+}
+
+// add applies an entry, if it has a place, and returns what it cost.
+func (b *builder) add(entry *Entry, void bool) (cost int) {
 	s := &entry.Structure
+	before := b.walk.Cost()
 	result, err := b.apply.Apply(s, s.Hash(), void)
+	cost = b.walk.Cost() - before + state.Size(s)
 	if err != nil {
-		return
+		return cost
 	}
 	if result.Status == format.Void {
 		s = new(s.Redact()) // all that anyone is ever shown of it comes from b.Counted
 	}
-	b.orders = append(b.orders, order{entry, void})
-	b.Counted, b.weight = append(b.Counted, format.Counted{Structure: *s, Result: result}), b.weight+Weight(s)
+	b.Counted = append(b.Counted, format.Counted{Structure: *s, Result: result})
+	b.cost += cost
+	b.weight += max(Weight(s), cost/costPerWeight)
 	if s.Op == format.OpAmend && result.Status == format.OK {
 		b.grants = append(b.grants, entry.Grants...)
 	}
+	return cost
 }
 
 func (b *builder) end(tickets []format.Hash) *Epoch {

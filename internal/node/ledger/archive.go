@@ -58,9 +58,7 @@ func (a Archive) Epochs(from, to uint64) ([]proof.Epoch, error) {
 // Archived answers queries at one size of the history, with proof against another.
 func (a Archive) Archived(at, head uint64, queries []format.Query) (*proof.Archived, error) {
 	return a.prove(at, head, func(v *View, w *tree.Walk) error {
-		for i := range queries {
-			v.Visit(w, &queries[i])
-		}
+		v.VisitAll(w, queries)
 		return nil
 	})
 }

@@ -1,111 +1,82 @@
 package ledger
 
 import (
-	"errors"
+	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // An epoch that does not fit in a message could never be replayed, and would
-// stop every client for good. Weight does not prevent that: a small update can
-// touch large entries, or tries that their writer has made deep.
+// stop every client for good. So an epoch ends once it has cost epochCost, and
+// package state bounds what its last structure can add.
 const (
-	maxEpochBytes = 20 << 20
-	// A lookup passes at most 128 branches, each with a stub beside it. So few
-	// of these fit that their nodes cannot be too many for a client either.
-	maxLookupBytes = 128*34 + 50
+	epochCost = 2 << 20
+	// MaxEpochBytes bounds an epoch's structures and witness together.
+	MaxEpochBytes = epochCost + state.MaxBytes
+	// readsCost is the size at which a reply takes no further read.
+	readsCost = 4 << 20
+	// quickCost is what one reply may spend on finding reads Unchanged.
+	quickCost = 1 << 20
+
+	// costPerWeight turns a cost into the unit of Weight, as a measure of memory.
+	costPerWeight = 8 << 10
+	// Only structures that cost more than this count towards their user's usage.
+	lightCost = 16 << 10
 )
 
-// An order is an entry that has a place.
-type order struct {
-	*Entry
-	void bool
+// usage is what each user's heavy structures have cost, in one entry of the log.
+type usage struct {
+	byUser map[format.UserID]int
+	total  int // of all structures
 }
 
-// finish ends the epoch. If it is too large it becomes several, and a structure
-// that is too large by itself is void.
-func (b *builder) finish(tickets []format.Hash) []*Epoch {
-	if b.bound() <= maxEpochBytes || b.fits() {
-		return []*Epoch{b.end(tickets)}
+func (u *usage) add(p *state.Policy, id format.DeviceID, cost int) {
+	u.total += cost
+	if cost <= lightCost || int(id) >= len(p.Devices) {
+		return
 	}
-	b.walk.Release()
-	l := b.ledger
-	if len(b.orders) == 1 {
-		return []*Epoch{l.redo(b.before, order{b.orders[0].Entry, true}).end(tickets)}
+	if u.byUser == nil {
+		u.byUser = map[format.UserID]int{}
 	}
-	half := len(b.orders) / 2
-	made := l.redo(b.before, b.orders[:half]...).finish(nil)
-	return append(made, l.redo(made[len(made)-1], b.orders[half:]...).finish(tickets)...)
+	u.byUser[p.Devices[id].User] += cost
 }
 
-func (l *Ledger) redo(before *Epoch, orders ...order) *builder {
-	b := l.begin(before)
-	for _, o := range orders {
-		b.add(o.Entry, o.void)
+// exhausted reports whether a structure must wait for a later entry, because its
+// user has had enough of this one. Its node then proposes it again.
+func (u *usage) exhausted(p *state.Policy, s *format.Structure) bool {
+	if u.byUser == nil || s.Op == format.OpSeal || int(s.Device) >= len(p.Devices) {
+		return false
 	}
-	return b
+	return u.byUser[p.Devices[s.Device].User] > state.MaxCost
 }
 
-// bound is cheap, and never less than what fits measures.
-func (b *builder) bound() int {
-	var (
-		lookups int
-		last    format.Path
-	)
-	visit := func(p format.Path) {
-		shared := 0
-		for shared < min(len(p), len(last)) && p[shared] == last[shared] {
-			shared++
-		}
-		lookups, last = lookups+len(p)-shared, p
+// divide shares out the time that the entry took, by cost.
+func (u *usage) divide(took time.Duration) map[format.UserID]time.Duration {
+	if u.byUser == nil {
+		return nil
 	}
-	for _, o := range b.orders {
-		s := &o.Structure
-		lookups++ // its device's record
-		if s.Declares {
-			lookups += 2
-		}
-		if s.Update.Link != nil || s.Update.Announcement != nil {
-			lookups += 3
-		}
-		for i := range s.Update.Changes {
-			if visit(s.Update.Changes[i].Path); s.Update.Changes[i].Action.Moves() {
-				visit(s.Update.Changes[i].To)
-			}
-		}
-		if s.Op == format.OpAmend {
-			lookups += format.MaxProtected
-			for _, r := range s.Amendment.Rules {
-				visit(r.Path)
-			}
-		}
+	shares := make(map[format.UserID]time.Duration, len(u.byUser))
+	for user, cost := range u.byUser {
+		shares[user] = time.Duration(float64(took) * float64(cost) / float64(u.total))
 	}
-	return sizeOf(b.Counted) + lookups*maxLookupBytes + b.walk.BytesRead()
-}
-
-// fits makes the witness, which is the same on every node.
-func (b *builder) fits() bool {
-	before := b.before.view()
-	witness, parser := before.Witness(&b.walk), tree.NewParser()
-	defer parser.Release()
-	_, files := parser.Parse(witness.Files, before.Header.Files)
-	_, registry := parser.Parse(witness.Registry, before.Header.Registry)
-	return errors.Join(files, registry) == nil && sizeOf(b.Counted)+len(witness.Files)+len(witness.Registry) <= maxEpochBytes
+	return shares
 }
 
 // sizeOf returns a little more than the bytes that structures take.
 func sizeOf(counted []format.Counted) (bytes int) {
 	for i := range counted {
-		s := &counted[i].Structure
-		if bytes += 400; s.Op == format.OpAmend {
-			bytes += len(codec.Encode(s.Amendment))
-		}
-		for j := range s.Update.Changes {
-			c := &s.Update.Changes[j]
-			bytes += 120 + len(format.Tag{})*(len(c.Path)+len(c.To)) + len(c.Name) + len(c.Attr.Xattrs) + len(c.Content.Secret)
-		}
+		bytes += state.Size(&counted[i].Structure)
 	}
 	return bytes
+}
+
+// ReplySize returns about how many bytes the large parts of a reply take.
+func ReplySize(r *proof.Reply) int {
+	size := len(r.Files) + len(r.Registry) + len(r.Later) + len(r.Vector)
+	for i := range r.Epochs {
+		size += replaySize(&r.Epochs[i])
+	}
+	return size
 }

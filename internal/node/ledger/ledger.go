@@ -9,6 +9,7 @@ package ledger
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -89,6 +90,8 @@ type Epoch struct {
 	State   *state.State
 	Tickets format.HashList // over the items' roots
 	Savers  []format.NodeID // those that proposed its entry's structures
+	// Took is how long that entry's heavy structures kept this node busy, by user.
+	Took map[format.UserID]time.Duration
 
 	version *forest.Version // of State
 	raised  []format.Slot

@@ -30,7 +30,10 @@ type Vouched struct {
 type Read struct {
 	proof.Read
 	Queries []format.Query
-	Found   state.Found // set by Reply: the answer to the first query
+
+	// Set by Reply.
+	Answered bool
+	Found    state.Found // the answer to the first query
 }
 
 // A Save is a counted structure whose counter has been used.
@@ -45,7 +48,7 @@ type Plan struct {
 	ReplayTo uint64   // a reply may stop short of this if it grows large
 	Reads    []*Read  // in the order of their epochs
 	// Quick are reads that are Unchanged between the head that the reply leads to
-	// and Tip. All of them are answered, after the others.
+	// and Tip. They are answered after the others, as far as there is room.
 	Quick []*Read
 	Tip   *Epoch
 	Saves []Save // in the order of their counters
@@ -155,7 +158,8 @@ func (b *reply) reads(plan *Plan) error {
 		cost += 1 + Cost(r.Queries)
 	}
 	declarations := b.newDeclarations()
-	if b.Latest == nil && declarations == 0 && len(reads)+len(plan.Quick) == 0 {
+	room := readsCost - ReplySize(b.Reply)
+	if b.Latest == nil && declarations == 0 && (len(reads)+len(plan.Quick) == 0 || room <= 0) {
 		return nil
 	}
 	v, err := plan.Desk.view(b.Ledger, b.size())
@@ -178,10 +182,13 @@ func (b *reply) reads(plan *Plan) error {
 	if b.goesOnward {
 		b.Later = plan.Desk.witness(plan.Tip.State.Files)
 	}
+	limit := w.Cost() + room
 	for _, r := range slices.Concat(reads, plan.Quick) {
-		for i := len(r.Queries) - 1; i >= 0; i-- {
-			r.Found = v.Visit(w, &r.Queries[i])
+		if w.Cost() >= limit {
+			break
 		}
+		r.Found = v.VisitAll(w, r.Queries)
+		r.Answered = true
 		if r.Found.More {
 			b.views.keep(v, nil) // the next page will be asked for
 		}
@@ -203,7 +210,12 @@ func (l *Ledger) Unchanged(size uint64, tip *Epoch, queries []format.Query, d *D
 	if !slices.Contains(d.since, e) {
 		d.since = append(d.since, e)
 	}
-	return e.State.Unchanged(&d.walk, tip.State.Files, queries) && d.walk.Err() == nil
+	for i := range queries {
+		if d.walk.Cost() > quickCost || !e.State.Unchanged(&d.walk, tip.State.Files, queries[i:i+1]) {
+			return false
+		}
+	}
+	return d.walk.Err() == nil
 }
 
 // onward leads the client past the new head: to the one that it already rests

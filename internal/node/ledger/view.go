@@ -53,7 +53,7 @@ func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 		apply.Apply(s, s.Hash(), e.Counted[i].Result.Status == format.Void) // the header tells if it failed
 		work += Weight(s)
 	}
-	return apply, work
+	return apply, max(work, w.Cost()/costPerWeight)
 }
 
 // step applies an epoch once more, and checks the outcome.
@@ -87,7 +87,9 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 // headerBytes is about what an epoch with nothing in it takes in memory.
 const headerBytes = 512
 
-func replaySize(e *proof.Epoch) int { return len(e.Files) + len(e.Registry) + sizeOf(e.Counted) }
+func replaySize(e *proof.Epoch) int {
+	return len(e.Files) + len(e.Registry) + len(e.Views)*len(format.Hash{}) + sizeOf(e.Counted)
+}
 
 func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*proof.Epoch, error) {
 	e, err := l.Epoch(number)

@@ -1,0 +1,88 @@
+package state
+
+import (
+	"errors"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// Writers choose their own tags, so a small request can ask for any amount of
+// work. Every update and read is therefore metered, in the unit of tree.Walk.Cost.
+const (
+	// MaxCost is what one update or read may cost. Any single change costs less,
+	// however its path was made, so a batch that is refused can be sent in halves.
+	// The one exception is a rename that has to measure thousands of directories.
+	MaxCost = 16 << 20
+	// MaxBytes bounds a structure and its witness together, and the witness of a
+	// read. The meter is read between changes, and the last one can add two paths
+	// and the entries along one of them.
+	MaxBytes = MaxCost + 5<<20
+
+	// maxPageCost ends a page of a listing, or of links, early.
+	maxPageCost = 2 << 20
+	// amendmentCost stands for copying the policy.
+	amendmentCost = 64 << 10
+)
+
+// ErrTooLarge means that a read would cost more than MaxCost.
+var ErrTooLarge = errors.New(format.TooLarge.String())
+
+// Size returns a little more than the bytes that a structure takes in an epoch.
+func Size(s *format.Structure) int {
+	size := 512 + changesSize(s.Update.Changes)
+	if s.Op == format.OpAmend {
+		size += len(codec.Encode(s.Amendment))
+	}
+	return size
+}
+
+func changesSize(changes []format.Change) (size int) {
+	for i := range changes {
+		c := &changes[i]
+		size += 120 + len(format.Tag{})*(len(c.Path)+len(c.To))
+		size += len(c.Name) + len(c.Attr.Xattrs) + len(c.Content.Secret)
+	}
+	return size
+}
+
+// LookAll answers the queries of one read. The answers, or ErrTooLarge, hold if w
+// ends without an error.
+func (s *State) LookAll(w *tree.Walk, queries []format.Query) ([]Found, error) {
+	limit := w.Cost() + MaxCost
+	found := make([]Found, len(queries))
+	for i := range queries {
+		if w.Cost()+mayCost(&queries[i]) > limit && i > 0 {
+			return nil, ErrTooLarge
+		}
+		found[i] = s.Look(w, &queries[i])
+	}
+	return found, nil
+}
+
+// VisitAll goes wherever LookAll would, and returns the first answer without its
+// children. A server only has to prove the rest.
+func (s *State) VisitAll(w *tree.Walk, queries []format.Query) (first Found) {
+	limit := w.Cost() + MaxCost
+	for i := range queries {
+		switch {
+		case i == 0:
+			first = s.Visit(w, &queries[i])
+		case w.Cost()+mayCost(&queries[i]) > limit:
+			return first
+		default:
+			s.Visit(w, &queries[i])
+		}
+	}
+	return first
+}
+
+// mayCost is the room that a query needs in order to begin. A rehearsal must end
+// as its update will, so it needs all of it, and can only come first in a read.
+func mayCost(q *format.Query) int {
+	if q.Ask == format.Rehearse {
+		return MaxCost
+	}
+	return 0
+}
