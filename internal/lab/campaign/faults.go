@@ -52,6 +52,7 @@ var faults = slices.Concat([]fault{
 	{name: "overload", weight: 1, strike: func(t *trial) error { return t.flood(extraDevices, 32) }},
 	{name: "slow-client", weight: 2, strike: (*trial).slowClient},
 	{name: "restored-home", weight: 3, strike: (*trial).restoreHome},
+	{name: "copied-home", weight: 3, strike: (*trial).copyHome},
 	{name: "client-power-loss", weight: 3, strike: (*trial).clientPowerLoss, mounts: true},
 	{name: "client-full-disk", weight: 3, strike: (*trial).clientFullDisk, mounts: true},
 }, clockFaults, clientKills(), storeFaults)

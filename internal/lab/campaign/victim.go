@@ -70,7 +70,7 @@ func (t *trial) runVictim(moment string) error {
 		return t.ctx.Err()
 	case err != nil:
 		return fmt.Errorf("the victim failed: %w: %s", err, &complaint)
-	case moment != never && moment != restored:
+	case moment != never:
 		return errMissed
 	}
 	return nil
@@ -100,11 +100,8 @@ func (t *trial) restoreHome() error {
 			return err
 		}
 	}
-	return t.runVictim(restored)
+	return t.runVictim(never)
 }
-
-// restored is never, for a home whose first updates may fail as not saved.
-const restored = "restored"
 
 func (t *trial) clientPowerLoss() error {
 	struck := t.runVictim([]string{sent, answered, acknowledged, anyMoment}[t.rand.IntN(4)])
@@ -172,9 +169,6 @@ func Victim(ctx context.Context, home, moment string, seed uint64, out io.Writer
 		defer mu.Unlock()
 		lines.Encode(op)
 	}}, seed, "")
-	if moment == restored {
-		w.save(ctx)
-	}
 	ops := []*history.Op{w.save(ctx)}
 	for range 4 {
 		ops = append(ops, w.step(ctx)...)
@@ -192,7 +186,7 @@ func Victim(ctx context.Context, home, moment string, seed uint64, out io.Writer
 func (w *worker) approach(ctx context.Context, moment string, set *atomic.Value) {
 	change, folder := w.write(), fmt.Sprintf("%s/%d-0", workDir, now()/int64(folderLife))
 	switch moment {
-	case never, restored:
+	case never:
 	case sealing:
 		set.Store(moment)
 	case anyMoment:

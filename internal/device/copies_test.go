@@ -1,0 +1,209 @@
+package device
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// twin returns a copy of Bob's home as it is now, with what is in its journal.
+func (s *stage) twin() *verify.Client {
+	c, _ := s.view()
+	c.Key = team.Keys[bob]
+	return c
+}
+
+// expire has the servers forget the whole history so far. Bob follows the head,
+// but hears nothing of his pending structures.
+func (s *stage) expire() {
+	s.t.Helper()
+	unpaced := func() error { return nil }
+	s.Order(nil)
+	fx.Must(0, s.Checkpoint(unpaced))
+	c, _ := s.view()
+	c.Pending = nil
+	fx.Must(0, s.send(s.Answer(c, nil, s.Size(), nil)))
+	s.Limit(ledger.Limits{Horizon: s.Size()})
+	fx.Must(0, s.Checkpoint(unpaced))
+	fx.Must(s.Prune(unpaced))
+	s.Restart()
+}
+
+// workOn has a twin make two seals, each after the result of the one before.
+func (s *stage) workOn(twin *verify.Client) {
+	do(s.Server, twin, seal)
+	do(s.Server, twin, seal)
+}
+
+func (s *stage) wantSaved(updates ...*Pending) {
+	s.t.Helper()
+	var last uint64
+	for i, p := range updates {
+		saved, err := s.wait(p)
+		if err != nil || saved.Result.Status != format.OK || saved.Place <= last {
+			s.t.Fatalf("update %d: %+v, %v", i, saved, err)
+		}
+		last = saved.Place
+	}
+}
+
+func TestUpdatesThatLostTheirCountersAreSavedOnceAndInOrder(t *testing.T) {
+	s := newStage(t)
+	twin := s.twin()
+	first := s.submit(fx.Do(format.MakeDir, "a"))
+	second := s.submit(fx.Move("a", "b"))
+	third := s.submit(fx.Move("b", "c"))
+	s.workOn(twin)
+	s.wantSaved(first, second, third)
+}
+
+func TestAnUpdateThatLostItsCounterDoesNotOutliveAVoidOne(t *testing.T) {
+	s := moveStage(t)
+	copying := s.submit(fx.Write("copy", 1))
+	twin := s.twin()
+	deleting := s.submit(fx.Do(format.Remove, "original"))
+	s.void(s.pending()[0])
+	s.workOn(twin)
+	s.wantOriginalKept(copying, deleting)
+}
+
+func TestAnUpdateThatATwinSentIsNotRepeated(t *testing.T) {
+	s := newStage(t)
+	making := s.submit(fx.Do(format.MakeDir, "a"))
+	twin := s.twin()
+	moving := s.submit(fx.Move("a", "b"))
+	s.OrderOps(twin.Pending...)
+	s.workOn(twin)
+	s.wantSaved(making, moving)
+}
+
+// The run that signed it may be alive in another copy, and will then sign it again.
+func TestAnUpdateFromTheJournalIsNotSignedAgain(t *testing.T) {
+	s := newStage(t)
+	third := s.twin()
+	s.submit(fx.Do(format.MakeDir, "inherited"))
+	s.bob.Close(s.ended())
+	s.bob = fx.Must(Open(s.bob.config))
+	own := s.submit(fx.Do(format.MakeDir, "own"))
+	s.workOn(third)
+	s.wantSaved(own)
+	if s.exists("inherited") {
+		t.Error("the update was signed again")
+	}
+}
+
+func TestASavedUpdateWhoseEpochHasExpiredIsNotCalledNotSaved(t *testing.T) {
+	s := newStage(t)
+	saved := s.submit(fx.Write("f", 1))
+	twin := s.twin()
+	follower := s.submit(fx.Do(format.Remove, "f"))
+	s.OrderOps(twin.Pending...)
+	do(s.Server, twin, seal)
+	s.expire()
+	if _, err := s.wait(saved); errors.Is(err, ErrNotSaved) || !errors.Is(err, ErrOutcomeUnknown) || !errors.Is(err, ErrMayApply) {
+		t.Errorf("the saved update gave %v", err)
+	}
+	if _, err := s.wait(follower); !errors.Is(err, ErrNotSaved) || !s.exists("f") {
+		t.Errorf("the update after it gave %v", err)
+	}
+}
+
+// Pruning keeps the second update, which is Bob's own and so displaces nothing.
+func TestAnExpiredUpdateBeforeAKeptOneAccusesNobody(t *testing.T) {
+	s := newStage(t)
+	updates := []*Pending{s.submit(fx.Write("f", 1)), s.submit(fx.Write("g", 1))}
+	twin := s.twin()
+	s.OrderOps(twin.Pending[0])
+	fx.Must(twin.Accept(s.Answer(twin, nil, s.Size(), nil)))
+	twin.Count(seal)
+	s.OrderOps(twin.Pending...)
+	s.expire()
+	for _, p := range updates {
+		if _, err := s.wait(p); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestANewUpdateIsSavedThoughItsCounterWasUsedLongAgo(t *testing.T) {
+	s := newStage(t)
+	twin := s.twin()
+	s.workOn(twin)
+	s.workOn(twin)
+	s.expire()
+	s.wantSaved(s.submit(fx.Do(format.MakeDir, "a")))
+}
+
+// awaitLink serves Bob until he has signed a link, and leaves that unordered.
+func (s *stage) awaitLink() *verify.Op {
+	for s.ctx.Err() == nil {
+		c, reads := s.view()
+		for _, op := range c.Pending {
+			if op.Update.Link != nil {
+				return op
+			}
+			s.OrderOps(op)
+		}
+		for _, op := range reads {
+			s.OrderOps(op)
+		}
+		s.answer()
+		runtime.Gosched()
+	}
+	s.t.Fatal("no link came")
+	return nil
+}
+
+func TestALinkWhoseEpochHasExpiredIsFoundInItsChain(t *testing.T) {
+	s := newStage(t)
+	s.save(fx.Do(format.MakeDir, "keys"))
+	s.amend(fx.Protect("keys", 1))
+	s.answer()
+	making := s.submit(fx.Do(format.MakeDir, "keys/a"))
+	s.OrderOps(s.awaitLink())
+	s.workOn(s.twin())
+	s.expire()
+	s.wantSaved(making)
+}
+
+func TestAHomeDeclaresItselfOnceIfItWasCopied(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   func(from, to string) error
+		declares bool
+	}{
+		"renamed": {os.Rename, false},
+		"copied":  {func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.wantSaved(s.submit(fx.Write("f", 1)))
+			config := s.bob.config
+			s.bob.Close(s.ended())
+			elsewhere := filepath.Join(t.TempDir(), "home")
+			fx.Must(0, c.change(config.Dir, elsewhere))
+			config.Dir = elsewhere
+			for range 3 { // the first run signs nothing, and must not forget what it found
+				s.bob = fx.Must(Open(config))
+				s.bob.Compare(s.ended(), noteOf(s.alice))
+				s.bob.Close(s.ended())
+				s.bob = fx.Must(Open(config))
+				s.wantSaved(s.submit(fx.Write("f", 2)))
+				s.bob.Close(s.ended())
+			}
+			if n := s.Tip().State.Vector.At(format.DeclarationsSlot); n > 1 || (n == 1) != c.declares {
+				t.Errorf("it made %d declarations", n)
+			}
+			s.bob = fx.Must(Open(config))
+			if note := s.bob.v.Note(config.FS); note.Copies.Of(bob) != note.Copy || (note.Copy != format.CopyID{}) != c.declares {
+				t.Errorf("its note is of copy %x, with the table %x", note.Copy, note.Copies)
+			}
+		})
+	}
+}

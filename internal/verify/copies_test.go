@@ -1,0 +1,152 @@
+package verify_test
+
+import (
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// copyOf returns a copy of a home that knows itself to be one.
+func copyOf(c *verify.Client) *verify.Client {
+	twin := &verify.Client{Memory: c.Memory, Device: c.Device, Key: c.Key}
+	twin.MustDeclare = true
+	return twin
+}
+
+// work reads and seals, a number of times.
+func (s scene) work(c *verify.Client, times int) {
+	s.t.Helper()
+	for range times {
+		s.read(c, stat("f"))
+		s.do(c, seal)
+	}
+}
+
+// wantVerdict has two clients swap notes, with no server and no lasting effect.
+func wantVerdict(t *testing.T, a, b *verify.Client, want verify.Verdict) {
+	t.Helper()
+	for _, pair := range [][2]verify.Client{{*a, *b}, {*b, *a}} {
+		if got, err := pair[0].Compare(fs, team.Policy.Nodes, sent(pair[1].Note(fs))); got != want {
+			t.Errorf("device %d says %v (%v), want %v", pair[0].Device, got, err, want)
+		}
+	}
+}
+
+func TestACopyIsNeverConsistentAcrossAFork(t *testing.T) {
+	original := func(c *verify.Client) *verify.Client { return c }
+	for name, c := range map[string]struct {
+		forked, twin func(*verify.Client) *verify.Client
+		want         verify.Verdict
+	}{
+		"the original is forked": {original, copyOf, verify.Unproven},
+		"the copy is forked":     {copyOf, original, verify.Forked}, // only its branch has a declaration
+		"both are copies":        {copyOf, copyOf, verify.Unproven},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			a := team.Client(alice)
+			b := team.Client(bob)
+			s.work(b, 1)
+			forked := c.forked(b)
+			twin := c.twin(b)
+			s.fork(s.Size()).work(forked, 1)
+			s.work(twin, 2)
+			s.work(a, 1)
+			wantVerdict(t, a, forked, c.want)
+			wantVerdict(t, twin, forked, c.want)
+			wantVerdict(t, a, twin, verify.Consistent)
+		})
+	}
+}
+
+func TestOnlyANoteFromBeforeAnotherCopyTookOverNeedsAServer(t *testing.T) {
+	s := newScene(t)
+	a := team.Client(alice)
+	b := team.Client(bob)
+	ordinary := team.Client(oscar)
+	s.work(ordinary, 1)
+	s.work(b, 1)
+	s.work(copyOf(b), 1)
+	s.work(a, 1)
+	wantVerdict(t, a, ordinary, verify.Consistent)
+	wantVerdict(t, a, b, verify.Unproven)
+
+	b.Count(seal)
+	if !s.accept(b, s.replay(b)).Restored {
+		t.Fatal("the original did not notice its copy")
+	}
+	s.work(b, 1)
+	s.work(a, 1)
+	wantVerdict(t, a, b, verify.Consistent)
+	if b.Copy == (format.CopyID{}) {
+		t.Error("the original took the counter back without a declaration")
+	}
+}
+
+// A few declarations come from the ring, and many from the pages.
+func TestTheTableOfCopiesFollowsTheVector(t *testing.T) {
+	for _, declarations := range []int{1, 16, 17, 40} {
+		s := newScene(t)
+		a := team.Client(alice)
+		homes := []*verify.Client{copyOf(team.Client(bob)), copyOf(team.Client(oscar))}
+		s.work(homes[0], 1)
+		s.work(a, 1)
+		for range declarations {
+			homes[1] = copyOf(homes[1])
+			s.do(homes[1], seal)
+		}
+		want := format.Copies{{Device: bob, Copy: homes[0].Copy}, {Device: oscar, Copy: homes[1].Copy}}
+		for _, restart := range []bool{false, true} {
+			if restart { // the node then sends whole vectors
+				fx.Must(0, s.Checkpoint(func() error { return nil }))
+				s.Restart()
+			}
+			c := *a
+			s.OrderOps(c.Count(seal))
+			s.rejectAll(&c, s.jump(&c), spoilers{"no declarations": func(r *proof.Reply) { r.Registry = nil }})
+			if !slices.Equal(c.Copies, want) {
+				t.Errorf("after %d declarations the table is %x, want %x", declarations, c.Copies, want)
+			}
+		}
+	}
+}
+
+// A dropped update is signed again, so a false rival would have it applied twice.
+func TestAnUpdateIsDroppedOnlyOnProof(t *testing.T) {
+	s := newScene(t)
+	b := team.Client(bob)
+	early := team.Client(bob)
+	s.do(team.Client(alice), seal)
+	saved := b.Count(fx.Update(b.Policy, fx.Write("f", 1)))
+	twin := copyOf(b)
+	s.OrderOps(saved)
+	s.work(twin, 2)
+	rival := func(d format.DeviceID, counter uint32) *proof.Rival {
+		e, i, _ := s.Find(d, counter)
+		return &proof.Rival{Counted: e.Counted[i], Epoch: e.Header.Number, Place: e.List.Prove(format.Inclusion{}, i)}
+	}
+	lost := early.Count(seal)
+	displaced := s.replay(early)
+	with := func(r *proof.Rival) *proof.Reply {
+		reply := sent(displaced)
+		reply.Rival = r
+		return reply
+	}
+	misplaced := rival(bob, 1)
+	misplaced.Structure = lost.Structure
+	s.reject(b, with(misplaced))
+	s.reject(b, with(rival(alice, 1)))
+	for name, r := range map[string]*proof.Rival{"none": nil, "the update itself": rival(bob, 1), "a later one": rival(bob, 2)} {
+		c := *b
+		if got := s.accept(&c, with(r)); len(got.Dropped) > 0 || len(got.Unknown) != 1 {
+			t.Errorf("with %s as the rival: %+v", name, got)
+		}
+	}
+	if got := s.accept(early, displaced); !slices.Equal(got.Dropped, []*verify.Op{lost}) {
+		t.Errorf("with a true rival: %+v", got)
+	}
+}
