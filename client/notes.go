@@ -19,7 +19,7 @@ type Verdict = verify.Verdict
 const (
 	Consistent = verify.Consistent // both devices are on one history
 	Forked     = verify.Forked     // the servers have shown them different ones
-	Unproven   = verify.Unproven   // some operations are not sealed yet
+	Unproven   = verify.Unproven   // some operations are not sealed yet, or a home was copied
 )
 
 // Note returns this device's signed statement of what it has seen, as text. It

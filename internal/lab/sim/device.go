@@ -23,7 +23,7 @@ type device struct {
 	heard    [][]byte // every reply that it was sent
 
 	disk, backup *snapshot
-	restored     bool
+	restored     bool // or copied, or it has a copy
 	alarmed      bool
 }
 
@@ -139,7 +139,8 @@ func (w *world) restore(d *device) {
 		d.backup = d.disk
 		return
 	}
-	d.disk, d.restored = d.backup, true
+	d.disk = copied(d.backup)
+	d.restored = true
 	d.boot()
 	w.note("restored home", d.Device)
 }

@@ -140,6 +140,7 @@ func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted)
 		_, held := p.holds[op.Hash]
 		w.require(d.restored && !held, "P7: device %d gave up structure %d", d.Device, op.Counter)
 	}
+	w.require(len(a.Unknown) == 0 || d.restored, "P7: device %d lost track of a structure", d.Device)
 	for _, r := range a.Reads {
 		w.judgeRead(d, p, d.reads[r.ID], &r.Found[0])
 	}
@@ -218,12 +219,12 @@ func (w *world) policiesDiffer(a, b *device) bool {
 }
 
 func (w *world) judgeOneVerdict(a, b *device, v verify.Verdict) {
-	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed(), "P5: two sealed notes settle nothing")
+	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed() || a.restored || b.restored, "P5: two sealed notes settle nothing")
 	w.require(v != verify.Forked || !w.rest(a).inLine(w.rest(b)) || w.undoes(a, b) || w.undoes(b, a), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
-	if v == verify.Consistent && !a.done.inLine(b.done) {
-		w.require(slices.ContainsFunc([]*device{a, b}, func(d *device) bool { return d.restored }),
-			"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)
-		w.note("known limit: a restored home hid a fork from a note")
+	w.require(v != verify.Consistent || a.done.inLine(b.done),
+		"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)
+	if v == verify.Unproven && a.Sealed() && b.Sealed() {
+		w.judgeUnprovenCopy(a, b)
 	}
 }
 

@@ -73,6 +73,7 @@ var actions = []action{
 	{4, false, (*world).exchange},
 	{2, false, (*world).crash},
 	{1, false, (*world).restore},
+	{2, false, (*world).clone},
 	{1, false, (*world).restartServer},
 	{3, true, (*world).fork},
 	{1, true, (*world).move},

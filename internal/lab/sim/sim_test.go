@@ -56,7 +56,7 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%10d %s", total[event], event)
 	}
 	for _, event := range []string{
-		"verified read", "verified read, quick", "made-up quick head", "verified result", "verified void", "jump on vouches", "restored home noticed", "crash", "server restart",
+		"verified read", "verified read, quick", "made-up quick head", "verified result", "verified void", "jump on vouches", "restored home noticed", "copied home", "crash", "server restart",
 		"fork", "rollback", "merge", "forgery", "rejected", "alarm", "fork caught by a floor",
 		"verdict: consistent", "verdict: forked", "verdict: unproven",
 	} {
