@@ -115,7 +115,7 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 	c.device, err = device.Open(device.Config{
 		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Invited: invitation, Endpoint: c.endpoint,
 		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, SyncReads: settings.SyncReads,
-		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log, Clock: o.Clock,
+		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log, Clock: o.Clock, SealFirst: settings.SealFirst,
 	})
 	if err != nil {
 		c.lock.Close()

@@ -22,6 +22,13 @@ const (
 	Unproven   = verify.Unproven   // some operations are not sealed yet, or a home was copied
 )
 
+// SealFirst returns a context in which every read and save is sealed before it
+// returns, even with a refusal. If its answer came from a fork, the device's note
+// can then prove that with no server. This costs one more round trip for each.
+// Otherwise only reads in protected directories are, unless the home's settings say
+// so, and the rest are sealed within two seconds.
+func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ctx, true) }
+
 // Note returns this device's signed statement of what it has seen, as text. It
 // first seals the device's operations, if the servers answer before ctx ends.
 func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }

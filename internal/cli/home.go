@@ -53,8 +53,11 @@ type job func(context.Context, *client.Client) error
 // starts again, so what it does before this call must be harmless to repeat.
 // do's context ends after --timeout without progress; a.dog.feed reports
 // progress, and so does any use of a.stdin or a.stdout.
+//
+// Every operation in that context is sealed before it returns, so whatever the
+// command prints, writes or exits with, its device's note can stand by.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
-	ctx := cmd.Context()
+	ctx := client.SealFirst(cmd.Context())
 	if a.hosted != nil {
 		return a.watch(ctx, a.hosted, do)
 	}
@@ -71,7 +74,11 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	}
 	err = a.watch(ctx, c, do)
 	stopHosting()
-	return a.release(ctx, c, err)
+	err = a.release(ctx, c, err)
+	if err == nil && !a.offline && !c.Status().Sealed { // an earlier command left work unsealed
+		return fmt.Errorf("%w: this device's work is not sealed", client.ErrNoAnswer)
+	}
+	return err
 }
 
 func (a *app) relay(ctx context.Context, visit *share.Visit) error {
@@ -256,8 +263,8 @@ func (a *app) watch(ctx context.Context, c *client.Client, do job) error {
 }
 
 // release seals what the command did, if the servers let it, and gives up the
-// home. It returns how the command ended. Work that stays unsealed is no
-// failure: the next command seals it.
+// home. It returns how the command ended. If work stays unsealed, the next
+// command seals it.
 func (a *app) release(ctx context.Context, c *client.Client, result error) error {
 	limit := a.timeout
 	if a.offline || ctx.Err() != nil || unanswered(result) {

@@ -126,6 +126,9 @@ obeys them. An empty VALUE clears one.
   vouches    "no" to accept nobody's word, and replay all history on this device
   sync       "reads" to force the head of each read to disk, as that of a save is;
              by default ("saves") a power cut can forget the last second of reads
+  seal       "always" to seal every operation before it returns, in mounts and programs
+             too; by default ("auto") that holds for commands that run once and for
+             reads in protected directories, and the rest are sealed within 2 seconds
   listen     the [HOST]:PORT at which long-running commands swap notes
   peers      colleagues' addresses to swap notes with, separated by commas`,
 		Example: `  forkguard settings on-alarm 'echo "$FORKGUARD_ALARM" | mail -s fork security@example.com'`,
@@ -145,7 +148,8 @@ obeys them. An empty VALUE clears one.
 			if len(args) == 0 {
 				vouches := map[bool]string{false: "yes", true: "no"}[s.NoVouches]
 				sync := map[bool]string{false: "saves", true: "reads"}[s.SyncReads]
-				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nsync %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, sync, s.Listen, strings.Join(s.Peers, ","))
+				seal := map[bool]string{false: "auto", true: "always"}[s.SealFirst]
+				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nsync %s\nseal %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, sync, seal, s.Listen, strings.Join(s.Peers, ","))
 				return err
 			}
 			if err := changeSetting(s, args[0], args[1]); err != nil {
@@ -167,6 +171,11 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 	case "sync":
 		if s.SyncReads = value == "reads"; value != "reads" && value != "saves" && value != "" {
 			return usagef("sync is reads or saves")
+		}
+	case "seal":
+		s.SealFirst = value == "always"
+		if value != "always" && value != "auto" && value != "" {
+			return usagef("seal is auto or always")
 		}
 	case "listen":
 		if s.Listen = value; value != "" {

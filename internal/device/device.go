@@ -45,6 +45,7 @@ type Config struct {
 	Window    int // updates in flight; the default is 64
 	NoVouches bool
 	SyncReads bool // force the head to disk before a read returns, and not within a second
+	SealFirst bool // seal every operation before it returns; see SealFirst
 	OnAlarm   func(*Alarm)
 	Logger    *slog.Logger
 	Clock     func() time.Time // the calendar; the default is time.Now
@@ -137,7 +138,7 @@ func Open(c Config) (*Device, error) {
 	if d.v.Invited != nil {
 		d.v.Invited = cmp.Or(c.Invited, d.v.Invited) // a new invitation replaces one that was never met
 	}
-	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
 	d.timer = time.AfterFunc(time.Hour, d.tend)
 	d.sealAfter = drawSealAfter()
 	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)

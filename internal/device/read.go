@@ -86,10 +86,15 @@ func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
 	if _, _, err := d.Policy(ctx); err != nil {
 		return nil, err
 	}
+	read := d.fresh
 	if r.At > 0 {
-		return d.archived(ctx, r)
+		read = d.archived
 	}
-	return d.fresh(ctx, r)
+	reading, err := read(ctx, r)
+	if err == nil {
+		err = d.sealReading(ctx, &r, reading)
+	}
+	return reading, err
 }
 
 func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
@@ -122,7 +127,7 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 			reading.Block = nil
 			d.CountBadAnswer()
 		}
-		if !call.released {
+		if !call.released || d.sealsFirst(ctx) {
 			err = d.finish(ctx)
 		}
 		if err == nil && d.config.SyncReads {

@@ -24,6 +24,8 @@ type sealing struct {
 	sealAfter     time.Duration
 	unsealedSince time.Time // when the oldest unsealed operation finished, or zero
 	noting        int       // callers that want all operations sealed
+	sealWaiters   int       // callers that want their own operation sealed
+	rehearsing    bool      // see beginRehearsal
 	unrecorded    bool      // the memory has moved since the journal's last entry
 	unsynced      time.Time // when the journal was first left unsynced, or zero
 
@@ -72,6 +74,9 @@ func (d *Device) tend() {
 
 // sealSoon sends a seal, unless a structure that will do is on its way.
 func (d *Device) sealSoon() {
+	if d.yieldsToRehearsal() {
+		return
+	}
 	covers := func(f *flight) bool {
 		view := f.op.View.Size
 		return view >= d.v.Finished || view > d.v.Covered && !f.signed.Before(d.unsealedSince)
@@ -121,7 +126,8 @@ func (d *Device) sealAll(ctx context.Context) error {
 }
 
 // finish is called before an operation's result is given out. It waits for
-// what must come first, and writes down the head.
+// what must come first, and writes down the head. It seals the operation if the
+// context or the configuration asks for that.
 func (d *Device) finish(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -136,7 +142,10 @@ func (d *Device) finish(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.noteFinished()
+	if err := d.noteFinished(); err != nil || !d.sealsFirst(ctx) {
+		return err
+	}
+	return d.awaitCovered(ctx, d.v.Finished)
 }
 
 // mayFinish is false while a seal is overdue or a note is being made.

@@ -47,6 +47,7 @@ func (d *Device) runSlow() {
 			d.mu.Unlock()
 			saved, err = d.attempt(p)
 			d.mu.Lock()
+			d.endRehearsal()
 		}
 		if err != nil && d.slowSigned && !errors.Is(err, ErrMayApply) {
 			err = fmt.Errorf("%w; %w", err, ErrMayApply)
@@ -86,7 +87,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 		}
 	}
 	d.mu.Lock()
-	me, counter := d.v.Device, d.v.NextCounter()
+	me, counter := d.v.Device, d.beginRehearsal()
 	d.mu.Unlock()
 	s, rule := p.draft.structure(p.policy, d.config.Clock()), protectedBy(p.policy, p.draft.Changes)
 	switch {
@@ -135,6 +136,7 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.endRehearsal()
 	if d.fatal != nil {
 		return nil, d.fatal
 	}

@@ -64,6 +64,7 @@ type Settings struct {
 	OnAlarm   string `json:",omitempty"` // a shell command
 	NoVouches bool   `json:",omitempty"`
 	SyncReads bool   `json:",omitempty"`
+	SealFirst bool   `json:",omitempty"`
 	// Where long-running commands swap notes, and with whom.
 	Listen string   `json:",omitempty"`
 	Peers  []string `json:",omitempty"`

@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+func (u user) protect(dir string) {
+	fixture.Must(u.Apply(u.ctx, client.Mkdir(dir, none)))
+	u.ok(u.SetRule(u.ctx, client.Rule{Path: dir, Writers: []string{client.Everyone}, Protected: true}))
+}
+
+// wantSealedAfter runs an operation, which may be refused, and looks at once.
+func (u user) wantSealedAfter(name string, operation func() error) {
+	u.t.Helper()
+	if err := operation(); err != nil && !errors.Is(err, client.ErrNotExist) {
+		u.t.Fatal(err)
+	}
+	if !u.Status().Sealed {
+		u.t.Errorf("%s returned before its seal", name)
+	}
+}
+
+func (u user) wantEveryOperationSealed(ctx context.Context, dir string) {
+	u.t.Helper()
+	u.wantSealedAfter("a save", func() error {
+		_, err := u.WriteFile(ctx, dir+"/saved", []byte("x"))
+		return err
+	})
+	u.wantReadsSealed(ctx, dir)
+}
+
+func (u user) wantReadsSealed(ctx context.Context, dir string) {
+	u.t.Helper()
+	u.wantSealedAfter("a read of a missing file", func() error {
+		_, _, err := u.ReadFile(ctx, dir+"/missing")
+		return err
+	})
+	u.wantSealedAfter("a listing", func() error {
+		_, _, err := u.ReadDir(ctx, dir)
+		return err
+	})
+	u.wantSealedAfter("a read through a view", func() error {
+		_, err := fixture.Must(u.ViewOf(u.ctx, "/elsewhere")).Stat(ctx, dir+"/missing")
+		return err
+	})
+}
+
+func TestAReadInAProtectedDirectoryIsSealedFirst(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.protect("/keys")
+	bob.wantReadsSealed(bob.ctx, "/keys")
+	fixture.Must(alice.WriteFile(alice.ctx, "/keys/release", []byte("x")))
+	bob.wantReadsSealed(bob.ctx, "/keys")
+}
+
+func TestEveryOperationIsSealedFirstOnRequest(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.protect("/keys")
+	fixture.Must(alice.Apply(alice.ctx, client.Mkdir("/plain", none)))
+	for _, dir := range []string{"/plain", "/keys"} {
+		bob.wantEveryOperationSealed(client.SealFirst(bob.ctx), dir)
+	}
+
+	folder := home.Dir(cluster.Home("carol"))
+	settings := fixture.Must(folder.Settings())
+	settings.SealFirst = true
+	alice.ok(folder.SetSettings(settings))
+	carol := as(t, cluster, "carol")
+	for _, dir := range []string{"/plain", "/keys"} {
+		carol.wantEveryOperationSealed(carol.ctx, dir)
+	}
+}
+
+// A link is rehearsed for one counter, which any seal could take first.
+func TestSealingReadersDoNotStarveAProtectedWriter(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.protect("/keys")
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	reading, stop := context.WithCancel(client.SealFirst(alice.ctx))
+	defer stop()
+	for range 8 {
+		readers.Go(func() {
+			for reading.Err() == nil {
+				alice.Stat(reading, "/")
+			}
+		})
+	}
+	for i := range 50 {
+		fixture.Must(alice.WriteFile(alice.ctx, fmt.Sprint("/keys/", i), []byte("x")))
+	}
+}
+
+// BenchmarkSealFirst measures one operation at a time on three nodes.
+func BenchmarkSealFirst(b *testing.B) {
+	cluster := inproc.Start(b, 3)
+	alice := cluster.Client("alice")
+	for name, ctx := range map[string]context.Context{"later": b.Context(), "first": client.SealFirst(b.Context())} {
+		b.Run("save/"+name, func(b *testing.B) {
+			for b.Loop() {
+				fixture.Must(alice.WriteFile(ctx, "/f", []byte("x")))
+			}
+		})
+		b.Run("read/"+name, func(b *testing.B) {
+			for b.Loop() {
+				fixture.Must(alice.Stat(ctx, "/f"))
+			}
+		})
+	}
+	fixture.Must(alice.Apply(b.Context(), client.Mkdir("/keys", none)))
+	if err := alice.SetRule(b.Context(), client.Rule{Path: "/keys", Writers: []string{"alice"}, Protected: true}); err != nil {
+		b.Fatal(err)
+	}
+	b.Run("read/protected", func(b *testing.B) {
+		for b.Loop() {
+			fixture.Must(alice.Stat(b.Context(), "/keys"))
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package main
+
+import "testing"
+
+// Bob is on a fork whose servers never order his seals. Had he printed an answer
+// from there, his note could not have proved the fork.
+func TestACommandReportsNothingBeforeItsSeal(t *testing.T) {
+	commands := []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
+	for name, host := range map[string]bool{"alone": false, "through a host": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
+			if host {
+				s.background("exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
+				s.ok(listening + "at bob.log")
+			}
+			s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
+			for _, command := range commands {
+				if out := s.exits(3, "bob --timeout 500ms "+command); out != "" {
+					t.Errorf("%s printed %q", command, out)
+				}
+				s.ok("test ! -e got")
+			}
+		})
+	}
+}
+
+func TestExitZeroMeansThatANoteSettlesAComparison(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
+	s.background("exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
+	s.ok(listening + "at bob.log; forkguard dev attack c fork alice bob; echo new | alice put - /f")
+	s.prints("bob cat /f; forkguard dev down c", "old\n")
+	s.prints("bob --timeout 500ms note >note; alice --timeout 500ms compare note || true", "forked\n")
+}
+
+func TestTheSealSetting(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1")
+	s.prints("bob settings | grep seal; bob settings seal always; bob settings | grep seal; bob mkdir /d", "seal auto\nseal always\n")
+	s.exits(2, "bob settings seal never", "auto or always")
+}
