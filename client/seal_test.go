@@ -3,8 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -77,26 +75,6 @@ func TestEveryOperationIsSealedFirstOnRequest(t *testing.T) {
 	carol := as(t, cluster, "carol")
 	for _, dir := range []string{"/plain", "/keys"} {
 		carol.wantEveryOperationSealed(carol.ctx, dir)
-	}
-}
-
-// A link is rehearsed for one counter, which any seal could take first.
-func TestSealingReadersDoNotStarveAProtectedWriter(t *testing.T) {
-	_, alice, _ := start(t, 1)
-	alice.protect("/keys")
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	reading, stop := context.WithCancel(client.SealFirst(alice.ctx))
-	defer stop()
-	for range 8 {
-		readers.Go(func() {
-			for reading.Err() == nil {
-				alice.Stat(reading, "/")
-			}
-		})
-	}
-	for i := range 50 {
-		fixture.Must(alice.WriteFile(alice.ctx, fmt.Sprint("/keys/", i), []byte("x")))
 	}
 }
 

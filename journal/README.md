@@ -17,6 +17,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## Forks and the past
 
 - [finding-forks](finding-forks.md): how soon swapping notes shows a fork.
+- [sealing-first](sealing-first.md): why a command reports nothing before its seal, and what that costs.
 - [leaving-a-history](leaving-a-history.md): going on after an alarm.
 - [a-full-home](a-full-home.md): keeping an alarm, and going on, when a client's disk is full.
 - [proving-a-log](proving-a-log.md): showing that no version was left out.
