@@ -23,9 +23,11 @@ const (
 
 // Attr holds what a change sets. What is nil stays as it is, except that
 // writing a file or symlink sets ModTime to now. A new entry starts with owner
-// 0, the present time, and mode 644, 755 or 777, by its kind.
+// 0, the present time, and mode 644, 755 or 777, by its kind. Where not everyone
+// is a reader, a file starts with 600.
 type Attr struct {
 	Mode                *fs.FileMode
+	Umask               fs.FileMode // is taken from the mode that a new entry starts with, if Mode is nil
 	UID, GID            *uint32
 	ModTime, AccessTime *time.Time
 	ChangeTime          *time.Time        // when the change was made, if not when it is sent
@@ -53,7 +55,8 @@ func newChange(op string, action format.Action, path string) Change {
 // with sets attributes. mode is the default for a new entry.
 func (h Change) with(attr Attr, mode uint16) Change {
 	fields, to := &h.plain.Fields, &h.plain.Attr
-	if to.Mode = mode; attr.Mode != nil {
+	to.Mode = mode &^ posixMode(attr.Umask)
+	if attr.Mode != nil {
 		*fields, to.Mode = *fields|format.FieldMode, posixMode(*attr.Mode)
 	}
 	if attr.UID != nil {
@@ -196,6 +199,9 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 		return sealed, err
 	}
 	h.zoneDepth = uint16(at.depth)
+	if at.private && sealed.Action == format.WriteFile && sealed.Fields&format.FieldMode == 0 {
+		sealed.Attr.Mode &^= 0o077 // or a reader's get or mount would show it to that machine's other users
+	}
 	if (sealed.Action.Creates() || sealed.Action.Moves()) && len(at.tags) > 0 {
 		sealed.Name = at.zone.SealName(at.name, at.tags[len(at.tags)-1])
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/hex"
 	"net"
 	"strings"
 	"unicode"
@@ -19,58 +18,6 @@ import (
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 )
-
-// A Request asks an administrator to enrol a device. It holds nothing secret,
-// and nothing that proves who made it.
-type Request struct {
-	User, Device string
-
-	key     format.PublicKey
-	wrapKey [32]byte
-	fs      format.Hash // that the device has pinned, or zeros
-}
-
-const maxLabel = 64
-
-func (r *Request) identity(c *codec.Coder) {
-	c.String(&r.User, maxLabel)
-	c.String(&r.Device, maxLabel)
-	r.key.Code(c)
-	c.Fixed(r.wrapKey[:])
-}
-
-func (r *Request) code(c *codec.Coder) {
-	r.identity(c)
-	r.fs.Code(c)
-}
-
-// String returns the request as one word that survives chat and mail.
-func (r Request) String() string { return armor("request", r.code) }
-
-// Fingerprint is short enough to read aloud, to check whose request this is.
-func (r Request) Fingerprint() string { return fingerprint(r.key, r.wrapKey) }
-
-func fingerprint(key format.PublicKey, wrapKey [32]byte) string {
-	sum := sha256.Sum256(append(key[:], wrapKey[:]...))
-	var groups []string
-	for i := 0; i < 12; i += 2 {
-		groups = append(groups, hex.EncodeToString(sum[i:i+2]))
-	}
-	return strings.Join(groups, "-")
-}
-
-// ParseRequest undoes [Request.String].
-func ParseRequest(text string) (r Request, err error) {
-	err = unarmor("request", text, r.code)
-	return r, fail("read", "request", err)
-}
-
-func (r Request) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
-
-func (r *Request) UnmarshalText(text []byte) (err error) {
-	*r, err = ParseRequest(string(text))
-	return err
-}
 
 const checksumSize = 8
 
@@ -110,42 +57,18 @@ func checkLabel(what, label string) error {
 	return nil
 }
 
-func (r *Request) check() error {
-	if err := checkLabel("user", r.User); err != nil {
-		return err
-	}
-	return checkLabel("device", r.Device)
-}
-
 // NewDevice makes a home with new keys, under a passphrase unless that is
-// empty. The device then needs [Found], or [Accept] and [Client.Enrol].
+// empty. The device then needs [Found], or [Accept] and [Client.Enrol]. The
+// request that this returns names no file system: send that of [SignRequest].
 func NewDevice(dir, user, name string, passphrase []byte) (Request, error) {
 	key := format.NewPrivateKey(secret.New())
 	r := Request{User: user, Device: name, key: key.Public(), wrapKey: secret.NewIdentity(key).Public()}
+	r.signature = key.Sign(r.claim())
 	err := r.check()
 	if err == nil {
 		err = home.Dir(dir).Create(key, passphrase, &home.Settings{Identity: codec.Encode(codec.Func(r.identity))})
 	}
 	return r, fail("create", "device", err)
-}
-
-func requestOf(s *home.Settings) (r Request, err error) {
-	r.fs, _ = s.Pinned()
-	if codec.Decode(s.Identity, codec.Func(r.identity)) != nil {
-		return r, ErrBrokenHome
-	}
-	return r, nil
-}
-
-// ReadRequest returns the request of the device in a home. After [Accept] it
-// names the file system too, and no other will enrol it.
-func ReadRequest(dir string) (Request, error) {
-	settings, err := home.Dir(dir).Settings()
-	if err != nil {
-		return Request{}, fail("read", "request", err)
-	}
-	r, err := requestOf(settings)
-	return r, fail("read", "request", err)
 }
 
 // SetPassphrase changes the passphrase of a device's key. An empty one removes it.

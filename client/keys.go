@@ -143,10 +143,11 @@ func split(p string) ([]string, error) {
 
 // A place is a path as the servers know it.
 type place struct {
-	name  string // the last one, or "/"
-	tags  format.Path
-	zone  *secret.Zone // encrypts the entry there
-	depth int          // of that zone's directory
+	name    string // the last one, or "/"
+	tags    format.Path
+	zone    *secret.Zone // encrypts the entry there
+	depth   int          // of that zone's directory
+	private bool         // that zone or one above it is not for everyone
 }
 
 // locate turns a path into tags. That takes no server, whatever its depth.
@@ -166,6 +167,7 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 		if err != nil {
 			break
 		}
+		at.private = at.private || !rule.Readers.Everyone
 		at.name, at.tags = name, append(at.tags, at.zone.Tag(name))
 	}
 	return at, err

@@ -58,7 +58,7 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 	}
 	for _, d := range p.Devices {
 		user := &policy.Users[d.User]
-		user.Devices = append(user.Devices, Device{d.Name, fingerprint(d.Key, d.WrapKey), d.Revoked})
+		user.Devices = append(user.Devices, Device{d.Name, fingerprint(p.FS, user.Name, &d), d.Revoked})
 	}
 	for _, n := range p.Nodes {
 		policy.Nodes = append(policy.Nodes, Node{int(n.ID), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
@@ -67,8 +67,8 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 }
 
 // Enrol admits any number of devices at once, and adds the users that are new.
-// A request that names an existing user gets all of that user's rights, so be
-// sure whose it is. For administrators.
+// A request that names an existing user gets all of that user's rights, so confirm
+// each [Request.Fingerprint] with its sender first. For administrators.
 func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 	return c.amend(ctx, "enrol", "", func(d *draft) error {
 		byKey, taken := map[format.PublicKey]format.DeviceID{}, map[string]bool{}

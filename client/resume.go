@@ -191,7 +191,7 @@ func facts(p *state.Policy) map[string]bool {
 	say(true, "%d users must vouch", p.Settings.Vouchers)
 	say(true, "history is kept for %v (0s is for ever)", p.Retention())
 	for _, d := range p.Devices {
-		say(!d.Revoked, "device %s (%s) is admitted", p.DeviceName(d.ID), fingerprint(d.Key, d.WrapKey))
+		say(!d.Revoked, "device %s (%s) is admitted", p.DeviceName(d.ID), fingerprint(p.FS, p.Users[d.User].Name, &d))
 	}
 	for _, u := range p.Users {
 		say(u.Admin, "%s is an administrator", u.Name)

@@ -114,3 +114,18 @@ func TestInterruptedPutSavesNothing(t *testing.T) {
 		head -c 1000000 /dev/zero >&3; kill $!; wait $!`, "interrupted")
 	s.prints("alice ls /", "")
 }
+
+func TestStandardInputIsSavedNoMoreOpenlyThanItCame(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; umask 022; echo key >key; chmod 640 key
+		alice mkdir /keys; alice rule set /keys --readers alice`)
+	const put = `umask 022; echo x | alice put - $d/open; alice put - $d/redirected <key; echo x | alice put - /keys$d/private
+		chmod 755 key; alice put key $d/replaced; chmod 640 key; (umask 077; echo x | alice put - $d/masked; echo x | alice put - $d/replaced)
+		alice get -r $d out$d; alice get /keys$d/private out$d; cd out$d; stat -c %a open redirected private masked replaced`
+	const want = "644\n640\n600\n600\n755\n"
+	s.prints("d=/alone; "+put, want)
+
+	s.background("umask 0; exec forkguard --home c/users/alice watch / >/dev/null")
+	s.ok("until test -S c/users/alice/socket; do sleep 0.05; done")
+	s.prints("d=/guest; "+put, want)
+}

@@ -36,3 +36,20 @@ func TestCommandsBesideAMount(t *testing.T) {
 	}
 	s.prints("alice ls /", "a\nb\nd\ne\n")
 }
+
+func TestRootsMountIsPrivateUnlessAskedOtherwise(t *testing.T) {
+	s := newShell(t)
+	if os.Geteuid() != 0 || syscall.Access("/dev/fuse", syscall.O_RDWR) != nil {
+		skip.Loudly(t, "another user at root's mount", "that takes root and /dev/fuse")
+	}
+	s.ok("forkguard dev up c --nodes 1; mkdir mnt; chmod 755 . ..; umask 022; echo open | alice put - /f")
+	t.Cleanup(func() { syscall.Unmount(filepath.Join(s.dir, "mnt"), syscall.MNT_DETACH) })
+	for flag, want := range map[string]string{"": "refused\n", "--allow-other": "open\n"} {
+		mount := s.background("exec forkguard --home c/users/alice mount mnt 2>log" + flag + " " + flag)
+		s.ok("until grep -qs 'mounted on' log" + flag + "; do sleep 0.05; done")
+		s.prints("setpriv --reuid 65534 --regid 65534 --clear-groups cat mnt/f || echo refused; umount mnt", want)
+		if err := mount.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

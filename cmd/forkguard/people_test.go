@@ -1,23 +1,30 @@
 package main
 
-import "testing"
+import (
+	"os/exec"
+	"testing"
 
-const newcomer = `dave() { forkguard --home dave "$@"; }; phone() { forkguard --home phone "$@"; }; `
+	"forkguard.dev/forkguard/internal/lab/skip"
+)
+
+const newcomer = `dave() { forkguard --home dave "$@"; }; phone() { forkguard --home phone "$@"; }
+heard() { grep -o '[0-9a-f-]\{39\}' "$@"; } # the fingerprints in what join said
+`
 
 func TestJoinAndRevoke(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; echo old | alice put - /f; bob invite >invitation")
 	s.exits(1, newcomer+"dave join --user dave $(head -c 80 invitation)", "altered or cut short")
 	s.exits(1, newcomer+"dave join --user 'da ve' $(cat invitation)", "cannot name a user")
-	s.ok(newcomer + "test ! -e dave; dave join --user dave --device pc $(cat invitation) >request; dave join $(cat invitation) | cmp - request")
+	s.ok(newcomer + "test ! -e dave; dave join --user dave --device pc $(cat invitation) >request 2>said; heard said >prints; dave join $(cat invitation) | cmp - request")
 	s.prints("stat -c %a dave dave/key", "700\n600\n")
 	s.exits(1, newcomer+"dave ls /", "enrol")
-	s.exits(1, "bob approve $(cat request)", "only an administrator")
-	s.prints(newcomer+"alice approve $(cat request) >/dev/null; alice approve - <request >/dev/null; dave cat /f", "old\n")
+	s.exits(1, "bob approve --fingerprints prints $(cat request)", "only an administrator")
+	s.prints(newcomer+"alice approve --fingerprint $(cat prints) $(cat request) >/dev/null; alice approve --fingerprints prints - <request >/dev/null; dave cat /f", "old\n")
 
-	s.ok(newcomer + "phone init --user dave --device phone; phone join $(cat invitation) >request")
-	s.exits(1, "alice approve request", "--add-device")
-	s.ok(newcomer + "alice approve --add-device request; echo mine | phone put - /g; alice revoke dave/phone")
+	s.ok(newcomer + "phone init --user dave --device phone; phone join $(cat invitation) >request 2>said; heard said >prints")
+	s.exits(1, "alice approve --fingerprints prints request", "--add-device")
+	s.ok(newcomer + "alice approve --fingerprints prints --add-device request; echo mine | phone put - /g; alice revoke dave/phone")
 	s.exits(1, newcomer+"echo stolen | phone put - /g", "enrol")
 	s.prints(newcomer+"echo new | bob put - /f; dave cat /f; dave cat /g", "new\nmine\n")
 	s.prints("bob user list | awk '/^dave/ {print $2, $4}'", "pc -\nphone revoked\n")
@@ -26,18 +33,19 @@ func TestJoinAndRevoke(t *testing.T) {
 func TestAForgedInvitationEndsAtApproval(t *testing.T) {
 	s := newShell(t)
 	s.ok(newcomer + `forkguard dev up c --nodes 1; forkguard dev up fake --nodes 1
-		dave join --user dave $(forkguard --home fake/users/alice invite) >request`)
-	s.exits(1, "alice approve request", "forged")
+		dave join --user dave $(forkguard --home fake/users/alice invite) >request 2>said; heard said >prints`)
+	s.exits(1, "alice approve --fingerprints prints request", "forged")
 	s.exits(1, "bob join $(forkguard --home fake/users/alice invite)", "belongs to")
 	s.prints("bob user list | wc -l", "4\n")
 }
 
 func TestUsersFromAFileGroupsAndRules(t *testing.T) {
 	s := newShell(t)
-	s.ok(`forkguard dev up c --nodes 1; invitation=$(alice invite)
-		for i in $(seq 20); do echo $(forkguard --home u$i join --user u$i $invitation) team$((i % 2)); done >users`)
-	s.exits(1, "(cat users; echo junk) | alice approve -", "line 21")
-	s.prints("alice approve users | wc -l; alice group add team0 bob; bob group list | grep -c 'team0.*bob,u2,u4'", "20\n1\n")
+	s.ok(newcomer + `forkguard dev up c --nodes 1; invitation=$(alice invite)
+		for i in $(seq 20); do forkguard --home u$i join --user u$i $invitation >>team$((i % 2)); done 2>said; heard said >prints`)
+	s.exits(1, "(cat team0 team1; echo junk) | alice approve --fingerprints prints -", "line 21")
+	s.prints("for team in team0 team1; do alice approve --fingerprints prints --group $team $team; done | wc -l", "20\n")
+	s.prints("alice group add team0 bob; bob group list | grep -c 'team0.*bob,u2,u4'", "1\n")
 
 	s.exits(2, "alice rule set /keys --protected", "--writers")
 	s.ok("alice mkdir /keys; alice rule set /keys --readers @team0 --protected; echo secret | bob put - /keys/k")
@@ -73,4 +81,37 @@ func TestAGroupThatVouches(t *testing.T) {
 	s.prints("alice vouchers --group staff; carol vouchers", "2 of group staff\n")
 	s.prints("echo new | carol put - /f; alice cat /f; bob cat /f; carol user list | grep -c no-vouch", "new\nnew\n1\n")
 	s.prints("alice vouchers --group everyone; carol vouchers", "2\n")
+}
+
+// withRequests has Dave's request, and the fingerprint that he would read out.
+func withRequests(t *testing.T) shell {
+	s := newShell(t)
+	s.ok(newcomer + `forkguard dev up c --nodes 1; alice invite >invitation; alice group add release alice
+		FORKGUARD_NEW_PASSPHRASE=sesame dave join --passphrase --user dave $(cat invitation) >request 2>said; heard said >print
+		forkguard --home eve join --user eve $(cat invitation) >smuggled`)
+	return s
+}
+
+func TestNothingIsGrantedBeyondWhatTheAdministratorConfirms(t *testing.T) {
+	s := withRequests(t)
+	s.exits(1, "alice approve request", "not confirmed")
+	s.exits(1, "alice approve --fingerprint $(cat print) smuggled", "eve/", "not confirmed")
+	s.exits(1, `alice approve --fingerprint $(cat print) "$(cat request smuggled)"`, "eve/", "not confirmed")
+	s.exits(1, `alice approve --fingerprint $(cat print) "$(cat request) release"`, "--group")
+	s.prints("alice user list | wc -l", "4\n")
+	s.prints("alice approve --fingerprint $(cat print) request >/dev/null; alice user list | grep -c $(cat print)", "1\n")
+}
+
+func TestApproveAsksAtATerminal(t *testing.T) {
+	if _, err := exec.LookPath("script"); err != nil {
+		skip.Loudly(t, "approving at a terminal", "that takes the program script")
+	}
+	s := withRequests(t)
+	// Another process holds the home, and so does the work.
+	s.background("exec forkguard --home c/users/alice watch / >/dev/null")
+	s.ok("until test -S c/users/alice/socket; do sleep 0.05; done")
+	const approve = " | script -qec 'forkguard --home c/users/alice approve request' /dev/null >screen"
+	s.exits(1, "echo n"+approve)
+	s.prints("grep -c \"fingerprint is $(cat print)\" screen; alice user list | wc -l", "1\n4\n")
+	s.prints("echo y"+approve+"; alice user list | wc -l", "5\n")
 }

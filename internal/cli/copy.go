@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +21,8 @@ func init() { register(groupFiles, newPut, newGet, newCat) }
 type putFlags struct {
 	recursive, exclusive bool
 	version              uint64
-	swap                 bool // version was given
+	swap                 bool   // version was given
+	umask                uint32 // for a stream
 }
 
 func newPut(a *app) *cobra.Command {
@@ -30,7 +34,10 @@ func newPut(a *app) *cobra.Command {
 whose PATH ends in a slash goes into that directory under its own name.
 
 With -r, PATH comes to hold all that LOCAL holds. Nothing is removed, and what
-has not changed is not sent. Each file appears whole or not at all.`,
+has not changed is not sent. Each file appears whole or not at all.
+
+A file keeps its mode. A new one from standard input gets 644, less your umask and
+less what a file that is redirected there lacks; where not everyone is a reader, 600.`,
 		Example: `  forkguard put report.pdf /docs/
   forkguard put -r ./site /www
   echo "$HOSTNAME" | forkguard put --exclusive - /locks/release`,
@@ -47,6 +54,8 @@ has not changed is not sent. Each file appears whole or not at all.`,
 	cmd.Flags().BoolVarP(&f.recursive, "recursive", "r", false, "save a directory and all below it")
 	cmd.Flags().BoolVar(&f.exclusive, "exclusive", false, "fail if PATH exists")
 	cmd.Flags().Uint64Var(&f.version, "if-version", 0, "fail unless PATH has this `version`, as stat shows it")
+	cmd.Flags().Uint32Var(&f.umask, "umask", 0, "how a guest tells its host what streamUmask found")
+	cmd.Flags().MarkHidden("umask")
 	cmd.MarkFlagsMutuallyExclusive("recursive", "exclusive", "if-version")
 	return cmd
 }
@@ -60,12 +69,28 @@ func (a *app) putStream(cmd *cobra.Command, source, name string, f putFlags) err
 		if err != nil {
 			return err
 		}
+		f.umask = uint32(streamUmask(a.stdin))
+		a.args = slices.Insert(a.args, 0, fmt.Sprint("--umask=", f.umask))
 		a.spool = &spool{in: a.stdin, dir: home}
 		a.stdin, a.piped = a.spool, true
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
-		return putFile(ctx, c, a.stdin, name, client.Attr{}, f, p)
+		return putFile(ctx, c, a.stdin, name, client.Attr{Umask: fs.FileMode(f.umask)}, f, p)
 	})
+}
+
+// streamUmask returns the permissions that a file made from in must not have.
+func streamUmask(in io.Reader) fs.FileMode {
+	umask := syscall.Umask(0o077) // it cannot be read without being set
+	syscall.Umask(umask)
+	denied := fs.FileMode(umask)
+	if file, ok := in.(*os.File); ok {
+		info, err := file.Stat()
+		if err == nil && info.Mode().IsRegular() {
+			denied |= 0o077 &^ info.Mode()
+		}
+	}
+	return denied
 }
 
 func (a *app) putLocal(cmd *cobra.Command, local, target string, f putFlags) error {
@@ -128,7 +153,8 @@ func newGet(a *app) *cobra.Command {
 name only once all of it has been verified.
 
 With -r, LOCAL comes to hold all that PATH held at one moment. Nothing is written
-outside LOCAL. Modes and times are kept, except the set-id bits of files.`,
+outside LOCAL. Modes and times are kept, except the set-id bits of files. A folder
+that is there already gains no permission.`,
 		Example:           "  forkguard get /docs/report.pdf .\n  forkguard get -r /www ./site",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.complete(remoteArg, localArg),

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -30,20 +30,22 @@ func (n *newcomer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&n.passphrase, "passphrase", false, "put the key under a passphrase")
 }
 
-func (a *app) makeDevice(home string, n newcomer) (_ client.Request, err error) {
+// makeDevice makes the device in o.Home. Its key can then be unlocked with o.
+func (a *app) makeDevice(o *client.Options, n newcomer) (_ client.Request, err error) {
 	var phrase []byte
 	if n.passphrase {
 		if phrase, err = a.newPassphrase(); err != nil {
 			return client.Request{}, err
 		}
 	}
+	o.Passphrase = func() ([]byte, error) { return phrase, nil }
 	host, _ := os.Hostname()
 	host, _, _ = strings.Cut(host, ".")
 	user := cmp.Or(n.user, os.Getenv("USER"))
 	if user == "" {
 		return client.Request{}, usagef("say who you are with --user")
 	}
-	return client.NewDevice(home, user, cmp.Or(n.device, host), phrase)
+	return client.NewDevice(o.Home, user, cmp.Or(n.device, host), phrase)
 }
 
 func newInit(a *app) *cobra.Command {
@@ -59,9 +61,9 @@ func newInit(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r, err := a.makeDevice(home, n)
+			r, err := a.makeDevice(&client.Options{Home: home}, n)
 			if err == nil {
-				a.say("Made %s/%s in %s. Its fingerprint is %s.", r.User, r.Device, home, r.Fingerprint())
+				a.say("Made %s/%s in %s.", r.User, r.Device, home)
 			}
 			return err
 		},
@@ -115,9 +117,10 @@ func (a *app) join(invitation string, n newcomer) error {
 	if err != nil {
 		return err
 	}
-	r, err := client.ReadRequest(home)
+	o := client.Options{Home: home, Passphrase: sync.OnceValues(a.passphrase)}
+	r, err := client.SignRequest(o)
 	if errors.Is(err, client.ErrNoDevice) {
-		r, err = a.makeDevice(home, n)
+		r, err = a.makeDevice(&o, n)
 	} else if err == nil && (cmp.Or(n.user, r.User) != r.User || cmp.Or(n.device, r.Device) != r.Device || n.passphrase) {
 		err = fmt.Errorf("%s already holds the device %s/%s: leave out the flags, or give another --home", home, r.User, r.Device)
 	}
@@ -125,129 +128,15 @@ func (a *app) join(invitation string, n newcomer) error {
 		err = client.Accept(home, invitation)
 	}
 	if err == nil {
-		r, err = client.ReadRequest(home)
+		r, err = client.SignRequest(o)
 	}
 	if err != nil {
 		return err
 	}
 	a.say("%s/%s now trusts file system %x.", r.User, r.Device, invite.FS[:8])
-	a.say("Send this request to an administrator, who should see the fingerprint %s:", r.Fingerprint())
+	a.say("Send this request to an administrator, and tell them by another way that its fingerprint is %s:", r.Fingerprint())
 	_, err = fmt.Fprintln(a.stdout, r)
 	return err
-}
-
-const maxRequestsFile = 16 << 20
-
-func newApprove(a *app) *cobra.Command {
-	var addDevice bool
-	var groups []string
-	cmd := &cobra.Command{
-		Use:   "approve REQUEST|FILE|-...",
-		Short: "Enrol the devices that asked to join",
-		Long: `Enrol devices, and their users if they are new. A file holds one request a line,
-perhaps followed by the names of groups; thousands are enrolled in one step.
-
-Anyone can make a request in any name, so check the fingerprint with its sender.
-A request in the name of an existing user needs --add-device.`,
-		Example: "  forkguard approve forkguard-request-1:...\n  forkguard approve --group builders machines.txt",
-		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			batch := approvals{members: map[string][]string{}}
-			for _, arg := range args {
-				text, source := []byte(arg), "argument"
-				if !strings.HasPrefix(arg, "forkguard-request-") {
-					var err error
-					if text, err = a.readInput(cmd.Context(), arg, maxRequestsFile); err != nil {
-						return err
-					}
-					source = arg
-				}
-				if err := batch.parse(source, text, groups); err != nil {
-					return err
-				}
-			}
-			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-				return a.approve(ctx, c, &batch, addDevice)
-			})
-		},
-	}
-	cmd.Flags().BoolVar(&addDevice, "add-device", false, "allow more devices for users who have one, with all their rights")
-	cmd.Flags().StringSliceVar(&groups, "group", nil, "put the users in these `groups` too")
-	return cmd
-}
-
-type approvals struct {
-	requests []client.Request
-	groups   []string
-	members  map[string][]string
-}
-
-func (b *approvals) parse(source string, text []byte, groups []string) error {
-	for i, line := range strings.Split(string(text), "\n") {
-		words := strings.Fields(line)
-		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
-			continue
-		}
-		r, err := client.ParseRequest(words[0])
-		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", source, i+1, err)
-		}
-		b.requests = append(b.requests, r)
-		for _, group := range slices.Concat(groups, words[1:]) {
-			if b.members[group] == nil {
-				b.groups = append(b.groups, group)
-			}
-			b.members[group] = append(b.members[group], r.User)
-		}
-	}
-	return nil
-}
-
-// refuseImpostors stops a stranger from becoming alice by asking in her name.
-func (b *approvals) refuseImpostors(policy *client.Policy) error {
-	users, enrolled := map[string]bool{}, map[string]bool{}
-	for _, u := range policy.Users {
-		users[u.Name] = true
-		for _, d := range u.Devices {
-			enrolled[d.Fingerprint] = true
-		}
-	}
-	for _, r := range b.requests {
-		if users[r.User] && !enrolled[r.Fingerprint()] {
-			return fmt.Errorf("there is a user %q already; if the device %q with fingerprint %s is really theirs, give --add-device",
-				r.User, r.Device, r.Fingerprint())
-		}
-		users[r.User], enrolled[r.Fingerprint()] = true, true
-	}
-	return nil
-}
-
-func (a *app) approve(ctx context.Context, c *client.Client, b *approvals, addDevice bool) error {
-	if len(b.requests) == 0 {
-		return errors.New("there is no request to approve")
-	}
-	if !addDevice {
-		policy, err := c.Policy(ctx)
-		if err != nil {
-			return err
-		}
-		if err := b.refuseImpostors(policy); err != nil {
-			return err
-		}
-	}
-	if err := c.Enrol(ctx, b.requests...); err != nil {
-		return err
-	}
-	for _, r := range b.requests {
-		fmt.Fprintf(a.stdout, "%s/%s %s\n", r.User, r.Device, r.Fingerprint())
-	}
-	for _, group := range b.groups {
-		a.dog.feed()
-		if err := c.AddToGroup(ctx, group, b.members[group]...); err != nil {
-			return fmt.Errorf("the devices are enrolled, but: %w", err)
-		}
-	}
-	return nil
 }
 
 func newPassphrase(a *app) *cobra.Command {

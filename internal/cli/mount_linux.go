@@ -54,7 +54,7 @@ show in order, and your own show at once.
 	}
 	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
 	cmd.Flags().BoolVar(&o.Writeback, "writeback", false, "save in the background, in order; fsync waits for it")
-	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let this machine's other users in, as far as modes allow")
+	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", false, "let this machine's other users in, as far as modes allow")
 	a.atFlag(cmd)
 	a.monitorFlag(cmd)
 	a.peerFlags(cmd)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -121,13 +122,15 @@ func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, g
 		return err
 	}
 	defer out.Close()
-	if _, err = client.ReadRequest(home); errors.Is(err, client.ErrNoDevice) {
+	o := client.Options{Home: home, Passphrase: sync.OnceValues(a.passphrase)}
+	_, err = client.SignRequest(o)
+	if errors.Is(err, client.ErrNoDevice) {
 		machine, _ := os.Hostname()
 		_, err = client.NewDevice(home, user, cmp.Or(machine, "first"), []byte(os.Getenv("FORKGUARD_PASSPHRASE")))
 	}
 	var genesis []byte
 	if err == nil {
-		genesis, err = client.Found(ctx, client.Options{Home: home, Passphrase: a.passphrase}, nodes)
+		genesis, err = client.Found(ctx, o, nodes)
 	}
 	if errors.Is(err, client.ErrExist) {
 		err = fmt.Errorf("the device in %s already belongs to a file system: give another --home", home)

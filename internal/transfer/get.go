@@ -87,9 +87,10 @@ func setModTime(root *os.Root, name string, t time.Time) error {
 
 type getter struct {
 	*walk
-	client *client.Client
-	view   *client.View
-	root   *os.Root // nothing is written but through it
+	client   *client.Client
+	view     *client.View
+	root     *os.Root // nothing is written but through it
+	madeRoot bool     // the root was not there before
 
 	mu   sync.Mutex
 	dirs []madeDir // each after its parent
@@ -102,7 +103,8 @@ type madeDir struct {
 }
 
 // GetTree copies the directory name, as the view shows it, into the local
-// directory. It removes nothing that is only there.
+// directory. It removes nothing that is only there, and gives no directory that is
+// there already a permission that it lacked.
 func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, o Observer) error {
 	info, err := view.Stat(ctx, name)
 	if err != nil {
@@ -111,6 +113,8 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 	if !info.Mode.IsDir() {
 		return GetFile(ctx, c.OpenInfo(info), local, o)
 	}
+	_, err = os.Stat(local)
+	madeRoot := errors.Is(err, fs.ErrNotExist)
 	if err := os.MkdirAll(local, 0o777); err != nil {
 		return err
 	}
@@ -119,14 +123,13 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 		return err
 	}
 	defer root.Close()
-	g := &getter{walk: newWalk(ctx, o), client: c, view: view, root: root}
+	g := &getter{walk: newWalk(ctx, o), client: c, view: view, root: root, madeRoot: madeRoot}
 	g.directory(func() error { return g.getDir(name, ".", info) })
 	g.wait()
 	// Filling a directory changes its time, and needs the right to write to it.
 	for _, dir := range slices.Backward(g.dirs) {
-		g.do(func() error {
-			return cmp.Or(root.Chtimes(dir.local, time.Time{}, dir.modTime), root.Chmod(dir.local, dir.mode))
-		})
+		err := cmp.Or(root.Chtimes(dir.local, time.Time{}, dir.modTime), root.Chmod(dir.local, dir.mode)) // even after a failure
+		g.do(func() error { return err })
 	}
 	return g.result()
 }
@@ -161,8 +164,12 @@ func checkName(dir, name string) error {
 }
 
 func (g *getter) makeDir(local string, info client.Info) error {
+	mode := info.Mode & modeBits
 	old, err := g.root.Lstat(local)
 	if err == nil && old.IsDir() {
+		if local != "." || !g.madeRoot {
+			mode = narrowest(mode, old.Mode())
+		}
 		err = g.root.Chmod(local, old.Mode()|0o700)
 	} else {
 		if err == nil {
@@ -175,6 +182,10 @@ func (g *getter) makeDir(local string, info client.Info) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.dirs = append(g.dirs, madeDir{local, info.Mode & modeBits, info.ModTime})
+	g.dirs = append(g.dirs, madeDir{local, mode, info.ModTime})
 	return nil
 }
+
+// narrowest returns the mode that allows only what both do. The sticky bit is the
+// one that allows less when it is set.
+func narrowest(a, b fs.FileMode) fs.FileMode { return a&b&modeBits | (a|b)&fs.ModeSticky }

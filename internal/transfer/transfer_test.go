@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -81,5 +82,31 @@ func TestAnUnchangedTreeIsNotSent(t *testing.T) {
 	must(t, PutTree(t.Context(), alice, src, "/tree", unobserved{}))
 	if both, _, _ := alice.Traffic(); both-first > first/100 {
 		t.Errorf("it sent %d bytes the first time, and %d the second", first, both-first)
+	}
+}
+
+func TestGettingATreeOpensNoFolderThatWasThere(t *testing.T) {
+	alice := inproc.Start(t, 1, "alice").Client("alice")
+	open := client.Attr{Mode: new(fs.ModePerm | fs.ModeSetgid)}
+	_, err := alice.Apply(t.Context(), client.Mkdir("/d", open), client.Mkdir("/d/shared", open), client.Mkdir("/d/new", open),
+		client.Mkdir("/d/closed", client.Attr{Mode: new(fs.FileMode(0o700))}))
+	must(t, err)
+	view, err := alice.View(t.Context())
+	must(t, err)
+	t.Chdir(t.TempDir())
+	for dir, mode := range map[string]fs.FileMode{"old/shared": 0o770 | fs.ModeSticky, "old/closed": 0o755, "old": 0o700} {
+		must(t, os.MkdirAll(dir, 0o700))
+		must(t, os.Chmod(dir, mode))
+	}
+	must(t, GetTree(t.Context(), alice, view, "/d", "old", unobserved{}))
+	must(t, GetTree(t.Context(), alice, view, "/d", "fresh", unobserved{}))
+	for dir, want := range map[string]fs.FileMode{
+		"old": 0o700, "old/shared": 0o770 | fs.ModeSticky, "old/closed": 0o700, "old/new": *open.Mode, "fresh": *open.Mode,
+	} {
+		info, err := os.Stat(dir)
+		must(t, err)
+		if got := info.Mode() & modeBits; got != want {
+			t.Errorf("%s is %v, not %v", dir, got, want)
+		}
 	}
 }

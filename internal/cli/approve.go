@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"forkguard.dev/forkguard/client"
+)
+
+const maxRequestsFile = 16 << 20
+
+// An approval is the requests that one command enrols, and what its flags say.
+type approval struct {
+	requests []client.Request
+
+	addDevice        bool
+	groups           []string
+	fingerprints     []string // that the administrator has confirmed
+	fingerprintsFile string
+}
+
+func newApprove(a *app) *cobra.Command {
+	var b approval
+	cmd := &cobra.Command{
+		Use:   "approve REQUEST|FILE|-...",
+		Short: "Enrol the devices that asked to join",
+		Long: `Enrol devices, and their users if they are new. A file holds one request a line;
+thousands are enrolled in one step.
+
+Anyone can make a request in any name, so no key is granted until you confirm its
+fingerprint. Get that from the sender by another way than the request came, such
+as by phone. At a terminal you are asked; a script gives --fingerprint.
+
+A request in the name of an existing user needs --add-device.`,
+		Example: `  forkguard approve forkguard-request-1:...
+  forkguard approve --fingerprint 3f1c-... --group release request.txt
+  forkguard approve --fingerprints expected.txt --group builders machines.txt`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := a.readRequests(cmd.Context(), &b, args); err != nil {
+				return err
+			}
+			if err := a.confirmRequests(cmd.Context(), &b); err != nil {
+				return err
+			}
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error { return a.approve(ctx, c, &b) })
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&b.addDevice, "add-device", false, "allow more devices for users who have one, with all their rights")
+	flags.StringSliceVar(&b.groups, "group", nil, "put the users in these `groups` too")
+	flags.StringSliceVar(&b.fingerprints, "fingerprint", nil, "confirm the request that has this `fingerprint`; may be repeated")
+	flags.StringVar(&b.fingerprintsFile, "fingerprints", "", "confirm the requests whose fingerprints are in this `file`")
+	return cmd
+}
+
+func (a *app) readRequests(ctx context.Context, b *approval, args []string) error {
+	for _, arg := range args {
+		text := []byte(arg)
+		source := "argument"
+		if !strings.HasPrefix(arg, "forkguard-request-") {
+			var err error
+			text, err = a.readInput(ctx, arg, maxRequestsFile)
+			if err != nil {
+				return err
+			}
+			source = arg
+		}
+		if err := b.parse(source, text); err != nil {
+			return err
+		}
+	}
+	if len(b.requests) == 0 {
+		return errors.New("there is no request to approve")
+	}
+	return nil
+}
+
+func (b *approval) parse(source string, text []byte) error {
+	for i, line := range strings.Split(string(text), "\n") {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		r, err := client.ParseRequest(words[0])
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", source, i+1, err)
+		}
+		if len(words) > 1 {
+			return fmt.Errorf("%s, line %d: nothing may follow a request; only --group puts its user in a group", source, i+1)
+		}
+		b.requests = append(b.requests, r)
+	}
+	return nil
+}
+
+// confirmRequests returns an error unless the administrator has confirmed the
+// fingerprint of every request, with a flag or at the terminal.
+func (a *app) confirmRequests(ctx context.Context, b *approval) error {
+	if b.fingerprintsFile != "" {
+		if a.isStream(b.fingerprintsFile) {
+			return usagef("--fingerprints takes an ordinary file")
+		}
+		text, err := os.ReadFile(a.local(b.fingerprintsFile))
+		if err != nil {
+			return err
+		}
+		b.fingerprints = append(b.fingerprints, strings.Fields(string(text))...)
+	} else if len(b.fingerprints) == 0 && a.hosted == nil && term.IsTerminal(int(os.Stderr.Fd())) {
+		if err := a.askAtTerminal(ctx, b); err != nil {
+			return err
+		}
+	}
+	confirmed := map[string]bool{}
+	for _, fingerprint := range b.fingerprints {
+		confirmed[strings.ToLower(fingerprint)] = true
+	}
+	for _, r := range b.requests {
+		if !confirmed[r.Fingerprint()] {
+			return fmt.Errorf("nobody was enrolled: %s/%s has the fingerprint %s, which you have not confirmed; "+
+				"if the sender sees the same, give it with --fingerprint", r.User, r.Device, r.Fingerprint())
+		}
+	}
+	return nil
+}
+
+// askAtTerminal does not read standard input, which may be carrying the requests.
+func (a *app) askAtTerminal(ctx context.Context, b *approval) error {
+	tty, err := os.Open("/dev/tty")
+	if err != nil {
+		return fmt.Errorf("without a terminal, give --fingerprint: %w", err)
+	}
+	defer tty.Close()
+	defer context.AfterFunc(ctx, func() { tty.Close() })()
+	b.ask(tty, a.stderr)
+	// If another process holds the home, it runs the command, and reads the requests again.
+	a.args = slices.Insert(a.args, 0, "--fingerprint="+strings.Join(b.fingerprints, ","))
+	return nil
+}
+
+// ask confirms the requests one by one, up to the first that is declined.
+func (b *approval) ask(in io.Reader, out io.Writer) {
+	answers := bufio.NewScanner(in)
+	for _, r := range b.requests {
+		fmt.Fprintf(out, "%s/%s asks to join. Its fingerprint is %s.\n", r.User, r.Device, r.Fingerprint())
+		fmt.Fprintf(out, "Have you heard just that from %s? [y/N] ", r.User)
+		answers.Scan()
+		answer := strings.ToLower(strings.TrimSpace(answers.Text()))
+		if answer != "y" && answer != "yes" {
+			return
+		}
+		b.fingerprints = append(b.fingerprints, r.Fingerprint())
+	}
+}
+
+// refuseImpostors stops a stranger from becoming alice by asking in her name.
+func (b *approval) refuseImpostors(policy *client.Policy) error {
+	users := map[string]bool{}
+	enrolled := map[string]bool{}
+	for _, u := range policy.Users {
+		users[u.Name] = true
+		for _, d := range u.Devices {
+			enrolled[d.Fingerprint] = true
+		}
+	}
+	for _, r := range b.requests {
+		if users[r.User] && !enrolled[r.Fingerprint()] {
+			return fmt.Errorf("there is a user %q already; if the device %q with fingerprint %s is really theirs, give --add-device",
+				r.User, r.Device, r.Fingerprint())
+		}
+		users[r.User] = true
+		enrolled[r.Fingerprint()] = true
+	}
+	return nil
+}
+
+func (a *app) approve(ctx context.Context, c *client.Client, b *approval) error {
+	if !b.addDevice {
+		policy, err := c.Policy(ctx)
+		if err != nil {
+			return err
+		}
+		if err := b.refuseImpostors(policy); err != nil {
+			return err
+		}
+	}
+	if err := c.Enrol(ctx, b.requests...); err != nil {
+		return err
+	}
+	var users []string
+	for _, r := range b.requests {
+		fmt.Fprintf(a.stdout, "%s/%s %s\n", r.User, r.Device, r.Fingerprint())
+		users = append(users, r.User)
+	}
+	for _, group := range b.groups {
+		a.dog.feed()
+		if err := c.AddToGroup(ctx, group, users...); err != nil {
+			return fmt.Errorf("the devices are enrolled, but: %w", err)
+		}
+	}
+	return nil
+}
