@@ -125,7 +125,7 @@ func TestStandardInputIsSavedNoMoreOpenlyThanItCame(t *testing.T) {
 	const want = "644\n640\n600\n600\n755\n"
 	s.prints("d=/alone; "+put, want)
 
-	s.background("umask 0; exec forkguard --home c/users/alice watch / >/dev/null")
+	s.background("umask 0; exec forkguard --home c/users/alice listen 127.0.0.1:0 2>alice.log")
 	s.ok("until test -S c/users/alice/socket; do sleep 0.05; done")
 	s.prints("d=/guest; "+put, want)
 }

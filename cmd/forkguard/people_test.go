@@ -108,7 +108,7 @@ func TestApproveAsksAtATerminal(t *testing.T) {
 	}
 	s := withRequests(t)
 	// Another process holds the home, and so does the work.
-	s.background("exec forkguard --home c/users/alice watch / >/dev/null")
+	s.background("exec forkguard --home c/users/alice listen 127.0.0.1:0 2>alice.log")
 	s.ok("until test -S c/users/alice/socket; do sleep 0.05; done")
 	const approve = " | script -qec 'forkguard --home c/users/alice approve request' /dev/null >screen"
 	s.exits(1, "echo n"+approve)
