@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
@@ -24,166 +22,106 @@ type CutOff struct {
 	Path, To string
 	When     time.Time
 
-	change Change
+	// Kept is set by [Client.SaveAgain] if it kept a version that the change would
+	// have replaced, moved or removed. It is the path at which that version is now.
+	Kept string
+
+	change     Change
+	stamp      format.Stamp // the version that it wrote
+	generation uint32       // of the history that it was saved on
 }
 
-// cutOffs is the list of them, as the home keeps it until the user is done.
-type cutOffs []CutOff
+func cutOff(h Change, when int64) CutOff {
+	x := CutOff{Op: h.op, Path: path.Clean(h.path), When: time.Unix(0, when), change: h}
+	if h.to != "" {
+		x.To = path.Clean(h.to)
+	}
+	return x
+}
 
-func (l *cutOffs) Code(c *codec.Coder) {
-	codec.Each(c, (*[]CutOff)(l), math.MaxInt32, func(c *codec.Coder, x *CutOff) {
+// target returns the path that the change writes last.
+func (x *CutOff) target() string { return cmp.Or(x.To, x.Path) }
+
+// cutOffs is the list of them, as the home keeps it until the user is done.
+type cutOffs struct {
+	basis basis // of the latest recovery
+	list  []CutOff
+}
+
+func (all *cutOffs) Code(c *codec.Coder) {
+	all.basis.Code(c)
+	codec.Each(c, &all.list, math.MaxInt32, func(c *codec.Coder, x *CutOff) {
 		when := x.When.UnixNano()
 		codec.Int(c, &when)
 		codeChange(c, &x.change)
 		c.Bytes(&x.change.content.block, format.MaxBlock)
-		*x = cutOff(x.change, when)
+		decoded := cutOff(x.change, when)
+		decoded.stamp = x.stamp
+		decoded.generation = x.generation
+		codec.Uint(c, &decoded.stamp)
+		codec.Uint(c, &decoded.generation)
+		*x = decoded
 	})
 }
-
-func cutOff(h Change, when int64) CutOff { return CutOff{h.op, h.path, h.to, time.Unix(0, when), h} }
 
 func (c *Client) cutOffFile() string { return filepath.Join(string(c.keys.home), "cut-off") }
 
 // CutOff returns, in order, the changes that recovery found cut off and that
 // have not been saved again or forgotten. It asks no server.
 func (c *Client) CutOff() ([]CutOff, error) {
-	var list cutOffs
+	all, err := c.cutOffs()
+	return all.list, err
+}
+
+func (c *Client) cutOffs() (all cutOffs, err error) {
 	data, err := os.ReadFile(c.cutOffFile())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return all, nil
 	}
 	if err == nil {
-		if data, err = c.diary.box.Open(nil, nil, data, nil); err != nil || codec.Decode(data, &list) != nil {
+		if data, err = c.diary.box.Open(nil, nil, data, nil); err != nil || codec.Decode(data, &all) != nil {
 			err = because(ErrBrokenHome, "%s is damaged", c.cutOffFile())
 		}
 	}
-	return list, fail("read", "cut-off saves", err)
+	return all, fail("read", "cut-off saves", err)
 }
 
-func (c *Client) setCutOff(list cutOffs) error {
-	return durable.WriteFile(c.cutOffFile(), c.diary.box.Seal(nil, nil, codec.Encode(&list), nil))
+func (c *Client) setCutOff(all *cutOffs) error {
+	return durable.WriteFile(c.cutOffFile(), c.diary.box.Seal(nil, nil, codec.Encode(all), nil))
 }
 
 // ForgetCutOff empties the list.
-func (c *Client) ForgetCutOff() error { return fail("forget", "cut-off saves", c.setCutOff(nil)) }
-
-// The reasons of SaveAgain's own why a change is not made again.
-var (
-	errGone    = errors.New("its contents are neither on this device nor on the servers: save it again from your own copy")
-	errNewer   = errors.New("somebody has changed it since")
-	errAfter   = errors.New("it may depend on an earlier change that was not saved")
-	errExposed = errors.New("its directory had readers of its own, and has not now: an administrator must first set that rule again")
-	errSubtree = errors.New("the directory may hold others' newer work: remove it by hand")
-)
+func (c *Client) ForgetCutOff() error {
+	return fail("forget", "cut-off saves", c.setCutOff(new(cutOffs)))
+}
 
 // SaveAgain repeats the cut-off changes one by one, and reports each with the
-// path that it went to, or why it was left. It destroys no newer work: a file
-// that somebody has changed since gets this device's version beside it. What
-// was left stays in the list.
+// path that it went to, or why it was left. What was left stays in the list.
+//
+// It replaces or removes only its own versions, and those from before the history
+// split. Where it meets any other it keeps both, one of them as NAME.cut-off, and
+// says so in [CutOff.Kept]. New work keeps the name. Among versions that were cut
+// off, the newest gets it, in whatever order their devices recover.
 func (c *Client) SaveAgain(ctx context.Context, report func(x CutOff, at string, left error)) error {
-	list, err := c.CutOff()
+	all, err := c.cutOffs()
 	if err != nil {
 		return err
 	}
-	r := &repeater{Client: c, own: map[uint64]bool{}}
-	var left cutOffs
-	for i, x := range list {
-		at, err := r.repeat(ctx, x, len(left) > 0)
+	r := &repeater{Client: c, own: map[uint64]bool{}, beside: map[string]string{}}
+	r.ancestry = ancestry{basis: all.basis, chosen: &View{client: c, epoch: all.basis.size}, entries: map[string]*Info{}, emptied: map[string]bool{}}
+	left := cutOffs{basis: all.basis}
+	for i, x := range all.list {
+		out, err := r.repeat(ctx, &x)
 		if ctx.Err() != nil || errors.Is(err, ErrTampering) || errors.Is(err, ErrNoAnswer) {
-			return errors.Join(fail(x.Op, x.Path, errors.Join(err, ctx.Err())), c.setCutOff(append(left, list[i:]...)))
+			left.list = append(left.list, all.list[i:]...)
+			return errors.Join(fail(x.Op, x.Path, errors.Join(err, ctx.Err())), c.setCutOff(&left))
 		}
-		if report(x, at, err); err != nil {
-			left = append(left, x)
+		if err != nil {
+			left.list = append(left.list, x)
+			out = outcome{}
 		}
+		x.Kept = out.kept
+		report(x, out.at, err)
 	}
-	return c.setCutOff(left)
-}
-
-type repeater struct {
-	*Client
-	own map[uint64]bool // the versions that it has written
-}
-
-// look reports whether a path holds anything, and whether that is newer than x
-// by its writer's clock. guard makes a change depend on its staying so.
-func (r *repeater) look(ctx context.Context, name string, x CutOff) (info *Info, newer bool, guard Change, err error) {
-	found, err := r.Stat(ctx, name)
-	if errors.Is(err, ErrNotExist) {
-		return nil, false, Check(name).IfAbsent(), nil
-	}
-	return &found, !r.own[found.Version] && found.ChangeTime.After(x.When), Check(name).IfVersion(found.Version), err
-}
-
-func (r *repeater) repeat(ctx context.Context, x CutOff, afterFailure bool) (at string, err error) {
-	h, action := x.change.when(format.Always, 0), x.change.plain.Action
-	target := &h.path
-	if action.Moves() {
-		target = &h.to
-	}
-	if afterFailure && !action.Creates() {
-		return "", errAfter
-	}
-	if place, err := r.locate(ctx, *target); err != nil || place.depth < int(h.zoneDepth) {
-		return "", cmp.Or(err, errExposed)
-	}
-	info, newer, guard, err := r.look(ctx, *target, x)
-	switch {
-	case err != nil:
-		return "", err
-	case x.Op == "mkdir" && info != nil && info.IsDir(), x.Op == "remove" && info == nil:
-		return *target, nil
-	case action == format.RemoveTree && info.IsDir():
-		return "", errSubtree
-	case newer && (x.Op == "remove" || x.Op == "setattr"):
-		return "", errNewer
-	case newer:
-		*target += ".cut-off"
-		if _, newer, guard, err = r.look(ctx, *target, x); newer {
-			err = errNewer
-		}
-	}
-	if err == nil && h.content.ref.Levels > 0 {
-		h.content, err = r.uploadAgain(ctx, &h)
-	}
-	if err == nil && x.Op != "remove" && info == nil {
-		err = r.ensureDirs(ctx, path.Dir(*target))
-	}
-	if err != nil {
-		return "", err
-	}
-	saved, err := r.Apply(ctx, guard, h)
-	r.own[saved.Version(1)] = err == nil
-	return *target, err
-}
-
-func (r *repeater) ensureDirs(ctx context.Context, dir string) error {
-	_, err := r.Stat(ctx, dir)
-	if errors.Is(err, ErrNotExist) {
-		if err = r.ensureDirs(ctx, path.Dir(dir)); err == nil {
-			_, err = r.Apply(ctx, EnsureDir(dir, Attr{}))
-		}
-	}
-	return err
-}
-
-// uploadAgain reads a change's contents from wherever they still are, and
-// stores them under today's keys.
-func (r *repeater) uploadAgain(ctx context.Context, h *Change) (Content, error) {
-	old := &File{client: r.Client, path: h.path, info: Info{Size: h.content.Size(), ref: h.content.ref}, block: h.content.block}
-	in, out := io.Pipe()
-	defer in.Close()
-	go func() {
-		_, err := old.WriteTo(ctx, out)
-		if errors.Is(err, bulk.ErrMissing) {
-			err = errGone
-		}
-		out.CloseWithError(err)
-	}()
-	fresh, err := r.Upload(ctx, h.path, in)
-	if errors.Is(err, errGone) {
-		return Content{}, errGone
-	} else if err != nil {
-		return Content{}, err
-	}
-	return *fresh, nil
+	return c.setCutOff(&left)
 }

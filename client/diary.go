@@ -4,7 +4,6 @@ import (
 	"crypto/cipher"
 	"log/slog"
 	"path/filepath"
-	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -38,13 +37,15 @@ func newDiary(dir string, key format.PrivateKey, keepBlocks bool, log *slog.Logg
 
 // A save is an update that was applied.
 type save struct {
-	head    format.Head // one that the device had accepted, and that holds it
-	time    int64
+	head    format.Head  // one that the device had accepted, and that holds it
+	first   format.Stamp // that of its first change
+	time    int64        // when it was submitted
 	changes []Change
 }
 
 func (s *save) Code(c *codec.Coder) {
 	s.head.Code(c)
+	codec.Uint(c, &s.first)
 	codec.Int(c, &s.time)
 	codec.Each(c, &s.changes, MaxChanges, codeChange)
 }
@@ -67,13 +68,13 @@ func codeChange(c *codec.Coder, h *Change) {
 }
 
 // add does not fail a save: the servers have it.
-func (d *diary) add(head format.Head, changes []Change) {
-	if head.Size == 0 { // it changed nothing, and was never signed
+func (d *diary) add(s *save) {
+	if s.head.Size == 0 { // it changed nothing, and was never signed
 		return
 	}
-	err := d.write(&save{head, time.Now().UnixNano(), changes})
-	for i := 0; i < len(changes) && err == nil && d.blocks != nil; i++ {
-		if block := changes[i].content.block; block != nil {
+	err := d.write(s)
+	for i := 0; i < len(s.changes) && err == nil && d.blocks != nil; i++ {
+		if block := s.changes[i].content.block; block != nil {
 			err = d.blocks.Add(block)
 		}
 	}

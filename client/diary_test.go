@@ -16,7 +16,7 @@ func BenchmarkDiary(b *testing.B) {
 			content.ref.Levels = 1
 			changes := []Change{Write("/src/service/internal/package/file.go", content, Attr{})}
 			for b.Loop() {
-				d.add(format.Head{Size: 1 << 30}, changes)
+				d.add(&save{head: format.Head{Size: 1 << 30}, changes: changes})
 			}
 		})
 	}

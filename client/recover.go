@@ -99,7 +99,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 		Evidence:    filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
 		Differences: c.differences(next), Unacknowledged: c.device.Unsettled(),
 	}
-	if r.Forgotten, err = c.listCutOff(ctx, next.device); err != nil {
+	if r.Forgotten, err = c.listCutOff(ctx, next.device, settings.Resume.Size); err != nil {
 		return nil, err
 	}
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
@@ -112,16 +112,18 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 }
 
 // listCutOff adds to the home's list the saves that next's history lacks.
-func (c *Client) listCutOff(ctx context.Context, next *device.Device) (forgotten bool, err error) {
+func (c *Client) listCutOff(ctx context.Context, next *device.Device, chosen uint64) (forgotten bool, err error) {
 	saves, wrapped, err := c.diary.all()
 	if err != nil {
 		return false, err
 	}
-	list, err := c.CutOff()
+	all, err := c.cutOffs()
 	if err != nil {
 		return false, err
 	}
-	slices.SortStableFunc(saves, func(a, b save) int { return cmp.Compare(a.head.Size, b.head.Size) })
+	slices.SortStableFunc(saves, func(a, b save) int {
+		return cmp.Or(cmp.Compare(a.head.Size, b.head.Size), cmp.Compare(a.first, b.first))
+	})
 	// The heads are on one line, so those that were kept come first.
 	kept := sort.Search(len(saves), func(i int) bool {
 		holds, failed := next.Holds(ctx, saves[i].head)
@@ -131,20 +133,29 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device) (forgotten
 	if err != nil {
 		return false, err
 	}
-	known := len(list)
-	for _, s := range saves[kept:] {
-		// An attempt that was interrupted may have listed it.
-		if known > 0 && s.time <= list[known-1].When.UnixNano() {
-			continue
-		}
-		for _, h := range s.changes {
-			if h.plain.Action != format.Check {
-				list = append(list, cutOff(h, s.time))
-			}
-		}
-	}
-	if err := c.setCutOff(list); err != nil {
+	generation := c.device.Status().Generation
+	all.basis = basis{generation, c.device.Vector(), min(chosen, next.FirstResume(generation))}
+	all.add(saves[kept:], generation)
+	if err := c.setCutOff(&all); err != nil {
 		return false, err
 	}
 	return wrapped && kept == 0, c.diary.replace(saves[:kept])
+}
+
+// add lists the changes of saves, except those that an interrupted attempt has listed.
+func (all *cutOffs) add(saves []save, generation uint32) {
+	listed := map[format.Stamp]bool{}
+	for _, x := range all.list {
+		listed[x.stamp] = listed[x.stamp] || x.generation == generation
+	}
+	for _, s := range saves {
+		for i, h := range s.changes {
+			x := cutOff(h, s.time)
+			x.stamp = s.first + format.Stamp(i)
+			x.generation = generation
+			if h.plain.Action != format.Check && !listed[x.stamp] {
+				all.list = append(all.list, x)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
@@ -55,6 +56,7 @@ type Pending struct {
 	client  *Client
 	update  *device.Pending
 	changes []Change
+	began   int64
 	noted   sync.Once // in the diary
 }
 
@@ -68,7 +70,7 @@ func (c *Client) Submit(ctx context.Context, changes ...Change) (*Pending, error
 		return nil, fail("save", "", because(ErrInvalid, "an update holds 1 to %d changes", MaxChanges))
 	}
 	c.checkKeys(ctx)
-	p := &Pending{client: c, changes: slices.Clone(changes)}
+	p := &Pending{client: c, changes: slices.Clone(changes), began: time.Now().UnixNano()}
 	var (
 		draft  device.Draft
 		sealed *state.Policy
@@ -136,7 +138,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	if saved.Result.Status != format.OK {
 		return Saved{}, p.fail(min(int(saved.Result.Change), len(p.changes)-1), refusals[saved.Result.Status])
 	}
-	p.noted.Do(func() { p.client.diary.add(saved.Head, p.changes) })
+	p.noted.Do(func() { p.client.diary.add(&save{saved.Head, saved.First, p.began, p.changes}) })
 	if h := &p.changes[len(p.changes)-1]; h.content.block != nil {
 		p.client.remember(h.path, h.content.ref.Root, h.content.block)
 	}

@@ -58,6 +58,38 @@ func TestRecoveryFromABackup(t *testing.T) {
 	s.prints("alice resume $(alice resume); bob recover | cut -d' ' -f2-", "write /again\n")
 }
 
+func TestRecoveryKeepsAColleaguesNewerFile(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; echo original | alice put - /f;" + backUp + `
+		bob mv /f /f~; echo bob | bob put - /f; bob rm /f~;` + restore + `
+		alice resume $(alice resume); echo carol | carol put - /f`)
+	s.exits(0, "bob recover --save-again", "yours is /f.cut-off")
+	s.prints("carol ls /; carol cat /f /f.cut-off", "f\nf.cut-off\ncarol\nbob\n")
+}
+
+func TestTheNewestCutOffVersionWinsWhoeverRecoversFirst(t *testing.T) {
+	for _, order := range [][2]string{{"bob", "carol"}, {"carol", "bob"}} {
+		t.Run(order[0]+" first", func(t *testing.T) {
+			s := newShell(t)
+			s.ok("forkguard dev up c --nodes 1; echo original | alice put - /f;" + backUp + `
+				echo older | bob put - /f; echo newer | carol put - /f;` + restore + "alice resume $(alice resume)")
+			s.ok(order[0] + " recover --save-again")
+			s.exits(0, order[1]+" recover --save-again", "/f.cut-off")
+			s.prints("alice ls /; alice cat /f /f.cut-off", "f\nf.cut-off\nnewer\nolder\n")
+		})
+	}
+}
+
+// Alice's version is the older by the clock, but Bob never saw it.
+func TestRecoveryKeepsWhatTheOtherSideOfAForkSaved(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --hostile --nodes 1; echo 0 | alice put - /plan; echo 0 | alice put - /old; forkguard dev attack c fork bob
+		echo alice | alice put - /plan; echo alice | alice put - /old; echo bob | bob put - /plan; bob rm /old
+		forkguard dev attack c --stop; alice resume $(alice resume)`)
+	s.exits(1, "bob recover --save-again", "yours is /plan.cut-off", "NOT saved again: remove /old")
+	s.prints("carol cat /plan /plan.cut-off /old", "alice\nbob\nalice\n")
+}
+
 func TestARevokedAdministratorEndsNoAlarm(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes; carol ls /;" + backUp + "alice revoke carol; bob ls /;" + restore)

@@ -55,6 +55,7 @@ enrols stay, so use a cluster made for the purpose.`,
 	f.Uint64Var(&o.Seed, "seed", 1, "what picks the faults and the work")
 	f.IntVar(&o.Faults, "faults", 1000, "how many faults must strike")
 	f.IntVar(&o.Attacks, "attacks", 1000, "how many attacks must strike")
+	f.IntVar(&o.Rollbacks, "rollbacks", 200, "how many random histories a restore cuts off, for their users to recover from")
 	f.StringVar(&only, "only", "", "use just the faults and attacks that match this `pattern`")
 	f.IntVar(&o.Crowd, "crowd", 200, "how many clients then write in one directory")
 	f.DurationVar(&o.CrowdTime, "crowd-time", time.Minute, "and for how long")

@@ -91,8 +91,9 @@ func newRecover(a *app) *cobra.Command {
 (forkguard resume). Nothing else ends one. The evidence is kept.
 
 It lists this device's saves that the chosen history lacks. --save-again repeats
-them where their contents can still be had. It destroys no newer work: where
-somebody has changed a file since, your version goes beside it as NAME.cut-off.`,
+them where their contents can still be had. It destroys nobody else's work: where
+it meets a version that yours may not have replaced, it keeps both and says so.
+The one that does not get the name goes beside it, as NAME.cut-off.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.alone(cmd, func(ctx context.Context, c *client.Client) error {
@@ -161,11 +162,19 @@ func describeCutOff(x client.CutOff) string {
 func (a *app) saveAgain(ctx context.Context, c *client.Client) error {
 	saved, left := 0, 0
 	err := c.SaveAgain(ctx, func(x client.CutOff, at string, why error) {
-		if a.dog.feed(); why != nil {
+		a.dog.feed()
+		if why != nil {
 			left++
 			a.say("NOT saved again: %s: %s", describeCutOff(x), printable(why.Error()))
-		} else if saved++; at != x.Path && at != x.To {
-			a.say("%s has been changed since, so yours is %s", printable(x.Path), printable(at))
+			return
+		}
+		saved++
+		switch {
+		case x.Kept == "":
+		case x.Op != "remove" && at != x.Path && at != x.To:
+			a.say("%s has been changed since, so yours is %s", printable(x.Kept), printable(at))
+		default:
+			a.say("%s: another version is kept as %s", describeCutOff(x), printable(x.Kept))
 		}
 	})
 	if a.say("Saved again: %s.", count(saved, "change")); err == nil && left > 0 {

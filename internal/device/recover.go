@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
@@ -144,3 +145,22 @@ func (d *Device) Unsettled() (n int) {
 
 // Follows reports whether the device's policy is p, or grew out of it.
 func (d *Device) Follows(p *state.Policy) bool { return d.Known().Had(p.Number, p.Hash) }
+
+// Vector returns the newest version vector that the device has verified.
+func (d *Device) Vector() format.Vector {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.v.Standing.Vector)
+}
+
+// FirstResume returns the size of the earliest head that an administrator has chosen
+// to go on from since a generation. It is the largest size if there is none.
+func (d *Device) FirstResume(generation uint32) uint64 {
+	size := uint64(math.MaxUint64)
+	for _, a := range d.keptAmendments() {
+		if a.Settings != nil && a.Settings.Generation > generation {
+			size = min(size, a.Settings.Resume.Size)
+		}
+	}
+	return size
+}

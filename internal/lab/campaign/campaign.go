@@ -33,7 +33,9 @@ type Options struct {
 	// Faults and Attacks are how many must strike, of those that Only matches.
 	Faults, Attacks int
 	Only            *regexp.Regexp
-	Clusters        int // at a time
+	// Rollbacks is how many random histories are cut off and recovered from.
+	Rollbacks int
+	Clusters  int // at a time
 	// Nodes is the size of the clusters that suffer faults; 0 mixes 3 to 6.
 	Nodes int
 	// S3, if set, is the store for their blocks, as http://KEY:SECRET@HOST:PORT.
@@ -64,6 +66,7 @@ func Run(ctx context.Context, o Options) *Report {
 	r := &run{Options: &o, report: newReport()}
 	r.faults(ctx)
 	r.attacks(ctx)
+	r.rollbacks(ctx)
 	if o.Crowd > 0 {
 		r.finished("crowd", r.crowd(ctx))
 	}

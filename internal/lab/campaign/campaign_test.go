@@ -38,6 +38,16 @@ func TestShortCampaign(t *testing.T) {
 	t.Log(&text)
 }
 
+func TestRecoveryAfterRandomHistories(t *testing.T) {
+	o := options(t)
+	o.Rollbacks = 8
+	report := Run(t.Context(), o)
+	var text bytes.Buffer
+	if report.Print(&text); len(report.Failures) > 0 {
+		t.Fatal(&text)
+	}
+}
+
 // Putting old disks back on all nodes is a fault that no cluster survives.
 func TestCatchesLostSaves(t *testing.T) {
 	o := options(t)

@@ -20,12 +20,13 @@ type Tally struct{ Struck, Missed int }
 // A Report says what was run, and what went wrong.
 type Report struct {
 	Faults, Attacks map[string]Tally
+	Rollbacks       map[string]Tally
 	Outcomes        map[string]int // of the operations, and of the attacks
 	Failures        []string
 }
 
 func newReport() *Report {
-	return &Report{Faults: map[string]Tally{}, Attacks: map[string]Tally{}, Outcomes: map[string]int{}}
+	return &Report{Faults: map[string]Tally{}, Attacks: map[string]Tally{}, Rollbacks: map[string]Tally{}, Outcomes: map[string]int{}}
 }
 
 func (*Report) count(tallies map[string]Tally, name string, struck bool) {
@@ -39,7 +40,7 @@ func (*Report) count(tallies map[string]Tally, name string, struck bool) {
 }
 
 func (r *Report) add(other *Report) {
-	for _, pair := range [][2]map[string]Tally{{r.Faults, other.Faults}, {r.Attacks, other.Attacks}} {
+	for _, pair := range [][2]map[string]Tally{{r.Faults, other.Faults}, {r.Attacks, other.Attacks}, {r.Rollbacks, other.Rollbacks}} {
 		for name, t := range pair[1] {
 			pair[0][name] = Tally{pair[0][name].Struck + t.Struck, pair[0][name].Missed + t.Missed}
 		}
@@ -109,11 +110,11 @@ func keep(path string, ops []history.Op) error {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	for i, tallies := range []map[string]Tally{r.Faults, r.Attacks} {
+	for i, tallies := range []map[string]Tally{r.Faults, r.Attacks, r.Rollbacks} {
 		if len(tallies) == 0 {
 			continue
 		}
-		fmt.Fprintf(w, "%s\tstruck\tfound nothing to strike\n", [...]string{"fault", "attack"}[i])
+		fmt.Fprintf(w, "%s\tstruck\tfound nothing to strike\n", [...]string{"fault", "attack", "recovery from"}[i])
 		for _, name := range slices.Sorted(maps.Keys(tallies)) {
 			fmt.Fprintf(w, "%s\t%d\t%d\n", name, tallies[name].Struck, tallies[name].Missed)
 		}

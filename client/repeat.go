@@ -1,0 +1,427 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// The reasons of SaveAgain's own why a change is not made again.
+var (
+	errGone    = errors.New("its contents are neither on this device nor on the servers: save it again from your own copy")
+	errNewer   = errors.New("what is there now may be somebody else's newer work, and is kept")
+	errAfter   = errors.New("it may depend on an earlier change that was not saved")
+	errExposed = errors.New("its directory had readers of its own, and has not now: an administrator must first set that rule again")
+	errSubtree = errors.New("the directory may hold others' newer work: remove it by hand")
+)
+
+// A repeater makes cut-off changes again, on a history that others have changed too.
+// Each is one update that rests on the versions that it has looked at.
+type repeater struct {
+	*Client
+	ancestry
+	own    map[uint64]bool   // the versions that it has written
+	beside map[string]string // where its version of a path went, if another kept the name
+	failed []CutOff          // writes and renames that were left
+}
+
+// An outcome says where a change went, and where a version that was in its way is now.
+type outcome struct{ at, kept string }
+
+// A rank says what a change may do to what it finds at a path.
+type rank int
+
+const (
+	vacant      rank = iota
+	superseded       // the change came after this very version, so it may replace or remove it
+	older            // it is kept, but gives up the name
+	independent      // it may be newer, and stays where it is
+)
+
+// An occupant is what is at a path.
+type occupant struct {
+	path string
+	info Info
+	rank rank
+}
+
+// guard makes an update depend on the occupant's staying as it is.
+func (o *occupant) guard() Change {
+	if o.rank == vacant {
+		return Check(o.path).IfAbsent()
+	}
+	return Check(o.path).IfVersion(o.info.Version)
+}
+
+// A version that is saved again has the time of the first save as its ChangeTime, cut
+// to a whole millisecond. So other devices can tell it from new work, and the newest
+// gets the name whoever recovers first. A wrong guess, or a wrong clock, changes only
+// which of two versions has the name.
+const repeatedTimeUnit = time.Millisecond
+
+func repeatedTime(t time.Time) time.Time { return t.Truncate(repeatedTimeUnit) }
+
+func (h Change) changedAt(t time.Time) Change {
+	h.plain.Fields |= format.FieldCtime
+	h.plain.Ctime = nanoseconds(t)
+	return h
+}
+
+func (r *repeater) look(ctx context.Context, name string, x *CutOff) (occupant, error) {
+	info, err := r.Stat(ctx, name)
+	if errors.Is(err, ErrNotExist) {
+		return occupant{path: name}, nil
+	}
+	if err != nil {
+		return occupant{}, err
+	}
+	inherited, err := r.inherited(ctx, name, x)
+	if err != nil {
+		return occupant{}, err
+	}
+	preceded := r.own[info.Version] || inherited != nil && inherited.Version == info.Version
+	repeated := !info.IsDir() && info.ChangeTime.Equal(repeatedTime(info.ChangeTime))
+	o := occupant{name, info, independent}
+	switch {
+	case preceded && !r.needed(x, &o):
+		o.rank = superseded
+	case preceded, repeated && info.ChangeTime.Before(repeatedTime(x.When)):
+		o.rank = older
+	}
+	return o, nil
+}
+
+// needed reports whether a change that was left may have been about to copy or move o.
+func (r *repeater) needed(x *CutOff, o *occupant) bool {
+	for _, left := range r.failed {
+		moved := left.Op == "rename" && (isWithin(o.path, left.Path) || left.Path == x.Path)
+		copied := left.Op == "write" && o.info.Size > 0 && left.change.content.Size() == o.info.Size
+		if moved || copied {
+			return true
+		}
+	}
+	return false
+}
+
+// lookBeside returns this device's own version of a path if that went beside it, or nil.
+func (r *repeater) lookBeside(ctx context.Context, name string, x *CutOff) (*occupant, error) {
+	if r.beside[name] == "" {
+		return nil, nil
+	}
+	o, err := r.look(ctx, r.beside[name], x)
+	if err != nil || o.rank != superseded {
+		return nil, err
+	}
+	return &o, nil
+}
+
+// lookOwn returns what a change to a path is about: the version beside it, if there is one.
+func (r *repeater) lookOwn(ctx context.Context, name string, x *CutOff) (occupant, error) {
+	o, err := r.lookBeside(ctx, name, x)
+	if err != nil {
+		return occupant{}, err
+	}
+	if o != nil {
+		return *o, nil
+	}
+	return r.look(ctx, name, x)
+}
+
+// freeName returns the first of NAME.cut-off, NAME.cut-off-2 and so on that is not taken.
+func (r *repeater) freeName(ctx context.Context, name string) (string, error) {
+	dir, base := path.Split(name)
+	suffix := ".cut-off"
+	for n := 2; ; n++ {
+		free := dir + base[:min(len(base), MaxName-len(suffix))] + suffix
+		_, err := r.Stat(ctx, free)
+		if errors.Is(err, ErrNotExist) {
+			return free, nil
+		}
+		if err != nil {
+			return "", err
+		}
+		suffix = fmt.Sprint(".cut-off-", n)
+	}
+}
+
+// makeRoom decides where a file that x puts at a path goes, and returns the changes that must come first.
+func (r *repeater) makeRoom(ctx context.Context, name string, x *CutOff) (outcome, []Change, error) {
+	o, err := r.look(ctx, name, x)
+	if err != nil {
+		return outcome{}, nil, err
+	}
+	earlier, err := r.lookBeside(ctx, name, x)
+	if err != nil {
+		return outcome{}, nil, err
+	}
+	// Such a change found nothing at the path, so somebody had taken that version away.
+	foundNothing := x.change.plain.If == format.IfAbsent || x.change.plain.Action == format.RenameFresh
+	first := []Change{o.guard()}
+	if earlier != nil && !foundNothing {
+		first = append(first, Unlink(earlier.path).IfVersion(earlier.info.Version))
+	}
+	if o.rank == vacant {
+		return outcome{at: name}, first, r.ensureDirs(ctx, path.Dir(name))
+	}
+	if o.rank == superseded && !foundNothing && !o.info.IsDir() {
+		return outcome{at: name}, first, nil
+	}
+	if len(first) > 1 && o.rank == independent {
+		return outcome{at: earlier.path, kept: name}, first, nil
+	}
+	free, err := r.freeName(ctx, name)
+	if o.rank == independent || o.info.IsDir() {
+		return outcome{at: free, kept: name}, append(first, Check(free).IfAbsent()), err
+	}
+	return outcome{at: name, kept: free}, append(first, Recreate(free, o.info).changedAt(o.info.ChangeTime).IfAbsent()), err
+}
+
+// attempts is how often a change is made again while others keep changing its paths.
+const attempts = 5
+
+func (r *repeater) repeat(ctx context.Context, x *CutOff) (out outcome, err error) {
+	for range attempts {
+		out, err = r.attempt(ctx, x)
+		if !errors.Is(err, ErrConflict) && !errors.Is(err, ErrExist) {
+			break
+		}
+	}
+	if err != nil && x.Op != "remove" && x.Op != "setattr" {
+		r.failed = append(r.failed, *x)
+	}
+	if err == nil && x.Op != "setattr" && x.Op != "mkdir" {
+		r.emptied[r.origin(x.Path)] = true
+		r.emptied[r.origin(x.target())] = true
+	}
+	return out, err
+}
+
+func (r *repeater) attempt(ctx context.Context, x *CutOff) (outcome, error) {
+	done, err := r.survived(ctx, x)
+	if done || err != nil {
+		return outcome{at: x.target()}, err
+	}
+	if len(r.failed) > 0 && !x.change.plain.Action.Creates() {
+		return outcome{}, errAfter
+	}
+	place, err := r.locate(ctx, x.target())
+	if err != nil {
+		return outcome{}, err
+	}
+	if place.depth < int(x.change.zoneDepth) {
+		return outcome{}, errExposed
+	}
+	switch x.Op {
+	case "mkdir":
+		return r.mkdir(ctx, x)
+	case "rename":
+		return r.rename(ctx, x)
+	case "remove", "setattr":
+		return r.alter(ctx, x)
+	}
+	return r.write(ctx, x)
+}
+
+// apply notes the version that the last change writes as this device's own.
+func (r *repeater) apply(ctx context.Context, changes ...Change) error {
+	saved, err := r.Apply(ctx, changes...)
+	if err == nil {
+		r.own[saved.Version(len(changes)-1)] = true
+	}
+	return err
+}
+
+// put applies changes that leave a version of x's target at out.at.
+func (r *repeater) put(ctx context.Context, x *CutOff, out outcome, changes []Change) (outcome, error) {
+	if err := r.apply(ctx, changes...); err != nil {
+		return outcome{}, err
+	}
+	delete(r.beside, x.target())
+	if out.at != x.target() {
+		r.beside[x.target()] = out.at
+	}
+	return out, nil
+}
+
+func (r *repeater) write(ctx context.Context, x *CutOff) (outcome, error) {
+	h := x.change.when(format.Always, 0).changedAt(repeatedTime(x.When))
+	if h.content.ref.Levels > 0 {
+		content, err := r.uploadAgain(ctx, &h)
+		if err != nil {
+			return outcome{}, err
+		}
+		h.content = content
+	}
+	out, first, err := r.makeRoom(ctx, x.Path, x)
+	if err != nil {
+		return outcome{}, err
+	}
+	h.path = out.at
+	return r.put(ctx, x, out, append(first, h))
+}
+
+func (r *repeater) mkdir(ctx context.Context, x *CutOff) (outcome, error) {
+	o, err := r.look(ctx, x.Path, x)
+	switch {
+	case err != nil:
+		return outcome{}, err
+	case o.rank == vacant:
+		if err := r.ensureDirs(ctx, path.Dir(x.Path)); err != nil {
+			return outcome{}, err
+		}
+		return outcome{at: x.Path}, r.apply(ctx, x.change.IfAbsent())
+	case !o.info.IsDir():
+		return outcome{}, errNewer
+	case x.change.plain.Action == format.MakeDir:
+		r.replaced = append(r.replaced, r.origin(x.Path))
+	}
+	return outcome{at: x.Path}, nil
+}
+
+// alter removes an entry or sets its attributes.
+func (r *repeater) alter(ctx context.Context, x *CutOff) (outcome, error) {
+	o, err := r.lookOwn(ctx, x.Path, x)
+	switch {
+	case err != nil:
+		return outcome{}, err
+	case o.rank == vacant && x.Op == "remove":
+		return outcome{at: x.Path}, nil
+	case o.rank == vacant:
+		return outcome{}, fail(x.Op, x.Path, ErrNotExist)
+	case x.change.plain.Action == format.RemoveTree && o.info.IsDir():
+		return outcome{}, errSubtree
+	case o.rank != superseded:
+		return outcome{}, errNewer
+	}
+	h := x.change.IfVersion(o.info.Version)
+	h.path = o.path
+	if x.Op == "setattr" { // the contents are no newer for it
+		h = h.changedAt(repeatedTime(o.info.ChangeTime))
+	}
+	out := outcome{at: o.path}
+	if o.path != x.Path {
+		out.kept = x.Path
+	}
+	return out, r.apply(ctx, h)
+}
+
+func (r *repeater) rename(ctx context.Context, x *CutOff) (outcome, error) {
+	source, err := r.lookOwn(ctx, x.Path, x)
+	switch {
+	case err != nil || x.Path == x.To:
+		return outcome{at: x.To}, err
+	case source.rank == superseded && source.info.IsDir():
+		return r.renameDir(ctx, x, &source)
+	case source.rank != superseded:
+		return r.copyInstead(ctx, x, &source)
+	}
+	out, first, err := r.makeRoom(ctx, x.To, x)
+	if err != nil {
+		return outcome{}, err
+	}
+	move := Rename(source.path, out.at).IfVersion(source.info.Version)
+	return r.put(ctx, x, out, append(first, move, SetAttr(out.at, Attr{}).changedAt(repeatedTime(x.When))))
+}
+
+func (r *repeater) renameDir(ctx context.Context, x *CutOff, source *occupant) (outcome, error) {
+	target, err := r.look(ctx, x.To, x)
+	if err != nil {
+		return outcome{}, err
+	}
+	if target.rank > superseded {
+		return outcome{}, errNewer
+	}
+	if err := r.ensureDirs(ctx, path.Dir(x.To)); err != nil {
+		return outcome{}, err
+	}
+	if err := r.apply(ctx, target.guard(), Rename(x.Path, x.To).IfVersion(source.info.Version)); err != nil {
+		return outcome{}, err
+	}
+	r.renamedDirs = append(r.renamedDirs, *x)
+	return outcome{at: x.To}, nil
+}
+
+// copyInstead repeats a rename whose source is no longer this device's to take. The
+// new name gets the version that the rename is likely to have moved, and the old
+// name keeps what it has.
+func (r *repeater) copyInstead(ctx context.Context, x *CutOff, source *occupant) (outcome, error) {
+	moved, err := r.inherited(ctx, x.Path, x)
+	if err != nil {
+		return outcome{}, err
+	}
+	if source.rank == older {
+		moved = &source.info
+	}
+	switch {
+	case moved == nil && source.rank == vacant:
+		return outcome{}, fail(x.Op, x.Path, ErrNotExist)
+	case moved == nil || moved.IsDir():
+		return outcome{}, errNewer
+	}
+	if err := r.sameZone(ctx, x.Path, x.To); err != nil {
+		return outcome{}, err
+	}
+	out, first, err := r.makeRoom(ctx, x.To, x)
+	if err != nil {
+		return outcome{}, err
+	}
+	if out.kept == "" && source.rank != vacant {
+		out.kept = x.Path
+	}
+	return r.put(ctx, x, out, append(first, Recreate(out.at, *moved).changedAt(repeatedTime(x.When))))
+}
+
+// sameZone refuses what a rename would: a copy could show a file to other readers.
+func (r *repeater) sameZone(ctx context.Context, from, to string) error {
+	var zones [2]format.RuleID
+	for i, name := range []string{from, to} {
+		at, err := r.locate(ctx, name)
+		if err != nil {
+			return err
+		}
+		zones[i] = r.device.Known().Zone(at.tags[:len(at.tags)-1]).ID
+	}
+	if zones[0] != zones[1] {
+		return fail("rename", from, ErrCrossZone)
+	}
+	return nil
+}
+
+func (r *repeater) ensureDirs(ctx context.Context, dir string) error {
+	_, err := r.Stat(ctx, dir)
+	if !errors.Is(err, ErrNotExist) {
+		return err
+	}
+	if err := r.ensureDirs(ctx, path.Dir(dir)); err != nil {
+		return err
+	}
+	return r.apply(ctx, Mkdir(dir, Attr{}))
+}
+
+// uploadAgain reads a change's contents from wherever they still are, and
+// stores them under today's keys.
+func (r *repeater) uploadAgain(ctx context.Context, h *Change) (Content, error) {
+	old := &File{client: r.Client, path: h.path, info: Info{Size: h.content.Size(), ref: h.content.ref}, block: h.content.block}
+	in, out := io.Pipe()
+	defer in.Close()
+	go func() {
+		_, err := old.WriteTo(ctx, out)
+		if errors.Is(err, bulk.ErrMissing) {
+			err = errGone
+		}
+		out.CloseWithError(err)
+	}()
+	fresh, err := r.Upload(ctx, h.path, in)
+	if errors.Is(err, errGone) {
+		return Content{}, errGone
+	} else if err != nil {
+		return Content{}, err
+	}
+	return *fresh, nil
+}
