@@ -33,6 +33,18 @@ func TestEachJobFromOneImageSavesItsWork(t *testing.T) {
 	alice.lists("/", "job1", "job2", "original")
 }
 
+func TestACopyOfAnAdministratorsHomeAmendsThePolicy(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.lists("/")
+	copyHome(t, cluster, "alice", "twin")
+	alice = as(t, cluster, "alice")
+	twin := as(t, cluster, "twin")
+	twin.lists("/")
+	alice.apply(client.Mkdir("/d", none))
+	twin.ok(twin.SetRule(twin.ctx, client.Rule{Path: "/d", Writers: []string{"alice"}}))
+	bob.is(bob.try(client.Mkdir("/d/e", none)), client.ErrPermission)
+}
+
 // relay renames an entry on and on, with several updates in flight, until all
 // runners have gone far enough. Any update that is lost, repeated or out of
 // order makes a rename fail.

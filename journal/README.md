@@ -62,6 +62,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.
 - [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
 - [sharing-a-home](sharing-a-home.md): several commands on one device.
+- [copies-of-a-home](copies-of-a-home.md): homes that are restored from a backup, or used twice.
 
 ## Testing
 

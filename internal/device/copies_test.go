@@ -173,6 +173,14 @@ func TestALinkWhoseEpochHasExpiredIsFoundInItsChain(t *testing.T) {
 	s.wantSaved(making)
 }
 
+func linkFiles(from, to string) error {
+	err := os.Mkdir(to, 0o700)
+	for _, file := range fx.Must(os.ReadDir(from)) {
+		err = errors.Join(err, os.Link(filepath.Join(from, file.Name()), filepath.Join(to, file.Name())))
+	}
+	return err
+}
+
 func TestAHomeDeclaresItselfOnceIfItWasCopied(t *testing.T) {
 	for name, c := range map[string]struct {
 		change   func(from, to string) error
@@ -180,6 +188,7 @@ func TestAHomeDeclaresItselfOnceIfItWasCopied(t *testing.T) {
 	}{
 		"renamed": {os.Rename, false},
 		"copied":  {func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) }, true},
+		"linked":  {linkFiles, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)

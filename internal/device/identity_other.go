@@ -11,5 +11,5 @@ import (
 func fileIdentity(path string) string {
 	var s syscall.Stat_t
 	syscall.Stat(path, &s) // a file that cannot be examined has the number 0
-	return fmt.Sprint(s.Ino)
+	return fmt.Sprint(s.Ino, s.Nlink)
 }
