@@ -78,5 +78,11 @@ func ReplySize(r *proof.Reply) int {
 	for i := range r.Epochs {
 		size += replaySize(&r.Epochs[i])
 	}
+	if r.Latest != nil {
+		size += state.Size(r.Latest)
+	}
+	if r.Rival != nil {
+		size += state.Size(&r.Rival.Structure)
+	}
 	return size
 }
