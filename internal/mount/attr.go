@@ -90,13 +90,15 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Rdev:    uint32(numberIn(info, specialXattr)),
 		Blksize: ioSize,
 	}
+	used := uint64(n.usedBytes())
 	if info.IsDir() {
 		out.Size = blockSize
+		used = blockSize
 	}
 	if n.gone {
 		out.Nlink = 0
 	}
-	out.Blocks = (out.Size + 511) / 512
+	out.Blocks = (used + 511) / 512
 	out.SetTimes(&info.AccessTime, &info.ModTime, &info.ChangeTime)
 	// A new file changes its directory at once, though the servers, or a stale view of
 	// them, have yet to show it.
@@ -105,9 +107,8 @@ func fillAttr(n *node, out *fuse.Attr) {
 	}
 }
 
-func (f *fileSystem) describe(n *node, out *fuse.AttrOut) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// describe answers a request for attributes. The caller holds mu.
+func (n *node) describe(out *fuse.AttrOut) {
 	fillAttr(n, &out.Attr)
 	out.SetTimeout(n.attrTimeout())
 }
@@ -118,8 +119,13 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if err := cmp.Or(f.reachUnlessOpen(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
 				return err
 			}
+		} else {
+			f.followAppends(ctx, n)
 		}
-		f.describe(n, out)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.awaitFreshPages(n)
+		n.describe(out)
 		return nil
 	})
 }
@@ -140,7 +146,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 		}
-		defer f.describe(n, out)
+		defer func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			n.describe(out)
+		}()
 		return n.with(ctx, func() error {
 			info := f.infoOf(n)
 			if err := who.maySet(&info, in); err != nil && !f.AllowOther {

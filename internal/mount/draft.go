@@ -29,6 +29,10 @@ type draft struct {
 	spill   *os.File
 	tempDir string
 
+	// positioned is set by any change but an append. Until then the written bytes
+	// belong at the end of the file, wherever that is when they are saved.
+	positioned bool
+
 	// Only a draft that was empty and has been appended to since is streamed.
 	patched bool
 	stream  *stream
@@ -78,6 +82,7 @@ func (d *draft) startSpill() error {
 }
 
 func (d *draft) truncate(size int64) {
+	d.positioned = true
 	if size > 0 || d.stream != nil {
 		d.stopStream()
 	}

@@ -13,12 +13,6 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// All of a file's state is in its node. A handle only says how it was opened.
-const (
-	readHandle = iota
-	writeHandle
-)
-
 const (
 	// maxFileSize keeps a stray truncate from making a save that never ends.
 	maxFileSize = 1 << 44
@@ -33,8 +27,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.allow(ctx, caller(in.Caller), n, want); err != nil {
 			return err
 		}
-		writing := want&fuse.W_OK != 0
-		if writing {
+		if want&fuse.W_OK != 0 {
 			if err := f.prepareWriting(ctx, n); err != nil {
 				return err
 			}
@@ -46,7 +39,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if n.refused {
 				return syscall.ESTALE // it shows what was never saved
 			}
-			n.open(writing, out)
+			f.open(n, in.Flags, out)
 			return nil
 		}
 		if !truncate {
@@ -84,16 +77,6 @@ func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
 	return nil
 }
 
-// open counts a new handle. The caller holds mu.
-func (n *node) open(writing bool, out *fuse.OpenOut) {
-	n.opens++
-	out.Fh, out.OpenFlags = readHandle, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
-	if writing {
-		n.writers++
-		out.Fh, out.OpenFlags = writeHandle, fuse.FOPEN_KEEP_CACHE
-	}
-}
-
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
 func (f *fileSystem) saved(n *node) *client.File {
 	if n.file != nil {
@@ -118,14 +101,16 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte
 		// A draft needs the lock. A saved version can be read by many at once.
 		var file *client.File
 		err = n.with(ctx, func() (err error) {
-			if n.draft != nil {
-				size, err = n.draft.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
-				return err
-			}
 			f.mu.Lock()
-			defer f.mu.Unlock()
-			file = f.saved(n)
-			return nil
+			n.hasPages = true
+			if n.draft == nil {
+				file = f.saved(n)
+			}
+			f.mu.Unlock()
+			if file == nil {
+				size, err = n.draft.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
+			}
+			return err
 		})
 		if file != nil {
 			size, err = file.ReadAt(ctx, buf[:in.Size], int64(in.Offset))
@@ -143,11 +128,39 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if in.Offset > maxFileSize-uint64(len(data)) {
 			return syscall.EFBIG
 		}
-		return n.with(ctx, func() error {
-			return f.edit(n, callerIf(in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.Caller), func(d *draft) error {
-				return d.write(data, int64(in.Offset))
-			})
-		})
+		mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+		appends := !mapped && in.Flags&syscall.O_APPEND != 0
+		direct := !mapped && f.handle(in.Fh).direct
+		err := n.with(ctx, func() error { return f.write(n, in, data, appends, direct) })
+		if err == nil && appends {
+			err = f.saveSoon(ctx, n)
+		}
+		if direct {
+			f.dropStalePages(n)
+		} else if appends {
+			go f.dropStalePages(n) // O_APPEND was set by fcntl, and the kernel has locked a page for this call.
+		}
+		return err
+	})
+}
+
+// write puts data into n's draft. The caller holds n's lock.
+func (f *fileSystem) write(n *node, in *fuse.WriteIn, data []byte, appends, direct bool) error {
+	unprivileged := callerIf(in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.Caller)
+	return f.edit(n, unprivileged, func(d *draft) error {
+		offset := int64(in.Offset)
+		if appends {
+			offset = d.size // The kernel may have an old size.
+		} else {
+			d.positioned = true
+		}
+		f.mu.Lock()
+		n.hasPages = n.hasPages || !direct
+		if offset != int64(in.Offset) || direct && n.hasPages {
+			n.markPagesStale()
+		}
+		f.mu.Unlock()
+		return d.write(data, offset)
 	})
 }
 
@@ -190,7 +203,9 @@ func (f *fileSystem) edit(n *node, unprivileged *caller, change func(*draft) err
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.setLater(attr)
-	n.info.Size, n.refused = n.draft.size, false
+	n.info.Size = n.draft.size
+	n.refused = false
+	n.appended = !n.draft.positioned
 	f.follow(n)
 	return err
 }
@@ -213,17 +228,17 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 
 // Flush is called for every close.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == readHandle {
+	if !f.handle(in.Fh).writes {
 		return fuse.OK
 	}
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		return n.with(ctx, func() error { return f.save(ctx, n) })
+		return f.flush(ctx, n)
 	})
 }
 
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		return n.with(ctx, func() error { return f.save(ctx, n) })
+		return f.flush(ctx, n)
 	})
 }
 
@@ -236,11 +251,13 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if n == nil {
 		return
 	}
+	defer f.dropStalePages(n)
 	_ = n.with(f.life, func() error { // fails only if the mount has ended
 		f.mu.Lock()
-		if in.Fh == writeHandle {
+		if f.handles[in.Fh].writes {
 			n.writers--
 		}
+		delete(f.handles, in.Fh)
 		save := n.writers == 0 && !n.refused
 		f.mu.Unlock()
 		if save {
@@ -264,7 +281,9 @@ func (f *fileSystem) rest(n *node) {
 	if n.draft != nil { // it could not be saved, or has no name any more
 		n.draft.discard()
 		n.detach()
-		n.draft, n.gone, n.refused = nil, true, true
+		n.draft = nil
+		n.gone = true
+		n.refused = true
 	}
 	n.file = nil
 	f.collect(n)

@@ -58,7 +58,6 @@ const fsName = "forkguard"
 // A Mount is a mounted file system.
 type Mount struct {
 	fs   *fileSystem
-	conn *kernel.Conn
 	stop context.CancelFunc
 }
 
@@ -75,6 +74,8 @@ type fileSystem struct {
 	owner    fuse.Owner      // who mounted
 	snapshot *snapshot       // nil unless Stale or At
 	group    *group
+	space    spaceCache
+	conn     *kernel.Conn
 
 	// gate is shared by whoever uses a path. It is shut to rename a directory
 	// and to move to a newer head.
@@ -87,6 +88,7 @@ type fileSystem struct {
 
 	mu        sync.Mutex
 	nodes     map[uint64]*node
+	handles   map[uint64]handle
 	listings  map[uint64]*listing
 	rewalking map[uint32]bool    // threads that were last told ESTALE
 	calls     map[*call]struct{} // under way, and not watched yet
@@ -107,13 +109,14 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	}
 	life, stop := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, dir, o)
-	conn, err := kernel.Mount(f, dir, o.forKernel())
-	if err != nil {
+	conn := kernel.NewConn(f, o.forKernel())
+	f.conn = conn
+	if err := conn.Mount(dir); err != nil {
 		stop()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	go f.prune(conn)
-	return &Mount{f, conn, stop}, nil
+	go f.prune()
+	return &Mount{f, stop}, nil
 }
 
 func newFileSystem(life context.Context, c *client.Client, dir string, o Options) *fileSystem {
@@ -135,6 +138,7 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		prefetches:    semaphore.NewWeighted(maxPrefetches),
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
+		handles:       map[uint64]handle{},
 		listings:      map[uint64]*listing{},
 		calls:         map[*call]struct{}{},
 		serial:        root.id,
@@ -145,6 +149,10 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 	return f
 }
 
+const capabilities = fuse.CAP_ATOMIC_O_TRUNC |
+	fuse.CAP_HANDLE_KILLPRIV_V2 | // It saves a request for each write.
+	fuse.CAP_DIRECT_IO_ALLOW_MMAP // A file that is open for appending can still be mapped.
+
 func (o *Options) forKernel() fuse.MountOptions {
 	k := fuse.MountOptions{
 		Name:                     fsName,
@@ -152,7 +160,7 @@ func (o *Options) forKernel() fuse.MountOptions {
 		MaxBackground:            128,
 		DisableReadDirPlus:       true,
 		ExplicitDataCacheControl: true,
-		ExtraCapabilities:        fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2, // which saves a request for each write
+		ExtraCapabilities:        capabilities,
 		Logger:                   slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}
 	if o.AllowOther {
@@ -166,7 +174,7 @@ func (o *Options) forKernel() fuse.MountOptions {
 }
 
 // Done is closed when the file system has been unmounted, by anyone.
-func (m *Mount) Done() <-chan struct{} { return m.conn.Done() }
+func (m *Mount) Done() <-chan struct{} { return m.fs.conn.Done() }
 
 // Close unmounts, even if files are open, and saves what was written but not
 // saved yet. It reports if that failed, or was not done when ctx ended.
@@ -179,14 +187,4 @@ func (m *Mount) Close(ctx context.Context) error {
 		err = kernel.Detach(m.fs.dir)
 	}
 	return errors.Join(err, m.fs.saveAll(ctx))
-}
-
-func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	// Servers do not tell how much room they have. When it runs out, close says ENOSPC.
-	const blocks, files = 1 << 50 / blockSize, 1 << 32
-	*out = fuse.StatfsOut{
-		Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: files, Ffree: files,
-		Bsize: blockSize, Frsize: blockSize, NameLen: client.MaxName,
-	}
-	return fuse.OK
 }

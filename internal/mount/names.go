@@ -120,7 +120,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.nodes[out.NodeId].open(true, &out.OpenOut)
+			f.open(f.nodes[out.NodeId], in.Flags, &out.OpenOut)
 			return nil
 		}
 		chooseInode(&info)
@@ -133,9 +133,10 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		dir.beforeCreate = dir.info.ChangeTime
 		dir.created = time.Now()
 		n.draft = f.newDraft(n)
+		n.draft.positioned = in.Flags&syscall.O_APPEND == 0
 		n.unsaved = attrOf(info)
 		n.isNew = true
-		n.open(true, &out.OpenOut)
+		f.open(n, in.Flags, &out.OpenOut)
 		n.introduce(&out.EntryOut)
 		return nil
 	})
@@ -225,11 +226,11 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
 			return err
 		}
+		// Whoever finds the new name must find what was written under the old.
+		if err := f.flush(ctx, r.node); err != nil {
+			return err
+		}
 		return r.node.with(ctx, func() error {
-			// Whoever finds the new name must find what was written under the old.
-			if err := f.save(ctx, r.node); err != nil {
-				return err
-			}
 			if r.replaced == nil {
 				return f.rename(ctx, &r)
 			}

@@ -12,7 +12,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 const (
@@ -21,8 +20,8 @@ const (
 	maxNodes = 100_000
 	// dirTimeout is how long the kernel may walk through a directory without asking.
 	dirTimeout = time.Second
-	// fileTimeout covers only fstat: every walk to a file brings its attributes anew.
-	fileTimeout = time.Hour
+	// briefWait bounds the wait of a call that can do without the servers' answer.
+	briefWait = time.Second
 )
 
 // A node is an inode that the kernel knows: a directory's path, or one version
@@ -54,10 +53,16 @@ type node struct {
 	unsaved        client.Attr  // attributes to save with the draft
 	isNew          bool         // the draft is of a file that has no entry yet
 	refused        bool         // the last save failed, and the program was told
+	appended       bool         // the draft holds appended bytes, and nothing else
+	timer          *time.Timer  // will save them
+	checked        time.Time    // when info was last known to be of the newest version
+
+	hasPages                  bool // the kernel may have cached some of the content
+	pagesMarked, pagesDropped int  // how often those became stale, and were dropped
 }
 
 func newNode(id uint64, info client.Info) *node {
-	return &node{id: id, lock: newMutex(), info: info}
+	return &node{id: id, lock: newMutex(), info: info, checked: time.Now()}
 }
 
 // with calls do while holding n's lock.
@@ -137,10 +142,15 @@ func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
 	return n
 }
 
-// introduce gives the kernel a reference to n. Unless n is a directory, the
-// kernel must look its name up again for the next call. The caller holds mu.
+// introduce gives the kernel a reference to a new node. The caller holds mu.
 func (n *node) introduce(out *fuse.EntryOut) {
 	n.lookups++
+	n.fillEntry(out)
+}
+
+// fillEntry answers a lookup with n. Unless n is a directory, the kernel must
+// look the name up again for the next call. The caller holds mu.
+func (n *node) fillEntry(out *fuse.EntryOut) {
 	out.NodeId = n.id
 	fillAttr(n, &out.Attr)
 	out.SetAttrTimeout(n.attrTimeout())
@@ -153,7 +163,7 @@ func (n *node) attrTimeout() time.Duration {
 	if n.info.IsDir() {
 		return 0
 	}
-	return fileTimeout
+	return followInterval // This covers only fstat: every walk to a file brings its attributes anew.
 }
 
 // wholeGate is the weight that shuts the gate.
@@ -206,25 +216,38 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
 		}
-		return f.enter(ctx, 1, func() error {
-			for {
-				if err := f.lookup(ctx, dir, name, out); err != errOvertaken {
-					return err
-				}
-			}
-		})
+		if err := f.saveAppends(ctx, dir, name); err != nil {
+			return err
+		}
+		var n *node
+		err := errOvertaken
+		for err == errOvertaken {
+			err = f.enter(ctx, 1, func() (err error) {
+				n, err = f.lookup(ctx, dir, name)
+				return err
+			})
+		}
+		if n == nil {
+			return err // An answer with no node is a miss.
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.awaitFreshPages(n)
+		n.fillEntry(out)
+		return nil
 	})
 }
 
 // errOvertaken says that this mount changed an entry while it was being read.
 var errOvertaken = errors.New("overtaken")
 
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fuse.EntryOut) error {
+// lookup returns the node for a name, with a new reference of the kernel's, or nil.
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
 	f.mu.Lock()
 	if n := dir.children[name]; n != nil && n.draft != nil {
 		defer f.mu.Unlock()
-		n.introduce(out)
-		return nil
+		n.lookups++
+		return n, nil
 	}
 	at, began := path.Join(dir.path(), name), f.serial
 	f.mu.Unlock()
@@ -235,7 +258,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	// ESTALE would not do for a directory that is gone: mkdir hands it on.
 	missing := errors.Is(err, client.ErrNotExist) || err == errDirGone
 	if err != nil && !missing {
-		return err
+		return nil, err
 	}
 	f.adopt(&info)
 	if !missing && info.Mode.IsRegular() {
@@ -248,19 +271,20 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, out *fu
 	switch dir.vanished = err == errDirGone; {
 	case n != nil && (n.draft != nil || !missing && n.info.Epoch > info.Epoch):
 	case n != nil && n.changed > began:
-		return errOvertaken
+		return nil, errOvertaken
 	case missing:
 		if n != nil {
 			n.detach()
 		}
-		return nil // An answer with no node is a miss.
+		return nil, nil
 	case n != nil && n.shows(&info):
 		n.info = info
+		n.checked = time.Now()
 	default:
 		n = f.add(dir, name, info)
 	}
-	n.introduce(out)
-	return nil
+	n.lookups++
+	return n, nil
 }
 
 // adopt gives the user who mounted whatever belongs to root, which includes
@@ -308,7 +332,7 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 // entry to keep them in. It neither waits long nor fails, since df, umount and
 // a listing of the folder above all ask.
 func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
 	_ = f.enter(ctx, 1, func() error {
 		info, err := f.source().stat(ctx, "/", false)
@@ -339,7 +363,7 @@ func (f *fileSystem) collect(n *node) {
 }
 
 // prune asks the kernel to forget some inodes whenever it holds too many.
-func (f *fileSystem) prune(conn *kernel.Conn) {
+func (f *fileSystem) prune() {
 	for {
 		select {
 		case <-f.crowded:
@@ -354,14 +378,14 @@ func (f *fileSystem) prune(conn *kernel.Conn) {
 				continue
 			}
 			if parent, name := n.parent.id, n.name; !n.info.IsDir() {
-				fallback = append(fallback, func() { _ = conn.Invalidate(parent, name) })
+				fallback = append(fallback, func() { _ = f.conn.Invalidate(parent, name) })
 			}
 			if ids = append(ids, n.id); len(ids) == maxNodes/10 {
 				break
 			}
 		}
 		f.mu.Unlock()
-		if conn.Prune(ids) != nil {
+		if f.conn.Prune(ids) != nil {
 			for _, forget := range fallback {
 				forget()
 			}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 	"syscall"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -28,6 +29,11 @@ func isMissing(err error) bool {
 	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir)
 }
 
+// isElsewhere reports whether err says that a path does not hold what a change expected.
+func isElsewhere(err error) bool {
+	return isMissing(err) || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrIsDir)
+}
+
 // update changes the entry that n stands for, wherever it is by now, and
 // returns its path. If another machine has removed it, the path is empty and
 // nothing is saved, as with any unlinked file.
@@ -43,7 +49,7 @@ func (f *fileSystem) update(ctx context.Context, n *node, change func(at string)
 	}
 	for at != "" {
 		saved, err = applyAll(ctx, f.client, change(at).IfID(info.ID))
-		if !isMissing(err) && !errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrIsDir) {
+		if !isElsewhere(err) {
 			return at, saved, err
 		}
 		if !open {
@@ -108,17 +114,48 @@ func (f *fileSystem) search(ctx context.Context, from string, id uint64) (string
 	return "", nil
 }
 
+// flush saves n's draft for a caller who holds no lock.
+func (f *fileSystem) flush(ctx context.Context, n *node) error {
+	defer f.dropStalePages(n)
+	return f.saveToTheEnd(ctx, n)
+}
+
+// saveToTheEnd takes n's lock and saves its draft. If ctx ends, a save that
+// merges goes on without the caller. Were it cut short, nobody would know whether
+// to save those bytes again, and they could be appended twice.
+func (f *fileSystem) saveToTheEnd(ctx context.Context, n *node) error {
+	if err := n.lock.lock(ctx); err != nil {
+		return err
+	}
+	if n.draft == nil || !n.draft.merges() {
+		defer n.lock.unlock()
+		return f.save(ctx, n)
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer n.lock.unlock()
+		done <- f.save(f.life, n)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// merges reports whether the draft must keep what other machines have saved
+// since it was begun. Any other draft replaces the whole file.
+func (d *draft) merges() bool { return !d.positioned }
+
 // save makes n's draft its saved version. The caller holds n's lock.
 func (f *fileSystem) save(ctx context.Context, n *node) error {
-	f.mu.Lock()
-	at, skip := n.path(), n.draft == nil || n.gone
-	f.mu.Unlock()
-	if skip {
-		return nil
-	}
-	content, err := n.draft.upload(ctx, f.client, at)
-	if err == nil {
-		err = f.enter(ctx, 1, func() error { return f.saveContent(ctx, n, content) })
+	err := f.saveOnce(ctx, n)
+	for err == errBehind {
+		err = f.catchUp(ctx, n)
+		if err == nil {
+			err = f.saveOnce(ctx, n)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		// The writer may try again, but nobody else gets to see the draft.
@@ -126,51 +163,106 @@ func (f *fileSystem) save(ctx context.Context, n *node) error {
 		defer f.mu.Unlock()
 		n.refused = true
 		n.detach()
-		f.Logger.Warn("a file was not saved", "path", at, "error", err)
+		f.Logger.Warn("a file was not saved", "path", n.path(), "error", err)
 	}
 	return err
 }
 
-func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.Content) (err error) {
+func (f *fileSystem) saveOnce(ctx context.Context, n *node) error {
 	f.mu.Lock()
-	at, attr, isNew := n.path(), n.unsaved, n.isNew
-	attr.ChangeTime = new(n.info.ChangeTime) // programs have seen it already
+	at := n.path()
+	skip := n.draft == nil || n.gone
 	f.mu.Unlock()
-	var id, epoch uint64
-	if isNew {
-		id, epoch, err = f.saveNew(ctx, n, client.Write(at, content, attr))
-	} else {
-		var saved client.Saved
-		at, saved, err = f.update(ctx, n, func(at string) client.Change { return client.Write(at, content, attr) })
-		epoch = saved.Epoch
+	if skip {
+		return nil
 	}
-	if err != nil || at == "" {
+	content, err := n.draft.upload(ctx, f.client, at)
+	if err != nil {
 		return err
 	}
+	return f.enter(ctx, 1, func() error { return f.saveContent(ctx, n, content) })
+}
 
+// An outcome is what a save has made of a file's entry. What is not known is 0.
+type outcome struct{ id, version, epoch uint64 }
+
+func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.Content) error {
+	f.mu.Lock()
+	n.recordHoles(content)
+	attr := n.unsaved
+	attr.ChangeTime = new(n.info.ChangeTime) // Programs have seen it already.
+	isNew := n.isNew
+	f.mu.Unlock()
+
+	write := func(at string) client.Change { return client.Write(at, content, attr) }
+	save := f.saveOver
+	if isNew {
+		save = f.saveNew
+	} else if n.draft.merges() {
+		save = f.saveIfUnchanged
+	}
+	saved, err := save(ctx, n, write)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if isNew {
-		n.info.ID = id
+	if err != nil || n.gone {
+		return err
 	}
 	n.info = n.info.WithContent(content)
-	n.info.Epoch = max(n.info.Epoch, epoch)
-	n.draft.discard()
-	n.draft, n.file, n.unsaved, n.isNew, n.refused, n.changed = nil, nil, client.Attr{}, false, false, f.next()
+	n.info.ID = saved.id
+	n.info.Version = saved.version
+	n.info.Epoch = max(n.info.Epoch, saved.epoch)
+	n.dropDraft()
+	n.changed = f.next()
+	n.checked = time.Now()
 	return nil
 }
 
-// saveNew saves a file for the first time, and returns its ID if that is known.
-func (f *fileSystem) saveNew(ctx context.Context, n *node, write client.Change) (id, epoch uint64, err error) {
-	id, epoch, err = f.create(ctx, n, write.IfAbsent())
+// dropDraft leaves n with its saved version. The caller holds n's lock and mu.
+func (n *node) dropDraft() {
+	n.draft.discard()
+	n.draft = nil
+	n.file = nil
+	n.unsaved = client.Attr{}
+	n.isNew = false
+	n.refused = false
+	n.appended = false
+}
+
+// saveOver replaces whatever version the file has.
+func (f *fileSystem) saveOver(ctx context.Context, n *node, write func(at string) client.Change) (outcome, error) {
+	_, saved, err := f.update(ctx, n, write)
+	return outcome{id: f.infoOf(n).ID, version: saved.Version(0), epoch: saved.Epoch}, err
+}
+
+// saveIfUnchanged replaces the version that the draft was made from, and no other.
+func (f *fileSystem) saveIfUnchanged(ctx context.Context, n *node, write func(at string) client.Change) (outcome, error) {
+	base := f.infoOf(n)
+	if base.Version == 0 {
+		return outcome{}, errBehind
+	}
+	saved, err := applyAll(ctx, f.client, write(f.pathOf(n)).IfVersion(base.Version))
+	if isElsewhere(err) {
+		return outcome{}, errBehind
+	}
+	return outcome{id: base.ID, version: saved.Version(0), epoch: saved.Epoch}, err
+}
+
+// saveNew saves a file for the first time.
+func (f *fileSystem) saveNew(ctx context.Context, n *node, write func(at string) client.Change) (outcome, error) {
+	change := write(f.pathOf(n))
+	id, epoch, err := f.create(ctx, n, change.IfAbsent())
 	if !errors.Is(err, client.ErrExist) {
-		return id, epoch, err
+		return outcome{id: id, version: id, epoch: epoch}, err
+	}
+	// Another machine has made it meanwhile.
+	if n.draft.merges() {
+		return outcome{}, errBehind
 	}
 	if n.draft.size == 0 {
-		return 0, 0, nil // Another machine made it meanwhile, and a touch must not empty it.
+		return outcome{}, nil // A touch must not empty it.
 	}
-	saved, err := applyAll(ctx, f.client, write)
-	return 0, saved.Epoch, err
+	saved, err := applyAll(ctx, f.client, change)
+	return outcome{version: saved.Version(0), epoch: saved.Epoch}, err
 }
 
 // create saves a new file, which may share its update with others.
@@ -194,7 +286,7 @@ func (f *fileSystem) saveAll(ctx context.Context) error {
 	f.mu.Unlock()
 	var errs []error
 	for _, n := range drafts {
-		if err := n.with(ctx, func() error { return f.save(ctx, n) }); err != nil {
+		if err := f.saveToTheEnd(ctx, n); err != nil {
 			errs = append(errs, fmt.Errorf("%s was still open, and may not be saved: %w", f.pathOf(n), err))
 		}
 	}

@@ -106,7 +106,9 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 			}
 			size := 0
 			for name, value := range xattrs {
-				size += len(name) + len(value) + 4
+				if name != holesXattr { // There is room for that one beyond the limit.
+					size += len(name) + len(value) + 4
+				}
 			}
 			if size > maxXattrs {
 				return syscall.ENOSPC

@@ -109,6 +109,7 @@ func (r *replica) openBooks() error {
 		Clock:     n.config.Clock,
 		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
+		Disk:      n.disk,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup

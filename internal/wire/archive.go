@@ -35,6 +35,7 @@ type NodeStatus struct {
 	Sessions             uint32
 	Drained              bool   // it is leaving, and others have its blocks and its vote
 	Trouble              string // what an operator should know, if anything
+	DiskTotal, DiskFree  uint64 // in bytes, of the disk that holds its data
 }
 
 func (s *NodeStatus) Code(c *codec.Coder) {
@@ -47,6 +48,8 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Sessions)
 	c.Bool(&s.Drained)
 	c.String(&s.Trouble, 1024)
+	codec.Uint(c, &s.DiskTotal)
+	codec.Uint(c, &s.DiskFree)
 }
 
 // Who is what a new device needs before its first operation.

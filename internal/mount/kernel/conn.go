@@ -34,6 +34,8 @@ const (
 // the device, and starts another when it gets a request, so a slow request never
 // holds up the next. There are as many as the kernel has requests under way.
 type Conn struct {
+	name     string
+	options  []string
 	fd       int
 	protocol *fuse.ProtocolServer
 	workers  sync.WaitGroup
@@ -46,27 +48,32 @@ type Conn struct {
 	closed bool
 }
 
-// Mount shows fs on dir. Of o's ways to mount, it obeys Name, Options and AllowOther.
-func Mount(fs fuse.RawFileSystem, dir string, o fuse.MountOptions) (*Conn, error) {
+// NewConn prepares to serve fs. Of o's ways to mount, it obeys Name, Options and AllowOther.
+func NewConn(fs fuse.RawFileSystem, o fuse.MountOptions) *Conn {
 	o.MaxWrite = maxTransfer
 	options := append(slices.Clone(o.Options), fmt.Sprint("max_read=", maxTransfer))
 	if o.AllowOther {
 		options = append(options, "allow_other")
 	}
-	fd, err := attach(dir, o.Name, options)
+	return &Conn{name: o.Name, options: options, protocol: fuse.NewProtocolServer(fs, &o), done: make(chan struct{})}
+}
+
+// Mount shows the file system on dir, and starts to serve it.
+func (c *Conn) Mount(dir string) error {
+	fd, err := attach(dir, c.name, c.options)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := unix.SetNonblock(fd, true); err != nil {
-		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
+		return errors.Join(err, unix.Close(fd), Detach(dir))
 	}
-	c := &Conn{fd: fd, protocol: fuse.NewProtocolServer(fs, &o), done: make(chan struct{})}
+	c.fd = fd
 	c.workers.Go(c.work)
 	go c.finish()
 	if err := refusePolling(dir); err != nil {
-		return nil, errors.Join(err, Detach(dir))
+		return errors.Join(err, Detach(dir))
 	}
-	return c, nil
+	return nil
 }
 
 // refusePolling has the kernel learn now that files here cannot be polled. Go
@@ -178,6 +185,11 @@ func (c *Conn) Prune(nodes []uint64) error {
 // Invalidate makes the kernel drop a name.
 func (c *Conn) Invalidate(dir uint64, name string) error {
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir, NameLen: uint32(len(name))}, []byte(name+"\x00"))
+}
+
+// DropPages makes the kernel forget a file's pages and attributes.
+func (c *Conn) DropPages(node uint64) error {
+	return c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: node}, []byte{})
 }
 
 func (c *Conn) notify(code int32, head, payload any) error {

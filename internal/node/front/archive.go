@@ -33,10 +33,11 @@ func (f *Front) serveArchive(conn *wire.Conn) {
 func (f *Front) status() *wire.NodeStatus {
 	order, stats := f.Order.Status(), f.Stats()
 	drained, trouble := f.Condition()
+	total, free := f.Disk()
 	return &wire.NodeStatus{
 		ID: f.Self, Ready: order.Ready, Leader: order.Leader, Voter: order.Voter,
 		Size: stats.Size, Vouched: stats.Vouched, Sessions: uint32(stats.Sessions),
-		Drained: drained, Trouble: trouble,
+		Drained: drained, Trouble: trouble, DiskTotal: total, DiskFree: free,
 	}
 }
 

@@ -53,6 +53,7 @@ type Config struct {
 	Spread func(News) // tells the other nodes, without waiting
 	// Condition gives what a NodeStatus says of the rest of the node.
 	Condition func() (drained bool, trouble string)
+	Disk      func() (total, free uint64)
 	Logger    *slog.Logger
 	Clock     func() time.Time // the calendar; without one, replies bear no date
 }

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+)
+
+const (
+	// watchInterval is how often a Watcher asks whether its path has changed.
+	watchInterval = 100 * time.Millisecond
+	// watchEpochs bounds the epochs whose changes a Watcher holds in memory.
+	watchEpochs = 1024
+)
+
+// A Watcher reports the changes at and below a path. It makes one read for each
+// watchInterval, and fetches the history only for the epochs in between two
+// reads that differ. It is not safe for concurrent use.
+type Watcher struct {
+	client   *Client
+	path     string
+	seen     answer // the latest read of the path
+	reported uint64 // the epoch up to which changes have been returned
+}
+
+// Watch starts to watch a path, which need not exist yet.
+func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
+	now, err := c.fresh().ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	if err != nil {
+		return nil, fail("watch", path, err)
+	}
+	return &Watcher{client: c, path: path, seen: now, reported: now.epoch}, nil
+}
+
+// Next waits for changes that it has not returned yet, and returns them oldest
+// first. Each is proved to be in the history that this device has accepted. A
+// directory that is moved or removed is one change, even if it is above the path.
+func (w *Watcher) Next(ctx context.Context) ([]RecentChange, error) {
+	for {
+		if err := w.awaitChange(ctx); err != nil {
+			return nil, fail("watch", w.path, err)
+		}
+		upTo := min(w.seen.epoch, w.reported+watchEpochs)
+		changes, err := w.changesUpTo(ctx, upTo)
+		if err != nil {
+			return nil, fail("watch", w.path, err)
+		}
+		w.reported = upTo
+		if len(changes) > 0 {
+			return changes, nil
+		}
+	}
+}
+
+// awaitChange returns once there are epochs that may hold changes to report.
+func (w *Watcher) awaitChange(ctx context.Context) error {
+	for w.reported >= w.seen.epoch {
+		select {
+		case <-time.After(watchInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		now, err := w.client.fresh().ask(ctx, w.path, format.Query{Ask: format.Stat}, device.Read{})
+		if err != nil {
+			return err
+		}
+		if untouched(&w.seen, &now) {
+			w.reported = now.epoch
+		}
+		w.seen = now
+	}
+	return nil
+}
+
+// untouched reports whether two reads of a path show that nothing happened at or
+// below it. A file that came and went leaves a trace only in the times of its
+// directory, so that cannot be said of a missing path, or of the root, which has none.
+func untouched(before, after *answer) bool {
+	if before.Status != format.OK || after.Status != format.OK || len(after.tags) == 0 {
+		return false
+	}
+	sameEntry := before.Entry.Version == after.Entry.Version && before.Entry.Ctime == after.Entry.Ctime
+	return sameEntry && before.Tree == after.Tree
+}
+
+func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange, error) {
+	var records []*proof.Record
+	err := w.client.device.Records(ctx, w.reported, epoch, func(r *proof.Record) error {
+		records = append(records, r)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(records)) < epoch-w.reported {
+		return nil, ErrExpired
+	}
+	var changes []RecentChange
+	names := speller{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
+	for _, record := range slices.Backward(records) {
+		for i := range record.Counted {
+			found, err := w.changesIn(ctx, &names, &record.Counted[i], record.Header.Number+1)
+			if err != nil {
+				return nil, err
+			}
+			changes = append(changes, found...)
+		}
+	}
+	return changes, nil
+}
+
+// changesIn returns what one update did to the watched path.
+func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Counted, epoch uint64) ([]RecentChange, error) {
+	if n.Result.Status != format.OK {
+		return nil, nil
+	}
+	var changes []RecentChange
+	update := &n.Structure.Update
+	for i := range update.Changes {
+		h := &update.Changes[i]
+		matters, err := w.matters(ctx, h, epoch)
+		if err != nil {
+			return nil, err
+		}
+		if !matters {
+			continue
+		}
+		change := RecentChange{Event: newEvent(names.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
+		change.Path, err = names.spell(ctx, h, h.Path, epoch)
+		if err == nil && h.Action.Moves() {
+			change.To, err = names.spell(ctx, h, h.To, epoch)
+		}
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+// matters reports whether a change altered anything at or below the watched path.
+func (w *Watcher) matters(ctx context.Context, h *format.Change, epoch uint64) (bool, error) {
+	watched := w.seen.tags
+	overlaps := func(p format.Path) bool { return p.Within(watched) || watched.Within(p) }
+	switch {
+	case h.Action.Moves():
+		return overlaps(h.Path) || overlaps(h.To), nil
+	case h.Action == format.RemoveTree:
+		return overlaps(h.Path), nil
+	case actionNames[h.Action] == "" || !h.Path.Within(watched):
+		return false, nil
+	case h.Action != format.EnsureDir:
+		return true, nil
+	}
+	// EnsureDir mostly finds its directory there, and changes nothing.
+	before, err := w.client.device.Read(ctx, device.Read{At: epoch - 1, Queries: []format.Query{{Ask: format.Stat, Path: h.Path}}})
+	if errors.Is(err, ErrExpired) {
+		return true, nil
+	}
+	return err == nil && before.Found[0].Status != format.OK, err
+}
+
+// HasPrefix reports whether f begins with all the bytes of old, as it does if it
+// has only been appended to. It fetches none of the blocks that the two share.
+func (f *File) HasPrefix(ctx context.Context, old *File) (bool, error) {
+	newer := content.NewReader(f.info.ref, f.getter(true))
+	has, err := newer.HasPrefix(ctx, content.NewReader(old.info.ref, old.getter(true)))
+	return has, fail("compare", f.path, err)
+}

@@ -1,0 +1,46 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func TestWatchReportsEachChangeBelowItsPath(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	alice.apply(client.Mkdir("/top", client.Attr{}), client.Mkdir("/top/d", client.Attr{}))
+	watcher, err := bob.Watch(ctx, "/top/d")
+	bob.ok(err)
+	reports := func(want ...string) {
+		t.Helper()
+		var got []string
+		for len(got) < len(want) {
+			changes, err := watcher.Next(ctx)
+			bob.ok(err)
+			for _, c := range changes {
+				got = append(got, strings.TrimSpace(c.User+" "+c.Action+" "+c.Path+" "+c.To))
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	}
+
+	// This file is gone again before the watcher looks.
+	alice.apply(alice.file("/top/d/brief", "text"))
+	alice.apply(client.Remove("/top/d/brief"))
+	reports("alice write /top/d/brief", "alice remove /top/d/brief")
+
+	alice.apply(alice.file("/top/outside", "text"))
+	alice.is(alice.try(client.Remove("/top/d/missing")), client.ErrNotExist)
+	alice.apply(client.EnsureDir("/top/d", client.Attr{}), client.EnsureDir("/top/d/e", client.Attr{}))
+	alice.apply(client.Rename("/top/outside", "/top/d/e/inside"))
+	alice.apply(client.RemoveAll("/top"))
+	reports("alice mkdir /top/d/e", "alice rename /top/outside /top/d/e/inside", "alice remove /top")
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+func init() { register(groupHistory, newWatch) }
+
+func newWatch(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "watch PATH",
+		Short: "Print changes as they happen",
+		Long: `Print a line for each change at or below PATH, until signalled: its epoch, its
+time by the writer's clock, the writer, what was done and the path. A rename has
+two paths. Each change is verified, as a read is. Other commands keep working.`,
+		Example:           "  forkguard watch /docs",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
+				err := a.printChanges(ctx, c, remote(args[0]))
+				if ctx.Err() != nil {
+					return nil // A signal is the usual way to end.
+				}
+				return err
+			})
+		},
+	}
+}
+
+func (a *app) printChanges(ctx context.Context, c *client.Client, path string) error {
+	starting, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	watcher, err := c.Watch(starting, path)
+	if err != nil {
+		return err
+	}
+	a.say("forkguard: watching %s", path)
+	for {
+		changes, err := watcher.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for _, change := range changes {
+			if _, err := fmt.Fprintln(a.stdout, changeLine(change)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func changeLine(c client.RecentChange) string {
+	fields := []string{strconv.FormatUint(c.Epoch, 10), c.Time.Format(time.RFC3339), c.User, c.Action, c.Path}
+	if c.To != "" {
+		fields = append(fields, c.To)
+	}
+	for i, field := range fields {
+		// A name with a line break in it could otherwise pass for another change.
+		if strings.ContainsFunc(field, unicode.IsControl) {
+			fields[i] = strconv.Quote(field)
+		}
+	}
+	return strings.Join(fields, "\t")
+}

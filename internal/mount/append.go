@@ -1,0 +1,241 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file lets several machines share a log. A draft that holds nothing but
+// appends is saved only if the file is still the version that it was made from.
+// If not, the appended bytes are moved to the end of the newest version, and the
+// save is tried again. In the other direction, an open file grows when another
+// machine appends to it.
+
+const (
+	// appendDelay is how long appended bytes wait for more before they are saved.
+	appendDelay = 250 * time.Millisecond
+	// followInterval is how long an open file goes without a look at the newest version.
+	followInterval = 250 * time.Millisecond
+)
+
+// errBehind says that a draft was not saved because its file has a newer version.
+var errBehind = errors.New("the file has a newer version")
+
+// saveSoon sees to it that what was just appended is saved, even if the file
+// stays open.
+func (f *fileSystem) saveSoon(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	hasReader := n.opens > n.writers && n.appended
+	if !hasReader && n.timer == nil {
+		n.timer = time.AfterFunc(appendDelay, func() { f.saveLate(n) })
+	}
+	f.mu.Unlock()
+	if hasReader {
+		// The reader must not see these bytes at a place from which they may yet move.
+		return f.saveToTheEnd(ctx, n)
+	}
+	return nil
+}
+
+func (f *fileSystem) saveLate(n *node) {
+	f.mu.Lock()
+	n.timer = nil
+	f.mu.Unlock()
+	_ = f.flush(f.life, n) // A failure is logged, and close tries again.
+}
+
+// saveAppends saves the draft of a file that is about to be looked at, if it
+// holds only appends. Others' appends show only once that is done.
+func (f *fileSystem) saveAppends(ctx context.Context, dir *node, name string) error {
+	f.mu.Lock()
+	n := dir.children[name]
+	appended := n != nil && n.appended
+	f.mu.Unlock()
+	if appended {
+		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
+	}
+	return ctx.Err()
+}
+
+// newest returns the present version of an open file, wherever it is by now. It
+// fails with ErrNotExist if there is none. The caller holds n's lock.
+func (f *fileSystem) newest(ctx context.Context, n *node) (info client.Info, err error) {
+	id := f.infoOf(n).ID
+	err = f.enter(ctx, 1, func() error {
+		for at := f.pathOf(n); at != ""; {
+			info, _, err = f.client.Probe(ctx, at, true)
+			if err != nil && !isMissing(err) {
+				return err
+			}
+			// Without an ID, n stands for whatever has its name.
+			if id == 0 || err == nil && info.ID == id {
+				return err
+			}
+			at, err = f.relocate(ctx, n)
+			if err != nil {
+				return err
+			}
+		}
+		return client.ErrNotExist
+	})
+	f.adopt(&info)
+	return info, err
+}
+
+// catchUp makes n show the newest version of its file, with any draft on top.
+// The caller holds n's lock, and calls dropStalePages once it has let go.
+func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
+	newest, err := f.newest(ctx, n)
+	if isMissing(err) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.gone = !n.isNew
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if unixMode(&newest)&syscall.S_IFMT != syscall.S_IFREG {
+		return syscall.EEXIST // Another machine gave the new file's name to something else.
+	}
+	file, _ := f.client.OpenCached(newest)
+	var rebased *draft
+	if n.draft != nil {
+		rebased, err = n.draft.rebase(ctx, file)
+		if err != nil {
+			return err
+		}
+		n.draft.discard()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.moveTo(file, rebased)
+	n.changed = f.next()
+	return nil
+}
+
+// moveTo makes n show another version, under a draft that may be nil. The caller
+// holds n's lock and mu.
+func (n *node) moveTo(file *client.File, d *draft) {
+	newest := file.Info()
+	if n.info.Tree != newest.Tree || n.info.Version != newest.Version {
+		n.markPagesStale()
+	}
+	if n.isNew {
+		// Another machine created it first, and has chosen its owner and mode.
+		n.isNew = false
+		n.unsaved = client.Attr{ModTime: n.unsaved.ModTime}
+	}
+	n.info = newest
+	n.file = file
+	n.draft = d
+	n.checked = time.Now()
+	if d != nil {
+		n.info.Size = d.size
+		apply(&n.info, n.unsaved, time.Now())
+	}
+}
+
+// rebase returns a draft with the same writes on top of another version.
+func (d *draft) rebase(ctx context.Context, base *client.File) (*draft, error) {
+	size := base.Info().Size
+	rebased := &draft{base: base, kept: size, size: size, tempDir: d.tempDir}
+	shift := size - d.kept
+	buffer := make([]byte, min(d.size, draftMemory))
+	for _, e := range d.written {
+		for at := e.Start; at < e.End; at += int64(len(buffer)) {
+			part := buffer[:min(e.End-at, int64(len(buffer)))]
+			_, err := d.ReadAt(ctx, part, at)
+			if err == nil || err == io.EOF {
+				err = rebased.write(part, at+shift)
+			}
+			if err != nil {
+				rebased.discard()
+				return nil, err
+			}
+		}
+	}
+	return rebased, nil
+}
+
+// followAppends lets an open file grow if another machine has appended to it.
+// Any other change leaves it with the version that it has. A call with a
+// descriptor is promised nothing newer, so this neither waits long nor fails.
+func (f *fileSystem) followAppends(ctx context.Context, n *node) {
+	f.mu.Lock()
+	due := n.opens > 0 && n.draft == nil && !n.gone && time.Since(n.checked) >= followInterval
+	if !due {
+		f.mu.Unlock()
+		return
+	}
+	n.checked = time.Now()
+	old := n.info
+	f.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	longer := f.longerVersion(ctx, n, old)
+	if longer == nil {
+		return
+	}
+	_ = n.with(ctx, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if n.draft == nil && n.info.Tree == old.Tree {
+			n.moveTo(longer, nil)
+		}
+		return nil
+	})
+}
+
+// longerVersion returns the newest version of n if that is old with more at its end, or nil.
+func (f *fileSystem) longerVersion(ctx context.Context, n *node, old client.Info) *client.File {
+	var newest client.Info
+	err := f.enter(ctx, 1, func() (err error) {
+		newest, err = f.source().stat(ctx, f.pathOf(n), false)
+		return err
+	})
+	if err != nil || inode(&newest) != inode(&old) || newest.Size <= old.Size || newest.Epoch < old.Epoch {
+		return nil
+	}
+	f.adopt(&newest)
+	longer := f.client.OpenInfo(newest)
+	if appended, _ := longer.HasPrefix(ctx, f.client.OpenInfo(old)); !appended {
+		return nil
+	}
+	return longer
+}
+
+// markPagesStale records that n's content has changed behind the kernel's back.
+// The caller holds mu.
+func (n *node) markPagesStale() { n.pagesMarked++ }
+
+// dropStalePages has the kernel forget n's pages and attributes if they are out
+// of date. The kernel waits for its reads of those pages, so the caller must hold
+// no lock, and must not be serving a read or a write that goes through them.
+func (f *fileSystem) dropStalePages(n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.awaitFreshPages(n)
+}
+
+// awaitFreshPages is dropStalePages for a caller who holds mu, which is let go of
+// meanwhile. A new size may be shown only after it: the kernel keeps the last page
+// of a file padded with zeros.
+func (f *fileSystem) awaitFreshPages(n *node) {
+	for n.pagesDropped < n.pagesMarked {
+		marked := n.pagesMarked
+		n.hasPages = false
+		f.mu.Unlock()
+		_ = f.conn.DropPages(n.id) // It fails if the kernel has none.
+		f.mu.Lock()
+		n.pagesDropped = max(n.pagesDropped, marked)
+	}
+}
