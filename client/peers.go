@@ -73,7 +73,10 @@ func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {
 	if now := time.Now().Unix(); !known() && g.refreshed.Swap(now) != now {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 		defer cancel()
-		g.client.freshPolicy(ctx) // if that fails, the old one decides
+		// A read is a ticket in the history, which a stranger must not be able to cause.
+		if g.client.device.PolicyMayHaveChanged(ctx) {
+			g.client.freshPolicy(ctx) // if that fails, the old one decides
+		}
 	}
 	return known()
 }

@@ -10,7 +10,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -26,6 +28,7 @@ type Coder struct {
 	reading bool
 	err     error
 	room    []byte
+	memory  int // that lists may still take
 }
 
 // Every operation codes a dozen values, so coders and their room are reused.
@@ -64,14 +67,22 @@ func Encode(v Value) (data []byte) {
 
 // Decode fills the zero value v from all of data. Byte slices in v alias data.
 func Decode(data []byte, v Value) error {
+	_, err := DecodeWithin(data, v, math.MaxInt)
+	return err
+}
+
+// DecodeWithin is Decode for data from a peer that may not be given much memory.
+// An element of a list can take a hundred times its bytes, so it fails once the
+// lists take more than limit. It returns what they do take.
+func DecodeWithin(data []byte, v Value, limit int) (memory int, err error) {
 	c := coders.Get().(*Coder)
 	defer c.release()
-	c.buf, c.reading = data, true
+	c.buf, c.reading, c.memory = data, true, limit
 	v.Code(c)
 	if len(c.buf) > 0 {
 		c.Fail("trailing bytes")
 	}
-	return c.err
+	return limit - c.memory, c.err
 }
 
 // Func adapts a function to a Value, for layouts that need no type.
@@ -184,6 +195,11 @@ func Each[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 		for i := range *v {
 			code(c, &(*v)[i])
 		}
+		return
+	}
+	c.memory -= int(n) * int(unsafe.Sizeof(*new(T)))
+	if c.memory < 0 {
+		c.Fail("it would take too much memory")
 		return
 	}
 	if n > 0 {

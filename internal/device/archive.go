@@ -270,6 +270,18 @@ func (d *Device) policyWith(ctx context.Context, h format.Hash) (*state.Policy, 
 	return old, nil
 }
 
+// PolicyMayHaveChanged reports whether a node says that there is an amendment which
+// the device has not seen. Nothing verifies that, and asking adds nothing to the history.
+func (d *Device) PolicyMayHaveChanged(ctx context.Context) bool {
+	known := d.Known()
+	if known == nil {
+		return true
+	}
+	next := &wire.Range{From: known.Number + 1, To: known.Number + 2}
+	newer, err := call(ctx, d, wire.CallPolicy, next, func(*wire.Amendments) error { return nil })
+	return err == nil && len(*newer) > 0
+}
+
 // NodeStatus is what a node says of itself. Nothing verifies it.
 type NodeStatus struct {
 	wire.NodeStatus

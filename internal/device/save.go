@@ -160,7 +160,8 @@ func (t *Draft) check() error {
 		r = wire.Request{Structure: format.Structure{Op: format.OpAmend, Amendment: &format.Amendment{Edits: *t.Edits}}, Grants: t.Grants}
 	}
 	data := codec.Encode(&r)
-	if t.size = len(data); t.size > wire.MaxRequest-64<<10 || codec.Decode(data, new(wire.Request)) != nil {
+	t.size = len(data)
+	if _, err := wire.DecodeRequest(data, new(wire.Request)); err != nil || t.size > wire.MaxRequest-64<<10 {
 		return state.ErrTooLarge
 	}
 	return nil

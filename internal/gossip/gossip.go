@@ -22,8 +22,9 @@ import (
 const service wire.Service = "forkguard1/notes"
 
 const (
-	maxNote     = 16 << 20
-	maxAnswered = 16 // exchanges at once
+	maxNote      = 16 << 20
+	maxAnswered  = 16 // exchanges at once
+	maxPerDevice = 3
 	// patience is how long an exchange may take, and then the judging of its note.
 	patience = 5 * time.Second
 	// sealWait is how long a device waits to seal, when asked for a sealed note.
@@ -157,15 +158,46 @@ func (g *Gossip) judge(ctx context.Context, from format.PublicKey, note string) 
 	g.Device.Judge(ctx, from, note)
 }
 
+// askers counts each device's exchanges, so that one cannot take every slot.
+type askers struct {
+	mu    sync.Mutex
+	count map[format.PublicKey]int
+}
+
+func (a *askers) begin(key format.PublicKey) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.count[key] == maxPerDevice {
+		return false
+	}
+	a.count[key]++
+	return true
+}
+
+func (a *askers) end(key format.PublicKey) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.count[key]--
+	if a.count[key] == 0 {
+		delete(a.count, key)
+	}
+}
+
 func (g *Gossip) serve(ctx context.Context, l net.Listener) {
 	slots := make(chan struct{}, maxAnswered)
-	g.Endpoint.Serve(ctx, l, []wire.Service{service}, func(conn *wire.Conn) {
+	answering := &askers{count: map[format.PublicKey]int{}}
+	g.Endpoint.Screen(ctx, l, []wire.Service{service}, func(conn *wire.Conn) {
 		defer time.AfterFunc(patience, func() { conn.Close() }).Stop()
 		if ctx.Err() != nil || !g.Device.Enrolled(ctx, conn.Peer) {
 			conn.Send(0, new(message))
-			time.Sleep(sealWait) // closing on its unread note could take the refusal along
+			conn.Drain(sealWait)
 			return
 		}
+		conn.Trust()
+		if !answering.begin(conn.Peer) {
+			return
+		}
+		defer answering.end(conn.Peer)
 		select {
 		case slots <- struct{}{}:
 			g.answer(ctx, conn)

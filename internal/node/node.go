@@ -99,7 +99,7 @@ func Start(c Config) (_ *Node, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	services := slices.Concat(front.Services, order.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service})
-	n.running.Go(func() { n.endpoint.Serve(ctx, c.Listener, services, n.serve) })
+	n.running.Go(func() { n.endpoint.Screen(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
 	return n, nil
 }
@@ -158,6 +158,9 @@ func (n *Node) serve(conn *wire.Conn) {
 	isNode := slices.ContainsFunc(*n.members.Load(), func(m format.Node) bool {
 		return m.Key == conn.Peer && m.State != format.NodeRemoved
 	})
+	if isNode {
+		conn.Trust()
+	}
 	switch {
 	case slices.Contains(front.Services, conn.Service):
 		n.Front().Serve(conn)
@@ -172,9 +175,9 @@ func (n *Node) serve(conn *wire.Conn) {
 	case isNode:
 		n.blocks.Serve(conn)
 	case conn.Service != mesh.Service:
-		if done, err := n.Front().Admit(conn); err == nil {
-			defer done()
-			n.blocks.Serve(conn)
+		if guest, err := n.Front().Admit(conn); err == nil {
+			defer guest.Leave()
+			n.blocks.ServeUser(conn, guest.User)
 		}
 	}
 }

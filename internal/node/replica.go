@@ -40,6 +40,7 @@ type replica struct {
 	closing chan struct{}
 	running sync.WaitGroup
 	close   func() error
+	markers markers
 	jammed  atomic.Bool // applying waits for a checkpoint
 
 	// using is held, shared, by whatever works on the ledger in the background.
@@ -60,6 +61,7 @@ type books struct {
 func (n *Node) openReplica() (*replica, error) {
 	r := &replica{node: n, damaged: make(chan error, 1), closing: make(chan struct{})}
 	r.close = sync.OnceValue(r.shutDown)
+	r.markers = markers{propose: r.Propose, proposed: map[marker]*markerRound{}}
 	err := r.openBooks()
 	if errors.Is(err, ledger.ErrDamaged) {
 		if err = n.discardLedger(err); err == nil {
@@ -107,6 +109,7 @@ func (r *replica) openBooks() error {
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
 		Clock:     n.config.Clock,
+		CatchUp:   r.markers.catchUp,
 		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
 		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
 		Disk:      n.disk,
@@ -167,6 +170,10 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	items := make([]ledger.Item, 0, len(encoded))
 	var carried [][]byte
 	for _, data := range encoded {
+		if len(data) == len(marker{}) {
+			defer r.markers.end(marker(data), nil)
+			continue
+		}
 		var item ledger.Item
 		if codec.Decode(data, &item) != nil {
 			continue // as every node does
@@ -175,6 +182,10 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 		for i := range item.Entries {
 			carried = append(carried, item.Entries[i].Blocks...)
 		}
+	}
+	if len(items) == 0 {
+		b.ledger.Skip(index)
+		return
 	}
 	if len(carried) > 0 {
 		r.node.blocks.Keep(index, carried)

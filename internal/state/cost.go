@@ -22,8 +22,8 @@ const (
 
 	// maxPageCost ends a page of a listing, or of links, early.
 	maxPageCost = 2 << 20
-	// amendmentCost stands for copying the policy.
-	amendmentCost = 64 << 10
+	// amendmentCost stands for copying the policy, and for the memory of the edits.
+	amendmentCost = 256 << 10
 )
 
 // ErrTooLarge means that a read would cost more than MaxCost.

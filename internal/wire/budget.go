@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A request of up to freeBytes never waits, so uploads hold up no reads.
+	// A call of up to freeBytes never waits, so uploads hold up no reads.
 	freeBytes = 1 << 10
 	// arrivalLimit is how long a sender may take over a request that has its room.
 	arrivalLimit = 30 * time.Second
@@ -18,20 +18,34 @@ const (
 
 // A Budget bounds the bytes of the requests that many connections have in
 // memory. Those that do not fit wait their turn, unread, in their sockets.
-type Budget struct{ room *semaphore.Weighted }
+// A nil Budget bounds nothing.
+type Budget struct {
+	room  *semaphore.Weighted
+	outer *Budget
+}
 
 // NewBudget returns one of at least MaxFrame bytes.
-func NewBudget(bytes int64) *Budget { return &Budget{semaphore.NewWeighted(max(bytes, MaxFrame))} }
+func NewBudget(bytes int64) *Budget {
+	return &Budget{room: semaphore.NewWeighted(max(bytes, MaxFrame))}
+}
 
-// recv is conn.Recv, into loan's memory if there is one. The caller must release
-// the size of the body.
+// Within returns a budget whose requests must fit in b, and then in outer too.
+func (b *Budget) Within(outer *Budget) *Budget { return &Budget{b.room, outer} }
+
+// Recv is conn.Recv for a frame that fits the budget. The caller must Release the
+// size of the body.
+func (b *Budget) Recv(conn *Conn) (Kind, []byte, error) { return b.recv(conn, nil) }
+
+// recv is Recv, into loan's memory if there is one.
 func (b *Budget) recv(conn *Conn, loan *spare.Loan) (Kind, []byte, error) {
 	kind, size, err := conn.readPrefix()
 	if err != nil {
 		return 0, nil, err
 	}
 	if b != nil && size > freeBytes {
-		b.room.Acquire(context.Background(), int64(spare.Footprint(size))) // every holder lets go in time
+		if err := b.acquire(conn.open, size); err != nil {
+			return 0, nil, err
+		}
 		defer time.AfterFunc(arrivalLimit, func() { conn.Close() }).Stop()
 	}
 	var room []byte
@@ -40,13 +54,29 @@ func (b *Budget) recv(conn *Conn, loan *spare.Loan) (Kind, []byte, error) {
 	}
 	body, err := conn.readBody(room, size)
 	if err != nil {
-		b.release(size)
+		b.Release(size)
 	}
 	return kind, body, err
 }
 
-func (b *Budget) release(size int) {
-	if b != nil && size > freeBytes {
+func (b *Budget) acquire(ctx context.Context, size int) error {
+	if b == nil {
+		return nil
+	}
+	footprint := int64(spare.Footprint(size))
+	if err := b.room.Acquire(ctx, footprint); err != nil {
+		return err
+	}
+	err := b.outer.acquire(ctx, size)
+	if err != nil {
+		b.room.Release(footprint)
+	}
+	return err
+}
+
+// Release gives back the room of a frame whose body had a size.
+func (b *Budget) Release(size int) {
+	for ; b != nil && size > freeBytes; b = b.outer {
 		b.room.Release(int64(spare.Footprint(size)))
 	}
 }

@@ -198,22 +198,53 @@ func ServeBulk(budget *Budget, conn *Conn, limit int, newLoan func() *spare.Loan
 			defer func() { <-slots }()
 			id := [8]byte(body)
 			result, err := handle(kind, body[8:], loan)
+			if held, ok := result.(*Held); ok {
+				defer held.Release()
+				result = held.Value
+			}
 			if err != nil || result == nil {
 				loan.Return() // or a peer that does not read would hold it outside the budget
 			} else {
 				defer loan.Return()
 			}
-			if budget.release(len(body)); err == nil {
-				err = conn.Send(kindResult, &numbered{id: id, body: result})
-			}
-			if err != nil {
-				refusal, relayed := err.(Refusal)
-				if !relayed {
-					refusal = Refusal(err.Error())
-				}
-				text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(refusal)) })
-				conn.Send(kindRefusal, &numbered{id: id, body: text})
-			}
+			budget.Release(len(body))
+			sendAnswer(conn, id, result, err)
 		})
 	}
+}
+
+// A Held result keeps something of its handler's until it has been sent.
+type Held struct {
+	codec.Value
+	Release func()
+}
+
+// ServeOneCall answers the next call on conn.
+func ServeOneCall(conn *Conn, handle Handler) error {
+	kind, body, err := conn.Recv()
+	if err != nil {
+		return err
+	}
+	if len(body) < 8 {
+		return fmt.Errorf("%w: a call without a number", codec.ErrMalformed)
+	}
+	result, err := handle(kind, body[8:])
+	sendAnswer(conn, [8]byte(body), result, err)
+	return nil
+}
+
+// sendAnswer sends a result, or a refusal if there is an error or it is too large.
+func sendAnswer(conn *Conn, id [8]byte, result codec.Value, err error) {
+	if err == nil {
+		err = conn.Send(kindResult, &numbered{id: id, body: result})
+	}
+	if err == nil {
+		return
+	}
+	refusal, relayed := err.(Refusal)
+	if !relayed {
+		refusal = Refusal(err.Error())
+	}
+	text := codec.Func(func(c *codec.Coder) { c.Fixed([]byte(refusal)) })
+	conn.Send(kindRefusal, &numbered{id: id, body: text})
 }

@@ -3,12 +3,14 @@
 package wire
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -21,6 +23,8 @@ const (
 	maxQueued = 1 << 20
 	// maxBorrowed is the largest buffer that Borrow uses again.
 	maxBorrowed = 2 << 20
+	// stallBytes is the least that counts as progress: see LimitStalls.
+	stallBytes = 256 << 10
 )
 
 // Connections are many and mostly idle, so they hold no buffer between frames.
@@ -46,6 +50,15 @@ type Conn struct {
 	socket net.Conn // beneath TLS, so that Close never waits for the peer
 	stream io.ReadWriter
 	prefix [5]byte // of the frame that is being read
+	peeked bool    // prefix is of a frame that has yet to be received
+
+	screened *screened       // if it was accepted
+	open     context.Context // ends with Close
+	closed   context.CancelFunc
+
+	// These belong to whoever is writing.
+	stallLimit time.Duration
+	deadline   time.Time
 
 	mu      sync.Mutex
 	drained sync.Cond
@@ -57,6 +70,7 @@ type Conn struct {
 func newConn(socket net.Conn, stream io.ReadWriter, peer format.PublicKey, s Service) *Conn {
 	c := &Conn{Peer: peer, Service: s, socket: socket, stream: stream}
 	c.drained.L = &c.mu
+	c.open, c.closed = context.WithCancel(context.Background())
 	return c
 }
 
@@ -97,7 +111,7 @@ func (c *Conn) flush() {
 		c.queued = nil
 		c.drained.Broadcast()
 		c.mu.Unlock()
-		_, err := c.stream.Write(out.bytes)
+		err := c.write(out.bytes)
 		if out.bytes = out.bytes[:0]; cap(out.bytes) <= 8<<20 {
 			buffers.Put(out)
 		}
@@ -106,6 +120,35 @@ func (c *Conn) flush() {
 	}
 	c.writing = false
 	c.drained.Broadcast()
+}
+
+// LimitStalls makes writes fail if the peer takes less than stallBytes in about a
+// limit. Call it before any goroutine but the caller's can Send.
+func (c *Conn) LimitStalls(limit time.Duration) { c.stallLimit = limit }
+
+func (c *Conn) write(b []byte) error {
+	if c.stallLimit == 0 {
+		_, err := c.stream.Write(b)
+		return err
+	}
+	for part := range slices.Chunk(b, stallBytes) {
+		if time.Until(c.deadline) < c.stallLimit/2 { // moving it for every write would cost more
+			c.deadline = time.Now().Add(c.stallLimit)
+			c.socket.SetWriteDeadline(c.deadline)
+		}
+		if _, err := c.stream.Write(part); err != nil {
+			c.Close()
+			return err
+		}
+	}
+	return nil
+}
+
+// Peek waits for the next frame, and returns its kind and size. It is still to be received.
+func (c *Conn) Peek() (Kind, int, error) {
+	kind, size, err := c.readPrefix()
+	c.peeked = err == nil
+	return kind, size, err
 }
 
 // Recv returns the next frame. The caller owns the bytes.
@@ -138,7 +181,9 @@ func (c *Conn) Borrow(use func(Kind, []byte) (keep bool, err error)) error {
 }
 
 func (c *Conn) readPrefix() (Kind, int, error) {
-	if _, err := io.ReadFull(c.stream, c.prefix[:]); err != nil {
+	if c.peeked {
+		c.peeked = false
+	} else if _, err := io.ReadFull(c.stream, c.prefix[:]); err != nil {
 		return 0, 0, err
 	}
 	size := int(binary.BigEndian.Uint32(c.prefix[:]))
@@ -151,6 +196,9 @@ func (c *Conn) readPrefix() (Kind, int, error) {
 // readBody fills body. Any more memory follows the bytes that arrive, not the size
 // that was announced.
 func (c *Conn) readBody(body []byte, size int) ([]byte, error) {
+	if size > strangerBytes && c.isStranger() {
+		return nil, errStranger
+	}
 	for len(body) < size {
 		have := len(body)
 		more := min(size-have, max(3*have, 2<<20))
@@ -163,7 +211,13 @@ func (c *Conn) readBody(body []byte, size int) ([]byte, error) {
 }
 
 // Close ends the connection and fails every Send and Recv under way.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	c.closed()
+	return c.socket.Close()
+}
+
+// Context returns one that ends with Close.
+func (c *Conn) Context() context.Context { return c.open }
 
 // RemoteAddr returns the peer's address, for logs.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }

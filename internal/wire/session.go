@@ -35,6 +35,13 @@ const (
 	MaxReads   = 4096     // reads in flight
 )
 
+// DecodeRequest decodes what a client has sent, unless that would take memory out of
+// proportion to its size. It returns the memory that v holds, with that of body.
+func DecodeRequest(body []byte, v codec.Value) (memory int, err error) {
+	memory, err = codec.DecodeWithin(body, v, 4<<20+2*len(body))
+	return len(body) + memory, err
+}
+
 // A Hello says where a client stands.
 type Hello struct {
 	FS        format.Hash

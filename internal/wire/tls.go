@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"container/list"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -88,7 +89,17 @@ func (e *Endpoint) DialAny(ctx context.Context, addr string, s Service) (*Conn, 
 // handle for each in a goroutine of its own. The handler judges Conn.Peer.
 // The connection is closed when the handler returns or ctx ends.
 func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service, handle func(*Conn)) {
+	e.Screen(ctx, l, services, func(c *Conn) {
+		c.Trust()
+		handle(c)
+	})
+}
+
+// Screen is Serve for a port that anyone can reach. Until the handler calls Trust,
+// a connection has a few kilobytes and seconds, and a place among a limited number.
+func (e *Endpoint) Screen(ctx context.Context, l net.Listener, services []Service, handle func(*Conn)) {
 	config := e.config(services...)
+	strangers := &lobby{byHost: map[string]*list.List{}}
 	for number := uint64(1); ; number++ {
 		socket, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -98,14 +109,15 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, services []Service
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
+		stranger := strangers.enter(socket)
 		go func() {
+			defer stranger.leave()
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
-			limit, cancel := context.WithTimeout(ctx, 10*time.Second)
-			c, err := handshake(limit, socket, tls.Server(socket, config))
-			cancel()
+			c, err := handshake(context.Background(), socket, tls.Server(stranger, config))
 			if err == nil {
 				c.Number = number
+				c.screened = stranger
 				handle(c)
 			}
 		}()

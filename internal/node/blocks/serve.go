@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -25,6 +27,8 @@ const (
 	intakeBytes = 64 << 20
 	// arrivalBytes bounds all clients' requests in memory, those uploads among them.
 	arrivalBytes = 4 * intakeBytes
+	// Of all that, one user has these. A call counts until its answer has been sent.
+	userArrivalBytes, userCalls = arrivalBytes / 4, 32
 	// workLimit is how long a node works on one call before it lets the caller try another.
 	workLimit = 10 * time.Second
 )
@@ -44,9 +48,30 @@ func (s *Store) fromNode(conn *wire.Conn) bool {
 }
 
 // Serve answers a node or an enrolled client until the connection ends.
-func (s *Store) Serve(conn *wire.Conn) {
+func (s *Store) Serve(conn *wire.Conn) { s.serve(conn, s.arrivals, s.answer) }
+
+// ServeUser is Serve for one of a user's devices, which share the user's limits.
+func (s *Store) ServeUser(conn *wire.Conn, user format.UserID) {
+	found, _ := s.quotas.LoadOrStore(user, &quota{wire.NewBudget(userArrivalBytes), semaphore.NewWeighted(userCalls)})
+	q := found.(*quota)
+	s.serve(conn, q.arrivals.Within(s.arrivals), func(kind wire.Kind, request []byte, loan *spare.Loan) (codec.Value, error) {
+		if err := q.calls.Acquire(conn.Context(), 1); err != nil {
+			return nil, err
+		}
+		result, err := s.answer(kind, request, loan)
+		return &wire.Held{Value: result, Release: func() { q.calls.Release(1) }}, err
+	})
+}
+
+// A quota is what one user's calls may take of the store.
+type quota struct {
+	arrivals *wire.Budget
+	calls    *semaphore.Weighted
+}
+
+func (s *Store) serve(conn *wire.Conn, budget *wire.Budget, answer wire.BulkHandler) {
 	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
-	limit, budget := clientCalls, s.arrivals
+	limit := clientCalls
 	if s.fromNode(conn) {
 		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
 	}
@@ -54,10 +79,10 @@ func (s *Store) Serve(conn *wire.Conn) {
 		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
 			return nil, errNodesOnly
 		}
-		result, err := s.answer(kind, request, loan)
+		result, err := answer(kind, request, loan)
 		for _, known := range bulk.Refusals {
 			if errors.Is(err, known) {
-				return nil, known
+				return result, known
 			}
 		}
 		return result, err

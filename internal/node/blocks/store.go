@@ -69,6 +69,7 @@ type Store struct {
 	view     atomic.Pointer[view]
 	intake   *semaphore.Weighted // bytes of clients' uploads in progress
 	arrivals *wire.Budget
+	quotas   sync.Map // of *quota, by user
 
 	generation atomic.Uint64 // see bulk.Pong
 	unwritten  unwritten

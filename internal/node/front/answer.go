@@ -25,13 +25,19 @@ func (s *session) answer() {
 }
 
 func (s *session) respond() error {
-	f, endTurn := s.front, func() {}
+	f, endTurn := s.front, s.share.replyBuilt
 	f.mu.Lock()
 	if queue := s.oldQueue(); queue != nil {
 		f.mu.Unlock()
 		if endTurn = s.awaitOldTurn(queue); endTurn == nil {
 			s.signal() // to look again, or to see that it has ended
 			return nil
+		}
+		f.mu.Lock()
+	} else if !s.share.replies.try() {
+		f.mu.Unlock()
+		if err := s.share.replies.take(s.ctx); err != nil {
+			return err
 		}
 		f.mu.Lock()
 	}
@@ -89,18 +95,25 @@ func (s *session) respond() error {
 	late := attach(reply, reads)
 	// Before the client can react to it.
 	s.answered(cursor, proved, reads, len(quick), slow)
-	if err := s.conn.Send(wire.KindReply, reply); err != nil {
+	if err := s.send(wire.KindReply, reply, replySize(reply)); err != nil {
 		return err
 	}
 	for _, r := range late {
 		s.fetch(r.Found.Entry.Content.Root, func(data []byte) {
-			if len(data) > wire.MaxFetched {
-				data = nil
+			if s.send(wire.KindBlock, &wire.Block{ID: r.ID, Data: data}, len(data)) != nil {
+				s.conn.Close()
 			}
-			s.conn.Send(wire.KindBlock, &wire.Block{ID: r.ID, Data: data})
 		})
 	}
 	return nil
+}
+
+func replySize(r *wire.Reply) int {
+	size := ledger.ReplySize(&r.Reply)
+	for i := range r.Blocks {
+		size += len(r.Blocks[i].Data)
+	}
+	return size
 }
 
 // plan decides how far the next reply goes, and whether one is due.
@@ -141,7 +154,7 @@ func attach(reply *wire.Reply, reads []*read) (late []*read) {
 			continue
 		}
 		b := r.block.Load()
-		if b == nil || b.hash != r.Found.Entry.Content.Root || b.data == nil || len(b.data) > wire.MaxFetched || size > wire.MaxCarried {
+		if b == nil || b.hash != r.Found.Entry.Content.Root || b.data == nil || size > wire.MaxCarried {
 			late = append(late, r)
 			continue
 		}
@@ -169,14 +182,14 @@ func (s *session) answered(cursor ledger.Cursor, reply *proof.Reply, reads []*re
 		return
 	}
 	s.cursor, s.heard = cursor, now
-	s.reads, s.open = s.reads[len(reply.Reads)-quick:], s.open-len(reply.Reads)
+	s.reads = s.reads[len(reply.Reads)-quick:]
 	for _, r := range reads {
-		s.held -= r.size
+		s.hold(-r.size, -1)
 	}
 	s.slowDown(slow)
 	f.stats.Quick += uint64(quick)
 	for _, v := range s.saves[:len(reply.Saves)] {
-		f.heldBytes -= v.size
+		s.hold(-v.size, 0)
 	}
 	s.saves = s.saves[len(reply.Saves):]
 	if reply.Latest != nil {

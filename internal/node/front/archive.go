@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/spare"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -15,19 +16,72 @@ const archiveCalls = 16 // at once, on one connection
 var errRange = errors.New("the history is not that long")
 
 func (f *Front) serveArchive(conn *wire.Conn) {
-	wire.ServeCalls(conn, archiveCalls, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	guest := f.screenArchive(conn)
+	if guest == nil {
+		return
+	}
+	defer guest.Leave()
+	noLoan := func() *spare.Loan { return nil }
+	wire.ServeBulk(guest.arrivals, conn, archiveCalls, noLoan, func(kind wire.Kind, request []byte, _ *spare.Loan) (codec.Value, error) {
 		if kind == wire.CallStatus {
 			return f.status(), nil
 		}
-		device, err := f.Enrolled(conn.Peer)
-		if err != nil {
+		if _, enrolled := f.known(conn.Peer); !enrolled {
+			return nil, wire.ErrNotEnrolled
+		}
+		return f.archiveCall(guest, kind, request)
+	})
+}
+
+// screenArchive answers a stranger's calls, until it is found to be enrolled or has gone.
+func (f *Front) screenArchive(conn *wire.Conn) *Guest {
+	for {
+		var refusal error
+		_, enrolled := f.known(conn.Peer)
+		wantsMore := false
+		if !enrolled {
+			kind, _, err := conn.Peek()
+			if err != nil {
+				return nil
+			}
+			wantsMore = kind != wire.CallStatus
+		}
+		if enrolled || wantsMore {
+			guest, err := f.Admit(conn)
+			if err == nil {
+				return guest
+			}
+			refusal = err
+		}
+		answer := func(wire.Kind, []byte) (codec.Value, error) { return f.status(), refusal }
+		if wire.ServeOneCall(conn, answer) != nil {
+			return nil
+		}
+	}
+}
+
+// archiveCall holds one of the user's slots while it works, and until its result has been sent.
+func (f *Front) archiveCall(guest *Guest, kind wire.Kind, request []byte) (codec.Value, error) {
+	slot, ctx := guest.share.archive, guest.conn.Context()
+	if err := slot.take(ctx); err != nil {
+		return nil, err
+	}
+	turn := archiveTurn{front: f, conn: guest.conn, device: guest.Device}
+	defer turn.end()
+	pace := func() error {
+		if turn.ctx == nil {
+			slot.give() // a turn can be long in coming, and the user has only one
+		}
+		return turn.pace()
+	}
+	result, err := f.call(ledger.Archive{Ledger: f.Ledger, Pace: pace}, guest.Device, kind, request)
+	if turn.ctx != nil {
+		turn.pass()
+		if err := slot.take(ctx); err != nil {
 			return nil, err
 		}
-		turn := archiveTurn{front: f, conn: conn, device: device}
-		defer turn.end()
-		result, err := f.call(ledger.Archive{Ledger: f.Ledger, Pace: turn.pace}, device, kind, request)
-		return result, cmp.Or(f.Ledger.Err(), expiry(err))
-	})
+	}
+	return &wire.Held{Value: result, Release: slot.give}, cmp.Or(f.Ledger.Err(), expiry(err))
 }
 
 func (f *Front) status() *wire.NodeStatus {
@@ -103,7 +157,7 @@ func (f *Front) call(l ledger.Archive, device format.DeviceID, kind wire.Kind, r
 
 func (f *Front) amendments(r wire.Range) (codec.Value, error) {
 	if r.To > f.Ledger.Tip().State.Policy.Number+1 {
-		if _, err := f.barrier(randomHash()); err != nil {
+		if err := f.CatchUp(); err != nil {
 			return nil, err
 		}
 	}
@@ -113,7 +167,7 @@ func (f *Front) amendments(r wire.Range) (codec.Value, error) {
 
 func (f *Front) look(l ledger.Archive, request []byte) (codec.Value, error) {
 	var look wire.Look
-	if err := codec.Decode(request, &look); err != nil {
+	if _, err := wire.DecodeRequest(request, &look); err != nil {
 		return nil, err
 	}
 	if ledger.Cost(look.Queries) > maxReadCost {

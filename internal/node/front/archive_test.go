@@ -37,6 +37,7 @@ func newLibrary(t *testing.T) *library {
 	}
 	s.Restart()
 	f := &Front{Config: Config{Ledger: s.Ledger}, ctx: t.Context(), oldTurns: newOldTurns(), tip: s.Tip()}
+	f.shares = map[format.UserID]*share{}
 	f.policyChanged()
 	t.Cleanup(f.running.Wait)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/reach"
@@ -11,15 +12,40 @@ import (
 // maxFileBlocks bounds the blocks of one update's files: some terabytes.
 const maxFileBlocks = 1 << 22
 
-// missingBelow returns the blocks that an update's larger files lack. A root
+// checkedAtOnce is how many of them are gathered before they are looked for.
+const checkedAtOnce = 1 << 16
+
+// missingBelow returns some of the blocks that an update's larger files lack. A root
 // that is stored says nothing of the rest: they may have been uploaded long
 // before it, or belong to a version that is expiring. Asking for them also
 // keeps them from the sweeps that are under way.
-func (f *Front) missingBelow(ctx context.Context, changes []format.Change) ([]format.Hash, error) {
-	var all []format.Hash
-	walker := reach.Walker{Get: f.Blocks.Get, Visit: func(children []format.Hash) error {
-		if all = append(all, children...); len(all) > maxFileBlocks {
+func (s *session) missingBelow(ctx context.Context, changes []format.Change) (missing []format.Hash, err error) {
+	if !slices.ContainsFunc(changes, indexed) {
+		return nil, nil
+	}
+	if err := s.share.blockChecks.take(ctx); err != nil {
+		return nil, err
+	}
+	defer s.share.blockChecks.give()
+	var (
+		unchecked []format.Hash
+		count     int
+	)
+	check := func() (err error) {
+		if len(unchecked) > 0 && len(missing) == 0 {
+			missing, err = s.front.Blocks.Lost(ctx, unchecked)
+		}
+		unchecked = nil
+		return err
+	}
+	walker := reach.Walker{Get: s.front.Blocks.Get, Visit: func(children []format.Hash) error {
+		unchecked = append(unchecked, children...)
+		count += len(children)
+		switch {
+		case count > maxFileBlocks:
 			return errors.New("the update has too many blocks")
+		case len(unchecked) >= checkedAtOnce:
+			return check()
 		}
 		return nil
 	}}
@@ -28,10 +54,8 @@ func (f *Front) missingBelow(ctx context.Context, changes []format.Change) ([]fo
 			return nil, err
 		}
 	}
-	if len(all) == 0 {
-		return nil, nil
-	}
-	return f.Blocks.Lost(ctx, all)
+	err = check()
+	return missing, err
 }
 
 // Barrier makes an epoch after all that the node has proposed, and returns the

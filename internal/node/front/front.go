@@ -51,6 +51,9 @@ type Config struct {
 	Order  Order
 	Blocks Blocks
 	Spread func(News) // tells the other nodes, without waiting
+	// CatchUp returns once the ledger holds all that was committed before the call.
+	// It adds nothing to the history, and may take a moment longer than a ticket.
+	CatchUp func() error
 	// Condition gives what a NodeStatus says of the rest of the node.
 	Condition func() (drained bool, trouble string)
 	Disk      func() (total, free uint64)
@@ -81,13 +84,14 @@ type Front struct {
 	running  sync.WaitGroup
 	signed   [256]atomic.Pointer[signedHead]
 	oldTurns oldTurns
+	arrivals *wire.Budget
 
 	mu       lock
 	tip      *ledger.Epoch
 	tipAt    time.Time
 	devices  map[format.PublicKey]format.DeviceID
 	sessions map[format.DeviceID][]*session
-	guests   map[*wire.Conn]struct{}
+	shares   map[format.UserID]*share
 	busy     map[*session]struct{} // those that await any answer
 	waiting  map[*session]struct{} // those whose answer awaits only a vouch
 	balancer
@@ -119,7 +123,8 @@ func (l *lock) Unlock() {
 // New starts a front.
 func New(c Config) *Front {
 	f := &Front{
-		Config: c, oldTurns: newOldTurns(), tip: c.Ledger.Tip(), guests: map[*wire.Conn]struct{}{},
+		Config: c, oldTurns: newOldTurns(), tip: c.Ledger.Tip(),
+		shares: map[format.UserID]*share{}, arrivals: wire.NewBudget(nodeArrivals),
 		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
 		balancer: balancer{sentAway: map[format.DeviceID]time.Time{}, loads: map[format.NodeID]heardLoad{}},
 		panel:    panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
@@ -179,6 +184,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 		if f.tip = e; e.Header.Policy != old.Header.Policy {
 			f.policyChanged()
 		}
+		f.chargeTime(e.Took, now)
 		for i := range e.Counted {
 			s := &e.Counted[i].Structure
 			for _, session := range f.sessions[s.Device] {
@@ -215,45 +221,28 @@ func (f *Front) policyChanged() {
 			s.refuse(wire.NotEnrolled, string(wire.ErrNotEnrolled))
 		}
 	}
-	for conn := range f.guests {
-		if _, enrolled := f.devices[conn.Peer]; !enrolled {
-			conn.Close()
-		}
-	}
+	f.closeRevoked()
 }
 
 // Enrolled returns the device with a key. It catches up before it says no.
 func (f *Front) Enrolled(key format.PublicKey) (format.DeviceID, error) {
-	for caughtUp := false; ; caughtUp = true {
-		f.mu.Lock()
-		id, ok := f.devices[key]
-		f.mu.Unlock()
-		if ok {
-			return id, nil
-		}
-		if caughtUp {
-			return 0, wire.ErrNotEnrolled
-		}
-		if _, err := f.barrier(randomHash()); err != nil {
-			return 0, err
-		}
+	if id, ok := f.known(key); ok {
+		return id, nil
 	}
+	if !f.Order.Status().Ready || f.CatchUp() != nil {
+		return 0, errNotReady
+	}
+	if id, ok := f.known(key); ok {
+		return id, nil
+	}
+	return 0, wire.ErrNotEnrolled
 }
 
-// Admit checks that a connection for another service is an enrolled device's,
-// and closes it if that is revoked before done is called.
-func (f *Front) Admit(conn *wire.Conn) (done func(), err error) {
-	if _, err := f.Enrolled(conn.Peer); err != nil {
-		return nil, err
-	}
+func (f *Front) known(key format.PublicKey) (format.DeviceID, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.guests[conn] = struct{}{}
-	return func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		delete(f.guests, conn)
-	}, nil
+	id, ok := f.devices[key]
+	return id, ok
 }
 
 // Stats returns the counts so far.
@@ -289,6 +278,9 @@ func (f *Front) Tend() {
 		f.lastReady = now
 	}
 	for s := range f.busy {
+		if s.throttled {
+			s.release()
+		}
 		if now.Sub(f.lastReady) > unreadyFor {
 			s.refuse(wire.NotReady, errNotReady.Error())
 		} else if now.Sub(s.heard) > beatEvery {

@@ -122,6 +122,14 @@ func (t *archiveTurn) beat() {
 	}
 }
 
+// pass lets other users have the archive. The user keeps its place until end.
+func (t *archiveTurn) pass() {
+	if len(t.held) == 2 {
+		t.held[1].Release(1)
+		t.held = t.held[:1]
+	}
+}
+
 func (t *archiveTurn) end() {
 	if t.ctx != nil {
 		t.stop()

@@ -24,9 +24,8 @@ const (
 	// A lost item is usually noticed at once; this is for when it is not.
 	lostAfter = 2 * time.Second
 	itemBytes = 1 << 20
-	// A node refuses work beyond these.
+	// A node refuses reads beyond this.
 	maxQueuedReads = 1 << 17
-	maxHeldBytes   = 256 << 20
 )
 
 var errNotReady = errors.New("the node is catching up, or cut off from the others")
@@ -149,6 +148,7 @@ func (f *Front) requeue() {
 		f.tickets, saves = append(f.tickets, b.tickets...), append(saves, b.saves...)
 	}
 	f.saves, f.flying = slices.DeleteFunc(append(saves, f.saves...), (*save).settled), nil
+	f.saves = slices.DeleteFunc(f.saves, (*save).withdraw)
 }
 
 type landing struct {

@@ -67,6 +67,7 @@ type roster struct {
 	shortSince time.Time
 	silence    time.Duration // allowed beyond lateAfter
 	advanced   time.Time     // when the vouched head last moved, or was the tip
+	caughtUp   time.Time     // when updates last had no reason to wait for the followers
 	loner      *session      // the last that lost patience
 	holding    bool          // new updates wait for the followers
 
@@ -99,6 +100,7 @@ type seat struct {
 	user    format.UserID
 	lot     uint32
 	lasting bool
+	reached uint64
 }
 
 func seated(seats []seat, user format.UserID) bool {
@@ -127,12 +129,12 @@ func (f *Front) seats(seats []seat, now time.Time) []seat {
 		case now.After(s.until):
 			f.dismiss(s)
 		default:
-			seats = append(seats, seat{s.user, s.lot, s.until.Sub(now) > handover})
+			seats = append(seats, seat{s.user, s.lot, s.until.Sub(now) > handover, s.reached})
 		}
 	}
 	for user, v := range f.best {
 		if v.until.After(now) && !f.late(v.progress, now) && !seated(seats, user) {
-			seats = append(seats, seat{user, v.Lot, v.until.Sub(now) > handover})
+			seats = append(seats, seat{user, v.Lot, v.until.Sub(now) > handover, v.reached})
 		}
 	}
 	return seats
@@ -161,7 +163,7 @@ func (f *Front) review(now time.Time) {
 		if (myTurn && now.After(s.rested) && (s.rate <= busyRate || anyone) || len(seats) < need) && !seated(seats, s.user) {
 			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
 				f.appoint(s, now)
-				seats, myTurn, f.shortSince = append(seats, seat{s.user, s.lot, true}), false, now
+				seats, myTurn, f.shortSince = append(seats, seat{s.user, s.lot, true, s.reached}), false, now
 			}
 		}
 	}
@@ -174,12 +176,25 @@ func (f *Front) review(now time.Time) {
 			s.wakeUp()
 		}
 	}
-	f.holding = len(seats) >= need && f.vouched.Size < f.past[0].tip
+	f.holding = f.mustHold(seats, need, now)
 	for _, s := range f.followers {
 		if s.ready() {
 			s.wakeUp()
 		}
 	}
+}
+
+// mustHold reports whether new updates must wait for the followers. They wait only
+// for a moment while one of those keeps up, for the others may be slow on purpose,
+// and a client whose update waits cannot be asked to take their place.
+func (f *Front) mustHold(seats []seat, need int, now time.Time) bool {
+	tip := f.past[0].tip
+	if len(seats) < need || f.vouched.Size >= tip {
+		f.caughtUp = now
+		return false
+	}
+	oneKeepsUp := slices.ContainsFunc(seats, func(s seat) bool { return s.reached >= tip })
+	return !oneKeepsUp || now.Sub(f.caughtUp) < patience
 }
 
 func (f *Front) appoint(s *session, now time.Time) {

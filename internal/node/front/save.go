@@ -7,6 +7,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -16,10 +17,10 @@ const (
 	logBlockBytes = 64 << 10
 	// One session has no more than this in the log's hands, so that a bulk
 	// load leaves room between its updates for everyone else's.
-	sessionWeight = 1024
-	sessionBytes  = 64 << 20
-	storeTimeout  = 5 * time.Second
-	belowTimeout  = time.Minute
+	sessionWeight  = 1024
+	bytesPerWeight = 4 << 10
+	storeTimeout   = 5 * time.Second
+	belowTimeout   = time.Minute
 )
 
 // A save is a counted structure that awaits its answer.
@@ -27,7 +28,8 @@ type save struct {
 	session *session
 	entry   ledger.Entry
 	hash    format.Hash
-	size    int
+	size    int // in memory
+	weight  int
 
 	stored   bool   // its blocks are safe, or will be with the log
 	released bool   // to the proposer
@@ -40,6 +42,7 @@ func (s *save) settled() bool { return s.at > 0 || s.session.closed || s.session
 func (s *session) save(r *wire.Request, size int) error {
 	f, structure := s.front, &r.Structure
 	v := &save{session: s, entry: ledger.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
+	v.weight = max(ledger.Weight(structure), state.Size(structure)/bytesPerWeight)
 	policy := f.Ledger.Tip().State.Policy
 	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
@@ -99,11 +102,7 @@ func (s *session) admit(v *save) (bool, error) {
 	f, structure, now := s.front, &v.entry.Structure, time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	held := v.size
-	for _, other := range s.saves {
-		held += other.size
-	}
-	if len(s.saves) > wire.MaxWindow || held > sessionBytes || f.heldBytes+v.size > maxHeldBytes {
+	if len(s.saves) > wire.MaxWindow || !s.hasRoomFor(v) {
 		return false, refusal(wire.Busy, "too many updates are waiting")
 	}
 	counter := f.tip.State.Vector.At(s.device.Slot())
@@ -116,7 +115,8 @@ func (s *session) admit(v *save) (bool, error) {
 	if !follows {
 		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")
 	}
-	s.saves, f.heldBytes = append(s.saves, v), f.heldBytes+v.size
+	s.saves = append(s.saves, v)
+	s.hold(v.size, 0)
 	f.stats.Saves++
 	s.operations++
 	s.begin(now)
@@ -150,7 +150,7 @@ func (s *session) store(v *save, blocks [][]byte, others []format.Hash) {
 		cancel()
 		ctx, cancel = context.WithTimeout(s.ctx, belowTimeout)
 		defer cancel()
-		missing, err = f.missingBelow(ctx, v.entry.Structure.Update.Changes)
+		missing, err = s.missingBelow(ctx, v.entry.Structure.Update.Changes)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -187,6 +187,7 @@ func (s *session) counted(counter uint32, now time.Time) {
 // release hands the proposer those saves that are ready, in order.
 func (s *session) release() {
 	weight := 0
+	s.throttled = false
 	for _, v := range s.saves {
 		if v.at > 0 {
 			continue
@@ -194,8 +195,25 @@ func (s *session) release() {
 		if !v.stored || weight >= sessionWeight {
 			return
 		}
-		if weight += ledger.Weight(&v.entry.Structure); !v.released {
-			v.released, s.front.saves = true, append(s.front.saves, v)
+		weight += v.weight
+		if v.released {
+			continue
 		}
+		if v.entry.Structure.Op != format.OpSeal && s.share.throttled() {
+			s.throttled = true
+			return
+		}
+		v.released = true
+		s.front.saves = append(s.front.saves, v)
 	}
+}
+
+// withdraw takes a save back from the proposer if its user must wait, and reports whether it did.
+func (s *save) withdraw() bool {
+	if !s.session.throttled && !s.session.share.throttled() {
+		return false
+	}
+	s.released = false
+	s.session.throttled = true
+	return true
 }

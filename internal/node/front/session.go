@@ -17,8 +17,15 @@ import (
 )
 
 const (
-	maxReadCost  = 2048
-	decodedItem  = 256 // about what a decoded query or change takes
+	deviceSessions = 4
+	maxReadCost    = 2048
+	readMemory     = 2 << 10 // about what a read takes, beside its queries
+	// deniedAmendment is about the memory that one which must fail may add to the history.
+	deniedAmendment = 256 << 10
+	maxHello        = 1 << 10
+	helloTimeout    = 10 * time.Second
+	// A request of up to this size is read without waiting for the user's budget.
+	smallRequest = 128 << 10
 	blockTimeout = 2 * time.Second
 	// A client that stops reading keeps its replies from being sent, and its
 	// own session from ending politely, for no longer than this.
@@ -32,7 +39,8 @@ type session struct {
 	conn    *wire.Conn
 	ctx     context.Context
 	workers sync.WaitGroup // the one that answers, and those that fetch or store blocks
-	fetches chan struct{}
+	fetches slots          // until their blocks have been sent
+	share   *share
 	wake    chan struct{}
 	yield   atomic.Bool // the client is to be told that another copy of its device waits
 
@@ -45,7 +53,7 @@ type session struct {
 	// The rest is guarded by the front's mutex.
 	cursor  ledger.Cursor
 	open    int     // reads not yet answered
-	held    int     // the memory that they take
+	held    int     // the memory that they and the saves take
 	quick   []*read // those whose tickets are in the history, and that may need no vouch
 	reads   []*read // those that await one, in the order of their tickets
 	saves   []*save // not yet answered, in order
@@ -55,6 +63,8 @@ type session struct {
 	woken   bool
 	refusal *wire.Refuse
 	closed  bool
+	// throttled says that saves wait, because the user has had its part of the time.
+	throttled bool
 	duty
 
 	operations, rate int // in this second, and in the last
@@ -78,50 +88,57 @@ func refusal(reason wire.Reason, detail string) error {
 
 func (f *Front) serveSession(conn *wire.Conn) {
 	ctx, cancel := context.WithCancel(f.ctx)
-	s := &session{front: f, conn: conn, ctx: ctx, key: conn.Peer, wake: make(chan struct{}, 1), fetches: make(chan struct{}, 256)}
+	s := &session{front: f, conn: conn, ctx: ctx, key: conn.Peer, wake: make(chan struct{}, 1), fetches: make(slots, 256)}
 	defer s.workers.Wait()
 	defer conn.Close()
 	defer cancel()
+	defer context.AfterFunc(conn.Context(), cancel)()
 
 	var refuse *wire.Refuse
-	if err := s.greet(); err != nil {
+	guest, err := f.Admit(conn)
+	switch {
+	case err == nil:
+		defer guest.Leave()
+		err = s.greet(guest)
+	case errors.Is(err, wire.ErrNotEnrolled):
+		err = refusal(wire.NotEnrolled, string(wire.ErrNotEnrolled))
+	default:
+		err = refusal(wire.NotReady, errNotReady.Error())
+	}
+	if err != nil {
 		if errors.As(err, &refuse) {
 			conn.Send(wire.KindRefuse, refuse)
-			s.drain()
+			conn.Drain(lingerFor)
 		}
 		return
 	}
 	defer s.leave()
 	s.workers.Go(s.answer)
-	if err := s.receive(); errors.As(err, &refuse) {
+	if err := s.receive(guest.arrivals); errors.As(err, &refuse) {
 		f.mu.Lock()
 		s.refuse(refuse.Reason, refuse.Detail)
 		f.mu.Unlock()
-		s.drain()
+		conn.Drain(lingerFor)
 	}
 }
 
-// drain waits for the client to hang up. Closing on unread requests would
-// reset the connection, and could take the last frame with it.
-func (s *session) drain() {
-	defer time.AfterFunc(lingerFor, func() { s.conn.Close() }).Stop()
-	for {
-		if _, _, err := s.conn.Recv(); err != nil {
-			return
-		}
+func (s *session) receiveHello() (wire.Kind, []byte, error) {
+	defer time.AfterFunc(helloTimeout, func() { s.conn.Close() }).Stop()
+	kind, size, err := s.conn.Peek()
+	if err != nil || size > maxHello {
+		return kind, nil, err
 	}
+	return s.conn.Recv()
 }
 
-func (s *session) greet() error {
+func (s *session) greet(guest *Guest) error {
 	f := s.front
-	var err error
-	if s.device, err = f.Enrolled(s.key); errors.Is(err, wire.ErrNotEnrolled) {
-		return refusal(wire.NotEnrolled, string(wire.ErrNotEnrolled))
-	}
-	if err != nil || !f.Order.Status().Ready {
+	s.device = guest.Device
+	s.share = guest.share
+	if !f.Order.Status().Ready {
 		return refusal(wire.NotReady, errNotReady.Error())
 	}
-	kind, body, err := s.conn.Recv()
+	kind, body, err := s.receiveHello()
 	if err != nil {
 		return err
 	}
@@ -137,7 +154,7 @@ func (s *session) greet() error {
 	}
 	if d != nil {
 		s.conn.Send(wire.KindDiverged, d)
-		s.drain()
+		s.conn.Drain(lingerFor)
 		return errors.New("diverged")
 	}
 	s.user, s.noVouches = policy.Devices[s.device].User, hello.NoVouches
@@ -147,8 +164,9 @@ func (s *session) greet() error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if others := f.sessions[s.device]; len(others) >= 4 {
-		others[0].conn.Close()
+	others := f.sessions[s.device]
+	for _, old := range others[:max(len(others)-(deviceSessions-1), 0)] {
+		old.conn.Close()
 	}
 	f.sessions[s.device] = append(f.sessions[s.device], s)
 	f.stats.Sessions++
@@ -190,8 +208,9 @@ func (s *session) leave() {
 	if f.sessions[s.device] = slices.DeleteFunc(f.sessions[s.device], func(o *session) bool { return o == s }); len(f.sessions[s.device]) == 0 {
 		delete(f.sessions, s.device)
 	}
-	for _, save := range s.saves {
-		f.heldBytes -= save.size
+	s.hold(-s.held, -s.open)
+	if len(s.saves) > 0 {
+		f.saves = slices.DeleteFunc(f.saves, func(v *save) bool { return v.session == s })
 	}
 	s.saves = nil
 	delete(f.busy, s)
@@ -223,57 +242,79 @@ func (s *session) signal() {
 	}
 }
 
-func (s *session) receive() error {
+// receive takes requests until the session ends. Large ones wait for room in arrivals.
+func (s *session) receive(arrivals *wire.Budget) error {
 	for {
-		kind, body, err := s.conn.Recv()
+		_, size, err := s.conn.Peek()
 		if err != nil {
 			return err
 		}
-		switch kind {
-		case wire.KindRequest:
-			err = s.request(body)
-		case wire.KindReads:
-			var r wire.Reads
-			if err = codec.Decode(body, &r); err != nil {
-				return refusal(wire.BadRequest, err.Error())
-			}
-			err = s.read(&r.Structure, len(body), r.Asks...)
-		case wire.KindVouch:
-			err = s.vouch(body)
-		default:
-			err = refusal(wire.BadRequest, "unknown frame")
+		if size > wire.MaxRequest {
+			return refusal(wire.BadRequest, "the request is too large")
 		}
+		var budget *wire.Budget
+		if size > smallRequest {
+			budget = arrivals
+		}
+		kind, body, err := budget.Recv(s.conn)
+		if err != nil {
+			return err
+		}
+		err = s.take(kind, body)
+		budget.Release(size)
 		if err != nil {
 			return err
 		}
 	}
 }
 
+func (s *session) take(kind wire.Kind, body []byte) error {
+	switch kind {
+	case wire.KindRequest:
+		return s.request(body)
+	case wire.KindReads:
+		var r wire.Reads
+		memory, err := wire.DecodeRequest(body, &r)
+		if err != nil {
+			return refusal(wire.BadRequest, err.Error())
+		}
+		return s.read(&r.Structure, memory, r.Asks...)
+	case wire.KindVouch:
+		return s.vouch(body)
+	}
+	return refusal(wire.BadRequest, "unknown frame")
+}
+
 func (s *session) request(body []byte) error {
 	r := new(wire.Request)
-	if len(body) > wire.MaxRequest {
-		return refusal(wire.BadRequest, "the request is too large")
-	}
-	if err := codec.Decode(body, r); err != nil {
+	memory, err := wire.DecodeRequest(body, r)
+	if err != nil {
 		return refusal(wire.BadRequest, err.Error())
 	}
 	if r.Structure.Device != s.device {
 		return refusal(wire.BadRequest, "the request is another device's")
 	}
 	if r.Structure.Op == format.OpRead {
-		return s.read(&r.Structure, len(body), r.Ask)
+		return s.read(&r.Structure, memory, r.Ask)
 	}
-	return s.save(r, len(body))
+	if r.Structure.Op == format.OpAmend && !s.front.Ledger.Tip().State.Policy.Users[s.user].Admin {
+		// It will be refused, but its device may have been an administrator's when it signed.
+		if memory > 2*len(body)+deniedAmendment {
+			return refusal(wire.BadRequest, "the amendment is too large for one who is no administrator")
+		}
+		r.Grants = nil
+	}
+	return s.save(r, memory)
 }
 
 // read has a ticket ordered. Its signature is not checked: the connection has
 // already proved who is asking, and a read changes nothing.
 func (s *session) read(structure *format.Structure, size int, asks ...wire.Ask) error {
 	f, reads := s.front, make([]read, len(asks))
-	share := (size + decodedItem*structure.Items()) / max(len(asks), 1)
+	each := readMemory + size/max(len(asks), 1)
 	for i := range reads {
 		r := &reads[i]
-		r.request, r.size, r.ID, r.Queries = &asks[i], share, asks[i].ID, asks[i].Part.Of(structure)
+		r.request, r.size, r.ID, r.Queries = &asks[i], each, asks[i].ID, asks[i].Part.Of(structure)
 		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
 			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
 		}
@@ -292,21 +333,22 @@ func (s *session) read(structure *format.Structure, size int, asks ...wire.Ask) 
 	}}
 	now := time.Now()
 	f.mu.Lock()
-	tip, full := f.tip, s.open+len(reads) > wire.MaxReads || s.held > sessionBytes || len(f.tickets) >= maxQueuedReads
+	tip, full := f.tip, s.open+len(reads) > wire.MaxReads || !s.hasRoom(each*len(reads)) || len(f.tickets) >= maxQueuedReads
 	if !full && len(reads) > 0 {
-		s.open, s.held = s.open+len(reads), s.held+share*len(reads)
+		s.hold(each*len(reads), len(reads))
 		s.begin(now)
 		f.tickets = append(f.tickets, t)
 		f.stats.Reads += uint64(len(reads))
 		s.operations += len(reads)
 		f.propose(now)
 	}
+	prefetching := s.share.reads <= userPrefetches
 	f.mu.Unlock()
 	if full {
 		return refusal(wire.Busy, "too many reads are waiting")
 	}
 	for i := range reads {
-		if asks[i].Fetch {
+		if asks[i].Fetch && prefetching {
 			s.prefetch(&reads[i], tip)
 		}
 	}
@@ -321,21 +363,31 @@ func (s *session) prefetch(r *read, tip *ledger.Epoch) {
 		return
 	}
 	h := found.Content.Root
-	if data, ok := s.front.Blocks.Peek(h); ok {
+	if data, ok := s.front.Blocks.Peek(h); ok && len(data) <= wire.MaxFetched {
 		r.block.Store(&fetched{h, data})
 		return
 	}
 	s.fetch(h, func(data []byte) { r.block.Store(&fetched{h, data}) })
 }
 
-// fetch gets a block in the background. It gives nil if that fails.
+// fetch gets a block in the background. It gives nil if that fails, or if the block
+// is larger than its file claimed.
 func (s *session) fetch(h format.Hash, done func([]byte)) {
-	s.fetches <- struct{}{}
+	if s.fetches.take(s.ctx) != nil {
+		return
+	}
 	s.workers.Go(func() {
-		defer func() { <-s.fetches }()
+		defer s.fetches.give()
 		ctx, cancel := context.WithTimeout(s.ctx, blockTimeout)
 		defer cancel()
-		data, _ := s.front.Blocks.Get(ctx, h)
+		var data []byte
+		if s.share.fetches.take(ctx) == nil {
+			data, _ = s.front.Blocks.Get(ctx, h)
+			s.share.fetches.give()
+		}
+		if len(data) > wire.MaxFetched {
+			data = nil
+		}
 		done(data)
 	})
 }

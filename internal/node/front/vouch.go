@@ -68,6 +68,9 @@ func (s *session) vouch(body []byte) error {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if s.unvouched == 0 {
+		return nil // nobody asked for it, and passing it on could crowd out those that count
+	}
 	news := News{Word: &Word{Vouch: v, Node: f.Self}}
 	if s.following() {
 		news.Word.LeaseMs, news.Word.Lot = uint32(max(s.until.Sub(now).Milliseconds(), 0)), s.lot
@@ -76,7 +79,7 @@ func (s *session) vouch(body []byte) error {
 	if s.following() && s.known {
 		news.Urgent = f.waitingFor(s.last.Size, v.Size)
 	}
-	s.unvouched, s.last, s.known = max(s.unvouched-1, 0), v, true
+	s.unvouched, s.last, s.known = s.unvouched-1, v, true
 	if v.Size > s.reached {
 		s.progress = progress{v.Size, now}
 	}

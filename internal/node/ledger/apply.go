@@ -69,6 +69,13 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	return made
 }
 
+// Skip passes an entry of the log that makes no epoch, so that the log can drop it.
+func (l *Ledger) Skip(index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.index = index
+}
+
 // A builder is an epoch in the making.
 type builder struct {
 	*Epoch

@@ -181,6 +181,7 @@ func (l *Log) Serve(conn *wire.Conn) {
 		return
 	}
 	defer l.running.Done()
+	conn.Trust()
 	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
 	var err error
 	switch conn.Service {

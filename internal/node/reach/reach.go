@@ -25,9 +25,12 @@ type index struct {
 	levels uint8
 }
 
+// maxLevels is more than any reader accepts. Each level holds a block in memory.
+const maxLevels = 16
+
 // Below visits all of a file's blocks but its root.
 func (w *Walker) Below(ctx context.Context, root format.Hash, levels uint8) error {
-	if levels < 2 {
+	if levels < 2 || levels > maxLevels {
 		return nil
 	}
 	if _, seen := w.seen.LoadOrStore(index{root, levels}, nil); seen {
