@@ -128,15 +128,16 @@ func runAll(t *testing.T, searches []search) {
 var (
 	statesStored = regexp.MustCompile(`\S+ states, stored`)
 	incomplete   = regexp.MustCompile(`Search not completed|depth too small`)
+	spinRemark   = regexp.MustCompile(`(?m)^spin: .*\n`)
 	witnessLine  = regexp.MustCompile(`witness: (.*?)\\n`)
 )
 
 func (s search) run(t *testing.T) {
 	dir := t.TempDir()
 	s.compile(t, dir)
-	limits := []string{"-m1000000", "-w23"}
+	limits := []string{"-m4000000", "-w23"}
 	if *deep {
-		limits = []string{"-m50000000", "-w28"}
+		limits = []string{"-m100000000", "-w28"}
 	}
 	// A model ends a run by blocking, so -E accepts any end state.
 	report := command(t, dir, "./pan", append(limits, "-E")...)
@@ -182,7 +183,7 @@ func (s search) compile(t *testing.T, dir string) {
 }
 
 func (s search) spinArgs(flags ...string) []string {
-	var args []string
+	args := []string{"-o3"} // otherwise a witness is merged into its guard, and never listed
 	for setting := range strings.FieldsSeq(s.settings) {
 		args = append(args, "-D"+setting)
 	}
@@ -191,6 +192,7 @@ func (s search) spinArgs(flags ...string) []string {
 
 func (s search) judgeTrail(t *testing.T, trail string) {
 	story, _, _ := strings.Cut(trail, "spin: trail ends")
+	story = spinRemark.ReplaceAllString(story, "")
 	if s.violation == "" || !strings.Contains(story, "violation: "+s.violation) {
 		t.Fatalf("an unexpected counter-example:\n%s", story)
 	}

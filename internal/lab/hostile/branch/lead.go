@@ -1,0 +1,49 @@
+package branch
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// ForgeLike adds a false epoch whose state is s. The policy in s is the one at the
+// tip of another history, so that one's amendments replace this one's. The history
+// can no longer be forked at an earlier size.
+func (h *History) ForgeLike(other *History, s state.State) {
+	h.Forge(s)
+	h.amendments = slices.Clip(other.amendments)
+}
+
+// Jump returns a reply that takes a client to the tip, given the size of its head
+// and the number of its policy. The caller adds vouches or marks.
+func (b *Branch) Jump(from, policy uint64) *wire.Reply {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h := &b.history
+	tip := &h.Tip().State
+	r := new(wire.Reply)
+	r.Steps = h.steps(from, h.Size())
+	r.Amendments = h.amendments[min(policy, tip.Policy.Number)+1:]
+	r.Vector = tip.Vector.Delta()
+	r.Whole = true
+	r.Witness = Answers(tip, nil)
+	r.Signature = b.checkpoint(h.Size()).Signature
+	return r
+}
+
+// VouchFor offers a vouch for this history's tip as one for an earlier size.
+func (h *History) VouchFor(size uint64, v format.Vouch) proof.Vouched {
+	return proof.Vouched{Vouch: v, Ahead: h.span(nil, size, h.Size())}
+}
+
+// MarkFor offers a seal whose view is this history's tip as a mark of an earlier size.
+func (h *History) MarkFor(size uint64, seal format.Structure) proof.Mark {
+	mark := proof.Mark{Structure: seal}
+	if size < h.Size() {
+		mark.Accepted = &h.steps(size, h.Size())[0]
+	}
+	return mark
+}
