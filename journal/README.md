@@ -67,6 +67,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## Testing
 
 - [testing-the-verifier](testing-the-verifier.md): showing that each of its checks is there.
+- [modelling-the-protocol](modelling-the-protocol.md): a model in Spin, the holes that it confirmed, and a simulator with revoked keys.
 - [hostile-server](hostile-server.md): an adversary outside the node, and what it found.
 - [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
 - [judging-a-record](judging-a-record.md): checking the promises without believing the system.

@@ -14,7 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
-var deep = flag.Bool("deep", false, "also search the larger bounds, which takes minutes and about 20 GB")
+var deep = flag.Bool("deep", false, "also search the larger bounds, which takes minutes and over 10 GB")
 
 // A search is one model, with some of its rules or bounds changed.
 type search struct {
@@ -70,7 +70,7 @@ func TestEarlierRulesFail(t *testing.T) {
 		{name: "a vouch names no policy", file: "vouch.pml", settings: vouchesAlone + "VOUCH_POLICY=0", violation: fooledDevice},
 		{name: "amendments are ordered again", file: "vouch.pml", settings: vouchesAlone + "VOUCH_BASE=1", violation: fooledDevice},
 		{name: "muted vouchers", file: "vouch.pml", settings: unplaced + "VOUCH_BASE=1 MUTE=1 MARK_POLICY=0", violation: fooledDevice},
-		{name: "resume only revokes again", file: "resume.pml", settings: "RESUME_REFUSES=0 RECOVER_REFUSES=0 OWN_HORIZON=0 REVOKE_FIRST=0 FORGERY=0", violation: thiefSurvives},
+		{name: "resume only revokes again", file: "resume.pml", settings: "RESUME_UNDOES=0 RECOVER_REFUSES=0 OWN_HORIZON=0 REVOKE_FIRST=0 FORGERY=0", violation: thiefSurvives},
 	})
 }
 
@@ -85,10 +85,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "a note's policy", file: "notes.pml", settings: "NOTE_POLICY=0", violation: missedFooled},
 		{name: "seals", file: "notes.pml", settings: "SEALS=0 FORGERY=0", violation: missedFork},
 		{name: "views", file: "notes.pml", settings: "VIEWS=0 FORGERY=0", violation: missedFork},
-		{name: "resume refuses amendments", file: "resume.pml", settings: "RESUME_REFUSES=0", violation: thiefSurvives},
+		{name: "resume undoes enrolments", file: "resume.pml", settings: "RESUME_UNDOES=0 FORGERY=0", violation: thiefSurvives},
 		{name: "resume refuses a horizon", file: "resume.pml", settings: "OWN_HORIZON=0", violation: falseResume},
 		{name: "resume revokes first", file: "resume.pml", settings: "REVOKE_FIRST=0", violation: falseResume},
-		{name: "recover refuses amendments", file: "resume.pml", settings: "RECOVER_REFUSES=0", violation: thiefSurvives},
+		{name: "recover refuses enrolments", file: "resume.pml", settings: "RECOVER_REFUSES=0", violation: thiefSurvives},
 		{name: "recover refuses revived keys", file: "resume.pml", settings: "REVIVED=0", violation: thiefSurvives},
 	})
 }

@@ -17,8 +17,8 @@
 #endif
 
 /* The rules. Setting one to 0 switches it off. */
-#ifndef RESUME_REFUSES /* Alice refuses a branch with an amendment that her own policy lacks. */
-#define RESUME_REFUSES 1
+#ifndef RESUME_UNDOES /* Alice shuts out whoever was enrolled by a key that she knows was revoked. */
+#define RESUME_UNDOES 1
 #endif
 #ifndef OWN_HORIZON /* Her audit starts only at a horizon that lies on her own history. */
 #define OWN_HORIZON 1
@@ -26,7 +26,7 @@
 #ifndef REVOKE_FIRST /* She revokes again and audits through that, and only then raises the generation. */
 #define REVOKE_FIRST 1
 #endif
-#ifndef RECOVER_REFUSES /* Carol refuses a policy with an amendment by a key that she knows was revoked. */
+#ifndef RECOVER_REFUSES /* Carol refuses a policy that admits anyone whom such a key enrolled. */
 #define RECOVER_REFUSES 1
 #endif
 #ifndef REVIVED /* Carol refuses a policy that admits a key that she knows was revoked. */
@@ -43,7 +43,6 @@ byte tip;
 byte lastForged;     /* or 0 */
 bit thief = 1;       /* the policy admits him */
 bit accomplice;      /* it admits an administrator whom he enrolled */
-bit thiefAmended;
 
 bit aliceKnows;
 byte audited;        /* her audit has come this far */
@@ -62,12 +61,10 @@ inline grow(mayAmend) {
 	:: tip < EPOCHS && mayAmend && thief && !accomplice ->
 		tip++;
 		accomplice = 1;
-		thiefAmended = 1;
 		printf("in epoch %d the thief enrols an administrator\n", tip)
 	:: tip < EPOCHS && mayAmend && thief ->
 		tip++;
 		thief = 0;
-		thiefAmended = 1;
 		printf("in epoch %d the thief revokes himself\n", tip)
 	:: break
 	od
@@ -84,13 +81,12 @@ inline audit() {
 	printf("Alice has audited up to epoch %d\n", tip)
 }
 
-/* If Alice did not see the revocation, this branch may be her own, and hold nothing new. */
 inline amend() {
-	!(RESUME_REFUSES && aliceKnows && thiefAmended);
 	grow(0);
 	tip < EPOCHS;
 	tip++;
 	thief = thief && !aliceKnows;
+	accomplice = accomplice && !(RESUME_UNDOES && aliceKnows);
 	printf("epoch %d applies Alice's amendment\n", tip)
 }
 
@@ -137,7 +133,7 @@ active proctype world() {
 		printf("in epoch %d Alice revokes the thief\n", tip)
 	:: skip
 	fi;
-	!(REVIVED && thief) && !(RECOVER_REFUSES && thiefAmended);
+	!(REVIVED && thief) && !(RECOVER_REFUSES && accomplice);
 	if
 	:: aliceKnows -> printf("witness: Carol recovers\n")
 	:: else -> printf("witness: Carol recovers after an administrator who missed the revocation\n")
