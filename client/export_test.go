@@ -97,3 +97,11 @@ func (c *Client) Zone(ctx context.Context, path string) (*secret.Zone, error) {
 	at, err := c.locate(ctx, path)
 	return at.zone, err
 }
+
+// EditPolicy signs any edit of the policy.
+func (c *Client) EditPolicy(ctx context.Context, edit func(*state.Policy)) error {
+	return c.amend(ctx, "edit", "", func(d *draft) error {
+		edit(&d.Policy)
+		return nil
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -12,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
@@ -78,28 +80,36 @@ func (c *Client) successor(ctx context.Context) (*Client, error) {
 }
 
 func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
-	allowed, policy, err := c.device.Resumption(ctx)
+	// It is next's own policy that must pass: the servers could show another to a mere question.
+	policy, err := next.freshPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	amendments, err := next.device.Amendments(ctx, policy)
+	if err != nil {
+		return nil, err
+	}
+	allowed, _, err := verify.Resumed(c.device.Known(), c.device.KeptAmendments(), amendments)
 	if err != nil {
 		return nil, err
 	}
 	settings := allowed.Settings
-	now, err := next.freshPolicy(ctx)
-	if err != nil {
-		return nil, err
-	}
 	through, err := next.device.Holds(ctx, settings.Resume)
 	if err != nil {
 		return nil, err
 	}
-	if !through || now.Settings.Generation < settings.Generation || len(verify.Revived(c.device.Known(), now)) > 0 {
+	if !through {
 		return nil, fmt.Errorf("%w: the servers do not show the history that the administrator chose", ErrNoResume)
 	}
 	r := &Recovery{
 		Generation: settings.Generation, Head: Head(settings.Resume), By: policy.DeviceName(allowed.Admin),
-		Evidence:    filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
-		Differences: c.differences(next), Unacknowledged: c.device.Unsettled(),
+		Evidence:       filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
+		Unacknowledged: c.device.Unsettled(),
 	}
-	if r.Forgotten, err = c.listCutOff(ctx, next.device, settings.Resume.Size); err != nil {
+	if r.Differences, err = c.differences(ctx, next); err != nil {
+		return nil, err
+	}
+	if r.Forgotten, err = c.listCutOff(ctx, next.device, firstResume(c.device.Known(), amendments)); err != nil {
 		return nil, err
 	}
 	d, err := c.device.Succeed(ctx, next.device, r.Evidence)
@@ -109,6 +119,17 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	c.device, c.keys = d, newKeyring(c.keys.home, d, c.key)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
 	return r, nil
+}
+
+// firstResume returns the size of the earliest head that was chosen since a policy's generation.
+func firstResume(had *state.Policy, amendments []format.Amendment) uint64 {
+	size := uint64(math.MaxUint64)
+	for _, a := range amendments {
+		if a.Settings != nil && a.Settings.Generation > had.Settings.Generation {
+			size = min(size, a.Settings.Resume.Size)
+		}
+	}
+	return size
 }
 
 // listCutOff adds to the home's list the saves that next's history lacks.
@@ -134,7 +155,7 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, chosen uin
 		return false, err
 	}
 	generation := c.device.Status().Generation
-	all.basis = basis{generation, c.device.Vector(), min(chosen, next.FirstResume(generation))}
+	all.basis = basis{generation, c.device.Vector(), chosen}
 	all.add(saves[kept:], generation)
 	if err := c.setCutOff(&all); err != nil {
 		return false, err

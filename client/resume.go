@@ -43,7 +43,10 @@ type Survey struct {
 // under an alarm, and changes no file and no policy. progress is called now and then.
 func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, audited Audited) (err error) {
-		s = &Survey{Audited: audited, Differences: c.differences(on)}
+		s = &Survey{Audited: audited}
+		if s.Differences, err = c.differences(ctx, on); err != nil {
+			return err
+		}
 		s.Own, err = on.device.Holds(ctx, c.device.Head())
 		return err
 	})
@@ -82,7 +85,9 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // conditions of use; otherwise the Recovery is nil.
 //
 // The same amendment takes away again what this device knew to be taken away:
-// devices, administrators' rights, and places in groups and rules. It replaces
+// devices, administrators' rights, places in groups and rules, and the right to vouch.
+// If a revoked administrator has amended that history, before the head or after it,
+// it also shuts out every device and node that this device does not know. It replaces
 // every zone's key, since nobody can say who got the old ones on the other side.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Recovery, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, _ Audited) error {
@@ -97,10 +102,15 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 		lost := on != c && !on.device.Follows(had)
 		err = on.amend(ctx, "resume", "", func(d *draft) error {
 			d.Settings.Generation, d.Settings.Resume = max(had.Settings.Generation, d.Settings.Generation)+1, format.Head(head)
-			if d.rotate = true; lost {
-				d.carryOver(had)
+			d.rotate = true
+			if !lost {
+				return nil
 			}
-			return nil
+			branch, err := c.branchOf(ctx, on, d.before)
+			if err != nil {
+				return err
+			}
+			return on.carryOver(ctx, d, branch)
 		})
 		if err == nil && on != c {
 			r, err = c.succeed(ctx, on)
@@ -110,44 +120,13 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 	return r, fail("resume", "", err)
 }
 
-// carryOver takes from d whatever rights had does not give. IDs mean nothing
-// across a fork, so users and groups are matched by name.
-func (d *draft) carryOver(had *state.Policy) {
-	for _, id := range verify.Revived(had, d.before) {
-		d.Devices[id].Revoked = true
+// branchOf holds a policy of next's history against the one that this client has.
+func (c *Client) branchOf(ctx context.Context, next *Client, now *state.Policy) (*verify.Branch, error) {
+	amendments, err := next.device.Amendments(ctx, now)
+	if err != nil {
+		return nil, err
 	}
-	for i := range had.Users {
-		then := &had.Users[i]
-		if u, err := d.user(then.Name); err == nil {
-			groups := groupNames(had, then)
-			u.Admin, u.NoVouch = u.Admin && then.Admin, u.NoVouch || !had.MayVouch(then.ID)
-			u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), func(g format.GroupID) bool {
-				return int(g) >= len(d.Groups) || !slices.Contains(groups, d.Groups[g].Name)
-			})
-		}
-	}
-	for i := range had.Rules {
-		then := &had.Rules[i]
-		if r := d.ruleAt(then.Path); r != nil && !then.Removed {
-			if r.Writers = d.narrow(r.Writers, had, &then.Writers); r.Readers != nil && then.Readers != nil {
-				r.Readers = new(d.narrow(*r.Readers, had, then.Readers))
-			}
-		}
-	}
-}
-
-// narrow returns the users and groups that both s and a set of had name.
-func (d *draft) narrow(s format.Set, had *state.Policy, then *format.Set) (both format.Set) {
-	if then.Everyone {
-		return s
-	}
-	named := namesOf(d.before, &s)
-	for _, name := range namesOf(had, then) {
-		if one, err := d.set([]string{name}); err == nil && (s.Everyone || slices.Contains(named, name)) {
-			both.Users, both.Groups = append(both.Users, one.Users...), append(both.Groups, one.Groups...)
-		}
-	}
-	return both
+	return verify.CompareBranch(c.device.Known(), c.device.KeptAmendments(), amendments)
 }
 
 func groupNames(p *state.Policy, u *format.User) (names []string) {
@@ -161,12 +140,19 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 
 // differences lists what holds under only one of two clients' policies, if
 // any amendment that c knows was cut off.
-func (c *Client) differences(next *Client) (lines []string) {
+func (c *Client) differences(ctx context.Context, next *Client) (lines []string, err error) {
 	had := c.device.Known()
 	if next == c || next.device.Follows(had) {
-		return nil
+		return nil, nil
 	}
-	before, after := facts(had), facts(next.device.Known())
+	branch, err := c.branchOf(ctx, next, next.device.Known())
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range branch.Usurpers {
+		lines = append(lines, fmt.Sprintf("WARNING: it was amended by %s, whom this device knows as no administrator: check the files too", branch.Now.DeviceName(id)))
+	}
+	before, after := facts(had), facts(branch.Now)
 	for fact := range before {
 		if !after[fact] {
 			lines = append(lines, "no longer: "+fact)
@@ -178,7 +164,7 @@ func (c *Client) differences(next *Client) (lines []string) {
 		}
 	}
 	slices.Sort(lines)
-	return lines
+	return lines, nil
 }
 
 func facts(p *state.Policy) map[string]bool {

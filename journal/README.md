@@ -19,6 +19,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [finding-forks](finding-forks.md): how soon swapping notes shows a fork.
 - [sealing-first](sealing-first.md): why a command reports nothing before its seal, and what that costs.
 - [leaving-a-history](leaving-a-history.md): going on after an alarm.
+- [a-thiefs-branch](a-thiefs-branch.md): resuming where a revoked administrator has been at work.
 - [saving-again](saving-again.md): repeating cut-off saves without destroying anybody's work.
 - [a-full-home](a-full-home.md): keeping an alarm, and going on, when a client's disk is full.
 - [proving-a-log](proving-a-log.md): showing that no version was left out.

@@ -37,7 +37,9 @@ A rename whose source now belongs to somebody else becomes a copy of what was th
 The campaign's rollbacks run random histories of writes, renames, removals and editors' saves by three users, restore a backup,
 let a fourth user work, and recover in random order. The old code failed on all four clusters within two histories each: it
 destroyed other people's versions, and refused small files for want of a second `.cut-off` name. The new code passed 100 of 100
-at its first run.
+at its first run. Another seed passed 978 and failed one, which was the oracle's mistake: the version was in the log of a `.cut-off`
+name that had come and gone within one recovery, and the oracle read only the logs of names that it had seen. It now reads those
+that `recover` reports too.
 
 ## What is left
 

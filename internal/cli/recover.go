@@ -34,7 +34,9 @@ its policy differs. With HEAD, audit again and sign. Users with an alarm can the
 run 'forkguard recover'; the others carry on as they are.
 
 Signing replaces all keys, and takes away again the devices, administrators' rights
-and places in groups and rules that this device knew to be taken away.`,
+and places in groups and rules that this device knew to be taken away. If a revoked
+administrator has amended that history, it also shuts out every device and node
+that this device does not know.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {

@@ -32,7 +32,7 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 	defer asker.archive.drop(nil)
 	var refused error
 	_, err = call(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
-		if allowed, now, refused = verify.Resumed(d.Known(), *all); errors.Is(refused, verify.ErrNoResume) {
+		if allowed, now, refused = verify.Resumed(d.Known(), d.keptAmendments(), *all); errors.Is(refused, verify.ErrNoResume) {
 			return nil
 		}
 		return refused
@@ -153,14 +153,17 @@ func (d *Device) Vector() format.Vector {
 	return slices.Clone(d.v.Standing.Vector)
 }
 
-// FirstResume returns the size of the earliest head that an administrator has chosen
-// to go on from since a generation. It is the largest size if there is none.
-func (d *Device) FirstResume(generation uint32) uint64 {
-	size := uint64(math.MaxUint64)
-	for _, a := range d.keptAmendments() {
-		if a.Settings != nil && a.Settings.Generation > generation {
-			size = min(size, a.Settings.Resume.Size)
-		}
+// KeptAmendments returns those of the device's policy, as far as it has them on disk.
+func (d *Device) KeptAmendments() []format.Amendment { return d.keptAmendments() }
+
+// Amendments returns all that lead to a policy of the device's history.
+func (d *Device) Amendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
+	all, err := call(ctx, d, wire.CallPolicy, &wire.Range{To: p.Number + 1}, func(all *wire.Amendments) error {
+		_, err := verify.OldPolicy(*all, p.FS, p.Hash)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return size
+	return (*all)[:p.Number+1], nil
 }

@@ -118,7 +118,7 @@ func TestRevocationsSurviveAResumption(t *testing.T) {
 	revoke := *team.Amendment(team.Policy, alice, format.Edits{Devices: []format.Device{revoked}})
 	had := fx.Must(team.Policy.Amend(revoke))
 	chain := []format.Amendment{team.Genesis.Amendment, revoke, *team.Amendment(had, alice, format.Edits{Settings: &settings})}
-	if _, _, err := verify.Resumed(had, chain); err != nil {
+	if _, _, err := verify.Resumed(had, nil, chain); err != nil {
 		t.Error(err)
 	}
 
@@ -129,7 +129,7 @@ func TestRevocationsSurviveAResumption(t *testing.T) {
 	handOver := format.Edits{Users: []format.User{{ID: 1, Name: "user1", Admin: true}}, Devices: []format.Device{stolen}}
 	had = fx.Must(team.Policy.Amend(*team.Amendment(team.Policy, alice, handOver)))
 	handOver.Settings = &settings
-	if _, _, err := verify.Resumed(had, []format.Amendment{chain[0], *team.Amendment(team.Policy, alice, handOver)}); !errors.Is(err, verify.ErrNoResume) {
+	if _, _, err := verify.Resumed(had, nil, []format.Amendment{chain[0], *team.Amendment(team.Policy, alice, handOver)}); !errors.Is(err, verify.ErrNoResume) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -139,7 +139,7 @@ func TestOnlyANewGenerationByAKnownAdministratorResumes(t *testing.T) {
 	settings.Generation++
 	raise := format.Edits{Settings: &settings}
 	good := *team.Amendment(team.Policy, alice, raise)
-	if a, _, err := verify.Resumed(team.Policy, []format.Amendment{genesis, good}); err != nil || a.Hash() != good.Hash() {
+	if a, _, err := verify.Resumed(team.Policy, nil, []format.Amendment{genesis, good}); err != nil || a.Hash() != good.Hash() {
 		t.Fatal(err)
 	}
 	resumed := fx.Must(team.Policy.Amend(good))
@@ -166,7 +166,7 @@ func TestOnlyANewGenerationByAKnownAdministratorResumes(t *testing.T) {
 			[]format.Amendment{genesis, good}, verify.ErrNoResume,
 		},
 	} {
-		if _, _, err := verify.Resumed(c.had, c.chain); !errors.Is(err, c.want) {
+		if _, _, err := verify.Resumed(c.had, nil, c.chain); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
@@ -14,21 +15,17 @@ var ErrNoResume = errors.New("the alarm stands")
 
 // Resumed decides whether a device that had one policy may start again on the
 // history whose amendments these are. It returns the amendment that allows it,
-// and the policy after them all.
+// and the policy after them all. own is as for CompareBranch.
 //
 // Being an administrator over there is not enough: the servers could have
-// rolled back to before a stolen laptop was revoked.
-func Resumed(had *state.Policy, amendments []format.Amendment) (*format.Amendment, *state.Policy, error) {
-	if len(amendments) == 0 {
-		return nil, nil, badProof("a policy has no amendments")
-	}
-	now, err := OldPolicy(amendments, had.FS, amendments[len(amendments)-1].Hash())
+// rolled back to before a stolen laptop was revoked. For the same reason, nothing
+// that such a laptop granted may still stand.
+func Resumed(had *state.Policy, own, amendments []format.Amendment) (*format.Amendment, *state.Policy, error) {
+	branch, err := CompareBranch(had, own, amendments)
 	if err != nil {
 		return nil, nil, err
 	}
-	if now.Number+1 != uint64(len(amendments)) {
-		return nil, nil, badProof("a policy repeats an amendment")
-	}
+	now := branch.Now
 	var allowed *format.Amendment
 	why := fmt.Sprintf("no administrator has chosen a head to go on from since generation %d", had.Settings.Generation)
 	for i, generation := 0, had.Settings.Generation; i < len(amendments); i++ {
@@ -49,23 +46,9 @@ func Resumed(had *state.Policy, amendments []format.Amendment) (*format.Amendmen
 	if allowed == nil {
 		return nil, nil, fmt.Errorf("%w: %s", ErrNoResume, why)
 	}
-	if revived := Revived(had, now); len(revived) > 0 {
-		return nil, nil, fmt.Errorf("%w: %q was revoked, and is not on the chosen history: an administrator must revoke it again",
-			ErrNoResume, now.DeviceName(revived[0]))
+	if objections := branch.Objections(); len(objections) > 0 {
+		return nil, nil, fmt.Errorf("%w: the chosen history gives rights that this device knows to be withdrawn, or that a revoked administrator gave, "+
+			"and an administrator must first take them away: %s", ErrNoResume, strings.Join(objections, "; "))
 	}
 	return allowed, now, nil
-}
-
-// Revived returns the devices that one policy had revoked and another admits.
-func Revived(had, now *state.Policy) (revived []format.DeviceID) {
-	revoked := map[format.PublicKey]bool{}
-	for _, d := range had.Devices {
-		revoked[d.Key] = d.Revoked
-	}
-	for _, d := range now.Devices {
-		if revoked[d.Key] && !d.Revoked {
-			revived = append(revived, d.ID)
-		}
-	}
-	return revived
 }

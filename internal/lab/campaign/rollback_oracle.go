@@ -27,6 +27,9 @@ func (r *rollback) recover(user string) error {
 	var unsaved error
 	err = c.SaveAgain(r.ctx, func(x client.CutOff, at string, left error) {
 		r.tell("%s again: %s %s %s, at %q, left: %v", user, x.Op, x.Path, x.To, at, left)
+		if left == nil && (x.Op == "write" || x.Op == "rename") {
+			r.paths[at] = true // a later change may take it away before any snapshot sees it
+		}
 		leftRename = leftRename || left != nil && x.Op == "rename"
 		if left != nil && x.Op == "write" {
 			unsaved = left
@@ -84,7 +87,7 @@ func (r *rollback) findInHistory(contents string) error {
 	for name := range r.paths {
 		var versions []client.Info
 		err := c.Log(name).Each(r.ctx, func(v client.Version) bool {
-			if v.Info != nil {
+			if v.Info != nil && !v.Info.IsDir() {
 				versions = append(versions, *v.Info)
 			}
 			return true

@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// A carryOver edits the policy of a branch so that it keeps the restrictions of the
+// policy that the administrator had. What other administrators added there stays,
+// such as new users. But if a usurper has amended the branch, nothing stays that
+// the administrator's policy lacks.
+type carryOver struct {
+	*draft
+	branch  *verify.Branch
+	usurped bool
+}
+
+// carryOver runs anew for each policy that the amendment is made for, so it also sees
+// what was amended after the head that the administrator was shown.
+func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch) error {
+	o := &carryOver{d, branch, len(branch.Usurpers) > 0}
+	o.devices()
+	o.people()
+	o.settings()
+	if err := o.restoreRules(ctx, c.device); err != nil {
+		return err
+	}
+	o.narrowRules()
+	if o.usurped {
+		o.nodesAndSnapshots()
+	}
+	o.names()
+	return nil
+}
+
+func (o *carryOver) devices() {
+	for i := range o.Devices {
+		d := &o.Devices[i]
+		known := o.branch.Device(d)
+		switch {
+		case d.Revoked:
+		case o.branch.Admits(o.before, d):
+			d.Name = known.Name
+			d.WrapKey = known.WrapKey // or the new keys would go to whoever changed it
+		case o.usurped, known != nil && known.Revoked:
+			d.Revoked = true
+		}
+	}
+}
+
+func (o *carryOver) people() {
+	for i := range o.Users {
+		u := &o.Users[i]
+		known := o.branch.User(u)
+		if known == nil && !o.usurped {
+			continue
+		}
+		u.Admin = u.Admin && known != nil && known.Admin
+		u.NoVouch = u.NoVouch || known != nil && known.NoVouch
+		isNew := func(g format.GroupID) bool { return !o.branch.IsMember(o.before, u, g) }
+		u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), isNew)
+	}
+}
+
+// names undoes renamings, which no command makes. They would mislead later commands.
+func (o *carryOver) names() {
+	had, common := o.branch.Had, o.branch.Common
+	userNames, groupNames := map[string]bool{}, map[string]bool{}
+	for i := range o.Users {
+		if u := &o.Users[i]; i < len(common.Users) {
+			u.Name = had.Users[i].Name
+			userNames[u.Name] = true
+		} else if userNames[u.Name] {
+			u.Name = fmt.Sprintf("impostor-%d-%.8s", i, o.before.Hash)
+		}
+	}
+	for i := range o.Groups {
+		if g := &o.Groups[i]; i < len(common.Groups) {
+			g.Name = had.Groups[i].Name
+			groupNames[g.Name] = true
+		} else if groupNames[g.Name] {
+			g.Name = fmt.Sprintf("impostor-%d-%.8s", i, o.before.Hash)
+		}
+	}
+}
+
+func (o *carryOver) settings() {
+	had := &o.branch.Had.Settings
+	o.Settings.Vouchers = max(o.Settings.Vouchers, had.Vouchers)
+	if had.Retention == 0 || o.Settings.Retention != 0 && o.Settings.Retention < had.Retention {
+		o.Settings.Retention = had.Retention
+	}
+	if had.VoucherGroup != 0 {
+		o.Settings.VoucherGroup = uint32(o.ensureGroup(format.GroupID(had.VoucherGroup-1))) + 1
+	}
+}
+
+// ensureGroup returns the ID here of a group that the administrator had. If the
+// group was cut off, it is made again with those of its members who are here.
+func (o *carryOver) ensureGroup(known format.GroupID) format.GroupID {
+	group := &o.branch.Had.Groups[known]
+	for _, g := range o.Groups {
+		if o.branch.Group(&o.Policy, g.ID) == group {
+			return g.ID
+		}
+	}
+	id := format.GroupID(len(o.Groups))
+	o.Groups = append(o.Groups, format.Group{ID: id, Name: group.Name})
+	for i := range o.Users {
+		if u := &o.Users[i]; o.branch.IsMember(&o.Policy, u, id) {
+			u.Groups = append(slices.Clip(u.Groups), id)
+		}
+	}
+	return id
+}
+
+// restoreRules sets again the rules that the branch lacks. They admit too many
+// until narrowRules has run.
+func (o *carryOver) restoreRules(ctx context.Context, d *device.Device) error {
+	for i := range o.branch.Had.Rules {
+		known := &o.branch.Had.Rules[i]
+		if known.Removed || !verify.LacksRule(o.before, known) {
+			continue
+		}
+		reading, err := d.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat, Path: known.Path}}})
+		if err != nil {
+			return err
+		}
+		dir := &reading.Found[0]
+		isThere := dir.Status == format.OK && dir.Entry.Kind == format.Dir
+		restored := isThere && o.restoreRule(known, dir.Tree == format.Hash{})
+		wasCutOff := !isThere && i >= len(o.branch.Common.Rules) // along with its directory
+		if o.usurped && !restored && !wasCutOff {
+			return because(ErrInvalid, "%s has amended this history, and rule %d cannot be set again there: have the servers show a history from before that",
+				o.before.DeviceName(o.branch.Usurpers[0]), known.ID)
+		}
+	}
+	return nil
+}
+
+// restoreRule reports whether it could restore all of a rule. Only an empty
+// directory can get readers of its own or protection.
+func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
+	governing := o.before.Rule(known.Path)
+	hasRule := len(governing.Path) == len(known.Path)
+	if !hasRule && governing.Chain > 0 {
+		return false
+	}
+	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.Set{Everyone: true}}
+	if !isEmpty {
+		isWhole := known.Readers == nil && known.Chain == 0
+		return !hasRule && o.putRule(next, false) == nil && isWhole
+	}
+	if known.Readers != nil || hasRule && governing.Readers != nil {
+		next.Readers = o.before.Zone(known.Path).Readers
+	}
+	return o.putRule(next, known.Chain > 0 || governing.Chain > 0) == nil
+}
+
+// narrowRules leaves in each rule only those whom the administrator's policy admits
+// in that directory, by whichever rule.
+func (o *carryOver) narrowRules() {
+	had := o.branch.Had
+	for i := range o.Rules {
+		r := &o.Rules[i]
+		if r.Removed {
+			continue
+		}
+		r.Writers = o.narrow(r.Writers, &had.Rule(r.Path).Writers)
+		if r.Readers != nil {
+			r.Readers = new(o.narrow(*r.Readers, had.Zone(r.Path).Readers))
+		}
+	}
+}
+
+// narrow returns those who are both in s and in a set of the administrator's policy.
+func (o *carryOver) narrow(s format.Set, known *format.Set) (both format.Set) {
+	if known.Everyone {
+		return s
+	}
+	for _, g := range known.Groups {
+		if s.Everyone && int(g) < len(o.branch.Had.Groups) {
+			both.Groups = append(both.Groups, o.ensureGroup(g))
+		}
+	}
+	for _, g := range s.Groups {
+		if !s.Everyone && o.branch.HoldsGroup(known, &o.Policy, g) {
+			both.Groups = append(both.Groups, g)
+		}
+	}
+	for _, u := range o.Users {
+		isInBoth := o.Contains(&s, u.ID) && o.branch.HoldsUser(known, &o.Policy, u.ID)
+		if isInBoth && (slices.Contains(s.Users, u.ID) || !o.Contains(&both, u.ID)) {
+			both.Users = append(both.Users, u.ID)
+		}
+	}
+	return both
+}
+
+func (o *carryOver) nodesAndSnapshots() {
+	had := o.branch.Had
+	for i := range o.Nodes {
+		n := &o.Nodes[i]
+		known := slices.IndexFunc(had.Nodes, func(k format.Node) bool { return k.Key == n.Key })
+		switch {
+		case n.State == format.NodeRemoved:
+		case known < 0 || had.Nodes[known].State == format.NodeRemoved:
+			n.State = format.NodeRemoved
+		default:
+			n.Addr = had.Nodes[known].Addr
+		}
+	}
+	for i, s := range o.Snapshots {
+		if !slices.Contains(had.Snapshots, s) && !slices.Contains(o.branch.Common.Snapshots, s) {
+			o.Snapshots[i] = format.Snapshot{ID: s.ID}
+		}
+	}
+}

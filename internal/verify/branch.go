@@ -1,0 +1,180 @@
+package verify
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A Branch is the policy of a history that a device may move to, held against
+// the policy that the device had on its own.
+type Branch struct {
+	Had, Now *state.Policy
+	// Common is the last policy on both histories. An ID that it has means the
+	// same on both. Later users and groups are matched by name.
+	Common *state.Policy
+	// Usurpers are the devices that amended the branch, though by Had they are
+	// revoked or no administrators, or owe their rights to such a device.
+	Usurpers []format.DeviceID
+
+	// suspect holds the rights in Now that Had lacks, and that either Had took
+	// away or a usurper gave. A right that was withdrawn and then given again by
+	// a true administrator is not among them.
+	suspect rights
+
+	devices map[format.PublicKey]*format.Device // of Had
+	users   map[string]*format.User
+}
+
+// CompareBranch checks a whole chain of amendments, and holds it against had.
+// own is as many of had's amendments, from the first on, as the device has kept.
+func CompareBranch(had *state.Policy, own, amendments []format.Amendment) (*Branch, error) {
+	shared := 0
+	for shared < len(amendments) && had.Had(uint64(shared), amendments[shared].Hash()) {
+		shared++
+	}
+	if shared == 0 {
+		return nil, badProof("a policy does not start from the genesis")
+	}
+	common, err := OldPolicy(amendments, had.FS, amendments[shared-1].Hash())
+	if err != nil {
+		return nil, err
+	}
+	b := &Branch{Had: had, Now: common, Common: common, devices: map[format.PublicKey]*format.Device{}, users: map[string]*format.User{}}
+	for i := range had.Devices {
+		b.devices[had.Devices[i].Key] = &had.Devices[i]
+	}
+	for i := len(common.Users); i < len(had.Users); i++ {
+		b.users[had.Users[i].Name] = &had.Users[i]
+	}
+	b.suspect = b.excess(common)
+	for i, a := range amendments[shared:] {
+		if err := b.amend(a, i == 0 && mayRepeat(had, own, &a)); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+// mayRepeat reports whether the first amendment of a branch may be had's own, which
+// the servers have ordered in another place. What had later took away of its grants
+// is not given anew by that. No later amendment can be, as each names the last one's place.
+func mayRepeat(had *state.Policy, own []format.Amendment, a *format.Amendment) bool {
+	return a.Number <= had.Number && (a.Number >= uint64(len(own)) || own[a.Number].Claim(had.FS) == a.Claim(had.FS))
+}
+
+func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
+	before := b.Now
+	after, err := before.Amend(a)
+	if err != nil {
+		return badProof(err.Error())
+	}
+	b.Now = after
+	usurps := b.usurps(before, &before.Devices[a.Admin])
+	if !usurps && !isRepeat && len(b.suspect) == 0 {
+		return nil
+	}
+	held := b.excess(after)
+	for right := range b.suspect {
+		if held[right] == "" {
+			delete(b.suspect, right)
+		}
+	}
+	if !usurps && !isRepeat {
+		return nil
+	}
+	if usurps && !slices.Contains(b.Usurpers, a.Admin) {
+		b.Usurpers = append(b.Usurpers, a.Admin)
+	}
+	heldBefore := b.excess(before)
+	for right, words := range held {
+		if heldBefore[right] == "" {
+			b.suspect[right] = words
+		}
+	}
+	return nil
+}
+
+func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
+	known := b.Device(signer)
+	isIntruder := !b.Admits(p, signer) && b.suspect[admitted(signer)] != ""
+	return known != nil && known.Revoked || isIntruder || b.suspect[administers(signer.User)] != ""
+}
+
+// Objections says, in order, which rights on the branch this device must not accept.
+func (b *Branch) Objections() (objections []string) {
+	for right, words := range b.suspect {
+		// A restore may need the nodes of its backup, and brings that backup's retention.
+		if len(b.Usurpers) > 0 || right.kind != nodeRight && right.kind != retentionRight {
+			objections = append(objections, words)
+		}
+	}
+	// This catches a device that was enrolled on both sides, and revoked on one.
+	for i := range b.Now.Devices {
+		d := &b.Now.Devices[i]
+		if known := b.Device(d); known != nil && known.Revoked && !d.Revoked {
+			objections = append(objections, admittedWords(b.Now, d))
+		}
+	}
+	slices.Sort(objections)
+	return slices.Compact(objections)
+}
+
+// Device returns the device of Had with the same key as d, or nil.
+func (b *Branch) Device(d *format.Device) *format.Device { return b.devices[d.Key] }
+
+// User returns the user of Had who is u on the branch, or nil.
+func (b *Branch) User(u *format.User) *format.User {
+	if int(u.ID) < len(b.Common.Users) {
+		return &b.Had.Users[u.ID]
+	}
+	return b.users[u.Name]
+}
+
+// Group returns the group of Had that has an ID in p, a policy of the branch, or nil.
+func (b *Branch) Group(p *state.Policy, id format.GroupID) *format.Group {
+	if int(id) < len(b.Common.Groups) {
+		return &b.Had.Groups[id]
+	}
+	for i := len(b.Common.Groups); i < len(b.Had.Groups) && int(id) < len(p.Groups); i++ {
+		if b.Had.Groups[i].Name == p.Groups[id].Name {
+			return &b.Had.Groups[i]
+		}
+	}
+	return nil
+}
+
+// Admits reports whether Had admits a device of p, and as the same user's.
+func (b *Branch) Admits(p *state.Policy, d *format.Device) bool {
+	known, owner := b.Device(d), b.User(&p.Users[d.User])
+	return known != nil && !known.Revoked && owner != nil && known.User == owner.ID
+}
+
+// IsMember reports whether Had has a user of p in a group of p.
+func (b *Branch) IsMember(p *state.Policy, u *format.User, id format.GroupID) bool {
+	known, group := b.User(u), b.Group(p, id)
+	return known != nil && group != nil && slices.Contains(known.Groups, group.ID)
+}
+
+// HoldsUser reports whether a set of Had holds a user of p.
+func (b *Branch) HoldsUser(s *format.Set, p *state.Policy, id format.UserID) bool {
+	if int(id) >= len(p.Users) { // whoever comes to have this ID
+		return s.Everyone
+	}
+	known := b.User(&p.Users[id])
+	return s.Everyone || known != nil && b.Had.Contains(s, known.ID)
+}
+
+// HoldsGroup reports whether a set of Had holds a group of p.
+func (b *Branch) HoldsGroup(s *format.Set, p *state.Policy, id format.GroupID) bool {
+	known := b.Group(p, id)
+	return s.Everyone || known != nil && slices.Contains(s.Groups, known.ID)
+}
+
+// LacksRule reports whether p has no rule for the same directory as one of Had, or
+// one without its readers or its protection.
+func LacksRule(p *state.Policy, known *format.Rule) bool {
+	r := p.Rule(known.Path)
+	return len(r.Path) != len(known.Path) || known.Readers != nil && r.Readers == nil || known.Chain > 0 && r.Chain == 0
+}
