@@ -78,6 +78,7 @@ func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 				taken[d.DeviceName(device.ID)] = true
 			}
 		}
+		var admitted []Request
 		for _, r := range requests {
 			name := r.User + "/" + r.Device
 			id, known := byKey[r.key]
@@ -96,8 +97,9 @@ func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 				return because(ErrExist, "there is already a device %s", name)
 			}
 			byKey[r.key], taken[name] = d.addDevice(&r), true
+			admitted = append(admitted, r)
 		}
-		return nil
+		return c.checkInvitations(ctx, d.before, admitted)
 	})
 }
 

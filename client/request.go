@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A Request asks an administrator to enrol a device. It holds nothing secret.
@@ -18,7 +21,8 @@ type Request struct {
 
 	key       format.PublicKey
 	wrapKey   [32]byte
-	fs        format.Hash // that the device has pinned, or zeros
+	fs        format.Hash       // that the device has pinned, or zeros
+	invited   verify.Invitation // the version of the policy that it has pinned with that
 	signature format.Signature
 }
 
@@ -38,13 +42,19 @@ func (r *Request) enrolment(c *codec.Coder) {
 	r.fs.Code(c)
 }
 
-func (r *Request) code(c *codec.Coder) {
+// body is what the device signs. The fingerprint pins its key, and so all of this.
+func (r *Request) body(c *codec.Coder) {
 	r.enrolment(c)
+	r.invited.Code(c)
+}
+
+func (r *Request) code(c *codec.Coder) {
+	r.body(c)
 	r.signature.Code(c)
 }
 
 func (r *Request) claim() format.Claim {
-	digest := format.SumOf(format.DomainRequest, codec.Func(r.enrolment))
+	digest := format.SumOf(format.DomainRequest, codec.Func(r.body))
 	return format.Claim{Domain: format.DomainRequest, FS: r.fs, Digest: digest}
 }
 
@@ -108,7 +118,11 @@ func requestOf(s *home.Settings) (r Request, err error) {
 	if codec.Decode(s.Identity, codec.Func(r.identity)) != nil {
 		return r, ErrBrokenHome
 	}
-	return r, nil
+	invitation, err := invited(s)
+	if invitation != nil {
+		r.invited = *invitation
+	}
+	return r, err
 }
 
 // SignRequest returns the request of the device in o.Home. After [Accept] it
@@ -125,3 +139,56 @@ func SignRequest(o Options) (Request, error) {
 
 // ReadRequest is [SignRequest] for a device whose key has no passphrase.
 func ReadRequest(dir string) (Request, error) { return SignRequest(Options{Home: dir}) }
+
+// checkInvitations refuses a request whose invitation is from before an
+// administrator's key lost its power. With that key the servers could start the
+// newcomer on a policy of their own, and an old invitation is easy to pass off as
+// the present one.
+func (c *Client) checkInvitations(ctx context.Context, now *state.Policy, requests []Request) error {
+	const advice = "have it join again with a new invitation"
+	var oldest *Request
+	for i := range requests {
+		r := &requests[i]
+		if r.fs == (format.Hash{}) { // it has accepted no invitation yet
+			continue
+		}
+		if !now.Had(r.invited.Number, r.invited.Policy) {
+			return because(ErrInvalid, "the invitation of %s/%s was forged, or is from the other side of a fork: %s", r.User, r.Device, advice)
+		}
+		if oldest == nil || r.invited.Number < oldest.invited.Number {
+			oldest = r
+		}
+	}
+	if oldest == nil || oldest.invited.Number == now.Number {
+		return nil
+	}
+	amendments, err := c.device.Amendments(ctx, now)
+	if err != nil {
+		return err
+	}
+	if oldest.invited.Number < lastDemotion(amendments) {
+		return because(ErrInvalid, "the invitation of %s/%s is from before an administrator or one of their devices was removed: %s",
+			oldest.User, oldest.Device, advice)
+	}
+	return nil
+}
+
+// lastDemotion returns the number of the last amendment that took the right to
+// amend from some device, or 0 if none did.
+func lastDemotion(amendments []format.Amendment) (number uint64) {
+	admins := map[format.UserID]bool{}
+	for _, a := range amendments {
+		for _, device := range a.Devices {
+			if device.Revoked && admins[device.User] {
+				number = a.Number
+			}
+		}
+		for _, user := range a.Users {
+			if admins[user.ID] && !user.Admin {
+				number = a.Number
+			}
+			admins[user.ID] = user.Admin
+		}
+	}
+	return number
+}

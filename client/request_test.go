@@ -32,4 +32,8 @@ func TestTheSignatureAndTheFingerprintCoverAllOfARequest(t *testing.T) {
 			t.Errorf("the fingerprint does not cover the %s", part)
 		}
 	}
+	sent.invited.Number++
+	if sent.check() == nil {
+		t.Error("the signature does not cover the invitation")
+	}
 }

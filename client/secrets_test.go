@@ -260,3 +260,28 @@ func TestAFileWithoutAWrappedKeyDoesNotOpen(t *testing.T) {
 	_, _, err := alice.ReadFile(alice.ctx, "/f")
 	alice.is(err, client.ErrGarbled)
 }
+
+func TestAnInvitationFromBeforeAnAdministratorLeftIsNotApproved(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	home := t.TempDir()
+	must(client.NewDevice(home, "dave", "pc", nil))
+	enrolWith := func(invitation string) error {
+		alice.ok(client.Accept(home, invitation))
+		return alice.Enrol(alice.ctx, must(client.ReadRequest(home)))
+	}
+	before := alice.Invitation()
+	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
+	during := alice.Invitation()
+	alice.ok(alice.Revoke(alice.ctx, "bob"))
+	alice.is(enrolWith(before), client.ErrInvalid)
+	alice.is(enrolWith(during), client.ErrInvalid)
+
+	alice.ok(alice.SetAdmin(alice.ctx, "carol", true))
+	during = alice.Invitation()
+	alice.ok(alice.SetAdmin(alice.ctx, "carol", false))
+	alice.is(enrolWith(during), client.ErrInvalid)
+
+	after := alice.Invitation()
+	alice.ok(alice.Revoke(alice.ctx, "carol")) // who could no longer amend the policy
+	alice.ok(enrolWith(after))
+}

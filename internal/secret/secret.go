@@ -102,10 +102,7 @@ func (i Identity) Public() [32]byte { return [32]byte(i.key.PublicKey().Bytes())
 // secret that an administrator announced as key.
 func (i Identity) Open(grant format.Grant, key *format.Key) (Secret, bool) {
 	private := must(hpke.NewDHKEMPrivateKey(i.key))
-	raw, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(grantInfo), grant.Wrapped)
-	if err != nil {
-		return Secret{}, false
-	}
+	raw, _ := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(grantInfo), grant.Wrapped) // if it fails, nothing matches
 	return matching(key, raw)
 }
 

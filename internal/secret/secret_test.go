@@ -159,6 +159,29 @@ func TestABrokenChainIsAnError(t *testing.T) {
 	}
 }
 
+// An administrator may give a zone a secret that does not lead to the earlier ones.
+func TestAChainEndsWhereNoSecretPrecedes(t *testing.T) {
+	_, keys := chain(t, 2)
+	keys[3].Previous = nil
+	z, err := NewZone(format.Hash{}, keys, Secret{2})
+	if err != nil || z.Holds(&keys[1]) || !z.Holds(&keys[3]) {
+		t.Fatalf("it does not hold just the last key: %v", err)
+	}
+	if other := New().Announce(keys[3].ID, 0, nil); z.Holds(&other) {
+		t.Error("it holds another secret with the same number, as from the other side of a fork")
+	}
+}
+
+func TestGarbageDoesNotOpen(t *testing.T) {
+	z := must(NewZone(format.Hash{}, []format.Key{{}}, Secret{1}))
+	if _, err := z.Open(Target, bytes.Repeat([]byte{0xff}, 40)); err != ErrGarbled {
+		t.Errorf("a key number that overflows gave %v", err)
+	}
+	if _, err := new(BlockKey).Open(make([]byte, 40)); err != ErrGarbled {
+		t.Errorf("a block gave %v", err)
+	}
+}
+
 // The same figures are in docs/keys.md.
 func TestVectors(t *testing.T) {
 	s := Secret(bytes.Repeat([]byte{1}, 32))

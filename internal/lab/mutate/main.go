@@ -28,6 +28,7 @@ var targets = [][2]string{
 	{"internal/verify/*.go"}, {"internal/state/*.go"}, {"internal/proof/*.go"}, {"internal/codec/*.go"},
 	{"internal/tree/witness.go", "Parser."},
 	{"internal/tree/walk.go", "Walk.openAnew"}, {"internal/tree/walk.go", "Walk.Value"}, {"internal/tree/walk.go", "Walk.set"}, {"internal/tree/walk.go", "Walk.Alike"},
+	{"internal/content/*.go"}, {"internal/secret/*.go"}, {"internal/format/redact.go"},
 	{"internal/format/history.go"}, {"internal/format/vector.go"},
 }
 
