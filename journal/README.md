@@ -13,6 +13,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [protected-directories](protected-directories.md): a writer signs what such a directory holds.
 - [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.
 - [names-and-keys](names-and-keys.md): encrypting names and contents in few bytes.
+- [random-content-keys](random-content-keys.md): why equal files no longer look alike, and how unchanged blocks are still not sent.
+- [outdated-keys](outdated-keys.md): keeping a void update from those who could decrypt it.
 
 ## Forks and the past
 

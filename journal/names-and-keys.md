@@ -2,6 +2,7 @@
 
 An entry is paid for on every read, in every witness, and in each node's memory 12 million times.
 A read must also stay one round trip, however deep its path. The formats are in docs/keys.md.
+How names and blocks are encrypted has [changed since](random-content-keys.md).
 
 **A tag does not depend on its directory.** Keying each name by its parent's id would hide that two
 directories both hold a `Makefile`, but a path could then be resolved only one level per round trip,

@@ -192,7 +192,8 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 		p.plain, err = p.OpenLeaf(p.loan.Take(len(block)), block)
 	}
 	if err != nil {
-		p.err, p.expired = err, ctx.Err() != nil && errors.Is(err, ctx.Err())
+		p.err = err
+		p.expired = errors.Is(err, ctx.Err())
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.pieces = slices.DeleteFunc(r.pieces, func(other *piece) bool { return other == p })

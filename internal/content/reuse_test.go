@@ -69,6 +69,33 @@ func TestAFalseDigestPlantsNothing(t *testing.T) {
 	s.added(t, s.replacing(s.keep(sealIndex([]Ref{planted}))), next)
 }
 
+// The old version's writer has the right bytes under a wrong size or height.
+func TestAGarbledLeafIsNotReused(t *testing.T) {
+	s := newStore()
+	next := noise(MinReused)
+	long := s.write(t, fresh, fanout, next)
+	tall := long
+	long.Size++
+	tall.Levels++
+	s.added(t, s.replacing(long), next)
+	s.added(t, s.replacing(tall), next)
+}
+
+type uploads map[secret.Digest]Ref
+
+func (u uploads) Find(d secret.Digest) Ref { return u[d] }
+func (u uploads) Add(leaf Ref)             { u[leaf.Digest] = leaf }
+
+func TestAnEarlierUploadIsReused(t *testing.T) {
+	s := newStore()
+	base := Base{Keys: fresh.Keys, Uploads: uploads{}}
+	for _, want := range []int{1, 0} {
+		if added := s.added(t, base, noise(MinReused)); added != want {
+			t.Errorf("%d new blocks, not %d", added, want)
+		}
+	}
+}
+
 // A reader who is about to be revoked stores guesses, to see which the next version reuses.
 func TestLeavesFromOtherKeysAreNotReused(t *testing.T) {
 	s := newStore()
@@ -88,6 +115,7 @@ func TestADamagedOrEndlessFileCanBeReplaced(t *testing.T) {
 		}
 		return ref
 	}
+	limits := map[string]int{"missing": 1, "narrow": maxOldIndexes, "wide": maxKnownLeaves/fanout + maxLevels}
 	for name, old := range map[string]Ref{
 		"missing": {Size: 5, Levels: 2},
 		"tall":    {Size: 5, Levels: maxLevels + 1},
@@ -96,7 +124,7 @@ func TestADamagedOrEndlessFileCanBeReplaced(t *testing.T) {
 	} {
 		s.fetched = 0
 		s.write(t, s.replacing(old), fanout, noise(MinReused))
-		if s.fetched > maxOldIndexes || name == "wide" && s.fetched > maxKnownLeaves/fanout+maxLevels {
+		if s.fetched > limits[name] {
 			t.Errorf("the %s file took %d fetches", name, s.fetched)
 		}
 	}
@@ -134,6 +162,11 @@ func TestMatches(t *testing.T) {
 				t.Errorf("%d bytes that fail after %d: %v, %v", size, cut, same, err)
 			}
 		}
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Matches(ended, bytes.NewReader([]byte{0}), Ref{Size: 1, Levels: 2}, newStore().get); err != context.Canceled {
+		t.Errorf("with no time to fetch an index: %v", err)
 	}
 	for _, damaged := range []Ref{{Levels: 1}, {Size: 1, Levels: 2, Root: format.Hash{1}}} {
 		if same, err := Matches(t.Context(), bytes.NewReader(make([]byte, damaged.Size)), damaged, newStore().get); same || err != nil {

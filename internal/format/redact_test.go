@@ -18,6 +18,10 @@ func TestARedactedUpdateKeepsItsHash(t *testing.T) {
 	if err := codec.Decode(codec.Encode(new(redacted.Redact())), &decoded); err != nil || decoded.Hash() != whole.Hash() {
 		t.Errorf("the hash changed, or %v", err)
 	}
+	seal := Structure{Op: OpSeal, Nonce: [16]byte{1}}
+	if same := seal.Redact(); same.Hash() != seal.Hash() {
+		t.Error("redacting changed a seal")
+	}
 	for part, edit := range map[string]func(*Structure){
 		"nonce":   func(s *Structure) { s.Nonce[0]++ },
 		"changes": func(s *Structure) { s.Update.Changes = make([]Change, 1) },
