@@ -41,7 +41,7 @@ stalling was enough to get any save under old keys. We weighed refusing to *sign
 servers are down could no longer apply later, which scripts rely on. So the device signs, and does not *send*. If the keys
 turn out to have changed it sends the redacted form, which uses up the counter and shows nothing. Rehearsals wait in the same way.
 
-Two details were wrong at first sight:
+Two details are easy to get wrong:
 
 - The old code timed the ten seconds from when an answer *arrived*. Servers can hold an answer back for an hour. They now
   count from when the operation began.

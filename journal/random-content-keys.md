@@ -38,7 +38,7 @@ Convergent keys gave that for free. The options, of which only the last was buil
 - **Match old leaves by their size alone.** It needs no new field, but runs of leaves at the least or greatest size would all be candidates.
 - **A digest of each leaf in the encrypted index**, and a record in the home of what the device has lately uploaded.
 
-Our first plan trusted the digest. Then whoever wrote the old version could put the digest of the *next* release on a leaf of his own,
+The obvious plan trusts the digest. Then whoever wrote the old version could put the digest of the *next* release on a leaf of his own,
 and an honest writer would sign it. So the digest only finds a candidate: the writer encrypts its own bytes under that key, and compares the hash.
 That is the same work as before. It also lets `put -r` recognise an unchanged file under any keys, which it could not do after a copy or an edit in a mount.
 
