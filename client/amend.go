@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -180,10 +181,27 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	if err != nil {
 		return 0, err
 	}
-	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) { return c.prepare(ctx, p, me, edit) })
+	revokes := false
+	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
+		draft, err := c.prepare(ctx, p, me, edit)
+		revokes = err == nil && takesAccess(draft.Edits, p)
+		return draft, err
+	})
 	if err != nil {
 		return 0, err
 	}
 	saved, err := pending.Wait(ctx)
+	if err == nil && saved.Result.Status == format.OK && revokes {
+		// Until then, a device that has lost its access could still read its cache.
+		if err := c.device.OutlastLeases(ctx); err != nil {
+			return 0, fmt.Errorf("%w; %w", err, ErrMayApply)
+		}
+	}
 	return saved.Result.Status, err
+}
+
+// takesAccess reports whether edits revoke a device, or replace the keys of a zone.
+func takesAccess(e *format.Edits, p *state.Policy) bool {
+	return slices.ContainsFunc(e.Devices, func(d format.Device) bool { return d.Revoked }) ||
+		slices.ContainsFunc(e.Keys, func(k format.Key) bool { return int(k.Zone) < len(p.Rules) })
 }

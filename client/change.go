@@ -44,6 +44,7 @@ type Change struct {
 	content Content
 	target  string
 	xattrs  []byte
+	fences  []Fence
 	// zoneDepth is that of the zone that it was last sealed for.
 	zoneDepth uint16
 }

@@ -53,6 +53,11 @@ type Options struct {
 	// NoVouches makes the client replay all of the history itself. The home's
 	// settings can say so too.
 	NoVouches bool
+	// NoLeases makes every read ask the servers, which suits a client that lives for
+	// one command. NoVouches implies it, and the home's settings can say so too.
+	NoLeases bool
+	// LeaseBytes bounds the entries kept in memory under leases: 96 MiB if zero.
+	LeaseBytes int64
 	// OnAlarm is called when the servers are proved to have lied. Close waits
 	// for it, so it must not wait for Close.
 	OnAlarm func(*Alarm)
@@ -88,6 +93,8 @@ type Client struct {
 	keysTimeout time.Duration
 	lastUpdate  atomic.Uint64 // see LastUpdate
 
+	leaseWatchers leaseWatchers
+
 	comparing sync.Mutex // guards the home's record of comparisons
 	closing   sync.Once
 }
@@ -112,7 +119,15 @@ func Open(ctx context.Context, o Options) (*Client, error) {
 		return nil, fail("open", "", err)
 	}
 	c.endpoint = wire.NewEndpoint(key, c.traffic.dialer(o.Dial))
+	newLease := c.leaseWatchers.newLease
+	if o.NoLeases || settings.NoLeases || o.NoVouches || settings.NoVouches {
+		newLease = nil // the end of a lease rests on others' word for the time
+	}
+	if settings.SealFirst {
+		newLease = nil // every read waits for a seal anyway
+	}
 	c.device, err = device.Open(device.Config{
+		NewLease: newLease, LeaseBytes: int(cmp.Or(o.LeaseBytes, defaultLeaseBytes)),
 		Dir: dir.State(), Key: key, FS: c.fs, Nodes: c.seeds, Invited: invitation, Endpoint: c.endpoint,
 		Window: o.Window, NoVouches: o.NoVouches || settings.NoVouches, SyncReads: settings.SyncReads,
 		OnAlarm: c.alarmHook(o, settings.OnAlarm), Logger: c.log, Clock: o.Clock, SealFirst: settings.SealFirst,

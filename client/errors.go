@@ -32,6 +32,12 @@ var (
 	// ErrTooLarge means that an update or a read would take more work than one may.
 	// Send its changes in several updates.
 	ErrTooLarge = state.ErrTooLarge
+	// ErrLocked means that another owner has a lock, or a lease, in the way.
+	ErrLocked = errors.New(format.Locked.String())
+	// ErrLockLost means that a lock or a lease is no longer held.
+	ErrLockLost = errors.New(format.Lost.String())
+	// ErrTooManyLocks means more than 256 locked files and leases, or 64 ranges in one Lock.
+	ErrTooManyLocks = device.ErrTooManyLocks
 	// ErrExpired means that a state is older than the policy has servers keep.
 	ErrExpired = device.ErrExpired
 	// ErrUnprotected means that an old state has something where a protected
@@ -112,11 +118,15 @@ func (e *Error) Unwrap() []error {
 	return []error{e.Kind, e.Err}
 }
 
+// errLeased never reaches a caller: Apply makes the update again.
+var errLeased = errors.New(format.Leased.String())
+
 var refusals = map[format.Status]error{
 	format.Void: ErrNotSaved, format.NotFound: ErrNotExist, format.Exists: ErrExist,
 	format.NotDir: ErrNotDir, format.IsDir: ErrIsDir, format.NotEmpty: ErrNotEmpty,
 	format.Conflict: ErrConflict, format.Denied: ErrPermission, format.Invalid: ErrInvalid,
 	format.Pinned: ErrPinned, format.CrossZone: ErrCrossZone, format.StaleLink: ErrNotSaved,
+	format.Leased: errLeased, format.Locked: ErrLocked, format.Lost: ErrLockLost,
 	format.TooLarge: ErrTooLarge, format.TooDeep: because(ErrNameTooLong, "%s", format.TooDeep),
 }
 
@@ -125,6 +135,7 @@ var kinds = []error{
 	ErrTampering, ErrClock, ErrNotEnrolled, ErrNoAnswer, ErrNoSpace, ErrNotSaved, ErrOutcomeUnknown, ErrClosed,
 	ErrNoDevice, ErrNotJoined, ErrBrokenHome, ErrBusy, ErrPassphrase,
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
+	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
 }
 

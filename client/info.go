@@ -34,6 +34,9 @@ type Info struct {
 	Tree [32]byte
 	// Epoch is the size of the history at which this was read.
 	Epoch uint64
+	// Lease, if not nil, keeps other devices from changing this for a while. It also
+	// comes with ErrNotExist and ErrNotDir from Stat and Probe.
+	Lease *Lease `json:"-"`
 
 	// ref lacks its key for as long as locked is set: see unlocked.
 	ref        content.Ref
@@ -68,6 +71,7 @@ type decoder struct {
 	policy *state.Policy
 	zone   *secret.Zone
 	epoch  uint64
+	lease  *Lease
 }
 
 // info does not fail on a part that its writer garbled, or nobody could list
@@ -77,7 +81,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 		Name: name, ID: uint64(e.ID), Version: uint64(e.Version), Mode: fileMode(e.Mode),
 		Size:    int64(min(e.Content.Size, math.MaxInt64)),
 		ModTime: time.Unix(0, e.Mtime), AccessTime: time.Unix(0, e.Mtime), ChangeTime: time.Unix(0, e.Ctime),
-		UID: e.UID, GID: e.GID, Tree: e.Content.Root, Epoch: d.epoch,
+		UID: e.UID, GID: e.GID, Tree: e.Content.Root, Epoch: d.epoch, Lease: d.lease,
 	}
 	if e.Atime == atimeZero {
 		info.AccessTime = time.Unix(0, 0)

@@ -90,7 +90,7 @@ func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Re
 				if err := v.admit(reading, at.tags); err != nil {
 					return err
 				}
-				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size}, at.name, at.tags, reading.Block}
+				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block}
 				return nil
 			}
 			policy = reading.Policy // the keys have changed, and perhaps the tags
@@ -105,7 +105,7 @@ func (v *View) Stat(ctx context.Context, path string) (Info, error) {
 		err = a.refusal()
 	}
 	if err != nil {
-		return Info{}, fail("stat", path, err)
+		return Info{Lease: a.lease}, fail("stat", path, err)
 	}
 	return a.entry(), nil
 }
@@ -123,6 +123,7 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 	for i, tree := range a.Above {
 		trees[i] = tree
 	}
+	info.Lease = a.lease
 	if err = a.refusal(); err == nil {
 		info = a.entry()
 	}
@@ -178,8 +179,8 @@ func (v *View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) 
 // list calls each with the entries of a directory, until it returns false.
 func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, err error) {
 	q := format.Query{Ask: format.List, Limit: format.MaxPage}
-	for {
-		a, err := v.ask(ctx, path, q, device.Read{Quick: true})
+	for a := (answer{}); ; {
+		a, err = v.nextPage(ctx, path, q, a)
 		if err == nil {
 			err = a.refusal()
 		}
@@ -209,8 +210,23 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		if !a.More {
 			return dir, nil
 		}
-		v, q.After = &View{client: v.client, epoch: a.epoch}, &a.Children[len(a.Children)-1].Tag
+		q.After = &a.Children[len(a.Children)-1].Tag
 	}
+}
+
+// nextPage asks for the page of a listing after last, from the same version of the
+// directory. Under a lease that is most likely still the one in the cache.
+func (v *View) nextPage(ctx context.Context, path string, q format.Query, last answer) (answer, error) {
+	if last.Found == nil {
+		return v.ask(ctx, path, q, device.Read{Quick: true})
+	}
+	if last.lease != nil {
+		a, err := v.ask(ctx, path, q, device.Read{Quick: true})
+		if err != nil || a.Tree == last.Tree {
+			return a, err
+		}
+	}
+	return (&View{client: v.client, epoch: last.epoch}).ask(ctx, path, q, device.Read{})
 }
 
 func (v *View) List(ctx context.Context, path string) iter.Seq2[Info, error] {

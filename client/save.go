@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -43,12 +44,27 @@ func (c *Client) WriteFile(ctx context.Context, path string, data []byte) (Saved
 
 // Apply makes changes in order, all of them or none, and returns once they are
 // saved. If it fails with ErrMayApply they may be saved yet, but never twice.
+//
+// An update that meets another device's lease waits until that is released or has
+// run out. The client's other updates go on meanwhile.
 func (c *Client) Apply(ctx context.Context, changes ...Change) (Saved, error) {
-	pending, err := c.Submit(ctx, changes...)
+	under, err := fencesOf(changes)
 	if err != nil {
 		return Saved{}, err
 	}
-	return pending.Wait(ctx)
+	for attempts := 1; ; attempts++ {
+		pending, err := c.submit(ctx, changes, under, true)
+		if err != nil {
+			return Saved{}, err
+		}
+		saved, err := pending.Wait(ctx)
+		if !errors.Is(err, errLeased) {
+			return saved, err
+		}
+		if err := device.PauseForLease(ctx, attempts); err != nil {
+			return Saved{}, pending.fail(0, err)
+		}
+	}
 }
 
 // A Pending is an update on its way.
@@ -56,6 +72,7 @@ type Pending struct {
 	client  *Client
 	update  *device.Pending
 	changes []Change
+	under   fences
 	began   int64
 	noted   sync.Once // in the diary
 }
@@ -66,13 +83,21 @@ type Pending struct {
 //
 // A client that has had no answer for ten seconds first makes a read, to learn of new keys.
 func (c *Client) Submit(ctx context.Context, changes ...Change) (*Pending, error) {
+	under, err := fencesOf(changes)
+	if err != nil {
+		return nil, err
+	}
+	return c.submit(ctx, changes, under, false)
+}
+
+func (c *Client) submit(ctx context.Context, changes []Change, under fences, unordered bool) (*Pending, error) {
 	if len(changes) == 0 || len(changes) > MaxChanges {
 		return nil, fail("save", "", because(ErrInvalid, "an update holds 1 to %d changes", MaxChanges))
 	}
 	c.checkKeys(ctx)
-	p := &Pending{client: c, changes: slices.Clone(changes), began: time.Now().UnixNano()}
+	p := &Pending{client: c, changes: slices.Clone(changes), under: under, began: time.Now().UnixNano()}
 	var (
-		draft  device.Draft
+		draft  = device.Draft{Fences: under.serials, Unordered: unordered}
 		sealed *state.Policy
 		failed int
 	)
@@ -136,7 +161,11 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 	}
 	p.client.noteUpdate(saved.Size)
 	if saved.Result.Status != format.OK {
-		return Saved{}, p.fail(min(int(saved.Result.Change), len(p.changes)-1), refusals[saved.Result.Status])
+		refused := int(saved.Result.Change)
+		if saved.Result.Status == format.Lost && refused < len(p.under.changes) {
+			refused = p.under.changes[refused]
+		}
+		return Saved{}, p.fail(min(refused, len(p.changes)-1), refusals[saved.Result.Status])
 	}
 	p.noted.Do(func() { p.client.diary.add(&save{saved.Head, saved.First, p.began, p.changes}) })
 	if h := &p.changes[len(p.changes)-1]; h.content.block != nil {
@@ -146,8 +175,10 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 }
 
 // fail blames the i-th change.
-func (p *Pending) fail(i int, err error) error {
-	e := *fail(p.changes[i].op, p.changes[i].path, err).(*Error)
+func (p *Pending) fail(i int, err error) error { return blame(p.changes, i, err) }
+
+func blame(changes []Change, i int, err error) error {
+	e := *fail(changes[i].op, changes[i].path, err).(*Error)
 	e.Change = i
 	return &e
 }

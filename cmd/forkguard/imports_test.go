@@ -11,7 +11,7 @@ import (
 var layers = []string{
 	"cmd", "cli", "lab", "serve", "monitor", "web", "share", "transfer", "mount",
 	"client", "device", "gossip", "content", "secret", "cache", "ring", "home",
-	"node", "bulk", "wire", "verify", "proof", "state", "tree", "format", "codec", "durable", "heap", "spare",
+	"node", "bulk", "wire", "verify", "proof", "state", "tree", "format", "codec", "durable", "elapsed", "heap", "spare",
 }
 
 func TestImportsPointDown(t *testing.T) {

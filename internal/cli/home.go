@@ -61,7 +61,7 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	if a.hosted != nil {
 		return a.watch(ctx, a.hosted, do)
 	}
-	c, visit, err := a.await(ctx, client.Options{}, true)
+	c, visit, err := a.await(ctx, client.Options{NoLeases: true}, true)
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,7 @@ obeys them. An empty VALUE clears one.
   on-alarm   a shell command to start when an alarm is raised, with FORKGUARD_ALARM
              and FORKGUARD_EVIDENCE set; its output goes to on-alarm.log in the home
   vouches    "no" to accept nobody's word, and replay all history on this device
+  leases     "no" to ask the servers for every read, and rely on no clock's rate
   sync       "reads" to force the head of each read to disk, as that of a save is;
              by default ("saves") a power cut can forget the last second of reads
   seal       "always" to seal every operation before it returns, in mounts and programs
@@ -149,7 +150,8 @@ obeys them. An empty VALUE clears one.
 				vouches := map[bool]string{false: "yes", true: "no"}[s.NoVouches]
 				sync := map[bool]string{false: "saves", true: "reads"}[s.SyncReads]
 				seal := map[bool]string{false: "auto", true: "always"}[s.SealFirst]
-				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nsync %s\nseal %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, sync, seal, s.Listen, strings.Join(s.Peers, ","))
+				leases := map[bool]string{false: "yes", true: "no"}[s.NoLeases]
+				_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","))
 				return err
 			}
 			if err := changeSetting(s, args[0], args[1]); err != nil {
@@ -168,6 +170,11 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 		if s.NoVouches = value == "no"; value != "yes" && value != "no" && value != "" {
 			return usagef("vouches is yes or no")
 		}
+	case "leases":
+		if value != "yes" && value != "no" && value != "" {
+			return usagef("leases is yes or no")
+		}
+		s.NoLeases = value == "no"
 	case "sync":
 		if s.SyncReads = value == "reads"; value != "reads" && value != "saves" && value != "" {
 			return usagef("sync is reads or saves")

@@ -33,6 +33,9 @@ func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.St
 		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
 	d.lostCounter(latest)
+	if len(a.Unknown) > 0 {
+		d.endLeases() // the cache cannot follow an update whose outcome is unknown
+	}
 	d.hangUp()        // the node ends such a session, so nothing more should be sent on it
 	d.arm(time.Now()) // a seal may have been among them
 	for i, f := range flights {

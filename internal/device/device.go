@@ -24,14 +24,15 @@ import (
 
 // The errors that callers tell apart.
 var (
-	ErrNoAnswer    = errors.New("the servers did not answer")
-	ErrMayApply    = errors.New("the update may still apply")
-	ErrTampering   = errors.New("tampering")
-	ErrNotSaved    = errors.New("the update was not saved")
-	ErrNoSpace     = errors.New("no space left")
-	ErrNotEnrolled = errors.New("the servers say that this device is not enrolled: an administrator has yet to approve it, or it has been revoked")
-	ErrExpired     = errors.New("expired")
-	ErrClosed      = errors.New("the client is closed")
+	ErrNoAnswer     = errors.New("the servers did not answer")
+	ErrMayApply     = errors.New("the update may still apply")
+	ErrTampering    = errors.New("tampering")
+	ErrNotSaved     = errors.New("the update was not saved")
+	ErrNoSpace      = errors.New("no space left")
+	ErrNotEnrolled  = errors.New("the servers say that this device is not enrolled: an administrator has yet to approve it, or it has been revoked")
+	ErrExpired      = errors.New("expired")
+	ErrTooManyLocks = errors.New("too many locks")
+	ErrClosed       = errors.New("the client is closed")
 )
 
 // Config describes a device.
@@ -46,9 +47,14 @@ type Config struct {
 	NoVouches bool
 	SyncReads bool // force the head to disk before a read returns, and not within a second
 	SealFirst bool // seal every operation before it returns; see SealFirst
-	OnAlarm   func(*Alarm)
-	Logger    *slog.Logger
-	Clock     func() time.Time // the calendar; the default is time.Now
+	// NewLease is called, with the device's mutex held, for each lease that is granted.
+	// The lease is released only once onEnd has returned. Nil turns leases off.
+	NewLease   func(*Hold) (value any, onEnd func(lost bool))
+	LeaseBytes int // bounds the cache under leases
+
+	OnAlarm func(*Alarm)
+	Logger  *slog.Logger
+	Clock   func() time.Time // the calendar; the default is time.Now
 }
 
 // A Device is safe for concurrent use.
@@ -84,6 +90,8 @@ type Device struct {
 	asking
 	pipeline
 	sealing
+	holding
+	leasing
 	sharing
 	link
 	clocks
@@ -140,6 +148,8 @@ func Open(c Config) (*Device, error) {
 	}
 	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
 	d.timer = time.AfterFunc(time.Hour, d.tend)
+	d.wakeRenewer = make(chan struct{}, 1)
+	d.age(time.Now())
 	d.sealAfter = drawSealAfter()
 	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)
 	d.gathering.timer.Stop() // or it would keep a closed device in memory
@@ -297,6 +307,9 @@ func (d *Device) die(err error) {
 	}
 	d.fatal = err
 	d.working.Store(false)
+	for _, h := range d.holds {
+		d.lose(h)
+	}
 	d.failAll(err)
 	d.hangUp()
 	d.announce()
@@ -313,13 +326,13 @@ func nonce() (n [16]byte) {
 	return n
 }
 
-// Close waits for updates under way and seals, as long as ctx allows, and stops.
+// Close waits for updates under way, releases its holds and seals, as long as ctx allows, and stops.
 // What is unsettled stays in the journal for the next time.
 func (d *Device) Close(ctx context.Context) error {
 	d.mu.Lock()
 	var err error
 	if d.fatal == nil {
-		if err = d.await(ctx, func() bool { return !d.awaited() }); err == nil {
+		if err = d.releaseAll(ctx); err == nil {
 			err = d.sealAll(ctx)
 		}
 		if d.fatal == nil {
@@ -349,6 +362,10 @@ type Status struct {
 	Alarm        *Alarm
 	// Since Open: nodes' answers that failed verification, and epochs replayed.
 	BadAnswers, Replayed uint64
+	// Since Open: fresh reads, and those of them that the cache answered under a lease.
+	Reads, LeasedReads uint64
+	// How many it holds now.
+	Leases, Locks int
 }
 
 // Status needs no server.
@@ -362,6 +379,14 @@ func (d *Device) Status() Status {
 	if d.enrolled {
 		me := d.v.Policy.Devices[d.v.Device]
 		s.User, s.Device, s.Head = d.v.Policy.Users[me.User].Name, me.Name, d.v.Head.Head()
+	}
+	s.LeasedReads = d.leasedReads.Load()
+	s.Reads = d.asked.Load()
+	s.Leases = int(d.leases.Load())
+	for _, h := range d.holds {
+		if h.Kind.IsLock() {
+			s.Locks++
+		}
 	}
 	if d.conn != nil {
 		s.Node = d.addr

@@ -209,6 +209,13 @@ func (d *Device) receive(kind wire.Kind, body []byte) error {
 		defer d.mu.Unlock()
 		d.yield()
 		return nil
+	case wire.KindRecall:
+		var recalls wire.Recalls
+		err := codec.Decode(body, &recalls)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.recalled(recalls)
+		return err
 	case wire.KindDiverged:
 		var divergence proof.Divergence
 		if err := codec.Decode(body, &divergence); err != nil {
@@ -247,6 +254,8 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	}
 	now := time.Now()
 	d.policyChanged()
+	d.age(now)
+	d.endOutdatedLeases()
 	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
 	answers := len(accepted.Reads) + len(accepted.Saves)
 	if answers > 0 || accepted.Restored {
@@ -257,6 +266,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	if len(accepted.Saves) > 0 || accepted.Restored {
 		d.settle(&accepted, reply, size)
 	}
+	d.learn(accepted.Reads, reply.Files)
 	d.deliver(accepted.Reads, reply.Blocks)
 	return accepted.Vouch, nil
 }

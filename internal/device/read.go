@@ -42,6 +42,8 @@ type Reading struct {
 	// Outdated says that a read of an earlier state went into a protected
 	// directory that has changed since.
 	Outdated bool
+	// Lease, if not nil, keeps others from changing the answer to the first query.
+	Lease *Hold
 }
 
 type readCall struct {
@@ -55,6 +57,7 @@ type readCall struct {
 
 	// Guarded by the device's mutex, and fixed once done is closed.
 	reading   Reading
+	lease     *Hold
 	began     uint64
 	again     bool
 	owes      bool
@@ -89,6 +92,12 @@ func (d *Device) Read(ctx context.Context, r Read) (*Reading, error) {
 	read := d.fresh
 	if r.At > 0 {
 		read = d.archived
+	}
+	if r.At == 0 {
+		d.asked.Add(1)
+		if r.Quick && len(r.Queries) == 1 && d.HasLeases() && !d.sealsFirst(ctx) {
+			read = d.readLeased
+		}
 	}
 	reading, err := read(ctx, r)
 	if err == nil {
@@ -130,8 +139,8 @@ func (d *Device) fresh(ctx context.Context, r Read) (*Reading, error) {
 		if !call.released || d.sealsFirst(ctx) {
 			err = d.finish(ctx)
 		}
-		if err == nil && d.config.SyncReads {
-			err = d.journal.sync()
+		if err == nil {
+			err = d.syncRead()
 		}
 		return reading, err
 	}
@@ -267,7 +276,7 @@ func (d *Device) dropAbandoned() {
 func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 	// Once here for all of them spares each caller the mutex, and a write.
 	awaited := func(r verify.ReadResult) bool { return !d.reads[r.ID].finished && !r.Again }
-	released := d.mayFinish() && len(d.v.Floors) == 0 && slices.ContainsFunc(results, awaited) && d.noteFinished() == nil
+	released := d.mayFinish() && len(d.v.Floors) == 0 && d.forced() == 0 && slices.ContainsFunc(results, awaited) && d.noteFinished() == nil
 	if len(results) > 0 {
 		d.gathering.answered(d.heard.Sub(d.reads[results[len(results)-1].ID].sent))
 	}
@@ -282,7 +291,10 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 		if r.finished {
 			continue
 		}
-		r.reading = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found}
+		r.reading = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found, Lease: r.lease}
+		if r.lease == nil && r.request.Quick && d.config.NewLease != nil {
+			d.noteRead(&r.queries[0], &result.Found[0], d.heard)
+		}
 		r.began, r.again, r.owes = result.Began, result.Again, result.Owes
 		if i := slices.IndexFunc(blocks, func(b wire.Block) bool { return b.ID == result.ID }); i >= 0 {
 			r.reading.Block = bytes.Clone(blocks[i].Data)

@@ -18,6 +18,10 @@ import (
 type Draft struct {
 	Changes []format.Change
 	Blocks  [][]byte // travel with it; any others must be stored already
+	Fences  []uint32 // see Hold.Fence
+	// Unordered has an update that meets a lease end as Leased, and hold up no other.
+	// Otherwise it is made again until it gets through, and later ones wait.
+	Unordered bool
 
 	Edits  *format.Edits
 	Grants []format.Grant
@@ -43,6 +47,7 @@ type Pending struct {
 	policy *state.Policy // that draft was made for
 	number uint64
 	turns  int  // that it has had in protected directories
+	leased int  // how often it has met a lease
 	outrun bool // it is an amendment, and a link has come before its anchor
 
 	done     chan struct{}
@@ -168,7 +173,8 @@ func (t *Draft) check() error {
 }
 
 func (t *Draft) structure(p *state.Policy, now time.Time) format.Structure {
-	return format.Structure{Op: format.OpUpdate, Update: format.Update{Time: now.UnixNano(), Secrecy: p.Secrecy, Changes: t.Changes}}
+	u := format.Update{Time: now.UnixNano(), Secrecy: p.Secrecy, Changes: t.Changes, Fences: t.Fences, Unordered: t.Unordered}
+	return format.Structure{Op: format.OpUpdate, Update: u}
 }
 
 // count signs a structure, journals it and has it sent. d.mu is held.
@@ -181,6 +187,8 @@ func (d *Device) count(s format.Structure, with *Draft) (*flight, error) {
 	if s.Nonce = nonce(); s.Op == format.OpSeal {
 		s.SealedAt = d.config.Clock().UnixNano()
 	}
+	d.age(now)
+	s.Incarnation = d.incarnation
 	op := d.v.Count(s)
 	f := &flight{op: op, signed: now, size: with.size, request: &wire.Request{Structure: op.Structure, Blocks: with.Blocks, Grants: with.Grants}}
 	d.inFlight = append(d.inFlight, f)
@@ -268,11 +276,16 @@ const framing = 70
 
 func (d *Device) conclude(f *flight) {
 	p := f.update
+	status := f.saved.Result.Status
+	if status == format.OK {
+		d.follow(f)
+	}
+	blocked := status == format.Leased && !f.op.Update.Unordered
 	switch {
-	case f.saved.Result.Status != format.Void:
+	case status != format.Void && !blocked:
 		p.finish(f.saved, nil)
 	// What was signed in ignorance of a lost update must not be made again.
-	case p != nil && !p.finished && f.op.Settled >= d.lost && (f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p)):
+	case p != nil && !p.finished && f.op.Settled >= d.lost && (blocked || f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p)):
 		d.goSlow(p)
 	default:
 		d.lost = f.op.Counter
@@ -281,6 +294,9 @@ func (d *Device) conclude(f *flight) {
 }
 
 func voidError(f *flight) error {
+	if f.saved.Result.Status == format.Leased {
+		return fmt.Errorf("%w: %v", ErrNotSaved, format.Leased)
+	}
 	if f.full {
 		return fmt.Errorf("%w: %w on the servers", ErrNotSaved, ErrNoSpace)
 	}

@@ -131,6 +131,9 @@ func (d *Device) sealAll(ctx context.Context) error {
 func (d *Device) finish(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.awaitTerm(ctx); err != nil {
+		return err
+	}
 	for {
 		if err := d.awaitSeals(ctx, d.mayFinish); err != nil {
 			return err

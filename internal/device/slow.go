@@ -13,7 +13,8 @@ import (
 // The slow lane takes the updates that cannot be pipelined, and all that follow
 // them, one at a time: amendments and updates to protected directories, which
 // name the exact state that they follow and are made again if it has moved, and
-// updates that were void because keys or protection changed under them.
+// updates that were void because keys or protection changed under them, or because
+// they met a lease.
 
 // goSlow is called with d.mu held.
 func (d *Device) goSlow(p *Pending) {
@@ -81,6 +82,11 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 			return saved, err
 		}
 	}
+	if p.leased > 0 {
+		if err := PauseForLease(d.ctx, p.leased); err != nil {
+			return saved, err
+		}
+	}
 	if p.outrun {
 		if err := d.hold(p); err != nil {
 			return saved, err
@@ -124,6 +130,9 @@ func (d *Device) attempt(p *Pending) (saved Saved, err error) {
 	case p.outrun, status == format.StaleLink && rule != nil,
 		status == format.Conflict && s.Op == format.OpAmend,
 		status == format.Void && s.Op == format.OpUpdate && s.Update.Secrecy != d.v.Policy.Secrecy:
+		return saved, errAgain
+	case status == format.Leased && !s.Update.Unordered:
+		p.leased++
 		return saved, errAgain
 	case status == format.Void:
 		return saved, voidError(f)

@@ -105,6 +105,9 @@ const (
 	StaleLink // the protected directory has changed since the link was made, or it is not that writer's turn
 	TooLarge  // it would take more work than one update may
 	TooDeep   // it would put something more than MaxDepth names from the root
+	Leased    // it met another's lease, and is void but can be made again
+	Locked    // another's hold conflicts with the one asked for
+	Lost      // a hold that it names is no longer in the state
 	statuses
 )
 
@@ -115,6 +118,7 @@ var statusNames = [...]string{
 	"the protected directory changed meanwhile",
 	"too much work for one operation: split it into smaller ones",
 	"it would make a path more than 256 names deep",
+	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
 }
 
 func (s Status) String() string {
@@ -148,6 +152,11 @@ type Update struct {
 	Link    *Link // needed inside a protected directory
 	// Announcement, if set, is all that the update holds.
 	Announcement *Announcement
+	// Fences are the serial numbers of holds that its incarnation must still have.
+	Fences []uint32
+	// Unordered says that later updates do not depend on this one, so they need
+	// not be void if it meets a lease.
+	Unordered bool
 }
 
 func (u *Update) Code(c *codec.Coder) {
@@ -156,4 +165,6 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.List(c, &u.Changes, MaxChanges)
 	codec.Option(c, &u.Link)
 	codec.Option(c, &u.Announcement)
+	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
+	c.Bool(&u.Unordered)
 }

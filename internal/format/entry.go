@@ -1,6 +1,7 @@
 package format
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -51,6 +52,20 @@ func (p *Path) Code(c *codec.Coder) {
 
 // Within reports whether p is dir or lies below it.
 func (p Path) Within(dir Path) bool { return len(p) >= len(dir) && slices.Equal(p[:len(dir)], dir) }
+
+// Key returns an even number that tells p from other paths, unless their writers have
+// chosen them to collide. It is for hints alone.
+func (p Path) Key() (key uint64) {
+	for _, tag := range p {
+		key = tag.Below(key)
+	}
+	return key
+}
+
+// Below returns the Key of the path that has t below the one with the given key.
+func (t Tag) Below(key uint64) uint64 {
+	return (key*0x9e3779b97f4a7c15 + binary.LittleEndian.Uint64(t[:])) &^ 1
+}
 
 // A Stamp names one change of one update, and so is unique for ever.
 type Stamp uint64

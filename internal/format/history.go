@@ -19,6 +19,13 @@ type Header struct {
 	Policy   Hash
 	Counted  Hash // root of the list of counted structures with their results
 	Tickets  Hash // root of a list of roots of lists of tickets
+
+	// Holders counts the incarnations that have a lease or a lock.
+	Holders uint32
+	// Ripe is a size of the history that enough users have held for a whole term.
+	// Forced, if not 0, is a larger one that a single user claimed to have held so
+	// long, in order to break a hold. Nothing finishes until that is known to be true.
+	Ripe, Forced uint64
 }
 
 func (h *Header) Code(c *codec.Coder) {
@@ -29,6 +36,9 @@ func (h *Header) Code(c *codec.Coder) {
 	for _, part := range [...]*Hash{&h.Files, &h.Registry, &h.Vector, &h.Policy, &h.Counted, &h.Tickets} {
 		part.Code(c)
 	}
+	codec.Uint(c, &h.Holders)
+	codec.Uint(c, &h.Ripe)
+	codec.Uint(c, &h.Forced)
 }
 
 // Leaf returns the header's hash in the history.

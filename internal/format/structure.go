@@ -16,6 +16,7 @@ const (
 	List                // that, and a page of its children in the order of their tags
 	Rehearse            // what Update would make of the protected directory at Path
 	Links               // the links of the protected directory at Path, from Since
+	Locks               // the locks of one kind on the entry whose ID is Stamp
 	asks
 )
 
@@ -23,11 +24,12 @@ const (
 type Query struct {
 	Ask    Ask
 	Path   Path
-	After  *Tag   // List: start after this tag
-	Limit  uint16 // List and Links: at most this many, up to MaxPage
-	Since  uint32 // Links: the length of chain that the asker knows
-	Update Update // Rehearse
-	Stamp  Stamp  // Rehearse: that of the update's first change
+	After  *Tag     // List: start after this tag
+	Limit  uint16   // List and Links: at most this many, up to MaxPage
+	Since  uint32   // Links: the length of chain that the asker knows
+	Update Update   // Rehearse
+	Stamp  Stamp    // Rehearse: that of the update's first change
+	Lock   HoldKind // Locks
 }
 
 func (q *Query) Code(c *codec.Coder) {
@@ -40,6 +42,9 @@ func (q *Query) Code(c *codec.Coder) {
 	case Links:
 		codec.Uint(c, &q.Since)
 		codec.Uint(c, &q.Limit)
+	case Locks:
+		q.Lock.Code(c)
+		codec.Uint(c, &q.Stamp)
 	case Rehearse:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)
@@ -75,11 +80,16 @@ type Structure struct {
 	// Unchecked counts the last epochs of the view that the device had only been
 	// shown, by quick reads, and had not accepted.
 	Unchecked uint64
+	// Aged is the size of a head that the device had held for AgedAfter.
+	Aged uint64
+	// Incarnation is the run of the device whose holds the structure may use.
+	Incarnation Incarnation
 	// Declares says that this is the first structure of a copy of the device's home.
 	Declares bool
 
 	Queries   []Query    // OpRead
 	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
+	Renewal   *Renewal   // OpSeal
 	Update    Update     // OpUpdate
 	Amendment *Amendment // OpAmend
 
@@ -109,10 +119,13 @@ func (s *Structure) body(c *codec.Coder) {
 	s.Prev.Code(c)
 	codec.Uint(c, &s.Settled)
 	codec.Uint(c, &s.Unchecked)
+	codec.Uint(c, &s.Aged)
+	codec.Uint(c, &s.Incarnation)
 	c.Bool(&s.Declares)
 	switch s.Op {
 	case OpSeal:
 		codec.Int(c, &s.SealedAt)
+		codec.Option(c, &s.Renewal)
 	case OpUpdate:
 		s.Update.Code(c)
 		s.codeRedaction(c)
@@ -153,6 +166,15 @@ func (s *Structure) Items() int {
 
 // Accepted returns how much of its view the device had reason to believe.
 func (s *Structure) Accepted() uint64 { return s.View.Size - min(s.Unchecked, s.View.Size) }
+
+// IsLight reports whether a structure is a seal that asks for nothing new, and so
+// cannot make much work.
+func (s *Structure) IsLight() bool {
+	return s.Op == OpSeal && (s.Renewal == nil || s.Renewal.Take == nil)
+}
+
+// Waited returns Aged, as far as the view bears it out.
+func (s *Structure) Waited() uint64 { return min(s.Aged, s.View.Size) }
 
 // Time returns when a seal or an update was signed, by its device's clock, and
 // false for any other structure.

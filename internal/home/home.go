@@ -63,6 +63,7 @@ type Settings struct {
 
 	OnAlarm   string `json:",omitempty"` // a shell command
 	NoVouches bool   `json:",omitempty"`
+	NoLeases  bool   `json:",omitempty"`
 	SyncReads bool   `json:",omitempty"`
 	SealFirst bool   `json:",omitempty"`
 	// Where long-running commands swap notes, and with whom.

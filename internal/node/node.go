@@ -190,6 +190,8 @@ func (n *Node) hear(message []byte) {
 		n.Front().Hear(*news.Word)
 	case news.Load != nil:
 		n.Front().HearLoad(*news.Load)
+	case news.Recall != nil:
+		n.Front().HearRecall(news.Recall)
 	case news.Yield != nil:
 		n.Front().HearYield(news.Yield.Device)
 	}

@@ -18,8 +18,10 @@ const (
 	// MaxBytes bounds a structure and its witness together, and the witness of a
 	// read. The meter is read between changes, and the last one can add two paths
 	// and the entries along one of them.
-	MaxBytes = MaxCost + 5<<20
+	MaxBytes = MaxCost + holdsCost + 6<<20
 
+	// holdsCost is what one structure may spend on leases and locks besides.
+	holdsCost = 2 << 20
 	// maxPageCost ends a page of a listing, or of links, early.
 	maxPageCost = 2 << 20
 	// amendmentCost stands for copying the policy, and for the memory of the edits.
@@ -32,6 +34,10 @@ var ErrTooLarge = errors.New(format.TooLarge.String())
 // Size returns a little more than the bytes that a structure takes in an epoch.
 func Size(s *format.Structure) int {
 	size := 512 + changesSize(s.Update.Changes)
+	size += 5 * len(s.Update.Fences)
+	if s.Renewal != nil {
+		size += len(codec.Encode(s.Renewal))
+	}
 	if s.Op == format.OpAmend {
 		size += len(codec.Encode(s.Amendment))
 	}

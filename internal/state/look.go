@@ -39,6 +39,8 @@ type Found struct {
 	Turn  format.Turn        // and who may make the next
 	Links []format.PlacedLink
 
+	Locks []FoundLock
+
 	Rehearsal format.Result // what the update would come to
 	Rehearsed format.Hash   // and the directory's hash after it
 	Writes    bool          // whether it would write anywhere at all
@@ -57,6 +59,9 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 	rule := s.Policy.Rule(q.Path)
 	if rule.Chain > 0 {
 		f.Tip, f.Turn = s.link(w, rule.ID, 0), s.Turn(w, rule.ID)
+	}
+	if q.Ask == format.Locks {
+		f.Locks = s.findLocks(w, q)
 	}
 	dir := s.Files
 	if len(q.Path) > 0 {
@@ -78,7 +83,7 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 	}
 	f.Tree = dir.Hash()
 	switch {
-	case q.Ask == format.Stat:
+	case q.Ask == format.Stat, q.Ask == format.Locks:
 	case f.Entry.Kind != format.Dir:
 		f.Status = format.NotDir
 	case q.Ask == format.List:

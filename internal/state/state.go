@@ -90,14 +90,20 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 	if s.Op == format.OpRead || counter == math.MaxUint32 || s.Counter != counter+1 || s.Prev != record.Last {
 		return format.Result{}, ErrNotNext
 	}
+	e.tick(s)
 	var result format.Result
 	switch {
+	case s.Op == format.OpSeal && s.Renewal != nil:
+		result = e.renew(s, void)
 	case s.Op == format.OpSeal:
 	// What was signed in ignorance of a void update may have depended on it.
 	case void, s.Redacted, record.Void > s.Settled, s.Op == format.OpUpdate && s.Update.Secrecy != e.Policy.Secrecy:
 		result.Status, record.Void = format.Void, s.Counter
 	case s.Op == format.OpUpdate:
 		result = e.update(s)
+		if result.Status == format.Leased && !s.Update.Unordered {
+			record.Void = s.Counter
+		}
 	case s.Amendment.Admin != s.Device:
 		// Or anyone could bring back an amendment that its author was told had failed.
 		result.Status = format.Denied
@@ -137,7 +143,13 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 	if s.Update.Announcement != nil {
 		return format.Result{Status: e.announce(s)}
 	}
+	if i := e.missingHold(s, s.Update.Fences); i >= 0 {
+		return format.Result{Status: format.Lost, Change: uint16(i)}
+	}
 	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
+	if result.Status == format.OK {
+		result.Status = e.overcome(s, newBudget(e.walk), ed.limit)
+	}
 	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
 		result.Status = e.extendChain(ed, s)
 	}

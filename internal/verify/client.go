@@ -63,6 +63,8 @@ type Progress struct {
 	// Active is when the last acknowledged seal or update was signed. The head
 	// is at least that new.
 	Active int64
+	// Aged is the size of a head that the device has held for format.AgedAfter.
+	Aged uint64
 
 	Chains []Chain
 	Owed   []format.Head // the views of new links, until Place finds them on this history
@@ -82,6 +84,7 @@ func (p *Progress) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Finished)
 	codec.Uint(c, &p.Covered)
 	codec.Int(c, &p.Active)
+	codec.Uint(c, &p.Aged)
 	codec.List(c, &p.Chains, format.MaxProtected)
 	codec.List(c, &p.Owed, maxOwed)
 	codec.Option(c, &p.Invited)
@@ -196,6 +199,7 @@ func (c *Client) Count(s format.Structure) *Op {
 	s.Counter, s.Prev, s.Settled, s.Unchecked = c.NextCounter(), c.Last, c.Settled, s.View.Size-c.Size()
 	s.Declares = c.MustDeclare
 	c.MustDeclare = false
+	s.Aged = c.Aged
 	if n := len(c.Pending); n > 0 {
 		s.Prev = c.Pending[n-1].Hash
 	}

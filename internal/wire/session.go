@@ -22,8 +22,9 @@ const (
 	KindRefuse   // Refuse, which ends the session
 	KindBeat     // nothing: the node is alive and in touch with the others
 
-	KindReads // Reads, from the client
-	KindYield // nothing, from the node: another copy of the device is waiting for the counter
+	KindReads  // Reads, from the client
+	KindYield  // nothing, from the node: another copy of the device is waiting for the counter
+	KindRecall // Recalls, from the node
 )
 
 // Limits of a request.
@@ -175,3 +176,8 @@ func (r *Refuse) Error() string { return Refusal(r.Detail).Error() }
 
 // Nothing is the body of a frame that needs none.
 var Nothing = codec.Func(func(*codec.Coder) {})
+
+// Recalls are leases that stand in the way of another's update. Nothing proves that.
+type Recalls []format.HoldID
+
+func (r *Recalls) Code(c *codec.Coder) { codec.List(c, (*[]format.HoldID)(r), format.MaxHolds) }

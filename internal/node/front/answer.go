@@ -15,6 +15,7 @@ func (s *session) answer() {
 	defer context.AfterFunc(s.ctx, s.signal)()
 	for <-s.wake; s.ctx.Err() == nil; <-s.wake {
 		s.sendYield()
+		s.sendRecalls()
 		if err := s.respond(); err != nil {
 			if _, polite := err.(*wire.Refuse); !polite {
 				s.conn.Close()

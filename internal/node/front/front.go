@@ -97,6 +97,7 @@ type Front struct {
 	balancer
 	proposer
 	panel
+	recalls
 	lastReady time.Time
 	stats     Stats
 }
@@ -128,7 +129,9 @@ func New(c Config) *Front {
 		sessions: map[format.DeviceID][]*session{}, busy: map[*session]struct{}{}, waiting: map[*session]struct{}{},
 		balancer: balancer{sentAway: map[format.DeviceID]time.Time{}, loads: map[format.NodeID]heardLoad{}},
 		panel:    panel{best: map[format.UserID]*voucher{}, vouched: &ledger.Vouched{}},
+		recalls:  recalls{recalled: map[format.HoldID]recallTimes{}, blocked: map[*session]struct{}{}},
 	}
+	f.heads.Note(f.tip.Size(), time.Now())
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.gapEnd = punctual.New(f.endGap)
 	f.policyChanged()
@@ -185,6 +188,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 			f.policyChanged()
 		}
 		f.chargeTime(e.Took, now)
+		f.noteHolds(e, now)
 		for i := range e.Counted {
 			s := &e.Counted[i].Structure
 			for _, session := range f.sessions[s.Device] {
@@ -194,6 +198,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 		f.landed(e, now)
 		f.noteSavers(e)
 	}
+	f.tendHolds(now)
 	f.hearEarly(now)
 	f.review(now)
 	f.propose(now)
@@ -290,6 +295,7 @@ func (f *Front) Tend() {
 	}
 	f.balance(status, now)
 	f.retry(status.Reign, now)
+	f.tendHolds(now)
 	f.sample(now)
 	f.review(now)
 	f.loseOnePatience(now)

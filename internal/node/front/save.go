@@ -32,6 +32,7 @@ type save struct {
 	weight  int
 
 	stored   bool   // its blocks are safe, or will be with the log
+	keptBack bool   // at some time, for leases in its way
 	released bool   // to the proposer
 	at       uint64 // a size of the history that holds its counter, once there is one
 }
@@ -199,8 +200,11 @@ func (s *session) release() {
 		if v.released {
 			continue
 		}
-		if v.entry.Structure.Op != format.OpSeal && s.share.throttled() {
+		if !v.entry.Structure.IsLight() && s.share.throttled() {
 			s.throttled = true
+			return
+		}
+		if !s.mayRelease(v) {
 			return
 		}
 		v.released = true

@@ -50,6 +50,9 @@ type session struct {
 	noVouches bool
 	began     time.Time
 
+	hasRecalls atomic.Bool
+	recalls    []format.HoldID // not yet sent; guarded by the front's mutex
+
 	// The rest is guarded by the front's mutex.
 	cursor  ledger.Cursor
 	open    int     // reads not yet answered

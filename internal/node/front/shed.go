@@ -37,9 +37,10 @@ func (l *Load) Code(c *codec.Coder) {
 
 // News is what nodes tell each other outside the log.
 type News struct {
-	Word  *Word
-	Load  *Load
-	Yield *Yield
+	Word   *Word
+	Load   *Load
+	Yield  *Yield
+	Recall *Recall
 	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
 	Urgent func(format.NodeID) bool
 }
@@ -48,6 +49,7 @@ func (n *News) Code(c *codec.Coder) {
 	codec.Option(c, &n.Word)
 	codec.Option(c, &n.Load)
 	codec.Option(c, &n.Yield)
+	codec.Option(c, &n.Recall)
 }
 
 type balancer struct {

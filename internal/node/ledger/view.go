@@ -46,6 +46,22 @@ func (e *Epoch) Turn(r format.RuleID) format.Turn {
 	return e.State.Turn(&w, r)
 }
 
+// Obstacles returns the holds in a structure's way after a recent epoch.
+func (e *Epoch) Obstacles(s *format.Structure) []state.Obstacle {
+	var w tree.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.Obstacles(&w, s)
+}
+
+// Releases returns the holds that a renewal would end after a recent epoch.
+func (e *Epoch) Releases(s *format.Structure) []format.HoldID {
+	var w tree.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.Releases(&w, s)
+}
+
 func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 	apply = v.Begin(w, &v.Header)
 	for i := range e.Counted {

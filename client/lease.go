@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// defaultLeaseBytes holds about 130,000 entries.
+const defaultLeaseBytes = 96 << 20
+
+// A Lease is a guarantee that no other device changes a directory, anything below
+// it, or the names and attributes of its ancestors, without this client's being told
+// first. A client takes leases by itself where it reads often, and answers from its
+// cache under them. Such an answer is as fresh as one from the servers.
+type Lease struct{ hold *device.Hold }
+
+// leaseOf returns the lease that a hold stands for, which may be nil.
+func leaseOf(h *device.Hold) *Lease {
+	if h == nil {
+		return nil
+	}
+	return h.Value.(*Lease)
+}
+
+// Remaining returns for how much longer no other device can change what was read
+// under l. It is 0 if l is nil, and for good once l has begun to end.
+func (l *Lease) Remaining() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.hold.Remaining()
+}
+
+// Exclusive reports whether l came from [Client.Own].
+func (l *Lease) Exclusive() bool { return l.hold.Kind == format.ExclusiveLease }
+
+// Release ends l in the background, after the functions given to [Client.OnLeaseEnd].
+func (l *Lease) Release() { l.hold.Release() }
+
+func (l *Lease) fence() *device.Hold {
+	if l == nil {
+		return nil
+	}
+	return l.hold
+}
+
+// leaseWatchers are the functions that OnLeaseEnd was given.
+type leaseWatchers struct {
+	mu    sync.Mutex
+	funcs map[*int]func(*Lease, bool)
+}
+
+// OnLeaseEnd has f called whenever a lease ends, until stop is called. Each call is on
+// a goroutine of its own, and the lease is released only after it. So f can drop what
+// it has cached under the lease, and save what it has deferred. If lost, the lease is
+// gone already, or an alarm has been raised. f may use c, but must not wait for Close.
+func (c *Client) OnLeaseEnd(f func(l *Lease, lost bool)) (stop func()) {
+	w, key := &c.leaseWatchers, new(int)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.funcs == nil {
+		w.funcs = map[*int]func(*Lease, bool){}
+	}
+	w.funcs[key] = f
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.funcs, key)
+	}
+}
+
+// newLease is device.Config.NewLease.
+func (w *leaseWatchers) newLease(h *device.Hold) (value any, onEnd func(lost bool)) {
+	l := &Lease{h}
+	return l, func(lost bool) {
+		w.mu.Lock()
+		funcs := slices.Collect(maps.Values(w.funcs))
+		w.mu.Unlock()
+		for _, f := range funcs {
+			f(l, lost)
+		}
+	}
+}
+
+// Own takes an exclusive lease on a directory, or returns one that covers it already.
+// While that has time Remaining, no other device can write there, so the caller may
+// defer changes and later save them [Change.Under] the lease. Own fails with ErrLocked
+// if others have written there lately, or if leases are turned off.
+func (c *Client) Own(ctx context.Context, dir string) (*Lease, error) {
+	policy, _, err := c.device.Policy(ctx)
+	if err != nil {
+		return nil, fail("lease", dir, err)
+	}
+	at, err := c.locate(ctx, dir)
+	if err != nil {
+		return nil, fail("lease", dir, err)
+	}
+	h, status, err := c.device.Own(ctx, at.tags, policy.Secrecy)
+	switch {
+	case err != nil:
+		return nil, fail("lease", dir, err)
+	case status == format.Void:
+		return nil, fail("lease", dir, ErrLocked)
+	case status != format.OK:
+		return nil, fail("lease", dir, refusals[status])
+	}
+	return leaseOf(h), nil
+}
+
+// Owned returns the exclusive lease on a directory that holds path, if one has time
+// Remaining, or nil. It asks no server, and keeps that lease from becoming idle.
+func (c *Client) Owned(path string) *Lease {
+	at, ok := c.locateAlone(path)
+	if !ok || len(at.tags) == 0 {
+		return nil
+	}
+	return leaseOf(c.device.Owner(at.tags[:len(at.tags)-1]))
+}
+
+// Ancestor describes a directory above or inside a lease without asking a server, if
+// it can. It is meant for a walk along a path: the times may be old, and Tree is left out.
+func (c *Client) Ancestor(path string) (Info, bool) {
+	at, ok := c.locateAlone(path)
+	if !ok {
+		return Info{}, false
+	}
+	r := c.device.Ancestor(at.tags)
+	if r == nil {
+		return Info{}, false
+	}
+	d := decoder{c, r.Policy, at.zone, r.Size, leaseOf(r.Lease)}
+	return d.info(at.name, &r.Found[0].Entry, format.Hash{}), true
+}
+
+// ended is a context that allows no wait.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// locateAlone is locate with the keys at hand, for a client that has a lease.
+func (c *Client) locateAlone(path string) (place, bool) {
+	if !c.device.HasLeases() {
+		return place{}, false
+	}
+	at, err := c.keys.locate(ended, c.device.Known(), path)
+	return at, err == nil
+}
+
+// A Fence is a *Lock or a *Lease.
+type Fence interface {
+	// fence returns what is held now, or nil.
+	fence() *device.Hold
+}
+
+// Under refuses the update, with ErrLockLost, unless a lock or a lease is still held
+// when it is applied. That is judged in the verified state, and by no clock.
+func (h Change) Under(f Fence) Change {
+	h.fences = append(slices.Clip(h.fences), f)
+	return h
+}
+
+// fences are the holds that an update rests on, each with a change that does.
+type fences struct {
+	serials []uint32
+	changes []int
+}
+
+func fencesOf(changes []Change) (all fences, err error) {
+	for i := range changes {
+		for _, f := range changes[i].fences {
+			hold := f.fence()
+			switch {
+			case hold == nil:
+				return all, blame(changes, i, ErrLockLost)
+			case slices.Contains(all.serials, hold.Fence()):
+				continue
+			case len(all.serials) == format.MaxFences:
+				return all, blame(changes, i, because(ErrInvalid, "an update can be under at most %d locks", format.MaxFences))
+			}
+			all.serials = append(all.serials, hold.Fence())
+			all.changes = append(all.changes, i)
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,334 @@
+package device
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/elapsed"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// Under a lease, the device keeps the parts of the Merkle tree that replies have
+// shown it, and answers queries from them with the code that verifies a reply. It
+// makes its own updates on that tree too, so even the hashes stay exact.
+
+const (
+	// The first miss in a directory brings this many of its entries along. If there are
+	// more, the listAllAfter-th miss lists up to maxPagesAhead pages.
+	listAhead     = 256
+	listAllAfter  = 8
+	maxPagesAhead = 8
+	maxMisses     = 4096 // directories whose misses are counted
+	// bytesPerChange is about what a change of the device's own adds to the cache.
+	bytesPerChange = 1024
+)
+
+var madeUpDir = codec.Encode(&format.Entry{Kind: format.Dir})
+
+// enclose returns a tree of files that holds only a directory's leaf, at a path.
+func enclose(path format.Path, leaf *tree.Node) *tree.Node {
+	return tree.Overlay(nil, path, leaf, madeUpDir)
+}
+
+// readLeased answers a quick read of one query: from the cache if it can, and
+// otherwise in a way that fills the cache.
+func (d *Device) readLeased(ctx context.Context, r Read) (*Reading, error) {
+	d.mu.Lock()
+	reading, more, listAll := d.lookUp(&r.Queries[0])
+	d.mu.Unlock()
+	if reading != nil {
+		d.leasedReads.Add(1)
+		return reading, d.syncRead()
+	}
+	if listAll != nil {
+		d.listAll(ctx, *listAll)
+	}
+	r.Queries = append(r.Queries[:1:1], more...)
+	reading, err := d.fresh(ctx, r)
+	if reading != nil {
+		reading.Found = reading.Found[:1]
+	}
+	return reading, err
+}
+
+// lookUp answers a query from the cache. If it cannot, it may say what else to ask.
+func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query, listAll *format.Path) {
+	now := elapsed.Now()
+	h := d.leaseOver(q.Path, now)
+	if h == nil {
+		return nil, nil, nil
+	}
+	h.used = now
+	if !h.current {
+		return nil, h.queriesAbove(q.Path), nil
+	}
+	if !d.mayAnswerAlone() || d.changing(h, q.Path, true) {
+		return nil, nil, nil
+	}
+	if reading := d.look(h, q); reading != nil {
+		return reading, nil, nil
+	}
+	if q.Ask != format.Stat || len(q.Path) == len(h.Path) {
+		return nil, nil, nil
+	}
+	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
+	switch misses := d.countMiss(dir); {
+	case misses == 1:
+		return nil, []format.Query{{Ask: format.List, Path: dir, Limit: listAhead}}, nil
+	case misses >= listAllAfter && bits.OnesCount(uint(misses)) == 1:
+		return nil, nil, &dir
+	}
+	return nil, nil, nil
+}
+
+// look answers from a current lease's tree, or returns nil.
+func (d *Device) look(h *Hold, q *format.Query) *Reading {
+	var w tree.Walk
+	s := state.State{Files: h.files, Policy: d.v.Policy}
+	found := s.Look(&w, q)
+	// Like any other read, this one must later be covered by a seal.
+	if w.Err() != nil || d.noteFinished() != nil {
+		return nil
+	}
+	h.hits++
+	return &Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: []state.Found{found}, Lease: h}
+}
+
+// deepestKnown returns dir, or its nearest ancestor if the cache shows that dir is missing.
+func (h *Hold) deepestKnown(dir format.Path) format.Path {
+	var w tree.Walk
+	n := h.files
+	for i, tag := range dir {
+		leaf := w.Get(n, tag)
+		if w.Err() != nil {
+			break
+		}
+		if leaf == nil {
+			return dir[:max(i, len(h.Path))]
+		}
+		n = leaf.Children()
+	}
+	return dir
+}
+
+// mayAnswerAlone reports whether an operation could finish without a server.
+func (d *Device) mayAnswerAlone() bool {
+	return d.fatal == nil && d.mayFinish() && len(d.v.Floors) == 0 && d.forced() == 0
+}
+
+// changing reports whether an update of the device's own, whose outcome it does not
+// know, may have changed what is at a path. Others may have seen that already. With
+// below, a change anywhere inside counts too.
+func (d *Device) changing(h *Hold, path format.Path, below bool) bool {
+	overlaps := func(p format.Path) bool { return path.Within(p) || below && p.Within(path) }
+	for _, f := range d.inFlight {
+		for i := range f.op.Update.Changes {
+			c := &f.op.Update.Changes[i]
+			if c.Action == format.Check || c.Action == format.EnsureDir && h.Path.Within(c.Path) {
+				continue
+			}
+			if overlaps(c.Path) || c.Action.Moves() && overlaps(c.To) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// queriesAbove asks for the entries of the directories on the way to a path, which a
+// witness leaves out. Those inside the lease are needed to follow an update there.
+func (h *Hold) queriesAbove(path format.Path) (queries []format.Query) {
+	for depth := len(h.above) + 1; depth < len(path) && len(queries) < 2*format.MaxLeaseDepth; depth++ {
+		queries = append(queries, format.Query{Ask: format.Stat, Path: path[:depth]})
+	}
+	return queries
+}
+
+func (d *Device) countMiss(dir format.Path) int {
+	if d.misses == nil || len(d.misses) >= maxMisses {
+		d.misses = map[uint64]int{}
+	}
+	key := dir.Key()
+	d.misses[key]++
+	return d.misses[key]
+}
+
+// listAll reads a directory only to fill the cache. The read that follows meets any error too.
+func (d *Device) listAll(ctx context.Context, dir format.Path) {
+	q := format.Query{Ask: format.List, Path: dir, Limit: format.MaxPage}
+	for range maxPagesAhead {
+		reading, err := d.fresh(ctx, Read{Queries: []format.Query{q}, Quick: true})
+		if err != nil {
+			return
+		}
+		page := &reading.Found[0]
+		if !page.More || len(page.Children) == 0 {
+			return
+		}
+		q.After = &page.Children[len(page.Children)-1].Tag
+	}
+}
+
+// learn adds the witness of an accepted reply to the leases that its reads were in.
+func (d *Device) learn(results []verify.ReadResult, witness []byte) {
+	if d.leases.Load() == 0 {
+		return
+	}
+	var leases []*Hold
+	now := elapsed.Now()
+	for _, result := range results {
+		call := d.reads[result.ID]
+		h := d.leaseOver(call.queries[0].Path, now)
+		if h == nil {
+			continue
+		}
+		call.lease = h
+		d.learnListings(h, call.queries, result.Found)
+		if !slices.Contains(leases, h) {
+			leases = append(leases, h)
+		}
+	}
+	if len(leases) == 0 {
+		return
+	}
+	parser := tree.NewParser()
+	defer parser.Release()
+	files, err := parser.Parse(witness, d.v.Head.Header.Files)
+	if err != nil {
+		return // Accept has parsed the same
+	}
+	for _, h := range leases {
+		d.graft(h, files)
+	}
+	d.trimCache()
+}
+
+// learnListings notes the ancestors that a read has shown, and the directories that
+// it has listed to their end.
+func (d *Device) learnListings(h *Hold, queries []format.Query, found []state.Found) {
+	for i := range queries {
+		q, f := &queries[i], &found[i]
+		depth := len(h.above) + 1
+		switch {
+		case f.Status != format.OK:
+		case q.Ask == format.List && !f.More:
+			delete(d.misses, q.Path.Key())
+		case depth < len(h.Path) && slices.Equal(q.Path, h.Path[:depth]):
+			h.above = append(h.above, f.Entry)
+		}
+	}
+}
+
+func (d *Device) graft(h *Hold, files *tree.Node) {
+	shown := tree.Older(files, h.Path)
+	if len(h.Path) > 0 && (shown == nil || !shown.IsDir()) {
+		h.current = false
+		return
+	}
+	h.files = enclose(h.Path, tree.Graft(shown, tree.Older(h.files, h.Path), &d.cacheBytes))
+	h.size = d.v.Size()
+	h.current = true
+}
+
+// follow keeps the leases in step with an update of the device's own that has applied.
+func (d *Device) follow(f *flight) {
+	changes := f.op.Update.Changes
+	d.noteOwnChanges(changes)
+	for _, h := range d.holds {
+		switch {
+		case h.Kind.IsLock() || h.ending:
+		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):
+			d.end(h)
+		case h.current && f.saved.Size > h.size: // or else a witness has shown it already
+			s := state.State{Files: h.files, Policy: d.v.Policy}
+			files, known := s.Follow(&f.op.Structure, h.Path)
+			if known && files != h.files {
+				h.files = files
+				d.cacheBytes += bytesPerChange * len(changes)
+			}
+			h.current = known
+		}
+	}
+	d.trimCache()
+}
+
+// endLeases ends them all.
+func (d *Device) endLeases() {
+	for _, h := range d.holds {
+		if !h.Kind.IsLock() {
+			d.end(h)
+		}
+	}
+}
+
+// trimCache forgets a part of the cache at random, once it may have grown too large.
+func (d *Device) trimCache() {
+	if d.cacheBytes <= d.config.LeaseBytes {
+		return
+	}
+	allowed := d.config.LeaseBytes / 4 * 3
+	budget := allowed
+	holds := slices.Clone(d.holds)
+	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
+	for _, h := range holds {
+		h.files = tree.Prune(h.files, &budget)
+	}
+	d.retired = tree.Prune(d.retired, &budget)
+	d.cacheBytes = allowed - budget
+	d.misses = nil
+}
+
+// Ancestor answers for a directory above or inside a lease, without a server, or
+// returns nil. The entry's times may be old, and Found.Tree is left out.
+func (d *Device) Ancestor(path format.Path) *Reading {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := elapsed.Now()
+	for _, h := range d.holds {
+		related := path.Within(h.Path) || h.Path.Within(path)
+		if !related || !h.serving(now) || !d.mayAnswerAlone() || d.changing(h, path, false) {
+			continue
+		}
+		if reading := d.ancestor(h, path); reading != nil {
+			d.asked.Add(1)
+			d.leasedReads.Add(1)
+			return reading
+		}
+	}
+	return nil
+}
+
+func (d *Device) ancestor(h *Hold, path format.Path) *Reading {
+	entry := format.Entry{Kind: format.Dir}
+	switch {
+	case len(path) == 0:
+	case len(path) <= len(h.above):
+		entry = h.above[len(path)-1]
+	case len(path) < len(h.Path) || !h.current:
+		return nil
+	default:
+		reading := d.look(h, &format.Query{Ask: format.Stat, Path: path})
+		if reading == nil || reading.Found[0].Status != format.OK {
+			return nil
+		}
+		entry = reading.Found[0].Entry
+	}
+	if entry.Kind != format.Dir || d.noteFinished() != nil {
+		return nil
+	}
+	return &Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: []state.Found{{Entry: entry}}, Lease: h}
+}
+
+// syncRead forces the head to disk before a read returns, if the device is set to.
+func (d *Device) syncRead() error {
+	if d.config.SyncReads {
+		return d.journal.sync()
+	}
+	return nil
+}

@@ -1,0 +1,351 @@
+package device
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/elapsed"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// One goroutine takes, renews and releases all of a device's leases and locks, with
+// one seal in flight at a time. Each seal names every hold that is to be kept, so
+// the state follows the device even after an outcome was lost.
+
+const (
+	// Losing a shared lease costs only time, so it is renewed less often than the
+	// rest, which should outlast a change of leader.
+	renewSharedAfter = format.Term / 2
+	renewAfter       = format.Term / 4
+	// retryAfter follows a renewal that was declined, or could not be written.
+	retryAfter = 50 * time.Millisecond
+)
+
+// A Hold is a lease or a lock.
+type Hold struct {
+	Kind format.HoldKind
+	Path format.Path
+
+	device *Device
+	serial uint32
+	file   format.Stamp
+	// until is when its term ends, by elapsed.Now. It is 0 before the hold is
+	// granted, and for good once it is ending.
+	until atomic.Int64
+
+	// The rest is guarded by the device's mutex.
+	granted bool
+	ending  bool // nothing new may rest on it
+	lost    bool
+	onEnd   func(lost bool)
+	leased
+}
+
+// holding is the device's part in leases and locks.
+type holding struct {
+	incarnation   format.Incarnation
+	lastSerial    uint32
+	holds         []*Hold // those that it keeps
+	takes         []*take // in order; the first may be in flight
+	renewing      bool    // the goroutine is running
+	wakeRenewer   chan struct{}
+	renewed       time.Duration // when the last granted renewal was signed
+	closing       bool
+	heads         elapsed.Heads
+	askingForHead bool
+	// dropped counts the holds that have been given up, and released how many of
+	// those the state has been told of.
+	dropped, released uint64
+}
+
+// A take is a request for a hold, or for other ranges in one.
+type take struct {
+	hold   *Hold
+	ranges []format.Range
+	done   bool
+	status format.Status
+}
+
+// NewLock returns a lock that holds nothing yet. onLost is called, with the device's
+// mutex held, if it is lost.
+func (d *Device) NewLock(kind format.HoldKind, path format.Path, file format.Stamp, onLost func()) *Hold {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	h := d.newHold(kind, path)
+	h.file = file
+	h.onEnd = func(bool) { onLost() }
+	return h
+}
+
+func (d *Device) newHold(kind format.HoldKind, path format.Path) *Hold {
+	for d.incarnation == 0 {
+		random := nonce()
+		d.incarnation = format.Incarnation(binary.LittleEndian.Uint64(random[:]))
+	}
+	d.lastSerial++
+	return &Hold{Kind: kind, Path: slices.Clone(path), device: d, serial: d.lastSerial}
+}
+
+// Fence returns what Draft.Fences names h by.
+func (h *Hold) Fence() uint32 { return h.serial }
+
+// Is reports whether h, which may be nil, is the hold with an id.
+func (h *Hold) Is(id format.HoldID) bool {
+	return h != nil && id == format.HoldID{Device: h.device.me, Incarnation: h.device.incarnation, Serial: h.serial}
+}
+
+// Remaining returns how much longer h can be relied on without a renewal.
+func (h *Hold) Remaining() time.Duration {
+	return max(time.Duration(h.until.Load())-elapsed.Now(), 0)
+}
+
+// Take asks for h, or for other ranges in it, and waits for as long as the servers
+// take. A lease that they decline gives Void. With OK it was granted, even after an error.
+func (h *Hold) Take(ranges []format.Range) (format.Status, error) {
+	d := h.device
+	d.mu.Lock()
+	status, err := d.take(h, ranges)
+	d.mu.Unlock()
+	if err != nil {
+		return status, err
+	}
+	return status, d.finish(d.ctx)
+}
+
+func (d *Device) take(h *Hold, ranges []format.Range) (format.Status, error) {
+	switch {
+	case d.fatal != nil:
+		return format.Void, d.fatal
+	case d.closing:
+		return format.Void, ErrClosed
+	case !h.granted && len(d.holds)+len(d.takes) >= format.MaxHolds:
+		return format.Void, ErrTooManyLocks
+	}
+	t := &take{hold: h, ranges: ranges, status: format.Void}
+	d.takes = append(d.takes, t)
+	d.renewSoon()
+	err := d.await(d.ctx, func() bool { return t.done })
+	return t.status, err
+}
+
+// Unlock gives up a lock, and waits for as long as the servers take to learn of that.
+func (h *Hold) Unlock() error {
+	d := h.device
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.drop(h)
+	return d.awaitReleases(d.ctx)
+}
+
+// Confirm waits until h can be relied on, or never can be again.
+func (h *Hold) Confirm(ctx context.Context) error {
+	d := h.device
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.await(ctx, func() bool { return h.ending || h.Remaining() > 0 })
+}
+
+// NoAnswer returns the error for a wait that ended with its context.
+func (d *Device) NoAnswer(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return noAnswer(ctx, d.suspicion)
+}
+
+func (d *Device) awaitReleases(ctx context.Context) error {
+	dropped := d.dropped
+	return d.await(ctx, func() bool { return d.released >= dropped })
+}
+
+// end stops all reliance on a hold. That comes before its release is signed.
+func (d *Device) end(h *Hold) {
+	if h.ending {
+		return
+	}
+	h.ending = true
+	h.until.Store(0)
+	d.announce()
+	switch {
+	case !h.granted:
+	case !h.Kind.IsLock():
+		d.endLease(h)
+	case h.lost:
+		h.onEnd(true)
+	}
+}
+
+// drop leaves a hold out of the next renewal.
+func (d *Device) drop(h *Hold) {
+	d.end(h)
+	if i := slices.Index(d.holds, h); i >= 0 {
+		d.holds = slices.Concat(d.holds[:i], d.holds[i+1:]) // a copy, since others may be ranging over it
+		d.dropped++
+		d.renewSoon()
+		d.announce()
+	}
+}
+
+func (d *Device) lose(h *Hold) {
+	h.lost = true
+	d.drop(h)
+}
+
+// releaseAll ends every hold, in order to close. d.mu is held.
+func (d *Device) releaseAll(ctx context.Context) error {
+	d.closing = true
+	isLease := func(h *Hold) bool { return !h.Kind.IsLock() }
+	d.endLeases()
+	// Updates under way may be fenced by the locks.
+	idle := func() bool { return len(d.takes) == 0 && !slices.ContainsFunc(d.holds, isLease) && !d.awaited() }
+	if err := d.await(ctx, idle); err != nil {
+		return err
+	}
+	for _, h := range d.holds {
+		d.lose(h)
+	}
+	return d.awaitReleases(ctx)
+}
+
+// renewSoon has the goroutine look at what there is to do.
+func (d *Device) renewSoon() {
+	if d.fatal == nil && !d.renewing {
+		d.renewing = true
+		d.running.Go(d.keepRenewing)
+	}
+	select {
+	case d.wakeRenewer <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Device) keepRenewing() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.fatal == nil && (len(d.holds)+len(d.takes) > 0 || d.released < d.dropped) {
+		d.endIdleLeases()
+		wait := d.untilRenewal()
+		if wait <= 0 && !d.renew() {
+			wait = retryAfter
+		}
+		if wait > 0 {
+			d.mu.Unlock()
+			select {
+			case <-time.After(wait):
+			case <-d.wakeRenewer:
+			case <-d.ctx.Done():
+			}
+			d.mu.Lock()
+		}
+	}
+	d.renewing = false
+}
+
+func (d *Device) untilRenewal() time.Duration {
+	if len(d.takes) > 0 || d.released < d.dropped {
+		return 0
+	}
+	after := renewSharedAfter
+	if slices.ContainsFunc(d.holds, func(h *Hold) bool { return h.Kind != format.SharedLease }) {
+		after = renewAfter
+	}
+	return d.renewed + after - elapsed.Now()
+}
+
+// renew sends one renewal and waits for its outcome. It reports whether the next
+// may follow at once.
+func (d *Device) renew() bool {
+	if d.await(d.ctx, func() bool { return !d.announcing }) != nil {
+		return false
+	}
+	kept, dropped := d.holds, d.dropped
+	r := new(format.Renewal)
+	for _, h := range kept {
+		r.Keep = append(r.Keep, h.serial)
+	}
+	t := d.nextTake()
+	if t != nil {
+		h := t.hold
+		r.Take = &format.Take{Serial: h.serial, Kind: h.Kind, Path: h.Path, File: h.file, Ranges: t.ranges}
+	}
+	// The term starts before the signature exists, however often that is sent.
+	signed := elapsed.Now()
+	f, err := d.count(format.Structure{Op: format.OpSeal, Renewal: r}, &Draft{})
+	if err != nil || d.await(d.ctx, func() bool { return f.settled }) != nil {
+		return false
+	}
+	if f.dropped || f.unknown {
+		return true
+	}
+	defer d.announce()
+	d.released = dropped
+	result := f.saved.Result
+	if t != nil {
+		d.concludeTake(t, result.Status)
+	}
+	if result.Status == format.Lost && int(result.Change) < len(kept) {
+		d.lose(kept[result.Change])
+	}
+	if result.Status.Renews() {
+		d.extend(signed)
+	}
+	return result.Status != format.Void
+}
+
+// nextTake returns the first take whose hold has not ended meanwhile, or nil.
+func (d *Device) nextTake() *take {
+	for len(d.takes) > 0 && d.takes[0].hold.ending && d.takes[0].hold.granted {
+		d.endTake(format.Lost)
+	}
+	if len(d.takes) == 0 {
+		return nil
+	}
+	return d.takes[0]
+}
+
+func (d *Device) endTake(status format.Status) {
+	d.takes[0].status = status
+	d.takes[0].done = true
+	d.takes = d.takes[1:]
+	d.announce()
+}
+
+func (d *Device) concludeTake(t *take, status format.Status) {
+	h := t.hold
+	switch {
+	case status == format.Lost, status == format.Void && h.Kind.IsLock():
+		return // it was not looked at, and goes with the next renewal
+	case status != format.OK, h.granted:
+	case h.ending, d.closing: // it was recalled before this device knew that it had it
+		d.dropped++
+		status = format.Void
+	default:
+		h.granted = true
+		d.holds = append(slices.Clip(d.holds), h)
+		if !h.Kind.IsLock() {
+			d.beginLease(h)
+		}
+	}
+	d.endTake(status)
+}
+
+// extend starts a new term. Only the renewing goroutine adds holds, so the renewal
+// that was signed then has named them all.
+func (d *Device) extend(signed time.Duration) {
+	d.renewed = signed
+	for _, h := range d.holds {
+		if !h.ending {
+			h.until.Store(int64(signed + format.Term))
+		}
+	}
+}
+
+// Elapsed reports whether a hold that was last renewed at a size has run out.
+func (d *Device) Elapsed(size uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.age(time.Now())
+	return d.v.Elapsed(size)
+}

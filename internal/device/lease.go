@@ -1,0 +1,191 @@
+package device
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/elapsed"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// idleLease is how long a lease is kept without being used.
+const idleLease = 10 * time.Second
+
+// leased is the part of a hold that only a lease has.
+type leased struct {
+	// Value is whatever Config.NewLease made for it.
+	Value any
+
+	secrecy uint32        // the policy's, when it was asked for
+	used    time.Duration // by elapsed.Now
+	hits    int
+
+	// files holds the leased directory below made-up ancestors. If current, that is
+	// as it was at size, with the device's own later updates made on it.
+	files   *tree.Node
+	current bool
+	size    uint64
+	above   []format.Entry // of the true ancestors below the root, once they are known
+}
+
+// leasing is the device's part in leases alone.
+type leasing struct {
+	leases             atomic.Int32 // those that are granted and not ending
+	asked, leasedReads atomic.Uint64
+
+	retired    *tree.Node // what ended leases knew, for later ones to check by hash
+	cacheBytes int        // no less than all the tries take
+	misses     map[uint64]int
+	demand
+}
+
+func (d *Device) newLease(kind format.HoldKind, path format.Path) *Hold {
+	h := d.newHold(kind, path)
+	h.secrecy = d.v.Policy.Secrecy
+	return h
+}
+
+// serving reports whether h is a lease that answers may rest on.
+func (h *Hold) serving(now time.Duration) bool {
+	return !h.Kind.IsLock() && time.Duration(h.until.Load()) > now
+}
+
+// leaseOver returns the widest lease that covers a path now, or nil.
+func (d *Device) leaseOver(path format.Path, now time.Duration) (widest *Hold) {
+	for _, h := range d.holds {
+		if h.serving(now) && path.Within(h.Path) && (widest == nil || len(h.Path) < len(widest.Path)) {
+			widest = h
+		}
+	}
+	return widest
+}
+
+// beginLease is called once a lease is granted. It takes over from those that it covers.
+func (d *Device) beginLease(h *Hold) {
+	d.leases.Add(1)
+	h.used = elapsed.Now()
+	h.Value, h.onEnd = d.config.NewLease(h)
+	for _, other := range d.holds {
+		if other != h && other.Kind == format.SharedLease && other.Path.Within(h.Path) {
+			d.end(other)
+		}
+	}
+	h.files = enclose(h.Path, tree.Older(d.retired, h.Path))
+	d.retired = tree.Overlay(d.retired, h.Path, nil, madeUpDir)
+	d.endOutdatedLeases()
+}
+
+// endLease tells the lease's user, and releases it only afterwards.
+func (d *Device) endLease(h *Hold) {
+	d.leases.Add(-1)
+	d.retired = tree.Overlay(d.retired, h.Path, tree.Older(h.files, h.Path), madeUpDir)
+	h.files = nil
+	h.current = false
+	lost := h.lost
+	d.running.Go(func() {
+		h.onEnd(lost)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.drop(h)
+	})
+}
+
+// Release ends a lease in the background.
+func (h *Hold) Release() {
+	h.device.mu.Lock()
+	defer h.device.mu.Unlock()
+	h.device.end(h)
+}
+
+// recalled ends the leases that a node says are in another's way. That needs no proof.
+func (d *Device) recalled(ids []format.HoldID) {
+	holds := d.holds
+	if len(d.takes) > 0 {
+		holds = append(slices.Clip(holds), d.takes[0].hold)
+	}
+	for _, h := range holds {
+		if !h.Kind.IsLock() && !h.ending && slices.ContainsFunc(ids, h.Is) {
+			d.backOff(h)
+			d.end(h)
+		}
+	}
+}
+
+func (d *Device) endIdleLeases() {
+	now := elapsed.Now()
+	for _, h := range d.holds {
+		if !h.Kind.IsLock() && !h.ending && now-h.used > idleLease {
+			d.noteIdle(h)
+			d.end(h)
+		}
+	}
+}
+
+// endOutdatedLeases ends those from before a change of keys or of protection.
+func (d *Device) endOutdatedLeases() {
+	for _, h := range d.holds {
+		if !h.Kind.IsLock() && h.secrecy != d.v.Policy.Secrecy {
+			d.end(h)
+		}
+	}
+}
+
+// Own takes an exclusive lease on a directory whose tags were made under a policy with
+// the given secrecy. If ctx ends first, a lease that comes later is left to become idle.
+func (d *Device) Own(ctx context.Context, dir format.Path, secrecy uint32) (*Hold, format.Status, error) {
+	d.mu.Lock()
+	if d.fatal != nil || d.config.NewLease == nil {
+		defer d.mu.Unlock()
+		return nil, format.Void, d.fatal
+	}
+	h := d.owner(dir)
+	if h != nil {
+		d.mu.Unlock()
+		return h, format.OK, nil
+	}
+	h = d.newLease(format.ExclusiveLease, dir)
+	h.secrecy = secrecy
+	var (
+		status format.Status
+		err    error
+	)
+	done := make(chan struct{})
+	d.running.Go(func() {
+		defer close(done)
+		status, err = h.Take(nil)
+	})
+	d.mu.Unlock()
+	select {
+	case <-done:
+		return h, status, err
+	case <-ctx.Done():
+		return nil, format.Void, d.NoAnswer(ctx)
+	}
+}
+
+// Owner returns the exclusive lease that covers a directory now, or nil.
+func (d *Device) Owner(dir format.Path) *Hold {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.forced() > 0 {
+		return nil
+	}
+	return d.owner(dir)
+}
+
+func (d *Device) owner(dir format.Path) *Hold {
+	now := elapsed.Now()
+	for _, h := range d.holds {
+		if h.Kind == format.ExclusiveLease && h.serving(now) && dir.Within(h.Path) {
+			h.used = now
+			return h
+		}
+	}
+	return nil
+}
+
+// HasLeases reports whether the device holds any.
+func (d *Device) HasLeases() bool { return d.leases.Load() > 0 }

@@ -1,0 +1,227 @@
+package front
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/elapsed"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A node recalls the leases in an update's way, and keeps the update back for a
+// moment so that it can apply at the first attempt. No node renews a recalled
+// lease, so one whose holder is silent runs out. Safety rests on none of this.
+const (
+	// recallPatience is how long an update is kept back for holders that do not
+	// answer. It is short, since the device's own seals and renewals wait behind it.
+	recallPatience = 150 * time.Millisecond
+	// A recall is sent again this often while updates meet the lease, and
+	// forgotten when none has for recallLife.
+	recallAgain = 50 * time.Millisecond
+	recallLife  = 5 * format.Term
+	// nodeTerm is how long a node must have had a renewal before it lets a hold be
+	// broken. It is less than a client waits, so that it delays only a liar.
+	nodeTerm = format.Term + format.Term/20
+)
+
+// A Recall names leases that must end, and the path at which they are in the way.
+type Recall struct {
+	Leases []format.HoldID
+	Path   format.Path
+}
+
+func (r *Recall) Code(c *codec.Coder) {
+	codec.List(c, &r.Leases, state.MaxObstacles)
+	r.Path.Code(c)
+}
+
+// recalls is a node's part in leases and locks.
+type recalls struct {
+	heads    elapsed.Heads
+	writes   recentWrites
+	recalled map[format.HoldID]recallTimes
+	swept    time.Time
+	blocked  map[*session]struct{} // those whose next save is kept back
+}
+
+type recallTimes struct{ first, last time.Time }
+
+// HearRecall takes another node's.
+func (f *Front) HearRecall(r *Recall) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.recall(r, time.Now())
+}
+
+func (f *Front) recall(r *Recall, now time.Time) {
+	f.writes.note(r.Path, true, nobody, now)
+	for _, id := range r.Leases {
+		times, known := f.recalled[id]
+		if !known {
+			times.first = now
+		}
+		times.last = now
+		f.recalled[id] = times
+		for _, s := range f.sessions[id.Device] {
+			s.recall(id)
+		}
+	}
+}
+
+// recall has the session tell its client. The front's mutex is held.
+func (s *session) recall(id format.HoldID) {
+	if len(s.recalls) < format.MaxHolds && !slices.Contains(s.recalls, id) {
+		s.recalls = append(s.recalls, id)
+		s.hasRecalls.Store(true)
+		s.wakeUp()
+	}
+}
+
+// sendRecalls passes on any recalls. A connection that has failed is noticed elsewhere.
+func (s *session) sendRecalls() {
+	if !s.hasRecalls.Load() {
+		return
+	}
+	s.front.mu.Lock()
+	recalls := wire.Recalls(s.recalls)
+	s.recalls = nil
+	s.hasRecalls.Store(false)
+	s.front.mu.Unlock()
+	s.conn.Send(wire.KindRecall, &recalls)
+}
+
+// noteHolds is called with each new epoch.
+func (f *Front) noteHolds(e *ledger.Epoch, now time.Time) {
+	f.heads.Note(e.Size(), now)
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		if n.Result.Status == format.OK || n.Result.Status == format.Leased {
+			f.writes.noteUpdate(&n.Structure, now)
+		}
+	}
+}
+
+// tendHolds looks again at the saves that are kept back, and forgets old recalls.
+func (f *Front) tendHolds(now time.Time) {
+	f.heads.Aged(nodeTerm, now)
+	for _, s := range slices.Collect(maps.Keys(f.blocked)) {
+		delete(f.blocked, s)
+		s.release()
+	}
+	if now.Sub(f.swept) < recallLife {
+		return
+	}
+	f.swept = now
+	for id, times := range f.recalled {
+		if now.Sub(times.last) > recallLife {
+			delete(f.recalled, id)
+		}
+	}
+}
+
+// mayRelease reports whether a save can go to the log now. It also declines renewals.
+func (s *session) mayRelease(v *save) bool {
+	f, structure := s.front, &v.entry.Structure
+	if f.tip.Header.Holders == 0 && structure.Renewal == nil {
+		return true
+	}
+	now := time.Now()
+	if structure.Renewal != nil && s.declines(v, now) {
+		v.entry.Void = true
+	}
+	if v.entry.Void || !s.keepsBack(structure, now) {
+		return true
+	}
+	v.keptBack = true
+	f.blocked[s] = struct{}{}
+	return false
+}
+
+// declines reports whether a renewal keeps a lease that has been recalled, or asks
+// for one that is likely to be.
+func (s *session) declines(v *save, now time.Time) bool {
+	structure := &v.entry.Structure
+	declined := false
+	for _, serial := range structure.Renewal.Keep {
+		id := format.HoldID{Device: s.device, Incarnation: structure.Incarnation, Serial: serial}
+		if _, recalled := s.front.recalled[id]; recalled {
+			s.recall(id) // it may have been between nodes the first time
+			declined = true
+		}
+	}
+	take := structure.Renewal.Take
+	if take == nil || take.Kind.IsLock() || v.keptBack { // its own recall must not count against it
+		return declined
+	}
+	return declined || s.front.writes.byOthers(take.Path, s.device, now)
+}
+
+// keepsBack recalls the leases in a structure's way, and reports whether to wait.
+func (s *session) keepsBack(structure *format.Structure, now time.Time) bool {
+	f := s.front
+	path, recalling := recallsAt(structure)
+	claimed, aged := max(f.tip.Header.Ripe, structure.Waited()), f.heads.Aged(nodeTerm, now)
+	early, hopeful := false, false
+	var due []format.HoldID
+	for _, o := range f.tip.Obstacles(structure) {
+		// Breaking a hold early would have every other device wait for the term.
+		early = early || o.Renewed <= claimed && o.Renewed > aged
+		if !recalling || o.Renewed <= min(claimed, aged) {
+			continue
+		}
+		times, known := f.recalled[o.HoldID]
+		if !known || now.Sub(times.last) > recallAgain {
+			due = append(due, o.HoldID)
+		}
+		hopeful = hopeful || !known || now.Sub(times.first) < recallPatience
+	}
+	if len(due) > 0 {
+		r := &Recall{due, path}
+		f.Spread(News{Recall: r})
+		f.recall(r, now)
+	}
+	return early || hopeful && !s.awaitsRelease()
+}
+
+// recallsAt reports whether a structure recalls the leases in its way, and gives a
+// path that it writes.
+func recallsAt(s *format.Structure) (format.Path, bool) {
+	if s.Renewal != nil && s.Renewal.Take != nil {
+		return s.Renewal.Take.Path, s.Renewal.Take.Kind == format.ExclusiveLease
+	}
+	for _, c := range slices.Backward(s.Update.Changes) {
+		if c.Action != format.Check {
+			return c.Path, true
+		}
+	}
+	return nil, false
+}
+
+// awaitsRelease reports whether the session has a renewal in its queue that releases
+// a recalled lease. Two holders that each write under the other's lease would
+// otherwise wait for each other.
+func (s *session) awaitsRelease() bool {
+	behind := false
+	for _, v := range s.saves {
+		if behind && s.releasesRecalled(&v.entry.Structure) {
+			return true
+		}
+		behind = behind || !v.released && v.at == 0
+	}
+	return false
+}
+
+func (s *session) releasesRecalled(structure *format.Structure) bool {
+	if structure.Renewal == nil {
+		return false
+	}
+	return slices.ContainsFunc(s.front.tip.Releases(structure), func(id format.HoldID) bool {
+		_, recalled := s.front.recalled[id]
+		return recalled
+	})
+}

@@ -1,0 +1,143 @@
+package state
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// MaxObstacles is how many holds one structure can break. One that meets more is
+// refused, and finds fewer when it is made again.
+const MaxObstacles = 1024
+
+// An Obstacle is another's hold that must be released, or have run out, before an
+// update or a take can apply.
+type Obstacle struct {
+	format.HoldID
+	Renewed uint64 // the size of the history that ends with its last renewal
+}
+
+// A search gathers the obstacles to one structure.
+type search struct {
+	*State
+	walk    *tree.Walk
+	by      *format.Structure
+	budget  budget
+	limit   int // the walk's cost at which an update is too large
+	indexes [len(indexTags)]*tree.Node
+	found   []Obstacle
+	partial bool // there may be more
+	seen    map[format.HoldID]bool
+	visited map[visit]bool
+}
+
+// Obstacles returns the holds that stand in a structure's way. An update that will
+// be refused for another reason may have some too.
+func (s *State) Obstacles(w *tree.Walk, by *format.Structure) []Obstacle {
+	if by.Renewal != nil && by.Renewal.Take != nil {
+		if _, status := s.admitTake(w, by); status != format.OK {
+			return nil
+		}
+	}
+	return s.search(w, by, newBudget(w), w.Cost()+MaxCost).found
+}
+
+func (s *State) search(w *tree.Walk, by *format.Structure, b budget, limit int) search {
+	x := search{State: s, walk: w, by: by, budget: b, limit: limit}
+	for kind, tag := range indexTags {
+		x.indexes[kind] = w.Get(s.Registry, tag)
+	}
+	for i := 0; i < len(by.Update.Changes) && x.indexes != [len(indexTags)]*tree.Node{} && !x.tooLarge(); i++ {
+		x.change(&by.Update.Changes[i])
+	}
+	if by.Renewal != nil && by.Renewal.Take != nil {
+		x.take(by.Renewal.Take)
+	}
+	return x
+}
+
+// unbudgeted runs a lookup along an update's own paths. That counts towards the
+// update's cost, or one with many changes would always seem to meet too many holds.
+func (x *search) unbudgeted(lookUp func()) {
+	before := x.walk.Cost()
+	lookUp()
+	x.budget.start += x.walk.Cost() - before
+}
+
+func (x *search) tooLarge() bool { return x.budget.start > x.limit }
+
+// done reports whether the search must stop short.
+func (x *search) done() bool {
+	x.partial = x.partial || len(x.found) == MaxObstacles || x.budget.halfSpent()
+	return x.partial
+}
+
+func (x *search) add(id format.HoldID) {
+	if x.seen[id] || x.done() {
+		return
+	}
+	if x.seen == nil {
+		x.seen = map[format.HoldID]bool{}
+	}
+	x.seen[id] = true
+	x.found = append(x.found, Obstacle{id, x.holders(x.walk, id.Device).of(id.Incarnation).renewed})
+}
+
+func (x *search) take(t *format.Take) {
+	switch t.Kind {
+	case format.SharedLease:
+		x.leases(format.ExclusiveLease, t.Path)
+	case format.ExclusiveLease:
+		x.leases(format.SharedLease, t.Path)
+		x.leases(format.ExclusiveLease, t.Path)
+	default:
+		x.conflictingLocks(t)
+	}
+	if !slices.Contains(x.by.Renewal.Keep, t.Serial) {
+		for _, id := range x.crowding(x.walk, x.by) {
+			x.add(id)
+		}
+	}
+}
+
+// overcome breaks the holds in a structure's way that have run out, and gives Leased
+// if any is left. A hold that has run out only on the structure's own word raises
+// Forced, and every device then waits until it knows that word to be true.
+func (e *Epoch) overcome(s *format.Structure, b budget, limit int) format.Status {
+	if e.header.Holders == 0 {
+		return format.OK
+	}
+	x := e.search(e.walk, s, b, limit)
+	if x.tooLarge() {
+		return format.TooLarge
+	}
+	status := format.OK
+	if x.partial {
+		status = format.Leased
+	}
+	for _, o := range x.found {
+		if o.Renewed > max(e.header.Ripe, s.Waited()) || x.budget.spent() {
+			status = format.Leased
+			continue
+		}
+		if o.Renewed > e.header.Ripe {
+			e.header.Forced = max(e.header.Forced, o.Renewed)
+		}
+		e.removeHold(o.HoldID)
+	}
+	return status
+}
+
+// A budget meters the work of finding, breaking and releasing holds.
+type budget struct {
+	walk  *tree.Walk
+	start int
+}
+
+func newBudget(w *tree.Walk) budget { return budget{w, w.Cost()} }
+
+func (b budget) spent() bool { return b.walk.Cost()-b.start > holdsCost }
+
+// halfSpent ends a search while there is room to break what it has found.
+func (b budget) halfSpent() bool { return b.walk.Cost()-b.start > holdsCost/2 }
