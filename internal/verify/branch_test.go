@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -151,5 +152,147 @@ func TestAUsurperReservesNoPlaceForAFutureUser(t *testing.T) {
 	now := common.then(bob, ruleEdit(keys)).then(alice, bobAsUser).then(alice, userEdit(format.User{ID: next, Name: "newcomer"}))
 	if got := compareBranch(had, now).Objections(); len(got) != 1 {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Alice's side has made some edits and then demoted Bob. On the other, Bob has made some.
+func TestAUsurpersEditsAreHeldAgainstWhatWasCutOff(t *testing.T) {
+	base := restricted()
+	common := base.then(alice, format.Edits{
+		Settings:  base.settings(func(s *format.Settings) { s.Retention = 100 }).Settings,
+		Snapshots: []format.Snapshot{{Name: "old", Size: 1}},
+		Rules:     []format.Rule{{ID: 2, Path: fx.Path("site"), Writers: onlyAlice}, {ID: 3, Path: fx.Path("certs"), Writers: onlyAlice, Chain: 1}},
+	})
+	id := format.UserID(len(common.Users))
+	zed := format.User{ID: id, Name: "zed"}
+	device := format.Device{ID: format.DeviceID(len(common.Devices)), User: id, Name: "new", Key: fx.Key("new").Public()}
+	asAlices := device
+	asAlices.User = 0
+	enrolZed := format.Edits{Users: []format.User{zed}, Devices: []format.Device{device}}
+	enrolOther := format.Edits{Users: []format.User{{ID: id, Name: "other"}}, Devices: []format.Device{device}}
+	inGroup := func(name string, member format.GroupID) format.Edits {
+		return format.Edits{Groups: []format.Group{{ID: 2, Name: name}}, Users: []format.User{{Name: "user0", Admin: true, Groups: []format.GroupID{member}}}}
+	}
+	node := func(key string, s format.NodeState) format.Edits {
+		return format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key(key).Public(), State: s}}}
+	}
+	// replace removes a rule, and sets others in its directory.
+	replace := func(id format.RuleID, with ...format.Rule) format.Edits {
+		e := ruleEdit(common.Rules[id])
+		e.Rules[0].Removed = true
+		for _, r := range with {
+			e.Rules = append(e.Rules, format.Rule{ID: 4, Path: common.Rules[id].Path, Readers: r.Readers, Chain: r.Chain})
+			if r.Readers != nil {
+				e.Keys = []format.Key{{ID: 2, Zone: 4}}
+			}
+		}
+		return e
+	}
+	rootWriters := func(s format.Set) format.Edits {
+		return ruleEdit(format.Rule{Writers: s, Readers: common.Rules[0].Readers})
+	}
+	withZed := rootWriters(format.Set{Users: []format.UserID{id}})
+	withZed.Users = []format.User{zed}
+	retention := func(n uint32) format.Edits { return common.settings(func(s *format.Settings) { s.Retention = n }) }
+	snapshot := format.Edits{Snapshots: []format.Snapshot{{ID: 1, Name: "new", Size: 1}}}
+	var nothing format.Edits
+	for name, c := range map[string]struct {
+		cutOff, bobs format.Edits
+		objections   int
+	}{
+		"the same enrolment":          {enrolZed, enrolZed, 0},
+		"a known key for a stranger":  {enrolZed, enrolOther, 1},
+		"a known key for Alice":       {enrolZed, deviceEdit(asAlices), 1},
+		"a new administrator":         {nothing, userEdit(format.User{ID: id, Name: "zed", Admin: true}), 1},
+		"a new member":                {nothing, userEdit(format.User{ID: id, Name: "zed", Groups: []format.GroupID{0}}), 1},
+		"the same group":              {inGroup("new", 2), inGroup("new", 2), 0},
+		"another group":               {inGroup("new", 2), inGroup("other", 2), 1},
+		"a group to come":             {inGroup("new", 2), inGroup("new", 3), 1},
+		"a new user among everyone":   {nothing, withZed, 0},
+		"a new group among everyone":  {nothing, rootWriters(format.Set{Groups: []format.GroupID{7}}), 0},
+		"a new group of writers":      {nothing, ruleEdit(format.Rule{ID: 2, Path: fx.Path("site"), Writers: format.Set{Groups: []format.GroupID{7}}}), 1},
+		"another node at its address": {node("a", format.NodeActive), node("b", format.NodeActive), 1},
+		"a node that was removed":     {node("a", format.NodeRemoved), node("a", format.NodeActive), 1},
+		"a node that he removed":      {nothing, node("a", format.NodeRemoved), 0},
+		"the same snapshot":           {snapshot, snapshot, 0},
+		"a snapshot that he deleted":  {nothing, format.Edits{Snapshots: []format.Snapshot{{}}}, 0},
+		"a snapshot that she deleted": {format.Edits{Snapshots: []format.Snapshot{{}}}, nothing, 0},
+		"a shorter retention":         {nothing, retention(99), 1},
+		"a longer retention":          {nothing, retention(101), 0},
+		"a rule that both removed":    {replace(2), replace(2), 0},
+		"a rule of his own, removed":  {nothing, ruleEdit(format.Rule{ID: 4, Removed: true}), 0},
+		"a rule set again":            {nothing, replace(2, format.Rule{}), 0},
+		"a zone set again":            {nothing, replace(1, format.Rule{Readers: &onlyAlice}), 0},
+		"a zone opened":               {nothing, replace(1, format.Rule{}), 1},
+		"protection set again":        {nothing, replace(3, format.Rule{Chain: 2}), 0},
+		"protection lifted":           {nothing, replace(3, format.Rule{}), 1},
+	} {
+		had := common.then(alice, c.cutOff).then(alice, bobAsUser)
+		if got := compareBranch(had, common.then(bob, c.bobs).then(alice, bobAsUser)).Objections(); len(got) != c.objections {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestARestoreMayBringBackItsNodesAndItsRetention(t *testing.T) {
+	base := foundingLineage()
+	spare := format.Node{ID: 1, Key: fx.Key("spare").Public()}
+	e := base.settings(func(s *format.Settings) { s.Retention = 100 })
+	e.Nodes = []format.Node{spare}
+	common := base.then(alice, e)
+	spare.State = format.NodeRemoved
+	had := common.then(alice, format.Edits{Settings: &base.Settings, Nodes: []format.Node{spare}})
+	if got := compareBranch(had, common).Objections(); len(got) > 0 {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestWhoEnrolledASignerDecidesWhetherItUsurps(t *testing.T) {
+	common := restricted()
+	key := fx.Key("new")
+	device := format.Device{ID: format.DeviceID(len(common.Devices)), Name: "new", Key: key.Public()}
+	revoked := device
+	revoked.Revoked = true
+	signs := func(l lineage) lineage {
+		a := format.Amendment{Number: l.Number + 1, Prev: l.Hash, Admin: device.ID}
+		a.Signature = key.Sign(a.Claim(l.FS))
+		return l.with(a)
+	}
+	demoted := common.then(alice, bobAsUser)
+	for name, c := range map[string]struct {
+		had, now lineage
+		usurps   bool
+	}{
+		"a true administrator":               {demoted, common.then(alice, deviceEdit(device)), false},
+		"a usurper":                          {demoted, common.then(bob, deviceEdit(device)), true},
+		"both sides, and one has revoked it": {common.then(alice, deviceEdit(revoked)), common.then(alice, deviceEdit(device)), true},
+	} {
+		if got := compareBranch(c.had, signs(c.now)).Usurpers; slices.Contains(got, device.ID) != c.usurps {
+			t.Errorf("enrolled by %s: the usurpers are %v", name, got)
+		}
+	}
+	b := compareBranch(common.then(alice, deviceEdit(revoked)), common.then(alice, deviceEdit(device)))
+	if b.Admits(b.Now, &device) || len(b.Objections()) != 1 {
+		t.Errorf("a revoked key gave %q", b.Objections())
+	}
+}
+
+func TestOnlyTheFirstAmendmentOfABranchCanBeARepeat(t *testing.T) {
+	base := foundingLineage()
+	group := format.Edits{Groups: []format.Group{{Name: "new"}}}
+	longer := base.then(alice, bobAsUser).then(alice, bobAsUser)
+	for had, now := range map[*state.Policy]lineage{base.Policy: base.then(alice, bobAsAdmin), longer.Policy: base.then(alice, group).then(alice, bobAsAdmin)} {
+		if got := fx.Must(verify.CompareBranch(had, nil, now.chain)).Objections(); len(got) > 0 {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
+func TestTheSharedAmendmentsOfABranchAreCheckedToo(t *testing.T) {
+	had := restricted()
+	forged := slices.Clone(had.chain)
+	forged[1].Signature[0]++
+	if _, err := verify.CompareBranch(had.Policy, nil, forged); !errors.Is(err, verify.ErrProof) {
+		t.Errorf("got %v", err)
 	}
 }

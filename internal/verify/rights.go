@@ -128,7 +128,8 @@ func (b *Branch) excessOfSettings(p *state.Policy, all rights) {
 		return
 	}
 	want := &b.Had.Groups[had.VoucherGroup-1]
-	if now.VoucherGroup == 0 || b.Group(p, format.GroupID(now.VoucherGroup-1)) != want {
+	isChosen := func(g format.Group) bool { return uint32(g.ID)+1 == now.VoucherGroup && b.Group(p, g.ID) == want }
+	if !slices.ContainsFunc(p.Groups, isChosen) {
 		all.add(voucherGroupRight, 0, now.VoucherGroup, "users outside group %q may vouch", want.Name)
 	}
 }
