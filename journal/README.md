@@ -9,6 +9,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [quick-reads](quick-reads.md): reads that wait for no vouch.
 - [choosing-vouchers](choosing-vouchers.md): who vouches, and what happens when they fall behind.
 - [placing-amendments](placing-amendments.md): why revoked keys can no longer borrow honest vouches.
+- [spot-checks](spot-checks.md): finding out vouchers who collude, with no audit.
 - [files-beside-a-path](files-beside-a-path.md): shorter proofs, by keeping files apart from subdirectories.
 - [protected-directories](protected-directories.md): a writer signs what such a directory holds.
 - [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.

@@ -138,7 +138,8 @@ func callAnew[T any, P codec.Pointer[T]](ctx context.Context, d *Device, kind wi
 		if old, dated := request.(wire.Dated); dated && errors.Is(err, wire.ErrExpired) {
 			err = d.expired(ctx, caller, old.Needs()...)
 		}
-		if errors.Is(err, ErrExpired) || errors.Is(err, state.ErrTooLarge) || kind == wire.CallEpochs && errors.Is(err, wire.ErrExpired) {
+		replays := kind == wire.CallEpochs || kind == wire.CallExcerpt // whose callers check the horizon
+		if errors.Is(err, ErrExpired) || errors.Is(err, state.ErrTooLarge) || replays && errors.Is(err, wire.ErrExpired) {
 			return nil, err
 		}
 		d.mu.Lock()

@@ -77,6 +77,7 @@ type Device struct {
 	starting, submitting, flooring turn
 	readSlots                      turn
 	sighting                       sync.Mutex // held while the sightings are written to disk
+	savingPicks                    sync.Mutex // and the picks
 
 	mu        sync.Mutex // guards all that follows
 	v         verify.Client
@@ -95,6 +96,7 @@ type Device struct {
 	sharing
 	link
 	clocks
+	spotChecking
 }
 
 // A turn is a lock, or a few, that can be waited for with a context.
@@ -132,6 +134,9 @@ func Open(c Config) (*Device, error) {
 	d.sightings = readSightings(c.Dir)
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := d.readPicks(); err != nil {
 		return nil, err
 	}
 	var unsettled []*wire.Request
@@ -335,10 +340,12 @@ func (d *Device) Close(ctx context.Context) error {
 		if err = d.releaseAll(ctx); err == nil {
 			err = d.sealAll(ctx)
 		}
+		d.awaitPicks(ctx)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.record())
 		}
 	}
+	wasOpen := d.fatal == nil
 	d.die(ErrClosed)
 	d.timer.Stop()
 	d.saveVouches()
@@ -346,6 +353,9 @@ func (d *Device) Close(ctx context.Context) error {
 	d.stop()
 	d.archive.drop(nil)
 	d.running.Wait()
+	if wasOpen {
+		d.savePicks()
+	}
 	return errors.Join(err, d.journal.close())
 }
 
@@ -366,6 +376,10 @@ type Status struct {
 	Reads, LeasedReads uint64
 	// How many it holds now.
 	Leases, Locks int
+	// SpotChecked counts the epochs that it has picked and replayed since Open, and
+	// SpotChance is the chance that it picks one which it jumps over now.
+	SpotChecked uint64
+	SpotChance  float64
 }
 
 // Status needs no server.
@@ -375,6 +389,7 @@ func (d *Device) Status() Status {
 	s := Status{
 		FS: d.config.FS, Sealed: d.v.Sealed(), Pending: len(d.v.Pending), Floors: len(d.v.Floors),
 		BadAnswers: d.badAnswers, Replayed: d.replayed, Generation: d.v.Head.Generation,
+		SpotChecked: d.spotChecked, SpotChance: d.sampler.chance,
 	}
 	if d.enrolled {
 		me := d.v.Policy.Devices[d.v.Device]

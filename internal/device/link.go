@@ -51,6 +51,7 @@ func (d *Device) outstanding() bool { return len(d.reads)+len(d.inFlight) > 0 }
 func (d *Device) expect(now time.Time) {
 	if !d.outstanding() {
 		d.heard, d.answered = now, now
+		d.sampler.asked = now
 	}
 	d.arm(now.Add(silentFor / 2))
 	if !d.connecting {
@@ -256,6 +257,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.policyChanged()
 	d.age(now)
 	d.endOutdatedLeases()
+	d.sample(before.Number+1, &reply.Reply, &accepted, now)
 	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
 	answers := len(accepted.Reads) + len(accepted.Saves)
 	if answers > 0 || accepted.Restored {

@@ -95,6 +95,7 @@ func (d *Device) Succeed(ctx context.Context, next *Device, folder string) (*Dev
 		{auditFile, dir, folder},
 		{vouchesFile, dir, folder},
 		{sightingsFile, dir, folder},
+		{picksFile, dir, folder},
 		{alarmFile, dir, folder},
 		{amendmentsFile, next.config.Dir, dir},
 		{journalFile, next.config.Dir, dir},

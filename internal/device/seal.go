@@ -151,8 +151,11 @@ func (d *Device) finish(ctx context.Context) error {
 	return d.awaitCovered(ctx, d.v.Finished)
 }
 
-// mayFinish is false while a seal is overdue or a note is being made.
+// mayFinish is false while a seal or a spot check is overdue, or a note is being made.
 func (d *Device) mayFinish() bool {
+	if d.pickIsOverdue() {
+		return false
+	}
 	return !d.enrolled || d.noting == 0 && (d.unsealedSince.IsZero() || time.Since(d.unsealedSince) < sealOverdue)
 }
 

@@ -24,6 +24,7 @@ const (
 	CallRecords             // Records -> proof.Records
 	CallHorizon             // the size of the caller's head, as Range.To -> proof.Expiry
 	CallVouches             // nothing -> Vouches
+	CallExcerpt             // Records -> proof.Excerpt
 )
 
 // NodeStatus is a node's own, unverified, account of itself.

@@ -90,7 +90,11 @@ func (e *episode) play(ctx context.Context) error {
 	if err := within(patience, e.setUp); err != nil {
 		return err
 	}
-	err := e.underLoad(ctx, e.strike)
+	strike := e.strike
+	if e.attack.Shows == hostile.SpotChecked {
+		strike = e.strikeAll
+	}
+	err := e.underLoad(ctx, strike)
 	if e.rand.IntN(3) == 0 {
 		err = errors.Join(err, e.restart(ctx, e.rand.IntN(3)))
 	}
@@ -296,8 +300,9 @@ func (e *episode) judge(report *Report, record string, err error) {
 		err = errors.Join(err, fmt.Errorf("%s: withholding was taken for tampering", history.FalseAlarm))
 	}
 	// Two vouchers can fake any state but that of a protected directory. Only these
-	// two attacks have them fake the other folder's.
-	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && (e.attack.Name == "random" || e.attack.Name == "protected-ancestor")
+	// attacks have them fake the other folder's.
+	fakesOpenFolder := e.attack.Name == "random" || e.attack.Name == "protected-ancestor" || e.attack.Shows == hostile.SpotChecked
+	colluded := len(j.Violations) > 0 && e.told.Colluders > 0 && fakesOpenFolder
 	if colluded {
 		rest := history.Hostile(e.unfooled(ops), e.folders[1])
 		j.Violations, j.Overtaken = rest.Violations, rest.Overtaken

@@ -31,7 +31,7 @@ var kinds = []codec.Value{
 	new(format.Genesis), new(format.Entry), new(format.Index), new(format.PlacedLink), new(format.DeviceRecord),
 	new(format.Vouch), new(format.Head),
 	new(verify.Note), new(verify.Alarm), new(verify.Progress), new(verify.Standing), new(state.Policy),
-	new(ledger.Item), new(ledger.Limits), new(front.News), new(home.Comparison),
+	new(proof.Excerpt), new(ledger.Item), new(ledger.Limits), new(front.News), new(home.Comparison),
 }
 
 var team = fx.NewTeam(0, 1)

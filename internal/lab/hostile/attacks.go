@@ -23,6 +23,9 @@ const (
 	Forked
 	// Stalled: no answer.
 	Stalled
+	// SpotChecked: operations succeed until a busy victim picks the false epoch to
+	// replay. It then has an alarm, or stalls if it is not shown that epoch.
+	SpotChecked
 )
 
 // An Attack is one way to lie.
@@ -34,7 +37,7 @@ type Attack struct {
 }
 
 // Attacks lists them all. The last combines the others.
-var Attacks = append(slices.Clip(simple), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
+var Attacks = append(slices.Concat(simple, quorumAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
 
 var simple = []Attack{
 	{"fork", Forked, "give each victim, or group a+b, a history of its own", fork},

@@ -45,6 +45,12 @@ func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
 				t.Fatalf("dev attack exits %d", code)
 			}
 			want := 4
+			if hostile.Attacks[i].Shows == hostile.SpotChecked { // a command that runs once makes no spot checks
+				if _, code := as("bob", "", "audit"); code != want {
+					t.Errorf("an audit exits %d", code)
+				}
+				return
+			}
 			if hostile.Attacks[i].Shows == hostile.Stalled {
 				want, timeout = 3, "1s"
 			}

@@ -130,6 +130,8 @@ func (f *Front) call(l ledger.Archive, device format.DeviceID, kind wire.Kind, r
 		return f.compare(l, request)
 	case wire.CallRecords:
 		return f.records(request)
+	case wire.CallExcerpt:
+		return f.excerpt(l, request)
 	case wire.CallProbe:
 		return f.probe(request)
 	}

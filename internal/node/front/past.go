@@ -49,3 +49,14 @@ func (f *Front) records(request []byte) (codec.Value, error) {
 	}
 	return f.Ledger.Records(r.From, r.To, r.Head)
 }
+
+func (f *Front) excerpt(l ledger.Archive, request []byte) (codec.Value, error) {
+	var r wire.Records
+	if err := codec.Decode(request, &r); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(f.reach(r.From, r.To), f.reach(r.To, r.Head)); err != nil {
+		return nil, err
+	}
+	return l.Excerpt(r.From, r.To, r.Head)
+}

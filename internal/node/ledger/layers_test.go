@@ -99,7 +99,7 @@ func TestOwedStructuresOutliveTheirCheckpoints(t *testing.T) {
 		s.checkpoint()
 	}
 	for range 3 {
-		for i := range 1500 {
+		for i := range 4500 {
 			if s.Order(nil); i%300 == 0 {
 				s.save(fx.Write("f", 1))
 				s.checkpoint()

@@ -23,7 +23,7 @@ import (
 const (
 	// The newest epochs keep their structures and states in memory, as long as
 	// they are few and light enough. Many more keep what vector deltas need.
-	wholeEpochs = 1024
+	wholeEpochs = 4096 // enough for a spot check to outlast a change of nodes
 	wholeWeight = 20_000
 	lightEpochs = 16_384
 	// The pinned state, and so all since, may stay for longer.

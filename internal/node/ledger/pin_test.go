@@ -22,10 +22,10 @@ func TestThePinnedStateStaysLongerButNotForEver(t *testing.T) {
 	s := newStory(t)
 	s.idle(10)
 	s.Pin(5)
-	if s.idle(3000); !s.Recent(5) || s.Recent(4) {
+	if s.idle(6000); !s.Recent(5) || s.Recent(4) {
 		t.Fatal("it should be the oldest in memory")
 	}
-	if s.idle(15_000); s.Recent(5) || s.Recent(s.Size()-2000) || !s.Recent(s.Size()-1000) {
+	if s.idle(15_000); s.Recent(5) || s.Recent(s.Size()-5000) || !s.Recent(s.Size()-4000) {
 		t.Fatal("only the usual ones should be left")
 	}
 }
@@ -34,7 +34,7 @@ func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	s := newStory(t)
 	s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(func(int) int { return 0 })})...)
 	number := s.Size() - 1
-	s.idle(2000)
+	s.idle(5000)
 	if replay := fx.Must(s.Replay(number)); s.Recent(number) || replay != fx.Must(s.Replay(number)) {
 		t.Fatal("it is not old, or its replay was made twice")
 	}
@@ -60,7 +60,7 @@ func TestAQuickReadOutlastsACheckpoint(t *testing.T) {
 		meanwhile()
 		return codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Quick: []*ledger.Read{read}, Tip: tip, Desk: desk})))
 	}
-	if want := ask(func() {}); !bytes.Equal(ask(func() { s.idle(2000) }), want) {
+	if want := ask(func() {}); !bytes.Equal(ask(func() { s.idle(5000) }), want) {
 		t.Error("the replies differ")
 	}
 	if s.Recent(size) || s.OldViews() > 0 {

@@ -39,13 +39,13 @@ func TestOldStatesLeaveMemoryAndAreStillProved(t *testing.T) {
 		t.Error("the shortcuts find something else")
 	}
 	want := ask()
-	for i := range 1400 {
+	for i := range 4500 {
 		s.OrderOps(s.writer.Count(fx.Update(team.Policy, fx.Write(fmt.Sprint(i%50), uint64(i)))))
 		if i%100 == 0 {
 			s.checkpoint()
 			s.catchUp(s.writer)
 		}
-		if i%10 == 0 && ask() != want {
+		if i%30 == 0 && ask() != want {
 			t.Fatalf("after %d more epochs the proofs differ", i)
 		}
 	}

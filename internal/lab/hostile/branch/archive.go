@@ -39,6 +39,7 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	var (
 		look  wire.Look
 		trace wire.Trace
+		pick  wire.Records
 		r     wire.Range
 	)
 	switch {
@@ -47,6 +48,11 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && within(b.Horizon, trace.At) && within(trace.At, trace.Head) && len(trace.Path) > 0:
 		// It says that the path has been the same since the horizon.
 		return &proof.Trace{Now: h.trail(trace.At, &trace), Then: h.trail(b.Horizon, &trace)}, nil
+	case kind == wire.CallExcerpt && !b.WithholdExcerpts && codec.Decode(request, &pick) == nil && within(pick.From, pick.To) && within(pick.To, pick.Head):
+		if pick.From < b.Horizon {
+			return nil, wire.ErrExpired
+		}
+		return h.excerpt(&pick), nil
 	case kind == wire.CallVouches:
 		_, vouches := b.vouched()
 		return (*wire.Vouches)(&vouches), nil
@@ -70,4 +76,11 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 func (h *History) trail(size uint64, t *wire.Trace) proof.Archived {
 	s := &h.At(size).State
 	return proof.Archived{Past: h.past(size-1, t.Head), Witness: Witness(s, func(w *tree.Walk) { s.Trail(w, t.Path) })}
+}
+
+func (h *History) excerpt(r *wire.Records) *proof.Excerpt {
+	base := h.At(r.From)
+	x := &proof.Excerpt{Before: h.frontier(r.From - 1), Base: base.Header, Vector: base.State.Vector.Delta(), Epochs: h.replays(r.From, r.To)}
+	x.After = h.span(nil, r.From+uint64(len(x.Epochs)), r.Head)
+	return x
 }

@@ -26,6 +26,8 @@ type Branch struct {
 	Marks   proof.Marks
 	// Hide answers quick reads as if nothing had changed since the client's head.
 	Hide bool
+	// WithholdExcerpts refuses every spot check.
+	WithholdExcerpts bool
 
 	key format.PrivateKey
 
