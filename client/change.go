@@ -17,6 +17,7 @@ import (
 const (
 	MaxName   = secret.MaxName
 	MaxTarget = 4095
+	MaxLinks  = format.MaxNames
 	// MaxXattrs is for all of an entry's names and values, and a few bytes each.
 	MaxXattrs = format.MaxXattrs - secret.Overhead
 )
@@ -129,7 +130,8 @@ func SetAttr(path string, attr Attr) Change {
 	return newChange("setattr", format.SetAttr, path).with(attr, 0)
 }
 
-// Rename moves anything, and replaces a file or an empty directory in its way.
+// Rename moves anything, and replaces a file or an empty directory in its way. Between
+// two names of one file it does nothing.
 func Rename(from, to string) Change {
 	h := newChange("rename", format.Rename, from)
 	h.to = to
@@ -143,6 +145,16 @@ func RenameNoReplace(from, to string) Change {
 	return h
 }
 
+// Link gives the file or symlink at from the further name to, which must be free. All
+// its names then have one ID, and a change through any of them shows through all. It
+// is refused with ErrCrossZone unless one rule governs both, and with ErrTooManyLinks
+// beyond [MaxLinks]. Each later change to the file costs as much again for each name.
+func Link(from, to string) Change {
+	h := newChange("link", format.HardLink, from)
+	h.to = to
+	return h
+}
+
 // Remove removes a file, a symlink or an empty directory.
 func Remove(path string) Change { return newChange("remove", format.Remove, path) }
 
@@ -152,7 +164,8 @@ func Unlink(path string) Change { return newChange("remove", format.RemoveFile, 
 // Rmdir removes an empty directory.
 func Rmdir(path string) Change { return newChange("remove", format.RemoveDir, path) }
 
-// RemoveAll removes anything, with all that it holds.
+// RemoveAll removes anything, with all that it holds. If that includes thousands of
+// hard links it is refused with ErrTooLarge, and [Client.ApplyInParts] will do it.
 func RemoveAll(path string) Change { return newChange("remove", format.RemoveTree, path) }
 
 // Check changes nothing. Give it a condition for the whole update to rest on.
@@ -192,7 +205,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 		return sealed, err
 	}
 	at, err := k.locate(ctx, p, h.path)
-	if sealed.Path = at.tags; err == nil && sealed.Action.Moves() {
+	if sealed.Path = at.tags; err == nil && sealed.Action.HasTo() {
 		at, err = k.locate(ctx, p, h.to)
 		sealed.To = at.tags
 	}
@@ -203,7 +216,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if at.private && sealed.Action == format.WriteFile && sealed.Fields&format.FieldMode == 0 {
 		sealed.Attr.Mode &^= 0o077 // or a reader's get or mount would show it to that machine's other users
 	}
-	if (sealed.Action.Creates() || sealed.Action.Moves()) && len(at.tags) > 0 {
+	if (sealed.Action.Creates() || sealed.Action.HasTo()) && len(at.tags) > 0 {
 		sealed.Name = at.zone.SealName(at.name, at.tags[len(at.tags)-1])
 	}
 	if h.xattrs != nil {

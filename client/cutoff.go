@@ -18,7 +18,7 @@ import (
 
 // A CutOff is a change that this device saved on a history that it has left.
 type CutOff struct {
-	Op       string // write, symlink, mkdir, setattr, rename or remove
+	Op       string // write, symlink, mkdir, setattr, rename, link or remove
 	Path, To string
 	When     time.Time
 

@@ -29,6 +29,8 @@ var (
 	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule, or holds one that does
 	ErrCrossZone   = errors.New(format.CrossZone.String()) // copy and remove instead
 	ErrNameTooLong = secret.ErrLongName
+	// ErrTooManyLinks means that a file has [MaxLinks] names already.
+	ErrTooManyLinks = errors.New(format.TooManyNames.String())
 	// ErrTooLarge means that an update or a read would take more work than one may.
 	// Send its changes in several updates.
 	ErrTooLarge = state.ErrTooLarge
@@ -128,6 +130,7 @@ var refusals = map[format.Status]error{
 	format.Pinned: ErrPinned, format.CrossZone: ErrCrossZone, format.StaleLink: ErrNotSaved,
 	format.Leased: errLeased, format.Locked: ErrLocked, format.Lost: ErrLockLost,
 	format.TooLarge: ErrTooLarge, format.TooDeep: because(ErrNameTooLong, "%s", format.TooDeep),
+	format.TooManyNames: ErrTooManyLinks,
 }
 
 // kinds are tried in order, so that nothing milder hides tampering.
@@ -137,6 +140,7 @@ var kinds = []error{
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
+	ErrTooManyLinks,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

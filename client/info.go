@@ -22,6 +22,9 @@ type Info struct {
 	ID, Version uint64
 	Mode        fs.FileMode
 	Size        int64
+	// Links is how many names a file or a symlink has, and for a directory 2 and its
+	// subdirectories. Like ChangeTime it can change while Version stays.
+	Links int
 	// AccessTime is ModTime unless it was set. Reading does not change it.
 	ModTime, AccessTime, ChangeTime time.Time
 	UID, GID                        uint32
@@ -65,6 +68,9 @@ func (i Info) unlocked() Info {
 // IsDir reports whether i describes a directory.
 func (i Info) IsDir() bool { return i.Mode.IsDir() }
 
+// IsLinked reports whether i describes a file or a symlink with several names.
+func (i Info) IsLinked() bool { return i.Links > 1 && !i.IsDir() }
+
 // A decoder turns the entries of one answer and one zone into Infos.
 type decoder struct {
 	client *Client
@@ -94,9 +100,11 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	if name == "/" { // it has no entry of its own
 		info.Mode, info.Writer = 0o755, ""
 	}
+	info.Links = max(int(e.Names), 1)
 	var err error
 	switch e.Kind {
 	case format.Dir:
+		info.Links = 2 + int(e.Subdirs)
 		info.Mode, info.Tree = info.Mode|fs.ModeDir, tree
 	case format.Symlink:
 		var target []byte

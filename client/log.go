@@ -14,7 +14,7 @@ import (
 
 // An Event is a change that was saved.
 type Event struct {
-	// Action is "write", "symlink", "mkdir", "setattr", "rename" or "remove".
+	// Action is "write", "symlink", "mkdir", "setattr", "rename", "link" or "remove".
 	Action       string
 	User, Device string
 	Time         time.Time // by that device's clock
@@ -25,6 +25,7 @@ var actionNames = map[format.Action]string{
 	format.WriteFile: "write", format.WriteSymlink: "symlink", format.MakeDir: "mkdir", format.EnsureDir: "mkdir",
 	format.SetAttr: "setattr", format.Rename: "rename", format.RenameFresh: "rename",
 	format.Remove: "remove", format.RemoveFile: "remove", format.RemoveDir: "remove", format.RemoveTree: "remove",
+	format.HardLink: "link",
 }
 
 func newEvent(p *state.Policy, action string, by format.DeviceID, nanos int64, epoch uint64) Event {

@@ -16,7 +16,7 @@ import (
 // read, or cannot find, shows as "?".
 type RecentChange struct {
 	Event
-	Path, To string // To is set for a rename
+	Path, To string // To is set for a rename and a link
 }
 
 // recentEpochs is as far back as Recent looks.
@@ -44,7 +44,7 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 					return errEnough
 				}
 				r := RecentChange{Event: newEvent(s.policy, actionNames[h.Action], n.Structure.Device, n.Structure.Update.Time, e.Header.Number+1)}
-				if r.Path, err = s.spell(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.Moves() {
+				if r.Path, err = s.spell(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.HasTo() {
 					r.To, err = s.spell(ctx, &h, h.To, r.Epoch)
 				}
 				if changes = append(changes, r); err != nil {

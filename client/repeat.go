@@ -100,7 +100,7 @@ func (r *repeater) look(ctx context.Context, name string, x *CutOff) (occupant, 
 // needed reports whether a change that was left may have been about to copy or move o.
 func (r *repeater) needed(x *CutOff, o *occupant) bool {
 	for _, left := range r.failed {
-		moved := left.Op == "rename" && (isWithin(o.path, left.Path) || left.Path == x.Path)
+		moved := left.To != "" && (isWithin(o.path, left.Path) || left.Path == x.Path)
 		copied := left.Op == "write" && o.info.Size > 0 && left.change.content.Size() == o.info.Size
 		if moved || copied {
 			return true
@@ -161,7 +161,7 @@ func (r *repeater) makeRoom(ctx context.Context, name string, x *CutOff) (outcom
 		return outcome{}, nil, err
 	}
 	// Such a change found nothing at the path, so somebody had taken that version away.
-	foundNothing := x.change.plain.If == format.IfAbsent || x.change.plain.Action == format.RenameFresh
+	foundNothing := x.change.plain.If == format.IfAbsent || x.change.plain.Action == format.RenameFresh || x.Op == "link"
 	first := []Change{o.guard()}
 	if earlier != nil && !foundNothing {
 		first = append(first, Unlink(earlier.path).IfVersion(earlier.info.Version))
@@ -179,7 +179,11 @@ func (r *repeater) makeRoom(ctx context.Context, name string, x *CutOff) (outcom
 	if o.rank == independent || o.info.IsDir() {
 		return outcome{at: free, kept: name}, append(first, Check(free).IfAbsent()), err
 	}
-	return outcome{at: name, kept: free}, append(first, Recreate(free, o.info).changedAt(o.info.ChangeTime).IfAbsent()), err
+	first = append(first, Recreate(free, o.info).changedAt(o.info.ChangeTime).IfAbsent())
+	if x.Op == "link" || foundNothing && o.info.IsLinked() {
+		first = append(first, Unlink(name)) // A new file must not be written through an old one's names.
+	}
+	return outcome{at: name, kept: free}, first, err
 }
 
 // attempts is how often a change is made again while others keep changing its paths.
@@ -196,7 +200,9 @@ func (r *repeater) repeat(ctx context.Context, x *CutOff) (out outcome, err erro
 		r.failed = append(r.failed, *x)
 	}
 	if err == nil && x.Op != "setattr" && x.Op != "mkdir" {
-		r.emptied[r.origin(x.Path)] = true
+		if x.Op != "link" {
+			r.emptied[r.origin(x.Path)] = true
+		}
 		r.emptied[r.origin(x.target())] = true
 	}
 	return out, err
@@ -220,7 +226,7 @@ func (r *repeater) attempt(ctx context.Context, x *CutOff) (outcome, error) {
 	switch x.Op {
 	case "mkdir":
 		return r.mkdir(ctx, x)
-	case "rename":
+	case "rename", "link":
 		return r.rename(ctx, x)
 	case "remove", "setattr":
 		return r.alter(ctx, x)
@@ -311,11 +317,14 @@ func (r *repeater) alter(ctx context.Context, x *CutOff) (outcome, error) {
 	return out, r.apply(ctx, h)
 }
 
+// rename repeats a rename or a link.
 func (r *repeater) rename(ctx context.Context, x *CutOff) (outcome, error) {
 	source, err := r.lookOwn(ctx, x.Path, x)
 	switch {
 	case err != nil || x.Path == x.To:
 		return outcome{at: x.To}, err
+	case source.info.IsDir() && x.Op == "link":
+		return outcome{}, errNewer
 	case source.rank == superseded && source.info.IsDir():
 		return r.renameDir(ctx, x, &source)
 	case source.rank != superseded:
@@ -325,7 +334,11 @@ func (r *repeater) rename(ctx context.Context, x *CutOff) (outcome, error) {
 	if err != nil {
 		return outcome{}, err
 	}
-	move := Rename(source.path, out.at).IfVersion(source.info.Version)
+	move := Rename(source.path, out.at)
+	if x.Op == "link" {
+		move = Link(source.path, out.at)
+	}
+	move = move.IfVersion(source.info.Version)
 	return r.put(ctx, x, out, append(first, move, SetAttr(out.at, Attr{}).changedAt(repeatedTime(x.When))))
 }
 
@@ -371,7 +384,7 @@ func (r *repeater) copyInstead(ctx context.Context, x *CutOff, source *occupant)
 	if err != nil {
 		return outcome{}, err
 	}
-	if out.kept == "" && source.rank != vacant {
+	if out.kept == "" && source.rank != vacant && x.Op != "link" {
 		out.kept = x.Path
 	}
 	return r.put(ctx, x, out, append(first, Recreate(out.at, *moved).changedAt(repeatedTime(x.When))))

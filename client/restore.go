@@ -32,6 +32,9 @@ func attrOf(info *Info) Attr {
 // been added there since. It uploads nothing, and touches only what differs. A
 // large restore takes several updates, and calls progress after each with the
 // number of changes. If it stops halfway, call it again.
+//
+// A name that it restores is parted from any other names that its file has now, so
+// nothing outside the path changes. Restored names that were of one file are again.
 func (v *View) Restore(ctx context.Context, name string, progress func(changes int)) error {
 	c := v.client
 	now, err := c.ViewOf(ctx, name)
@@ -41,7 +44,7 @@ func (v *View) Restore(ctx context.Context, name string, progress func(changes i
 	if err != nil {
 		return err
 	}
-	r := &restorer{view: v, progress: progress}
+	r := &restorer{view: v, progress: progress, firstNames: map[uint64]string{}, copies: map[string]Change{}}
 	name = path.Clean(name)
 	if _, err := now.Stat(ctx, path.Dir(name)); errors.Is(err, ErrNotExist) {
 		for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
@@ -58,6 +61,9 @@ type restorer struct {
 	view     *View
 	progress func(int)
 	queue    []Change
+
+	firstNames map[uint64]string // where each linked file of the view has been put
+	copies     map[string]Change // what to put at a further name if it cannot be linked
 }
 
 func (r *restorer) undo(ctx context.Context, d Difference) error {
@@ -68,14 +74,14 @@ func (r *restorer) undo(ctx context.Context, d Difference) error {
 		return r.add(ctx, RemoveAll(d.Path))
 	case d.Before != nil && d.Before.IsDir() && d.After.IsDir():
 		return r.add(ctx, SetAttr(d.Path, attrOf(d.After)))
-	case d.Before != nil && d.Before.IsDir() != d.After.IsDir():
+	case d.Before != nil && (d.Before.IsDir() != d.After.IsDir() || d.Before.IsLinked() || d.After.IsLinked()):
 		r.queue = append(r.queue, RemoveAll(d.Path))
 	}
 	return r.recreate(ctx, d.Path, d.After)
 }
 
 func (r *restorer) recreate(ctx context.Context, name string, info *Info) error {
-	if err := r.add(ctx, Recreate(name, *info)); err != nil || !info.IsDir() {
+	if err := r.add(ctx, r.relink(name, info)); err != nil || !info.IsDir() {
 		return err
 	}
 	for child, err := range r.view.List(ctx, name) {
@@ -87,6 +93,21 @@ func (r *restorer) recreate(ctx context.Context, name string, info *Info) error 
 		}
 	}
 	return nil
+}
+
+// relink is Recreate, but links a name to its file if that has been restored already.
+func (r *restorer) relink(name string, info *Info) Change {
+	recreate := Recreate(name, *info)
+	if !info.IsLinked() {
+		return recreate
+	}
+	first, restored := r.firstNames[info.ID]
+	if !restored {
+		r.firstNames[info.ID] = name
+		return recreate
+	}
+	r.copies[name] = recreate
+	return Link(first, name)
 }
 
 const restoreBatch = 256
@@ -110,6 +131,11 @@ func (r *restorer) save(ctx context.Context, batch []Change) error {
 			return err
 		}
 		return r.save(ctx, batch[half:])
+	}
+	if errors.Is(err, ErrTooLarge) {
+		err = r.view.client.ApplyInParts(ctx, batch...)
+	} else if errors.Is(err, ErrCrossZone) && batch[0].op == "link" {
+		_, err = r.view.client.Apply(ctx, r.copies[batch[0].to])
 	}
 	if err == nil && r.progress != nil {
 		r.progress(len(batch))

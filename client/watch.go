@@ -27,6 +27,8 @@ type Watcher struct {
 	path     string
 	seen     answer // the latest read of the path
 	reported uint64 // the epoch up to which changes have been returned
+	// linkedWrites are the changes that gave linked files at or below the path their versions.
+	linkedWrites map[format.Stamp]bool
 }
 
 // Watch starts to watch a path, which need not exist yet.
@@ -41,6 +43,8 @@ func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
 // Next waits for changes that it has not returned yet, and returns them oldest
 // first. Each is proved to be in the history that this device has accepted. A
 // directory that is moved or removed is one change, even if it is above the path.
+// A write through a hard link outside the path is reported under the name that it used.
+// Of several such writes to one file between two reads, only the last is.
 func (w *Watcher) Next(ctx context.Context) ([]RecentChange, error) {
 	for {
 		if err := w.awaitChange(ctx); err != nil {
@@ -101,6 +105,9 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 	if uint64(len(records)) < epoch-w.reported {
 		return nil, ErrExpired
 	}
+	if err := w.findLinkedWrites(ctx, epoch); err != nil {
+		return nil, err
+	}
 	var changes []RecentChange
 	names := speller{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
 	for _, record := range slices.Backward(records) {
@@ -113,6 +120,27 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 		}
 	}
 	return changes, nil
+}
+
+// findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
+// path of a change does not tell which other names it has reached.
+func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64) error {
+	w.linkedWrites = nil
+	if w.seen.Entry.Names == 0 && w.seen.Entry.Linked == 0 {
+		return nil
+	}
+	w.linkedWrites = map[format.Stamp]bool{}
+	before := &View{client: w.client, epoch: w.reported}
+	err := before.Diff(ctx, &View{client: w.client, epoch: epoch}, w.path, func(d Difference) error {
+		if d.After != nil && d.After.IsLinked() {
+			w.linkedWrites[format.Stamp(d.After.Version)] = true
+		}
+		return nil
+	})
+	if errors.Is(err, ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // changesIn returns what one update did to the watched path.
@@ -128,12 +156,13 @@ func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Count
 		if err != nil {
 			return nil, err
 		}
-		if !matters {
+		stamp := format.NewStamp(n.Structure.Device, n.Structure.Counter, i)
+		if !matters && !w.linkedWrites[stamp] {
 			continue
 		}
 		change := RecentChange{Event: newEvent(names.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
 		change.Path, err = names.spell(ctx, h, h.Path, epoch)
-		if err == nil && h.Action.Moves() {
+		if err == nil && h.Action.HasTo() {
 			change.To, err = names.spell(ctx, h, h.To, epoch)
 		}
 		if err != nil {
@@ -151,6 +180,8 @@ func (w *Watcher) matters(ctx context.Context, h *format.Change, epoch uint64) (
 	switch {
 	case h.Action.Moves():
 		return overlaps(h.Path) || overlaps(h.To), nil
+	case h.Action == format.HardLink:
+		return h.Path.Within(watched) || h.To.Within(watched), nil
 	case h.Action == format.RemoveTree:
 		return overlaps(h.Path), nil
 	case actionNames[h.Action] == "" || !h.Path.Within(watched):

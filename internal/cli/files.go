@@ -231,19 +231,6 @@ func newRm(a *app) *cobra.Command {
 
 func (a *app) apply(cmd *cobra.Command, changes ...client.Change) error {
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		return applyInParts(ctx, c, changes)
+		return c.ApplyInParts(ctx, changes...)
 	})
-}
-
-// applyInParts saves changes as one update if it can, and otherwise in halves.
-func applyInParts(ctx context.Context, c *client.Client, changes []client.Change) error {
-	_, err := c.Apply(ctx, changes...)
-	half := len(changes) / 2
-	if half == 0 || !errors.Is(err, client.ErrTooLarge) {
-		return err
-	}
-	if err := applyInParts(ctx, c, changes[:half]); err != nil {
-		return err
-	}
-	return applyInParts(ctx, c, changes[half:])
 }

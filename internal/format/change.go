@@ -22,14 +22,18 @@ const (
 	RemoveDir   // refuse anything but an empty directory
 	RemoveTree  // anything, with all that it holds
 	Check       // change nothing, but refuse the update unless the condition holds
+	HardLink    // give a file or a symlink one more name
 	actions
 )
 
 // Creates reports whether the action can make a new entry at its path.
 func (a Action) Creates() bool { return a <= EnsureDir }
 
-// Moves reports whether the action has a second path.
+// Moves reports whether the action takes an entry to a second path.
 func (a Action) Moves() bool { return a == Rename || a == RenameFresh }
+
+// HasTo reports whether the action has a second path.
+func (a Action) HasTo() bool { return a.Moves() || a == HardLink }
 
 // A Condition is what must hold at a change's path.
 type Condition uint8
@@ -49,7 +53,7 @@ type Change struct {
 	If     Condition
 	Stamp  Stamp // what IfVersion and IfID compare with
 	To     Path
-	Name   []byte // encrypted: the last name of Path or, in a rename, of To
+	Name   []byte // encrypted: the last name of Path or, if there is one, of To
 	// A new entry takes all of Attr, and an old one the parts named by Fields.
 	Fields  Fields
 	Attr    Attr
@@ -67,10 +71,10 @@ func (h *Change) Code(c *codec.Coder) {
 	if h.If >= IfVersion {
 		codec.Uint(c, &h.Stamp)
 	}
-	if h.Action.Moves() {
+	if h.Action.HasTo() {
 		h.To.Code(c)
 	}
-	if h.Action.Creates() || h.Action.Moves() {
+	if h.Action.Creates() || h.Action.HasTo() {
 		c.Bytes(&h.Name, MaxSealedName)
 	}
 	if h.Action <= SetAttr {
@@ -100,14 +104,15 @@ const (
 	Conflict // a condition did not hold
 	Denied
 	Invalid
-	Pinned    // the directory has a rule, or one lies below it
-	CrossZone // it spans directories with different keys or protection
-	StaleLink // the protected directory has changed since the link was made, or it is not that writer's turn
-	TooLarge  // it would take more work than one update may
-	TooDeep   // it would put something more than MaxDepth names from the root
-	Leased    // it met another's lease, and is void but can be made again
-	Locked    // another's hold conflicts with the one asked for
-	Lost      // a hold that it names is no longer in the state
+	Pinned       // the directory has a rule, or one lies below it
+	CrossZone    // it spans directories with different keys or protection
+	StaleLink    // the protected directory has changed since the link was made, or it is not that writer's turn
+	TooLarge     // it would take more work than one update may
+	TooDeep      // it would put something more than MaxDepth names from the root
+	Leased       // it met another's lease, and is void but can be made again
+	Locked       // another's hold conflicts with the one asked for
+	Lost         // a hold that it names is no longer in the state
+	TooManyNames // the file has MaxNames already
 	statuses
 )
 
@@ -119,6 +124,7 @@ var statusNames = [...]string{
 	"too much work for one operation: split it into smaller ones",
 	"it would make a path more than 256 names deep",
 	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
+	"too many links",
 }
 
 func (s Status) String() string {

@@ -14,6 +14,7 @@ const (
 	MaxSecret     = 4200 // room for a symlink's target
 	MaxXattrs     = 8 << 10
 	MaxFanout     = 1 << 14
+	MaxNames      = 512 // of one file
 )
 
 // A Tag is a keyed hash of a name, with its first bit clear. Servers find
@@ -166,10 +167,27 @@ type Entry struct {
 	Attr
 	Content Content
 	Height  uint8 // of a directory: at least the levels of directories below it, or 255
+	// Names is how many names a file or a symlink has if it has several, and otherwise 0.
+	// Each of them holds a copy of the entry, with a Name and a Version of its own.
+	Names uint16
+	// Subdirs is how many directories a directory holds. Linked is how many of its
+	// entries have several names, or are directories whose Linked is not 0.
+	Subdirs, Linked uint32
 }
 
+// namesFollow is set in an encoded kind if Names is not 0, so that other entries need no room for it.
+const namesFollow Kind = 4
+
 func (e *Entry) Code(c *codec.Coder) {
-	codec.Uint(c, &e.Kind)
+	kind := e.Kind
+	if e.Names > 0 {
+		kind |= namesFollow
+	}
+	codec.Uint(c, &kind)
+	if c.Reading() {
+		e.Kind = kind &^ namesFollow
+		e.Names = 0
+	}
 	codec.Uint(c, &e.ID)
 	codec.Uint(c, &e.Version)
 	codec.Int(c, &e.Ctime)
@@ -179,5 +197,13 @@ func (e *Entry) Code(c *codec.Coder) {
 		e.Content.Code(c)
 	} else {
 		codec.Uint(c, &e.Height)
+		codec.Uint(c, &e.Subdirs)
+		codec.Uint(c, &e.Linked)
+	}
+	if kind&namesFollow != 0 {
+		codec.Uint(c, &e.Names)
+		if c.Reading() && (e.Names < 2 || e.Kind == Dir) {
+			c.Fail("a count of names that no entry has")
+		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 const (
 	// MaxCost is what one update or read may cost. Any single change costs less,
 	// however its path was made, so a batch that is refused can be sent in halves.
-	// The one exception is a rename that has to measure thousands of directories.
+	// The exceptions are a rename that has to measure thousands of directories, and a
+	// change that has to reach thousands of hard links, or hundreds at great depth.
 	MaxCost = 16 << 20
 	// MaxBytes bounds a structure and its witness together, and the witness of a
 	// read. The meter is read between changes, and the last one can add two paths

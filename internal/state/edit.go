@@ -18,12 +18,16 @@ type editor struct {
 	stamp  format.Stamp // of the change under way
 	limit  int          // the walk's cost at which the update is too large
 
+	records draftRegistry
+	linked  []format.Path // each name at which it rewrote a file that has or had several
+
 	wrote     bool
 	protected *format.Rule // the protected directory that it wrote in, if any
 }
 
 func (s *State) edit(w *tree.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
 	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+	ed.records.Registry = s.Registry
 	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
 	for i := range u.Changes {
 		ed.stamp = first + format.Stamp(i)
@@ -123,6 +127,8 @@ func (ed *editor) change(c *format.Change) format.Status {
 		return format.Conflict
 	case c.Action == format.Check:
 		return format.OK
+	case c.Action == format.HardLink:
+		return ed.hardLink(c, leaf, &entry)
 	}
 	if status := ed.permit(c.Path); status != format.OK {
 		return status
@@ -133,7 +139,7 @@ func (ed *editor) change(c *format.Change) format.Status {
 	case c.Action.Moves():
 		return ed.rename(c, leaf, &entry)
 	}
-	return ed.remove(c, leaf)
+	return ed.remove(c, leaf, &entry)
 }
 
 // permit checks that the update may write at path. One that writes in a
@@ -170,6 +176,9 @@ func (ed *editor) write(c *format.Change, leaf *tree.Node, e *format.Entry) form
 	case leaf != nil && leaf.IsDir():
 		return format.IsDir
 	default:
+		if status := ed.release(c.Path, leaf, e); status != format.OK {
+			return status
+		}
 		*e = format.Entry{Kind: kind, ID: ed.stamp, Name: c.Name, Attr: c.Attr}
 	}
 	if c.Action <= format.WriteSymlink {
@@ -177,6 +186,9 @@ func (ed *editor) write(c *format.Change, leaf *tree.Node, e *format.Entry) form
 	}
 	if e.Ctime = ed.time; c.Fields&format.FieldCtime != 0 {
 		e.Ctime = c.Ctime
+	}
+	if e.Names > 0 {
+		return ed.writeEveryName(c.Path, e)
 	}
 	ed.put(c.Path, e, leaf, leaf == nil)
 	return format.OK
@@ -235,13 +247,33 @@ func (ed *editor) rename(c *format.Change, leaf *tree.Node, e *format.Entry) for
 			return status
 		}
 	}
-	e.Name, e.Ctime = c.Name, ed.time
-	ed.root, _ = ed.set(ed.root, c.Path, placement{tag: leaf.Tag(), namesChange: true})
-	ed.put(c.To, e, leaf, true)
+	if target != nil {
+		replaced := decodeEntry(ed.walk.Value(target))
+		if e.Names > 0 && replaced.ID == e.ID {
+			return format.OK // POSIX keeps both names
+		}
+		if status := ed.release(c.To, target, &replaced); status != format.OK {
+			return status
+		}
+		if target.IsDir() {
+			ed.take(c.To, target)
+		}
+	}
+	if e.Names > 0 || e.Linked > 0 {
+		return ed.moveLinked(c, leaf, e)
+	}
+	ed.move(c, leaf, e)
 	return format.OK
 }
 
-func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
+func (ed *editor) move(c *format.Change, leaf *tree.Node, e *format.Entry) {
+	e.Name = c.Name
+	e.Ctime = ed.time
+	ed.take(c.Path, leaf)
+	ed.put(c.To, e, leaf, true)
+}
+
+func (ed *editor) remove(c *format.Change, leaf *tree.Node, e *format.Entry) format.Status {
 	switch {
 	case c.Action == format.RemoveFile && leaf.IsDir():
 		return format.IsDir
@@ -252,8 +284,20 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node) format.Status {
 	case ed.policy.pinned(c.Path):
 		return format.Pinned
 	}
-	ed.root, _ = ed.set(ed.root, c.Path, placement{tag: leaf.Tag(), namesChange: true})
+	if status := ed.release(c.Path, leaf, e); status != format.OK {
+		return status
+	}
+	ed.take(c.Path, leaf)
 	return format.OK
+}
+
+// take removes the leaf at a path from its directory.
+func (ed *editor) take(path format.Path, leaf *tree.Node) {
+	p := placement{tag: leaf.Tag(), namesChange: true}
+	if leaf.IsDir() {
+		p.subdirs = -1
+	}
+	ed.place(path, p)
 }
 
 // put stamps an entry and stores it, with the children of old if there is one.
@@ -272,7 +316,19 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *tree.Node, newName
 	if newName {
 		p.height = heightAbove(e)
 	}
+	if newName && e.Kind == format.Dir {
+		p.subdirs = 1
+	}
+	ed.place(path, p)
+}
+
+// place makes a placement at a path.
+func (ed *editor) place(path format.Path, p placement) {
 	ed.root, _ = ed.set(ed.root, path, p)
+	if len(path) == 1 && p.subdirs != 0 {
+		count := counter(add(ed.records.rootSubdirs(ed.walk), p.subdirs))
+		ed.records.set(ed.walk, rootSubdirsTag, &count)
+	}
 }
 
 // A placement is a leaf, or nil for none, on its way into a directory.
@@ -281,6 +337,7 @@ type placement struct {
 	leaf        *tree.Node
 	namesChange bool  // so the directory's times move, as programs expect
 	height      uint8 // the least that the directory must then have
+	subdirs     int   // how many directories it gains
 }
 
 // set returns the trie dir with a placement made at path, and the least height
@@ -302,6 +359,7 @@ func (ed *editor) set(dir *tree.Node, path format.Path, p placement) (*tree.Node
 	if touched {
 		e.Mtime = ed.time
 		e.Ctime = ed.time
+		e.Subdirs = add(e.Subdirs, p.subdirs)
 	}
 	var above uint8
 	if height > e.Height {

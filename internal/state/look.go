@@ -80,6 +80,8 @@ func (s *State) look(w *tree.Walk, q *format.Query, children bool) Found {
 			f.Status = format.NotDir
 			return f
 		}
+	} else {
+		f.Entry.Subdirs = s.rootSubdirs(w)
 	}
 	f.Tree = dir.Hash()
 	switch {

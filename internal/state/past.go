@@ -69,6 +69,9 @@ type Revision struct {
 // Fills reports whether a change that succeeded can have put something at a
 // path where there was nothing.
 func Fills(c *format.Change, path format.Path) bool {
+	if c.Action == format.HardLink {
+		return slices.Equal(c.To, path)
+	}
 	if c.Action.Moves() {
 		return path.Within(c.To) && !slices.Equal(c.Path, c.To)
 	}
@@ -80,7 +83,7 @@ var errRetrace = errors.New("an epoch's updates do not lead to its tree")
 // Retrace makes the next epoch's changes once more, one by one, and returns the
 // revisions of a path in order. The epoch is taken as true, with its results.
 func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Counted, path format.Path) (revisions []Revision, last Trail, err error) {
-	now := State{Files: s.Files, Policy: s.Policy}
+	now := State{Files: s.Files, Registry: s.Registry, Policy: s.Policy}
 	last = now.Trail(w, path)
 	for i := range counted {
 		by := &counted[i].Structure
@@ -93,13 +96,17 @@ func (s *State) Retrace(w *tree.Walk, next *format.Header, counted []format.Coun
 			}
 		}
 		ed := &editor{walk: w, policy: now.Policy, root: now.Files, time: by.Update.Time, limit: math.MaxInt}
+		ed.records.Registry = now.Registry
 		for j := range by.Update.Changes {
 			c := &by.Update.Changes[j]
 			ed.stamp = format.NewStamp(by.Device, by.Counter, j)
+			ed.linked = nil
 			if ed.change(c) != format.OK {
 				return nil, last, errRetrace
 			}
-			if now.Files = ed.root; path.Within(c.Path) || Fills(c, path) {
+			now.Files = ed.root
+			now.Registry = ed.records.Registry
+			if path.Within(c.Path) || Fills(c, path) || slices.ContainsFunc(ed.linked, path.Within) {
 				before := last.Version()
 				if last = now.Trail(w, path); last.Version() != before {
 					revisions = append(revisions, Revision{by, j, last.Child})

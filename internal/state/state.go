@@ -17,7 +17,7 @@ import (
 // A State is the file system between two epochs. It is immutable.
 type State struct {
 	Files    *tree.Node
-	Registry *tree.Node // each device's record, the copies of homes, and each protected directory's links and turn
+	Registry *tree.Node // each device's record, the copies of homes, where linked files are, and each protected directory's links and turn
 	Vector   format.Vector
 	Policy   *Policy
 }
@@ -155,6 +155,7 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 	}
 	if result.Status == format.OK {
 		e.Files = ed.root
+		ed.records.commit(e.walk, &e.State)
 	}
 	return result
 }

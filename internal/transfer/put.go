@@ -122,12 +122,13 @@ func (p *putter) save(batch [][]client.Change) error {
 	return err
 }
 
-// enqueue adds a change that creates an entry, in place of old if there is one.
+// enqueue adds a change that creates an entry, in place of old if there is one. Any
+// other names of old keep what they have: the local files need not be one file.
 func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change client.Change) {
 	p.mu.Lock()
 	p.stale[path.Dir(name)] = true
 	p.mu.Unlock()
-	if old != nil && old.Mode.Type() != info.Mode().Type() {
+	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked()) {
 		p.queue <- []client.Change{client.Unlink(name), change} // refused if old is a directory
 		return
 	}
@@ -136,9 +137,17 @@ func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change
 
 // keep brings the attributes of an entry that is otherwise the same up to date.
 func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
-	if name != "/" && (old.Mode&modeBits != info.Mode()&modeBits || !old.ModTime.Equal(info.ModTime())) {
-		p.queue <- []client.Change{client.SetAttr(name, AttrOf(info))}
+	if name == "/" || old.Mode&modeBits == info.Mode()&modeBits && old.ModTime.Equal(info.ModTime()) {
+		return
 	}
+	if old.IsLinked() {
+		own := *old
+		own.Mode = old.Mode.Type() | info.Mode()&modeBits
+		own.ModTime = info.ModTime()
+		p.enqueue(name, info, old, client.Recreate(name, own))
+		return
+	}
+	p.queue <- []client.Change{client.SetAttr(name, AttrOf(info))}
 }
 
 func (p *putter) putDir(local, name string, info fs.FileInfo, old *client.Info) error {

@@ -76,7 +76,7 @@ func (s *session) save(r *wire.Request, size int) error {
 // grows reports whether a structure can need more room. A full node still takes
 // the rest, or nobody could make any.
 func grows(s *format.Structure) bool {
-	return slices.ContainsFunc(s.Update.Changes, func(c format.Change) bool { return c.Action.Creates() })
+	return slices.ContainsFunc(s.Update.Changes, func(c format.Change) bool { return c.Action.Creates() || c.Action == format.HardLink })
 }
 
 // indexed reports whether a change has blocks below its root. Those are looked

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// removalBatch is how many entries of a directory are removed in one update, if
+// they cannot all be.
+const removalBatch = 256
+
+// ApplyInParts is Apply for changes that need not be saved at once. If they are too
+// much work for one update it saves them in halves, and if the removal of one tree
+// is, it removes the entries first. After an error, some of them may be saved.
+func (c *Client) ApplyInParts(ctx context.Context, changes ...Change) error {
+	_, err := c.Apply(ctx, changes...)
+	if !errors.Is(err, ErrTooLarge) {
+		return err
+	}
+	if half := len(changes) / 2; half > 0 {
+		if err := c.ApplyInParts(ctx, changes[:half]...); err != nil {
+			return err
+		}
+		return c.ApplyInParts(ctx, changes[half:]...)
+	}
+	only := changes[0]
+	if only.plain.Action != format.RemoveTree || only.plain.If != format.Always {
+		return err
+	}
+	if err := c.removeEntries(ctx, only.path); err != nil {
+		return err
+	}
+	_, err = c.Apply(ctx, only)
+	return err
+}
+
+func (c *Client) removeEntries(ctx context.Context, dir string) error {
+	var names []string
+	for info, err := range c.List(ctx, dir) {
+		if err != nil {
+			return err
+		}
+		names = append(names, info.Name)
+	}
+	for batch := range slices.Chunk(names, removalBatch) {
+		var removals []Change
+		for _, name := range batch {
+			removals = append(removals, RemoveAll(path.Join(dir, name)))
+		}
+		if err := c.ApplyInParts(ctx, removals...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
