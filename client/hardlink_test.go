@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"strings"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -135,4 +137,62 @@ func TestATreeWithThousandsOfLinksIsRemovedInParts(t *testing.T) {
 			t.Fatalf("%s has %d links: %v", info.Name, info.Links, err)
 		}
 	}
+}
+
+func TestAChangeThroughAnotherNameLeavesNoStaleCache(t *testing.T) {
+	for name, change := range map[string]client.Change{
+		"write":       client.Write("/out/g", nil, none),
+		"chmod":       client.SetAttr("/out/g", client.Attr{Mode: new(fs.FileMode(0o700))}),
+		"link":        client.Link("/out/g", "/out/h"),
+		"link in":     client.Link("/out/plain", "/in/d/new"),
+		"link out":    client.Link("/in/d/plain", "/out/h"),
+		"link inside": client.Link("/in/d/plain", "/in/d/new"),
+		"unlink":      client.Unlink("/out/g"),
+		"rename":      client.Rename("/out/g", "/out/h"),
+		"rename over": client.Rename("/out/plain", "/out/g"),
+		"replace":     client.Symlink("/out/g", "target", none),
+		"remove tree": client.RemoveAll("/out"),
+	} {
+		for _, writer := range []string{"alice", "bob"} {
+			t.Run(name+" by "+writer, func(t *testing.T) {
+				cluster, alice, bob := start(t, 1)
+				bob.apply(client.Mkdir("/in", none), client.Mkdir("/in/d", none), client.Mkdir("/out", none))
+				bob.apply(bob.file("/in/d/plain", "1"), bob.file("/out/plain", "1"))
+				if !strings.HasPrefix(name, "link ") {
+					bob.apply(bob.file("/in/d/f", "1"), client.Link("/in/d/f", "/out/g"))
+				}
+				paths := []string{"/in/d/f", "/in/d/plain", "/in/d/new", "/in/d"}
+				for _, path := range paths {
+					bob.lease(path)
+				}
+				as(t, cluster, writer).apply(change)
+				for _, path := range paths {
+					bob.seesAs(alice, path)
+				}
+			})
+		}
+	}
+}
+
+// Once others have seen a holder's write, so must the holder, though it may have no answer yet.
+func TestAHolderSeesItsOwnWriteThroughAnotherNameAsSoonAsOthersDo(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	var deaf deafness
+	bob := reopen(t, cluster, "bob", client.Options{Dial: deaf.dial})
+	bob.apply(client.Mkdir("/in", none), bob.file("/in/f", "1"), client.Link("/in/f", "/g"))
+	bob.lease("/in/f")
+	write := bob.file("/g", "longer")
+	deaf.Lock()
+	pending, err := bob.Submit(bob.ctx, write)
+	bob.ok(err)
+	alice.until("the write shows", func() bool { return alice.stat("/g").Size > 1 })
+	ctx, cancel := context.WithTimeout(bob.ctx, 100*time.Millisecond)
+	defer cancel()
+	info, err := bob.Stat(ctx, "/in/f")
+	deaf.Unlock()
+	if err == nil && info.Size == 1 {
+		t.Error("the cache gave the old version")
+	}
+	_, err = pending.Wait(bob.ctx)
+	bob.ok(err)
 }

@@ -124,7 +124,7 @@ func (c *Client) Owned(path string) *Lease {
 }
 
 // Ancestor describes a directory above or inside a lease without asking a server, if
-// it can. It is meant for a walk along a path: the times may be old, and Tree is left out.
+// it can. It is meant for a walk along a path: the times and Links may be old, and Tree is left out.
 func (c *Client) Ancestor(path string) (Info, bool) {
 	at, ok := c.locateAlone(path)
 	if !ok {

@@ -110,7 +110,7 @@ func (u user) seesAs(other user, path string) client.Info {
 	got, err := u.Stat(u.ctx, path)
 	want, _, _, wantErr := other.Lookup(other.ctx, path)
 	facts := func(i client.Info) []any {
-		return []any{i.Name, i.ID, i.Version, i.Mode, i.Size, i.ModTime, i.ChangeTime, i.Tree}
+		return []any{i.Name, i.ID, i.Version, i.Mode, i.Size, i.ModTime, i.ChangeTime, i.Tree, i.Links}
 	}
 	if fmt.Sprint(err) != fmt.Sprint(wantErr) || !reflect.DeepEqual(facts(got), facts(want)) {
 		u.t.Fatalf("%s: got %v, %v; want %v, %v", path, facts(got), err, facts(want), wantErr)

@@ -72,6 +72,9 @@ func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query,
 		return nil, nil, nil
 	}
 	if reading := d.look(h, q); reading != nil {
+		if d.changingLinks(&reading.Found[0].Entry) {
+			return nil, nil, nil
+		}
 		return reading, nil, nil
 	}
 	if q.Ask != format.Stat || len(q.Path) == len(h.Path) {
@@ -133,7 +136,23 @@ func (d *Device) changing(h *Hold, path format.Path, below bool) bool {
 			if c.Action == format.Check || c.Action == format.EnsureDir && h.Path.Within(c.Path) {
 				continue
 			}
-			if overlaps(c.Path) || c.Action.Moves() && overlaps(c.To) {
+			if overlaps(c.Path) || c.Action.HasTo() && overlaps(c.To) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// changingLinks is changing for what such an update may have done to an entry, or to
+// anything below it, through a hard link at any other path.
+func (d *Device) changingLinks(e *format.Entry) bool {
+	if e.Names == 0 && e.Linked == 0 {
+		return false
+	}
+	for _, f := range d.inFlight {
+		for i := range f.op.Update.Changes {
+			if state.MayReachOtherNames(&f.op.Update.Changes[i]) {
 				return true
 			}
 		}

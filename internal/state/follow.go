@@ -17,18 +17,29 @@ func (s *State) Follow(by *format.Structure, dir format.Path) (*tree.Node, bool)
 	for i := range by.Update.Changes {
 		c := &by.Update.Changes[i]
 		inside := c.Path.Within(dir)
-		if c.Action.Moves() && c.To.Within(dir) != inside {
+		if c.Action.HasTo() && c.To.Within(dir) != inside {
+			return nil, false
+		}
+		if !inside && MayReachOtherNames(c) && (leadsToLinks(&w, ed.root, dir) || w.Err() != nil) {
 			return nil, false
 		}
 		if !inside || c.Action == format.Check {
 			continue
 		}
 		ed.stamp = format.NewStamp(by.Device, by.Counter, i)
-		if ed.change(c) != format.OK || w.Err() != nil {
+		if ed.change(c) != format.OK || w.Err() != nil || len(ed.linked) > 0 {
 			return nil, false
 		}
 	}
 	return ed.root, true
+}
+
+// leadsToLinks reports whether a directory has a linked file anywhere below it.
+func leadsToLinks(w *tree.Walk, root *tree.Node, dir format.Path) bool {
+	parent, tag := split(dir)
+	trie, _ := descend(w, root, parent, nil)
+	leaf := w.Get(trie, tag)
+	return leaf == nil || decodeEntry(w.Value(leaf)).Linked > 0
 }
 
 // Displaces reports whether a change can move or remove a directory that exists, or

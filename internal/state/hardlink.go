@@ -305,5 +305,46 @@ func (ed *editor) recount(trie *tree.Node, id format.Stamp, path format.Path, de
 	return ed.walk.Set(trie, tag, tree.Dir(tag, codec.Encode(&e), children)), wasZero != (e.Linked == 0)
 }
 
+// MayReachOtherNames reports whether a change could alter a linked file under a
+// name that the change does not mention.
+func MayReachOtherNames(c *format.Change) bool {
+	switch c.Action {
+	case format.Check, format.MakeDir, format.EnsureDir, format.RemoveDir:
+		return false
+	}
+	return c.If != format.IfAbsent
+}
+
+// linkedNames returns the names of linked files that a structure would rewrite. It
+// makes the changes to find out, but only if one of them meets a link.
+func (s *State) linkedNames(w *tree.Walk, by *format.Structure) []format.Path {
+	limit := w.Cost() + MaxCost
+	for i := 0; i < len(by.Update.Changes) && w.Cost() <= limit; i++ {
+		c := &by.Update.Changes[i]
+		if MayReachOtherNames(c) && (s.isLinked(w, c.Path) || s.isLinked(w, c.To)) {
+			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0))
+			return ed.linked
+		}
+	}
+	return nil
+}
+
+// isLinked reports whether a path holds a linked file, or a directory that leads to
+// one. The first directory on the way mostly shows that it does not.
+func (s *State) isLinked(w *tree.Walk, path format.Path) bool {
+	dir := s.Files
+	for _, tag := range path {
+		leaf := ancestor(w, dir, tag)
+		if leaf == nil {
+			return false
+		}
+		if e := decodeEntry(w.Value(leaf)); e.Names == 0 && e.Linked == 0 {
+			return false
+		}
+		dir = leaf.Children()
+	}
+	return len(path) > 0
+}
+
 // add changes a count. One that a made-up state has too low stays at 0.
 func add(count uint32, delta int) uint32 { return uint32(max(int64(count)+int64(delta), 0)) }

@@ -284,3 +284,24 @@ func BenchmarkWriteThroughNames(b *testing.B) {
 		})
 	}
 }
+
+func TestALeaseStandsInTheWayOfAChangeThroughAnotherName(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(0, mkdir("in"), mkdir("out"), fx.Write("in/f", 1), fx.HardLink("in/f", "out/g")))
+	w.expect(format.OK, w.renewal(1, lease(7, format.SharedLease, "in")))
+	for _, c := range []format.Change{fx.Write("out/g", 2), fx.HardLink("out/g", "h"), fx.Move("out/g", "h"), fx.Do(format.RemoveTree, "out")} {
+		o := w.update(2, c)
+		if found := w.Obstacles(new(tree.Walk), &o.Structure); len(found) != 1 || !slices.Equal(found[0].Via, fx.Path("in/f")) {
+			t.Errorf("action %d: a node would recall %v", c.Action, found)
+		}
+		w.expect(format.Leased, o)
+	}
+	w.expect(format.OK, w.update(2, fx.Write("out/other", 1), fx.Move("out", "moved")))
+
+	// Breaking the lease changes the registry between the update's edits and their commit.
+	w.expect(format.OK, w.after(w.size(), w.update(2, fx.HardLink("moved/g", "h"))))
+	w.expect(format.OK, w.update(2, fx.Write("h", 3)))
+	if e := w.stat("in/f"); e.Content.Size != 3 || e.Names != 3 {
+		t.Errorf("the first name has %+v", e)
+	}
+}

@@ -164,7 +164,7 @@ func (e *Epoch) take(s *format.Structure, b budget) format.Status {
 	if status != format.OK {
 		return status
 	}
-	if e.overcome(s, b, e.walk.Cost()+MaxCost) != format.OK {
+	if e.overcome(s, nil, b, e.walk.Cost()+MaxCost) != format.OK {
 		return format.Locked
 	}
 	id := holdID(s, t.Serial)

@@ -16,6 +16,8 @@ const MaxObstacles = 1024
 type Obstacle struct {
 	format.HoldID
 	Renewed uint64 // the size of the history that ends with its last renewal
+	// Via is set if the update meets it only at this further name of a linked file.
+	Via format.Path
 }
 
 // A search gathers the obstacles to one structure.
@@ -30,6 +32,7 @@ type search struct {
 	partial bool // there may be more
 	seen    map[format.HoldID]bool
 	visited map[visit]bool
+	via     format.Path // the further name that is being looked at
 }
 
 // Obstacles returns the holds that stand in a structure's way. An update that will
@@ -40,10 +43,12 @@ func (s *State) Obstacles(w *tree.Walk, by *format.Structure) []Obstacle {
 			return nil
 		}
 	}
-	return s.search(w, by, newBudget(w), w.Cost()+MaxCost).found
+	linked := s.linkedNames(w, by)
+	return s.search(w, by, linked, newBudget(w), w.Cost()+MaxCost).found
 }
 
-func (s *State) search(w *tree.Walk, by *format.Structure, b budget, limit int) search {
+// search is also given the names of linked files that an update rewrites.
+func (s *State) search(w *tree.Walk, by *format.Structure, linked []format.Path, b budget, limit int) search {
 	x := search{State: s, walk: w, by: by, budget: b, limit: limit}
 	for kind, tag := range indexTags {
 		x.indexes[kind] = w.Get(s.Registry, tag)
@@ -53,6 +58,11 @@ func (s *State) search(w *tree.Walk, by *format.Structure, b budget, limit int) 
 	}
 	if by.Renewal != nil && by.Renewal.Take != nil {
 		x.take(by.Renewal.Take)
+	}
+	for i := 0; i < len(linked) && !x.done() && !x.tooLarge(); i++ {
+		x.via = linked[i]
+		x.leases(format.SharedLease, x.via)
+		x.leases(format.ExclusiveLease, x.via)
 	}
 	return x
 }
@@ -81,7 +91,7 @@ func (x *search) add(id format.HoldID) {
 		x.seen = map[format.HoldID]bool{}
 	}
 	x.seen[id] = true
-	x.found = append(x.found, Obstacle{id, x.holders(x.walk, id.Device).of(id.Incarnation).renewed})
+	x.found = append(x.found, Obstacle{id, x.holders(x.walk, id.Device).of(id.Incarnation).renewed, x.via})
 }
 
 func (x *search) take(t *format.Take) {
@@ -104,11 +114,11 @@ func (x *search) take(t *format.Take) {
 // overcome breaks the holds in a structure's way that have run out, and gives Leased
 // if any is left. A hold that has run out only on the structure's own word raises
 // Forced, and every device then waits until it knows that word to be true.
-func (e *Epoch) overcome(s *format.Structure, b budget, limit int) format.Status {
+func (e *Epoch) overcome(s *format.Structure, linked []format.Path, b budget, limit int) format.Status {
 	if e.header.Holders == 0 {
 		return format.OK
 	}
-	x := e.search(e.walk, s, b, limit)
+	x := e.search(e.walk, s, linked, b, limit)
 	if x.tooLarge() {
 		return format.TooLarge
 	}

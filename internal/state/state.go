@@ -148,7 +148,7 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 	}
 	ed, result := e.edit(e.walk, &s.Update, format.NewStamp(s.Device, s.Counter, 0))
 	if result.Status == format.OK {
-		result.Status = e.overcome(s, newBudget(e.walk), ed.limit)
+		result.Status = e.overcome(s, ed.linked, newBudget(e.walk), ed.limit)
 	}
 	if result.Status == format.OK && (ed.protected != nil || s.Update.Link != nil) {
 		result.Status = e.extendChain(ed, s)

@@ -58,6 +58,11 @@ func (f *Front) HearRecall(r *Recall) {
 	f.recall(r, time.Now())
 }
 
+func (f *Front) recallEverywhere(r *Recall, now time.Time) {
+	f.Spread(News{Recall: r})
+	f.recall(r, now)
+}
+
 func (f *Front) recall(r *Recall, now time.Time) {
 	f.writes.note(r.Path, true, nobody, now)
 	for _, id := range r.Leases {
@@ -175,15 +180,17 @@ func (s *session) keepsBack(structure *format.Structure, now time.Time) bool {
 			continue
 		}
 		times, known := f.recalled[o.HoldID]
-		if !known || now.Sub(times.last) > recallAgain {
+		switch {
+		case known && now.Sub(times.last) <= recallAgain:
+		case o.Via != nil:
+			f.recallEverywhere(&Recall{[]format.HoldID{o.HoldID}, slices.Clone(o.Via)}, now)
+		default:
 			due = append(due, o.HoldID)
 		}
 		hopeful = hopeful || !known || now.Sub(times.first) < recallPatience
 	}
 	if len(due) > 0 {
-		r := &Recall{due, path}
-		f.Spread(News{Recall: r})
-		f.recall(r, now)
+		f.recallEverywhere(&Recall{due, path}, now)
 	}
 	return early || hopeful && !s.awaitsRelease()
 }

@@ -40,7 +40,7 @@ func (r *recentWrites) noteUpdate(s *format.Structure, now time.Time) {
 			continue
 		}
 		r.note(c.Path, !c.Action.Creates(), s.Device, now)
-		if c.Action.Moves() {
+		if c.Action.HasTo() {
 			r.note(c.To, false, s.Device, now)
 		}
 	}
