@@ -162,8 +162,8 @@ func TestReleasingLeavesNothingBehind(t *testing.T) {
 	declined.void = true
 	w.expect(format.Void, declined)
 	w.wantClock(0, 0, 0)
-	if records := w.records(); records != 2 {
-		t.Errorf("the registry has %d records, and not just those of two devices", records)
+	if records := w.records(); records != 3 {
+		t.Errorf("the registry has %d records, and not just those of two devices and the root", records)
 	}
 }
 
