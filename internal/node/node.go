@@ -19,6 +19,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/heap"
 	"forkguard.dev/forkguard/internal/node/backup"
 	"forkguard.dev/forkguard/internal/node/blocks"
 	"forkguard.dev/forkguard/internal/node/front"
@@ -41,6 +42,8 @@ type Config struct {
 	// S3, if set, keeps the blocks in an object store.
 	S3     *blocks.S3Config
 	Logger *slog.Logger
+	// TreeMemory is how many bytes the tree may take. The default is three quarters of the machine's.
+	TreeMemory int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 }
@@ -72,6 +75,7 @@ func Start(c Config) (_ *Node, err error) {
 		}
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.TreeMemory = cmp.Or(c.TreeMemory, heap.MachineMemory()/4*3)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
@@ -254,6 +258,9 @@ func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Or
 func (s Stats) Trouble() string {
 	if s.Blocks.Full {
 		return strings.TrimSuffix("its disk is full, and it goes on by itself once there is room; "+s.Order.Trouble, "; ")
+	}
+	if s.Front.TreeIsTight {
+		return strings.TrimSuffix("the tree has nearly all the memory that it may have, so new files are rationed; "+s.Order.Trouble, "; ")
 	}
 	return s.Order.Trouble
 }

@@ -108,11 +108,12 @@ func (r *replica) openBooks() error {
 	}
 	f := front.New(front.Config{
 		Self: n.self, Key: n.key, Ledger: l, Order: r, Blocks: n.blocks, Logger: n.config.Logger,
-		Clock:     n.config.Clock,
-		CatchUp:   r.markers.catchUp,
-		Spread:    func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
-		Condition: func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
-		Disk:      n.disk,
+		Clock:      n.config.Clock,
+		TreeMemory: n.config.TreeMemory,
+		CatchUp:    r.markers.catchUp,
+		Spread:     func(news front.News) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
+		Condition:  func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
+		Disk:       n.disk,
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var collecting sync.WaitGroup

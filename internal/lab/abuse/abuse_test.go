@@ -20,6 +20,9 @@ import (
 // patience is how long an honest call may take, on a busy machine.
 const patience = 20 * time.Second
 
+// mostMB is the memory that one user may hold, and strangersMB that which all strangers may.
+const mostMB, strangersMB = 400, 80
+
 func within(t testing.TB, d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), d)
 	t.Cleanup(cancel)
@@ -68,7 +71,7 @@ func work(t testing.TB, c *inproc.Cluster) (longest time.Duration) {
 
 // endure has honest users work through an attack on the only node, and then does
 // last. It fails if the attack holds more than some megabytes.
-func endure(t *testing.T, c *inproc.Cluster, a abuse.Attack, mostMB int, last func()) {
+func endure(t *testing.T, c *inproc.Cluster, a abuse.Attack, limitMB int, last func()) {
 	work(t, c)
 	before, node := liveMB(), nodesOf(c)[0]
 	ctx, stop := context.WithCancel(t.Context())
@@ -83,7 +86,7 @@ func endure(t *testing.T, c *inproc.Cluster, a abuse.Attack, mostMB int, last fu
 		longest = max(longest, work(t, c))
 	}
 	t.Logf("%d MB more, and a save and a read took up to %v", grown, longest.Round(time.Millisecond))
-	if grown > mostMB {
+	if grown > limitMB {
 		t.Errorf("the attack holds %d MB", grown)
 	}
 	attacking.Go(func() { a.Repeat(ctx, node) })
@@ -100,7 +103,7 @@ func TestAHostileUserStopsNobodyAndIsRevoked(t *testing.T) {
 			mallory, err := abuse.NewUser(within(t, time.Minute), c.Home("mallory"))
 			must(t, "mallory prepares", err)
 			defer mallory.Close()
-			endure(t, c, mallory.Attacks()[i], 400, func() {
+			endure(t, c, mallory.Attacks()[i], mostMB, func() {
 				must(t, "alice revokes", c.Client("alice").Revoke(within(t, patience), "mallory"))
 			})
 			c.Restart(0)
@@ -118,7 +121,7 @@ func TestAStrangerStopsNobody(t *testing.T) {
 	for _, a := range abuse.StrangerAttacks {
 		t.Run(a.Name, func(t *testing.T) {
 			c := inproc.Start(t, 1)
-			endure(t, c, a, 80, func() {
+			endure(t, c, a, strangersMB, func() {
 				c.Enrol("dave")
 				_, err := c.Client("dave").Apply(within(t, patience), client.Mkdir("/dave", client.Attr{}))
 				must(t, "a newcomer saves", err)

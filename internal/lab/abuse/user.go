@@ -227,10 +227,7 @@ func (u *User) unreadReplies(ctx context.Context, node format.Node) {
 
 // unreadCalls makes as many calls as 20 connections take, and reads no answer.
 func (u *User) unreadCalls(ctx context.Context, node format.Node, service wire.Service, kind wire.Kind, request codec.Value) {
-	call := codec.Func(func(c *codec.Coder) {
-		c.Fixed([]byte("a number"))
-		request.Code(c)
-	})
+	call := &Frame{service, kind, codec.Encode(request)}
 	volley(20, func(int) {
 		conn, err := u.dial(ctx, node, service)
 		for i := 0; i < 20 && err == nil; i++ {
@@ -265,11 +262,8 @@ func (u *User) bloat(ctx context.Context, node format.Node) {
 			if conn, err := u.Session(ctx, node); err == nil {
 				conn.Send(wire.KindRequest, amendment)
 			}
-		} else if conn, err := u.dial(ctx, node, wire.Archive); err == nil {
-			conn.Send(wire.CallLook, codec.Func(func(c *codec.Coder) {
-				c.Fixed([]byte("a number"))
-				c.Fixed(look)
-			}))
+		} else {
+			Frame{wire.Archive, wire.CallLook, look}.Send(ctx, node, u.Key)
 		}
 	})
 }

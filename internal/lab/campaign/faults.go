@@ -50,6 +50,8 @@ var faults = slices.Concat([]fault{
 	{name: "full-disks", weight: 1, strike: (*trial).fullDisks, mounts: true},
 	{name: "greedy-client", weight: 1, strike: func(t *trial) error { return t.flood(1, 128) }},
 	{name: "overload", weight: 1, strike: func(t *trial) error { return t.flood(extraDevices, 32) }},
+	{name: "hostile-user", weight: 1, strike: (*trial).hostileUser},
+	{name: "stranger", weight: 1, strike: (*trial).stranger},
 	{name: "slow-client", weight: 2, strike: (*trial).slowClient},
 	{name: "restored-home", weight: 3, strike: (*trial).restoreHome},
 	{name: "copied-home", weight: 3, strike: (*trial).copyHome},

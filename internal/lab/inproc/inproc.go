@@ -24,6 +24,8 @@ const patience = 2 * time.Minute
 type Cluster struct {
 	// Genesis is what the nodes were started from.
 	Genesis []byte
+	// TreeMemory is that of node.Config, for the nodes that are started from now on.
+	TreeMemory int
 
 	t     testing.TB
 	dir   string
@@ -85,7 +87,7 @@ func (c *Cluster) start(i int, l net.Listener) {
 	}
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
-		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i),
+		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory,
 	})
 	c.must(err)
 	c.nodes[i] = n

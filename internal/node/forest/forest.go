@@ -46,6 +46,9 @@ func (f *Forest) Plant(n *tree.Node) *tree.Node {
 	return tree.Stub(n.Hash(), nil, uint64(linkRef(link[:])))
 }
 
+// Used returns the bytes that all open versions take. Only the writer may call it.
+func (f *Forest) Used() int { return f.used }
+
 // Start returns the first version, which holds two planted tries.
 func (f *Forest) Start(roots [2]*tree.Node) *Version { return f.publish(roots, 0) }
 

@@ -87,7 +87,7 @@ func (s *session) respond() error {
 		f.Logger.Error("cannot build a reply", "device", s.device, "error", err)
 		return err
 	}
-	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && f.Blocks.Full(), Date: f.date()}
+	reply := &wire.Reply{Reply: *proved, Full: len(proved.Saves) > 0 && (s.outgrown.Load() || f.Blocks.Full()), Date: f.date()}
 	if i := slices.IndexFunc(quick, func(r *read) bool { return !r.Answered }); i >= 0 {
 		slow = append(slow, quick[i:]...) // the reply had no room for them
 		quick = quick[:i]

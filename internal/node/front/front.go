@@ -54,6 +54,8 @@ type Config struct {
 	// CatchUp returns once the ledger holds all that was committed before the call.
 	// It adds nothing to the history, and may take a moment longer than a ticket.
 	CatchUp func() error
+	// TreeMemory is how many bytes the tree may take, or 0 for any number.
+	TreeMemory int
 	// Condition gives what a NodeStatus says of the rest of the node.
 	Condition func() (drained bool, trouble string)
 	Disk      func() (total, free uint64)
@@ -66,6 +68,7 @@ type Stats struct {
 	Sessions, Followers                  int
 	Size, Vouched, Horizon               uint64
 	Reads, Quick, Saves, Replayed, Voids uint64
+	TreeIsTight                          bool // it has nearly all the memory that it may have
 }
 
 const (
@@ -92,6 +95,7 @@ type Front struct {
 	devices  map[format.PublicKey]format.DeviceID
 	sessions map[format.DeviceID][]*session
 	shares   map[format.UserID]*share
+	grown    map[format.UserID]int // by each user since the tree became tight
 	busy     map[*session]struct{} // those that await any answer
 	waiting  map[*session]struct{} // those whose answer awaits only a vouch
 	balancer
@@ -189,6 +193,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 		}
 		f.chargeTime(e.Took, now)
 		f.noteHolds(e, now)
+		f.noteGrowth(e)
 		for i := range e.Counted {
 			s := &e.Counted[i].Structure
 			for _, session := range f.sessions[s.Device] {
@@ -256,6 +261,7 @@ func (f *Front) Stats() Stats {
 	defer f.mu.Unlock()
 	s := f.stats
 	s.Horizon = f.Ledger.Horizon()
+	s.TreeIsTight = f.tight(f.tip)
 	s.Followers, s.Size, s.Vouched = len(f.followers), f.tip.Size(), f.vouched.Size
 	return s
 }

@@ -207,6 +207,10 @@ func (s *session) release() {
 		if !s.mayRelease(v) {
 			return
 		}
+		if !s.mayGrow(&v.entry.Structure) {
+			v.entry.Void = true
+			s.outgrown.Store(true)
+		}
 		v.released = true
 		s.front.saves = append(s.front.saves, v)
 	}

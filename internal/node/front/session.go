@@ -35,14 +35,15 @@ const (
 // A session is one device's connection. One goroutine takes its requests and
 // another answers them.
 type session struct {
-	front   *Front
-	conn    *wire.Conn
-	ctx     context.Context
-	workers sync.WaitGroup // the one that answers, and those that fetch or store blocks
-	fetches slots          // until their blocks have been sent
-	share   *share
-	wake    chan struct{}
-	yield   atomic.Bool // the client is to be told that another copy of its device waits
+	front    *Front
+	conn     *wire.Conn
+	ctx      context.Context
+	workers  sync.WaitGroup // the one that answers, and those that fetch or store blocks
+	fetches  slots          // until their blocks have been sent
+	share    *share
+	outgrown atomic.Bool // an update of its has been made void, because the tree has no room
+	wake     chan struct{}
+	yield    atomic.Bool // the client is to be told that another copy of its device waits
 
 	device    format.DeviceID
 	key       format.PublicKey

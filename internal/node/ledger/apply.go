@@ -46,6 +46,9 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	made = append(made, b.end(tickets))
 	last := made[len(made)-1]
 	last.Took = used.divide(time.Since(began))
+	for _, e := range made {
+		e.TreeBytes = l.forest.Used()
+	}
 	for i := range items {
 		if len(items[i].Entries) > 0 {
 			last.Savers = append(last.Savers, items[i].Node)

@@ -87,9 +87,10 @@ type Epoch struct {
 	List    format.HashList // over Counted
 
 	// Only the newest epochs have these.
-	State   *state.State
-	Tickets format.HashList // over the items' roots
-	Savers  []format.NodeID // those that proposed its entry's structures
+	State     *state.State
+	Tickets   format.HashList // over the items' roots
+	Savers    []format.NodeID // those that proposed its entry's structures
+	TreeBytes int             // the memory that this state and the recent ones take
 	// Took is how long that entry's heavy structures kept this node busy, by user.
 	Took map[format.UserID]time.Duration
 

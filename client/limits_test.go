@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+func TestWhatIsOverALimitIsRefusedInWords(t *testing.T) {
+	alice, ctx := inproc.Start(t, 1).Client("alice"), t.Context()
+	ballast := client.Attr{Xattrs: map[string][]byte{"user.x": make([]byte, 8000)}}
+	fx.Must(alice.Apply(ctx, client.Mkdir("/keys", client.Attr{}), client.Mkdir("/x", client.Attr{}), client.Mkdir("/x/y", client.Attr{})))
+	if err := alice.SetRule(ctx, client.Rule{Path: "/keys", Writers: []string{"alice"}, Protected: true}); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{"/f", "/keys/f"} {
+		fx.Must(alice.Apply(ctx, client.Write(file, nil, ballast)))
+		_, err := alice.Apply(ctx, slices.Repeat([]client.Change{client.SetAttr(file, client.Attr{})}, 4000)...)
+		if !errors.Is(err, client.ErrTooLarge) || !strings.Contains(err.Error(), "split it") {
+			t.Errorf("%s: %v", file, err)
+		}
+		fx.Must(alice.Apply(ctx, client.Remove(file)))
+	}
+
+	var deep string
+	for range 255 {
+		deep += "/d"
+		fx.Must(alice.Apply(ctx, client.Mkdir(deep, client.Attr{})))
+	}
+	_, err := alice.Apply(ctx, client.Rename("/x", deep+"/x"))
+	if !errors.Is(err, client.ErrNameTooLong) || !strings.Contains(err.Error(), "256 names deep") {
+		t.Errorf("a rename that goes too deep: %v", err)
+	}
+	fx.Must(alice.Apply(ctx, client.Rename("/x/y", deep+"/y")))
+}

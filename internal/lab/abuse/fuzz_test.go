@@ -1,0 +1,94 @@
+package abuse_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/abuse"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A seed is a frame for one of abuse.Services.
+type seed struct {
+	service wire.Service
+	kind    wire.Kind
+	body    codec.Value
+}
+
+func seeds() []seed {
+	path := fx.Path("a/b")
+	update := fx.Update(fx.NewTeam(0).Policy, fx.Do(format.EnsureDir, "a"), fx.Write("a/b", 1), fx.Move("a/b", "a/c"))
+	queries := []format.Query{
+		{Ask: format.Rehearse, Update: update.Update}, {Path: path}, {Ask: format.List, Limit: 9}, {Ask: format.Links, Limit: 9},
+	}
+	read := format.Structure{Queries: queries}
+	all := []seed{
+		{wire.Session, wire.KindHello, &wire.Hello{}},
+		{wire.Session, wire.KindRequest, &wire.Request{Structure: update, Blocks: [][]byte{{1}}}},
+		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpSeal, Counter: 1}}},
+		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpAmend, Counter: 1, Amendment: new(format.Amendment)}}},
+		{wire.Session, wire.KindRequest, &wire.Request{Structure: read, Ask: wire.Ask{Fetch: true}}},
+		{wire.Session, wire.KindReads, &wire.Reads{Structure: read, Asks: []wire.Ask{{Quick: true, Part: format.Part{Skip: 1, Leave: 1}}, {ID: 1}}}},
+		{wire.Session, wire.KindVouch, &format.Vouch{Base: 1, Size: 2}},
+		{wire.Archive, wire.CallLook, &wire.Look{At: 2, Head: 3, Queries: queries}},
+		{wire.Archive, wire.CallProbe, &format.Head{Size: 1 << 30}},
+		{wire.Archive, wire.CallTrace, &wire.Trace{At: 2, Head: 3, Path: path}},
+		{wire.Archive, wire.CallCompare, &wire.Compare{At: [2]uint64{1, 9}, Head: 9}},
+		{wire.Archive, wire.CallRecords, &wire.Records{Range: wire.Range{From: 1, To: 3}, Head: 3}},
+		{bulk.Service, bulk.KindPut, &bulk.Blocks{{Data: []byte{1}}}},
+		{bulk.Service, bulk.KindMissing, &bulk.Names{{}}},
+		{bulk.Service, bulk.KindSeek, new(format.Hash)},
+	}
+	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallPrefix, wire.CallEpochs, wire.CallHorizon} {
+		all = append(all, seed{wire.Archive, kind, &wire.Range{From: 1, To: 3}})
+	}
+	for _, service := range abuse.Services {
+		all = append(all, seed{service, 0, wire.Nothing})
+	}
+	return all
+}
+
+// Whatever a user or a stranger sends to a real node, others go on working and blame
+// nobody. In the end the user can be revoked, and the node starts again.
+func FuzzFramesAtANode(f *testing.F) {
+	for _, s := range seeds() {
+		for _, enrolled := range []bool{true, false} {
+			f.Add(enrolled, uint8(slices.Index(abuse.Services, s.service)), uint8(s.kind), codec.Encode(s.body))
+		}
+	}
+	c := inproc.Start(f, 1, "alice", "bob", "carol", "mallory")
+	mallory, err := abuse.NewUser(within(f, time.Minute), c.Home("mallory"))
+	must(f, "mallory prepares", err)
+	defer mallory.Close()
+	bob, carol, before := c.Client("bob"), c.Client("carol"), liveMB()
+	f.Fuzz(func(t *testing.T, enrolled bool, service, kind uint8, body []byte) {
+		ctx, hangUp := context.WithTimeout(t.Context(), patience)
+		defer hangUp()
+		frame := abuse.Frame{Service: abuse.Services[int(service)%len(abuse.Services)], Kind: wire.Kind(kind), Body: body}
+		if enrolled {
+			mallory.Send(ctx, mallory.Nodes[0], frame)
+		} else {
+			frame.Send(ctx, mallory.Nodes[0], abuse.NewKey())
+		}
+		_, err := bob.WriteFile(ctx, "/plan", []byte{kind})
+		must(t, "bob saves", err)
+		_, _, err = carol.ReadFile(ctx, "/plan")
+		must(t, "carol reads", err)
+		if bob.Status().BadAnswers+carol.Status().BadAnswers > 0 {
+			t.Fatal("an honest node is blamed")
+		}
+	})
+	if grown := liveMB() - before; grown > mostMB {
+		f.Errorf("the node holds %d MB more", grown)
+	}
+	must(f, "alice revokes", c.Client("alice").Revoke(within(f, patience), "mallory"))
+	c.Restart(0)
+	work(f, c)
+}

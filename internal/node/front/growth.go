@@ -1,0 +1,67 @@
+package front
+
+import (
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// A node holds the whole tree in memory, so a user who only adds to it would in the
+// end kill every node, and keep each from starting again. So the tree has a limit, at
+// which updates that could enlarge it are void, as on a full disk. The last part
+// before the limit is rationed, so that whoever filled the rest is stopped first.
+const (
+	rationedPart = 8  // of the limit
+	rations      = 16 // in that part
+	// changeGrowth is about the most that one change adds beside its own bytes: a
+	// chain of branches to a name that is nearly another's.
+	changeGrowth = 10 << 10
+)
+
+// tight reports whether the tree has nearly all the memory that it may have.
+func (f *Front) tight(e *ledger.Epoch) bool {
+	return f.TreeMemory > 0 && e.TreeBytes > f.TreeMemory-f.TreeMemory/rationedPart
+}
+
+// growth returns about the most that a structure can add to the tree.
+func growth(s *format.Structure) int {
+	count := 0
+	for i := range s.Update.Changes {
+		c := &s.Update.Changes[i]
+		if c.Action.Creates() || c.Action.Moves() || len(c.Attr.Xattrs) > 0 {
+			count++
+		}
+	}
+	if count == 0 {
+		return 0
+	}
+	return count*changeGrowth + state.Size(s)
+}
+
+// noteGrowth counts an epoch's updates against their users' rations. The front's mutex is held.
+func (f *Front) noteGrowth(e *ledger.Epoch) {
+	if !f.tight(e) {
+		f.grown = nil
+		return
+	}
+	if f.grown == nil {
+		f.grown = map[format.UserID]int{}
+	}
+	for i := range e.Counted {
+		if n := &e.Counted[i]; n.Result.Status == format.OK {
+			f.grown[e.State.Policy.Devices[n.Structure.Device].User] += growth(&n.Structure)
+		}
+	}
+}
+
+// mayGrow reports whether the tree has room for a structure of the session's. The
+// front's mutex is held.
+func (s *session) mayGrow(structure *format.Structure) bool {
+	f := s.front
+	if !f.tight(f.tip) {
+		return true
+	}
+	more := growth(structure)
+	ration := f.TreeMemory / rationedPart / rations
+	return more == 0 || f.tip.TreeBytes+more <= f.TreeMemory && f.grown[s.user]+more <= ration
+}

@@ -1,0 +1,38 @@
+package wire
+
+import (
+	"container/list"
+	"fmt"
+	"net"
+	"testing"
+)
+
+// A visitor is a socket that only has an address, and can be closed.
+type visitor struct {
+	net.Conn
+	host   string
+	closed chan struct{}
+}
+
+func (v *visitor) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(v.host)} }
+
+func (v *visitor) Close() error {
+	v.closed <- struct{}{}
+	return nil
+}
+
+func TestAFloodOfStrangersPushesOutOnlyItsOwn(t *testing.T) {
+	l := &lobby{byHost: map[string]*list.List{}}
+	enter := func(host string, closed chan struct{}) {
+		s := l.enter(&visitor{host: host, closed: closed})
+		s.deadline.Stop()
+	}
+	honest, flood := make(chan struct{}, 1), make(chan struct{}, 3*maxStrangers)
+	enter("10.0.0.1", honest)
+	for i := range 3 * maxStrangers {
+		enter(fmt.Sprint("10.1.0.", i%100), flood)
+	}
+	if len(honest) > 0 || len(flood) != 2*maxStrangers+1 {
+		t.Errorf("%d of the flood were closed, and %d others", len(flood), len(honest))
+	}
+}
