@@ -1,14 +1,19 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 func TestWhatIsOverALimitIsRefusedInWords(t *testing.T) {
@@ -37,4 +42,23 @@ func TestWhatIsOverALimitIsRefusedInWords(t *testing.T) {
 		t.Errorf("a rename that goes too deep: %v", err)
 	}
 	fx.Must(alice.Apply(ctx, client.Rename("/x/y", deep+"/y")))
+}
+
+func TestAStrangerAtADevicesPortAddsNothingToTheHistory(t *testing.T) {
+	cluster, l := inproc.Start(t, 1), listen(t)
+	bob := cluster.Client("bob")
+	fx.Must(bob.WriteFile(t.Context(), "/f", nil))
+	ctx, stop := context.WithCancel(t.Context())
+	var gossiping sync.WaitGroup
+	defer gossiping.Wait()
+	defer stop()
+	gossiping.Go(func() { bob.Gossip(ctx, client.Peering{Listener: l, Every: 1000 * time.Hour}) })
+	before := cluster.Stats(0).Front.Reads
+	stranger := &gossip.Gossip{Device: new(liar), Endpoint: wire.NewEndpoint(fx.Key("stranger"), nil)}
+	if _, _, err := stranger.Ask(ctx, l.Addr().String(), "a note"); err == nil {
+		t.Error("a stranger was answered")
+	}
+	if reads := cluster.Stats(0).Front.Reads - before; reads > 0 {
+		t.Errorf("a stranger caused %d reads", reads)
+	}
 }

@@ -10,6 +10,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [choosing-vouchers](choosing-vouchers.md): who vouches, and what happens when they fall behind.
 - [placing-amendments](placing-amendments.md): why revoked keys can no longer borrow honest vouches.
 - [spot-checks](spot-checks.md): finding out vouchers who collude, with no audit.
+- [metering](metering.md): bounding the work, memory and depth of one operation.
+- [sharing-a-node](sharing-a-node.md): why no user and no stranger can take all of a node.
 - [files-beside-a-path](files-beside-a-path.md): shorter proofs, by keeping files apart from subdirectories.
 - [protected-directories](protected-directories.md): a writer signs what such a directory holds.
 - [dating-a-link](dating-a-link.md): why servers cannot hide an update there and show it later.

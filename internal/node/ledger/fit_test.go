@@ -125,6 +125,29 @@ func TestRenamesCannotNestDirectoriesWithoutLimit(t *testing.T) {
 	s.Restart()
 }
 
+// A state that is thought too large to keep is rebuilt from its checkpoint for each epoch.
+func TestRefusedUpdatesDoNotMakeCatchingUpQuadratic(t *testing.T) {
+	const epochs = 60
+	s := newStory(t)
+	refused := slices.Repeat([]format.Change{fx.Do(format.Check, "absent")}, format.MaxChanges)
+	for range epochs {
+		s.results(refused)
+	}
+	s.checkpoint()
+	s.Restart()
+	steps := 0
+	s.Pace = func() error {
+		steps++
+		return nil
+	}
+	for number := uint64(1); number <= epochs; number++ {
+		fx.Must(s.Epochs(number, number+1))
+	}
+	if steps > 2*epochs {
+		t.Errorf("%d epochs took %d steps", epochs, steps)
+	}
+}
+
 // read has queries answered and verified in as many replies as that takes.
 func (s *story) read(reads ...[]format.Query) (results []verify.ReadResult) {
 	s.t.Helper()

@@ -62,14 +62,19 @@ func (e *Epoch) Releases(s *format.Structure) []format.HoldID {
 	return e.State.Releases(&w, s)
 }
 
+// reapply applies an epoch once more. work stands for the memory that this adds to v.
 func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 	apply = v.Begin(w, &v.Header)
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure
+		before := w.Cost()
 		apply.Apply(s, s.Hash(), e.Counted[i].Result.Status == format.Void) // the header tells if it failed
-		work += Weight(s)
+		work++
+		if e.Counted[i].Result.Status == format.OK { // or it leaves nothing in the tree
+			work += (w.Cost() - before) / costPerWeight
+		}
 	}
-	return apply, max(work, w.Cost()/costPerWeight)
+	return apply, work
 }
 
 // step applies an epoch once more, and checks the outcome.
