@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -183,7 +184,7 @@ func (s *session) hasRoom(size int) bool {
 // a device cannot even read, and for an administrator to revoke whoever took the rest.
 func (s *session) hasRoomFor(v *save) bool {
 	switch op := v.entry.Structure.Op; {
-	case op == format.OpSeal:
+	case ledger.Exempt(&v.entry.Structure):
 		return true
 	case op == format.OpAmend && s.front.tip.State.Policy.Users[s.user].Admin:
 		return s.share.held <= userHeld

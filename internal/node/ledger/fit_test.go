@@ -12,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
@@ -28,6 +29,11 @@ func (s *story) results(updates ...[]format.Change) (statuses []format.Status) {
 	for s.OrderOps(ops...); s.writer.Size() < s.Size(); {
 		reply := s.Answer(s.writer, nil, s.Size(), nil)
 		a, err := s.writer.Accept(reply)
+		for i := range reply.Epochs {
+			if size := len(codec.Encode(&reply.Epochs[i])); size > ledger.MaxEpochBytes {
+				s.t.Fatalf("an epoch has %d bytes", size)
+			}
+		}
 		if size := len(codec.Encode(reply)); err != nil || size > wire.MaxFrame {
 			s.t.Fatalf("nobody can replay this: %d bytes, %v", size, err)
 		}
