@@ -108,7 +108,21 @@ func (f *Front) noteHolds(e *ledger.Epoch, now time.Time) {
 		if n.Result.Status == format.OK || n.Result.Status == format.Leased {
 			f.writes.noteUpdate(&n.Structure, now)
 		}
+		if n.Result.Status == format.Leased {
+			f.recallFor(&n.Structure, now)
+		}
 	}
+}
+
+// recallFor recalls the leases that an update in the log has met. News between nodes
+// can be lost, and a node that went on renewing would keep that update out for ever.
+func (f *Front) recallFor(s *format.Structure, now time.Time) {
+	r := new(Recall)
+	r.Path, _ = recallsAt(s)
+	for _, o := range f.tip.Obstacles(s) {
+		r.Leases = append(r.Leases, o.HoldID)
+	}
+	f.recall(r, now)
 }
 
 // tendHolds looks again at the saves that are kept back, and forgets old recalls.

@@ -16,10 +16,12 @@ import (
 // Service is the one whose connections Serve takes.
 const Service wire.Service = "forkguard1/mesh"
 
+// MaxMessage is the length of the longest message. A longer one would end the link.
+const MaxMessage = 24 << 10
+
 const (
-	maxQueued  = 256
-	maxMessage = 1024
-	redialIn   = 200 * time.Millisecond
+	maxQueued = 256
+	redialIn  = 200 * time.Millisecond
 	// What is not urgent waits until its link has rested this long for each
 	// peer, so a node's writes do not grow with the size of the cluster.
 	restPerPeer = 150 * time.Microsecond
@@ -49,7 +51,7 @@ type peer struct {
 type frame [][]byte
 
 func (f *frame) Code(c *codec.Coder) {
-	codec.Each(c, (*[][]byte)(f), 2*maxQueued, func(c *codec.Coder, m *[]byte) { c.Bytes(m, maxMessage) })
+	codec.Each(c, (*[][]byte)(f), 2*maxQueued, func(c *codec.Coder, m *[]byte) { c.Bytes(m, MaxMessage) })
 }
 
 // SetMembers says who the others are.
