@@ -39,3 +39,8 @@ Reads fail too while the disk is full. Answering them would let a restart take t
 
 The campaign's `client-full-disk` fills a real ext4 under four saving threads. In six strikes, 6,153 saves were refused
 unsigned and 16 were left as "may still apply". The checker found none lost and none applied twice.
+
+That first run was lucky. Three of the next four failed, and the two whose reports I kept showed updates that were reported as not
+saved and then applied. A failed write
+tells every waiting caller at once, and the slow lane marked its update as signed only after the write. It now does so before.
+After that, 240 strikes passed, with 247,312 saves refused and 390 left as "may still apply".

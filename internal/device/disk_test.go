@@ -92,3 +92,20 @@ func TestAnAlarmThatCannotBeWrittenTakesTheReserve(t *testing.T) {
 		t.Errorf("after a restart the alarm is %v", alarm)
 	}
 }
+
+func TestAnUpdateOfTheSlowLaneMayApplyOnceItIsSigned(t *testing.T) {
+	s := newStage(t)
+	fx.Must(s.wait(s.submit(fx.Write("first", 1))))
+	s.bob.mu.Lock()
+	s.bob.timer.Stop() // or a seal might meet the failure first
+	s.bob.mu.Unlock()
+	s.swapJournal(os.DevNull, os.O_RDONLY)
+
+	p := &Pending{device: s.bob, policy: s.bob.Known(), draft: Draft{Changes: []format.Change{fx.Write("signed", 1)}}, done: make(chan struct{})}
+	s.bob.mu.Lock()
+	s.bob.goSlow(p)
+	s.bob.mu.Unlock()
+	if _, err := p.Wait(s.ctx); !errors.Is(err, ErrMayApply) || s.bob.Unsettled() != 1 {
+		t.Errorf("it gave %v, and %d updates are pending", err, s.bob.Unsettled())
+	}
+}

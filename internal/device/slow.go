@@ -160,11 +160,14 @@ func (d *Device) fly(s format.Structure, p *Pending, counter uint32) (*flight, e
 			return nil, errAgain
 		}
 	}
+	if err := d.repairJournal(); err != nil {
+		return nil, err
+	}
+	d.slowSigned = true // first, since a failed write in count tells p's caller at once
 	f, err := d.count(s, &p.draft)
 	if err != nil {
 		return nil, err
 	}
-	d.slowSigned = true
 	return f, d.await(d.ctx, func() bool { return f.settled })
 }
 
