@@ -146,8 +146,18 @@ func (n *node) moveTo(file *client.File, d *draft) {
 // rebase returns a draft with the same writes on top of another version.
 func (d *draft) rebase(ctx context.Context, base *client.File) (*draft, error) {
 	size := base.Info().Size
-	rebased := &draft{base: base, kept: size, size: size, tempDir: d.tempDir}
-	shift := size - d.kept
+	rebased := &draft{
+		base: base, kept: size, size: size, tempDir: d.tempDir,
+		positioned: d.positioned, fences: d.fences, locked: d.locked,
+	}
+	var shift int64
+	if !d.positioned {
+		shift = size - d.kept
+	}
+	if d.truncated {
+		rebased.truncate(d.cutAt)
+		rebased.truncate(d.size)
+	}
 	buffer := make([]byte, min(d.size, draftMemory))
 	for _, e := range d.written {
 		for at := e.Start; at < e.End; at += int64(len(buffer)) {

@@ -139,7 +139,7 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (targ
 }
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)
 		if info := f.infoOf(n); info.IsDir() && !who.isRoot() {
 			if err := cmp.Or(f.reachUnlessOpen(ctx, who, n), f.refresh(ctx, n)); err != nil {
@@ -169,7 +169,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			if !resize {
 				return f.setAttr(ctx, n, attr)
 			}
-			if err := f.truncate(n, size, nil); err != nil {
+			if err := f.truncate(ctx, n, size, nil); err != nil {
 				return err
 			}
 			if err := f.setAttr(ctx, n, attr); err != nil || in.Valid&fuse.FATTR_FH != 0 {
@@ -251,6 +251,9 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	local := n.draft != nil || n.gone || n.id == fuse.FUSE_ROOT_ID
 	if local {
 		n.setLater(attr)
+	}
+	if n.draft != nil {
+		n.addFences(ctx)
 	}
 	f.mu.Unlock()
 	if local {

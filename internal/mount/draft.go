@@ -32,6 +32,12 @@ type draft struct {
 	// positioned is set by any change but an append. Until then the written bytes
 	// belong at the end of the file, wherever that is when they are saved.
 	positioned bool
+	truncated  bool  // its size was set, whatever that of a newer version is
+	cutAt      int64 // the least size that it was set to
+
+	// These are written under the node's lock and fileSystem.mu.
+	fences []*fileLock // the locks under which it was written
+	locked bool        // one of those is on this file, so others may be writing other ranges
 
 	// Only a draft that was empty and has been appended to since is streamed.
 	patched bool
@@ -83,6 +89,10 @@ func (d *draft) startSpill() error {
 
 func (d *draft) truncate(size int64) {
 	d.positioned = true
+	if !d.truncated || size < d.cutAt {
+		d.cutAt = size
+	}
+	d.truncated = true
 	if size > 0 || d.stream != nil {
 		d.stopStream()
 	}

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"syscall"
@@ -21,8 +22,13 @@ const (
 )
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		want, truncate := wanted(in.Flags), in.Flags&syscall.O_TRUNC != 0
+	truncate := in.Flags&syscall.O_TRUNC != 0
+	serve := f.serve
+	if truncate {
+		serve = f.serveChange
+	}
+	return serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		want := wanted(in.Flags)
 		// The lookup just before has read the file, and checked the way to it.
 		if err := f.allow(ctx, caller(in.Caller), n, want); err != nil {
 			return err
@@ -39,7 +45,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if n.refused {
 				return syscall.ESTALE // it shows what was never saved
 			}
-			f.open(n, in.Flags, out)
+			f.open(n, in.Pid, in.Flags, out)
 			return nil
 		}
 		if !truncate {
@@ -49,7 +55,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if err := open(); err != nil {
 				return err
 			}
-			return f.truncate(n, 0, callerIf(in.Mode&fuse.OPEN_KILL_SUIDGID != 0, in.Caller))
+			return f.truncate(ctx, n, 0, callerIf(in.Mode&fuse.OPEN_KILL_SUIDGID != 0, in.Caller))
 		})
 	})
 }
@@ -124,14 +130,14 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte
 }
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+	return uint32(len(data)), f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		if in.Offset > maxFileSize-uint64(len(data)) {
 			return syscall.EFBIG
 		}
 		mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
 		appends := !mapped && in.Flags&syscall.O_APPEND != 0
 		direct := !mapped && f.handle(in.Fh).direct
-		err := n.with(ctx, func() error { return f.write(n, in, data, appends, direct) })
+		err := n.with(ctx, func() error { return f.write(ctx, n, in, data, appends, direct) })
 		if err == nil && appends {
 			err = f.saveSoon(ctx, n)
 		}
@@ -145,9 +151,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 }
 
 // write puts data into n's draft. The caller holds n's lock.
-func (f *fileSystem) write(n *node, in *fuse.WriteIn, data []byte, appends, direct bool) error {
+func (f *fileSystem) write(ctx context.Context, n *node, in *fuse.WriteIn, data []byte, appends, direct bool) error {
 	unprivileged := callerIf(in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.Caller)
-	return f.edit(n, unprivileged, func(d *draft) error {
+	return f.edit(ctx, n, unprivileged, func(d *draft) error {
 		offset := int64(in.Offset)
 		if appends {
 			offset = d.size // The kernel may have an old size.
@@ -165,11 +171,11 @@ func (f *fileSystem) write(n *node, in *fuse.WriteIn, data []byte, appends, dire
 }
 
 // truncate sets the size of a file. The caller holds n's lock.
-func (f *fileSystem) truncate(n *node, size uint64, unprivileged *caller) error {
+func (f *fileSystem) truncate(ctx context.Context, n *node, size uint64, unprivileged *caller) error {
 	if size > maxFileSize {
 		return syscall.EFBIG
 	}
-	return f.edit(n, unprivileged, func(d *draft) error {
+	return f.edit(ctx, n, unprivileged, func(d *draft) error {
 		d.truncate(int64(size))
 		return nil
 	})
@@ -184,7 +190,7 @@ func callerIf(unprivileged bool, c fuse.Caller) *caller {
 
 // edit changes n's draft, and starts one if need be. An unprivileged writer
 // drops the file's privileges. The caller holds n's lock.
-func (f *fileSystem) edit(n *node, unprivileged *caller, change func(*draft) error) error {
+func (f *fileSystem) edit(ctx context.Context, n *node, unprivileged *caller, change func(*draft) error) error {
 	f.mu.Lock()
 	if n.draft == nil {
 		n.draft = f.newDraft(n)
@@ -203,6 +209,7 @@ func (f *fileSystem) edit(n *node, unprivileged *caller, change func(*draft) err
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.setLater(attr)
+	n.addFences(ctx)
 	n.info.Size = n.draft.size
 	n.refused = false
 	n.appended = !n.draft.positioned
@@ -216,10 +223,10 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	if in.Mode&^keepSize != 0 {
 		return fuse.ENOTSUP
 	}
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		return n.with(ctx, func() error {
 			if end := in.Offset + in.Length; in.Mode == 0 && end > uint64(f.infoOf(n).Size) {
-				return f.truncate(n, end, callerIf(in.Uid != 0, in.Caller))
+				return f.truncate(ctx, n, end, callerIf(in.Uid != 0, in.Caller))
 			}
 			return nil
 		})
@@ -228,11 +235,12 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 
 // Flush is called for every close.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if !f.handle(in.Fh).writes {
-		return fuse.OK
-	}
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		return f.flush(ctx, n)
+		var saved error
+		if f.handle(in.Fh).writes {
+			saved = f.flush(ctx, n)
+		}
+		return cmp.Or(saved, f.unlockAtClose(ctx, n, in.LockOwner))
 	})
 }
 
@@ -251,6 +259,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if n == nil {
 		return
 	}
+	f.unlockHandle(in.Fh)
 	defer f.dropStalePages(n)
 	_ = n.with(f.life, func() error { // fails only if the mount has ended
 		f.mu.Lock()

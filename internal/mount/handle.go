@@ -10,6 +10,8 @@ import (
 
 // A handle says how a file was opened. All of the file's state is in its node.
 type handle struct {
+	node   *node
+	opener uint32 // the thread that opened it
 	writes bool
 	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
@@ -17,8 +19,8 @@ type handle struct {
 }
 
 // open gives the kernel a new handle on n. The caller holds mu.
-func (f *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) {
-	h := handle{writes: wanted(flags)&fuse.W_OK != 0}
+func (f *fileSystem) open(n *node, opener, flags uint32, out *fuse.OpenOut) {
+	h := handle{node: n, opener: opener, writes: wanted(flags)&fuse.W_OK != 0}
 	h.direct = h.writes && flags&syscall.O_APPEND != 0
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
@@ -26,8 +28,6 @@ func (f *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) {
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if h.writes {
 		n.writers++
-	} else {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO

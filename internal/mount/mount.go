@@ -86,14 +86,18 @@ type fileSystem struct {
 	unopened atomic.Int64
 	crowded  chan struct{} // signals that there are too many nodes
 
-	mu        sync.Mutex
-	nodes     map[uint64]*node
-	handles   map[uint64]handle
-	listings  map[uint64]*listing
-	rewalking map[uint32]bool    // threads that were last told ESTALE
-	calls     map[*call]struct{} // under way, and not watched yet
-	watching  bool
-	serial    uint64 // the last number given to a node, a listing or a change
+	mu           sync.Mutex
+	nodes        map[uint64]*node
+	handles      map[uint64]handle
+	locks        map[lockKey]*fileLock
+	lockReleased chan struct{} // closed and replaced whenever a lock is released
+	closingLocks int           // how many locks of closed files are being released
+	lineages     map[uint32]lineage
+	listings     map[uint64]*listing
+	rewalking    map[uint32]bool    // threads that were last told ESTALE
+	calls        map[*call]struct{} // under way, and not watched yet
+	watching     bool
+	serial       uint64 // the last number given to a node, a listing or a change
 }
 
 // Start mounts c's file system on dir.
@@ -139,6 +143,9 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
 		handles:       map[uint64]handle{},
+		locks:         map[lockKey]*fileLock{},
+		lockReleased:  make(chan struct{}),
+		lineages:      map[uint32]lineage{},
 		listings:      map[uint64]*listing{},
 		calls:         map[*call]struct{}{},
 		serial:        root.id,
@@ -158,6 +165,7 @@ func (o *Options) forKernel() fuse.MountOptions {
 		Name:                     fsName,
 		AllowOther:               o.AllowOther,
 		MaxBackground:            128,
+		EnableLocks:              o.At == nil, // Nothing changes in the past, so there the kernel keeps locks.
 		DisableReadDirPlus:       true,
 		ExplicitDataCacheControl: true,
 		ExtraCapabilities:        capabilities,

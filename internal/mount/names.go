@@ -59,7 +59,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		default:
 			change = client.Write(at, nil, attrOf(info)).IfAbsent()
 		}
-		saved, err := applyAll(ctx, f.client, change)
+		saved, err := f.apply(ctx, change)
 		if err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, fs.ModeDir|goMode(in.Mode))
 		if err != nil {
 			return err
@@ -84,7 +84,7 @@ func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name str
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, h *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, h, func(ctx context.Context, dir *node) error {
 		info, err := f.newInfo(ctx, caller(h.Caller), dir, name, fs.ModeSymlink|fs.ModePerm)
 		if err != nil {
 			return err
@@ -95,7 +95,7 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, h *fuse.InHeader, target
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
 		if err != nil {
 			return err
@@ -109,7 +109,7 @@ func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 
 // Create saves nothing until the file is closed, unless it has to claim the name.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		info, err := f.newInfo(ctx, caller(in.Caller), dir, name, goMode(in.Mode))
 		if err != nil {
 			return err
@@ -120,7 +120,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.open(f.nodes[out.NodeId], in.Flags, &out.OpenOut)
+			f.open(f.nodes[out.NodeId], in.Pid, in.Flags, &out.OpenOut)
 			return nil
 		}
 		chooseInode(&info)
@@ -136,7 +136,8 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		n.draft.positioned = in.Flags&syscall.O_APPEND == 0
 		n.unsaved = attrOf(info)
 		n.isNew = true
-		f.open(n, in.Flags, &out.OpenOut)
+		n.addFences(ctx)
+		f.open(n, in.Pid, in.Flags, &out.OpenOut)
 		n.introduce(&out.EntryOut)
 		return nil
 	})
@@ -170,7 +171,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, h *fuse.InHeader, name str
 }
 
 func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name string, change func(string) client.Change) fuse.Status {
-	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, h, func(ctx context.Context, dir *node) error {
 		n := f.child(dir, name)
 		if n == nil {
 			return syscall.ESTALE
@@ -189,7 +190,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 					}
 				}
 				if !isNew {
-					if _, err := applyAll(ctx, f.client, change(at)); err != nil {
+					if _, err := f.apply(ctx, change(at)); err != nil {
 						return err
 					}
 				}
@@ -207,7 +208,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 	if in.Flags&^noReplace != 0 {
 		return fuse.EINVAL
 	}
-	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
+	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		f.mu.Lock()
 		r := renaming{node: dir.children[from], from: dir, to: f.nodes[in.Newdir], name: to, change: client.Rename}
 		if r.to != nil {
@@ -274,7 +275,7 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		}
 		// The ctime that programs are shown now is the one that must be saved.
 		now := time.Now()
-		saved, err := applyAll(ctx, f.client, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
+		saved, err := f.apply(ctx, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
 		if err != nil {
 			return err
 		}

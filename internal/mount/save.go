@@ -44,11 +44,11 @@ func (f *fileSystem) update(ctx context.Context, n *node, change func(at string)
 	open := n.opens > 0
 	f.mu.Unlock()
 	if info.ID == 0 || info.IsDir() {
-		saved, err = applyAll(ctx, f.client, change(at))
+		saved, err = f.apply(ctx, change(at))
 		return at, saved, err
 	}
 	for at != "" {
-		saved, err = applyAll(ctx, f.client, change(at).IfID(info.ID))
+		saved, err = f.apply(ctx, change(at).IfID(info.ID))
 		if !isElsewhere(err) {
 			return at, saved, err
 		}
@@ -146,7 +146,7 @@ func (f *fileSystem) saveToTheEnd(ctx context.Context, n *node) error {
 
 // merges reports whether the draft must keep what other machines have saved
 // since it was begun. Any other draft replaces the whole file.
-func (d *draft) merges() bool { return !d.positioned }
+func (d *draft) merges() bool { return !d.positioned || d.locked }
 
 // save makes n's draft its saved version. The caller holds n's lock.
 func (f *fileSystem) save(ctx context.Context, n *node) error {
@@ -176,6 +176,7 @@ func (f *fileSystem) saveOnce(ctx context.Context, n *node) error {
 	if skip {
 		return nil
 	}
+	ctx = withFences(ctx, n.draft.fences)
 	content, err := n.draft.upload(ctx, f.client, at)
 	if err != nil {
 		return err
@@ -240,7 +241,7 @@ func (f *fileSystem) saveIfUnchanged(ctx context.Context, n *node, write func(at
 	if base.Version == 0 {
 		return outcome{}, errBehind
 	}
-	saved, err := applyAll(ctx, f.client, write(f.pathOf(n)).IfVersion(base.Version))
+	saved, err := f.apply(ctx, write(f.pathOf(n)).IfVersion(base.Version))
 	if isElsewhere(err) {
 		return outcome{}, errBehind
 	}
@@ -261,16 +262,16 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, write func(at string)
 	if n.draft.size == 0 {
 		return outcome{}, nil // A touch must not empty it.
 	}
-	saved, err := applyAll(ctx, f.client, change)
+	saved, err := f.apply(ctx, change)
 	return outcome{version: saved.Version(0), epoch: saved.Epoch}, err
 }
 
 // create saves a new file, which may share its update with others.
 func (f *fileSystem) create(ctx context.Context, n *node, write client.Change) (id, epoch uint64, err error) {
-	if n.draft.size <= groupedSize {
+	if n.draft.size <= groupedSize && len(n.draft.fences) == 0 {
 		return f.group.create(ctx, write)
 	}
-	saved, err := applyAll(ctx, f.client, write)
+	saved, err := f.apply(ctx, write)
 	return saved.Version(0), saved.Epoch, err
 }
 

@@ -70,6 +70,11 @@ func startMountOn(t *testing.T, dir string, cmd *exec.Cmd) *mounted {
 	return m
 }
 
+// startMountAgain runs the command of a mount that has ended, on the same folder.
+func startMountAgain(t *testing.T, m *mounted) *mounted {
+	return startMountOn(t, m.dir, exec.Command(m.Path, m.Args[1:len(m.Args)-1]...))
+}
+
 func mountAll(t *testing.T, c *cluster.Cluster) (dirs []string) {
 	for _, user := range c.Users() {
 		dirs = append(dirs, startMount(t, c.Home(user)).dir)

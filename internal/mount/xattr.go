@@ -84,7 +84,7 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 	if !visibleXattr(name) {
 		return fuse.ENOTSUP
 	}
-	return f.serve(interrupt, h, func(ctx context.Context, n *node) error {
+	return f.serveChange(interrupt, h, func(ctx context.Context, n *node) error {
 		if err := cmp.Or(f.refresh(ctx, n), f.reachUnlessOpen(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, fuse.W_OK)); err != nil {
 			return err
 		}

@@ -5,8 +5,12 @@ package kernel
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 )
+
+// maxLineage bounds a walk from a process to its ancestors.
+const maxLineage = 64
 
 // A Thread is the one that a request came from.
 type Thread uint32
@@ -23,4 +27,20 @@ func (t Thread) Status() map[string]string {
 		fields[name] = strings.TrimSpace(value)
 	}
 	return fields
+}
+
+// Lineage returns the thread's process, followed by its ancestors. It is empty if
+// the thread has ended, or is in a PID namespace that this process cannot see.
+func (t Thread) Lineage() (processes []uint32) {
+	for next := t; next != 0 && len(processes) < maxLineage; {
+		status := next.Status()
+		process, err := strconv.ParseUint(status["Tgid"], 10, 32)
+		if err != nil {
+			break
+		}
+		processes = append(processes, uint32(process))
+		parent, _ := strconv.ParseUint(status["PPid"], 10, 32)
+		next = Thread(parent)
+	}
+	return processes
 }

@@ -1,0 +1,475 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file serves flock and fcntl. Each owner's lock on a file is a verified lock
+// of the client's, so it holds between machines. The mount also keeps the ranges
+// itself, to settle conflicts among its own programs without a server, and to
+// lock files that have been removed. fence.go has what a lock means for writes.
+
+// closeGrace is how long a call that may not wait for a lock waits all the same,
+// if the lock's file may just have been closed. The kernel tells a mount of the
+// last close only after that has returned, and flock ends no sooner.
+const closeGrace = 150 * time.Millisecond
+
+// A lockKey names one owner's lock of one kind on one file.
+type lockKey struct {
+	inode uint64
+	kind  client.LockKind
+	owner uint64 // the kernel's number for a process, or the handle for flock
+}
+
+// A fileLock is what one owner holds. But for key, shared and inUse, which never
+// change, it is guarded by fileSystem.mu.
+type fileLock struct {
+	key    lockKey
+	serial uint64
+	shared *client.Lock
+	// inUse is held in part by each update that the lock fences, and in whole to unlock.
+	inUse *semaphore.Weighted
+
+	ranges    []client.Range // they stay when the lock is lost, until its owner lets go
+	local     bool           // the file was removed before this was taken, so shared holds nothing
+	node      *node
+	handle    uint64   // that it was last taken through
+	pid       uint32   // that took it
+	processes []uint32 // that took it, or opened the handle
+	calls     int      // that are taking it now
+}
+
+func (l *fileLock) lost() bool {
+	select {
+	case <-l.shared.Lost():
+		return true
+	default:
+		return false
+	}
+}
+
+func rangeOf(lk *fuse.FileLock) client.Range {
+	r := client.Range{Start: lk.Start, End: lk.End + 1, Exclusive: lk.Typ == syscall.F_WRLCK}
+	if lk.End >= math.MaxInt64 {
+		r.End = math.MaxUint64
+	}
+	return r
+}
+
+func describeLock(r client.Range, pid uint32) fuse.FileLock {
+	lk := fuse.FileLock{Start: r.Start, End: min(r.End-1, math.MaxInt64), Typ: syscall.F_RDLCK, Pid: pid}
+	if r.Exclusive {
+		lk.Typ = syscall.F_WRLCK
+	}
+	return lk
+}
+
+// conflicts reports whether two owners cannot hold a and b at once.
+func conflicts(a, b client.Range) bool {
+	return a.Start < b.End && b.Start < a.End && (a.Exclusive || b.Exclusive)
+}
+
+// without returns what is left of ranges outside r.
+func without(ranges []client.Range, r client.Range) (left []client.Range) {
+	for _, held := range ranges {
+		if held.Start < r.Start {
+			left = append(left, client.Range{Start: held.Start, End: min(held.End, r.Start), Exclusive: held.Exclusive})
+		}
+		if held.End > r.End {
+			left = append(left, client.Range{Start: max(held.Start, r.End), End: held.End, Exclusive: held.Exclusive})
+		}
+	}
+	return left
+}
+
+// including returns ranges with r in place of what it overlaps, joined to its neighbours.
+func including(ranges []client.Range, r client.Range) (all []client.Range) {
+	for _, held := range without(ranges, r) {
+		touches := held.End == r.Start || held.Start == r.End
+		if touches && held.Exclusive == r.Exclusive {
+			r.Start = min(r.Start, held.Start)
+			r.End = max(r.End, held.End)
+		} else {
+			all = append(all, held)
+		}
+	}
+	return append(all, r)
+}
+
+// keyFor says whose lock a request is about. The caller holds mu.
+func keyFor(n *node, in *fuse.LkIn) lockKey {
+	if in.LkFlags&fuse.FUSE_LK_FLOCK != 0 {
+		return lockKey{inode: inode(&n.info), kind: client.FileLock, owner: in.Fh}
+	}
+	return lockKey{inode: inode(&n.info), kind: client.RangeLock, owner: in.Owner}
+}
+
+// conflict returns a lock of another owner on this mount that is in the way of r.
+// One that is lost is in the way of all that share its node, since its owner may
+// still be reading the version that it saw. The caller holds mu.
+func (f *fileSystem) conflict(n *node, key lockKey, r client.Range) (fuse.FileLock, bool) {
+	for _, other := range f.locks {
+		if other.key == key || other.key.inode != key.inode || other.key.kind != key.kind {
+			continue
+		}
+		lost := other.lost()
+		for _, held := range other.ranges {
+			if lost && other.node == n || !lost && conflicts(held, r) {
+				return describeLock(held, other.pid), true
+			}
+		}
+	}
+	return fuse.FileLock{}, false
+}
+
+func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		r := rangeOf(&in.Lk)
+		f.mu.Lock()
+		found, blocked := f.conflict(n, keyFor(n, in), r)
+		hasEntry := !n.gone && n.info.ID != 0
+		f.mu.Unlock()
+		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+		if blocked {
+			out.Lk = found
+		}
+		if blocked || !hasEntry {
+			return nil
+		}
+		l := f.useLock(n, in)
+		defer f.doneWith(l)
+		holder, err := l.shared.Test(ctx, r)
+		if holder != nil {
+			out.Lk = describeLock(holder.Range, 0) // Its process is on another machine.
+		}
+		if isElsewhere(err) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		return f.setLock(ctx, n, in, nil)
+	})
+}
+
+func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
+		// Any signal ends the wait for a lock, as programs use alarm to limit it.
+		waiting, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			select {
+			case <-interrupt:
+				stop()
+			case <-waiting.Done():
+			}
+		}()
+		return f.setLock(ctx, n, in, waiting)
+	})
+}
+
+// setLock takes or releases a range. It waits for other owners only as long as
+// waiting lasts, and not at all if that is nil.
+func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waiting context.Context) error {
+	r := rangeOf(&in.Lk)
+	if in.Lk.Typ == syscall.F_UNLCK {
+		f.mu.Lock()
+		l := f.locks[keyFor(n, in)]
+		f.mu.Unlock()
+		return f.unlock(ctx, l, r)
+	}
+	if err := f.identify(ctx, n); err != nil {
+		return err
+	}
+	l := f.useLock(n, in)
+	defer f.doneWith(l)
+	if err := f.yieldForChange(ctx, l, r, waiting != nil); err != nil {
+		return err
+	}
+	wasHeld := f.holds(l)
+	if err := f.acquire(ctx, l, r, waiting); err != nil {
+		return err
+	}
+	f.noteHolder(l, in)
+	err := f.showNewest(ctx, n)
+	if err != nil && !wasHeld {
+		go f.unlock(f.life, l, r) // The program is told that it has no lock.
+	}
+	return err
+}
+
+// identify sees to it that an open file has an entry, whose ID can name its locks.
+func (f *fileSystem) identify(ctx context.Context, n *node) error {
+	if f.infoOf(n).ID != 0 {
+		return nil
+	}
+	if err := f.flush(ctx, n); err != nil || f.infoOf(n).ID != 0 {
+		return err
+	}
+	return f.showNewest(ctx, n)
+}
+
+// showNewest brings an open file up to date for a program that has locked it.
+func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
+	f.snapshot.expire()
+	defer f.dropStalePages(n)
+	return n.with(ctx, func() error {
+		f.mu.Lock()
+		gone := n.gone
+		if n.draft != nil && n.draft.lostItsLock() && !n.isNew {
+			base := n.draft.base
+			n.dropDraft()
+			n.moveTo(base, nil)
+			n.markPagesStale()
+		}
+		f.mu.Unlock()
+		if gone {
+			return nil
+		}
+		return f.catchUp(ctx, n)
+	})
+}
+
+// useLock returns the lock that a request is about. The caller must call doneWith.
+func (f *fileSystem) useLock(n *node, in *fuse.LkIn) *fileLock {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	key := keyFor(n, in)
+	l := f.locks[key]
+	if l == nil {
+		l = &fileLock{key: key, serial: f.next(), inUse: semaphore.NewWeighted(wholeGate)}
+		l.shared = f.client.NewLock(n.path(), n.info.ID, key.kind)
+		f.locks[key] = l
+	}
+	l.calls++
+	l.node = n
+	l.handle = in.Fh
+	return l
+}
+
+func (f *fileSystem) doneWith(l *fileLock) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l.calls--
+	f.forgetIfEmpty(l)
+}
+
+// forgetIfEmpty drops a lock that nobody holds or wants. The caller holds mu.
+func (f *fileSystem) forgetIfEmpty(l *fileLock) {
+	if len(l.ranges) == 0 && l.calls == 0 && f.locks[l.key] == l {
+		delete(f.locks, l.key)
+	}
+}
+
+func (f *fileSystem) holds(l *fileLock) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(l.ranges) > 0
+}
+
+// yieldForChange does what must come before a lock is changed from one mode to
+// the other. A downgrade lets readers in, so it saves. A flock that waits for an
+// upgrade lets go first, as on Linux, or two of them would wait for each other.
+func (f *fileSystem) yieldForChange(ctx context.Context, l *fileLock, r client.Range, waits bool) error {
+	f.mu.Lock()
+	changesMode := slices.ContainsFunc(l.ranges, func(held client.Range) bool {
+		return held.Exclusive != r.Exclusive && conflicts(held, r)
+	})
+	f.mu.Unlock()
+	switch {
+	case changesMode && !r.Exclusive:
+		return f.saveUnder(ctx, l)
+	case changesMode && waits && l.key.kind == client.FileLock:
+		return f.unlock(ctx, l, r)
+	}
+	return nil
+}
+
+// acquire adds r to what l holds.
+func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, waiting context.Context) error {
+	f.mu.Lock()
+	mayBeClosing := l.key.kind == client.FileLock || f.closingLocks > 0
+	f.mu.Unlock()
+	released, err := f.take(ctx, l, r, l.shared.TryLock)
+	if err != syscall.EAGAIN || waiting == nil && !mayBeClosing {
+		return err
+	}
+	gaveUp := syscall.EINTR
+	if waiting == nil {
+		grace, stop := context.WithTimeout(ctx, closeGrace)
+		defer stop()
+		waiting = grace
+		gaveUp = syscall.EAGAIN
+	}
+	wait := func(_ context.Context, r client.Range) error { return l.shared.Lock(waiting, r) }
+	for err == syscall.EAGAIN && waiting.Err() == nil {
+		if released != nil {
+			select {
+			case <-released:
+			case <-waiting.Done():
+				return gaveUp
+			}
+		}
+		released, err = f.take(ctx, l, r, wait)
+	}
+	if err != nil && waiting.Err() != nil {
+		return gaveUp
+	}
+	return err
+}
+
+// take asks for r once, and fails with EAGAIN if another owner is in the way. If
+// that owner is on this mount, the channel is closed when any lock is next released.
+func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, ask func(context.Context, client.Range) error) (<-chan struct{}, error) {
+	f.mu.Lock()
+	n := l.node
+	_, blocked := f.conflict(n, l.key, r)
+	released := f.lockReleased
+	f.mu.Unlock()
+	if blocked {
+		return released, syscall.EAGAIN
+	}
+	local, err := f.takeShared(ctx, l, r, ask)
+	if errors.Is(err, client.ErrLocked) {
+		return nil, syscall.EAGAIN
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	// The answer may have shown that another owner's lock is lost.
+	f.mu.Lock()
+	_, blocked = f.conflict(n, l.key, r)
+	released = f.lockReleased
+	isFirst := len(l.ranges) == 0
+	if !blocked {
+		l.ranges = including(l.ranges, r)
+		l.local = local
+		f.wakeLockWaiters() // A downgrade releases too.
+	}
+	f.mu.Unlock()
+	if !blocked {
+		return nil, nil
+	}
+	if isFirst && !local {
+		err = l.shared.Unlock(ctx, r)
+	}
+	return released, cmp.Or(err, error(syscall.EAGAIN))
+}
+
+// takeShared asks the servers for r, unless the file has been removed.
+func (f *fileSystem) takeShared(ctx context.Context, l *fileLock, r client.Range, ask func(context.Context, client.Range) error) (local bool, err error) {
+	for {
+		f.mu.Lock()
+		n := l.node
+		at := n.path()
+		local = l.local
+		if len(l.ranges) == 0 {
+			local = n.gone
+		}
+		f.mu.Unlock()
+		if local {
+			return true, nil
+		}
+		l.shared.SetPath(at)
+		if err := ask(ctx, r); !isElsewhere(err) {
+			return false, err
+		}
+		err := n.with(ctx, func() error {
+			_, err := f.relocate(ctx, n)
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+// wakeLockWaiters has the calls that wait for a lock on this mount look again.
+// The caller holds mu.
+func (f *fileSystem) wakeLockWaiters() {
+	close(f.lockReleased)
+	f.lockReleased = make(chan struct{})
+}
+
+// unlock saves what was written under l, which may be nil, and releases r. It
+// does release if the save fails, and goes on without the caller if ctx ends.
+func (f *fileSystem) unlock(ctx context.Context, l *fileLock, r client.Range) error {
+	if l == nil {
+		return nil
+	}
+	done := make(chan error, 1)
+	go func() {
+		saved := f.saveUnder(f.life, l)
+		done <- cmp.Or(saved, f.release(l, r))
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *fileSystem) release(l *fileLock, r client.Range) error {
+	if err := l.inUse.Acquire(f.life, wholeGate); err != nil {
+		return err
+	}
+	defer l.inUse.Release(wholeGate)
+	err := l.shared.Unlock(f.life, r)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l.ranges = without(l.ranges, r)
+	f.forgetIfEmpty(l)
+	f.wakeLockWaiters()
+	if errors.Is(err, client.ErrLockLost) {
+		return nil // If that has cost a write, the save has said so.
+	}
+	return err
+}
+
+// unlockAtClose releases a process's fcntl locks on a file, as closing any
+// descriptor of that file does.
+func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, owner uint64) error {
+	f.mu.Lock()
+	l := f.locks[lockKey{inode: inode(&n.info), kind: client.RangeLock, owner: owner}]
+	f.mu.Unlock()
+	return f.unlock(ctx, l, client.WholeFile(false))
+}
+
+// unlockHandle releases the locks that belong to a handle, and not to a process.
+func (f *fileSystem) unlockHandle(handle uint64) {
+	var held []*fileLock
+	f.mu.Lock()
+	for _, l := range f.locks {
+		if l.handle == handle {
+			held = append(held, l)
+		}
+	}
+	f.closingLocks += len(held)
+	f.mu.Unlock()
+	for _, l := range held {
+		if err := f.unlock(f.life, l, client.WholeFile(false)); err != nil && f.life.Err() == nil {
+			f.Logger.Error("releasing the lock of a closed file failed", "error", err)
+		}
+		f.mu.Lock()
+		f.closingLocks--
+		f.mu.Unlock()
+	}
+}
