@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -88,4 +89,38 @@ func (c *Client) MayWrite(ctx context.Context, path string) error {
 		}
 	}
 	return fail("write", path, err)
+}
+
+// OpenContent returns the version of a file that writing n to it makes. It can be
+// read even before an update has carried n's bytes to the servers.
+func (c *Client) OpenContent(info Info, n *Content) *File {
+	f := c.OpenInfo(info.WithContent(n))
+	f.block = n.block
+	return f
+}
+
+// Permits reports whether the policy that this device knows would let it make any
+// change to the entries at some paths, a move between them included. It is false
+// if they are under different rules, or if one is or holds a directory with a rule.
+func (c *Client) Permits(ctx context.Context, paths ...string) bool {
+	policy, me, err := c.device.Policy(ctx)
+	if err != nil {
+		return false
+	}
+	var common *format.Rule
+	for _, path := range paths {
+		at, err := c.keys.locate(ctx, policy, path)
+		if err != nil {
+			return false
+		}
+		if _, pinned := policy.Pinned(at.tags); pinned {
+			return false
+		}
+		rule := policy.Rule(at.tags)
+		if !policy.Writes(me, rule) || common != nil && rule.ID != common.ID {
+			return false
+		}
+		common = rule
+	}
+	return true
 }

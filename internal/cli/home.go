@@ -59,7 +59,7 @@ type job func(context.Context, *client.Client) error
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := client.SealFirst(cmd.Context())
 	if a.hosted != nil {
-		return a.watch(ctx, a.hosted, do)
+		return a.watch(ctx, a.hosted, a.afterDeferred(do))
 	}
 	c, visit, err := a.await(ctx, client.Options{NoLeases: true}, true)
 	if err != nil {
@@ -79,6 +79,26 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 		return fmt.Errorf("%w: this device's work is not sealed", client.ErrNoAnswer)
 	}
 	return err
+}
+
+// A deferrer has made changes that are not saved yet.
+type deferrer interface {
+	// Drain waits for those that it has made so far.
+	Drain(context.Context) error
+}
+
+// afterDeferred makes a guest's job come after what the host's mount has deferred.
+func (a *app) afterDeferred(do job) job {
+	mount := a.deferring.Load()
+	if mount == nil || a.offline {
+		return do
+	}
+	return func(ctx context.Context, c *client.Client) error {
+		if err := (*mount).Drain(ctx); err != nil {
+			return fmt.Errorf("%w: the mount has changes to save first", client.ErrNoAnswer)
+		}
+		return do(ctx, c)
+	}
 }
 
 func (a *app) relay(ctx context.Context, visit *share.Visit) error {
@@ -223,6 +243,7 @@ func (a *app) host(ctx, residing context.Context, c *client.Client) (stop func()
 			defer context.AfterFunc(residing, cancel)()
 		}
 		guest := &app{args: r.Args, dir: r.Dir, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err, home: a.home, hosted: c}
+		guest.deferring.Store(a.deferring.Load())
 		return guest.run(ctx)
 	}
 	return share.Host{Accept: accept, Run: run}.Serve(ctx, a.home)

@@ -33,7 +33,9 @@ are meant to be used together, for builds:
 --stale gives up freshness: others' changes may take that long to show. They still
 show in order, and your own show at once.
 
---writeback may defer a save only under an exclusive lease, and none is taken yet.`,
+--writeback gives up close: in directories that nobody else is writing in, changes
+are saved in order a moment later, and only fsync waits for them. If they cannot be
+saved after all, they are kept in the home, in the folder "unsaved".`,
 		Example: "  forkguard mount ~/team\n  forkguard mount --stale 10s --writeback /build",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -71,7 +73,11 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	if err != nil {
 		return err
 	}
+	a.deferring.Store(new(deferrer(m)))
 	a.say("forkguard: mounted on %s", dir)
+	for _, kept := range mount.Unsaved(a.home) {
+		a.say("forkguard: an earlier mount could not save the changes in %s; remove that once you have dealt with them", kept)
+	}
 	select {
 	case <-ctx.Done():
 	case <-m.Done():

@@ -46,7 +46,9 @@ type app struct {
 
 	prompting atomic.Bool    // for a passphrase
 	hosted    *client.Client // the host's, if this is another process's command
-	dog       *watchdog      // inside withClient
+	// deferring is the mount in this process or its host, if that may hold changes back.
+	deferring atomic.Pointer[deferrer]
+	dog       *watchdog // inside withClient
 }
 
 // A builder makes a command for one run.

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/mount"
 )
 
 func init() {
@@ -32,6 +34,9 @@ func newStatus(a *app) *cobra.Command {
 					{"generation", s.Generation}, {"epochs", s.Head.Size}, {"head", s.Head.Root.String()},
 					{"sealed", s.Sealed}, {"pending_updates", s.Pending}, {"unproven_notes", s.Floors},
 					{"bad_answers", s.BadAnswers}, {"node", s.Node},
+				}
+				if kept := mount.Unsaved(a.local(a.home)); len(kept) > 0 {
+					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
 				if s.Alarm == nil {
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -64,10 +63,7 @@ func changeLine(c client.RecentChange) string {
 		fields = append(fields, c.To)
 	}
 	for i, field := range fields {
-		// A name with a line break in it could otherwise pass for another change.
-		if strings.ContainsFunc(field, unicode.IsControl) {
-			fields[i] = strconv.Quote(field)
-		}
+		fields[i] = printable(field)
 	}
 	return strings.Join(fields, "\t")
 }

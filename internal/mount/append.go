@@ -67,8 +67,11 @@ func (f *fileSystem) saveAppends(ctx context.Context, dir *node, name string) er
 // newest returns the present version of an open file, wherever it is by now. It
 // fails with ErrNotExist if there is none. The caller holds n's lock.
 func (f *fileSystem) newest(ctx context.Context, n *node) (info client.Info, err error) {
-	id := f.infoOf(n).ID
 	err = f.enter(ctx, 1, func() error {
+		if err := f.queue.drain(ctx); err != nil {
+			return err
+		}
+		id := f.infoOf(n).ID
 		for at := f.pathOf(n); at != ""; {
 			info, _, err = f.client.Probe(ctx, at, true)
 			if err != nil && !isMissing(err) {

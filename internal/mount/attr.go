@@ -262,9 +262,15 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	now := time.Now()
 	attr.ChangeTime = &now
 	return f.enter(ctx, 1, func() error {
-		_, saved, err := f.update(ctx, n, func(at string) client.Change { return client.SetAttr(at, attr) })
-		if err != nil {
-			return err
+		var saved client.Saved
+		at := f.pathOf(n)
+		change := func(at string) client.Change { return client.SetAttr(at, attr) }
+		if !f.deferFor(ctx, n, newTicket(actionSetAttr, at, change(at)), f.planSetAttr(ctx, n, at, attr)) {
+			var err error
+			_, saved, err = f.update(ctx, n, change)
+			if err != nil {
+				return err
+			}
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -22,7 +22,9 @@ type listing struct {
 
 func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
-		f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
+		if f.queue.isEmpty() {
+			f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
+		}
 		if err := cmp.Or(f.refresh(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
 			return err
 		}

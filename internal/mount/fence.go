@@ -128,7 +128,7 @@ func (n *node) addFences(ctx context.Context) {
 // lostItsLock reports whether the draft can never be saved. The caller holds mu.
 func (d *draft) lostItsLock() bool { return slices.ContainsFunc(d.fences, (*fileLock).lost) }
 
-// saveUnder saves the drafts that were written under l.
+// saveUnder saves the drafts that were written under l, and all deferred changes.
 func (f *fileSystem) saveUnder(ctx context.Context, l *fileLock) error {
 	written := map[*node]bool{}
 	f.mu.Lock()
@@ -142,11 +142,15 @@ func (f *fileSystem) saveUnder(ctx context.Context, l *fileLock) error {
 	for n := range written {
 		errs = append(errs, f.flush(ctx, n))
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, f.queue.drain(ctx))...)
 }
 
-// apply saves changes as one update, under the fences of ctx.
+// apply saves changes as one update, after all that were deferred, and under the
+// fences of ctx.
 func (f *fileSystem) apply(ctx context.Context, changes ...client.Change) (client.Saved, error) {
+	if err := f.queue.drain(ctx); err != nil {
+		return client.Saved{}, err
+	}
 	// All updates take these in one order, or two could wait for each other behind an unlock.
 	locks := slices.SortedFunc(slices.Values(fencesOf(ctx)), func(a, b *fileLock) int { return cmp.Compare(a.serial, b.serial) })
 	fences := 0

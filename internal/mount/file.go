@@ -71,7 +71,7 @@ func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
 		return err
 	}
 	f.snapshot.expire()
-	newest, err := f.client.Stat(ctx, at)
+	newest, err := f.planned().stat(ctx, at, false)
 	if err != nil && !isMissing(err) {
 		return err
 	}
@@ -86,6 +86,10 @@ func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
 func (f *fileSystem) saved(n *node) *client.File {
 	if n.file != nil {
+		return n.file
+	}
+	if content := f.queue.unsavedContent(n.info.Tree); content != nil {
+		n.file = f.client.OpenContent(n.info, content)
 		return n.file
 	}
 	file, cached := f.client.OpenCached(n.info)
@@ -246,7 +250,13 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		return f.flush(ctx, n)
+		if err := f.flush(ctx, n); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		last := n.ticket
+		f.mu.Unlock()
+		return f.queue.sync(ctx, last)
 	})
 }
 

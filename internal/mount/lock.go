@@ -216,10 +216,11 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 
 // identify sees to it that an open file has an entry, whose ID can name its locks.
 func (f *fileSystem) identify(ctx context.Context, n *node) error {
-	if f.infoOf(n).ID != 0 {
-		return nil
+	// The servers check the lock's path, so they must have any deferred rename.
+	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
+		return err
 	}
-	if err := f.flush(ctx, n); err != nil || f.infoOf(n).ID != 0 {
+	if err := cmp.Or(f.flush(ctx, n), f.queue.drain(ctx)); err != nil || f.infoOf(n).ID != 0 {
 		return err
 	}
 	return f.showNewest(ctx, n)

@@ -3,17 +3,18 @@
 // Package mount shows a Forkguard file system as a folder, through FUSE.
 //
 // By default every system call that takes a path makes one fresh, verified read
-// of that whole path, and close and fsync return once the file is saved. The
-// kernel may remember the directories on the way, but never the answer: a
-// directory here is only a name for a path, which the last step checks in full.
-// Each version of a file is an inode of its own to the kernel, so cached pages
-// never go bad, and an open file keeps the version that it opened.
+// of that whole path, which the client answers from its cache if it has a lease.
+// close and fsync return once the file is saved. The kernel may remember the
+// directories on the way, but never the answer: a directory here is only a name
+// for a path, which the last step checks in full. Each version of a file is an
+// inode of its own to the kernel, so an open file keeps the version that it opened.
+// Only an append (append.go) or a lock (lock.go) moves it to a newer one.
 //
 // Where it differs from a local file system (docs/mount.md has the details):
 //
 //   - There are no hard links (EPERM), O_TMPFILE, ACLs or hole punching
 //     (EOPNOTSUPP), and no RENAME_EXCHANGE (EINVAL).
-//   - Locks hold among the programs on one mount. O_EXCL and mkdir hold everywhere.
+//   - Locks on directories hold only among the programs on one mount.
 //   - Reading does not change atime, and the root's attributes are not saved.
 //   - An open directory does not follow a rename made on another machine.
 package mount
@@ -40,14 +41,15 @@ import (
 type Options struct {
 	// Stale lets reads come from a verified head that is at most this old.
 	Stale time.Duration
-	// Writeback lets calls return before they are saved, but only under an
-	// exclusive lease. So far the mount takes none, and saves every change at once.
+	// Writeback lets calls return before they are saved, where the mount holds an
+	// exclusive lease. They are saved in order, and fsync waits for all of them.
 	Writeback bool
 	// At, if set, is a tree of the past to show instead, read-only.
 	At *client.View
 	// AllowOther lets the machine's other users in, as far as modes allow.
 	AllowOther bool
-	// TempDir holds large files while they are written.
+	// TempDir holds large files while they are written, and keeps deferred changes
+	// that could not be saved.
 	TempDir string
 	Logger  *slog.Logger
 }
@@ -58,12 +60,12 @@ const fsName = "forkguard"
 // A Mount is a mounted file system.
 type Mount struct {
 	fs   *fileSystem
-	stop context.CancelFunc
+	stop func()
 }
 
 // A fileSystem answers the kernel's requests.
 //
-// Locks are taken in this order: a node's, the gate, the snapshot's, mu. Only the
+// Locks are taken in this order: a node's, the gate, the snapshot's, mu, the queue's. Only the
 // first two are held while waiting for servers, and both can be given up on.
 type fileSystem struct {
 	fuse.RawFileSystem
@@ -73,6 +75,8 @@ type fileSystem struct {
 	life     context.Context // ends when the mount does
 	owner    fuse.Owner      // who mounted
 	snapshot *snapshot       // nil unless Stale or At
+	queue    *queue          // nil unless Writeback
+	leaser   *leaser         // the same
 	group    *group
 	space    spaceCache
 	conn     *kernel.Conn
@@ -111,8 +115,16 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	if err := kernel.DetachDead(dir); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	life, stop := context.WithCancel(context.Background())
+	life, end := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, dir, o)
+	stop := end
+	if o.Writeback {
+		awaitQueue := f.startWriteback()
+		stop = func() {
+			end()
+			awaitQueue()
+		}
+	}
 	conn := kernel.NewConn(f, o.forKernel())
 	f.conn = conn
 	if err := conn.Mount(dir); err != nil {
@@ -184,15 +196,21 @@ func (o *Options) forKernel() fuse.MountOptions {
 // Done is closed when the file system has been unmounted, by anyone.
 func (m *Mount) Done() <-chan struct{} { return m.fs.conn.Done() }
 
+// Drain waits until the changes that have been deferred so far are saved, or
+// kept in the home. It fails only if ctx ends.
+func (m *Mount) Drain(ctx context.Context) error { return m.fs.queue.drain(ctx) }
+
 // Close unmounts, even if files are open, and saves what was written but not
 // saved yet. It reports if that failed, or was not done when ctx ended.
 func (m *Mount) Close(ctx context.Context) error {
-	defer m.stop()
 	var err error
 	select {
 	case <-m.Done():
 	default:
 		err = kernel.Detach(m.fs.dir)
 	}
-	return errors.Join(err, m.fs.saveAll(ctx))
+	err = errors.Join(err, m.fs.saveAll(ctx))
+	_ = m.Drain(ctx) // What is left when the mount stops is kept, and reported next.
+	m.stop()
+	return errors.Join(err, m.fs.queue.sync(context.WithoutCancel(ctx), nil))
 }

@@ -115,6 +115,7 @@ func runJob(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
+	j.TempDir = j.Home
 	m, err := mount.Start(c, j.Dir, j.Options)
 	if err != nil {
 		return err

@@ -48,29 +48,51 @@ func attrOf(info client.Info) client.Attr {
 
 // make saves a new entry, which must not exist yet, and tells the kernel of it.
 func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out *fuse.EntryOut) error {
+	if f.Writeback {
+		chooseInode(&info)
+	}
 	return f.enter(ctx, 1, func() error {
 		at := path.Join(f.pathOf(dir), info.Name)
-		var change client.Change
-		switch {
-		case info.IsDir():
-			change = client.Mkdir(at, attrOf(info))
-		case info.Mode&fs.ModeSymlink != 0:
-			change = client.Symlink(at, info.Target, attrOf(info)).IfAbsent()
-		default:
-			change = client.Write(at, nil, attrOf(info)).IfAbsent()
-		}
-		saved, err := f.apply(ctx, change)
-		if err != nil {
+		n := newNode(0, info)
+		t := creation(at, info)
+		t.made = n
+		if f.deferChange(ctx, t, f.planCreate(ctx, at, info)) {
+			n.ticket = t
+		} else if err := f.makeNow(ctx, n, at, t.changes); err != nil {
 			return err
 		}
-		info.ID = saved.Version(0)
-		info.Version = info.ID
-		info.Epoch = saved.Epoch
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.add(dir, info.Name, info).introduce(out)
+		f.register(n, dir, info.Name)
+		n.introduce(out)
 		return nil
 	})
+}
+
+// creation returns the change that makes an entry with no content.
+func creation(at string, info client.Info) *ticket {
+	switch {
+	case info.IsDir():
+		return newTicket(actionMkdir, at, client.Mkdir(at, attrOf(info)))
+	case info.Mode&fs.ModeSymlink != 0:
+		return newTicket(actionSymlink+info.Target, at, client.Symlink(at, info.Target, attrOf(info)).IfAbsent())
+	}
+	return newTicket(actionCreate, at, client.Write(at, nil, attrOf(info)).IfAbsent())
+}
+
+// makeNow saves the entry of a node that nobody else knows yet.
+func (f *fileSystem) makeNow(ctx context.Context, n *node, at string, changes []client.Change) error {
+	saved, err := f.apply(ctx, changes...)
+	if err != nil {
+		return err
+	}
+	n.info.ID = saved.Version(0)
+	n.info.Version = n.info.ID
+	n.info.Epoch = saved.Epoch
+	if n.info.IsDir() {
+		f.leaser.want(at) // Whoever makes a directory mostly fills it next.
+	}
+	return nil
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -189,7 +211,8 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 						return err
 					}
 				}
-				if !isNew {
+				t := newTicket(actionRemove, at, change(at))
+				if !isNew && !f.deferChange(ctx, t, f.planRemove(ctx, n, at)) {
 					if _, err := f.apply(ctx, change(at)); err != nil {
 						return err
 					}
@@ -210,7 +233,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 	}
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		f.mu.Lock()
-		r := renaming{node: dir.children[from], from: dir, to: f.nodes[in.Newdir], name: to, change: client.Rename}
+		r := renaming{node: dir.children[from], from: dir, to: f.nodes[in.Newdir], name: to, noReplace: in.Flags == noReplace}
 		if r.to != nil {
 			r.replaced = r.to.children[to]
 		}
@@ -220,9 +243,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		}
 		if r.node == r.replaced {
 			return nil // the file changed between the kernel's two lookups of one name
-		}
-		if in.Flags == noReplace {
-			r.change = client.RenameNoReplace
 		}
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
 			return err
@@ -245,7 +265,7 @@ type renaming struct {
 	node, from, to *node
 	name           string
 	replaced       *node // may be nil
-	change         func(from, to string) client.Change
+	noReplace      bool
 }
 
 func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) error {
@@ -275,7 +295,7 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		}
 		// The ctime that programs are shown now is the one that must be saved.
 		now := time.Now()
-		saved, err := f.apply(ctx, r.change(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now}))
+		epoch, err := f.move(ctx, r, from, to, now)
 		if err != nil {
 			return err
 		}
@@ -287,8 +307,23 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		n.detach()
 		n.attach(r.to, r.name)
 		n.info.ChangeTime = now
-		n.info.Epoch = max(n.info.Epoch, saved.Epoch)
+		n.info.Epoch = max(n.info.Epoch, epoch)
 		n.changed = f.next()
 		return nil
 	})
+}
+
+// move saves a rename or defers it, in which case the epoch is 0.
+func (f *fileSystem) move(ctx context.Context, r *renaming, from, to string, now time.Time) (epoch uint64, err error) {
+	rename := client.Rename
+	if r.noReplace {
+		rename = client.RenameNoReplace
+	}
+	changes := []client.Change{rename(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now})}
+	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes}
+	if f.deferFor(ctx, r.node, t, f.planRename(ctx, r, from, to, now)) {
+		return 0, nil
+	}
+	saved, err := f.apply(ctx, changes...)
+	return saved.Epoch, err
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -54,6 +55,7 @@ type node struct {
 	isNew          bool         // the draft is of a file that has no entry yet
 	refused        bool         // the last save failed, and the program was told
 	appended       bool         // the draft holds appended bytes, and nothing else
+	ticket         *ticket      // its last deferred change
 	timer          *time.Timer  // will save them
 	checked        time.Time    // when info was last known to be of the newest version
 
@@ -129,7 +131,14 @@ func (f *fileSystem) next() uint64 {
 
 // add makes a node for a name in dir. The caller holds mu.
 func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
-	n := newNode(f.next(), info)
+	n := newNode(0, info)
+	f.register(n, dir, name)
+	return n
+}
+
+// register gives a new node its number and its name. The caller holds mu.
+func (f *fileSystem) register(n, dir *node, name string) {
+	n.id = f.next()
 	n.changed = n.id
 	n.attach(dir, name)
 	f.nodes[n.id] = n
@@ -139,7 +148,6 @@ func (f *fileSystem) add(dir *node, name string, info client.Info) *node {
 		default:
 		}
 	}
-	return n
 }
 
 // introduce gives the kernel a reference to a new node. The caller holds mu.
@@ -278,6 +286,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 		}
 		return nil, nil
 	case n != nil && n.shows(&info):
+		info.ID = cmp.Or(info.ID, n.info.ID) // The overlay does not learn the IDs of new entries.
 		n.info = info
 		n.checked = time.Now()
 	default:

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func applyAll(ctx context.Context, c *client.Client, changes ...client.Change) (
 
 // isMissing reports whether err says that nothing is at a path.
 func isMissing(err error) bool {
-	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir)
+	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir) || errors.Is(err, syscall.ESTALE)
 }
 
 // isElsewhere reports whether err says that a path does not hold what a change expected.
@@ -192,30 +193,39 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 	n.recordHoles(content)
 	attr := n.unsaved
 	attr.ChangeTime = new(n.info.ChangeTime) // Programs have seen it already.
-	isNew := n.isNew
 	f.mu.Unlock()
-
-	write := func(at string) client.Change { return client.Write(at, content, attr) }
-	save := f.saveOver
-	if isNew {
-		save = f.saveNew
-	} else if n.draft.merges() {
-		save = f.saveIfUnchanged
-	}
-	saved, err := save(ctx, n, write)
+	saved, err := f.commit(ctx, n, content, attr)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil || n.gone {
 		return err
 	}
 	n.info = n.info.WithContent(content)
-	n.info.ID = saved.id
+	n.info.ID = cmp.Or(saved.id, n.info.ID)
 	n.info.Version = saved.version
 	n.info.Epoch = max(n.info.Epoch, saved.epoch)
 	n.dropDraft()
 	n.changed = f.next()
 	n.checked = time.Now()
 	return nil
+}
+
+// commit makes content the newest version of n, or has the queue do that.
+func (f *fileSystem) commit(ctx context.Context, n *node, content *client.Content, attr client.Attr) (outcome, error) {
+	if f.deferSave(ctx, n, content, attr) {
+		return outcome{}, nil
+	}
+	if err := f.queue.drain(ctx); err != nil {
+		return outcome{}, err
+	}
+	write := func(at string) client.Change { return client.Write(at, content, attr) }
+	switch {
+	case n.isNew:
+		return f.saveNew(ctx, n, write)
+	case n.draft.merges():
+		return f.saveIfUnchanged(ctx, n, write)
+	}
+	return f.saveOver(ctx, n, write)
 }
 
 // dropDraft leaves n with its saved version. The caller holds n's lock and mu.
@@ -232,7 +242,7 @@ func (n *node) dropDraft() {
 // saveOver replaces whatever version the file has.
 func (f *fileSystem) saveOver(ctx context.Context, n *node, write func(at string) client.Change) (outcome, error) {
 	_, saved, err := f.update(ctx, n, write)
-	return outcome{id: f.infoOf(n).ID, version: saved.Version(0), epoch: saved.Epoch}, err
+	return outcome{version: saved.Version(0), epoch: saved.Epoch}, err
 }
 
 // saveIfUnchanged replaces the version that the draft was made from, and no other.
@@ -245,7 +255,7 @@ func (f *fileSystem) saveIfUnchanged(ctx context.Context, n *node, write func(at
 	if isElsewhere(err) {
 		return outcome{}, errBehind
 	}
-	return outcome{id: base.ID, version: saved.Version(0), epoch: saved.Epoch}, err
+	return outcome{version: saved.Version(0), epoch: saved.Epoch}, err
 }
 
 // saveNew saves a file for the first time.

@@ -40,6 +40,7 @@ type snapshot struct {
 	view       *client.View
 	root       client.Info
 	until      time.Time // zero once the view must not be used
+	ended      int       // how often that has been ordered
 	lastUpdate uint64    // the epoch of the device's last update that was noticed
 	busyUntil  time.Time
 	folders    map[string]*folder
@@ -74,8 +75,18 @@ func (s *snapshot) noticeUpdates() {
 		return
 	}
 	s.lastUpdate = epoch
-	s.until = time.Time{}
+	s.end()
 	s.busyUntil = time.Now().Add(quietAfterUpdate)
+}
+
+// noteUpdate ends the view for calls that are already inside the gate, too.
+func (s *snapshot) noteUpdate() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noticeUpdates()
 }
 
 // expectReads says that a view is worth taking even right after an update.
@@ -105,12 +116,20 @@ func (s *snapshot) expire() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.end()
+}
+
+func (s *snapshot) end() {
 	s.until = time.Time{}
+	s.ended++
 }
 
 // advance takes a new view. The caller has shut the gate.
 func (s *snapshot) advance(ctx context.Context) (err error) {
 	asked := time.Now()
+	s.mu.Lock()
+	ended := s.ended
+	s.mu.Unlock()
 	view := s.at
 	if view == nil {
 		view, err = s.client.ViewOf(ctx)
@@ -127,6 +146,9 @@ func (s *snapshot) advance(ctx context.Context) (err error) {
 	s.view = view
 	s.root = root
 	s.until = asked.Add(s.age)
+	if s.ended != ended && s.at == nil {
+		s.until = time.Time{} // It may be older than what has ended the last one meanwhile.
+	}
 	return nil
 }
 

@@ -26,6 +26,13 @@ var errDirGone = fmt.Errorf("a directory is gone: %w", syscall.ESTALE)
 
 // source returns where to read from now. The caller is inside the gate.
 func (f *fileSystem) source() source {
+	if f.queue.isEmpty() {
+		return f.savedTree()
+	}
+	return withOverlay{queue: f.queue, saved: f.savedTree}
+}
+
+func (f *fileSystem) savedTree() source {
 	if f.snapshot.usable() {
 		return f.snapshot
 	}

@@ -1,0 +1,21 @@
+package mount
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// unsavedDir is the folder in the home that has deferred changes which were not saved.
+const unsavedDir = "unsaved"
+
+// Unsaved returns the folders in a home in which mounts have kept changes that
+// they deferred and could not save. Each has a file changes.txt that lists them.
+func Unsaved(home string) []string {
+	parent := filepath.Join(home, unsavedDir)
+	entries, _ := os.ReadDir(parent) // Mostly there is no such folder.
+	var dirs []string
+	for _, entry := range entries {
+		dirs = append(dirs, filepath.Join(parent, entry.Name()))
+	}
+	return dirs
+}
