@@ -235,3 +235,21 @@ func TestTheOnlyUserTakesOverItsCrashedProcessesLock(t *testing.T) {
 	alice.ok(l.Lock(alice.ctx, exclusive))
 	alice.apply(alice.file("/f", "2").Under(l))
 }
+
+func TestCopiesOfOneHomeExcludeEachOther(t *testing.T) {
+	cluster, _, bob := start(t, 1)
+	bob.apply(bob.file("/n", "0"))
+	copyHome(t, cluster, "bob", "twin")
+	var running sync.WaitGroup
+	for _, u := range []user{as(t, cluster, "bob"), as(t, cluster, "twin")} {
+		running.Go(func() {
+			for range 10 {
+				if err := u.increment("/n"); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	running.Wait()
+	as(t, cluster, "alice").reads("/n", "20")
+}

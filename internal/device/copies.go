@@ -33,6 +33,7 @@ func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.St
 		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
 	d.lostCounter(latest)
+	d.displaced = time.Now()
 	if len(a.Unknown) > 0 {
 		d.endLeases() // the cache cannot follow an update whose outcome is unknown
 	}

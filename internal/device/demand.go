@@ -28,6 +28,9 @@ const (
 	minBackoff     = time.Second
 	longestBackoff = 2 * time.Minute
 
+	// Copies of a home that both renewed would keep taking the counter from each other.
+	afterCopy = 10 * time.Second
+
 	maxLeases  = 64
 	maxWatched = 1024
 )
@@ -39,6 +42,7 @@ type demand struct {
 	taking    bool
 	caution   int
 	cautioned time.Time
+	displaced time.Time // when another copy of the home last took the counter
 }
 
 type watchedDir struct {
@@ -76,7 +80,7 @@ func (d *Device) noteRead(q *format.Query, f *state.Found, now time.Time) {
 			wanted = q.Path[:depth]
 		}
 	}
-	if wanted != nil && d.mayLease(wanted) {
+	if wanted != nil && d.mayLease(wanted, now) {
 		d.askForLease(wanted)
 	}
 }
@@ -120,9 +124,8 @@ func (d *Device) readsNeeded(now time.Time) int {
 	return readsForLease << d.caution
 }
 
-// mayLease is false for copies of a home, whose renewals would keep taking the counter from each other.
-func (d *Device) mayLease(dir format.Path) bool {
-	if d.taking || d.closing || d.warnedOfCopy || !d.enrolled || d.leases.Load() >= maxLeases {
+func (d *Device) mayLease(dir format.Path, now time.Time) bool {
+	if d.taking || d.closing || now.Sub(d.displaced) < afterCopy || !d.enrolled || d.leases.Load() >= maxLeases {
 		return false
 	}
 	covers := func(h *Hold) bool { return !h.Kind.IsLock() && dir.Within(h.Path) } // though it may be late or ending

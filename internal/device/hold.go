@@ -56,6 +56,7 @@ type holding struct {
 	closing       bool
 	heads         elapsed.Heads
 	askingForHead bool
+	toldTime      uint64 // the last Aged that a node's request was answered with
 	// dropped counts the holds that have been given up, and released how many of
 	// those the state has been told of.
 	dropped, released uint64
@@ -137,7 +138,8 @@ func (h *Hold) Unlock() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.drop(h)
-	return d.awaitReleases(d.ctx)
+	dropped := d.dropped
+	return d.await(d.ctx, func() bool { return d.released >= dropped })
 }
 
 // Confirm waits until h can be relied on, or never can be again.
@@ -153,11 +155,6 @@ func (d *Device) NoAnswer(ctx context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return noAnswer(ctx, d.suspicion)
-}
-
-func (d *Device) awaitReleases(ctx context.Context) error {
-	dropped := d.dropped
-	return d.await(ctx, func() bool { return d.released >= dropped })
 }
 
 // end stops all reliance on a hold. That comes before its release is signed.
@@ -199,14 +196,18 @@ func (d *Device) releaseAll(ctx context.Context) error {
 	isLease := func(h *Hold) bool { return !h.Kind.IsLock() }
 	d.endLeases()
 	// Updates under way may be fenced by the locks.
-	idle := func() bool { return len(d.takes) == 0 && !slices.ContainsFunc(d.holds, isLease) && !d.awaited() }
+	idle := func() bool { return !slices.ContainsFunc(d.holds, isLease) && !d.awaited() }
 	if err := d.await(ctx, idle); err != nil {
 		return err
 	}
 	for _, h := range d.holds {
 		d.lose(h)
 	}
-	return d.awaitReleases(ctx)
+	// What cannot be released in a term runs out by itself, so that is no error.
+	ctx, cancel := context.WithTimeout(ctx, format.Term)
+	defer cancel()
+	d.await(ctx, func() bool { return len(d.takes) == 0 && d.released == d.dropped })
+	return d.fatal
 }
 
 // renewSoon has the goroutine look at what there is to do.
@@ -318,7 +319,7 @@ func (d *Device) concludeTake(t *take, status format.Status) {
 	case status == format.Lost, status == format.Void && h.Kind.IsLock():
 		return // it was not looked at, and goes with the next renewal
 	case status != format.OK, h.granted:
-	case h.ending, d.closing: // it was recalled before this device knew that it had it
+	case h.ending, d.closing: // it was unwanted before this device knew that it had it
 		d.dropped++
 		status = format.Void
 	default:

@@ -216,6 +216,9 @@ func (d *Device) receive(kind wire.Kind, body []byte) error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.recalled(recalls)
+		if len(recalls) == 0 {
+			d.tellTime()
+		}
 		return err
 	case wire.KindDiverged:
 		var divergence proof.Divergence

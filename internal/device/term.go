@@ -11,7 +11,7 @@ const (
 	// A device that waits for a term to pass looks at its clock this often, and
 	// asks this often whether other users have said that it has.
 	checkTermEvery = 10 * time.Millisecond
-	askTermEvery   = 100 * time.Millisecond
+	askTermEvery   = 50 * time.Millisecond
 	// maxLeasePause is the longest wait before an update that met a lease is made again.
 	maxLeasePause = 100 * time.Millisecond
 )
@@ -62,6 +62,16 @@ func (d *Device) askForHead() {
 		defer d.mu.Unlock()
 		d.askingForHead = false
 	})
+}
+
+// tellTime sends a seal for the sake of its Aged, if that says anything new. d.mu is held.
+func (d *Device) tellTime() {
+	d.age(time.Now())
+	isNew := d.v.Aged > max(d.v.Head.Header.Ripe, d.toldTime)
+	if isNew && d.fatal == nil && d.enrolled && !d.announcing && len(d.inFlight) == 0 {
+		d.toldTime = d.v.Aged
+		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
+	}
 }
 
 // OutlastLeases returns once no lease that was renewed before the call can still be

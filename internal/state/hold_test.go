@@ -226,3 +226,18 @@ func (w *world) records() (n int) {
 	})
 	return n
 }
+
+func TestANodeVoidsWhatWouldForceAYoungHold(t *testing.T) {
+	w, renewed := leasedWorld(t)
+	o := w.after(renewed, w.update(2, fx.Write("a/b/f", 1)))
+	o.Counter = 1
+	ordered := w.Begin(new(tree.Walk), &w.header)
+	ordered.Young = renewed
+	result := fx.Must(ordered.Apply(&o.Structure, o.Hash(), false))
+	header, _ := ordered.End(format.Hash{})
+	o.void = true
+	w.expect(format.Void, o)
+	if result.Status != format.Void || header != w.header {
+		t.Errorf("the node's result is %v, and its header %+v; a replay gives %+v", result, header, w.header)
+	}
+}

@@ -59,11 +59,15 @@ func (s *State) Device(w *tree.Walk, d format.DeviceID) (r format.DeviceRecord) 
 type Epoch struct {
 	State
 	Raised []format.Slot // each rise of the vector, in order
+	// Young, if not 0, is for a node that orders structures. One that would raise
+	// Forced to this size or beyond is made void, as the servers may do with any.
+	Young uint64
 
-	walk   *tree.Walk
-	before format.Header // of the epoch before
-	header format.Header
-	leaves []format.Hash
+	tooEarly bool // the structure under way would
+	walk     *tree.Walk
+	before   format.Header // of the epoch before
+	header   format.Header
+	leaves   []format.Hash
 }
 
 // Begin starts the epoch that follows s, whose header is last.
@@ -91,6 +95,26 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 		return format.Result{}, ErrNotNext
 	}
 	e.tick(s)
+	registry, header := e.Registry, e.header
+	result := e.outcome(s, &record, void)
+	if e.tooEarly {
+		e.tooEarly = false
+		e.Registry = registry
+		e.header = header
+		result = e.outcome(s, &record, true)
+	}
+	if s.Declares {
+		e.declare(s.Device, h)
+	}
+	record.Last = h
+	e.setRecord(e.walk, deviceTag(s.Device), &record)
+	e.raise(s.Device.Slot())
+	e.leaves = append(e.leaves, format.CountedLeaf(h, s.Signature, result))
+	return result, nil
+}
+
+// outcome does what a structure that has a place asks for.
+func (e *Epoch) outcome(s *format.Structure, record *format.DeviceRecord, void bool) format.Result {
 	var result format.Result
 	switch {
 	case s.Op == format.OpSeal && s.Renewal != nil:
@@ -110,14 +134,7 @@ func (e *Epoch) Apply(s *format.Structure, h format.Hash, void bool) (format.Res
 	default:
 		result.Status = e.amend(s.Amendment)
 	}
-	if s.Declares {
-		e.declare(s.Device, h)
-	}
-	record.Last = h
-	e.setRecord(e.walk, deviceTag(s.Device), &record)
-	e.raise(s.Device.Slot())
-	e.leaves = append(e.leaves, format.CountedLeaf(h, s.Signature, result))
-	return result, nil
+	return result
 }
 
 func (e *Epoch) raise(slot format.Slot) {

@@ -178,6 +178,7 @@ func (r *Refuse) Error() string { return Refusal(r.Detail).Error() }
 var Nothing = codec.Func(func(*codec.Coder) {})
 
 // Recalls are leases that stand in the way of another's update. Nothing proves that.
+// An empty list asks for a seal, to confirm that a term has passed.
 type Recalls []format.HoldID
 
 func (r *Recalls) Code(c *codec.Coder) { codec.List(c, (*[]format.HoldID)(r), format.MaxHolds) }

@@ -19,14 +19,18 @@ import (
 const (
 	// recallPatience is how long an update is kept back for holders that do not
 	// answer. It is short, since the device's own seals and renewals wait behind it.
-	recallPatience = 150 * time.Millisecond
+	recallPatience = 100 * time.Millisecond
 	// A recall is sent again this often while updates meet the lease, and
 	// forgotten when none has for recallLife.
 	recallAgain = 50 * time.Millisecond
 	recallLife  = 5 * format.Term
-	// nodeTerm is how long a node must have had a renewal before it lets a hold be
-	// broken. It is less than a client waits, so that it delays only a liar.
-	nodeTerm = format.Term + format.Term/20
+	// nodeTerm is how long a node must have had a renewal before it lets the hold be
+	// broken on one user's word. By then every active device has waited long enough
+	// too, so that a liar cannot hold them up.
+	nodeTerm = format.AgedAfter + 30*time.Millisecond
+	// A node asks this many users to confirm such a word, at most this often.
+	timekeepersAsked = 4
+	askTimeAgain     = 200 * time.Millisecond
 )
 
 // A Recall names leases that must end, and the path at which they are in the way.
@@ -43,9 +47,12 @@ func (r *Recall) Code(c *codec.Coder) {
 // recalls is a node's part in leases and locks.
 type recalls struct {
 	heads    elapsed.Heads
+	aged     uint64 // the size that the history had nodeTerm ago
 	writes   recentWrites
 	recalled map[format.HoldID]recallTimes
 	swept    time.Time
+	askedFor uint64 // the last Forced that users were asked to confirm
+	askedAt  time.Time
 	blocked  map[*session]struct{} // those whose next save is kept back
 }
 
@@ -105,10 +112,11 @@ func (f *Front) noteHolds(e *ledger.Epoch, now time.Time) {
 	f.heads.Note(e.Size(), now)
 	for i := range e.Counted {
 		n := &e.Counted[i]
-		if n.Result.Status == format.OK || n.Result.Status == format.Leased {
-			f.writes.noteUpdate(&n.Structure, now)
-		}
-		if n.Result.Status == format.Leased {
+		switch n.Result.Status {
+		case format.OK:
+			f.writes.noteUpdate(&n.Structure, false, now)
+		case format.Leased:
+			f.writes.noteUpdate(&n.Structure, true, now)
 			f.recallFor(&n.Structure, now)
 		}
 	}
@@ -127,7 +135,8 @@ func (f *Front) recallFor(s *format.Structure, now time.Time) {
 
 // tendHolds looks again at the saves that are kept back, and forgets old recalls.
 func (f *Front) tendHolds(now time.Time) {
-	f.heads.Aged(nodeTerm, now)
+	f.aged = f.heads.Aged(nodeTerm, now)
+	f.askTimekeepers(now)
 	for _, s := range slices.Collect(maps.Keys(f.blocked)) {
 		delete(f.blocked, s)
 		s.release()
@@ -143,9 +152,33 @@ func (f *Front) tendHolds(now time.Time) {
 	}
 }
 
+// askTimekeepers has a few clients that have seen a forced break's epoch send a seal.
+// On a quiet cluster nothing else would raise Ripe, and each newcomer would wait a term.
+func (f *Front) askTimekeepers(now time.Time) {
+	forced := f.tip.Header.Forced
+	if forced <= f.askedFor || now.Sub(f.askedAt) < askTimeAgain {
+		return
+	}
+	f.askedFor = forced
+	f.askedAt = now
+	asked := map[format.UserID]bool{}
+	for _, sessions := range f.sessions {
+		s := sessions[0]
+		if max(s.cursor.Size, s.cursor.Ahead) >= forced && !asked[s.user] && f.tip.State.Policy.MayVouch(s.user) {
+			asked[s.user] = true
+			s.hasRecalls.Store(true) // even an empty recall asks for the time
+			s.wakeUp()
+		}
+		if len(asked) == timekeepersAsked {
+			return
+		}
+	}
+}
+
 // mayRelease reports whether a save can go to the log now. It also declines renewals.
 func (s *session) mayRelease(v *save) bool {
 	f, structure := s.front, &v.entry.Structure
+	v.entry.Young = f.aged + 1
 	if f.tip.Header.Holders == 0 && structure.Renewal == nil {
 		return true
 	}
@@ -184,13 +217,14 @@ func (s *session) declines(v *save, now time.Time) bool {
 func (s *session) keepsBack(structure *format.Structure, now time.Time) bool {
 	f := s.front
 	path, recalling := recallsAt(structure)
-	claimed, aged := max(f.tip.Header.Ripe, structure.Waited()), f.heads.Aged(nodeTerm, now)
 	early, hopeful := false, false
 	var due []format.HoldID
 	for _, o := range f.tip.Obstacles(structure) {
-		// Breaking a hold early would have every other device wait for the term.
-		early = early || o.Renewed <= claimed && o.Renewed > aged
-		if !recalling || o.Renewed <= min(claimed, aged) {
+		if o.Renewed <= max(f.tip.Header.Ripe, min(structure.Waited(), f.aged)) {
+			continue // it will be broken
+		}
+		early = early || o.Renewed <= structure.Waited() // it would be void if it went now
+		if !recalling {
 			continue
 		}
 		times, known := f.recalled[o.HoldID]

@@ -33,15 +33,17 @@ type writers struct {
 
 var started = time.Now().Add(-quietFor)
 
-func (r *recentWrites) noteUpdate(s *format.Structure, now time.Time) {
+// noteUpdate takes one that has applied, or that is waiting to. EnsureDir seldom
+// changes anything, but no new lease may get in the way of one that waits.
+func (r *recentWrites) noteUpdate(s *format.Structure, waiting bool, now time.Time) {
 	for i := range s.Update.Changes {
 		c := &s.Update.Changes[i]
-		if c.Action == format.Check || c.Action == format.EnsureDir {
+		if c.Action == format.Check || c.Action == format.EnsureDir && !waiting {
 			continue
 		}
 		r.note(c.Path, !c.Action.Creates(), s.Device, now)
 		if c.Action.HasTo() {
-			r.note(c.To, false, s.Device, now)
+			r.note(c.To, waiting, s.Device, now)
 		}
 	}
 }

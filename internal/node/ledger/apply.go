@@ -124,6 +124,7 @@ func (b *builder) fullFor(s *format.Structure) bool {
 func (b *builder) add(entry *Entry, void bool) (cost int) {
 	s := &entry.Structure
 	before := b.walk.Cost()
+	b.apply.Young = entry.Young
 	result, err := b.apply.Apply(s, s.Hash(), void)
 	cost = b.walk.Cost() - before + state.Size(s)
 	if err != nil {

@@ -65,6 +65,7 @@ type Entry struct {
 	Structure format.Structure
 	Void      bool
 	Checked   uint64   // the size of the history before its stored blocks were seen to, or 0
+	Young     uint64   // see state.Epoch; by the proposer's clock
 	Blocks    [][]byte // small ones, which the log then makes durable
 	Grants    []format.Grant
 }
@@ -73,6 +74,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.Structure.Code(c)
 	c.Bool(&e.Void)
 	codec.Uint(c, &e.Checked)
+	codec.Uint(c, &e.Young)
 	codec.Each(c, &e.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxBlock) })
 	codec.List(c, &e.Grants, format.MaxDevices)
 }
