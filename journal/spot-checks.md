@@ -31,3 +31,29 @@ three, so a pause prolongs it and changes nothing. A slow device has a long cens
 
 **Nodes keep 4,096 epochs in memory**, and not 1,024. At the peak the old number was 1.3 s, less than a device may take to give up on a
 paused node, so each failover would have had picks rebuilt from the disk.
+A node's peak memory was 1.41 and 1.49 GB in two runs with spot checks, and 1.22 to 1.28 GB in three without.
+
+**What was measured.** The peak, with 1,000 users and five nodes, for 20 s. The 32 cores were shared, and had up to twice as much to run.
+Two runs with spot checks and two without timed out 29% to 53% of their operations at such times, so the cost is not a
+difference between runs. It is the share of the CPU profiles that lies under the checks, on clients and nodes together.
+
+| checks for each epoch | chance of a miss, e^-n | share of all CPU |
+| --- | --- | --- |
+| 5 | 0.7% | 17.5 of 364 s, 4.8%; about 6% if checks ran for only 16 of the 20 s, which was not recorded |
+| 4, chosen | 1.8% | 17 of 387 s, 4.4%, with checks throughout |
+
+Signatures are 40% of a check, at 21 µs each in one batch for the run, and hashing the witnesses is 28%. Eight checks, which would miss
+one false epoch in 3,000, would take about 9%.
+
+A build that logged every check showed what a false epoch would have met in that second run. Over the 12 s after the count of busy devices had settled,
+epochs had 3.8 checks on average, and 1.5% had none. The first check came 0.1 to 0.4 s after the first device had accepted the epoch
+(medians of three periods of 4 s), and 1.5 s after at the latest.
+
+`quorum-forge` was then aimed at all 1,000 users of a hostile cluster of three nodes under the peak, three times. The first alarm came 0.18, 0.30
+and 0.57 s after the attack was in force, and 5, 4 and 5 devices had one. Putting it in force holds the victims up, and took 1.0 to 1.8 s.
+From then on the adversary answers in place of the nodes, and how much of the load it carried was not measured.
+
+At half the peak, with the leader killed, paused and cut off and a node wiped, no operation failed, and the slowest took 1.2 s. So no pick became overdue.
+
+**Not measured:** picks of old states on a tree of 12 million files, where rebuilding one can take ten seconds. A device that has
+such a pick, and not a late one, stalls until the node has answered.

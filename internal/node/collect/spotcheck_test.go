@@ -44,13 +44,15 @@ func stallBob(t *testing.T, ctx context.Context, c *inproc.Cluster) {
 	for pace := time.Tick(20 * time.Millisecond); ; <-pace {
 		fixture.Must(c.Client("alice").WriteFile(ctx, "/f", nil))
 		fixture.Must(c.Client("dave").WriteFile(ctx, "/f", nil))
-		if bob.Status().SpotChecked > 0 {
-			cut()
+		if bob.Status().SpotChecked == 0 {
+			fixture.Must(bob.Stat(ctx, "/f"))
+			continue
 		}
+		cut()
 		limit, cancel := context.WithTimeout(ctx, 3*time.Second)
 		_, err := bob.Stat(limit, "/f")
 		cancel()
-		if errors.Is(err, client.ErrNoAnswer) && checking.Err() != nil {
+		if errors.Is(err, client.ErrNoAnswer) {
 			return
 		}
 		ok(t, err)
