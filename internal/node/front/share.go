@@ -9,7 +9,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -184,7 +183,7 @@ func (s *session) hasRoom(size int) bool {
 // a device cannot even read, and for an administrator to revoke whoever took the rest.
 func (s *session) hasRoomFor(v *save) bool {
 	switch op := v.entry.Structure.Op; {
-	case ledger.Exempt(&v.entry.Structure):
+	case v.entry.Structure.IsLight():
 		return true
 	case op == format.OpAmend && s.front.tip.State.Policy.Users[s.user].Admin:
 		return s.share.held <= userHeld
@@ -221,10 +220,13 @@ func (s *session) send(kind wire.Kind, v codec.Value, size int) error {
 // front's mutex is held.
 func (f *Front) chargeTime(took map[format.UserID]time.Duration, now time.Time) {
 	for user, d := range took {
-		s := f.shareOf(user)
-		debt := max(s.paidAt.Sub(now), 0) + applyShare*d
-		s.paidAt = now.Add(min(debt, maxApplyDebt))
+		f.shareOf(user).charge(d, now)
 	}
+}
+
+func (s *share) charge(took time.Duration, now time.Time) {
+	debt := max(s.paidAt.Sub(now), 0) + applyShare*took
+	s.paidAt = now.Add(min(debt, maxApplyDebt))
 }
 
 // throttled reports whether the user's updates must wait. The front's mutex is held.

@@ -43,13 +43,6 @@ func (u *usage) add(p *state.Policy, id format.DeviceID, cost int) {
 	u.byUser[p.Devices[id].User] += cost
 }
 
-// Exempt reports whether a structure goes ahead whatever its user has used. A device
-// that could not seal could not read, nor keep or release its leases and locks. To take
-// one can be costly, and can wait.
-func Exempt(s *format.Structure) bool {
-	return s.Op == format.OpSeal && (s.Renewal == nil || s.Renewal.Take == nil)
-}
-
 // exhausted reports whether a structure must wait for a later entry, because its
 // user has had enough of this one. Its node then proposes it again.
 func (u *usage) exhausted(p *state.Policy, s *format.Structure) bool {
