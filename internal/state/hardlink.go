@@ -166,7 +166,9 @@ func (ed *editor) storeCopy(n *name) format.Status {
 		return format.TooLarge
 	}
 	_, tag := split(n.path)
-	leaf := tree.Leaf(tag.File(), codec.Encode(&n.entry))
+	value := codec.Encode(&n.entry)
+	ed.walk.Charge(len(value)) // the update pays for one copy, but each name holds its own
+	leaf := tree.Leaf(tag.File(), value)
 	ed.place(n.path, placement{tag: leaf.Tag(), leaf: leaf, namesChange: n.isNew})
 	ed.linked = append(ed.linked, n.path)
 	return format.OK

@@ -19,10 +19,16 @@ import (
 // It is empty if w has not looked at n at all.
 func (w *Walk) Witness(n *Node) []byte {
 	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
 	*buf = w.AppendWitness((*buf)[:0], n)
+	if cap(*buf) > maxPooled {
+		return *buf
+	}
+	defer buffers.Put(buf)
 	return append([]byte(nil), *buf...)
 }
+
+// maxPooled is the largest buffer that is used again. There can be one for each core.
+const maxPooled = 2 << 20
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 

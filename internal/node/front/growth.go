@@ -28,7 +28,7 @@ func growth(s *format.Structure) int {
 	count := 0
 	for i := range s.Update.Changes {
 		c := &s.Update.Changes[i]
-		if c.Action.Creates() || c.Action.Moves() || len(c.Attr.Xattrs) > 0 {
+		if c.Action.Creates() || c.Action.HasTo() || len(c.Attr.Xattrs) > 0 {
 			count++
 		}
 	}
@@ -48,8 +48,10 @@ func (f *Front) noteGrowth(e *ledger.Epoch) {
 		f.grown = map[format.UserID]int{}
 	}
 	for i := range e.Counted {
-		if n := &e.Counted[i]; n.Result.Status == format.OK {
-			f.grown[e.State.Policy.Devices[n.Structure.Device].User] += growth(&n.Structure)
+		n := &e.Counted[i]
+		if more := growth(&n.Structure); more > 0 && n.Result.Status == format.OK {
+			// Its cost tells if it wrote more than it seems to, as through hard links.
+			f.grown[e.State.Policy.Devices[n.Structure.Device].User] += max(more, e.Costs[i])
 		}
 	}
 }

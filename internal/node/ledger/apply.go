@@ -112,6 +112,7 @@ func (b *builder) prepare(items []Item) {
 	}
 	count = min(count, epochWeight)
 	b.Counted = slices.Grow(b.Counted, count)
+	b.Costs = slices.Grow(b.Costs, count)
 	b.before.version.Warm(filesRoot, paths)
 }
 
@@ -134,6 +135,7 @@ func (b *builder) add(entry *Entry, void bool) (cost int) {
 		s = new(s.Redact()) // all that anyone is ever shown of it comes from b.Counted
 	}
 	b.Counted = append(b.Counted, format.Counted{Structure: *s, Result: result})
+	b.Costs = append(b.Costs, cost)
 	b.cost += cost
 	b.weight += max(Weight(s), cost/costPerWeight)
 	if s.Op == format.OpAmend && result.Status == format.OK {

@@ -209,8 +209,8 @@ func hostileChanges(data []byte) (changes []format.Change) {
 		return p
 	}
 	for ; len(data) >= 3 && len(changes) < format.MaxChanges; data = data[3:] {
-		c := format.Change{Action: format.Action(data[0]&15) % (format.Check + 1), Path: path(data[1])}
-		if c.Action.Moves() {
+		c := format.Change{Action: format.Action(data[0]&15) % (format.HardLink + 1), Path: path(data[1])}
+		if c.Action.HasTo() {
 			c.To = path(data[2])
 		}
 		if c.Action <= format.SetAttr {

@@ -92,6 +92,7 @@ type Epoch struct {
 	State     *state.State
 	Tickets   format.HashList // over the items' roots
 	Savers    []format.NodeID // those that proposed its entry's structures
+	Costs     []int           // of each of Counted
 	TreeBytes int             // the memory that this state and the recent ones take
 	// Took is how long that entry's heavy structures kept this node busy, by user.
 	Took map[format.UserID]time.Duration
