@@ -210,6 +210,7 @@ func newRm(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "rm [-r] PATH...",
 		Short:             "Remove files or directories, all of them or none",
+		Long:              "Remove files or directories, all of them or none. Only a removal that is too much work for one update,\nsuch as that of thousands of paths or hard links, is made in several.",
 		Example:           "  forkguard rm /old.txt\n  forkguard rm -r /builds/2026",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
