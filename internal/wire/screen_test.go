@@ -2,9 +2,14 @@ package wire
 
 import (
 	"container/list"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
 )
 
 // A visitor is a socket that only has an address, and can be closed.
@@ -34,5 +39,15 @@ func TestAFloodOfStrangersPushesOutOnlyItsOwn(t *testing.T) {
 	}
 	if len(honest) > 0 || len(flood) != 2*maxStrangers+1 {
 		t.Errorf("%d of the flood were closed, and %d others", len(flood), len(honest))
+	}
+}
+
+func TestAPeerThatNeverReadsIsGivenUp(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	conn := newConn(near, near, format.PublicKey{}, Session)
+	conn.LimitStalls(10 * time.Millisecond)
+	if err := conn.Send(KindBeat, Nothing); !errors.Is(err, os.ErrDeadlineExceeded) || conn.Context().Err() == nil {
+		t.Errorf("the connection is still open, or sending gave %v", err)
 	}
 }
