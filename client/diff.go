@@ -57,7 +57,7 @@ type differ struct {
 
 func alike(a, b *Info) bool {
 	return a != nil && b != nil && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.Target == b.Target &&
-		maps.EqualFunc(a.Xattrs, b.Xattrs, bytes.Equal) && (a.IsDir() || a.Tree == b.Tree && a.ModTime.Equal(b.ModTime))
+		maps.EqualFunc(withoutInode(a.Xattrs), withoutInode(b.Xattrs), bytes.Equal) && (a.IsDir() || a.Tree == b.Tree && a.ModTime.Equal(b.ModTime))
 }
 
 func (d *differ) entry(ctx context.Context, name string, tags format.Path, before, after *Info) error {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 )
@@ -10,6 +11,9 @@ import (
 // Recreate puts at a path what an Info describes, uploading nothing. A
 // directory comes without its entries, and is refused if there is one already.
 func Recreate(path string, info Info) Change {
+	if !info.IsDir() {
+		info.Xattrs = withoutInode(info.Xattrs)
+	}
 	switch attr := attrOf(&info); {
 	case info.IsDir():
 		return Mkdir(path, attr)
@@ -18,6 +22,17 @@ func Recreate(path string, info Info) Change {
 	default:
 		return Symlink(path, info.Target, attr)
 	}
+}
+
+// InodeXattr holds the inode number that a mount gave an entry before it had an ID.
+// Programs take files with one number for hard links, so [Recreate] does not copy
+// a file's, and [View.Diff] ignores it.
+const InodeXattr = "forkguard.inode"
+
+func withoutInode(xattrs map[string][]byte) map[string][]byte {
+	xattrs = maps.Clone(xattrs)
+	delete(xattrs, InodeXattr)
+	return xattrs
 }
 
 func attrOf(info *Info) Attr {

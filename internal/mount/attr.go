@@ -24,7 +24,7 @@ const (
 const (
 	// inodeXattr is the inode number of an entry that needed one before it was
 	// saved, and so before it had an ID.
-	inodeXattr = "forkguard.inode"
+	inodeXattr = client.InodeXattr
 	// specialXattr turns an empty file into a FIFO, a socket or a device.
 	specialXattr = "forkguard.special"
 )
