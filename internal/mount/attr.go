@@ -85,7 +85,7 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Ino:     inode(info),
 		Size:    uint64(info.Size),
 		Mode:    unixMode(info),
-		Nlink:   1, // for a directory this means "not counted"
+		Nlink:   uint32(linkCount(info)),
 		Owner:   fuse.Owner{Uid: info.UID, Gid: info.GID},
 		Rdev:    uint32(numberIn(info, specialXattr)),
 		Blksize: ioSize,

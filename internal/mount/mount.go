@@ -12,8 +12,8 @@
 //
 // Where it differs from a local file system (docs/mount.md has the details):
 //
-//   - There are no hard links (EPERM), O_TMPFILE, ACLs or hole punching
-//     (EOPNOTSUPP), and no RENAME_EXCHANGE (EINVAL).
+//   - There is no O_TMPFILE, ACL or hole punching (EOPNOTSUPP),
+//     and no RENAME_EXCHANGE (EINVAL).
 //   - Locks on directories hold only among the programs on one mount.
 //   - Reading does not change atime, and the root's attributes are not saved.
 //   - An open directory does not follow a rename made on another machine.
@@ -92,6 +92,7 @@ type fileSystem struct {
 
 	mu           sync.Mutex
 	nodes        map[uint64]*node
+	files        map[uint64]*node // by inode number: the newest node of each file
 	handles      map[uint64]handle
 	locks        map[lockKey]*fileLock
 	lockReleased chan struct{} // closed and replaced whenever a lock is released
@@ -154,6 +155,7 @@ func newFileSystem(life context.Context, c *client.Client, dir string, o Options
 		prefetches:    semaphore.NewWeighted(maxPrefetches),
 		crowded:       make(chan struct{}, 1),
 		nodes:         map[uint64]*node{root.id: root},
+		files:         map[uint64]*node{},
 		handles:       map[uint64]handle{},
 		locks:         map[lockKey]*fileLock{},
 		lockReleased:  make(chan struct{}),

@@ -226,8 +226,6 @@ func TestPOSIX(t *testing.T) {
 			root := mountAs(t, startCluster(t), "alice", options)
 			for name, test := range posixtest.All {
 				switch name {
-				case "Link", "LinkUnlinkRename": // no hard links
-					continue
 				case "FcntlFlockLocksFile": // wants a process to conflict with itself, and fails on ext4 too
 					continue
 				case "FdLeak": // see TestNoDescriptorsLeak

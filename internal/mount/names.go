@@ -165,12 +165,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	})
 }
 
-// Link gives the error of a file system without hard links. On it git renames
-// or copies instead.
-func (f *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
-}
-
 // child returns what the kernel last found under a name, or nil.
 func (f *fileSystem) child(dir *node, name string) *node {
 	f.mu.Lock()
@@ -211,6 +205,10 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 						return err
 					}
 				}
+				names, err := f.countNames(ctx, n, at)
+				if err != nil {
+					return err
+				}
 				t := newTicket(actionRemove, at, change(at))
 				if !isNew && !f.deferChange(ctx, t, f.planRemove(ctx, n, at)) {
 					if _, err := f.apply(ctx, change(at)); err != nil {
@@ -219,7 +217,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 				}
 				f.mu.Lock()
 				defer f.mu.Unlock()
-				n.bury()
+				f.unlinked(n, dir, name, names)
 				return nil
 			})
 		})
@@ -233,7 +231,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 	}
 	return f.serveChange(interrupt, &in.InHeader, func(ctx context.Context, dir *node) error {
 		f.mu.Lock()
-		r := renaming{node: dir.children[from], from: dir, to: f.nodes[in.Newdir], name: to, noReplace: in.Flags == noReplace}
+		r := renaming{node: dir.children[from], from: dir, oldName: from, to: f.nodes[in.Newdir], name: to, noReplace: in.Flags == noReplace}
 		if r.to != nil {
 			r.replaced = r.to.children[to]
 		}
@@ -243,6 +241,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		}
 		if r.node == r.replaced {
 			return nil // the file changed between the kernel's two lookups of one name
+		}
+		if r.replaced != nil && isSameFile(f.infoOf(r.node), f.infoOf(r.replaced)) {
+			return syscall.ESTALE // Once the kernel has looked again, it knows that there is nothing to do.
 		}
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
 			return err
@@ -263,7 +264,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 // A renaming moves node from one directory to a name in another.
 type renaming struct {
 	node, from, to *node
-	name           string
+	oldName, name  string
 	replaced       *node // may be nil
 	noReplace      bool
 }
@@ -286,10 +287,18 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 	}
 	return f.enter(ctx, weight, func() error {
 		f.mu.Lock()
-		from, to := path.Join(r.from.path(), n.name), path.Join(r.to.path(), r.name)
+		from, to := path.Join(r.from.path(), r.oldName), path.Join(r.to.path(), r.name)
 		f.mu.Unlock()
 		if r.replaced != nil && weight == wholeGate {
 			if err := f.checkEmpty(r.replaced); err != nil {
+				return err
+			}
+		}
+		var replacedNames int
+		if r.replaced != nil {
+			var err error
+			replacedNames, err = f.countNames(ctx, r.replaced, to)
+			if err != nil {
 				return err
 			}
 		}
@@ -302,10 +311,10 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if r.replaced != nil {
-			r.replaced.bury()
+			f.unlinked(r.replaced, r.to, r.name, replacedNames)
 		}
-		n.detach()
-		n.attach(r.to, r.name)
+		n.dropName(r.from, r.oldName)
+		n.addName(r.to, r.name)
 		n.info.ChangeTime = now
 		n.info.Epoch = max(n.info.Epoch, epoch)
 		n.changed = f.next()
@@ -320,6 +329,9 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, from, to string, now
 		rename = client.RenameNoReplace
 	}
 	changes := []client.Change{rename(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now})}
+	if f.infoOf(r.node).IsLinked() {
+		changes = changes[:1] // Setting attributes would need the right to write at every name.
+	}
 	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes}
 	if f.deferFor(ctx, r.node, t, f.planRename(ctx, r, from, to, now)) {
 		return 0, nil

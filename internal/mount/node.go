@@ -28,21 +28,24 @@ const (
 // A node is an inode that the kernel knows: a directory's path, or one version
 // of a file together with what this mount has written to it since.
 type node struct {
-	id uint64
+	id      uint64
+	fileKey uint64 // its place in fileSystem.files
 	// lock is held to use draft's bytes, and to change or move the entry.
 	lock mutex
 
 	// The rest is guarded by fileSystem.mu.
-	parent   *node
-	name     string
-	children map[string]*node // what each name was last found to be
-	info     client.Info      // its ID is 0 if that is not known
-	lookups  uint64           // the kernel's references
-	changed  uint64           // the serial of the last change made here
-	gone     bool             // it was removed or replaced
-	vanished bool             // the last lookup in it found that another machine has taken it away
-	movedTo  string           // where another machine has put it
-	misses   int              // of a directory: how many of its files had to be fetched
+	parent    *node
+	name      string
+	aliases   []alias          // its other names, if it is a linked file
+	children  map[string]*node // what each name was last found to be
+	info      client.Info      // its ID is 0 if that is not known
+	lookups   uint64           // the kernel's references
+	changed   uint64           // the serial of the last change made here
+	wasLinked bool             // it has had several names
+	gone      bool             // it was removed or replaced
+	vanished  bool             // the last lookup in it found that another machine has taken it away
+	movedTo   string           // where another machine has put it
+	misses    int              // of a directory: how many of its files had to be fetched
 
 	// Of a directory in which files have been created here.
 	created      time.Time // the last of them
@@ -96,6 +99,7 @@ func (n *node) attach(dir *node, name string) {
 
 // detach keeps lookups from finding n. It stays usable for whoever has it open.
 func (n *node) detach() {
+	n.dropAliases()
 	if n.parent != nil && n.parent.children[n.name] == n {
 		delete(n.parent.children, n.name)
 	}
@@ -142,6 +146,10 @@ func (f *fileSystem) register(n, dir *node, name string) {
 	n.changed = n.id
 	n.attach(dir, name)
 	f.nodes[n.id] = n
+	if !n.info.IsDir() {
+		n.fileKey = inode(&n.info)
+		f.files[n.fileKey] = n
+	}
 	if len(f.nodes) > maxNodes {
 		select {
 		case f.crowded <- struct{}{}:
@@ -276,13 +284,16 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := dir.children[name]
+	if !missing && !info.IsDir() {
+		n = f.share(dir, name, &info, began)
+	}
 	switch dir.vanished = err == errDirGone; {
 	case n != nil && (n.draft != nil || !missing && n.info.Epoch > info.Epoch):
 	case n != nil && n.changed > began:
 		return nil, errOvertaken
 	case missing:
 		if n != nil {
-			n.detach()
+			n.dropName(dir, name)
 		}
 		return nil, nil
 	case n != nil && n.shows(&info):
@@ -347,6 +358,9 @@ func (f *fileSystem) refreshRoot(ctx context.Context, root *node) {
 		info, err := f.source().stat(ctx, "/", false)
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if err == nil {
+			root.info.Links = info.Links
+		}
 		if now := time.Now(); err == nil && root.info.Tree != info.Tree {
 			root.info.Tree, root.info.ModTime, root.info.ChangeTime = info.Tree, now, now
 		}
@@ -368,6 +382,9 @@ func (f *fileSystem) collect(n *node) {
 	if n.lookups == 0 && n.opens == 0 && n.id != fuse.FUSE_ROOT_ID {
 		n.detach()
 		delete(f.nodes, n.id)
+		if f.files[n.fileKey] == n {
+			delete(f.files, n.fileKey)
+		}
 	}
 }
 

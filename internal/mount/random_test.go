@@ -240,6 +240,8 @@ var operations = []struct {
 	{"rename-noreplace", func(s *side) (any, error) {
 		return nil, unix.Renameat2(unix.AT_FDCWD, s.path(), unix.AT_FDCWD, s.path(), unix.RENAME_NOREPLACE)
 	}},
+	{"link", func(s *side) (any, error) { return nil, unix.Link(s.path(), s.path()) }},
+	{"link", func(s *side) (any, error) { return nil, unix.Link(s.path(), s.path()) }},
 	{"symlink", func(s *side) (any, error) { return nil, unix.Symlink(pick(s, "a", "c", "b/d"), s.path()) }},
 	{"chmod", func(s *side) (any, error) { return nil, unix.Chmod(s.path(), s.mode()) }},
 	{"fchmod", func(s *side) (any, error) { return nil, unix.Fchmod(s.fd(), s.mode()) }},
@@ -265,7 +267,7 @@ func describeStat(st *unix.Stat_t) string {
 	if st.Mtim.Sec > 1e8 { // it is from the clock, not from utimes
 		st.Mtim = unix.Timespec{}
 	}
-	return fmt.Sprintf("mode %o size %d owner %d:%d linked %v mtime %v", st.Mode, st.Size, st.Uid, st.Gid, st.Nlink > 0, st.Mtim)
+	return fmt.Sprintf("mode %o size %d owner %d:%d links %d mtime %v", st.Mode, st.Size, st.Uid, st.Gid, st.Nlink, st.Mtim)
 }
 
 func describe(path string) (string, error) {

@@ -142,6 +142,7 @@ var errnos = []struct {
 	{client.ErrConflict, syscall.ESTALE},
 	{client.ErrPinned, syscall.EBUSY},
 	{client.ErrCrossZone, syscall.EXDEV},
+	{client.ErrTooManyLinks, syscall.EMLINK},
 	{client.ErrTooLarge, syscall.E2BIG},
 	{client.ErrNameTooLong, syscall.ENAMETOOLONG},
 	{client.ErrNoSpace, syscall.ENOSPC},

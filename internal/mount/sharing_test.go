@@ -427,7 +427,6 @@ func TestSpecialFilesAndWhatIsMissing(t *testing.T) {
 		t.Errorf("the mount's own attributes show: %d, %v", n, err)
 	}
 	write(t, a+"/f", "")
-	wantErr(t, os.Link(a+"/f", a+"/g"), syscall.EPERM)
 	wantErr(t, unix.Renameat2(unix.AT_FDCWD, a+"/f", unix.AT_FDCWD, a+"/fifo", unix.RENAME_EXCHANGE), syscall.EINVAL)
 	_, err := unix.Open(a, unix.O_TMPFILE|unix.O_RDWR, 0o644)
 	wantErr(t, err, syscall.EOPNOTSUPP)

@@ -115,8 +115,9 @@ func (f *fileSystem) planned() source {
 	return withOverlay{queue: f.queue, saved: func() source { return fresh{f.client} }}
 }
 
-// touching adds to effects that the directories of their paths change their times.
-func (f *fileSystem) touching(ctx context.Context, effects ...effect) []effect {
+// touching adds to effects that the directories of their paths change their times,
+// and gain a number of subdirectories.
+func (f *fileSystem) touching(ctx context.Context, subdirs int, effects ...effect) []effect {
 	now := time.Now()
 	for _, e := range effects {
 		at := path.Dir(e.path)
@@ -126,6 +127,7 @@ func (f *fileSystem) touching(ctx context.Context, effects ...effect) []effect {
 		}
 		dir.ModTime = now
 		dir.ChangeTime = now
+		dir.Links = linkCount(&dir) + subdirs
 		effects = append(effects, effect{path: at, info: &dir})
 	}
 	return effects
@@ -137,15 +139,20 @@ func (f *fileSystem) planCreate(ctx context.Context, at string, info client.Info
 		if _, err := f.planned().stat(ctx, at, false); !errors.Is(err, client.ErrNotExist) {
 			return nil
 		}
-		return f.touching(ctx, effect{path: at, info: &info})
+		subdirs := 0
+		if info.IsDir() {
+			subdirs = 1
+		}
+		return f.touching(ctx, subdirs, effect{path: at, info: &info})
 	}
 }
 
 // entryOf returns the entry at a path if it is the one that n stands for, or nil.
+// It is nil for a linked file too, whose other names the overlay cannot find.
 func (f *fileSystem) entryOf(ctx context.Context, n *node, at string) *client.Info {
 	known := f.infoOf(n)
 	found, err := f.planned().stat(ctx, at, false)
-	if err != nil || found.IsDir() != known.IsDir() || !found.IsDir() && inode(&found) != inode(&known) {
+	if err != nil || found.IsLinked() || found.IsDir() != known.IsDir() || !found.IsDir() && inode(&found) != inode(&known) {
 		return nil
 	}
 	found.Epoch = max(found.Epoch, known.Epoch)
@@ -169,12 +176,13 @@ func (f *fileSystem) planRemove(ctx context.Context, n *node, at string) plan {
 		if info == nil {
 			return nil
 		}
-		if info.IsDir() {
-			for range f.planned().list(ctx, at) {
-				return nil
-			}
+		if !info.IsDir() {
+			return f.touching(ctx, 0, effect{path: at})
 		}
-		return f.touching(ctx, effect{path: at})
+		for range f.planned().list(ctx, at) {
+			return nil
+		}
+		return f.touching(ctx, -1, effect{path: at})
 	}
 }
 
@@ -186,13 +194,13 @@ func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to strin
 			return nil
 		}
 		target, err := f.planned().stat(ctx, to, false)
-		mayReplace := err == nil && !target.IsDir() && !r.noReplace
+		mayReplace := err == nil && !target.IsDir() && !target.IsLinked() && !r.noReplace
 		if !mayReplace && !errors.Is(err, client.ErrNotExist) {
 			return nil
 		}
 		moved.Name = r.name
 		moved.ChangeTime = now
-		return f.touching(ctx, effect{path: from}, effect{path: to, info: moved})
+		return f.touching(ctx, 0, effect{path: from}, effect{path: to, info: moved})
 	}
 }
 
