@@ -15,12 +15,6 @@ import (
 	"forkguard.dev/forkguard/internal/mount"
 )
 
-func lstat(t *testing.T, path string) (st unix.Stat_t) {
-	t.Helper()
-	check(t, unix.Lstat(path, &st))
-	return st
-}
-
 func wantLinks(t *testing.T, f *os.File, want int) {
 	t.Helper()
 	var st unix.Stat_t
