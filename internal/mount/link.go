@@ -3,9 +3,12 @@
 package mount
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -128,6 +131,9 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		if n == nil {
 			return syscall.ESTALE
 		}
+		if err := f.permitLink(ctx, caller(in.Caller), n); err != nil {
+			return err
+		}
 		if err := f.permit(ctx, caller(in.Caller), dir, fuse.W_OK|fuse.X_OK); err != nil {
 			return err
 		}
@@ -143,6 +149,26 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 			return f.enter(ctx, 1, func() error { return f.link(ctx, n, dir, name, out) })
 		})
 	})
+}
+
+// protectsLinks reports whether this machine has fs.protected_hardlinks on, as most do.
+var protectsLinks = sync.OnceValue(func() bool {
+	setting, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks")
+	return !bytes.HasPrefix(setting, []byte("0"))
+})
+
+// permitLink does the part of that protection that needs modes to be checked: only its
+// owner may link a file without the rights to read and write it.
+func (f *fileSystem) permitLink(ctx context.Context, who caller, n *node) error {
+	info := f.infoOf(n)
+	if !protectsLinks() || who.owns(&info) {
+		return nil
+	}
+	err := f.allow(ctx, who, n, fuse.R_OK|fuse.W_OK)
+	if err == syscall.EACCES {
+		return syscall.EPERM
+	}
+	return err
 }
 
 func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *fuse.EntryOut) error {

@@ -193,3 +193,18 @@ func TestToolsKeepHardLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrangerLinksOnlyWhatALocalDiskWouldAllow(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	var outcomes []string
+	for _, dir := range []string{publicDir(t), mountAs(t, startCluster(t), "alice", mount.Options{})} {
+		run(t, dir, "mkdir -m 777 d; touch d/closed d/open; chmod 644 d/closed; chmod 666 d/open")
+		closed := as(1000, func() error { return unix.Link(dir+"/d/closed", dir+"/d/a") })
+		opened := as(1000, func() error { return unix.Link(dir+"/d/open", dir+"/d/b") })
+		outcomes = append(outcomes, fmt.Sprint(closed, opened))
+	}
+	if outcomes[0] != outcomes[1] {
+		t.Errorf("the disk gives %s, and the mount %s", outcomes[0], outcomes[1])
+	}
+}
