@@ -42,11 +42,16 @@ type Survey struct {
 // Survey is what an administrator looks at before [Client.Resume]. It works
 // under an alarm, and changes no file and no policy. progress is called now and then.
 func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, audited Audited) (err error) {
+	err = c.onServersHistory(ctx, progress, func(on *Client, _ *Auditor, audited Audited) (err error) {
 		s = &Survey{Audited: audited}
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
 		}
+		warning, err := c.horizonWarning(ctx, on, audited)
+		if err != nil {
+			return err
+		}
+		s.Differences = append(warning, s.Differences...)
 		s.Own, err = on.device.Holds(ctx, c.device.Head())
 		return err
 	})
@@ -55,7 +60,7 @@ func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err er
 
 // onServersHistory audits what the servers show, and calls do with a client
 // that is on it: c itself, or its successor if c has an alarm.
-func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(*Client, Audited) error) error {
+func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(*Client, *Auditor, Audited) error) error {
 	alarmed, err := c.alarmed(ctx)
 	if err != nil && !alarmed {
 		return err
@@ -72,11 +77,12 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 		}
 		defer on.device.Close(ctx)
 	}
-	audited, err := on.Auditor().Advance(ctx, progress)
+	auditor := on.Auditor()
+	audited, err := auditor.Advance(ctx, progress)
 	if err != nil {
 		return err
 	}
-	return do(on, audited)
+	return do(on, auditor, audited)
 }
 
 // Resume signs a head of the servers' history as the one to go on from, after
@@ -84,13 +90,13 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // [Client.Recover]. If this device had one, it recovers too, under the same
 // conditions of use; otherwise the Recovery is nil.
 //
-// The same amendment takes away again what this device knew to be taken away:
+// It first takes away again what this device knew to be taken away:
 // devices, administrators' rights, places in groups and rules, and the right to vouch.
 // If a revoked administrator has amended that history, before the head or after it,
 // it also shuts out every device and node that this device does not know. It replaces
 // every zone's key, since nobody can say who got the old ones on the other side.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Recovery, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, _ Audited) error {
+	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, _ Audited) error {
 		holds, err := on.device.Holds(ctx, format.Head(head))
 		if err != nil {
 			return err
@@ -99,18 +105,20 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 			return because(ErrInvalid, "the history that the servers show does not go through that head")
 		}
 		had := c.device.Known()
-		lost := on != c && !on.device.Follows(had)
-		err = on.amend(ctx, "resume", "", func(d *draft) error {
-			d.Settings.Generation, d.Settings.Resume = max(had.Settings.Generation, d.Settings.Generation)+1, format.Head(head)
-			d.rotate = true
-			if !lost {
-				return nil
-			}
-			branch, err := c.branchOf(ctx, on, d.before)
-			if err != nil {
+		lost := c.lostAmendments(on)
+		if lost {
+			if err := c.takeBack(ctx, on); err != nil {
 				return err
 			}
-			return on.carryOver(ctx, d, branch)
+			if err := auditFrom(ctx, auditor, head, progress); err != nil {
+				return err
+			}
+		}
+		err = on.amend(ctx, "resume", "", func(d *draft) error {
+			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
+			d.Settings.Resume = format.Head(head)
+			d.rotate = !lost // otherwise takeBack has done so
+			return nil
 		})
 		if err == nil && on != c {
 			r, err = c.succeed(ctx, on)
@@ -118,6 +126,50 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 		return err
 	})
 	return r, fail("resume", "", err)
+}
+
+// lostAmendments reports whether next's history lacks an amendment that c knows.
+func (c *Client) lostAmendments(next *Client) bool {
+	return next != c && !next.device.Follows(c.device.Known())
+}
+
+// takeBack takes away on next's history what c knows to be taken away.
+func (c *Client) takeBack(ctx context.Context, next *Client) error {
+	return next.amend(ctx, "resume", "", func(d *draft) error {
+		d.rotate = true
+		branch, err := c.branchOf(ctx, next, d.before)
+		if err != nil {
+			return err
+		}
+		return next.carryOver(ctx, d, branch)
+	})
+}
+
+// auditFrom makes sure that everything after a head has been replayed. Until
+// takeBack's amendment applied, keys that were revoked could forge a state. The
+// amendment that starts the generation signs the place of that one, so whoever
+// recovers is on the state that this audit has reached.
+func auditFrom(ctx context.Context, auditor *Auditor, head Head, progress func()) error {
+	audited, err := auditor.Advance(ctx, progress)
+	if err == nil && audited.From > head.Size {
+		return because(ErrInvalid, "the servers say that the history after that head has expired, so it cannot be audited: look at the history again")
+	}
+	return err
+}
+
+// horizonWarning says so if an audit began at a horizon that keys could have dated
+// which c knows to have lost their power. Nothing can show that horizon to be true,
+// for the servers need not have c's history any more.
+func (c *Client) horizonWarning(ctx context.Context, next *Client, audited Audited) ([]string, error) {
+	if audited.From <= 1 || !c.lostAmendments(next) {
+		return nil, nil
+	}
+	branch, err := c.branchOf(ctx, next, next.device.Known())
+	if err != nil || len(branch.Usurpers)+len(branch.Objections()) == 0 {
+		return nil, err
+	}
+	const warning = "WARNING: the history before epoch %d was not audited, on the word of %s. It lacks a withdrawal of rights, so their former holders could have forged it: check the files too"
+	return []string{fmt.Sprintf(warning, audited.From, strings.Join(audited.Daters, " and "))}, nil
 }
 
 // branchOf holds a policy of next's history against the one that this client has.
@@ -142,7 +194,7 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 // any amendment that c knows was cut off.
 func (c *Client) differences(ctx context.Context, next *Client) (lines []string, err error) {
 	had := c.device.Known()
-	if next == c || next.device.Follows(had) {
+	if !c.lostAmendments(next) {
 		return nil, nil
 	}
 	branch, err := c.branchOf(ctx, next, next.device.Known())

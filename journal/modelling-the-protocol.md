@@ -48,7 +48,10 @@ These were first found by hand, while working out what the model had to say. The
   number. Both sides then have one policy, and a forged vector makes their sealed notes say "consistent".
 - **`resume` opened the window again.** On a branch that lacks a revocation the revoked keys count, and a device that recovers
   starts with no memory. They could forge a state between the administrator's audit and her amendment, or date a forged horizon for
-  the audit to start from. So she revokes first, audits through that, and only then raises the generation. She takes no horizon that is not on her own history.
+  the audit to start from. So she revokes first, audits through that, and only then raises the generation. We meant her to take only a horizon
+  that lies on her own history, but servers that were restored from a backup cannot prove that. Refusing every horizon would
+  rule out recovery from a disaster. So one after her head is refused, and one before it gets a warning, which is a real gap.
+  Real clients meet these attacks in `internal/lab/hostile/branch/resume_window_test.go`.
 - **`recover` trusted that she knew of the revocation.** If she did not, the thief enrols a friend and revokes himself, and nothing looks
   revived. So a device refuses a policy while anything stands that a key granted which it knows to be revoked.
 

@@ -70,7 +70,7 @@ func TestEarlierRulesFail(t *testing.T) {
 		{name: "a vouch names no policy", file: "vouch.pml", settings: vouchesAlone + "VOUCH_POLICY=0", violation: fooledDevice},
 		{name: "amendments are ordered again", file: "vouch.pml", settings: vouchesAlone + "VOUCH_BASE=1", violation: fooledDevice},
 		{name: "muted vouchers", file: "vouch.pml", settings: unplaced + "VOUCH_BASE=1 MUTE=1 MARK_POLICY=0", violation: fooledDevice},
-		{name: "resume only revokes again", file: "resume.pml", settings: "RESUME_UNDOES=0 RECOVER_REFUSES=0 OWN_HORIZON=0 REVOKE_FIRST=0 FORGERY=0", violation: thiefSurvives},
+		{name: "resume only revokes again", file: "resume.pml", settings: "RESUME_UNDOES=0 RECOVER_REFUSES=0 WHOLE_AUDIT=0 REVOKE_FIRST=0 FORGERY=0", violation: thiefSurvives},
 	})
 }
 
@@ -86,7 +86,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "seals", file: "notes.pml", settings: "SEALS=0 FORGERY=0", violation: missedFork},
 		{name: "views", file: "notes.pml", settings: "VIEWS=0 FORGERY=0", violation: missedFork},
 		{name: "resume undoes enrolments", file: "resume.pml", settings: "RESUME_UNDOES=0 FORGERY=0", violation: thiefSurvives},
-		{name: "resume refuses a horizon", file: "resume.pml", settings: "OWN_HORIZON=0", violation: falseResume},
+		{name: "resume refuses a horizon", file: "resume.pml", settings: "WHOLE_AUDIT=0", violation: falseResume},
 		{name: "resume revokes first", file: "resume.pml", settings: "REVOKE_FIRST=0", violation: falseResume},
 		{name: "recover refuses enrolments", file: "resume.pml", settings: "RECOVER_REFUSES=0", violation: thiefSurvives},
 		{name: "recover refuses revived keys", file: "resume.pml", settings: "REVIVED=0", violation: thiefSurvives},

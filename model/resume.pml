@@ -20,8 +20,8 @@
 #ifndef RESUME_UNDOES /* Alice shuts out whoever was enrolled by a key that she knows was revoked. */
 #define RESUME_UNDOES 1
 #endif
-#ifndef OWN_HORIZON /* Her audit starts only at a horizon that lies on her own history. */
-#define OWN_HORIZON 1
+#ifndef WHOLE_AUDIT /* She does not go on if her audit skipped to a horizon. For one before her head, the program only warns. */
+#define WHOLE_AUDIT 1
 #endif
 #ifndef REVOKE_FIRST /* She revokes again and audits through that, and only then raises the generation. */
 #define REVOKE_FIRST 1
@@ -73,7 +73,7 @@ inline grow(mayAmend) {
 /* An audit skips to the horizon, which hostile keys can date, and replays the rest. */
 inline audit() {
 	if
-	:: lastForged > audited && !(OWN_HORIZON && aliceKnows) ->
+	:: lastForged > audited && !(WHOLE_AUDIT && aliceKnows) ->
 		printf("the audit starts at a horizon in epoch %d\n", lastForged)
 	:: lastForged <= audited
 	fi;

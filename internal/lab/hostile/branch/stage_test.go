@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,9 @@ type stage struct {
 	genesis format.Genesis
 	blocks  sync.Map
 	scripts sync.Map // from a device's key to its script
+
+	// admitsForks has a device that is on another history shown so, as honest nodes do.
+	admitsForks atomic.Bool
 }
 
 // A script runs after a device's hello. It reports whether the session goes on.
@@ -181,6 +185,15 @@ func (s *stage) serve(conn *wire.Conn) {
 	})
 }
 
+func (s *stage) refuseOtherHistory(conn *wire.Conn, head format.Head) bool {
+	divergence := s.Divergence(head)
+	if divergence != nil {
+		conn.Send(wire.KindDiverged, divergence)
+		conn.Recv() // until the device hangs up
+	}
+	return divergence != nil
+}
+
 func (s *stage) serveSession(conn *wire.Conn) {
 	var cursor Cursor
 	for {
@@ -194,6 +207,9 @@ func (s *stage) serveSession(conn *wire.Conn) {
 			var hello wire.Hello
 			codec.Decode(body, &hello)
 			cursor.Size = hello.Accepted
+			if s.admitsForks.Load() && s.refuseOtherHistory(conn, hello.Head) {
+				return
+			}
 			run, scripted := s.scripts.Load(conn.Peer)
 			if scripted && !run.(script)(conn, &cursor) {
 				return
