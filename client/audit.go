@@ -15,11 +15,14 @@ import (
 
 // An Auditor replays the history itself, whoever vouched for it. It is not safe
 // for concurrent use.
-type Auditor struct{ audit *device.Audit }
+type Auditor struct {
+	device *device.Device
+	audit  *device.Audit
+}
 
 // Auditor returns one that starts at the genesis, or at the oldest state that
 // the policy has servers keep.
-func (c *Client) Auditor() *Auditor { return &Auditor{c.device.Audit()} }
+func (c *Client) Auditor() *Auditor { return &Auditor{c.device, c.device.Audit()} }
 
 // Audited is a stretch of history that was replayed and found true.
 type Audited struct {
@@ -27,8 +30,9 @@ type Audited struct {
 	Head       Head
 	Structures uint64 // updates, amendments and seals
 	// Daters are the users on whose word the history before From has expired.
-	// Unless one is an administrator, they and the servers could have hidden a
-	// false epoch there, if this device did no work shortly before it.
+	// Unless one is still an administrator, and that device is not revoked, they and
+	// the servers could have hidden a false epoch there, if this device did no work
+	// shortly before it.
 	Daters     []string
 	AdminDated bool
 }
@@ -41,7 +45,7 @@ func (a *Auditor) Advance(ctx context.Context, progress func()) (Audited, error)
 	audited := Audited{Head: Head(a.audit.Head), Structures: a.audit.Structures}
 	if h := a.audit.From; h != nil {
 		audited.From = h.Size()
-		audited.Daters, audited.AdminDated = h.Daters()
+		audited.Daters, audited.AdminDated = h.Daters(a.device.Known())
 	}
 	return audited, fail("audit", "", err)
 }

@@ -199,3 +199,19 @@ func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
 	}
 	bob.ok(cluster.Client("bob").OpenInfo(info).Verify(bob.ctx, io.Discard))
 }
+
+// The file comes and goes within one epoch, so no old state holds it.
+func TestLogShowsNoVersionFromBeforeProtection(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	bob.apply(client.Mkdir("/keys", none))
+	bob.apply(bob.file("/keys/release.pub", "Bob's key"), client.Remove("/keys/release.pub"))
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/keys", Writers: who("alice"), Protected: true}))
+	alice.apply(alice.file("/keys/release.pub", "the real key"))
+	var writers []string
+	err := alice.Log("/keys/release.pub").Each(alice.ctx, func(v client.Version) bool {
+		writers = append(writers, v.User)
+		return true
+	})
+	alice.same(writers, "alice")
+	alice.is(err, client.ErrUnprotected)
+}

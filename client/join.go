@@ -103,10 +103,7 @@ func (i *Invite) code(c *codec.Coder) {
 // where its servers are, and how far its policy has come as far as c knows. It is
 // not secret and admits nobody, but it must reach the newcomer unchanged.
 func (c *Client) Invitation() string {
-	invite := Invite{FS: c.fs, policy: verify.Invitation{Policy: c.fs}}
-	if p := c.device.Known(); p != nil {
-		invite.policy = verify.Invitation{Number: p.Number, Policy: p.Hash}
-	}
+	invite := Invite{FS: c.fs, policy: c.device.Invitation()}
 	for _, n := range c.nodes() {
 		if n.State == format.NodeActive && len(invite.nodes) < maxInvited {
 			invite.nodes = append(invite.nodes, n)

@@ -72,5 +72,6 @@ With the table ignored, seed 29 fails.
 - The table takes about 10 bytes for each device that has ever declared, in every note and in every reply with a whole vector.
   After a recovery every device has, so that is 40 KB with 4,000 devices. I wanted to spare recovered devices the declaration. They need it: a structure
   that was in flight before the split can take the same counter on another branch of the new generation.
-- A client that has missed more than 16 declarations is sent the whole table, and any user can declare as often as it can save.
+- A client that has missed declarations by 16 devices or more is sent the whole table. At first 17 by any one device were enough:
+  see [attacking-the-changes](attacking-the-changes.md).
 - A disk image that is rolled back keeps its identity. The threat model says what follows.

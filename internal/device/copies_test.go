@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
@@ -143,10 +145,15 @@ func TestANewUpdateIsSavedThoughItsCounterWasUsedLongAgo(t *testing.T) {
 
 // awaitLink serves Bob until he has signed a link, and leaves that unordered.
 func (s *stage) awaitLink() *verify.Op {
+	return s.awaitSigned(func(op *verify.Op) bool { return op.Update.Link != nil })
+}
+
+// awaitSigned is awaitLink for any counted structure.
+func (s *stage) awaitSigned(wanted func(*verify.Op) bool) *verify.Op {
 	for s.ctx.Err() == nil {
 		c, reads := s.view()
 		for _, op := range c.Pending {
-			if op.Update.Link != nil {
+			if wanted(op) {
 				return op
 			}
 			s.OrderOps(op)
@@ -157,7 +164,7 @@ func (s *stage) awaitLink() *verify.Op {
 		s.answer()
 		runtime.Gosched()
 	}
-	s.t.Fatal("no link came")
+	s.t.Fatal("no such structure came")
 	return nil
 }
 
@@ -214,5 +221,82 @@ func TestAHomeDeclaresItselfOnceIfItWasCopied(t *testing.T) {
 				t.Errorf("its note is of copy %x, with the table %x", note.Copy, note.Copies)
 			}
 		})
+	}
+}
+
+// A removal leaves no stamp behind, so two copies that make the same one at the
+// same head sign the same link.
+func TestTwoCopiesThatRemoveOneProtectedFileRaiseNoAlarm(t *testing.T) {
+	s := newStage(t)
+	s.save(fx.Do(format.MakeDir, "keys"))
+	s.amend(fx.Protect("keys", 1))
+	s.answer()
+	s.wantSaved(s.submit(fx.Write("keys/a", 1)))
+	twin := s.twin()
+	removal := fx.Do(format.Remove, "keys/a")
+	removing := s.submit(removal)
+
+	// Bob gets the turn, but hears of it only when it has lapsed and the twin has one.
+	s.OrderOps(s.awaitSigned(func(op *verify.Op) bool { return op.Update.Announcement != nil }))
+	for range firstLease {
+		s.Order(nil)
+	}
+	twin.Count(seal)
+	for twin.Size() < s.Size() || len(twin.Pending) > 0 {
+		fx.Must(twin.Accept(s.Answer(twin, nil, s.Size(), nil)))
+	}
+	do(s.Server, twin, fx.Announce(twin.Policy, 2, firstLease))
+	for c, _ := s.view(); c.Size() < s.Size(); c, _ = s.view() {
+		c.Pending = nil
+		fx.Must(0, s.send(s.Answer(c, nil, s.Size(), nil)))
+	}
+	s.answer()
+	for s.ctx.Err() == nil { // until Bob has signed a link, or begun again
+		if c, reads := s.view(); len(c.Pending)+len(reads) > 0 {
+			break
+		}
+		runtime.Gosched()
+	}
+
+	update := fx.Update(twin.Policy, removal)
+	tip := s.Tip().State.Look(new(tree.Walk), &format.Query{Path: fx.Path("keys")}).Tip
+	update.Update.Link = team.Link(bob, 1, tip, format.Hash{}, twin.Head.Head())
+	do(s.Server, twin, update)
+	if s.exists("keys/a") {
+		t.Fatal("the twin did not remove the file")
+	}
+	if saved, err := s.wait(removing); err != nil || saved.Result.Status != format.NotFound {
+		t.Errorf("Bob's removal gives %v: %v", saved.Result.Status, err)
+	}
+}
+
+func TestTheJournalTakesOnlyNewDeclarations(t *testing.T) {
+	s := newStage(t)
+	s.wantSaved(s.submit(fx.Write("f", 1)))
+	var table format.Copies
+	for d := range format.DeviceID(4000) {
+		table = append(table, format.Declaration{Device: 2 * d, Copy: format.CopyID{1}})
+	}
+	declare := func(next format.Copies) (bytes int) {
+		table = next
+		memory := s.bob.v.Memory
+		memory.Copies = table
+		memory.Standing.Vector = slices.Clone(memory.Standing.Vector)
+		memory.Standing.Vector.Add(format.DeclarationsSlot, uint32(s.bob.journal.size))
+		before := s.bob.journal.size
+		fx.Must(0, s.bob.journal.write(entry{Standing: &memory.Standing}, &memory, nil))
+		return s.bob.journal.size - before
+	}
+	s.bob.mu.Lock()
+	defer s.bob.mu.Unlock()
+	declare(table)
+	for _, d := range []format.DeviceID{6, 7, 9000} {
+		if bytes := declare(table.With(format.Declaration{Device: d, Copy: format.CopyID{2}})); bytes > 2000 {
+			t.Errorf("one declaration adds %d bytes", bytes)
+		}
+	}
+	_, memory, _, err := openJournal(s.bob.config.Dir)
+	if err != nil || !slices.Equal(memory.Copies, table) {
+		t.Errorf("the journal gives a table of %d: %v", len(memory.Copies), err)
 	}
 }

@@ -185,6 +185,22 @@ func (d *Device) policyChanged() {
 // Known returns the policy at the accepted head, or nil before the first contact.
 func (d *Device) Known() *state.Policy { return d.known.Load() }
 
+// Invitation names the newest version of the policy that the device has heard of.
+// Until it has met its own invitation, that is the one.
+func (d *Device) Invitation() verify.Invitation {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.v.Invited != nil:
+		return *d.v.Invited
+	case d.v.Policy != nil:
+		return verify.Invitation{Number: d.v.Policy.Number, Policy: d.v.Policy.Hash}
+	case d.config.Invited != nil:
+		return *d.config.Invited
+	}
+	return verify.Invitation{Policy: d.config.FS}
+}
+
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
 func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {

@@ -39,8 +39,8 @@ type entry struct {
 	Version  uint8
 	Progress verify.Progress
 	Standing *verify.Standing
-	Copies   *format.Copies
-	Identity *format.Hash // of the file, in its first entry: see identity.go
+	Copies   *format.Copies // the whole table in the first entry, and after that what is new
+	Identity *format.Hash   // of the file, in its first entry: see identity.go
 	Floors   *floors
 	Signed   []wire.Request // new counted structures, with their blocks
 	Dropped  bool           // all earlier ones are given up
@@ -105,7 +105,8 @@ type journal struct {
 	buf          []byte
 	size, base   int
 	policy       format.Hash
-	declarations uint32 // that the last table of copies in the file reflects
+	copies       format.Copies // the table that the file gives
+	declarations uint32        // that this table reflects
 
 	syncing sync.Mutex // held for the length of a sync, and to replace the file
 
@@ -184,7 +185,7 @@ func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, er
 			m.Standing = *e.Standing
 		}
 		if e.Copies != nil {
-			m.Copies = *e.Copies
+			m.Copies = withAll(m.Copies, *e.Copies)
 		}
 		if e.Floors != nil {
 			m.Floors = *e.Floors
@@ -198,6 +199,16 @@ func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, er
 	return unsettled, nil
 }
 
+func withAll(table, declarations format.Copies) format.Copies {
+	if len(table) == 0 {
+		return declarations
+	}
+	for _, d := range declarations {
+		table = table.With(d)
+	}
+	return table
+}
+
 func (j *journal) policyPath(h format.Hash) string {
 	return filepath.Join(j.dir, policyPrefix+h.String()[:32])
 }
@@ -209,7 +220,8 @@ func (j *journal) write(e entry, m *verify.Memory, inFlight []*flight) error {
 		return j.fail(j.rewrite(m, inFlight))
 	}
 	if n := m.Standing.Vector.At(format.DeclarationsSlot); e.Standing != nil && n != j.declarations {
-		e.Copies = &m.Copies
+		e.Copies = new(m.Copies.Since(j.copies))
+		j.copies = m.Copies
 		j.declarations = n
 	}
 	j.entry = e
@@ -249,6 +261,7 @@ func (j *journal) rewrite(m *verify.Memory, inFlight []*flight) error {
 	if err != nil {
 		return err
 	}
+	j.copies = m.Copies
 	j.declarations = m.Standing.Vector.At(format.DeclarationsSlot)
 	if policy != j.policy {
 		os.Remove(j.policyPath(j.policy))

@@ -77,18 +77,23 @@ func (d *Device) checkHorizon(e *proof.Expiry, head format.Head, policy *state.P
 		h.Marks = e.Marks
 	}
 	if err := d.sightings.Allow(h.Size(), policy.Retention(), now); err != nil {
-		users, _ := h.Daters()
+		users, _ := h.Daters(d.v.Policy)
 		return nil, d.blameClock(fmt.Errorf("%w; the horizon was dated by %q", err, users), now)
 	}
 	return h, nil
 }
 
 // Daters returns the users whose marks prove the horizon, and whether one of them
-// is an administrator.
-func (h *Horizon) Daters() (users []string, admin bool) {
+// is an administrator by the present policy too. A key that has been revoked can
+// still date any state from before that.
+func (h *Horizon) Daters(now *state.Policy) (users []string, admin bool) {
 	for i := range h.Marks {
-		u := &h.Policy.Users[h.Policy.Devices[h.Marks[i].Structure.Device].User]
-		users, admin = append(users, u.Name), admin || u.Admin
+		id := h.Marks[i].Structure.Device
+		user := &h.Policy.Users[h.Policy.Devices[id].User]
+		users = append(users, user.Name)
+		if user.Admin && now.Device(id) != nil && now.Users[user.ID].Admin {
+			admin = true
+		}
 	}
 	slices.Sort(users)
 	return slices.Compact(users), admin
@@ -153,7 +158,10 @@ func (s Scan) advance() {
 // Trace finds what last changed a path as of a size.
 func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Scan) (*Step, error) {
 	head := d.head()
-	var step *Step
+	var (
+		step *Step
+		then *state.Policy
+	)
 	_, err := call(ctx, d, wire.CallTrace, &wire.Trace{At: at, Head: head.Size, Path: path}, func(t *proof.Trace) error {
 		policies, err := d.policiesOf(ctx, &t.Then, &t.Now)
 		if err != nil {
@@ -163,6 +171,7 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 		if err != nil {
 			return err
 		}
+		then = policies[0]
 		if step = (&Step{Traced: *traced, Policy: policies[1], Last: t.Epoch == nil}); step.Last {
 			err = d.startsAt(ctx, step.Size)
 		}
@@ -180,6 +189,9 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 	})
 	if err != nil {
 		return nil, err
+	}
+	if verify.RevisedBeforeProtection(then, d.Known(), path, step.Revisions) {
+		return nil, ErrUnprotected
 	}
 	if scan.advance(); len(step.Revisions) > 0 || step.Last && step.Before.Child != nil {
 		err = d.chained(ctx, step.Policy, path, step.Size, step.Quiet)

@@ -139,6 +139,9 @@ func (d *Device) takeTurn(u *format.Update, p *Pending) error {
 	case err != nil:
 		return err
 	case f.dropped || f.unknown:
+	case d.v.Standing.Vector.At(d.v.Device.Slot()) >= d.v.NextCounter():
+		// Another copy of the home has gone on, and may hold the turn. It could sign the
+		// very same link, which would then be in the chain though this one was dropped.
 	case status == format.OK:
 		p.turns++
 		return nil

@@ -63,3 +63,16 @@ func (cs Copies) With(d Declaration) Copies {
 	}
 	return slices.Concat(cs[:i], Copies{d}, rest)
 }
+
+// Since returns the declarations that an earlier table lacks.
+func (cs Copies) Since(old Copies) (changed Copies) {
+	for _, d := range cs {
+		for len(old) > 0 && old[0].Device < d.Device {
+			old = old[1:]
+		}
+		if len(old) == 0 || old[0] != d {
+			changed = append(changed, d)
+		}
+	}
+	return changed
+}

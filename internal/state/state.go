@@ -180,7 +180,7 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 func (e *Epoch) amend(a *format.Amendment) format.Status {
 	limit := e.walk.Cost() + MaxCost - len(codec.Encode(a))
 	e.walk.Charge(amendmentCost)
-	p, err := e.Policy.Amend(a.At(placeAfter(&e.before)))
+	p, err := e.Policy.Amend(a.At(placeAfter(&e.before, e.leaves)))
 	switch {
 	case errors.Is(err, ErrOutOfTurn):
 		return format.Conflict

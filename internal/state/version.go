@@ -52,15 +52,23 @@ func (p *Policy) Preview(a *format.Amendment) (*Policy, error) {
 // Placed returns the amendments that applied in an epoch, given its counted
 // structures and the header before it.
 func Placed(before *format.Header, counted []format.Counted) (applied []format.Amendment) {
+	var leaves []format.Hash // hashed only as far as an amendment needs
 	for i := range counted {
 		n := &counted[i]
-		if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK {
-			applied = append(applied, n.Structure.Amendment.At(placeAfter(before)))
+		if n.Structure.Op != format.OpAmend || n.Result.Status != format.OK {
+			continue
 		}
+		for _, earlier := range counted[len(leaves):i] {
+			leaves = append(leaves, format.CountedLeaf(earlier.Structure.Hash(), earlier.Structure.Signature, earlier.Result))
+		}
+		applied = append(applied, n.Structure.Amendment.At(placeAfter(before, leaves)))
 	}
 	return applied
 }
 
-func placeAfter(before *format.Header) format.Place {
-	return format.Place{Epoch: before.Number + 1, After: before.Leaf()}
+// placeAfter returns the place that follows a header and the first structures of
+// the next epoch, whose leaf hashes are given.
+func placeAfter(before *format.Header, leaves []format.Hash) format.Place {
+	list := format.NewHashList(append([]format.Hash{before.Leaf()}, leaves...))
+	return format.Place{Epoch: before.Number + 1, After: list.Root()}
 }

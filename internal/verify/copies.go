@@ -5,6 +5,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/tree"
 )
 
@@ -26,7 +27,7 @@ func (k *check) followCopies(vector format.Vector) error {
 		return err
 	}
 	var w tree.Walk
-	k.Copies = s.Copies(&w, known, from, to)
+	k.Copies = s.Copies(&w, known, from)
 	if w.Err() != nil {
 		return badProof("the vector counts declarations that the reply does not show")
 	}
@@ -44,7 +45,7 @@ func countersSettle(a, b *Note) bool {
 	if size := early.Standing.Size(); size == 1 || size == late.Standing.Size() {
 		return true // it stands at the genesis, or at the same head
 	}
-	return late.Copies.Of(early.Device) == early.Copy
+	return state.CountsDeclarations(late.Standing.Vector) && late.Copies.Of(early.Device) == early.Copy
 }
 
 func (k *check) signedByThisDevice(s *format.Structure, h format.Hash) bool {

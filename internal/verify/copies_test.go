@@ -1,12 +1,14 @@
 package verify_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
@@ -87,7 +89,6 @@ func TestOnlyANoteFromBeforeAnotherCopyTookOverNeedsAServer(t *testing.T) {
 	}
 }
 
-// A few declarations come from the ring, and many from the pages.
 func TestTheTableOfCopiesFollowsTheVector(t *testing.T) {
 	for _, declarations := range []int{1, 16, 17, 40} {
 		s := newScene(t)
@@ -149,4 +150,70 @@ func TestAnUpdateIsDroppedOnlyOnProof(t *testing.T) {
 	if got := s.accept(early, displaced); !slices.Equal(got.Dropped, []*verify.Op{lost}) {
 		t.Errorf("with a true rival: %+v", got)
 	}
+}
+
+// Every device of a large team has declared, and one goes on declaring.
+func TestOneDevicesDeclarationsDoNotSwellOthersReplies(t *testing.T) {
+	owners := make([]format.UserID, 300)
+	for i := range owners {
+		owners[i] = format.UserID(i)
+	}
+	crowd := fx.NewTeam(owners...)
+	s := scene{crowd.Server(), t}.closing()
+	var declarations []*verify.Op
+	for d := range crowd.Keys[3:] {
+		declarations = append(declarations, copyOf(crowd.Client(format.DeviceID(3+d))).Count(seal))
+	}
+	s.OrderOps(declarations...)
+	saver := crowd.Client(alice)
+	hostile := crowd.Client(mallory)
+	s.work(saver, 1)
+
+	for range 40 {
+		hostile.MustDeclare = true
+		s.do(hostile, seal)
+	}
+	s.OrderOps(saver.Count(seal))
+	reply := s.Answer(saver, s.vouched(s.Size(), mallory, oscar), 0, nil)
+	if size := len(reply.Registry); size > 1000 {
+		t.Errorf("the reply has %d bytes of declarations", size)
+	}
+	s.accept(saver, reply)
+	if saver.Copies.Of(mallory) != hostile.Copy || len(saver.Copies) != len(declarations)+1 {
+		t.Errorf("the table has %d devices, and %x for the last to declare", len(saver.Copies), saver.Copies.Of(mallory))
+	}
+
+	// A client that has missed many devices' declarations gets the whole table.
+	late := crowd.Client(bob)
+	s.OrderOps(late.Count(seal))
+	s.accept(late, s.jump(late))
+	if !slices.Equal(late.Copies, saver.Copies) {
+		t.Errorf("a newcomer's table has %d devices", len(late.Copies))
+	}
+}
+
+// One user can make as many declarations as the vector can count.
+func TestNotesNeedAServerOnceDeclarationsAreNoLongerCounted(t *testing.T) {
+	s := newScene(t)
+	a := team.Client(alice)
+	b := team.Client(bob)
+	s.work(b, 1)
+	s.work(a, 1)
+	full := s.state(s.Size())
+	full.Vector = slices.Clone(full.Vector)
+	full.Vector[format.DeclarationsSlot] = math.MaxUint32
+	reply := forge(a, full, nil)
+	var w tree.Walk
+	w.Record()
+	full.Copies(&w, nil, 0)
+	reply.Registry = w.Witness(full.Registry)
+	s.accept(a, reply)
+
+	next := full.Begin(new(tree.Walk), &a.Head.Header)
+	op := copyOf(b).Count(seal)
+	fx.Must(next.Apply(&op.Structure, op.Hash, false))
+	if !next.Vector.Covers(full.Vector) {
+		t.Error("one more declaration takes the vector back")
+	}
+	wantVerdict(t, a, b, verify.Unproven)
 }

@@ -54,6 +54,17 @@ func BeforeProtection(then, now *state.Policy, q *format.Query, f *state.Found) 
 	})
 }
 
+// RevisedBeforeProtection is BeforeProtection for the revisions of a path in the
+// epoch after an old state. A file that came and went in it is in no state.
+func RevisedBeforeProtection(then, now *state.Policy, path format.Path, revisions []state.Revision) bool {
+	return slices.ContainsFunc(revisions, func(r state.Revision) bool {
+		if r.Child == nil {
+			return false
+		}
+		return BeforeProtection(then, now, &format.Query{Path: path}, &state.Found{Entry: r.Child.Entry, Tree: r.Child.Tree})
+	})
+}
+
 func listsSymlink(f *state.Found, name format.Tag) bool {
 	return slices.ContainsFunc(f.Children, func(c state.Listed) bool {
 		return c.Tag.Name() == name && c.Decode(new(format.Entry)).Kind == format.Symlink

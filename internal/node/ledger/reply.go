@@ -172,7 +172,7 @@ func (b *reply) reads(plan *Plan) error {
 	}
 	if declarations > 0 {
 		all := v.Vector.At(format.DeclarationsSlot)
-		v.Copies(w, nil, all-declarations, all)
+		v.Copies(w, nil, all-declarations)
 	}
 	for _, r := range plan.Quick {
 		if r.Epoch >= b.size() {

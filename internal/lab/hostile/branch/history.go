@@ -224,7 +224,9 @@ func Witness(s *state.State, look func(*tree.Walk)) proof.Witness {
 // Answers returns the parts of s that answer queries.
 func Answers(s *state.State, queries []format.Query) proof.Witness {
 	return Witness(s, func(w *tree.Walk) {
-		s.Copies(w, nil, 0, s.Vector.At(format.DeclarationsSlot))
+		if s.Vector.At(format.DeclarationsSlot) > 0 {
+			s.Copies(w, nil, 0)
+		}
 		for i := range queries {
 			s.Look(w, &queries[i])
 		}

@@ -1,0 +1,107 @@
+package branch
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/tree"
+)
+
+// Frank was enrolled before the revocation, and first connects with an invitation
+// from after it. The servers go back to the epoch of the revocation, and put an
+// update by the revoked key in front of the amendment.
+func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.as("founder", func(c *client.Client) {
+		s.enrol(c, "laptop", "frank")
+		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(trueScript)))
+	})
+	s.as("laptop", func(c *client.Client) {
+		s.ok(c.Revoke(s.ctx, "alice", "founder"))
+		s.ok(client.Accept(s.home("frank"), c.Invitation()))
+	})
+	revoked := s.state().Policy
+	var revocation []format.Counted
+	s.Use(func(h *History) {
+		revocation = h.epochs[revoked.Since()].Counted
+		h.Rewind(revoked.Since())
+	})
+
+	// The thief signs on the history before that epoch.
+	thief := s.state()
+	s.as("founder", func(c *client.Client) { fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(evilScript))) })
+	s.Use(func(h *History) {
+		var theft format.Structure
+		for _, n := range h.Backward() {
+			if n.Structure.Op == format.OpUpdate {
+				theft = n.Structure
+				break
+			}
+		}
+		h.Rewind(revoked.Since())
+		theft.View = h.Head()
+		theft.Unchecked = 0
+		theft.Counter = thief.Vector.At(theft.Device.Slot()) + 1
+		theft.Prev = thief.Device(new(tree.Walk), theft.Device).Last
+		theft.Signature = s.keyOf("founder").Sign(format.StructureClaim(revoked.FS, theft.Hash()))
+		h.Order(Random(), slices.Concat([]format.Counted{{Structure: theft}}, revocation)...)
+	})
+	if s.state().Policy.Number != revoked.Number {
+		t.Fatal("the revocation did not apply again")
+	}
+
+	s.as("frank", func(c *client.Client) {
+		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+		defer cancel()
+		if got, _, err := c.ReadFile(ctx, "/build.sh"); err == nil {
+			t.Errorf("Frank reads %q", got)
+		}
+	})
+}
+
+// A revoked administrator's key declares all that came before its revocation expired.
+func TestAnAuditDoesNotRelyOnARevokedAdministratorsDate(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.as("founder", func(c *client.Client) { s.enrol(c, "laptop", "auditor") })
+	var head format.Head
+	s.Use(func(h *History) { head = h.Head() })
+	marks := s.backdate(head)
+	s.Use(func(*History) {
+		s.Horizon = head.Size
+		s.Marks = marks
+	})
+	audit := func(want bool) {
+		t.Helper()
+		s.as("auditor", func(c *client.Client) {
+			audited := fx.Must(c.Auditor().Advance(s.ctx, func() {}))
+			if audited.From != head.Size || audited.AdminDated != want {
+				t.Errorf("the audit gives %+v", audited)
+			}
+		})
+	}
+	audit(true)
+	s.as("laptop", func(c *client.Client) { s.ok(c.Revoke(s.ctx, "alice", "founder")) })
+	audit(false)
+}
+
+// A device that has yet to meet its invitation knows of nothing newer than the genesis.
+func TestANewcomerPassesOnNoOlderInvitationThanItsOwn(t *testing.T) {
+	t.Parallel()
+	s, _, _ := stolenAdmin.stage(t)
+	fx.Must(client.NewDevice(s.home("frank"), "frank", "frank", nil))
+	var invitation string
+	s.as("laptop", func(c *client.Client) { invitation = c.Invitation() })
+	s.ok(client.Accept(s.home("frank"), invitation))
+	s.as("frank", func(c *client.Client) {
+		if c.Invitation() != invitation {
+			t.Error("Frank's invitation names another policy")
+		}
+	})
+}
