@@ -14,7 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -29,9 +28,9 @@ const (
 	sightingsFile  = "sightings"
 )
 
-// keep is given each reply with the header that it started from, and the verdict
+// keep is given each reply with the amendments that it brought, and the verdict
 // on it. d.mu is held.
-func (d *Device) keep(r *proof.Reply, before *format.Header, verdict error) {
+func (d *Device) keep(r *proof.Reply, amendments []format.Amendment, verdict error) {
 	if verdict != nil && !errors.As(verdict, new(*verify.Alarm)) {
 		return
 	}
@@ -41,18 +40,9 @@ func (d *Device) keep(r *proof.Reply, before *format.Header, verdict error) {
 		}
 		d.vouches = append(d.vouches, r.Vouches[i].Vouch)
 	}
-	if verdict == nil && d.v.Policy == d.Known() {
-		return
+	if len(amendments) > 0 {
+		d.keepAmendments(amendments...)
 	}
-	amendments := slices.Clip(r.Amendments)
-	if len(r.Steps) > 0 {
-		before = &r.Steps[len(r.Steps)-1].Header
-	}
-	for i := range r.Epochs {
-		amendments = append(amendments, state.Placed(before, r.Epochs[i].Counted)...)
-		before = &r.Epochs[i].Header
-	}
-	d.keepAmendments(amendments...)
 }
 
 func (d *Device) keepAmendments(amendments ...format.Amendment) {

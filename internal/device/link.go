@@ -249,7 +249,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.hearDate(reply.Date, d.v.Now)
 	before := d.v.Head.Header
 	accepted, err := d.v.Accept(&reply.Reply)
-	d.keep(&reply.Reply, &before, err)
+	d.keep(&reply.Reply, accepted.Amendments, err)
 	if err != nil {
 		return nil, d.judge(d.blameClock(err, d.v.Now))
 	}

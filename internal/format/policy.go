@@ -256,7 +256,7 @@ type Amendment struct {
 // amendment 0 is zeros.
 type Place struct {
 	Epoch uint64
-	After Hash // covers the header before that epoch, and the structures before it in the epoch
+	After Hash // covers the history before that epoch, and the structures before it in the epoch
 }
 
 func (p *Place) Code(c *codec.Coder) {

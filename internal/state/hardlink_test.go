@@ -276,7 +276,7 @@ func BenchmarkWriteThroughNames(b *testing.B) {
 			var walk tree.Walk
 			for b.Loop() {
 				walk = tree.Walk{}
-				e := w.Begin(&walk, &w.header)
+				e := w.Begin(&walk, &w.header, noHistory)
 				fx.Must(e.Apply(&write, format.Hash{}, false))
 				e.End(format.Hash{})
 			}

@@ -231,7 +231,7 @@ func TestANodeVoidsWhatWouldForceAYoungHold(t *testing.T) {
 	w, renewed := leasedWorld(t)
 	o := w.after(renewed, w.update(2, fx.Write("a/b/f", 1)))
 	o.Counter = 1
-	ordered := w.Begin(new(tree.Walk), &w.header)
+	ordered := w.Begin(new(tree.Walk), &w.header, noHistory)
 	ordered.Young = renewed
 	result := fx.Must(ordered.Apply(&o.Structure, o.Hash(), false))
 	header, _ := ordered.End(format.Hash{})

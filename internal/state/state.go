@@ -58,21 +58,23 @@ func (s *State) Device(w *tree.Walk, d format.DeviceID) (r format.DeviceRecord) 
 // Nothing that it returns holds unless its walk ends without an error.
 type Epoch struct {
 	State
-	Raised []format.Slot // each rise of the vector, in order
+	Raised     []format.Slot      // each rise of the vector, in order
+	Amendments []format.Amendment // those that applied, with their places
 	// Young, if not 0, is for a node that orders structures. One that would raise
 	// Forced to this size or beyond is made void, as the servers may do with any.
 	Young uint64
 
 	tooEarly bool // the structure under way would
 	walk     *tree.Walk
-	before   format.Header // of the epoch before
+	history  func() format.Head
 	header   format.Header
 	leaves   []format.Hash
 }
 
-// Begin starts the epoch that follows s, whose header is last.
-func (s *State) Begin(w *tree.Walk, last *format.Header) *Epoch {
-	e := &Epoch{State: *s, walk: w, before: *last, header: *last}
+// Begin starts the epoch that follows s, whose header is last. history returns the
+// head that ends with that header, and is called only for an amendment.
+func (s *State) Begin(w *tree.Walk, last *format.Header, history func() format.Head) *Epoch {
+	e := &Epoch{State: *s, walk: w, history: history, header: *last}
 	e.header.Number++
 	return e
 }
@@ -180,7 +182,8 @@ func (e *Epoch) update(s *format.Structure) format.Result {
 func (e *Epoch) amend(a *format.Amendment) format.Status {
 	limit := e.walk.Cost() + MaxCost - len(codec.Encode(a))
 	e.walk.Charge(amendmentCost)
-	p, err := e.Policy.Amend(a.At(placeAfter(&e.before, e.leaves)))
+	placed := a.At(e.place())
+	p, err := e.Policy.Amend(placed)
 	switch {
 	case errors.Is(err, ErrOutOfTurn):
 		return format.Conflict
@@ -209,5 +212,6 @@ func (e *Epoch) amend(a *format.Amendment) format.Status {
 		}
 	}
 	e.Policy = p
+	e.Amendments = append(e.Amendments, placed)
 	return format.OK
 }

@@ -66,7 +66,7 @@ func (w *world) epoch(orders ...order) []format.Result {
 		out   outcome
 	)
 	w.twice(func(s *state.State, walk *tree.Walk) any {
-		e := s.Begin(walk, &w.header)
+		e := s.Begin(walk, &w.header, noHistory)
 		out = outcome{}
 		for _, o := range orders {
 			o.Counter, o.Prev = e.Vector.At(o.Device.Slot())+1, e.Device(walk, o.Device).Last
@@ -211,7 +211,7 @@ func TestStructuresWithoutAPlace(t *testing.T) {
 		{format.Structure{Op: format.OpSeal, Device: 2, Counter: 1}, state.ErrNotEnrolled},
 		{format.Structure{Op: format.OpSeal, Device: 3, Counter: 1}, state.ErrNotEnrolled},
 	} {
-		if _, err := w.Begin(new(tree.Walk), &w.header).Apply(&c.s, c.s.Hash(), false); !errors.Is(err, c.want) {
+		if _, err := w.Begin(new(tree.Walk), &w.header, noHistory).Apply(&c.s, c.s.Hash(), false); !errors.Is(err, c.want) {
 			t.Errorf("case %d: %v", i, err)
 		}
 	}
@@ -273,3 +273,6 @@ func TestARedactedUpdateIsVoid(t *testing.T) {
 	redacted.Redacted = true
 	w.expect(format.Void, redacted)
 }
+
+// noHistory stands in for the history, which these tests do not keep.
+func noHistory() format.Head { return format.Head{} }

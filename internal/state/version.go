@@ -49,26 +49,9 @@ func (p *Policy) Preview(a *format.Amendment) (*Policy, error) {
 	return p.Amend(a.At(format.Place{Epoch: p.Since()}))
 }
 
-// Placed returns the amendments that applied in an epoch, given its counted
-// structures and the header before it.
-func Placed(before *format.Header, counted []format.Counted) (applied []format.Amendment) {
-	var leaves []format.Hash // hashed only as far as an amendment needs
-	for i := range counted {
-		n := &counted[i]
-		if n.Structure.Op != format.OpAmend || n.Result.Status != format.OK {
-			continue
-		}
-		for _, earlier := range counted[len(leaves):i] {
-			leaves = append(leaves, format.CountedLeaf(earlier.Structure.Hash(), earlier.Structure.Signature, earlier.Result))
-		}
-		applied = append(applied, n.Structure.Amendment.At(placeAfter(before, leaves)))
-	}
-	return applied
-}
-
-// placeAfter returns the place that follows a header and the first structures of
-// the next epoch, whose leaf hashes are given.
-func placeAfter(before *format.Header, leaves []format.Hash) format.Place {
-	list := format.NewHashList(append([]format.Hash{before.Leaf()}, leaves...))
-	return format.Place{Epoch: before.Number + 1, After: list.Root()}
+// place returns that of an amendment which is applied next. It covers the whole
+// history, since one true header can follow false ones.
+func (e *Epoch) place() format.Place {
+	list := format.NewHashList(append([]format.Hash{e.history().Root}, e.leaves...))
+	return format.Place{Epoch: e.header.Number, After: list.Root()}
 }

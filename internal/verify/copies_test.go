@@ -209,7 +209,7 @@ func TestNotesNeedAServerOnceDeclarationsAreNoLongerCounted(t *testing.T) {
 	reply.Registry = w.Witness(full.Registry)
 	s.accept(a, reply)
 
-	next := full.Begin(new(tree.Walk), &a.Head.Header)
+	next := full.Begin(new(tree.Walk), &a.Head.Header, a.Head.Head)
 	op := copyOf(b).Count(seal)
 	fx.Must(next.Apply(&op.Structure, op.Hash, false))
 	if !next.Vector.Covers(full.Vector) {

@@ -26,6 +26,8 @@ type Replayer struct {
 	Policy *state.Policy
 	Vector format.Vector // not needed for epochs that hold only tickets
 	Aside  Aside
+
+	amendments []format.Amendment // that the last epoch applied
 }
 
 // An Aside starts a check that can run while its caller goes on, and returns
@@ -68,7 +70,7 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 	before.Vector = r.Vector
 
 	walk := parser.Walk()
-	epoch := before.Begin(walk, &r.Header)
+	epoch := before.Begin(walk, &r.Header, line.Head)
 	err = applyAll(epoch, e.Counted, hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())
@@ -84,6 +86,7 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 		return falseEpoch("its structures do not lead to its results and its state")
 	}
 	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
+	r.amendments = epoch.Amendments
 	return nil
 }
 

@@ -28,6 +28,9 @@ type Accepted struct {
 	Horizon uint64
 	// Vouch, if the client replayed anything, is its word on the new head.
 	Vouch *format.Vouch
+	// Amendments are the new ones, with their places. An alarm comes with those that
+	// were verified before it, since its evidence may need them.
+	Amendments []format.Amendment
 }
 
 // A ReadResult answers a read's queries, at the new head.
@@ -87,7 +90,7 @@ func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
 	onward := func() error { return k.goOnward(c.Size()) }
 	for _, step := range []func() error{k.advance, k.meetInvitation, onward, k.answerSaves, k.answerReads} {
 		if err := step(); err != nil {
-			return Accepted{}, err
+			return Accepted{Amendments: k.out.Amendments}, err
 		}
 	}
 	for _, read := range k.out.Reads {
@@ -126,7 +129,7 @@ func (k *check) advance() error {
 		k.Head.Node, k.Head.Signature = r.Node, r.Signature
 	}
 	if len(r.Epochs) > 0 {
-		from := &Replayer{before, base, k.Policy, vector, k.Aside}
+		from := &Replayer{Before: before, Header: base, Policy: k.Policy, Vector: vector, Aside: k.Aside}
 		if err := k.replay(from, vectorHash == base.Vector); err != nil {
 			return err
 		}
@@ -189,6 +192,7 @@ func (k *check) jump() error {
 		return badProof("an amendment is placed outside the epochs that were passed over")
 	}
 	k.Policy = policy
+	k.out.Amendments = slices.Clip(r.Amendments)
 	if len(r.Marks) > 0 {
 		return k.skipExpired()
 	}
@@ -235,6 +239,7 @@ func (k *check) replay(from *Replayer, haveVector bool) error {
 		if err := from.Replay(epoch); err != nil {
 			return k.blame(err, from, k.reply.Epochs[i:])
 		}
+		k.out.Amendments = append(k.out.Amendments, from.amendments...)
 	}
 	k.Policy = from.Policy
 	v := &format.Vouch{Device: k.Device, Base: base, Size: k.line.Size}

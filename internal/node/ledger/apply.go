@@ -17,7 +17,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 	var (
 		made    []*Epoch
 		tickets = make([]format.Hash, len(items))
-		b       = l.begin(l.Tip())
+		b       = l.begin(l.Tip(), nil)
 		limits  = l.Limits()
 		ages    = l.ages // which only this goroutine changes
 		began   = time.Now()
@@ -37,7 +37,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 			}
 			if b.fullFor(&entry.Structure) {
 				made = append(made, b.end(nil))
-				b = l.begin(made[len(made)-1])
+				b = l.begin(made[len(made)-1], made)
 			}
 			cost := b.add(entry, entry.Void || limits.voids(entry, b.apply.Policy))
 			used.add(b.apply.Policy, entry.Structure.Device, cost)
@@ -89,10 +89,18 @@ type builder struct {
 	cost   int // of its structures
 }
 
-func (l *Ledger) begin(before *Epoch) *builder {
+// begin starts the epoch after before. unpublished are those up to it that the
+// ledger does not hold yet.
+func (l *Ledger) begin(before *Epoch, unpublished []*Epoch) *builder {
 	b := &builder{Epoch: new(Epoch), ledger: l, before: before}
 	b.walk.Record()
-	b.apply = before.State.Begin(&b.walk, &before.Header)
+	b.apply = before.State.Begin(&b.walk, &before.Header, func() format.Head {
+		line := l.Frontier(before.Size() - uint64(len(unpublished)))
+		for _, e := range unpublished {
+			line.Append(&e.Header)
+		}
+		return line.Head()
+	})
 	return b
 }
 
@@ -155,13 +163,14 @@ func (b *builder) end(tickets []format.Hash) *Epoch {
 	version := l.forest.Commit(&b.walk, [2]*tree.Node{b.apply.Files, b.apply.Registry})
 	e.Header, e.List = b.apply.End(e.Tickets.Root())
 	e.State, e.raised = new(b.apply.State), b.apply.Raised
+	e.amendments = b.apply.Amendments
 	e.hold(version)
 	e.replay = sync.OnceValues(func() (*proof.Epoch, error) { return l.replayOf(before, e) })
 	return e
 }
 
 func (l *Ledger) publish(e *Epoch) {
-	l.amendments = append(l.amendments, state.Placed(&l.tip().Header, e.Counted)...)
+	l.amendments = append(l.amendments, e.amendments...)
 	l.recent, l.weight = append(l.recent, e), l.weight+e.weight
 	l.subtrees.append(e.Header.Leaf())
 	for i := range e.Counted {

@@ -249,7 +249,7 @@ func FuzzCostBoundsTheWitness(f *testing.F) {
 				t.Fatalf("a structure of %d bytes counts as %d", size, state.Size(&op.Structure))
 			}
 			s.checkCost(func(st *state.State, w *tree.Walk) {
-				fx.Must(st.Begin(w, &s.Tip().Header).Apply(&op.Structure, op.Hash, false))
+				fx.Must(st.Begin(w, &s.Tip().Header, func() format.Head { return s.Head(s.Size()) }).Apply(&op.Structure, op.Hash, false))
 			})
 			s.OrderOps(op)
 			s.catchUp(s.writer)

@@ -97,11 +97,12 @@ type Epoch struct {
 	// Took is how long that entry's heavy structures kept this node busy, by user.
 	Took map[format.UserID]time.Duration
 
-	version *forest.Version // of State
-	raised  []format.Slot
-	grants  []format.Grant
-	weight  int
-	replay  func() (*proof.Epoch, error)
+	version    *forest.Version // of State
+	raised     []format.Slot
+	amendments []format.Amendment // that applied in it; set only when it is made
+	grants     []format.Grant
+	weight     int
+	replay     func() (*proof.Epoch, error)
 }
 
 // Size returns that of the history which ends with e.

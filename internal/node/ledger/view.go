@@ -63,8 +63,8 @@ func (e *Epoch) Releases(s *format.Structure) []format.HoldID {
 }
 
 // reapply applies an epoch once more. work stands for the memory that this adds to v.
-func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
-	apply = v.Begin(w, &v.Header)
+func (l *Ledger) reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
+	apply = v.Begin(w, &v.Header, func() format.Head { return l.Head(e.Header.Number) })
 	for i := range e.Counted {
 		s := &e.Counted[i].Structure
 		before := w.Cost()
@@ -80,7 +80,7 @@ func reapply(v *View, w *tree.Walk, e *Epoch) (apply *state.Epoch, work int) {
 // step applies an epoch once more, and checks the outcome.
 func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 	w := new(tree.Walk)
-	apply, work := reapply(v, w, e)
+	apply, work := l.reapply(v, w, e)
 	if err := w.Err(); err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
 	w := new(tree.Walk)
 	w.Record()
 	defer w.Release()
-	reapply(before, w, e)
+	l.reapply(before, w, e)
 	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Witness: before.Witness(w)}
 	from := uint64(0)
 	for _, size := range replay.ViewSizes() {

@@ -1,15 +1,15 @@
 package branch
 
 import (
-	"context"
+	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // Frank was enrolled before the revocation, and first connects with an invitation
@@ -56,11 +56,63 @@ func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
 		t.Fatal("the revocation did not apply again")
 	}
 
+	s.wantTampering("frank")
+}
+
+// The servers put a false state into the epochs that passed while the revocation was
+// on its way, and follow it with the true header from before the revocation.
+func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.as("founder", func(c *client.Client) {
+		s.enrol(c, "laptop", "frank")
+		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(evilScript)))
+	})
+	lie := s.state()
+	s.Use(func(*History) {
+		s.Before = func(h *History, next *format.Structure) {
+			if next.Op == format.OpAmend {
+				h.Order(Random())
+				h.Order(Random())
+			}
+		}
+	})
+	s.as("laptop", func(c *client.Client) {
+		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(trueScript)))
+		s.ok(c.Revoke(s.ctx, "alice", "founder"))
+		s.ok(client.Accept(s.home("frank"), c.Invitation()))
+	})
+	revoked := s.state().Policy
+	size := revoked.Since()
+	s.Use(func(h *History) {
+		before := h.epochs[size-1]
+		revocation := h.epochs[size].Counted
+		h.Rewind(size - 2)
+		h.Forge(lie)
+		h.push(before)
+		h.Order(Random(), revocation...)
+	})
+	if s.state().Policy.Number != revoked.Number {
+		t.Fatal("the revocation did not apply again")
+	}
+	jump := bait(s.Branch, size, func(r *wire.Reply, head format.Head) { r.Marks = s.backdate(head) })
+	s.scripts.Store(s.keyOf("frank").Public(), script(func(conn *wire.Conn, c *Cursor) bool {
+		if c.Size > size {
+			return true
+		}
+		reply := jump(c.Size)
+		c.Size = size + uint64(len(reply.Epochs))
+		return conn.Send(wire.KindReply, reply) == nil
+	}))
+
 	s.as("frank", func(c *client.Client) {
-		ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
-		defer cancel()
-		if got, _, err := c.ReadFile(ctx, "/build.sh"); err == nil {
-			t.Errorf("Frank reads %q", got)
+		var got []byte
+		view, err := c.ViewAt(s.ctx, size-1)
+		if err == nil {
+			got, _, err = view.ReadFile(s.ctx, "/build.sh")
+		}
+		if !errors.Is(err, client.ErrTampering) {
+			t.Errorf("Frank reads %q: %v", got, err)
 		}
 	})
 }

@@ -104,7 +104,7 @@ func Random() (h format.Hash) {
 // takes from their results only whether they are void.
 func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
 	last, e := h.Tip(), new(Epoch)
-	apply := last.State.Begin(new(tree.Walk), &last.Header)
+	apply := last.State.Begin(new(tree.Walk), &last.Header, h.Head)
 	for _, n := range counted {
 		s := &n.Structure
 		var err error
@@ -113,7 +113,7 @@ func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
 		}
 		e.Counted = append(e.Counted, n)
 	}
-	h.amendments = append(h.amendments, state.Placed(&last.Header, e.Counted)...)
+	h.amendments = append(h.amendments, apply.Amendments...)
 	e.Header, e.list = apply.End(tickets)
 	e.State = apply.State
 	h.push(e)
@@ -138,7 +138,7 @@ func (h *History) Forge(s state.State, counted ...format.Counted) {
 // device's next one, and none had been void. Amendments are skipped.
 func (h *History) Forced(counted ...format.Counted) state.State {
 	var w tree.Walk
-	apply := h.Tip().State.Begin(&w, &h.Tip().Header)
+	apply := h.Tip().State.Begin(&w, &h.Tip().Header, h.Head)
 	for _, n := range counted {
 		s := n.Structure
 		s.Counter, s.Prev, s.Settled = apply.Vector.At(s.Device.Slot())+1, apply.Device(&w, s.Device).Last, math.MaxUint32
@@ -200,7 +200,7 @@ func (h *History) witness(before, e *Epoch) proof.Epoch {
 		return replay
 	}
 	replay.Witness = Witness(&before.State, func(w *tree.Walk) {
-		apply := before.State.Begin(w, &before.Header)
+		apply := before.State.Begin(w, &before.Header, h.frontier(e.Header.Number).Head)
 		for _, n := range e.Counted {
 			apply.Apply(&n.Structure, n.Structure.Hash(), n.Result.Status == format.Void)
 		}

@@ -99,8 +99,8 @@ const (
 
 var withoutRules = []mutant{
 	{"a policy's hash covers the place", "format/policy.go", "digest.Code(c)\n\t\ta.Place.Code(c)", "digest.Code(c)", byColleague},
-	{"a place holds the header before, for newcomers", "state/version.go", ", After: before.Leaf()", "", byNewcomer},
-	{"a place holds the header before, for notes", "state/version.go", ", After: before.Leaf()", "", ErrMissedFork.Error()},
+	{"a place holds the history before, for newcomers", "state/version.go", "e.history().Root", "format.Hash{}", byNewcomer},
+	{"a place holds the history before, for notes", "state/version.go", "e.history().Root", "format.Hash{}", ErrMissedFork.Error()},
 	{"a vouch signs the policy", "format/history.go", "Claim{DomainVouch, policy,", "Claim{DomainVouch, Hash{},", byColleague},
 	{"a mark shows the policy", "verify/past.go", " || step.Header.Policy != policy.Hash", "", byColleague},
 	{"an invitation names the policy", "verify/invitation.go", "if !k.Policy.Had(", "if false && !k.Policy.Had(", byNewcomer},
