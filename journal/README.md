@@ -76,6 +76,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [modelling-the-protocol](modelling-the-protocol.md): a model in Spin, the holes that it confirmed, and a simulator with revoked keys.
 - [hostile-server](hostile-server.md): an adversary outside the node, and what it found.
 - [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
+- [attacking-the-changes](attacking-the-changes.md): reviews that had to produce working exploits.
 - [judging-a-record](judging-a-record.md): checking the promises without believing the system.
 - [load-open-loop](load-open-loop.md): issuing operations on time.
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.

@@ -33,6 +33,9 @@ next amendment names the true one, and cannot follow on the false branch.
 It costs nothing for each operation: a vouch has the same bytes, and an amendment 35 more. A policy keeps 35 bytes for each amendment,
 from which a device knows the version that any old header must have.
 
+A later review showed that one header is not enough. A place now covers the root of the history, and the structures before the amendment
+in its epoch: see [attacking-the-changes](attacking-the-changes.md).
+
 ## What followed from it
 
 - **Marks** had the same flaw as vouches. A mark now comes with the header that its signer had accepted, which must have the
