@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,5 +214,19 @@ func TestWhatWasThereBeforeProtectionIsRefused(t *testing.T) {
 		if verify.BeforeProtection(c.then, c.now, &q, &c.found) != c.refused {
 			t.Errorf("%s, from policy %d to %d, %+v: want refused %v", c.path, c.then.Number, c.now.Number, c.found, c.refused)
 		}
+	}
+}
+
+// A node makes several epochs of one large batch, and holds none of them until the last is made.
+func TestAnAmendmentLateInALargeBatchIsPlacedAsAReplayPlacesIt(t *testing.T) {
+	s := newScene(t)
+	admin := team.Client(alice)
+	writer := team.Client(bob)
+	large := fx.Update(team.Policy, slices.Repeat([]format.Change{fx.Write("f", 1)}, format.MaxChanges)...)
+	amendment := format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, alice, format.Edits{})}
+	s.OrderOps(writer.Count(large), writer.Count(large), writer.Count(large), team.Client(oscar).Count(seal), admin.Count(amendment))
+	s.sync(admin)
+	if admin.Policy.Since() < 3 {
+		t.Errorf("the amendment is in epoch %d", admin.Policy.Since())
 	}
 }
