@@ -17,17 +17,12 @@ func (k *check) followCopies(vector format.Vector) error {
 	if from == to {
 		return nil
 	}
-	known := k.Copies
-	if k.reply.Whole { // the node does not know what the client had
-		known = nil
-		from = 0
-	}
 	s, err := open(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
 	if err != nil {
 		return err
 	}
 	var w tree.Walk
-	k.Copies = s.Copies(&w, known, from)
+	k.Copies = s.Copies(&w, k.Copies, from)
 	if w.Err() != nil {
 		return badProof("the vector counts declarations that the reply does not show")
 	}

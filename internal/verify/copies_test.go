@@ -108,7 +108,10 @@ func TestTheTableOfCopiesFollowsTheVector(t *testing.T) {
 			}
 			c := *a
 			s.OrderOps(c.Count(seal))
-			s.rejectAll(&c, s.jump(&c), spoilers{"no declarations": func(r *proof.Reply) { r.Registry = nil }})
+			s.rejectAll(&c, s.jump(&c), spoilers{
+				"no declarations":  func(r *proof.Reply) { r.Registry = nil },
+				"a false registry": func(r *proof.Reply) { r.Registry = []byte{0} },
+			})
 			if !slices.Equal(c.Copies, want) {
 				t.Errorf("after %d declarations the table is %x, want %x", declarations, c.Copies, want)
 			}
@@ -141,6 +144,9 @@ func TestAnUpdateIsDroppedOnlyOnProof(t *testing.T) {
 	misplaced.Structure = lost.Structure
 	s.reject(b, with(misplaced))
 	s.reject(b, with(rival(alice, 1)))
+	undated := rival(bob, 1)
+	undated.Epoch = s.Size()
+	s.reject(b, with(undated))
 	for name, r := range map[string]*proof.Rival{"none": nil, "the update itself": rival(bob, 1), "a later one": rival(bob, 2)} {
 		c := *b
 		if got := s.accept(&c, with(r)); len(got.Dropped) > 0 || len(got.Unknown) != 1 {
@@ -216,4 +222,33 @@ func TestNotesNeedAServerOnceDeclarationsAreNoLongerCounted(t *testing.T) {
 		t.Error("one more declaration takes the vector back")
 	}
 	wantVerdict(t, a, b, verify.Unproven)
+}
+
+func TestTheTableIsNotNeededAtTheGenesisOrAtOneHead(t *testing.T) {
+	s := newScene(t)
+	a := team.Client(alice)
+	b := team.Client(bob)
+	s.work(copyOf(b), 1)
+	s.work(a, 1)
+	wantVerdict(t, a, b, verify.Consistent)
+	s.sync(b)
+	wantVerdict(t, a, b, verify.Consistent)
+}
+
+func TestOnlyTheLatestsCounterIsDroppedWithoutALaterRival(t *testing.T) {
+	s := newScene(t)
+	b := team.Client(bob)
+	s.do(b, seal)
+	twin := copyOf(b)
+	first := b.Count(seal)
+	second := b.Count(seal)
+	s.work(twin, 2)
+	reply := s.replay(b)
+	e, i, _ := s.Find(bob, 1)
+	reply.Rival = &proof.Rival{Counted: e.Counted[i], Epoch: e.Header.Number, Place: e.List.Prove(format.Inclusion{}, i)}
+	reply.Past = []proof.Past{fx.Must(s.Past(e.Header.Number, s.Size()))}
+	got := s.accept(b, reply)
+	if !slices.Equal(got.Unknown, []*verify.Op{first}) || !slices.Equal(got.Dropped, []*verify.Op{second}) {
+		t.Errorf("with an earlier structure as the rival: %+v", got)
+	}
 }

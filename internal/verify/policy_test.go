@@ -230,3 +230,12 @@ func TestAnAmendmentLateInALargeBatchIsPlacedAsAReplayPlacesIt(t *testing.T) {
 		t.Errorf("the amendment is in epoch %d", admin.Policy.Since())
 	}
 }
+
+func TestARevisionFromBeforeProtectionIsRefusedUnlessItIsARemoval(t *testing.T) {
+	now := fx.Must(team.Policy.Amend(*team.Amendment(team.Policy, alice, fx.Protect("keys", 0))))
+	for child, want := range map[*state.Child]bool{nil: false, {}: true} {
+		if verify.RevisedBeforeProtection(team.Policy, now, fx.Path("keys/a"), []state.Revision{{Child: child}}) != want {
+			t.Errorf("with the entry %v it is not %v", child, want)
+		}
+	}
+}
