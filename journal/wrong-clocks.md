@@ -41,6 +41,7 @@ ended the refusal by itself, but then servers could switch the defence off by cl
 - A clock that jumped forward and back left the last round of collection in the future, and no round came until then.
 - With S3, a use of a block is an object named by the date on the node that made it. A sweeper whose clock was a day
   fast would have taken all of them for old, and could have freed a block that an update was about to need. The store's own
-  date for the object now counts if it is clearly later. This is tested on the comparison alone, and not with a skewed store.
+  date for the object now counts if it is clearly later. "Clearly" was two seconds at first, which a busy store can
+  take over one request, and is now twenty. This is tested on the comparison alone, and not with a skewed store.
 - On local disks, uses are counted in running time already. A node that restarts with a fast clock may free its copy of
   an unfinished upload early, and the fence then voids the update at worst. That was left.

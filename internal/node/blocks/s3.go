@@ -140,7 +140,9 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 		return err
 	}
 	// The calendar may have been changed since unusedSince was read from it.
-	unusedSince = time.Now().Add(-time.Since(unusedSince))
+	now := time.Now()
+	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
+	unusedSince = unusedSince.Add(jump.Truncate(time.Second))
 	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
 	sweep.Freed = func(h format.Hash) {
 		s.cache.Invalidate(h)

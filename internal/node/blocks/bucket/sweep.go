@@ -71,8 +71,9 @@ func unlessGone(err error) error {
 	return err
 }
 
-// storeClockGrain covers the whole seconds that some stores date objects in.
-const storeClockGrain = 2 * time.Second
+// storeClockGrain covers the whole seconds that some stores date objects in, and
+// the time that a request to a busy one takes.
+const storeClockGrain = 20 * time.Second
 
 // recent reports whether a mark is of a use since UnusedSince. Its name has the
 // date by the clock of the node that made it. If that node's clock is behind this
