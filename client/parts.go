@@ -31,8 +31,11 @@ func (c *Client) ApplyInParts(ctx context.Context, changes ...Change) error {
 	if only.plain.Action != format.RemoveTree || only.plain.If != format.Always {
 		return err
 	}
-	if err := c.removeEntries(ctx, only.path); err != nil {
-		return err
+	switch failure := c.removeEntries(ctx, only.path); {
+	case errors.Is(failure, ErrNotDir):
+		return err // The other names of this one file are too far away.
+	case failure != nil:
+		return failure
 	}
 	_, err = c.Apply(ctx, only)
 	return err
