@@ -67,6 +67,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [saving-from-the-mount](saving-from-the-mount.md): when a file is saved, and under which inode number.
 - [speeding-up-the-mount](speeding-up-the-mount.md): where its time goes.
 - [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
+- [hard-links](hard-links.md): why every name holds a copy of the entry, and what that costs.
 - [sharing-a-home](sharing-a-home.md): several commands on one device.
 - [copies-of-a-home](copies-of-a-home.md): homes that are restored from a backup, or used twice.
 
