@@ -57,11 +57,16 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 	if effects == nil {
 		return false
 	}
+	unfenced := t.changes
 	t.changes = slices.Clone(t.changes)
 	for _, lease := range t.leases {
 		t.changes[0] = t.changes[0].Under(lease)
 	}
-	return f.queue.add(t, effects, failures)
+	if f.queue.add(t, effects, failures) {
+		return true
+	}
+	t.changes = unfenced // The caller saves it at once, which must not need a lease that has ended.
+	return false
 }
 
 // deferFor is deferChange for a change to n, whose fsync reports if it fails.
