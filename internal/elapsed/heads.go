@@ -43,11 +43,3 @@ func (h *Heads) Aged(age time.Duration, now time.Time) uint64 {
 	}
 	return h.aged
 }
-
-// Next returns how long it is until Aged rises, or age if it is not about to.
-func (h *Heads) Next(age time.Duration, now time.Time) time.Duration {
-	if len(h.young) == 0 {
-		return age
-	}
-	return age - now.Sub(h.young[0].at)
-}
