@@ -227,8 +227,9 @@ func (w *world) records() (n int) {
 	return n
 }
 
-func TestANodeVoidsWhatWouldForceAYoungHold(t *testing.T) {
+func TestANodeVoidsWhatWouldBreakAYoungHold(t *testing.T) {
 	w, renewed := leasedWorld(t)
+	w.epoch(w.seal(0, renewed), w.seal(1, renewed))
 	o := w.after(renewed, w.update(2, fx.Write("a/b/f", 1)))
 	o.Counter = 1
 	ordered := w.Begin(new(tree.Walk), &w.header, noHistory)

@@ -131,11 +131,11 @@ func (e *Epoch) overcome(s *format.Structure, linked []format.Path, b budget, li
 			status = format.Leased
 			continue
 		}
+		if e.Young > 0 && o.Renewed >= e.Young {
+			e.tooEarly = true
+			return format.Leased
+		}
 		if o.Renewed > e.header.Ripe {
-			if e.Young > 0 && o.Renewed >= e.Young {
-				e.tooEarly = true
-				return format.Leased
-			}
 			e.header.Forced = max(e.header.Forced, o.Renewed)
 		}
 		e.removeHold(o.HoldID)

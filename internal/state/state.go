@@ -60,8 +60,8 @@ type Epoch struct {
 	State
 	Raised     []format.Slot      // each rise of the vector, in order
 	Amendments []format.Amendment // those that applied, with their places
-	// Young, if not 0, is for a node that orders structures. One that would raise
-	// Forced to this size or beyond is made void, as the servers may do with any.
+	// Young, if not 0, is for a node that orders structures. One that would break a
+	// hold renewed at this size or later is made void, as the servers may do with any.
 	Young uint64
 
 	tooEarly bool // the structure under way would

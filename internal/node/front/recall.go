@@ -25,8 +25,8 @@ const (
 	recallAgain = 50 * time.Millisecond
 	recallLife  = 5 * format.Term
 	// nodeTerm is how long a node must have had a renewal before it lets the hold be
-	// broken on one user's word. By then every active device has waited long enough
-	// too, so that a liar cannot hold them up.
+	// broken, whatever users say. By then every active device has waited long enough
+	// too, so that a forced break does not hold them up.
 	nodeTerm = format.AgedAfter + 30*time.Millisecond
 	// A node asks this many users to confirm such a word, at most this often.
 	timekeepersAsked = 4
@@ -219,13 +219,14 @@ func (s *session) declines(v *save, now time.Time) bool {
 func (s *session) keepsBack(structure *format.Structure, now time.Time) bool {
 	f := s.front
 	path, recalling := recallsAt(structure)
+	claimed := max(f.tip.Header.Ripe, structure.Waited())
 	early, hopeful := false, false
 	var due []format.HoldID
 	for _, o := range f.tip.Obstacles(structure) {
-		if o.Renewed <= max(f.tip.Header.Ripe, min(structure.Waited(), f.aged)) {
+		if o.Renewed <= min(claimed, f.aged) {
 			continue // it will be broken
 		}
-		early = early || o.Renewed <= structure.Waited() // it would be void if it went now
+		early = early || o.Renewed <= claimed // it would be void if it went now
 		if !recalling {
 			continue
 		}
