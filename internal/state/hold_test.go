@@ -241,4 +241,12 @@ func TestANodeVoidsWhatWouldBreakAYoungHold(t *testing.T) {
 	if result.Status != format.Void || header != w.header {
 		t.Errorf("the node's result is %v, and its header %+v; a replay gives %+v", result, header, w.header)
 	}
+	later := w.Begin(new(tree.Walk), &w.header)
+	later.Young = renewed + 1
+	o.Prev = o.Hash()
+	o.Counter = 2
+	o.Settled = 1
+	if result := fx.Must(later.Apply(&o.Structure, o.Hash(), false)); result.Status != format.OK {
+		t.Errorf("once the node has waited: %v", result)
+	}
 }
