@@ -7,6 +7,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 
 - [replies-form-one-chain](replies-form-one-chain.md): how many operations in flight stay on one history.
 - [quick-reads](quick-reads.md): reads that wait for no vouch.
+- [leases-and-locks](leases-and-locks.md): a clock in the verified state, and what differs from the design.
+- [caching-under-a-lease](caching-under-a-lease.md): a cache that is a Merkle tree, and when to ask for a lease.
 - [choosing-vouchers](choosing-vouchers.md): who vouches, and what happens when they fall behind.
 - [placing-amendments](placing-amendments.md): why revoked keys can no longer borrow honest vouches.
 - [spot-checks](spot-checks.md): finding out vouchers who collude, with no audit.

@@ -241,7 +241,7 @@ func TestANodeVoidsWhatWouldBreakAYoungHold(t *testing.T) {
 	if result.Status != format.Void || header != w.header {
 		t.Errorf("the node's result is %v, and its header %+v; a replay gives %+v", result, header, w.header)
 	}
-	later := w.Begin(new(tree.Walk), &w.header)
+	later := w.Begin(new(tree.Walk), &w.header, noHistory)
 	later.Young = renewed + 1
 	o.Prev = o.Hash()
 	o.Counter = 2

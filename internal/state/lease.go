@@ -28,6 +28,12 @@ func (p *Policy) Leasable(dir format.Path) bool {
 	return len(dir) <= format.MaxLeaseDepth && !slices.ContainsFunc(p.Rules, overlaps)
 }
 
+// leaseLeaf returns a lease as an index holds it: an empty file named by its HoldID.
+// A node stores the indexes like directories, and expects only entries in those.
+func leaseLeaf(id format.HoldID) *tree.Node {
+	return tree.Leaf(holdTag(id).File(), codec.Encode(&format.Entry{Name: codec.Encode(&id)}))
+}
+
 // indexLease puts a lease's leaf into its index, or removes it if leaf is nil.
 // New directories of the index take their IDs from stamp on.
 func (e *Epoch) indexLease(h *hold, id format.HoldID, leaf *tree.Node, stamp format.Stamp) {
@@ -114,7 +120,7 @@ func (x *search) leasesIn(dir *tree.Node, below bool) {
 		switch {
 		case leaf.IsDir():
 			x.leasesIn(leaf, true)
-		case codec.Decode(value, &id) != nil: // only in a state that no replay would accept
+		case codec.Decode(decodeEntry(value).Name, &id) != nil: // only in a state that no replay would accept
 		case id.Device != x.by.Device || id.Incarnation != x.by.Incarnation:
 			x.add(id)
 		}

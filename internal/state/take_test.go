@@ -161,7 +161,7 @@ func TestOneUpdateBreaksNoMoreThanItsShare(t *testing.T) {
 	}
 	write.Counter = 1
 	var walk tree.Walk
-	result := fx.Must(w.Begin(&walk, &w.header).Apply(&write.Structure, write.Hash(), false))
+	result := fx.Must(w.Begin(&walk, &w.header, noHistory).Apply(&write.Structure, write.Hash(), false))
 	if result.Status != format.Leased || walk.Cost() > 3<<20 {
 		t.Errorf("%v, at a cost of %d", result.Status, walk.Cost())
 	}
