@@ -6,20 +6,18 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"os"
 	"slices"
 	"strings"
 )
 
 // A mutant is one clause of a condition, and the constant that takes it away.
 type mutant struct {
-	file, function, clause string
-	line, start, end       int
-	value                  bool
+	file             string
+	name             string // stays the same when lines move
+	number           int    // switches it on
+	line, start, end int
+	value            bool
 }
-
-// name stays the same when lines move.
-func (m mutant) name() string { return fmt.Sprintf("%s %s: %s", m.file, m.function, m.clause) }
 
 // A finder gathers the mutants of one file.
 type finder struct {
@@ -30,29 +28,33 @@ type finder struct {
 	taken          map[ast.Expr]bool
 }
 
-// find returns a file's mutants, in order, in the functions whose names start
-// with prefix. A method's name starts with that of its type.
-func find(file, prefix string) (source []byte, _ []mutant, err error) {
-	if source, err = os.ReadFile(file); err != nil {
-		return nil, nil, err
-	}
+// find returns a file's mutants in order, numbered from first.
+func find(file string, source []byte, first int) ([]mutant, error) {
 	f := &finder{file: file, source: source, fset: token.NewFileSet(), taken: map[ast.Expr]bool{}}
 	tree, err := parser.ParseFile(f.fset, file, source, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, d := range tree.Decls {
 		if fn, ok := d.(*ast.FuncDecl); ok {
-			if f.function = fn.Name.Name; fn.Recv != nil {
+			f.function = fn.Name.Name
+			if fn.Recv != nil {
 				f.function = strings.TrimPrefix(f.text(fn.Recv.List[0].Type), "*") + "." + f.function
 			}
-			if strings.HasPrefix(f.function, prefix) {
-				ast.Inspect(fn, f.visit)
-			}
+			ast.Inspect(fn, f.visit)
 		}
 	}
-	slices.SortFunc(f.found, func(a, b mutant) int { return cmp.Compare(a.start, b.start) })
-	return source, f.found, nil
+	slices.SortStableFunc(f.found, func(a, b mutant) int { return cmp.Compare(a.start, b.start) })
+	seen := map[string]int{}
+	for i := range f.found {
+		m := &f.found[i]
+		m.number = first + i
+		seen[m.name]++
+		if n := seen[m.name]; n > 1 {
+			m.name += fmt.Sprint(" #", n)
+		}
+	}
+	return f.found, nil
 }
 
 func (f *finder) offset(p token.Pos) int { return f.fset.Position(p).Offset }
@@ -101,29 +103,30 @@ func (f *finder) clauses(e ast.Expr, value bool) {
 		f.clauses(b.Y, b.Op == token.LAND)
 		return
 	}
-	f.found = append(f.found, mutant{f.file, f.function, f.text(e), f.fset.Position(e.Pos()).Line, f.offset(e.Pos()), f.offset(e.End()), value})
+	f.found = append(f.found, mutant{
+		file:  f.file,
+		name:  fmt.Sprintf("%s %s: %s", f.file, f.function, f.text(e)),
+		line:  f.fset.Position(e.Pos()).Line,
+		start: f.offset(e.Pos()),
+		end:   f.offset(e.End()),
+		value: value,
+	})
 }
 
 // instrument returns source in which each mutant is switched on by its number,
-// counting from first. So one build serves for all of them.
-func instrument(source []byte, mutants []mutant, first int) []byte {
-	before, after := map[int]string{}, map[int]string{}
-	for i, m := range mutants {
-		guard := map[bool]string{true: "(mutant == %d || ", false: "(mutant != %d && "}[m.value]
-		before[m.start] += fmt.Sprintf(guard, first+i)
+// so that one build serves for all of them. A clause is still evaluated: a
+// mutant ignores what it says, and keeps what it does.
+func instrument(source []byte, mutants []mutant) []byte {
+	before := map[int]string{}
+	after := map[int]string{}
+	for _, m := range mutants {
+		before[m.start] += fmt.Sprintf("mutateClause(%d, %v, ", m.number, m.value)
 		after[m.end] += ")"
 	}
 	var out []byte
 	for i, b := range source {
-		out = append(append(out, after[i]+before[i]...), b)
+		out = append(out, after[i]+before[i]...)
+		out = append(out, b)
 	}
 	return out
 }
-
-// switchFile is added to each package.
-const switchFile = `package %s
-
-import ("os"; "strconv")
-
-var mutant, _ = strconv.Atoi(os.Getenv("MUTANT"))
-`
