@@ -389,3 +389,13 @@ func BenchmarkSaveUnder200Holders(b *testing.B) {
 	b.ReportMetric(sum.Seconds()*1000/float64(b.N), "ms/save")
 	b.ReportMetric(slowest.Seconds()*1000, "ms-slowest")
 }
+
+func TestTheRootKeepsItsLinkCountUnderALease(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	bob.apply(client.Mkdir("/a", none))
+	bob.own("/")
+	bob.lease("/a")
+	bob.seesAs(alice, "/")
+	bob.apply(client.Mkdir("/b", none))
+	bob.seesAs(alice, "/")
+}

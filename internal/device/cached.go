@@ -71,6 +71,9 @@ func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query,
 	if !d.mayAnswerAlone() || d.changing(h, q.Path, true) {
 		return nil, nil, nil
 	}
+	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
+		return nil, nil, nil
+	}
 	if reading := d.look(h, q); reading != nil {
 		if d.changingLinks(&reading.Found[0].Entry) {
 			return nil, nil, nil

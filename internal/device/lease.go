@@ -143,8 +143,9 @@ func (d *Device) Own(ctx context.Context, dir format.Path, secrecy uint32) (*Hol
 	}
 	h := d.owner(dir)
 	if h != nil {
-		d.mu.Unlock()
-		return h, format.OK, nil
+		defer d.mu.Unlock()
+		// The call that took it may still be waiting for an earlier owner's term to end.
+		return h, format.OK, d.awaitTerm(ctx)
 	}
 	h = d.newLease(format.ExclusiveLease, dir)
 	h.secrecy = secrecy

@@ -79,7 +79,11 @@ func (d *Device) tellTime() {
 func (d *Device) OutlastLeases(ctx context.Context) error {
 	d.mu.Lock()
 	holders := d.v.Head.Header.Holders
+	err := d.awaitTerm(ctx) // a lease that was broken early is not among those
 	d.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	if holders > 0 && !sleep(ctx, format.AgedAfter) {
 		return noAnswer(ctx, nil)
 	}

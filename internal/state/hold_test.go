@@ -250,3 +250,17 @@ func TestANodeVoidsWhatWouldBreakAYoungHold(t *testing.T) {
 		t.Errorf("once the node has waited: %v", result)
 	}
 }
+
+func TestATakeBreaksNoLockThatItsRenewalKeeps(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.renewal(1, rootLock(1, true)))
+	w.expect(format.Locked, w.after(w.size(), w.renewal(1, rootLock(2, true), 1)))
+	w.epoch(w.seal(0, w.size()), w.seal(2, w.size()))
+	w.expect(format.Locked, w.renewal(1, rootLock(2, true), 1))
+	w.expect(format.OK, w.renewal(1, nil, 1))
+
+	// One that an earlier run of the device has left runs out like anyone's.
+	next := w.after(w.size(), w.renewal(1, rootLock(1, true)))
+	next.Incarnation = 2
+	w.expect(format.OK, next)
+}

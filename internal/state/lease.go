@@ -121,7 +121,7 @@ func (x *search) leasesIn(dir *tree.Node, below bool) {
 		case leaf.IsDir():
 			x.leasesIn(leaf, true)
 		case codec.Decode(decodeEntry(value).Name, &id) != nil: // only in a state that no replay would accept
-		case id.Device != x.by.Device || id.Incarnation != x.by.Incarnation:
+		case !x.isOwn(id):
 			x.add(id)
 		}
 		return !x.done()

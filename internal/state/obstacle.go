@@ -91,7 +91,16 @@ func (x *search) add(id format.HoldID) {
 		x.seen = map[format.HoldID]bool{}
 	}
 	x.seen[id] = true
-	x.found = append(x.found, Obstacle{id, x.holders(x.walk, id.Device).of(id.Incarnation).renewed, x.via})
+	// A structure that meets a lock of its own incarnation is about to renew it.
+	renewed := uint64(format.MaxHistory)
+	if !x.isOwn(id) {
+		renewed = x.holders(x.walk, id.Device).of(id.Incarnation).renewed
+	}
+	x.found = append(x.found, Obstacle{id, renewed, x.via})
+}
+
+func (x *search) isOwn(id format.HoldID) bool {
+	return id.Device == x.by.Device && id.Incarnation == x.by.Incarnation
 }
 
 func (x *search) take(t *format.Take) {
