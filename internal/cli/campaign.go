@@ -14,7 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/campaign"
 )
 
-func init() { registerUnder("dev", newCampaign, newVictim) }
+func init() { registerUnder("dev", newCampaign, newVictim, newHolder) }
 
 func newCampaign(a *app) *cobra.Command {
 	var (
@@ -111,6 +111,26 @@ func newVictim(a *app) *cobra.Command {
 				return usageError{err}
 			}
 			return campaign.Victim(cmd.Context(), args[0], args[1], seed, a.stdout)
+		},
+	}
+}
+
+func newHolder(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:    "holder HOME NUMBER SEED",
+		Short:  "Be a client that works under leases and locks; dev campaign runs this",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			number, err := strconv.Atoi(args[1])
+			if err != nil {
+				return usageError{err}
+			}
+			seed, err := strconv.ParseUint(args[2], 10, 64)
+			if err != nil {
+				return usageError{err}
+			}
+			return campaign.Holder(cmd.Context(), args[0], number, seed, a.stdin, a.stdout)
 		},
 	}
 }

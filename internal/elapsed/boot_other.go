@@ -13,10 +13,9 @@ var clock = struct {
 	total time.Duration
 }{read: time.Now()}
 
-// Now returns the time since some fixed moment, by a clock that goes on while the
-// machine sleeps. Go's monotonic clock may not, so between any two calls this one
-// advances as far as the calendar did, if that is further.
-func Now() time.Duration {
+// Go's monotonic clock may stop while the machine sleeps, so between any two calls
+// sinceBoot advances as far as the calendar did, if that is further.
+func sinceBoot() time.Duration {
 	clock.Lock()
 	defer clock.Unlock()
 	now := time.Now()

@@ -78,6 +78,8 @@ func outcome(err error) history.Outcome {
 		return history.NoAnswer
 	case errors.Is(err, client.ErrNotSaved), errors.Is(err, client.ErrNoSpace):
 		return history.NotSaved
+	case errors.Is(err, client.ErrLockLost):
+		return history.HoldLost
 	case errors.Is(err, client.ErrNotExist):
 		return history.NotFound
 	case errors.Is(err, client.ErrExist):
@@ -136,15 +138,27 @@ type update struct {
 
 // submit sends changes, with a receipt. A Swap rests on the given version.
 func (a *actor) submit(ctx context.Context, folder string, after, version uint64, changes ...history.Change) *update {
+	return a.submitUnder(ctx, nil, folder, after, version, changes...)
+}
+
+// submitUnder is submit with a fence, unless t is nil.
+func (a *actor) submitUnder(ctx context.Context, t *tenure, folder string, after, version uint64, changes ...history.Change) *update {
 	for i := range changes {
 		if c := &changes[i]; c.Action != history.Remove && c.Action != history.Rename {
 			c.File.Sum = sum(contents(c.File))
 		}
 	}
-	u := &update{op: a.begin(history.Op{Kind: history.Update, Folder: folder, Changes: changes, After: after})}
+	op := history.Op{Kind: history.Update, Folder: folder, Changes: changes, After: after}
+	if t != nil {
+		op.Under = t.op.ID
+	}
+	u := &update{op: a.begin(op)}
 	all := []client.Change{
 		client.EnsureDir(folder, client.Attr{}), client.EnsureDir(receiptsOf(folder), client.Attr{}),
 		client.Write(receiptsOf(folder)+"/"+strconv.FormatUint(u.op.ID, 10), nil, client.Attr{}),
+	}
+	if t != nil {
+		all[0] = all[0].Under(t.fence)
 	}
 	u.origin = []int{-1, -1, -1}
 	for i, c := range changes {

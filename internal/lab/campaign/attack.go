@@ -94,7 +94,12 @@ func (e *episode) play(ctx context.Context) error {
 	if e.attack.Shows == hostile.SpotChecked {
 		strike = e.strikeAll
 	}
-	err := e.underLoad(ctx, strike)
+	var err error
+	if e.attack.OnHolds() {
+		err = e.contestUnderLoad(ctx)
+	} else {
+		err = e.underLoad(ctx, strike)
+	}
 	if e.rand.IntN(3) == 0 {
 		err = errors.Join(err, e.restart(ctx, e.rand.IntN(3)))
 	}

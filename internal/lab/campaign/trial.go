@@ -29,6 +29,7 @@ type trial struct {
 	report  *Report
 	cluster *cluster.Cluster
 	disks   map[string]*disk // by where they are mounted
+	holders holders
 	// down holds the nodes that a fault has stopped. No other may stop.
 	down map[int]bool
 	// excused means that saves may be refused: the disks are full, or a partition
@@ -41,7 +42,7 @@ type trial struct {
 func runTrial(ctx context.Context, o *Options, dir string, seed uint64, nodes int, faults []fault) *Report {
 	t := &trial{Options: o, ctx: ctx, rand: rand.New(rand.NewPCG(seed, 1)), report: newReport(), disks: map[string]*disk{}, down: map[int]bool{}}
 	log := new(history.Log)
-	err := t.run(dir, log, nodes, faults)
+	err := t.run(dir, log, seed, nodes, faults)
 	for _, d := range t.disks {
 		err = errors.Join(err, d.remove())
 	}
@@ -49,7 +50,7 @@ func runTrial(ctx context.Context, o *Options, dir string, seed uint64, nodes in
 	return t.report
 }
 
-func (t *trial) run(dir string, log *history.Log, nodes int, faults []fault) (err error) {
+func (t *trial) run(dir string, log *history.Log, seed uint64, nodes int, faults []fault) (err error) {
 	for n := range nodes {
 		if err := t.addDisk(filepath.Join(dir, "nodes", strconv.Itoa(n), "data")); err != nil {
 			return err
@@ -78,6 +79,10 @@ func (t *trial) run(dir string, log *history.Log, nodes int, faults []fault) (er
 	if err := errors.Join(t.enrolExtras(), t.progress(t.ctx)); err != nil {
 		return err
 	}
+	defer t.holders.close()
+	if err := t.startHolders(seed); err != nil {
+		return err
+	}
 	for _, f := range faults {
 		if err = t.inflict(f); err != nil {
 			err = fmt.Errorf("%s: %w", f.name, err)
@@ -85,7 +90,7 @@ func (t *trial) run(dir string, log *history.Log, nodes int, faults []fault) (er
 			break
 		}
 	}
-	return errors.Join(err, t.finish(t.ctx), t.unexcused())
+	return errors.Join(err, t.finishHolders(), t.finish(t.ctx), t.unexcused())
 }
 
 // found starts a cluster, and opens its administrator's client.

@@ -23,8 +23,9 @@ func Honest(ops []Op) []Violation {
 	for _, folder := range group(awaitUnknown(ops), func(o *Op) string { return o.Folder }) {
 		settled = append(settled, found.settle(folder)...)
 	}
+	found.fence(settled, holdsOf(ops))
 	found.linearizable(settled, WrongAnswer)
-	return found
+	return append(found, Exclusion(ops)...)
 }
 
 // always checks what holds whoever runs the servers.

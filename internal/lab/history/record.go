@@ -27,6 +27,9 @@ const (
 	Note     Kind = "note"
 	Compare  Kind = "compare"
 	Receipts Kind = "receipts" // of a folder, once every update is settled
+	// A Hold is a time through which a client said that it had a lock or an
+	// exclusive lease. It is no call, and has no folder.
+	Hold Kind = "hold"
 )
 
 // An Outcome is how an operation ended.
@@ -44,6 +47,7 @@ const (
 	Unproven   Outcome = "unproven"
 
 	NotSaved  Outcome = "not saved"
+	HoldLost  Outcome = "hold lost" // the update's fence refused it
 	NoAnswer  Outcome = "no answer"
 	Tampering Outcome = "tampering"
 	Odd       Outcome = "odd" // an error that the promises have no place for
@@ -88,6 +92,9 @@ type Op struct {
 	// After is the update that the device submitted just before this one, in the
 	// same folder, without waiting for it. For a Compare it is the Note.
 	After uint64 `json:",omitempty"`
+	// Under is the Hold that fences an update.
+	Under uint64 `json:",omitempty"`
+	Range Range  `json:",omitzero"` // of a Hold
 
 	Outcome  Outcome
 	Error    string          `json:",omitempty"`
@@ -155,6 +162,8 @@ const (
 	Ghost        Breach = "unsaved update applied"      // P6
 	FalseAlarm   Breach = "false alarm"                 // P7, P8
 	WrongAnswer  Breach = "not linearizable"            // P10
+	TwoHolders   Breach = "two holders at once"         // the same, for locks
+	LateWrite    Breach = "saved under a lost hold"     // the same
 	OddError     Breach = "error of no known kind"      // the client's documentation
 	Unjudged     Breach = "record cannot be judged"     // which must never pass for a good one
 )

@@ -26,6 +26,8 @@ const (
 	// SpotChecked: operations succeed until a busy victim picks the false epoch to
 	// replay. It then has an alarm, or stalls if it is not shown that epoch.
 	SpotChecked
+	// Delayed: an operation takes up to a term longer, and every answer is right.
+	Delayed
 )
 
 // An Attack is one way to lie.
@@ -37,7 +39,7 @@ type Attack struct {
 }
 
 // Attacks lists them all. The last combines the others.
-var Attacks = append(slices.Concat(simple, quorumAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
+var Attacks = append(slices.Concat(simple, quorumAttacks, holdAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
 
 var simple = []Attack{
 	{"fork", Forked, "give each victim, or group a+b, a history of its own", fork},

@@ -137,7 +137,7 @@ var trials = []trial{
 
 func TestEveryAttackHasATrial(t *testing.T) {
 	for _, a := range hostile.Attacks {
-		if a.Name != "random" && !slices.ContainsFunc(slices.Concat(trials, heists, quickTrials, quorumTrials, []trial{falsePast}), func(c trial) bool { return c.attack == a.Name }) {
+		if a.Name != "random" && !hasHoldTrial(a.Name) && !slices.ContainsFunc(slices.Concat(trials, heists, quickTrials, quorumTrials, []trial{falsePast}), func(c trial) bool { return c.attack == a.Name }) {
 			t.Errorf("nothing tests %s", a.Name)
 		}
 	}

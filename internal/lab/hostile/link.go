@@ -156,7 +156,7 @@ func (l *link) fromNode(kind wire.Kind, frame codec.Value) error {
 		block wire.Block
 	)
 	switch body := frame.(raw); {
-	case l.branch != nil:
+	case l.branch != nil, kind == wire.KindRecall && l.withholdsRecall():
 		return nil
 	case kind == wire.KindReply && codec.Decode(body, &reply) == nil:
 		return l.reply(&reply)

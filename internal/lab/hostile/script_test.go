@@ -44,6 +44,13 @@ func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
 			if _, code := command(t, "", "dev", "attack", c.Dir(), name); code != 0 {
 				t.Fatalf("dev attack exits %d", code)
 			}
+			if hostile.Attacks[i].OnHolds() { // a command that runs once holds nothing
+				as("alice", "three", "put - /f")
+				if output, code := as("bob", "", "cat /f"); output != "three" {
+					t.Errorf("bob was served %q, and exits %d", output, code)
+				}
+				return
+			}
 			want := 4
 			if hostile.Attacks[i].Shows == hostile.SpotChecked { // a command that runs once makes no spot checks
 				if _, code := as("bob", "", "audit"); code != want {
