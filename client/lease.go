@@ -161,7 +161,8 @@ type Fence interface {
 }
 
 // Under refuses the update, with ErrLockLost, unless a lock or a lease is still held
-// when it is applied. That is judged in the verified state, and by no clock.
+// when it is applied. That is judged in the verified state, and by no clock. It
+// must be one of the same client, and from after any [Client.Recover].
 func (h Change) Under(f Fence) Change {
 	h.fences = append(slices.Clip(h.fences), f)
 	return h
@@ -173,12 +174,12 @@ type fences struct {
 	changes []int
 }
 
-func fencesOf(changes []Change) (all fences, err error) {
+func (c *Client) fencesOf(changes []Change) (all fences, err error) {
 	for i := range changes {
 		for _, f := range changes[i].fences {
 			hold := f.fence()
 			switch {
-			case hold == nil:
+			case !hold.Of(c.device):
 				return all, blame(changes, i, ErrLockLost)
 			case slices.Contains(all.serials, hold.Fence()):
 				continue

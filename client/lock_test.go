@@ -253,3 +253,14 @@ func TestCopiesOfOneHomeExcludeEachOther(t *testing.T) {
 	running.Wait()
 	as(t, cluster, "alice").reads("/n", "20")
 }
+
+// Each client numbers its holds from one, and so does a client that has recovered
+// from an alarm. A fence must not pass because some other hold has its number.
+func TestAFenceIsNotMistakenForAnotherHold(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(alice.file("/f", "0"), alice.file("/other", ""))
+	theirs, own := alice.lockOf("/f"), bob.lockOf("/other")
+	alice.ok(theirs.TryLock(alice.ctx, exclusive))
+	bob.ok(own.TryLock(bob.ctx, exclusive))
+	bob.is(bob.try(bob.file("/f", "1").Under(theirs)), client.ErrLockLost)
+}

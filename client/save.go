@@ -48,7 +48,7 @@ func (c *Client) WriteFile(ctx context.Context, path string, data []byte) (Saved
 // An update that meets another device's lease waits until that is released or has
 // run out. The client's other updates go on meanwhile.
 func (c *Client) Apply(ctx context.Context, changes ...Change) (Saved, error) {
-	under, err := fencesOf(changes)
+	under, err := c.fencesOf(changes)
 	if err != nil {
 		return Saved{}, err
 	}
@@ -83,7 +83,7 @@ type Pending struct {
 //
 // A client that has had no answer for ten seconds first makes a read, to learn of new keys.
 func (c *Client) Submit(ctx context.Context, changes ...Change) (*Pending, error) {
-	under, err := fencesOf(changes)
+	under, err := c.fencesOf(changes)
 	if err != nil {
 		return nil, err
 	}

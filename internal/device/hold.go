@@ -93,6 +93,10 @@ func (d *Device) newHold(kind format.HoldKind, path format.Path) *Hold {
 // Fence returns what Draft.Fences names h by.
 func (h *Hold) Fence() uint32 { return h.serial }
 
+// Of reports whether h, which may be nil, is one of d's. Serial numbers mean nothing
+// to another device, or to another run of the same one.
+func (h *Hold) Of(d *Device) bool { return h != nil && h.device == d }
+
 // Is reports whether h, which may be nil, is the hold with an id.
 func (h *Hold) Is(id format.HoldID) bool {
 	return h != nil && id == format.HoldID{Device: h.device.me, Incarnation: h.device.incarnation, Serial: h.serial}

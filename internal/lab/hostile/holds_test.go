@@ -169,3 +169,22 @@ func (c *contest) mustCompare(want client.Verdict) {
 		c.t.Errorf("the notes are %v, and not %v: %v", verdict, want, err)
 	}
 }
+
+// The first call gives up while its grant waits for the broken lease to run out.
+func TestAskingAgainDoesNotShortenTheWaitForABrokenLease(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 2)
+	c := &contest{lab: l, t: t, holder: l.user(t), rival: l.user(t), dir: "/dir"}
+	must(t, errorOf(c.holder.Apply(c.holder.ctx(), client.Mkdir(c.dir, client.Attr{}))))
+	must(t, errorOf(c.rival.Stat(c.rival.ctx(), c.dir)))
+	held, err := c.exclusiveLease(c.holder)
+	must(t, err)
+	c.attack(t, "break-early", c.holder.name, c.rival.name)
+	limit := c.rival.ctx()
+	for errorOf(c.rival.Own(within(t, 100*time.Millisecond), c.dir)) != nil {
+		must(t, limit.Err())
+	}
+	if held() {
+		t.Error("two devices own the directory")
+	}
+}
