@@ -302,7 +302,7 @@ func strikeHolder(strike func(*holderProcess) error, killsNode bool) func(*trial
 				return err
 			}
 		}
-		release, err := t.usurp(p)
+		release, err := t.usurp(p, false)
 		defer release()
 		t.linger(500 * time.Millisecond)
 		return errors.Join(err, t.revive(p))
@@ -319,15 +319,17 @@ func (t *trial) pauseHolderBriefly() error {
 		return err
 	}
 	time.AfterFunc(1500*time.Millisecond+time.Duration(t.rand.Int64N(int64(time.Second))), p.wake)
-	release, err := t.usurp(p)
+	release, err := t.usurp(p, true)
 	release()
 	sleep(t.ctx, time.Second) // so that the timer cannot end the next fault
 	return errors.Join(err, t.revive(p))
 }
 
 // usurp has the visitor take a holder's lock and exclusive lease, and write in every
-// folder that the holder reads.
-func (t *trial) usurp(p *holderProcess) (release func(), err error) {
+// folder that the holder reads. If the holder wakes meanwhile, it may write in its
+// directory again, and then nobody is granted a lease there. The visitor must still
+// get an update past the holder's lease.
+func (t *trial) usurp(p *holderProcess, wakes bool) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
 	defer cancel()
 	visitor := t.holders.visitor
@@ -354,7 +356,12 @@ func (t *trial) usurp(p *holderProcess) (release func(), err error) {
 	write(guardedFolder(b), func() (*tenure, error) {
 		return visitor.lock(ctx, leasedDir, history.Range{Start: b, End: b + 1, Exclusive: true})
 	})
-	write(ownedFolder(p.number), func() (*tenure, error) { return visitor.own(ctx, ownedFolder(p.number)) })
+	write(ownedFolder(p.number), func() (*tenure, error) {
+		if !wakes {
+			return visitor.own(ctx, ownedFolder(p.number))
+		}
+		return visitor.ownIfQuiet(ctx, ownedFolder(p.number))
+	})
 	for _, folder := range append([]string{privateFolder(p.number)}, readMostlyFolders...) {
 		write(folder, func() (*tenure, error) { return nil, nil })
 	}

@@ -73,17 +73,27 @@ func (a *actor) own(ctx context.Context, dir string) (*tenure, error) {
 	return t, nil
 }
 
-// confirm reports whether the hold can be relied on now, and records that it can.
+// ownIfQuiet is own that gives nil if the lease is declined for two terms.
+func (a *actor) ownIfQuiet(ctx context.Context, dir string) (*tenure, error) {
+	trying, cancel := context.WithTimeout(ctx, 4*time.Second)
+	defer cancel()
+	t, err := a.own(trying, dir)
+	if err != nil && trying.Err() != nil {
+		return nil, nil
+	}
+	return t, err
+}
+
+// confirm records that the hold can be relied on now, if it can.
 // The clock is read first, so that a pause in between cannot lengthen the record.
-func (t *tenure) confirm() bool {
+func (t *tenure) confirm() {
 	at := now()
 	if !t.held() {
-		return false
+		return
 	}
 	op := t.op
 	op.Return = at
 	t.actor.record(op)
-	return true
 }
 
 // saveUnder writes without asking whether the hold is still there, so that only
