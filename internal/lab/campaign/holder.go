@@ -40,6 +40,8 @@ const (
 	orderDeafen  = "deafen"  // it can send, and hears nothing
 	orderSuspend = "suspend" // it is cut off and stops, and its clock jumps
 	orderHeal    = "heal"
+	orderRest    = "rest" // it makes no call, and keeps what it holds
+	orderWork    = "work"
 )
 
 // A holderLine is a step of a holder's record, with its client's counts so far.
@@ -52,6 +54,7 @@ type holder struct {
 	*actor
 	number     int
 	deaf, mute atomic.Bool
+	resting    atomic.Bool
 	slept      atomic.Int64 // how far its calendar is ahead
 }
 
@@ -99,17 +102,27 @@ func (w *worker) think(ctx context.Context, mean time.Duration) bool {
 	return sleep(ctx, time.Duration(w.rand.Int64N(int64(2*mean))))
 }
 
+// pace is think that also waits for as long as the holder rests.
+func (h *holder) pace(ctx context.Context, w *worker, mean time.Duration) bool {
+	for w.think(ctx, mean) {
+		if !h.resting.Load() {
+			return true
+		}
+	}
+	return false
+}
+
 // read gives up soon, so that it keeps trying its cache while it is cut off.
 func (h *holder) read(ctx context.Context, w *worker) {
 	folders := append([]string{privateFolder(h.number)}, readMostlyFolders...)
 	w.folder = func(w *worker, _ bool) string { return folders[w.rand.IntN(len(folders))] }
-	for w.think(ctx, 8*time.Millisecond) {
+	for h.pace(ctx, w, 8*time.Millisecond) {
 		within(200*time.Millisecond, w.browse)
 	}
 }
 
 func (h *holder) write(ctx context.Context, w *worker) {
-	for w.think(ctx, 200*time.Millisecond) {
+	for h.pace(ctx, w, 200*time.Millisecond) {
 		within(patience, w.step)
 	}
 }
@@ -123,7 +136,7 @@ func (h *holder) takeLocks(ctx context.Context, w *worker) {
 			r.End = r.Start + 1 + w.rand.Uint64N(2)
 			r.Exclusive = w.rand.IntN(2) == 0
 		}
-		w.serveTenure(ctx, guardedFolder(r.Start), 8, func(ctx context.Context) (*tenure, error) { return h.lock(ctx, leasedDir, r) })
+		h.serveTenure(ctx, w, guardedFolder(r.Start), 8, func(ctx context.Context) (*tenure, error) { return h.lock(ctx, leasedDir, r) })
 	}
 }
 
@@ -133,13 +146,13 @@ func (h *holder) takeLeases(ctx context.Context, w *worker) {
 		if w.rand.IntN(10) == 0 {
 			folder = ownedFolder(w.rand.IntN(holderCount))
 		}
-		w.serveTenure(ctx, folder, 30, func(ctx context.Context) (*tenure, error) { return h.own(ctx, folder) })
+		h.serveTenure(ctx, w, folder, 30, func(ctx context.Context) (*tenure, error) { return h.own(ctx, folder) })
 	}
 }
 
 // serveTenure takes a hold if it can soon, and works under it for some steps.
-func (w *worker) serveTenure(ctx context.Context, folder string, steps int, take func(context.Context) (*tenure, error)) {
-	defer w.think(ctx, 20*time.Millisecond)
+func (h *holder) serveTenure(ctx context.Context, w *worker, folder string, steps int, take func(context.Context) (*tenure, error)) {
+	defer h.pace(ctx, w, 20*time.Millisecond)
 	taking, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	t, err := take(taking)
@@ -153,7 +166,7 @@ func (w *worker) serveTenure(ctx context.Context, folder string, steps int, take
 	stopWatching := t.watch()
 	defer stopWatching()
 	w.look(calls, history.List, folder, "")
-	for i := 0; i < steps && w.think(ctx, 100*time.Millisecond); i++ {
+	for i := 0; i < steps && h.pace(ctx, w, 100*time.Millisecond); i++ {
 		if t.op.Range.Exclusive && w.saveUnder(calls, t, folder).Outcome != history.OK {
 			return
 		}
@@ -164,17 +177,25 @@ func (w *worker) serveTenure(ctx context.Context, folder string, steps int, take
 func (h *holder) obey(orders io.Reader) error {
 	lines := bufio.NewScanner(orders)
 	for lines.Scan() {
-		order := lines.Text()
-		h.deaf.Store(order != orderHeal)
-		h.mute.Store(order == orderCut || order == orderSuspend)
-		if order != orderSuspend {
-			continue
-		}
-		if err := h.suspend(); err != nil {
-			return err
+		switch order := lines.Text(); order {
+		case orderRest, orderWork:
+			h.resting.Store(order == orderRest)
+		case orderCut, orderHeal:
+			h.cut(order == orderCut)
+		case orderDeafen:
+			h.deaf.Store(true)
+		case orderSuspend:
+			if err := h.suspend(); err != nil {
+				return err
+			}
 		}
 	}
 	return lines.Err()
+}
+
+func (h *holder) cut(isCut bool) {
+	h.deaf.Store(isCut)
+	h.mute.Store(isCut)
 }
 
 // suspend has an hour pass for the clock that counts sleep, and for the calendar.
@@ -182,6 +203,7 @@ func (h *holder) obey(orders io.Reader) error {
 // that clock has not moved, and no lease may answer after it.
 func (h *holder) suspend() error {
 	const nap = time.Hour
+	h.cut(true)
 	elapsed.Skip(nap)
 	h.slept.Add(int64(nap))
 	for _, folder := range readMostlyFolders {

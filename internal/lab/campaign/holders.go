@@ -34,6 +34,8 @@ var holderFaults = []fault{
 	{name: "holder-cut-off", weight: 4, strike: strikeHolder(order(orderCut), false)},
 	{name: "holder-deafened", weight: 3, strike: strikeHolder(order(orderDeafen), false)},
 	{name: "holder-killed", weight: 4, strike: strikeHolder(signal(syscall.SIGKILL), false)},
+	{name: "idle-holder-paused", weight: 3, strike: strikeHolder(whenIdle(signal(syscall.SIGSTOP)), false)},
+	{name: "idle-holder-cut-off", weight: 3, strike: strikeHolder(whenIdle(order(orderCut)), false)},
 	{name: "holder-paused-and-node-killed", weight: 2, strike: strikeHolder(signal(syscall.SIGSTOP), true)},
 	{name: "holder-cut-off-and-node-killed", weight: 2, strike: strikeHolder(order(orderCut), true)},
 	{name: "holder-paused-for-about-a-term", weight: 3, strike: (*trial).pauseHolderBriefly},
@@ -267,9 +269,22 @@ func order(line string) func(*holderProcess) error {
 	}
 }
 
+// whenIdle strikes once a renewal has sealed all that the holder has done. A busy
+// holder would stop answering for want of a seal, whatever became of its leases.
+func whenIdle(strike func(*holderProcess) error) func(*holderProcess) error {
+	return func(p *holderProcess) error {
+		if err := order(orderRest)(p); err != nil {
+			return err
+		}
+		time.Sleep(1500 * time.Millisecond)
+		return strike(p)
+	}
+}
+
 // wake ends any fault but a kill. A holder that has died is noticed elsewhere.
 func (p *holderProcess) wake() {
 	signal(syscall.SIGCONT)(p)
+	order(orderWork)(p)
 	order(orderHeal)(p)
 }
 
@@ -304,6 +319,8 @@ func strikeHolder(strike func(*holderProcess) error, killsNode bool) func(*trial
 		}
 		release, err := t.usurp(p, false)
 		defer release()
+		order(orderWork)(p) // one that was killed cannot hear
+		sleep(t.ctx, 100*time.Millisecond)
 		t.linger(500 * time.Millisecond)
 		return errors.Join(err, t.revive(p))
 	}
