@@ -38,11 +38,16 @@ func guardedFolder(b uint64) string   { return fmt.Sprint(leasedDir, "/guarded",
 const (
 	orderCut     = "cut"     // nothing crosses its sockets
 	orderDeafen  = "deafen"  // it can send, and hears nothing
+	orderMute    = "mute"    // it hears, and nothing that it sends arrives
+	orderLag     = "lag"     // all that it hears is late
 	orderSuspend = "suspend" // it is cut off and stops, and its clock jumps
 	orderHeal    = "heal"
 	orderRest    = "rest" // it makes no call, and keeps what it holds
 	orderWork    = "work"
 )
+
+// lag is more than the margin of a term, and less than a client waits for a silent node.
+const lag = 400 * time.Millisecond
 
 // A holderLine is a step of a holder's record, with its client's counts so far.
 type holderLine struct {
@@ -55,6 +60,7 @@ type holder struct {
 	number     int
 	deaf, mute atomic.Bool
 	resting    atomic.Bool
+	lagging    atomic.Bool
 	slept      atomic.Int64 // how far its calendar is ahead
 }
 
@@ -184,6 +190,10 @@ func (h *holder) obey(orders io.Reader) error {
 			h.cut(order == orderCut)
 		case orderDeafen:
 			h.deaf.Store(true)
+		case orderMute:
+			h.mute.Store(true)
+		case orderLag:
+			h.lagging.Store(true)
 		case orderSuspend:
 			if err := h.suspend(); err != nil {
 				return err
@@ -196,6 +206,7 @@ func (h *holder) obey(orders io.Reader) error {
 func (h *holder) cut(isCut bool) {
 	h.deaf.Store(isCut)
 	h.mute.Store(isCut)
+	h.lagging.Store(false)
 }
 
 // suspend has an hour pass for the clock that counts sleep, and for the calendar.
@@ -235,6 +246,9 @@ type severable struct {
 
 func (c *severable) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if c.holder.lagging.Load() {
+		sleep(c.open, lag)
+	}
 	if !c.awaitClear(&c.holder.deaf) {
 		return 0, net.ErrClosed
 	}

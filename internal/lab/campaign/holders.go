@@ -33,6 +33,7 @@ var holderFaults = []fault{
 	{name: "holder-suspended", weight: 4, strike: strikeHolder(order(orderSuspend), false)},
 	{name: "holder-cut-off", weight: 4, strike: strikeHolder(order(orderCut), false)},
 	{name: "holder-deafened", weight: 3, strike: strikeHolder(order(orderDeafen), false)},
+	{name: "holder-answered-late", weight: 3, strike: strikeHolder(answerLate, false)},
 	{name: "holder-killed", weight: 4, strike: strikeHolder(signal(syscall.SIGKILL), false)},
 	{name: "idle-holder-paused", weight: 3, strike: strikeHolder(whenIdle(signal(syscall.SIGSTOP)), false)},
 	{name: "idle-holder-cut-off", weight: 3, strike: strikeHolder(whenIdle(order(orderCut)), false)},
@@ -267,6 +268,16 @@ func order(line string) func(*holderProcess) error {
 		_, err := fmt.Fprintln(p.orders, line)
 		return err
 	}
+}
+
+// answerLate keeps a renewal's answer back for longer than the term's margin, and
+// lets no later renewal out.
+func answerLate(p *holderProcess) error {
+	if err := order(orderLag)(p); err != nil {
+		return err
+	}
+	time.Sleep(1500 * time.Millisecond)
+	return order(orderMute)(p)
 }
 
 // whenIdle strikes once a renewal has sealed all that the holder has done. A busy

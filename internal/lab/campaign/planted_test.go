@@ -53,7 +53,7 @@ var bugs = []struct {
 		"--faults 4 --only idle-holder", "not linearizable"},
 	{"a term starts when the renewal is acknowledged", "device/hold.go",
 		[]string{"h.until.Store(int64(signed + format.Term))", "h.until.Store(int64(elapsed.Now() + format.Term))"},
-		"--faults 24 --only holder-(deafened|cut-off)$", "not linearizable|two holders"},
+		"--faults 8 --only holder-answered-late", "not linearizable|two holders"},
 	{"a lock is relied on after its term", "device/hold.go",
 		[]string{"time.Duration(h.until.Load())-elapsed.Now(), 0)", "time.Duration(h.until.Load())-elapsed.Now()+time.Minute, 0)"},
 		"--faults 4 --only holder-cut-off$", "two holders"},
@@ -77,7 +77,7 @@ func TestPlantedBugs(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			program := plant(t, dir, bug.file, bug.edits)
-			args := strings.Fields("dev campaign --faults 0 --attacks 0 --crowd 0 --clusters 2 " + bug.campaign)
+			args := strings.Fields("dev campaign --faults 0 --attacks 0 --crowd 0 --rollbacks 0 --clusters 2 " + bug.campaign)
 			out, err := exec.Command(program, append(args, "--dir", dir)...).Output()
 			if err == nil || !regexp.MustCompile(bug.shows).Match(out) {
 				t.Errorf("the campaign did not say %q:\n%s", bug.shows, out)
