@@ -81,5 +81,6 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
 - [attacking-the-changes](attacking-the-changes.md): reviews that had to produce working exploits.
 - [judging-a-record](judging-a-record.md): checking the promises without believing the system.
+- [testing-leases](testing-leases.md): faults and attacks on the holders of leases and locks, and how their record is judged.
 - [load-open-loop](load-open-loop.md): issuing operations on time.
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.
