@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"reflect"
+	"runtime/metrics"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,9 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/home"
+	labcluster "forkguard.dev/forkguard/internal/lab/cluster"
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -181,7 +185,7 @@ func TestAColdWalkListsAheadAndALaterLeaseChecksTheCacheByHash(t *testing.T) {
 		}
 	}
 	cold := bob.asks(walk)
-	bob.asks(walk) // the first few directories were not yet worth a lease
+	walk() // the first few directories were not yet worth a lease
 	warm := bob.asks(walk)
 
 	alice.apply(alice.file(paths[0], "changed"))
@@ -398,4 +402,65 @@ func TestTheRootKeepsItsLinkCountUnderALease(t *testing.T) {
 	bob.seesAs(alice, "/")
 	bob.apply(client.Mkdir("/b", none))
 	bob.seesAs(alice, "/")
+}
+
+func TestANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, 1, "alice", "bob", "carol", "dave")
+	bob, cable := onCable(t, cluster, "bob")
+	alice, carol := as(t, cluster, "alice"), as(t, cluster, "carol")
+	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "old"))
+	bob.lease("/d/f")
+	cable.cut(true)
+	carol.stat("/d")
+	alice.apply(alice.file("/d/f", "new"))
+	began := time.Now()
+	as(t, cluster, "dave").reads("/d/f", "new")
+	if took := time.Since(began); took >= format.AgedAfter {
+		t.Errorf("the read took %v", took)
+	}
+}
+
+func TestTheHomesSettingTurnsLeasesOff(t *testing.T) {
+	t.Parallel()
+	cluster := inproc.Start(t, 1)
+	dir := home.Dir(cluster.Home("bob"))
+	settings := must(dir.Settings())
+	settings.NoLeases = true
+	check(dir.SetSettings(settings))
+	bob := as(t, cluster, "bob")
+	bob.apply(client.Mkdir("/d", none))
+	_, err := bob.Own(bob.ctx, "/d")
+	bob.is(err, client.ErrLocked)
+}
+
+// BenchmarkWalkOfAMillionFiles reports the client's heap after it has asked for each.
+func BenchmarkWalkOfAMillionFiles(b *testing.B) {
+	cluster := clustertest.Up(b, labcluster.Options{Nodes: 1})
+	c, ctx := must(client.Open(b.Context(), client.Options{Home: cluster.Home("bob")})), b.Context()
+	defer c.Close(ctx)
+	const dirs, files = 2000, 500
+	must(c.Apply(ctx, client.Mkdir("/big", none)))
+	for d := range dirs {
+		changes := []client.Change{client.Mkdir(fmt.Sprint("/big/", d), none)}
+		for f := range files {
+			changes = append(changes, client.Write(fmt.Sprintf("/big/%d/%d", d, f), nil, none))
+		}
+		must(c.Apply(ctx, changes...))
+	}
+	var live, most uint64
+	for b.Loop() {
+		for i := range dirs * files {
+			must(c.Stat(ctx, fmt.Sprintf("/big/%d/%d", i/files, i%files)))
+			if i%10_000 == 0 {
+				samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
+				metrics.Read(samples)
+				live = max(live, samples[0].Value.Uint64())
+				most = max(most, samples[1].Value.Uint64())
+			}
+		}
+	}
+	b.ReportMetric(float64(live>>20), "MB-live")
+	b.ReportMetric(float64(most>>20), "MB-mapped")
+	b.ReportMetric(float64(c.Status().Reads-c.Status().LeasedReads), "asked")
 }

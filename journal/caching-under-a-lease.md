@@ -18,7 +18,7 @@ The price is about 600 bytes for each entry, by estimate, and tags to compute on
 | 1,200 files in 40 directories, each asked for by name | reads that reach a server |
 | --- | ---: |
 | without leases | 1,200 |
-| cold | 64 |
+| cold | 35 |
 | warm | 0 |
 | after another device has changed one file, under a new lease | 1 |
 
@@ -36,4 +36,10 @@ A take costs as much as an update, and a lease that is recalled delays somebody'
 
 On the generated peak at a tenth, where everything is shared and written, 100 clients asked 261 times in 190,000 operations, and were given one lease.
 
-The first miss in a directory brings 256 of its entries along, and the eighth up to 32,000. Subdirectories are not fetched ahead, so a cold walk takes a round trip or two for each directory.
+## Listing ahead
+
+The first miss in a directory brings 256 of its entries along. Once a lease has missed in three directories, it also brings seven of that directory's siblings: that took the cold walk above
+from 64 reads to 35, the ones that it takes to earn the leases included.
+
+For larger directories, the eighth miss first listed up to eight pages from the start, and so did the 16th, the 32nd and so on. In a directory larger than that, those were always the same pages. Now the third miss brings one page, and every 16th another from where it missed.
+Asking for each of a million files, 500 to a directory, took 16,065 reads and 42 s before, and 6,037 reads and 15 s after, on a busy machine. The client's live heap stayed at 96 MB, which is the default limit, and all that Go had mapped at 219 MB.

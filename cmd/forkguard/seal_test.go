@@ -40,3 +40,10 @@ func TestTheSealSetting(t *testing.T) {
 	s.prints("bob settings | grep seal; bob settings seal always; bob settings | grep seal; bob mkdir /d", "seal auto\nseal always\n")
 	s.exits(2, "bob settings seal never", "auto or always")
 }
+
+func TestTheLeasesSetting(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1")
+	s.prints("bob settings | grep leases; bob settings leases no; bob settings | grep leases", "leases yes\nleases no\n")
+	s.exits(2, "bob settings leases never", "yes or no")
+}

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -20,10 +19,15 @@ import (
 
 const (
 	// The first miss in a directory brings this many of its entries along. If there are
-	// more, the listAllAfter-th miss lists up to maxPagesAhead pages.
-	listAhead     = 256
-	listAllAfter  = 8
-	maxPagesAhead = 8
+	// more, the pageAfter-th miss brings a whole page, and so does every pageEvery-th.
+	listAhead = 256
+	pageAfter = 3
+	pageEvery = 16
+	// Once a lease has missed in walkAfter directories, somebody is walking the tree, and
+	// each such miss also lists a few of the directories beside its own.
+	walkAfter     = 3
+	siblingsAhead = 7
+	listSibling   = 64
 	maxMisses     = 4096 // directories whose misses are counted
 	// bytesPerChange is about what a change of the device's own adds to the cache.
 	bytesPerChange = 1024
@@ -40,14 +44,11 @@ func enclose(path format.Path, leaf *tree.Node) *tree.Node {
 // otherwise in a way that fills the cache.
 func (d *Device) readLeased(ctx context.Context, r Read) (*Reading, error) {
 	d.mu.Lock()
-	reading, more, listAll := d.lookUp(&r.Queries[0])
+	reading, more := d.lookUp(&r.Queries[0])
 	d.mu.Unlock()
 	if reading != nil {
 		d.leasedReads.Add(1)
 		return reading, d.syncRead()
-	}
-	if listAll != nil {
-		d.listAll(ctx, *listAll)
 	}
 	r.Queries = append(r.Queries[:1:1], more...)
 	reading, err := d.fresh(ctx, r)
@@ -58,39 +59,42 @@ func (d *Device) readLeased(ctx context.Context, r Read) (*Reading, error) {
 }
 
 // lookUp answers a query from the cache. If it cannot, it may say what else to ask.
-func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query, listAll *format.Path) {
+func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query) {
 	now := elapsed.Now()
 	h := d.leaseOver(q.Path, now)
 	if h == nil {
-		return nil, nil, nil
+		return nil, nil
 	}
 	h.used = now
 	if !h.current {
-		return nil, h.queriesAbove(q.Path), nil
+		return nil, h.queriesAbove(q.Path)
 	}
 	if !d.mayAnswerAlone() || d.changing(h, q.Path, true) {
-		return nil, nil, nil
+		return nil, nil
 	}
 	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
-		return nil, nil, nil
+		return nil, nil
 	}
 	if reading := d.look(h, q); reading != nil {
 		if d.changingLinks(&reading.Found[0].Entry) {
-			return nil, nil, nil
+			return nil, nil
 		}
-		return reading, nil, nil
+		return reading, nil
 	}
 	if q.Ask != format.Stat || len(q.Path) == len(h.Path) {
-		return nil, nil, nil
+		return nil, nil
 	}
 	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
 	switch misses := d.countMiss(dir); {
 	case misses == 1:
-		return nil, []format.Query{{Ask: format.List, Path: dir, Limit: listAhead}}, nil
-	case misses >= listAllAfter && bits.OnesCount(uint(misses)) == 1:
-		return nil, nil, &dir
+		return nil, d.queriesAhead(h, dir)
+	case misses == pageAfter:
+		return nil, []format.Query{{Ask: format.List, Path: dir, Limit: format.MaxPage}}
+	case misses%pageEvery == 0:
+		after := q.Path[len(dir)].File()
+		return nil, []format.Query{{Ask: format.List, Path: dir, Limit: format.MaxPage, After: &after}}
 	}
-	return nil, nil, nil
+	return nil, nil
 }
 
 // look answers from a current lease's tree, or returns nil.
@@ -104,6 +108,33 @@ func (d *Device) look(h *Hold, q *format.Query) *Reading {
 	}
 	h.hits++
 	return &Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: []state.Found{found}, Lease: h}
+}
+
+// queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
+func (d *Device) queriesAhead(h *Hold, dir format.Path) []format.Query {
+	queries := []format.Query{{Ask: format.List, Path: dir, Limit: listAhead}}
+	h.missedDirs++
+	if h.missedDirs < walkAfter || len(dir) == len(h.Path) {
+		return queries
+	}
+	parent, name := dir[:len(dir)-1], dir[len(dir)-1]
+	siblings := tree.Older(h.files, parent)
+	if len(parent) > 0 && siblings != nil {
+		siblings = siblings.Children()
+	}
+	var w tree.Walk
+	looked := 0
+	w.Range(siblings, &name, func(leaf *tree.Node, _ []byte) bool {
+		if inside := leaf.Children(); inside != nil && inside.IsStub() {
+			queries = append(queries, format.Query{Ask: format.List, Path: append(slices.Clip(parent), leaf.Tag()), Limit: listSibling})
+		}
+		looked++
+		return leaf.IsDir() && len(queries) <= siblingsAhead && looked < listAhead
+	})
+	if w.Err() != nil && d.countMiss(parent) == 1 { // so that the next miss knows the siblings
+		queries = append(queries, format.Query{Ask: format.List, Path: parent, Limit: listAhead})
+	}
+	return queries
 }
 
 // deepestKnown returns dir, or its nearest ancestor if the cache shows that dir is missing.
@@ -181,22 +212,6 @@ func (d *Device) countMiss(dir format.Path) int {
 	return d.misses[key]
 }
 
-// listAll reads a directory only to fill the cache. The read that follows meets any error too.
-func (d *Device) listAll(ctx context.Context, dir format.Path) {
-	q := format.Query{Ask: format.List, Path: dir, Limit: format.MaxPage}
-	for range maxPagesAhead {
-		reading, err := d.fresh(ctx, Read{Queries: []format.Query{q}, Quick: true})
-		if err != nil {
-			return
-		}
-		page := &reading.Found[0]
-		if !page.More || len(page.Children) == 0 {
-			return
-		}
-		q.After = &page.Children[len(page.Children)-1].Tag
-	}
-}
-
 // learn adds the witness of an accepted reply to the leases that its reads were in.
 func (d *Device) learn(results []verify.ReadResult, witness []byte) {
 	if d.leases.Load() == 0 {
@@ -239,7 +254,7 @@ func (d *Device) learnListings(h *Hold, queries []format.Query, found []state.Fo
 		depth := len(h.above) + 1
 		switch {
 		case f.Status != format.OK:
-		case q.Ask == format.List && !f.More:
+		case q.Ask == format.List && q.After == nil && !f.More:
 			delete(d.misses, q.Path.Key())
 		case depth < len(h.Path) && slices.Equal(q.Path, h.Path[:depth]):
 			h.above = append(h.above, f.Entry)

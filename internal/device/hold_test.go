@@ -53,7 +53,7 @@ func (d *Device) renewalUnderWay() bool { return len(d.holds) > 0 && d.untilRene
 func (s *stage) cached() bool {
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
-	reading, _, _ := s.bob.lookUp(&statFile.Queries[0])
+	reading, _ := s.bob.lookUp(&statFile.Queries[0])
 	return reading != nil
 }
 
@@ -207,5 +207,47 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 	})
 	if h.Remaining() > 0 || s.Tip().Header.Holders > 0 {
 		t.Error("a late renewal has brought the lease back")
+	}
+}
+
+func TestTheCacheWaitsForAnOverdueSeal(t *testing.T) {
+	s, _ := leasedStage(t)
+	s.settle(func() { s.bob.unsealedSince = time.Now().Add(-sealOverdue) })
+	if s.cached() {
+		t.Error("the cache answers")
+	}
+}
+
+func TestAnUpdateThatTheCacheHasBeenShownIsNotMadeOnItAgain(t *testing.T) {
+	s, _ := leasedStage(t)
+	s.serve(func() {
+		fx.Must(s.bob.Read(s.ctx, Read{Queries: []format.Query{{Ask: format.List, Path: fx.Path("d"), Limit: 10}}}))
+	})
+	pending := s.submit(fx.Move("d/f", "d/g"), fx.Write("d/f", 2))
+	s.OrderOps(s.pending()...)
+	moved := Read{Queries: []format.Query{{Ask: format.Stat, Path: fx.Path("d/g")}, {Ask: format.List, Path: fx.Path("d"), Limit: 10}}}
+	go s.bob.Read(s.ctx, moved)
+	_, read := s.awaitRead()
+	s.OrderOps(read)
+	c, reads := s.view()
+	c.Pending = nil // the read is answered, and the update is not
+	if err := s.send(s.Answer(c, nil, s.Size(), reads)); err != nil {
+		t.Fatal(err)
+	}
+	fx.Must(s.wait(pending))
+	s.serve(func() {
+		r := fx.Must(s.bob.Read(s.ctx, Read{Queries: moved.Queries[:1], Quick: true}))
+		if size := r.Found[0].Entry.Content.Size; size != 1 {
+			t.Errorf("the file that was moved has %d bytes", size)
+		}
+	})
+}
+
+func TestNewKeysEndALease(t *testing.T) {
+	s, h := leasedStage(t)
+	s.amend(rotate)
+	s.answer()
+	if h.Remaining() > 0 {
+		t.Error("the lease is relied on")
 	}
 }

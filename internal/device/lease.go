@@ -19,9 +19,10 @@ type leased struct {
 	// Value is whatever Config.NewLease made for it.
 	Value any
 
-	secrecy uint32        // the policy's, when it was asked for
-	used    time.Duration // by elapsed.Now
-	hits    int
+	secrecy    uint32        // the policy's, when it was asked for
+	used       time.Duration // by elapsed.Now
+	hits       int
+	missedDirs int
 
 	// files holds the leased directory below made-up ancestors. If current, that is
 	// as it was at size, with the device's own later updates made on it.

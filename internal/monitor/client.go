@@ -31,6 +31,10 @@ func clientFigures(c *client.Client) []figure {
 		{"pending_updates", float64(s.Pending), "Updates and seals that await an answer."},
 		{"sealed", one(s.Sealed), "1 if all its finished operations are sealed."},
 		{"unproven_notes", float64(s.Floors), "Colleagues' notes that the servers have yet to extend."},
+		{"reads_total", float64(s.Reads), "Fresh reads that it was asked for."},
+		{"leased_reads_total", float64(s.LeasedReads), "Those of them that its cache answered under a lease."},
+		{"leases", float64(s.Leases), "Leases that it holds."},
+		{"locks", float64(s.Locks), "Locks that it holds."},
 		{"sent_bytes_total", float64(sent), "Bytes sent to nodes."},
 		{"received_bytes_total", float64(received), "Bytes received from nodes."},
 	}
