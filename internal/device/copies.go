@@ -34,9 +34,11 @@ func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.St
 	}
 	d.lostCounter(latest)
 	d.displaced = time.Now()
-	if len(a.Unknown) > 0 {
-		d.endLeases() // the cache cannot follow an update whose outcome is unknown
+	if latest.Incarnation == d.incarnation && d.incarnation != 0 {
+		d.leaveHoldsToClone()
 	}
+	// The cache cannot follow an update whose outcome is unknown, nor any that a clone has made.
+	d.endLeases()
 	d.hangUp()        // the node ends such a session, so nothing more should be sent on it
 	d.arm(time.Now()) // a seal may have been among them
 	for i, f := range flights {

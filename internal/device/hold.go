@@ -82,12 +82,25 @@ func (d *Device) NewLock(kind format.HoldKind, path format.Path, file format.Sta
 }
 
 func (d *Device) newHold(kind format.HoldKind, path format.Path) *Hold {
-	for d.incarnation == 0 {
-		random := nonce()
-		d.incarnation = format.Incarnation(binary.LittleEndian.Uint64(random[:]))
+	if d.incarnation == 0 {
+		d.incarnation = drawIncarnation()
 	}
 	d.lastSerial++
 	return &Hold{Kind: kind, Path: slices.Clone(path), device: d, serial: d.lastSerial}
+}
+
+func drawIncarnation() format.Incarnation {
+	random := nonce()
+	return format.Incarnation(max(binary.LittleEndian.Uint64(random[:]), 1))
+}
+
+// leaveHoldsToClone is called when another process has signed as this incarnation, as
+// after a virtual machine was cloned. That one keeps the holds, and this one starts anew.
+func (d *Device) leaveHoldsToClone() {
+	for _, h := range d.holds {
+		d.lose(h)
+	}
+	d.incarnation = drawIncarnation()
 }
 
 // Fence returns what Draft.Fences names h by.
@@ -99,7 +112,16 @@ func (h *Hold) Of(d *Device) bool { return h != nil && h.device == d }
 
 // Is reports whether h, which may be nil, is the hold with an id.
 func (h *Hold) Is(id format.HoldID) bool {
-	return h != nil && id == format.HoldID{Device: h.device.me, Incarnation: h.device.incarnation, Serial: h.serial}
+	if h == nil {
+		return false
+	}
+	h.device.mu.Lock()
+	defer h.device.mu.Unlock()
+	return id == h.id()
+}
+
+func (h *Hold) id() format.HoldID {
+	return format.HoldID{Device: h.device.me, Incarnation: h.device.incarnation, Serial: h.serial}
 }
 
 // Remaining returns how much longer h can be relied on without a renewal.

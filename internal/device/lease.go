@@ -108,7 +108,7 @@ func (d *Device) recalled(ids []format.HoldID) {
 		holds = append(slices.Clip(holds), d.takes[0].hold)
 	}
 	for _, h := range holds {
-		if !h.Kind.IsLock() && !h.ending && slices.ContainsFunc(ids, h.Is) {
+		if !h.Kind.IsLock() && !h.ending && slices.Contains(ids, h.id()) {
 			d.backOff(h)
 			d.end(h)
 		}

@@ -20,7 +20,7 @@ const (
 const (
 	MaxHolds      = 256 // of one incarnation
 	MaxRanges     = 64  // of one lock
-	MaxFences     = 64  // of one update
+	MaxFences     = 256 // of one update, which may be under every hold of its incarnation
 	MaxLeaseDepth = 32  // names from the root to a leased directory
 )
 

@@ -25,8 +25,6 @@ const (
 	// lineageLife is how long a thread's ancestors are remembered.
 	lineageLife = time.Second
 	maxLineages = 1024
-	// maxFences is how many locks fence one update. It leaves room for a lease.
-	maxFences = 32
 )
 
 // A lineage is a thread's process, and that one's ancestors.
@@ -153,7 +151,6 @@ func (f *fileSystem) apply(ctx context.Context, changes ...client.Change) (clien
 	}
 	// All updates take these in one order, or two could wait for each other behind an unlock.
 	locks := slices.SortedFunc(slices.Values(fencesOf(ctx)), func(a, b *fileLock) int { return cmp.Compare(a.serial, b.serial) })
-	fences := 0
 	for _, l := range locks {
 		if err := l.inUse.Acquire(ctx, 1); err != nil {
 			return client.Saved{}, err
@@ -162,11 +159,10 @@ func (f *fileSystem) apply(ctx context.Context, changes ...client.Change) (clien
 		if l.lost() {
 			return client.Saved{}, client.ErrLockLost
 		}
-		// One that was released in good order fences nothing any more. A client
-		// loses all of its locks together, so some can stand for the rest.
-		if f.holds(l) && fences < maxFences {
+		// One that was released in good order fences nothing any more. Each of the
+		// others must, since another machine breaks only the lock that it wants.
+		if f.holds(l) {
 			changes[0] = changes[0].Under(l.shared)
-			fences++
 		}
 	}
 	return applyAll(ctx, f.client, changes...)

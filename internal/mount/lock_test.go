@@ -213,6 +213,38 @@ func TestAHolderThatLostItsLockChangesNothing(t *testing.T) {
 	wantFile(t, b+"/data", "newer")
 }
 
+// Another machine breaks only the lock that it wants, so each must be a fence.
+func TestAHolderOfManyLocksIsFencedByTheLast(t *testing.T) {
+	c := startProcesses(t, 1)
+	paused := startMount(t, c.Home("alice"))
+	a, b := paused.dir, startMount(t, c.Home("bob")).dir
+	run(t, b, `touch $(seq 100)`)
+	var last *os.File
+	for i := range 100 {
+		last = open(t, fmt.Sprint(a, "/", i+1), os.O_RDWR)
+		check(t, flock(last, unix.LOCK_EX))
+	}
+	writeAt(t, last, "late", 0)
+	check(t, paused.Process.Signal(syscall.SIGSTOP))
+	defer paused.Process.Signal(syscall.SIGCONT)
+	saved := make(chan error, 1)
+	go func() { saved <- last.Sync() }()
+	check(t, flock(open(t, b+"/100", os.O_RDONLY), unix.LOCK_EX))
+
+	// The holder wakes while no node answers, so it signs the save before it knows of the loss.
+	_, err := c.Fault(t.Context(), "pause", "leader")
+	check(t, err)
+	check(t, paused.Process.Signal(syscall.SIGCONT))
+	select {
+	case err := <-saved:
+		t.Fatalf("the save ended without a node: %v", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	check(t, c.Heal(t.Context()))
+	wantErr(t, <-saved, unix.EIO)
+	wantFile(t, b+"/100", "")
+}
+
 // An inserter adds rows to a database through one machine's mount, with a new
 // sqlite3 for each, and remembers those that were reported as committed.
 type inserter struct {

@@ -17,6 +17,7 @@ type editor struct {
 	time   int64
 	stamp  format.Stamp // of the change under way
 	limit  int          // the walk's cost at which the update is too large
+	alone  bool         // the update has no other change
 
 	records draftRegistry
 	linked  []format.Path // each name at which it rewrote a file that has or had several
@@ -27,6 +28,7 @@ type editor struct {
 
 func (s *State) edit(w *tree.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
 	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+	ed.alone = len(u.Changes) == 1
 	ed.records.Registry = s.Registry
 	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
 	for i := range u.Changes {
@@ -284,7 +286,11 @@ func (ed *editor) remove(c *format.Change, leaf *tree.Node, e *format.Entry) for
 	case ed.policy.pinned(c.Path):
 		return format.Pinned
 	}
-	if status := ed.release(c.Path, leaf, e); status != format.OK {
+	release := ed.release
+	if ed.alone && e.Names > 0 && ed.ruleOf(c.Path).Chain == 0 {
+		release = ed.releaseOrDetach
+	}
+	if status := release(c.Path, leaf, e); status != format.OK {
 		return status
 	}
 	ed.take(c.Path, leaf)

@@ -84,6 +84,9 @@ func (ed *editor) names(path format.Path, e *format.Entry) ([]name, format.Statu
 		return nil, format.Invalid
 	}
 	chain := ed.ruleOf(path).Chain
+	if chain == 0 {
+		locations = slices.DeleteFunc(locations, location.isDetached)
+	}
 	names := make([]name, 0, len(locations))
 	seen := map[string]bool{}
 	for _, at := range locations {
@@ -224,6 +227,24 @@ func (ed *editor) release(path format.Path, leaf *tree.Node, e *format.Entry) fo
 		return format.TooLarge
 	}
 	return status
+}
+
+// releaseOrDetach is release for one name of a file. Whoever may write beside that
+// name can put the others out of the meter's reach, and must not be able to make it
+// impossible to remove. So if half of the meter does not suffice, the name is only struck
+// from the registry's list. The others still count it until a name next comes, goes or moves.
+func (ed *editor) releaseOrDetach(path format.Path, leaf *tree.Node, e *format.Entry) format.Status {
+	before := *ed
+	ed.limit -= MaxCost / 2
+	status := ed.release(path, leaf, e)
+	ed.limit = before.limit
+	if status != format.TooLarge {
+		return status
+	}
+	*ed = before
+	list := ed.records.locations(ed.walk, e.ID)
+	ed.records.setLocations(ed.walk, e.ID, list.detach(ed.locate(path)))
+	return ed.countLinked(path, -1)
 }
 
 // A linkedTree is what a tree has to do with hard links.

@@ -305,3 +305,61 @@ func TestALeaseStandsInTheWayOfAChangeThroughAnotherName(t *testing.T) {
 		t.Errorf("the first name has %+v", e)
 	}
 }
+
+// buriedWorld has device 1 give p/f all the names that it can have, and then move
+// them so deep that no update can reach them all. It returns their directory.
+func buriedWorld(t *testing.T) (w *world, deep string) {
+	w = newWorld(t)
+	w.expect(format.OK, w.update(2, mkdir("p"), fx.Write("p/f", 1), mkdir("p/links")))
+	for i := range format.MaxNames - 1 {
+		w.expect(format.OK, w.update(1, fx.HardLink("p/f", fmt.Sprint("p/links/", i))))
+	}
+	deep = "p/own"
+	for range 100 {
+		w.expect(format.OK, w.update(1, mkdir(deep)))
+		deep += "/d"
+	}
+	w.expect(format.OK, w.update(1, fx.Move("p/links", deep)))
+	w.expect(format.TooLarge, w.update(2, fx.Write("p/f", 2)))
+	return w, deep
+}
+
+func TestOneNameCanBeRemovedHoweverFarTheOthersAre(t *testing.T) {
+	w, deep := buriedWorld(t)
+	w.expect(format.OK, w.update(2, fx.Do(format.Remove, "p/f")))
+	w.expect(format.OK, w.update(2, fx.Write("p/f", 2)))
+	w.expect(format.OK, w.update(0, fx.Do(format.RemoveTree, deep+"/0")))
+
+	// Once the others are within reach, they are one file still, and their count is put right.
+	w.expect(format.OK, w.update(0, fx.Move(deep, "links")))
+	w.expect(format.OK, w.update(0, fx.Write("links/1", 3)))
+	w.expect(format.OK, w.update(0, fx.Do(format.Remove, "links/1")))
+	if e := w.stat("links/2"); e.Names != format.MaxNames-3 || e.Content.Size != 3 || w.stat("p/f").Content.Size != 2 {
+		t.Errorf("another name has %+v, and the new file %+v", e, w.stat("p/f"))
+	}
+	w.expect(format.OK, w.update(0, fx.Do(format.RemoveTree, "links")))
+	if records := w.countRecords(); records != 4 {
+		t.Errorf("the registry has %d records, and not just those of three devices and the root", records)
+	}
+}
+
+func TestAFalseRegistryStrikesNoNameInAProtectedDirectory(t *testing.T) {
+	honest, deep := buriedWorld(t)
+	lie := *honest
+	lie.expect(format.OK, lie.update(2, fx.Do(format.Remove, deep+"/0")))
+	for _, w := range []*world{honest, &lie} {
+		w.expect(format.OK, w.update(1, fx.Move(deep, "p/links")))
+	}
+	protected := newWorld(t)
+	protected.expect(format.OK, protected.update(1, mkdir("p")))
+	protected.expect(format.OK, protected.amendment(0, fx.Protect("p", 1)))
+
+	write := format.Query{Ask: format.Rehearse, Stamp: format.NewStamp(1, 9999, 0)}
+	write.Update.Changes = []format.Change{fx.Write("p/f", 2)}
+	for w, want := range map[*world]format.Status{honest: format.OK, &lie: format.Invalid} {
+		s := state.State{Files: honest.Files, Registry: w.Registry, Policy: protected.Policy}
+		if got := s.Look(new(tree.Walk), &write).Rehearsal.Status; got != want {
+			t.Errorf("a write is %q, want %q", got, want)
+		}
+	}
+}

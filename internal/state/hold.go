@@ -137,9 +137,12 @@ func (e *Epoch) renew(s *format.Structure, declined bool) format.Result {
 	r := s.Renewal
 	budget := newBudget(e.walk)
 	for _, id := range e.Releases(e.walk, s) {
-		if !budget.spent() { // the next renewal releases the rest
-			e.removeHold(id)
+		// The next renewal releases the rest. This one must not renew them meanwhile,
+		// since a node declines only what names a recalled lease.
+		if budget.spent() {
+			return format.Result{Status: format.Void}
 		}
+		e.removeHold(id)
 	}
 	if declined {
 		return format.Result{Status: format.Void}

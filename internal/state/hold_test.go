@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -263,4 +264,35 @@ func TestATakeBreaksNoLockThatItsRenewalKeeps(t *testing.T) {
 	next := w.after(w.size(), w.renewal(1, rootLock(1, true)))
 	next.Incarnation = 2
 	w.expect(format.OK, next)
+}
+
+// A node declines only those renewals that name a recalled lease.
+func TestARenewalRenewsNothingThatItLeavesOut(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(0, fx.Do(format.MakeDir, "d")))
+	ranges := slices.Repeat([]format.Range{{Start: 1 << 63, End: 1<<63 + 1}}, format.MaxRanges)
+	var (
+		changes []format.Change
+		takes   []order
+		keep    []uint32
+	)
+	const files, locksEach = 25, 10
+	for i := range files {
+		changes = append(changes, fx.Write(fmt.Sprint(i), 1))
+	}
+	w.expect(format.OK, w.update(0, changes...))
+	for i := range uint32(files * locksEach) { // each is costly to release
+		name := fmt.Sprint(i / locksEach)
+		take := &format.Take{Serial: i, Kind: format.RangeLock, Path: fx.Path(name), File: w.stat(name).ID, Ranges: ranges}
+		takes = append(takes, w.renewal(1, take, keep...))
+		keep = append(keep, i)
+	}
+	w.epoch(takes...)
+	w.expect(format.OK, w.renewal(1, lease(1000, format.SharedLease, "d"), keep...))
+	renewed := w.size()
+	w.epoch(w.renewal(1, nil))
+	if w.header.Holders == 0 {
+		t.Fatal("one renewal has released them all")
+	}
+	w.expect(format.OK, w.after(renewed, w.update(2, fx.Write("d/f", 1))))
 }

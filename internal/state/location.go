@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -29,6 +30,28 @@ func (l *location) Code(c *codec.Coder) {
 type locations []location
 
 func (ls *locations) Code(c *codec.Coder) { codec.List(c, (*[]location)(ls), format.MaxNames) }
+
+// detached stands in a list for a name that was removed without reaching the others.
+var detached = location{dir: math.MaxUint64}
+
+func (l location) isDetached() bool { return l == detached }
+
+// detach strikes a name from the list, and returns nil if it was the last.
+func (ls locations) detach(name location) locations {
+	left := 0
+	for i := range ls {
+		if ls[i] == name {
+			ls[i] = detached
+		}
+		if !ls[i].isDetached() {
+			left++
+		}
+	}
+	if left == 0 {
+		return nil
+	}
+	return ls
+}
 
 // namesTag and locationTag return the places of a file's record and of a directory's.
 func namesTag(file format.Stamp) format.Tag   { return recordTag('n', uint32(file>>32), uint32(file)) }

@@ -11,7 +11,7 @@ import (
 // would soon be recalled, which costs more than it saves.
 const (
 	quietFor = 2 * time.Second
-	// maxWrites bounds each generation. Forgetting early only grants more.
+	// maxWrites bounds each generation. While a write has been forgotten early, no lease is granted.
 	maxWrites = 1 << 16
 	// nobody stands for the writer in a recall, so that every device backs off.
 	nobody = format.DeviceID(math.MaxUint32)
@@ -23,6 +23,7 @@ const (
 type recentWrites struct {
 	young, old map[uint64]writers
 	began      time.Time // the young generation
+	forgotten  time.Time // no write that has been dropped is later
 }
 
 // writers are the last device that wrote, and when it and any other did.
@@ -52,6 +53,7 @@ func (r *recentWrites) noteUpdate(s *format.Structure, waiting bool, now time.Ti
 // below that path.
 func (r *recentWrites) note(path format.Path, itself bool, device format.DeviceID, now time.Time) {
 	if now.Sub(r.began) > quietFor || len(r.young) >= maxWrites {
+		r.forgotten = r.began
 		r.old = r.young
 		r.young = make(map[uint64]writers, len(r.old))
 		r.began = now
@@ -78,8 +80,11 @@ func (r *recentWrites) mark(key uint64, device format.DeviceID, at time.Duration
 }
 
 // byOthers reports whether a lease on dir would have stood in the way of a recent
-// write by another device.
+// write by another device, or of one that has been forgotten.
 func (r *recentWrites) byOthers(dir format.Path, device format.DeviceID, now time.Time) bool {
+	if now.Sub(r.forgotten) < quietFor {
+		return true
+	}
 	since := now.Sub(started) - quietFor
 	written := func(key uint64) bool {
 		for _, w := range [...]writers{r.young[key], r.old[key]} {
