@@ -65,7 +65,13 @@ func newDevTrace(a *app) *cobra.Command {
   faults   the peak, while the leader is killed, paused and cut off, and a node wiped
   vouchers the peak, while the users who vouch are killed, and later paused
   return   the peak from 5% of the users; near the end the rest return within 3 s
-  solo     one user who saves and reads 1 KB files, one at a time`,
+  solo     one user who saves and reads 1 KB files, one at a time
+
+and, for leases:
+
+  private     the peak, with each user in a tree of their own
+  readmostly  the peak, with reads in one shared tree that is saved in every 10 s,
+              and all other updates in the users' own directories`,
 		Example: "  forkguard dev trace /tmp/peak --files 1000000 --gzip",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -98,6 +104,7 @@ func addBenchFlags(a *app, cmd *cobra.Command) *benchFlags {
 	flags.DurationVar(&b.Delay, "delay", 0, "add this to each round trip between a client and a node")
 	flags.BoolVar(&b.QuickCheck, "quick-check", false, "in the end, list every directory but read only the files that changed")
 	flags.BoolVar(&b.SplitCores, "split-cores", true, "with 16 cores or more, keep the nodes and the clients on separate ones during the replay")
+	flags.BoolVar(&b.NoLeases, "no-leases", false, "the clients take no leases, so every read goes to the servers")
 	flags.BoolVar(&b.asJSON, "json", false, "print one JSON object")
 	flags.StringVar(&b.html, "html", "", "also write a report with charts to this `file`")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "admin", "work")

@@ -42,6 +42,7 @@ type Config struct {
 
 	PeerFaults string        // a program that carries out fault lines on a peer
 	Delay      time.Duration // added to each round trip of a client
+	NoLeases   bool          // the clients take none
 	Profiles   string        // a folder for CPU profiles of the replay
 }
 
@@ -121,7 +122,7 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 	if s.work == "" {
 		c.Root = roots[0]
 	}
-	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: delayed(c.Delay)}
+	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: delayed(c.Delay), NoLeases: c.NoLeases}
 	if s.cluster != nil {
 		c.Servers = s.cluster
 	}

@@ -196,6 +196,8 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	meter.stop(n.tally)
 	after := usage(clients)
 	n.tally.Overhead, n.tally.SaveOverhead = after.Overhead-before.Overhead, after.SaveOverhead-before.SaveOverhead
+	n.tally.Reads = after.Reads - before.Reads
+	n.tally.LeasedReads = after.LeasedReads - before.LeasedReads
 	if err != nil {
 		err = fmt.Errorf("healing the cluster: %w", err)
 	}
@@ -209,6 +211,8 @@ func usage(clients []target.Client) (sum target.Usage) {
 		u := c.Usage()
 		sum.Overhead += u.Overhead
 		sum.SaveOverhead += u.SaveOverhead
+		sum.Reads += u.Reads
+		sum.LeasedReads += u.LeasedReads
 	}
 	return sum
 }

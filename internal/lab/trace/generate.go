@@ -21,7 +21,7 @@ const (
 )
 
 // Profiles names the kinds of traffic that can be generated.
-var Profiles = []string{"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo"}
+var Profiles = []string{"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo", "private", "readmostly"}
 
 // A Recipe says what to generate. Equal recipes give equal traces.
 type Recipe struct {
@@ -68,9 +68,15 @@ func Generate(r Recipe) (Source, error) {
 		return nil, errors.New("users, files, duration and bytes must all be positive")
 	case len(r.Scales) == 0 || !(slices.Min(r.Scales) > 0):
 		return nil, errors.New("every scale must be positive")
+	case r.Profile == "private" && r.Files < r.Users:
+		return nil, errors.New("private trees need a file for each user at least")
 	}
 	g := &generator{Recipe: r}
-	g.growDirs(g.treeRandom(1))
+	if r.Profile == "private" {
+		g.growHomes()
+	} else {
+		g.growDirs(g.treeRandom(1))
+	}
 	g.fitSizes()
 	return g, nil
 }
@@ -152,6 +158,11 @@ func (g *generator) Tree() iter.Seq2[File, error] {
 				if !emit(File{Path: g.path(file), Size: g.size(rng, &budget)}) {
 					return
 				}
+			}
+		}
+		for user := 0; g.Profile == "readmostly" && user < g.Users; user++ {
+			if !emit(File{Path: homeOf(user), Dir: true}) {
+				return
 			}
 		}
 		emit(File{Path: crowdDir, Dir: true})

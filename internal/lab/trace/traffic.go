@@ -31,10 +31,9 @@ type traffic struct {
 	budget int64
 	faults []Line
 
-	recent    [1024]string // lately written paths, which others race to read
-	made      []string     // files that may yet be renamed or removed
-	madeDirs  []string
-	returning int // users who are back, in the "return" profile
+	shared    *area
+	own       []*area // by user, in the profiles that have them
+	returning int     // users who are back, in the "return" profile
 }
 
 func (g *generator) Ops() iter.Seq2[Line, error] { return g.ops(func(int) bool { return true }) }
@@ -42,6 +41,7 @@ func (g *generator) Ops() iter.Seq2[Line, error] { return g.ops(func(int) bool {
 func (g *generator) ops(wanted func(user int) bool) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		t := &traffic{generator: g, rng: rand.New(rand.NewPCG(g.Seed, 3)), yield: yield, wanted: wanted, budget: g.MaxBytes - g.treeBytes}
+		t.divide()
 		t.planFaults(plannedFaults[g.Profile])
 		for i, scale := range g.Scales {
 			if g.Profile == "solo" {
@@ -82,10 +82,12 @@ func (t *traffic) activities() []activity {
 	switch t.Profile {
 	case "writes":
 		return []activity{{PeakUpdates, func() {
-			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(), ".o"), Size: 1024})
+			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(t.shared), ".o"), Size: 1024})
 		}}}
 	case "churn":
 		return []activity{updating, building}
+	case "readmostly":
+		return []activity{reading, updating, building, sweeping, {sharedSaves, t.saveShared}}
 	case "crowd":
 		reading.rate += builds * buildReads * 0.9
 		updating.rate /= 10
@@ -153,7 +155,7 @@ func (t *traffic) present() int {
 // solo is one user who saves and reads 1 KB files, each when the last is done.
 func (t *traffic) solo(scale float64) {
 	for range int(scale * 100 * t.Duration.Seconds()) {
-		path := t.newPath(t.anyDir(), ".o")
+		path := t.newPath(t.anyDir(t.shared), ".o")
 		t.emit(Line{Chained: t.number > 0, Op: Write, Path: path, Size: 1024})
 		t.emit(Line{Chained: true, Op: Read, Path: path})
 	}
@@ -177,15 +179,15 @@ func (t *traffic) user() int {
 
 // file draws a file by Zipf's law with a flattened top. Multiplying by a
 // prime scatters the popular ones over the tree.
-func (t *traffic) file() int { return t.fileAt(t.rng.Float64()) }
+func (t *traffic) file(in *area) int { return t.fileAt(in, t.rng.Float64()) }
 
-func (t *traffic) fileAt(draw float64) int {
+func (t *traffic) fileAt(in *area, draw float64) int {
 	const flat, prime = 50, 2_654_435_761
-	rank := flat*math.Pow(1+float64(t.Files)/flat, draw) - flat
-	return int((uint64(rank)*prime + t.Seed%prime) % uint64(t.Files))
+	rank := flat*math.Pow(1+float64(in.files)/flat, draw) - flat
+	return in.firstFile + int((uint64(rank)*prime+t.Seed%prime)%uint64(in.files))
 }
 
-func (t *traffic) anyDir() string { return t.dirs[t.rng.IntN(len(t.dirs))] }
+func (t *traffic) anyDir(in *area) string { return in.dirs[t.rng.IntN(len(in.dirs))] }
 
 // newPath makes a name that only the next line emitted can have.
 func (t *traffic) newPath(dir, suffix string) string {
@@ -193,65 +195,77 @@ func (t *traffic) newPath(dir, suffix string) string {
 }
 
 func (t *traffic) read(user int) Line {
+	in := t.readsIn(user)
 	l := Line{User: user, Op: Stat}
 	if t.rng.IntN(5) < 2 {
 		l.Op = Read
 	}
 	switch pick := t.rng.IntN(100); {
 	case pick < 2:
-		l.Op, l.Path = List, t.anyDir()
+		l.Op, l.Path = List, t.anyDir(in)
 	case pick < 27: // a search along an include path
 		draw, word := t.rng.Float64(), words[t.rng.IntN(len(words))]
 		if l.Op = Stat; t.wanted(user) {
-			l.Path = t.dirs[t.dirOf(t.fileAt(draw))] + "/" + word + ".h"
+			l.Path = t.dirs[t.dirOf(t.fileAt(in, draw))] + "/" + word + ".h"
 		}
 		return l
 	case pick < 35:
-		l.Path = t.recent[t.rng.IntN(len(t.recent))]
+		recent := t.writesIn(user).recent
+		l.Path = recent[t.rng.IntN(len(recent))]
 	}
 	if l.Path == "" {
 		if draw := t.rng.Float64(); t.wanted(user) {
-			l.Path = t.path(t.fileAt(draw))
+			l.Path = t.path(t.fileAt(in, draw))
 		}
 	}
 	return l
 }
 
 func (t *traffic) write(user int, path string) Line {
-	t.recent[t.number%len(t.recent)] = path
+	recent := t.writesIn(user).recent
+	recent[t.number%len(recent)] = path
 	return Line{User: user, Op: Write, Path: path, Size: t.size(t.rng, &t.budget)}
 }
 
 func (t *traffic) update() {
 	user, churn := t.user(), t.Profile == "churn"
+	in := t.writesIn(user)
 	switch pick := t.rng.IntN(100); {
-	case churn && len(t.made) > churnFiles:
-		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.made)})
-	case churn && len(t.madeDirs) > churnDirs:
-		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.madeDirs)})
+	case churn && len(in.made) > churnFiles:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&in.made)})
+	case churn && len(in.madeDirs) > churnDirs:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&in.madeDirs)})
 	case pick < 40:
-		t.emit(t.write(user, t.path(t.file())))
+		t.emit(t.write(user, t.overwritten(in)))
 	case pick < 44:
-		dir := t.newPath(t.anyDir(), ".d")
-		t.madeDirs = append(t.madeDirs, dir)
+		dir := t.newPath(t.anyDir(in), ".d")
+		in.madeDirs = append(in.madeDirs, dir)
 		t.emit(Line{User: user, Op: Mkdir, Path: dir})
-	case pick < 45 && len(t.madeDirs) > 0 && !churn:
-		t.emit(Line{User: user, Op: Rename, Path: t.take(&t.madeDirs), To: t.newPath(t.anyDir(), ".d")})
-	case pick < 46 && len(t.madeDirs) > 0:
-		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.madeDirs)})
-	case pick < 52 && len(t.made) > 0:
-		t.emit(Line{User: user, Op: Rename, Path: t.take(&t.made), To: t.path(t.file())})
-	case pick < 67 && len(t.made) > 0:
-		t.emit(Line{User: user, Op: Remove, Path: t.take(&t.made)})
+	case pick < 45 && len(in.madeDirs) > 0 && !churn:
+		t.emit(Line{User: user, Op: Rename, Path: t.take(&in.madeDirs), To: t.newPath(t.anyDir(in), ".d")})
+	case pick < 46 && len(in.madeDirs) > 0:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&in.madeDirs)})
+	case pick < 52 && len(in.made) > 0:
+		t.emit(Line{User: user, Op: Rename, Path: t.take(&in.made), To: t.overwritten(in)})
+	case pick < 67 && len(in.made) > 0:
+		t.emit(Line{User: user, Op: Remove, Path: t.take(&in.made)})
 	default:
-		dir := t.anyDir()
-		if len(t.madeDirs) > 0 && t.rng.IntN(5) == 0 && !churn { // which must be able to remove them
-			dir = t.madeDirs[t.rng.IntN(len(t.madeDirs))]
+		dir := t.anyDir(in)
+		if len(in.madeDirs) > 0 && t.rng.IntN(5) == 0 && !churn { // which must be able to remove them
+			dir = in.madeDirs[t.rng.IntN(len(in.madeDirs))]
 		}
 		path := t.newPath(dir, ".o")
-		t.made = append(t.made, path)
+		in.made = append(in.made, path)
 		t.emit(t.write(user, path))
 	}
+}
+
+// overwritten draws a file to replace. An area with none from the start gets one.
+func (t *traffic) overwritten(in *area) string {
+	if in.files == 0 {
+		return in.dirs[0] + "/a.out"
+	}
+	return t.path(t.file(in))
 }
 
 // take removes one of paths at random, and returns it.
@@ -273,24 +287,27 @@ func (t *traffic) build() {
 		l.Chained = i > 0
 		t.emit(l)
 	}
-	dir := t.anyDir()
+	in := t.writesIn(user)
+	dir := t.anyDir(in)
 	output := t.write(user, t.newPath(dir, ".tmp"))
 	output.Chained = true
 	t.emit(output)
 	final := t.newPath(dir, ".o")
 	if t.Profile == "churn" {
-		t.made = append(t.made, final)
+		in.made = append(in.made, final)
 	}
 	t.emit(Line{Chained: true, User: user, Op: Rename, Path: output.Path, To: final})
 }
 
 // sweep is one user asking about many neighbouring files at once.
 func (t *traffic) sweep() {
-	user, first := t.user(), t.file()
+	user := t.user()
+	in := t.readsIn(user)
+	first := t.file(in) - in.firstFile
 	for i := range sweepStats {
 		l := Line{User: user, Op: Stat}
 		if t.wanted(user) {
-			l.Path = t.path((first + i) % t.Files)
+			l.Path = t.path(in.firstFile + (first+i)%in.files)
 		}
 		t.emit(l)
 	}

@@ -37,6 +37,7 @@ type Report struct {
 	LongestStall    int     `json:"longest_stall_ms"`
 	OverheadPerOp   float64 `json:"overhead_bytes_per_op"`
 	OverheadPerSave float64 `json:"overhead_bytes_per_save"`
+	LeasedShare     float64 `json:"leased_read_share"`
 	ClientCPU       float64 `json:"client_cpu_us_per_op"`
 	ServerCPU       float64 `json:"server_cpu_us_per_op"`
 	MaxNodeRSS      float64 `json:"max_node_rss_mb"`
@@ -111,6 +112,7 @@ func Sum(tallies []*Tally) *Report {
 		LongestStall:    max(t.Read.longestStall(), t.Save.longestStall()),
 		OverheadPerOp:   per(t.Overhead, t.Ops),
 		OverheadPerSave: per(t.SaveOverhead, t.Save.Small.count()+t.Save.Large.count()),
+		LeasedShare:     per(t.LeasedReads, t.Reads),
 		ClientCPU:       per(t.ClientCPU.Microseconds(), t.Ops),
 		ServerCPU:       per(t.ServerCPU.Microseconds(), t.Ops),
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),

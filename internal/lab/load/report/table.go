@@ -67,6 +67,7 @@ func (r *Report) column() (rows [][2]string) {
 	add("longest stall", formatCount(r.LongestStall)+" ms")
 	add("overhead per operation", measured(r.OverheadPerOp, "B"))
 	add("overhead per save", measured(r.OverheadPerSave, "B"))
+	add("reads served by leases", measured(100*r.LeasedShare, "%"))
 	add("client CPU per operation", measured(r.ClientCPU, "µs"))
 	add("server CPU per operation", measured(r.ServerCPU, "µs"))
 	add("largest node", measured(r.MaxNodeRSS, "MB"))

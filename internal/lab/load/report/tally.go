@@ -30,6 +30,7 @@ type Tally struct {
 	FirstOp, Lateness      histogram
 	Overhead               int64
 	SaveOverhead           int64
+	Reads, LeasedReads     int64 // as the clients count them
 	ClientCPU, ServerCPU   time.Duration
 	MaxNodeRSS             int64
 	MachineBusy            float64
@@ -127,6 +128,8 @@ func (t *Tally) merge(o *Tally) {
 	t.Counts.merge(o.Counts)
 	t.Read.merge(&o.Read)
 	t.Save.merge(&o.Save)
+	t.Reads += o.Reads
+	t.LeasedReads += o.LeasedReads
 	t.FirstOp.merge(o.FirstOp)
 	t.Lateness.merge(o.Lateness)
 	t.Overhead += o.Overhead

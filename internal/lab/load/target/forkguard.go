@@ -31,12 +31,17 @@ type Forkguard struct {
 	Team  *team.Team
 	Dial  Dialer
 
+	NoLeases bool
+
 	made int
 }
 
 // Thousands of clients have to fit in one machine, so each has a small cache
 // in memory and none on disk.
-const cacheBytes = 1 << 20
+const (
+	cacheBytes = 1 << 20
+	leaseBytes = 8 << 20
+)
 
 // Connect must be called by all the shares together.
 func (f *Forkguard) Connect(ctx context.Context, n int) ([]Client, error) {
@@ -124,6 +129,7 @@ func (f *Forkguard) open(ctx context.Context, home string) (Client, error) {
 	var err error
 	u.Client, err = client.Open(ctx, client.Options{
 		Home: home, CacheBytes: -1, MemoryBytes: cacheBytes, Dial: u.cable.connect,
+		NoLeases: f.NoLeases, LeaseBytes: leaseBytes,
 		OnAlarm: func(a *client.Alarm) { u.sorted(a) },
 	})
 	return u, err
@@ -162,6 +168,8 @@ func (u *user) Usage() Usage {
 	sent, received, saves := u.Traffic()
 	status := u.Status()
 	usage := Usage{Overhead: sent + received - status.ContentBytes - status.ListingBytes, SaveOverhead: saves - u.carried.Load()}
+	usage.Reads = int64(status.Reads)
+	usage.LeasedReads = int64(status.LeasedReads)
 	if err := u.tampering.Load(); err != nil {
 		usage.Alarm = *err
 	}

@@ -64,6 +64,8 @@ type Seed struct {
 type Usage struct {
 	Overhead     int64 // bytes both ways, less file contents and listings
 	SaveOverhead int64 // the part of that spent on updates
+	Reads        int64 // lookups and pages of listings
+	LeasedReads  int64 // those of them that needed no server
 	Alarm        error
 }
 
