@@ -156,6 +156,7 @@ func (d *Device) workThrough(p *pick) {
 	defer close(finished)
 	d.running.Go(func() { d.watchPick(p, finished) })
 
+	awaitSpareCPU()
 	d.mu.Lock()
 	for more := true; more; more = p.skip() {
 		end := min(p.from+runLength, p.to)
