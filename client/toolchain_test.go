@@ -175,7 +175,6 @@ func (c *toolchain) savingElsewhere() (stop func() []time.Duration) {
 	return func() []time.Duration {
 		close(stopped)
 		saving.Wait()
-		c.b.Log(slices.Max(took[0]), slices.Max(took[1]))
 		return slices.Concat(took...)
 	}
 }

@@ -66,17 +66,27 @@ func (d *Device) noteRead(q *format.Query, f *state.Found, now time.Time) {
 	if d.watched == nil || len(d.watched) >= maxWatched {
 		d.watched = map[uint64]watchedDir{}
 	}
+	deepest := len(f.Above) - 1
+	if isDir && len(f.Above) == len(q.Path) {
+		deepest++
+	}
+	keys := make([]uint64, 1, 32) // by depth
+	for depth := range deepest {
+		keys = append(keys, q.Path[depth].Below(keys[depth]))
+	}
 	var wanted format.Path
-	key, needed := uint64(0), d.readsNeeded(now)
-	for depth := 1; depth < len(f.Above) || isDir && depth == len(q.Path); depth++ {
+	needed := d.readsNeeded(now)
+	for depth := deepest; depth > 0; depth-- {
 		hash := &f.Tree
 		if depth < len(f.Above) {
 			hash = &f.Above[depth]
 		}
-		key = q.Path[depth-1].Below(key)
-		reads := d.countRead(key, binary.LittleEndian.Uint64(hash[:])|1, now)
-		backoff := d.backoffs[key]
-		if reads >= needed && now.After(backoff.until) || reads > 0 && backoff.idle {
+		reads := d.countRead(keys[depth], binary.LittleEndian.Uint64(hash[:])|1, now)
+		if reads == 0 {
+			break // others have changed it lately, and so every directory above it
+		}
+		backoff := d.backoffs[keys[depth]]
+		if wanted == nil && (reads >= needed && now.After(backoff.until) || backoff.idle) {
 			wanted = q.Path[:depth]
 		}
 	}
