@@ -163,7 +163,8 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 		status, err := c.tryAmend(ctx, edit)
 		switch {
 		case err == errNoChange:
-			return nil
+			// The same change may have been made a moment ago, by a call that had no time to wait.
+			err = c.device.OutlastLeases(ctx)
 		case err == nil && (status == format.Conflict || status == format.StaleLink):
 			continue
 		case err == nil:

@@ -464,3 +464,16 @@ func BenchmarkWalkOfAMillionFiles(b *testing.B) {
 	b.ReportMetric(float64(most>>20), "MB-mapped")
 	b.ReportMetric(float64(c.Status().Reads-c.Status().LeasedReads), "asked")
 }
+
+func TestRevokingAgainOutlastsTheLeaseToo(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	bob, cable := onCable(t, cluster, "bob")
+	bob.apply(client.Mkdir("/d", none), bob.file("/d/f", "1"))
+	l := bob.lease("/d/f")
+	cable.cut(true)
+	alice.Revoke(alice.briefly(), "bob") // it applies, but there is no time to wait for the lease
+	alice.ok(alice.Revoke(alice.ctx, "bob"))
+	if l.Remaining() > 0 {
+		t.Fatal("a revoked device can still read from its cache")
+	}
+}
