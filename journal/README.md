@@ -77,6 +77,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 
 - [testing-the-verifier](testing-the-verifier.md): showing that each of its checks is there.
 - [modelling-the-protocol](modelling-the-protocol.md): a model in Spin, the holes that it confirmed, and a simulator with revoked keys.
+- [modelling-leases](modelling-leases.md): four more models, and five holes in the code that they were written from.
 - [hostile-server](hostile-server.md): an adversary outside the node, and what it found.
 - [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
 - [attacking-the-changes](attacking-the-changes.md): reviews that had to produce working exploits.

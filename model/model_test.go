@@ -109,7 +109,7 @@ func TestAMissedWitnessIsNoticed(t *testing.T) {
 
 func runAll(t *testing.T, searches []search) {
 	if testing.Short() {
-		t.Skip("the searches take a minute of CPU")
+		t.Skip("the searches take two minutes of CPU")
 	}
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
