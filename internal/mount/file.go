@@ -94,7 +94,7 @@ func (f *fileSystem) saved(n *node) *client.File {
 	}
 	file, cached := f.client.OpenCached(n.info)
 	if !cached && n.info.Size > 0 && n.info.Size <= prefetchFile {
-		f.missed(n.parent)
+		f.missed(n)
 	}
 	n.file = file
 	return file

@@ -265,12 +265,12 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 		n.lookups++
 		return n, nil
 	}
-	at, began := path.Join(dir.path(), name), f.serial
+	at := path.Join(dir.path(), name)
+	began := f.serial
+	wasDir := dir.children[name] != nil && dir.children[name].info.IsDir()
 	f.mu.Unlock()
 
-	// Most lookups come before an open, so a small file's bytes come along,
-	// unless the last few were made by something like ls -l or git status.
-	info, err := f.source().stat(ctx, at, f.unopened.Load() < 8)
+	info, err := f.statToWalk(ctx, at, wasDir)
 	// ESTALE would not do for a directory that is gone: mkdir hands it on.
 	missing := errors.Is(err, client.ErrNotExist) || err == errDirGone
 	if err != nil && !missing {
@@ -305,6 +305,19 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	}
 	n.lookups++
 	return n, nil
+}
+
+// statToWalk is stat for a lookup. The kernel keeps no attributes of a directory,
+// so there it is enough that a lease vouches for its name and mode.
+func (f *fileSystem) statToWalk(ctx context.Context, at string, wasDir bool) (client.Info, error) {
+	if wasDir && f.snapshot == nil && f.queue.isEmpty() {
+		if dir, ok := f.client.Ancestor(at); ok {
+			return dir, nil
+		}
+	}
+	// Most lookups come before an open, so a small file's bytes come along,
+	// unless the last few were made by something like ls -l or git status.
+	return f.source().stat(ctx, at, f.unopened.Load() < 8)
 }
 
 // adopt gives the user who mounted whatever belongs to root, which includes

@@ -13,9 +13,9 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// With Stale, lookups ask no server, so a small file's bytes cannot come with
-// one. Instead, whoever has had to fetch a few files of a directory is likely to
-// want the others, and they are fetched in the background.
+// With Stale or under a lease, lookups ask no server, so a small file's bytes cannot
+// come with one. Instead, whoever has had to fetch a few files of a directory is
+// likely to want the others, and they are fetched in the background.
 const (
 	prefetchAfter = 3
 	prefetchFile  = 64 << 10 // the largest that is fetched
@@ -24,15 +24,21 @@ const (
 	maxPrefetches = 4
 )
 
-// missed notes that a file in dir is not in the cache. The caller holds mu.
-func (f *fileSystem) missed(dir *node) {
-	if dir.misses++; dir.misses >= prefetchAfter && f.Stale > 0 && f.prefetches.TryAcquire(1) {
-		dir.misses = math.MinInt // once is enough
-		go func() {
-			defer f.prefetches.Release(1)
-			f.prefetch(dir)
-		}()
+// missed notes that a small file is not in the cache. The caller holds mu.
+func (f *fileSystem) missed(n *node) {
+	if f.snapshot == nil && n.info.Lease == nil {
+		return
 	}
+	dir := n.parent
+	dir.misses++
+	if dir.misses < prefetchAfter || !f.prefetches.TryAcquire(1) {
+		return
+	}
+	dir.misses = math.MinInt // Once is enough.
+	go func() {
+		defer f.prefetches.Release(1)
+		f.prefetch(dir)
+	}()
 }
 
 // prefetch fills the client's cache. Whoever reads a file will hear of any error.
