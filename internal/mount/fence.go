@@ -116,7 +116,7 @@ func (f *fileSystem) locksOver(n *node, thread uint32) (locks []*fileLock) {
 func (n *node) addFences(ctx context.Context) {
 	d := n.draft
 	for _, l := range fencesOf(ctx) {
-		d.locked = d.locked || l.key.inode == inode(&n.info)
+		d.locked = d.locked || l.key.file == n.lockedAs()
 		if !slices.Contains(d.fences, l) {
 			d.fences = append(d.fences, l)
 		}

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 // A handle says how a file was opened. All of the file's state is in its node.
@@ -30,6 +32,9 @@ func (f *fileSystem) open(n *node, opener, flags uint32, out *fuse.OpenOut) {
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if h.writes {
 		n.writers++
+	} else if kernel.Thread(opener).IsOurs() {
+		// If this process were killed, its close would wait for its own answer for ever.
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO

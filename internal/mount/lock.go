@@ -29,7 +29,7 @@ const closeGrace = 150 * time.Millisecond
 
 // A lockKey names one owner's lock of one kind on one file.
 type lockKey struct {
-	inode uint64
+	file  uint64 // see lockedAs
 	kind  client.LockKind
 	owner uint64 // the kernel's number for a process, or the handle for flock
 }
@@ -109,12 +109,16 @@ func including(ranges []client.Range, r client.Range) (all []client.Range) {
 	return append(all, r)
 }
 
+// lockedAs returns the number that names n's file in a lockKey. Only a file that
+// was removed before it was saved has no ID. The caller holds mu.
+func (n *node) lockedAs() uint64 { return cmp.Or(n.info.ID, inode(&n.info)) }
+
 // keyFor says whose lock a request is about. The caller holds mu.
 func keyFor(n *node, in *fuse.LkIn) lockKey {
 	if in.LkFlags&fuse.FUSE_LK_FLOCK != 0 {
-		return lockKey{inode: inode(&n.info), kind: client.FileLock, owner: in.Fh}
+		return lockKey{file: n.lockedAs(), kind: client.FileLock, owner: in.Fh}
 	}
-	return lockKey{inode: inode(&n.info), kind: client.RangeLock, owner: in.Owner}
+	return lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: in.Owner}
 }
 
 // conflict returns a lock of another owner on this mount that is in the way of r.
@@ -122,7 +126,7 @@ func keyFor(n *node, in *fuse.LkIn) lockKey {
 // still be reading the version that it saw. The caller holds mu.
 func (f *fileSystem) conflict(n *node, key lockKey, r client.Range) (fuse.FileLock, bool) {
 	for _, other := range f.locks {
-		if other.key == key || other.key.inode != key.inode || other.key.kind != key.kind {
+		if other.key == key || other.key.file != key.file || other.key.kind != key.kind {
 			continue
 		}
 		lost := other.lost()
@@ -393,6 +397,12 @@ func (f *fileSystem) takeShared(ctx context.Context, l *fileLock, r client.Range
 			return false, err
 		}
 		err := n.with(ctx, func() error {
+			f.mu.Lock()
+			changedHere := n.gone || n.path() != at
+			f.mu.Unlock()
+			if changedHere {
+				return f.queue.drain(ctx)
+			}
 			_, err := f.relocate(ctx, n)
 			return err
 		})
@@ -449,7 +459,7 @@ func (f *fileSystem) release(l *fileLock, r client.Range) error {
 // descriptor of that file does.
 func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, owner uint64) error {
 	f.mu.Lock()
-	l := f.locks[lockKey{inode: inode(&n.info), kind: client.RangeLock, owner: owner}]
+	l := f.locks[lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: owner}]
 	f.mu.Unlock()
 	return f.unlock(ctx, l, client.WholeFile(false))
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxLineage bounds a walk from a process to its ancestors.
@@ -44,3 +46,6 @@ func (t Thread) Lineage() (processes []uint32) {
 	}
 	return processes
 }
+
+// IsOurs reports whether the thread belongs to this process.
+func (t Thread) IsOurs() bool { return unix.Tgkill(os.Getpid(), int(t), 0) == nil }
