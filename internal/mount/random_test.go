@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -40,9 +39,10 @@ func TestAgainstLocalDirectory(t *testing.T) {
 		steps /= 4
 	}
 	defer syscall.Umask(syscall.Umask(0))
-	variants := maps.Clone(modes)
-	if os.Geteuid() == 0 {
-		variants["allow-other"] = mount.Options{AllowOther: true}
+	variants := map[string]mount.Options{"private": {}}
+	for mode, options := range modes {
+		options.AllowOther = os.Geteuid() == 0
+		variants[mode] = options
 	}
 	for mode, options := range variants {
 		for seed := range uint64(*seeds) {
@@ -55,6 +55,7 @@ func TestAgainstLocalDirectory(t *testing.T) {
 				for _, s := range sides {
 					check(t, os.Mkdir(s.root, 0o777))
 					s.source.Seed(seed, uint64(mode[0]))
+					s.opensDirs = options.AllowOther
 					s.Rand = rand.New(&s.source)
 					defer s.closeAll()
 				}
@@ -116,7 +117,9 @@ type side struct {
 	source rand.PCG
 	root   string
 	files  [4]int // descriptors; 0 if closed
-	said   []any  // the arguments of this step
+	// opensDirs is off for a private mount, which does not check the way to an open directory.
+	opensDirs bool
+	said      []any // the arguments of this step
 }
 
 func pick[T any](s *side, from ...T) T {
@@ -194,7 +197,11 @@ func openOne(s *side) (any, error) {
 			return nil, err
 		}
 	}
-	fd, err := unix.Open(s.path(), flags, s.mode())
+	path, mode := s.path(), s.mode()
+	if info, err := os.Stat(path); err == nil && info.IsDir() && !s.opensDirs {
+		flags |= unix.O_TRUNC // This makes the open fail.
+	}
+	fd, err := unix.Open(path, flags, mode)
 	*slot = max(fd, 0)
 	return nil, err
 }
