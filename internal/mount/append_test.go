@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -158,4 +159,53 @@ func TestADescriptorFollowsOnlyAppends(t *testing.T) {
 			t.Errorf("%s gave %d bytes, want %d: %v", file.Name(), len(got), len(want), err)
 		}
 	}
+}
+
+func TestAppendsArriveOnceWhileLeadersDie(t *testing.T) {
+	c := startProcesses(t, 3)
+	t.Parallel()
+	roots := mountAll(t, c)
+	lines := pickSize(60, 600)
+	var group sync.WaitGroup
+	for writer, root := range roots {
+		group.Go(func() {
+			if err := appendLines(root+"/log", writer, lines, true); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	killLeaders(t, c, done)
+	text, err := os.ReadFile(roots[0] + "/log")
+	check(t, err)
+	wantLines(t, string(text), len(roots), lines)
+}
+
+// The servers may or may not have the line when its writer gives up.
+func TestAnInterruptedAppendIsNotSavedTwice(t *testing.T) {
+	c := startProcesses(t, 1)
+	t.Parallel()
+	root := startMount(t, c.Home("alice")).dir
+	write(t, root+"/log", "")
+	writer := shell(root, `exec perl -e 'open F, ">>log" or die; $| = 1; print "."; <STDIN>; print F "line\n"; close F'`)
+	in, errIn := writer.StdinPipe()
+	out, errOut := writer.StdoutPipe()
+	check(t, errors.Join(errIn, errOut, writer.Start()))
+	_, err := out.Read(make([]byte, 1))
+	check(t, err)
+	_, err = c.Fault(t.Context(), "pause", "0")
+	check(t, errors.Join(err, in.Close()))
+	await(t, "the update to be sent", func() bool {
+		status := run(t, "/", clustertest.Build(t)+" --home "+c.Home("alice")+" status --json")
+		return !strings.Contains(strings.ReplaceAll(status, " ", ""), `"pending_updates":0`)
+	})
+	check(t, writer.Process.Kill())
+	writer.Wait()
+	check(t, c.Heal(t.Context()))
+	run(t, root, "sync log")
+	wantFile(t, root+"/log", "line\n")
 }

@@ -211,7 +211,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 				}
 				t := newTicket(actionRemove, at, change(at))
 				if !isNew && !f.deferChange(ctx, t, f.planRemove(ctx, n, at)) {
-					if _, err := f.apply(ctx, change(at)); err != nil {
+					if _, err := f.conclude(ctx, change(at)); err != nil {
 						return err
 					}
 				}
@@ -336,6 +336,14 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, from, to string, now
 	if f.deferFor(ctx, r.node, t, f.planRename(ctx, r, from, to, now)) {
 		return 0, nil
 	}
-	saved, err := f.apply(ctx, changes...)
+	saved, err := f.conclude(ctx, changes...)
 	return saved.Epoch, err
+}
+
+// conclude saves a removal or a rename, unless deferred work before it has failed.
+func (f *fileSystem) conclude(ctx context.Context, changes ...client.Change) (client.Saved, error) {
+	if err := f.queue.checkEarlier(ctx); err != nil {
+		return client.Saved{}, err
+	}
+	return f.apply(ctx, changes...)
 }

@@ -46,7 +46,8 @@ type queue struct {
 	overlay  overlay
 	failures int   // how often changes were not saved
 	failing  bool  // the overlay may show some of those, so it is of no use until the queue is empty
-	untold   error // the last failure, if no program has heard of it
+	untold   error // the last failure, until an fsync has reported it
+	warned   bool  // a removal or a rename has been refused because of it
 }
 
 // A ticket is a deferred change.
@@ -66,6 +67,10 @@ type ticket struct {
 func newTicket(action, at string, changes ...client.Change) *ticket {
 	return &ticket{action: action, paths: []string{at}, changes: changes}
 }
+
+// concludes reports whether t is the kind of change with which programs end a piece
+// of work, as in "copy, then delete" or "write, then rename into place".
+func (t *ticket) concludes() bool { return t.action == actionRemove || t.action == actionRename }
 
 func (t *ticket) bytes() int64 {
 	if t.file == nil {
@@ -116,6 +121,9 @@ func (q *queue) add(t *ticket, effects []effect, failures int) bool {
 	if q.failures != failures || slices.ContainsFunc(t.leases, ended) {
 		return false
 	}
+	if t.concludes() && q.untold != nil && !q.warned {
+		return false // checkEarlier will refuse it.
+	}
 	q.serial++
 	t.serial = q.serial
 	q.tickets = append(q.tickets, t)
@@ -145,7 +153,12 @@ func (q *queue) drain(ctx context.Context) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	last := q.serial
-	return q.await(ctx, func() bool { return len(q.tickets) == 0 || q.tickets[0].serial > last })
+	return q.await(ctx, func() bool { return q.passed(last) })
+}
+
+// passed reports whether all tickets up to a serial have left. The caller holds mu.
+func (q *queue) passed(serial uint64) bool {
+	return len(q.tickets) == 0 || q.tickets[0].serial > serial
 }
 
 // sync drains the queue. It reports a failure that nobody has heard of, or else
@@ -162,6 +175,28 @@ func (q *queue) sync(ctx context.Context, t *ticket) error {
 		return t.err
 	}
 	return err
+}
+
+// checkEarlier comes before a removal or a rename that is not deferred. It waits for
+// the queue, and fails if the call could rest on changes that were not saved: if one
+// fails meanwhile, or if no such call and no fsync has heard of the last failure.
+func (q *queue) checkEarlier(ctx context.Context) error {
+	if q == nil {
+		return nil
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	last := q.serial
+	wasWarned := q.warned && !q.failing
+	failures := q.failures
+	if err := q.await(ctx, func() bool { return q.passed(last) }); err != nil {
+		return err
+	}
+	if wasWarned && q.failures == failures {
+		return nil
+	}
+	q.warned = true
+	return q.untold
 }
 
 // run saves changes until ctx ends, and then keeps those that are left.
@@ -217,8 +252,8 @@ func (q *queue) save(ctx context.Context, batch []*ticket) (nextSize int) {
 }
 
 // dependents returns a function that picks, from tickets in order, one that failed
-// and those that must not be saved without it. A removal is always among them, so
-// that "copy, then delete" cannot lose its first half.
+// and those that must not be saved without it. Removals and renames are always
+// among them.
 func dependents(failed *ticket, leaseLost bool) func(*ticket) bool {
 	paths := slices.Clone(failed.paths)
 	overlaps := func(a string) bool {
@@ -226,7 +261,7 @@ func dependents(failed *ticket, leaseLost bool) func(*ticket) bool {
 	}
 	return func(t *ticket) bool {
 		sameLease := leaseLost && slices.Equal(t.leases, failed.leases)
-		depends := sameLease || t.action == actionRemove || slices.ContainsFunc(t.paths, overlaps)
+		depends := sameLease || t.concludes() || slices.ContainsFunc(t.paths, overlaps)
 		if depends {
 			paths = append(paths, t.paths...)
 		}
@@ -285,6 +320,7 @@ func (q *queue) remove(done []*ticket, err error) {
 	q.tickets = slices.DeleteFunc(q.tickets, func(t *ticket) bool { return t.changes == nil })
 	if err != nil {
 		q.untold = err
+		q.warned = false
 	}
 	if len(q.tickets) == 0 {
 		q.failing = false

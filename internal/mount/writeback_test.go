@@ -86,6 +86,7 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--writeback")
 	b := startMount(t, c.Home("bob")).dir
+	write(t, b+"/original", "")
 	// The first change may be on its way to the node. The others wait behind it.
 	dir := deferWork(t, c, m.dir, `mkdir first; `+someWork+`; echo precious >old3`)
 	check(t, m.Process.Signal(syscall.SIGSTOP))
@@ -94,7 +95,12 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 	write(t, b+dir+"/old3", "bob's")
 	check(t, m.Process.Signal(syscall.SIGCONT))
 
+	// This removal is not deferred, and must not go ahead as if the work before it was saved.
+	wantErr(t, syscall.Unlink(m.dir+"/original"), syscall.EIO)
+	write(t, m.dir+"/unrelated", "saved")
+	wantFile(t, b+"/unrelated", "saved")
 	wantErr(t, fsync(m.dir), syscall.EIO)
+	check(t, os.Remove(m.dir+"/original"))
 	for _, root := range []string{m.dir, b} {
 		wantFile(t, root+dir+"/old3", "bob's")
 		wantFile(t, root+dir+"/old1", "old\n")
