@@ -1,5 +1,7 @@
 # Many threads that fill one directory
 
+The symlinks described here [were removed](a-plain-mount.md) on 2027-01-05, when leases made them needless.
+
 ## The problem
 
 32 threads saved 2,000 files in 1.3 s with a directory each, and in 3.5 to 5.4 s in one directory. A new file
