@@ -24,7 +24,6 @@ import (
 const (
 	// lineageLife is how long a thread's ancestors are remembered.
 	lineageLife = time.Second
-	maxLineages = 1024
 )
 
 // A lineage is a thread's process, and that one's ancestors.
@@ -43,7 +42,7 @@ func (f *fileSystem) lineageOf(thread uint32) []uint32 {
 	known = lineage{processes: kernel.Thread(thread).Lineage(), read: time.Now()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.lineages) >= maxLineages {
+	if len(f.lineages) >= maxThreads {
 		clear(f.lineages)
 	}
 	f.lineages[thread] = known

@@ -34,7 +34,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			return err
 		}
 		if want&fuse.W_OK != 0 {
-			if err := f.prepareWriting(ctx, n); err != nil {
+			if err := f.prepareWriting(ctx, n, in.Pid); err != nil {
 				return err
 			}
 		}
@@ -62,12 +62,15 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 // prepareWriting refuses now what the policy would refuse at close. It also
 // keeps a program from editing a version that only a stale view still shows.
-func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
+func (f *fileSystem) prepareWriting(ctx context.Context, n *node, thread uint32) error {
 	f.mu.Lock()
 	at := n.path()
-	mayBeStale := f.snapshot != nil && n.draft == nil && !n.gone
+	// The kernel tries again only once. That lookup is fresh enough, whatever has happened since.
+	isSecondTry := f.reopening[thread] == at
+	delete(f.reopening, thread)
+	mayBeStale := f.snapshot != nil && n.draft == nil && !n.gone && !isSecondTry
 	f.mu.Unlock()
-	if err := f.client.MayWrite(ctx, at); err != nil || !mayBeStale || !f.snapshot.usable() {
+	if err := f.client.MayWrite(ctx, at); err != nil || !mayBeStale {
 		return err
 	}
 	f.snapshot.expire()
@@ -77,10 +80,14 @@ func (f *fileSystem) prepareWriting(ctx context.Context, n *node) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.draft == nil && (err != nil || !n.shows(&newest)) {
-		return syscall.ESTALE // The kernel looks the name up again.
+	if n.draft != nil || err == nil && n.shows(&newest) {
+		return nil
 	}
-	return nil
+	if f.reopening == nil || len(f.reopening) > maxThreads {
+		f.reopening = map[uint32]string{}
+	}
+	f.reopening[thread] = at
+	return syscall.ESTALE // The kernel looks the name up again.
 }
 
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.

@@ -100,6 +100,7 @@ type fileSystem struct {
 	lineages     map[uint32]lineage
 	listings     map[uint64]*listing
 	rewalking    map[uint32]bool    // threads that were last told ESTALE
+	reopening    map[uint32]string  // the path that each thread was last told to open again
 	calls        map[*call]struct{} // under way, and not watched yet
 	watching     bool
 	serial       uint64 // the last number given to a node, a listing or a change

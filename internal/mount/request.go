@@ -18,6 +18,9 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
+// maxThreads bounds what is remembered of threads, which may end at any time.
+const maxThreads = 4096
+
 // A call is a request that is being served.
 type call struct {
 	ctx       context.Context
@@ -88,7 +91,7 @@ func (f *fileSystem) walkOnceMore(thread uint32, err error) error {
 	case gone && again:
 		return syscall.ENOENT
 	case gone || err == syscall.ESTALE:
-		if f.rewalking == nil || len(f.rewalking) > 4096 {
+		if f.rewalking == nil || len(f.rewalking) > maxThreads {
 			f.rewalking = map[uint32]bool{}
 		}
 		f.rewalking[thread] = true

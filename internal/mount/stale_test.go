@@ -3,9 +3,11 @@
 package mount_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -75,5 +77,29 @@ func TestNoDeadMountStaysBeneathANewOne(t *testing.T) {
 	if strings.Contains(string(mounts), m.dir) {
 		syscall.Unmount(m.dir, syscall.MNT_DETACH)
 		t.Fatal("the killed mount is still there")
+	}
+}
+
+// The kernel repeats an open only once, however often the file is found to have changed.
+func TestStaleMountOpensAFileThatKeepsChanging(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	bob := cluster.Client("bob")
+	_, err := bob.WriteFile(t.Context(), "/f", nil)
+	check(t, err)
+	root := mountAs(t, cluster, "alice", mount.Options{Stale: time.Minute})
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range 4 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				bob.WriteFile(ctx, "/f", []byte(time.Now().String()))
+			}
+		})
+	}
+	for range 50 {
+		check(t, open(t, root+"/f", os.O_RDWR).Close())
 	}
 }
