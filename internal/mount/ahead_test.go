@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -78,4 +79,37 @@ func await(t *testing.T, what string, done func() bool) {
 			t.Fatal("gave up waiting for ", what)
 		}
 	}
+}
+
+func TestATreeThatIsReadOftenCostsNoMessagesAndStaysFresh(t *testing.T) {
+	t.Parallel()
+	const files = 200
+	cluster := startCluster(t)
+	bob := cluster.Client("bob")
+	changes := []client.Change{client.Mkdir("/tree", client.Attr{})}
+	for i := range files {
+		changes = append(changes, client.Write(fmt.Sprint("/tree/", i), nil, client.Attr{}))
+	}
+	_, err := bob.Apply(t.Context(), changes...)
+	check(t, err)
+	root, traffic := mountMetered(t, cluster, "alice", mount.Options{})
+	warmUp := func() {
+		await(t, "a walk that asks next to nothing", func() bool {
+			before, _ := traffic()
+			for i := range files {
+				lstat(t, fmt.Sprint(root, "/tree/", i))
+			}
+			wantNothing(t, root+"/tree/missing")
+			after, _ := traffic()
+			return after-before < 10*files // One read sends over 100 bytes.
+		})
+	}
+	warmUp()
+	_, err = bob.WriteFile(t.Context(), "/tree/7", []byte("new"))
+	check(t, err)
+	wantFile(t, root+"/tree/7", "new")
+	warmUp()
+	_, err = bob.WriteFile(t.Context(), "/tree/missing", []byte("new"))
+	check(t, err)
+	wantFile(t, root+"/tree/missing", "new")
 }
