@@ -26,3 +26,37 @@ unsigned place; saving an update twice through a false rival; "consistent" for c
 guesses against a redacted update; and stalling a read to stretch the confirmation of keys.
 
 The model in Spin takes any two true headers to be one, and did not show the first two. Nor did the simulator.
+
+## Leases, locks, hard links, limits and spot checks
+
+2027-01-05, on commits 782301e to 76efb0e. A reviewer who had not written the code attacked these, and where they meet copies of a home and revocation.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | One user stalled every busy device of a small team, with honest servers. Each of his updates checked 1,000 large entries, and so had a witness of 3 MB. Spot checks were rationed by the number of structures, fell behind, and became overdue. | They are rationed by bytes too, down to the same eighth. **Not fixed for slow links:** see below. |
+| serious, but rare | A mount fenced a change with only 32 of a process's locks, in the belief that all are lost together. Only the lock that is wanted is broken. A paused holder of 100 wrote to a file whose lock another machine had. | An update can have 256 fences, and the mount uses every lock. |
+| serious, but rare | A clone of a running process has its incarnation, so no lease stood in its way. The original served the old file from its cache for as long as it renewed, and both kept one lock. | A device that finds its counter used ends its leases. If the other signed as its incarnation, it gives up its locks and draws a new one. |
+| moderate | A user gave a colleague's file 511 more names, and moved them 100 deep. No name could then be written or removed, even by an administrator, until the directory was found and moved up. | The removal of one name, if it cannot reach the others, leaves their count too high. |
+| moderate | A node forgot who was waiting to write after 131,072 other paths, which four updates can name. It would then grant a lease in the way of that save again. This was shown on the node's table, and not on a cluster. | It grants no lease while it has forgotten a write early. |
+| minor | A renewal that could not release all that it left out renewed the rest. A reader could so keep a recalled lease for some more terms. | Such a renewal is void. |
+
+**The spot checks** were measured with one node, four devices that each saved twenty times a second at most, and the attacker, for 40 s on a machine
+with two to three times as much to run as it has cores. One device had a link of 20 Mbit/s. The figures are each device's longest wait.
+
+| | runs | fast links | the slow link |
+| --- | --- | --- | --- |
+| as it was | 3 | 0.3 to 28 s; five of nine over 18 s | 25 to 32 s |
+| with no spot checks | 2 | under 0.3 s | 1.3 and 1.9 s |
+| an eighth for 30 s after any excerpt of 1 MiB | 2 | under 0.3 s | 28 s |
+| 4 MB a second, or an eighth; chosen | 3 | under 0.8 s, but one of nine 6 s | 16 to 31 s |
+
+The third would let those who forge an epoch thin out the checks with one large update every 30 s. The fourth makes them keep up 32 MB a second.
+Three ways to help slow links were weighed on paper. A share below an eighth lets padding bury a false epoch. Extending a check's deadline by the bytes
+that it has verified lets padding put off the alarm without bound. Having nodes limit each user's witnesses costs no safety, and seems the best, but would slow
+honest bulk loads by an amount that nobody has measured.
+
+A random mix of leases, locks, links, voids and early breaks held on a real ledger: 54,000 structures, with checkpoints, restarts, pruning, the search
+for blocks and two clients that replayed it all. These held by reading: links across zones and protection, and past the limit on depth; a link that outlives a
+permission; leases through another name; a device's `aged` after a recovery; and a revoked holder. Two things were only written into the documents: a lock
+outlives its holder's right to take it, and a name that is moved to where only its mover may write keeps others from writing the file in place.
+One was left: as many users as must vouch can run the clock ahead, and a node then keeps back a take of their lock, and what its device sends after it.

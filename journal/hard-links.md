@@ -62,8 +62,8 @@ The mount saves each link at once, even with `--writeback`.
 
 - A store that serves a hundred projects pays the fourth row for every link. If that turns out to be common, option 2 deserves another look.
 - A tree with some thousands of linked files is too much for one update, so `rm -r` removes it in parts.
-- A writer can put a file's names so deep that no change to it fits the meter. An administrator must then move those
-  directories up, and perhaps empty the file, before it can be removed.
+- A writer can put a file's names so deep that no change to it fits the meter. [A review](attacking-the-changes.md) made
+  each name removable all the same, outside protected directories.
 - `put -r` and `get -r` copy each name as a file of its own.
 
 ## What we got wrong

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -14,10 +15,11 @@ import (
 const (
 	// checksPerEpoch is how many busy devices replay each epoch, on average.
 	checksPerEpoch = 4
-	// A device replays about structureBudget structures a second at most, unless
-	// that is less than leastShare of them. Or servers could thin out the checks
-	// by making the history heavy.
+	// A device replays about structureBudget structures and byteBudget bytes a second
+	// at most, unless that is less than leastShare of them. Or servers could thin out
+	// the checks by making the history heavy.
 	structureBudget = 1000
+	byteBudget      = 4 << 20
 	leastShare      = 1.0 / 8
 	// Epochs are picked in runs, which share a vector and a batch of signatures.
 	runLength = 32
@@ -73,6 +75,10 @@ type sampler struct {
 
 	censusBegan  time.Time
 	censusVector format.Vector
+	rate         float64 // of structures, in a second of the last census
+
+	// What has been replayed. Each census halves both, so their ratio is a recent one.
+	replayedBytes, replayedStructures float64
 
 	undrawn  epochRange
 	drawn    time.Time
@@ -152,9 +158,35 @@ func (s *sampler) count(vector format.Vector, p *state.Policy, me format.DeviceI
 				busy++
 			}
 		}
-		affordable := max(structureBudget*length.Seconds()/structures, leastShare)
-		s.chance = min(checksPerEpoch/busy, affordable, 1)
+		s.rate = structures / length.Seconds()
+		s.chance = min(checksPerEpoch/busy, s.affordable(), 1)
+		s.replayedBytes /= 2
+		s.replayedStructures /= 2
 	}
 	s.censusBegan = now
 	s.censusVector = vector
+}
+
+// weigh is given the epochs that a check has replayed. One user can give a few
+// structures such witnesses that a device which tried to check them all would stall.
+func (s *sampler) weigh(epochs []proof.Epoch) {
+	for i := range epochs {
+		e := &epochs[i]
+		s.replayedBytes += float64(len(e.Files) + len(e.Registry))
+		s.replayedStructures += float64(len(e.Counted))
+		for j := range e.Counted {
+			s.replayedBytes += float64(state.Size(&e.Counted[j].Structure))
+		}
+	}
+	s.chance = min(s.chance, s.affordable())
+}
+
+// affordable returns the share of the history that the budgets allow for.
+func (s *sampler) affordable() float64 {
+	share := structureBudget / s.rate
+	if s.replayedStructures >= 1 {
+		bytesEach := s.replayedBytes / s.replayedStructures
+		share = min(share, byteBudget/(bytesEach*s.rate))
+	}
+	return max(share, leastShare)
 }

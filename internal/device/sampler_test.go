@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -79,5 +80,35 @@ func TestWhatALongJumpLeavesToPickFrom(t *testing.T) {
 		if got := s.jumped(from, to, s.asked.Add(c.waited)); !slices.Equal(got, c.want) {
 			t.Errorf("after %s: got %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestTheChanceFollowsTheSizeOfWitnesses(t *testing.T) {
+	policy := &state.Policy{Devices: make([]format.Device, 1)}
+	var s sampler
+	var vector format.Vector
+	now := time.Now()
+	census := func(witness int) { // of 50 structures a second
+		epoch := proof.Epoch{Counted: make([]format.Counted, 1)}
+		epoch.Files = make([]byte, witness)
+		s.weigh(slices.Repeat([]proof.Epoch{epoch}, runLength))
+		now = now.Add(censusLength)
+		vector.Add(format.DeviceID(0).Slot(), 200)
+		s.count(slices.Clone(vector), policy, 0, now)
+	}
+	census(2000)
+	census(2000)
+	if s.chance != 1 {
+		t.Errorf("with small witnesses the chance is %v", s.chance)
+	}
+	census(3 << 20)
+	if s.chance != leastShare {
+		t.Errorf("with large ones it is %v", s.chance)
+	}
+	for range 10 {
+		census(2000)
+	}
+	if s.chance != 1 {
+		t.Errorf("afterwards it is %v", s.chance)
 	}
 }

@@ -247,6 +247,7 @@ func (d *Device) spotCheck(ctx context.Context, from, to uint64) (uint64, error)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.spotChecked += uint64(len(x.Epochs))
+	d.sampler.weigh(x.Epochs)
 	return from + uint64(len(x.Epochs)), nil
 }
 
