@@ -48,6 +48,8 @@ then name everybody, pass 16 KB, and be in every epoch's witness. In a nested tr
 - **The node's term was first a little shorter than a client's**, so that it would never delay an honest writer. That let a hostile user force breaks which nobody else could yet confirm, and hold up everyone
   for 100 ms at a time. It is now 30 ms longer.
 - **A lease in a checkpoint stopped the search for blocks in use**, which garbage collection and backups need. The indexes are stored like directories, and that search decodes all that it finds in one. Leases are now entries too.
+- **The first tests missed most clauses.** `mutate` took away 147 conditions in the new code of `state` and `verify`, one at a time, and 78 went unnoticed by those packages' tests. After more tests, two of the
+  survivors still mattered: they refuse an update whose search for leases stopped short. Without them, a writer could hide another's lease behind many of its own, or behind many changes. Both have tests now.
 
 ## What it costs
 

@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -182,7 +183,7 @@ func TestTheClockForgetsARevokedDevice(t *testing.T) {
 	revoked := team.Policy.Devices[2]
 	revoked.Revoked = true
 	w.expect(format.OK, w.amendment(0, format.Edits{Devices: []format.Device{revoked}}))
-	w.epoch(w.seal(0, renewed-1))
+	w.epoch(w.seal(1, renewed-1))
 	w.wantClock(1, 0, 0)
 	w.epoch(w.seal(0, renewed), w.seal(1, renewed))
 	w.wantClock(1, renewed, 0)
@@ -260,4 +261,55 @@ func TestFollowingNeedsEveryPartThatItLooksAt(t *testing.T) {
 			t.Errorf("%s was followed through a stub", c.path)
 		}
 	}
+}
+
+// makeDeep makes a directory as deep as a lease can be, below one that exists.
+func (w *world) makeDeep(below string) (dir string) {
+	var changes []format.Change
+	for dir = below; len(fx.Path(dir)) < format.MaxLeaseDepth; {
+		dir += "/d"
+		changes = append(changes, fx.Do(format.EnsureDir, dir))
+	}
+	w.expect(format.OK, w.update(0, changes...))
+	return dir
+}
+
+// A writer could otherwise hide another's lease behind many of its own.
+func TestASearchThatStopsShortLetsNoUpdateThrough(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(0, fx.Do(format.MakeDir, "a"), fx.Do(format.MakeDir, "a/victim")))
+	var takes []order
+	for i := range format.MaxHolds {
+		top := fmt.Sprint("a/", i)
+		w.expect(format.OK, w.update(0, fx.Do(format.MakeDir, top)))
+		takes = append(takes, w.renewal(1, lease(uint32(i), format.SharedLease, w.makeDeep(top)), serials(i)...))
+	}
+	w.epoch(takes...)
+	w.expect(format.OK, w.renewal(2, lease(1, format.ExclusiveLease, "a/victim")))
+	w.expect(format.Leased, by(1, w.update(1, fx.Move("a", "z"))))
+}
+
+// Or behind many changes, which leave no room to look for it.
+func TestAnUpdateTooLargeToSearchIsRefused(t *testing.T) {
+	w, _ := leasedWorld(t)
+	deep := w.makeDeep("c")
+	padded := func(n int) order {
+		changes := slices.Repeat([]format.Change{fx.Write(deep+"/f", 1)}, n)
+		o := by(1, w.update(2, append(changes, fx.Write("a/b/f", 1))...))
+		o.Counter = w.Vector.At(o.Device.Slot()) + 1
+		o.Prev = w.Device(new(tree.Walk), o.Device).Last
+		return o
+	}
+	w.expect(format.OK, w.renewal(2, lease(1, format.SharedLease, deep)))
+	for n := 1; n < format.MaxChanges; n += 1 + n/10 {
+		o := padded(n)
+		result := fx.Must(w.Begin(new(tree.Walk), &w.header, noHistory).Apply(&o.Structure, o.Hash(), false))
+		if result.Status == format.TooLarge {
+			return
+		}
+		if result.Status != format.Leased {
+			t.Fatalf("behind %d changes: %v", n, result.Status)
+		}
+	}
+	t.Error("no update was too large")
 }
