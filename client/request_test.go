@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // Someone on the way could otherwise invite a newcomer to a file system of his
@@ -35,5 +36,14 @@ func TestTheSignatureAndTheFingerprintCoverAllOfARequest(t *testing.T) {
 	sent.invited.Number++
 	if sent.check() == nil {
 		t.Error("the signature does not cover the invitation")
+	}
+}
+
+func TestARequestWithAForgedInvitationIsNotApproved(t *testing.T) {
+	team := fixture.NewTeam(0)
+	forged := Request{fs: team.Policy.FS}
+	forged.invited.Policy = format.Hash{1}
+	if err := new(Client).checkInvitations(t.Context(), team.Policy, []Request{forged}); !errors.Is(err, ErrInvalid) {
+		t.Error(err)
 	}
 }

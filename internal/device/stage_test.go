@@ -34,8 +34,9 @@ type stage struct {
 	ctx   context.Context
 	alice *verify.Client
 	bob   *Device
-	who   func() format.DeviceID // answers CallWho
-	delay func(*wire.Conn)       // comes before each answer of the archive
+	who   func() format.DeviceID                 // answers CallWho
+	lie   func(codec.Value) (codec.Value, error) // may replace an answer about the past
+	delay func(*wire.Conn)                       // comes before each answer of the archive
 }
 
 func newStage(t *testing.T) *stage {
@@ -78,11 +79,75 @@ func (s *stage) archive(kind wire.Kind, request []byte) (codec.Value, error) {
 	case wire.CallGrants:
 		return new(wire.Grants), nil
 	}
-	var r wire.Range
-	if kind != wire.CallPrefix || codec.Decode(request, &r) != nil {
-		return nil, errors.New("unexpected call")
+	answer, err := s.past(kind, request)
+	if err == nil && s.lie != nil {
+		return s.lie(answer)
 	}
-	return s.Prefix(r.From, r.To), nil
+	return answer, err
+}
+
+// past answers a question about the history truthfully.
+func (s *stage) past(kind wire.Kind, request []byte) (codec.Value, error) {
+	var (
+		r       wire.Range
+		records wire.Records
+		look    wire.Look
+		trace   wire.Trace
+	)
+	decodes := func(v codec.Value) bool { return codec.Decode(request, v) == nil }
+	switch {
+	case kind == wire.CallPrefix && decodes(&r):
+		return s.Prefix(r.From, r.To), nil
+	case kind == wire.CallPolicy && decodes(&r):
+		return new(wire.Amendments(s.Amendments(r.From, r.To))), nil
+	case kind == wire.CallStatus:
+		return new(wire.NodeStatus), nil
+	case kind == wire.CallHorizon && decodes(&r):
+		return s.Expiry(r.To)
+	case kind == wire.CallExcerpt && decodes(&records):
+		return s.Excerpt(records.From, records.To, records.Head)
+	case kind == wire.CallRecords && decodes(&records):
+		return s.Records(records.From, records.To, records.Head)
+	case kind == wire.CallLook && decodes(&look):
+		return s.Archived(look.At, look.Head, look.Queries)
+	case kind == wire.CallTrace && decodes(&trace):
+		return s.Trace(trace.At, trace.Head, trace.Path)
+	}
+	return nil, errors.New("unexpected call")
+}
+
+// locked runs a step with Bob's mutex held.
+func (s *stage) locked(step func(d *Device)) {
+	s.bob.mu.Lock()
+	defer s.bob.mu.Unlock()
+	step(s.bob)
+}
+
+// until waits for a condition, which it checks with Bob's mutex held.
+func (s *stage) until(what string, holds func(d *Device) bool) {
+	s.t.Helper()
+	for done := false; !done; time.Sleep(time.Millisecond) {
+		if s.ctx.Err() != nil {
+			s.t.Fatal("it never happened that", what)
+		}
+		s.locked(func(d *Device) { done = holds(d) })
+	}
+}
+
+// restart closes Bob with no server to help, and opens his home again.
+func (s *stage) restart() {
+	s.bob.Close(s.ended())
+	s.bob = fx.Must(Open(s.bob.config))
+}
+
+// read has an honest server answer a read.
+func (s *stage) read(ctx context.Context, r Read) (reading *Reading, err error) {
+	s.serve(func() { reading, err = s.bob.Read(ctx, r) })
+	return reading, err
+}
+
+func quickStat(path string) Read {
+	return Read{Quick: true, Queries: []format.Query{{Ask: format.Stat, Path: fx.Path(path)}}}
 }
 
 // ended returns a context that has run out.

@@ -25,6 +25,10 @@ func TestValuesOutOfRangeDoNotDecode(t *testing.T) {
 		"frontier":   &Frontier{Size: 2 * MaxHistory, Peaks: []Hash{{}}},
 		"peaks":      &Frontier{Size: 3, Peaks: []Hash{{}}},
 		"checkpoint": &Checkpoint{Header: Header{Number: 1}},
+		"hold":       &Take{Kind: holdKinds},
+		"range":      &Range{Start: 1, End: 1},
+		"one name":   &Entry{Names: 1},
+		"linked dir": &Entry{Kind: Dir, Names: 2},
 		"sides":      &Inclusion{Sides: 2, Siblings: []Hash{{}}},
 	} {
 		if codec.Decode(codec.Encode(v), reflect.New(reflect.TypeOf(v).Elem()).Interface().(codec.Value)) == nil {

@@ -160,3 +160,16 @@ func TestSightingsRefuteABackdatedHorizon(t *testing.T) {
 		}
 	}
 }
+
+func TestADisputedSightingIsKeptAtOnceButOnlyOnceAndNotForEver(t *testing.T) {
+	var s verify.Sightings
+	const retention = 16 * time.Hour
+	disputed := verify.Sighting{Time: noon.UnixNano(), Disputed: true}
+	s.Add(verify.Sighting{Time: noon.UnixNano()}, retention)
+	if !s.Add(disputed, retention) || s.Add(disputed, retention) {
+		t.Errorf("these are kept: %v", s)
+	}
+	if !s.Disputed(retention, noon) || s.Disputed(retention, noon.Add(retention)) {
+		t.Error("it counts at the wrong times")
+	}
+}

@@ -312,3 +312,25 @@ func TestAReadIsAnsweredOnce(t *testing.T) {
 	s.OrderOps(read)
 	s.rejectAll(b, s.replay(b, read), spoilers{"twice": func(r *proof.Reply) { r.Reads = append(r.Reads, r.Reads[0]) }})
 }
+
+func TestAReadThatIsTooLargeHasNoAnswersAndFailsNoOther(t *testing.T) {
+	s := newScene(t)
+	b := team.Client(bob)
+	large, small := ask(b, stat(""), format.Query{Ask: format.Rehearse}), ask(b, stat(""))
+	s.OrderOps(large, small)
+	reads := s.accept(b, s.replay(b, large, small)).Reads
+	if len(reads) != 2 || reads[0].TooLarge == reads[1].TooLarge {
+		t.Errorf("the results are %+v", reads)
+	}
+}
+
+// The vouchers agree with the servers, and only the header says that there is more.
+func TestAJumpThatLeavesOutAnAmendmentIsRejected(t *testing.T) {
+	s := newScene(t)
+	s.amend(team.Client(alice), format.Edits{Keys: []format.Key{{ID: 1}}})
+	b := team.Client(bob)
+	head := s.Head(s.Size())
+	reply := sent(s.Answer(b, s.Vouched(head.Size, team.Vouch(mallory, head), team.Vouch(oscar, head)), 0, nil))
+	reply.Amendments = nil
+	s.reject(b, reply)
+}

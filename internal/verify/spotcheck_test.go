@@ -44,6 +44,7 @@ func TestSpotCheck(t *testing.T) {
 		"a garbled one":   func(x *proof.Excerpt) { x.Vector = []byte{0} },
 		"another base":    func(x *proof.Excerpt) { x.Base.Tickets[0]++ },
 		"another history": func(x *proof.Excerpt) { x.After[0][0]++ },
+		"another number":  func(x *proof.Excerpt) { x.Base.Number++ },
 		"no witness":      func(x *proof.Excerpt) { x.Epochs[1].Registry = nil },
 	} {
 		t.Run(name, func(t *testing.T) {

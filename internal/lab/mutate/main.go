@@ -29,6 +29,7 @@ var mutated = []string{
 
 // tested lists the packages whose short tests may catch a mutant.
 var tested = slices.Concat(mutated, []string{
+	"internal/node/forest", "internal/node/ledger", "internal/node/collect", "internal/lab/sim", "internal/lab/abuse",
 	"internal/lab/hostile", "internal/lab/hostile/branch", "internal/transfer", "cmd/forkguard",
 })
 

@@ -68,12 +68,12 @@ func (f *finder) text(n ast.Node) string {
 func (f *finder) visit(n ast.Node) bool {
 	switch n := n.(type) {
 	case *ast.IfStmt:
-		f.clauses(n.Cond, false)
+		f.branch(n.Cond)
 	case *ast.SwitchStmt:
 		for _, c := range n.Body.List {
 			for _, cond := range c.(*ast.CaseClause).List {
 				if n.Tag == nil {
-					f.clauses(cond, false)
+					f.branch(cond)
 				}
 			}
 		}
@@ -91,6 +91,21 @@ func (f *finder) visit(n ast.Node) bool {
 	return true
 }
 
+// branch adds the mutants of a branch's condition. No clause of "a && b" can
+// take that branch away, so the whole is a mutant as well.
+func (f *finder) branch(e ast.Expr) {
+	b, ok := ast.Unparen(e).(*ast.BinaryExpr)
+	switch {
+	case ok && b.Op == token.LOR:
+		f.branch(b.X)
+		f.branch(b.Y)
+		return
+	case ok && b.Op == token.LAND:
+		f.add(b, false)
+	}
+	f.clauses(e, false)
+}
+
 // clauses adds a mutant for each clause of a condition. In "a || b" a clause
 // becomes false, and in "a && b" true: either way the other decides alone.
 func (f *finder) clauses(e ast.Expr, value bool) {
@@ -103,6 +118,10 @@ func (f *finder) clauses(e ast.Expr, value bool) {
 		f.clauses(b.Y, b.Op == token.LAND)
 		return
 	}
+	f.add(e, value)
+}
+
+func (f *finder) add(e ast.Expr, value bool) {
 	f.found = append(f.found, mutant{
 		file:  f.file,
 		name:  fmt.Sprintf("%s %s: %s", f.file, f.function, f.text(e)),

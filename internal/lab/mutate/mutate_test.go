@@ -17,10 +17,10 @@ func TestEachClauseIsAMutantWithANameOfItsOwn(t *testing.T) {
 	for _, m := range mutants {
 		names = append(names, m.name)
 	}
-	if want := []string{"p.go f: a", "p.go f: b", "p.go f: c", "p.go f: a #2"}; !slices.Equal(names, want) {
+	if want := []string{"p.go f: a", "p.go f: b && c", "p.go f: b", "p.go f: c", "p.go f: a #2"}; !slices.Equal(names, want) {
 		t.Errorf("got %q, want %q", names, want)
 	}
-	want := "if mutateClause(1, false, a) || mutateClause(2, true, b) && mutateClause(3, true, c) {"
+	want := "if mutateClause(1, false, a) || mutateClause(2, false, mutateClause(3, true, b) && mutateClause(4, true, c)) {"
 	if got := string(instrument(source, mutants)); !strings.Contains(got, want) {
 		t.Errorf("got %s", got)
 	}

@@ -1,0 +1,160 @@
+package device
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// A read that is released skips Device.finish, and so all that it waits for.
+func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
+	for name, spoil := range map[string]func(*Device){
+		"nothing":              func(*Device) {},
+		"a seal is overdue":    func(d *Device) { d.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a note is being made": func(d *Device) { d.noting++ },
+		"a pick is overdue":    func(d *Device) { d.picks = picks{new(pick)} },
+		"a note waits":         func(d *Device) { d.v.Floors = make([]verify.Note, 1) },
+		"the journal fails":    func(d *Device) { d.journal.dir = "/dev/null/home" },
+	} {
+		s := newStage(t)
+		calls := make(chan *readCall, 1)
+		go func() {
+			call, _ := s.bob.ask(s.ctx, Read{Queries: quickStat("").Queries})
+			calls <- call
+		}()
+		_, op := s.awaitRead()
+		s.OrderOps(op)
+		s.locked(spoil)
+		s.answer()
+		if call := <-calls; call.released != (name == "nothing") {
+			t.Errorf("with %q, released is %v", name, call.released)
+		}
+	}
+}
+
+func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
+	s := newStage(t)
+	s.Order(nil)
+	s.answer()
+	s.locked(func(d *Device) {
+		d.noteFinished()
+		d.unsealedSince = time.Now().Add(-sealOverdue)
+		d.noteFinished()
+		if d.mayFinish() {
+			t.Error("the seal is no longer overdue")
+		}
+	})
+	s.restart()
+	if err := s.bob.finish(s.ended()); !errors.Is(err, ErrNoAnswer) {
+		t.Errorf("after a restart, with no seal: %v", err)
+	}
+}
+
+func TestAReadsHeadIsWrittenDown(t *testing.T) {
+	for _, atOnce := range []bool{true, false} {
+		s := newStage(t)
+		s.bob.config.SyncReads = atOnce
+		s.bob.sealAfter = time.Hour // a seal would force the journal too
+		fx.Must(s.read(s.ctx, quickStat("")))
+		s.Order(nil)
+		r := fx.Must(s.read(s.ctx, Read{Queries: quickStat("").Queries}))
+		synced := func(d *Device) bool {
+			d.journal.mu.Lock()
+			defer d.journal.mu.Unlock()
+			return d.journal.synced == d.journal.written
+		}
+		if atOnce && !synced(s.bob) {
+			t.Error("the read returned before the journal was synced")
+		}
+		s.until("the journal was synced", synced)
+		if _, onDisk, _, err := openJournal(s.bob.config.Dir); err != nil || onDisk.Finished < r.Size {
+			t.Errorf("a read at size %d left %d on disk: %v", r.Size, onDisk.Finished, err)
+		}
+	}
+}
+
+func TestAReadThatIsTooLargeIsRefusedAndAccusesNobody(t *testing.T) {
+	s := newStage(t)
+	for _, count := range []int{0, format.MaxQueries} {
+		if _, err := s.bob.Read(s.ctx, Read{Queries: make([]format.Query, count)}); err == nil {
+			t.Errorf("a read of %d queries was made", count)
+		}
+	}
+	_, err := s.read(s.ctx, Read{Queries: []format.Query{{Ask: format.Stat}, {Ask: format.Rehearse}}})
+	if !errors.Is(err, state.ErrTooLarge) {
+		t.Error(err)
+	}
+}
+
+func TestReadsThatHaveGatheredAreSplitAmongStructures(t *testing.T) {
+	s := newStage(t)
+	const reads = 5
+	large := Read{Queries: make([]format.Query, format.MaxQueries/3)}
+	var running sync.WaitGroup
+	s.locked(func(d *Device) { // so that none can be signed before all have gathered
+		for range reads {
+			running.Go(func() { d.ask(s.ctx, large) })
+		}
+		for len(d.readSlots) < reads {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	s.until("all were signed", func(d *Device) bool { return len(d.reads) == reads })
+	_, ops := s.view()
+	for _, op := range ops {
+		if len(op.Queries) > format.MaxQueries {
+			t.Errorf("one structure has %d queries", len(op.Queries))
+		}
+	}
+	s.serve(running.Wait)
+}
+
+func TestOnlyTheBlockOfTheFileIsGivenWithARead(t *testing.T) {
+	block := []byte("the bytes")
+	for name, c := range map[string]struct {
+		sent, want []byte
+	}{
+		"true":  {block, block},
+		"false": {[]byte("some others"), nil},
+	} {
+		s := newStage(t)
+		write := fx.Write("f", 1)
+		write.Content.Levels = 1
+		write.Content.Root = format.BlockHash(block)
+		s.save(write)
+		readings := make(chan *Reading, 1)
+		go func() { readings <- fx.Must(s.bob.Read(s.ctx, Read{Queries: quickStat("f").Queries, Fetch: true})) }()
+		id, op := s.awaitRead()
+		s.OrderOps(op)
+		client, reads := s.view()
+		blocks := []wire.Block{{ID: id + 1, Data: []byte("another read's")}, {ID: id, Data: c.sent}}
+		fx.Must(s.bob.accept(&wire.Reply{Reply: *s.Answer(client, nil, s.Size(), reads), Blocks: blocks}, 0))
+		if got := (<-readings).Block; !slices.Equal(got, c.want) {
+			t.Errorf("with a %s block, the read has %q", name, got)
+		}
+	}
+}
+
+func TestAReadWaitsOnlyForWhatAnEarlierRunLeft(t *testing.T) {
+	s := newStage(t)
+	s.submit(fx.Write("f", 1))
+	s.restart()
+	inherited := s.pending()[0]
+	s.submit(fx.Write("g", 1))
+	if err := s.bob.settleInherited(s.ended()); !errors.Is(err, ErrNoAnswer) {
+		t.Errorf("with the earlier run's update unsettled: %v", err)
+	}
+	s.OrderOps(inherited)
+	s.answer()
+	if err := s.bob.settleInherited(s.ended()); err != nil {
+		t.Errorf("with only this run's: %v", err)
+	}
+}

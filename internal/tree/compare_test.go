@@ -1,0 +1,44 @@
+package tree
+
+import (
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+func TestComparingInPagesVisitsEachDifferenceOnce(t *testing.T) {
+	var (
+		w     Walk
+		tries [2]*Node
+		want  []format.Tag
+	)
+	for i := range byte(200) {
+		// Neighbours share all but their last bit, and some are on one side only.
+		tag := format.Tag{0: i / 2, 15: i % 2}
+		values := [][2]string{{"a", "a"}, {"a", "b"}, {"a", ""}, {"a", ""}, {"", "b"}, {"", "b"}, {"a", "b"}}[i%7]
+		for side, value := range values {
+			if value != "" {
+				tries[side] = w.Set(tries[side], tag, Leaf(tag, []byte(value)))
+			}
+		}
+		if values[0] != values[1] {
+			want = append(want, tag)
+		}
+	}
+	var got []format.Tag
+	var after *format.Tag
+	for range want {
+		Compare([2]*Walk{&w, &w}, tries, after, func(a, b *Node) bool {
+			if a == nil {
+				a = b
+			}
+			got = append(got, a.Tag())
+			after = new(a.Tag())
+			return false
+		})
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %d differences, want %d others", len(got), len(want))
+	}
+}
