@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -33,18 +34,23 @@ func (v *View) Diff(ctx context.Context, to *View, name string, visit func(Diffe
 	var (
 		infos [2]*Info
 		tags  format.Path
+		paths []format.Path // in each view, since a directory's own keys change the tags
 	)
 	for i, view := range []*View{v, to} {
 		a, err := view.ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{})
 		if err != nil {
 			return fail("diff", name, err)
 		}
+		paths = append(paths, a.tags)
 		if a.Status == format.OK {
 			infos[i], tags = new(a.entry()), a.tags
 		}
 	}
 	if infos == [2]*Info{} {
 		return fail("diff", name, ErrNotExist)
+	}
+	if err := d.checkProtected(ctx, paths); err != nil {
+		return fail("diff", name, err)
 	}
 	return d.entry(ctx, path.Clean(name), tags, infos[0], infos[1])
 }
@@ -53,6 +59,26 @@ type differ struct {
 	client *Client
 	at     [2]uint64
 	visit  func(Difference) error
+}
+
+// checkProtected holds both states of each protected directory below some paths against
+// its chain. A diff passes over what has the same hash in both, and the hashes above
+// such a directory rest on vouches.
+func (d *differ) checkProtected(ctx context.Context, paths []format.Path) error {
+	for _, rule := range d.client.device.Known().Rules {
+		if !rule.Protects() || !slices.ContainsFunc(paths, rule.Path.Within) {
+			continue
+		}
+		var errs [2]error
+		for i, size := range d.at {
+			_, errs[i] = d.client.device.Read(ctx, device.Read{At: size, Queries: []format.Query{{Ask: format.Stat, Path: rule.Path}}})
+		}
+		bothEarlier := errors.Is(errs[0], ErrUnprotected) && errors.Is(errs[1], ErrUnprotected)
+		if err := cmp.Or(errs[0], errs[1]); err != nil && !bothEarlier {
+			return err
+		}
+	}
+	return nil
 }
 
 func alike(a, b *Info) bool {

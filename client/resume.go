@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -47,11 +48,11 @@ func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err er
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
 		}
-		warning, err := c.horizonWarning(ctx, on, audited)
-		if err != nil {
+		if err := c.checkHorizon(ctx, on, audited); errors.Is(err, ErrUnaudited) {
+			s.Differences = slices.Insert(s.Differences, 0, "WARNING: "+err.Error())
+		} else if err != nil {
 			return err
 		}
-		s.Differences = append(warning, s.Differences...)
 		s.Own, err = on.device.Holds(ctx, c.device.Head())
 		return err
 	})
@@ -95,8 +96,24 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // If a revoked administrator has amended that history, before the head or after it,
 // it also shuts out every device and node that this device does not know. It replaces
 // every zone's key, since nobody can say who got the old ones on the other side.
-func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Recovery, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, _ Audited) error {
+//
+// It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged.
+func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recovery, error) {
+	return c.resume(ctx, head, progress, c.checkHorizon)
+}
+
+// ErrUnaudited means that the servers say the early history has expired, and that this
+// device has reason to doubt those who dated it. The files may be forged.
+var ErrUnaudited = errors.New("the history may be forged where it cannot be audited")
+
+// ResumeUnaudited is [Client.Resume] that accepts such a horizon. It is for a
+// history that the administrator trusts for another reason, such as her own backup.
+func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()) (*Recovery, error) {
+	return c.resume(ctx, head, progress, func(context.Context, *Client, Audited) error { return nil })
+}
+
+func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, Audited) error) (r *Recovery, err error) {
+	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
 		holds, err := on.device.Holds(ctx, format.Head(head))
 		if err != nil {
 			return err
@@ -104,28 +121,58 @@ func (c *Client) Resume(ctx context.Context, head Head, progress func()) (r *Rec
 		if !holds {
 			return because(ErrInvalid, "the history that the servers show does not go through that head")
 		}
-		had := c.device.Known()
+		if audited.From > head.Size {
+			return errExpiredAfterHead
+		}
+		if err := checkHorizon(ctx, on, audited); err != nil {
+			return err
+		}
 		lost := c.lostAmendments(on)
 		if lost {
 			if err := c.takeBack(ctx, on); err != nil {
 				return err
 			}
-			if err := auditFrom(ctx, auditor, head, progress); err != nil {
-				return err
-			}
 		}
-		err = on.amend(ctx, "resume", "", func(d *draft) error {
-			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
-			d.Settings.Resume = format.Head(head)
-			d.rotate = !lost // otherwise takeBack has done so
-			return nil
-		})
+		err = c.startGeneration(ctx, on, head, auditor, progress, !lost) // takeBack has replaced the keys
 		if err == nil && on != c {
 			r, err = c.succeed(ctx, on)
 		}
 		return err
 	})
 	return r, fail("resume", "", err)
+}
+
+var (
+	errExpiredAfterHead = because(ErrInvalid, "the servers say that the history after that head has expired, so it cannot be audited: look at the history again")
+	errAmendedSince     = errors.New("the policy was amended after the audit")
+)
+
+// startGeneration amends only a policy that the audit has reached. Until the last
+// amendment applied, keys that it shut out could forge a state. The new one signs the
+// place of that one, so whoever recovers is on a state that has been replayed.
+func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func(), rotate bool) error {
+	had := c.device.Known()
+	for {
+		audited, err := auditor.Advance(ctx, progress)
+		if err != nil {
+			return err
+		}
+		if audited.From > head.Size {
+			return errExpiredAfterHead
+		}
+		err = on.amend(ctx, "resume", "", func(d *draft) error {
+			if d.before.Since() >= audited.Head.Size {
+				return errAmendedSince
+			}
+			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
+			d.Settings.Resume = format.Head(head)
+			d.rotate = rotate
+			return nil
+		})
+		if !errors.Is(err, errAmendedSince) {
+			return err
+		}
+	}
 }
 
 // lostAmendments reports whether next's history lacks an amendment that c knows.
@@ -145,31 +192,30 @@ func (c *Client) takeBack(ctx context.Context, next *Client) error {
 	})
 }
 
-// auditFrom makes sure that everything after a head has been replayed. Until
-// takeBack's amendment applied, keys that were revoked could forge a state. The
-// amendment that starts the generation signs the place of that one, so whoever
-// recovers is on the state that this audit has reached.
-func auditFrom(ctx context.Context, auditor *Auditor, head Head, progress func()) error {
-	audited, err := auditor.Advance(ctx, progress)
-	if err == nil && audited.From > head.Size {
-		return because(ErrInvalid, "the servers say that the history after that head has expired, so it cannot be audited: look at the history again")
-	}
-	return err
-}
-
-// horizonWarning says so if an audit began at a horizon that keys could have dated
-// which c knows to have lost their power. Nothing can show that horizon to be true,
-// for the servers need not have c's history any more.
-func (c *Client) horizonWarning(ctx context.Context, next *Client, audited Audited) ([]string, error) {
-	if audited.From <= 1 || !c.lostAmendments(next) {
-		return nil, nil
+// checkHorizon returns an error that wraps ErrUnaudited if next's audit began at a
+// horizon that c cannot believe. Nothing can show such a horizon to be true, for the
+// servers need not have c's history any more.
+func (c *Client) checkHorizon(ctx context.Context, next *Client, audited Audited) error {
+	if audited.From <= 1 || next == c {
+		return nil
 	}
 	branch, err := c.branchOf(ctx, next, next.device.Known())
-	if err != nil || len(branch.Usurpers)+len(branch.Objections()) == 0 {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	const warning = "WARNING: the history before epoch %d was not audited, on the word of %s. It lacks a withdrawal of rights, so their former holders could have forged it: check the files too"
-	return []string{fmt.Sprintf(warning, audited.From, strings.Join(audited.Daters, " and "))}, nil
+	// The place of the last amendment that both histories have pins all before it.
+	isPinned := audited.From <= branch.Common.Since()
+	var doubt string
+	switch {
+	case branch.Cleared > 0 && !isPinned:
+		doubt = "It lacked a withdrawal of rights, so their former holders could have forged it"
+	case c.device.Refutes(audited.From):
+		doubt = "This device saw such an epoch made too lately for it to have expired"
+	default:
+		return nil
+	}
+	return because(ErrUnaudited, "the history before epoch %d was not audited, on the word of %s. %s",
+		audited.From, strings.Join(audited.Daters, " and "), doubt)
 }
 
 // branchOf holds a policy of next's history against the one that this client has.

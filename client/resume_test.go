@@ -173,6 +173,10 @@ func TestRecoveryWaitsUntilAThiefsGrantsAreWithdrawn(t *testing.T) {
 		t.Fatalf("recovery gave %v", err)
 	}
 	carol.ok(carol.Revoke(ctx, "eve"))
+	if _, err := th.dave.Recover(ctx); !errors.Is(err, client.ErrNoResume) {
+		t.Fatalf("nobody has audited the time in which Eve could forge a state, but recovery gave %v", err)
+	}
+	carol.ok(carol.resume())
 	fixture.Must(th.dave.Recover(ctx))
 }
 

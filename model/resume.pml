@@ -20,7 +20,7 @@
 #ifndef RESUME_UNDOES /* Alice shuts out whoever was enrolled by a key that she knows was revoked. */
 #define RESUME_UNDOES 1
 #endif
-#ifndef WHOLE_AUDIT /* She does not go on if her audit skipped to a horizon. For one before her head, the program only warns. */
+#ifndef WHOLE_AUDIT /* She does not go on if her audit skipped to a horizon. For one before her head, a flag overrides that. */
 #define WHOLE_AUDIT 1
 #endif
 #ifndef REVOKE_FIRST /* She revokes again and audits through that, and only then raises the generation. */

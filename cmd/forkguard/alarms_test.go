@@ -105,7 +105,8 @@ func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
 	s.ok("forkguard dev up c --nodes 1 --users alice,bob,carol,dave; alice user admin carol yes;" + backUp + "alice revoke dave; bob ls /;" + restore)
 	s.ok("carol resume $(carol resume)")
 	s.exits(4, "bob recover", "dave/", "revoke it again")
-	s.ok("carol revoke dave; bob recover; bob ls /")
+	s.exits(4, "carol revoke dave; bob recover", "must resume again")
+	s.ok("carol resume $(carol resume); bob recover; bob ls /")
 }
 
 func TestResumingKeepsWhatAnotherAdministratorDidMeanwhile(t *testing.T) {

@@ -23,7 +23,8 @@ func (a *app) alone(cmd *cobra.Command, do job) error {
 }
 
 func newResume(a *app) *cobra.Command {
-	return &cobra.Command{
+	var unaudited bool
+	cmd := &cobra.Command{
 		Use:   "resume [HEAD]",
 		Short: "Choose the history to go on from after an alarm (administrators)",
 		Long: `After a fork, or a restore of the servers from a backup: choose the history to go
@@ -36,7 +37,11 @@ run 'forkguard recover'; the others carry on as they are.
 Signing replaces all keys, and takes away again the devices, administrators' rights
 and places in groups and rules that this device knew to be taken away. If a revoked
 administrator has amended that history, it also shuts out every device and node
-that this device does not know.`,
+that this device does not know.
+
+It refuses if the early history has expired on the word of keys that this device
+has reason to doubt, since the files could then be forged. If you have restored a
+backup of your own, or have checked the files, give --accept-unaudited.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
@@ -47,7 +52,14 @@ that this device does not know.`,
 				return usageError{err}
 			}
 			return a.alone(cmd, func(ctx context.Context, c *client.Client) error {
-				r, err := c.Resume(ctx, head, a.dog.feed)
+				resume := c.Resume
+				if unaudited {
+					resume = c.ResumeUnaudited
+				}
+				r, err := resume(ctx, head, a.dog.feed)
+				if errors.Is(err, client.ErrUnaudited) {
+					return fmt.Errorf("%w. If you trust these files for another reason, give --accept-unaudited", err)
+				}
 				if err != nil {
 					return err
 				}
@@ -56,6 +68,8 @@ that this device does not know.`,
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&unaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
+	return cmd
 }
 
 func (a *app) survey(ctx context.Context, c *client.Client) error {

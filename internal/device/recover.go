@@ -147,6 +147,13 @@ func (d *Device) Unsettled() (n int) {
 // Follows reports whether the device's policy is p, or grew out of it.
 func (d *Device) Follows(p *state.Policy) bool { return d.Known().Had(p.Number, p.Hash) }
 
+// Refutes reports whether the device has lately seen an epoch made that is before a horizon.
+func (d *Device) Refutes(horizon uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.sightings.Allow(horizon, d.v.Policy.Retention(), d.config.Clock()) != nil
+}
+
 // Vector returns the newest version vector that the device has verified.
 func (d *Device) Vector() format.Vector {
 	d.mu.Lock()

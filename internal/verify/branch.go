@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"maps"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -17,6 +18,10 @@ type Branch struct {
 	// Usurpers are the devices that amended the branch, though by Had they are
 	// revoked or no administrators, or owe their rights to such a device.
 	Usurpers []format.DeviceID
+	// Cleared is the number of the policy from which on there has been no objection,
+	// or 0 if there never was one. Before it, keys that Had does not believe could
+	// forge a state, even if their rights are gone by now.
+	Cleared uint64
 
 	// suspect holds the rights in Now that Had lacks, and that either Had took
 	// away or a usurper gave. A right that was withdrawn and then given again by
@@ -41,6 +46,20 @@ func CompareBranch(had *state.Policy, own, amendments []format.Amendment) (*Bran
 	if err != nil {
 		return nil, err
 	}
+	b := newBranch(had, common)
+	b.suspect = b.excess(common)
+	b.noteObjections()
+	for i, a := range amendments[shared:] {
+		isRepeat := i == 0 && (mayRepeat(had, own, &a) || b.givesAgain(own, a))
+		if err := b.amend(a, isRepeat); err != nil {
+			return nil, err
+		}
+		b.noteObjections()
+	}
+	return b, nil
+}
+
+func newBranch(had, common *state.Policy) *Branch {
 	b := &Branch{Had: had, Now: common, Common: common, devices: map[format.PublicKey]*format.Device{}, users: map[string]*format.User{}}
 	for i := range had.Devices {
 		b.devices[had.Devices[i].Key] = &had.Devices[i]
@@ -48,13 +67,39 @@ func CompareBranch(had *state.Policy, own, amendments []format.Amendment) (*Bran
 	for i := len(common.Users); i < len(had.Users); i++ {
 		b.users[had.Users[i].Name] = &had.Users[i]
 	}
-	b.suspect = b.excess(common)
-	for i, a := range amendments[shared:] {
-		if err := b.amend(a, i == 0 && mayRepeat(had, own, &a)); err != nil {
-			return nil, err
+	return b
+}
+
+func (b *Branch) noteObjections() {
+	if len(b.Objections()) > 0 {
+		b.Cleared = b.Now.Number + 1
+	}
+}
+
+// givesAgain reports whether the first amendment of a branch gives a right that Had
+// gave after the split and then withdrew. It may be an attempt that failed on Had's
+// history, and was made again there in other words.
+func (b *Branch) givesAgain(own []format.Amendment, a format.Amendment) bool {
+	after, err := b.Common.Amend(a)
+	if err != nil {
+		return false
+	}
+	given := b.excess(after)
+	maps.DeleteFunc(given, func(r right, _ string) bool { return b.suspect[r] != "" })
+	earlier := b.Common
+	for _, next := range own[min(a.Number, uint64(len(own))):] {
+		earlier, err = earlier.Amend(next)
+		if err != nil {
+			return false
+		}
+		lacked := newBranch(earlier, b.Common).excess(after)
+		for r := range given {
+			if lacked[r] == "" {
+				return true
+			}
 		}
 	}
-	return b, nil
+	return false
 }
 
 // mayRepeat reports whether the first amendment of a branch may be had's own, which

@@ -19,7 +19,7 @@ var ErrNoResume = errors.New("the alarm stands")
 //
 // Being an administrator over there is not enough: the servers could have
 // rolled back to before a stolen laptop was revoked. For the same reason, nothing
-// that such a laptop granted may still stand.
+// that such a laptop granted may still stand, or have stood after the administrator's audit.
 func Resumed(had *state.Policy, own, amendments []format.Amendment) (*format.Amendment, *state.Policy, error) {
 	branch, err := CompareBranch(had, own, amendments)
 	if err != nil {
@@ -48,7 +48,11 @@ func Resumed(had *state.Policy, own, amendments []format.Amendment) (*format.Ame
 	}
 	if objections := branch.Objections(); len(objections) > 0 {
 		return nil, nil, fmt.Errorf("%w: the chosen history gives rights that this device knows to be withdrawn, or that a revoked administrator gave, "+
-			"and an administrator must first take them away: %s", ErrNoResume, strings.Join(objections, "; "))
+			"and an administrator must first take them away and resume again: %s", ErrNoResume, strings.Join(objections, "; "))
+	}
+	if allowed.Number <= branch.Cleared {
+		return nil, nil, fmt.Errorf("%w: rights that this device knows to be withdrawn still stood when the head was chosen, "+
+			"so their holders could have forged a state since, and an administrator must resume again", ErrNoResume)
 	}
 	return allowed, now, nil
 }

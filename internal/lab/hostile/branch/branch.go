@@ -28,6 +28,9 @@ type Branch struct {
 	Hide bool
 	// WithholdExcerpts refuses every spot check.
 	WithholdExcerpts bool
+	// ShowLatest tells a device whose counter is used what its last structure is, as
+	// honest nodes do. A device needs that to start again with an empty memory.
+	ShowLatest bool
 
 	key format.PrivateKey
 
@@ -171,7 +174,25 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 			return b.acknowledge(c, h.epochs[number], n)
 		}
 	}
-	return b.advance(c, true) // a false epoch has taken its counter
+	replies := b.advance(c, true) // a false epoch or another copy has taken its counter
+	if b.ShowLatest {
+		b.showLatest(replies[len(replies)-1], s.Device)
+	}
+	return replies
+}
+
+func (b *Branch) showLatest(r *wire.Reply, device format.DeviceID) {
+	for _, n := range b.history.Backward() {
+		if n.Structure.Device == device {
+			r.Latest = &n.Structure
+			break
+		}
+	}
+	tip := &b.history.Tip().State
+	r.Witness = Witness(tip, func(w *tree.Walk) {
+		tip.Copies(w, nil, 0)
+		tip.Device(w, device)
+	})
 }
 
 // lapse ends, as honest nodes do, the turns of writers who have fallen silent.

@@ -1,0 +1,243 @@
+package branch
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
+)
+
+// vouchWith has the servers vouch for every tip with keys that they hold.
+func (s *stage) vouchWith(names ...string) {
+	keys := map[format.DeviceID]format.PrivateKey{}
+	for _, name := range names {
+		key := s.keyOf(name)
+		keys[s.deviceOf(key.Public())] = key
+	}
+	s.Use(func(*History) {
+		s.Vouch = func(head format.Head, policy format.Hash) (vouches []format.Vouch) {
+			for id, key := range keys {
+				v := format.Vouch{Device: id, Base: 1, Size: head.Size}
+				v.Signature = key.Sign(v.Claim(policy, head.Root))
+				vouches = append(vouches, v)
+			}
+			return vouches
+		}
+	})
+}
+
+// forgeFiles adds a false epoch with the files of another state.
+func (s *stage) forgeFiles(of state.State) {
+	lie := s.state()
+	lie.Files = of.Files
+	s.Use(func(h *History) { h.Forge(lie) })
+}
+
+// A withdrawal is a history on which the laptop took the right to vouch from Mallory
+// and Oscar. Bob has seen that, and the founder has not. The servers have gone back
+// to just before it.
+type withdrawal struct {
+	*stage
+	evil      state.State
+	amendment []format.Counted
+}
+
+func newWithdrawal(t *testing.T) *withdrawal {
+	w := &withdrawal{stage: newStage(t)}
+	w.as("founder", func(c *client.Client) {
+		w.enrol(c, "laptop", "bob", "dave", "mallory", "oscar")
+		w.ok(c.AddToGroup(w.ctx, "staff", "alice", "bob", "dave"))
+		fx.Must(c.WriteFile(w.ctx, "/build.sh", []byte(evilScript)))
+		w.evil = w.state()
+		fx.Must(c.WriteFile(w.ctx, "/build.sh", []byte(trueScript)))
+	})
+	w.as("laptop", func(c *client.Client) { w.ok(c.SetVoucherGroup(w.ctx, "staff")) })
+	w.as("bob", func(c *client.Client) { fx.Must(c.Stat(w.ctx, "/build.sh")) })
+	since := w.state().Policy.Since()
+	w.Use(func(h *History) {
+		w.amendment = h.epochs[since].Counted
+		h.Rewind(since)
+		w.ShowLatest = true
+	})
+	w.admitsForks.Store(true)
+	return w
+}
+
+// withdrawAgain orders the laptop's amendment in a new place.
+func (w *withdrawal) withdrawAgain() {
+	w.Use(func(h *History) {
+		w.Vouch = nil
+		h.Order(Random(), w.amendment...)
+	})
+	if w.state().Policy.Settings.VoucherGroup == 0 {
+		w.t.Error("the amendment did not apply again")
+	}
+}
+
+// leadPastForgery has devices jump to the present tip, on the word of Mallory and
+// Oscar, whenever they come with an empty memory.
+func (s *stage) leadPastForgery(names ...string) {
+	head := s.head()
+	policy := s.state().Policy.Hash
+	jump := s.Jump(1, 0)
+	jump.Vouches = []proof.Vouched{{Vouch: s.vouch("mallory", head, policy)}, {Vouch: s.vouch("oscar", head, policy)}}
+	lead := script(func(conn *wire.Conn, c *Cursor) bool {
+		if c.Size > 1 {
+			return true
+		}
+		c.Size = head.Size
+		return conn.Send(wire.KindReply, jump) == nil
+	})
+	for _, name := range names {
+		s.scripts.Store(s.keyOf(name).Public(), lead)
+	}
+}
+
+// wantNoForgery has a device try to recover, and to read.
+func (s *stage) wantNoForgery(name string) {
+	s.t.Helper()
+	s.as(name, func(c *client.Client) {
+		_, recoverErr := c.Recover(s.ctx)
+		got, _, err := c.ReadFile(s.ctx, "/build.sh")
+		if !errors.Is(err, client.ErrTampering) {
+			s.t.Errorf("%s recovers (%v) and reads %q: %v", name, recoverErr, got, err)
+		}
+	})
+}
+
+func TestResumeRefusesAHorizonThatLostKeysCouldDate(t *testing.T) {
+	for name, hide := range map[string]func(*withdrawal){
+		"while their rights stand":     func(*withdrawal) {},
+		"with the withdrawal repeated": (*withdrawal).withdrawAgain,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWithdrawal(t)
+			w.forgeFiles(w.evil)
+			w.expireAll()
+			w.leadPastForgery("laptop", "bob")
+			hide(w)
+			w.as("laptop", func(c *client.Client) {
+				_, err := c.Resume(w.ctx, client.Head(w.head()), func() {})
+				w.wantNoNewGeneration(err, client.ErrUnaudited)
+			})
+			w.wantNoForgery("bob")
+		})
+	}
+}
+
+func TestAnAdministratorCanAcceptWhatWasNotAudited(t *testing.T) {
+	t.Parallel()
+	w := newWithdrawal(t)
+	w.expireAll()
+	w.as("laptop", func(c *client.Client) { fx.Must(c.ResumeUnaudited(w.ctx, client.Head(w.head()), func() {})) })
+	w.as("bob", func(c *client.Client) {
+		fx.Must(c.Recover(w.ctx))
+		if got, _, err := c.ReadFile(w.ctx, "/build.sh"); string(got) != trueScript {
+			t.Errorf("Bob reads %q: %v", got, err)
+		}
+	})
+}
+
+// The administrator worked a moment ago, so she knows that the horizon is backdated.
+func TestResumeRefusesAHorizonThatTheDeviceKnowsToBeFalse(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	var evil state.State
+	s.as("founder", func(c *client.Client) {
+		s.enrol(c, "mallory", "oscar")
+		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(evilScript)))
+		evil = s.state()
+		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(trueScript)))
+	})
+	s.forgeFiles(evil)
+	s.wantTampering("founder")
+	s.expireAll()
+	s.leadPastForgery("founder")
+	s.Use(func(*History) { s.ShowLatest = true })
+	s.as("founder", func(c *client.Client) {
+		_, err := c.Resume(s.ctx, client.Head(s.head()), func() {})
+		s.wantNoNewGeneration(err, client.ErrUnaudited)
+	})
+}
+
+// The founder never heard of the withdrawal. After her audit the servers forge a state,
+// and then order the withdrawal again, so that Bob has nothing to object to.
+func TestResumeAuditsUpToThePolicyThatItAmends(t *testing.T) {
+	t.Parallel()
+	w := newWithdrawal(t)
+	w.as("founder", func(c *client.Client) {
+		_, err := c.Resume(w.ctx, client.Head(w.head()), sync.OnceFunc(func() {
+			w.forgeFiles(w.evil)
+			w.vouchWith("mallory", "oscar")
+			fx.Must(c.Stat(w.ctx, "/"))
+			w.withdrawAgain()
+		}))
+		w.wantNoNewGeneration(err, client.ErrTampering)
+	})
+}
+
+// The founder resumes without knowing of the withdrawal, and makes up for it later.
+func TestRecoverRefusesAStateForgedWhileWithdrawnRightsStood(t *testing.T) {
+	t.Parallel()
+	w := newWithdrawal(t)
+	w.as("founder", func(c *client.Client) {
+		fx.Must(c.Resume(w.ctx, client.Head(w.head()), func() {}))
+		w.forgeFiles(w.evil)
+		w.vouchWith("mallory", "oscar")
+		fx.Must(c.Stat(w.ctx, "/"))
+		w.Use(func(*History) { w.Vouch = nil })
+	})
+	w.leadPastForgery("bob")
+	w.as("founder", func(c *client.Client) { w.ok(c.SetVoucherGroup(w.ctx, "staff")) })
+	w.wantNoForgery("bob")
+}
+
+// An amendment that made Bob an administrator was voided, and then made again after
+// another. The servers order the first, where Bob has never been demoted.
+func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
+	t.Parallel()
+	s := newStage(t)
+	s.as("founder", func(c *client.Client) { s.enrol(c, "laptop", "bob") })
+	var failed format.Structure
+	var before uint64
+	s.Use(func(*History) {
+		s.Before = func(h *History, request *format.Structure) {
+			if request.Op == format.OpAmend && before == 0 {
+				failed = *request
+				before = h.Size()
+				h.Order(Random(), format.Counted{Structure: failed, Result: format.Result{Status: format.Void}})
+			}
+		}
+	})
+	s.as("founder", func(c *client.Client) {
+		if c.SetAdmin(s.ctx, "bob", true) == nil {
+			t.Fatal("the amendment was not voided")
+		}
+	})
+	s.as("laptop", func(c *client.Client) {
+		s.ok(c.SetAdmin(s.ctx, "bob", true))
+		s.ok(c.SetAdmin(s.ctx, "bob", false))
+	})
+	s.Use(func(h *History) {
+		h.Rewind(before)
+		h.Order(Random(), format.Counted{Structure: failed})
+	})
+	s.admitsForks.Store(true)
+	s.as("bob", func(c *client.Client) {
+		s.enrol(c, "eve")
+		s.ok(c.SetAdmin(s.ctx, "eve", true))
+	})
+	s.as("laptop", func(c *client.Client) { fx.Must(c.Resume(s.ctx, client.Head(s.head()), func() {})) })
+	policy := s.state().Policy
+	if slices.ContainsFunc(policy.Users, func(u format.User) bool { return u.Name == "eve" && u.Admin }) {
+		t.Error("Eve is still an administrator")
+	}
+}
