@@ -23,6 +23,10 @@ type carryOver struct {
 // carryOver runs anew for each policy that the amendment is made for, so it also sees
 // what was amended after the head that the administrator was shown.
 func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch) error {
+	if branch.HidesRules() {
+		return because(ErrInvalid, "%s has amended this history so that rules no longer apply to their directories: have the servers show a history from before that",
+			d.before.DeviceName(branch.Usurpers[0]))
+	}
 	o := &carryOver{d, branch, len(branch.Usurpers) > 0}
 	o.devices()
 	o.people()

@@ -105,3 +105,23 @@ func (c *Client) EditPolicy(ctx context.Context, edit func(*state.Policy)) error
 		return nil
 	})
 }
+
+// BreakChain gives the root a new key that does not hold the one before, so that
+// every name gets another tag.
+func (c *Client) BreakChain(ctx context.Context) error {
+	return c.amend(ctx, "edit", "", func(d *draft) error {
+		s := secret.New()
+		id := format.KeyID(len(d.Keys))
+		d.Keys = append(d.Keys, s.Announce(id, 0, nil))
+		var readers []*format.Device
+		for i := range d.Devices {
+			readers = append(readers, &d.Devices[i])
+		}
+		return d.grant(s, id, readers)
+	})
+}
+
+// MkdirByTags makes a directory at a path of tags, whatever name they stand for.
+func (c *Client) MkdirByTags(ctx context.Context, like string, tags format.Path) error {
+	return c.Forge(ctx, Mkdir(like, Attr{}), func(_ *secret.Zone, h *format.Change) { h.Path = tags })
+}

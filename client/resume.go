@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/verify"
@@ -43,12 +44,12 @@ type Survey struct {
 // Survey is what an administrator looks at before [Client.Resume]. It works
 // under an alarm, and changes no file and no policy. progress is called now and then.
 func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, _ *Auditor, audited Audited) (err error) {
+	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) (err error) {
 		s = &Survey{Audited: audited}
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
 		}
-		if err := c.checkHorizon(ctx, on, audited); errors.Is(err, ErrUnaudited) {
+		if err := c.checkHorizon(ctx, on, auditor.audit.From); errors.Is(err, ErrUnaudited) {
 			s.Differences = slices.Insert(s.Differences, 0, "WARNING: "+err.Error())
 		} else if err != nil {
 			return err
@@ -67,7 +68,7 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 		return err
 	}
 	had, on := c.device.Known(), c
-	if !slices.ContainsFunc(had.Devices, func(d format.Device) bool {
+	if had == nil || !slices.ContainsFunc(had.Devices, func(d format.Device) bool {
 		return d.Key == c.key.Public() && !d.Revoked && had.Users[d.User].Admin
 	}) {
 		return because(ErrPermission, "only an administrator can do that")
@@ -109,10 +110,10 @@ var ErrUnaudited = errors.New("the history may be forged where it cannot be audi
 // ResumeUnaudited is [Client.Resume] that accepts such a horizon. It is for a
 // history that the administrator trusts for another reason, such as her own backup.
 func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()) (*Recovery, error) {
-	return c.resume(ctx, head, progress, func(context.Context, *Client, Audited) error { return nil })
+	return c.resume(ctx, head, progress, func(context.Context, *Client, *device.Horizon) error { return nil })
 }
 
-func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, Audited) error) (r *Recovery, err error) {
+func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, *device.Horizon) error) (r *Recovery, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
 		holds, err := on.device.Holds(ctx, format.Head(head))
 		if err != nil {
@@ -124,7 +125,7 @@ func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHo
 		if audited.From > head.Size {
 			return errExpiredAfterHead
 		}
-		if err := checkHorizon(ctx, on, audited); err != nil {
+		if err := checkHorizon(ctx, on, auditor.audit.From); err != nil {
 			return err
 		}
 		lost := c.lostAmendments(on)
@@ -195,8 +196,8 @@ func (c *Client) takeBack(ctx context.Context, next *Client) error {
 // checkHorizon returns an error that wraps ErrUnaudited if next's audit began at a
 // horizon that c cannot believe. Nothing can show such a horizon to be true, for the
 // servers need not have c's history any more.
-func (c *Client) checkHorizon(ctx context.Context, next *Client, audited Audited) error {
-	if audited.From <= 1 || next == c {
+func (c *Client) checkHorizon(ctx context.Context, next *Client, horizon *device.Horizon) error {
+	if horizon.Size() <= 1 || next == c {
 		return nil
 	}
 	branch, err := c.branchOf(ctx, next, next.device.Known())
@@ -204,18 +205,19 @@ func (c *Client) checkHorizon(ctx context.Context, next *Client, audited Audited
 		return err
 	}
 	// The place of the last amendment that both histories have pins all before it.
-	isPinned := audited.From <= branch.Common.Since()
+	isPinned := horizon.Size() <= branch.Common.Since()
 	var doubt string
 	switch {
 	case branch.Cleared > 0 && !isPinned:
 		doubt = "It lacked a withdrawal of rights, so their former holders could have forged it"
-	case c.device.Refutes(audited.From):
+	case c.device.Refutes(horizon):
 		doubt = "This device saw such an epoch made too lately for it to have expired"
 	default:
 		return nil
 	}
+	daters, _ := horizon.Daters(branch.Now)
 	return because(ErrUnaudited, "the history before epoch %d was not audited, on the word of %s. %s",
-		audited.From, strings.Join(audited.Daters, " and "), doubt)
+		horizon.Size(), strings.Join(daters, " and "), doubt)
 }
 
 // branchOf holds a policy of next's history against the one that this client has.

@@ -60,3 +60,31 @@ for blocks and two clients that replayed it all. These held by reading: links ac
 permission; leases through another name; a device's `aged` after a recovery; and a revoked holder. Two things were only written into the documents: a lock
 outlives its holder's right to take it, and a name that is moved to where only its mover may write keeps others from writing the file in place.
 One was left: as many users as must vouch can run the clock ahead, and a node then keeps back a take of their lock, and what its device sends after it.
+
+## Resuming and recovering
+
+2027-01-05, on commit 6325d87. A reviewer who had not written the code attacked `resume`, `recover`, horizons, invitations and the keys of zones, with real
+clients against lying servers. Each finding has a test that failed before its fix.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | Keys that had lost their power forged a state and dated a horizon after it. `resume` signed, and a user who knew of their loss recovered and read the forged file. The survey's warning looked only at rights that still stood, so ordering the withdrawal again silenced it. | `resume` refuses if such rights ever stood on the branch, unless the last shared amendment pins the horizon. `--accept-unaudited` is for one's own backups. |
+| serious | An administrator with an alarm audits with an empty memory, so she signed on a backdated horizon that her own device would have refused. | The horizon is held against the old device's sightings. |
+| serious | An administrator who had missed a withdrawal resumed, and made up for it later. A state forged in between was read by the user who had waited for that. | `recover` wants a generation that began after the rights were gone. |
+| serious | The servers forged a state after such an administrator's audit, and ordered the withdrawal again just before her amendment. | She amends only a policy that her audit has reached. |
+| serious | A thief gave the root a key that did not hold the one before, or made a zone above a rule and set the rule again on a decoy. The rule looked intact, but the directory's name now had another tag. After `resume`, an outsider read what the administrator saved there. | Both `resume` and `recover` refuse such a key from a usurper. |
+| serious | A voided amendment that made Bob an administrator was ordered on a branch. It differed from the one that had applied, so Bob was no usurper, and the administrator whom he appointed stayed. | A first amendment that gives what was given and withdrawn counts as a repeat. |
+| serious | A newcomer got an alarm before he had met his invitation. A revoked administrator's key then ended it, and he read a forged file. After a restart, `recover` panicked instead. | Such a device cannot recover, and joins again. |
+| moderate | Two outsiders copied the present files into an old state, and a `restore` from above passed over a protected directory and reported success. | A diff first holds both states of each protected directory below it against its chain. |
+
+Having every recovering device audit for itself was weighed on paper against a second `resume`. It would cost each user a replay of all that is kept.
+My first check of sightings used today's retention and not the horizon's, and refused an honest restore. An existing test caught it.
+
+Two tests had expected recovery right after the missing withdrawal. They now expect a refusal there, and recovery after another `resume`.
+
+What is left: an administrator who never heard of a revocation sees only `NOT AUDITED` for a horizon that the revoked keys dated, and those who recover rely on her.
+What revoked keys wrote on the chosen branch in the ordinary way stays.
+
+These held, by reading and not by running: `ErrClock` changes only the wording of a refusal, so servers can use it to avoid the word "tampering", but not to
+have anything accepted; altered, replayed and misaddressed requests to join; planted grants; and saving again into a zone that was cut off. Sealing first,
+full disks, copies of a home and the nodes' votes on time were not attacked in this round.

@@ -28,6 +28,9 @@ const successorDir = "successor"
 // the servers', and their policy. If there is none, the error wraps
 // verify.ErrNoResume. It signs nothing.
 func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now *state.Policy, err error) {
+	if err := d.mayLeave(); err != nil {
+		return nil, nil, err
+	}
 	asker := d.asker()
 	defer asker.archive.drop(nil)
 	var refused error
@@ -43,9 +46,23 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 	return allowed, now, err
 }
 
+// mayLeave refuses a device that has not met its invitation. Its policy may be one
+// from before a revocation, so it cannot judge who may end its alarm.
+func (d *Device) mayLeave() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.v.Policy == nil || d.v.Invited != nil {
+		return fmt.Errorf("%w: this device has never worked, so it has nothing to lose: join again with a new home and a new invitation", verify.ErrNoResume)
+	}
+	return nil
+}
+
 // Successor starts one, and has it take over the device's counter as the
 // servers' history has it. The caller closes it, or gives it to Succeed.
 func (d *Device) Successor(ctx context.Context) (*Device, error) {
+	if err := d.mayLeave(); err != nil {
+		return nil, err
+	}
 	c := d.config
 	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left
@@ -148,10 +165,10 @@ func (d *Device) Unsettled() (n int) {
 func (d *Device) Follows(p *state.Policy) bool { return d.Known().Had(p.Number, p.Hash) }
 
 // Refutes reports whether the device has lately seen an epoch made that is before a horizon.
-func (d *Device) Refutes(horizon uint64) bool {
+func (d *Device) Refutes(h *Horizon) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.sightings.Allow(horizon, d.v.Policy.Retention(), d.config.Clock()) != nil
+	return d.sightings.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
 }
 
 // Vector returns the newest version vector that the device has verified.

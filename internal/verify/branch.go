@@ -151,7 +151,8 @@ func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
 func (b *Branch) Objections() (objections []string) {
 	for right, words := range b.suspect {
 		// A restore may need the nodes of its backup, and brings that backup's retention.
-		if len(b.Usurpers) > 0 || right.kind != nodeRight && right.kind != retentionRight {
+		// A true administrator makes a zone only where it hides no rule.
+		if len(b.Usurpers) > 0 || !slices.Contains([]rightKind{nodeRight, retentionRight, tagsRight}, right.kind) {
 			objections = append(objections, words)
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	noRuleRight
 	nodeRight
 	snapshotRight
+	tagsRight
 )
 
 // rights gives each in words.
@@ -57,6 +58,7 @@ func (b *Branch) excess(p *state.Policy) rights {
 	all := rights{}
 	b.excessOfPeople(p, all)
 	b.excessOfSettings(p, all)
+	b.excessOfTags(p, all)
 	for i := range p.Rules {
 		b.excessOfRule(p, &p.Rules[i], all)
 	}
@@ -107,6 +109,32 @@ func (b *Branch) excessOfPeople(p *state.Policy, all rights) {
 			all.add(groupNameRight, uint32(g.ID), g.Name, "group %q is called %q", known.Name, g.Name)
 		}
 	}
+}
+
+// excessOfTags finds keys that give names other tags. A rule names its directory by
+// tags, so it would stay in the policy, and no longer apply to that name.
+func (b *Branch) excessOfTags(p *state.Policy, all rights) {
+	for i := len(b.Common.Keys); i < len(p.Keys); i++ {
+		key := &p.Keys[i]
+		if len(key.Previous) > 0 {
+			continue
+		}
+		zone := &p.Rules[key.Zone]
+		onward, _ := b.Had.Pinned(zone.Path)
+		if !zone.Removed && onward != nil && len(slices.Collect(onward)) > 0 {
+			all.add(tagsRight, uint32(key.ID), "", "key %d of rule %d hides the rules below it", key.ID, zone.ID)
+		}
+	}
+}
+
+// HidesRules reports whether a usurper has given other tags to the way to a rule.
+func (b *Branch) HidesRules() bool {
+	for right := range b.suspect {
+		if right.kind == tagsRight && len(b.Usurpers) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func groupWords(p *state.Policy, id format.GroupID) string {

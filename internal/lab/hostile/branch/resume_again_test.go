@@ -100,16 +100,14 @@ func (s *stage) leadPastForgery(names ...string) {
 	}
 }
 
-// wantNoForgery has a device try to recover, and to read.
-func (s *stage) wantNoForgery(name string) {
+// wantNoRecovery has a device try to recover, and to read.
+func (s *stage) wantNoRecovery(c *client.Client) {
 	s.t.Helper()
-	s.as(name, func(c *client.Client) {
-		_, recoverErr := c.Recover(s.ctx)
-		got, _, err := c.ReadFile(s.ctx, "/build.sh")
-		if !errors.Is(err, client.ErrTampering) {
-			s.t.Errorf("%s recovers (%v) and reads %q: %v", name, recoverErr, got, err)
-		}
-	})
+	_, recoverErr := c.Recover(s.ctx)
+	got, _, err := c.ReadFile(s.ctx, "/build.sh")
+	if !errors.Is(recoverErr, client.ErrNoResume) || !errors.Is(err, client.ErrTampering) {
+		s.t.Errorf("recovery gives %v, and then a read gives %q: %v", recoverErr, got, err)
+	}
 }
 
 func TestResumeRefusesAHorizonThatLostKeysCouldDate(t *testing.T) {
@@ -128,7 +126,7 @@ func TestResumeRefusesAHorizonThatLostKeysCouldDate(t *testing.T) {
 				_, err := c.Resume(w.ctx, client.Head(w.head()), func() {})
 				w.wantNoNewGeneration(err, client.ErrUnaudited)
 			})
-			w.wantNoForgery("bob")
+			w.as("bob", w.wantNoRecovery)
 		})
 	}
 }
@@ -197,7 +195,7 @@ func TestRecoverRefusesAStateForgedWhileWithdrawnRightsStood(t *testing.T) {
 	})
 	w.leadPastForgery("bob")
 	w.as("founder", func(c *client.Client) { w.ok(c.SetVoucherGroup(w.ctx, "staff")) })
-	w.wantNoForgery("bob")
+	w.as("bob", w.wantNoRecovery)
 }
 
 // An amendment that made Bob an administrator was voided, and then made again after
@@ -240,4 +238,34 @@ func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
 	if slices.ContainsFunc(policy.Users, func(u format.User) bool { return u.Name == "eve" && u.Admin }) {
 		t.Error("Eve is still an administrator")
 	}
+}
+
+// Frank's invitation is from after the founder's revocation. The servers raise his alarm
+// before he has seen any amendment, and the stolen key then ends that alarm.
+func TestRecoveryDoesNotForgetAnInvitation(t *testing.T) {
+	t.Parallel()
+	s, _, size := stolenAdmin.stage(t)
+	request := fx.Must(client.NewDevice(s.home("frank"), "frank", "frank", nil))
+	s.as("laptop", func(c *client.Client) { s.ok(client.Accept(s.home("frank"), c.Invitation())) })
+	s.Use(func(h *History) { h.Rewind(size) })
+	s.forgeFiles(state.State{})
+	s.as("frank", func(frank *client.Client) {
+		if _, err := frank.Stat(s.ctx, "/"); frank.Status().Alarm == nil {
+			t.Fatalf("there is no alarm: %v", err)
+		}
+		s.Use(func(h *History) { h.Rewind(size) })
+		s.as("founder", func(c *client.Client) {
+			s.ok(c.Enrol(s.ctx, request))
+			fx.Must(c.Resume(s.ctx, client.Head(s.head()), func() {}))
+		})
+		s.wantNoRecovery(frank)
+	})
+
+	// After a restart he has no policy at all.
+	s.as("frank", func(c *client.Client) {
+		s.wantNoRecovery(c)
+		if _, err := c.Survey(s.ctx, func() {}); err == nil {
+			t.Error("Frank can survey the history")
+		}
+	})
 }
