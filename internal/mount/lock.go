@@ -362,7 +362,10 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, ask 
 	f.mu.Lock()
 	_, blocked = f.conflict(n, l.key, r)
 	released = f.lockReleased
-	isFirst := len(l.ranges) == 0
+	added := []client.Range{r}
+	for _, held := range l.ranges {
+		added = without(added, held)
+	}
 	if !blocked {
 		l.ranges = including(l.ranges, r)
 		l.local = local
@@ -372,8 +375,8 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, ask 
 	if !blocked {
 		return nil, nil
 	}
-	if isFirst && !local {
-		err = l.shared.Unlock(ctx, r)
+	for _, part := range added {
+		err = cmp.Or(err, l.shared.Unlock(ctx, part))
 	}
 	return released, cmp.Or(err, error(syscall.EAGAIN))
 }
