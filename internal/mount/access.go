@@ -70,7 +70,7 @@ func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32
 	info := f.infoOf(n)
 	if !who.may(&info, want) && info.IsDir() {
 		// What we know of a directory may be old. Never refuse on that.
-		if err := f.refresh(ctx, n); err != nil {
+		if err := f.recheck(ctx, n); err != nil {
 			return err
 		}
 		info = f.infoOf(n)
@@ -165,7 +165,7 @@ func (c caller) withoutPrivilege(info *client.Info) fs.FileMode {
 
 func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		if err := f.refresh(ctx, n); err != nil {
+		if err := f.recheck(ctx, n); err != nil {
 			return err
 		}
 		return f.permit(ctx, caller(in.Caller), n, in.Mask)

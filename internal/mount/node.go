@@ -259,18 +259,21 @@ var errOvertaken = errors.New("overtaken")
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
 func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
+	known := f.child(dir, name)
+	confirmed := f.leaseConfirms(known)
 	f.mu.Lock()
-	if n := dir.children[name]; n != nil && n.draft != nil {
+	if n := dir.children[name]; n != nil && (n.draft != nil || confirmed && n == known) {
 		defer f.mu.Unlock()
 		n.lookups++
 		return n, nil
 	}
 	at := path.Join(dir.path(), name)
 	began := f.serial
-	wasDir := dir.children[name] != nil && dir.children[name].info.IsDir()
 	f.mu.Unlock()
 
-	info, err := f.statToWalk(ctx, at, wasDir)
+	// Most lookups come before an open, so a small file's bytes come along,
+	// unless the last few were made by something like ls -l or git status.
+	info, err := f.source().stat(ctx, at, f.unopened.Load() < 8)
 	// ESTALE would not do for a directory that is gone: mkdir hands it on.
 	missing := errors.Is(err, client.ErrNotExist) || err == errDirGone
 	if err != nil && !missing {
@@ -307,17 +310,35 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	return n, nil
 }
 
-// statToWalk is stat for a lookup. The kernel keeps no attributes of a directory,
-// so there it is enough that a lease vouches for its name and mode.
-func (f *fileSystem) statToWalk(ctx context.Context, at string, wasDir bool) (client.Info, error) {
-	if wasDir && f.snapshot == nil && f.queue.isEmpty() {
-		if dir, ok := f.client.Ancestor(at); ok {
-			return dir, nil
-		}
+// leaseConfirms reports whether a lease shows that n, which may be nil, is a directory
+// that still has its name and mode. It says nothing of the times, which is enough
+// for a walk, as the kernel keeps no attributes of a directory. The caller is inside the gate.
+func (f *fileSystem) leaseConfirms(n *node) bool {
+	if n == nil || f.snapshot != nil || !f.queue.isEmpty() {
+		return false
 	}
-	// Most lookups come before an open, so a small file's bytes come along,
-	// unless the last few were made by something like ls -l or git status.
-	return f.source().stat(ctx, at, f.unopened.Load() < 8)
+	known := f.infoOf(n)
+	if !known.IsDir() {
+		return false
+	}
+	found, ok := f.client.Ancestor(f.pathOf(n))
+	return ok && found.ID == known.ID && found.Version == known.Version
+}
+
+// recheck is refresh for a call that does not look at a directory's times.
+func (f *fileSystem) recheck(ctx context.Context, n *node) error {
+	if n.id == fuse.FUSE_ROOT_ID || !f.infoOf(n).IsDir() {
+		return nil // The root's mode is the mount's own, and a file has just been looked up.
+	}
+	var confirmed bool
+	err := f.enter(ctx, 1, func() error {
+		confirmed = f.leaseConfirms(n)
+		return nil
+	})
+	if err != nil || confirmed {
+		return err
+	}
+	return f.refresh(ctx, n)
 }
 
 // adopt gives the user who mounted whatever belongs to root, which includes
