@@ -69,5 +69,11 @@ about 20 µs. File contents are cached by the kernel as before, since each versi
 - Untar and clone by default are bound by updates: two for each file, since `tar` and git use `O_EXCL`. Under an exclusive
   lease the first could be left until `close`. But a machine that is cut off at that moment would have told a program that it
   won a name which another machine then wins too. We left that to `--writeback`, and did not build it for the default.
-- With `--writeback` they are bound by round trips again: 52,000 for 4,231 entries. A file that is opened only for writing now
-  bypasses the page cache, which cut each write at a page's border and asked for capabilities before the first.
+- With `--writeback` they are bound by round trips again: 52,000 for 4,231 entries, so twice a local disk's time is out of reach.
+  For a while, files that were opened only for writing bypassed the page cache, which saved 9,000 of those. Untar took 3.08
+  instead of 3.37, but reading back 200 MB just written took 0.29 instead of 0.06 and came from the servers, so we undid it.
+- With 20 ms added to each round trip, a warm `git status` took 0.50 against 0.28 (three runs and two, at a load of 76). Ten
+  calls still go to the servers: two updates for git's lock file, and the rest for the directories above the lease, whose
+  times no lease covers.
+- A first version took those directories' attributes from the lease during a walk. It could have overwritten fresh times with
+  old ones, so a lease now only confirms that what the mount knows of the name and mode still holds.

@@ -15,17 +15,15 @@ type handle struct {
 	node   *node
 	opener uint32 // the thread that opened it
 	writes bool
-	// direct is set if the handle bypasses the kernel's pages, at whose borders the
-	// kernel cuts each write. That saves requests for a file that is only written.
-	// An append needs it to stay whole, and may land where the kernel does not expect.
+	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
+	// kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
 }
 
 // open gives the kernel a new handle on n. The caller holds mu.
 func (f *fileSystem) open(n *node, opener, flags uint32, out *fuse.OpenOut) {
 	h := handle{node: n, opener: opener, writes: wanted(flags)&fuse.W_OK != 0}
-	onlyWritten := flags&syscall.O_ACCMODE == syscall.O_WRONLY && n.opens == 0
-	h.direct = onlyWritten || h.writes && flags&syscall.O_APPEND != 0
+	h.direct = h.writes && flags&syscall.O_APPEND != 0
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++
