@@ -87,7 +87,9 @@ func (b *Branch) givesAgain(own []format.Amendment, a format.Amendment) bool {
 	given := b.excess(after)
 	maps.DeleteFunc(given, func(r right, _ string) bool { return b.suspect[r] != "" })
 	earlier := b.Common
-	for _, next := range own[min(a.Number, uint64(len(own))):] {
+	// A reply that raised the alarm may have left amendments from beyond Had.
+	end := min(b.Had.Number+1, uint64(len(own)))
+	for _, next := range own[min(a.Number, end):end] {
 		earlier, err = earlier.Amend(next)
 		if err != nil {
 			return false

@@ -296,3 +296,21 @@ func TestTheSharedAmendmentsOfABranchAreCheckedToo(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyAGrantThatWasWithdrawnMakesAnotherWordingARepeat(t *testing.T) {
+	common := foundingLineage()
+	promoted := common.then(alice, bobAsAdmin)
+	otherWords := bobAsAdmin
+	otherWords.Groups = []format.Group{{Name: "new"}}
+	now := common.then(alice, otherWords)
+	if got := compareBranch(promoted.then(alice, bobAsUser), now).Objections(); len(got) != 1 {
+		t.Errorf("the objections to a withdrawn grant are %q", got)
+	}
+	if got := compareBranch(promoted, now).Objections(); len(got) > 0 {
+		t.Errorf("the objections to a grant that stands are %q", got)
+	}
+	// A reply that raises the alarm leaves amendments on disk that the policy lacks.
+	if got := fx.Must(verify.CompareBranch(common.Policy, promoted.chain, now.chain)).Objections(); len(got) > 0 {
+		t.Errorf("the objections to a grant that the device had not reached are %q", got)
+	}
+}
