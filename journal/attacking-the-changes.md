@@ -79,12 +79,15 @@ clients against lying servers. Each finding has a test that failed before its fi
 
 Having every recovering device audit for itself was weighed on paper against a second `resume`. It would cost each user a replay of all that is kept.
 My first check of sightings used today's retention and not the horizon's, and refused an honest restore. An existing test caught it.
+My first search for withdrawn grants also counted amendments that came with the alarm's reply. That made false objections, and hid the newcomer's exploit.
 
 Two tests had expected recovery right after the missing withdrawal. They now expect a refusal there, and recovery after another `resume`.
 
 What is left: an administrator who never heard of a revocation sees only `NOT AUDITED` for a horizon that the revoked keys dated, and those who recover rely on her.
 What revoked keys wrote on the chosen branch in the ordinary way stays.
 
-These held, by reading and not by running: `ErrClock` changes only the wording of a refusal, so servers can use it to avoid the word "tampering", but not to
-have anything accepted; altered, replayed and misaddressed requests to join; planted grants; and saving again into a zone that was cut off. Sealing first,
-full disks, copies of a home and the nodes' votes on time were not attacked in this round.
+These held when run: all 1,600 changes of one bit in a request to join, with its checksum put right; a request that was renamed, replayed after its revocation,
+or given to another file system; a second file system's invitation; and a search of a node's disk for names, contents, targets and attributes in the clear.
+
+These held by reading only: `ErrClock` changes the wording of a refusal, so servers can use it to avoid the word "tampering", but not to have anything
+accepted; saving again into a zone that was cut off; sealing first; full disks; copies of a home; and how a node dates the history.
