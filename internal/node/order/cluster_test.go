@@ -28,6 +28,7 @@ const patience = 30 * time.Second
 // These tests mostly wait, so many can share few cores.
 func TestMain(m *testing.M) {
 	flag.Set("test.parallel", "12")
+	electionRand.install()
 	m.Run()
 }
 

@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/node/order/wal"
 )
 
 // maxUnwritten is how far the disk may fall behind before entries are refused.
@@ -63,7 +62,7 @@ type write struct {
 }
 
 type disk struct {
-	wal   *wal.Log
+	wal   writeAheadLog
 	wake  signal
 	close func() error
 
@@ -132,7 +131,7 @@ func (l *Log) saveAll() {
 // load reads the disk into memory.
 func (l *Log) load() error {
 	var list []*pb.Entry
-	w, err := wal.Open(l.cfg.Dir, func(body []byte) (uint64, error) {
+	w, err := l.host.openWAL(l.cfg.Dir, func(body []byte) (uint64, error) {
 		var r record
 		err := codec.Decode(body, &r)
 		l.hard = r.hard

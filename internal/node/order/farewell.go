@@ -42,14 +42,13 @@ func (l *Log) sayFarewell() {
 	if !due {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), farewellTimeout)
+	ctx, cancel := l.host.withTimeout(context.Background(), farewellTimeout)
 	defer cancel() // which closes the connection
-	n := leader.node.Load()
-	conn, err := l.cfg.Endpoint.Dial(ctx, n.Addr, n.Key, serviceControl)
+	conn, err := l.host.dial(ctx, leader.node.Load(), serviceControl)
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
+	l.host.afterDone(ctx, func() { conn.Close() })
 	if conn.Send(kindProbe, &messages{{farewell: &last}}) == nil {
 		receive(conn, wire.Nothing)
 	}

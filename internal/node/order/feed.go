@@ -3,7 +3,6 @@ package order
 import (
 	"context"
 	"errors"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -57,8 +56,8 @@ func (l *Log) wakeFeeds(all bool) {
 }
 
 // stream serves a feed. It calls open and next with l.mu held.
-func (l *Log) stream(learner *peer, conn *wire.Conn, open func(*feed, position) error, next func(*feed) (portion, error)) error {
-	watchdog := time.AfterFunc(stallTimeout, func() { conn.Close() })
+func (l *Log) stream(learner *peer, conn connection, open func(*feed, position) error, next func(*feed) (portion, error)) error {
+	watchdog := l.host.afterFunc(stallTimeout, func() { conn.Close() })
 	defer watchdog.Stop()
 	var from position
 	if _, err := receive(conn, &from); err != nil {
@@ -103,7 +102,7 @@ func (l *Log) unsent(f *feed) (list []*pb.Entry) {
 	return list
 }
 
-func (l *Log) serveFeed(learner *peer, conn *wire.Conn) error {
+func (l *Log) serveFeed(learner *peer, conn connection) error {
 	return l.stream(learner, conn, func(f *feed, from position) error {
 		learner.feed = f
 		return l.openFeed(f, from)
@@ -175,7 +174,7 @@ func (l *Log) follow(leader *peer, term uint64) {
 	s := &source{leader: leader, term: term, moved: l.ticks, ctx: ctx, cancel: cancel}
 	l.source = s
 	from := l.entries.at(l.hard.commit)
-	l.running.Go(func() {
+	l.host.spawn(&l.running, func() {
 		err := l.readFeed(ctx, leader, serviceFeed, from, func(p portion) error { return l.takePortion(s, p) })
 		l.cfg.Logger.Debug("the feed ended", "leader", leader.id, "why", err)
 		l.mu.Lock()
@@ -212,7 +211,7 @@ func (l *Log) readFeed(ctx context.Context, sender *peer, service wire.Service, 
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
+	l.host.afterDone(ctx, func() { conn.Close() })
 	for err = conn.Send(kindData, &from); err == nil; {
 		var p portion
 		if _, err = receive(conn, &p); err == nil {

@@ -44,7 +44,8 @@ type peer struct {
 type link struct {
 	service wire.Service
 	wake    signal     // nil until something is sent
-	inbound *wire.Conn // under Log.mu
+	inbound connection // under Log.mu
+	number  uint64     // of inbound
 
 	mu     sync.Mutex
 	queue  []message
@@ -69,7 +70,7 @@ func (l *Log) send(to format.NodeID, m message) bool {
 	}
 	if k.wake == nil {
 		k.wake = newSignal()
-		l.running.Go(func() { l.linkLoop(p, k) })
+		l.host.spawn(&l.running, func() { l.linkLoop(p, k) })
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -98,11 +99,10 @@ func (k *link) take() (ms messages, size int) {
 	return ms, size
 }
 
-func (l *Log) dial(p *peer, s wire.Service) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+func (l *Log) dial(p *peer, s wire.Service) (connection, error) {
+	ctx, cancel := l.host.withTimeout(l.ctx, dialTimeout)
 	defer cancel()
-	n := p.node.Load()
-	return l.cfg.Endpoint.Dial(ctx, n.Addr, n.Key, s)
+	return l.host.dial(ctx, p.node.Load(), s)
 }
 
 func (l *Log) linkLoop(p *peer, k *link) {
@@ -123,14 +123,14 @@ func (l *Log) linkLoop(p *peer, k *link) {
 
 // pump writes k's queue to conn until that breaks. After a partition TCP can
 // take many seconds to try again, so a link that confirms nothing is given up.
-func (l *Log) pump(k *link, conn *wire.Conn) {
+func (l *Log) pump(k *link, conn connection) {
 	ctx, broken := context.WithCancel(l.ctx)
 	defer broken()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	watchdog := time.AfterFunc(time.Hour, broken)
+	l.host.afterDone(ctx, func() { conn.Close() })
+	watchdog := l.host.afterFunc(time.Hour, broken)
 	defer watchdog.Stop()
 	var probing atomic.Bool
-	l.running.Go(func() {
+	l.host.spawn(&l.running, func() {
 		defer broken()
 		for _, err := receive(conn, wire.Nothing); err == nil; _, err = receive(conn, wire.Nothing) {
 			watchdog.Stop()
@@ -139,21 +139,16 @@ func (l *Log) pump(k *link, conn *wire.Conn) {
 	})
 	var probed time.Time
 	unconfirmed := 0
-	for {
-		select {
-		case <-k.wake:
-		case <-ctx.Done():
-			return
-		}
+	for l.host.await(ctx, k.wake) {
 		ms, size := k.take()
 		if len(ms) == 0 {
 			continue
 		}
 		kind := kindData
 		unconfirmed += size
-		if (size > maxLinkFrame || time.Since(probed) > probeInterval) && probing.CompareAndSwap(false, true) {
+		if (size > maxLinkFrame || l.host.now().Sub(probed) > probeInterval) && probing.CompareAndSwap(false, true) {
 			watchdog.Reset(probeTimeout + transferTime(unconfirmed))
-			kind, probed, unconfirmed = kindProbe, time.Now(), 0
+			kind, probed, unconfirmed = kindProbe, l.host.now(), 0
 		}
 		if conn.Send(kind, &ms) != nil {
 			return
@@ -166,23 +161,24 @@ func transferTime(size int) time.Duration { return time.Duration(size) * time.Se
 
 // adopt makes conn the link's connection, unless a later one has overtaken it.
 // Then it may be from a process that has died, whose word is void.
-func (l *Log) adopt(k *link, conn *wire.Conn) bool {
+func (l *Log) adopt(k *link, conn connection, number uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if k.inbound != nil {
-		if conn.Number < k.inbound.Number {
+		if number < k.number {
 			return false
 		}
 		k.inbound.Close()
 	}
 	k.inbound = conn
+	k.number = number
 	return true
 }
 
 var errSuperseded = errors.New("superseded")
 
-func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
-	if !l.adopt(k, conn) {
+func (l *Log) serveLink(p *peer, k *link, conn connection, number uint64) error {
+	if !l.adopt(k, conn, number) {
 		return errSuperseded
 	}
 	for {
@@ -201,7 +197,7 @@ func (l *Log) serveLink(p *peer, k *link, conn *wire.Conn) error {
 	}
 }
 
-func (l *Log) deliver(p *peer, k *link, conn *wire.Conn, ms messages) bool {
+func (l *Log) deliver(p *peer, k *link, conn connection, ms messages) bool {
 	l.mu.Lock()
 	defer l.unlock()
 	if k.inbound != conn || !l.isPeer(*p.node.Load()) {
@@ -233,7 +229,7 @@ func (l *Log) take(p *peer, m message) {
 
 // linkLost starts an election at once if it was the leader that hung up. If the
 // leader lives, the other voters still hear it and refuse.
-func (l *Log) linkLost(p *peer, k *link, conn *wire.Conn) {
+func (l *Log) linkLost(p *peer, k *link, conn connection) {
 	l.mu.Lock()
 	defer l.unlock()
 	if k.inbound == conn && l.leader.known && l.leader.id == p.id && l.source == nil {

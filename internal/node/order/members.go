@@ -1,7 +1,6 @@
 package order
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -239,7 +238,7 @@ func (l *Log) handOver() bool {
 		}
 	})
 	if len(able) > 0 {
-		l.raft.TransferLeader(able[rand.IntN(len(able))]) // any, in case one declines
+		l.raft.TransferLeader(able[l.pick(len(able))]) // any, in case one declines
 	}
 	return len(able) > 0
 }

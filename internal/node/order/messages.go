@@ -120,7 +120,7 @@ func (it *items) Code(c *codec.Coder) {
 }
 
 // receive decodes the next frame on conn into v.
-func receive(conn *wire.Conn, v codec.Value) (wire.Kind, error) {
+func receive(conn connection, v codec.Value) (wire.Kind, error) {
 	kind, body, err := conn.Recv()
 	if err != nil {
 		return 0, err

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/node/punctual"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -67,7 +65,8 @@ type Config struct {
 	// few seconds. If it is wrong, committed entries are lost.
 	TrustDisk bool
 
-	relayFrom int // tests lower it
+	relayFrom int  // tests lower it
+	host      host // the simulation replaces it
 }
 
 // Status is a node's view of the log.
@@ -97,6 +96,7 @@ var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceR
 // A Log is one node's replica.
 type Log struct {
 	cfg     Config
+	host    host
 	ctx     context.Context // ends when the log stops
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -123,7 +123,7 @@ type Log struct {
 	hurry  int      // ticks left in which to campaign without a timeout
 
 	batch   batch
-	pacer   *punctual.Timer
+	pacer   pacer
 	rejoin  rejoin
 	machine machine
 	feeds   map[*feed]bool // those that this node serves
@@ -139,6 +139,9 @@ func Open(cfg Config) (*Log, error) {
 	cfg.Keep = cmp.Or(cfg.Keep, 128<<20)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
 	cfg.relayFrom = cmp.Or(cfg.relayFrom, relayFrom)
+	if cfg.host == nil {
+		cfg.host = realHost{cfg.Endpoint}
+	}
 	founding := foundingVoters(cfg.Founders)
 	if len(founding.ids) == 0 {
 		return nil, errors.New("the log needs at least one active founder")
@@ -146,11 +149,12 @@ func Open(cfg Config) (*Log, error) {
 	durable := cfg.Machine.Durable()
 	l := &Log{
 		cfg:     cfg,
+		host:    cfg.host,
 		changed: newSignal(),
 		entries: &entries{base: base{voters: founding}},
 		peers:   map[format.NodeID]*peer{},
 		feeds:   map[*feed]bool{},
-		rejoin:  rejoin{boot: rand.Uint64() | 1},
+		rejoin:  rejoin{boot: cfg.host.random() | 1},
 		machine: machine{applied: durable, durable: durable, wake: newSignal()},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
@@ -162,33 +166,45 @@ func Open(cfg Config) (*Log, error) {
 	defer l.unlock()
 	l.learnMembers(cfg.Founders)
 	l.startRaft()
-	l.pacer = punctual.New(func() {
+	l.pacer = l.host.newPacer(func() {
 		l.mu.Lock()
 		defer l.unlock() // which makes the entry
 	})
-	l.running.Go(l.writeLoop)
-	l.running.Go(l.applyLoop)
-	l.running.Go(func() { l.every(tickInterval, l.tick) })
-	l.running.Go(func() { l.every(compactInterval, l.compact) })
+	l.host.spawn(&l.running, l.writeLoop)
+	l.host.spawn(&l.running, l.applyLoop)
+	l.host.spawn(&l.running, func() { l.every(tickInterval, l.tick) })
+	l.host.spawn(&l.running, func() { l.every(compactInterval, l.compact) })
 	return l, nil
 }
 
 // Serve handles a connection for one of Services, and returns when it ends.
 func (l *Log) Serve(conn *wire.Conn) {
+	l.serve(conn, caller{conn.Peer, conn.Service, conn.Number, conn.Trust})
+}
+
+// A caller is what the handshake has told of an incoming connection.
+type caller struct {
+	key     format.PublicKey
+	service wire.Service
+	number  uint64 // see wire.Conn
+	trust   func() // lifts the limits that are for strangers
+}
+
+func (l *Log) serve(conn connection, from caller) {
 	defer conn.Close()
-	p := l.admit(conn.Peer)
+	p := l.admit(from.key)
 	if p == nil {
 		return
 	}
 	defer l.running.Done()
-	conn.Trust()
-	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
+	from.trust()
+	defer l.host.afterDone(l.ctx, func() { conn.Close() })()
 	var err error
-	switch conn.Service {
+	switch from.service {
 	case serviceControl:
-		err = l.serveLink(p, &p.control, conn)
+		err = l.serveLink(p, &p.control, conn, from.number)
 	case serviceBulk:
-		err = l.serveLink(p, &p.bulk, conn)
+		err = l.serveLink(p, &p.bulk, conn, from.number)
 	case serviceFeed:
 		err = l.serveFeed(p, conn)
 	case serviceRelay:
@@ -196,7 +212,7 @@ func (l *Log) Serve(conn *wire.Conn) {
 	case serviceSnapshot:
 		err = l.serveSnapshot(conn)
 	}
-	l.cfg.Logger.Debug("a connection ended", "peer", p.id, "service", conn.Service, "why", err)
+	l.cfg.Logger.Debug("a connection ended", "peer", p.id, "service", from.service, "why", err)
 }
 
 // admit returns the member who holds key, and counts its handler as running.
@@ -254,6 +270,12 @@ func (l *Log) trouble() string {
 // Close hands the leadership over, if this node has it, and stops. The Machine
 // is not called after Close has returned.
 func (l *Log) Close() error {
+	l.leave()
+	return l.halt()
+}
+
+// leave stops the log in good order, without waiting for its goroutines.
+func (l *Log) leave() {
 	handing := false
 	for range electionTicks * tickInterval / time.Millisecond {
 		l.mu.Lock()
@@ -265,10 +287,9 @@ func (l *Log) Close() error {
 		if !handing {
 			break
 		}
-		time.Sleep(time.Millisecond)
+		l.host.sleep(context.Background(), time.Millisecond)
 	}
 	l.sayFarewell()
-	return l.halt()
 }
 
 func (l *Log) halt() error {
@@ -288,19 +309,13 @@ func (l *Log) every(interval time.Duration, do func()) {
 
 // sleep reports whether the log still runs after d.
 func (l *Log) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-l.ctx.Done():
-	}
+	l.host.sleep(l.ctx, d)
 	return l.ctx.Err() == nil
 }
 
 // await reports whether the log still runs once s is raised.
 func (l *Log) await(s signal) bool {
-	select {
-	case <-s:
-	case <-l.ctx.Done():
-	}
+	l.host.await(l.ctx, s)
 	return l.ctx.Err() == nil
 }
 

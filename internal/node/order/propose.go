@@ -100,7 +100,7 @@ func (l *Log) proposeBatch() bool {
 		return false
 	}
 	taken, size := b.take()
-	if b.fence, b.made = false, time.Now(); len(taken) >= crowd && b.shared {
+	if b.fence, b.made = false, l.host.now(); len(taken) >= crowd && b.shared {
 		b.crowded = b.made
 	}
 	return l.raft.Propose(codec.Append(make([]byte, 0, size+4*len(taken)+4), &taken)) == nil
@@ -120,7 +120,7 @@ func (l *Log) pausing(uncommitted bool) bool {
 	if uncommitted { // a busy cluster commits slowly, and is better off with fewer entries
 		due = due.Add(l.cfg.Pace)
 	}
-	if !uncommitted && !crowded || b.size >= maxEntry || !time.Now().Before(due) {
+	if !uncommitted && !crowded || b.size >= maxEntry || !l.host.now().Before(due) {
 		return false
 	}
 	l.pacer.Set(due)

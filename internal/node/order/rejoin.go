@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -192,7 +191,7 @@ func (l *Log) seek() {
 	if l.ticks%heartbeatTicks == 0 {
 		// Voters ask everyone. A learner asks one more than the voters, in case
 		// those have all changed.
-		q, extra := l.question(), rand.IntN(len(l.members))
+		q, extra := l.question(), l.pick(len(l.members))
 		if !l.rejoin.trusted && !t.led {
 			q.moveTo = l.rejoin.moveTo
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/wire"
 )
 
 // Every operation waits for the leader's network, so in a large cluster the
@@ -44,7 +43,7 @@ func (l *Log) seekRelay() {
 	ctx, cancel := context.WithCancel(s.ctx)
 	r := &relay{cancel: cancel}
 	s.relay = r
-	l.running.Go(func() {
+	l.host.spawn(&l.running, func() {
 		err := l.readFeed(ctx, voter, serviceRelay, from, func(p portion) error { return l.takeRelayed(s, r, p) })
 		l.cfg.Logger.Debug("the relay ended", "voter", voter.id, "why", err)
 		l.mu.Lock()
@@ -89,7 +88,7 @@ func (l *Log) dropRelay(s *source, r *relay) {
 
 func (l *Log) relayed() bool { return l.source != nil && l.source.relay != nil && l.source.relay.works }
 
-func (l *Log) serveRelay(learner *peer, conn *wire.Conn) error {
+func (l *Log) serveRelay(learner *peer, conn connection) error {
 	return l.stream(learner, conn, func(f *feed, from position) error {
 		f.term, f.sent = l.leader.term, from.index
 		return nil

@@ -2,10 +2,8 @@ package order
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"forkguard.dev/forkguard/internal/wire"
@@ -20,7 +18,7 @@ func (l *Log) restore() {
 	if l.leader.known {
 		m.donor = l.leader.id
 	}
-	donors := []*peer{l.peers[m.donor], l.peers[l.members[rand.IntN(len(l.members))].ID]}
+	donors := []*peer{l.peers[m.donor], l.peers[l.members[l.pick(len(l.members))].ID]}
 	l.mu.Unlock()
 	err := errors.New("there is no other node")
 	for _, p := range donors {
@@ -48,9 +46,9 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	if err != nil {
 		return err
 	}
-	s := wire.NewStream(conn, stallTimeout)
+	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
-	defer context.AfterFunc(l.ctx, s.Close)()
+	defer l.host.afterDone(l.ctx, s.Close)()
 	if err := conn.Send(kindData, &position{index: need}); err != nil {
 		return err
 	}
@@ -65,8 +63,8 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	return l.cfg.Machine.Restore(in)
 }
 
-func (l *Log) serveSnapshot(conn *wire.Conn) error {
-	s := wire.NewStream(conn, stallTimeout)
+func (l *Log) serveSnapshot(conn connection) error {
+	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
 	var need position
 	if _, err := receive(conn, &need); err != nil {
