@@ -83,7 +83,7 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/3"
+	serviceControl  wire.Service = "forkguard-order-control/4"
 	serviceBulk     wire.Service = "forkguard-order-bulk/2"
 	serviceFeed     wire.Service = "forkguard-order-feed/2"
 	serviceRelay    wire.Service = "forkguard-order-relay/1"

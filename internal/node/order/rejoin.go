@@ -92,6 +92,7 @@ type report struct {
 	voters   voterSet
 	members  []format.Node // if the asker knew fewer
 	entries  []*pb.Entry   // committed ones that the asker lacks
+	base     *base         // in their place, if they are compacted
 	leading  bool
 	led      bool // it knows of a leader
 	doubtful bool // its log may lack entries that it once acknowledged
@@ -109,6 +110,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.voters.Code(c)
 	codec.List(c, &r.members, maxMembers)
 	codeEntries(c, &r.entries)
+	codec.Option(c, &r.base)
 	for _, flag := range []*bool{&r.leading, &r.led, &r.doubtful, &r.damaged, &r.fit, &r.excused, &r.relayed} {
 		c.Bool(flag)
 	}
@@ -143,23 +145,40 @@ func (l *Log) answer(p *peer, q *question) {
 	}
 	// A node that has just lost its vote may be the last to hold an entry. It
 	// cannot be elected, so it hands the entry over.
-	if from := q.lacks; from != nil && !r.led && !l.voters.has(l.cfg.Self) && l.holdsMoreThan(*from) {
-		r.entries = l.entries.after(from.index, l.hard.commit, maxAppend)
+	if from := q.lacks; from != nil && !r.led && !l.voters.has(l.cfg.Self) {
+		l.addLacking(r, *from)
 	}
 	l.send(p.id, message{report: r})
 }
 
-func (l *Log) holdsMoreThan(p position) bool {
-	return l.entries.base.index <= p.index && p.index < l.hard.commit && l.entries.at(p.index) == p
+// addLacking puts into r what is committed after from.
+func (l *Log) addLacking(r *report, from position) {
+	switch {
+	case from.index < l.entries.base.index:
+		r.base = new(l.entries.base)
+	case from.index < l.hard.commit && l.entries.at(from.index) == from:
+		r.entries = l.entries.after(from.index, l.hard.commit, maxAppend)
+	}
+}
+
+// takeLacking takes what addLacking has put into r. If that does not fit the log
+// yet, this node only asks again.
+func (l *Log) takeLacking(p *peer, r *report) {
+	if r.base == nil {
+		l.takeCommitted(r.term, r.entries)
+	} else if m := l.fed(pb.MsgSnap, r.term); l.offerBase(*r.base, p.id, m) {
+		l.step(m)
+	}
+	l.raft.ForgetLeader() // or it would refuse its vote, out of loyalty to the feed
 }
 
 func (l *Log) receiveReport(p *peer, r *report) {
 	if len(l.members) < maxMembers {
 		l.learnMembers(r.members)
 	}
-	if len(r.entries) > 0 && r.boot == l.rejoin.boot && !l.leader.known && !l.full() {
-		l.takeCommitted(r.term, r.entries) // a gap only means that it asks again
-		l.raft.ForgetLeader()              // or it would refuse its vote, out of loyalty to the feed
+	handed := len(r.entries) > 0 || r.base != nil
+	if handed && r.boot == l.rejoin.boot && !l.leader.known && !l.full() {
+		l.takeLacking(p, r)
 	}
 	p.report, p.reported, r.entries = r, l.ticks, nil
 	if p.feed != nil {

@@ -50,7 +50,9 @@ var oldBugs = []struct {
 	{"a sole voter's disk is believed at once", []edit{
 		{"rejoin.go", "len(t.voters.ids) == 1", "OLD && !BUG"}}},
 	{"a node without a vote keeps its entries to itself", []edit{
-		{"rejoin.go", "l.holdsMoreThan(*from)", "OLD && !BUG"}}},
+		{"rejoin.go", "l.addLacking(r, *from)", "if !BUG { OLD }"}}},
+	{"a node without a vote offers no snapshot", []edit{
+		{"rejoin.go", "r.base = new(l.entries.base)", "if !BUG { OLD }"}}},
 	{"the giver of entries is taken for a leader", []edit{
 		{"rejoin.go", "l.raft.ForgetLeader()", "if !BUG { OLD }"}}},
 	{"followers count the word of any quorum", []edit{
