@@ -29,7 +29,7 @@ type peer struct {
 	bulk, control link
 
 	// Under Log.mu:
-	heard    int      // the tick of its last Raft message, or 0
+	heard    int      // on the leader, the tick of its last answer in this term, or 0
 	promoted int      // the tick at which this node made it a voter
 	feed     *feed    // the last that it opened with this node as leader
 	synced   position // its last acknowledgement: see commit.go

@@ -192,7 +192,7 @@ func (l *Log) proposeChange(kind pb.ConfChangeType, id format.NodeID) {
 func (l *Log) spare() *peer {
 	for _, n := range l.members {
 		p := l.peers[n.ID]
-		if p == nil || p.report == nil || n.State != format.NodeActive || l.voters.has(n.ID) {
+		if p == nil || p.report == nil || p.report.term != l.hard.term || n.State != format.NodeActive || l.voters.has(n.ID) {
 			continue
 		}
 		if r := p.report; r.fit && l.ticks-p.reported <= reportTicks+1 && r.applied+maxSpareLag >= l.hard.commit {

@@ -173,7 +173,9 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 		return
 	}
 	m.From, m.To = new(raftID(p.id)), new(raftID(l.cfg.Self))
-	p.heard = l.ticks
+	if m.GetTerm() == l.hard.term && slices.Contains(followerMessages, m.GetType()) {
+		p.heard = l.ticks
+	}
 	if l.leader.id == p.id && l.leader.term == m.GetTerm() && slices.Contains(leaderMessages, m.GetType()) {
 		l.leader.heard = l.ticks
 	}
@@ -213,7 +215,10 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	l.step(m)
 }
 
-var leaderMessages = []pb.MessageType{pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap}
+var (
+	leaderMessages   = []pb.MessageType{pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap}
+	followerMessages = []pb.MessageType{pb.MsgAppResp, pb.MsgHeartbeatResp}
+)
 
 // noteLeader brings l.leader in line with Raft. A feed sets it by itself.
 func (l *Log) noteLeader() {
@@ -241,6 +246,9 @@ func (l *Log) takeOffice() {
 	l.cfg.Logger.Info("leading", "term", l.leader.term)
 	l.unfollow()
 	l.batch, l.leader.from = batch{}, l.entries.last().index
+	for _, p := range l.peers {
+		p.heard = 0 // it may have died since, and that may be why there was an election
+	}
 	for _, n := range l.members {
 		if l.isPeer(n) {
 			l.send(n.ID, message{report: l.report()})

@@ -63,11 +63,12 @@ type outcome struct {
 }
 
 type simNode struct {
-	id      format.NodeID
-	key     format.PublicKey
-	process *process // nil while it is down
-	disk    *simDisk
-	copies  []simDisk // earlier states of the disk
+	id       format.NodeID
+	key      format.PublicKey
+	process  *process // nil while it is down
+	disk     *simDisk
+	copies   []simDisk // earlier states of the disk
+	lastTerm uint64    // the highest in which a process of it has died
 
 	syncTime     time.Duration
 	acceptDelay  time.Duration
@@ -248,6 +249,7 @@ func (s *simulation) kill(nodes ...*simNode) {
 		}
 		s.trace("kill %v", n)
 		n.process = nil
+		n.lastTerm = max(n.lastTerm, p.log.hard.term)
 		n.disk = new(*n.disk) // out of the dead process's reach
 		n.disk.records = slices.Clone(n.disk.records)
 		p.dead = true
@@ -265,9 +267,10 @@ func (s *simulation) cutPower(nodes ...*simNode) {
 	for _, n := range nodes {
 		s.trace("cut the power of %v", n)
 		if n.process != nil {
+			all := s.oneIn(2)
 			for _, k := range n.process.sockets {
 				k.silent = true
-				k.dropUnsent()
+				k.dropUnsent(all)
 			}
 		}
 		s.kill(n)
@@ -377,15 +380,30 @@ func (s *simulation) demandProgress(nodes []*simNode) {
 	end := s.now + simPatience
 	for _, n := range nodes {
 		if !s.until(max(0, end-s.now), func() bool { return n.status().Ready }) || !s.save(n, end-s.now) {
-			s.fail("no progress", "node %v cannot save: %+v", n, n.status())
+			s.failToProgress(n, "cannot save")
+			return
 		}
 	}
 	tip := s.tip.Index
 	for _, n := range nodes {
 		if !s.until(max(0, end-s.now), func() bool { return n.status().Applied >= tip }) {
-			s.fail("no progress", "node %v does not catch up: %+v", n, n.status())
+			s.failToProgress(n, "does not catch up")
+			return
 		}
 	}
+}
+
+// failToProgress has one excuse. A leader cannot know that a node has died since it
+// answered, so it may change the voters to a set whose quorum needs that node.
+func (s *simulation) failToProgress(n *simNode, what string) {
+	down := s.where(func(n *simNode) bool { return n.process == nil && s.voters.has(n.id) })
+	if len(s.voters.ids)-len(down) < s.voters.quorum() && s.voters.since > 0 {
+		changedIn := s.committed[s.voters.since-1].term
+		if slices.ContainsFunc(down, func(n *simNode) bool { return n.lastTerm >= changedIn }) {
+			return
+		}
+	}
+	s.fail("no progress", "node %v %s: %+v", n, what, n.status())
 }
 
 // simLogger puts a node's log into the story.

@@ -192,7 +192,7 @@ func (s *simulation) breakConnection(n *simNode) {
 	if n.process != nil && len(n.process.sockets) > 0 {
 		k := oneOf(s, n.process.sockets...)
 		s.trace("break %s between %v and %v", k.service, n, k.other.process)
-		k.dropUnsent()
+		k.dropUnsent(false)
 		k.Close()
 	}
 }

@@ -63,6 +63,9 @@ var oldBugs = []struct {
 		{"link.go", "number < k.number", "OLD && !BUG"}}},
 	{"an entry follows an uncommitted change of voters", []edit{
 		{"propose.go", "l.changePending()", "OLD && !BUG"}}},
+	{"a voter counts as working on its word in an earlier term", []edit{
+		{"raft.go", "m.GetTerm() == l.hard.term && slices.Contains(followerMessages, m.GetType())", "OLD || BUG"},
+		{"raft.go", "p.heard = 0", "if !BUG { OLD }"}}},
 	{"a leader whose Machine is stuck keeps leading", []edit{
 		{"members.go", "l.stuck()", "OLD && !BUG"}}},
 }

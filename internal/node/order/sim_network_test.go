@@ -150,8 +150,11 @@ func (k *socket) Close() error {
 	return nil
 }
 
-// dropUnsent loses some of the last frames that were sent on k.
-func (k *socket) dropUnsent() {
+// dropUnsent loses the last of the frames that are on their way from k, or all.
+func (k *socket) dropUnsent(all bool) {
+	if all {
+		k.other.inbox = nil
+	}
 	inbox := k.other.inbox
 	k.other.inbox = inbox[:k.process.sim.rand.IntN(len(inbox)+1)]
 }
