@@ -57,6 +57,7 @@ type write struct {
 	steps    []step
 	size     int
 	sync     bool
+	fenced   bool          // see saveFence
 	repaired bool          // whatever damage had taken is back
 	replies  []*pb.Message // votes and acknowledgements, which need a sync first
 }
@@ -69,6 +70,7 @@ type disk struct {
 	// Under Log.mu:
 	next    write
 	failing bool
+	fenced  bool // what saveFence queued is on disk
 	// A learner promises nothing, so it writes no entries, only a base now and
 	// then. While it skips them, the disk has the log up to reach.
 	skipping bool
@@ -120,6 +122,18 @@ func (l *Log) saveSkipped() {
 	if l.disk.skipping {
 		l.saveAll()
 	}
+}
+
+// saveFence has the disk show that the node has passed a fence. It must not look
+// empty, or a learner that is made a voter and then crashes would count as a bad disk.
+func (l *Log) saveFence() {
+	d := l.disk
+	if d.skipping && d.reach == 0 {
+		d.add(step{entries: l.entries.list[:1:1]})
+		d.reach = 1
+	}
+	d.next.fenced = true
+	d.force()
 }
 
 func (l *Log) saveAll() {
@@ -201,6 +215,7 @@ func (l *Log) writeLoop() {
 
 		l.mu.Lock()
 		d.failing = false
+		d.fenced = d.fenced || w.fenced
 		for _, m := range w.replies {
 			l.noteSynced(m)
 			l.sendRaft(m)

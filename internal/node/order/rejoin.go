@@ -124,7 +124,7 @@ func (l *Log) report() *report {
 		led:      l.leader.known,
 		doubtful: (j.blank || j.damaged) && (!j.trusted || last.before(j.floor)),
 		damaged:  j.damaged,
-		fit:      l.caughtUp() && l.mayLead(),
+		fit:      l.caughtUp() && l.mayLead() && l.disk.fenced,
 		relayed:  l.relayed(),
 	}
 	if !l.voters.has(l.cfg.Self) {
@@ -347,7 +347,7 @@ func (l *Log) noteProgress() {
 	if j.fence == 0 && (fed || j.trusted && l.entries.at(l.hard.commit).term >= j.term) {
 		j.trusted, j.floor, j.fence = true, position{}, l.hard.commit
 		j.damaged, l.disk.next.repaired = false, j.damaged
-		l.disk.force()
+		l.saveFence()
 	}
 	if fed && l.voters.has(l.cfg.Self) {
 		l.unfollow() // Raft takes over

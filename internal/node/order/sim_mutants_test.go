@@ -66,6 +66,8 @@ var oldBugs = []struct {
 	{"a voter counts as working on its word in an earlier term", []edit{
 		{"raft.go", "m.GetTerm() == l.hard.term && slices.Contains(followerMessages, m.GetType())", "OLD || BUG"},
 		{"raft.go", "p.heard = 0", "if !BUG { OLD }"}}},
+	{"a learner's disk stays empty", []edit{
+		{"disk.go", "d.reach == 0", "OLD && !BUG"}}},
 	{"a leader whose Machine is stuck keeps leading", []edit{
 		{"members.go", "l.stuck()", "OLD && !BUG"}}},
 }
