@@ -134,11 +134,11 @@ func newSimulation(seed uint64) *simulation {
 }
 
 // play runs the schedule to its end.
-func (s *simulation) play() outcome {
+func (s *simulation) play(scenario string) outcome {
 	electionRand.source.Store(s.rand)
 	defer electionRand.source.Store(nil)
 	s.script.run(func() {
-		s.strikeAll()
+		s.strikeAll(scenario)
 		s.recover()
 		s.over = true
 	})

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -35,10 +36,15 @@ var simFaults = []func(*simulation, *simNode){
 	(*simulation).enrol,
 }
 
-// strikeAll founds the cluster and brings its faults.
-func (s *simulation) strikeAll() {
-	if s.oneIn(3) && !*simUnsteered {
-		oneOf(s, simScenarios...)(s)
+// strikeAll founds the cluster and brings its faults. The name is that of a
+// scenario, or "none" for random faults alone, or "mixed" to let the seed choose.
+func (s *simulation) strikeAll(name string) {
+	if name == "mixed" {
+		name = oneOf(s, "none", "none", oneOf(s, slices.Sorted(maps.Keys(simScenarios))...))
+	}
+	s.trace("scenario: %s", name)
+	if name != "none" {
+		simScenarios[name](s)
 		s.strike(s.rand.IntN(3))
 		return
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	simMutants = flag.Uint64("sim-mutants", 0, "put old bugs back, and give the simulation this many seeds to find each")
+	simMutants = flag.Uint64("sim-mutants", 1000, "how many seeds the simulation has to find each old bug")
 	isMutated  = flag.Bool("sim-mutated", false, "TestSimulationFindsOldBugs sets this for the program that it builds")
 )
 
@@ -22,53 +22,54 @@ type edit struct{ file, old, new string }
 
 // oldBugs are the mistakes and the rejected rules that the journal records.
 var oldBugs = []struct {
-	name  string
-	edits []edit
+	name     string
+	scenario string // in which it is found soonest
+	edits    []edit
 }{
-	{"a restarted node votes at once", []edit{
+	{"a restarted node votes at once", "none", []edit{
 		{"order.go", "l.startRaft()\n", "OLD; l.rejoin.trusted = BUG\n"}}},
-	{"a survey of any majority will do", []edit{
+	{"a survey of any majority will do", "bare-majority", []edit{
 		{"rejoin.go", "len(t.unheard)+max(1, t.doubtful) >= quorum", "OLD && !(BUG && len(t.voters.ids)-len(t.unheard) >= quorum)"}}},
-	{"a survey sets no floor", []edit{
+	{"a survey sets no floor", "bare-majority", []edit{
 		{"rejoin.go", "l.enterTerm(term)\n", "OLD; if BUG { l.rejoin.floor = position{} }\n"}}},
-	{"a vote ignores the floor", []edit{
+	{"a vote ignores the floor", "bare-majority", []edit{
 		{"raft.go", ".before(l.rejoin.floor)", "OLD && !BUG"}}},
-	{"a node below its floor counts as a bad disk", []edit{
+	{"a node below its floor counts as a bad disk", "bare-majority", []edit{
 		{"rejoin.go", "(!j.trusted || last.before(j.floor))", "OLD || BUG && l.belowFloor()"}}},
-	{"a survey that leaves out a voter has one round", []edit{
+	{"a survey that leaves out a voter has one round", "forgotten-ack", []edit{
 		{"rejoin.go", "(j.moveTo == 0 || t.least < j.moveTo)", "OLD && !BUG"}}},
-	{"a farewell goes to both others", []edit{
+	{"a farewell goes to both others", "farewell", []edit{
 		{"farewell.go", "\tctx, cancel :=", "if BUG { l.tellFollower(last) }\nOLD"},
 		{"farewell.go", "l.ledThisTerm() && last", "BUG && last.term == l.hard.term || OLD"}}},
-	{"a farewell goes to any one voter", []edit{
+	{"a farewell goes to any one voter", "farewell", []edit{
 		{"farewell.go", "\tctx, cancel :=", "if BUG { l.tellFollower(last); return }\nOLD"},
 		{"farewell.go", "l.ledThisTerm() && last", "BUG && last.term == l.hard.term || OLD"}}},
-	{"a farewell excuses any later process", []edit{
+	{"a farewell excuses any later process", "farewell", []edit{
 		{"farewell.go", "f.boot == 0", "OLD || BUG"}}},
-	{"a drain leaves a sole voter", []edit{
+	{"a drain leaves a sole voter", "two-voters", []edit{
 		{"members.go", "!l.awaitsSuccessor(id)", "(OLD || BUG)"}}},
-	{"a sole voter's disk is believed at once", []edit{
+	{"a sole voter's disk is believed at once", "one-voter", []edit{
 		{"rejoin.go", "len(t.voters.ids) == 1", "OLD && !BUG"}}},
-	{"a node without a vote keeps its entries to itself", []edit{
+	{"a node without a vote keeps its entries to itself", "voter-leaves", []edit{
 		{"rejoin.go", "l.addLacking(r, *from)", "if !BUG { OLD }"}}},
-	{"a node without a vote offers no snapshot", []edit{
+	{"a node without a vote offers no snapshot", "voter-leaves", []edit{
 		{"rejoin.go", "r.base = new(l.entries.base)", "if !BUG { OLD }"}}},
-	{"the giver of entries is taken for a leader", []edit{
+	{"the giver of entries is taken for a leader", "voter-leaves", []edit{
 		{"rejoin.go", "l.raft.ForgetLeader()", "if !BUG { OLD }"}}},
-	{"followers count the word of any quorum", []edit{
+	{"followers count the word of any quorum", "dead-leader", []edit{
 		{"link.go", "p.synced = position{}", "if !BUG { OLD }"},
 		{"commit.go", "l.syncedBy(l.leader.id) == 0", "OLD && !BUG"},
 		{"commit.go", "\t// An entry of this term", "if BUG { index = min(reached[len(reached)-l.voters.quorum()], l.entries.last().index) }\nOLD"}}},
-	{"an overtaken connection is adopted", []edit{
+	{"an overtaken connection is adopted", "dead-leader", []edit{
 		{"link.go", "number < k.number", "OLD && !BUG"}}},
-	{"an entry follows an uncommitted change of voters", []edit{
+	{"an entry follows an uncommitted change of voters", "voter-joins", []edit{
 		{"propose.go", "l.changePending()", "OLD && !BUG"}}},
-	{"a voter counts as working on its word in an earlier term", []edit{
+	{"a voter counts as working on its word in an earlier term", "late-drain", []edit{
 		{"raft.go", "m.GetTerm() == l.hard.term && slices.Contains(followerMessages, m.GetType())", "OLD || BUG"},
 		{"raft.go", "p.heard = 0", "if !BUG { OLD }"}}},
-	{"a learner's disk stays empty", []edit{
+	{"a learner's disk stays empty", "new-voter", []edit{
 		{"disk.go", "d.reach == 0", "OLD && !BUG"}}},
-	{"a leader whose Machine is stuck keeps leading", []edit{
+	{"a leader whose Machine is stuck keeps leading", "stuck-machine", []edit{
 		{"members.go", "l.stuck()", "OLD && !BUG"}}},
 }
 
@@ -119,9 +120,8 @@ func TestSimulationFindsOldBugs(t *testing.T) {
 		findOldBugs(t)
 		return
 	}
-	sources := mutatedSources(t)
-	if *simMutants == 0 {
-		t.Skip("the edits still apply; ask for the search with -sim-mutants")
+	if testing.Short() {
+		t.Skip("it builds the package again")
 	}
 	dir := t.TempDir()
 	write := func(name string, content []byte) string {
@@ -132,7 +132,7 @@ func TestSimulationFindsOldBugs(t *testing.T) {
 		return path
 	}
 	replace := map[string]string{}
-	for name, source := range sources {
+	for name, source := range mutatedSources(t) {
 		replace[name] = write(name, []byte(source))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
@@ -155,9 +155,9 @@ func findOldBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			for seed := *simFirst; seed < *simFirst+*simMutants; seed++ {
 				plantedBug = i
-				mutated := simulate(seed)
+				mutated := simulate(bug.scenario, seed)
 				plantedBug = -1
-				if mutated.kind != "" && simulate(seed).kind == "" {
+				if mutated.kind != "" && simulate(bug.scenario, seed).kind == "" {
 					t.Logf("seed %d: %.150s", seed, mutated.failure)
 					return
 				}

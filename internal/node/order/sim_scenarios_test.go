@@ -10,16 +10,18 @@ import (
 // Some dangers take half a dozen faults in the right order, which chance alone
 // would rarely bring. A scenario steers towards one of them, and leaves the
 // timing, the roles and some turns to the seed. Random faults follow it.
-var simScenarios = []func(*simulation){
-	(*simulation).loseOneOfABareMajority,
-	(*simulation).forgetAnAcknowledgement,
-	(*simulation).returnAfterAFarewell,
-	(*simulation).hearFromADeadLeader,
-	(*simulation).loseTheLeaderAsAVoterJoins,
-	(*simulation).loseADiskAsAVoterLeaves,
-	(*simulation).drainOneOfTwoVoters,
-	(*simulation).returnToTheDaysOfOneVoter,
-	(*simulation).jamTheLeadersMachine,
+var simScenarios = map[string]func(*simulation){
+	"bare-majority": (*simulation).loseOneOfABareMajority,
+	"forgotten-ack": (*simulation).forgetAnAcknowledgement,
+	"farewell":      (*simulation).returnAfterAFarewell,
+	"dead-leader":   (*simulation).hearFromADeadLeader,
+	"voter-joins":   (*simulation).loseTheLeaderAsAVoterJoins,
+	"voter-leaves":  (*simulation).loseADiskAsAVoterLeaves,
+	"late-drain":    (*simulation).drainAfterTheLeaderDied,
+	"new-voter":     (*simulation).loseANewVoterAndADisk,
+	"two-voters":    (*simulation).drainOneOfTwoVoters,
+	"one-voter":     (*simulation).returnToTheDaysOfOneVoter,
+	"stuck-machine": (*simulation).jamTheLeadersMachine,
 }
 
 // surveyTime is enough for a survey that waits for a silent voter.
@@ -64,7 +66,7 @@ func (s *simulation) loseOneOfABareMajority() {
 	n := oneOf(s, s.except(ignorant...)...)
 	rest := append(slices.Clone(ignorant), n)
 	holders := s.except(rest...)
-	s.crash(s.nodes...)
+	s.crash(oneOf(s, s.nodes, s.except(ignorant...))...)
 	s.spoil(n)
 	s.heal()
 	s.start(rest...)
@@ -117,6 +119,7 @@ func (s *simulation) returnAfterAFarewell() {
 		s.stall(leader, others[1:], serviceControl)
 	} else {
 		s.isolate(third)
+		s.untilLog(leader, oneOf(s, 0, time.Second), func(l *Log) bool { return !l.leading() })
 	}
 	s.start(n)
 	s.untilLog(n, surveyTime, isTrusted)
@@ -152,9 +155,7 @@ func (s *simulation) hearFromADeadLeader() {
 		k.other.holdUntil(s.now + 4*time.Second)
 	}
 	s.proposeAndSync(leader, leader)
-	s.kill(leader)
-	s.spoil(leader)
-	s.start(leader)
+	s.restartSpoilt(leader)
 	s.untilLog(leader, 2*time.Second, isTrusted)
 	s.pause(leader)
 	s.sleep(s.between(0, 2*time.Second))
@@ -196,6 +197,28 @@ func (s *simulation) loseADiskAsAVoterLeaves() {
 	s.untilLog(leaving, time.Second, func(l *Log) bool { return !l.voters.has(leaving.id) })
 	s.crash(leader, others[1])
 	s.spoil(leader)
+}
+
+// A voter is drained just after the leader has died. It must keep its vote.
+func (s *simulation) drainAfterTheLeaderDied() {
+	leader, others := s.begin(3)
+	s.crash(leader)
+	s.until(time.Second, func() bool { return others[0].status().Leader != leader.id })
+	s.setState(others[0], format.NodeDraining)
+	s.sleep(s.between(0, time.Second))
+	s.demandProgress(others)
+}
+
+// A learner crashes as it is made a voter. Then another voter loses its disk.
+func (s *simulation) loseANewVoterAndADisk() {
+	leader, others := s.begin(2)
+	s.enrol(nil)
+	joiner := s.nodes[2]
+	s.untilLog(leader, 2*time.Second, (*Log).changePending)
+	s.crash(joiner)
+	s.sleep(s.between(0, 200*time.Millisecond))
+	s.crash(s.nodes...)
+	s.spoil(others[0])
 }
 
 // One of two voters is drained while its successor has yet to start.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	cryptorand "crypto/rand"
 	"flag"
 	"fmt"
@@ -18,11 +19,11 @@ import (
 // docs/testing.md says how to run it.
 
 var (
-	simFirst     = flag.Uint64("sim-first", 0, "the first seed of TestSimulation")
-	simCount     = flag.Uint64("sim-count", 200, "how many seeds it runs")
-	simUnsteered = flag.Bool("sim-unsteered", false, "use random faults alone, and no scenarios")
-	simStory     = flag.Bool("sim-story", false, "print the faults and the nodes' logs")
-	simVerbose   = flag.Bool("sim-messages", false, "print the messages as well")
+	simFirst    = flag.Uint64("sim-first", 0, "the first seed of TestSimulation")
+	simCount    = flag.Uint64("sim-count", 200, "how many seeds it runs")
+	simScenario = flag.String("sim-scenario", "", "the scenario of every schedule, or none, or mixed")
+	simStory    = flag.Bool("sim-story", false, "print the faults and the nodes' logs")
+	simVerbose  = flag.Bool("sim-messages", false, "print the messages as well")
 )
 
 // What schedules count, to show that they reach the rules under test.
@@ -69,13 +70,13 @@ func (r *seededReader) Read(b []byte) (int, error) {
 }
 
 // simulate runs one schedule. Its callers must not be parallel tests.
-func simulate(seed uint64) outcome {
+func simulate(scenario string, seed uint64) outcome {
 	s := newSimulation(seed)
 	if *simStory || *simVerbose {
 		s.output = os.Stdout
 		s.verbose = *simVerbose
 	}
-	return s.play()
+	return s.play(cmp.Or(*simScenario, scenario))
 }
 
 func TestSimulation(t *testing.T) {
@@ -83,7 +84,7 @@ func TestSimulation(t *testing.T) {
 	var total outcome
 	failed := 0
 	for i := range *simCount {
-		o := simulate(*simFirst + i)
+		o := simulate("mixed", *simFirst+i)
 		if o.kind != "" {
 			failed++
 			t.Errorf("seed %d: %s", *simFirst+i, o.failure)
@@ -96,7 +97,7 @@ func TestSimulation(t *testing.T) {
 	var counts []string
 	for c, count := range total.counts {
 		counts = append(counts, fmt.Sprint(count, " ", countNames[c]))
-		if count == 0 && *simCount >= 200 {
+		if count == 0 && *simCount >= 200 && *simScenario == "" {
 			t.Errorf("there were no %s", countNames[c])
 		}
 	}
@@ -107,8 +108,8 @@ func TestASeedReplaysItsSchedule(t *testing.T) {
 	seeds := map[uint64]uint64{}
 	for i := range *simCount / 10 {
 		seed := *simFirst + i
-		first := simulate(seed)
-		if again := simulate(seed); again != first {
+		first := simulate("mixed", seed)
+		if again := simulate("mixed", seed); again != first {
 			t.Errorf("seed %d gave %+v, and then %+v", seed, first, again)
 		}
 		if other, ok := seeds[first.hash]; ok {
