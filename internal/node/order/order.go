@@ -7,6 +7,8 @@
 //
 // One mutex guards all state. Whichever goroutine brings an event also runs Raft
 // on it, and nothing under the mutex waits for a disk, a peer or the Machine.
+// All that is not deterministic comes from a host (host.go), so that the tests can
+// replay a whole cluster from a seed.
 package order
 
 import (
