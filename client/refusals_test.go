@@ -81,14 +81,16 @@ func TestANewFileIsPrivateAnywhereBelowAPrivateZone(t *testing.T) {
 
 // Its lease would otherwise let the former reader go on reading from its cache.
 func TestRemovingAReaderOutlastsItsLease(t *testing.T) {
-	_, alice, bob := start(t, 1)
+	cluster, alice, _ := start(t, 1)
 	alice.apply(client.Mkdir("/zone", none))
 	alice.ok(alice.rule("/zone", who("alice", "bob"), who("alice", "bob"), false))
-	bob.own("/zone")
-	began := time.Now()
+	bob, line := onCable(t, cluster, "bob")
+	defer line.cut(false)
+	lease := bob.own("/zone")
+	line.cut(true)
 	alice.ok(alice.rule("/zone", who("alice"), who("alice"), false))
-	if took := time.Since(began); took < format.Term {
-		t.Errorf("it returned after %v", took)
+	if left := lease.Remaining(); left > 0 {
+		t.Errorf("Bob may read his cache for another %v", left)
 	}
 }
 

@@ -84,8 +84,8 @@ func goCommand(work string, args ...string) error {
 const switchFile = `package %s
 
 import (
+	"fmt"
 	"os"
-	"runtime/metrics"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -113,13 +113,14 @@ func init() {
 		return
 	}
 	go func() {
-		heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 		for range time.Tick(200 * time.Millisecond) {
 			if _, err := os.Stat(mutantLog.Name()); os.IsNotExist(err) {
 				os.Exit(1)
 			}
-			metrics.Read(heap)
-			if heap[0].Value.Uint64() > 2<<30 {
+			var mapped, resident int64
+			pages, _ := os.ReadFile("/proc/self/statm")
+			fmt.Sscan(string(pages), &mapped, &resident)
+			if resident*int64(os.Getpagesize()) > 2<<30 {
 				panic("the test uses over 2 GB")
 			}
 		}
