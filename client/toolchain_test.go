@@ -35,22 +35,30 @@ func BenchmarkToolchain(b *testing.B) {
 
 func timeToolchainSaves(b *testing.B, oneDead bool) {
 	c := startToolchain(b)
-	var saves, elsewhere []time.Duration
+	var saves []time.Duration
+	var sameWriter, bystander time.Duration
 	var warmReads uint64
 	for round := 0; b.Loop(); round++ {
 		warmReads += c.awaitWarm()
-		c.cable.cut(oneDead)
-		others := c.savingElsewhere()
+		if oneDead {
+			c.cable.cut(true)
+		}
+		stopWriter := c.saveElsewhere(c.writer, "/elsewhere/writer")
+		stopBystander := c.saveElsewhere(c.bystander, "/elsewhere/bystander")
 		saves = append(saves, c.save(c.writer, toolchainPath(0), fmt.Sprint("version ", round)))
-		elsewhere = append(elsewhere, others()...)
-		c.cable.cut(false)
+		sameWriter = max(sameWriter, stopWriter())
+		bystander = max(bystander, stopBystander())
+		if oneDead {
+			c.cable.cut(false)
+		}
 	}
 	slices.Sort(saves)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(warmReads), "reads-with-no-message")
 	b.ReportMetric(saves[len(saves)/2].Seconds()*1000, "ms/median-save")
 	b.ReportMetric(slices.Max(saves).Seconds()*1000, "ms/slowest-save")
-	b.ReportMetric(slices.Max(elsewhere).Seconds()*1000, "ms/slowest-elsewhere")
+	b.ReportMetric(sameWriter.Seconds()*1000, "ms/slowest-elsewhere-by-writer")
+	b.ReportMetric(bystander.Seconds()*1000, "ms/slowest-elsewhere-by-another")
 }
 
 type toolchain struct {
@@ -153,28 +161,24 @@ func (c *toolchain) awaitWarm() uint64 {
 	return 0
 }
 
-// savingElsewhere has both writers save outside the toolchain until stop is called,
-// which returns how long each save took.
-func (c *toolchain) savingElsewhere() (stop func() []time.Duration) {
+// saveElsewhere keeps saving a file until stop is called, which returns the longest wait.
+func (c *toolchain) saveElsewhere(by *client.Client, path string) (stop func() time.Duration) {
 	stopped := make(chan struct{})
-	writers := []*client.Client{c.writer, c.bystander}
-	took := make([][]time.Duration, len(writers))
+	var slowest time.Duration
 	var saving sync.WaitGroup
-	for i, writer := range writers {
-		saving.Go(func() {
-			for {
-				took[i] = append(took[i], c.save(writer, fmt.Sprint("/elsewhere/file", i), "text"))
-				select {
-				case <-stopped:
-					return
-				case <-time.After(toolchainPace):
-				}
+	saving.Go(func() {
+		for {
+			slowest = max(slowest, c.save(by, path, "text"))
+			select {
+			case <-stopped:
+				return
+			case <-time.After(toolchainPace):
 			}
-		})
-	}
-	return func() []time.Duration {
+		}
+	})
+	return func() time.Duration {
 		close(stopped)
 		saving.Wait()
-		return slices.Concat(took...)
+		return slowest
 	}
 }
