@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"io/fs"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 func TestArgumentsThatAreRefused(t *testing.T) {
@@ -169,4 +171,53 @@ func TestDiffShowsEveryAttribute(t *testing.T) {
 	if got := alice.diff(before, alice.view(), "/"); len(got) != 6 {
 		t.Errorf("the differences are %q", got)
 	}
+}
+
+func TestALockIsNotConfirmedWhileItsRenewalIsOverdue(t *testing.T) {
+	cluster, alice, _ := start(t, 1)
+	alice.apply(alice.file("/f", "x"))
+	bob, line := onCable(t, cluster, "bob")
+	defer line.cut(false)
+	l := bob.holding("/f")
+	line.cut(true)
+	bob.until("the term is over", func() bool { return !l.Held() })
+	bob.is(l.Confirm(bob.briefly()), client.ErrNoAnswer)
+}
+
+func TestASnapshotShowsOnlyTheTreeThatWasSigned(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.ok(alice.EditPolicy(alice.ctx, func(p *state.Policy) {
+		p.Snapshots = append(p.Snapshots, format.Snapshot{Name: "other", Size: 1, Tree: format.Hash{1}})
+	}))
+	_, err := alice.ViewSnapshot(alice.ctx, "other")
+	alice.is(err, client.ErrTampering)
+}
+
+func TestARuleThatIsSetAgainGainsReadersAndProtection(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/d", none))
+	for _, rule := range []client.Rule{
+		{Path: "/d", Writers: who("alice")},
+		{Path: "/d", Writers: who("alice"), Readers: who("alice")},
+		{Path: "/d", Writers: who("alice"), Readers: who("alice"), Protected: true},
+	} {
+		alice.ok(alice.SetRule(alice.ctx, rule))
+		if got := fixture.Must(alice.Rules(alice.ctx)); len(got) != 2 || !reflect.DeepEqual(got[1], rule) {
+			t.Fatalf("after setting %v, the rules are %v", rule, got)
+		}
+	}
+	bob.cannotRead("/d")
+}
+
+func TestLeavingOneGroupKeepsTheOthers(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	for _, group := range []string{"one", "two", "two"} {
+		alice.ok(alice.AddToGroup(alice.ctx, group, "bob"))
+	}
+	alice.ok(alice.RemoveFromGroup(alice.ctx, "one", "bob"))
+	alice.ok(alice.EditPolicy(alice.ctx, func(p *state.Policy) {
+		if groups := p.Users[1].Groups; !slices.Equal(groups, []format.GroupID{1}) {
+			t.Errorf("Bob is in groups %v", groups)
+		}
+	}))
 }

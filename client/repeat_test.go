@@ -112,6 +112,14 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 			since:   "lock locked",
 			want:    "d/ d/f.cut-off=dave d/f=0 locked/", left: 1,
 		},
+		"a file that cannot be moved": {
+			common: "write f 0; mkdir locked", daveCut: "mv f locked/f; write f dave", since: "lock locked",
+			want: "f.cut-off=0 f=dave locked/", left: 1,
+		},
+		"a name that is moved twice": {
+			common: "write f 0", daveCut: "mv f g; write f dave; mv f h; write g again", since: "write f new",
+			want: "f=new g=again h=dave",
+		},
 		"a directory that moves": {
 			common:  "mkdir d; write d/f 0; write d/g 0; write dd 0",
 			daveCut: "mv d e; write e/f dave; rm e/g; mkdir d; write d/f again; write dd dave",

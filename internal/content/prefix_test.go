@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/secret"
 )
 
 func TestHasPrefix(t *testing.T) {
@@ -54,5 +56,13 @@ func TestZerosAreNoPrefixOfAShorterFile(t *testing.T) {
 	long := NewReader(s.write(t, fresh, 4, make([]byte, 20)), s.get)
 	if got, err := short.HasPrefix(t.Context(), long); got || err != nil {
 		t.Errorf("%v, %v", got, err)
+	}
+}
+
+func TestALeafThatIsTooLargeIsNotEvenFetched(t *testing.T) {
+	s := newStore()
+	huge := NewReader(Ref{Size: maxLeaf + 1, Levels: 1}, s.get)
+	if _, err := huge.HasPrefix(t.Context(), huge); !errors.Is(err, secret.ErrGarbled) || s.fetched > 0 {
+		t.Errorf("%v, after %d fetches", err, s.fetched)
 	}
 }

@@ -118,3 +118,32 @@ func TestStructuresThatWereGivenUpStayGoneAfterARestart(t *testing.T) {
 		t.Errorf("%d updates would be sent under counters that are another's", n)
 	}
 }
+
+func TestAForkThatOnlyTheServersProofShowsIsCalledOne(t *testing.T) {
+	s := newStage(t)
+	fork, colleague := s.Fork(1), team.Client(carol)
+	defer fork.Close()
+	fork.Order(nil, format.Hash{1})
+	fx.Must(colleague.Accept(fork.Answer(colleague, nil, fork.Size(), nil)))
+	colleague.Finish()
+	s.serve(func() {
+		if verdict, err := s.bob.Compare(s.ctx, noteOf(colleague)); verdict != verify.Forked {
+			t.Errorf("got %v, %v", verdict, err)
+		}
+	})
+}
+
+// Starting afresh would have the device use its counters again.
+func TestAJournalThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
+	for name, data := range map[string][]byte{
+		"no bytes":        nil,
+		"a torn record":   appendRecord(nil, &entry{Version: journalVersion})[:20],
+		"another version": appendRecord(nil, &entry{Version: journalVersion + 1}),
+	} {
+		dir := t.TempDir()
+		fx.Must(0, os.WriteFile(filepath.Join(dir, journalFile), data, 0o600))
+		if _, _, _, err := openJournal(dir); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -327,3 +327,16 @@ func TestCloseKeepsLocksForUpdatesAndLeaseUsersThatAreUnderWay(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALeaseEndsForLackOfUse(t *testing.T) {
+	s := newTreeStage(t)
+	lock := s.takeRootLock()
+	s.locked(func(d *Device) {
+		s.lease.used = elapsed.Now() - 2*idleLease
+		lock.used = s.lease.used
+		d.endIdleLeases()
+	})
+	if s.lease.Remaining() > 0 || lock.Remaining() == 0 {
+		t.Errorf("the lease has %v left, and the lock %v", s.lease.Remaining(), lock.Remaining())
+	}
+}

@@ -98,3 +98,44 @@ func TestOnlyAPresentAdministratorsDateCountsAsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestDifferencesInAProtectedDirectoryAreHeldAgainstTheChain(t *testing.T) {
+	s := protectedStage(t)
+	before := s.bob.Head().Size
+	s.wantSaved(s.submit(fx.Write("keys/f", 1)))
+	s.lie = func(v codec.Value) (codec.Value, error) {
+		if state, ok := v.(*proof.Archived); ok {
+			state.Files = nil
+		}
+		return v, nil
+	}
+	var err error
+	s.serve(func() { _, err = s.bob.Differences(s.ctx, [2]uint64{before, s.bob.Head().Size}, fx.Path("keys"), nil) })
+	if !errors.Is(err, ErrTampering) {
+		t.Errorf("with no proof of the states: %v", err)
+	}
+}
+
+func TestRecordsAreNotGoneOnANodesWord(t *testing.T) {
+	s := newStage(t)
+	s.save(fx.Write("f", 1))
+	s.expire() // with nobody's word that it is old
+	var err error
+	s.serve(func() { err = s.bob.Records(s.ctx, 1, s.bob.Head().Size, func(*proof.Record) error { return nil }) })
+	if !errors.Is(err, ErrTampering) {
+		t.Errorf("reading them gave %v", err)
+	}
+}
+
+func TestAnAnswerThatDoesNotDecodeIsALie(t *testing.T) {
+	s := newStage(t)
+	s.lie = func(codec.Value) (codec.Value, error) {
+		return codec.Func(func(c *codec.Coder) { c.Fixed([]byte{0xff}) }), nil
+	}
+	if _, err := s.bob.Holds(s.ctx, s.Head(1)); !errors.Is(err, ErrTampering) {
+		t.Error(err)
+	}
+	if err := noAnswer(s.ended(), codec.ErrMalformed); !errors.Is(err, ErrTampering) {
+		t.Errorf("a wait that ends after a lie gives %v", err)
+	}
+}

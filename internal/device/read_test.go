@@ -158,3 +158,41 @@ func TestAReadWaitsOnlyForWhatAnEarlierRunLeft(t *testing.T) {
 		t.Errorf("with only this run's: %v", err)
 	}
 }
+
+// A read from the cache brings no reply, but the note must still say that it is unsealed.
+func TestFinishingAtAHeadThatIsWrittenDownAlreadyIsWrittenDown(t *testing.T) {
+	s := newStage(t)
+	s.Order(nil)
+	s.answer()
+	s.locked(func(d *Device) {
+		fx.Must(0, errors.Join(d.record(), d.noteFinished()))
+		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.Finished != s.Size() {
+			t.Errorf("the journal has size %d as finished: %v", onDisk.Finished, err)
+		}
+	})
+}
+
+// Reads gather without the device's mutex. A caller that was woken first could add
+// its next read in time to be given the same error, with no node asked.
+func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
+	s := newStage(t)
+	failed := make(chan struct{})
+	go func() {
+		defer close(failed)
+		s.bob.ask(s.ctx, quickStat(""))
+	}()
+	id, _ := s.awaitRead()
+	var call *readCall
+	s.locked(func(d *Device) {
+		call = d.reads[id]
+		d.gathering.mu.Lock()
+	})
+	go s.locked(func(d *Device) { d.failAll(ErrTampering) })
+	select {
+	case <-call.done:
+		t.Error("the caller was woken before the gathered reads were failed")
+	case <-time.After(100 * time.Millisecond):
+	}
+	s.bob.gathering.mu.Unlock()
+	<-failed
+}

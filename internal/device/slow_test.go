@@ -220,3 +220,27 @@ func TestUpdatesInFlightAreBounded(t *testing.T) {
 		}
 	}
 }
+
+// What a link signs depends on the counter of its update.
+func TestALinkIsRehearsedAgainIfASealTakesItsCounter(t *testing.T) {
+	s := protectedStage(t)
+	fx.Must(s.read(s.ctx, quickStat(""))) // so that the next read is the rehearsal
+	writing := s.submit(fx.Write("keys/f", 1))
+	s.awaitRead()
+	s.locked(func(d *Device) { d.count(seal, new(Draft)) })
+	s.wantSaved(writing)
+}
+
+func TestAnUpdateWhoseAnnouncementIsVoidIsNotSaved(t *testing.T) {
+	s := protectedStage(t)
+	writing := s.submit(fx.Write("keys/f", 1))
+	announcement := s.awaitSigned(func(op *verify.Op) bool { return op.Update.Announcement != nil })
+	if n := s.bob.Unsettled(); n > 0 {
+		t.Errorf("%d updates are said to be signed", n)
+	}
+	s.void(announcement)
+	s.answer()
+	if _, err := s.wait(writing); !errors.Is(err, ErrNotSaved) {
+		t.Error(err)
+	}
+}

@@ -93,6 +93,7 @@ func (s *stage) past(kind wire.Kind, request []byte) (codec.Value, error) {
 		records wire.Records
 		look    wire.Look
 		trace   wire.Trace
+		compare wire.Compare
 	)
 	decodes := func(v codec.Value) bool { return codec.Decode(request, v) == nil }
 	switch {
@@ -110,6 +111,8 @@ func (s *stage) past(kind wire.Kind, request []byte) (codec.Value, error) {
 		return s.Records(records.From, records.To, records.Head)
 	case kind == wire.CallLook && decodes(&look):
 		return s.Archived(look.At, look.Head, look.Queries)
+	case kind == wire.CallCompare && decodes(&compare):
+		return s.Compare(compare.At, compare.Head, compare.Dir, compare.After)
 	case kind == wire.CallTrace && decodes(&trace):
 		return s.Trace(trace.At, trace.Head, trace.Path)
 	}

@@ -60,7 +60,7 @@ func (s *State) LookAll(w *tree.Walk, queries []format.Query) ([]Found, error) {
 	limit := w.Cost() + MaxCost
 	found := make([]Found, len(queries))
 	for i := range queries {
-		if w.Cost()+mayCost(&queries[i]) > limit && i > 0 {
+		if w.Cost()+mayCost(&queries[i]) > limit {
 			return nil, ErrTooLarge
 		}
 		found[i] = s.Look(w, &queries[i])

@@ -250,11 +250,21 @@ func TestAFalseListOfNamesChangesNothing(t *testing.T) {
 		"names a missing one": build(fx.HardLink("f", "a"), fx.HardLink("f", "none")),
 	} {
 		s := state.State{Files: honest.Files, Registry: lie.Registry, Policy: honest.Policy}
-		write := format.Update{Changes: []format.Change{fx.Write("f", 2)}}
-		f := s.Look(new(tree.Walk), &format.Query{Ask: format.Rehearse, Update: write, Stamp: format.NewStamp(1, 3, 0)})
-		if f.Rehearsal.Status != format.Invalid {
-			t.Errorf("with a registry that %s, a write is %q", what, f.Rehearsal.Status)
+		for _, c := range []format.Change{fx.Write("f", 2), fx.HardLink("f", "new"), fx.Move("f", "new"), fx.Do(format.Remove, "f")} {
+			update := format.Update{Changes: []format.Change{c}}
+			f := s.Look(new(tree.Walk), &format.Query{Ask: format.Rehearse, Update: update, Stamp: format.NewStamp(1, 3, 0)})
+			if f.Rehearsal.Status != format.Invalid {
+				t.Errorf("with a registry that %s, action %d is %q", what, c.Action, f.Rehearsal.Status)
+			}
 		}
+	}
+}
+
+func TestChangingADirectoryDoesNotCountItAgain(t *testing.T) {
+	w := newWorld(t)
+	w.expect(format.OK, w.update(1, mkdir("d"), fx.Do(format.SetAttr, "d")))
+	if count := w.stat("").Subdirs; count != 1 {
+		t.Errorf("the root counts %d directories", count)
 	}
 }
 

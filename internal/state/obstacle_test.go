@@ -104,3 +104,17 @@ func TestAnUpdateThatMeetsMoreLeasesThanItCanFindDoesNotApply(t *testing.T) {
 		t.Errorf("the file has ID %d, and %d holders are left", w.stat("a/f").ID, w.header.Holders)
 	}
 }
+
+func TestAUsersLatestWordOnTheTimeCountsUnlessAnEarlierSaidMore(t *testing.T) {
+	for _, behind := range [][2]uint64{{1, 0}, {0, 1}} {
+		w, renewed := leasedWorld(t)
+		w.epoch(w.seal(2, renewed-behind[0]), w.seal(2, renewed-behind[1]), w.seal(0, renewed))
+		w.wantClock(1, renewed, 0)
+	}
+}
+
+func TestTheClockStandsStillWithNoHolds(t *testing.T) {
+	w := newWorld(t)
+	w.epoch(w.seal(0, 1), w.seal(1, 1))
+	w.wantClock(0, 0, 0)
+}

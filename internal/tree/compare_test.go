@@ -28,7 +28,7 @@ func TestComparingInPagesVisitsEachDifferenceOnce(t *testing.T) {
 	}
 	var got []format.Tag
 	var after *format.Tag
-	for range want {
+	for page := range want {
 		Compare([2]*Walk{&w, &w}, tries, after, func(a, b *Node) bool {
 			if a == nil {
 				a = b
@@ -37,8 +37,31 @@ func TestComparingInPagesVisitsEachDifferenceOnce(t *testing.T) {
 			after = new(a.Tag())
 			return false
 		})
+		if len(got) != page+1 {
+			t.Fatalf("%d pages of one hold %d differences", page+1, len(got))
+		}
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %d differences, want %d others", len(got), len(want))
+	}
+}
+
+func TestPruningKeepsToItsBudgetAndToTheHash(t *testing.T) {
+	var w Walk
+	var trie *Node
+	for i := range byte(200) {
+		trie = w.Set(trie, format.Tag{i}, Leaf(format.Tag{i}, make([]byte, 1000)))
+	}
+	hash := trie.Hash()
+	budget := 20_000
+	trie = Prune(trie, &budget)
+	kept := 0
+	for i := range byte(200) {
+		if new(Walk).Get(trie, format.Tag{i}) != nil {
+			kept++
+		}
+	}
+	if kept == 0 || kept > 20 || trie.Hash() != hash {
+		t.Errorf("%d leaves are kept", kept)
 	}
 }

@@ -110,6 +110,12 @@ func TestEvidenceOfASplit(t *testing.T) {
 	if _, err := alarm.Check(); err != nil {
 		t.Error(err)
 	}
+	later := &split.From.Head
+	later.Generation = 1
+	later.Signature = signHead(later.Head(), 1)
+	if _, err := alarm.Check(); err == nil {
+		t.Error("heads of two generations convict")
+	}
 }
 
 func TestRevocationsSurviveAResumption(t *testing.T) {
