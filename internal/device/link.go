@@ -291,10 +291,10 @@ func (d *Device) moveOn() {
 // failAll ends the wait of every caller. Counted structures stay pending: they
 // are signed, and only a server's answer can settle them.
 func (d *Device) failAll(err error) {
+	d.gathering.fail(err) // first, or it could catch the next read of a caller that has been woken
 	for _, r := range d.reads {
 		r.fail(err)
 	}
-	d.gathering.fail(err)
 	for _, f := range d.inFlight {
 		f.update.finish(Saved{}, fmt.Errorf("%w; %w", err, ErrMayApply))
 	}
