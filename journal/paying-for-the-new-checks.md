@@ -20,9 +20,10 @@ The p99s are too noisy to rank, and no one feature explains them. The profiles w
 names 5 µs more than before, and counting reads to choose leases 2 µs. Nodes took no more than before, so the limits on users were a wrong guess. So was garbage
 collection in the load process, which no profile showed.
 
-**Names.** Tink's AES-SIV expands the AES key and allocates 1,104 bytes for each message. Tink still encrypts, but names are now opened by RFC 5297's steps, on Tink's
-CMAC and one cached AES key: 311 ns against 1,690, and 4.8 µs an operation against 8.1 with the check of the tag. That is 50 lines of a standard mode to maintain, so a test compares it with Tink at every
-length, truncation and flipped bit. Weighed on paper: a cache of opened names helps only the ten busiest clients; and leaving out SIV's own check, since the name's tag is checked anyway, removes a check.
+**Names.** Tink's AES-SIV expands the AES key and allocates 1,104 bytes for each message. Commit `bbe6023` opened names by RFC 5297's steps, on Tink's
+CMAC and one cached AES key: 311 ns against 1,690, and 4.8 µs an operation against 8.1 with the check of the tag. We removed it again. It was 50 lines of
+cryptography of our own, for one per cent of an operation's cost.
+Weighed on paper: a cache of opened names helps only the ten busiest clients; and leaving out SIV's own check, since the name's tag is checked anyway, removes a check.
 
 **Spot checks** stay as many. Each now waits up to 300 ms for a moment in which a goroutine that yields runs again at once, so that it falls outside a burst. This was not measured by itself.
 

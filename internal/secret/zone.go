@@ -39,7 +39,6 @@ type Generation struct {
 	check  format.Hash
 	// Each is derived when it is first needed: most generations never are.
 	names, roots func() *siv.AESSIV
-	nameOpener   func() *sivOpener
 	values       func() cipher.AEAD
 	digests      func() []byte
 	polynomial   func() chunker.Pol
@@ -54,7 +53,6 @@ func newGeneration(fs format.Hash, key *format.Key, s Secret) *Generation {
 	g.context = binary.BigEndian.AppendUint32(fs[:], uint32(key.Zone))
 	g.context = binary.BigEndian.AppendUint32(g.context, uint32(key.ID))
 	g.names = sync.OnceValue(func() *siv.AESSIV { return g.siv("names") })
-	g.nameOpener = sync.OnceValue(func() *sivOpener { return newSIVOpener(g.derive("names", siv.AESSIVKeySize)) })
 	g.roots = sync.OnceValue(func() *siv.AESSIV { return g.siv("roots") })
 	g.values = sync.OnceValue(func() cipher.AEAD { return newBox(g.derive("values", keySize)) })
 	g.digests = sync.OnceValue(func() []byte { return g.derive("digests", keySize) })
@@ -174,7 +172,7 @@ func (z *Zone) OpenName(sealed []byte, tag format.Tag) (string, error) {
 	if g == nil {
 		return "", ErrGarbled
 	}
-	padded := g.nameOpener().open(body, tag[:]) // if it fails, the name is empty
+	padded, _ := g.names().DecryptDeterministically(body, tag[:]) // if it fails, the name is empty
 	name := string(bytes.TrimRight(padded, "\x00"))
 	// A reader of the zone can encrypt any name under any tag.
 	if CheckName(name) != nil || z.Tag(name) != tag {
