@@ -433,6 +433,7 @@ func TestServersHoldNothingInTheClear(t *testing.T) {
 func TestAViewOutlivesARotation(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", "old"))
+	oldKey := alice.keyOf("/f")
 	view, err := bob.View(bob.ctx)
 	bob.ok(err)
 	alice.ok(alice.Revoke(alice.ctx, "carol"))
@@ -442,7 +443,7 @@ func TestAViewOutlivesARotation(t *testing.T) {
 		t.Errorf("%q, %v", data, err)
 	}
 	bob.apply(bob.file("/g", "old"))
-	if bob.keyOf("/g") != bob.keyOf("/f") {
+	if key := bob.keyOf("/g"); key == oldKey || key != bob.keyOf("/f") {
 		t.Error("the view brought back the old keys")
 	}
 }

@@ -1,6 +1,10 @@
 package sim
 
-import "forkguard.dev/forkguard/internal/format"
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
 
 // maxHomes bounds the honest devices and their copies together.
 const maxHomes = honestDevices + 2
@@ -28,7 +32,7 @@ func (w *world) clone(d *device) {
 }
 
 // judgeUnprovenCopy is given two sealed devices whose notes settled nothing.
-// That needs a fork, or another copy of the earlier one's home to have worked since.
+// That needs another copy of the earlier one's home to have worked since.
 func (w *world) judgeUnprovenCopy(a, b *device) {
 	early, late := a, b
 	if early.Standing.Size() > late.Standing.Size() {
@@ -37,6 +41,9 @@ func (w *world) judgeUnprovenCopy(a, b *device) {
 	w.require(early.restored, "P5: the sealed note of device %d, which has no copy, settles nothing", early.Device)
 	there := w.place(late).at(late.Standing.Size())
 	if !there.extends(w.place(early).at(early.Standing.Size())) {
+		last := there.devices[early.Device].last
+		byAnotherCopy := last != format.Hash{} && !slices.Contains(early.saved, last)
+		w.require(byAnotherCopy, "P5: no other copy of device %d has worked across the fork, and its note settles nothing", early.Device)
 		w.note("unproven: a copied home, across a fork")
 		return
 	}

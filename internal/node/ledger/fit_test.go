@@ -86,6 +86,20 @@ func TestACostlyUpdateIsRefusedAndCanBeReplayed(t *testing.T) {
 	}
 }
 
+// Each of these updates is within the limit, and together they would not fit in an epoch.
+func TestCostlyUpdatesInOneEntryCanBeReplayed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes hundreds of megabytes")
+	}
+	s := newStory(t)
+	strike := s.build(abuse.LargeEntries(nil))
+	before := s.Size()
+	got := s.results(strike[:1000], strike[1000:2000])
+	if !slices.Equal(got, []format.Status{format.OK, format.OK}) || s.Size() != before+2 {
+		t.Fatalf("the results are %v, in %d epochs", got, s.Size()-before)
+	}
+}
+
 func TestOneUserHasALimitedPartOfAnEntry(t *testing.T) {
 	s := newStory(t)
 	shape := abuse.LongPath(nil)
