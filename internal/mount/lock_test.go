@@ -3,10 +3,12 @@
 package mount_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -347,4 +349,34 @@ func TestSQLiteLosesNoCommittedRow(t *testing.T) {
 		}
 	}
 	t.Logf("%d rows in %v", len(stored), time.Since(began))
+}
+
+// EINTR with no signal would reach the program as the kernel's own error 512.
+func TestAWaitForALockFailsPlainlyWhenTheMountStops(t *testing.T) {
+	c := startProcesses(t, 1)
+	m := startMount(t, c.Home("alice"))
+	holder := open(t, startMount(t, c.Home("bob")).dir+"/lock", os.O_RDONLY|os.O_CREATE)
+	check(t, flock(holder, unix.LOCK_EX))
+	waiter := open(t, m.dir+"/lock", os.O_RDONLY)
+	thread := make(chan int)
+	failed := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		thread <- unix.Gettid()
+		failed <- flock(waiter, unix.LOCK_EX)
+	}()
+	state := fmt.Sprintf("/proc/self/task/%d/syscall", <-thread)
+	for call := []byte(nil); !bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_FLOCK, " ")); {
+		var err error
+		if call, err = os.ReadFile(state); err != nil {
+			cannotRun(t, err)
+		}
+	}
+	// The mount takes requests in order, so it has the first once it has answered this one.
+	wantErr(t, flock(open(t, m.dir+"/lock", os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	_, err := m.stop(syscall.SIGTERM)
+	check(t, err)
+	if err := <-failed; err != unix.ENOTCONN && err != unix.ECONNABORTED {
+		t.Errorf("the wait ended with %v", err)
+	}
 }

@@ -70,13 +70,22 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := op(ctx, n)
-	if ctx.Err() != nil && (errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
-		return fuse.EINTR
+	if ctx.Err() != nil && (err == syscall.EINTR || errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
+		return f.interrupted()
 	}
 	if err != nil {
 		err = f.walkOnceMore(h.Pid, err)
 	}
 	return f.status(err)
+}
+
+// interrupted says why a call's context has ended. EINTR is only for a caller
+// with a signal: the kernel turns it into its own error 512 in a wait for a lock.
+func (f *fileSystem) interrupted() fuse.Status {
+	if f.life.Err() != nil {
+		return fuse.Status(syscall.ENOTCONN)
+	}
+	return fuse.EINTR
 }
 
 // walkOnceMore settles what a thread is told of a directory that is gone. The
