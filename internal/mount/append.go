@@ -3,9 +3,11 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"path"
 	"syscall"
 	"time"
 
@@ -68,7 +70,7 @@ func (f *fileSystem) saveAppends(ctx context.Context, dir *node, name string) er
 // fails with ErrNotExist if there is none. The caller holds n's lock.
 func (f *fileSystem) newest(ctx context.Context, n *node) (info client.Info, err error) {
 	err = f.enter(ctx, 1, func() error {
-		if err := f.queue.drain(ctx); err != nil {
+		if err := cmp.Or(f.queue.drain(ctx), f.learnID(ctx, n)); err != nil {
 			return err
 		}
 		id := f.infoOf(n).ID
@@ -77,7 +79,7 @@ func (f *fileSystem) newest(ctx context.Context, n *node) (info client.Info, err
 			if err != nil && !isMissing(err) {
 				return err
 			}
-			// Without an ID, n stands for whatever has its name.
+			// A new file has no ID, and stands for whatever has its name.
 			if id == 0 || err == nil && info.ID == id {
 				return err
 			}
@@ -108,6 +110,11 @@ func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
 	if unixMode(&newest)&syscall.S_IFMT != syscall.S_IFREG {
 		return syscall.EEXIST // Another machine gave the new file's name to something else.
 	}
+	if n.isNew {
+		if err := f.admitToRival(n, &newest); err != nil {
+			return err
+		}
+	}
 	file, _ := f.client.OpenCached(newest)
 	var rebased *draft
 	if n.draft != nil {
@@ -131,11 +138,8 @@ func (n *node) moveTo(file *client.File, d *draft) {
 	if n.info.Tree != newest.Tree || n.info.Version != newest.Version {
 		n.markPagesStale()
 	}
-	if n.isNew {
-		// Another machine created it first, and has chosen its owner and mode.
-		n.isNew = false
-		n.unsaved = client.Attr{ModTime: n.unsaved.ModTime}
-	}
+	n.isNew = false
+	n.openings = nil
 	n.info = newest
 	n.file = file
 	n.draft = d
@@ -179,8 +183,9 @@ func (d *draft) rebase(ctx context.Context, base *client.File) (*draft, error) {
 }
 
 // followAppends lets an open file grow if another machine has appended to it.
-// Any other change leaves it with the version that it has. A call with a
-// descriptor is promised nothing newer, so this neither waits long nor fails.
+// Until then, any other change leaves it with the version that it has. From then on
+// it is a log, whose reader must also see it truncated. A call with a descriptor is
+// promised nothing newer, so this neither waits long nor fails.
 func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 	f.mu.Lock()
 	due := n.opens > 0 && n.draft == nil && !n.gone && time.Since(n.checked) >= followInterval
@@ -190,40 +195,80 @@ func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 	}
 	n.checked = time.Now()
 	old := n.info
+	isLog := n.grew
 	f.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
-	longer := f.longerVersion(ctx, n, old)
-	if longer == nil {
+	newer := f.newerVersion(ctx, n, old)
+	if newer == nil || !isLog && !f.extends(ctx, newer, old) {
 		return
 	}
 	_ = n.with(ctx, func() error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if n.draft == nil && n.info.Tree == old.Tree {
-			n.moveTo(longer, nil)
+			n.moveTo(newer, nil)
+			n.grew = true
 		}
 		return nil
 	})
 }
 
-// longerVersion returns the newest version of n if that is old with more at its end, or nil.
-func (f *fileSystem) longerVersion(ctx context.Context, n *node, old client.Info) *client.File {
+// newerVersion returns the newest version of n if its content is not that of old, or nil.
+func (f *fileSystem) newerVersion(ctx context.Context, n *node, old client.Info) *client.File {
 	var newest client.Info
 	err := f.enter(ctx, 1, func() (err error) {
-		newest, err = f.source().stat(ctx, f.pathOf(n), false)
+		newest, err = f.trace(ctx, n, inode(&old))
 		return err
 	})
-	if err != nil || inode(&newest) != inode(&old) || newest.Size <= old.Size || newest.Epoch < old.Epoch {
+	if err != nil || newest.Tree == old.Tree || newest.Epoch < old.Epoch {
 		return nil
 	}
 	f.adopt(&newest)
-	longer := f.client.OpenInfo(newest)
-	if appended, _ := longer.HasPrefix(ctx, f.client.OpenInfo(old)); !appended {
-		return nil
+	return f.client.OpenInfo(newest)
+}
+
+// extends reports whether newer is old with more at its end.
+func (f *fileSystem) extends(ctx context.Context, newer *client.File, old client.Info) bool {
+	if newer.Info().Size <= old.Size {
+		return false
 	}
-	return longer
+	appended, _ := newer.HasPrefix(ctx, f.client.OpenInfo(old))
+	return appended
+}
+
+// trace returns the entry of an open file with an inode number. It finds one that was
+// renamed within its directory, as logs are. The caller is inside the gate.
+func (f *fileSystem) trace(ctx context.Context, n *node, number uint64) (client.Info, error) {
+	f.mu.Lock()
+	at := cmp.Or(n.rotatedTo, n.path())
+	dir := path.Dir(n.path())
+	untraced := n.untraced
+	f.mu.Unlock()
+	info, err := f.source().stat(ctx, at, false)
+	if err != nil && !isMissing(err) || err == nil && inode(&info) == number {
+		return info, err
+	}
+	if untraced {
+		return client.Info{}, client.ErrNotExist
+	}
+	at = ""
+	for entry, err := range f.source().list(ctx, dir) {
+		if err == nil && inode(&entry) == number {
+			at = path.Join(dir, entry.Name)
+			info = entry
+			break
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.rotatedTo = at
+	n.untraced = at == ""
+	if n.untraced {
+		return client.Info{}, client.ErrNotExist
+	}
+	return info, nil
 }
 
 // markPagesStale records that n's content has changed behind the kernel's back.

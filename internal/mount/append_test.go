@@ -209,3 +209,34 @@ func TestAnInterruptedAppendIsNotSavedTwice(t *testing.T) {
 	run(t, root, "sync log")
 	wantFile(t, root+"/log", "line\n")
 }
+
+// A reader must get the last lines of a log that is rotated before it looks again.
+func TestADescriptorFollowsALogThatWasRenamed(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "first\n")
+	reader := open(t, a+"/log", os.O_RDONLY)
+	run(t, b, "mv log log.1; echo other >log; echo last >>log.1")
+	await(t, "the file to grow", func() bool {
+		info, err := reader.Stat()
+		check(t, err)
+		return info.Size() > 6
+	})
+	wantContent(t, reader, "first\nlast\n")
+}
+
+func TestADescriptorFollowsALogThatIsTruncated(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "")
+	reader := open(t, a+"/log", os.O_RDONLY)
+	for _, step := range [][2]string{{"echo first >>log", "first\n"}, {": >log; echo new >>log", "new\n"}} {
+		run(t, b, step[0])
+		await(t, "the size to change", func() bool {
+			info, err := reader.Stat()
+			check(t, err)
+			return info.Size() == int64(len(step[1]))
+		})
+		wantContent(t, reader, step[1])
+	}
+}

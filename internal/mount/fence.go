@@ -125,8 +125,21 @@ func (n *node) addFences(ctx context.Context) {
 // lostItsLock reports whether the draft can never be saved. The caller holds mu.
 func (d *draft) lostItsLock() bool { return slices.ContainsFunc(d.fences, (*fileLock).lost) }
 
+// collectMapped has the kernel hand over what was written through a shared mapping
+// of l's file, which it does for pages that it is told to drop.
+func (f *fileSystem) collectMapped(l *fileLock) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	exclusive := slices.ContainsFunc(l.ranges, func(r client.Range) bool { return r.Exclusive })
+	if exclusive && l.node.writers > 0 {
+		l.node.markPagesStale()
+		f.awaitFreshPages(l.node)
+	}
+}
+
 // saveUnder saves the drafts that were written under l, and all deferred changes.
 func (f *fileSystem) saveUnder(ctx context.Context, l *fileLock) error {
+	f.collectMapped(l)
 	written := map[*node]bool{}
 	f.mu.Lock()
 	for _, h := range f.handles {

@@ -45,7 +45,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if n.refused {
 				return syscall.ESTALE // it shows what was never saved
 			}
-			f.open(n, in.Pid, in.Flags, out)
+			f.open(n, caller(in.Caller), in.Flags, out)
 			return nil
 		}
 		if !truncate {
@@ -83,11 +83,16 @@ func (f *fileSystem) prepareWriting(ctx context.Context, n *node, thread uint32)
 	if n.draft != nil || err == nil && n.shows(&newest) {
 		return nil
 	}
+	return f.reopen(thread, at)
+}
+
+// reopen has the kernel look a name up again for a thread's open. The caller holds mu.
+func (f *fileSystem) reopen(thread uint32, at string) error {
 	if f.reopening == nil || len(f.reopening) > maxThreads {
 		f.reopening = map[uint32]string{}
 	}
 	f.reopening[thread] = at
-	return syscall.ESTALE // The kernel looks the name up again.
+	return syscall.ESTALE
 }
 
 // saved returns a reader of n's saved version. The caller holds mu, and n has no draft.
@@ -312,5 +317,8 @@ func (f *fileSystem) rest(n *node) {
 		n.refused = true
 	}
 	n.file = nil
+	n.grew = false
+	n.rotatedTo = ""
+	n.untraced = false
 	f.collect(n)
 }

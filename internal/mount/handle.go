@@ -21,8 +21,9 @@ type handle struct {
 }
 
 // open gives the kernel a new handle on n. The caller holds mu.
-func (f *fileSystem) open(n *node, opener, flags uint32, out *fuse.OpenOut) {
-	h := handle{node: n, opener: opener, writes: wanted(flags)&fuse.W_OK != 0}
+func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) {
+	n.noteOpening(who, flags)
+	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
 	h.direct = h.writes && flags&syscall.O_APPEND != 0
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
@@ -30,7 +31,7 @@ func (f *fileSystem) open(n *node, opener, flags uint32, out *fuse.OpenOut) {
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if h.writes {
 		n.writers++
-	} else if kernel.Thread(opener).IsOurs() {
+	} else if kernel.Thread(who.Pid).IsOurs() {
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}

@@ -172,6 +172,9 @@ func (f *fileSystem) permitLink(ctx context.Context, who caller, n *node) error 
 }
 
 func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *fuse.EntryOut) error {
+	if err := f.learnID(ctx, n); err != nil {
+		return err
+	}
 	f.mu.Lock()
 	change := client.Link(n.path(), path.Join(dir.path(), name))
 	id := n.info.ID

@@ -211,7 +211,7 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 		return err
 	}
 	f.noteHolder(l, in)
-	err := f.showNewest(ctx, n)
+	err := cmp.Or(f.showNewest(ctx, n), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		go f.unlock(f.life, l, r) // The program is told that it has no lock.
 	}
@@ -339,12 +339,18 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, w
 	return err
 }
 
+// isBlocked reports whether what is held on this mount keeps l from having r. The caller holds mu.
+func (f *fileSystem) isBlocked(n *node, l *fileLock, r client.Range) bool {
+	_, blocked := f.conflict(n, l.key, r)
+	return blocked || f.joinsWALElsewhere(l, r)
+}
+
 // take asks for r once, and fails with EAGAIN if another owner is in the way. If
 // that owner is on this mount, the channel is closed when any lock is next released.
 func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, ask func(context.Context, client.Range) error) (<-chan struct{}, error) {
 	f.mu.Lock()
 	n := l.node
-	_, blocked := f.conflict(n, l.key, r)
+	blocked := f.isBlocked(n, l, r)
 	released := f.lockReleased
 	f.mu.Unlock()
 	if blocked {
@@ -360,7 +366,7 @@ func (f *fileSystem) take(ctx context.Context, l *fileLock, r client.Range, ask 
 
 	// The answer may have shown that another owner's lock is lost.
 	f.mu.Lock()
-	_, blocked = f.conflict(n, l.key, r)
+	blocked = f.isBlocked(n, l, r)
 	released = f.lockReleased
 	added := []client.Range{r}
 	for _, held := range l.ranges {

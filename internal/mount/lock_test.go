@@ -380,3 +380,22 @@ func TestAWaitForALockFailsPlainlyWhenTheMountStops(t *testing.T) {
 		t.Errorf("the wait ended with %v", err)
 	}
 }
+
+func TestReleasingALockSavesWhatWasWrittenThroughAMapping(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/count", "0")
+	files := []*os.File{open(t, a+"/count", os.O_RDWR), open(t, b+"/count", os.O_RDWR)}
+	var mappings [][]byte
+	for _, f := range files {
+		memory, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		check(t, err)
+		defer unix.Munmap(memory)
+		mappings = append(mappings, memory)
+	}
+	for i := range 6 {
+		check(t, flock(files[i%2], unix.LOCK_EX))
+		mappings[i%2][0]++
+		check(t, flock(files[i%2], unix.LOCK_UN))
+	}
+	wantFile(t, b+"/count", "6")
+}

@@ -142,8 +142,14 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			}
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.open(f.nodes[out.NodeId], in.Pid, in.Flags, &out.OpenOut)
+			f.open(f.nodes[out.NodeId], caller(in.Caller), in.Flags, &out.OpenOut)
 			return nil
+		}
+		replaces := in.Flags&(syscall.O_TRUNC|syscall.O_APPEND) == syscall.O_TRUNC
+		if !replaces {
+			if err := f.confirmAbsent(ctx, dir, name, in.Pid); err != nil {
+				return err
+			}
 		}
 		chooseInode(&info)
 		f.mu.Lock()
@@ -156,10 +162,10 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		dir.created = time.Now()
 		n.draft = f.newDraft(n)
 		n.draft.positioned = in.Flags&syscall.O_APPEND == 0
-		n.unsaved = attrOf(info)
+		n.draft.truncated = replaces
 		n.isNew = true
 		n.addFences(ctx)
-		f.open(n, in.Pid, in.Flags, &out.OpenOut)
+		f.open(n, caller(in.Caller), in.Flags, &out.OpenOut)
 		n.introduce(&out.EntryOut)
 		return nil
 	})

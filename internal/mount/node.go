@@ -56,11 +56,17 @@ type node struct {
 	draft          *draft       // set while there is something to save; written under both locks
 	unsaved        client.Attr  // attributes to save with the draft
 	isNew          bool         // the draft is of a file that has no entry yet
+	openings       []opening    // who has opened it while it was new
 	refused        bool         // the last save failed, and the program was told
 	appended       bool         // the draft holds appended bytes, and nothing else
 	ticket         *ticket      // its last deferred change
 	timer          *time.Timer  // will save them
 	checked        time.Time    // when info was last known to be of the newest version
+
+	// Of a file that is open while other machines append to it.
+	grew      bool   // it has followed them
+	rotatedTo string // the name that one of them has given it
+	untraced  bool   // it has left its directory
 
 	hasPages                  bool // the kernel may have cached some of the content
 	pagesMarked, pagesDropped int  // how often those became stale, and were dropped

@@ -40,11 +40,15 @@ func lstat(t *testing.T, path string) (st unix.Stat_t) {
 	return st
 }
 
-// eachMode runs a test on a new mount in every mode.
+// eachMode runs a test on a new mount in every mode. Root's mounts let other users in.
 func eachMode(t *testing.T, test func(t *testing.T, root, other string)) {
+	eachModeWith(t, os.Geteuid() == 0, test)
+}
+
+func eachModeWith(t *testing.T, allowOther bool, test func(t *testing.T, root, other string)) {
 	t.Parallel()
 	for mode, options := range modes {
-		options.AllowOther = os.Geteuid() == 0
+		options.AllowOther = allowOther
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			root, other := twoMounts(t, options, mount.Options{})
@@ -55,13 +59,22 @@ func eachMode(t *testing.T, test func(t *testing.T, root, other string)) {
 
 func TestStrangerDropsSetuidOnlyByWriting(t *testing.T) {
 	needRoot(t)
-	eachMode(t, func(t *testing.T, root, _ string) {
+	test := func(t *testing.T, root, _ string) {
 		name := root + "/f"
 		check(t, errors.Join(unix.Mknod(name, unix.S_IFREG, 0), unix.Chmod(name, 0o4777)))
 		wantErr(t, as(1000, func() error { return unix.Chown(name, -1, -1) }), unix.EPERM)
+		reader := int(open(t, name, os.O_RDONLY).Fd())
+		wantErr(t, as(1000, func() error { return unix.Fchown(reader, -1, -1) }), unix.EPERM)
 		// While the file is open for writing, the same request may also come before a write.
 		fd := int(open(t, name, os.O_WRONLY).Fd())
-		as(1000, func() error { return unix.Fchown(fd, -1, -1) })
+		for _, chown := range []func() error{
+			func() error { return unix.Chown(name, -1, -1) },
+			func() error { return unix.Fchown(fd, -1, -1) },
+		} {
+			if err := as(1000, chown); err != nil {
+				wantErr(t, err, unix.EPERM)
+			}
+		}
 		if mode := lstat(t, name).Mode & 0o7777; mode != 0o4777 {
 			t.Fatalf("after chown the mode is %o", mode)
 		}
@@ -69,7 +82,9 @@ func TestStrangerDropsSetuidOnlyByWriting(t *testing.T) {
 		if mode := lstat(t, name).Mode & 0o7777; mode != 0o777 {
 			t.Fatalf("after a write the mode is %o", mode)
 		}
-	})
+	}
+	t.Run("shared", func(t *testing.T) { eachModeWith(t, true, test) })
+	t.Run("private", func(t *testing.T) { eachModeWith(t, false, test) })
 }
 
 // Setgid without group execute is no privilege, and a member of the group keeps it.

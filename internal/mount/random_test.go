@@ -39,10 +39,13 @@ func TestAgainstLocalDirectory(t *testing.T) {
 		steps /= 4
 	}
 	defer syscall.Umask(syscall.Umask(0))
-	variants := map[string]mount.Options{"private": {}}
+	variants := map[string]mount.Options{}
 	for mode, options := range modes {
-		options.AllowOther = os.Geteuid() == 0
 		variants[mode] = options
+		if os.Geteuid() == 0 {
+			options.AllowOther = true
+			variants[mode+"-shared"] = options
+		}
 	}
 	for mode, options := range variants {
 		for seed := range uint64(*seeds) {
@@ -55,7 +58,6 @@ func TestAgainstLocalDirectory(t *testing.T) {
 				for _, s := range sides {
 					check(t, os.Mkdir(s.root, 0o777))
 					s.source.Seed(seed, uint64(mode[0]))
-					s.opensDirs = options.AllowOther
 					s.Rand = rand.New(&s.source)
 					defer s.closeAll()
 				}
@@ -65,7 +67,9 @@ func TestAgainstLocalDirectory(t *testing.T) {
 					op, want, wantErr := sides[0].step(false)
 					_, got, gotErr := sides[1].step(false)
 					history = append(history, op+" = "+want)
-					if got != want && errors.Is(wantErr, fs.ErrPermission) && gotErr != nil {
+					// A private mount does not check the way to a directory that is open.
+					unchecked := !options.AllowOther && errors.Is(wantErr, syscall.EACCES) && sides[0].namedAnOpenDir()
+					if got != want && errors.Is(wantErr, fs.ErrPermission) && (gotErr != nil || unchecked) {
 						// Of a call that is wrong in two ways, POSIX lets either be
 						// reported. Root is told of the other one, if there is one.
 						sides[0].source = before
@@ -117,9 +121,21 @@ type side struct {
 	source rand.PCG
 	root   string
 	files  [4]int // descriptors; 0 if closed
-	// opensDirs is off for a private mount, which does not check the way to an open directory.
-	opensDirs bool
-	said      []any // the arguments of this step
+	said   []any  // the arguments of this step
+	named  string // its last path, if it has one
+}
+
+func (s *side) namedAnOpenDir() bool {
+	var named, open unix.Stat_t
+	if unix.Stat(s.named, &named) != nil || named.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return false
+	}
+	for _, fd := range s.files {
+		if fd != 0 && unix.Fstat(fd, &open) == nil && open.Ino == named.Ino {
+			return true
+		}
+	}
+	return false
 }
 
 func pick[T any](s *side, from ...T) T {
@@ -129,7 +145,8 @@ func pick[T any](s *side, from ...T) T {
 }
 
 func (s *side) path() string {
-	return s.root + "/" + pick(s, "", "", "", "a/", "a/", "b/", "a/b/") + pick(s, "a", "b", "c", "d")
+	s.named = s.root + "/" + pick(s, "", "", "", "a/", "a/", "b/", "a/b/") + pick(s, "a", "b", "c", "d")
+	return s.named
 }
 
 func (s *side) slot() *int { return &s.files[pick(s, 0, 1, 2, 3)] }
@@ -178,6 +195,7 @@ func (s *side) step(asRoot bool) (call, outcome string, err error) {
 		defer unix.Setfsgid(0)
 		defer unix.Setfsuid(0)
 	}
+	s.named = ""
 	op := operations[s.IntN(len(operations))]
 	result, err := op.do(s)
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
@@ -197,11 +215,7 @@ func openOne(s *side) (any, error) {
 			return nil, err
 		}
 	}
-	path, mode := s.path(), s.mode()
-	if info, err := os.Stat(path); err == nil && info.IsDir() && !s.opensDirs {
-		flags |= unix.O_TRUNC // This makes the open fail.
-	}
-	fd, err := unix.Open(path, flags, mode)
+	fd, err := unix.Open(s.path(), flags, s.mode())
 	*slot = max(fd, 0)
 	return nil, err
 }

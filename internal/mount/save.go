@@ -39,6 +39,9 @@ func isElsewhere(err error) bool {
 // returns its path. If another machine has removed it, the path is empty and
 // nothing is saved, as with any unlinked file.
 func (f *fileSystem) update(ctx context.Context, n *node, change func(at string) client.Change) (at string, saved client.Saved, err error) {
+	if err := f.learnID(ctx, n); err != nil {
+		return "", saved, err
+	}
 	f.mu.Lock()
 	at = n.path()
 	info := n.info
@@ -192,6 +195,9 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 	f.mu.Lock()
 	n.recordHoles(content)
 	attr := n.unsaved
+	if n.isNew {
+		attr = attrOf(n.info)
+	}
 	attr.ChangeTime = new(n.info.ChangeTime) // Programs have seen it already.
 	f.mu.Unlock()
 	saved, err := f.commit(ctx, n, content, attr)
@@ -235,6 +241,7 @@ func (n *node) dropDraft() {
 	n.file = nil
 	n.unsaved = client.Attr{}
 	n.isNew = false
+	n.openings = nil
 	n.refused = false
 	n.appended = false
 }
@@ -265,15 +272,8 @@ func (f *fileSystem) saveNew(ctx context.Context, n *node, write func(at string)
 	if !errors.Is(err, client.ErrExist) {
 		return outcome{id: id, version: id, epoch: epoch}, err
 	}
-	// Another machine has made it meanwhile.
-	if n.draft.merges() {
-		return outcome{}, errBehind
-	}
-	if n.draft.size == 0 {
-		return outcome{}, nil // A touch must not empty it.
-	}
-	saved, err := f.apply(ctx, change)
-	return outcome{version: saved.Version(0), epoch: saved.Epoch}, err
+	n.draft.yieldName() // Another machine has made it meanwhile.
+	return outcome{}, errBehind
 }
 
 // create saves a new file, which may share its update with others.
