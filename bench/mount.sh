@@ -3,18 +3,21 @@
 # fsync on), all on this machine and in one run, and prints a Markdown table of
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
 # with the worst in brackets. Each time also goes to standard error as soon as
-# it is known, for one run takes over six minutes.
-# SYSTEMS and PARTS choose columns and rows, and any part can run alone. Keep
-# the parts in the order below.
+# it is known, for one run takes about four minutes. Every result is checked.
 #
-# Run it as root, with 30 GB free under TMPDIR:
+# SYSTEMS and PARTS choose columns and rows, and any part can run alone. Not
+# chosen by default are the system "build" (--stale 10s --writeback) and the
+# parts "crowd", "compile", "large" and "memory".
+#
+# Run it as root, with 5 GB free under TMPDIR (30 GB for "large"). It fetches
+# two packages with npm, and what they depend on.
 #   apt-get install glusterfs-server glusterfs-client moosefs-master \
-#     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc
+#     moosefs-chunkserver moosefs-client fuse3 iproute2 git make gcc npm python3-pip
 #   bench/mount.sh
 #   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
 set -euo pipefail
-: "${SYSTEMS:=default build gluster moosefs local}" # the first two are Forkguard's modes
-: "${PARTS:=one many crowd tree go make large}"
+: "${SYSTEMS:=default writeback gluster moosefs local}" # the first two are Forkguard's modes
+: "${PARTS:=one many untar clone status far checkout go npm node python}"
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"
 repo=$(cd "$(dirname "$0")/.." && pwd)
 
@@ -24,28 +27,93 @@ table() {
   cut -f1 "$top/results" | awk '!seen[$0]++' | while read -r name; do
     printf '| %s |' "$name"
     for system in $SYSTEMS; do
-      grep -F "$name	$system	" "$top/results" | cut -f3 | sort -g |
-        awk '{ t[NR] = $1 } END { printf " %.2f", (t[int((NR + 1) / 2)] + t[int(NR / 2) + 1]) / 2; if (NR > 1) printf " (%.2f)", t[NR]; printf " |" }'
+      awk -F'\t' -v name="$name" -v who="$system" '$1 == name && $2 == who { print $3 }' "$top/results" | sort -g |
+        awk '
+          function show(x) { return sprintf(x < 1 ? "%.3f" : "%.2f", x) }
+          { t[NR] = $1 }
+          END {
+            if (NR > 0) printf " %s", show((t[int((NR + 1) / 2)] + t[int(NR / 2) + 1]) / 2)
+            if (NR > 1) printf " (%s)", show(t[NR])
+            printf " |"
+          }'
     done
     echo
   done
 }
 
+chosen() { [[ " $PARTS " == *" $1 "* ]]; }
+
+# The tree is a git checkout of the sources that Go needs to build net/http. Its
+# branch "edited" changes every third file of them.
+make_tree() {
+  local root git=(git -C tree -c user.name=bench -c user.email=bench@example.com -c gc.auto=0 -c maintenance.auto=false)
+  root=$(go -C "$repo" env GOROOT)
+  mkdir tree
+  { CGO_ENABLED=0 go -C "$repo" list -deps net/http && echo runtime/cgo; } |
+    (cd "$root" && xargs -I@ find src/@ -maxdepth 1 -type f ! -name '*_test.go' && ls VERSION go.env src/go.mod src/vendor/modules.txt) |
+    tar -C "$root" -cT- | tar -C tree -x
+  ln -s "$root/pkg" tree/pkg
+  chmod -R u+w tree
+  "${git[@]}" init -qb main
+  "${git[@]}" add .
+  "${git[@]}" commit -qm tree
+  "${git[@]}" checkout -qb edited
+  find tree/src -name '*.go' | sort | awk 'NR % 3 == 0' | xargs sed -i '$a// edited'
+  "${git[@]}" commit -qam edited
+  "${git[@]}" checkout -q main
+  "${git[@]}" gc -q
+  tar -cf tree.tar tree
+}
+
+npm_ci='npm ci --offline --cache "$top/npm-cache" --ignore-scripts --no-audit --no-fund --no-update-notifier'
+
+# This leaves a lock file and a cache, so that "npm ci" needs no network.
+make_app() {
+  mkdir app
+  echo '{}' >app/package.json
+  (cd app && npm install --cache "$top/npm-cache" --before 2025-06-01 --omit-lockfile-registry-resolved=false \
+    --ignore-scripts --no-audit --silent eslint@8.57.1 express@4.21.2)
+  (cd app && eval "$npm_ci" >/dev/null)
+  tar -cf app.tar app
+}
+
+# Python loads a copy of pip, which is compiled already.
+make_python() {
+  python=$(python3 -c 'import sys; print(sys.executable)')
+  mkdir python
+  cp -r "$("$python" -c 'import pip; print(pip.__path__[0])')" python
+  "$python" -m compileall -qf python
+  tar -cf python.tar python
+}
+
+make_zstd() {
+  mkdir zstd
+  cp "$(go -C "$repo" list -m -f '{{.Dir}}' github.com/DataDog/zstd)"/*.[chS] zstd
+  printf 'libzstd.a: $(patsubst %%.c,%%.o,$(wildcard *.c))\n\t$(AR) rcs $@ $^\n' >zstd/Makefile
+  tar -cf zstd.tar zstd
+}
+
 # Every server, address and mount lives in namespaces that end with its run. Each
-# run starts on empty disks: Forkguard keeps what is removed, 15 GB a run.
+# run starts on empty disks, since Forkguard keeps what is removed.
 if [ -z "${work:-}" ]; then
   top=$(mktemp -d)
   trap '[ $? = 0 ] || tail "$top"/run/*.log >&2 || true; rm -rf "$top"' EXIT
   echo "building" >&2
-  (cd "$repo" && go build -o "$top/bin/" ./cmd/forkguard ./bench/smallfiles)
-  zstd=$(cd "$repo" && go list -m -f '{{.Dir}}' github.com/DataDog/zstd)
+  (cd "$repo" && go build -o "$top/bin/" ./cmd/forkguard ./bench/smallfiles ./bench/far)
+  PATH=$top/bin:$(go -C "$repo" env GOROOT)/bin:$PATH
+  cd "$top"
+  make_tree
+  if chosen npm || chosen node; then make_app; fi
+  if chosen python; then make_python; fi
+  if chosen compile; then make_zstd; fi
   for run in $(seq "$RUNS"); do
     echo "run $run of $RUNS, at a load of $(cut -d' ' -f1 /proc/loadavg)" >&2
     mkdir "$top/run"
-    PATH=$top/bin:$PATH work=$top/run zstd=$zstd unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$0"
+    top=$top work=$top/run python=${python:-} unshare --net --mount --uts --pid --fork --kill-child --mount-proc "$repo/bench/mount.sh"
     rm -rf "$top/run"
   done
-  table
+  [ ! -f results ] || table
+  if chosen memory; then go -C "$repo" test ./internal/mount -v -timeout 1h -run TestMemoryWhileWalking -full; fi
   exit
 fi
 cd "$work"
@@ -59,14 +127,16 @@ await() {
   return 1
 }
 
-start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,build; }
+start_forkguard() { [ -d cluster ] || forkguard dev up cluster --nodes 3 --users default,writeback,build; }
 start_default() { start_forkguard; }
+start_writeback() { start_forkguard; }
 start_build() { start_forkguard; }
 mount_forkguard() {
   rm -rf "cluster/users/$1/cache"
-  forkguard mount --home "cluster/users/$1" "mnt/$1" "${@:2}" &
+  ${distance:-} forkguard mount --home "cluster/users/$1" "mnt/$1" "${@:2}" &
 }
 mount_default() { mount_forkguard default; }
+mount_writeback() { mount_forkguard writeback --writeback; }
 mount_build() { mount_forkguard build --stale 10s --writeback; }
 
 start_gluster() {
@@ -127,10 +197,41 @@ row() {
     local began=$EPOCHREALTIME
     (cd "mnt/$system/$system" && eval "$3" >/dev/null && sync .) ||
       { echo "$system failed at: $1" >&2 && exit 1; }
-    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $EPOCHREALTIME - $began }" | tee -a ../results >&2
+    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $EPOCHREALTIME - $began }" | tee -a "$top/results" >&2
   done
 }
 warm() { :; }
+
+# everywhere runs a command in each system's directory, all at once and untimed.
+everywhere() {
+  local system job jobs=()
+  for system in $SYSTEMS; do
+    (cd "mnt/$system/$system" && eval "$1" >&2 && sync . || { echo "$system failed at: $1" >&2 && exit 1; }) &
+    jobs+=($!)
+  done
+  for job in "${jobs[@]}"; do wait "$job"; done
+}
+
+# check tests what the servers have, so it begins with empty caches.
+check() {
+  for system in $SYSTEMS; do remount "$system"; done
+  everywhere "$1"
+}
+
+# need unpacks an input, unless an earlier part has left it there.
+need() { everywhere "[ -d $1 ] || tar -xf $top/$1.tar"; }
+
+# cold_and_warm NAME COMMAND times a command that only reads. A warm run comes
+# 2 s after another, when the peers no longer trust their caches unasked.
+cold_and_warm() {
+  row "$1 after a remount" remount "$2"
+  warm_row "$1, warm" "$2"
+}
+warm_row() {
+  local command=$2
+  run_and_pause() { (cd "mnt/$1/$1" && eval "$command" >/dev/null) && sleep 2; }
+  row "$1" run_and_pause "$command"
+}
 
 small() {
   local command="smallfiles -files $FILES -threads $2 -dirs $3"
@@ -141,52 +242,87 @@ part_one() { small "1 thread" 1 1; }
 part_many() { small "32 threads, a directory each" 32 32; }
 part_crowd() { small "32 threads, one directory" 32 1; }
 
-# The tree is a git checkout of Go's standard library and of zstd's C sources.
-make_tree() {
-  mkdir -p tree/zstd
-  tar -C "$(go env GOROOT)" -c --exclude=testdata --exclude='*_test.go' --exclude=src/cmd src VERSION go.env | tar -C tree -x
-  cp "$zstd"/*.[chS] tree/zstd
-  printf 'libzstd.a: $(patsubst %%.c,%%.o,$(wildcard *.c))\n\t$(AR) rcs $@ $^\n' >tree/zstd/Makefile
-  ln -s "$(go env GOROOT)/pkg" tree/pkg
-  chmod -R u+w tree
-  git -C tree init -q
-  git -C tree add .
-  git -C tree -c user.name=bench -c user.email=bench@example.com -c gc.auto=0 -c maintenance.auto=false commit -qm tree
-  git -C tree gc -q
-  tar -cf tree.tar tree
+part_untar() {
+  row "untar $(tar -tf "$top/tree.tar" | wc -l) entries" warm "tar -xf $top/tree.tar"
+  check "tar --compare -f $top/tree.tar"
 }
 
-# need_tree stands in for part_tree, on all systems at once and untimed.
-need_tree() {
-  [ ! -d tree ] || return 0
-  make_tree
-  printf '%s\n' $SYSTEMS | xargs -P0 -I@ sh -c 'tar -C mnt/@/@ -xf tree.tar && sync mnt/@/@'
+clone="git clone -q file://$top/tree clone"
+status='changes=$(git -C clone status --porcelain) && test -z "$changes"'
+need_clone() { everywhere "[ -d clone ] || $clone"; }
+
+part_clone() {
+  row "git clone, $(git -C "$top/tree" ls-files | wc -l) files" warm "$clone"
+  check "diff -r --no-dereference --exclude=.git $top/tree clone"
 }
 
-part_tree() {
-  make_tree
-  local status='test -z "$(git -C tree status --porcelain)"'
-  row "untar $(tar -tf tree.tar | wc -l) entries" warm "tar -xf $work/tree.tar"
-  row "first git status, which reads every file" remount "$status"
-  row "git status after a remount" remount "$status"
-  pause() { git -C "mnt/$1/$1/tree" status >/dev/null && sleep 2; }
-  row "git status again, 2 s later" pause "$status"
+# Git reads again any file that is as new as its index, until a later status has
+# written the index anew.
+settle_clone() {
+  need_clone
+  everywhere "sleep 1 && $status"
 }
+
+part_status() {
+  settle_clone
+  cold_and_warm "git status" "$status"
+}
+
+# Only Forkguard's default mode is measured from afar, beside its own row above.
+part_far() {
+  local nodes SYSTEMS=default
+  settle_clone
+  nodes=$(forkguard --home cluster/users/default node list | sed -n 's/.*@//p' | paste -sd,)
+  distance="far -delay 20ms -to $nodes" remount default
+  warm_row "git status, warm, 20 ms away" "$status"
+  remount default
+}
+
+part_checkout() {
+  local changed
+  changed=$(git -C "$top/tree" diff --name-only edited | wc -l)
+  settle_clone
+  row "git checkout, $changed files" warm "git -C clone checkout -q edited"
+  check "$status && test \$(grep -rlx '// edited' clone/src | wc -l) = $changed"
+}
+
+build='GOROOT=$PWD/tree GOCACHE=$PWD/cache GOTOOLCHAIN=local CGO_ENABLED=0 go build'
 
 part_go() {
-  need_tree
-  local build='GOROOT=$PWD/tree GOCACHE=$PWD/cache CGO_ENABLED=0 go build net/http'
-  row "go build net/http, its cache on the mount" remount "$build"
-  row "go build with nothing to do" warm "$build"
-  row "go build after a remount, its cache warm" remount "$build"
-  edit() { echo 'func edited() {}' >>"mnt/$1/$1/tree/src/net/http/status.go"; }
-  row "go build after editing one file" edit "$build"
+  need tree
+  everywhere "$build net/http"
+  # With -v, go names each package that it compiles.
+  cold_and_warm "go build with nothing to do" "compiled=\$($build -v net/http 2>&1) && test -z \"\$compiled\""
 }
 
-part_make() {
-  need_tree
-  row "make -j8 of zstd" remount "make -j8 -C tree/zstd"
+part_compile() {
+  need tree
+  need zstd
+  everywhere "rm -rf cache"
+  row "go build net/http, its cache on the mount" remount "$build net/http"
+  edit() { echo 'func edited() {}' >>"mnt/$1/$1/tree/src/net/http/status.go"; }
+  row "go build after editing one file" edit "$build net/http"
+  row "make -j8 of zstd" remount "make -j8 -C zstd"
 }
+
+part_npm() {
+  everywhere "rm -rf app && mkdir app && cp $top/app/package*.json app"
+  row "npm ci, $(find "$top/app/node_modules" | wc -l) entries" warm "cd app && $npm_ci"
+  check "diff -r --no-dereference $top/app app"
+}
+
+part_node() {
+  need app
+  cold_and_warm "load eslint and express in Node" "cd app && node -e 'require(\"express\")(); new (require(\"eslint\").Linter)().getRules()'"
+}
+
+part_python() {
+  need python
+  cold_and_warm "load pip in Python" \
+    "cd python && $python -Bc 'import os, pip._internal.commands.install as m; assert m.__file__.startswith(os.getcwd())'"
+}
+
+part_memory() { :; } # It has a cluster of its own, and follows the table.
 
 part_large() {
   for system in $SYSTEMS; do

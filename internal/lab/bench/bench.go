@@ -60,7 +60,7 @@ func (c Config) ParsePeer(text string) (Peer, error) {
 		return Peer{}, fmt.Errorf("a peer is etcd=HOST:PORT,... or NAME=DIRECTORY, not %q", text)
 	}
 	if name == "etcd" {
-		return Peer{name, target.Etcd{Addrs: strings.Split(where, ","), Dial: delayed(c.Delay)}, "It verifies nothing, and cannot rename a directory."}, nil
+		return Peer{name, target.Etcd{Addrs: strings.Split(where, ","), Dial: Delayed(c.Delay)}, "It verifies nothing, and cannot rename a directory."}, nil
 	}
 	_, err := os.ReadDir(where)
 	return Peer{name, target.NewDirectory(where), "It verifies nothing. All users share one mount and its caches, and only writes are synced."}, err
@@ -122,7 +122,7 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 	if s.work == "" {
 		c.Root = roots[0]
 	}
-	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: delayed(c.Delay), NoLeases: c.NoLeases}
+	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: Delayed(c.Delay), NoLeases: c.NoLeases}
 	if s.cluster != nil {
 		c.Servers = s.cluster
 	}

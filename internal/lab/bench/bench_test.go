@@ -82,7 +82,7 @@ func TestDelayIsAddedToEachRoundTrip(t *testing.T) {
 		}
 	}()
 	const delay = 50 * time.Millisecond
-	c, err := delayed(delay)(t.Context(), l.Addr().String())
+	c, err := Delayed(delay)(t.Context(), l.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

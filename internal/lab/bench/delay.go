@@ -9,9 +9,9 @@ import (
 	"time"
 )
 
-// delayed returns a dialer whose connections take roundTrip longer, half each
+// Delayed returns a dialer whose connections take roundTrip longer, half each
 // way, without any limit on their rate. For 0 it returns nil.
-func delayed(roundTrip time.Duration) func(context.Context, string) (net.Conn, error) {
+func Delayed(roundTrip time.Duration) func(context.Context, string) (net.Conn, error) {
 	if roundTrip == 0 {
 		return nil
 	}
