@@ -4,6 +4,7 @@
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
 # with the worst in brackets. Each time also goes to standard error as soon as
 # it is known, for one run takes about four minutes. Every result is checked.
+# "writeback" is left out of the rows that only read, or that sync each file.
 #
 # SYSTEMS and PARTS choose columns and rows, and any part can run alone. Not
 # chosen by default are the system "build" (--stale 10s --writeback) and the
@@ -47,11 +48,14 @@ chosen() { [[ " $PARTS " == *" $1 "* ]]; }
 # branch "edited" changes every third file of them.
 make_tree() {
   local root git=(git -C tree -c user.name=bench -c user.email=bench@example.com -c gc.auto=0 -c maintenance.auto=false)
+  local kind sources=
   root=$(go -C "$repo" env GOROOT)
+  for kind in GoFiles SFiles HFiles; do sources+="{{range .$kind}}{{println (print \$.Dir \"/\" .)}}{{end}}"; done
   mkdir tree
-  { CGO_ENABLED=0 go -C "$repo" list -deps net/http && echo runtime/cgo; } |
-    (cd "$root" && xargs -I@ find src/@ -maxdepth 1 -type f ! -name '*_test.go' && ls VERSION go.env src/go.mod src/vendor/modules.txt) |
-    tar -C "$root" -cT- | tar -C tree -x
+  {
+    CGO_ENABLED=0 go -C "$repo" list -deps -f "$sources" net/http
+    printf '%s\n' "$root"/{VERSION,go.env,src/go.mod,src/vendor/modules.txt} "$root"/src/runtime/cgo/*.h
+  } | sed -n "s,^$root/,,p" | tar -C "$root" -cT- | tar -C tree -x
   ln -s "$root/pkg" tree/pkg
   chmod -R u+w tree
   "${git[@]}" init -qb main
@@ -189,15 +193,18 @@ remount() {
   mkdir -p "mnt/$1/$1"
 }
 
-# row NAME PREPARE COMMAND times a command in each system's directory. The time
-# includes an fsync of that directory, so that writeback has saved everything.
+# row NAME PREPARE COMMAND times a command in each system's directory. With
+# --writeback the time includes an fsync, so that everything has been saved.
 row() {
   for system in $SYSTEMS; do
     "$2" "$system"
+    cd "mnt/$system/$system"
     local began=$EPOCHREALTIME
-    (cd "mnt/$system/$system" && eval "$3" >/dev/null && sync .) ||
-      { echo "$system failed at: $1" >&2 && exit 1; }
-    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $EPOCHREALTIME - $began }" | tee -a "$top/results" >&2
+    (eval "$3" >/dev/null) || { echo "$system failed at: $1" >&2 && exit 1; }
+    case $system in writeback | build) sync . ;; esac
+    local ended=$EPOCHREALTIME
+    cd "$work"
+    awk -v OFS='\t' "BEGIN { print \"$1\", \"$system\", $ended - $began }" | tee -a "$top/results" >&2
   done
 }
 warm() { :; }
@@ -221,19 +228,19 @@ check() {
 # need unpacks an input, unless an earlier part has left it there.
 need() { everywhere "[ -d $1 ] || tar -xf $top/$1.tar"; }
 
-# cold_and_warm NAME COMMAND times a command that only reads. A warm run comes
-# 2 s after another, when the peers no longer trust their caches unasked.
+# cold_and_warm NAME COMMAND times a command that only reads. The warm run comes
+# 2 s after the other, when the peers no longer trust their caches unasked.
 cold_and_warm() {
-  row "$1 after a remount" remount "$2"
-  warm_row "$1, warm" "$2"
+  local each
+  for each in ${SYSTEMS/writeback/}; do
+    SYSTEMS=$each row "$1 after a remount" remount "$2"
+    SYSTEMS=$each row "$1, warm" pause "$2"
+  done
 }
-warm_row() {
-  local command=$2
-  run_and_pause() { (cd "mnt/$1/$1" && eval "$command" >/dev/null) && sleep 2; }
-  row "$1" run_and_pause "$command"
-}
+pause() { [ "$1" = local ] || sleep 2; }
 
 small() {
+  local SYSTEMS=${SYSTEMS/writeback/}
   local command="smallfiles -files $FILES -threads $2 -dirs $3"
   row "write $FILES files of 1 KB, $1" warm "$command small.$2.$3"
   row "read them after a remount, $1" remount "$command -read small.$2.$3"
@@ -273,8 +280,7 @@ part_far() {
   local nodes SYSTEMS=default
   settle_clone
   nodes=$(forkguard --home cluster/users/default node list | sed -n 's/.*@//p' | paste -sd,)
-  distance="far -delay 20ms -to $nodes" remount default
-  warm_row "git status, warm, 20 ms away" "$status"
+  distance="far -delay 20ms -to $nodes" cold_and_warm "20 ms away: git status" "$status"
   remount default
 }
 
@@ -289,6 +295,7 @@ part_checkout() {
 build='GOROOT=$PWD/tree GOCACHE=$PWD/cache GOTOOLCHAIN=local CGO_ENABLED=0 go build'
 
 part_go() {
+  local SYSTEMS=${SYSTEMS/writeback/}
   need tree
   everywhere "$build net/http"
   # With -v, go names each package that it compiles.
