@@ -26,13 +26,16 @@ const (
 	// A buffer holds a request and its reply. Only one of them can be large.
 	bufferSize = maxTransfer + 128<<10
 	maxSpare   = 64
+	maxIdle    = 64 // workers
 )
 
 // A Conn serves one mounted file system.
 //
 // Each request is read and answered by one worker. One worker always sleeps on
-// the device, and starts another when it gets a request, so a slow request never
-// holds up the next. There are as many as the kernel has requests under way.
+// the device, and calls another when it gets a request, so a slow request never
+// holds up the next. There are as many as the kernel has requests under way, and
+// a few idle ones, since a new goroutine spends longer growing its stack than on
+// a cached lookup.
 type Conn struct {
 	name     string
 	options  []string
@@ -42,6 +45,8 @@ type Conn struct {
 	done     chan struct{}
 
 	lingering atomic.Bool
+	idle      atomic.Int32  // workers that wait on relief
+	relief    chan struct{} // calls one of them to the device; closed once the kernel has let go
 
 	mu     sync.Mutex
 	spare  [][]byte // the last is the warmest
@@ -55,7 +60,13 @@ func NewConn(fs fuse.RawFileSystem, o fuse.MountOptions) *Conn {
 	if o.AllowOther {
 		options = append(options, "allow_other")
 	}
-	return &Conn{name: o.Name, options: options, protocol: fuse.NewProtocolServer(fs, &o), done: make(chan struct{})}
+	return &Conn{
+		name:     o.Name,
+		options:  options,
+		protocol: fuse.NewProtocolServer(fs, &o),
+		done:     make(chan struct{}),
+		relief:   make(chan struct{}),
+	}
 }
 
 // Mount shows the file system on dir, and starts to serve it.
@@ -104,10 +115,35 @@ func (c *Conn) finish() {
 }
 
 func (c *Conn) work() {
+	c.serve()
+	for c.awaitCall() {
+		c.serve()
+	}
+}
+
+// awaitCall reports whether an idle worker is wanted again.
+func (c *Conn) awaitCall() bool {
+	idle := c.idle.Add(1)
+	defer c.idle.Add(-1)
+	if idle > maxIdle {
+		return false
+	}
+	_, called := <-c.relief
+	return called
+}
+
+// serve sleeps on the device, and then answers requests until none is waiting.
+func (c *Conn) serve() {
 	buffer := c.take()
 	defer c.give(buffer)
 	n := c.sleep(buffer)
-	if n > 0 {
+	if n == 0 {
+		close(c.relief) // Only the one worker that sleeps on the device sends on it.
+		return
+	}
+	select {
+	case c.relief <- struct{}{}:
+	default:
 		c.workers.Go(c.work)
 	}
 	for ; n > 0; n = c.next(buffer) {
