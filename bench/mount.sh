@@ -277,6 +277,7 @@ part_status() {
 
 # Only Forkguard's default mode is measured from afar, beside its own row above.
 part_far() {
+  [[ $SYSTEMS == *default* ]] || return 0
   local nodes SYSTEMS=default
   settle_clone
   nodes=$(forkguard --home cluster/users/default node list | sed -n 's/.*@//p' | paste -sd,)
