@@ -12,8 +12,8 @@ import (
 
 // A carryOver edits the policy of a branch so that it keeps the restrictions of the
 // policy that the administrator had. What other administrators added there stays,
-// such as new users. But if a usurper has amended the branch, nothing stays that
-// the administrator's policy lacks.
+// such as new users. But if a usurper has amended the branch, no device or right stays
+// that the administrator's policy lacks.
 type carryOver struct {
 	*draft
 	branch  *verify.Branch
@@ -23,9 +23,13 @@ type carryOver struct {
 // carryOver runs anew for each policy that the amendment is made for, so it also sees
 // what was amended after the head that the administrator was shown.
 func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch) error {
-	if branch.HidesRules() {
-		return because(ErrInvalid, "%s has amended this history so that rules no longer apply to their directories: have the servers show a history from before that",
-			d.before.DeviceName(branch.Usurpers[0]))
+	if branch.Damage != "" {
+		return because(ErrInvalid, "on this history, %s, which cannot safely be undone: have the servers show a history from before that", branch.Damage)
+	}
+	// The servers can apply a promotion that failed, and this device cannot tell that from a true one.
+	if len(branch.Strangers) > 0 {
+		return because(ErrInvalid, "%s has amended this history, and was never an administrator on this device's: let an administrator who made that appointment resume, or have the servers show a history from before it",
+			d.before.DeviceName(branch.Strangers[0]))
 	}
 	o := &carryOver{d, branch, len(branch.Usurpers) > 0}
 	o.devices()
@@ -35,9 +39,6 @@ func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch)
 		return err
 	}
 	o.narrowRules()
-	if o.usurped {
-		o.nodesAndSnapshots()
-	}
 	o.names()
 	return nil
 }
@@ -204,24 +205,4 @@ func (o *carryOver) narrow(s format.Set, known *format.Set) (both format.Set) {
 		}
 	}
 	return both
-}
-
-func (o *carryOver) nodesAndSnapshots() {
-	had := o.branch.Had
-	for i := range o.Nodes {
-		n := &o.Nodes[i]
-		known := slices.IndexFunc(had.Nodes, func(k format.Node) bool { return k.Key == n.Key })
-		switch {
-		case n.State == format.NodeRemoved:
-		case known < 0 || had.Nodes[known].State == format.NodeRemoved:
-			n.State = format.NodeRemoved
-		default:
-			n.Addr = had.Nodes[known].Addr
-		}
-	}
-	for i, s := range o.Snapshots {
-		if !slices.Contains(had.Snapshots, s) && !slices.Contains(o.branch.Common.Snapshots, s) {
-			o.Snapshots[i] = format.Snapshot{ID: s.ID}
-		}
-	}
 }

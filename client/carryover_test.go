@@ -39,14 +39,10 @@ func TestResumeKeepsProtectionRetentionAndWhoMayVouch(t *testing.T) {
 			})
 			thief := th.thief
 			thief.ok(thief.SetRetention(ctx, time.Hour))
-			thief.ok(thief.AddSnapshot(ctx, "planted", thief.view()))
 			alice.ok(alice.resume())
 
 			if got := fixture.Must(alice.Rules(ctx)); !reflect.DeepEqual(got, want) {
 				t.Errorf("the rules are %v, not %v", got, want)
-			}
-			if snapshots := fixture.Must(alice.Snapshots(ctx)); len(snapshots) > 0 {
-				t.Errorf("the thief's snapshot is kept: %v", snapshots)
 			}
 			alice.ok(alice.EditPolicy(ctx, func(p *state.Policy) {
 				if carol := p.Users[2]; p.Retention() != retention || !carol.NoVouch {

@@ -125,3 +125,43 @@ func (c *Client) BreakChain(ctx context.Context) error {
 func (c *Client) MkdirByTags(ctx context.Context, like string, tags format.Path) error {
 	return c.Forge(ctx, Mkdir(like, Attr{}), func(_ *secret.Zone, h *format.Change) { h.Path = tags })
 }
+
+// AmendBare signs edits as they are, with no new keys and no grants.
+func (c *Client) AmendBare(ctx context.Context, edits *format.Edits) error {
+	pending, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) {
+		return device.Draft{Edits: edits}, nil
+	})
+	if err != nil {
+		return err
+	}
+	saved, err := pending.Wait(ctx)
+	if err != nil {
+		return err
+	}
+	return refusals[saved.Result.Status]
+}
+
+// FreshPolicy returns the whole policy.
+func (c *Client) FreshPolicy(ctx context.Context) (*state.Policy, error) { return c.freshPolicy(ctx) }
+
+// AddZone makes an empty directory a zone for everyone. Its first key claims to hold
+// previous, which can be anything.
+func (c *Client) AddZone(ctx context.Context, path string, previous []byte) error {
+	at, err := c.locate(ctx, path)
+	if err != nil {
+		return err
+	}
+	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
+		d := newDraft(p)
+		everyone := format.Set{Everyone: true}
+		d.Rules = append(d.Rules, format.Rule{ID: format.RuleID(len(d.Rules)), Path: at.tags, Writers: everyone, Readers: &everyone})
+		err := c.keys.shareKeys(ctx, d)
+		d.Keys[len(d.Keys)-1].Previous = previous
+		return device.Draft{Edits: d.edits(), Grants: d.grants}, err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}

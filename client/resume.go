@@ -95,8 +95,9 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // It first takes away again what this device knew to be taken away:
 // devices, administrators' rights, places in groups and rules, and the right to vouch.
 // If a revoked administrator has amended that history, before the head or after it,
-// it also shuts out every device and node that this device does not know. It replaces
-// every zone's key, since nobody can say who got the old ones on the other side.
+// it also shuts out every device that this device does not know. If he has changed
+// more than people and settings, it fails with [ErrInvalid]. It replaces every
+// zone's key, since nobody can say who got the old ones on the other side.
 //
 // It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recovery, error) {
@@ -128,13 +129,12 @@ func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHo
 		if err := checkHorizon(ctx, on, auditor.audit.From); err != nil {
 			return err
 		}
-		lost := c.lostAmendments(on)
-		if lost {
+		if c.lostAmendments(on) {
 			if err := c.takeBack(ctx, on); err != nil {
 				return err
 			}
 		}
-		err = c.startGeneration(ctx, on, head, auditor, progress, !lost) // takeBack has replaced the keys
+		err = c.startGeneration(ctx, on, head, auditor, progress)
 		if err == nil && on != c {
 			r, err = c.succeed(ctx, on)
 		}
@@ -150,8 +150,9 @@ var (
 
 // startGeneration amends only a policy that the audit has reached. Until the last
 // amendment applied, keys that it shut out could forge a state. The new one signs the
-// place of that one, so whoever recovers is on a state that has been replayed.
-func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func(), rotate bool) error {
+// place of that one, so whoever recovers is on a state that has been replayed. It replaces
+// the keys even if takeBack has, since a thief whom c does not know may have left in between.
+func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func()) error {
 	had := c.device.Known()
 	for {
 		audited, err := auditor.Advance(ctx, progress)
@@ -167,7 +168,7 @@ func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, aud
 			}
 			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
 			d.Settings.Resume = format.Head(head)
-			d.rotate = rotate
+			d.rotate = true
 			return nil
 		})
 		if !errors.Is(err, errAmendedSince) {
@@ -251,6 +252,9 @@ func (c *Client) differences(ctx context.Context, next *Client) (lines []string,
 	}
 	for _, id := range branch.Usurpers {
 		lines = append(lines, fmt.Sprintf("WARNING: it was amended by %s, whom this device knows as no administrator: check the files too", branch.Now.DeviceName(id)))
+	}
+	if branch.Damage != "" {
+		lines = append(lines, "WARNING: it cannot be resumed, because "+branch.Damage)
 	}
 	before, after := facts(had), facts(branch.Now)
 	for fact := range before {

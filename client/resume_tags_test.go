@@ -36,7 +36,15 @@ func TestResumeRefusesABrokenChainOfKeys(t *testing.T) {
 }
 
 func TestResumeRefusesAThiefsZoneAboveARule(t *testing.T) {
-	th := newTheft(t)
+	newTheft(t).hideRuleBelowZone(nil)
+}
+
+// Nobody opens what the first key of a zone holds, so it can look like a mere replacement.
+func TestResumeRefusesAThiefsZoneWhoseKeyPosesAsAReplacement(t *testing.T) {
+	newTheft(t).hideRuleBelowZone([]byte("no key"))
+}
+
+func (th *theft) hideRuleBelowZone(previous []byte) {
 	alice, ctx := th.alice, th.alice.ctx
 	fixture.Must(alice.Apply(ctx, client.Mkdir("/vault/keys", none)))
 	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/vault/keys", Writers: []string{"alice"}, Readers: []string{"alice"}}))
@@ -49,8 +57,7 @@ func TestResumeRefusesAThiefsZoneAboveARule(t *testing.T) {
 		p.Rules[decoy.ID].Removed = true
 	}))
 	fixture.Must(thief.Apply(ctx, client.RemoveAll("/vault/keys")))
-	everyone := []string{client.Everyone}
-	thief.ok(thief.SetRule(ctx, client.Rule{Path: "/vault", Writers: everyone, Readers: everyone}))
+	thief.ok(thief.AddZone(ctx, "/vault", previous))
 	fixture.Must(thief.Apply(ctx, client.Mkdir("/vault/keys", none)))
 	thief.ok(thief.MkdirByTags(ctx, "/vault/decoy", decoy.Path))
 	thief.ok(thief.EditPolicy(ctx, func(p *state.Policy) {

@@ -103,6 +103,7 @@ func TestResumeCrownsNobodyWhomARevokedAdministratorEnrolled(t *testing.T) {
 func TestResumeUndoesNoRestriction(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
+	th.enrol(alice, "desk", "alice")
 	var want []client.Rule
 	th.rollBack(func() {
 		alice.ok(alice.RemoveFromGroup(ctx, "release", "dave"))
@@ -116,10 +117,10 @@ func TestResumeUndoesNoRestriction(t *testing.T) {
 	thief := th.thief
 	thief.ok(thief.SetAdmin(ctx, "carol", true))
 	thief.ok(thief.AddToGroup(ctx, "release", "carol"))
-	thief.ok(thief.SetRule(ctx, client.Rule{Path: "/keys", Writers: []string{"alice", "carol"}, Readers: []string{client.Everyone}, Protected: true}))
-	thief.ok(thief.RemoveRule(ctx, "/site"))
-	thief.ok(thief.SetRule(ctx, client.Rule{Path: "/site/sub", Writers: []string{client.Everyone}}))
-	node := fixture.Must(thief.AddNode(ctx, client.NodeInfo{Key: fixture.Key("rogue").Public(), Addr: "127.0.0.1:1"}))
+	desk := as(t, th.Cluster, "desk")
+	desk.ok(desk.SetRule(ctx, client.Rule{Path: "/keys", Writers: []string{"alice", "carol"}, Readers: []string{client.Everyone}, Protected: true}))
+	desk.ok(desk.RemoveRule(ctx, "/site"))
+	desk.ok(desk.SetRule(ctx, client.Rule{Path: "/site/sub", Writers: []string{client.Everyone}}))
 	thief.ok(thief.SetVouchers(ctx, 1))
 
 	alice.ok(alice.resume())
@@ -129,8 +130,8 @@ func TestResumeUndoesNoRestriction(t *testing.T) {
 		t.Errorf("the rules are %v, not %v", got, want)
 	}
 	policy := fixture.Must(alice.Policy(ctx))
-	if policy.Vouchers != 3 || policy.VoucherGroup != "trusted" || policy.Nodes[node].State != client.Removed {
-		t.Errorf("%d of %q vouch, and the thief's node is %v", policy.Vouchers, policy.VoucherGroup, policy.Nodes[node].State)
+	if policy.Vouchers != 3 || policy.VoucherGroup != "trusted" {
+		t.Errorf("%d of %q vouch", policy.Vouchers, policy.VoucherGroup)
 	}
 	if carol, dave := policy.Users[2], policy.Users[3]; carol.Admin || len(carol.Groups) > 0 || !slices.Equal(dave.Groups, []string{"trusted"}) {
 		t.Errorf("the users are %v and %v", carol, dave)

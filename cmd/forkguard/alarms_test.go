@@ -109,6 +109,21 @@ func TestARevocationThatTheAdministratorMissedHoldsRecoveryUp(t *testing.T) {
 	s.ok("carol resume $(carol resume); bob recover; bob ls /")
 }
 
+// The backup's early history has expired, and a revocation was cut off.
+func TestResumingFromABackupThatCannotAllBeAudited(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard dev up c --nodes 1; alice retention 1s; echo kept | alice put - /f
+		after=$(alice resume | cut -d: -f1)
+		until [ $(bob retention | sed -n 's/horizon: //p') -gt $after ]; do alice ls / >/dev/null; sleep 0.1; done
+		` + backUp + "alice revoke carol; bob ls /;" + restore)
+	s.exits(0, "alice resume >head", "WARNING", "not audited")
+	s.exits(1, "alice resume $(cat head)", "--accept-unaudited")
+	s.exits(4, "bob recover", "the alarm stands")
+	s.exits(0, "alice resume --accept-unaudited $(cat head)", "Signed")
+	s.prints("bob recover; bob cat /f", "kept\n")
+	s.exits(1, "carol ls /", "revoked")
+}
+
 func TestResumingKeepsWhatAnotherAdministratorDidMeanwhile(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes;" + backUp + "alice mkdir /lost;" + restore + "carol group add release bob")

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,6 +19,12 @@ type Branch struct {
 	// Usurpers are the devices that amended the branch, though by Had they are
 	// revoked or no administrators, or owe their rights to such a device.
 	Usurpers []format.DeviceID
+	// Damage, unless empty, says what a usurper did that nobody tries to undo. The
+	// branch must then be refused.
+	Damage string
+	// Strangers are the other devices that amended the branch, and that Had does not
+	// know as administrators'.
+	Strangers []format.DeviceID
 	// Cleared is the number of the policy from which on there has been no objection,
 	// or 0 if there never was one. Before it, keys that Had does not believe could
 	// forge a state, even if their rights are gone by now.
@@ -119,6 +126,7 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 	}
 	b.Now = after
 	usurps := b.usurps(before, &before.Devices[a.Admin])
+	b.noteSigner(before, &a, usurps)
 	if !usurps && !isRepeat && len(b.suspect) == 0 {
 		return nil
 	}
@@ -131,9 +139,6 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 	if !usurps && !isRepeat {
 		return nil
 	}
-	if usurps && !slices.Contains(b.Usurpers, a.Admin) {
-		b.Usurpers = append(b.Usurpers, a.Admin)
-	}
 	heldBefore := b.excess(before)
 	for right, words := range held {
 		if heldBefore[right] == "" {
@@ -141,6 +146,45 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 		}
 	}
 	return nil
+}
+
+func (b *Branch) noteSigner(before *state.Policy, a *format.Amendment, usurps bool) {
+	signer := &before.Devices[a.Admin]
+	if !usurps {
+		isKnown := b.Admits(before, signer) && b.User(&before.Users[signer.User]).Admin
+		if !isKnown && !slices.Contains(b.Strangers, a.Admin) {
+			b.Strangers = append(b.Strangers, a.Admin)
+		}
+		return
+	}
+	if !slices.Contains(b.Usurpers, a.Admin) {
+		b.Usurpers = append(b.Usurpers, a.Admin)
+	}
+	if what := lastingChange(before, &a.Edits); what != "" && b.Damage == "" {
+		b.Damage = fmt.Sprintf("%q, whom this device knows as no administrator, has %s", before.DeviceName(a.Admin), what)
+	}
+}
+
+// lastingChange names an edit that is not safe to undo, if there is one. Only these are:
+// those of people and of settings, and the replacement of a key. The others can do harm
+// while they look harmless. A zone gives other tags to the names below it, an anchor
+// accepts a link with no signature, and chains, nodes and generations can be used up.
+func lastingChange(before *state.Policy, e *format.Edits) string {
+	// A key that claims to hold the one before, and does not, is of no use to anybody.
+	startsAfresh := func(k format.Key) bool { return len(k.Previous) == 0 }
+	switch {
+	case len(e.Rules) > 0:
+		return "changed rules"
+	case len(e.Nodes) > 0:
+		return "changed nodes"
+	case len(e.Snapshots) > 0:
+		return "changed snapshots"
+	case slices.ContainsFunc(e.Keys, startsAfresh):
+		return "made a key that does not hold the one before"
+	case e.Settings != nil && e.Settings.Generation-before.Settings.Generation > 1:
+		return "skipped generations"
+	}
+	return ""
 }
 
 func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
@@ -152,9 +196,8 @@ func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
 // Objections says, in order, which rights on the branch this device must not accept.
 func (b *Branch) Objections() (objections []string) {
 	for right, words := range b.suspect {
-		// A restore may need the nodes of its backup, and brings that backup's retention.
-		// A true administrator makes a zone only where it hides no rule.
-		if len(b.Usurpers) > 0 || !slices.Contains([]rightKind{nodeRight, retentionRight, tagsRight}, right.kind) {
+		// A restore brings its backup's retention.
+		if len(b.Usurpers) > 0 || right.kind != retentionRight {
 			objections = append(objections, words)
 		}
 	}

@@ -92,9 +92,6 @@ func TestEveryGrantOfAUsurperIsAnObjection(t *testing.T) {
 		"everyone may read":           ruleEdit(format.Rule{ID: 1, Path: keys.Path, Readers: &format.Set{Everyone: true}}),
 		"may write under rule 2":      ruleEdit(format.Rule{ID: 2, Path: fx.Path("keys/sub"), Writers: format.Set{Everyone: true}}),
 		"rule 1 is removed":           ruleEdit(removed),
-		"node 1 serves":               {Nodes: []format.Node{{ID: 1, Key: fx.Key("rogue").Public()}}},
-		"node 0 serves":               {Nodes: []format.Node{{Key: team.Node.Public(), Addr: "elsewhere:1"}}},
-		`snapshot "release"`:          {Snapshots: []format.Snapshot{{Name: "release", Size: 1}}},
 	} {
 		b := compareBranch(had, common.then(bob, e).then(alice, bobAsUser))
 		if got := b.Objections(); len(got) != 1 || !strings.Contains(got[0], want) || !slices.Equal(b.Usurpers, []format.DeviceID{bob}) {
@@ -103,6 +100,33 @@ func TestEveryGrantOfAUsurperIsAnObjection(t *testing.T) {
 		b = compareBranch(had, common.then(alice, e).then(alice, bobAsUser))
 		if got := b.Objections(); len(got) > 0 || len(b.Usurpers) > 0 {
 			t.Errorf("%s by a true administrator gave %q from %v", want, got, b.Usurpers)
+		}
+	}
+}
+
+func TestOnlyPeopleSettingsAndNewerKeysCanBeUndone(t *testing.T) {
+	common := restricted()
+	had := common.then(alice, bobAsUser)
+	generation := func(n uint32) format.Edits { return common.settings(func(s *format.Settings) { s.Generation = n }) }
+	for name, c := range map[string]struct {
+		edits   format.Edits
+		damages bool
+	}{
+		"a user":              {userEdit(format.User{ID: 2, Name: "user2", Admin: true}), false},
+		"a newer key":         {format.Edits{Keys: []format.Key{{ID: 2, Previous: []byte{1}}}}, false},
+		"the next generation": {generation(1), false},
+		"a later generation":  {generation(2), true},
+		"a first key":         {format.Edits{Keys: []format.Key{{ID: 2}}}, true},
+		"a rule":              {ruleEdit(common.Rules[1]), true},
+		"a new node":          {format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key("rogue").Public()}}}, true},
+		"a node's address":    {format.Edits{Nodes: []format.Node{{Key: team.Node.Public(), Addr: "elsewhere:1"}}}, true},
+		"a snapshot":          {format.Edits{Snapshots: []format.Snapshot{{Name: "release", Size: 1}}}, true},
+	} {
+		if got := compareBranch(had, common.then(bob, c.edits).then(bob, bobAsUser)).Damage; (got != "") != c.damages {
+			t.Errorf("%s: the damage is %q", name, got)
+		}
+		if got := compareBranch(had, common.then(alice, c.edits)).Damage; got != "" {
+			t.Errorf("%s by a true administrator: the damage is %q", name, got)
 		}
 	}
 }
@@ -159,9 +183,8 @@ func TestAUsurperReservesNoPlaceForAFutureUser(t *testing.T) {
 func TestAUsurpersEditsAreHeldAgainstWhatWasCutOff(t *testing.T) {
 	base := restricted()
 	common := base.then(alice, format.Edits{
-		Settings:  base.settings(func(s *format.Settings) { s.Retention = 100 }).Settings,
-		Snapshots: []format.Snapshot{{Name: "old", Size: 1}},
-		Rules:     []format.Rule{{ID: 2, Path: fx.Path("site"), Writers: onlyAlice}, {ID: 3, Path: fx.Path("certs"), Writers: onlyAlice, Chain: 1}},
+		Settings: base.settings(func(s *format.Settings) { s.Retention = 100 }).Settings,
+		Rules:    []format.Rule{{ID: 2, Path: fx.Path("site"), Writers: onlyAlice}, {ID: 3, Path: fx.Path("certs"), Writers: onlyAlice, Chain: 1}},
 	})
 	id := format.UserID(len(common.Users))
 	zed := format.User{ID: id, Name: "zed"}
@@ -172,9 +195,6 @@ func TestAUsurpersEditsAreHeldAgainstWhatWasCutOff(t *testing.T) {
 	enrolOther := format.Edits{Users: []format.User{{ID: id, Name: "other"}}, Devices: []format.Device{device}}
 	inGroup := func(name string, member format.GroupID) format.Edits {
 		return format.Edits{Groups: []format.Group{{ID: 2, Name: name}}, Users: []format.User{{Name: "user0", Admin: true, Groups: []format.GroupID{member}}}}
-	}
-	node := func(key string, s format.NodeState) format.Edits {
-		return format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key(key).Public(), State: s}}}
 	}
 	// replace removes a rule, and sets others in its directory.
 	replace := func(id format.RuleID, with ...format.Rule) format.Edits {
@@ -194,38 +214,31 @@ func TestAUsurpersEditsAreHeldAgainstWhatWasCutOff(t *testing.T) {
 	withZed := rootWriters(format.Set{Users: []format.UserID{id}})
 	withZed.Users = []format.User{zed}
 	retention := func(n uint32) format.Edits { return common.settings(func(s *format.Settings) { s.Retention = n }) }
-	snapshot := format.Edits{Snapshots: []format.Snapshot{{ID: 1, Name: "new", Size: 1}}}
 	var nothing format.Edits
 	for name, c := range map[string]struct {
 		cutOff, bobs format.Edits
 		objections   int
 	}{
-		"the same enrolment":          {enrolZed, enrolZed, 0},
-		"a known key for a stranger":  {enrolZed, enrolOther, 1},
-		"a known key for Alice":       {enrolZed, deviceEdit(asAlices), 1},
-		"a new administrator":         {nothing, userEdit(format.User{ID: id, Name: "zed", Admin: true}), 1},
-		"a new member":                {nothing, userEdit(format.User{ID: id, Name: "zed", Groups: []format.GroupID{0}}), 1},
-		"the same group":              {inGroup("new", 2), inGroup("new", 2), 0},
-		"another group":               {inGroup("new", 2), inGroup("other", 2), 1},
-		"a group to come":             {inGroup("new", 2), inGroup("new", 3), 1},
-		"a new user among everyone":   {nothing, withZed, 0},
-		"a new group among everyone":  {nothing, rootWriters(format.Set{Groups: []format.GroupID{7}}), 0},
-		"a new group of writers":      {nothing, ruleEdit(format.Rule{ID: 2, Path: fx.Path("site"), Writers: format.Set{Groups: []format.GroupID{7}}}), 1},
-		"another node at its address": {node("a", format.NodeActive), node("b", format.NodeActive), 1},
-		"a node that was removed":     {node("a", format.NodeRemoved), node("a", format.NodeActive), 1},
-		"a node that he removed":      {nothing, node("a", format.NodeRemoved), 0},
-		"the same snapshot":           {snapshot, snapshot, 0},
-		"a snapshot that he deleted":  {nothing, format.Edits{Snapshots: []format.Snapshot{{}}}, 0},
-		"a snapshot that she deleted": {format.Edits{Snapshots: []format.Snapshot{{}}}, nothing, 0},
-		"a shorter retention":         {nothing, retention(99), 1},
-		"a longer retention":          {nothing, retention(101), 0},
-		"a rule that both removed":    {replace(2), replace(2), 0},
-		"a rule of his own, removed":  {nothing, ruleEdit(format.Rule{ID: 4, Removed: true}), 0},
-		"a rule set again":            {nothing, replace(2, format.Rule{}), 0},
-		"a zone set again":            {nothing, replace(1, format.Rule{Readers: &onlyAlice}), 0},
-		"a zone opened":               {nothing, replace(1, format.Rule{}), 1},
-		"protection set again":        {nothing, replace(3, format.Rule{Chain: 2}), 0},
-		"protection lifted":           {nothing, replace(3, format.Rule{}), 1},
+		"the same enrolment":         {enrolZed, enrolZed, 0},
+		"a known key for a stranger": {enrolZed, enrolOther, 1},
+		"a known key for Alice":      {enrolZed, deviceEdit(asAlices), 1},
+		"a new administrator":        {nothing, userEdit(format.User{ID: id, Name: "zed", Admin: true}), 1},
+		"a new member":               {nothing, userEdit(format.User{ID: id, Name: "zed", Groups: []format.GroupID{0}}), 1},
+		"the same group":             {inGroup("new", 2), inGroup("new", 2), 0},
+		"another group":              {inGroup("new", 2), inGroup("other", 2), 1},
+		"a group to come":            {inGroup("new", 2), inGroup("new", 3), 1},
+		"a new user among everyone":  {nothing, withZed, 0},
+		"a new group among everyone": {nothing, rootWriters(format.Set{Groups: []format.GroupID{7}}), 0},
+		"a new group of writers":     {nothing, ruleEdit(format.Rule{ID: 2, Path: fx.Path("site"), Writers: format.Set{Groups: []format.GroupID{7}}}), 1},
+		"a shorter retention":        {nothing, retention(99), 1},
+		"a longer retention":         {nothing, retention(101), 0},
+		"a rule that both removed":   {replace(2), replace(2), 0},
+		"a rule of his own, removed": {nothing, ruleEdit(format.Rule{ID: 4, Removed: true}), 0},
+		"a rule set again":           {nothing, replace(2, format.Rule{}), 0},
+		"a zone set again":           {nothing, replace(1, format.Rule{Readers: &onlyAlice}), 0},
+		"a zone opened":              {nothing, replace(1, format.Rule{}), 1},
+		"protection set again":       {nothing, replace(3, format.Rule{Chain: 2}), 0},
+		"protection lifted":          {nothing, replace(3, format.Rule{}), 1},
 	} {
 		had := common.then(alice, c.cutOff).then(alice, bobAsUser)
 		if got := compareBranch(had, common.then(bob, c.bobs).then(alice, bobAsUser)).Objections(); len(got) != c.objections {

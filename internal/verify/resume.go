@@ -25,6 +25,9 @@ func Resumed(had *state.Policy, own, amendments []format.Amendment) (*format.Ame
 	if err != nil {
 		return nil, nil, err
 	}
+	if branch.Damage != "" {
+		return nil, nil, fmt.Errorf("%w: on the servers' history, %s: an administrator must resume on a history from before that", ErrNoResume, branch.Damage)
+	}
 	now := branch.Now
 	var allowed *format.Amendment
 	why := fmt.Sprintf("no administrator has chosen a head to go on from since generation %d", had.Settings.Generation)

@@ -12,7 +12,7 @@ import (
 // amendments of one branch for as long as nobody changes it.
 type right struct {
 	kind  rightKind
-	id    uint32 // of the device, user, group, rule, node or snapshot
+	id    uint32 // of the device, user, group or rule
 	value string
 }
 
@@ -31,9 +31,6 @@ const (
 	writeRight
 	readRight
 	noRuleRight
-	nodeRight
-	snapshotRight
-	tagsRight
 )
 
 // rights gives each in words.
@@ -58,23 +55,8 @@ func (b *Branch) excess(p *state.Policy) rights {
 	all := rights{}
 	b.excessOfPeople(p, all)
 	b.excessOfSettings(p, all)
-	b.excessOfTags(p, all)
 	for i := range p.Rules {
 		b.excessOfRule(p, &p.Rules[i], all)
-	}
-	for _, n := range p.Nodes {
-		same := func(known format.Node) bool {
-			return known.Key == n.Key && known.Addr == n.Addr && known.State != format.NodeRemoved
-		}
-		if n.State != format.NodeRemoved && !slices.ContainsFunc(b.Had.Nodes, same) {
-			all.add(nodeRight, uint32(n.ID), n.Addr, "node %d serves at %q", n.ID, n.Addr)
-		}
-	}
-	for _, s := range p.Snapshots {
-		// One that Had merely deleted does no harm.
-		if s.Name != "" && !slices.Contains(b.Had.Snapshots, s) && !slices.Contains(b.Common.Snapshots, s) {
-			all.add(snapshotRight, s.ID, s, "there is a snapshot %q", s.Name)
-		}
 	}
 	return all
 }
@@ -109,32 +91,6 @@ func (b *Branch) excessOfPeople(p *state.Policy, all rights) {
 			all.add(groupNameRight, uint32(g.ID), g.Name, "group %q is called %q", known.Name, g.Name)
 		}
 	}
-}
-
-// excessOfTags finds keys that give names other tags. A rule names its directory by
-// tags, so it would stay in the policy, and no longer apply to that name.
-func (b *Branch) excessOfTags(p *state.Policy, all rights) {
-	for i := len(b.Common.Keys); i < len(p.Keys); i++ {
-		key := &p.Keys[i]
-		if len(key.Previous) > 0 {
-			continue
-		}
-		zone := &p.Rules[key.Zone]
-		onward, _ := b.Had.Pinned(zone.Path)
-		if !zone.Removed && onward != nil && len(slices.Collect(onward)) > 0 {
-			all.add(tagsRight, uint32(key.ID), "", "key %d of rule %d hides the rules below it", key.ID, zone.ID)
-		}
-	}
-}
-
-// HidesRules reports whether a usurper has given other tags to the way to a rule.
-func (b *Branch) HidesRules() bool {
-	for right := range b.suspect {
-		if right.kind == tagsRight && len(b.Usurpers) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func groupWords(p *state.Policy, id format.GroupID) string {

@@ -198,10 +198,9 @@ func TestRecoverRefusesAStateForgedWhileWithdrawnRightsStood(t *testing.T) {
 	w.as("bob", w.wantNoRecovery)
 }
 
-// An amendment that made Bob an administrator was voided, and then made again after
-// another. The servers order the first, where Bob has never been demoted.
-func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
-	t.Parallel()
+// orderFailedGrant voids an amendment that makes Bob an administrator, and lets the
+// laptop do more. It then goes back and applies that amendment, and Bob appoints Eve.
+func orderFailedGrant(t *testing.T, more func(*stage, *client.Client)) *stage {
 	s := newStage(t)
 	s.as("founder", func(c *client.Client) { s.enrol(c, "laptop", "bob") })
 	var failed format.Structure
@@ -220,10 +219,7 @@ func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
 			t.Fatal("the amendment was not voided")
 		}
 	})
-	s.as("laptop", func(c *client.Client) {
-		s.ok(c.SetAdmin(s.ctx, "bob", true))
-		s.ok(c.SetAdmin(s.ctx, "bob", false))
-	})
+	s.as("laptop", func(c *client.Client) { more(s, c) })
 	s.Use(func(h *History) {
 		h.Rewind(before)
 		h.Order(Random(), format.Counted{Structure: failed})
@@ -233,11 +229,33 @@ func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
 		s.enrol(c, "eve")
 		s.ok(c.SetAdmin(s.ctx, "eve", true))
 	})
+	return s
+}
+
+// The grant was made again and withdrawn. On the branch, Bob has never been demoted.
+func TestAFailedGrantMakesNoAdministratorOnABranch(t *testing.T) {
+	t.Parallel()
+	s := orderFailedGrant(t, func(s *stage, c *client.Client) {
+		s.ok(c.SetAdmin(s.ctx, "bob", true))
+		s.ok(c.SetAdmin(s.ctx, "bob", false))
+	})
 	s.as("laptop", func(c *client.Client) { fx.Must(c.Resume(s.ctx, client.Head(s.head()), func() {})) })
 	policy := s.state().Policy
 	if slices.ContainsFunc(policy.Users, func(u format.User) bool { return u.Name == "eve" && u.Admin }) {
 		t.Error("Eve is still an administrator")
 	}
+}
+
+// Alice thought better of it, so her history has no withdrawal that would give Bob away.
+func TestResumeRefusesTheWorkOfAnAdministratorWhomItNeverKnew(t *testing.T) {
+	t.Parallel()
+	s := orderFailedGrant(t, func(s *stage, c *client.Client) { s.ok(c.AddToGroup(s.ctx, "staff", "bob")) })
+	s.as("laptop", func(c *client.Client) {
+		_, err := c.Resume(s.ctx, client.Head(s.head()), func() {})
+		if !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("resume gives %v, and the users are %+v", err, s.state().Policy.Users)
+		}
+	})
 }
 
 // Frank's invitation is from after the founder's revocation. The servers raise his alarm

@@ -1,0 +1,132 @@
+package client_test
+
+import (
+	"errors"
+	"math"
+	"os"
+	"strings"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// In these attacks a thief gives nobody a right. He leaves something in the policy
+// that does its harm after the new generation has begun.
+
+// wantRefusal has Alice resume. If she can, harm says what has become of that.
+func (th *theft) wantRefusal(harm func() any) {
+	th.t.Helper()
+	err := th.alice.resume()
+	if err == nil {
+		th.t.Fatalf("Alice has resumed, and then: %v", harm())
+	}
+	th.alice.is(err, client.ErrInvalid)
+}
+
+// A link whose hash is the anchor needs no signature.
+func TestResumeRefusesAnAnchorForALinkYetToBeForged(t *testing.T) {
+	th := newTheft(t)
+	alice, ctx := th.alice, th.alice.ctx
+	fixture.Must(alice.WriteFile(ctx, "/keys/release", []byte("the release key")))
+	th.rollBack(quiet)
+	forged := new(format.PlacedLink)
+	rule := fixture.Must(th.thief.FreshPolicy(ctx)).Rules[1]
+	rule.Anchor = forged.Hash()
+	th.thief.ok(th.thief.AmendBare(ctx, &format.Edits{Rules: []format.Rule{rule}}))
+	th.wantRefusal(func() any {
+		policy := fixture.Must(alice.FreshPolicy(ctx))
+		return map[string]bool{"an unsigned link speaks for /keys": policy.Backs(&policy.Rules[1], forged)}
+	})
+}
+
+func TestResumeRefusesABranchWithNoChainLeft(t *testing.T) {
+	th := newTheft(t)
+	ctx := th.alice.ctx
+	th.rollBack(quiet)
+	th.thief.ok(th.thief.EditPolicy(ctx, func(p *state.Policy) {
+		last := format.Rule{ID: format.RuleID(len(p.Rules)), Chain: format.MaxProtected, Removed: true}
+		last.Path = p.Rules[1].Path
+		p.Rules = append(p.Rules, last)
+	}))
+	th.wantRefusal(func() any {
+		return th.alice.SetRule(ctx, client.Rule{Path: "/vault", Writers: who("alice"), Protected: true})
+	})
+}
+
+func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
+	th := newTheft(t)
+	th.rollBack(quiet)
+	th.thief.ok(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }))
+	th.wantRefusal(func() any { return th.alice.resume() })
+}
+
+// Carol has lost an amendment, but has never heard of the theft. Between the two that she
+// makes to resume, the thief revokes himself and replaces no key. Dave then has no objection.
+func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
+	th := newTheft(t)
+	alice, ctx := th.alice, th.alice.ctx
+	alice.ok(alice.SetAdmin(ctx, "carol", true))
+	th.whileStopped(func(data string) error { return os.CopyFS(th.backup, os.DirFS(data)) })
+	alice.ok(as(t, th.Cluster, "carol").AddToGroup(ctx, "lost", "carol"))
+	th.CloseClient("carol")
+	alice.ok(alice.Revoke(ctx, "bob"))
+	dave := as(t, th.Cluster, "dave")
+	fixture.Must(dave.Stat(ctx, "/"))
+	th.whileStopped(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(th.backup, data)) })
+
+	thief, carol := as(t, th.Cluster, "bob"), as(t, th.Cluster, "carol")
+	keys := len(fixture.Must(thief.FreshPolicy(ctx)).Keys)
+	var stolen *secret.Zone
+	leave := func() {
+		if stolen != nil {
+			return
+		}
+		policy := fixture.Must(thief.FreshPolicy(ctx))
+		if len(policy.Keys) == keys {
+			return
+		}
+		stolen = fixture.Must(thief.Zone(ctx, "/"))
+		self := policy.Devices[1]
+		self.Revoked = true
+		thief.AmendBare(ctx, &format.Edits{Devices: []format.Device{self}}) // he may be shut out before he hears
+	}
+	fixture.Must(carol.Resume(ctx, fixture.Must(carol.Survey(ctx, quiet)).Head, leave))
+	fixture.Must(dave.Recover(ctx))
+	if stolen.Holds(fixture.Must(dave.FreshPolicy(ctx)).Key(0)) {
+		t.Error("the thief has the key under which Dave now saves")
+	}
+}
+
+// Dave must refuse too, though Carol, who never heard of the theft, has resumed.
+func TestNobodyGoesOnWhereAThiefChangedMoreThanPeople(t *testing.T) {
+	for name, change := range map[string]func(thief user){
+		"rules": func(thief user) {
+			thief.ok(thief.SetRule(thief.ctx, client.Rule{Path: "/site", Writers: who(client.Everyone)}))
+		},
+		"nodes": func(thief user) {
+			fixture.Must(thief.AddNode(thief.ctx, client.NodeInfo{Key: fixture.Key("rogue").Public(), Addr: "127.0.0.1:1"}))
+		},
+		"snapshots": func(thief user) { thief.ok(thief.AddSnapshot(thief.ctx, "planted", thief.view())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			th := newTheft(t)
+			ctx := th.alice.ctx
+			th.alice.ok(th.alice.SetAdmin(ctx, "carol", true))
+			th.rollBack(quiet)
+			change(th.thief)
+			th.alice.is(th.alice.resume(), client.ErrInvalid)
+
+			carol := as(t, th.Cluster, "carol")
+			carol.ok(carol.Revoke(ctx, "bob"))
+			carol.ok(carol.resume())
+			_, err := th.dave.Recover(ctx)
+			if !errors.Is(err, client.ErrNoResume) || !strings.Contains(err.Error(), "changed "+name) {
+				t.Errorf("recovery gave %v", err)
+			}
+		})
+	}
+}
