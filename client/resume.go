@@ -96,8 +96,9 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // devices, administrators' rights, places in groups and rules, and the right to vouch.
 // If a revoked administrator has amended that history, before the head or after it,
 // it also shuts out every device that this device does not know. If he has changed
-// more than people and settings, it fails with [ErrInvalid]. It replaces every
-// zone's key, since nobody can say who got the old ones on the other side.
+// more than people and settings, or may have overturned what a true administrator
+// did there, it fails with [ErrInvalid]. It replaces every zone's key,
+// since nobody can say who got the old ones on the other side.
 //
 // It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recovery, error) {

@@ -65,7 +65,7 @@ func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
 }
 
 // Carol has lost an amendment, but has never heard of the theft. Between the two that she
-// makes to resume, the thief revokes himself and replaces no key. Dave then has no objection.
+// makes to resume, the thief revokes himself and replaces no key.
 func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
 	th := newTheft(t)
 	alice, ctx := th.alice, th.alice.ctx
@@ -74,8 +74,6 @@ func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
 	alice.ok(as(t, th.Cluster, "carol").AddToGroup(ctx, "lost", "carol"))
 	th.CloseClient("carol")
 	alice.ok(alice.Revoke(ctx, "bob"))
-	dave := as(t, th.Cluster, "dave")
-	fixture.Must(dave.Stat(ctx, "/"))
 	th.whileStopped(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(th.backup, data)) })
 
 	thief, carol := as(t, th.Cluster, "bob"), as(t, th.Cluster, "carol")
@@ -95,9 +93,8 @@ func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
 		thief.AmendBare(ctx, &format.Edits{Devices: []format.Device{self}}) // he may be shut out before he hears
 	}
 	fixture.Must(carol.Resume(ctx, fixture.Must(carol.Survey(ctx, quiet)).Head, leave))
-	fixture.Must(dave.Recover(ctx))
-	if stolen.Holds(fixture.Must(dave.FreshPolicy(ctx)).Key(0)) {
-		t.Error("the thief has the key under which Dave now saves")
+	if stolen.Holds(fixture.Must(carol.FreshPolicy(ctx)).Key(0)) {
+		t.Error("the thief has the key of the new generation")
 	}
 }
 
@@ -128,5 +125,41 @@ func TestNobodyGoesOnWhereAThiefChangedMoreThanPeople(t *testing.T) {
 				t.Errorf("recovery gave %v", err)
 			}
 		})
+	}
+}
+
+// Dave is an administrator in Alice's policy, so by that the thief has given him nothing.
+func TestResumeRefusesABranchOnWhichAThiefUndidAWithdrawal(t *testing.T) {
+	th := newTheft(t)
+	alice, ctx := th.alice, th.alice.ctx
+	alice.ok(alice.SetAdmin(ctx, "carol", true))
+	alice.ok(alice.SetAdmin(ctx, "dave", true))
+	th.rollBack(quiet)
+	alice.ok(as(t, th.Cluster, "carol").SetAdmin(ctx, "dave", false))
+	th.thief.ok(th.thief.SetAdmin(ctx, "dave", true))
+	th.wantRefusal(func() any { return fixture.Must(alice.Policy(ctx)).Users })
+}
+
+// Later users are matched by name. The thief gives Mallory, whom Carol has
+// enrolled on the branch, the name and the rights of one who was cut off.
+func TestRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator(t *testing.T) {
+	th := newTheft(t)
+	alice, ctx := th.alice, th.alice.ctx
+	alice.ok(alice.SetAdmin(ctx, "carol", true))
+	th.rollBack(func() {
+		th.enrol(alice, "frank", "frank")
+		alice.ok(alice.SetAdmin(ctx, "frank", true))
+	})
+	carol := as(t, th.Cluster, "carol")
+	mallory := th.enrol(carol, "mallory", "mallory")
+	th.thief.ok(th.thief.EditPolicy(ctx, func(p *state.Policy) {
+		p.Users[4].Name = "frank"
+		p.Users[4].Admin = true
+	}))
+	carol.ok(carol.Revoke(ctx, "bob"))
+	carol.ok(carol.resume())
+	_, err := th.dave.Recover(ctx)
+	if !errors.Is(err, client.ErrNoResume) {
+		t.Errorf("recovery gave %v, and Mallory's revocation of Dave gives %v", err, mallory.Revoke(ctx, "dave"))
 	}
 }

@@ -117,11 +117,11 @@ func TestResumeUndoesNoRestriction(t *testing.T) {
 	thief := th.thief
 	thief.ok(thief.SetAdmin(ctx, "carol", true))
 	thief.ok(thief.AddToGroup(ctx, "release", "carol"))
+	thief.ok(thief.SetVouchers(ctx, 1))
 	desk := as(t, th.Cluster, "desk")
 	desk.ok(desk.SetRule(ctx, client.Rule{Path: "/keys", Writers: []string{"alice", "carol"}, Readers: []string{client.Everyone}, Protected: true}))
 	desk.ok(desk.RemoveRule(ctx, "/site"))
 	desk.ok(desk.SetRule(ctx, client.Rule{Path: "/site/sub", Writers: []string{client.Everyone}}))
-	thief.ok(thief.SetVouchers(ctx, 1))
 
 	alice.ok(alice.resume())
 	fixture.Must(th.dave.Recover(ctx))

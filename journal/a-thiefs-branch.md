@@ -39,6 +39,17 @@ then given again.
 - I first told rights apart by their wording. "User 7 may read" then turned into another right when user 7 was enrolled, and
   was cleared. They are told apart by ID.
 
+## Undoing less
+
+Three rounds of [attacks](attacking-the-changes.md) each found edits that looked harmless after the reset, and were not. The reset listed what
+is dangerous, and the list was never complete. Now there is a list of what is safe: people, settings and newer keys, and only before any true
+administrator has amended the branch. Anything else by a usurper makes both `resume` and `recover` refuse. The code that undid his nodes and
+snapshots, and that looked for keys which hide a rule, is gone.
+
+Refusing every branch that a usurper has touched was weighed on paper. It is simpler still. But an administrator who was demoted after a backup,
+and who enrols somebody after its restore in good faith, would cost everybody a second restore. So would the thief's plainest moves, to enrol a
+friend or to resume by himself. The price of what was chosen is of the same kind: a thief who can reach the nodes can spoil each restore, so the operator must keep him out until `resume` is done.
+
 ## What is left
 
 What the thief wrote in files stays, in protected directories too, and `resume` says to check them. A user can be held up by

@@ -91,3 +91,31 @@ or given to another file system; a second file system's invitation; and a search
 
 These held by reading only: `ErrClock` changes the wording of a refusal, so servers can use it to avoid the word "tampering", but not to have anything
 accepted; saving again into a zone that was cut off; sealing first; full disks; copies of a home; and how a node dates the history.
+
+## Resuming and recovering, again
+
+2027-01-05, on commit ae715a3. A reviewer who had not written the code attacked the fixes of the last round and their neighbours. Each finding has a test
+that failed before its fix. All but one need a revoked administrator's key, and a history from before its revocation.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | The search for keys that hide a rule passed over any key that claims to hold the one before. Nobody opens what a zone's first key holds, so the thief put junk there. After `resume`, an outsider again read what the administrator saved. | A usurper's edit of any rule, node or snapshot makes `resume` and `recover` [refuse](a-thiefs-branch.md#undoing-less). |
+| serious | The thief set a protected directory's anchor to the hash of a link that was yet to be forged. It outlived `resume`, and the policy then backed that link with no signature. The test stops there, short of a forged read. | The same. |
+| serious | He took the last of the 128 chains, so that no directory could ever be protected again. Or he took the last generation but one, so that no later alarm could ever end. | The same, and a usurper may not skip a generation. |
+| serious, but rare | An administrator who had lost amendments, and did not know of the theft, replaced the keys only in the first of her two amendments. The thief revoked himself between them, and kept the root's key. A user who knew of the theft recovered. | Both amendments replace the keys. |
+| serious | A true administrator demoted Dave on the branch, and the thief promoted him again. The one who resumed knew Dave as an administrator, so it stood. | No usurper may amend after a true administrator. |
+| serious, but rare | The thief gave a user who was enrolled on the branch the name and office of an administrator who was cut off. `recover` had no objection. | The same. |
+| serious | With no stolen key: Bob's promotion was voided and never made again. The servers applied it on a branch, where he appointed Eve. `resume` demoted Bob and kept Eve. | `resume` refuses, if it has lost amendments, where a signer is not an administrator that it knows. |
+
+Two existing tests had a thief change rules, a node and a snapshot, and expected `resume` to undo that. A true administrator's second device now
+changes the rules in them, and a new test expects the refusals.
+
+The two tests that the last round had changed keep each assertion that they had, and add one. Each fails if either the objections or the demand
+for a second `resume` is taken out. `resume --accept-unaudited` was run through the command line, on a restored backup, and that is now a test.
+
+What is left, by reading: servers can apply a failed enrolment or promotion on a branch. `resume` keeps the enrolment, and notices neither if it has lost no amendment, nor does `recover`.
+A thief can still use up device IDs, of which there are 2^20. A true administrator's anchor is not checked against the last link when it applies.
+
+These held by reading only: kept grants whose key IDs mean something else after a recovery; a replacement key that holds junk, which only makes `resume` fail;
+a snapshot made again under the same name and size; a rule set again on a symlink; and a horizon that moves between two audits.
+Placed amendments, marks, invitations, copies of a home and redacted updates were not attacked afresh. This round found serious holes, so it cannot be the last.

@@ -37,7 +37,7 @@ run 'forkguard recover'; the others carry on as they are.
 Signing replaces all keys, and takes away again the devices, administrators' rights
 and places in groups and rules that this device knew to be taken away. If a revoked
 administrator has amended that history, it also shuts out every device that this
-device does not know. If he has changed rules, nodes or snapshots, it refuses.
+device does not know. It refuses if what he did cannot safely be undone.
 
 It refuses if the early history has expired on the word of keys that this device
 has reason to doubt, since the files could then be forged. If you have restored a

@@ -34,6 +34,8 @@ type Branch struct {
 	// away or a usurper gave. A right that was withdrawn and then given again by
 	// a true administrator is not among them.
 	suspect rights
+	// hasOwnDecision is set once a true administrator has decided something on the branch.
+	hasOwnDecision bool
 
 	devices map[format.PublicKey]*format.Device // of Had
 	users   map[string]*format.User
@@ -126,7 +128,12 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 	}
 	b.Now = after
 	usurps := b.usurps(before, &before.Devices[a.Admin])
-	b.noteSigner(before, &a, usurps)
+	if usurps {
+		b.noteUsurper(before, &a)
+	} else {
+		b.noteAdministrator(before, &before.Devices[a.Admin])
+		b.hasOwnDecision = b.hasOwnDecision || !isRepeat
+	}
 	if !usurps && !isRepeat && len(b.suspect) == 0 {
 		return nil
 	}
@@ -148,19 +155,23 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 	return nil
 }
 
-func (b *Branch) noteSigner(before *state.Policy, a *format.Amendment, usurps bool) {
-	signer := &before.Devices[a.Admin]
-	if !usurps {
-		isKnown := b.Admits(before, signer) && b.User(&before.Users[signer.User]).Admin
-		if !isKnown && !slices.Contains(b.Strangers, a.Admin) {
-			b.Strangers = append(b.Strangers, a.Admin)
-		}
-		return
+func (b *Branch) noteAdministrator(before *state.Policy, signer *format.Device) {
+	isKnown := b.Admits(before, signer) && b.User(&before.Users[signer.User]).Admin
+	if !isKnown && !slices.Contains(b.Strangers, signer.ID) {
+		b.Strangers = append(b.Strangers, signer.ID)
 	}
+}
+
+func (b *Branch) noteUsurper(before *state.Policy, a *format.Amendment) {
 	if !slices.Contains(b.Usurpers, a.Admin) {
 		b.Usurpers = append(b.Usurpers, a.Admin)
 	}
-	if what := lastingChange(before, &a.Edits); what != "" && b.Damage == "" {
+	what := lastingChange(before, &a.Edits)
+	// His edits are judged by Had, which knows nothing of what he may have overturned.
+	if what == "" && b.hasOwnDecision {
+		what = "amended the policy after a true administrator"
+	}
+	if what != "" && b.Damage == "" {
 		b.Damage = fmt.Sprintf("%q, whom this device knows as no administrator, has %s", before.DeviceName(a.Admin), what)
 	}
 }
