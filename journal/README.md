@@ -78,6 +78,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 ## Testing
 
 - [testing-the-verifier](testing-the-verifier.md): showing that each of its checks is there.
+- [mutating-the-client](mutating-the-client.md): which checks of the device and the client no test would miss.
 - [modelling-the-protocol](modelling-the-protocol.md): a model in Spin, the holes that it confirmed, and a simulator with revoked keys.
 - [modelling-leases](modelling-leases.md): four more models, and five holes in the code that they were written from.
 - [hostile-server](hostile-server.md): an adversary outside the node, and what it found.
