@@ -19,7 +19,7 @@ const (
 	// at most, unless that is less than leastShare of them. Or servers could thin out
 	// the checks by making the history heavy.
 	structureBudget = 1000
-	byteBudget      = 4 << 20
+	byteBudget      = 1536 << 10
 	leastShare      = 1.0 / 8
 	// Epochs are picked in runs, which share a vector and a batch of signatures.
 	runLength = 32
@@ -170,13 +170,9 @@ func (s *sampler) count(vector format.Vector, p *state.Policy, me format.DeviceI
 // weigh is given the epochs that a check has replayed. One user can give a few
 // structures such witnesses that a device which tried to check them all would stall.
 func (s *sampler) weigh(epochs []proof.Epoch) {
+	s.replayedBytes += float64(replayBytes(epochs))
 	for i := range epochs {
-		e := &epochs[i]
-		s.replayedBytes += float64(len(e.Files) + len(e.Registry))
-		s.replayedStructures += float64(len(e.Counted))
-		for j := range e.Counted {
-			s.replayedBytes += float64(state.Size(&e.Counted[j].Structure))
-		}
+		s.replayedStructures += float64(len(epochs[i].Counted))
 	}
 	s.chance = min(s.chance, s.affordable())
 }

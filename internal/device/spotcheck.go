@@ -26,7 +26,8 @@ const (
 	picksFile = "picks"
 	maxPicks  = 64
 
-	// No operation finishes while a pick has been open for longer than this.
+	// No operation finishes while a pick has been open for longer than this, unless
+	// excerpts keep arriving: see backlog.go.
 	pickOverdue = 7 * time.Second
 	// A node may have to rebuild the states of a late one from its disk.
 	latePickOverdue = 2 * time.Minute
@@ -38,7 +39,7 @@ const (
 // later picks in it are drawn one by one, so a range of any length takes no room.
 type pick struct {
 	epochRange
-	due time.Time // zero if an earlier run left it
+	drawn, due time.Time // zero if an earlier run left it
 }
 
 type picks []*pick
@@ -64,7 +65,8 @@ type spotChecking struct {
 	picks       picks
 	picksWait   bool // they are an earlier run's, and wait for this one's first reply
 	picksOnDisk bool
-	spotChecked uint64 // epochs
+	spotChecked uint64    // epochs
+	lastLarge   time.Time // when a large excerpt was last verified
 }
 
 func (d *Device) readPicks() error {
@@ -142,7 +144,7 @@ func (d *Device) addPick(r epochRange, now time.Time) {
 		last.chance = max(last.chance, r.chance)
 		return
 	}
-	p := &pick{r, now.Add(pickOverdue)}
+	p := &pick{epochRange: r, drawn: now, due: now.Add(pickOverdue)}
 	if r.late {
 		p.due = now.Add(latePickOverdue)
 	}
@@ -161,6 +163,7 @@ func (d *Device) workThrough(p *pick) {
 	for more := true; more; more = p.skip() {
 		end := min(p.from+runLength, p.to)
 		for p.from < end && d.fatal == nil {
+			d.awaitTurn(p)
 			d.advancePick(p, end)
 		}
 		if d.fatal != nil {
@@ -185,11 +188,20 @@ func (d *Device) watchPick(p *pick, finished <-chan struct{}) {
 	case <-time.After(pickSlow):
 		d.savePicks()
 	}
-	select {
-	case <-finished:
-	case <-time.After(time.Until(p.due)):
-		d.config.Logger.Warn("the servers have not shown epochs that this device picked to replay, and nothing finishes until they do")
+	for left := d.timeLeft(p); left > 0; left = d.timeLeft(p) {
+		select {
+		case <-finished:
+			return
+		case <-time.After(left):
+		}
 	}
+	d.config.Logger.Warn("the servers have not shown epochs that this device picked to replay, and nothing finishes until they do")
+}
+
+func (d *Device) timeLeft(p *pick) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Until(p.due)
 }
 
 // advancePick makes one attempt to move a pick towards end. It is called with d.mu
@@ -197,7 +209,7 @@ func (d *Device) watchPick(p *pick, finished <-chan struct{}) {
 func (d *Device) advancePick(p *pick, end uint64) {
 	from := p.from
 	d.mu.Unlock()
-	reached, err := d.spotCheck(d.ctx, from, end)
+	reached, err := d.spotCheck(d.ctx, p, from, end)
 	if err != nil && !errors.As(err, new(*verify.Alarm)) {
 		pause(d.ctx, maxStretch)
 	}
@@ -213,9 +225,9 @@ func (d *Device) advancePick(p *pick, end uint64) {
 	}
 }
 
-// spotCheck replays the first epochs between two sizes, or has it proved that they
+// spotCheck replays a pick's first epochs between two sizes, or has it proved that they
 // have expired. It returns the size that it got to.
-func (d *Device) spotCheck(ctx context.Context, from, to uint64) (uint64, error) {
+func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint64, error) {
 	d.mu.Lock()
 	head := d.v.Head
 	d.mu.Unlock()
@@ -248,6 +260,8 @@ func (d *Device) spotCheck(ctx context.Context, from, to uint64) (uint64, error)
 	defer d.mu.Unlock()
 	d.spotChecked += uint64(len(x.Epochs))
 	d.sampler.weigh(x.Epochs)
+	d.noteProgress(p, replayBytes(x.Epochs), time.Now())
+	d.announce()
 	return from + uint64(len(x.Epochs)), nil
 }
 

@@ -25,7 +25,18 @@ func Headroom(least, percent uint64) (stop func()) {
 
 // ForNode is Headroom for a node, whose collections cost the same however large
 // its tree is. One that is nearing 4 GB collects more often, to stay under that.
-func ForNode() (stop func()) { return collect(nodeRoom) }
+// It also keeps to a ceiling: see limitOvershoot.
+func ForNode() (stop func()) {
+	given := debug.SetMemoryLimit(-1)
+	stopCollecting := collect(func(live uint64) uint64 {
+		limitOvershoot(live, given)
+		return nodeRoom(live)
+	})
+	return func() {
+		stopCollecting()
+		debug.SetMemoryLimit(given)
+	}
+}
 
 func nodeRoom(live uint64) uint64 {
 	const (

@@ -40,6 +40,7 @@ func (w *Walk) skip(n *Node, depth int, tag format.Tag) (*Node, int) {
 	if runner, ok := n.from.(Runner); ok && n.run.to == 0 {
 		if end, to := runner.Run(w.room, n, depth, tag); to > depth {
 			n.run, n.tag, n.child[0] = run{uint8(depth), uint8(to)}, tag, end
+			w.recorded += (to - depth) * branchCost
 		}
 	}
 	if n.run.to == 0 || n.tag != tag {

@@ -20,6 +20,7 @@ type Walk struct {
 	editing   bool // so every level will be opened in the end
 	err       error
 	cost      int
+	recorded  int // see Recorded
 }
 
 // Record makes a new walk remember what it looks at, for Witness. It does so
@@ -32,6 +33,10 @@ func (w *Walk) Release() {
 	w.room.Release()
 	w.room, w.recording = nil, false
 }
+
+// Recorded estimates the bytes of the witness so far. Unlike Cost, it counts what is
+// passed twice only once, and it need not be the same on every machine.
+func (w *Walk) Recorded() int { return w.recorded }
 
 // Err returns the first failure to find a part.
 func (w *Walk) Err() error { return w.err }
@@ -68,6 +73,7 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 	}
 	if w.recording {
 		n.child[0], n.child[1], n.seen = w.room.adopt(n.child[0]), w.room.adopt(n.child[1]), true
+		w.recorded += branchCost
 	}
 	return n
 }
@@ -127,8 +133,9 @@ func (w *Walk) Value(leaf *Node) []byte {
 		w.err = ErrMissing
 		return nil
 	}
-	if n := leaf.valued(); w.recording && n.room == w.room {
+	if n := leaf.valued(); w.recording && n.room == w.room && !n.whole {
 		n.whole = true
+		w.recorded += leafCost + len(leaf.data)
 	}
 	w.cost += len(leaf.data)
 	return leaf.data

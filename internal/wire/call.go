@@ -144,10 +144,14 @@ func (c *Caller) Call(ctx context.Context, kind Kind, request, result codec.Valu
 	return codec.Decode(a.body, result)
 }
 
-// LastBeat returns when the peer last sent a Beat, or the zero time.
+// LastBeat returns when the peer last sent a Beat or a part of a large answer, or
+// the zero time.
 func (c *Caller) LastBeat() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if at := c.conn.progressed.Load(); at != nil && at.After(c.beat) {
+		return *at
+	}
 	return c.beat
 }
 

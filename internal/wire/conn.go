@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -51,6 +52,8 @@ type Conn struct {
 	stream io.ReadWriter
 	prefix [5]byte // of the frame that is being read
 	peeked bool    // prefix is of a frame that has yet to be received
+
+	progressed atomic.Pointer[time.Time] // when a part of a large frame last arrived
 
 	screened *screened       // if it was accepted
 	open     context.Context // ends with Close
@@ -203,11 +206,26 @@ func (c *Conn) readBody(body []byte, size int) ([]byte, error) {
 		have := len(body)
 		more := min(size-have, max(3*have, 2<<20))
 		body = slices.Grow(body, more)[:have+more]
-		if _, err := io.ReadFull(c.stream, body[have:]); err != nil {
+		if err := c.readFull(body[have:]); err != nil {
 			return nil, fmt.Errorf("truncated frame: %w", err)
 		}
 	}
 	return body, nil
+}
+
+// progressStep is how much of a large frame counts as a sign that the peer is at work.
+const progressStep = 128 << 10
+
+// readFull fills b, and notes the time of each step on the way.
+func (c *Conn) readFull(b []byte) error {
+	for ; len(b) > progressStep; b = b[progressStep:] {
+		if _, err := io.ReadFull(c.stream, b[:progressStep]); err != nil {
+			return err
+		}
+		c.progressed.Store(new(time.Now()))
+	}
+	_, err := io.ReadFull(c.stream, b)
+	return err
 }
 
 // Close ends the connection and fails every Send and Recv under way.

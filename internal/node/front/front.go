@@ -192,6 +192,7 @@ func (f *Front) Applied(epochs []*ledger.Epoch) {
 			f.policyChanged()
 		}
 		f.chargeTime(e.Took, now)
+		f.chargeReplay(e, now)
 		f.noteHolds(e, now)
 		f.noteGrowth(e)
 		for i := range e.Counted {

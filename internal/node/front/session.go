@@ -67,7 +67,7 @@ type session struct {
 	woken   bool
 	refusal *wire.Refuse
 	closed  bool
-	// throttled says that saves wait, because the user has had its part of the time.
+	// throttled says that saves wait, because the user has had its part of the time or of the history.
 	throttled bool
 	duty
 

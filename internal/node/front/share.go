@@ -54,6 +54,8 @@ type share struct {
 	held   int
 	reads  int
 	paidAt time.Time // when its heavy updates will have been within its part of the time
+	// refilledAt is when its bucket for the history will be full again: see ration.go.
+	refilledAt time.Time
 }
 
 // slots bound how many of something happen at once.
@@ -230,4 +232,6 @@ func (s *share) charge(took time.Duration, now time.Time) {
 }
 
 // throttled reports whether the user's updates must wait. The front's mutex is held.
-func (s *share) throttled() bool { return !s.paidAt.IsZero() && time.Until(s.paidAt) > applyBurst }
+func (s *share) throttled() bool {
+	return time.Until(s.refilledAt) > replayBurst || !s.paidAt.IsZero() && time.Until(s.paidAt) > applyBurst
+}

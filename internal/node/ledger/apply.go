@@ -121,6 +121,7 @@ func (b *builder) prepare(items []Item) {
 	count = min(count, epochWeight)
 	b.Counted = slices.Grow(b.Counted, count)
 	b.Costs = slices.Grow(b.Costs, count)
+	b.Bytes = slices.Grow(b.Bytes, count)
 	b.before.version.Warm(filesRoot, paths)
 }
 
@@ -133,6 +134,7 @@ func (b *builder) fullFor(s *format.Structure) bool {
 func (b *builder) add(entry *Entry, void bool) (cost int) {
 	s := &entry.Structure
 	before := b.walk.Cost()
+	recorded := b.walk.Recorded()
 	b.apply.Young = entry.Young
 	result, err := b.apply.Apply(s, s.Hash(), void)
 	cost = b.walk.Cost() - before + state.Size(s)
@@ -144,6 +146,7 @@ func (b *builder) add(entry *Entry, void bool) (cost int) {
 	}
 	b.Counted = append(b.Counted, format.Counted{Structure: *s, Result: result})
 	b.Costs = append(b.Costs, cost)
+	b.Bytes = append(b.Bytes, b.walk.Recorded()-recorded+state.Size(s))
 	b.cost += cost
 	b.weight += max(Weight(s), cost/costPerWeight)
 	if s.Op == format.OpAmend && result.Status == format.OK {

@@ -308,3 +308,21 @@ func TestWitnessIsTheSameFromMemoryAndFromDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochKnowsAboutHowLargeItsReplayIs(t *testing.T) {
+	large := abuse.LargeEntries(nil)
+	large.Setup = large.Setup[:1]
+	large.Strike = large.Strike[:500]
+	long := abuse.LongPath(nil)
+	long.Setup = long.Setup[:20]
+	long.Strike = slices.Repeat([]format.Change{{Action: format.SetAttr, Path: long.Strike[0].Path[:20]}}, 30)
+	for name, shape := range map[string]abuse.Shape{"large entries": large, "one long path, many times": long} {
+		s := newStory(t)
+		s.results(s.build(shape))
+		replay := fx.Must(s.Replay(s.Tip().Header.Number))
+		actual := len(replay.Files) + len(replay.Registry) + state.Size(&replay.Counted[0].Structure)
+		if got := s.Tip().Bytes[0]; got < actual*3/4 || got > 3*actual {
+			t.Errorf("%s: a replay of %d bytes is put at %d", name, actual, got)
+		}
+	}
+}

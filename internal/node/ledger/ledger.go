@@ -93,6 +93,7 @@ type Epoch struct {
 	Tickets   format.HashList // over the items' roots
 	Savers    []format.NodeID // those that proposed its entry's structures
 	Costs     []int           // of each of Counted
+	Bytes     []int           // about what each of Counted adds to a replay, with its witness
 	TreeBytes int             // the memory that this state and the recent ones take
 	// Took is how long that entry's heavy structures kept this node busy, by user.
 	Took map[format.UserID]time.Duration

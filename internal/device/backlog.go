@@ -1,0 +1,79 @@
+package device
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// On a slow link, picks of large epochs can take longer than pickOverdue with honest
+// servers. The device then fetches them in order, and goes on working while they arrive.
+const (
+	// Each verified byte puts a pick's deadline off, as if it had come at this many a second.
+	fairByteRate = 512 << 10
+	// However much arrives, a pick is overdue this long after it was drawn. Servers
+	// can make up true epochs, and must not hide a false one behind them for ever.
+	pickOverdueAtLast = time.Minute
+	// After an excerpt of this size, picks take turns for pickOverdue. Side by side they
+	// would share the link, and none would get anywhere in time.
+	largeExcerpt = 512 << 10
+)
+
+// replayBytes returns about how many bytes some epochs took to send.
+func replayBytes(epochs []proof.Epoch) (bytes int) {
+	for i := range epochs {
+		e := &epochs[i]
+		bytes += len(e.Files) + len(e.Registry)
+		for j := range e.Counted {
+			bytes += state.Size(&e.Counted[j].Structure)
+		}
+	}
+	return bytes
+}
+
+// noteProgress is told of the verified bytes that have moved a pick on. They count
+// for that pick and for those that wait behind it. They never count for an older
+// one, which the servers may be refusing. d.mu is held.
+func (s *spotChecking) noteProgress(p *pick, bytes int, now time.Time) {
+	if bytes >= largeExcerpt {
+		s.lastLarge = now
+	}
+	earned := time.Duration(bytes) * time.Second / fairByteRate
+	for _, waiting := range s.picks[slices.Index(s.picks, p):] {
+		waiting.extend(earned, now)
+	}
+}
+
+// extend puts off the deadline, but never to more than pickOverdue from now. So time
+// cannot be saved up for a refusal.
+func (p *pick) extend(by time.Duration, now time.Time) {
+	if p.late || p.due.IsZero() {
+		return
+	}
+	left := p.due.Sub(now) + by
+	left = min(left, pickOverdue, pickOverdueAtLast-now.Sub(p.drawn))
+	p.due = now.Add(left)
+}
+
+// turnAt returns the time until which a pick must wait for older ones. A late pick
+// neither waits nor is waited for, since a node may take long to rebuild its states.
+// d.mu is held.
+func (s *spotChecking) turnAt(p *pick) time.Time {
+	older := s.picks[:slices.Index(s.picks, p)]
+	if p.late || !slices.ContainsFunc(older, func(other *pick) bool { return !other.late }) {
+		return time.Time{}
+	}
+	return s.lastLarge.Add(pickOverdue)
+}
+
+// awaitTurn returns when a pick may ask for an excerpt, or the device stops. d.mu is held.
+func (d *Device) awaitTurn(p *pick) {
+	for d.fatal == nil && d.ctx.Err() == nil && time.Now().Before(d.turnAt(p)) {
+		ctx, cancel := context.WithDeadline(d.ctx, d.turnAt(p))
+		d.await(ctx, func() bool { return d.turnAt(p).IsZero() })
+		cancel()
+	}
+}

@@ -1,0 +1,128 @@
+package abuse_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+// A slowLink delivers 20 Mbit/s over all of a device's connections together.
+type slowLink struct {
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+const linkBytesPerSecond = 2_500_000
+
+func (l *slowLink) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return slowConn{conn, l}, nil
+}
+
+// reserve returns when some more bytes will have crossed the link.
+func (l *slowLink) reserve(bytes int) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A reader that woke late may make up for it, or a busy machine would slow the link.
+	if earliest := time.Now().Add(-50 * time.Millisecond); l.freeAt.Before(earliest) {
+		l.freeAt = earliest
+	}
+	l.freeAt = l.freeAt.Add(time.Duration(bytes) * time.Second / linkBytesPerSecond)
+	return l.freeAt
+}
+
+type slowConn struct {
+	net.Conn
+	link *slowLink
+}
+
+func (c slowConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	<-time.After(time.Until(c.link.reserve(n)))
+	return n, err
+}
+
+// largeWitness makes 1,000 large entries, and returns a small update whose witness holds them all.
+func largeWitness(t *testing.T, c *client.Client) (checks []client.Change) {
+	attr := client.Attr{Xattrs: map[string][]byte{"user.a": make([]byte, 3000)}}
+	var writes []client.Change
+	for i := range 1000 {
+		name := fmt.Sprint("/large", i)
+		writes = append(writes, client.Write(name, nil, attr))
+		checks = append(checks, client.Check(name))
+	}
+	_, err := c.Apply(within(t, patience), writes...)
+	must(t, "mallory prepares", err)
+	return checks
+}
+
+// keepSaving saves twenty times a second at most until ctx ends, and returns the longest wait.
+func keepSaving(ctx context.Context, t *testing.T, c *client.Client, path string) (longest time.Duration) {
+	for pace := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-pace {
+		began := time.Now()
+		_, err := c.WriteFile(ctx, path, []byte("x"))
+		if err != nil && ctx.Err() == nil {
+			t.Errorf("saving %s: %v", path, err)
+		}
+		longest = max(longest, time.Since(began))
+	}
+	return longest
+}
+
+func TestLargeWitnessesDoNotStallADeviceOnASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a stall would take many seconds to begin")
+	}
+	const attackTime, mostWait = 20 * time.Second, 6 * time.Second
+	c := inproc.Start(t, 1, "alice", "bob", "carol", "dave", "mallory")
+	mallory := c.Client("mallory")
+	checks := largeWitness(t, mallory)
+	c.Client("dave")
+	c.CloseClient("dave")
+	dave, err := client.Open(t.Context(), client.Options{Home: c.Home("dave"), Dial: new(slowLink).dial})
+	must(t, "dave starts", err)
+	defer dave.Close(within(t, time.Minute))
+
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	devices := map[string]*client.Client{"alice": c.Client("alice"), "bob": c.Client("bob"), "carol": c.Client("carol"), "dave": dave}
+	for name, device := range devices {
+		running.Go(func() {
+			longest := keepSaving(ctx, t, device, "/"+name)
+			t.Logf("%s waited up to %v", name, longest.Round(time.Millisecond))
+			if longest > mostWait {
+				t.Errorf("%s was stalled", name)
+			}
+		})
+	}
+
+	// The attack does most harm to a device that has come to check nearly every epoch.
+	warmUp := within(t, patience)
+	for pace := time.Tick(20 * time.Millisecond); dave.Status().SpotChance < 0.5; <-pace {
+		must(t, "dave begins to make spot checks", warmUp.Err())
+	}
+	checked := dave.Status().SpotChecked
+	time.AfterFunc(attackTime, stop)
+	for range 4 {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				mallory.Apply(ctx, checks...)
+			}
+		})
+	}
+	running.Wait()
+	if status := dave.Status(); status.SpotChecked == checked || status.Alarm != nil {
+		t.Errorf("dave made no checks, or blames the servers: %+v", status)
+	}
+}

@@ -1,0 +1,49 @@
+package front
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/ledger"
+)
+
+// epochOf returns an epoch with one structure of a device's.
+func (f *Front) epochOf(device format.DeviceID, bytes, cost int) *ledger.Epoch {
+	counted := []format.Counted{{Structure: format.Structure{Device: device}}}
+	return &ledger.Epoch{State: f.tip.State, Counted: counted, Bytes: []int{bytes}, Costs: []int{cost}}
+}
+
+func TestAUserWhoAddsTooMuchToTheHistoryWaits(t *testing.T) {
+	const device = 1
+	user := team.Policy.Devices[device].User
+	for _, c := range []struct {
+		name        string
+		bytes, cost int
+		catchingUp  bool
+		waits       bool
+	}{
+		{name: "100,000 small files", bytes: 45 << 20, cost: 400 << 20},
+		{name: "large witnesses", bytes: 128 << 20, cost: 128 << 20, waits: true},
+		{name: "much work", bytes: 1 << 20, cost: 1 << 30, waits: true},
+		{name: "old epochs", bytes: 1 << 30, cost: 1 << 30, catchingUp: true},
+	} {
+		f := bareFront()
+		now := time.Now()
+		if !c.catchingUp {
+			f.lastReady = now
+		}
+		for range 100 {
+			f.chargeReplay(f.epochOf(device, c.bytes/100, c.cost/100), now)
+		}
+		s := f.sessionOf(user)
+		s.saves = []*save{saveOf(s, format.OpSeal, 1), saveOf(s, format.OpUpdate, 1)}
+		s.release()
+		if !s.saves[0].released || s.saves[1].released == c.waits {
+			t.Errorf("after %s, the seal goes: %v, the update goes: %v", c.name, s.saves[0].released, s.saves[1].released)
+		}
+		if f.shareOf(user + 1).throttled() {
+			t.Errorf("after %s, another user waits", c.name)
+		}
+	}
+}
