@@ -34,7 +34,7 @@ func (w *Walk) Release() {
 	w.room, w.recording = nil, false
 }
 
-// Recorded estimates the bytes of the witness so far. Unlike Cost, it counts what is
+// Recorded estimates the bytes of a recording walk's witness so far. Unlike Cost, it counts what is
 // passed twice only once, and it need not be the same on every machine.
 func (w *Walk) Recorded() int { return w.recorded }
 
@@ -65,6 +65,9 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 		}
 		n = w.room.copyOf(n)
 	}
+	if n.run.to == 0 { // skip has counted a run's branches
+		w.recorded += branchCost
+	}
 	if n.kind == kindStub {
 		if err := n.openStub(depth); err != nil {
 			w.err = cmp.Or(w.err, err)
@@ -73,7 +76,6 @@ func (w *Walk) openAnew(n *Node, depth int) *Node {
 	}
 	if w.recording {
 		n.child[0], n.child[1], n.seen = w.room.adopt(n.child[0]), w.room.adopt(n.child[1]), true
-		w.recorded += branchCost
 	}
 	return n
 }

@@ -321,7 +321,8 @@ func TestAnEpochKnowsAboutHowLargeItsReplayIs(t *testing.T) {
 		s.results(s.build(shape))
 		replay := fx.Must(s.Replay(s.Tip().Header.Number))
 		actual := len(replay.Files) + len(replay.Registry) + state.Size(&replay.Counted[0].Structure)
-		if got := s.Tip().Bytes[0]; got < actual*3/4 || got > 3*actual {
+		// A branch with an empty side is counted like any other, and is several times smaller.
+		if got := s.Tip().Bytes[0]; got < actual*3/4 || got > 6*actual {
 			t.Errorf("%s: a replay of %d bytes is put at %d", name, actual, got)
 		}
 	}
