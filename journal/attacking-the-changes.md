@@ -53,7 +53,7 @@ with two to three times as much to run as it has cores. One device had a link of
 The third would let those who forge an epoch thin out the checks with one large update every 30 s. The fourth makes them keep up 32 MB a second.
 Three ways to help slow links were weighed on paper. A share below an eighth lets padding bury a false epoch. Extending a check's deadline by the bytes
 that it has verified lets padding put off the alarm without bound. Having nodes limit each user's witnesses costs no safety, and seems the best, but would slow
-honest bulk loads by an amount that nobody has measured.
+honest bulk loads by an amount that nobody has measured. It was [measured and built afterwards](rationing-the-history.md).
 
 A random mix of leases, locks, links, voids and early breaks held on a real ledger: 54,000 structures, with checkpoints, restarts, pruning, the search
 for blocks and two clients that replayed it all. These held by reading: links across zones and protection, and past the limit on depth; a link that outlives a

@@ -62,7 +62,7 @@ On a machine with two to four times as much work as cores:
 | 200 faults of all kinds, with power cuts and full disks; 58% of 280,315 reads; 2,794 holds | no failure |
 | 230 attacks on leases and locks, 46 of each | 0 missed |
 
-## Still open: a replaying device under a hostile user
+## A replaying device under a hostile user
 
 `hostile-user` fails now and then on a machine that is so overloaded: the one device that accepts no vouches makes no progress for a
 minute. Leases are not the cause, as it also failed in one of four faults without any holder. That device spends nine tenths of
@@ -71,3 +71,5 @@ its time replaying the hostile user's costly updates, and falls ever further beh
 Two cures were tried, once each, and neither was kept. With the attacker in a process of its own, so that it could not starve that
 device's goroutine, the second fault failed in the same way. With a tenth of a node's time for a user's heavy updates, and not a third,
 the device kept up in the one fault that ran, but a node grew by 2,116 MB, which is over that fault's limit of 2 GB.
+
+[rationing-the-history](rationing-the-history.md) says what was done about both.

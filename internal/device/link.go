@@ -22,6 +22,12 @@ const (
 	stalledFor = 4 * time.Second
 	maxStretch = 8
 	maxBackoff = 250 * time.Millisecond
+
+	// A device that accepts no vouches is as patient as it can be for heavyFor after a
+	// reply of heavyReplay bytes. Such replies are slow to build, to send and to check.
+	// And a change of nodes gives its reads new tickets, which it must then replay up to.
+	heavyReplay = 128 << 10
+	heavyFor    = 10 * time.Second
 )
 
 // link is the state of the session with a node.
@@ -34,6 +40,7 @@ type link struct {
 	failures   int  // sessions in a row that answered nothing
 
 	heard, answered time.Time
+	heavyUntil      time.Time // see heavyFor
 	confirmed       time.Time // when the newest operation to be answered began: see confirm.go
 	suspicion       error     // the last false answer, until a good one comes
 	liars, deniers  int       // how many sessions in a row ended so
@@ -43,6 +50,23 @@ type link struct {
 
 func stretch(d time.Duration, failures int) time.Duration {
 	return d * time.Duration(min(1+failures/3, maxStretch))
+}
+
+// silenceLimit returns how long a node may say nothing, or take to connect.
+func (l *link) silenceLimit(now time.Time) time.Duration {
+	if now.Before(l.heavyUntil) {
+		return maxStretch * silentFor
+	}
+	return stretch(silentFor, l.failures)
+}
+
+// stallLimit returns how long a node may answer nothing.
+func (l *link) stallLimit(now time.Time) time.Duration {
+	limit := stretch(stalledFor, 3*l.failures)
+	if now.Before(l.heavyUntil) {
+		return max(limit, heavyFor)
+	}
+	return limit
 }
 
 func (d *Device) outstanding() bool { return len(d.reads)+len(d.inFlight) > 0 }
@@ -72,7 +96,7 @@ func (d *Device) watch(now time.Time) {
 	if !d.outstanding() {
 		return
 	}
-	if now.Sub(d.heard) > stretch(silentFor, d.failures) || now.Sub(d.answered) > stretch(stalledFor, 3*d.failures) {
+	if now.Sub(d.heard) > d.silenceLimit(now) || now.Sub(d.answered) > d.stallLimit(now) {
 		d.hangUp()
 	}
 	d.arm(now.Add(silentFor / 4))
@@ -89,11 +113,12 @@ func (d *Device) connect() {
 		nodes, failures := d.nodes(), d.failures
 		node, known := nodes[d.node%len(nodes)], d.Known()
 		d.invited = known == nil || known.Number == 0
+		dialLimit := d.silenceLimit(time.Now())
 		d.mu.Unlock()
 		if failures >= min(len(nodes), 3) {
 			pause(d.ctx, failures)
 		}
-		err := d.session(node, failures)
+		err := d.session(node, dialLimit)
 		d.mu.Lock()
 		d.hangUp()
 		d.sessionEnded(node, len(nodes), err)
@@ -139,8 +164,8 @@ func (d *Device) sessionEnded(node format.Node, nodes int, err error) {
 }
 
 // session works with one node until that fails.
-func (d *Device) session(node format.Node, failures int) error {
-	ctx, cancel := context.WithTimeout(d.ctx, stretch(silentFor, failures))
+func (d *Device) session(node format.Node, dialLimit time.Duration) error {
+	ctx, cancel := context.WithTimeout(d.ctx, dialLimit)
 	conn, err := d.config.Endpoint.Dial(ctx, node.Addr, node.Key, wire.Session)
 	cancel()
 	if err != nil {
@@ -262,6 +287,9 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.endOutdatedLeases()
 	d.sample(before.Number+1, &reply.Reply, &accepted, now)
 	d.heard, d.replayed, d.unrecorded = now, d.replayed+uint64(len(reply.Epochs)), true
+	if d.v.NoVouches && len(reply.Epochs) > 0 && size >= heavyReplay {
+		d.heavyUntil = now.Add(heavyFor)
+	}
 	answers := len(accepted.Reads) + len(accepted.Saves)
 	if answers > 0 || accepted.Restored {
 		d.failures, d.liars, d.deniers, d.suspicion, d.answered = 0, 0, 0, nil, now
