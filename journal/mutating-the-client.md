@@ -7,7 +7,7 @@
 Mutation covered the core, where tests take milliseconds and never fail by chance. `device` decides whether a check
 is made at all, and `client` what is encrypted for whom. Their tests run clusters, take minutes together, and depend on
 clocks. The tool ran a package's whole suite for each mutant, and counted any failure, or a minute's silence, as a catch.
-On a busy machine that would have caught every mutant of `client`.
+On a busy machine a slow test could then pass for a catch.
 
 ## The tool
 
@@ -46,7 +46,7 @@ The code changed between the runs, so they do not hold the same mutants. The las
 | `client` | 1,121 | 645 | 3 | 473 | 167 | 318 |
 | all | 3,966 | 2,884 | 44 | 1,038 | 268 | 547 |
 
-Among the checks that no short test had missed, and that now have one:
+Among the checks that could be removed with no short test failing, and that now have one:
 
 - Nearly all of the device's side of spot checks: the alarm, the stall, and the picks that outlast a restart.
 - That the cache is silent while a seal is overdue, that a lock is no lease, and that an ancestor is the right directory.
