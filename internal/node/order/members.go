@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -182,6 +183,22 @@ func (l *Log) changeAfter(index uint64) bool {
 	return slices.ContainsFunc(l.entries.list[index-l.entries.base.index:], func(e *pb.Entry) bool {
 		return e.GetType() == pb.EntryConfChange
 	})
+}
+
+// leavesBefore reports whether an uncommitted entry before index takes id's vote,
+// and leaves the quorum as large as it was. Raft would count id for a new leader's
+// first entry, which would then be on too few of the voters that a survey asks.
+func (l *Log) leavesBefore(id format.NodeID, index uint64) bool {
+	if index <= l.hard.commit+1 || l.hard.commit >= l.leader.from {
+		return false
+	}
+	for _, e := range l.entries.after(l.hard.commit, index-1, math.MaxUint64) {
+		next, change := l.voters.after(e)
+		if change != nil && !next.has(id) && next.quorum() == l.voters.quorum() {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Log) proposeChange(kind pb.ConfChangeType, id format.NodeID) {

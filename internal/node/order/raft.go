@@ -205,7 +205,7 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	case pb.MsgHeartbeatResp:
 		m.Context = nil // it would be taken for a read, and there are none
 	case pb.MsgAppResp:
-		if !m.GetReject() && m.GetIndex() > l.entries.last().index {
+		if !m.GetReject() && (m.GetIndex() > l.entries.last().index || l.leavesBefore(p.id, m.GetIndex())) {
 			return
 		}
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:

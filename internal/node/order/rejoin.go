@@ -251,7 +251,12 @@ func (l *Log) tally() (t tally) {
 		if r.voters.since > t.voters.since {
 			t.voters = r.voters
 		}
-		if t.floor.before(r.last) {
+	}
+	for id, r := range reports {
+		// A node that has yet to learn that it lost its vote still reports its
+		// uncommitted tail, which no voter may be able to reach.
+		formerVoter := r.voters.has(id) && !t.voters.has(id)
+		if t.floor.before(r.last) && !formerVoter {
 			t.floor = r.last
 		}
 		t.term, t.applied = max(t.term, r.term), max(t.applied, r.applied)

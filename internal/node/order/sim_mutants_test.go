@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -69,9 +70,17 @@ var oldBugs = []struct {
 		{"raft.go", "p.heard = 0", "if !BUG { OLD }"}}},
 	{"a learner's disk stays empty", "new-voter", []edit{
 		{"disk.go", "d.reach == 0", "OLD && !BUG"}}},
+	{"a leaving voter counts for a new leader's first entry", "mixed", []edit{
+		{"raft.go", "l.leavesBefore(p.id, m.GetIndex())", "OLD && !BUG"}}},
+	{"the tail of a node that has lost its vote sets the floor", "mixed", []edit{
+		{"rejoin.go", "!formerVoter", "(OLD || BUG)"}}},
 	{"a leader whose Machine is stuck keeps leading", "stuck-machine", []edit{
 		{"members.go", "l.stuck()", "OLD && !BUG"}}},
 }
+
+// rareSeeds are tried first, as a search would take minutes to come to them. If a
+// change makes them miss, find others with a higher -sim-mutants.
+var rareSeeds = []uint64{162661, 214803, 283996}
 
 // plantedBug is the index of the bug that is switched on. Only edits read it.
 var plantedBug = -1
@@ -153,7 +162,14 @@ func TestSimulationFindsOldBugs(t *testing.T) {
 func findOldBugs(t *testing.T) {
 	for i, bug := range oldBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			for seed := *simFirst; seed < *simFirst+*simMutants; seed++ {
+			var seeds []uint64
+			if bug.scenario == "mixed" {
+				seeds = slices.Clone(rareSeeds)
+			}
+			for i := range *simMutants {
+				seeds = append(seeds, *simFirst+i)
+			}
+			for _, seed := range seeds {
 				plantedBug = i
 				mutated := simulate(bug.scenario, seed)
 				plantedBug = -1

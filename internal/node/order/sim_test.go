@@ -122,9 +122,16 @@ func TestASeedReplaysItsSchedule(t *testing.T) {
 // Each of these failed before its bug was fixed. A change to the log or to the
 // simulation changes what a seed means, so the bugs are also among oldBugs.
 func TestSeedsThatShowedBugs(t *testing.T) {
-	for scenario, seed := range map[string]uint64{"voter-leaves": 1, "late-drain": 0, "new-voter": 0} {
-		if o := simulate(scenario, seed); o.kind != "" {
-			t.Errorf("%s, seed %d: %s", scenario, seed, o.failure)
+	for scenario, seeds := range map[string][]uint64{
+		"voter-leaves": {1},
+		"late-drain":   {0},
+		"new-voter":    {0},
+		"mixed":        rareSeeds,
+	} {
+		for _, seed := range seeds {
+			if o := simulate(scenario, seed); o.kind != "" {
+				t.Errorf("%s, seed %d: %s", scenario, seed, o.failure)
+			}
 		}
 	}
 }
