@@ -39,6 +39,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [ordering-latency](ordering-latency.md): the time from proposing an item to applying it.
 - [raft-log-store](raft-log-store.md): why the log is in plain files.
 - [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md): when a restarted node may vote.
+- [simulating-the-log](simulating-the-log.md): replaying a cluster from a seed, and the five bugs that this found.
 - [pacing](pacing.md): how often to make an epoch.
 
 ## Storage

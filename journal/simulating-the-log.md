@@ -1,0 +1,62 @@
+# A deterministic simulation of the ordering log
+
+2027-01-05. `node/order` adds rules of its own to Raft, and its worst bugs had been found by reading
+([rejoining](rejoining-with-an-old-disk.md), [fewer hops](fewer-hops.md)). Its random fault test runs in real
+time, takes about 20 seconds for one cluster, and cannot repeat a failure.
+[testing.md](../docs/testing.md#simulating-the-ordering-log) has the commands for the simulation.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+- **`testing/synctest`** gives a false clock with no change to the code. But the runtime still chooses among
+  goroutines and among the cases of a `select`, so a seed would not replay.
+- **Calling the log's handlers from an event loop** is the cheapest to run. But the loops that dial, stream and write
+  would be imitations, and one of the old bugs, the overtaken connection, was in just those.
+- **A host interface** (`host.go`) through which the log starts goroutines, waits, tells the time, dials and opens its
+  files. The simulation runs each goroutine as a coroutine (`iter.Pull`), one at a time. The log keeps its channels
+  and contexts: after each event the scheduler looks at those that the same process waits for, which is 13% of the time.
+
+Raft draws its election timeouts from `crypto/rand.Reader`, so the tests replace that. Schedules therefore run one
+after another in a process, at 9 to 12 ms each, for about six simulated seconds. The profile is flat.
+
+These are stand-ins, and not the real code: TLS and framing, `wire.Stream`, the files of `wal`, and the Machine.
+A goroutine is never interrupted between two waits, and a send never blocks. No schedule has `TrustDisk`, a
+removed node, a large item or two bad disks at once.
+
+## Random faults were not enough
+
+Each old bug is put back by a small edit, and a seed counts if it fails with the edit and passes without. Of the first
+20 edits, random faults alone found 7 within 2,000 seeds each. The forgotten acknowledgement, the three wrong
+farewells, counting any quorum's word and the overtaken connection were all among the 13 missed. So a third of the schedules
+begin with one of eleven scenarios, which steer towards a danger and leave timing and roles to the seed. With its own
+scenario each of the 20 is found within 330 seeds, and most within 6. The scenarios were written with the bugs in
+mind. They show that the checks can see such bugs, and not that chance would find the next one.
+
+Two scenarios at first missed their bugs through wrong guesses. A killed leader's connection closes right behind its
+last entry, so the follower forgets the leader before it can count: that bug needs a loss of power. And a leader that
+hears from a returning voter makes an entry for its fence, which raises the floor and so hides a wrong farewell.
+
+## What it found
+
+| first seen | bug | fix |
+| --- | --- | --- |
+| 17 of 1,500 seeds | A node that had lost its vote held the only copy of an entry, but had compacted those before it. The cluster waited for good. | It offers a snapshot. |
+| 3 of 12,000 | A new leader took a dead voter for a working one, on its messages from an earlier term. It then took a drained node's vote, which left no quorum. | Only answers in the leader's own term count. |
+| 1 of 20,000 | A learner writes no entries, so one that crashed as it was made a voter looked wiped. With one disk really wiped, three voters waited for good. | A learner writes one entry before it offers to vote. |
+| 1 of 355,000 | A node that did not know it had lost its vote was elected, and made an entry that nobody else had. After a power cut that entry set a floor that no voter could reach. | The log of a node that is wrong about its own vote sets no floor. |
+| 2 of 355,000 | A new leader that did not know a removal was committed had its first entry acknowledged by the removed node alone. When the leader lost its disk, the survey missed that committed entry. | That node's acknowledgement is not counted, where the quorum is as large without it. |
+
+Only the last is a matter of safety, and the entry is always an empty one, since no item follows an uncommitted change.
+But a node that had committed it could not have followed the log again.
+
+One check was wrong. It demanded progress whenever a quorum of the voters was up after healing. But a leader may change
+the voters just after one has answered it and died, and cannot know better. That alone is now excused: the dead node must
+have reached the term of the change. The second bug above is still caught.
+
+## What is still open
+
+On paper the last bug has a twin, which no schedule has shown and which is not fixed. When three voters become four, a
+new leader may commit its empty first entry on two of them. If it then loses its disk before anything else is committed, and
+the other holder is silent for the whole survey, the entry is lost. No item is, but that holder needs an empty disk to rejoin.
+Demanding all three old voters for the entry would close this, but one dead voter could then stop the cluster.
