@@ -34,7 +34,7 @@ What is not survived:
 - A disk from when its node was the sole voter, if it knows of no other node or hears none for three seconds.
 - A wiped sole founder that is given only the founding list of nodes. It takes itself for a new cluster.
 - On a single node, a flipped bit in the very last record. It cannot be told from a torn write.
-- The loss of one empty entry as three voters become four: see [the simulation](simulating-the-log.md#what-is-still-open).
+- The loss of one empty entry when the leader and the voters change together: see [the simulation](simulating-the-log.md#what-is-still-open).
 
 ## A forgotten acknowledgement
 

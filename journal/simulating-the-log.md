@@ -45,10 +45,14 @@ hears from a returning voter makes an entry for its fence, which raises the floo
 | 3 of 12,000 | A new leader took a dead voter for a working one, on its messages from an earlier term. It then took a drained node's vote, which left no quorum. | Only answers in the leader's own term count. |
 | 1 of 20,000 | A learner writes no entries, so one that crashed as it was made a voter looked wiped. With one disk really wiped, three voters waited for good. | A learner writes one entry before it offers to vote. |
 | 1 of 355,000 | A node that did not know it had lost its vote was elected, and made an entry that nobody else had. After a power cut that entry set a floor that no voter could reach. | The log of a node that is wrong about its own vote sets no floor. |
-| 2 of 355,000 | A new leader that did not know a removal was committed had its first entry acknowledged by the removed node alone. When the leader lost its disk, the survey missed that committed entry. | That node's acknowledgement is not counted, where the quorum is as large without it. |
+| 2 of 355,000 | A new leader that did not know a removal was committed had its first entry acknowledged by the removed node alone. When the leader lost its disk, the survey missed that committed entry. | That node's votes and answers are not counted, where the quorum is as large without it. |
 
 Only the last is a matter of safety, and the entry is always an empty one, since no item follows an uncommitted change.
 But a node that had committed it could not have followed the log again.
+
+The first fix for it ignored only the acknowledgement, and passed all other tests of the package. The simulation failed
+about one seed in 1,000 with it: the removed node kept in office a leader that could not commit, and a restarted voter
+could then pass no fence and start no survey.
 
 One check was wrong. It demanded progress whenever a quorum of the voters was up after healing. But a leader may change
 the voters just after one has answered it and died, and cannot know better. That alone is now excused: the dead node must
@@ -56,7 +60,8 @@ have reached the term of the change. The second bug above is still caught.
 
 ## What is still open
 
-On paper the last bug has a twin, which no schedule has shown and which is not fixed. When three voters become four, a
-new leader may commit its empty first entry on two of them. If it then loses its disk before anything else is committed, and
-the other holder is silent for the whole survey, the entry is lost. No item is, but that holder needs an empty disk to rejoin.
-Demanding all three old voters for the entry would close this, but one dead voter could then stop the cluster.
+On paper the last bug has two relatives, which no schedule has shown and which are not fixed. A new leader may still
+commit its empty first entry on too few of the new voters if three are becoming four, or if it is itself being removed.
+If one holder then loses its disk before anything else is committed, and the survey does not learn of the entry from another,
+the entry is lost. No item is, but a node that had committed it needs an empty disk to rejoin. Demanding more
+acknowledgements would close this, but one dead voter could then stop the cluster.

@@ -185,11 +185,24 @@ func (l *Log) changeAfter(index uint64) bool {
 	})
 }
 
+// discounts reports whether m is an answer that must not count towards a quorum.
+// Raft lets a voter whose removal is pending commit a new leader's first entry, which
+// is then on too few of the voters that a survey asks. That voter may not elect or
+// sustain such a leader either, or the leader would stay without ever committing.
+func (l *Log) discounts(from format.NodeID, m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgVoteResp, pb.MsgPreVoteResp:
+		return l.leavesBefore(from, l.entries.last().index+1)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		return l.leading() && l.leavesBefore(from, l.leader.from)
+	}
+	return false
+}
+
 // leavesBefore reports whether an uncommitted entry before index takes id's vote,
-// and leaves the quorum as large as it was. Raft would count id for a new leader's
-// first entry, which would then be on too few of the voters that a survey asks.
+// and leaves the quorum as large as it was.
 func (l *Log) leavesBefore(id format.NodeID, index uint64) bool {
-	if index <= l.hard.commit+1 || l.hard.commit >= l.leader.from {
+	if index <= l.hard.commit+1 {
 		return false
 	}
 	for _, e := range l.entries.after(l.hard.commit, index-1, math.MaxUint64) {

@@ -205,14 +205,16 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	case pb.MsgHeartbeatResp:
 		m.Context = nil // it would be taken for a read, and there are none
 	case pb.MsgAppResp:
-		if !m.GetReject() && (m.GetIndex() > l.entries.last().index || l.leavesBefore(p.id, m.GetIndex())) {
+		if !m.GetReject() && m.GetIndex() > l.entries.last().index {
 			return
 		}
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 	default:
 		return
 	}
-	l.step(m)
+	if !l.discounts(p.id, m) {
+		l.step(m)
+	}
 }
 
 var (

@@ -71,7 +71,7 @@ var oldBugs = []struct {
 	{"a learner's disk stays empty", "new-voter", []edit{
 		{"disk.go", "d.reach == 0", "OLD && !BUG"}}},
 	{"a leaving voter counts for a new leader's first entry", "mixed", []edit{
-		{"raft.go", "l.leavesBefore(p.id, m.GetIndex())", "OLD && !BUG"}}},
+		{"raft.go", "!l.discounts(p.id, m)", "OLD || BUG"}}},
 	{"the tail of a node that has lost its vote sets the floor", "mixed", []edit{
 		{"rejoin.go", "!formerVoter", "(OLD || BUG)"}}},
 	{"a leader whose Machine is stuck keeps leading", "stuck-machine", []edit{
