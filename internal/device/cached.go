@@ -29,12 +29,6 @@ const (
 	siblingsAhead = 7
 	listSibling   = 64
 	maxMisses     = 4096 // directories whose misses are counted
-	// Listing ahead is a bet, and many devices that begin together could swamp the nodes
-	// with it. So each read under a lease earns aheadPerRead entries, up to
-	// maxAheadCredit, and nothing is listed ahead while the device is in debt.
-	aheadPerRead   = 32
-	maxAheadCredit = 1024
-	maxAheadDebt   = 4096
 	// bytesPerChange is about what a change of the device's own adds to the cache.
 	bytesPerChange = 1024
 )
@@ -72,7 +66,7 @@ func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query)
 		return nil, nil
 	}
 	h.used = now
-	d.aheadCredit = min(d.aheadCredit+aheadPerRead, maxAheadCredit)
+	d.ahead.earn(time.Now())
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
@@ -88,12 +82,11 @@ func (d *Device) lookUp(q *format.Query) (reading *Reading, more []format.Query)
 		}
 		return reading, nil
 	}
-	if q.Ask != format.Stat || len(q.Path) == len(h.Path) {
+	if q.Ask != format.Stat || len(q.Path) == len(h.Path) || !d.ahead.allows() {
 		return nil, nil
 	}
 	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
 	switch misses := d.countMiss(dir); {
-	case d.aheadCredit < 0:
 	case misses == 1:
 		return nil, d.queriesAhead(h, dir)
 	case misses == pageAfter:
@@ -260,7 +253,7 @@ func (d *Device) learnListings(h *Hold, queries []format.Query, found []state.Fo
 	for i := range queries {
 		q, f := &queries[i], &found[i]
 		depth := len(h.above) + 1
-		d.aheadCredit = max(d.aheadCredit-len(f.Children), -maxAheadDebt)
+		d.ahead.spend(len(f.Children))
 		switch {
 		case f.Status != format.OK:
 		case q.Ask == format.List && q.After == nil && !f.More:

@@ -37,10 +37,10 @@ type leasing struct {
 	leases             atomic.Int32 // those that are granted and not ending
 	asked, leasedReads atomic.Uint64
 
-	retired     *tree.Node // what ended leases knew, for later ones to check by hash
-	cacheBytes  int        // no less than all the tries take
-	misses      map[uint64]int
-	aheadCredit int // how many entries it may list ahead
+	retired    *tree.Node // what ended leases knew, for later ones to check by hash
+	cacheBytes int        // no less than all the tries take
+	misses     map[uint64]int
+	ahead      aheadCredit
 	demand
 }
 

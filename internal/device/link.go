@@ -301,6 +301,9 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	}
 	d.learn(accepted.Reads, reply.Files)
 	d.deliver(accepted.Reads, reply.Blocks)
+	if answers > 0 {
+		d.ahead.noteBusy(now)
+	}
 	return accepted.Vouch, nil
 }
 

@@ -294,6 +294,7 @@ func (d *Device) deliver(results []verify.ReadResult, blocks []wire.Block) {
 		r.reading = Reading{Size: d.v.Size(), Policy: d.v.Policy, Found: result.Found, Lease: r.lease}
 		if r.lease == nil && r.request.Quick && d.config.NewLease != nil {
 			d.noteRead(&r.queries[0], &result.Found[0], d.heard)
+			d.ahead.earn(r.sent)
 		}
 		r.began, r.again, r.owes = result.Began, result.Again, result.Owes
 		if i := slices.IndexFunc(blocks, func(b wire.Block) bool { return b.ID == result.ID }); i >= 0 {
