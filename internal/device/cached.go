@@ -214,7 +214,7 @@ func (d *Device) countMiss(dir format.Path) int {
 }
 
 // learn adds the witness of an accepted reply to the leases that its reads were in.
-func (d *Device) learn(results []verify.ReadResult, witness []byte) {
+func (d *Device) learn(results []verify.ReadResult, files *tree.Node) {
 	if d.leases.Load() == 0 {
 		return
 	}
@@ -234,12 +234,6 @@ func (d *Device) learn(results []verify.ReadResult, witness []byte) {
 	}
 	if len(leases) == 0 {
 		return
-	}
-	parser := tree.NewParser()
-	defer parser.Release()
-	files, err := parser.Parse(witness, d.v.Head.Header.Files)
-	if err != nil {
-		return // Accept has parsed the same
 	}
 	for _, h := range leases {
 		d.graft(h, files)

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -273,7 +274,9 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.v.Now = d.config.Clock()
 	d.hearDate(reply.Date, d.v.Now)
 	before := d.v.Head.Header
-	accepted, err := d.v.Accept(&reply.Reply)
+	parser := tree.NewParser()
+	defer parser.Release()
+	accepted, err := d.v.AcceptWith(parser, &reply.Reply)
 	d.keep(&reply.Reply, accepted.Amendments, err)
 	if err != nil {
 		return nil, d.judge(d.blameClock(err, d.v.Now))
@@ -299,7 +302,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	if len(accepted.Saves) > 0 || accepted.Restored {
 		d.settle(&accepted, reply, size)
 	}
-	d.learn(accepted.Reads, reply.Files)
+	d.learn(accepted.Reads, accepted.Files)
 	d.deliver(accepted.Reads, reply.Blocks)
 	if answers > 0 {
 		d.ahead.noteBusy(now)

@@ -16,6 +16,9 @@ import (
 type Accepted struct {
 	Reads []ReadResult
 	Saves []SaveResult
+	// Files is the part of the new head's tree that answered the reads. It is set by
+	// AcceptWith, and lasts until the parser is released or the reply's memory is reused.
+	Files *tree.Node
 	// Restored means that another copy of this device's home has used its
 	// counter, and nothing is pending any more. Unknown are the first of the
 	// structures that were: they may be in the history, and nobody has shown
@@ -74,7 +77,6 @@ var rooms = sync.Pool{New: func() any { return new(room) }}
 
 func (k *check) release() {
 	room := k.room
-	k.parser.Release()
 	*k = check{}
 	rooms.Put(room)
 }
@@ -83,9 +85,18 @@ func (k *check) release() {
 // nothing changes, and the error is an *Alarm or wraps ErrProof. Only an alarm
 // and a new policy keep any of the reply's memory.
 func (c *Client) Accept(r *proof.Reply) (Accepted, error) {
+	parser := tree.NewParser()
+	defer parser.Release()
+	accepted, err := c.AcceptWith(parser, r)
+	accepted.Files = nil
+	return accepted, err
+}
+
+// AcceptWith is Accept for a caller that wants Accepted.Files.
+func (c *Client) AcceptWith(parser *tree.Parser, r *proof.Reply) (Accepted, error) {
 	room := rooms.Get().(*room)
 	k := &room.check
-	*k = check{Client: *c, reply: r, line: c.Head.FrontierIn(room.line[:]), parser: tree.NewParser(), room: room}
+	*k = check{Client: *c, reply: r, line: c.Head.FrontierIn(room.line[:]), parser: parser, room: room}
 	defer k.release()
 	onward := func() error { return k.goOnward(c.Size()) }
 	for _, step := range []func() error{k.advance, k.meetInvitation, onward, k.answerSaves, k.answerReads} {
@@ -312,6 +323,7 @@ func (k *check) answerReads() error {
 	if err != nil {
 		return err
 	}
+	k.out.Files = s.Files
 	for _, read := range k.reply.Reads {
 		// The ticket did not exist before the read began, so a head that holds
 		// it is fresh, or else on a branch that nobody else can ever join.
