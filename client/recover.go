@@ -101,13 +101,19 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if !through {
 		return nil, fmt.Errorf("%w: the servers do not show the history that the administrator chose", ErrNoResume)
 	}
+	if c.device.DoubtsSkip(next.device, settings.Resume) {
+		return nil, fmt.Errorf("%w: the servers say that the history after the chosen head has expired, "+
+			"and this device accepts nobody's word for that, so an administrator must resume again", ErrNoResume)
+	}
 	r := &Recovery{
 		Generation: settings.Generation, Head: Head(settings.Resume), By: policy.DeviceName(allowed.Admin),
 		Evidence:       filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
 		Unacknowledged: c.device.Unsettled(),
 	}
-	if r.Differences, err = c.differences(ctx, next); err != nil {
-		return nil, err
+	if c.lostAmendments(next) {
+		if r.Differences, err = c.differences(ctx, next); err != nil {
+			return nil, err
+		}
 	}
 	if r.Forgotten, err = c.listCutOff(ctx, next.device, firstResume(c.device.Known(), amendments)); err != nil {
 		return nil, err

@@ -36,8 +36,8 @@ type Survey struct {
 	Audited
 	// Own reports whether it extends the one that this device has accepted.
 	Own bool
-	// Differences are where its policy is not as this device last saw it,
-	// if amendments were cut off.
+	// Differences are where its policy is not as this device last saw it. Even
+	// if nothing was cut off, they may hold an amendment that had failed.
 	Differences []string
 }
 
@@ -240,11 +240,10 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 	return names
 }
 
-// differences lists what holds under only one of two clients' policies, if
-// any amendment that c knows was cut off.
+// differences lists what holds under only one of two clients' policies.
 func (c *Client) differences(ctx context.Context, next *Client) (lines []string, err error) {
 	had := c.device.Known()
-	if !c.lostAmendments(next) {
+	if next == c {
 		return nil, nil
 	}
 	branch, err := c.branchOf(ctx, next, next.device.Known())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -162,4 +163,35 @@ func TestRecoverRefusesANewcomerWhomAThiefPassesOffAsAnAdministrator(t *testing.
 	if !errors.Is(err, client.ErrNoResume) {
 		t.Errorf("recovery gave %v, and Mallory's revocation of Dave gives %v", err, mallory.Revoke(ctx, "dave"))
 	}
+}
+
+// A policy with more groups than its file can hold would leave every home unable to open.
+func TestResumeRefusesABranchThatAThiefHasFilled(t *testing.T) {
+	th := newTheft(t)
+	ctx := th.alice.ctx
+	th.rollBack(quiet)
+	groups := make([]format.Group, 1100)
+	for i := range groups {
+		groups[i] = format.Group{ID: format.GroupID(i + 1), Name: strconv.Itoa(i)}
+	}
+	th.thief.ok(th.thief.AmendBare(ctx, &format.Edits{Groups: groups}))
+	th.wantRefusal(func() any { return len(fixture.Must(th.alice.Policy(ctx)).Groups) })
+}
+
+// With two names swapped, the revocation of a lost device would shut out the other one.
+func TestRecoverRefusesDevicesThatAThiefRenamed(t *testing.T) {
+	th := newTheft(t)
+	alice, ctx := th.alice, th.alice.ctx
+	alice.ok(alice.SetAdmin(ctx, "carol", true))
+	th.enrol(alice, "phone", "dave")
+	th.rollBack(quiet)
+	th.thief.ok(th.thief.EditPolicy(ctx, func(p *state.Policy) {
+		p.Devices[3].Name = "phone"
+		p.Devices[4].Name = "test"
+	}))
+	carol := as(t, th.Cluster, "carol")
+	carol.ok(carol.Revoke(ctx, "bob"))
+	carol.ok(carol.resume())
+	_, err := th.dave.Recover(ctx)
+	th.dave.is(err, client.ErrNoResume)
 }

@@ -119,3 +119,30 @@ A thief can still use up device IDs, of which there are 2^20. A true administrat
 These held by reading only: kept grants whose key IDs mean something else after a recovery; a replacement key that holds junk, which only makes `resume` fail;
 a snapshot made again under the same name and size; a rule set again on a symlink; and a horizon that moves between two audits.
 Placed amendments, marks, invitations, copies of a home and redacted updates were not attacked afresh. This round found serious holes, so it cannot be the last.
+
+## Devices with an empty memory
+
+2027-01-05, on commit fbffa05. A reviewer who had not written the code attacked `resume` and `recover` once more, and then placed amendments, marks,
+invitations, copies of a home, redacted updates and the replacement of keys. Each finding has a test that failed before its fix. The first three have one cause:
+an empty memory was taken for a key that has never worked.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | A home was copied after its approval and before its first use, as for a build image. Neither copy had a journal, so neither declared itself. The servers put them on two branches, and a colleague was told "consistent" of a note from the other one. | A key gets an empty journal when it is made. A device that finds none declares itself. |
+| serious, but rare | An administrator had signed nothing before a fork. Her survey then sealed on the other branch with her first counter, and her earlier note was called consistent there. | The same. |
+| serious, but rare | A device that accepts no vouches, and had worked a moment before, recovered after an honest `resume`. Two users had forged a state since and backdated a horizon. Its empty memory skipped there, and it read the forged file. | It refuses a horizon beyond the chosen head, until an administrator chooses a later one. |
+| moderate | If no amendment was cut off, the survey listed no differences. A promotion that had failed, and that the servers applied on their branch, went unmentioned. | The survey always lists them. The administrator must still read them. |
+| moderate | A thief could add users, groups and devices without bound, and they outlived `resume`. The test adds 1,100 groups. By reading, with over 2^20 of them no home could open its policy again. | A branch with over 1,000 additions by usurpers is refused. |
+| moderate | A thief swapped the names of a user's two devices, so that revoking a lost one would shut out the other. `resume` undid that if it knew of him, but `recover` had no objection. | A device's name counts among the rights. |
+
+Having every new device declare itself was weighed on paper. It needs no journal in advance, but each note would then carry a table of all devices.
+Giving the empty memory the date of the device's last work was weighed on paper too. It would refuse every honest history that is old enough to have a horizon.
+
+Two limits were found by reading, and only written into the documents. After `recover`, a device's next look at a protected directory counts as its first, so the
+servers and enough vouchers can show it an older version than it has seen. It also forgets the notes that it has compared.
+Still left: `resume` keeps a failed enrolment, and a failed promotion if no amendment was cut off. A zone or a protection that was cut off is only listed as lost,
+if any user has filled or removed its directory on the branch.
+
+These held by reading only: a true administrator's anchor on another branch, which names a link that a writer did sign; a newcomer led through an old policy
+before his invitation is met; marks under an old policy; the confirmation of keys across sleep and restarts; and keys made for an amendment that lost a race.
+This round found serious holes, so it cannot be the last.

@@ -91,7 +91,7 @@ func (a *app) survey(ctx context.Context, c *client.Client) error {
 
 func (a *app) sayDifferences(lines []string) {
 	if len(lines) > 0 {
-		a.say("Changes to the policy were cut off. An administrator should check how it now differs:")
+		a.say("The policy is not as this device last saw it. An administrator should check how it differs:")
 	}
 	for _, line := range lines {
 		a.say("  %s", printable(line))

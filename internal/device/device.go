@@ -247,6 +247,7 @@ func (d *Device) start(ctx context.Context) error {
 	}
 	if d.v.Policy == nil {
 		memory.Floors = d.v.Floors
+		memory.MustDeclare = d.v.MustDeclare
 		memory.Invited = d.config.Invited
 		d.v.Memory = memory
 		d.keepAmendments(who.Genesis)

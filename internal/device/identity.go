@@ -8,6 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A journal begins with the identity of the file and the machine that it was
@@ -21,6 +22,19 @@ var machineIdentity = sync.OnceValue(func() string {
 	host, _ := os.Hostname()
 	return fmt.Sprintf("%q %q", id, host)
 })
+
+// Create gives a new key an empty journal in dir. A copy of the home then knows
+// itself for one, even if it was made before the device had ever worked.
+func Create(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	j := &journal{dir: dir}
+	if err := j.rewrite(new(verify.Memory), nil); err != nil {
+		return err
+	}
+	return j.file.Close()
+}
 
 func identityOf(path string) *format.Hash {
 	h := format.Hash(sha256.Sum256([]byte(machineIdentity() + fileIdentity(path))))

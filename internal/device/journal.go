@@ -144,6 +144,7 @@ func openJournal(dir string) (j *journal, m verify.Memory, unsettled []*wire.Req
 	path := filepath.Join(dir, journalFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		m.MustDeclare = true // nothing shows that this key has not worked elsewhere
 		return j, m, nil, os.MkdirAll(dir, 0o700)
 	}
 	if err != nil {

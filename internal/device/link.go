@@ -47,6 +47,7 @@ type link struct {
 	liars, deniers  int       // how many sessions in a row ended so
 
 	badAnswers, replayed uint64
+	skippedTo            uint64 // the last horizon that this run has jumped to
 }
 
 func stretch(d time.Duration, failures int) time.Duration {
@@ -282,6 +283,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 		return nil, d.judge(d.blameClock(err, d.v.Now))
 	}
 	if accepted.Horizon > 0 {
+		d.skippedTo = accepted.Horizon
 		d.config.Logger.Warn("older history has expired, so this device starts from the horizon, on the word of those who dated it", "epoch", accepted.Horizon)
 	}
 	now := time.Now()

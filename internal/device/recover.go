@@ -171,6 +171,19 @@ func (d *Device) Refutes(h *Horizon) bool {
 	return d.sightings.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
 }
 
+// DoubtsSkip reports whether d must refuse a horizon that its successor has jumped to.
+// An empty memory believes any horizon, and a device that accepts no vouches and has
+// worked lately believes none. One that the chosen head covers has an administrator's word.
+func (d *Device) DoubtsSkip(next *Device, chosen format.Head) bool {
+	next.mu.Lock()
+	horizon := next.skippedTo
+	retention := next.v.Policy.Retention()
+	next.mu.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.v.NoVouches && horizon > chosen.Size && d.v.WorkedLately(retention, d.config.Clock())
+}
+
 // Vector returns the newest version vector that the device has verified.
 func (d *Device) Vector() format.Vector {
 	d.mu.Lock()

@@ -36,6 +36,8 @@ type Branch struct {
 	suspect rights
 	// hasOwnDecision is set once a true administrator has decided something on the branch.
 	hasOwnDecision bool
+	// added counts what usurpers have added to the policy's lists.
+	added int
 
 	devices map[format.PublicKey]*format.Device // of Had
 	users   map[string]*format.User
@@ -167,6 +169,10 @@ func (b *Branch) noteUsurper(before *state.Policy, a *format.Amendment) {
 		b.Usurpers = append(b.Usurpers, a.Admin)
 	}
 	what := lastingChange(before, &a.Edits)
+	b.added += elements(b.Now) - elements(before)
+	if what == "" && b.added > maxAdded {
+		what = fmt.Sprintf("made more than %d additions to the policy", maxAdded)
+	}
 	// His edits are judged by Had, which knows nothing of what he may have overturned.
 	if what == "" && b.hasOwnDecision {
 		what = "amended the policy after a true administrator"
@@ -174,6 +180,14 @@ func (b *Branch) noteUsurper(before *state.Policy, a *format.Amendment) {
 	if what != "" && b.Damage == "" {
 		b.Damage = fmt.Sprintf("%q, whom this device knows as no administrator, has %s", before.DeviceName(a.Admin), what)
 	}
+}
+
+// maxAdded is the most that usurpers may add to a policy. Nothing ever leaves its lists,
+// so they could otherwise use up its IDs, or make it too large for a home to keep.
+const maxAdded = 1000
+
+func elements(p *state.Policy) int {
+	return len(p.Users) + len(p.Groups) + len(p.Devices) + len(p.Keys) + len(p.Versions)
 }
 
 // lastingChange names an edit that is not safe to undo, if there is one. Only these are:

@@ -184,13 +184,17 @@ func covers(m *proof.Mark, line format.Frontier, policy *state.Policy) bool {
 // who backdate their marks cannot make it skip a replay.
 func (k *check) skipExpired() error {
 	retention := k.Policy.Retention()
-	active := time.Unix(0, k.Active)
-	// A date far in the future comes from a wrong clock, and says nothing.
-	if k.Now.Sub(active).Abs() < retention/2 {
-		return &DateError{retention, active, "epochs are said to have expired that are newer than this device's last work"}
+	if k.WorkedLately(retention, k.Now) {
+		return &DateError{retention, time.Unix(0, k.Active), "epochs are said to have expired that are newer than this device's last work"}
 	}
 	k.out.Horizon = k.line.Size
 	return expires(k.reply.Marks, k.line, k.Policy, k.Now)
+}
+
+// WorkedLately reports whether the client's last work is within half a retention period.
+// A date far in the future comes from a wrong clock, and says nothing.
+func (c *Client) WorkedLately(retention time.Duration, now time.Time) bool {
+	return now.Sub(time.Unix(0, c.Active)).Abs() < retention/2
 }
 
 // Gone checks a node's claim that it need not keep a state, given a verified

@@ -21,6 +21,7 @@ type rightKind uint8
 const (
 	deviceRight rightKind = iota
 	adminRight
+	deviceNameRight
 	userNameRight
 	groupNameRight
 	memberRight
@@ -66,6 +67,9 @@ func (b *Branch) excessOfPeople(p *state.Policy, all rights) {
 		d := &p.Devices[i]
 		if !d.Revoked && (!b.Admits(p, d) || b.Device(d).WrapKey != d.WrapKey) {
 			all[admitted(d)] = admittedWords(p, d)
+		}
+		if !d.Revoked && b.Admits(p, d) && b.Device(d).Name != d.Name {
+			all.add(deviceNameRight, uint32(d.ID), d.Name, "device %q is called %q", b.Had.DeviceName(b.Device(d).ID), d.Name)
 		}
 	}
 	for i := range p.Users {
