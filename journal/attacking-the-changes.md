@@ -146,3 +146,34 @@ if any user has filled or removed its directory on the branch.
 These held by reading only: a true administrator's anchor on another branch, which names a link that a writer did sign; a newcomer led through an old policy
 before his invitation is met; marks under an old policy; the confirmation of keys across sleep and restarts; and keys made for an amendment that lost a race.
 This round found serious holes, so it cannot be the last.
+
+## The mount with several machines
+
+2027-01-05, at commit 76048f2. A reviewer who had not written the code used two and three mounts with real tools, by default and with
+`--stale 10s --writeback`, and read how drafts, names and locks meet. Each row has a test that failed before its fix.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | SQLite in WAL mode on two machines lost 25 of 50 committed rows, with no error and a clean integrity check. The limit was documented, but many programs choose that mode themselves. | A connection gets its shared lock on the `-shm` file only if this mount has built that index, so machines take turns. The first one then sees the newest database and log. |
+| serious | With `--allow-other`, a stranger created a file and kept it unsaved until another machine made a private one of that name. He could then read it, replace it and change its mode. | The mount checks each opener's right to the file that won. The loser no longer imposes its owner and mode. |
+| serious | With `--writeback`, a file that was still open when its lease was lost replaced the file of the machine that had since claimed the name. | Nothing is done by path for a file whose creation was not saved. |
+| serious | On a `--stale` mount, `O_CREAT` took a file that the view did not show yet for an empty one: an edit in place replaced it, and `: >f` did nothing. | Such a create asks the servers first, unless it truncates, and a truncation stands. |
+| serious | Unlocking did not save what was written through a shared mapping: six increments under `flock` counted to three. | The kernel is told to drop the file's pages first, which makes it hand them over. |
+| serious | A daemon that had inherited a `flock` and outlived its parents still wrote after the lock was lost. | Once those have ended, the lock fences whoever has the file open. |
+| moderate | While a file had unsaved writes, its mount did not see that another machine had renamed or replaced it. | A lookup confirms the name. |
+| moderate | `tail -F` missed 20 of 300 lines over four rotations, and a reader never recovered from a truncation. | A descriptor follows a rename within its directory, and a log's truncation. Two runs then missed 1 and 0. In the first, logrotate had moved a second file aside. |
+
+For WAL mode I weighed on paper refusing it outright, which would break it on one machine, where it works, and making the shared mapping coherent at each lock,
+which fails because whole pages are saved while SQLite locks single fields. The rule that I chose knows one program's file name, which is ugly but small.
+With it, four writers on two mounts that were paused in turn committed 154 and 174 rows in two runs, and lost none.
+
+Still open: `flock` on a directory succeeds on two machines, since the kernel never passes it on. So does a lock that is taken after its file was removed.
+An orphan is not fenced while the process that opened its descriptor lives. A reader that has seen no append does not follow a truncation.
+
+These held: SQLite with truncated and persistent journals; `git push`, `pull` and `gc` from two mounts at once; 300 appends during rotation; 100 increments under a lock file
+that is removed each time and checked by its inode; `cp -a`, `rsync -aH` and `tar` with links; saves by vim and `sed -i`; and `forkguard watch`, as far as counting its lines goes.
+I did not try ccache, hostile servers, wrong clocks or copied homes, and killed no leaders beyond what the package's own tests do.
+
+Of three tests that had been rewritten, the pair that replaced `TestWritebackStopsAtAFailure` is as strict. The comparison with a local directory had lost its private
+mounts in three modes and its open directories, and has them again. The test of setuid runs on private mounts again. It cannot demand `EPERM` from `chown(-1, -1)` while
+the file is open for writing, because only reading the caller's system call told that request from the one before a write.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,6 +20,8 @@ import (
 // lock often guards other files than its own, such as a database's journal. So it
 // fences every change by the process that took it, by the one that opened its
 // descriptor, and by their descendants, and every write to the locked file itself.
+// If those two have ended, as when a daemon leaves the command that started it, it
+// fences the processes that have the file open, and their descendants.
 // A fenced update is refused in the verified state unless the lock is still there.
 
 const (
@@ -29,24 +32,32 @@ const (
 // A lineage is a thread's process, and that one's ancestors.
 type lineage struct {
 	processes []uint32
+	openFiles func() []string // of all those
 	read      time.Time
 }
 
-func (f *fileSystem) lineageOf(thread uint32) []uint32 {
+func (f *fileSystem) lineageOf(thread uint32) lineage {
 	f.mu.Lock()
 	known := f.lineages[thread]
 	f.mu.Unlock()
 	if time.Since(known.read) < lineageLife {
-		return known.processes
+		return known
 	}
-	known = lineage{processes: kernel.Thread(thread).Lineage(), read: time.Now()}
+	processes := kernel.Thread(thread).Lineage()
+	openFiles := sync.OnceValue(func() (paths []string) {
+		for _, process := range processes {
+			paths = append(paths, kernel.Thread(process).OpenFiles()...)
+		}
+		return paths
+	})
+	known = lineage{processes: processes, openFiles: openFiles, read: time.Now()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.lineages) >= maxThreads {
 		clear(f.lineages)
 	}
 	f.lineages[thread] = known
-	return known.processes
+	return known
 }
 
 // noteHolder records who has taken l. The opener counts too, because a shell
@@ -54,7 +65,7 @@ func (f *fileSystem) lineageOf(thread uint32) []uint32 {
 func (f *fileSystem) noteHolder(l *fileLock, in *fuse.LkIn) {
 	var processes []uint32
 	for _, thread := range []uint32{in.Pid, f.handle(in.Fh).opener} {
-		if lineage := f.lineageOf(thread); len(lineage) > 0 {
+		if lineage := f.lineageOf(thread).processes; len(lineage) > 0 {
 			processes = append(processes, lineage[0])
 		}
 	}
@@ -99,11 +110,22 @@ func (f *fileSystem) locksOver(n *node, thread uint32) (locks []*fileLock) {
 		return nil
 	}
 	lineage := f.lineageOf(thread)
-	isAncestor := func(process uint32) bool { return slices.Contains(lineage, process) }
+	isAncestor := func(process uint32) bool { return slices.Contains(lineage.processes, process) }
+	isAlive := func(process uint32) bool { return !kernel.Thread(process).HasEnded() }
+	orphaned := map[*fileLock]string{}
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	for _, l := range f.locks {
-		if len(l.ranges) > 0 && !l.local && (l.node == n || slices.ContainsFunc(l.processes, isAncestor)) {
+		switch {
+		case len(l.ranges) == 0 || l.local:
+		case l.node == n || slices.ContainsFunc(l.processes, isAncestor):
+			locks = append(locks, l)
+		case !slices.ContainsFunc(l.processes, isAlive):
+			orphaned[l] = l.node.path()
+		}
+	}
+	f.mu.Unlock()
+	for l, at := range orphaned {
+		if slices.ContainsFunc(lineage.openFiles(), func(open string) bool { return open == f.realDir+at }) {
 			locks = append(locks, l)
 		}
 	}

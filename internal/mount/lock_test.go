@@ -399,3 +399,28 @@ func TestReleasingALockSavesWhatWasWrittenThroughAMapping(t *testing.T) {
 	}
 	wantFile(t, b+"/count", "6")
 }
+
+// A daemon keeps the lock of the command that started it, and outlives that.
+func TestAnOrphanThatLostItsLockChangesNothing(t *testing.T) {
+	needTools(t, "flock")
+	c := startProcesses(t, 1)
+	paused := startMount(t, c.Home("alice"))
+	a, b := paused.dir, startMount(t, c.Home("bob")).dir
+	local := t.TempDir()
+	check(t, unix.Mkfifo(local+"/go", 0o600))
+	pipe := open(t, local+"/go", os.O_RDWR)
+	run(t, local, `flock `+a+`/lock sh -c '(read line <go; mkdir `+a+`/late; echo $? >status) >/dev/null 2>&1 &'`)
+
+	check(t, paused.Process.Signal(syscall.SIGSTOP))
+	defer paused.Process.Signal(syscall.SIGCONT)
+	check(t, flock(open(t, b+"/lock", os.O_RDONLY), unix.LOCK_EX))
+	check(t, paused.Process.Signal(syscall.SIGCONT))
+	write(t, a+"/bystander", "is not fenced")
+	_, err := pipe.WriteString("\n")
+	check(t, err)
+	await(t, "the orphan to try", func() bool {
+		status, _ := os.ReadFile(local + "/status")
+		return len(status) > 0
+	})
+	wantNothing(t, b+"/late")
+}

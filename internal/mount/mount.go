@@ -26,6 +26,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	Options
 	dir      string
+	realDir  string // as /proc names it
 	client   *client.Client
 	life     context.Context // ends when the mount does
 	owner    fuse.Owner      // who mounted
@@ -117,8 +119,13 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	if err := kernel.DetachDead(dir); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
+	realDir, err := realPath(dir)
+	if err != nil {
+		return nil, fmt.Errorf("mount %s: %w", dir, err)
+	}
 	life, end := context.WithCancel(context.Background())
 	f := newFileSystem(life, c, dir, o)
+	f.realDir = realDir
 	stop := end
 	if o.Writeback {
 		awaitQueue := f.startWriteback()
@@ -135,6 +142,14 @@ func Start(c *client.Client, dir string, o Options) (*Mount, error) {
 	}
 	go f.prune()
 	return &Mount{f, stop}, nil
+}
+
+func realPath(dir string) (string, error) {
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
 }
 
 func newFileSystem(life context.Context, c *client.Client, dir string, o Options) *fileSystem {

@@ -265,6 +265,9 @@ var errOvertaken = errors.New("overtaken")
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
 func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
+	if err := f.confirmName(ctx, dir, name); err != nil {
+		return nil, err
+	}
 	known := f.child(dir, name)
 	confirmed := f.leaseConfirms(known)
 	f.mu.Lock()
@@ -314,6 +317,34 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	}
 	n.lookups++
 	return n, nil
+}
+
+// confirmName takes a name from a file with a draft if another machine has removed or
+// replaced that file. Lookups would go on finding it otherwise. The caller is inside the gate.
+func (f *fileSystem) confirmName(ctx context.Context, dir *node, name string) error {
+	f.mu.Lock()
+	n := dir.children[name]
+	if n == nil || n.draft == nil || n.isNew {
+		f.mu.Unlock()
+		return nil
+	}
+	at := path.Join(dir.path(), name)
+	began := f.serial
+	f.mu.Unlock()
+	info, err := f.planned().stat(ctx, at, false)
+	if err != nil && !isMissing(err) {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil && inode(&info) == inode(&n.info) || dir.children[name] != n {
+		return nil
+	}
+	if n.changed > began {
+		return errOvertaken
+	}
+	n.dropName(dir, name)
+	return nil
 }
 
 // leaseConfirms reports whether a lease shows that n, which may be nil, is a directory

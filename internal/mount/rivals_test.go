@@ -108,3 +108,16 @@ func TestAFileWhoseNameWentToAnotherMachineDoesNotReplaceThatOnes(t *testing.T) 
 	fsync(m.dir)
 	wantFile(t, b+dir+"/claimed", "bob's")
 }
+
+func TestUnsavedWritesDoNotHideTheFileThatHasTakenTheirName(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/log", "")
+	writer := open(t, a+"/log", os.O_WRONLY)
+	writeAt(t, writer, "old", 0)
+	check(t, os.Rename(b+"/log", b+"/log.1"))
+	write(t, b+"/log", "new")
+	wantFile(t, a+"/log", "new")
+	check(t, writer.Close())
+	wantFile(t, b+"/log.1", "old")
+	wantFile(t, b+"/log", "new")
+}

@@ -49,3 +49,19 @@ func (t Thread) Lineage() (processes []uint32) {
 
 // IsOurs reports whether the thread belongs to this process.
 func (t Thread) IsOurs() bool { return unix.Tgkill(os.Getpid(), int(t), 0) == nil }
+
+// HasEnded reports whether the thread no longer exists.
+func (t Thread) HasEnded() bool { return unix.Kill(int(t), 0) == unix.ESRCH }
+
+// OpenFiles returns the paths of the files that the thread has open, as far as this
+// process may see them. It asks no file system but /proc.
+func (t Thread) OpenFiles() (paths []string) {
+	dir := fmt.Sprintf("/proc/%d/fd/", t)
+	descriptors, _ := os.ReadDir(dir)
+	for _, descriptor := range descriptors {
+		if path, err := os.Readlink(dir + descriptor.Name()); err == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
