@@ -165,7 +165,9 @@ This round found serious holes, so it cannot be the last.
 
 For WAL mode I weighed on paper refusing it outright, which would break it on one machine, where it works, and making the shared mapping coherent at each lock,
 which fails because whole pages are saved while SQLite locks single fields. The rule that I chose knows one program's file name, which is ugly but small.
-With it, four writers on two mounts that were paused in turn committed 154 and 174 rows in two runs, and lost none.
+My first version was wrong. Four writers on two mounts that were paused in turn lost nothing in two runs, and 30 of 228 rows in a third. Two connections on one mount can have opened
+different versions of the database, and then share no pages: a test of that lost half its rows. Such connections now take turns too. I also closed two gaps that I found only by reading:
+joining a connection whose lock is lost unnoticed, and writing to a log that was removed meanwhile. I do not know which of the three cost those 30 rows. Sixteen runs since have lost none.
 
 Still open: `flock` on a directory succeeds on two machines, since the kernel never passes it on. So does a lock that is taken after its file was removed.
 An orphan is not fenced while the process that opened its descriptor lives. A reader that has seen no append does not follow a truncation.

@@ -30,16 +30,42 @@ func isWALUse(l *fileLock, r client.Range) bool {
 	return isThatByte && l.key.kind == client.RangeLock && strings.HasSuffix(l.node.name, walIndexSuffix)
 }
 
-// joinsWALElsewhere reports whether r would let a connection use a WAL index that
-// no connection on this mount has built. The caller holds mu.
+// walFiles returns the open nodes of the database, the log and the index that l is on.
+// The caller holds mu.
+func (f *fileSystem) walFiles(l *fileLock) (nodes []*node) {
+	database := strings.TrimSuffix(l.node.path(), walIndexSuffix)
+	paths := []string{database, database + walSuffix, database + walIndexSuffix}
+	for _, h := range f.handles {
+		if slices.Contains(paths, h.node.path()) && !slices.Contains(nodes, h.node) {
+			nodes = append(nodes, h.node)
+		}
+	}
+	return nodes
+}
+
+// joinsWALElsewhere reports whether r would let a connection use a WAL index without
+// sharing pages with the one that has built it. The caller holds mu.
 func (f *fileSystem) joinsWALElsewhere(l *fileLock, r client.Range) bool {
-	if r.Exclusive || !isWALUse(l, r) || l.node.gone {
+	covers := func(held client.Range) bool { return held.Start <= r.Start && r.End <= held.End }
+	if r.Exclusive || !isWALUse(l, r) || slices.ContainsFunc(l.ranges, covers) {
 		return false
 	}
-	covers := func(held client.Range) bool { return held.Start <= r.Start && r.End <= held.End }
+	// Connections that have opened different versions of a file do not share its pages.
+	seen := map[string]bool{}
+	for _, n := range f.walFiles(l) {
+		if n.gone {
+			continue
+		}
+		if seen[n.path()] {
+			return true
+		}
+		seen[n.path()] = true
+	}
 	for _, other := range f.locks {
-		sameFile := other.key.file == l.key.file && other.key.kind == l.key.kind
-		if sameFile && slices.ContainsFunc(other.ranges, covers) && slices.ContainsFunc(other.shared.Ranges(), covers) {
+		if other.node != l.node || other.key.kind != l.key.kind || !slices.ContainsFunc(other.ranges, covers) {
+			continue
+		}
+		if other.local || other.shared.Held() {
 			return false
 		}
 	}
@@ -49,18 +75,27 @@ func (f *fileSystem) joinsWALElsewhere(l *fileLock, r client.Range) bool {
 // showNewestWAL brings the database and its log up to date for the first connection
 // on this mount, which has opened them while another machine could still write.
 func (f *fileSystem) showNewestWAL(ctx context.Context, l *fileLock, r client.Range) error {
-	opened := map[*node]bool{}
 	f.mu.Lock()
-	if r.Exclusive && isWALUse(l, r) {
-		database := strings.TrimSuffix(l.node.path(), walIndexSuffix)
-		for _, h := range f.handles {
-			if at := h.node.path(); at == database || at == database+walSuffix {
-				opened[h.node] = true
-			}
+	if !r.Exclusive || !isWALUse(l, r) {
+		f.mu.Unlock()
+		return nil
+	}
+	nodes := f.walFiles(l)
+	var locks []*fileLock
+	for _, other := range f.locks {
+		if slices.Contains(nodes, other.node) {
+			locks = append(locks, other)
 		}
 	}
 	f.mu.Unlock()
-	for n := range opened {
+	// Whoever has broken a lock on the database may have removed the log. Writes to
+	// that reach no server, so only knowing of the loss can make them fail.
+	for _, other := range locks {
+		if err := other.shared.Confirm(ctx); err != nil && !other.lost() {
+			return err
+		}
+	}
+	for _, n := range nodes {
 		if err := f.showNewest(ctx, n); err != nil {
 			return err
 		}

@@ -64,3 +64,35 @@ func TestSQLiteInWALModeLosesNoCommittedRow(t *testing.T) {
 		t.Errorf("the count and the check are %q, want %q", got, want)
 	}
 }
+
+// One connection opened the database before another machine changed it, and one after.
+func TestSQLiteConnectionsWithDifferentVersionsLoseNoRow(t *testing.T) {
+	needTools(t, "sqlite3")
+	const rows = 10
+	const insert = `INSERT INTO rows VALUES (randomblob(1500)); PRAGMA wal_checkpoint(TRUNCATE);`
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, b, `sqlite3 db 'PRAGMA journal_mode=WAL; CREATE TABLE rows (filler)'`)
+	early, endEarly := connect(t, a+"/db")
+	early(`SELECT 1;`)
+	run(t, b, `sqlite3 db 'CREATE TABLE other (filler)'`)
+	late, endLate := connect(t, a+"/db")
+	commit := func(ask func(string) string, rows int) (committed int) {
+		for range rows {
+			if ask(insert) != "" {
+				committed++
+			}
+		}
+		return committed
+	}
+	total := commit(late, 1)
+	byEarly := make(chan int)
+	go func() { byEarly <- commit(early, rows) }()
+	total += commit(late, rows)
+	endLate()
+	total += <-byEarly
+	endEarly()
+	got := run(t, b, `sqlite3 db 'SELECT count(*) FROM rows; PRAGMA integrity_check'`)
+	if want := fmt.Sprint(total, "\nok"); got != want || total <= rows {
+		t.Errorf("the count and the check are %q, want %q", got, want)
+	}
+}
