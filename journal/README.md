@@ -89,5 +89,6 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [judging-a-record](judging-a-record.md): checking the promises without believing the system.
 - [testing-leases](testing-leases.md): faults and attacks on the holders of leases and locks, and how their record is judged.
 - [paying-for-the-new-checks](paying-for-the-new-checks.md): what leases, spot checks and AES-SIV cost at the peak, and what was won back.
+- [when-to-list-ahead](when-to-list-ahead.md): why leases lengthened the p99 on a tree that all read, and how much of that is left.
 - [load-open-loop](load-open-loop.md): issuing operations on time.
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.

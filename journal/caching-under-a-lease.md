@@ -38,6 +38,8 @@ On the generated peak at a tenth, where everything is shared and written, 100 cl
 
 ## Listing ahead
 
+This is done only [for a caller that reads without pause](when-to-list-ahead.md).
+
 The first miss in a directory brings 256 of its entries along. Once a lease has missed in three directories, it also brings seven of that directory's siblings: that took the cold walk above
 from 64 reads to 35, the ones that it takes to earn the leases included.
 
