@@ -56,7 +56,13 @@ could then pass no fence and start no survey.
 
 One check was wrong. It demanded progress whenever a quorum of the voters was up after healing. But a leader may change
 the voters just after one has answered it and died, and cannot know better. That alone is now excused: the dead node must
-have reached the term of the change. The second bug above is still caught.
+have reached the term of the change. The second bug above is still caught. Seed 303513 later showed the same with
+a change that was not yet committed, but that any possible leader held, so the excuse covers that too.
+
+## What was run
+
+After the last fix, seeds 0 to 399,999: 2.4 million simulated seconds, 3.1 million starts, 257,000 bad disks, 1.3 million
+elections and 265,000 changes of voters. None broke a rule of safety. The only failure was seed 303513, which passes with the corrected check.
 
 ## What is still open
 

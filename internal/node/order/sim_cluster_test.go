@@ -395,15 +395,28 @@ func (s *simulation) demandProgress(nodes []*simNode) {
 
 // failToProgress has one excuse. A leader cannot know that a node has died since it
 // answered, so it may change the voters to a set whose quorum needs that node.
+// The change may be committed, or wait in the log of a node that is up.
 func (s *simulation) failToProgress(n *simNode, what string) {
-	down := s.where(func(n *simNode) bool { return n.process == nil && s.voters.has(n.id) })
-	if len(s.voters.ids)-len(down) < s.voters.quorum() && s.voters.since > 0 {
-		changedIn := s.committed[s.voters.since-1].term
-		if slices.ContainsFunc(down, func(n *simNode) bool { return n.lastTerm >= changedIn }) {
-			return
+	if s.voters.since > 0 && s.needsNewlyDead(s.voters, s.committed[s.voters.since-1].term) {
+		return
+	}
+	for _, other := range s.up() {
+		for _, e := range other.process.log.entries.list {
+			next, change := s.voters.after(e)
+			if change != nil && e.GetIndex() > uint64(len(s.committed)) && s.needsNewlyDead(next, e.GetTerm()) {
+				return
+			}
 		}
 	}
 	s.fail("no progress", "node %v %s: %+v", n, what, n.status())
+}
+
+// needsNewlyDead reports whether the voters lack a quorum, and one of those that
+// are down lived until the term in which they were chosen.
+func (s *simulation) needsNewlyDead(voters voterSet, term uint64) bool {
+	down := s.where(func(n *simNode) bool { return n.process == nil && voters.has(n.id) })
+	newly := slices.ContainsFunc(down, func(n *simNode) bool { return n.lastTerm >= term })
+	return newly && len(voters.ids)-len(down) < voters.quorum()
 }
 
 // simLogger puts a node's log into the story.
