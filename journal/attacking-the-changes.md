@@ -179,3 +179,23 @@ I did not try ccache, hostile servers, wrong clocks or copied homes, and killed 
 Of three tests that had been rewritten, the pair that replaced `TestWritebackStopsAtAFailure` is as strict. The comparison with a local directory had lost its private
 mounts in three modes and its open directories, and has them again. The test of setuid runs on private mounts again. It cannot demand `EPERM` from `chown(-1, -1)` while
 the file is open for writing, because only reading the caller's system call told that request from the one before a write.
+
+## Spot checks that expire, and an interrupted recovery
+
+2027-01-05, on commit f111b4c. A reviewer who had not written the code attacked vouching, horizons, spot checks, the ration, notes, copies of a home,
+`resume` and `recover`. The first two findings have a test that failed before its fix.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious | A spot check took a horizon's policy from the horizon's own header. Those who forged an epoch could name a policy there that kept history for one second, and the pick then counted as expired, with no alarm and no stall. The device's sightings were judged by that second too. They needed a signed amendment with a short retention: an old one, a failed one or a revoked administrator's. | A device can ask only for the policy that governed an epoch on its own history, as audits did already. The look-up by any hash is gone. |
+| serious, but rare | `recover` moved the alarm away before it put the new journal in place. After a crash or a failed rename in between, the device had no alarm, and stood on the history that had raised it. | The successor is first marked as chosen. A device that opens with no alarm finishes the move. |
+| moderate | A backup from a device's last run, written over the journal in place, keeps the file's identity. A trial showed the counter going back with no declaration due, so its notes can say "consistent" across a fork, like those of a virtual machine that is rolled back. | Not fixed. The threat model now says so. |
+
+For the second, moving the alarm last was weighed on paper. A crash would then leave an alarm on the new history, which only another `resume` could end.
+For the third, replacing the journal at every close was weighed on paper. It would cost each command another sync, and would not help after a crash.
+
+One limit was found by reading, was not measured, and is only written into the documents: seals are charged to a user's ration but never wait for it.
+
+These held by reading only: a declaration that is void, or that the disk refused; a second `join` over a home that has worked; a successor that is led to
+a horizon after its checks; padded excerpts, within the documented minute; charging one's own work to another user's ration; and a note with an unsigned vector.
+Redacted updates and the replacement of keys were only glanced at. This round found serious holes, so it cannot be the last.

@@ -8,7 +8,8 @@ structures in place, and remembering to do so for every field that is added late
 is opened beside it: the same key with an empty memory, which joins as any new device does, and takes over
 its counter as a home restored from a backup does. Only when the administrator's amendment and head have been
 checked do its files replace the old ones. Verification gained one function, `verify.Resumed`, and no
-exception. The same successor lets an administrator with an alarm audit and sign.
+exception. The same successor lets an administrator with an alarm audit and sign. Moving the alarm away is the one step that decides:
+a device that finds a chosen successor and no alarm finishes the replacement when it opens.
 
 **Who may sign.** "An administrator on the chosen history" is not enough: servers could roll back to before
 a stolen laptop was revoked, and sign with that. The signer must be an administrator in the policy that the

@@ -76,7 +76,6 @@ that they are. These matter, and have no short test:
 
 - `Client.succeed` refuses servers that do not show the head which the administrator chose.
 - `Device.chained` checks a path that was protected only later, and `Device.Trace` the oldest version that is kept.
-- `Device.Succeed` stops when a file cannot be moved.
 - `ancestry` distrusts changes from an earlier generation, and knows a save that survived.
 - Several branches of `carryOver`, such as a thief's renaming of users, and rules that name groups.
 - `Client.ViewOf` starts again when the keys change, and `ApplyInParts` splits no conditional removal.

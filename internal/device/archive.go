@@ -244,12 +244,8 @@ func (d *Device) linksSince(ctx context.Context, rule *format.Rule, since uint32
 
 // policyOf returns the version of the policy that an old header must have. The
 // caller's verification fails if it claims another.
-func (d *Device) policyOf(ctx context.Context, old *format.Header) (*state.Policy, error) {
-	return d.policyWith(ctx, d.Known().HashAt(old.Number+1))
-}
-
-// policyWith returns the version of the policy that has a hash.
-func (d *Device) policyWith(ctx context.Context, h format.Hash) (*state.Policy, error) {
+func (d *Device) policyOf(ctx context.Context, header *format.Header) (*state.Policy, error) {
+	h := d.Known().HashAt(header.Number + 1)
 	d.archive.mu.Lock()
 	now := d.Known()
 	known := append([]*state.Policy{now}, d.archive.oldPolicies...)

@@ -136,6 +136,11 @@ func Open(c Config) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	if alarm == nil {
+		if err := takeOverChosen(c.Dir); err != nil {
+			return nil, fmt.Errorf("recovering: %w", err)
+		}
+	}
 	if err := d.readPicks(); err != nil {
 		return nil, err
 	}

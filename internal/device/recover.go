@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"forkguard.dev/forkguard/internal/durable"
 	"forkguard.dev/forkguard/internal/format"
@@ -22,7 +23,10 @@ import (
 // the same key with an empty memory, which meets the servers as a new device
 // would. Until Succeed, whatever goes wrong leaves the alarm as it was.
 
-const successorDir = "successor"
+const (
+	successorDir = "successor"
+	chosenDir    = "chosen" // a successor that has passed every check
+)
 
 // Resumption returns the amendment that lets this device leave its history for
 // the servers', and their policy. If there is none, the error wraps
@@ -103,30 +107,63 @@ func (d *Device) Succeed(ctx context.Context, next *Device, folder string) (*Dev
 	if err := errors.Join(next.Close(ctx), d.Close(ctx), os.MkdirAll(folder, 0o700)); err != nil {
 		return nil, err
 	}
-	policy := filepath.Base(next.journal.policyPath(next.journal.policy))
-	dir := d.config.Dir
-	// Once the journal has moved, the amendment no longer counts as new. So it
-	// goes last: after a crash before that, recovery can be run again.
-	for _, move := range []struct{ name, from, to string }{
-		{policy, next.config.Dir, dir},
-		{auditFile, dir, folder},
-		{vouchesFile, dir, folder},
-		{sightingsFile, dir, folder},
-		{picksFile, dir, folder},
-		{alarmFile, dir, folder},
-		{amendmentsFile, next.config.Dir, dir},
-		{journalFile, next.config.Dir, dir},
-	} {
-		err := durable.Rename(filepath.Join(move.from, move.name), filepath.Join(move.to, move.name))
-		if err != nil && (move.to != folder || !errors.Is(err, fs.ErrNotExist)) {
-			return nil, fmt.Errorf("recovering: %w", err)
-		}
+	if err := d.dropAlarm(next, folder); err != nil {
+		return nil, fmt.Errorf("recovering: %w", err)
 	}
-	if d.journal.policy != next.journal.policy {
+	recovered, err := Open(d.config)
+	if err == nil && d.journal.policy != next.journal.policy {
 		os.Remove(d.journal.policyPath(d.journal.policy))
 	}
-	os.RemoveAll(next.config.Dir)
-	return Open(d.config)
+	return recovered, err
+}
+
+// dropAlarm marks next's memory as chosen, and moves d's evidence away. The alarm
+// goes last. After a crash before that, recovery can be run again, and after a
+// later one, Open finishes it.
+func (d *Device) dropAlarm(next *Device, folder string) error {
+	chosen := filepath.Join(d.config.Dir, chosenDir)
+	if err := os.RemoveAll(chosen); err != nil {
+		return err
+	}
+	if err := durable.Rename(next.config.Dir, chosen); err != nil {
+		return err
+	}
+	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, alarmFile)
+}
+
+// takeOverChosen puts a chosen successor's memory in place, if there is one.
+// The device has no alarm, so it must not go on from the memory that it had.
+func takeOverChosen(dir string) error {
+	chosen := filepath.Join(dir, chosenDir)
+	files, err := os.ReadDir(chosen)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), policyPrefix) {
+			names = append(names, file.Name())
+		}
+	}
+	names = append(names, amendmentsFile, journalFile)
+	if err := moveFiles(chosen, dir, names...); err != nil {
+		return err
+	}
+	return os.RemoveAll(chosen)
+}
+
+// moveFiles moves, in order, those of the named files that exist.
+func moveFiles(from, to string, names ...string) error {
+	for _, name := range names {
+		err := durable.Rename(filepath.Join(from, name), filepath.Join(to, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // overtaken takes a checked note of a later generation than that of a fresh

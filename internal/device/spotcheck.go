@@ -238,7 +238,7 @@ func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint6
 	var alarm *verify.Alarm
 	request := &wire.Records{Range: wire.Range{From: from, To: to}, Head: size}
 	x, err := call(ctx, d, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
-		policy, err := d.policyWith(ctx, x.Base.Policy)
+		policy, err := d.policyOf(ctx, &x.Base)
 		if err != nil {
 			return err
 		}
@@ -279,7 +279,7 @@ func (d *Device) horizonAfter(ctx context.Context, size uint64) (horizon uint64,
 		return &wire.Range{From: 1, To: head.Size}, nil
 	}
 	_, err = callAnew(ctx, d, wire.CallHorizon, ask, func(e *proof.Expiry) error {
-		policy, err := d.policyWith(ctx, e.Header.Policy)
+		policy, err := d.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type stage struct {
 	who   func() format.DeviceID                 // answers CallWho
 	lie   func(codec.Value) (codec.Value, error) // may replace an answer about the past
 	delay func(*wire.Conn)                       // comes before each answer of the archive
+
+	answers map[wire.Kind]codec.Value // given whatever is asked
 }
 
 func newStage(t *testing.T) *stage {
@@ -73,6 +75,9 @@ func emptyStage(t *testing.T) *stage {
 }
 
 func (s *stage) archive(kind wire.Kind, request []byte) (codec.Value, error) {
+	if answer := s.answers[kind]; answer != nil {
+		return answer, nil
+	}
 	switch kind {
 	case wire.CallWho:
 		return &wire.Who{Genesis: team.Genesis.Amendment, Device: s.who()}, nil
