@@ -3,7 +3,7 @@
 # fsync on), all on this machine and in one run, and prints a Markdown table of
 # seconds. The systems take turns at each row, and a cell is the median of RUNS,
 # with the worst in brackets. Each time also goes to standard error as soon as
-# it is known, for one run takes about four minutes. Every result is checked.
+# it is known, for one run takes about five minutes. Every result is checked.
 # "writeback" is left out of the rows that only read, or that sync each file.
 #
 # SYSTEMS and PARTS choose columns and rows, and any part can run alone. Not

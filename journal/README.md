@@ -73,6 +73,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [filling-one-directory](filling-one-directory.md): many threads, and the kernel's one lock.
 - [hard-links](hard-links.md): why every name holds a copy of the entry, and what that costs.
 - [a-plain-mount](a-plain-mount.md): which tricks went, which still pay, and why the kernel caches no names.
+- [measuring-the-mount](measuring-the-mount.md): what bounds it under leases, beside GlusterFS and MooseFS.
 - [two-machines-on-one-file](two-machines-on-one-file.md): appends, locks, and changes deferred under a lease.
 - [sharing-a-home](sharing-a-home.md): several commands on one device.
 - [copies-of-a-home](copies-of-a-home.md): homes that are restored from a backup, or used twice.
