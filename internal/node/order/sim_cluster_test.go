@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -395,20 +397,36 @@ func (s *simulation) demandProgress(nodes []*simNode) {
 
 // failToProgress has one excuse. A leader cannot know that a node has died since it
 // answered, so it may change the voters to a set whose quorum needs that node.
-// The change may be committed, or wait in the log of a node that is up.
+// The change may be committed, or wait in the newest log of a node that is up.
 func (s *simulation) failToProgress(n *simNode, what string) {
 	if s.voters.since > 0 && s.needsNewlyDead(s.voters, s.committed[s.voters.since-1].term) {
 		return
 	}
-	for _, other := range s.up() {
-		for _, e := range other.process.log.entries.list {
-			next, change := s.voters.after(e)
-			if change != nil && e.GetIndex() > uint64(len(s.committed)) && s.needsNewlyDead(next, e.GetTerm()) {
-				return
-			}
+	for _, e := range s.newestLog() {
+		next, change := s.voters.after(e)
+		if change != nil && e.GetIndex() > uint64(len(s.committed)) && s.needsNewlyDead(next, e.GetTerm()) {
+			return
 		}
 	}
 	s.fail("no progress", "node %v %s: %+v", n, what, n.status())
+}
+
+// newestLog returns the entries of the running node whose log an election would prefer.
+func (s *simulation) newestLog() (newest []*pb.Entry) {
+	var term, index uint64
+	for _, n := range s.up() {
+		list := n.process.log.entries.list
+		if len(list) == 0 {
+			continue
+		}
+		last := list[len(list)-1]
+		if last.GetTerm() > term || last.GetTerm() == term && last.GetIndex() > index {
+			term = last.GetTerm()
+			index = last.GetIndex()
+			newest = list
+		}
+	}
+	return newest
 }
 
 // needsNewlyDead reports whether the voters lack a quorum, and one of those that
