@@ -14,13 +14,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/durable"
 )
 
 // keepTimeout bounds the fetching of large files, whose blocks are on the servers.
 const keepTimeout = time.Minute
 
 // keepUnsaved writes a new folder with a list of changes, and a copy of each file
-// that they would have written. It keeps all that it can, and returns the folder.
+// that they would have written. It keeps all that it can, on disk, and returns the folder.
 func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
 	parent := filepath.Join(home, unsavedDir)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
@@ -44,7 +45,8 @@ func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
 		}
 		fmt.Fprintln(&list)
 	}
-	errs = append(errs, os.WriteFile(filepath.Join(dir, "changes.txt"), list.Bytes(), 0o600))
+	errs = append(errs, durable.WriteFile(filepath.Join(dir, "changes.txt"), list.Bytes()))
+	errs = append(errs, durable.SyncDir(parent), durable.SyncDir(home))
 	return dir, errors.Join(errs...)
 }
 
