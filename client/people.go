@@ -116,7 +116,7 @@ func (d *draft) addDevice(r *Request) format.DeviceID {
 
 // Revoke shuts out devices of a user for good, or all of them if none is named.
 // Every zone that they could read gets a new key for what is written from now
-// on. For administrators.
+// on, and every zone does if one of them has ever amended the policy. For administrators.
 func (c *Client) Revoke(ctx context.Context, user string, devices ...string) error {
 	return c.amend(ctx, "revoke", user, func(d *draft) error {
 		u, err := d.user(user)
@@ -124,16 +124,28 @@ func (c *Client) Revoke(ctx context.Context, user string, devices ...string) err
 			return err
 		}
 		found := map[string]bool{}
+		var named []format.DeviceID
 		for i := range d.Devices {
 			if device := &d.Devices[i]; device.User == u.ID && (len(devices) == 0 || slices.Contains(devices, device.Name)) {
 				device.Revoked, found[device.Name] = true, true
+				named = append(named, device.ID)
 			}
 		}
 		if i := slices.IndexFunc(devices, func(name string) bool { return !found[name] }); i >= 0 {
 			return because(ErrNotExist, "there is no device %s/%s", user, devices[i])
 		}
+		// A stolen key can give up its own rights first, and keep the secrets as they are.
+		d.rotate = c.mayHaveAmended(d.before, named)
 		return nil
 	})
+}
+
+// mayHaveAmended reports whether any of some devices signed an amendment that led to
+// a policy. It says yes if this device has not kept them all.
+func (c *Client) mayHaveAmended(p *state.Policy, devices []format.DeviceID) bool {
+	kept := c.device.KeptAmendments()
+	signed := func(a format.Amendment) bool { return slices.Contains(devices, a.Admin) }
+	return uint64(len(kept)) <= p.Number || slices.ContainsFunc(kept, signed)
 }
 
 func (c *Client) editUser(ctx context.Context, name string, edit func(*format.User)) error {

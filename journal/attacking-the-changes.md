@@ -199,3 +199,28 @@ One limit was found by reading, was not measured, and is only written into the d
 These held by reading only: a declaration that is void, or that the disk refused; a second `join` over a home that has worked; a successor that is led to
 a horizon after its checks; padded excerpts, within the documented minute; charging one's own work to another user's ration; and a note with an unsigned vector.
 Redacted updates and the replacement of keys were only glanced at. This round found serious holes, so it cannot be the last.
+
+## Redacted updates and new keys
+
+2027-01-05, on commit a2faed4. A reviewer who had not written the code attacked redacted updates, the replacement of keys, and the last round's two fixes.
+Each finding was shown on a running cluster, and the first has a test that failed before its fix.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| serious, but rare | A thief with an administrator's key revoked or demoted it himself, and replaced no keys. A true `revoke` then reported success, but found nothing to change, or only the zones of an ordinary user. His keys opened a file that was saved afterwards in a private directory. He still needs the servers, or any user, to hand him the history. | Revoking a device that has ever signed an amendment replaces the keys of every zone, even if it is revoked already. |
+| moderate | Such a thief replaced the key to which another device's grants are wrapped. That outlived his revocation, so the new secrets were wrapped to him. | Not fixed. It changes that device's fingerprint, and is no more than enrolling a device, which he can do too. The documents now say to look for both. |
+| minor | A user who was taken out of a zone's readers still decrypted new files in a zone below it that was for everyone. Its rule does name him, but the guide said that he could not reach it. | The guide says so. |
+
+For the first, having the state refuse an amendment that takes away its own signer's rights was weighed on paper. It would also keep an honest administrator
+from stepping down. Forbidding any change of a wrapping key was weighed on paper too, but `resume` needs that to undo a thief's change.
+Neither would end the class: what an administrator's key does while it is in force is trusted, and somebody has to read it.
+
+One limit was found by arithmetic, was not measured, and is only written into the documents: the grants of a revocation must fit in one request.
+
+This held when run: 384 updates by a hostile user, in every mix of redacted or whole, with older, present or future keys, and with an announcement, a link,
+a declaration, a fence, a false time, and stray blocks and grants. All were ordered, the node restarted, two audits passed, and nobody had an alarm.
+
+These held by reading only: a horizon or an excerpt whose header claims another policy, or the largest number; a crash at each step of `recover`, and a chosen
+successor that is left over; keys confirmed by a quick read, or by a late answer before a rehearsal; a void that comes from breaking a lease too early;
+a lock across a change of tags; and the grants of an amendment that was made under an old policy.
+The one serious hole needs an administrator's key while it is in force. Nothing serious was found without one.
