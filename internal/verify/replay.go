@@ -46,18 +46,37 @@ func (r *Replayer) line() format.Frontier {
 
 // Replay checks the next epoch and moves past it. An error wraps ErrProof or
 // ErrFalseEpoch, and leaves r as it was.
-func (r *Replayer) Replay(e *proof.Epoch) error {
-	hashes, leaves := make([]format.Hash, len(e.Counted)), make([]format.Hash, len(e.Counted))
+func (r *Replayer) Replay(e *proof.Epoch) error { return r.finish(r.begin(e)) }
+
+// A begunEpoch is one whose signatures are being checked.
+type begunEpoch struct {
+	*proof.Epoch
+	hashes []format.Hash
+	signed func(after *state.Policy) bool
+}
+
+// begin does the part of a replay that needs no state, so it can run ahead of the
+// epochs before. A device that is behind then checks signatures on all its cores.
+func (r *Replayer) begin(e *proof.Epoch) begunEpoch {
+	hashes := make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		hashes[i] = e.Counted[i].Structure.Hash()
+	}
+	return begunEpoch{e, hashes, r.startSignatures(e.Counted, hashes)}
+}
+
+// finish does the rest of Replay.
+func (r *Replayer) finish(begun begunEpoch) error {
+	e := begun.Epoch
+	leaves := make([]format.Hash, len(e.Counted))
 	for i := range e.Counted {
 		n := &e.Counted[i]
-		hashes[i] = n.Structure.Hash()
-		leaves[i] = format.CountedLeaf(hashes[i], n.Structure.Signature, n.Result)
+		leaves[i] = format.CountedLeaf(begun.hashes[i], n.Structure.Signature, n.Result)
 	}
 	line := r.line()
 	if e.Header.Number != line.Size || format.NewHashList(leaves).Root() != e.Header.Counted {
 		return badProof("these are not the epoch's structures")
 	}
-	signed := r.startSignatures(e.Counted, hashes)
 	if err := r.checkViews(e, line); err != nil {
 		return err
 	}
@@ -71,7 +90,7 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 
 	walk := parser.Walk()
 	epoch := before.Begin(walk, &r.Header, line.Head)
-	err = applyAll(epoch, e.Counted, hashes)
+	err = applyAll(epoch, e.Counted, begun.hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())
 	}
@@ -79,7 +98,7 @@ func (r *Replayer) Replay(e *proof.Epoch) error {
 		return err
 	}
 	header, _ := epoch.End(e.Header.Tickets)
-	if !signed(epoch.Policy) {
+	if !begun.signed(epoch.Policy) {
 		return falseEpoch("it holds a structure that its device did not sign")
 	}
 	if header != e.Header {

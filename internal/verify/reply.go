@@ -242,12 +242,15 @@ func (k *check) vouched() bool {
 // replay checks the reply's epochs, and vouches for them.
 func (k *check) replay(from *Replayer, haveVector bool) error {
 	base := from.Header.Number + 1
-	for i := range k.reply.Epochs {
-		epoch := &k.reply.Epochs[i]
+	epochs := make([]begunEpoch, len(k.reply.Epochs))
+	for i := range epochs {
+		epochs[i] = from.begin(&k.reply.Epochs[i])
+	}
+	for i, epoch := range epochs {
 		if len(epoch.Counted) > 0 && !haveVector {
 			return badProof("epochs came without the vector")
 		}
-		if err := from.Replay(epoch); err != nil {
+		if err := from.finish(epoch); err != nil {
 			return k.blame(err, from, k.reply.Epochs[i:])
 		}
 		k.out.Amendments = append(k.out.Amendments, from.amendments...)
