@@ -88,6 +88,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [attacking-the-client](attacking-the-client.md): attacks that take more than one reply.
 - [attacking-the-changes](attacking-the-changes.md): reviews that had to produce working exploits.
 - [judging-a-record](judging-a-record.md): checking the promises without believing the system.
+- [an-outside-check](an-outside-check.md): clients and mounts on machines that lose power, judged by a second checker.
 - [testing-leases](testing-leases.md): faults and attacks on the holders of leases and locks, and how their record is judged.
 - [paying-for-the-new-checks](paying-for-the-new-checks.md): what leases, spot checks and AES-SIV cost at the peak, and what was won back.
 - [when-to-list-ahead](when-to-list-ahead.md): why leases lengthened the p99 on a tree that all read, and how much of that is left.
