@@ -224,3 +224,36 @@ These held by reading only: a horizon or an excerpt whose header claims another 
 successor that is left over; keys confirmed by a quick read, or by a late answer before a rehearsal; a void that comes from breaking a lease too early;
 a lock across a change of tags; and the grants of an amendment that was made under an old policy.
 The one serious hole needs an administrator's key while it is in force. Nothing serious was found without one.
+
+## The last fixes
+
+2027-01-05, on commit 5151ca8. A reviewer who had not written the code attacked the replacement of keys at a revocation, the expiry of picks, the interrupted recovery,
+and the early check of a reply's signatures. It was a short round, and went little beyond those. No code was changed. Each finding was shown on a running cluster with
+`AmendBare`, set up as in `TestRevokingAnAdministratorWhoSteppedDownReplacesEveryKey`. Each needs an administrator's key while it is in force, which the threat model trusts.
+
+| severity | what happened | fix |
+| --- | --- | --- |
+| moderate | In one amendment with no keys, a thief renamed and revoked his own device, and enrolled a revoked decoy under its old name. `revoke` of that name reported success and replaced no key, and his keys opened a file that was saved afterwards. This gets round the last round's fix. Revoking the whole user did replace them. | Not fixed. The guide already said to revoke devices that nobody added, and now says that of revoked ones too. |
+| moderate | An administrator demoted himself, with no keys in the amendment. A true `user admin bob no` then reported success and changed nothing, and his keys opened a file that was saved afterwards. He is still enrolled, so honest servers show him the history. Only `revoke` had been fixed. | Not fixed. The documents say so, and to promote and demote him again. |
+| moderate | A thief announced a new key for one zone, and sent no grants. Revoking or demoting him then failed with "the servers have not sent this device key 2", and he stayed in force. He could as well have removed the other administrators, but here the error blames honest servers. | Not fixed. The threat model says so. |
+
+The first two have one cause: the client infers from the policy whether keys need replacing, and an administrator's key can shape that policy.
+A command that replaces every key unconditionally would end both. It was only weighed on paper.
+
+This held when run: a forged update by a device that an earlier epoch of the same reply had enrolled, one to three epochs before. It raised the alarm for
+the right epoch, and the true update passed.
+
+These held by reading only: a device's key or user that changes within a reply, which the policy refuses; signature checks that outlive a refused reply, which hold only copies;
+grants that come with a refused amendment; a pick whose base or horizon claims another policy; and a crash at each step of taking over a chosen successor.
+One minor thing was found by reading and not measured: a refused reply's signature checks are not cancelled, so hostile servers can waste a device's CPU. They could before, with one large epoch.
+
+Nothing serious was found.
+
+Two checks that had been relaxed were also read. Neither was changed.
+
+- **`failToProgress`** in the log's simulation has a sound reason for its excuse, but the excuse is wider than the reason. It covers a node that died at any time in the term
+  of the change, and the leader is blameless only if it died within about half an election timeout. It should compare times. That hid nothing in the runs here: the excuse was used in none of
+  1,500 seeds. But a leader whose `answering` ignores how long ago a voter was heard passed 8,000 seeds, also with no excuse used, so those schedules do not test that rule.
+- **`TestAgainstLocalDirectory`** on a private mount excuses more than the documented difference, which is the attributes of an open directory. It accepts root's result for
+  any operation that gets `EACCES` on a disk, if its last path is an open directory. So a wrongly allowed `rmdir`, `rename`, `chmod` or `open` of one would pass.
+  It should ask that the way to the directory is what was refused, and compare with the same user's result on the descriptor. The shared variants have no such excuse, but there the kernel checks modes.
