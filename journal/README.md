@@ -13,7 +13,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [placing-amendments](placing-amendments.md): why revoked keys can no longer borrow honest vouches.
 - [spot-checks](spot-checks.md): finding out vouchers who collude, with no audit.
 - [metering](metering.md): bounding the work, memory and depth of one operation.
-- [rationing-the-history](rationing-the-history.md): why one user cannot leave replaying devices behind.
+- [rationing-the-history](rationing-the-history.md): limiting how far one user can leave replaying devices behind.
+- [a-replaying-device-under-overload](a-replaying-device-under-overload.md): what two whole campaigns found, and what still bounds such a device.
 - [sharing-a-node](sharing-a-node.md): why no user and no stranger can take all of a node.
 - [files-beside-a-path](files-beside-a-path.md): shorter proofs, by keeping files apart from subdirectories.
 - [protected-directories](protected-directories.md): a writer signs what such a directory holds.
