@@ -34,3 +34,17 @@ So this is a regression, on a machine that is short of cores. At a load of about
 In 464 faults on `5151ca8`, one save failed as "not saved" under `bare-majority`. A node voids an update that would break a lease before the node's own clock
 allows it, and a node that has just started finds every lease young. By reading, that was the cause: the logs showed no other reason for a void. The client took it for final.
 While there are holds, it now makes such an update again, twice at most. The node keeps the second attempt back until the lease has run out.
+
+## The campaign after that fix
+
+`0d9705c` ran on 17 virtual machines of 8 cores, each with two clusters on loopback and a seed of its own, from 1 to 17:
+
+    sudo unshare -m ./forkguard dev campaign --mount --dir /dev/shm --clusters 2 --faults 59 --attacks 59 --rollbacks 12 --crowd 0 --seed N
+
+Seed 1 had `--crowd 200`. Thirteen passed, with 767 faults, 767 attacks and 156 rollbacks. Seeds 7, 12, 14 and 16 failed after 154 more faults, each because the device that
+accepts no vouches finished nothing for a minute under `hostile-user`. There was no other kind of failure. **So the campaign does not pass.**
+
+In that fault a reply of 600 KB took that device 20 to 40 ms once the attack had stopped, and 200 to 2,900 ms during it. The machine was 96 to 99% busy, with 25 to 44 threads
+wanting its 8 cores. The campaign's process, which holds every device and the attackers, got about 1.2 cores, and collected garbage three or four times a second.
+So the device is starved, by the attackers and by what they make the nodes do. The ration suits a device with a core of its own. Whether to lower it, and slow honest
+bulk loads too, or to give that device a process of its own in the test, is still open. Neither the fault's limits nor its work were changed.
