@@ -64,14 +64,17 @@ a change that was not yet committed, but that any possible leader held, so the e
 After the last fix, seeds 0 to 399,999: 2.4 million simulated seconds, 3.1 million starts, 257,000 bad disks, 1.3 million
 elections and 265,000 changes of voters. None broke a rule of safety. The only failure was seed 303513, which passes with the corrected check.
 
-Seeds 400,000 to 999,999 then ran on `0d9705c`, whose excuse for a stall is narrower again. Four failed, and none has been looked into yet:
+Seeds 400,000 to 999,999 then ran on `0d9705c`, whose excuse for a stall is narrower again. Four failed, and none is fixed:
 
 | seed | failure |
 | --- | --- |
 | 428868, 887553 | a node may vote though it lacks an entry, which breaks a rule of safety |
 | 465769, 467650 | no progress after healing |
 
-    go test ./internal/node/order -run 'Simulation$' -v -sim-first 428868 -sim-count 1
+    go test ./internal/node/order -run 'Simulation$' -v -sim-first 428868 -sim-count 1 -sim-story
+
+The first two tell one story. A restarted node believes that the voters are itself and one other, whose disk has just been lost. Its survey ends with
+that one's answer, and so misses a third node that holds later committed entries. Both happen while the voters change between two and three.
 
 ## What is still open
 
