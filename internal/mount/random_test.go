@@ -67,8 +67,8 @@ func TestAgainstLocalDirectory(t *testing.T) {
 					op, want, wantErr := sides[0].step(false)
 					_, got, gotErr := sides[1].step(false)
 					history = append(history, op+" = "+want)
-					// A private mount does not check the way to a directory that is open.
-					unchecked := !options.AllowOther && errors.Is(wantErr, syscall.EACCES) && sides[0].namedAnOpenDir()
+					// A private mount does not check the way to the attributes of a directory that is open.
+					unchecked := !options.AllowOther && errors.Is(wantErr, syscall.EACCES) && sides[0].namedAnOpenDir() && !changesNames(op)
 					if got != want && errors.Is(wantErr, fs.ErrPermission) && (gotErr != nil || unchecked) {
 						// Of a call that is wrong in two ways, POSIX lets either be
 						// reported. Root is told of the other one, if there is one.
@@ -315,4 +315,10 @@ func describeTree(root string) string {
 	})
 	slices.Sort(lines)
 	return strings.Join(lines, "\n")
+}
+
+// changesNames reports whether a step, as its history describes it, makes, moves or removes a name.
+func changesNames(op string) bool {
+	name, _, _ := strings.Cut(op, "[")
+	return slices.Contains([]string{"mkdir", "rmdir", "unlink", "rename", "rename-noreplace", "link", "symlink"}, name)
 }
