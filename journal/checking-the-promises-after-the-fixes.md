@@ -264,8 +264,8 @@ The runs down to the second of `hostile` used the recorders as they were before 
 | 3659941 | mounts, `-only registers,order` | 136206 | 16, 20 |  |  | held |
 | 3659941 | mounts, with the added workloads | 639470 | 16, 11 |  |  | held |
 
-**One doubt remains (31).** After a node got an empty disk, the recorder waited 157 s in `many` and 76 s in `three` for it to be ready and for its blocks to be copied. The second check had such waits too, of up to 154 s.
-The documents speak of a minute, but `recovery` allows five while a node gains on the log. A run that holds keeps no metrics, so it is not known how much of the wait was for readiness, or how much was due to the load.
+**One doubt remained (31).** After a node got an empty disk, the recorder waited 157 s in `many` and 76 s in `three` for it to be ready and for its blocks to be copied. The second check had such waits too, of up to 154 s.
+The documents speak of a minute, but `recovery` allows five while a node gains on the log. It was [a bug, and is fixed](a-replaying-node-barely-gained-on-the-log.md).
 
 ### A second reading of two changes to the recorder
 

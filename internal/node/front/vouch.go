@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -39,7 +40,7 @@ type voucher struct {
 // The panel is what a node knows of the cluster's vouchers.
 type panel struct {
 	best    map[format.UserID]*voucher
-	early   []Word // for epochs that this node has yet to apply
+	early   []Word // for epochs that this node has yet to apply, in the order of their sizes
 	vouched *ledger.Vouched
 	savers  []saver // of the epochs that may not be vouched for yet, oldest first
 	roster
@@ -185,7 +186,7 @@ func (f *Front) hear(w Word, now time.Time) bool {
 		if len(f.early) == maxEarly {
 			f.early = slices.Delete(f.early, 0, maxEarly/2)
 		}
-		f.early = append(f.early, w)
+		f.early = slices.Insert(f.early, f.earlyUpTo(w.Size), w)
 		return false
 	}
 	user, counts := voucherOf(f.tip.State.Policy, w.Device)
@@ -204,11 +205,18 @@ func (f *Front) hear(w Word, now time.Time) bool {
 	return f.tally(now)
 }
 
+// earlyUpTo counts the early vouches of at most a size.
+func (f *Front) earlyUpTo(size uint64) int {
+	return sort.Search(len(f.early), func(i int) bool { return f.early[i].Size > size })
+}
+
+// hearEarly takes the early vouches whose epochs have been applied. It does not look at the
+// others, since a node that replays a long log has thousands, and comes here for each entry.
 func (f *Front) hearEarly(now time.Time) {
-	early := f.early
-	f.early = nil
-	for _, w := range early {
-		if f.mayBeTrue(&w.Vouch) {
+	due := f.early[:f.earlyUpTo(f.tip.Size())]
+	f.early = f.early[len(due):]
+	for _, w := range due {
+		if f.isSigned(&w.Vouch) {
 			f.hear(w, now)
 		}
 	}

@@ -51,3 +51,19 @@ func TestAClosedFrontChecksNoVouchAgainstItsLedger(t *testing.T) {
 	f.stop()
 	f.Hear(Word{})
 }
+
+// A node that replays a long log hears the vouches of the present all the while. If it copied
+// them for each entry that it applies, it would barely gain on a busy cluster.
+func TestEarlyVouchesCostNothingUntilTheirEpochs(t *testing.T) {
+	f := &Front{tip: &ledger.Epoch{}}
+	now := time.Now()
+	for i := range uint64(3 * maxEarly) {
+		f.hear(Word{Vouch: format.Vouch{Size: 1000 + i ^ 3}}, now) // not quite in order
+	}
+	if allocations := testing.AllocsPerRun(100, func() { f.hearEarly(now) }); allocations > 0 {
+		t.Errorf("%d early vouches cost %v allocations for each entry", len(f.early), allocations)
+	}
+	if len(f.early) != maxEarly || !slices.IsSortedFunc(f.early, func(a, b Word) int { return int(a.Size) - int(b.Size) }) {
+		t.Errorf("%d vouches are kept, of %d, or they are out of order", len(f.early), maxEarly)
+	}
+}
