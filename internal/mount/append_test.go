@@ -240,3 +240,15 @@ func TestADescriptorFollowsALogThatIsTruncated(t *testing.T) {
 		wantContent(t, reader, step[1])
 	}
 }
+
+// It is not parallel: a program that another test starts would close the new file, and so save it.
+func TestAppendsToAFileThatWasCreatedWithoutOAppendKeepThoseOfAnotherMachine(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	open(t, a+"/log", os.O_WRONLY|os.O_CREATE) // as touch does
+	log := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
+	check(t, appendTo(b+"/log", "theirs;"))
+	_, err := log.WriteString("ours;")
+	check(t, err)
+	check(t, log.Close())
+	wantFile(t, b+"/log", "theirs;ours;")
+}

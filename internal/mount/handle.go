@@ -19,6 +19,8 @@ type handle struct {
 	created bool
 	// unconfirmed is set if it was opened from a stale view, and nothing has checked that since.
 	unconfirmed bool
+	// displaced is set if its file was found to have left its path while it was unconfirmed.
+	displaced bool
 	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
@@ -27,6 +29,7 @@ type handle struct {
 // open gives the kernel a new handle on n. The caller holds mu.
 func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) {
 	n.noteOpening(who, flags)
+	n.kernelSize.noteReturn(who.Pid)
 	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
 	h.created = n.isNew && n.opens == 0
 	h.direct = h.writes && flags&syscall.O_APPEND != 0

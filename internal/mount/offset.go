@@ -21,6 +21,40 @@ type sizeBounds struct {
 	// emptiers has the handles that were opened with O_TRUNC. The kernel takes the size for 0
 	// when such an open returns, whatever was written meanwhile, and does not say when that is.
 	emptiers []uint64
+	// lookedUp has the least size among the lookups that the kernel may not have taken in yet.
+	lookedUp lookupAnswer
+}
+
+// A lookupAnswer is a size that was sent to a thread.
+type lookupAnswer struct {
+	pending bool
+	thread  uint32 // 0 if there are several, or it cannot be seen
+	size    int64
+}
+
+// noteLookup records the answer to a lookup. A thread has taken in its own earlier ones.
+func (b *sizeBounds) noteLookup(thread uint32, size int64) {
+	b.noteReturn(thread)
+	if b.lookedUp.pending {
+		b.lookedUp = lookupAnswer{pending: true, size: min(size, b.lookedUp.size)}
+		return
+	}
+	b.lookedUp = lookupAnswer{pending: true, thread: thread, size: size}
+}
+
+// noteReturn records that a thread has made a further request.
+func (b *sizeBounds) noteReturn(thread uint32) {
+	if thread != 0 && thread == b.lookedUp.thread {
+		b.lookedUp = lookupAnswer{}
+	}
+}
+
+// noteEvictable records that no handle holds the kernel's inode any more. The kernel may
+// make a new one from an answer that it would have ignored for the old.
+func (b *sizeBounds) noteEvictable() {
+	if b.lookedUp.pending {
+		b.include(b.lookedUp.size)
+	}
 }
 
 // include records that the kernel may take a size for the file's.

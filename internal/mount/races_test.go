@@ -134,3 +134,21 @@ func TestATruncationAfterAFailedWriteIsNotIgnored(t *testing.T) {
 	b.wantOK(b.fs.SetAttr(nil, &fuse.SetAttrIn{SetAttrInCommon: truncate}, new(fuse.AttrOut)))
 	b.wantSaved(in, "/lock", "")
 }
+
+func TestAnAppendOverwritesNothingAfterTheKernelHasEvictedItsInode(t *testing.T) {
+	b := newLockBench(t)
+	slow := &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}
+	b.wantOK(b.fs.Lookup(nil, slow, "lock", new(fuse.EntryOut)))
+	in := b.openToWrite(b.file)
+	in.Flags = syscall.O_APPEND
+	b.write(in, "first;")
+	b.wantSaved(in, "/lock", "first;")
+	b.fs.Release(nil, &fuse.ReleaseIn{InHeader: in.InHeader, Fh: in.Fh})
+
+	// The kernel evicts the inode, and makes another from the answer to the slow lookup.
+	// That had the size 0. Its word of the eviction may come after the next write.
+	in = b.openToWrite(b.file)
+	in.Flags = syscall.O_APPEND
+	b.write(in, "second;")
+	b.wantSaved(in, "/lock", "first;second;")
+}

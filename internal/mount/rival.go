@@ -91,10 +91,14 @@ func (f *fileSystem) identifyDir(ctx context.Context, dir *node) (found director
 		if !f.leaseConfirms(dir) {
 			info, err = f.planned().stat(ctx, f.pathOf(dir), false)
 		}
+		if err == nil && !info.IsDir() {
+			return errDirGone
+		}
 		found = directory{number: inode(&info), id: info.ID, epoch: info.Epoch}
 		return err
 	})
 	if isMissing(err) {
+		f.snapshot.expire() // The kernel walks the path again.
 		return directory{}, errDirGone
 	}
 	return found, err

@@ -45,6 +45,9 @@ func (f *fileSystem) relocate(ctx context.Context, n *node) (string, error) {
 	n.detach()
 	n.movedTo = at
 	n.gone = at == ""
+	if at != lost.path {
+		f.noteDisplaced(n)
+	}
 	return at, nil
 }
 

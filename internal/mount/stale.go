@@ -3,14 +3,45 @@
 package mount
 
 import (
+	"bytes"
 	"context"
+	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // This file keeps programs from writing or locking what only a stale view still shows.
+
+// mayMisdirect reports whether a stale view's entry could lead a change to another file than
+// the one at its path. The kernel follows a symlink by itself. And changes to an open file follow
+// it when it is moved, as the kernel does not say whether they came by path.
+func (f *fileSystem) mayMisdirect(info *client.Info) bool {
+	if f.snapshot == nil || f.At != nil || info.IsDir() {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return info.Mode&fs.ModeSymlink != 0 || slices.ContainsFunc(f.nodesOf(info), func(n *node) bool { return n.opens > 0 })
+}
+
+// confirmEntry returns what a stale view has shown, if that file is still at its path.
+// If not, it ends the view and returns what is there now. The caller is inside the gate.
+func (f *fileSystem) confirmEntry(ctx context.Context, at string, shown client.Info) (client.Info, error) {
+	newest, err := f.planned().stat(ctx, at, false)
+	if err == nil && inode(&newest) == inode(&shown) && newest.Target == shown.Target {
+		return shown, nil
+	}
+	if err == nil || isMissing(err) {
+		f.snapshot.expire()
+	}
+	return newest, err
+}
 
 // prepareOpening comes before an open. It reports whether the file may have lost its name
 // before that, unknown to a stale view.
@@ -45,7 +76,9 @@ func (f *fileSystem) confirmNewest(ctx context.Context, n *node, thread uint32) 
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.draft != nil || err == nil && n.shows(&newest) {
+	// A save may send these attributes again.
+	sameAttributes := n.info.Mode == newest.Mode && maps.EqualFunc(n.info.Xattrs, newest.Xattrs, bytes.Equal)
+	if n.draft != nil || err == nil && n.shows(&newest) && sameAttributes {
 		return nil
 	}
 	return f.reopen(thread, at)
@@ -94,12 +127,23 @@ func (f *fileSystem) setUnconfirmed(id uint64, unconfirmed bool) {
 	}
 }
 
+// noteDisplaced records that n was found to have left its path. The caller holds mu.
+func (f *fileSystem) noteDisplaced(n *node) {
+	for id, h := range f.handles {
+		if h.node == n && h.unconfirmed {
+			h.displaced = true
+			f.handles[id] = h
+		}
+	}
+}
+
 // confirmOpening comes before a lock. It fails if the handle was opened from a stale view,
 // and another machine has taken the file from its name. That may have been before the open,
 // and others would then lock another file for the same purpose.
 func (f *fileSystem) confirmOpening(ctx context.Context, n *node, handle uint64) error {
 	f.mu.Lock()
-	unconfirmed := f.handles[handle].unconfirmed && !n.gone && !n.isNew
+	h := f.handles[handle]
+	unconfirmed := h.displaced || h.unconfirmed && !n.gone && !n.isNew
 	at := n.path()
 	number := inode(&n.info)
 	f.mu.Unlock()
@@ -110,7 +154,7 @@ func (f *fileSystem) confirmOpening(ctx context.Context, n *node, handle uint64)
 	if err != nil && !isMissing(err) {
 		return err
 	}
-	if err != nil || inode(&newest) != number {
+	if err != nil || h.displaced || inode(&newest) != number {
 		f.snapshot.expire() // so that the program finds the right file if it opens again
 		return syscall.ESTALE
 	}

@@ -1,0 +1,12 @@
+# Appends to a new file replaced those of another machine
+
+**How it showed.** One program had created a log without `O_APPEND`, as `touch` does, and not closed it yet. A second program on that mount appended to it.
+Another machine had created the same log meanwhile, and its confirmed lines were gone after the second program's `close`.
+
+**Cause.** Creating a file without `O_APPEND` counted as a write at an offset, so the draft replaced the whole file.
+
+**Fix** (`Create` in `internal/mount/names.go`). Only `O_TRUNC` or a real write does.
+
+**Test.** `TestAppendsToAFileThatWasCreatedWithoutOAppendKeepThoseOfAnotherMachine` in `internal/mount`.
+
+**Cost.** None.
