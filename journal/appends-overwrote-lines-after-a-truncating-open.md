@@ -6,8 +6,8 @@ They overwrote earlier lines, and could replace those of another machine. It too
 **Cause.** The [fix for `RWF_NOAPPEND`](a-write-with-noappend-is-appended.md) assumed that after a write the kernel's size is at least that write's end, and took a lower offset for no append.
 But the kernel sets the size to 0 when the `open` returns, which can be after further writes.
 
-**Fix** (`internal/mount/offset.go`). While a handle is open that has emptied the file, writes do not raise the least size that the kernel may have.
+**Fix** (`internal/mount/offset.go`). Until a handle that has emptied the file is written to or closed, writes do not raise the least size that the kernel may have.
 
 **Tests.** `TestAnAppendThatFollowsATruncatingOpenLateOverwritesNothing` forces the order, and `TestAppendsOverwriteNothingAfterTheyHaveRacedWithATruncatingOpen` meets it on a real mount.
 
-**Cost.** The open bug of `RWF_NOAPPEND` covers every offset of such a file, until it is written after that handle has been closed.
+**Cost.** The open bug of `RWF_NOAPPEND` covers every offset of such a file, until it is written through that handle, or after that has been closed.

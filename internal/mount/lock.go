@@ -56,6 +56,8 @@ type fileLock struct {
 	calls     int      // that are taking it now
 	// founders are those processes, as the genealogy names them.
 	founders []kernel.Process
+	// marks are what their later descendants inherit from them.
+	marks []kernel.Marks
 	// through has the ranges by the handle that each was last taken through. The kernel may
 	// give a closed file's number as an owner to another before it reports that close.
 	through map[uint64][]client.Range

@@ -94,13 +94,9 @@ func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
 	}
 	offset := int64(in.Offset)
 	f.mu.Lock()
-	atEnd := offset == n.info.Size
-	bounds := n.kernelSize
+	mayAppend := offset == n.info.Size || n.kernelSize.allow(offset)
 	f.mu.Unlock()
-	if atEnd {
-		return true
-	}
-	return bounds.allow(offset) && !kernel.Thread(in.Pid).DeclinesAppending()
+	return mayAppend && !kernel.Thread(in.Pid).DeclinesAppending()
 }
 
 // A failedWrite is a write with O_DIRECT, which the kernel may follow with a truncation.
@@ -117,6 +113,7 @@ func (f *fileSystem) noteWrite(in *fuse.WriteIn, status fuse.Status) {
 	switch {
 	case n == nil:
 	case status.Ok():
+		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Fh) // Its open has returned.
 		n.kernelSize.raise(int64(in.Offset) + int64(in.Size))
 	case in.Flags&syscall.O_DIRECT != 0:
 		n.failedWrite = failedWrite{author{thread: in.Pid, handle: in.Fh}, in.Offset}

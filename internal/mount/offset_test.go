@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -100,7 +99,7 @@ func TestAnAsynchronousAppendThatFailsCutsNothingOff(t *testing.T) {
 
 // The kernel's request for this write is, byte for byte, that for an append.
 func TestAnAsynchronousWriteWithNoAppendAtAFormerEndGoesThere(t *testing.T) {
-	openbug.Expect(t)
+	needTracing(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, a+"/file", "first;")
 	file := open(t, a+"/file", os.O_WRONLY|os.O_APPEND)
@@ -108,11 +107,7 @@ func TestAnAsynchronousWriteWithNoAppendAtAFormerEndGoesThere(t *testing.T) {
 	check(t, submitWrite(t, file, "second;", uint64(len("first;")), unix.RWF_NOAPPEND))
 	check(t, file.Close())
 
-	got, err := os.ReadFile(a + "/file")
-	check(t, err)
-	if string(got) != "first;second;" {
-		openbug.Shown(t, "the file holds %q", got)
-	}
+	wantFile(t, a+"/file", "first;second;")
 }
 
 // The kernel takes the size for 0 only when open returns, which may be after further appends.

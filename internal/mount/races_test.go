@@ -152,3 +152,15 @@ func TestAnAppendOverwritesNothingAfterTheKernelHasEvictedItsInode(t *testing.T)
 	b.write(in, "second;")
 	b.wantSaved(in, "/lock", "first;second;")
 }
+
+func TestAWriteWithNoAppendGoesToTheStartOfAFileThatItsOpenHasEmptied(t *testing.T) {
+	b := newLockBench(t)
+	header := fuse.InHeader{NodeId: b.file.id}
+	const flags = syscall.O_WRONLY | syscall.O_APPEND
+	var out fuse.OpenOut
+	b.wantOK(b.fs.Open(nil, &fuse.OpenIn{InHeader: header, Flags: flags | syscall.O_TRUNC}, &out))
+	in := &fuse.WriteIn{InHeader: header, Fh: out.Fh, Flags: flags}
+	b.write(in, "count=0;record;")
+	b.write(in, "count=1") // Only RWF_NOAPPEND can give it the offset 0.
+	b.wantSaved(in, "/lock", "count=1;record;")
+}

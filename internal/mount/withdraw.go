@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -81,18 +80,37 @@ type closer struct {
 
 // withdrawOwnAppends drops what a process has appended through a handle, once its close has
 // failed. That cannot wait for the handle's end, as the second try may inherit the handle. A
-// descriptor that dup2, exec or exit closes reports nothing, so its appends stay. The caller holds n's lock.
+// descriptor that dup2, exec or exit closes reports nothing, so its appends stay. If the mount
+// cannot tell which it is, or whose they are, it breaks the handle. The caller holds n's lock.
 func (f *fileSystem) withdrawOwnAppends(n *node, in *fuse.FlushIn) {
 	d := n.draft
 	isOwn := func(p piece) bool { return p.by == appender{in.Fh, in.LockOwner} }
-	if d == nil || d.positioned || d.doomed || n.inDoubt != nil || !slices.ContainsFunc(d.pieces, isOwn) {
+	mayBeOwn := func(p piece) bool { return p.by == appender{handle: in.Fh} }
+	if d == nil || d.positioned || d.doomed || n.inDoubt != nil {
 		return
 	}
-	if !kernel.Thread(in.Pid).Calls(syscall.SYS_CLOSE) {
+	unowned := slices.ContainsFunc(d.pieces, mayBeOwn)
+	if !unowned && !slices.ContainsFunc(d.pieces, isOwn) {
 		return
 	}
-	rest, err := d.without(f.life, isOwn)
-	process := f.processOf(in.Pid)
+	reported, known := kernel.Thread(in.Pid).HearsOfClose()
+	switch {
+	case known && !reported:
+	case !known || unowned:
+		f.dropAppends(n, func(p piece) bool { return p.by.handle == in.Fh })
+		f.breakHandle(in.Fh)
+	default:
+		f.dropAppends(n, isOwn)
+		process := f.processOf(in.Pid)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.closers = appendNew(n.closers, closer{in.Fh, process})
+	}
+}
+
+// dropAppends takes some appends out of n's draft. The caller holds n's lock.
+func (f *fileSystem) dropAppends(n *node, drop func(piece) bool) {
+	rest, err := n.draft.without(f.life, drop)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {
@@ -100,13 +118,23 @@ func (f *fileSystem) withdrawOwnAppends(n *node, in *fuse.FlushIn) {
 		return
 	}
 	n.replaceDraft(rest)
-	n.closers = appendNew(n.closers, closer{in.Fh, process})
+}
+
+// breakHandle fails every later write, fsync and close through a handle whose appends were
+// dropped. Its program may not have heard of that, and a success would confirm them.
+func (f *fileSystem) breakHandle(id uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h, open := f.handles[id]; open {
+		h.broken = true
+		f.handles[id] = h
+	}
 }
 
 // checkWithdrawn fails if an earlier close has dropped what the author's process had appended
-// through its handle, and the process has not written since.
+// through its handle, and the process has not written since. It always fails for a broken handle.
 func (f *fileSystem) checkWithdrawn(n *node, by author) error {
-	if _, found := f.closerOf(n, by); found {
+	if _, found := f.closerOf(n, by); found || f.handle(by.handle).broken {
 		return errDropped
 	}
 	return nil

@@ -125,3 +125,30 @@ func TestAProcessStaysTheSameIfItsSecondThreadRunsAnotherProgram(t *testing.T) {
 		t.Error("it is taken for a new one, which has no ancestors but the living")
 	}
 }
+
+func TestAMarkIsInheritedBesideOthersAndByNoStranger(t *testing.T) {
+	start := func() uint32 {
+		process := exec.Command("cat")
+		input, err := process.StdinPipe()
+		if err := errors.Join(err, process.Start()); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			input.Close()
+			process.Wait()
+		})
+		return uint32(process.Process.Pid)
+	}
+	ours := Mark(uint32(os.Getpid()))
+	if ours == 0 {
+		t.Skip("RLIMIT_LOCKS has been set, and leaves no room for a mark")
+	}
+	child := start()
+	childs := Mark(child)
+	if marks := Thread(child).Marks(); !marks.Include(ours) || !marks.Include(childs) || Mark(child) != childs {
+		t.Fatalf("the child has the marks %x; want %x and %x", marks, ours, childs)
+	}
+	if Thread(start()).Marks().Include(childs) {
+		t.Fatal("its sibling has its mark")
+	}
+}

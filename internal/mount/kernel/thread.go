@@ -59,21 +59,30 @@ func (t Thread) IsOurs() bool { return unix.Tgkill(os.Getpid(), int(t), 0) == ni
 // HasEnded reports whether the thread no longer exists.
 func (t Thread) HasEnded() bool { return unix.Kill(int(t), 0) == unix.ESRCH }
 
-// startedAfter reports whether the thread is known to have started after a time of the monotonic clock.
-func (t Thread) startedAfter(moment time.Duration) bool {
-	const (
-		startField = 19 // of those that follow the name
-		tick       = 10 * time.Millisecond
-	)
+// These are fields of /proc/PID/stat, counted from the one after the name.
+const (
+	flagsField = 6
+	startField = 19 // in ticks since the machine was started
+)
+
+// stat returns a field of /proc/PID/stat, which anyone may read, or 0.
+func (t Thread) stat(field int) int64 {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", t))
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
-	if len(fields) <= startField {
-		return false
+	if len(fields) <= field {
+		return 0
 	}
-	ticks, _ := strconv.ParseInt(fields[startField], 10, 64)
+	value, _ := strconv.ParseInt(fields[field], 10, 64)
+	return value
+}
+
+// startedAfter reports whether the thread is known to have started after a time of the monotonic clock.
+func (t Thread) startedAfter(moment time.Duration) bool {
+	const tick = 10 * time.Millisecond
+	ticks := t.stat(startField)
 	awake := readClock(unix.CLOCK_MONOTONIC)
 	asleep := readClock(unix.CLOCK_BOOTTIME) - awake // The ticks count that too.
-	return time.Duration(ticks)*tick > moment+asleep
+	return ticks > 0 && time.Duration(ticks)*tick > moment+asleep
 }
 
 func readClock(clock int32) time.Duration {
@@ -104,17 +113,18 @@ func (t Thread) OpenFiles(dir string) (files []OpenFile) {
 	return files
 }
 
-// DeclinesAppending reports whether the thread, which waits for a write, has asked with
-// RWF_NOAPPEND that it go to its offset. The kernel's request does not say so. The answer
-// is no if this process may not trace the thread.
-func (t Thread) DeclinesAppending() bool {
-	const flagsField = 6 // after the call's number and five arguments
-	fields := t.systemCall()
-	if len(fields) <= flagsField || fields[0] != strconv.Itoa(unix.SYS_PWRITEV2) {
-		return false
+// HearsOfClose reports whether the thread, which waits for a descriptor to be closed, will hear
+// of a failure. Unless it is ending, that is known only if this process may trace it.
+func (t Thread) HearsOfClose() (hears, known bool) {
+	const exiting = 0x4 // PF_EXITING
+	if t.stat(flagsField)&exiting != 0 {
+		return false, true
 	}
-	flags, _ := strconv.ParseUint(fields[flagsField], 0, 64)
-	return flags&unix.RWF_NOAPPEND != 0
+	fields := t.systemCall()
+	if len(fields) == 0 {
+		return false, false
+	}
+	return fields[0] == strconv.Itoa(unix.SYS_CLOSE), true
 }
 
 // Calls reports whether the thread waits in the system call with a number. The answer is
