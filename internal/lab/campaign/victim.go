@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -188,6 +189,8 @@ func (w *worker) approach(ctx context.Context, moment string, set *atomic.Value)
 	switch moment {
 	case never:
 	case sealing:
+		// With its seal put off, the save leaves one for Close to send.
+		w.save(device.SealFirst(ctx, false))
 		set.Store(moment)
 	case anyMoment:
 		time.AfterFunc(time.Duration(w.rand.Int64N(int64(100*time.Millisecond))), die)

@@ -1,0 +1,13 @@
+# The campaign could no longer kill a client at its seal
+
+**How it showed.** The whole campaign failed at 871394b with `client-killed-sealing never struck`: 8 tries, and no kill. After such a failure it skips its attacks too.
+
+**The cause.** The test was out of date. Its victim set a trap on its socket and closed the client, which used to send a seal then.
+Every operation is now sealed before it returns, so there was nothing left to send.
+
+**The fix.** The victim makes one more save, with its seal put off as `settings seal auto` does, before it sets the trap. It dies when that seal has left, as before.
+The checker and its limits are unchanged.
+
+**The test.** `forkguard dev campaign --attacks 0 --rollbacks 0 --crowd 0 --only client-killed-sealing --faults 12` now strikes 12 times in 12.
+
+**The cost.** None.
