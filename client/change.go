@@ -232,5 +232,5 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if sealed.Name == nil && sealed.Attr.Xattrs == nil && sealed.Content.Secret == nil {
 		return sealed, nil
 	}
-	return sealed, k.checkEscrow(ctx, at.zone)
+	return sealed, k.checkEscrows(ctx, at)
 }

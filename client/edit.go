@@ -88,7 +88,7 @@ func (c *Client) MayWrite(ctx context.Context, path string) error {
 		if !p.Writes(me, p.Rule(at.tags[:max(0, len(at.tags)-1)])) {
 			return ErrPermission
 		}
-		return c.keys.checkEscrow(ctx, at.zone)
+		return c.keys.checkEscrows(ctx, at)
 	}
 	if err == nil && check(policy) != nil {
 		err = c.withFreshPolicy(ctx, check)
@@ -143,7 +143,7 @@ func (c *Client) Permits(ctx context.Context, paths ...string) bool {
 	var common *format.Rule
 	for _, path := range paths {
 		at, err := c.keys.locate(ctx, policy, path)
-		if err != nil || c.keys.checkEscrow(ctx, at.zone) != nil {
+		if err != nil || c.keys.checkEscrows(ctx, at) != nil {
 			return false
 		}
 		if _, pinned := policy.Pinned(at.tags); pinned {

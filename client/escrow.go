@@ -89,6 +89,17 @@ func (e *escrowChecks) under(p *state.Policy) map[format.KeyID]*secret.Generatio
 	return e.passed
 }
 
+// checkEscrows returns an error unless the administrators can read what is saved at a place.
+// They need the keys of the outer zones too, for the tags that lead there.
+func (k *keyring) checkEscrows(ctx context.Context, at place) error {
+	for _, zone := range at.outer {
+		if err := k.checkEscrow(ctx, zone); err != nil {
+			return err
+		}
+	}
+	return k.checkEscrow(ctx, at.zone)
+}
+
 // checkEscrow returns an error unless the administrators can read what is saved with a zone's
 // keys. That takes the newest secret, and the first for the tags.
 func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {

@@ -201,3 +201,30 @@ func TestAWriterWhoIsAppointedPassesOnAKeyThatAThiefKeptBack(t *testing.T) {
 	carol.ok(carol.Revoke(client.KeepAppointees(carol.ctx), "bob"))
 	s.alice.reads("/keys/meanwhile", "saved")
 }
+
+// Alice has the inner directory's key, but she can reach it only by a tag of the outer one.
+func TestNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator(t *testing.T) {
+	s := stealKey(t)
+	s.thief.apply(client.Mkdir("/trap", none))
+	everyone := format.Set{Everyone: true}
+	outer := format.Rule{ID: privateZone + 1, Path: must(s.thief.TagsOf(s.thief.ctx, "/trap")), Readers: &everyone, Writers: everyone}
+	hidden := secret.New()
+	id := format.KeyID(len(s.policy.Keys))
+	edits := format.Edits{Rules: []format.Rule{outer}, Keys: []format.Key{hidden.Announce(id, outer.ID, nil)}}
+	s.amend(edits, must(hidden.Grant(id, &s.policy.Devices[1])), must(hidden.Grant(id, &s.policy.Devices[2])))
+	must(s.thief.FreshPolicy(s.thief.ctx))
+	inner := format.Rule{ID: outer.ID + 1, Path: must(s.thief.TagsOf(s.thief.ctx, "/trap/inner")), Readers: &everyone, Writers: everyone}
+	must(s.thief.SaveAsIs(s.thief.ctx, format.Change{Action: format.MakeDir, Path: inner.Path}))
+	shown := secret.New()
+	edits = format.Edits{Rules: []format.Rule{inner}, Keys: []format.Key{shown.Announce(id+1, inner.ID, nil)}, Delivery: s.escrow(shown, id+1, 0, 1)}
+	s.amend(edits, must(shown.Grant(id+1, &s.policy.Devices[2])))
+
+	carol := as(t, s.Cluster, "carol")
+	must(carol.FreshPolicy(carol.ctx))
+	carol.is(carol.try(carol.file("/trap/inner/f", "saved")), client.ErrKeptBack)
+	carol.is(carol.MayWrite(carol.ctx, "/trap/inner/f"), client.ErrKeptBack)
+
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	must(carol.FreshPolicy(carol.ctx))
+	carol.is(carol.try(carol.file("/trap/inner/f", "saved")), client.ErrKeptBack)
+}

@@ -227,9 +227,10 @@ func split(p string) ([]string, error) {
 type place struct {
 	name    string // the last one, or "/"
 	tags    format.Path
-	zone    *secret.Zone // encrypts the entry there
-	depth   int          // of that zone's directory
-	private bool         // that zone or one above it is not for everyone
+	zone    *secret.Zone   // encrypts the entry there
+	outer   []*secret.Zone // those on the way to that zone
+	depth   int            // of that zone's directory
+	private bool           // that zone or one above it is not for everyone
 }
 
 // locate turns a path into tags. That takes no server, whatever its depth.
@@ -244,6 +245,7 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 	for _, name := range names {
 		if inner := p.Zone(at.tags); err == nil && inner.ID != rule.ID {
 			rule, at.depth = inner, len(at.tags)
+			at.outer = append(at.outer, at.zone)
 			at.zone, err = k.zone(ctx, p, rule)
 		}
 		if err != nil {

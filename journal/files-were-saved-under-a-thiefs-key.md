@@ -50,12 +50,25 @@ This costs availability. Saves wait between the two amendments, for ten seconds 
 
 One amendment would do if it announced a key that leads to no earlier one, whose escrow leaks nothing. That was rejected: servers could then withhold the older keys, and a reader's listings would lack entries.
 
+## A thief who keeps back the key of an outer directory
+
+Writers checked only the zone that they saved in. A thief made a zone whose key he kept from the administrators, and inside it one with a true escrow. A save there succeeded, but no administrator
+could compute the tag that leads to the inner directory, even after his revocation. Writers now check every zone on the path. The test is `TestNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator`.
+The cost is that a key which was kept back stops saves in the zones below it too.
+
+That was found by a second reader, who also ran 120 random attacks of six amendments each. They mixed demotions, appointments, repeated secrets, broken chains, and false or missing escrows and grants.
+Writers refused 210 saves. All 296 that succeeded while the honest user was an administrator could be read after the revocation, by her and by her new device.
+
 ## What is left
 
 What is saved while the thief is the only administrator stays out of the others' reach, and so does what is saved after he has appointed only devices that had never been an administrator's.
 
 No check can mend the first case. At the time of the save the history is the same as after an honest demotion, so the save must succeed, and the demoted must not be able to decrypt it even with the servers' help.
 Only a holder of the key can give it to them later. The second case looks like any honest appointment. Closing it would make each one, and each enrolment of an administrator's device, replace every key and hold up all saves, and the thief would still have the first.
+
+A second reader checked that argument, and it holds. Let Bob demote Alice, replace the key, and have Carol save and go away. If Alice was the thief, then nothing that she and the servers hold may open the file.
+If Bob is the thief, they hold the same, and he need add nothing when he appoints her again. Refusing every save under a sole administrator, or making a demotion take two, would keep a team with two administrators from shutting out a thief.
+The argument does not rule out that Carol's device hands the key over by itself when it is next online. That would take a way for those who are no administrators to make grants, and would not help if her device is lost.
 
 A holder can give the key back: make her an administrator, and have her repeat the revocation (`TestAWriterWhoIsAppointedPassesOnAKeyThatAThiefKeptBack`).
 `TestWhatIsSavedWhileAThiefIsTheOnlyAdministratorCanBeReadByTheNext` is marked as expected to fail.
