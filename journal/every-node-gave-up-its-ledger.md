@@ -19,6 +19,25 @@ The first replaces a script that chose its tables by name and size. That script 
 
 **Cost.** A node with a sector that stays unreadable no longer mends itself: its `data/` must be emptied. Nodes have one more service, `forkguard1/patch`, and a clone needs room for up to 64 MB.
 
-**What is left.** Each node makes its checkpoints and their layers at its own times, so no other can patch those. They would have to be made again by replaying the history.
-If every ledger is damaged there, or all in the same records, a new node gets none and no backup can be made. `TestDamageToOldDirectoriesIsPatched` shows it.
-Nothing looks for such damage beforehand. And if the damage is in the present state of every ledger, none opens again.
+## Damage to a node's own checkpoints
+
+Each node makes its checkpoints and their layers at its own times, so no other could patch those. If every ledger was damaged there, a new node got none and backups failed.
+If the damage was in the present state, no ledger opened again, and the cluster had none at all.
+
+**Fix.** All nodes can show the same *bases*: the states at the snapshots before the horizon, and at the horizon. A ledger with such damage adds those to its snapshot (`ledger/bases.go`).
+It names their directories by hash, so it can take from other nodes those that it cannot read. The receiver drops the old checkpoints, and makes new ones by replaying the epochs from the horizon on (`ledger/rebuild.go`).
+It checks each directory and each epoch against the history's hashes. That also makes the index of removals again, even if all nodes have lost the same part of it.
+
+A node whose ledger does not open, and whose log has lost its start, does the same with the ledger that it has set aside (`salvage.go`). It gives patches from that ledger too.
+
+**Tests.** `TestDamageToOldDirectoriesIsPatched`, `TestAnOldStateIsPutTogetherFromDamagedLedgers`, `TestARebuiltLedgerKeepsWhatIsRetained`, `TestARebuiltLedgerProvesEveryOldState`
+and `TestLedgersThatDoNotOpenAreMadeWholeFromEachOther`. The first was marked as open. It now gets no help from a whole ledger, and also reads the ledger that arrives.
+
+**Cost.** The receiver of such a snapshot replays all of the retained history, and holds a second tree in memory meanwhile. That has not been timed on a large ledger.
+The snapshot has two new kinds of record, which an earlier program would keep and not use: it would find the ledger damaged. The format on disk is the same.
+
+## What is left
+
+An epoch's structures and header are in no other record. If every node has lost the same ones, only a backup has them. A ledger that went on without them would not know which blocks those epochs keep alive,
+and would free them, so none is made. `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` shows it.
+The same goes for a directory of a base that no node can reach, because each has lost it or one above it. Nothing looks for damage beforehand, and a node that is alone still needs its backup.

@@ -27,7 +27,7 @@ By reading, a node could close its ledger under a backup that it was still sendi
 | Three nodes that are added at once lose small files, and so does a stand-in after a power cut. | The first was reproduced, and [the fix](small-files-lost-with-their-owners.md) has every node keep such a block until two have confirmed it, which covers the second. |
 | A long snapshot never catches up. | [Reproduced earlier, and fixed.](a-long-snapshot-never-caught-up.md) |
 | A paused sweeper deletes a live block in S3, and a single node with an empty disk sweeps the bucket. | Reproduced earlier, and fixed: `TestAPausedSweepSparesABlockThatWasUsedMeanwhile`, and [the bucket's records](a-bucket-swept-by-another-history.md). |
-| A founder with a damaged ledger does not start, and donors give up their ledgers in turn. | [Reproduced earlier, and fixed.](every-node-gave-up-its-ledger.md) Nothing scrubs a ledger, and damage to every node's own checkpoints is still open. |
+| A founder with a damaged ledger does not start, and donors give up their ledgers in turn. | [Reproduced earlier, and fixed.](every-node-gave-up-its-ledger.md) Nothing scrubs a ledger. |
 | A restore writes to its backup. | [Reproduced earlier, and fixed.](a-restore-wrote-to-its-backup.md) |
 | A node's folder that runs twice votes twice, and nodes do not compare their geneses. | [Reproduced earlier, and fixed](a-node-voted-as-another.md), the second with `node-with-another-genesis-spoils-the-history`. |
 | A failed sync of the log leaves a hole. | [Reproduced earlier, and fixed.](damage-to-old-records-lost-new-ones.md) |
@@ -67,7 +67,7 @@ Someone else then attacked the fixes above, the patching of snapshots, and the r
 **Held, by reading only.** Only a member can ask for a patch, and each wait for one is bounded. A check gives a hostile holder no more than renewing would, a dead node's word lasts one term, and the state alone
 decides who holds a lock. The witnesses are bounded in bytes and age, and come from the walk that applied the epoch. With S3, a pack that stays unreadable fails the round too. A device's order of nodes reaches them all.
 
-**Still open.** `TestDamageToOldDirectoriesIsPatched`. No code was tried. A fix must rebuild a directory at one node's checkpoint from another node's layers and history, which needs a new call between nodes.
+**Fixed later.** [Damage to every node's own checkpoints.](every-node-gave-up-its-ledger.md#damage-to-a-nodes-own-checkpoints)
 
 **Changed tests.** Those in `blocks`, `collect`, `inproc` and `damage_test.go`, and `wiped-founder-never-rejoins`, demand what they did before.
 The new `TestANodeThatIsDownWheneverARoundIsDueFreesBlocks` still fails if a node forgets when its last round was.

@@ -23,9 +23,13 @@ const mendEvery = time.Minute
 // which checks the present state against its hashes, and goes on with that for the time being.
 // It also heeds introductions, since only one goroutine may replace the replica.
 func (n *Node) watch(ctx context.Context) {
+	salvagePause := firstSalvageAfter
+	salvageDue := time.After(salvagePause)
+	var retry <-chan time.Time
 	for {
-		var retry <-chan time.Time
-		if n.damaged.Load() {
+		if !n.damaged.Load() {
+			retry = nil
+		} else if retry == nil {
 			retry = time.After(mendEvery)
 		}
 		r := n.replica.Load()
@@ -37,7 +41,15 @@ func (n *Node) watch(ctx context.Context) {
 			err = n.mend(ctx, r, cause)
 		case news := <-n.introduced:
 			err = n.heed(r, news)
+		case <-salvageDue:
+			salvagePause = min(2*salvagePause, mendEvery)
+			if !r.isStranded() {
+				salvagePause = firstSalvageAfter
+			}
+			err = n.salvage(ctx, r)
+			salvageDue = time.After(salvagePause)
 		case <-retry:
+			retry = nil
 			if n.fetchLedger(ctx, r) {
 				err = n.reopen(r, true)
 			}

@@ -70,7 +70,8 @@ type Node struct {
 	replica atomic.Pointer[replica]
 
 	// damaged says that the ledger has shown damage, and no other has been got yet.
-	damaged atomic.Bool
+	damaged  atomic.Bool
+	setAside setAside
 
 	hungUp     chan format.NodeID // peers that may not know this node
 	introduced chan introduction

@@ -79,6 +79,9 @@ func (n *Node) sendPatch(conn *wire.Conn) {
 }
 
 func (r *replica) fill(w io.Writer, gap *ledger.Gap) error {
+	if r.isStranded() {
+		return r.withSetAside(func(remains *ledger.Remains) error { return remains.Fill(w, gap) })
+	}
 	if r.current.Load().ledger.Tip().Size() < gap.Head.Size {
 		if err := r.markers.catchUp(); err != nil {
 			return err

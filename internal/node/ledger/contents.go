@@ -70,14 +70,8 @@ func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 // run beside Prune.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 	horizon := l.Horizon()
-	sizes := []uint64{horizon}
-	for _, s := range l.Tip().State.Policy.Snapshots {
-		if s.Size > 0 && s.Size < horizon {
-			sizes = append(sizes, s.Size)
-		}
-	}
 	seen := map[format.Hash]bool{}
-	for _, size := range sizes {
+	for _, size := range baseSizes(horizon, l.Tip().State.Policy) {
 		v, err := l.viewFromDisk(size, pace)
 		if err != nil {
 			return err

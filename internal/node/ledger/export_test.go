@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -63,3 +65,9 @@ func (l *Ledger) LargestTable(kind byte) (name string, size int64) {
 	}
 	return name, size
 }
+
+// CompactAll leaves each kind of key in as few tables as can be.
+func (l *Ledger) CompactAll() { l.db.Compact(context.Background(), key(0), key(0xff), false) }
+
+// SnapshotWithBases is what PatchedSnapshot writes if it meets damage in a layer.
+func (l *Ledger) SnapshotWithBases(w io.Writer) error { return l.patchedSnapshot(w, nil, true) }

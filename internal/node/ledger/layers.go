@@ -78,6 +78,10 @@ func (i item) compare(j item) int {
 
 var errLayer = errors.New("a malformed layer")
 
+func appendItem(page []byte, tag format.Tag, record []byte) []byte {
+	return append(binary.AppendUvarint(append(page, tag[:]...), uint64(len(record))), record...)
+}
+
 func appendItems(items []item, page []byte) ([]item, error) {
 	const tag = len(format.Tag{})
 	for len(page) > 0 {
@@ -165,7 +169,7 @@ func (w *layerWriter) add(tag format.Tag, record []byte) {
 	if w.filled >= pageBytes {
 		w.flush()
 	}
-	w.buf = append(binary.AppendUvarint(append(w.buf[:w.filled], tag[:]...), uint64(len(record))), record...)
+	w.buf = appendItem(w.buf[:w.filled], tag, record)
 	w.filled = len(w.buf)
 }
 

@@ -17,13 +17,13 @@ import (
 )
 
 // A damaged ledger can still give a whole snapshot, if another has the records that it cannot
-// read. That goes for the history, whose records are the same on all nodes. It does not go
-// for checkpoints and their layers, which each node makes at its own times.
+// read. That goes for the history, whose records are the same on all nodes. For checkpoints
+// and their layers, which each node makes at its own times, see bases.go.
 
-// ErrNoPatch means that the damage is in records that no other ledger has.
+// ErrNoPatch means that the damage is in records that no other ledger has, and that cannot be made again.
 var ErrNoPatch = errors.New("the damaged records are this node's own")
 
-// A Gap is a range of keys that a ledger cannot read.
+// A Gap is a range of keys that a ledger cannot read, or stands for a base.
 type Gap struct {
 	From, To []byte // To is not part of it
 	// Head and Horizon are those of that ledger's last checkpoint.
@@ -55,9 +55,7 @@ var sharedKinds = map[byte]func(k []byte) uint64{
 
 func afterLastNumber(k []byte) uint64 { return lastNumber(k) + 1 }
 
-func (g *Gap) isShared() bool {
-	return len(g.From) > 0 && sharedKinds[g.From[0]] != nil && bytes.Compare(g.To, key(g.From[0]+1)) <= 0
-}
+func (g *Gap) isShared() bool { return g.hasOneKind() && sharedKinds[g.From[0]] != nil }
 
 // survives reports whether pruning up to a horizon leaves all that the gap's ledger needs.
 func (g *Gap) survives(horizon uint64) bool {
@@ -76,18 +74,33 @@ type FillFunc func(g *Gap, read func(io.Reader) error) error
 
 // PatchedSnapshot is Snapshot for a ledger that is known to be damaged.
 func (l *Ledger) PatchedSnapshot(w io.Writer, fill FillFunc) error {
+	return l.patchedSnapshot(w, fill, false)
+}
+
+// patchedSnapshot adds the bases if it needs them, or is told so.
+func (l *Ledger) patchedSnapshot(w io.Writer, fill FillFunc, needsBases bool) error {
 	return l.withClone(func(c *clone) error {
 		out := newRecordWriter(w)
 		head := l.Head(c.size)
 		patch := func(from, to []byte) error {
 			g := &Gap{From: from, To: to, Head: head, Horizon: c.horizon}
-			if !g.isShared() {
-				return ErrNoPatch
+			err := ErrNoPatch
+			if g.isShared() {
+				err = fill(g, func(r io.Reader) error { return readRecords(r, out.put) })
 			}
-			return fill(g, func(r io.Reader) error { return readRecords(r, out.put) })
+			if err != nil && g.isDerived() {
+				needsBases = true
+				return nil
+			}
+			return err
 		}
 		if err := cmp.Or(c.salvage(key(0), key(0xff), out.put, patch), l.Err()); err != nil {
 			return err
+		}
+		if needsBases {
+			if err := c.writeBases(out.put, fill); err != nil {
+				return err
+			}
 		}
 		return out.end()
 	})
@@ -95,14 +108,20 @@ func (l *Ledger) PatchedSnapshot(w io.Writer, fill FillFunc) error {
 
 // Fill writes the records that another ledger's gap stands for, in the form of a snapshot.
 func (l *Ledger) Fill(w io.Writer, g *Gap) error {
-	if !g.isShared() {
+	if !g.isShared() && !g.isBase() {
 		return ErrNoPatch
 	}
 	return l.withClone(func(c *clone) error {
-		if c.size < g.Head.Size || !l.Holds(g.Head) || !g.survives(c.horizon) {
+		if c.size < g.Head.Size || !l.Holds(g.Head) || g.isShared() && !g.survives(c.horizon) {
 			return errors.New("this ledger does not hold that part of that history")
 		}
 		out := newRecordWriter(w)
+		if g.isBase() {
+			if err := newBaseWriter(out.put).putBase(c.Ledger, g.Head.Size); err != nil {
+				return err
+			}
+			return out.end()
+		}
 		firstSize := sharedKinds[g.From[0]]
 		_, err := c.scan(g.From, g.To, forwards, func(k, value []byte) error {
 			if firstSize(k) > g.Head.Size {
@@ -119,7 +138,7 @@ func (l *Ledger) Fill(w io.Writer, g *Gap) error {
 
 // A clone is a second database on the same tables. Meeting damage in it does not end the ledger's use.
 type clone struct {
-	db            *pebble.DB
+	*Ledger       // it can show old states, and no more
 	size, horizon uint64
 }
 
@@ -150,7 +169,11 @@ func (l *Ledger) withClone(use func(*clone) error) (err error) {
 	if err := stored.get(key(keyLimits), &limits); err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	return use(&clone{db: stored.db, size: m.Size, horizon: limits.Horizon})
+	stored.genesis = l.genesis
+	stored.recent = []*Epoch{l.Tip()}
+	stored.amendments = l.Amendments(0, stored.tip().State.Policy.Number+1)
+	stored.subtrees = subtreesOnDisk()
+	return use(&clone{Ledger: stored, size: m.Size, horizon: limits.Horizon})
 }
 
 // salvage visits the records in a range that can be read, and calls patch for the gaps between them.

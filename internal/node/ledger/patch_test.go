@@ -131,15 +131,12 @@ func TestNoPatchComesFromALedgerThatLacksTheRecords(t *testing.T) {
 	}
 }
 
-// The other ledger is whole here. In a cluster this matters only if all are damaged in this way.
-func TestDamageToOldDirectoriesIsPatched(t *testing.T) {
+// Nothing else says what those epochs did. A ledger without them would not know which blocks they keep alive.
+func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	openbug.Expect(t)
 	a := newAging(t)
 	a.removeManyFiles()
-	other := a.Fork(a.Size())
-	defer other.Close()
-	fixture.Must(0, other.Checkpoint(unpaced))
-	if _, _, err := a.patched(a.damaged(a.Server, flip{'l', 80}), other.Ledger); err != nil {
+	if _, _, err := a.patched(a.damaged(a.Server, flip{'e', 10}), a.damaged(a.Server, flip{'e', 10})); err != nil {
 		openbug.Shown(t, "no snapshot can be made: %v", err)
 	}
 }

@@ -63,7 +63,13 @@ func Receive(o Options, r io.Reader) (err error) {
 		defer b.Reset()
 		return b.Commit(pebble.NoSync)
 	})
-	return cmp.Or(err, b.Commit(pebble.Sync), db.Flush())
+	if err := cmp.Or(err, b.Commit(pebble.Sync)); err != nil {
+		return err
+	}
+	if err := rebuild(db, o); err != nil {
+		return err
+	}
+	return db.Flush()
 }
 
 // readRecords visits what a recordWriter has written, and fails unless it reaches the end.

@@ -220,14 +220,21 @@ func (l *Ledger) found(genesis *format.Genesis, header format.Header, m *meta) e
 	return b.commit(m)
 }
 
-// load brings the last checkpoint into memory, checking it against its header.
-func (l *Ledger) load(founding *state.Policy, m *meta) error {
+func (l *Ledger) loadAmendments() error {
 	err := scan(l.db, key(keyAmendment), func(_, value []byte) error {
 		l.amendments = append(l.amendments, format.Amendment{})
 		return codec.Decode(bytes.Clone(value), &l.amendments[len(l.amendments)-1])
 	})
 	if err != nil || len(l.amendments) == 0 {
 		return cmp.Or(err, errors.New("no genesis"))
+	}
+	return nil
+}
+
+// load brings the last checkpoint into memory, checking it against its header.
+func (l *Ledger) load(founding *state.Policy, m *meta) error {
+	if err := l.loadAmendments(); err != nil {
+		return err
 	}
 	tip, err := l.readEpoch(m.Size - 1)
 	if err != nil {
@@ -406,13 +413,17 @@ func (b *batch) putEpoch(e *Epoch) {
 	if len(e.Counted) > 0 {
 		b.put(key(keyCounted, number), countedList(&e.Counted))
 	}
-	for i := range e.Counted {
-		for path := range removals(&e.Counted[i]) {
-			b.Set(binary.BigEndian.AppendUint64(removalKey(path), number), nil, nil)
-		}
-	}
+	b.putRemovals(e)
 	for i, g := range slices.Backward(e.grants) { // so that the first of its kind stays
 		b.put(key(keyGrant, uint64(g.Device), uint64(g.Key), number), &e.grants[i])
+	}
+}
+
+func (b *batch) putRemovals(e *Epoch) {
+	for i := range e.Counted {
+		for path := range removals(&e.Counted[i]) {
+			b.Set(binary.BigEndian.AppendUint64(removalKey(path), e.Header.Number), nil, nil)
+		}
 	}
 }
 

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/node/ledger"
+)
+
+// A ledger whose present state is damaged does not open, and is set aside. If that happens on
+// every node, none can give a snapshot. So a node that waits for one in vain makes it from the
+// ledger that it has set aside, with patches from the others, which may come from theirs.
+
+// firstSalvageAfter gives the other nodes time to send a snapshot. The pause doubles up to mendEvery.
+const firstSalvageAfter = 2 * time.Second
+
+// setAside is the ledger in ledger.damaged, which is open while anybody uses it.
+type setAside struct {
+	mu     sync.Mutex
+	users  int
+	ledger *ledger.Remains
+}
+
+func (r *replica) withSetAside(use func(*ledger.Remains) error) error {
+	s := &r.node.setAside
+	remains, err := s.acquire(r.ledgerOptions("ledger.damaged"))
+	if err != nil {
+		return err
+	}
+	defer s.release()
+	return use(remains)
+}
+
+func (s *setAside) acquire(o ledger.Options) (_ *ledger.Remains, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.users == 0 {
+		s.ledger, err = ledger.OpenRemains(o)
+	}
+	if err == nil {
+		s.users++
+	}
+	return s.ledger, err
+}
+
+func (s *setAside) release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.users--
+	if s.users == 0 {
+		s.ledger.Close()
+	}
+}
+
+// isStranded reports whether the node has set a ledger aside, and cannot go on from its log alone.
+func (r *replica) isStranded() bool {
+	if r.Durable() >= r.log.Load().Base() {
+		return false
+	}
+	_, err := os.Stat(r.node.path("ledger.damaged"))
+	return err == nil
+}
+
+// salvage replaces r if the node is stranded, and a whole ledger can be made.
+func (n *Node) salvage(ctx context.Context, r *replica) error {
+	if !r.isStranded() || r.receiving.Load() {
+		return nil
+	}
+	spare := ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
+	defer os.RemoveAll(spare.Dir)
+	var index uint64
+	err := r.withSetAside(func(remains *ledger.Remains) error {
+		index = remains.Durable()
+		if index < r.log.Load().Base() {
+			return errOutdated
+		}
+		return receiveFrom(spare, func(w io.Writer) error { return remains.PatchedSnapshot(w, r.fillGap) })
+	})
+	if err != nil {
+		n.config.Logger.Warn("cannot make a whole ledger from the damaged one", "error", err)
+		return nil
+	}
+	r.close()
+	isNewer := index > r.Durable() // a snapshot may have come meanwhile
+	n.config.Logger.Info("made a whole ledger from the damaged one", "used", isNewer)
+	return n.reopen(r, isNewer)
+}
+
+var errOutdated = errors.New("the log does not go on from it")
+
+// receiveFrom makes a new ledger of the snapshot that send writes.
+func receiveFrom(o ledger.Options, send func(io.Writer) error) error {
+	if err := os.RemoveAll(o.Dir); err != nil {
+		return err
+	}
+	in, out := io.Pipe()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer in.Close()
+	sending.Go(func() { out.CloseWithError(send(out)) })
+	return ledger.Receive(o, in)
+}
