@@ -95,7 +95,7 @@ It attacked the turn, the genealogy, the bounds on the kernel's size, and the se
 - The tests of orphans fail by chance only if a mount gets no CPU during some thousands of forks.
 
 **Doubts, not reproduced.** If the kernel evicts an inode between a write and its handling of an earlier lookup's answer, its size is below the bounds, and an append could overwrite.
-A file that is linked during its removal still loses its writes if the search after the removal fails.
+Another doubt was reproduced, and is [fixed](a-file-that-was-linked-during-its-removal-lost-writes.md): a file that was linked during its removal still lost its writes if the search after the removal failed.
 
 **Changed tests.** The two that were marked assert what they did. The mount's parallel tests only start later. The first reproduction of [the late lease](a-stale-mount-acted-on-an-old-view.md)
 does stop at the other machine's `mkdir`. With `seal auto` it passes, and fails without the fix, as its replacement did ten times in ten.

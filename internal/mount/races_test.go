@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -62,6 +63,35 @@ func TestAFileThatIsLinkedDuringItsRemovalKeepsItsWrites(t *testing.T) {
 	b.wantOK(b.fs.Unlink(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, "lock"))
 	b.write(in, "later")
 	b.wantSaved(in, "/link", "later")
+}
+
+func TestAFileThatIsLinkedDuringItsRemovalKeepsItsWritesIfTheSearchFails(t *testing.T) {
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	b.fs.client.OrderUpdates(beforeUpdate(sync.OnceFunc(func() { b.applyAsBob(client.Link("/lock", "/link")) })))
+	b.removeWithoutSearch("lock")
+	b.write(in, "later")
+	b.wantSaved(in, "/link", "later")
+}
+
+func TestARemovedFileStillTakesWritesIfTheSearchFails(t *testing.T) {
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	b.removeWithoutSearch("lock")
+	b.write(in, "later")
+	b.wantOK(b.fs.Fsync(nil, &fuse.FsyncIn{InHeader: in.InHeader, Fh: in.Fh}))
+	_, err := b.cluster.Client("carol").Stat(b.Context(), "/lock")
+	if !errors.Is(err, client.ErrNotExist) {
+		b.Fatalf("the file is back: %v", err)
+	}
+}
+
+// removeWithoutSearch removes a name from the root, and has the search for other names fail.
+func (b lockBench) removeWithoutSearch(name string) {
+	b.Helper()
+	b.fs.searchLimit = 0
+	b.wantOK(b.fs.Unlink(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, name))
+	b.fs.searchLimit = searchLimit
 }
 
 // catchUpUnderAMapping returns a request that writes a mapping's page. Its file has just gone

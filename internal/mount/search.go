@@ -66,15 +66,15 @@ func (f *fileSystem) search(ctx context.Context, lost trail) (string, error) {
 	return s.outwards(ctx)
 }
 
-// mayHaveGainedName reports whether a file that this mount has just removed lives on under a
-// name that another machine has given it since its trail's epoch.
+// mayHaveGainedName reports whether a file that this mount has just removed may live on under a name that
+// another machine has given it since its trail's epoch. If the search fails, the file's next save searches again.
 func (f *fileSystem) mayHaveGainedName(ctx context.Context, removed trail) bool {
-	var at string
 	s, err := f.newSearcher(ctx, removed)
-	if err == nil {
-		at, _ = s.amongChanges(ctx, f.client)
+	if err != nil {
+		return true
 	}
-	return at != "" || ctx.Err() != nil
+	at, err := s.amongChanges(ctx, f.client)
+	return at != "" || err != nil
 }
 
 func (f *fileSystem) newSearcher(ctx context.Context, lost trail) (*searcher, error) {
