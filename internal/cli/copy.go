@@ -108,7 +108,11 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 		if info.IsDir() {
-			return transfer.PutTree(ctx, c, local, remote(target), p)
+			dir, err := a.homeDir()
+			if err != nil {
+				return err
+			}
+			return transfer.PutTree(ctx, c, local, remote(target), linkRecorder{p, home.Dir(dir).FetchedLinks()})
 		}
 		if namesDirectory(target) {
 			target += "/" + info.Name()
@@ -149,13 +153,19 @@ func (a *app) withTransfer(cmd *cobra.Command, do func(context.Context, *client.
 	})
 }
 
-// A fetch follows a get, and records the symlinks that it makes.
-type fetch struct {
+// A linkRecorder follows a transfer, and records the symlinks that it makes or saves.
+type linkRecorder struct {
 	*progress
 	links *home.FetchedLinks
 }
 
-func (f fetch) Linking(target string, link fs.FileInfo) error { return f.links.Add(target, link) }
+func (r linkRecorder) Linking(target string, link fs.FileInfo) error {
+	return r.links.Add(target, link)
+}
+
+func (r linkRecorder) SavingLink(local, target string, link fs.FileInfo) {
+	r.links.AddOwn(local, target, link)
+}
 
 func newGet(a *app) *cobra.Command {
 	var recursive bool
@@ -192,7 +202,7 @@ Nor does get or put follow one that this device has fetched.`,
 				if err != nil {
 					return err
 				}
-				p := fetch{progress, home.Dir(dir).FetchedLinks()}
+				p := linkRecorder{progress, home.Dir(dir).FetchedLinks()}
 				folder, _ := filepath.Split(local) // a symlink at the very end is never followed
 				if err := p.links.Check(folder); err != nil {
 					return err

@@ -7,7 +7,7 @@
 //	state/         the journal, the newest head, any alarm, the latest saves
 //	evidence/      alarms that a recovery has ended
 //	cut-off        the saves that it found lost, and beside it how far they have been repeated
-//	fetched-links  hashes of the symlinks that get has made, and that no command follows
+//	fetched-links  hashes of the symlinks that get has made, and that no command follows, and of those that put has saved
 //	cache/         blocks, which may be deleted at any time
 //
 // Only the owner can read any of it.

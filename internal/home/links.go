@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"forkguard.dev/forkguard/internal/durable"
 )
 
@@ -20,6 +21,9 @@ const linksFile = "fetched-links"
 // FetchedLinks are the local symlinks that this device has fetched.
 // A colleague has chosen where they lead, and nothing on the disk tells them from
 // the user's own. Each is known by its target and its time, which it keeps when it is moved.
+//
+// The user's own link has the same target and time as its fetched copy. So the record also
+// holds the links that were put before any such link was fetched.
 type FetchedLinks struct {
 	dir Dir
 
@@ -36,6 +40,14 @@ func identify(target string, link fs.FileInfo) string {
 	return fmt.Sprintf("%x", sum[:16])
 }
 
+// identifyOwn returns what the record knows the user's own symlink by: its id, and its
+// inode and time of change, which no fetched link can be given.
+func identifyOwn(path, id string) (string, error) {
+	var stat unix.Stat_t
+	err := unix.Lstat(path, &stat)
+	return fmt.Sprintf("own:%x:%x:%s", stat.Ino, stat.Ctim.Nano(), id), err
+}
+
 // has reads the file if it has not done so yet. l.mu is held.
 func (l *FetchedLinks) has(id string) (bool, error) {
 	if l.known != nil {
@@ -46,10 +58,50 @@ func (l *FetchedLinks) has(id string) (bool, error) {
 		return false, err
 	}
 	l.known = map[string]bool{}
-	for line := range bytes.FieldsSeq(data) {
-		l.known[string(line)] = true
+	for line := range strings.FieldsSeq(string(data)) {
+		lineID := line[strings.LastIndex(line, ":")+1:]
+		if !l.known[lineID] { // a link that was put after such a one was fetched may be that one
+			l.known[line] = true
+		}
 	}
 	return l.known[id], nil
+}
+
+// isFetched reports whether the symlink at a path may be one of them. l.mu is held.
+func (l *FetchedLinks) isFetched(path, target string, link fs.FileInfo) (bool, error) {
+	id := identify(target, link)
+	fetched, err := l.has(id)
+	if !fetched {
+		return false, err
+	}
+	own, err := identifyOwn(path, id)
+	return !l.known[own], err
+}
+
+// AddOwn records a symlink that is being put, so that a copy which is fetched later is
+// not confused with it. If that fails, the link is only refused along with its copy.
+func (l *FetchedLinks) AddOwn(path, target string, link fs.FileInfo) {
+	id := identify(target, link)
+	own, err := identifyOwn(path, id)
+	if err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fetched, err := l.has(id)
+	if fetched || l.known[own] || err != nil {
+		return
+	}
+	f, err := l.openToAppend()
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	f.WriteString("\n" + own)
+}
+
+func (l *FetchedLinks) openToAppend() (*os.File, error) {
+	return os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
 // Add records a symlink, durably. Call it before the link gets its name.
@@ -61,7 +113,7 @@ func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
 	if known || err != nil {
 		return err
 	}
-	f, err := os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	f, err := l.openToAppend()
 	if err != nil {
 		return err
 	}
@@ -93,7 +145,7 @@ func (l *FetchedLinks) Check(path string) error {
 		if err != nil {
 			return err
 		}
-		fetched, err := l.has(identify(target, info))
+		fetched, err := l.isFetched(next, target, info)
 		if err != nil {
 			return err
 		}

@@ -72,11 +72,13 @@ func checkParents(name, local string) error {
 	return nil
 }
 
+const partialPrefix = ".forkguard-partial-"
+
 // place writes f under a temporary name, and gives it its own only when it is
 // whole. Renaming also replaces a symlink at that name instead of following it.
 // If f is a symlink, a [LinkObserver] is told first.
 func place(ctx context.Context, root *os.Root, name string, f *client.File, o Observer) (err error) {
-	temp := filepath.Join(filepath.Dir(name), ".forkguard-partial-"+rand.Text())
+	temp := filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
 	info := f.Info()
 	isLink := info.Mode.Type() == fs.ModeSymlink
 	if isLink && (info.Target == "" || len(info.Target) > client.MaxTarget || strings.Contains(info.Target, "\x00")) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"forkguard.dev/forkguard/client"
@@ -215,6 +216,10 @@ func (p *putter) putEntry(local, name string, old *client.Info) error {
 		target, err := os.Readlink(local)
 		if err != nil {
 			return err
+		}
+		observer, ok := p.observer.(SavedLinkObserver)
+		if ok && !strings.HasPrefix(info.Name(), partialPrefix) { // a get may not have reported that one yet
+			observer.SavingLink(local, target, info)
 		}
 		if old != nil && old.Target == target {
 			p.keep(name, info, old)

@@ -44,6 +44,11 @@ type LinkObserver interface {
 	Linking(target string, link fs.FileInfo) error
 }
 
+// A SavedLinkObserver is an Observer that is also told of each local symlink that is put.
+type SavedLinkObserver interface {
+	SavingLink(local, target string, link fs.FileInfo)
+}
+
 // errImpossible is why an entry is left out that a colleague has made so that no disk can hold it.
 var errImpossible = errors.New("no local file can be like it")
 
