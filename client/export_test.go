@@ -284,3 +284,34 @@ func XattrsOfSize(size int) []byte {
 
 // WaitForAppointments sets how long a save waits for the second step of an appointment.
 func (c *Client) WaitForAppointments(wait time.Duration) { c.keys.appointmentWait = wait }
+
+// UnrecordLastSave leaves a gap in place of the last save in the record.
+func (c *Client) UnrecordLastSave() error {
+	saves, err := c.diary.all()
+	if err != nil {
+		return err
+	}
+	last := &saves[len(saves)-1]
+	*last = save{time: last.time}
+	return c.diary.replace(saves)
+}
+
+// GiveSavesOneTime has the record say that all were submitted at once, as the changes of one update are.
+func (c *Client) GiveSavesOneTime() error {
+	saves, err := c.diary.all()
+	if err != nil {
+		return err
+	}
+	for i := range saves {
+		saves[i].time = saves[0].time
+	}
+	return c.diary.replace(saves)
+}
+
+// LoggedSteps returns how many steps SaveAgain has logged.
+func (c *Client) LoggedSteps() (int, error) {
+	log := c.repeatLog()
+	defer log.close()
+	records, _, err := log.ring.All()
+	return len(records), err
+}

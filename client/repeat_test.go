@@ -22,51 +22,99 @@ import (
 func (u user) perform(steps string) {
 	u.t.Helper()
 	for step := range strings.SplitSeq(steps, ";") {
-		words := append(strings.Fields(step), "", "", "")
-		name, other := path.Join("/docs", words[1]), path.Join("/docs", words[2])
-		switch words[0] {
-		case "write":
-			u.apply(u.file(name, words[2]))
-		case "create":
-			u.apply(client.Check("/docs"), u.file(name, words[2]).IfAbsent())
-		case "mkdir":
-			u.apply(client.Mkdir(name, none))
-		case "chmod":
-			u.apply(client.SetAttr(name, client.Attr{Mode: new(fs.FileMode(0o700))}))
-		case "mv":
-			u.apply(client.Rename(name, other))
-		case "mv-n":
-			u.apply(client.RenameNoReplace(name, other))
-		case "ln":
-			u.apply(client.Link(name, other))
-		case "rm":
-			u.apply(client.Remove(name))
-		case "rm-r":
-			u.apply(client.RemoveAll(name))
-		case "lock":
-			u.ok(u.SetRule(u.ctx, client.Rule{Path: name, Writers: who("alice")}))
-		case "zone":
-			u.ok(u.SetRule(u.ctx, client.Rule{Path: name, Writers: who(client.Everyone), Readers: who(client.Everyone)}))
-		}
+		u.ok(u.take(step))
 	}
 }
 
-// contents describes all that is below a directory, as in "dir/ dir/f=text".
-func (u user) contents(root string) string {
-	found := map[string]bool{}
-	files := u.FS(u.ctx)
-	u.ok(fs.WalkDir(files, root[1:], func(name string, entry fs.DirEntry, err error) error {
-		short, below := strings.CutPrefix(name, root[1:]+"/")
-		switch {
-		case err != nil || !below:
-		case entry.IsDir():
-			found[short+"/"] = true
-		default:
-			found[short+"="+string(fixture.Must(fs.ReadFile(files, name)))] = true
+// take saves one such step.
+func (u user) take(step string) error {
+	words := append(strings.Fields(step), "", "", "")
+	name, other := path.Join("/docs", words[1]), path.Join("/docs", words[2])
+	everyone := who(client.Everyone)
+	switch words[0] {
+	case "unrecorded":
+		if err := u.take(strings.Join(words[1:], " ")); err != nil {
+			return err
 		}
-		return err
-	}))
-	return strings.Join(slices.Sorted(maps.Keys(found)), " ")
+		return u.UnrecordLastSave()
+	case "all-at-once":
+		return u.GiveSavesOneTime()
+	case "write":
+		return u.try(u.file(name, words[2]))
+	case "create":
+		return u.try(client.Check("/docs"), u.file(name, words[2]).IfAbsent())
+	case "symlink":
+		return u.try(client.Symlink(name, words[2], none))
+	case "cp":
+		info, err := u.Stat(u.ctx, name)
+		if err != nil {
+			return err
+		}
+		return u.try(client.Recreate(other, info))
+	case "mkdir":
+		return u.try(client.Mkdir(name, none))
+	case "chmod":
+		return u.try(client.SetAttr(name, client.Attr{Mode: new(fs.FileMode(0o700))}))
+	case "mv":
+		return u.try(client.Rename(name, other))
+	case "mv-n":
+		return u.try(client.RenameNoReplace(name, other))
+	case "ln":
+		return u.try(client.Link(name, other))
+	case "rm":
+		return u.try(client.Remove(name))
+	case "rm-r":
+		return u.try(client.RemoveAll(name))
+	case "lock":
+		return u.SetRule(u.ctx, client.Rule{Path: name, Writers: who("alice")})
+	case "unlock":
+		return u.RemoveRule(u.ctx, name)
+	case "zone":
+		return u.SetRule(u.ctx, client.Rule{Path: name, Writers: everyone, Readers: everyone})
+	case "protect":
+		return u.SetRule(u.ctx, client.Rule{Path: name, Writers: who("alice", "carol", "dave"), Protected: true})
+	}
+	return nil
+}
+
+// texts maps the paths below a directory to a file's text or a symlink's target, and to isDir.
+func (u user) texts(root string) model {
+	u.t.Helper()
+	found := model{}
+	_, entries, err := u.ReadDir(u.ctx, root)
+	u.ok(err)
+	for _, entry := range entries {
+		name := path.Join(root, entry.Name)
+		switch {
+		case entry.IsDir():
+			found[name] = isDir
+			maps.Copy(found, u.texts(name))
+		case entry.Target != "":
+			found[name] = entry.Target
+		default:
+			text, _, err := u.ReadFile(u.ctx, name)
+			u.ok(err)
+			found[name] = string(text)
+		}
+	}
+	return found
+}
+
+// contents describes all that is below a directory, as in "dir/ dir/f=text".
+func (u user) contents(root string) string { return u.texts(root).describe(root) }
+
+func (m model) describe(root string) string {
+	var found []string
+	for name, text := range m {
+		short := strings.TrimPrefix(name, root+"/")
+		if text == isDir {
+			found = append(found, short+"/")
+		} else {
+			found = append(found, short+"="+text)
+		}
+	}
+	slices.Sort(found)
+	return strings.Join(found, " ")
 }
 
 // A cutOffCase is a history that splits. Dave's steps are cut off, and so are those
@@ -225,6 +273,30 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 			common: "write f 0", daveCut: "ln f g; write g dave; rm g", since: "write g new",
 			want: "f=0 g.cut-off=dave g=new", left: 1,
 		},
+		"a write through a link that a symlink then replaces": {
+			common: "write keep 0; ln keep f", daveCut: "write f dave; symlink f target", since: "rm f",
+			want: "f.cut-off=dave f=target keep=0",
+		},
+		"the same, where the write has gone beside the name": {
+			common: "write keep 0; ln keep f", daveCut: "write f dave; symlink f target", since: "write keep new",
+			want: "f.cut-off-2=target f.cut-off=dave f=new keep=new",
+		},
+		"a symlink that replaces a link, and is renamed onto its other name": {
+			common: "write keep 0; ln keep f", daveCut: "symlink f one; mv f keep; symlink f two",
+			want: "f=two keep=one",
+		},
+		"the same, where a colleague has saved the file": {
+			common: "write keep 0; ln keep f", daveCut: "symlink f one; mv f keep; symlink f two", since: "write keep new",
+			want: "f.cut-off=two f=new keep.cut-off=one keep=new",
+		},
+		"a link whose removal is not recorded": {
+			common: "write keep 0; ln keep f", daveCut: "unrecorded rm f; write f one; write keep two",
+			want: "f.cut-off=0 f=one keep.cut-off=0 keep=two",
+		},
+		"a link that a colleague had removed": {
+			common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f one; write keep two",
+			want: "f=two keep.cut-off=one keep=two",
+		},
 		"names that a colleague had freed": {
 			common:   "write a 0; write b 0; write c 0; write s 1; write t 2; write l 0; ln l twin; mkdir d; write d/f 0; mkdir e",
 			aliceCut: "rm a; rm b; rm c; rm l; rm-r d; rm e",
@@ -251,6 +323,27 @@ func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *test
 		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f.cut-off=dave f=two keep=0" || left != 1 {
 			t.Errorf("got %s, with %d left", got, left)
 		}
+	}
+}
+
+// The changes of one update have one time, as do those of one millisecond.
+func TestSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime(t *testing.T) {
+	th := newTheft(t)
+	th.alice.perform("mkdir d")
+	th.rollBack(func() {
+		dave := as(t, th.Cluster, "dave")
+		dave.apply(dave.file("/docs/d/f", "one"), client.Rename("/docs/d/f", "/docs/d/g"), dave.file("/docs/d/g", "two"))
+	})
+	th.alice.ok(th.alice.resume())
+	th.alice.perform("lock d")
+	dave := th.dave
+	fixture.Must(dave.Recover(dave.ctx))
+	if left := dave.saveAgain(); left != 3 {
+		t.Fatalf("%d changes are left in a directory that he may not write", left)
+	}
+	th.alice.perform("unlock d")
+	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "d/ d/g=two" || left != 0 {
+		t.Errorf("got %s, with %d left", got, left)
 	}
 }
 
