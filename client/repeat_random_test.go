@@ -218,7 +218,9 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 
 	hasGap := slices.ContainsFunc(h.cut, func(step string) bool { return strings.HasPrefix(step, "unrecorded") })
 	isLeft := func(text string) bool {
-		if slices.ContainsFunc(h.cut, func(step string) bool { return strings.HasPrefix(step, "unrecorded") && strings.HasSuffix(step, " "+text) }) {
+		if slices.ContainsFunc(h.cut, func(step string) bool {
+			return strings.HasPrefix(step, "unrecorded") && strings.HasSuffix(step, " "+text)
+		}) {
 			return true
 		}
 		return slices.ContainsFunc(left, func(x client.CutOff) bool {

@@ -326,6 +326,23 @@ func TestSavingAgainASecondTimeRemovesNothingThatWasSavedAfterTheRemoval(t *test
 	}
 }
 
+// The first run leaves the link or the rename, so the write reaches no other name. The second must not remove it.
+func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) {
+	t.Parallel()
+	for _, naming := range []string{"ln keep g", "mv f g"} {
+		t.Run(naming, func(t *testing.T) {
+			th := cutOffCase{
+				common: "mkdir d; write keep 0; ln keep f", daveCut: "write d/f 1; " + naming + "; write g dave; rm g", since: "lock d",
+			}.split(t)
+			th.dave.saveAgain()
+			th.alice.perform("unlock d")
+			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); !strings.Contains(got, "g=dave") || left != 1 {
+				t.Errorf("got %s, with %d left", got, left)
+			}
+		})
+	}
+}
+
 // The changes of one update have one time, as do those of one millisecond.
 func TestSavingAgainDoesNotTakeOneChangeForAnotherOfTheSameTime(t *testing.T) {
 	th := newTheft(t)

@@ -8,14 +8,16 @@ Date: 2027-01-05. Status: fixed.
 - He writes `f` and then makes it a symlink, and a colleague has since changed either name. The symlink replaced the only copy of what he had written.
 - He removes `f`, which his record lacks, and then writes `f` and `keep`. Both writes went to both names. So they did if a colleague had removed `f` on the history that was cut off.
 
+The reverse happened too. If his `ln keep g` was left, his write of `g` reached no other name, and a second run then repeated his removal of `g`.
+
 **The cause.** It tracked which names were links only through the renames and removals in its list. But a symlink that replaces a file, or the reverse, is a new file too, and the list may lack a removal.
 
-**The fix** (`client/repeat.go`). A change of kind counts as a new file. Where nothing shows which kind was there, and after any gap in the record, no name is sure to be a link.
+**The fix** (`client/repeat.go`). A change of kind counts as a new file. Where nothing shows which kind was there, and after any gap in the record, no name is sure to be a link. After a change that was left, any name may have been one.
 And a write through a link keeps, as `NAME.cut-off`, a version that the device had saved through another name.
 
-**The tests.** Six cases of `TestSavingAgainLosesNobodysWork`. `TestSavingAgainLosesNothingInRandomHistories` found the first two histories. It mixes links, symlinks, copies, renames of directories, protected directories and zones,
+**The tests.** Six cases of `TestSavingAgainLosesNobodysWork`, and `TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames`. `TestSavingAgainLosesNothingInRandomHistories` found most of them. It mixes links, symlinks, copies, renames of directories, protected directories and zones,
 gaps, rules that change between runs, second restores, and stops before and after any update. CI runs 12 fixed seeds, and `-first-history` and `-histories` choose others.
 
-**The cost.** One more read for a write through a link, and a `.cut-off` file that may not be needed.
+**The cost.** One more read for a write through a link, and at times a `.cut-off` file or a left removal that was not needed.
 
 **What is left.** A device [does not know](../docs/alarms.md#saves-that-were-cut-off) what others did on the history that was cut off. If a colleague removed `f` there, Dave's write of `f` also reaches `keep`, whose earlier version is then only in its log.
