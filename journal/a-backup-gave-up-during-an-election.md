@@ -5,6 +5,8 @@
 
 **The cause.** The backup asked each node once, and a node that knows of no leader refuses.
 
-**The fix.** While no node sends anything, it asks again for up to a minute. So a backup with a wrong key, or of a cluster that is down, now takes that minute to fail.
+**The fix.** It asks again for up to a minute after its first failure. So a backup with a wrong key, or of a cluster that is down, now takes that minute to fail.
 
-**The test.** `backup-gives-up-while-there-is-no-leader`
+At first it did so only while no node had sent anything, so it still gave up if the leader died while it sent its ledger. Now a ledger that always breaks off is fetched at least twice.
+
+**The tests.** `backup-gives-up-while-there-is-no-leader` and `TestABackupAsksAgainWhenItsDonorDiesHalfway`.

@@ -5,7 +5,8 @@
 **The cause.** The listing of a node's blocks passed over such a pack in silence.
 
 **The fix.** The store counts those packs. A round of repair that has passed over one fulfils no request, sets `forkguard_node_blocks_unsettled`, and logs a warning. A restore fails.
+With S3 that was missed at first: a pack that failed to list once, and was read a moment later, counted as uploaded. Such a pass now fails too.
 
-**The tests.** `TestARoundThatCannotListAPackRefillsNobody` and `TestARestoreFailsIfAPackBecomesUnreadable`.
+**The tests.** `TestARoundThatCannotListAPackRefillsNobody`, `TestAPassThatCannotListAPackDoesNotCallItUploaded` and `TestARestoreFailsIfAPackBecomesUnreadable`.
 
 **The cost.** While such a pack stays unreadable, the other nodes fail `/readyz` after a restart. Replace that disk.

@@ -23,4 +23,4 @@ After each step every user saved in every directory, without waiting for an appo
 ## Doubts that were not run
 
 - A node whose `Restore` has failed, and which then outlives lost ones, may ask a donor that is behind it. It would call that donor's history another one until it is restarted.
-- `pageSource.reread` grows with each read until the stale pages are dropped, and is searched for each byte that a mapping writes. That may be slow for a large mapped file.
+- That `pageSource.reread` grows with each read was [reproduced later, and fixed](a-mount-noted-every-read-of-a-stale-file.md).

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sort"
 	"syscall"
 	"time"
 
@@ -153,19 +154,20 @@ func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
 // A pageSource is an earlier version of a file, from which the kernel may still have pages.
 type pageSource struct {
 	version *client.File
-	reread  []client.Extent // whose pages are from a later one
+	reread  []client.Extent // whose pages are from a later one, in order
 }
 
 // notePagesRead records that the kernel fills some pages from what n shows now. The caller holds mu.
 func (n *node) notePagesRead(pages client.Extent) {
 	for i := range n.pagesFrom {
-		n.pagesFrom[i].reread = append(n.pagesFrom[i].reread, pages)
+		n.pagesFrom[i].reread = addExtent(n.pagesFrom[i].reread, pages)
 	}
 }
 
 // mayShow reports whether the kernel's page for an offset may be from this version.
 func (s pageSource) mayShow(offset int64) bool {
-	return !slices.ContainsFunc(s.reread, func(e client.Extent) bool { return e.Start <= offset && offset < e.End })
+	next := sort.Search(len(s.reread), func(i int) bool { return s.reread[i].End > offset })
+	return next == len(s.reread) || offset < s.reread[next].Start
 }
 
 // baseOf returns the saved version that n shows, under any draft. The caller holds mu.

@@ -65,13 +65,18 @@ func (d *draft) write(p []byte, off int64) error {
 	}
 	d.size = max(d.size, e.End)
 
-	from := sort.Search(len(d.written), func(i int) bool { return d.written[i].End >= e.Start })
-	to := from
-	for ; to < len(d.written) && d.written[to].Start <= e.End; to++ {
-		e = client.Extent{Start: min(e.Start, d.written[to].Start), End: max(e.End, d.written[to].End)}
-	}
-	d.written = slices.Replace(d.written, from, to, e)
+	d.written = addExtent(d.written, e)
 	return nil
+}
+
+// addExtent keeps a list in order, and joins the extents that touch.
+func addExtent(list []client.Extent, e client.Extent) []client.Extent {
+	from := sort.Search(len(list), func(i int) bool { return list[i].End >= e.Start })
+	to := from
+	for ; to < len(list) && list[to].Start <= e.End; to++ {
+		e = client.Extent{Start: min(e.Start, list[to].Start), End: max(e.End, list[to].End)}
+	}
+	return slices.Replace(list, from, to, e)
 }
 
 // writeDifferences writes a mapping's pages, but for the bytes that they were read

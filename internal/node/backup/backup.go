@@ -38,7 +38,7 @@ type Job struct {
 	Genesis *format.Genesis
 	// Progress is told of the bytes copied, from many goroutines.
 	Progress func(bytes int64)
-	// Patience is how long a backup asks again while no node sends anything, as during an election.
+	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
 	Patience time.Duration
 }
 
@@ -144,14 +144,11 @@ const askAgainAfter = 500 * time.Millisecond
 
 // awaitLedger fetches a ledger once some node is ready to send one.
 func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) error {
-	began := time.Now()
+	var firstFailure time.Time
 	for {
-		var received atomic.Int64
-		err := fetchLedger(ctx, e, nodes, to, func(bytes int64) {
-			received.Add(bytes)
-			j.Progress(bytes)
-		})
-		if err == nil || received.Load() > 0 || time.Since(began) >= j.Patience {
+		err := j.fetchLedger(ctx, e, nodes, to)
+		firstFailure = cmp.Or(firstFailure, time.Now()) // a large ledger may have been on its way for long
+		if err == nil || time.Since(firstFailure) >= j.Patience {
 			return err
 		}
 		select {
@@ -163,12 +160,12 @@ func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 }
 
 // fetchLedger asks each node once.
-func fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options, progress func(int64)) (err error) {
+func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) (err error) {
 	for _, n := range nodes {
 		if err := cmp.Or(ctx.Err(), os.RemoveAll(to.Dir)); err != nil {
 			return err
 		}
-		failure := fetch(ctx, e, n, func(r io.Reader) error { return ledger.Receive(to, r) }, progress)
+		failure := fetch(ctx, e, n, func(r io.Reader) error { return ledger.Receive(to, r) }, j.Progress)
 		if failure == nil {
 			return nil
 		}

@@ -6,11 +6,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
@@ -123,4 +127,37 @@ func TestKeptBlocksAreWrittenAgainAfterAFailedSync(t *testing.T) {
 		c.start(n)
 		c.wantBlocks(n, blocks)
 	}
+}
+
+// The pack cannot be read when the pass lists it, and can be a moment later.
+func TestAPassThatCannotListAPackDoesNotCallItUploaded(t *testing.T) {
+	t.Parallel()
+	var failures atomic.Int64
+	_, config := memorys3.Start(t)
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == "/blocks/1.pack1" && failures.Add(-1) >= 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	blocks, names := someBlocks(1, 100)
+	waiting := fixture.Must(pack.Open(disk, "/blocks"))
+	fixture.Must(0, waiting.Put([]pack.Block{{Hash: names[0], Data: blocks[0]}}))
+	fixture.Must(0, waiting.Close())
+	c := newCluster(t, 1, func(c *cluster) {
+		c.s3 = &S3Config{Config: config}
+		c.timing.rest = time.Hour // so that the test makes every pass
+		c.newDisk = func() (vfs.FS, string) { return disk, "/blocks" }
+	})
+	n := c.nodes[0]
+	request := bulk.Refill{Node: 7, Members: n.view.Load().digest}
+	n.answerRefill(request)
+
+	c.must(disk.Remove("/blocks/1.pack1.table"))
+	failures.Store(1)
+	if n.offload() || bool(n.answerRefill(request)) || n.Stats().Unsettled == 0 {
+		t.Fatal("the node says that all of its blocks are in the object store")
+	}
+	c.eventually("a later pass uploads the block", func() bool { return n.offload() && bool(n.answerRefill(request)) })
+	c.wantStored(n, blocks)
 }

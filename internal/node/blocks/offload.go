@@ -104,6 +104,7 @@ func (s *Store) dispatchAll() (oldest *time.Time, err error) {
 		batch = batch[:0]
 		return err
 	}
+	skipped := s.disk.Skipped()
 	for info := range s.disk.All() {
 		s.outbox.oldest.Store(earlier(s.outbox.oldest.Load(), info.Used))
 		if batch = append(batch, &outgoing{Info: info}); len(batch) == offloadBatch {
@@ -113,6 +114,9 @@ func (s *Store) dispatchAll() (oldest *time.Time, err error) {
 		}
 	}
 	err = flush()
+	if err == nil && s.disk.Skipped() != skipped {
+		err = errors.New("cannot read a pack of blocks; if that lasts, replace this disk")
+	}
 	return oldest, err
 }
 
