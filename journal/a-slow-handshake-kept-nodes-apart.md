@@ -10,3 +10,12 @@ so a mended network is noticed as soon as before. A frame that the socket does n
 **Tests.** `TestANodeRejoinsThoughEveryHandshakeIsSlow` and `TestALinkThatBlocksBetweenTwoProbesIsGivenUp`.
 
 **Cost.** None. Looking up a name and connecting must still take less than a second.
+
+## Two cases that this missed
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A learner that was 300 ms from the voters never became ready. | Its dials took under a second, so they got no more time. But a dial and the feed's first portion had that one second between them. | A feed has twice the time of a dial. | `TestALearnerFollowsALeaderThatIsFarAway` |
+| With handshakes of over a second, a node with a damaged ledger could fetch no other. | That dial always had one second. | It has four. | `TestASnapshotIsFetchedThoughEveryHandshakeIsSlow` |
+
+**Cost.** A feed that opens and then stays silent is given up a second later. A node with a damaged ledger waits three seconds longer for each node that is cut off.

@@ -11,3 +11,12 @@ Otherwise it keeps its data, names the other node, and waits for the operator to
 **Tests.** `TestASurvivorTakesNoStateFromAnotherHistory`, and the scenario `survivors-take-a-learners-ledger-only-of-their-history`.
 
 **Cost.** Such a node opens the received ledger beside its own for a moment, and needs the memory for both. No format or protocol changes.
+
+## Two holes in that fix
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A survivor still took the other history, and lost its saves. | Its ledger was from before the histories parted, and it fetched the snapshot while it was still replaying its own log. | It first applies all that it knows to be committed. | `TestASurvivorAppliesItsLogBeforeItJudgesALearnersState` |
+| A survivor told the operator to give up a second survivor of its own history. | After a failed restore it asked any node for any state. An older one does not hold its head, and so looked foreign. | It asks only for states that are at least as new as its own. | `TestASurvivorWhoseRestoreHasFailedTriesAgainAndBlamesNobody` |
+
+A survivor that has lost its ledger, and cannot rebuild it from its log, has no head to compare, and takes any ledger.

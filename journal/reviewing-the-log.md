@@ -29,7 +29,7 @@ The simulation gave a node 2 s to stop, though a leader on slow disks may now ta
 **What held.** When run: 6,000 mixed schedules before these fixes, and after the first four 12,000 mixed ones, 6,000 of `at-changes` and 150 of each scenario, but for the seed above.
 By reading only: joint quorums, the spool, the skipping of damaged records, and the longer farewell.
 
-**Not tried then.** A link that blocks between two probes, and `--lost` in the simulation: see the last section.
+**Not tried then.** A link that blocks between two probes, and `--lost` in the simulation: see the last two sections.
 
 ## A second reading
 
@@ -63,16 +63,39 @@ Only one of several survivors writes off the lost. The count of voters that must
 | finding | state |
 | --- | --- |
 | [A survivor took a ledger from another history](a-survivor-took-a-ledger-from-another-history.md), and lost its own. | fixed |
-| [A survivor's uncommitted entries prevailed](uncommitted-entries-prevailed-over-a-learners-saves.md) over a restarted learner's saves. | fixed, but for a crash within one write |
+| [A survivor's uncommitted entries prevailed](uncommitted-entries-prevailed-over-a-learners-saves.md) over a restarted learner's saves. | fixed |
 | [Handshakes of over a second never ended, and a clogged link was kept.](a-slow-handshake-kept-nodes-apart.md) | fixed |
 
 **What held.** When run: 300 schedules in which survivors crash while they take a learner's state. No node of seven stopped being ready at 2,000 entries a second,
 nor at 500 with a slow link, disk and Machine among them. The two tests of a stopping leader fail without their fixes.
 Of 400 schedules with large entries, random faults and links of 200 KiB a second, all kept one order, and all but one made progress within the minute.
-In that one the only follower that could complete a quorum answered a message of an earlier term, which Raft took for an empty log. It got the whole log again, and the cluster stood for about two minutes.
+In that one the only follower that could complete a quorum answered a message of an earlier term, which Raft took for an empty log. It got the whole log again, and the cluster stood for about two minutes. That is [fixed](a-late-answer-had-the-whole-log-sent-again.md).
 By reading only: an emptied append leads to the entries being sent again, and entries are held after a snapshot whenever there is doubt.
 
 A simulated route with a rate loses all that is unsent when a socket is closed, even the end of a snapshot. For those 400 schedules that was limited to the dialling side.
 
 **Changed tests that are sound,** by reading: `stuck` waits at least as long and proposes as often, `TestTheOldProcessOfAMovedNodeNoLongerCounts` asks about the very save that was made,
 and CI's plain pass runs the simulations that `-short` skips. The old bug "a learner's disk stays empty" is now planted in `saveTermStart`, which has replaced the code that it edited.
+
+## Running what had only been read
+
+| attacked | verdict |
+| --- | --- |
+| `saveTermStart` | Its known gap is [closed](uncommitted-entries-prevailed-over-a-learners-saves.md#if-the-learners-log-missed-the-term). It held in 1,000 schedules in which survivors crash while they take over. |
+| The refusal of a foreign ledger | [Reproduced, and fixed](a-survivor-took-a-ledger-from-another-history.md#two-holes-in-that-fix): a survivor that was still replaying took one. |
+| A survivor whose restore has failed | [Reproduced, and fixed](a-survivor-took-a-ledger-from-another-history.md#two-holes-in-that-fix): it blamed a node of its own history. It tries again, and loses nothing. |
+| `replica.extend` | Held on real processes, for a ledger of the same history and one of another. Pruning keeps every head, by reading. A failure between closing the old ledger and opening the new one was only simulated. |
+| The longer time for slow handshakes | [Reproduced, and fixed](a-slow-handshake-kept-nodes-apart.md#two-cases-that-this-missed): two dials did not get enough. |
+
+Of 1,000 seeds of `TestSurvivorsLoseNothingThatOnlyALearnersStateShows`, seed 734 trips the check for two orders. The survivor loses power before the entries that remove the lost voters are on its disk,
+and then makes them again in a later term. No other node had them and they hold no items, so nothing is lost. The check has been left as strict as it was.
+
+The suspicions of the first review all have tests, which were run again:
+
+| suspicion | verdict | test |
+| --- | --- | --- |
+| A node's folder that runs twice votes twice. | [Reproduced, and fixed.](a-node-voted-as-another.md) | `TestTheOldProcessOfAMovedNodeNoLongerCounts` |
+| A send that blocks between two probes waits for TCP's own retries. | [Reproduced, and fixed.](a-slow-handshake-kept-nodes-apart.md) | `TestALinkThatBlocksBetweenTwoProbesIsGivenUp` |
+| A sync that is tried again leaves a hole. | [Reproduced, and fixed.](damage-to-old-records-lost-new-ones.md) | `TestARetriedSyncLeavesNoHole` |
+| Donors with one bad block each give up their ledgers in turn. | [Reproduced, and fixed.](every-node-gave-up-its-ledger.md) Nothing scrubs a ledger, as that page says. | `TestTwoDamagedLedgersAndANewDiskLoseNothing` |
+| Nodes do not compare their geneses. | [Reproduced, and fixed.](a-node-voted-as-another.md) | `node-with-another-genesis-spoils-the-history.sh` |

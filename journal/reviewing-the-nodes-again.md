@@ -33,7 +33,7 @@ By reading, a node could close its ledger under a backup that it was still sendi
 | A failed sync of the log leaves a hole. | [Reproduced earlier, and fixed.](damage-to-old-records-lost-new-ones.md) |
 | `node remove` of nodes that are down loses blocks. | [Reproduced earlier, and fixed.](nodes-were-removed-with-the-only-copies.md) |
 | A device that knows only removed nodes gets no answer, and no page says what to do. | [A new invitation brings the new nodes](a-wiped-node-lost-its-peers.md), and [people.md](../docs/people.md) now says so. |
-| A link of the log that is cut while a send blocks waits for TCP's own retries. | Not tried here. |
+| A link of the log that is cut while a send blocks waits for TCP's own retries. | [Reproduced, and fixed.](a-slow-handshake-kept-nodes-apart.md) |
 
 ## The runbooks
 

@@ -77,7 +77,7 @@ The first two tell one story. A restarted node believes that the voters are itse
 that one's answer, and so misses a third node that holds later committed entries. Both happen while the voters change between two and three.
 
 After those were fixed, seeds 0 to 283,999 ran again, and the four above passed. None broke a rule of safety. Three made no progress, and led to [a fix](a-stopping-leader-gave-up-too-soon.md).
-The code changed three times on the way, so only the seeds from 212,000 on ran with all of the fixes. At 9e845ef the whole million ran. None broke a rule of safety, and [two missed a limit of 200 ms](a-learners-save-was-slow-after-a-snapshot.md).
+The code changed three times on the way, so only the seeds from 212,000 on ran with all of the fixes. At 9e845ef the whole million ran. None broke a rule of safety, and [two missed a limit of 200 ms](a-learners-save-was-slow-after-a-snapshot.md), which has been fixed since.
 
 ## What is still open
 

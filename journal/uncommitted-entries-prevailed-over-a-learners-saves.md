@@ -12,6 +12,15 @@ After a restart its log outranks any of an earlier term. The survivor takes thos
 
 **Cost.** At each election a learner writes what it holds in memory, which is about 16 MiB at most unless its ledger lags.
 
-**What is left.** The ledger does not wait for that write. If a learner crashes with a checkpoint of a new term on its disk and that write not yet there, as just after a snapshot,
-the old outcome is possible, should all voters that have the term be lost as well. The learner then stops, says so, and keeps its data.
-Holding the ledger back would not cover snapshots, so a full fix needs the ledger to record its term. `TestUncommittedEntriesYieldToALearnerThatCrashedAsATermBegan` shows it.
+## If the learner's log missed the term
+
+**How it showed.** The ledger does not wait for that write, and a snapshot comes before it. A learner that crashed in between had a checkpoint of the new term and a log that showed nothing of it, and the outcome was the same.
+
+**Fix.** Each checkpoint of the ledger records the term of its last entry, and so does each snapshot. A node reports that term beside the index that it has applied.
+If the survivor has an uncommitted entry of another term at that index, none of its entries from there on was ever committed. It then takes the furthest state, and starts a new log from that (`contradicted`).
+
+**Tests.** `TestUncommittedEntriesYieldToALearnerThatCrashedAsATermBegan`, `TestSurvivorsLoseNothingThatOnlyALearnersStateShows`,
+`TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered` and `TestANodesLedgerRecordsTheTermOfItsLastEntry`.
+
+**Cost.** The ledger has one more record, which earlier programs ignore. A ledger that they wrote last, or that comes from a backup, shows no term until its next checkpoint.
+The log's control service is at version 7, so all nodes must be upgraded together.

@@ -60,6 +60,7 @@ func (l *Ledger) Apply(index uint64, items []Item) []*Epoch {
 		l.publish(e)
 	}
 	l.index, l.limits = index, limits
+	l.term = l.nextTerm
 	l.ages = ages
 	l.trim()
 	oldest := l.inMemory(l.firstWhole).version
@@ -77,6 +78,21 @@ func (l *Ledger) Skip(index uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.index = index
+	l.term = l.nextTerm
+}
+
+// SetTerm gives the term of the log's entries that are applied or skipped from now on.
+func (l *Ledger) SetTerm(term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.nextTerm = term
+}
+
+// Term returns the term of the last such entry, or 0 if it is not known.
+func (l *Ledger) Term() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.term
 }
 
 // A builder is an epoch in the making.

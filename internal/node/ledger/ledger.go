@@ -149,6 +149,8 @@ type Ledger struct {
 	subtrees   subtrees
 	amendments []format.Amendment
 	index      uint64 // of the log's last applied entry
+	term       uint64 // of that entry, or 0 if it is not known
+	nextTerm   uint64 // of the entry that is being applied
 	saved      *Epoch // the last checkpoint
 	savedIndex uint64
 

@@ -111,7 +111,9 @@ func Renumber(o Options, index uint64) (err error) {
 	var m meta
 	if err = l.get(key(keyMeta), &m); err == nil {
 		m.Index = index
-		err = l.newBatch().commit(&m)
+		b := l.newBatch()
+		b.Delete(key(keyLastEntry), nil)
+		err = b.commit(&m)
 	}
 	return cmp.Or(err, l.db.Close())
 }

@@ -31,6 +31,7 @@ const (
 	keyRemoval    = 'r' // hash of a path, epoch that removed it or moved it away -> nothing
 	keyLimits     = 'z' // -> Limits
 	keyAges       = 'v' // -> ageVotes
+	keyLastEntry  = 'n' // -> logPosition; earlier versions wrote none
 	keyAmendment  = 'a' // number -> Amendment
 	keyGrant      = 'g' // device, key, epoch -> Grant; earlier versions wrote no epoch
 	keyCheckpoint = 'k' // size -> the vector
@@ -68,6 +69,15 @@ func (m *meta) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Index)
 	codec.Uint(c, &m.Size)
 	codec.List(c, &m.Vouches, 1024)
+}
+
+// A logPosition names the last entry in a checkpoint. It has the index
+// too, since an earlier program may have gone on and left the record as it was.
+type logPosition struct{ index, term uint64 }
+
+func (p *logPosition) Code(c *codec.Coder) {
+	codec.Uint(c, &p.index)
+	codec.Uint(c, &p.term)
 }
 
 // ErrDamaged is wrapped by errors that mean the data on disk is wrong.
@@ -242,12 +252,19 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 	}
 	tip.State = new(state.State)
 	s, loader := tip.State, newLoader(l)
-	var errs [6]error
+	var errs [7]error
 	if err := l.get(key(keyLimits), &l.limits); !errors.Is(err, pebble.ErrNotFound) {
 		l.savedLimits, errs[4] = l.limits, err
 	}
 	if err := l.get(key(keyAges), &l.ages); !errors.Is(err, pebble.ErrNotFound) {
 		errs[5] = err
+	}
+	var last logPosition
+	if err := l.get(key(keyLastEntry), &last); !errors.Is(err, pebble.ErrNotFound) {
+		errs[6] = err
+	}
+	if last.index == m.Index {
+		l.term = last.term
 	}
 	s.Policy, errs[0] = founding.Amend(l.amendments[1:]...)
 	_, s.Vector, errs[1] = l.vectorBefore(m.Size)
@@ -359,6 +376,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	m := meta{storeVersion, to.State.Policy.FS, l.index, to.Size(), *vouches}
 	limits := l.limits
 	ages := l.ages
+	last := logPosition{l.index, l.term}
 	l.mu.Unlock()
 	if idle {
 		return nil
@@ -379,6 +397,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
 	b.put(key(keyLimits), &limits)
 	b.put(key(keyAges), &ages)
+	b.put(key(keyLastEntry), &last)
 	tallies, err := b.putDirs(from.version, to.version, m.Size, l.tallies)
 	if err = cmp.Or(err, sync(), l.Err()); err != nil {
 		b.Close()

@@ -63,6 +63,18 @@ func (l *Log) wakeFeeds(all bool) {
 	}
 }
 
+// fedUpTo returns the index up to which all feeds that keep up have taken their entries.
+// The Machine may get an entry before they do, and that must not cost a learner a snapshot.
+func (l *Log) fedUpTo() uint64 {
+	index := l.hard.commit
+	for f := range l.feeds {
+		if !f.muted && f.sent+maxUnapplied >= l.hard.commit {
+			index = min(index, f.sent)
+		}
+	}
+	return index
+}
+
 // stream serves a feed. It calls open and next with l.mu held.
 func (l *Log) stream(learner *peer, conn connection, open func(*feed, position) error, next func(*feed) (portion, error)) error {
 	watchdog := l.host.afterFunc(stallTimeout, func() { conn.Close() })

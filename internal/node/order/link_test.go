@@ -2,6 +2,7 @@ package order
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -21,6 +22,21 @@ func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
 	c.start(n)
 	c.eventually("the node has its vote again", func() bool { return n.status().Voter })
 	c.settle(n)
+}
+
+func TestASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, Config{})
+	c.nodes[0].save(1, 100)
+	c.slowHandshakes.Store(true)
+	endpoint := c.nodes[1].log.Load().cfg.Endpoint
+	discard := func(r io.Reader) error {
+		_, err := io.Copy(io.Discard, r)
+		return err
+	}
+	c.eventually("a snapshot has come", func() bool {
+		return FetchSnapshot(t.Context(), endpoint, c.nodes[0].Node, 0, discard) == nil
+	})
 }
 
 // A cloggedConn confirms probes, and takes no other frame.

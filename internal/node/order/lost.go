@@ -29,7 +29,7 @@ func (l *Log) writeOffLost(t tally) {
 		l.rejoin.waiting = fmt.Sprintf("not voting yet: nodes %v do not answer, and may hold updates that the remaining voters lack; start them, or name them with --lost too", silent)
 		return
 	}
-	if t.applied > l.entries.last().index {
+	if t.applied > l.entries.last().index || l.contradicted(t) {
 		l.takeFurthestState(t)
 		return
 	}
@@ -46,7 +46,7 @@ func (l *Log) writeOffLost(t tally) {
 	l.raft.ForgetLeader()
 }
 
-// takeFurthestState has the log start from a state that no log reaches, such as that of
+// takeFurthestState has the log start from a state that no log leads to, such as that of
 // a learner which has restarted. First it has the Machine fetch that state.
 func (l *Log) takeFurthestState(t tally) {
 	m := &l.machine
@@ -65,6 +65,25 @@ func (l *Log) takeFurthestState(t tally) {
 			return
 		}
 	}
+}
+
+// mustApplyFirst reports whether a snapshot must wait for the node's own committed entries.
+// Config.Extend keeps only what the Machine has applied.
+func (l *Log) mustApplyFirst() bool {
+	m := &l.machine
+	return l.outlivesLost() && !m.broken && l.entries.base.index <= m.applied && m.applied < l.hard.commit
+}
+
+// contradicted reports whether some node has applied another entry than the one that this log
+// has, uncommitted, at that index. No entry of this log from there on was ever committed.
+func (l *Log) contradicted(t tally) bool {
+	for _, r := range t.reports {
+		uncommitted := l.hard.commit < r.applied && r.applied <= l.entries.last().index
+		if uncommitted && r.appliedTerm != 0 && r.appliedTerm != l.entries.at(r.applied).term {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Log) noteForeignDonor(p *peer) {

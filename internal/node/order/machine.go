@@ -28,6 +28,7 @@ const (
 // ahead, it skips entries; behind the base, it is restored from a peer.
 type machine struct {
 	applied, durable uint64
+	appliedTerm      uint64 // of the entry at applied, or 0 if that is not known
 	wake             signal
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
@@ -93,7 +94,7 @@ func (l *Log) offerBase(b base, from format.NodeID, m *pb.Message) bool {
 func (l *Log) applyLoop() {
 	for l.ctx.Err() == nil {
 		l.mu.Lock()
-		restore := l.needsSnapshot()
+		restore := l.needsSnapshot() && !l.mustApplyFirst()
 		var list []*pb.Entry
 		if !restore && l.machine.applied < l.hard.commit {
 			list = l.entries.after(l.machine.applied, l.hard.commit, maxAppend)
@@ -114,15 +115,27 @@ func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
 		var it items
 		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && codec.Decode(e.Data, &it) == nil && len(it) > 0 {
+			if l.cfg.SetTerm != nil {
+				l.cfg.SetTerm(e.GetTerm())
+			}
 			l.cfg.Machine.Apply(e.GetIndex(), it)
 		}
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
+		l.machine.appliedTerm = e.GetTerm()
 		l.auditEntry(e)
 		if l.unlock(); l.ctx.Err() != nil {
 			return
 		}
 	}
+}
+
+// stateTerm returns the term of the last entry in a state that was just loaded or restored, or 0.
+func (l *Log) stateTerm() uint64 {
+	if l.cfg.Term == nil {
+		return 0
+	}
+	return l.cfg.Term()
 }
 
 // compact drops the entries that neither the Machine nor a peer should need.
@@ -140,7 +153,7 @@ func (l *Log) compact() {
 	}
 	upTo := min(m.durable, m.applied, l.hard.commit)
 	l.askHeldPeers()
-	l.dropEntries(min(upTo, l.heldAfter()), keep)
+	l.dropEntries(min(upTo, l.heldAfter(), l.fedUpTo()), keep)
 	l.dropEntries(upTo, l.cfg.Keep+maxHeld/2)
 }
 

@@ -11,6 +11,7 @@ type history struct {
 	committed []commitment // by index, from 1
 	leaders   map[uint64]*process
 	next      map[simState]simState
+	forks     map[simState]simState // for a state of another history, the last that it shares with this one
 	tip       simState
 	ordered   map[uint64]bool // the items' serial numbers
 	voters    voterSet

@@ -80,6 +80,7 @@ type simNode struct {
 	diskFull     bool
 	diskHangs    bool
 	machineStuck bool
+	restoreFails bool
 	hasBegun     bool // its disk has had entries
 }
 
@@ -238,6 +239,8 @@ func (s *simulation) boot(n *simNode) {
 	config.host = p
 	config.Digest = func() []byte { return binary.BigEndian.AppendUint64(nil, p.machine.state.Chain) }
 	config.Extend = p.machine.extend
+	config.SetTerm = func(term uint64) { p.machine.term = term }
+	config.Term = func() uint64 { return p.machine.state.Term }
 	config.LastVoters = n.lastVoters
 	config.SaveVoters = func(voters []format.NodeID) error {
 		if !p.dead {

@@ -111,6 +111,7 @@ func (w simWAL) Drop(mark uint64) func() error {
 // A simState sums up all that a machine has applied.
 type simState struct {
 	Index   uint64
+	Term    uint64
 	Chain   uint64
 	Members uint8 // how many nodes have been enrolled, if any were
 	States  [maxSimNodes]format.NodeState
@@ -155,6 +156,7 @@ type simMachine struct {
 	*process
 	disk  *simDisk
 	state simState
+	term  uint64 // of the next entry
 }
 
 func (m *simMachine) Apply(index uint64, items [][]byte) {
@@ -169,6 +171,7 @@ func (m *simMachine) Apply(index uint64, items [][]byte) {
 	}
 	before := m.state
 	m.state = before.after(index, items, m.sim.founders)
+	m.state.Term = m.term
 	m.sim.checkApplied(m.process, before, m.state, items)
 	if m.state.Members != before.Members || m.state.States != before.States {
 		m.announce()
@@ -201,6 +204,9 @@ func (m *simMachine) Restore(r io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if m.node.restoreFails {
+		return errors.New("no space left")
+	}
 	if m.node.restoreTime > 0 {
 		m.delay(m.node.restoreTime)
 	}
@@ -225,10 +231,11 @@ func (m *simMachine) extend(r io.Reader, digest []byte) error {
 	if _, err := binary.Decode(data, binary.BigEndian, &target); err != nil {
 		return err
 	}
+	shared, isFork := m.sim.forks[target]
 	passed := false
 	for state, known := (simState{}), true; known; state, known = m.sim.next[state] {
 		passed = passed || state.Chain == binary.BigEndian.Uint64(digest)
-		if passed && state == target {
+		if passed && (state == target || isFork && state == shared) {
 			return m.Restore(bytes.NewReader(data))
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -80,21 +78,15 @@ func (s *simulation) outdate(leader, learner *simNode) {
 
 // As above, but the power fails while the learner's log is slow to be written, and its Machine's state is not.
 func TestUncommittedEntriesYieldToALearnerThatCrashedAsATermBegan(t *testing.T) {
-	openbug.Expect(t)
-	for seed := range uint64(10) {
-		o := simulateScript(seed, func(s *simulation) {
-			s.saveOdds = 1
-			survivor, lost, learner := s.beginWithALearner()
-			learner.diskHangs = true
-			s.outdate(survivor, learner)
-			s.loseForGood(lost...)
-			s.mustSave(learner)
-			s.over = true
-		})
-		if o.kind == "two orders" {
-			openbug.Shown(t, "seed %d: %s", seed, o.failure)
-		}
-	}
+	simulateSeeds(t, 10, func(s *simulation) {
+		s.saveOdds = 1
+		survivor, lost, learner := s.beginWithALearner()
+		learner.diskHangs = true
+		s.outdate(survivor, learner)
+		s.loseForGood(lost...)
+		s.mustSave(learner)
+		s.over = true
+	})
 }
 
 // The learner was away when the voters went back to old disks, and its state is ahead of theirs.
@@ -151,6 +143,98 @@ func TestSurvivorsLoseNothingThatARestartedLearnerHolds(t *testing.T) {
 		for _, n := range s.except(lost...) {
 			s.mustSave(n)
 		}
+		s.over = true
+	})
+}
+
+// The survivor starts with a state from before the histories parted, and has yet to apply its own log.
+func TestASurvivorAppliesItsLogBeforeItJudgesALearnersState(t *testing.T) {
+	simulateSeeds(t, 10, func(s *simulation) {
+		s.config.Keep = 1 << 30
+		survivor, lost, learner := s.beginWithALearner()
+		s.kill(learner)
+		old := s.tip
+		for range 4 {
+			s.save(survivor, simPatience, idleChange(maxAppend)...)
+		}
+		common := s.tip
+		for range 10 {
+			s.mustSave(survivor)
+		}
+		s.sleep(time.Second)
+		s.kill(s.nodes...)
+		survivor.disk.state = old
+		learner.disk.state = simState{Index: s.tip.Index + 100, Chain: 1}
+		s.forks = map[simState]simState{learner.disk.state: common}
+		s.loseForGood(lost...)
+		survivor.applyTime = 2 * time.Second
+		s.sleep(40 * time.Second)
+		if survivor.disk.state == learner.disk.state {
+			s.fail("two orders", "the survivor has given up its saves for the learner's state")
+		}
+		s.over = true
+	})
+}
+
+// The first survivor cannot store the learner's state, and then the learner is away for a while.
+// The second survivor's state is older than the first's, but from the same history.
+func TestASurvivorWhoseRestoreHasFailedTriesAgainAndBlamesNobody(t *testing.T) {
+	simulateSeeds(t, 10, func(s *simulation) {
+		leader, followers, learner := s.beginWithALearner()
+		first, second := followers[0], followers[1]
+		for _, n := range []*simNode{second, first} {
+			s.mustSave(leader)
+			s.awaitDurable(n)
+			s.kill(n)
+		}
+		s.mustSave(leader)
+		s.awaitDurable(learner)
+		first.restoreFails = true
+		s.loseForGood(leader, followers[2], followers[3])
+		if !s.untilLog(first, simPatience, func(l *Log) bool { return l.machine.broken }) {
+			s.fail("no progress", "node %v fetches no state", first)
+		}
+		s.kill(learner)
+		s.sleep(time.Second)
+		first.restoreFails = false
+		if s.until(20*time.Second, func() bool { return strings.Contains(first.status().Trouble, "different histories") }) {
+			s.fail("no progress", "node %v says %q", first, first.status().Trouble)
+		}
+		s.start(learner)
+		s.demandProgress(s.up())
+		s.over = true
+	})
+}
+
+// The learner has crashed just after a snapshot of a new term, of which its log shows nothing. One or two survivors
+// hold entries that were never committed, and they crash or fail to restore while they take over.
+func TestSurvivorsLoseNothingThatOnlyALearnersStateShows(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		leader, followers, learner := s.beginWithALearner()
+		survivors := append([]*simNode{leader}, followers[:s.rand.IntN(2)]...)
+		lost := followers[len(survivors)-1:]
+		s.kill(learner)
+		s.isolate(survivors...)
+		for range oneOf(s, 5, 60) {
+			s.propose(leader)
+			s.sleep(4 * time.Millisecond)
+		}
+		for range oneOf(s, 1, 10) {
+			s.mustSave(lost[0])
+		}
+		s.awaitDurable(lost[0])
+		learner.disk.state = lost[0].disk.state
+		s.loseForGood(lost...)
+		for range s.rand.IntN(3) {
+			n := oneOf(s, s.except(lost...)...)
+			n.restoreFails = s.oneIn(3)
+			snapshots := s.counts[countSnapshots]
+			s.until(surveyTime, func() bool { return s.counts[countSnapshots] > snapshots })
+			s.sleep(s.between(0, 300*time.Millisecond))
+			n.restoreFails = false
+			s.restart(oneOf(s, s.except(lost...)...))
+		}
+		s.demandProgress(s.up())
 		s.over = true
 	})
 }

@@ -138,3 +138,75 @@ func TestADonorCompactsOnceTheTakerOfItsSnapshotHasCaughtUp(t *testing.T) {
 		t.Error(o.failure)
 	}
 }
+
+// An entry of the leader's last term reaches the follower only after the leader has been elected again.
+func TestALateAnswerDoesNotHaveTheWholeLogSentAgain(t *testing.T) {
+	simulateSeeds(t, 3, func(s *simulation) {
+		s.config.Keep = 1 << 30
+		leader, others := s.beginFast(2)
+		s.loadGap = 1000 * time.Hour
+		for range 12 {
+			s.save(leader, 5*time.Second, idleChange(1<<20)...)
+		}
+		s.routes[leader.id][others[0].id].rate = 200 << 10
+		for range 2 { // so that the link learns to be patient
+			serial := s.propose(leader, idleChange(1<<20)...)
+			s.until(simPatience, func() bool { return s.ordered[serial] })
+		}
+		s.mustSave(leader)
+		s.propose(leader, idleChange(300<<10)...)
+		s.sleep(100 * time.Millisecond)
+		l := leader.process.log
+		l.mu.Lock()
+		l.enterTerm(l.hard.term + 1)
+		l.unlock()
+		if !s.save(leader, 20*time.Second) {
+			s.fail("no progress", "the leader cannot save: %+v", leader.status())
+		}
+		s.over = true
+	})
+}
+
+// The dial takes less than a second, and so does the first answer on it, but together they take more.
+func TestALearnerFollowsALeaderThatIsFarAway(t *testing.T) {
+	simulateSeeds(t, 3, func(s *simulation) {
+		s.beginWithoutCompaction(6)
+		learner := s.nodes[5]
+		s.kill(learner)
+		for _, n := range s.except(learner) {
+			s.routes[n.id][learner.id].delay = 300 * time.Millisecond
+			s.routes[learner.id][n.id].delay = 300 * time.Millisecond
+		}
+		s.start(learner)
+		s.demandReady(learner, 20*time.Second)
+	})
+}
+
+// The leader compacts its log just after applying an entry, before the learner's feed has had its turn.
+func TestAFeedThatKeepsUpIsNotOvertakenByCompaction(t *testing.T) {
+	simulateSeeds(t, 3, func(s *simulation) {
+		s.saveOdds = 1
+		s.config.Keep = 1 << 20
+		s.config.relayFrom = relayFrom
+		leader, _ := s.beginFast(6)
+		overtaken := func(l *Log) bool {
+			for f := range l.feeds {
+				if f.sent < leader.process.machine.state.Index {
+					return true
+				}
+			}
+			return false
+		}
+		for range 20 {
+			if !s.untilLog(leader, 10*time.Second, overtaken) {
+				s.fail("no progress", "the Machine was never ahead of the feed")
+			}
+			leader.process.log.cfg.Keep = 1
+			leader.process.log.compact()
+			leader.process.log.cfg.Keep = 1 << 20
+			if s.until(20*time.Millisecond, func() bool { return !s.nodes[5].status().HasLeader }) {
+				s.fail("no progress", "the learner has lost its feed")
+			}
+		}
+	})
+}

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // The simulation runs whole clusters of real Logs on a host (host.go) whose
@@ -122,10 +120,10 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestALearnerSavesQuicklyJustAfterItHasRestoredASnapshot(t *testing.T) {
-	openbug.Expect(t)
-	o := simulate("mixed", 177919)
-	if o.kind != "" {
-		openbug.Shown(t, "%s", o.failure)
+	for _, seed := range []uint64{177919, 682623} {
+		if o := simulate("mixed", seed); o.kind != "" {
+			t.Errorf("seed %d: %s", seed, o.failure)
+		}
 	}
 }
 

@@ -47,8 +47,10 @@ func (l *Log) restore() {
 	}
 	durable := l.cfg.Machine.Durable()
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
+	term := l.stateTerm()
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
+	m.appliedTerm = term
 	l.unlock()
 	if meanwhile == nil {
 		return
@@ -71,6 +73,9 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	l.mu.Lock()
 	mustExtend := l.cfg.Extend != nil && l.outlivesLost() && !l.leader.known
 	refused := mustExtend && p.foreign
+	if mustExtend { // an older state of this node's own history would look foreign
+		need = max(need, l.machine.applied)
+	}
 	l.mu.Unlock()
 	if refused {
 		return ErrOtherHistory
@@ -114,7 +119,7 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 // FetchSnapshot has receive read the snapshot of a node, if that is at least as new
 // as index. It is for replacing a Machine's state while no Log drives it.
 func FetchSnapshot(ctx context.Context, e *wire.Endpoint, from format.Node, index uint64, receive func(io.Reader) error) error {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout<<maxSlowHandshakes)
 	defer cancel()
 	conn, err := e.Dial(dialing, from.Addr, from.Key, serviceSnapshot)
 	if err != nil {
