@@ -6,7 +6,9 @@
 
 **Fix.** The leader knows which fences it has given. A farewell now lapses only if the node has been given a later one, or the voters or the term have changed. Until then the node has taken part in nothing, so the leader holds all that is committed.
 
-**Tests.** The simulation's scenario `late-return`, and `orderly-stop-then-other-crash-stops-cluster.sh`. In `TestEachThingThatEndsAFarewell`, the case of a commit gave way to those of a later fence and of other voters.
+**Tests.** The scenario `late-return` of the simulation (`TestScenarios`), and `orderly-stop-then-other-crash-stops-cluster.sh`. In `TestEachThingThatEndsAFarewell`, the case of a commit gave way to those of a later fence and of other voters.
+
+**Cost.** None.
 
 **What is left.** If one of three nodes is down and another crashes, the two wait for the third. They cannot tell the crash from a return with an old disk, so no fix is possible while the log survives those.
 `three-nodes-stop-with-a-majority-up.sh` shows it.

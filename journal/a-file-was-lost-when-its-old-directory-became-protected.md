@@ -7,3 +7,5 @@
 **Fix** (`internal/mount/search.go`). It also accepts one with the protection that the file had when it was last seen.
 
 **Test.** `TestAFileIsTracedOutOfADirectoryThatWasThenProtected` in `internal/mount`.
+
+**Cost.** None.

@@ -8,6 +8,6 @@ so a third node that had restarted could neither pass a fence nor survey. A lead
 **Fix.** A write to the log that takes over 5 s, plus a second for every 2 MB, counts as failing until it ends. The node is then not ready, says why, hands over if it leads, and ignores the leader if it does not.
 A leader that has had entries waiting and committed none for 8 s, plus the same allowance, steps down and stays out of the election for 2 s.
 
-**Tests.** The simulation's scenarios `hung-leader`, `hung-follower` and `mute-leader`. They replace two slow scripts that held up syncs with `strace`.
+**Tests.** The scenarios `hung-leader`, `hung-follower` and `mute-leader` of the simulation (`TestScenarios`). They replace two slow scripts that held up syncs with `strace`.
 
 **Cost.** If every sync on most voters takes over 5 s, the cluster stops where it used to crawl. A hang is noticed only once the log writes, which a learner seldom does.

@@ -7,3 +7,5 @@
 **Fix.** If the owner holds no range, the request starts again with a new lock.
 
 **Test.** `TestALockThatIsLostBeforeItsOwnerHearsOfItIsTakenAgain` in `internal/mount`.
+
+**Cost.** Such a request waits on where it used to fail.

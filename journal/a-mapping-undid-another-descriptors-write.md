@@ -9,6 +9,8 @@ A few other bytes had been changed through the mapping. Their page then replaced
 
 **Test.** `TestAMappingOfAnOlderVersionUndoesNoOtherDescriptorsWrite` in `internal/mount`.
 
+**Cost.** Before a mapped file follows a save, its dirty pages are compared with the older version.
+
 **What remains.** A page that is read again and changed in the instant between the collection and the move is still saved whole. We have not reproduced that.
 
 **A second way in.** A page that was dirtied again while its file caught up still reached the mount whole, and undid the write. A program that kept writing to its mapping showed that in one run of ten.

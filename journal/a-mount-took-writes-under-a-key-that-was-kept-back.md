@@ -10,3 +10,5 @@ The save was refused only at `close`, which shells do not check, or later still 
 **The fix.** Both check the escrow, so `open` fails and nothing is deferred there. The mount logs the reason.
 
 **The test.** `TestAMountRefusesAtOpenToWriteUnderAKeyThatWasKeptBack`
+
+**The cost.** None beyond that check.

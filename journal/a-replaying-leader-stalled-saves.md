@@ -7,6 +7,6 @@
 **Fix.** A leader whose Machine has been over 128 entries behind for 100 ms hands over, and such a node declines a hand-over. A leader's own entries cannot put it that far behind, so load causes no hand-over.
 The node may still win an election, since it may be the only one with the whole log. It does not say that it is ready before it has applied that log.
 
-**Test.** The simulation's scenario `slow-replay`. It replaces two scripts that measured the stall with a clock.
+**Test.** The scenario `slow-replay` of the simulation (`TestScenarios`). It replaces two scripts that measured the stall with a clock.
 
 **Cost.** One more election in that case.

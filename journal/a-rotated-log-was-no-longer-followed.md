@@ -7,3 +7,5 @@
 **Fix.** The next look lists the directory again.
 
 **Test.** `TestARotatedLogIsFoundAfterAListingHasFailed` in `internal/mount`.
+
+**Cost.** One more listing after each that has failed.

@@ -7,3 +7,5 @@
 **Fix.** It uses the clock of leases and locks.
 
 **Test.** `TestAStaleViewAgesWhileTheMachineSleeps` in `internal/mount`.
+
+**Cost.** None.

@@ -7,3 +7,5 @@
 **Fix** (`internal/mount/offset.go`). The kernel sends its own only after a write with `O_DIRECT`, and only to the size that it knows. The mount ignores no other.
 
 **Test.** `TestATruncationAfterAFailedWriteIsNotIgnored` in `internal/mount`.
+
+**Cost.** None.

@@ -9,6 +9,6 @@ And a process whose second thread called `exec` was taken for ended, so it lost 
 **Fix** (`internal/mount/kernel/forks.go`). After such a gap, each record is checked against its process's start time before it is used again.
 Whenever the records have doubled in number, those of ended processes are removed, and no event removes one.
 
-**Tests.** `forks_test.go` in `internal/mount/kernel`. Events are really dropped there, but the test moves a record to a new ID, as it cannot choose one.
+**Tests.** `TestAProcessIDThatIsUsedAgainWhileEventsAreDroppedMisleadsNobody` and the others of `forks_test.go` in `internal/mount/kernel`. Events are really dropped there, but the test moves a record to a new ID, as it cannot choose one.
 
 **Cost.** One read of `/proc` for each process that forks or writes after a gap.

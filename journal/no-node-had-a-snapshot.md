@@ -9,4 +9,4 @@ In 467650 the only other copy was on a node that was down. No rule could make pr
 or can rebuild, the state that each log starts from. Once all nodes are up, progress is demanded as before.
 The other excuse for a stall became narrower: the dead node must have been heard by the leader in the 350 ms before it proposed the change.
 
-**Test.** The scenarios `lost-state` and `dead-follower`. **Cost.** None.
+**Test.** The scenarios `lost-state` and `dead-follower` of `TestScenarios`. **Cost.** None.

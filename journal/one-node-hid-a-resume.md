@@ -6,6 +6,8 @@ Date: 2027-01-05. Status: current.
 
 **The cause.** `Resumption` took the first node's list for the last word.
 
-**The fix.** It asks up to three nodes before it refuses. A refusal therefore takes two more calls.
+**The fix.** It asks up to three nodes before it refuses.
 
 **The test.** `TestOneNodeThatHidesAResumeFailsNoRecovery`.
+
+**The cost.** A refusal takes two more calls.

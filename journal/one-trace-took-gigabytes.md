@@ -11,6 +11,6 @@ and `log` failed for good for every path that the epoch had changed.
 A flag in the result would be exact, but would change the format of every epoch. A trace also failed at two amendments in one epoch, because it made the first without
 its place. It now takes the second one's word for the first one's hash.
 
-**The tests.** `internal/verify/retrace_test.go`.
+**The tests.** `TestTraceThroughTheRemovalOfANameWhoseOthersAreBuried` and `TestTraceThroughTwoAmendmentsInOneEpoch` in `internal/verify`.
 
 **The cost.** None for an ordinary epoch.

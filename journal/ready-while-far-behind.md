@@ -6,6 +6,6 @@
 
 **Fix.** It must also have come within 1,000 entries of what is committed, once (`noteLevel` in `internal/node/order/rejoin.go`).
 
-**Test.** The simulation's scenario `long-replay`, with its entry among the old bugs.
+**Test.** The scenario `long-replay` of the simulation (`TestScenarios`), with its entry among the old bugs.
 
 **Cost.** A node that applies entries more slowly than they are made is not ready until the load drops.

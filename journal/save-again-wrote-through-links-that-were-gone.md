@@ -14,3 +14,5 @@ file where the device had a new one. A write goes to all of a file's names.
 **The fix.** Both now unlink the name first, in the same update, so the file's other names keep what they have. That also goes for a write to either name of a rename that was left.
 
 **The tests.** `save-again-copies-through-a-link`, `save-again-writes-through-a-link-that-it-left`, and three cases of `TestSavingAgainLosesNobodysWork`.
+
+**The cost.** One more change in such an update.

@@ -6,6 +6,6 @@
 
 **Fix.** From its third vote without a leader, a node doubles its election timeout each time, up to 16 times. A leader that stops makes no more entries, and waits for eight of its own recent syncs, up to 10 s.
 
-**Tests.** The simulation's scenarios `slow-election` and `slow-farewell`. They replace two slow scripts that held up syncs with `strace`.
+**Tests.** The scenarios `slow-election` and `slow-farewell` of the simulation (`TestScenarios`). They replace two slow scripts that held up syncs with `strace`.
 
 **Cost.** After several split votes the next election comes later.

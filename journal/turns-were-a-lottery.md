@@ -14,7 +14,8 @@ refused leaves. Readers do not look at the queue, so what they check is unchange
 
 With 200 writers on one busy machine, 1,199 saves now took 6 signed structures each in place of 88, and the slowest 4 s in place of 63.
 
-**The tests.** `internal/state/queue_test.go` and `client/turns_test.go`.
+**The tests.** `TestTurnsGoInTheOrderOfTheQueue` and `TestTheFirstInTheQueueCannotKeepItsPlaceForEver` in `internal/state`;
+`TestWritersOfAProtectedDirectoryTakeTurns` and `TestARevocationWaitsForNoWritersTurn` in `client`.
 
 **The cost.** The protocol has two new kinds of announcement and a new record, which older programs refuse. A contended save takes one more structure.
 A writer that crashes in the queue holds up the other writers for up to eight seconds. A hostile writer can do that before each of his turns, and so delay each save there by about 16 seconds for each of his devices.
