@@ -94,6 +94,8 @@ the gain over MooseFS. We still assume that the kernel does not run out of memor
 That test still failed on a busy machine: a pause of 100 ms began a new crowd, which knew nothing of the walk. Stopping
 the server in mid-walk showed it five times in five (`TestALongChainOfLinksInACrowdThatStalls`). A crowd is now remembered for a minute.
 
+The two tests of detours and the one that stalls were removed later, in 7c1e4a3.
+
 Not built:
 
 - **Counting the caller's sleeps in `/proc`**, or noting its lookup of the directory. Neither shows that it has not

@@ -57,10 +57,28 @@ func TestTheNewestListOfNodesOutlivesTheData(t *testing.T) {
 	apply(2, false, "a", "moved", "c")
 	want("with an edited join line", "a", "moved again", "c", "d")
 
+	apply(3, false, "a", "moved", "c", "d", "e")
+	want("with a newer policy, before the node has caught up,", "a", "moved again", "c", "d", "e")
+
 	apply(1, true, "a", "b")
 	want("after a rollback", "a", "b")
 	restart()
 	want("after a rollback and a restart", "a", "b")
+
+	apply(5, false, "a", "c")
+	restart()
+	apply(1, true, "a", "c")
+	restart()
+	apply(2, false, "a", "d")
+	want("after a rollback that left the nodes as they were", "a", "d")
+
+	if err := m.saveVoters([]format.NodeID{1}); err != nil {
+		t.Fatal(err)
+	}
+	restart()
+	if got := m.lastVoters(); !slices.Equal(got, []format.NodeID{1}) {
+		t.Errorf("after a restart the voters are %v", got)
+	}
 
 	other := new(format.Genesis)
 	other.Amendment.Nodes = nodesAt("elsewhere")
@@ -74,5 +92,50 @@ func TestTheNewestListOfNodesOutlivesTheData(t *testing.T) {
 	}
 	if _, err := openMembership(dir, genesis, nil); err == nil {
 		t.Error("a damaged file was accepted")
+	}
+}
+
+func TestAnOldOrWrongJoinLineMovesNoNode(t *testing.T) {
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a")
+	join := nodesAt("old")
+	m, err := openMembership(t.TempDir(), genesis, join)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := m.update(&state.Policy{Number: 1, Nodes: nodesAt("new")}, false); err != nil {
+		t.Fatal(err)
+	}
+	if got := m.nodes(); !slices.Equal(got, nodesAt("new")) {
+		t.Errorf("a line that is older than the ledger gives %v", got)
+	}
+
+	join = nodesAt("elsewhere")
+	join[0].Key = format.PublicKey{9}
+	m, err = openMembership(t.TempDir(), genesis, join)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := m.nodes(); !slices.Equal(got, nodesAt("a")) {
+		t.Errorf("a line with another node's key gives %v", got)
+	}
+}
+
+func TestAMembershipThatCouldNotBeWrittenIsWrittenLater(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "absent")
+	m, err := openMembership(dir, new(format.Genesis), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m.saveVoters([]format.NodeID{1}) == nil {
+		t.Fatal("the write did not fail")
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	m.retry()
+	m, err = openMembership(dir, new(format.Genesis), nil)
+	if err != nil || len(m.lastVoters()) != 1 {
+		t.Errorf("the voters were not written: %v", err)
 	}
 }

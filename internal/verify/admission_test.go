@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -36,6 +37,14 @@ func (l line) without(by, revoked format.DeviceID) line {
 	device := l.policy.Devices[revoked]
 	device.Revoked = true
 	return l.amended(by, format.Edits{Devices: []format.Device{device}})
+}
+
+// forged returns the line with its last amendment signed by another key than it names.
+func (l line) forged() line {
+	l.chain = slices.Clone(l.chain)
+	last := &l.chain[len(l.chain)-1]
+	last.Signature = team.Keys[oscar].Sign(last.Claim(fs))
+	return l
 }
 
 func (l line) withNode(by format.DeviceID, key format.PrivateKey) line {
@@ -77,6 +86,9 @@ func TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord(t *testing.T) {
 	byProxy := twoAdmins.withOffice(mallory, oscar, true).withNode(oscar, newNodeKey)
 	usurped := byMallory
 	usurped.chain = []format.Amendment{start.chain[0], byMallory.chain[2]}
+	withoutOscar := start.without(alice, oscar)
+	byOscar := start.withOffice(alice, oscar, true).withNode(oscar, newNodeKey)
+	byOscar.chain = []format.Amendment{start.chain[0], byOscar.chain[2]}
 
 	for name, c := range map[string]struct {
 		reader, theirs line
@@ -88,6 +100,9 @@ func TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord(t *testing.T) {
 		"by one who was appointed over there":    {start, byMallory, mallory, true},
 		"by one whom that one appointed":         {start, byProxy, oscar, true},
 		"by one whom nobody appointed":           {start, usurped, mallory, false},
+		"with a forged signature":                {start, start.withNode(alice, newNodeKey).forged(), oscar, false},
+		"by a revoked key that had no office":    {withoutOscar, byOscar, mallory, false},
+		"by a revoked key, for its user":         {revoked, byMallory, mallory2, true},
 		"another key was admitted":               {start, start.withNode(alice, fx.Key("another")), oscar, false},
 		"by a revoked key, for a colleague":      {revoked, byMallory, oscar, true},
 		"by a revoked key, for itself":           {revoked, byMallory, mallory, false},
@@ -163,6 +178,7 @@ func TestOnlyAnAdministratorInOfficeIntroducesADevice(t *testing.T) {
 		"by one who was appointed over there": {start, twoAdmins.amended(mallory, enrol), true},
 		"by a revoked key":                    {twoAdmins.without(alice, mallory), twoAdmins.amended(mallory, enrol), false},
 		"by a former one":                     {twoAdmins.withOffice(alice, mallory, false), twoAdmins.amended(mallory, enrol), false},
+		"with a forged signature":             {start, enrolled.forged(), false},
 		"and revoked since":                   {twoAdmins.amended(alice, enrol).without(alice, id), enrolled, false},
 	} {
 		reader := team.Client(bob)
@@ -189,4 +205,27 @@ func TestAHeadThatAReadRestedOnCannotLieBeyondAResume(t *testing.T) {
 	b.Ahead = &ahead
 	reply.Onward = []proof.Step{{Header: ahead.Header}}
 	s.reject(b, reply)
+}
+
+func TestAdmissionsAreFollowedOnlyInOrderAndByADeviceThatHasReachedItsInvitation(t *testing.T) {
+	key := fx.Key("newcomer").Public()
+	id := format.DeviceID(len(team.Policy.Devices))
+	enrolled := founded().amended(alice, format.Edits{Devices: []format.Device{{ID: id, User: 1, Name: "new", Key: key}}})
+	enrolment := enrolled.chain[1]
+	revocation := enrolled.without(alice, id).chain[2]
+	appointment := founded().withOffice(alice, mallory, true).chain[1]
+	reader := team.Client(bob)
+	if !reader.Introduces(key, []format.Amendment{enrolment}) {
+		t.Fatal("the enrolment is not believed")
+	}
+	if reader.Introduces(key, []format.Amendment{enrolment, revocation}) {
+		t.Error("a device was introduced with its own revocation")
+	}
+	if reader.Introduces(key, []format.Amendment{appointment, enrolment}) {
+		t.Error("two amendments of one number were followed")
+	}
+	reader.Invited = new(verify.Invitation)
+	if reader.Introduces(key, []format.Amendment{enrolment}) {
+		t.Error("a policy from before the invitation was relied on")
+	}
 }

@@ -47,10 +47,15 @@ func TestAUserWhoNeverStopsLeavesTheOthersHalfOfTheReserve(t *testing.T) {
 		t.Fatalf("%d KB are left for the others", disks.left>>10)
 	}
 
+	fronts[0].chargeReserve(bob, 1<<20, now)
+	if fronts[0].spendReserve(bob, nil, now) {
+		t.Fatal("a user is not held to her allowance")
+	}
+
 	disks.roomy = true
 	fronts[0].spendReserve(bob, nil, now)
 	disks.roomy = false
-	if !fronts[0].spendReserve(mallory, nil, now) {
+	if !fronts[0].spendReserve(mallory, nil, now) || !fronts[0].spendReserve(bob, nil, now) {
 		t.Error("what a user took is held against her when the disks are full the next time")
 	}
 }

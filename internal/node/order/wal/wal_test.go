@@ -178,3 +178,22 @@ func TestOldDamageCanBeSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageInAnOlderSegmentCanBeSkipped(t *testing.T) {
+	for damaged := range 3 {
+		dir := t.TempDir()
+		l := oneSegmentEach(t, dir, 4)
+		path := l.path(l.segments[damaged])
+		must(t, l.Close())
+		data, err := os.ReadFile(path)
+		must(t, err)
+		data[recordSize-1] ^= 1
+		must(t, os.WriteFile(path, data, 0o600))
+		must(t, SkipDamage(dir, func([][]byte) bool { return true }))
+		l, bodies := open(t, dir)
+		if got := firstBytes(bodies); !slices.Equal(got, []byte{1, 2, 3, 4}[damaged+1:]) || l.Damaged() {
+			t.Errorf("segment %d: records %v, damaged %v", damaged, got, l.Damaged())
+		}
+		must(t, l.Close())
+	}
+}
