@@ -85,13 +85,15 @@ func TestTheNewestListOfNodesOutlivesTheData(t *testing.T) {
 	if _, err := openMembership(dir, other, nil); err == nil {
 		t.Error("another genesis was accepted")
 	}
-	data := m.saved.seal()
-	data[len(data)-1] ^= 1
-	if err := os.WriteFile(filepath.Join(dir, membershipName), data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := openMembership(dir, genesis, nil); err == nil {
-		t.Error("a damaged file was accepted")
+	for at := range m.saved.seal() {
+		data := m.saved.seal()
+		data[at] ^= 1
+		if err := os.WriteFile(filepath.Join(dir, membershipName), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := openMembership(dir, genesis, nil); err == nil {
+			t.Errorf("a file with damage in byte %d was accepted", at)
+		}
 	}
 }
 
