@@ -21,6 +21,7 @@ import (
 	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/target"
 	"forkguard.dev/forkguard/internal/lab/load/team"
+	"forkguard.dev/forkguard/internal/lab/mounttest"
 )
 
 // killLeaders kills the leader and restarts it, again and again until done is closed.
@@ -40,10 +41,9 @@ func killLeaders(t *testing.T, c *cluster.Cluster, done <-chan struct{}) {
 }
 
 func TestGitWhileLeadersDie(t *testing.T) {
-	c := startProcesses(t, 3)
-	needTools(t, "git")
-	repository := goRepository(t)
 	t.Parallel()
+	c := startProcesses(t, 3)
+	repository := mounttest.GoRepository(t)
 	for mode, flags := range modeFlags {
 		t.Run(mode, func(t *testing.T) {
 			m, other := startMount(t, c.Home("alice"), flags...), startMount(t, c.Home("bob"))
@@ -52,13 +52,13 @@ func TestGitWhileLeadersDie(t *testing.T) {
 			done := make(chan struct{})
 			go func() {
 				defer close(done)
-				out, err = shell(m.dir, "mkdir "+mode+"; cd "+mode+"; "+gitWork(repository)).CombinedOutput()
+				out, err = shell(m.dir, "mkdir "+mode+"; cd "+mode+"; "+mounttest.GitWork(repository)).CombinedOutput()
 			}()
 			time.Sleep(200 * time.Millisecond)
 			if killLeaders(t, c, done); err != nil {
 				t.Fatalf("%v:\n%s", err, out)
 			}
-			run(t, other.dir+"/"+mode, gitCheck)
+			run(t, other.dir+"/"+mode, mounttest.GitCheck)
 		})
 	}
 }

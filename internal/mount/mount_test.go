@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -25,56 +24,14 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/mount"
 )
-
-var full = flag.Bool("full", false, "give the tests thousands of files and more time")
 
 var modes = map[string]mount.Options{
 	"default":   {},
 	"stale":     {Stale: 300 * time.Millisecond},
 	"writeback": {Writeback: true},
 	"build":     {Stale: 300 * time.Millisecond, Writeback: true},
-}
-
-// whyNoFUSE returns nil if this user can mount.
-var whyNoFUSE = sync.OnceValue(func() error {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer device.Close()
-	if os.Geteuid() != 0 {
-		_, err = exec.LookPath("fusermount3")
-		return err
-	}
-	dir, err := os.MkdirTemp("", "fuse")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(dir)
-	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device.Fd())
-	if err := syscall.Mount("probe", dir, "fuse", 0, options); err != nil {
-		return fmt.Errorf("mount: %w", err)
-	}
-	return syscall.Unmount(dir, syscall.MNT_DETACH)
-})
-
-// cannotRun skips a test. With FORKGUARD_NO_SKIP set, as in CI, it fails instead.
-func cannotRun(t *testing.T, why any) {
-	t.Helper()
-	if os.Getenv("FORKGUARD_NO_SKIP") != "" {
-		t.Fatal(why)
-	}
-	skip.Loudly(t, "the mount", why)
-}
-
-func needFUSE(t *testing.T) {
-	t.Helper()
-	if err := whyNoFUSE(); err != nil {
-		cannotRun(t, fmt.Sprint("FUSE is not usable: ", err))
-	}
 }
 
 // startCluster starts one node, in this process, with users alice, bob and carol.

@@ -17,12 +17,23 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/mounttest"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // The tests in this file run the real program, and real tools on it.
 
-var modeFlags = map[string][]string{"default": nil, "build": {"--stale=2s", "--writeback"}}
+var (
+	full      = mounttest.Full
+	modeFlags = mounttest.ModeFlags
+	cannotRun = mounttest.CannotRun
+	needFUSE  = mounttest.NeedFUSE
+	needTools = mounttest.NeedTools
+	shell     = mounttest.Shell
+	run       = mounttest.Run
+)
+
+func pickSize[T any](small, large T) T { return mounttest.PickSize(small, large) }
 
 func startProcesses(t *testing.T, nodes int) *cluster.Cluster {
 	needFUSE(t)
@@ -85,100 +96,6 @@ func mountAll(t *testing.T, c *cluster.Cluster) (dirs []string) {
 func (m *mounted) stop(signal os.Signal) (log string, err error) {
 	err = errors.Join(m.Process.Signal(signal), m.Wait())
 	return <-m.log, err
-}
-
-// shell returns a command that runs a script in dir.
-func shell(dir, script string) *exec.Cmd {
-	cmd := exec.Command("bash", "-euo", "pipefail", "-c", `cd "$0"; `+script, dir)
-	cmd.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_AUTHOR_NAME=a", "GIT_COMMITTER_NAME=a",
-		"GIT_CONFIG_COUNT=2", "GIT_CONFIG_KEY_0=gc.auto", "GIT_CONFIG_VALUE_0=0", "GIT_CONFIG_KEY_1=maintenance.auto", "GIT_CONFIG_VALUE_1=false",
-		"EMAIL=a@example.com", "GOFLAGS=-buildvcs=false")
-	return cmd
-}
-
-func run(t *testing.T, dir, script string) string {
-	t.Helper()
-	out, err := shell(dir, script).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s\n%v:\n%s", script, err, out[max(0, len(out)-4000):])
-	}
-	return strings.TrimSpace(string(out))
-}
-
-func needTools(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			cannotRun(t, err)
-		}
-	}
-}
-
-func pickSize[T any](small, large T) T {
-	if *full {
-		return large
-	}
-	return small
-}
-
-// goRepository returns a git repository of part of Go's sources, or all with -full.
-func goRepository(t *testing.T) string {
-	dir := t.TempDir()
-	run(t, dir, `cp -r --no-preserve=mode "$(go env GOROOT)/src`+pickSize("/text", "")+`/." .; rm -rf cmd; git init -q -b main; git add .; git commit -qm sources; git gc -q`)
-	return dir
-}
-
-func gitWork(repository string) string {
-	return `git clone -q ` + repository + ` repo; cd repo
-		git checkout -qb topic
-		for f in $(git ls-files | sed -n '1~4p' | sed -n 1,3p); do echo topic >>$f; git commit -qam "change $f"; done
-		git checkout -q main; echo main >new; git add new; git commit -qm new
-		git checkout -q topic; git rebase -q main; git gc -q; git fsck --full --strict; sync .`
-}
-
-const gitCheck = `cd repo; git fsck --full --strict; test -z "$(git status --porcelain)"; test $(git rev-list --count topic) = 5; sync .`
-
-func TestTools(t *testing.T) {
-	c := startProcesses(t, 3)
-	zstd := run(t, ".", `go list -m -f '{{.Dir}}' github.com/DataDog/zstd`)
-	self, sources := run(t, "../..", "pwd"), `"$(go env GOROOT)/src`+pickSize("/text", "")+`/"`
-	seconds := pickSize("1", "15")
-	// Each fsync stores every touched block anew, so keep them few.
-	fio := `fio --rw=randwrite --bsrange=4k-64k --verify=crc32c --verify_state_save=0 ` + pickSize("--size=8m --fsync=64", "--size=128m --fsync=2048")
-	tools := map[string]struct{ work, check string }{
-		"git": {gitWork(goRepository(t)), gitCheck},
-		"go": {
-			`tar -C ` + self + ` -c go.mod go.sum client cmd internal | tar -x; ` + pickSize("", "GOCACHE=$PWD/cache ") + `go build ./cmd/forkguard`,
-			`./forkguard --help`,
-		},
-		"make": {
-			`tar -C ` + zstd + ` -c . | tar -x --no-same-permissions; chmod -R u+w .
-			make -j4 $(ls ` + pickSize("[de]*.c", "*.[cS]") + ` | sed 's/.$/o/'); ar rcs libzstd.a *.o`,
-			`nm libzstd.a | grep ERR_getErrorString`,
-		},
-		"rsync":  {`rsync -a ` + sources + ` copy`, `test -z "$(rsync -a --checksum --dry-run --itemize-changes ` + sources + ` copy)"`},
-		"fio":    {fio + ` --name=plain; ` + fio + ` --name=mapped --ioengine=mmap`, fio + ` --name=plain --verify_only`},
-		"dbench": {`dbench -D . -t ` + seconds + ` 4 | tee /dev/stderr | grep Throughput`, `true`},
-		"stress-ng": {
-			`stress-ng --temp-path . --timeout ` + seconds + ` --verify --hdd-bytes 16m --fallocate-bytes 16m --iomix-bytes 16m --readahead-bytes 16m ` +
-				`--dentries 64 --dir-dirs 64 $(printf -- '--%s 1 ' ` + pickSize("", "chdir chown copy-file dirdeep dirmany fallocate fcntl filename fpunch getdent iomix locka lockofd readahead seek symlink ") +
-				`access chmod dentry dir flock hdd lockf mknod open rename touch utime xattr)`,
-			`true`,
-		},
-	}
-	other := startMount(t, c.Home("carol"))
-	for mode, user := range map[string]string{"default": "alice", "build": "bob"} {
-		m := startMount(t, c.Home(user), modeFlags[mode]...)
-		for name, tool := range tools {
-			t.Run(mode+"/"+name, func(t *testing.T) {
-				t.Parallel()
-				needTools(t, name)
-				dir := "/" + mode + "-" + name
-				check(t, os.Mkdir(m.dir+dir, 0o755))
-				run(t, m.dir+dir, tool.work+"; sync .")
-				run(t, other.dir+dir, tool.check)
-			})
-		}
-	}
 }
 
 func TestCommandsBesideTheMount(t *testing.T) {
