@@ -36,7 +36,7 @@ func start(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user) {
 	return startAlone(t, nodes)
 }
 
-// startAlone is start for a test that fails if a lock is not renewed in time. No other test takes its CPU.
+// startAlone is start for a test that fails if it is slow, as when a lock is not renewed in time. No other test takes its CPU.
 func startAlone(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user) {
 	cluster = inproc.Start(t, nodes)
 	return cluster, as(t, cluster, "alice"), as(t, cluster, "bob")

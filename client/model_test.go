@@ -131,9 +131,10 @@ func (m model) check(u user, dir string) {
 	}
 }
 
-// Users take turns at random, while clients restart and keys rotate.
+// Users take turns at random, while clients restart and keys rotate. All revocations
+// share the deadline that begins with the test, so no other test takes its CPU.
 func TestAgainstAModel(t *testing.T) {
-	cluster, _, _ := start(t, 3)
+	cluster, alice, _ := startAlone(t, 3)
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	r, m, names := rand.New(rand.NewPCG(seed, 0)), model{}, []string{"alice", "bob", "carol"}
@@ -152,7 +153,6 @@ func TestAgainstAModel(t *testing.T) {
 		}
 		if step%97 == 50 { // between the upload and the save
 			cluster.Enrol(fmt.Sprint("temp", step))
-			alice := as(t, cluster, "alice") // with a deadline for this step alone, like the others
 			alice.ok(alice.Revoke(alice.ctx, fmt.Sprint("temp", step)))
 		}
 		if err := u.try(changes...); !errors.Is(err, want) {

@@ -47,6 +47,9 @@ func crowdIn(t *testing.T, dir string, writers int) (crowd []user) {
 // Only the order in the history counts, so a slow machine changes nothing: once a device
 // has joined the queue, each other one can be ahead of it once.
 func TestWritersOfAProtectedDirectoryTakeTurns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("is about sizes, and takes half a minute of CPU under the race detector")
+	}
 	t.Parallel()
 	const writers, saves = 16, 96
 	crowd := crowdIn(t, "/p", writers)

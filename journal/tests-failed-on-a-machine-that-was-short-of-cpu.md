@@ -32,5 +32,6 @@ Someone else checked these changes, and took the guarded behaviour out of the sy
 - `TestUsersAreAskedAgainUntilABreakIsConfirmed` fails if users are asked only once, or once the break is confirmed. It now also demands the first two questions within half a second.
 - By reading, the others are as strict as before. The reads that wait for no seal are only a means, the tests that `-short` skips run in CI's plain pass, and the test of the nodes' calls now demands a refusal where any error did.
 - `TestAgainstAModel` spends 22 seconds in ten revocations, each of which outlasts a term by design, and the rest on its thousand steps.
-  Each step had a deadline of its own, but the revocations shared one that began with the test. Now they have their own too.
+  Each step has a deadline of its own, but the revocations share one that begins with the test. For a while each had its own, which was looser.
+  The shared one is back, and the test now runs alone.
 - `TestNodesThatRestartOftenFreeBlocks` was slow [for a reason in the nodes](rounds-waited-for-a-checkpoint-by-chance.md).

@@ -290,3 +290,42 @@ func TestOneAuthorCannotSwellTheFloors(t *testing.T) {
 		t.Errorf("%d floors wait", len(b.Floors))
 	}
 }
+
+func TestEachCopyOfAHomeKeepsItsOwnFloorsWhenManyWait(t *testing.T) {
+	s, a, b, m := newScene(t), team.Client(alice), team.Client(bob), team.Client(mallory)
+	for range 256 {
+		s.Order(nil)
+		s.sync(a)
+		fx.Must(compare(b, a.Note(fs)))
+	}
+	s.work(m, 1)
+	for i := range 4 {
+		m.Copy = format.CopyID{byte(i)}
+		fx.Must(compare(b, m.Note(fs)))
+	}
+	for i := range 4 {
+		ofCopy := func(f verify.Note) bool { return f.Author == m.Note(fs).Author && f.Copy == format.CopyID{byte(i)} }
+		if !slices.ContainsFunc(b.Floors, ofCopy) {
+			t.Errorf("the note of copy %d is gone", i)
+		}
+	}
+}
+
+// A note's signature does not cover its resumption, so whoever passes it on can leave that out.
+func TestANoteThatCameWithoutItsResumptionIsTakenAgainWithIt(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.work(b, 1)
+	settings := team.Policy.Settings
+	settings.Generation++
+	s.amend(a, format.Edits{Settings: &settings})
+	s.do(a, seal)
+	bare := a.Note(fs)
+	bare.Resumption = nil
+	whole := *bare
+	whole.Resumption = founded().amended(alice, format.Edits{Settings: &settings}).chain[1:]
+	fx.Must(b.Compare(fs, b.Policy.Nodes, bare))
+	fx.Must(b.Compare(fs, b.Policy.Nodes, &whole))
+	if len(b.Binding(b.Floors)) != 1 {
+		t.Errorf("%d floors bind", len(b.Binding(b.Floors)))
+	}
+}
