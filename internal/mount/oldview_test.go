@@ -85,3 +85,13 @@ func TestAFileIsCreatedThroughASymlinkThatAStaleViewShowsAsADirectory(t *testing
 	write(t, stale+"/dir/f", "text")
 	wantFile(t, other+"/moved/f", "text")
 }
+
+// The kernel does nothing for a rename between two names of one file.
+func TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget(t *testing.T) {
+	t.Parallel()
+	stale, other := staleAfter(t, `printf old >next; ln next current`)
+	wantFile(t, stale+"/next", "old")
+	run(t, other, `rm next; printf new >next`)
+	check(t, syscall.Rename(stale+"/next", stale+"/current"))
+	wantFile(t, other+"/current", "new")
+}

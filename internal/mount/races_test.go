@@ -194,3 +194,15 @@ func TestAWriteWithNoAppendGoesToTheStartOfAFileThatItsOpenHasEmptied(t *testing
 	b.write(in, "count=1") // Only RWF_NOAPPEND can give it the offset 0.
 	b.wantSaved(in, "/lock", "count=1;record;")
 }
+
+func TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/lock", []byte("theirs"))
+	b.check(err)
+	b.fs.TempDir = "/dev/null" // as if the home were full
+	if _, status := b.fs.Write(nil, in, make([]byte, 2*draftMemory)); status.Ok() {
+		t.Fatal("the write has succeeded")
+	}
+	b.wantSaved(in, "/lock", "theirs")
+}

@@ -20,14 +20,18 @@ import (
 
 // mayMisdirect reports whether a stale view's entry could lead a change to another file than
 // the one at its path. The kernel follows a symlink by itself. And changes to an open file follow
-// it when it is moved, as the kernel does not say whether they came by path.
+// it when it is moved, as the kernel does not say whether they came by path. It also skips a rename
+// between two names that it takes for links to one file.
 func (f *fileSystem) mayMisdirect(info *client.Info) bool {
 	if f.snapshot == nil || f.At != nil || info.IsDir() {
 		return false
 	}
+	if info.Mode&fs.ModeSymlink != 0 || info.IsLinked() {
+		return true
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return info.Mode&fs.ModeSymlink != 0 || slices.ContainsFunc(f.nodesOf(info), func(n *node) bool { return n.opens > 0 })
+	return slices.ContainsFunc(f.nodesOf(info), func(n *node) bool { return n.opens > 0 })
 }
 
 // confirmEntry returns what a stale view has shown, if that file is still at its path.

@@ -1,0 +1,11 @@
+# A failed write undid another machine's save
+
+**How it showed.** A program's only `write` failed, because the home was full. Its `close` then saved the version that it had opened, over a newer one from another machine.
+
+**Cause.** The draft was marked as one that replaces the whole file before the write was tried.
+
+**Fix** (`write` in `internal/mount/file.go`). It is marked only once the write has succeeded.
+
+**Test.** `TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine` in `internal/mount`.
+
+**Cost.** None.
