@@ -83,3 +83,21 @@ func TestAnEndorsementOfAnEarlierGenerationShowsAForkOnlyUnderAnotherPolicy(t *t
 		}
 	}
 }
+
+func TestOnlyADeviceThatLacksAnEndorsementUsesANoteThatRestsOnARevokedKey(t *testing.T) {
+	twoAdmins := founded().withOffice(alice, mallory, true)
+	revoked := twoAdmins.without(alice, mallory)
+	for _, lacks := range []bool{false, true} {
+		s := newScene(t)
+		s.Order(nil)
+		note := twoAdmins.withNode(mallory, newNodeKey).note(s, oscar)
+		note.Endorsements = nil
+		reader := team.Client(bob)
+		reader.Policy = revoked.policy
+		reader.Endorsements = newScene(t).hearOfNode(lacks).Endorsements
+		_, err := reader.Compare(fs, reader.Policy.Nodes, note)
+		if lacks != (len(reader.Floors) == 1) {
+			t.Errorf("with the endorsement lacking (%v), there are %d floors: %v", lacks, len(reader.Floors), err)
+		}
+	}
+}

@@ -329,3 +329,18 @@ func TestANoteThatCameWithoutItsResumptionIsTakenAgainWithIt(t *testing.T) {
 		t.Errorf("%d floors bind", len(b.Binding(b.Floors)))
 	}
 }
+
+func TestANoteOfALaterGenerationIsNeverConsistentWithoutAServer(t *testing.T) {
+	s := newScene(t)
+	a := copyOf(team.Client(alice))
+	b := copyOf(team.Client(bob))
+	s.work(b, 1)
+	s.work(a, 1)
+	settings := team.Policy.Settings
+	settings.Generation++
+	s.amend(a, format.Edits{Settings: &settings})
+	s.work(a, 1)
+	if verdict, err := compare(b, a.Note(fs)); verdict != verify.Unproven || err != nil {
+		t.Errorf("the verdict is %v: %v", verdict, err)
+	}
+}
