@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
@@ -32,6 +33,9 @@ type loader struct {
 	ledger *Ledger
 	busy   chan struct{} // a place for each goroutine
 	mu     sync.Mutex    // for the ledger's tallies
+	// failure is a directory that could not be read, after which no more are tried. Pebble searches
+	// a rotten block for its flipped bit at every read, and one block can hold hundreds of directories.
+	failure atomic.Pointer[error]
 }
 
 func newLoader(l *Ledger) *loader {
@@ -39,9 +43,16 @@ func newLoader(l *Ledger) *loader {
 }
 
 func (ld *loader) dir(dir format.Stamp, want format.Hash) (*tree.Node, error) {
+	if failure := ld.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	s, err := ld.ledger.readDir(dir, math.MaxUint64)
+	if err != nil {
+		ld.failure.Store(new(err))
+		return nil, err
+	}
 	room := tree.Borrow()
 	defer room.Release()
-	s, err := ld.ledger.readDir(dir, math.MaxUint64)
 	ld.mu.Lock()
 	ld.ledger.tallies[dir] = s.tally
 	ld.mu.Unlock()

@@ -119,7 +119,7 @@ type Options struct {
 	// A write that finds the disk full waits for room until Closing is closed.
 	// Then, or at once if Closing is nil, it ends the process with a message.
 	Closing <-chan struct{}
-	// KnownDamaged stops compactions, which would run into the damage again and again.
+	// KnownDamaged stops compactions and the statistics for them, which would run into the damage again and again.
 	KnownDamaged bool
 	// Upgrade marks a ledger of an earlier version at once, so that such programs keep away from the log beside it.
 	Upgrade bool
@@ -145,6 +145,7 @@ func openDB(o Options, damaged func(error) error) (*pebble.DB, error) {
 		EventListener:         &pebble.EventListener{DataCorruption: func(i pebble.DataCorruptionInfo) { damaged(i.Details) }},
 	}
 	options.DisableAutomaticCompactions = o.KnownDamaged
+	options.DisableTableStats = o.KnownDamaged
 	// Hashes and ciphertext do not compress, but many are repeated: paths, and views.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Levels[0].BlockSize = 16 << 10
@@ -282,14 +283,16 @@ func (l *Ledger) load(founding *state.Policy, m *meta) error {
 		row := subtreeRow{first: count - min(count, loadedSubtrees)}
 		row.hashes = make([]format.Hash, count-row.first)
 		for i := range row.hashes {
-			err = cmp.Or(err, l.get(key(keySubtree, uint64(level), row.first+uint64(i)), &row.hashes[i]))
+			if err := l.get(key(keySubtree, uint64(level), row.first+uint64(i)), &row.hashes[i]); err != nil {
+				return err
+			}
 		}
 		l.subtrees = append(l.subtrees, row)
 	}
 	l.recent, l.firstWhole, l.saved = []*Epoch{tip}, tip.Header.Number, tip
 	l.index, l.savedIndex, l.savedVouches = m.Index, m.Index, &m.Vouches
 	l.vouches.Store(l.savedVouches)
-	return err
+	return nil
 }
 
 // vectorBefore returns the last checkpoint of at most a size, and its vector.
