@@ -46,11 +46,11 @@ Killing a restore of the old backup showed that [an interrupted restore served a
 | A device that sends its hello after its revocation gets a session. A block connection outlives a snapshot and a revocation. | Both were true, and are [fixed](the-removed-kept-their-connections.md). |
 | A save that follows a rival is proposed again and again. | Reproduced: a session that read nothing made 2,000 epochs a second. It is [fixed](a-save-that-could-never-apply-was-proposed-without-end.md). |
 | Links of protected directories grow a full tree. | True by reading, and [fixed](links-grew-a-full-tree.md). |
-| Seals never wait for the ration. | True by reading, and meant: no result is given out without one. Whether a flood of them can starve a device was not run again. |
-| A huge old directory counts as a quarter of the cache. | True by reading. Each old checkpoint that is open can hold four such listings. Its memory was not measured. |
+| Seals never wait for the ration. | Reproduced: a flood starved a device on a slow link. It is [fixed](a-flood-of-seals-starved-a-replaying-device.md). |
+| A huge old directory counts as a quarter of the cache. | Reproduced: small reads held nine times the directory's size. It is [partly fixed](old-states-each-kept-a-copy-of-a-huge-directory.md). |
 | A saved amendment can be reported as failed when the slow lane lets go of its mutex. | No longer, by reading: `attempt` finishes the update before that. |
 | A founder's home is pinned although the genesis could not be written. | True, and [fixed](a-failed-found-could-not-be-repeated.md). |
-| An amendment with megabytes of grants times out on a slow line. | Not run. |
+| An amendment with megabytes of grants times out on a slow line. | Refuted. A revocation with 30,000 grants, which take 2.6 MB, was saved in 24 s over an uplink of 250 KB a second, and in 47 s over one of 70 KB. |
 
 ## Attacking the second round of fixes
 
@@ -76,7 +76,7 @@ On a mount `mv` copies a linked file or its tree whole. As between any two file 
 
 **Meanwhile.** After a revocation that fails over appointees, they read everything that their rights allow, under the new keys too. Repeating the command replaces the keys again, so an interruption costs nothing.
 
-**Buried hard links** [stay open](former-readers-and-hard-links.md), and no code was written for them. A bound on the summed depth of a file's names would have to be near 1,300 levels, given 8 KB of attributes and a crafted trie at each.
+**Buried hard links** [stay open](former-readers-and-hard-links.md). A bound on the summed depth of a file's names would have to be near 1,300 levels, given 8 KB of attributes and a crafted trie at each.
 That would refuse 512 honest names three levels down, and every move of a directory would have to visit each linked file in it. A write that leaves out the names it cannot reach would make one file show two contents.
 
 **Changed tests.** `TestWhatWasSavedUnderAKeyThatWasKeptFromAdministratorsStaysReadableToItsWriter` was said to be covered by a test that saves under no such key. Its demand is back.

@@ -3,6 +3,7 @@ package front
 import (
 	"time"
 
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/ledger"
 )
 
@@ -27,6 +28,11 @@ const (
 	// While such a device lags, the rates are divided by up to this. That leaves every
 	// user a floor, whatever a device pretends.
 	maxSlowdown = 32
+
+	// A device cannot read or renew without seals, so it gets one this often even while
+	// its user is over the ration, and may be sealBurst ahead of that.
+	sealInterval = 20 * time.Millisecond
+	sealBurst    = time.Second
 )
 
 // chargeReplay takes an epoch's structures out of their users' buckets. The front's mutex is held.
@@ -58,4 +64,18 @@ func replayTime(bytes, cost int) time.Duration {
 func (f *Front) overRation(s *share, burst time.Duration, now time.Time) bool {
 	used := s.refilledAt.Sub(now)
 	return used > replayBurst || used > burst && now.Before(f.replayingUntil)
+}
+
+// takeSeal reports whether a device whose user must wait may have one more seal, and
+// counts it if so. The front's mutex is held.
+func (s *share) takeSeal(device format.DeviceID, now time.Time) bool {
+	ahead := max(s.sealsPaidAt[device].Sub(now), 0)
+	if ahead > sealBurst {
+		return false
+	}
+	if s.sealsPaidAt == nil {
+		s.sealsPaidAt = map[format.DeviceID]time.Time{}
+	}
+	s.sealsPaidAt[device] = now.Add(ahead + sealInterval)
+	return true
 }

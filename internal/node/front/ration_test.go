@@ -48,6 +48,35 @@ func TestAUserWhoAddsTooMuchToTheHistoryWaits(t *testing.T) {
 	}
 }
 
+func TestAFloodOfSealsWaitsForTheRation(t *testing.T) {
+	f := bareFront()
+	flooder := f.sessionOf(1)
+	flooder.share.refilledAt = time.Now().Add(time.Hour)
+	began := time.Now()
+	passed := 0
+	for range 10_000 {
+		flooder.saves = []*save{saveOf(flooder, format.OpSeal, 1)}
+		flooder.release()
+		if flooder.saves[0].released {
+			passed++
+		} else if !flooder.throttled {
+			t.Fatal("a seal that waits will not be looked at again")
+		}
+	}
+	most := int((sealBurst+time.Since(began))/sealInterval) + 1
+	if passed < int(sealBurst/sealInterval) || passed > most {
+		t.Errorf("%d seals passed, and at most %d may", passed, most)
+	}
+
+	sibling := f.sessionOf(1)
+	sibling.device = flooder.device + 1
+	sibling.saves = []*save{saveOf(sibling, format.OpSeal, 1)}
+	sibling.release()
+	if !sibling.saves[0].released {
+		t.Error("the seal of the user's other device waits")
+	}
+}
+
 func TestASessionWithHoldsHasSomeCreditWhileADeviceLags(t *testing.T) {
 	for debt, passes := range map[time.Duration]bool{replayBurst / 2: true, 2 * replayBurst: false} {
 		f := bareFront()

@@ -213,8 +213,10 @@ func (s *session) release() {
 		if v.released {
 			continue
 		}
-		if !v.entry.Structure.IsLight() && s.mustWait() {
-			s.throttled = true
+		if s.mustWait() {
+			s.throttled = !v.entry.Structure.IsLight() || !s.share.takeSeal(s.device, time.Now())
+		}
+		if s.throttled {
 			return
 		}
 		if !s.mayRelease(v) {

@@ -58,6 +58,8 @@ type share struct {
 	paidAt        time.Time // when its heavy updates will have been within its part of the time
 	// refilledAt is when its bucket for the history will be full again: see ration.go.
 	refilledAt time.Time
+	// sealsPaidAt is the same for the seals that each of its devices gets beyond that.
+	sealsPaidAt map[format.DeviceID]time.Time
 	// allowedAt is when its allowance will have covered what it took of the disks' reserve: see reserve.go.
 	allowedAt time.Time
 }

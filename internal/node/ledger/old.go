@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/tree"
@@ -27,6 +28,8 @@ type oldDirs struct {
 	opening  sync.Mutex
 	outlines bounded[*tree.Node]
 	listings bounded[[]item]
+	// isHuge says that it has read a listing of more than maxListed.
+	isHuge atomic.Bool
 }
 
 // A bounded map is emptied when its values weigh too much. None counts for more than
@@ -51,6 +54,9 @@ func (o *oldDirs) items(dir format.Stamp) ([]item, error) {
 	s, err := o.readDir(dir, o.size)
 	if err == nil {
 		o.listings.put(dir, s.items, s.stored+8<<10, maxListed)
+	}
+	if s.stored > maxListed {
+		o.isHuge.Store(true)
 	}
 	return s.items, err
 }

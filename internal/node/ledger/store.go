@@ -325,7 +325,7 @@ func (l *Ledger) checkpointBefore(size uint64) (*View, error) {
 		Files: tree.Stub(h.Files, disk, uint64(rootDir)), Registry: tree.Stub(h.Registry, disk, uint64(registryDir)),
 		Vector: vector, Policy: policy,
 	}
-	return &View{Header: h, State: s}, err
+	return &View{Header: h, State: s, disk: disk}, err
 }
 
 func (l *Ledger) get(k []byte, v codec.Value) error {

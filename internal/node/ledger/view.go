@@ -17,6 +17,7 @@ type View struct {
 	*state.State
 	version *forest.Version // nil for an old one
 	work    int             // applied since that checkpoint: it stands for the memory held
+	disk    *oldDirs        // nil unless it grew from a checkpoint
 }
 
 // Stat returns the entry at a path after a recent epoch, without its secrets, or
@@ -104,7 +105,7 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
-	return &View{Header: e.Header, State: &after, work: v.work + work}, nil
+	return &View{Header: e.Header, State: &after, work: v.work + work, disk: v.disk}, nil
 }
 
 // Replay returns what a client needs to replay an epoch after the genesis.

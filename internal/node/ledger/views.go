@@ -54,7 +54,7 @@ func (vs *views) keep(v, from *View) {
 		vs.used = append(vs.used, keptView{v, time.Now()})
 	}
 	for i, work := len(vs.used)-3, 0; i >= 0; i-- {
-		if work+vs.used[i].work > sharedWork {
+		if work+vs.used[i].work > sharedWork || vs.used[i].holdsHugeDir() {
 			vs.used = slices.Delete(vs.used, i, i+1)
 		} else {
 			work += vs.used[i].work
@@ -62,6 +62,8 @@ func (vs *views) keep(v, from *View) {
 	}
 	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
 }
+
+func (v *View) holdsHugeDir() bool { return v.disk != nil && v.disk.isHuge.Load() }
 
 // age forgets those that nobody has used for a while.
 func (vs *views) age() {
