@@ -24,6 +24,8 @@ Two doubts about the reserve were reproduced later, and fixed: [turns lapsed at 
 
 Two more were reproduced and fixed [later](reviewing-the-nodes-again.md): a refill that excused a silent node, and a round of repair that passed over an unreadable pack.
 
+Every suspicion about storage has since been run: see [the table](reviewing-the-nodes-again.md#doubts-and-suspicions).
+
 ## Changed tests
 
 - The helper `keep` and `TestWhenS3IsDownSavesFailClearlyAndNothingIsLost` demand what they did before.

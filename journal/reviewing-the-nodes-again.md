@@ -23,16 +23,16 @@ By reading, a node could close its ledger under a backup that it was still sendi
 | A refill excuses one silent node. | [Reproduced, and fixed](an-emptied-disk-was-ready-too-soon.md) for an emptied disk. |
 | A round of repair passes over an unreadable pack. | [Reproduced, and fixed.](an-unreadable-pack-counted-as-handed-over.md) |
 | A long check of blocks delays renewals. | [Reproduced, and fixed](a-long-check-cost-a-holder-its-lock.md) for locks. |
-| A flood stalls devices on fast links through their spot checks. | [Reproduced with a bulk load, and fixed.](a-bulk-load-stalled-on-its-spot-checks.md) The one flood that showed it was not repeated. |
-| Three nodes that are added at once lose small files, and so does a stand-in after a power cut. | The first was reproduced, and [the fix](small-files-lost-with-their-owners.md) has every node keep such a block until two have confirmed it, which covers the second. |
+| A flood stalls devices on fast links through their spot checks. | [Reproduced with a bulk load, and fixed.](a-bulk-load-stalled-on-its-spot-checks.md) Refuted for a flood since that fix, in one run by hand: in 100 s of one user's heaviest updates on three busy nodes, two devices of another user made 4,000 spot checks and never stalled. |
+| Three nodes that are added at once lose small files, and so does a stand-in after a power cut. | [Both reproduced, and fixed.](small-files-lost-with-their-owners.md) The second is `TestStandInsThatLosePowerWriteTheirBlocksAgain`, which fails with that fix taken out. |
 | A long snapshot never catches up. | [Reproduced earlier, and fixed.](a-long-snapshot-never-caught-up.md) |
 | A paused sweeper deletes a live block in S3, and a single node with an empty disk sweeps the bucket. | Reproduced earlier, and fixed: `TestAPausedSweepSparesABlockThatWasUsedMeanwhile`, and [the bucket's records](a-bucket-swept-by-another-history.md). |
 | A founder with a damaged ledger does not start, and donors give up their ledgers in turn. | [Reproduced earlier, and fixed.](every-node-gave-up-its-ledger.md) Nothing scrubs a ledger. |
-| A restore writes to its backup. | [Reproduced earlier, and fixed.](a-restore-wrote-to-its-backup.md) |
+| A restore writes to its backup, so that several nodes cannot restore at once. | [Reproduced earlier, and fixed.](a-restore-wrote-to-its-backup.md) |
 | A node's folder that runs twice votes twice, and nodes do not compare their geneses. | [Reproduced earlier, and fixed](a-node-voted-as-another.md), the second with `node-with-another-genesis-spoils-the-history`. |
 | A failed sync of the log leaves a hole. | [Reproduced earlier, and fixed.](damage-to-old-records-lost-new-ones.md) |
 | `node remove` of nodes that are down loses blocks. | [Reproduced earlier, and fixed.](nodes-were-removed-with-the-only-copies.md) |
-| A device that knows only removed nodes gets no answer, and no page says what to do. | [A new invitation brings the new nodes](a-wiped-node-lost-its-peers.md), and [people.md](../docs/people.md) now says so. |
+| A device that knows only removed nodes gets no answer, and no page says what to do. | [Reproduced, and fixed](a-wiped-node-lost-its-peers.md): a new invitation brings the new nodes (`new-invitation-brings-no-new-servers`), and [people.md](../docs/people.md) says so. |
 | A link of the log that is cut while a send blocks waits for TCP's own retries. | [Reproduced, and fixed.](a-slow-handshake-kept-nodes-apart.md) |
 
 ## The runbooks
@@ -65,9 +65,20 @@ Someone else then attacked the fixes above, the patching of snapshots, and the r
 - The tests of the refill, the unreadable pack, the lock and the witnesses fail with their fixes taken out.
 
 **Held, by reading only.** Only a member can ask for a patch, and each wait for one is bounded. A check gives a hostile holder no more than renewing would, a dead node's word lasts one term, and the state alone
-decides who holds a lock. The witnesses are bounded in bytes and age, and come from the walk that applied the epoch. With S3, a pack that stays unreadable fails the round too. A device's order of nodes reaches them all.
+decides who holds a lock. The witnesses are bounded in bytes and age, and come from the walk that applied the epoch. With S3, a pack that stays unreadable fails the round too; one that fails only once [did not, and now does](an-unreadable-pack-counted-as-handed-over.md). A device's order of nodes reaches them all.
 
 **Fixed later.** [Damage to every node's own checkpoints.](every-node-gave-up-its-ledger.md#damage-to-a-nodes-own-checkpoints)
 
 **Changed tests.** Those in `blocks`, `collect`, `inproc` and `damage_test.go`, and `wiped-founder-never-rejoins`, demand what they did before.
 The new `TestANodeThatIsDownWheneverARoundIsDueFreesBlocks` still fails if a node forgets when its last round was.
+
+## A third reading
+
+| fix or test | verdict |
+| --- | --- |
+| [The backup's retry](a-backup-gave-up-during-an-election.md) | Broken by a donor that dies halfway, and fixed. |
+| [A cut-off node and uploads](a-cut-off-node-held-up-large-saves.md) | Held, by reading. Such a node still calls a block unsound, but that only has it sent again. The cost on slow links stands. |
+| The wait in `TestARoundThatCannotListAPackRefillsNobody` | Stricter than before, when two empty requests could pass for equal. The test passed 20 runs. It failed 20 of 20 with its fix taken out, and again with only the refusal of the request taken out. |
+| A refill that took minutes | [Reproduced, and fixed.](a-replaying-node-barely-gained-on-the-log.md) |
+
+The order of confirmations, syncs, compactions and checkpoints was read once more for a way to lose a block. None was found.

@@ -84,3 +84,29 @@ func TestCarriedBlocksOutliveOwnersThatCannotWriteThem(t *testing.T) {
 		t.Fatal("a block is on fewer than two disks")
 	}
 }
+
+// Two nodes stand in for three that are down, and lose power before their checkpoints. When they
+// apply the entry again the three are back, but have skipped it by a snapshot.
+func TestStandInsThatLosePowerWriteTheirBlocksAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	blocks, names := someBlocks(200, 100)
+	standIns := c.nodes[:2]
+	away := c.nodes[2:]
+	for _, n := range away {
+		c.stop(n)
+	}
+	for _, n := range standIns {
+		c.eventually("a node knows that three are down", func() bool { return n.down() == len(away) })
+		n.Keep(1, blocks)
+	}
+	c.cutPower(standIns...)
+	for _, n := range slices.Concat(away, standIns) {
+		c.start(n)
+	}
+	for _, n := range standIns {
+		c.eventually("a node knows that all are back", func() bool { return n.down() == 0 })
+	}
+	c.keep(1, blocks, standIns...)
+	c.settles(names)
+}
