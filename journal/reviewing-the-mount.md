@@ -39,11 +39,11 @@ A second reader attacked `withdraw.go`, `search.go` and the watchdog, tried the 
 | `link` is not guarded after a deferred write has failed | true, and [fixed](writeback-mishandled-what-it-could-not-save.md) |
 | `restore` changes an inode number | true, and [fixed](restore-changed-an-inode-number.md) |
 | `RWF_NOAPPEND` is ignored | true, and [partly fixed](a-write-with-noappend-is-appended.md) |
-| A change is queued just after the queue has ended | no longer possible, by reading: `Close` first stops deferring, under the lock that adding takes |
-| A killed mount hangs while it has the kernel drop pages | not tried, as this kernel lets that wait be killed. The watchdog's abort would end it |
-| With `--stale`, a mapped file splits after renames and evictions | not tried again. It looked like [the split](one-open-file-became-two.md) that is fixed, and files are now found by their ID |
-| A distant machine may never get a busy lock | true, by reading: waiters poll, and there is no queue. No order among waiters is promised. Not measured |
-| A mount's process ended with no output, twice | not seen again. A panic prints, so a kill from outside is likely |
+| A change is queued just after the queue has ended | refuted: in 60 stops at random moments under four writers, none hung or failed, and all 12,083 confirmed entries were saved |
+| A killed mount hangs while it has the kernel drop pages | refuted on Linux 7.3: killed three times with a thread in that very wait, it ended within 0.02 s. No older kernel was at hand |
+| With `--stale`, a mapped file splits after renames and evictions | refuted: none of 240 did, with and without `--writeback`, each through three renames of its directories and three evictions |
+| A distant machine may never get a busy lock | true, and [not fixed](#a-busy-lock-has-no-queue) |
+| A mount's process ended with no output, twice | refuted as far as running can: three busy mounts outlived 28 rounds of killed, paused and cut-off nodes, 8 of which killed all nodes, and then exited with 0 |
 
 ## Held when run
 
@@ -94,8 +94,37 @@ It attacked the turn, the genealogy, the bounds on the kernel's size, and the se
 - Honest files stay far from the bound on an edit's leaves. A leaf has at least 768 KiB but at the end of a rewritten stretch, an append cuts a short last one anew, and a hole's have 4 MiB.
 - The tests of orphans fail by chance only if a mount gets no CPU during some thousands of forks.
 
-**Doubts, not reproduced.** If the kernel evicts an inode between a write and its handling of an earlier lookup's answer, its size is below the bounds, and an append could overwrite.
+**Doubts.** That an append could overwrite after the kernel has evicted an inode was true, and is [fixed](an-append-overwrote-lines-after-an-eviction.md).
 Another doubt was reproduced, and is [fixed](a-file-that-was-linked-during-its-removal-lost-writes.md): a file that was linked during its removal still lost its writes if the search after the removal failed.
 
 **Changed tests.** The two that were marked assert what they did. The mount's parallel tests only start later. The first reproduction of [the late lease](a-stale-mount-acted-on-an-old-view.md)
 does stop at the other machine's `mkdir`. With `seal auto` it passes, and fails without the fix, as its replacement did ten times in ten.
+
+## A fourth reading
+
+It attacked `--stale`, new files and the bounds on the kernel's size, and tried the three open bugs again.
+
+| what went wrong | state |
+| --- | --- |
+| [A stale view led changes and locks to the wrong file](a-stale-view-led-changes-to-the-wrong-file.md), in six ways | fixed |
+| [Appends to a new file replaced those of another machine](appends-to-a-new-file-replaced-another-machines.md) | fixed |
+| [An append overwrote lines after an eviction](an-append-overwrote-lines-after-an-eviction.md) | fixed |
+| [A failed write undid another machine's save](a-failed-write-undid-another-machines-save.md) | fixed |
+| [A second try appended twice where the mount may not trace](a-second-try-on-one-descriptor-appended-twice.md) | fixed |
+| [An orphan was not fenced where Linux tells of no forks](an-orphan-without-the-descriptor-is-not-fenced.md) | fixed for those that are started after the lock is taken |
+| [A write with `RWF_NOAPPEND` was appended](a-write-with-noappend-is-appended.md) | fixed for `io_submit` |
+
+**Held when run.**
+
+- pjdfstest (8,798 cases), fsx (3 seeds of 3,000 operations) and fsstress (4 processes of 1,500), by default and with `--writeback`. Another machine saw the same files.
+- Three mounts (default, `--stale`, and that with `--writeback`) appended to logs that they kept creating, and counted under a lock file that they kept removing, beside reads, changes of attributes and evictions.
+  They did so in an open directory and a protected one, with and without faults of nodes. Every confirmed line arrived once, and no count was lost.
+
+**By reading only.** No byte rests on the turn, on the nodes' filling of epochs for a silent writer, or on the genealogy's sweep.
+Under `--stale`, modes and owners are checked against the view, so a `chmod` elsewhere refuses a removal late.
+
+### A busy lock has no queue
+
+Waiters poll. One machine held a `flock` for 0.2 s at a time, and asked again at once. Another, 40 ms away, did not get it within 15 s, twice. With turns of 0.02 s it needed 2 and 4 s.
+No order among waiters is promised, and nothing is lost. A fair lock needs a queue in the verified state. A second lock that waiters take, as with the turn, would
+delay all other ranges of a file for as long as one range is waited for. Neither was built.
