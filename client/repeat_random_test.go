@@ -176,6 +176,10 @@ func (m model) count(text string) (names int) {
 	return names
 }
 
+func hasStep(steps []string, prefix string) bool {
+	return slices.ContainsFunc(steps, func(step string) bool { return strings.HasPrefix(step, prefix) })
+}
+
 func isCommon(text string) bool { return len(text) == 1 }
 
 // play takes the steps, drops those that are refused, and says what has been lost.
@@ -216,7 +220,6 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 	dave.saveAgain()
 	final, left := dave.texts("/docs"), must(dave.CutOff())
 
-	hasGap := slices.ContainsFunc(h.cut, func(step string) bool { return strings.HasPrefix(step, "unrecorded") })
 	isLeft := func(text string) bool {
 		if slices.ContainsFunc(h.cut, func(step string) bool {
 			return strings.HasPrefix(step, "unrecorded") && strings.HasSuffix(step, " "+text)
@@ -251,8 +254,9 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 			}
 		}
 	}
-	lostPower := slices.ContainsFunc(h.stops, func(stop string) bool { return strings.HasPrefix(stop, "power") })
-	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !lostPower && !hasGap
+	// A tree's removal is left by one run, and the next drops it if that tree has moved since.
+	isInexact := hasStep(h.stops, "power") || hasStep(h.cut, "unrecorded") || hasStep(h.cut, "rm-r")
+	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact
 	named := maps.Clone(final)
 	maps.DeleteFunc(named, func(name, _ string) bool { return strings.Contains(name, ".cut-off") })
 	if complaint == "" && undisturbed && len(left) == 0 && !maps.Equal(named, daves[0]) {

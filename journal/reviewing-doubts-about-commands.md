@@ -15,13 +15,13 @@ Somebody who wrote none of the fixes went through what earlier readers had suspe
 | A `found` that cannot write the genesis cannot be repeated | real, [fixed](a-failed-found-could-not-be-repeated.md) |
 | A shortened retention turns a fast clock into tampering | real, [fixed](a-shortened-retention-turned-a-fast-clock-into-tampering.md) |
 | Backdated updates defeat `--timeout` | real, and [open](backdated-updates-defeat-a-timeout.md) |
-| Archive calls can pin several huge old directories | true by reading, and bounded: each of the two caches holds four at most. Not run |
-| Seals never wait for the ration | true, and meant. An earlier reader's 4,600 a second delayed a device by 7 s, and did not starve it. Not run again |
-| An amendment with megabytes of grants never gets through a slow line | refuted by reading: [the time for a large frame](a-slow-line-stopped-a-device.md) goes by its size, grants included |
+| Archive calls can pin several huge old directories | reproduced, [partly fixed](old-states-each-kept-a-copy-of-a-huge-directory.md) |
+| Seals never wait for the ration | a flood was reproduced, and starved a device; [fixed](a-flood-of-seals-starved-a-replaying-device.md) |
+| An amendment with megabytes of grants never gets through a slow line | refuted. A revocation with 400 devices and 60 zones sent 2.6 MB on 1 Mbit/s in 29 s, and never went more than 6 s without progress |
 | A void for an early break of a lease is not retried | such an update is now [left out and not void](saves-were-void-behind-an-old-lease.md) |
 
-These had been fixed already, as a reading of the code shows: a saved update reported as failed, `put -` to a directory's name, `get` with no sync, the kind of error for a damaged journal,
-the advice after a cut-off `rm -r`, and a revoked device's late session and its connection for blocks. Counters that were used twice [have their own entry](saving-again-trusts-a-counter-that-was-used-twice.md).
+These had been fixed already, and their reproductions or tests pass: a saved update reported as failed, `put -` to a directory's name, `get` with no sync, the kind of error for a damaged journal,
+and a revoked device's late session and its connection for blocks. The advice after a cut-off `rm -r` now warns of later saves. Counters that were used twice [have their own entry](saving-again-trusts-a-counter-that-was-used-twice.md).
 
 ## Attacking those fixes
 
@@ -31,7 +31,7 @@ Somebody else then tried to break them, and the fixes that [fuzzing the commands
 | --- | --- |
 | [A node's dates made a device forget when it had seen epochs made](a-nodes-dates-crowded-out-a-devices-sightings.md). The fix for a fast clock brought this in. | fixed |
 | [Backdated updates defeat `--timeout`](backdated-updates-defeat-a-timeout.md) | reproduced, open |
-| [A user's own symlink is taken for its fetched copy](own-symlink-is-taken-for-its-fetched-copy.md) | open |
+| [A user's own symlink is taken for its fetched copy](own-symlink-is-taken-for-its-fetched-copy.md) | fixed for links that the device has saved itself |
 
 **Held when run.**
 
