@@ -291,7 +291,15 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a link whose removal is not recorded": {
 			common: "write keep 0; ln keep f", daveCut: "unrecorded rm f; write f one; write keep two",
-			want: "f.cut-off=0 f=one keep.cut-off=0 keep=two",
+			want: "f.cut-off=0 f=two keep.cut-off=one keep=two",
+		},
+		"a link that still holds after a gap": {
+			common: "write keep 0; ln keep f", daveCut: "unrecorded mkdir d; write f one; write f two",
+			want: "f.cut-off=0 f=two keep=two",
+		},
+		"a link that is not recorded": {
+			common: "write f 0", daveCut: "unrecorded ln f keep; write f one; symlink f target",
+			want: "f.cut-off-2=one f.cut-off=0 f=target",
 		},
 		"a link that a colleague had removed": {
 			common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f one; write keep two",

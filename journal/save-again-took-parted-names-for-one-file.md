@@ -12,10 +12,11 @@ The reverse happened too. If his `ln keep g` was left, his write of `g` reached 
 
 **The cause.** It tracked which names were links only through the renames and removals in its list. But a symlink that replaces a file, or the reverse, is a new file too, and the list may lack a removal.
 
-**The fix** (`client/repeat.go`). A change of kind counts as a new file. Where nothing shows which kind was there, and after any gap in the record, no name is sure to be a link. After a change that was left, any name may have been one.
+**The fix** (`client/repeat.go`). A change of kind counts as a new file. Where nothing shows which kind was there, the name is not sure to be a link. After a gap or a change that was left, any name may have been one.
 And a write through a link keeps, as `NAME.cut-off`, a version that the device had saved through another name.
+A first fix wrote through no link after a gap. The recorder showed that this left other names with old contents, though the gap had hidden nothing, so it was undone.
 
-**The tests.** Six cases of `TestSavingAgainLosesNobodysWork`, and `TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames`. `TestSavingAgainLosesNothingInRandomHistories` found most of them. It mixes links, symlinks, copies, renames of directories, protected directories and zones,
+**The tests.** Eight cases of `TestSavingAgainLosesNobodysWork`, and `TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames`. `TestSavingAgainLosesNothingInRandomHistories` found most of them. It mixes links, symlinks, copies, renames of directories, protected directories and zones,
 gaps, rules that change between runs, second restores, and stops before and after any update. CI runs 12 fixed seeds, and `-first-history` and `-histories` choose others.
 
 **The cost.** One more read for a write through a link, and at times a `.cut-off` file or a left removal that was not needed.
