@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"net"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -86,6 +87,8 @@ type Invite struct {
 	nodes []format.Node
 	// The newcomer works only under this version of the policy, or a later one.
 	policy verify.Invitation
+	// The newcomer's notes carry these, for colleagues who do not know its nodes.
+	endorsements []verify.Endorsement
 }
 
 // An invitation names only a few servers, to stay short.
@@ -96,6 +99,9 @@ func (i *Invite) code(c *codec.Coder) {
 	i.policy.Code(c)
 	if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
 		c.Fail("empty invitation")
+	}
+	if c.More(len(i.endorsements) > 0) {
+		codec.List(c, &i.endorsements, format.MaxNodes)
 	}
 }
 
@@ -109,6 +115,7 @@ func (c *Client) Invitation() string {
 			invite.nodes = append(invite.nodes, n)
 		}
 	}
+	invite.endorsements = c.device.EndorsementsFor(invite.nodes)
 	return armor("invitation", invite.code)
 }
 
@@ -131,6 +138,12 @@ func Accept(dir, invitation string) error {
 		}
 		settings.Pin(invite.FS, invite.nodes)
 		settings.Invited = codec.Encode(&invite.policy)
+		for _, e := range invite.endorsements {
+			encoded := codec.Encode(&e)
+			if !slices.ContainsFunc(settings.Endorsements, func(kept []byte) bool { return bytes.Equal(kept, encoded) }) {
+				settings.Endorsements = append(settings.Endorsements, encoded)
+			}
+		}
 		return nil
 	})
 	return fail("accept", "invitation", err)
@@ -147,6 +160,17 @@ func invited(s *home.Settings) (*verify.Invitation, error) {
 		return nil, ErrBrokenHome
 	}
 	return i, nil
+}
+
+// inherited returns the endorsements that came with a home's invitations.
+func inherited(s *home.Settings) ([]verify.Endorsement, error) {
+	all := make([]verify.Endorsement, len(s.Endorsements))
+	for i, encoded := range s.Endorsements {
+		if codec.Decode(encoded, &all[i]) != nil {
+			return nil, ErrBrokenHome
+		}
+	}
+	return all, nil
 }
 
 // NodeInfo is how to find a server and know it.

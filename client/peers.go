@@ -64,6 +64,9 @@ type gossiper struct {
 func (g *gossiper) Note(ctx context.Context) string { return g.client.device.Note(ctx) }
 func (g *gossiper) Alarmed() bool                   { return g.client.Status().Alarm != nil }
 
+func (g *gossiper) BriefNote(ctx context.Context) string { return g.client.device.BriefNote(ctx) }
+func (g *gossiper) NeedsLineage(note string) bool        { return g.client.device.NeedsLineage(note) }
+
 func (g *gossiper) Enrolment() []format.Amendment { return g.client.device.Enrolment() }
 
 func (g *gossiper) Introduces(key format.PublicKey, enrolment []format.Amendment) bool {

@@ -140,6 +140,8 @@ func TestAForkIsNoticedWithoutAnyoneLooking(t *testing.T) {
 type liar struct{ note atomic.Pointer[string] }
 
 func (l *liar) Note(context.Context) string                        { return *l.note.Load() }
+func (l *liar) BriefNote(ctx context.Context) string               { return l.Note(ctx) }
+func (*liar) NeedsLineage(string) bool                             { return false }
 func (*liar) Enrolled(context.Context, format.PublicKey) bool      { return true }
 func (*liar) Enrolment() []format.Amendment                        { return nil }
 func (*liar) Introduces(format.PublicKey, []format.Amendment) bool { return false }

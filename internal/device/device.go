@@ -41,8 +41,9 @@ type Config struct {
 	Dir       string
 	Key       format.PrivateKey
 	FS        format.Hash
-	Nodes     []format.Node      // to start from: the policy's take over
-	Invited   *verify.Invitation // that a new device must meet, if any
+	Nodes     []format.Node        // to start from: the policy's take over
+	Invited   *verify.Invitation   // that a new device must meet, if any
+	Inherited []verify.Endorsement // of those nodes, from its invitations
 	Endpoint  *wire.Endpoint
 	Window    int // updates in flight; the default is 64
 	NoVouches bool
@@ -143,7 +144,10 @@ func Open(c Config) (*Device, error) {
 		config: c, asking: asking{reads: map[uint64]*readCall{}},
 		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
 	}
-	d.v = verify.Client{Key: c.Key, NoVouches: c.NoVouches, Aside: aside, Amendments: d.acceptedAmendments, Introduced: c.Nodes}
+	d.v = verify.Client{
+		Key: c.Key, NoVouches: c.NoVouches, Aside: aside,
+		Amendments: d.acceptedAmendments, Kept: d.allAmendments, Introduced: c.Nodes, Inherited: c.Inherited,
+	}
 	d.instance = nonce()
 	d.admissions = map[format.NodeID][]format.Amendment{}
 	d.resumptions = map[uint32][]format.Amendment{}
@@ -222,6 +226,13 @@ func (d *Device) Invitation() verify.Invitation {
 		return *d.config.Invited
 	}
 	return verify.Invitation{Policy: d.config.FS}
+}
+
+// EndorsementsFor returns those that go with an invitation to some nodes.
+func (d *Device) EndorsementsFor(nodes []format.Node) []verify.Endorsement {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.v.EndorsementsFor(nodes)
 }
 
 // Policy returns the policy at the accepted head, and this device's place in

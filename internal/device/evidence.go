@@ -89,19 +89,27 @@ func wholeRecords(data []byte) (size int) {
 	}
 }
 
-// readAmendments returns the longest chain from the genesis on that the file holds.
-func (d *Device) readAmendments() (chain []format.Amendment) {
+// allAmendments returns what the file holds. After a recovery, that can include some of the history that was left.
+func (d *Device) allAmendments() (all []format.Amendment) {
 	data, _ := os.ReadFile(filepath.Join(d.config.Dir, amendmentsFile))
-	for last := (format.Hash{}); len(data) > 0; {
+	for len(data) > 0 {
 		var body []byte
 		var some wire.Amendments
-		if body, data = cutRecord(data); codec.Decode(body, &some) != nil {
-			continue
+		body, data = cutRecord(data)
+		if codec.Decode(body, &some) == nil {
+			all = append(all, some...)
 		}
-		for _, a := range some {
-			if a.Number == uint64(len(chain)) && (a.Number == 0 || a.Prev == last) {
-				chain, last = append(chain, a), a.Hash()
-			}
+	}
+	return all
+}
+
+// readAmendments returns the longest chain from the genesis on that the file holds.
+func (d *Device) readAmendments() (chain []format.Amendment) {
+	var last format.Hash
+	for _, a := range d.allAmendments() {
+		if a.Number == uint64(len(chain)) && (a.Number == 0 || a.Prev == last) {
+			chain = append(chain, a)
+			last = a.Hash()
 		}
 	}
 	return chain

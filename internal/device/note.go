@@ -113,13 +113,38 @@ func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealAll(ctx) // if that fails, the note says so
+	note := d.briefNote()
+	note.Lineage = d.v.LineageOf(note, d.allAmendments())
+	return FormatNote(note)
+}
+
+// BriefNote is Note without the lineage, which can be large. It is enough unless NeedsLineage says otherwise.
+func (d *Device) BriefNote(ctx context.Context) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sealAll(ctx)
+	return FormatNote(d.briefNote())
+}
+
+// briefNote is called with d.mu held.
+func (d *Device) briefNote() *verify.Note {
 	note := d.v.Note(d.config.FS)
-	note.Admissions = verify.JoinAdmissions(d.admissionsOf(note.Head.Node), d.admissionsOf(note.Standing.Node))
-	for _, e := range note.Endorsements {
-		note.Admissions = verify.JoinAdmissions(note.Admissions, d.admissionsOf(e.Node))
+	for _, signer := range note.Signers() {
+		note.Admissions = verify.JoinAdmissions(note.Admissions, d.admissionsOf(signer))
 	}
 	note.Resumption = d.resumptionOf(note.Head.Generation)
-	return FormatNote(note)
+	return note
+}
+
+// NeedsLineage reports whether this device's note has a lineage, and the author of another note may lack some of it.
+func (d *Device) NeedsLineage(text string) bool {
+	theirs, err := ParseNote(text)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil || theirs.Head.Header.Policy == d.v.Head.Header.Policy {
+		return false
+	}
+	return len(d.v.LineageOf(d.v.Note(d.config.FS), d.allAmendments())) > 0
 }
 
 // Instance is new with each Open, so it tells running copies of a home apart.

@@ -73,6 +73,9 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	c := d.config
 	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left
+	if err := keepSpent(d.config.Dir); err != nil {
+		return nil, err
+	}
 	if err := os.RemoveAll(c.Dir); err != nil {
 		return nil, err
 	}
@@ -112,16 +115,27 @@ func (d *Device) Holds(ctx context.Context, h format.Head) (bool, error) {
 }
 
 // HandOver has a successor check its history against what d knows beyond its own:
-// which protected directories it has looked at, and colleagues' notes.
+// which protected directories it has looked at, and colleagues' notes. It also sees to what
+// the successor's own notes will need.
 func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head) error {
 	if err := d.handOverChains(ctx, next, chosen); err != nil {
 		return err
 	}
+	if err := d.skipSpent(ctx, next); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	notes := d.v.Floors
+	bequest := d.v.Bequest(d.allAmendments(), next.Known())
 	d.mu.Unlock()
 	next.mu.Lock()
 	defer next.mu.Unlock()
+	if len(bequest) > 0 {
+		next.keepAmendments(bequest...)
+	}
+	if err := next.flushAmendments(); err != nil {
+		return err
+	}
 	next.v.Floors = next.v.Binding(notes)
 	return next.passFloors(ctx)
 }
@@ -181,7 +195,7 @@ func (d *Device) dropAlarm(next *Device, folder string) error {
 	if err := durable.Rename(next.config.Dir, chosen); err != nil {
 		return err
 	}
-	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, alarmFile)
+	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, spentFile, alarmFile)
 }
 
 // takeOverChosen puts a chosen successor's memory in place, if there is one.

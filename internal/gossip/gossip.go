@@ -49,6 +49,10 @@ func (m *message) Code(c *codec.Coder) {
 type Device interface {
 	// Note returns its note, sealed if that can be done before ctx ends.
 	Note(ctx context.Context) string
+	// BriefNote is Note without the part that only a colleague with another policy needs.
+	BriefNote(ctx context.Context) string
+	// NeedsLineage reports whether a note's author is such a colleague.
+	NeedsLineage(note string) bool
 	// Enrolled reports whether a key is a colleague's.
 	Enrolled(ctx context.Context, key format.PublicKey) bool
 	// Enrolment returns what shows that it is enrolled, to a colleague who has not heard of it.
@@ -159,13 +163,18 @@ func (g *Gossip) round(ctx context.Context, seeds []string, port uint16) error {
 	}
 	limit, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	from, note, err := g.ask(limit, p, &message{Note: g.Device.Note(atOnce()), Port: port, Peers: g.sample()})
+	from, note, err := g.ask(limit, p, &message{Note: g.Device.BriefNote(atOnce()), Port: port, Peers: g.sample()})
 	if err != nil {
 		g.forget(p)
 		return err
 	}
+	if g.Device.NeedsLineage(note) {
+		again, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, _, err = g.ask(again, p, &message{Note: g.Device.Note(atOnce())})
+	}
 	g.judge(ctx, from, note)
-	return nil
+	return err
 }
 
 // atOnce returns a context that has ended, so that no user's work waits for a note.
@@ -264,7 +273,11 @@ func (g *Gossip) answer(ctx context.Context, conn *wire.Conn) {
 		sealing, cancel = context.WithTimeout(ctx, sealWait)
 		defer cancel()
 	}
-	conn.Send(0, &message{Note: g.Device.Note(sealing), Peers: g.sample()})
+	note := g.Device.BriefNote
+	if g.Device.NeedsLineage(in.Note) {
+		note = g.Device.Note
+	}
+	conn.Send(0, &message{Note: note(sealing), Peers: g.sample()})
 	if host, _, err := net.SplitHostPort(conn.RemoteAddr().String()); err == nil && in.Port != 0 {
 		in.Peers = append(in.Peers, peer{conn.Peer, net.JoinHostPort(host, strconv.Itoa(int(in.Port)))})
 	}

@@ -61,6 +61,8 @@ type Settings struct {
 	Nodes []Node `json:",omitempty"`
 	// Invited is the version of the policy that the invitation named, encoded.
 	Invited []byte `json:",omitempty"`
+	// Endorsements came with the invitations, and are encoded too.
+	Endorsements [][]byte `json:",omitempty"`
 
 	OnAlarm   string `json:",omitempty"` // a shell command
 	NoVouches bool   `json:",omitempty"`

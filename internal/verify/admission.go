@@ -23,6 +23,24 @@ func AdmissionsOfNode(chain []format.Amendment, id format.NodeID) ([]format.Amen
 	return withSigners(chain, at), at >= 0
 }
 
+// AdmissionsOfNote is AdmissionsOfNode for all that signed a note's heads and endorsements.
+func AdmissionsOfNote(chain []format.Amendment, n *Note) (all []format.Amendment) {
+	for _, signer := range n.Signers() {
+		admissions, _ := AdmissionsOfNode(chain, signer)
+		all = JoinAdmissions(all, admissions)
+	}
+	return all
+}
+
+// Signers returns the numbers of the nodes that signed a note's heads and endorsements.
+func (n *Note) Signers() []format.NodeID {
+	signers := []format.NodeID{n.Head.Node, n.Standing.Node}
+	for _, e := range n.Endorsements {
+		signers = append(signers, e.Node)
+	}
+	return signers
+}
+
 // AdmissionsOfDevice is AdmissionsOfNode for a device's enrolment.
 func AdmissionsOfDevice(chain []format.Amendment, id format.DeviceID) []format.Amendment {
 	at, _ := enrolment(chain, id)
@@ -104,7 +122,9 @@ type elsewhere struct {
 	own    *state.Policy
 	author format.PublicKey
 	former map[format.UserID]bool // users who were administrators at some time in the reader's history
-	// anyAuthor lets keys that have lost their office count in anybody's note: see lacksEndorsement.
+	// dismissed has the number of the amendment by which each of them last left office there.
+	dismissed map[format.UserID]uint64
+	// anyAuthor lets keys that have lost their office count in anybody's note: see unendorsed.
 	anyAuthor bool
 
 	admins  map[format.UserID]bool
@@ -122,15 +142,20 @@ var nobody format.PublicKey
 // or whose signer does not count. So no list can cost more work than administrators have signed.
 func (c *Client) admitted(author format.PublicKey, admissions []format.Amendment) *elsewhere {
 	e := &elsewhere{
-		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: author != nobody && c.lacksEndorsement(),
-		admins: map[format.UserID]bool{}, devices: map[format.DeviceID]format.Device{},
+		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: author != nobody && len(c.unendorsed()) > 0,
+		admins: map[format.UserID]bool{}, devices: map[format.DeviceID]format.Device{}, dismissed: map[format.UserID]uint64{},
 	}
 	if c.Policy == nil || c.Invited != nil || len(admissions) == 0 {
 		return e // a policy from before the invitation may name keys that were revoked since
 	}
 	if c.Amendments != nil {
+		inOffice := map[format.UserID]bool{}
 		for _, a := range c.Amendments() {
 			for _, u := range a.Users {
+				if inOffice[u.ID] && !u.Admin {
+					e.dismissed[u.ID] = a.Number
+				}
+				inOffice[u.ID] = u.Admin
 				e.former[u.ID] = e.former[u.ID] || u.Admin
 			}
 		}
@@ -163,6 +188,9 @@ func (e *elsewhere) follow(a *format.Amendment) bool {
 	}
 	for _, u := range a.Users {
 		e.admins[u.ID] = u.Admin
+		if u.Admin && a.Number > e.dismissed[u.ID] {
+			e.former[u.ID] = false // this is no replay of an appointment that the reader has seen ended
+		}
 	}
 	for _, d := range a.Devices {
 		e.devices[d.ID] = d

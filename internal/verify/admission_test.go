@@ -138,13 +138,19 @@ func TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord(t *testing.T) {
 			}
 		}
 
-		// An endorsement of an earlier generation may have been cut off, so it counts only where the admissions do.
-		reader := newReader()
-		reader.Head = s.Signed(s.Size())
-		reader.Head.Generation = 1
-		note := c.theirs.noteOfGeneration(s, c.author, 1)
-		if verdict, err := reader.Compare(fs, reader.Policy.Nodes, note); !isUsed && (c.binds != (verdict == verify.Forked) || len(reader.Floors) > 0) {
-			t.Errorf("%s, after a resume: %v (%v), and %d floors", name, verdict, err, len(reader.Floors))
+		// An endorsement of an earlier generation may have been cut off, so it counts only if its policy is shown to name the node.
+		for _, lineage := range [][]format.Amendment{nil, c.theirs.chain[1:]} {
+			reader := newReader()
+			reader.Head = s.Signed(s.Size())
+			reader.Head.Generation = 1
+			note := c.theirs.noteOfGeneration(s, c.author, 1)
+			note.Lineage = lineage
+			isNamed := lineage != nil && c.theirs.policy.Nodes[1].Key == newNodeKey.Public()
+			verdict, err := reader.Compare(fs, reader.Policy.Nodes, note)
+			isJudged := verdict == verify.Forked || len(reader.Floors) > 0
+			if !isUsed && (isNamed != isJudged || isNamed && c.binds && verdict != verify.Forked) {
+				t.Errorf("%s, after a resume: %v (%v), and %d floors", name, verdict, err, len(reader.Floors))
+			}
 		}
 	}
 }
@@ -227,5 +233,31 @@ func TestAdmissionsAreFollowedOnlyInOrderAndByADeviceThatHasReachedItsInvitation
 	reader.Invited = new(verify.Invitation)
 	if reader.Introduces(key, []format.Amendment{enrolment}) {
 		t.Error("a policy from before the invitation was relied on")
+	}
+}
+
+// The device's note would hide from its reader that the device has heard of an amendment.
+func TestAHeadThatAReadRestedOnCannotHideAnAmendment(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.amend(a, format.Edits{Groups: []format.Group{{Name: "staff"}}})
+	s.sync(b)
+	ahead := format.Checkpoint{Before: b.Head.Frontier(), Header: b.Head.Header}
+	ahead.Header.Number++
+	ahead.Header.Policy = team.Policy.Hash
+	s.reject(b, &proof.Reply{Onward: []proof.Step{{Header: ahead.Header}}, OnwardSignature: signHead(ahead.Head(), 0)})
+}
+
+// An administrator in office has appointed Mallory again on another branch, after her dismissal.
+func TestAnAdministratorWhoWasAppointedAgainIsBelieved(t *testing.T) {
+	s := newScene(t)
+	s.Order(nil)
+	demoted := founded().withOffice(alice, mallory, true).withOffice(alice, mallory, false)
+	reader := team.Client(bob)
+	reader.Policy = demoted.policy
+	reader.Amendments = func() []format.Amendment { return demoted.chain }
+	note := demoted.withOffice(alice, mallory, true).withNode(mallory, newNodeKey).note(s, mallory)
+	note.Endorsements = nil
+	if _, err := reader.Compare(fs, reader.Policy.Nodes, note); err != nil || len(reader.Floors) != 1 {
+		t.Errorf("%d floors: %v", len(reader.Floors), err)
 	}
 }

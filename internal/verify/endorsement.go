@@ -60,20 +60,74 @@ func (c *Client) lacksEndorsement() bool {
 	return slices.ContainsFunc(c.Endorsements, Endorsement.isMissing)
 }
 
+// unendorsed returns the nodes of the policy whose endorsement was kept back from the client, or from whoever invited it.
+// If there are any, it believes keys that have lost their office.
+func (c *Client) unendorsed() (keys []format.PublicKey) {
+	if c.Policy == nil {
+		return nil
+	}
+	for _, n := range c.Policy.Nodes {
+		keys = append(keys, n.Key)
+	}
+	missing := slices.DeleteFunc(slices.Concat(c.Inherited, c.Endorsements), func(e Endorsement) bool { return !e.isMissing() })
+	return endorsedBy(missing, keys)
+}
+
 // endorsementsOf returns those of the nodes that signed a note, those of their signers, and so on.
 func (c *Client) endorsementsOf(n *Note) (standings []Standing) {
-	if len(c.Endorsements) == 0 || c.Policy == nil {
+	all := slices.Concat(c.Inherited, c.Endorsements)
+	if len(all) == 0 || c.Policy == nil {
 		return nil
 	}
 	signers := []format.PublicKey{c.Policy.Nodes[n.Head.Node].Key, c.Policy.Nodes[n.Standing.Node].Key}
 	isSigner := func(key format.PublicKey) bool { return slices.Contains(signers, key) }
-	for _, e := range slices.Backward(c.Endorsements) {
+	for _, e := range slices.Backward(all) {
 		if !e.isMissing() && slices.ContainsFunc(e.Nodes, isSigner) {
 			standings = append(standings, e.Standing)
 			signers = append(signers, e.Signer)
 		}
 	}
 	return standings
+}
+
+// EndorsementsFor returns what a newcomer inherits with an invitation that lists some nodes, oldest first.
+// The last has a policy that names them all, and each other one names the signer of the next.
+// They have no vectors, so they only show a reader that those are nodes: see isEndorsed.
+// Before them comes a missing one, if any was kept back.
+func (c *Client) EndorsementsFor(nodes []format.Node) (chain []Endorsement) {
+	if c.Policy == nil {
+		return nil
+	}
+	var wanted []format.PublicKey
+	for _, n := range nodes {
+		wanted = append(wanted, n.Key)
+	}
+	isUnusable := func(e Endorsement) bool { return e.isMissing() || !c.hadPolicy(e.Standing.Header.Policy) }
+	usable := slices.DeleteFunc(slices.Concat(c.Inherited, c.Endorsements), isUnusable)
+	for i, e := range slices.Backward(usable) {
+		if len(endorsedBy(usable[i:i+1], wanted)) == 0 {
+			continue
+		}
+		head := Standing{Checkpoint: e.Standing.Checkpoint}
+		chain = append(chain, Endorsement{Nodes: endorsedBy(usable[:i+1], wanted), Standing: head, Signer: e.Signer})
+		wanted = []format.PublicKey{e.Signer}
+	}
+	if keys := c.unendorsed(); len(keys) > 0 {
+		chain = append(chain, Endorsement{Nodes: keys})
+	}
+	slices.Reverse(chain)
+	return chain
+}
+
+// endorsedBy returns those of some keys that any of the endorsements is for.
+func endorsedBy(endorsements []Endorsement, keys []format.PublicKey) []format.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key format.PublicKey) bool {
+		return !slices.ContainsFunc(endorsements, func(e Endorsement) bool { return slices.Contains(e.Nodes, key) })
+	})
+}
+
+func (c *Client) hadPolicy(hash format.Hash) bool {
+	return slices.ContainsFunc(c.Policy.Versions, func(v state.Version) bool { return v.Hash == hash })
 }
 
 // Heritage returns the nodes that a successor may take as introduced, and the endorsements
@@ -95,17 +149,17 @@ func (c *Client) Heritage() ([]format.Node, []Endorsement) {
 // the newest becomes a floor.
 //
 // Anybody may hold a head that a resume has cut off. So an endorsement of an earlier generation
-// counts only if the signers were admitted by a key that once had the right: see elsewhere.counts.
-func (c *Client) compareEndorsements(mine, theirs *Note, nodes []format.Node, wereAdmitted bool) (Verdict, error) {
+// is not judged. It can only show that the note's signers are nodes: see isEndorsed.
+func (c *Client) compareEndorsements(mine, theirs *Note, nodes []format.Node, l lineage) (Verdict, error) {
 	if theirs.Head.Generation < mine.Head.Generation {
 		return Unproven, ErrStaleNote
 	}
 	var believed []*Note
 	for _, n := range c.foreignEndorsements(theirs, nodes) {
-		if n.checkSigners(nodes) != nil || n.Head.Generation < mine.Head.Generation && !wereAdmitted {
+		if n.checkSigners(nodes) != nil || n.Head.Generation < mine.Head.Generation {
 			continue
 		}
-		if x := cmp.Or(c.policyClash(n), clash(mine, n), outlasts(n, mine)); x != nil {
+		if x := cmp.Or(c.policyClash(n), clash(mine, n), c.lineageClash(&n.Head, l)); x != nil {
 			return Forked, forkAlarm(x)
 		}
 		believed = append(believed, n)
@@ -120,8 +174,7 @@ func (c *Client) compareEndorsements(mine, theirs *Note, nodes []format.Node, we
 // the reader's. The oldest was signed by a node from before the split, whatever number it has there.
 func (c *Client) foreignEndorsements(theirs *Note, nodes []format.Node) (foreign []*Note) {
 	for _, s := range theirs.Endorsements {
-		isOwn := func(v state.Version) bool { return v.Hash == s.Header.Policy }
-		if slices.ContainsFunc(c.Policy.Versions, isOwn) || s.Size() == 1 || s.Vector.Hash() != s.Header.Vector {
+		if c.hadPolicy(s.Header.Policy) || s.Size() == 1 || s.Vector.Hash() != s.Header.Vector {
 			continue
 		}
 		foreign = append(foreign, &Note{FS: theirs.FS, Author: theirs.Author, Copy: theirs.Copy, Head: s.Checkpoint, Standing: s, Signature: s.Signature})
@@ -130,12 +183,4 @@ func (c *Client) foreignEndorsements(theirs *Note, nodes []format.Node) (foreign
 		foreign[oldest] = foreign[oldest].renumbered(nodes)
 	}
 	return foreign
-}
-
-// outlasts returns the heads of two notes if the first is of an earlier generation, and yet no shorter.
-func outlasts(old, mine *Note) *Clash {
-	if old.Head.Generation >= mine.Head.Generation || old.Head.Header.Number < mine.Head.Header.Number {
-		return nil
-	}
-	return &Clash{{Checkpoint: mine.Head}, {Checkpoint: old.Head}}
 }

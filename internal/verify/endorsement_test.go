@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/format"
@@ -76,6 +77,7 @@ func TestAnEndorsementOfAnEarlierGenerationShowsAForkOnlyUnderAnotherPolicy(t *t
 	author.Head.Signature = newNodeKey.Sign(author.Head.Head().Claim(fs, 2))
 	note := author.Note(fs)
 	note.Admissions = usurped.note(s, oscar).Admissions
+	note.Lineage = slices.Concat(usurped.chain[1:], revoked.chain[1:])
 	for want, signed := range map[verify.Verdict]line{verify.Forked: usurped, verify.Unproven: revoked} {
 		note.Endorsements = []verify.Standing{signed.endorsement(s)}
 		if verdict, err := reader.Compare(fs, reader.Policy.Nodes, note); verdict != want {

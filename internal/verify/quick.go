@@ -54,6 +54,10 @@ func (k *check) goOnward(from uint64) error {
 	if k.Ahead != nil && k.Ahead.Generation != k.Head.Generation {
 		return badProof("the head that a read rested on is of an earlier generation than one before it")
 	}
+	// Nor could he tell from such a head whom this device takes for an administrator.
+	if k.Ahead != nil && k.Ahead.Header.Policy != k.Policy.Hash {
+		return badProof("the head that a read rests on has another policy than the accepted one")
+	}
 	return nil
 }
 

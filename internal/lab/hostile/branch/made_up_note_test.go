@@ -12,7 +12,6 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/verify"
 )
 
@@ -66,7 +65,7 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
 
 // Honest servers are restored from a backup that lacks an amendment. Mallory has kept a head from after that.
 func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "mallory")
 	w.revokeFounder()
 	w.noteOf("bob")
@@ -75,7 +74,7 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *te
 	w.ok(os.Chmod(filepath.Join(copyOfLaptop, "key"), 0o600))
 	w.split("laptop")
 	w.as("laptop on the lost history", func(c *client.Client) { w.ok(c.AddToGroup(w.ctx, "staff", "bob")) })
-	cutOff := fx.Must(device.ParseNote(w.noteOf("laptop on the lost history"))).Standing
+	cutOff := fx.Must(device.ParseNote(w.noteOf("laptop on the lost history")))
 	w.seat("laptop", w.main)
 	w.as("laptop", func(c *client.Client) {
 		fx.Must(c.Stat(w.ctx, "/"))
@@ -83,9 +82,10 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *te
 	})
 
 	note := fx.Must(device.ParseNote(w.makeUpNote(1)))
-	note.Endorsements = []verify.Standing{cutOff}
+	note.Endorsements = []verify.Standing{cutOff.Standing}
+	note.Lineage = append(cutOff.Lineage, note.Admissions...)
 	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict == client.Forked {
-		openbug.Shown(t, "the servers are honest, and Bob is told: %v", err)
+		t.Errorf("the servers are honest, and Bob is told: %v", err)
 	}
 }
 
@@ -146,4 +146,21 @@ func TestNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
 			t.Errorf("after a resume, recovery gives: %v", err)
 		}
 	})
+}
+
+// Bob has not heard of the revocation, nor of a resume. Mallory puts the true resumption beside a head of her own node.
+func TestATrueResumptionLendsNothingToAMadeUpNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob", "mallory")
+	note := fx.Must(device.ParseNote(w.makeUpNote(1)))
+	w.revokeFounder()
+	w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
+	w.resume("laptop", w.main)
+	note.Resumption = fx.Must(device.ParseNote(w.noteOf("laptop"))).Resumption
+	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict != client.Forked {
+		t.Fatalf("the attack was not set up: %v (%v)", verdict, err)
+	}
+	if err := w.recoverOn("bob", w.main); err != nil {
+		t.Errorf("Mallory is revoked and an administrator has resumed, but recovery gives: %v", err)
+	}
 }
