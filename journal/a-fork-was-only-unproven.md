@@ -91,3 +91,14 @@ In that trial, 40 of 40 forks were proved after 4 other runs, 36 after 100, 19 a
 It was not kept.
 
 So give each machine or job a device of its own.
+
+## A second reader
+
+Somebody who had written none of this checked the argument, and found its conclusion sound. A larger note does not help, and nor do more messages: what is missing is in neither device's memory.
+
+One step needed mending. In the first world above the copy takes over from Bob's structure, which a history could record, and Bob knows that he has signed nothing since. So take two worlds in which
+nobody takes over. In one, Bob's disk is cloned just after his seal, and in the other just before it, with the seal on a branch of its own. Neither Bob nor the clone can know when that was, or that it happened.
+All that Alice is sent then differs only in hashes, and the count of k times b bits stands.
+
+To record where each copy that knows itself began would pass the scenario, whose copy is made with `cp`. But it would raise a false alarm in the first of those two worlds, and a second job from the same
+image would cover the record. It was not built.

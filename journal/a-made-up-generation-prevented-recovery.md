@@ -33,3 +33,9 @@ After a `resume`, notes grow by that amendment, and so do floors in the journal.
 
 If a note's author and the administrator who began its generation are both revoked on the history that a device recovers on, the device forgets that note, as it forgets those of
 its own generation. That looks exactly like a made-up note whose author has been found out. Compare notes again after `recover`.
+
+## A true resumption beside a made-up node
+
+Mallory could put the true resumption beside a head of a node that she had admitted with a revoked key. If Bob had not heard of the revocation, that note failed his recovery even once she was revoked.
+A floor now keeps its signers' admissions too, and binds only if those count under the new policy. `TestATrueResumptionLendsNothingToAMadeUpNode` shows that.
+An older floor lacks them, so it binds only if the chosen history has its node.

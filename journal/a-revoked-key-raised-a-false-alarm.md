@@ -1,6 +1,6 @@
 # A colleague with a revoked administrator's key raised a false alarm
 
-Date: 2027-01-05. Status: current. Fixed, except after a restore that cut off an amendment.
+Date: 2027-01-05. Status: current.
 
 ## How it showed
 
@@ -39,10 +39,10 @@ A hostile node that keeps an endorsement back makes a stale note from a cut-off 
 
 The fix at first [let two forks hide](endorsements-hid-two-forks.md).
 
-## What is open
+## After a restore
 
-If the servers have once signed a policy that was then cut off, as a restore can do, Mallory can show that head as her endorsement. She can then raise alarms until she is revoked, as the servers' signature is true.
-`TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore` shows that, and is expected to fail.
+If the servers had once signed a policy that was then cut off, as a restore can do, Mallory could show that head as her endorsement, and raise alarms until she was revoked.
+To ignore endorsements of earlier generations would hide a thief's branch that split off before a true resume.
 
-To ignore endorsements of earlier generations would hide a thief's branch that split off before a true resume. A note could instead prove that its endorsement's policy names the node.
-That takes every amendment from the admission up to that policy, in each note, and has not been tried.
+Such an endorsement now counts only if the note [proves that its policy names the note's signer](notes-could-not-prove-their-policy.md), and it is then the note that is judged.
+No policy that honest nodes have signed names Mallory's node. `TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore` shows that, with the best lineage that she can give.

@@ -88,7 +88,7 @@ It covered endorsements, the notes that bind a recovered device, landmarks, long
 | `--save-again` lost what had been written through a link: [after a removal that it left](save-again-overwrote-a-write-through-a-link.md), and [in two more ways](save-again-wrote-through-links-that-were-gone.md). The recorder found these. | fixed |
 | With a revoked administrator's key, the servers could [hide a fork in two ways](endorsements-hid-two-forks.md). | fixed |
 | One node [failed every large save](one-node-fails-every-large-save.md), also by dropping blocks that it had taken. | fixed |
-| After a restore, a colleague with such a key can [raise a false alarm](a-revoked-key-raised-a-false-alarm.md#what-is-open). | open, and now marked |
+| After a restore, a colleague with such a key can [raise a false alarm](a-revoked-key-raised-a-false-alarm.md#after-a-restore). | fixed since |
 | The false alarm of an older node's client. | cannot happen, since the two do not talk |
 | Journals of version 4 and notes with endorsements were not frozen. | they are, as `v4` |
 
@@ -102,7 +102,7 @@ The second now marks its copy as one that knows itself. A copy that cannot know 
 
 By reading only, these held: the count of undeclared structures cannot fall on one history, landmarks stay within their limit, and an introduction costs a listener no more than its 2 MiB allow.
 
-These doubts were not reproduced. Each needs a revoked administrator's key.
+These doubts have [since been reproduced](#a-full-review-by-someone-new). Each needs a revoked administrator's key.
 
 - A home from before endorsements has none for a node that it already knows, and does not know that it lacks them. If it was on a thief's branch by then, colleagues refuse its notes.
 - If a thief's branch split off before a true resume, raises the generation further, and admits its node in the name of Bob, a former administrator, then Alice leaves out his endorsement and he takes her note for stale.
@@ -120,3 +120,30 @@ They were judged as the recorder's `recovery` profile judges, but the colleague 
 | [A backup gave up during an election](a-backup-gave-up-during-an-election.md). | fixed |
 
 No existing test was changed. Protected and private directories were not attacked. If a device saved between two recoveries, its newer version of a linked file can end as `NAME.cut-off`, and its older one keep the name.
+
+## A full review by someone new
+
+It was held as the servers, with working exploits. **It found ways to hide a fork, and one way to forge a protected directory.** All but one are fixed, so another review is due.
+
+| finding | who it takes | state |
+| --- | --- | --- |
+| What a writer signed for one protected directory [was shown in another](a-link-spoke-for-another-directory.md). | the servers and two users | fixed |
+| A branch from before a true resume [hid its fork](notes-could-not-prove-their-policy.md). This was the second doubt above. | the servers and a revoked key | fixed |
+| So did a node that a device knew with no endorsement: from its invitation, or in an old home. This was the first doubt. | the same | fixed |
+| So did a newcomer on each side, where each administrator had revoked the other. | the same | fixed; open if both joined with older programs |
+| A raised generation and a made-up vector left a fork unproven. | the same | fixed |
+| A recovered device [used its counters again](a-recovered-device-used-its-counters-again.md), which left a fork unproven, in two ways. | the servers alone | fixed |
+| A true resumption beside a made-up node [bound a recovery](a-made-up-generation-prevented-recovery.md#a-true-resumption-beside-a-made-up-node). This was the third doubt. | a colleague and a revoked key | fixed |
+| The known [false alarm after a restore](a-revoked-key-raised-a-false-alarm.md#after-a-restore). | the same | fixed |
+
+The argument that a copy's fork cannot always be proved [was checked, and holds](a-fork-was-only-unproven.md#a-second-reader).
+
+With the servers alone, 800 random forests showed every fork between every pair of devices, and raised no false alarm. They have no copies of homes, and order no structure twice.
+No way was found to get "consistent" across a fork, or to take a device back to an older version. That rests on reading the journal's code and the paths by which reads, saves and refusals finish.
+Mounts, leases and locks got no new attack: they finish through the same seal, and only their existing tests were run. Landmarks play no part in a verdict.
+
+These doubts were not reproduced. Each needs a revoked administrator's key.
+
+- A thief who revokes Alice on Bob's branch makes Bob turn her calls away, so their notes must be swapped by hand.
+- A thief can make Bob's admissions longer than the 16 MiB that a note may have. Its reader is told so, and has no alarm.
+- An invitation leaves out an endorsement whose own policy was cut off, so a newcomer may have none.

@@ -33,7 +33,16 @@ func (l *Link) Code(c *codec.Coder) {
 	l.Signature.Code(c)
 }
 
-// Claim returns what the writer signs.
+// ClaimAt returns what the writer signs for the directory at a path. The rule's number
+// does not name that directory, since another branch may give the number to another.
+func (l *Link) ClaimAt(fs Hash, path Path) Claim {
+	return Claim{DomainLink, fs, SumOf(DomainLink, codec.Func(func(c *codec.Coder) {
+		l.body(c)
+		path.Code(c)
+	}))}
+}
+
+// Claim returns what the writer signed before ApplySignedPaths.
 func (l *Link) Claim(fs Hash) Claim {
 	return Claim{DomainLink, fs, SumOf(DomainLink, codec.Func(l.body))}
 }

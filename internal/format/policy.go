@@ -189,7 +189,8 @@ func HashGrants(grants []Grant) Hash {
 const (
 	ApplyFirst         = 1
 	ApplyConfinedLinks = 2 // no rename takes a hard link under another rule
-	ApplyVersion       = ApplyConfinedLinks
+	ApplySignedPaths   = 3 // a protected directory's link signs its path
+	ApplyVersion       = ApplySignedPaths
 )
 
 // Settings are the policy's single values.

@@ -76,7 +76,13 @@ func (e *Epoch) extendChain(ed *editor, s *format.Structure) format.Status {
 		return format.StaleLink
 	}
 	dir, _ := descend(e.walk, ed.root, r.Path, nil)
-	if l.Root != dir.Hash() || l.View != s.View || l.Device != s.Device || !e.Policy.Devices[s.Device].Key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+	if l.Root != dir.Hash() || l.View != s.View || l.Device != s.Device {
+		return format.Invalid
+	}
+	if key := e.Policy.Devices[s.Device].Key; !key.Signed(e.Policy.LinkClaim(l), l.Signature) {
+		if key.Signed(l.Claim(e.Policy.FS), l.Signature) {
+			return format.StaleLink // it was signed just before the version of apply rose
+		}
 		return format.Invalid
 	}
 	placed := &format.PlacedLink{Link: *l, Epoch: e.header.Number}

@@ -161,7 +161,15 @@ func (p *Policy) Backs(r *format.Rule, tip *format.PlacedLink) bool {
 		return r.Anchor == format.Hash{}
 	}
 	return tip.Hash() == r.Anchor || tip.Rule == r.ID && p.Writes(tip.Device, r) &&
-		p.Devices[tip.Device].Key.Signed(tip.Claim(p.FS), tip.Signature)
+		p.Devices[tip.Device].Key.Signed(p.LinkClaim(&tip.Link), tip.Signature)
+}
+
+// LinkClaim returns what a link's writer signs under this policy.
+func (p *Policy) LinkClaim(l *format.Link) format.Claim {
+	if p.Settings.Apply < format.ApplySignedPaths || int(l.Rule) >= len(p.Rules) {
+		return l.Claim(p.FS)
+	}
+	return l.ClaimAt(p.FS, p.Rules[l.Rule].Path)
 }
 
 func (p *Policy) index() error {

@@ -385,3 +385,23 @@ func TestOnlyANewChainOutdatesUpdatesInFlight(t *testing.T) {
 		p = next
 	}
 }
+
+func TestLinksSignTheirPathOnceApplySaysSo(t *testing.T) {
+	w := ruled(t)
+	w.expect(format.OK, w.linked(1, fx.Write("top/keys/f", 1)))
+	rule, settings := w.Policy.Rules[1], w.Policy.Settings
+	settings.Apply = format.ApplySignedPaths
+	w.expect(format.StaleLink, w.amendment(0, format.Edits{Settings: &settings}))
+	rule.Anchor = w.look(format.Query{Path: rule.Path}).Tip.Hash()
+	w.expect(format.OK, w.amendment(0, format.Edits{Settings: &settings, Rules: []format.Rule{rule}}))
+
+	signed := func(claim func(*format.Link) format.Claim) order {
+		o := w.linked(1, fx.Write("top/keys/f", 2))
+		o.Update.Link.Signature = team.Keys[1].Sign(claim(o.Update.Link))
+		return o
+	}
+	fs := w.Policy.FS
+	w.expect(format.StaleLink, signed(func(l *format.Link) format.Claim { return l.Claim(fs) }))
+	w.expect(format.Invalid, signed(func(l *format.Link) format.Claim { return l.ClaimAt(fs, fx.Path("top")) }))
+	w.expect(format.OK, signed(func(l *format.Link) format.Claim { return l.ClaimAt(fs, rule.Path) }))
+}

@@ -124,7 +124,7 @@ type elsewhere struct {
 	former map[format.UserID]bool // users who were administrators at some time in the reader's history
 	// dismissed has the number of the amendment by which each of them last left office there.
 	dismissed map[format.UserID]uint64
-	// anyAuthor lets keys that have lost their office count in anybody's note: see unendorsed.
+	// anyAuthor lets keys that have lost their office count in anybody's note: see believesFormerKeys.
 	anyAuthor bool
 
 	admins  map[format.UserID]bool
@@ -142,7 +142,7 @@ var nobody format.PublicKey
 // or whose signer does not count. So no list can cost more work than administrators have signed.
 func (c *Client) admitted(author format.PublicKey, admissions []format.Amendment) *elsewhere {
 	e := &elsewhere{
-		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: author != nobody && len(c.unendorsed()) > 0,
+		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: author != nobody && c.believesFormerKeys(),
 		admins: map[format.UserID]bool{}, devices: map[format.DeviceID]format.Device{}, dismissed: map[format.UserID]uint64{},
 	}
 	if c.Policy == nil || c.Invited != nil || len(admissions) == 0 {

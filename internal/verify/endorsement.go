@@ -60,8 +60,10 @@ func (c *Client) lacksEndorsement() bool {
 	return slices.ContainsFunc(c.Endorsements, Endorsement.isMissing)
 }
 
+// believesFormerKeys reports whether keys that have lost their office count in anybody's note.
+func (c *Client) believesFormerKeys() bool { return c.lacksEndorsement() || len(c.unendorsed()) > 0 }
+
 // unendorsed returns the nodes of the policy whose endorsement was kept back from the client, or from whoever invited it.
-// If there are any, it believes keys that have lost their office.
 func (c *Client) unendorsed() (keys []format.PublicKey) {
 	if c.Policy == nil {
 		return nil

@@ -103,3 +103,17 @@ func TestOnlyADeviceThatLacksAnEndorsementUsesANoteThatRestsOnARevokedKey(t *tes
 		}
 	}
 }
+
+// No node signs the genesis, so a colleague can give it any policy.
+func TestALineageThatNoNodeSignedRaisesNoAlarm(t *testing.T) {
+	s, b := newScene(t), team.Client(bob)
+	s.work(b, 1)
+	madeUp := format.Amendment{Number: 1}
+	author := team.Client(mallory)
+	author.Ahead = &format.Checkpoint{Header: format.Header{Policy: madeUp.Hash()}}
+	note := author.Note(fs)
+	note.Lineage = []format.Amendment{madeUp}
+	if verdict, err := b.Compare(fs, b.Policy.Nodes, note); verdict == verify.Forked {
+		t.Errorf("the servers are honest, and Bob is told: %v", err)
+	}
+}

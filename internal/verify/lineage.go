@@ -92,7 +92,7 @@ func (c *Client) Bequest(kept []format.Amendment, successor *state.Policy) []for
 // lineageClash returns what shows that a head has an amendment in a place where the client's history
 // has none or another, or nil. Keys that were revoked can make up a vector, but not this.
 func (c *Client) lineageClash(head *format.Checkpoint, l lineage) *Clash {
-	if c.Head.Header.Number == 0 {
+	if c.Head.Header.Number == 0 || head.Header.Number == 0 { // no node has signed the genesis
 		return nil
 	}
 	for _, a := range l.leadingTo(head.Header.Policy) {

@@ -125,7 +125,7 @@ func signAsOutsider(x *heist) state.State {
 	return x.extended(s, format.Link{Rule: x.rule.ID, Root: dirAt(s.Files, x.rule.Path).Hash()}, func(l *format.Link) {
 		if len(x.outsiders) > 0 {
 			l.Device = x.outsiders[0].device
-			l.Signature = x.outsiders[0].key.Sign(l.Claim(s.Policy.FS))
+			l.Signature = x.outsiders[0].key.Sign(s.Policy.LinkClaim(l))
 		}
 	})
 }
