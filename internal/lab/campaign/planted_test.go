@@ -52,7 +52,10 @@ var bugs = []struct {
 		[]string{"time.Duration(h.until.Load()) > now", "h.until.Load() > 0"},
 		"--faults 4 --only idle-holder", "not linearizable"},
 	{"a term starts when the renewal is acknowledged", "device/hold.go",
-		[]string{"h.until.Store(int64(signed + format.Term))", "h.until.Store(int64(elapsed.Now() + format.Term))"},
+		[]string{
+			"h.until.Store(int64(signed + format.Term))", "h.until.Store(int64(elapsed.Now() + format.Term))",
+			"int64(signed+format.Term)", "int64(elapsed.Now()+format.Term)",
+		},
 		"--faults 8 --only holder-answered-late", "not linearizable|two holders"},
 	{"a lock is relied on after its term", "device/hold.go",
 		[]string{"time.Duration(h.until.Load())-elapsed.Now(), 0)", "time.Duration(h.until.Load())-elapsed.Now()+time.Minute, 0)"},
