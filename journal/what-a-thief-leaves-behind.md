@@ -42,3 +42,4 @@ The cost is that replacing a founder's laptop takes `--appointees keep`, and tha
 The tests that replace or demote an honest founder now say that they keep her appointees, and demand what they did: `TestZonesFollowTheirReaders`, `TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone`,
 one line in `cmd/forkguard/people_test.go`, those in `hostile/branch`, and the scenarios `history-of-a-former-zone-is-lost` and `snapshot-of-a-retired-directory-is-lost`.
 `TestANewLaptopDoubtsOnlyWhatTheOldOneDidAfterEnrollingIt` demanded the bug. Its successor demands that more are named.
+The first reproductions of those two scenarios, and of a revoked founder who blinds both sides of a fork, stop at their revocation for the same reason, and pass once they keep the appointees.
