@@ -262,6 +262,23 @@ func TestOnlyAnotherFolderOvertakesAProtectedOne(t *testing.T) {
 	}
 }
 
+// The two answers can be of one false state, whichever was asked for first.
+func TestAProtectedFolderIsOvertakenInEitherOrder(t *testing.T) {
+	for folder, want := range map[string]Breach{dir: ShownLate, "/open": ""} {
+		j := Hostile(record(func(s *script) {
+			s.write("a", "a.f", 1)
+			s.write("a", "a.g", 2).Folder = folder
+			s.read("b", "a.f", 0)
+			s.read("b", "a.g", 2).Folder = folder
+			s.compare("a", "b", true, Forked)
+		}), dir)
+		expect(t, j.Violations, want)
+		if isOvertaken := len(j.Overtaken) == 1; isOvertaken != (want == "") {
+			t.Errorf("in %s, overtaken are %v", folder, j.Overtaken)
+		}
+	}
+}
+
 func TestASaveCountsWhatWasSeenBeforeIt(t *testing.T) {
 	for _, saves := range []bool{false, true} {
 		j := Hostile(record(func(s *script) {

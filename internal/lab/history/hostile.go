@@ -17,8 +17,8 @@ type Judgement struct {
 	Unproven  bool // no exchange showed a split, as when servers keep a note unsealed
 
 	// Overtaken are answers about a protected folder that lack an update there,
-	// which only something seen in another folder implies. Colluding vouchers can
-	// cause that. Without them, each is a violation for the caller to report.
+	// which only something seen in another folder implies, before or afterwards. Colluding
+	// vouchers can cause that. Without them, each is a violation for the caller to report.
 	Overtaken []Overtaken
 }
 
@@ -48,8 +48,9 @@ func Hostile(ops []Op, protected ...string) Judgement {
 		alone.splits(&found)
 		alone.neverLate(&found)
 	}
+	elsewhere := slices.DeleteFunc(slices.Clone(s.sights), func(t *sight) bool { return slices.Contains(protected, t.Folder) })
 	s.sights = slices.DeleteFunc(s.sights, func(t *sight) bool {
-		if t.lacks(t) < 0 || !slices.Contains(protected, t.Folder) {
+		if !slices.Contains(protected, t.Folder) || t.lacks(t) < 0 && !s.overtakenAfterwards(t, elsewhere) {
 			return false
 		}
 		j.Overtaken = append(j.Overtaken, Overtaken{t.Op, s.counted(t)})
@@ -84,6 +85,23 @@ func Hostile(ops []Op, protected ...string) Judgement {
 	}
 	j.Violations = found
 	return j
+}
+
+// overtakenAfterwards reports whether t lacks an update that had been saved before it, and
+// its device went on to see, among some answers, one that the same writer began after that.
+func (s *survey) overtakenAfterwards(t *sight, answers []*sight) bool {
+	for d, n := range t.most {
+		if n < 0 || n >= len(s.updates[d]) || s.updates[d][n].Return > t.Call {
+			continue
+		}
+		overtakes := func(u *sight) bool {
+			return u.device == t.device && u.Call > t.Return && u.least[d] > n && s.updates[d][u.least[d]-1].Call > s.updates[d][n].Return
+		}
+		if slices.ContainsFunc(answers, overtakes) {
+			return true
+		}
+	}
+	return false
 }
 
 // counted returns the time for Overtaken.Counted.
