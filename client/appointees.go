@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,7 +19,9 @@ import (
 // ErrAppointees means that a revocation or a demotion was made, but may not have shut out a
 // thief: appointees of the keys that lost their rights still have theirs. Take those away,
 // or call again under [KeepAppointees] or [RevokeAppointees].
-// The calling device does not count, and nor do its own appointees.
+//
+// That leaves out what the calling device did itself, and the ordinary users' devices that a key
+// enrolled before it gave that device its own rights. [Client.Appointees] lists those too.
 var ErrAppointees = errors.New("that is done, but those whom it had enrolled or appointed still get the new keys")
 
 type appointeesKey struct{}
@@ -48,10 +51,18 @@ func (c *Client) dismiss(ctx context.Context, op, user string, devices []string,
 		if err := edit(d); err != nil || fate == appointeesKept {
 			return err
 		}
-		doubtful, err := c.appointedBy(ctx, d.before, user, devices)
+		amendments, err := c.device.LocalAmendments(ctx, d.before)
 		if err != nil {
 			return err
 		}
+		isMe := func(device format.Device) bool { return device.Key == c.key.Public() }
+		me := &d.Devices[slices.IndexFunc(d.Devices, isMe)]
+		trusted := trustedUpTo(d.before, amendments, me.ID)
+		if isAmong(&d.Policy, me, user, devices) {
+			trusted[me.ID] = 0
+		}
+		doubtful := appointedBy(&d.Policy, amendments, user, devices, trusted)
+		delete(doubtful.promoted, me.User)
 		if fate == appointeesRevoked {
 			doubtful.revoke(d)
 		}
@@ -72,11 +83,11 @@ func (c *Client) Appointees(ctx context.Context, user string, devices ...string)
 	if p == nil {
 		return nil, nil
 	}
-	all, err := c.appointedBy(ctx, p, user, devices)
+	amendments, err := c.device.LocalAmendments(ctx, p)
 	if err != nil {
 		return nil, fail("read", "policy", err)
 	}
-	return all.names(p), nil
+	return appointedBy(p, amendments, user, devices, nil).names(p), nil
 }
 
 type appointees struct {
@@ -84,41 +95,85 @@ type appointees struct {
 	promoted map[format.UserID]bool
 }
 
-// appointedBy returns the appointees of some devices of a user, apart from this device and its own user.
-// What this device did is trusted, unless it is one of those named. A key earns no trust by having
-// given this device its rights, since a thief may have had a copy long before.
-func (c *Client) appointedBy(ctx context.Context, p *state.Policy, user string, devices []string) (appointees, error) {
-	amendments, err := c.device.LocalAmendments(ctx, p)
-	if err != nil {
-		return appointees{}, err
+// isAmong reports whether d is one of some devices of a user, or of all if none is named.
+func isAmong(p *state.Policy, d *format.Device, user string, devices []string) bool {
+	return p.Users[d.User].Name == user && (len(devices) == 0 || slices.Contains(devices, d.Name))
+}
+
+// appointedBy returns the appointees of some devices of a user. Of each signer's amendments up to the number
+// that trusted has for it, it counts only the administrators and their devices, if trusted lacks those.
+// They are few, and a thief who is among them has lost nothing.
+func appointedBy(p *state.Policy, amendments []format.Amendment, user string, devices []string, trusted map[format.DeviceID]uint64) appointees {
+	trustedUsers := map[format.UserID]bool{}
+	for id := range trusted {
+		trustedUsers[p.Devices[id].User] = true
 	}
-	isMe := func(device *format.Device) bool { return device.Key == c.key.Public() }
 	all := appointees{map[format.DeviceID]bool{}, map[format.UserID]bool{}}
 	isAdmin := map[format.UserID]bool{}
 	for _, a := range amendments {
 		signer := &p.Devices[a.Admin]
-		isNamed := p.Users[signer.User].Name == user && (len(devices) == 0 || slices.Contains(devices, signer.Name))
-		isAppointee := !isMe(signer) && (all.enrolled[signer.ID] || all.promoted[signer.User])
-		goesBack := a.Number > 0 && (isNamed || isAppointee)
+		goesBack := a.Number > 0 && (isAmong(p, signer, user, devices) || all.enrolled[signer.ID] || all.promoted[signer.User])
+		isLate := a.Number > trusted[signer.ID]
 		for _, d := range a.Devices {
+			_, isTrusted := trusted[d.ID]
 			if _, isKnown := all.enrolled[d.ID]; !isKnown {
-				all.enrolled[d.ID] = goesBack
+				all.enrolled[d.ID] = goesBack && (isLate || p.Users[d.User].Admin && !isTrusted)
 			}
 		}
 		for _, u := range a.Users {
 			if u.Admin && !isAdmin[u.ID] {
-				all.promoted[u.ID] = goesBack
+				all.promoted[u.ID] = goesBack && (isLate || p.Users[u.ID].Admin && !trustedUsers[u.ID])
 			}
 			isAdmin[u.ID] = u.Admin
 		}
 	}
-	for _, d := range p.Devices {
-		if isMe(&d) {
-			delete(all.enrolled, d.ID)
-			delete(all.promoted, d.User)
+	return all
+}
+
+// trustedUpTo returns, for an administrator's device and each that it owes its rights to, the last
+// amendment of theirs that it takes as their owner's: the one that passed those rights on.
+func trustedUpTo(p *state.Policy, amendments []format.Amendment, me format.DeviceID) map[format.DeviceID]uint64 {
+	enrolment := map[format.DeviceID]uint64{}
+	for _, a := range slices.Backward(amendments) {
+		for _, d := range a.Devices {
+			enrolment[d.ID] = a.Number
 		}
 	}
-	return all, nil
+	appointment := undisputedAppointments(amendments)
+	trusted := map[format.DeviceID]uint64{}
+	var trust func(format.DeviceID, uint64)
+	trust = func(id format.DeviceID, upTo uint64) {
+		if upTo <= trusted[id] {
+			return
+		}
+		trusted[id] = upTo
+		for _, number := range []uint64{enrolment[id], appointment[p.Devices[id].User]} {
+			trust(amendments[number].Admin, number)
+		}
+	}
+	trust(me, math.MaxUint64)
+	return trusted
+}
+
+// undisputedAppointments returns the amendment that first made each user an administrator, or 0 if
+// another device has appointed that user too. A thief can make the first appointment, or the last.
+func undisputedAppointments(amendments []format.Amendment) map[format.UserID]uint64 {
+	first := map[format.UserID]uint64{}
+	isAdmin := map[format.UserID]bool{}
+	for _, a := range amendments {
+		for _, u := range a.Users {
+			earlier, wasAppointed := first[u.ID]
+			switch {
+			case !u.Admin || isAdmin[u.ID]:
+			case !wasAppointed:
+				first[u.ID] = a.Number
+			case amendments[earlier].Admin != a.Admin:
+				first[u.ID] = 0
+			}
+			isAdmin[u.ID] = u.Admin
+		}
+	}
+	return first
 }
 
 func (all appointees) revoke(d *draft) {

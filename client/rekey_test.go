@@ -257,7 +257,7 @@ func TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone(t *testing.T) {
 			} else {
 				alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 			}
-			heir.ok(heir.Revoke(client.KeepAppointees(heir.ctx), "alice", "test"))
+			heir.ok(heir.Revoke(heir.ctx, "alice", "test"))
 
 			past := must(heir.ViewSnapshot(heir.ctx, "v1"))
 			if data, _, err := past.ReadFile(heir.ctx, "/keys/release"); string(data) != "the release key" {

@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -72,7 +73,7 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 			planted := enrolDevice(s.Cluster, s.thief, "carol", "planted")
 			dave := enrolDevice(s.Cluster, alice, "dave", "dave")
 			s.thief.ok(s.thief.SetAdmin(s.thief.ctx, "dave", true))
-			// This must not make Alice one of his appointees.
+			// This must not make Alice one of his appointees, who would trust what he did before.
 			s.thief.ok(s.thief.EditPolicy(s.thief.ctx, func(p *state.Policy) { p.Users[0].Admin = false }))
 			s.thief.ok(s.thief.SetAdmin(s.thief.ctx, "alice", true))
 
@@ -95,42 +96,62 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 	}
 }
 
-func TestANewLaptopDoubtsAllThatTheOldOneDidAndNothingOfItsOwn(t *testing.T) {
+func TestANewLaptopDoubtsNoColleagueWhomTheOldOneEnrolledBeforeIt(t *testing.T) {
 	cluster, old, _ := start(t, 1)
 	laptop := enrolDevice(cluster, old, "alice", "laptop")
 	enrolDevice(cluster, laptop, "dave", "dave")
 	enrolDevice(cluster, old, "carol", "planted")
 	err := laptop.Revoke(laptop.ctx, "alice", "test")
-	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device bob/test, device carol/test, device carol/planted") {
+	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted") {
 		t.Errorf("the revocation gives %v", err)
 	}
-	laptop.ok(laptop.Revoke(laptop.ctx, "carol"))
-	laptop.ok(laptop.Revoke(laptop.ctx, "bob"))
+	laptop.ok(laptop.Revoke(laptop.ctx, "carol", "planted"))
 	laptop.ok(laptop.Revoke(laptop.ctx, "alice", "test"))
 }
 
-// The thief has a copy of the key, and its owner still uses it to give the revoking device its rights.
+// The thief has a copy of the key, and its owner still uses it to enrol her new laptop.
 func TestADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing(t *testing.T) {
+	openbug.Expect(t)
+	cluster, old, _ := start(t, 1)
+	planted := enrolDevice(cluster, old, "carol", "planted")
+	laptop := enrolDevice(cluster, old, "alice", "laptop")
+	if laptop.Revoke(laptop.ctx, "alice", "test") != nil {
+		return
+	}
+	laptop.apply(laptop.file("/new", "the new release key"))
+	if data, _, err := planted.ReadFile(planted.ctx, "/new"); err == nil {
+		openbug.Shown(t, "the thief reads %q", data)
+	}
+}
+
+// As above, but the thief has kept an administrator's rights for himself.
+func TestAnAdministratorThatAThiefLeftBeforeTheRevokingOneOpensNothing(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"enrolled", "appointed"} {
-		t.Run(how, func(t *testing.T) {
-			cluster, old, heir := start(t, 1)
-			planted := enrolDevice(cluster, old, "carol", "planted")
-			if how == "enrolled" {
-				heir = enrolDevice(cluster, old, "alice", "laptop")
-			} else {
-				old.ok(old.SetAdmin(old.ctx, "bob", true))
-			}
-			err := heir.Revoke(heir.ctx, "alice", "test")
-			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), "device carol/planted") {
+	for owner, named := range map[string]string{
+		"alice": ": device alice/planted, device bob/extra",
+		"carol": ": device carol/planted, device bob/extra, administrator carol",
+	} {
+		t.Run(owner, func(t *testing.T) {
+			cluster, old, bob := start(t, 1)
+			old.ok(old.Revoke(old.ctx, "carol"))
+			planted := enrolDevice(cluster, old, owner, "planted")
+			old.ok(old.SetAdmin(old.ctx, owner, true))
+			extra := enrolDevice(cluster, planted, "bob", "extra")
+			laptop := enrolDevice(cluster, old, "alice", "laptop")
+			err := laptop.Revoke(laptop.ctx, "alice", "test")
+			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), named) {
 				t.Errorf("the revocation gives %v", err)
 			}
 
-			heir.ok(heir.Revoke(client.RevokeAppointees(heir.ctx), "alice", "test"))
-			heir.apply(heir.file("/new", "the new release key"))
-			if data, _, err := planted.ReadFile(planted.ctx, "/new"); err == nil {
-				t.Errorf("the thief reads %q", data)
+			laptop.ok(laptop.Revoke(client.RevokeAppointees(laptop.ctx), "alice", "test"))
+			laptop.apply(laptop.file("/new", "the new release key"))
+			for _, thief := range []user{planted, extra} {
+				if data, _, err := thief.ReadFile(thief.ctx, "/new"); err == nil {
+					t.Errorf("the thief reads %q", data)
+				}
 			}
+			_, _, err = bob.ReadFile(bob.ctx, "/new")
+			bob.ok(err)
 		})
 	}
 }
@@ -146,6 +167,7 @@ func TestAKeyThatGivesUpItsOwnRightsNamesItsAppointees(t *testing.T) {
 	}
 }
 
+// Dave owes his rights to Alice, so nothing that the thief's key did is trusted on his account.
 func TestAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
 	s := stealKey(t)
 	dave := enrolDevice(s.Cluster, s.alice, "dave", "dave")

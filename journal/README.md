@@ -297,7 +297,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Tests of the client and of garbage collection failed on a machine that was short of CPU](tests-failed-on-a-machine-that-was-short-of-cpu.md)
 - [A node's dates crowded out a device's sightings](a-nodes-dates-crowded-out-a-devices-sightings.md)
 - [Backdated updates defeat a timeout](backdated-updates-defeat-a-timeout.md)
-- [A user's own symlink is taken for its fetched copy](own-symlink-is-taken-for-its-fetched-copy.md)
+- [A user's own symlink was taken for its fetched copy](own-symlink-is-taken-for-its-fetched-copy.md)
 - [Saving again took a rename onto itself for somebody's work](save-again-took-its-own-rename-for-anothers.md)
 - [A dead process's lock lasted while its device went on saving](a-dead-holders-lock-outlasted-it.md)
 - [A turn that was kept stopped all appends to a file](a-kept-turn-stopped-all-appends.md)
@@ -318,3 +318,22 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`--save-again` wrote through links that the device never had](save-again-wrote-through-links-that-the-device-never-had.md)
 - [A backup gave up during an election](a-backup-gave-up-during-an-election.md)
 - [A learner's save was slow after a snapshot](a-learners-save-was-slow-after-a-snapshot.md)
+- [A failed write undid another machine's save](a-failed-write-undid-another-machines-save.md)
+- [A flood of seals starved a device that replays everything](a-flood-of-seals-starved-a-replaying-device.md)
+- [A late answer had the whole log sent again](a-late-answer-had-the-whole-log-sent-again.md)
+- [A link for one protected directory spoke for another](a-link-spoke-for-another-directory.md)
+- [A mount noted every read of a file with stale pages](a-mount-noted-every-read-of-a-stale-file.md)
+- [A planted bug was no longer planted](a-planted-bug-was-no-longer-planted.md)
+- [A recovered device used its counters again, and left a fork unproven](a-recovered-device-used-its-counters-again.md)
+- [A node with a new disk barely gained on a busy cluster](a-replaying-node-barely-gained-on-the-log.md)
+- [One rotten block held up a node's start for minutes](a-rotten-block-held-up-a-nodes-start.md)
+- [A stale view led changes and locks to the wrong file](a-stale-view-led-changes-to-the-wrong-file.md)
+- [An append overwrote lines after the kernel had evicted the file's inode](an-append-overwrote-lines-after-an-eviction.md)
+- [Appends to a new file replaced those of another machine](appends-to-a-new-file-replaced-another-machines.md)
+- [Notes could not prove their policy, and forks hid behind that](notes-could-not-prove-their-policy.md)
+- [Old states each kept a copy of a huge directory](old-states-each-kept-a-copy-of-a-huge-directory.md)
+- [`--save-again` took one change for another of the same time](save-again-took-one-change-for-another.md)
+- [`--save-again` took names that had been parted for one file](save-again-took-parted-names-for-one-file.md)
+- [The campaign could no longer kill a client at its seal](the-campaign-could-not-kill-a-client-at-its-seal.md)
+- [The checker took a state that colluders had faked for a merge of forks](the-checker-took-a-faked-state-for-a-merge.md)
+- [The mount's tests outlasted Go's limit](the-mounts-tests-outlasted-gos-limit.md)

@@ -10,7 +10,7 @@ The fixes for grants, revocation, `resume`, traces and the queue for turns were 
 | [A thief's hidden places in groups and rules passed to new groups and users](a-new-group-inherited-a-thiefs-members.md) | fixed |
 | [One node made the honest ones serve false vouches](honest-nodes-served-false-vouches.md) | fixed |
 | [A twin voided a save in the queue](a-twin-voided-a-save-in-the-queue.md) | fixed |
-| [A thief's devices outlived his revocation](what-a-thief-leaves-behind.md) | fixed |
+| [A thief's devices outlived his revocation](what-a-thief-leaves-behind.md) | fixed, but for one case |
 | [Files were saved under a key that he kept back](files-were-saved-under-a-thiefs-key.md) | fixed, but for one case |
 | [`resume` kept another device's failed amendment](resume-kept-another-devices-failed-amendment.md) | fixed |
 | [A test raced with its retention](a-test-raced-with-a-retention-of-one-second.md) | the test was wrong |

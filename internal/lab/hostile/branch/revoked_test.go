@@ -30,9 +30,7 @@ type loss struct {
 
 var (
 	stolenAdmin = loss{
-		func(ctx context.Context, c *client.Client) error {
-			return c.Revoke(client.KeepAppointees(ctx), "alice", "founder")
-		},
+		func(ctx context.Context, c *client.Client) error { return c.Revoke(ctx, "alice", "founder") },
 		func(s *stage, r *wire.Reply, head format.Head, _ format.Hash) { r.Marks = s.backdate(head) },
 	}
 	formerVouchers = loss{
