@@ -25,3 +25,5 @@ A process group or a session is shared with the other programs of the same scrip
 **Cost.** Each mount reads an event for every fork, exec and exit on its machine, in up to 50 batches a second. A daemon that a program has started, however long ago, now falls under that program's locks.
 `ulimit -x` shows a number over 4 × 10¹⁸ in a holder and its descendants. The marks of many nested holders can add up to a stranger's, whose lost lock then fails their writes:
 for five of them the chance is about 1 in 400, and for two less than 1 in 100,000.
+Marks are never taken off, so for a job that has taken a lock and started its successor 30 times it is nearly 9 in 10.
+`TestAStrangersLockDoesNotFenceTheDescendantOfManyHolders` is marked as expected to fail. Taking marks off would let a true orphan write without its lock, which is worse than a reported failure.

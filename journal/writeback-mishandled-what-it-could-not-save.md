@@ -15,3 +15,6 @@ The first used to make room only once its writers had ended. A `close` whose upd
 
 **Cost.** After a loss, no removal, rename or link works on that mount until it has been reported, as by `sync` of the mounted folder.
 An `fsync` that fails with `ENOSPC` does not take queued changes back: they are saved once there is room.
+
+**Still open.** If the programs that made the loss have ended, nobody may ever report it, and a server's removals and renames then fail until a person runs `sync`.
+The mount cannot lift that by itself: `cp` has ended too when `rm` begins, which may be any time later. `TestRemovalsWorkAgainAfterALostLeaseWithNobodysHelp` is marked as expected to fail.

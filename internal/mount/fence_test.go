@@ -6,8 +6,10 @@ import (
 	"bufio"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -98,4 +100,31 @@ func TestAWriteThatAnUnlockCouldNotSaveIsNotSavedByClose(t *testing.T) {
 	write(t, b+"/data", "Bob's")
 	wantErr(t, data.Close(), unix.EIO)
 	wantFile(t, b+"/data", "Bob's")
+}
+
+func TestAWriteThatWasRefusedIsNotReadBack(t *testing.T) {
+	c := startProcesses(t, 1)
+	paused := startMount(t, c.Home("alice"))
+	a, b := paused.dir, startMount(t, c.Home("bob")).dir
+	page := os.Getpagesize()
+	saved := strings.Repeat(".", 2*page)
+	write(t, b+"/data", saved)
+	write(t, b+"/lock", "")
+	lock := open(t, a+"/lock", os.O_RDWR)
+	check(t, flock(lock, unix.LOCK_EX))
+	takeFromPaused(t, paused, b+"/lock", func() {})
+	for refusal := error(nil); refusal == nil; { // until the mount knows of its loss
+		time.Sleep(10 * time.Millisecond)
+		_, refusal = lock.WriteAt([]byte("x"), 0)
+	}
+
+	data := open(t, a+"/data", os.O_RDWR)
+	// The kernel has no pages at the first write, and all of them at the others.
+	for _, size := range []int{page + 1, 1, page} {
+		_, err := data.WriteAt(make([]byte, size), 0)
+		wantErr(t, err, unix.EIO)
+		wantContent(t, data, saved)
+	}
+	check(t, data.Close())
+	wantFile(t, a+"/data", saved)
 }

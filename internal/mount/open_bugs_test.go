@@ -3,10 +3,13 @@
 package mount
 
 import (
+	"fmt"
+	"os/exec"
 	"syscall"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 func TestAnOrphanThatIsOlderThanTheLockIsFencedWhereLinuxTellsOfNoForks(t *testing.T) {
@@ -32,3 +35,31 @@ func TestAWriteWithNoAppendAtAFormerEndGoesThereWhereItsCallCannotBeSeen(t *test
 		openbug.Shown(t, "the file holds %q", got)
 	}
 }
+
+// The worker's ancestors have each taken a lock, and started the next. None has the lock of this test.
+func TestAStrangersLockDoesNotFenceTheDescendantOfManyHolders(t *testing.T) {
+	openbug.Expect(t)
+	b := newLockBench(t)
+	b.needRoomForMarks()
+	job := exec.Command("sh", "-c", nextRound, nextRound)
+	in, err := job.StdinPipe()
+	b.check(err)
+	out, err := job.StdoutPipe()
+	b.check(err)
+	b.check(job.Start())
+	defer job.Wait()
+	defer in.Close()
+	var worker uint32
+	for range 100 {
+		_, err := fmt.Fscanln(out, &worker)
+		b.check(err)
+		kernel.Mark(worker) // as taking a lock does
+		fmt.Fprintln(in)
+	}
+	if b.fencesWorker(fmt.Sprint(`echo; read -r _; echo `, worker)) {
+		openbug.Shown(t, "a stranger's lock fences the job")
+	}
+}
+
+// nextRound is a script that prints its process's ID, reads a line, and then starts itself again.
+const nextRound = `echo $$ && read -r _ && sh -c "$0" "$0"; true`

@@ -18,9 +18,10 @@ func TestAnOrphanThatHasClosedTheLocksDescriptorIsFenced(t *testing.T) {
 	paused := startMount(t, c.Home("alice"))
 	a, b := paused.dir, startMount(t, c.Home("bob")).dir
 	run(t, b, `touch lock data`)
+	// The worker sheds the holder's mark, so that only the record of forks can fence it.
 	finish := startJob(t, a, `exec 9<lock; flock 9
 		cd `+t.TempDir()+`; mkfifo go done
-		( (read -r _ <go; printf late | dd of=`+a+`/data status=none || true; echo >done) 9<&- & )
+		( (ulimit -Sx hard; read -r _ <go; printf late | dd of=`+a+`/data status=none || true; echo >done) 9<&- & )
 		pause; echo >go; read -r _ <done`)
 	takeFromPaused(t, paused, b+"/lock", func() { write(t, b+"/data", "Bob's") })
 	check(t, finish())

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/lab/skip"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -15,7 +16,7 @@ import (
 // needTracing is for what a mount learns from a program's system call.
 func needTracing(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root may trace every program")
+		skip.Loudly(t, "what a mount learns by tracing", "only root may trace every program")
 	}
 }
 
@@ -65,4 +66,11 @@ func TestAnFsyncFailsForAppendsThatTheCloseOfADuplicateHasDropped(t *testing.T) 
 	check(t, err)
 	check(t, file.Close())
 	wantStored(t, cluster, "/logs/log", "first;line;")
+}
+
+// On many versions of Linux, /proc says nothing of the program until this close has ended.
+func TestAnExecEndsThoughItsAppendsCannotBeSaved(t *testing.T) {
+	needTools(t, "perl")
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, a, `perl -e 'open(LOG, ">>log") and mkdir($ARGV[0]) and syswrite(LOG, "line;") and exec("true"); die $!' `+b+`/log`)
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/mounttest"
 )
 
 // The bench has no genealogy, like a mount in a container. And its requests come from no
@@ -53,13 +54,17 @@ func (b lockBench) fencesWorker(script string) bool {
 	return len(b.fs.locksOver(b.fs.nodes[fuse.FUSE_ROOT_ID], author{thread: worker})) > 0
 }
 
-func TestAnOrphanIsFencedWhereLinuxTellsOfNoForks(t *testing.T) {
-	b := newLockBench(t)
+func (b lockBench) needRoomForMarks() {
 	var limit unix.Rlimit
 	b.check(unix.Getrlimit(unix.RLIMIT_LOCKS, &limit))
 	if limit.Cur < 1<<62 {
-		t.Skip("RLIMIT_LOCKS has been set, and leaves no room for a mark")
+		mounttest.CannotRun(b.T, "RLIMIT_LOCKS has been set, and leaves no room for a mark")
 	}
+}
+
+func TestAnOrphanIsFencedWhereLinuxTellsOfNoForks(t *testing.T) {
+	b := newLockBench(t)
+	b.needRoomForMarks()
 	if !b.fencesWorker(`echo; read -r _; ` + startOrphan + `; echo $worker`) {
 		t.Fatal("no lock fences the holder's worker")
 	}

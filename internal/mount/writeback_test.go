@@ -17,6 +17,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/mount"
 )
 
@@ -116,6 +117,26 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 	run(t, "/", clustertest.Build(t)+` --home `+c.Home("alice")+` status | grep unsaved/`)
 	if log, _ := m.stop(syscall.SIGTERM); !strings.Contains(log, "are kept in") {
 		t.Errorf("the log says:\n%s", log)
+	}
+}
+
+func TestRemovalsWorkAgainAfterALostLeaseWithNobodysHelp(t *testing.T) {
+	openbug.Expect(t)
+	c := startProcesses(t, 1)
+	m := startMount(t, c.Home("alice"), "--writeback")
+	b := startMount(t, c.Home("bob")).dir
+	write(t, b+"/unrelated", "")
+	dir := deferWork(t, c, m.dir, `mkdir first; `+someWork)
+	check(t, m.Process.Signal(syscall.SIGSTOP))
+	defer m.Process.Signal(syscall.SIGCONT)
+	check(t, c.Heal(t.Context()))
+	write(t, b+dir+"/old3", "bob's")
+	check(t, m.Process.Signal(syscall.SIGCONT))
+
+	for began := time.Now(); syscall.Unlink(m.dir+"/unrelated") == syscall.EIO; time.Sleep(time.Second) {
+		if time.Since(began) > time.Minute {
+			openbug.Shown(t, "a removal elsewhere still fails after a minute")
+		}
 	}
 }
 

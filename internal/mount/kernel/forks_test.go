@@ -141,7 +141,7 @@ func TestAMarkIsInheritedBesideOthersAndByNoStranger(t *testing.T) {
 	}
 	ours := Mark(uint32(os.Getpid()))
 	if ours == 0 {
-		t.Skip("RLIMIT_LOCKS has been set, and leaves no room for a mark")
+		skip.Loudly(t, "the marks of holders", "RLIMIT_LOCKS has been set, and leaves no room for a mark")
 	}
 	child := start()
 	childs := Mark(child)

@@ -115,7 +115,29 @@ func (t Thread) OpenFiles(dir string) (files []OpenFile) {
 
 // HearsOfClose reports whether the thread, which waits for a descriptor to be closed, will hear
 // of a failure. Unless it is ending, that is known only if this process may trace it.
-func (t Thread) HearsOfClose() (hears, known bool) {
+func (t Thread) HearsOfClose() (hears, known bool) { return askWithin(longestLook, t.hearsOfClose) }
+
+// longestLook bounds a look at a thread that closes a descriptor. Many versions of Linux close
+// those of an exec under a lock that /proc needs too, so the look would wait for its own end.
+const longestLook = 10 * time.Second
+
+// askWithin returns the answer to a question, which is unknown if it takes longer than limit.
+func askWithin(limit time.Duration, ask func() (yes, known bool)) (yes, known bool) {
+	type answer struct{ yes, known bool }
+	answered := make(chan answer, 1)
+	go func() {
+		yes, known := ask()
+		answered <- answer{yes, known}
+	}()
+	select {
+	case a := <-answered:
+		return a.yes, a.known
+	case <-time.After(limit):
+		return false, false
+	}
+}
+
+func (t Thread) hearsOfClose() (hears, known bool) {
 	const exiting = 0x4 // PF_EXITING
 	if t.stat(flagsField)&exiting != 0 {
 		return false, true
