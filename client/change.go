@@ -48,6 +48,8 @@ type Change struct {
 	fences  []Fence
 	// zoneDepth is that of the zone that it was last sealed for.
 	zoneDepth uint16
+	// minZoneDepth refuses it if its zone, at the time when it is sealed, is further out.
+	minZoneDepth uint16
 }
 
 func newChange(op string, action format.Action, path string) Change {
@@ -212,6 +214,9 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	}
 	if err != nil {
 		return sealed, err
+	}
+	if at.depth < int(h.minZoneDepth) {
+		return sealed, errExposed
 	}
 	h.zoneDepth = uint16(at.depth)
 	if at.private && sealed.Action == format.WriteFile && sealed.Fields&format.FieldMode == 0 {

@@ -254,8 +254,7 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 			}
 		}
 	}
-	// A tree's removal is left by one run, and the next drops it if that tree has moved since.
-	isInexact := hasStep(h.stops, "power") || hasStep(h.cut, "unrecorded") || hasStep(h.cut, "rm-r")
+	isInexact := hasStep(h.stops, "power") || hasStep(h.cut, "unrecorded")
 	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact
 	named := maps.Clone(final)
 	maps.DeleteFunc(named, func(name, _ string) bool { return strings.Contains(name, ".cut-off") })

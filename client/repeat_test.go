@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/home"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // perform saves each of some steps, such as "write f text; mv f g", in /docs.
@@ -348,6 +349,72 @@ func TestSavingAgainASecondTimeKeepsAWriteThatMissedItsOtherNames(t *testing.T) 
 				t.Errorf("got %s, with %d left", got, left)
 			}
 		})
+	}
+}
+
+func TestSavingAgainASecondTimeStillLeavesARemovalWhoseDirectoryHasMoved(t *testing.T) {
+	dave := cutOffCase{common: "mkdir p; mkdir p/d; write p/d/f 0", daveCut: "rm-r p/d; mv p q; mv q r"}.recovered(t)
+	for range 2 {
+		if left, got := dave.saveAgain(), dave.contents("/docs"); got != "r/ r/d/ r/d/f=0" || left != 1 {
+			t.Errorf("got %s, with %d left", got, left)
+		}
+	}
+	dave.perform("rm-r r/d")
+	if left := dave.saveAgain(); left != 0 {
+		t.Errorf("%d are left once he has removed it by hand", left)
+	}
+}
+
+// Dave's device has not heard of the rule's removal when it begins, nor of its return.
+func TestSavingAgainShowsNothingPrivateOnceItsRuleIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, c := range []cutOffCase{
+		{daveCut: "write p/f secret", want: "p/ p/f=secret"},
+		{common: "mkdir p/secret", daveCut: "write p/secret/f 1", since: "rm p/secret", want: "p/ p/secret/ p/secret/f=1"},
+	} {
+		t.Run(c.daveCut, func(t *testing.T) {
+			th := newTheft(t)
+			alice := th.alice
+			private := client.Rule{Path: "/docs/p", Writers: who("alice", "dave"), Readers: who("alice", "dave")}
+			alice.perform("mkdir p")
+			alice.ok(alice.SetRule(alice.ctx, private))
+			alice.perform(c.common)
+			th.rollBack(func() { as(t, th.Cluster, "dave").perform(c.daveCut) })
+			alice.ok(alice.resume())
+			fixture.Must(th.dave.Recover(th.dave.ctx))
+			alice.perform(c.since + "; unlock p")
+
+			left := th.dave.saveAgain()
+			if got := as(t, th.Cluster, "carol").contents("/docs"); got != "p/" || left != 1 {
+				t.Fatalf("Carol reads %s, and %d are left", got, left)
+			}
+			alice.ok(alice.SetRule(alice.ctx, private))
+			if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); got != c.want || left != 0 {
+				t.Errorf("with the rule set again, got %s, with %d left", got, left)
+			}
+		})
+	}
+}
+
+// Dave last saw g with his text. Nothing tells him that f had that other name.
+func TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *testing.T) {
+	openbug.Expect(t)
+	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f"}.showsLossOf(t, "dave")
+}
+
+// Dave last saw keep with its old text. Nothing tells him that his f was a new file.
+func TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide(t *testing.T) {
+	openbug.Expect(t)
+	cutOffCase{common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f dave"}.showsLossOf(t, "0")
+}
+
+// showsLossOf reports an open bug if a text is nowhere once Dave and Alice have saved everything again.
+func (c cutOffCase) showsLossOf(t *testing.T, text string) {
+	th := c.split(t)
+	left := th.dave.saveAgain()
+	th.alice.saveAgain()
+	if final := th.dave.texts("/docs"); final.count(text) == 0 && left == 0 {
+		openbug.Shown(t, "%q is only in the log, and /docs has %s", text, final.describe("/docs"))
 	}
 }
 

@@ -1,6 +1,6 @@
 # `--save-again` took names that had been parted for one file
 
-Date: 2027-01-05. Status: fixed.
+Date: 2027-01-05. Status: fixed, but for links that a colleague changed.
 
 **How it showed.** `keep` and `f` are hard links of one file. In each of these histories, `recover --save-again` lost a save and reported no failure.
 
@@ -21,4 +21,11 @@ gaps, rules that change between runs, second restores, and stops before and afte
 
 **The cost.** One more read for a write through a link, and at times a `.cut-off` file or a left removal that was not needed.
 
-**What is left.** A device [does not know](../docs/alarms.md#saves-that-were-cut-off) what others did on the history that was cut off. If a colleague removed `f` there, Dave's write of `f` also reaches `keep`, whose earlier version is then only in its log.
+## What is left
+
+A device [does not know](../docs/alarms.md#saves-that-were-cut-off) what others did on the history that was cut off. If a colleague removed `f` there, Dave's write of `f` also reaches `keep`, whose earlier version is then only in its log.
+If a colleague linked `f` to `g` there, and Dave wrote `f` and removed it, his text is only in the log of `f`.
+
+Keeping the earlier version at every write through a link was tried, and taken out again. It gave each linked file a needless `.cut-off` copy, still wrote to `keep`, and did nothing for the second case.
+For that one, no removal of a device's own version could be repeated. A fix needs each save's record to say which file it met and how many names that had, which was not built.
+`TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide` and `TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide` are marked as expected to fail.

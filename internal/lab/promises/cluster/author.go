@@ -26,16 +26,28 @@ type author struct {
 	rng        *rand.Rand
 	serial     int
 
-	// savedAt has the paths at which her saves of each text were acknowledged.
-	savedAt map[string][]string
+	// saves has her acknowledged saves of each text.
+	saves map[string][]timedSave
 	// gaveUp has the texts of the saves that she did not wait for, which her record lacks.
 	gaveUp map[string]bool
 	// said is what recover --save-again has printed.
 	said string
+	// left has the changes that her home still listed then.
+	left []client.CutOff
 
 	cutOff    tree // as she last saw it
 	chosen    tree // on the history that the administrator chose
 	overtaken tree // there, after the colleague's work
+}
+
+// A timedSave is one call. An author makes one at a time, so a moment tells them apart.
+type timedSave struct {
+	path         string
+	began, ended time.Time
+}
+
+func (s timedSave) is(x client.CutOff) bool {
+	return x.Op == "write" && x.Path == s.path && !x.When.Before(s.began) && !x.When.After(s.ended)
 }
 
 // The first two of areaDirs exist at the start, with the first two of areaFiles in each.
@@ -46,7 +58,7 @@ var (
 
 func newAuthor(r *run, name string) *author {
 	rng := rand.New(rand.NewPCG(r.rng.Uint64(), 0))
-	return &author{run: r, name: name, area: "/" + name, rng: rng, savedAt: map[string][]string{}, gaveUp: map[string]bool{}}
+	return &author{run: r, name: name, area: "/" + name, rng: rng, saves: map[string][]timedSave{}, gaveUp: map[string]bool{}}
 }
 
 // An editor is a device at work in an author's directory.
@@ -147,6 +159,7 @@ func (e editor) apply(what string, change client.Change) {
 }
 
 func (e editor) write(name, text string, impatient bool) {
+	began := time.Now()
 	op := e.session.call(Op{Kind: Call, What: "write " + name + " " + text, Impatient: impatient}, func(ctx context.Context, _ *Op) error {
 		if impatient {
 			var cancel context.CancelFunc
@@ -160,7 +173,7 @@ func (e editor) write(name, text string, impatient bool) {
 		e.gaveUp[text] = true
 	}
 	if op.Outcome == OK && e.session.Name == e.name {
-		e.savedAt[text] = append(e.savedAt[text], e.at(name))
+		e.saves[text] = append(e.saves[text], timedSave{e.at(name), began, time.Now()})
 	}
 }
 
@@ -205,6 +218,7 @@ func (a *author) saveAgain() {
 	err := recovered.err()
 	if recovered.code == exitFailed && a.leftAny() {
 		err = nil
+		a.edit(a.name, func(e editor) { a.left, err = e.session.client.CutOff() })
 	}
 	a.demand(ruleRecovered, a.name+" saves again", err)
 }
@@ -214,9 +228,10 @@ const leftPrefix = "NOT saved again: "
 func (a *author) leftAny() bool { return strings.Contains(a.said, leftPrefix) }
 
 // leftSaveOf reports whether recover has said that it left a save of a text.
+// It names only the path, at which other texts may have been saved too, so the home's list must have that very save.
 func (a *author) leftSaveOf(text string) bool {
-	return slices.ContainsFunc(a.savedAt[text], func(name string) bool {
-		return strings.Contains(a.said, leftPrefix+"write "+name+":")
+	return slices.ContainsFunc(a.saves[text], func(s timedSave) bool {
+		return slices.ContainsFunc(a.left, s.is) && strings.Contains(a.said, leftPrefix+"write "+s.path+":")
 	})
 }
 
