@@ -188,7 +188,10 @@ func (c *clone) salvage(from, to []byte, visit recordFunc, patch func(from, to [
 			from = append(last, 0)
 		}
 		start := table.Bounds.Start
-		end := append(bytes.Clone(table.Bounds.End.Key), 0)
+		end := bytes.Clone(table.Bounds.End.Key)
+		if table.Bounds.End.IsUpperBoundFor(bytes.Compare, end) { // not so if it is the end of a deleted range
+			end = append(end, 0)
+		}
 		if bytes.Compare(to, end) < 0 {
 			end = to
 		}

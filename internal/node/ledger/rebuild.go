@@ -30,6 +30,9 @@ type rebuilder struct {
 func rebuild(db *pebble.DB, o Options) error {
 	var sizes []uint64
 	err := scan(db, key(keyBase), func(size, _ []byte) error {
+		if len(size) != 8 {
+			return errors.New("a malformed base")
+		}
 		sizes = append(sizes, lastNumber(size))
 		return nil
 	})
@@ -135,6 +138,9 @@ func (r *rebuilder) putTree(dir format.Stamp, want format.Hash, size uint64, now
 	})
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(items, func(i item) bool { return len(i.record) == 0 }) {
+		return errLayer
 	}
 	if _, err := buildDir(nil, dir, leavesOf(nil, items, nil), 0, want); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -176,5 +177,44 @@ func TestARebuiltLedgerProvesEveryOldState(t *testing.T) {
 		fixture.Must(0, ledger.Receive(s.Options, &sent))
 		s.Restart()
 		s.review(r)
+	}
+}
+
+// Its tables end with the deletion of a range, which does not take in the first key of the next kind.
+func TestARebuiltLedgerCanBePatchedInItsTurn(t *testing.T) {
+	a := newAging(t)
+	a.save(fixture.Update(a.client.Policy, a.write("kept"), a.write("gone"), fixture.Do(format.Remove, "gone")), 0)
+	want := a.files(a.Size())
+	a.rebuild()
+	for _, kind := range []byte{'p', 'r'} {
+		l := a.damaged(a.Server, flip{kind, 1})
+		var sent bytes.Buffer
+		if err := l.PatchedSnapshot(&sent, from()); err != nil {
+			t.Fatalf("kind %c: no snapshot can be made: %v", kind, err)
+		}
+		a.goOnWith(&sent)
+		if !maps.Equal(a.files(a.Size()), want) {
+			t.Errorf("kind %c: the files have changed", kind)
+		}
+	}
+}
+
+func TestMalformedBasesAreRefused(t *testing.T) {
+	a := newAging(t)
+	a.save(fixture.Update(a.client.Policy, a.write("file")), 0)
+	root := a.Tip().Header.Files
+	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.prune()
+	var whole bytes.Buffer
+	fixture.Must(0, a.SnapshotWithBases(&whole))
+	field := func(b []byte) []byte { return append([]byte{byte(len(b))}, b...) }
+	for name, record := range map[string][2][]byte{
+		"a base without a size":    {[]byte("B"), nil},
+		"an item without a record": {slices.Concat([]byte("D"), root[:], make([]byte, 4)), make([]byte, len(format.Tag{})+1)},
+	} {
+		sent := slices.Concat(whole.Bytes()[:whole.Len()-1], field(record[0]), field(record[1]), field(nil))
+		if ledger.Receive(ledger.Options{Dir: "received", FS: vfs.NewMem()}, bytes.NewReader(sent)) == nil {
+			t.Errorf("a snapshot with %s was taken", name)
+		}
 	}
 }
