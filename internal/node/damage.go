@@ -50,8 +50,8 @@ func (n *Node) watch(ctx context.Context) {
 			salvageDue = time.After(salvagePause)
 		case <-retry:
 			retry = nil
-			if n.fetchLedger(ctx, r) {
-				err = n.reopen(r, true)
+			if n.fetchLedger(ctx, r.oldestSuccessor()) {
+				err = n.takeFetched(ctx, r)
 			}
 		}
 		if err != nil {
@@ -62,13 +62,13 @@ func (n *Node) watch(ctx context.Context) {
 }
 
 func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
-	r.close()
+	oldest := r.closeForSuccessor()
 	if len(n.others()) == 0 {
 		return n.errAlone(cause)
 	}
 	n.config.Logger.Error("fetching a new ledger from the other nodes", "error", cause)
 	n.damaged.Store(true)
-	fetched := n.fetchLedger(ctx, r)
+	fetched := n.fetchLedger(ctx, oldest)
 	if !fetched {
 		n.config.Logger.Error(n.damageTrouble())
 		select { // the damage may show again at once
@@ -80,14 +80,52 @@ func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 	return n.reopen(r, fetched)
 }
 
-// fetchLedger reports whether some other node's ledger has arrived in ledger.spare.
-func (n *Node) fetchLedger(ctx context.Context, r *replica) bool {
-	spare := ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
+// oldestSuccessor returns the index that a ledger must have reached to replace r's without loss.
+// The log must go on from it. And unless some node leads, r's ledger may hold updates that no log does.
+func (r *replica) oldestSuccessor() uint64 {
+	log := r.log.Load()
+	if log.Status().HasLeader {
+		return log.Base()
+	}
+	return max(log.Base(), r.Durable())
+}
+
+// closeForSuccessor closes r, and returns its final oldestSuccessor.
+func (r *replica) closeForSuccessor() uint64 {
+	oldest := r.oldestSuccessor()
+	r.close()
+	return max(oldest, r.log.Load().Base())
+}
+
+// takeFetched replaces r, which has run while a ledger was fetched. If the log has left
+// that ledger behind, it fetches another while the log stands still, or else keeps its own.
+func (n *Node) takeFetched(ctx context.Context, r *replica) error {
+	oldest := r.closeForSuccessor()
+	return n.reopen(r, n.spareHasReached(ctx, oldest) || n.fetchLedger(ctx, oldest))
+}
+
+// spare is where a ledger is made that may replace a damaged one.
+func (n *Node) spare(ctx context.Context) ledger.Options {
+	return ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
+}
+
+func (n *Node) spareHasReached(ctx context.Context, index uint64) bool {
+	spare, err := ledger.OpenRemains(n.spare(ctx)) // which loads no tree
+	if err != nil {
+		return false
+	}
+	defer spare.Close()
+	return spare.Durable() >= index
+}
+
+// fetchLedger reports whether some other node's ledger, of at least an index, has arrived in ledger.spare.
+func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
+	spare := n.spare(ctx)
 	receive := func(snapshot io.Reader) error { return ledger.Receive(spare, snapshot) }
 	for _, other := range n.others() {
 		err := os.RemoveAll(spare.Dir)
 		if err == nil {
-			err = order.FetchSnapshot(ctx, n.endpoint, other, r.log.Load().Base(), receive)
+			err = order.FetchSnapshot(ctx, n.endpoint, other, oldest, receive)
 		}
 		if err == nil {
 			return true

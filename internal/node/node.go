@@ -49,6 +49,8 @@ type Config struct {
 	TreeMemory int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
+
+	keep int // as in order.Config; tests lower it
 }
 
 // A Node is a running server.

@@ -70,7 +70,7 @@ func (n *Node) salvage(ctx context.Context, r *replica) error {
 	if !r.isStranded() || r.receiving.Load() {
 		return nil
 	}
-	spare := ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
+	spare := n.spare(ctx)
 	defer os.RemoveAll(spare.Dir)
 	var index uint64
 	err := r.withSetAside(func(remains *ledger.Remains) error {
@@ -84,8 +84,11 @@ func (n *Node) salvage(ctx context.Context, r *replica) error {
 		n.config.Logger.Warn("cannot make a whole ledger from the damaged one", "error", err)
 		return nil
 	}
+	if !r.isStranded() { // a snapshot has come meanwhile
+		return nil
+	}
 	r.close()
-	isNewer := index > r.Durable() // a snapshot may have come meanwhile
+	isNewer := index > r.Durable() // or at the last moment
 	n.config.Logger.Info("made a whole ledger from the damaged one", "used", isNewer)
 	return n.reopen(r, isNewer)
 }
