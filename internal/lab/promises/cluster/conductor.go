@@ -136,6 +136,7 @@ func (c *conductor) hire() {
 		}
 		add(fmt.Sprintf("crowd-from-%d", first), Crowd, devices...)
 	}
+	c.network.addWorker(strayNumber)
 	c.flooder = &worker{name: "flooder", job: Job{Role: Flood, Devices: []Device{device("flooder", "flooder")}}}
 	c.enrol(append(c.devices(), c.flooder.job.Devices[0], device(spareUser, spareUser), device(bulkUser, bulkUser))...)
 

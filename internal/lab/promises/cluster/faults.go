@@ -46,6 +46,8 @@ var scenarios = map[string]scenario{
 	"put-trees":        (*conductor).publishTrees,
 	"restore":          (*conductor).restoreCarefully,
 	"trick":            (*conductor).trickColleague,
+	"take-over":        (*conductor).takeOverLock,
+	"late-save":        (*conductor).delaySaveUnderLease,
 	"revoke":           (*conductor).revokeBusyUser,
 }
 

@@ -53,6 +53,7 @@ var profiles = map[string]profile{
 	"full":       {nodes: 3, scenarios: []string{"fill-disks"}, pace: 1, ownDisks: true},
 	"commands":   {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
 	"malice":     {nodes: 3, scenarios: []string{"trick"}, pace: 1},
+	"holders":    {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},
 	"recovery":   {recovery: true, scenarios: []string{"fork", "restore", "two-restores"}},
 	"hostile":    {hostile: true, pace: 1},
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/signal"
 	"sync"
@@ -100,10 +99,7 @@ func (s *session) open() Outcome {
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("device", s.Name),
 	}
 	if s.job.Address != "" {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(s.job.Address)}}
-		options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", addr)
-		}
+		options.Dial = dialFrom(s.job.Address)
 	}
 	return s.call(Op{Kind: Call, What: "open"}, func(ctx context.Context, _ *Op) (err error) {
 		s.client, err = client.Open(ctx, options)
