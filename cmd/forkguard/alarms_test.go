@@ -226,3 +226,12 @@ func TestSwappingNotesThroughFaultsRaisesNoAlarm(t *testing.T) {
 		done; alice audit`)
 	s.prints("bob compare $(sed -n 's/.*notes at //p' carol.log); cat *.log | grep -ci 'alarm\\|tamper' || true", "consistent\n0\n")
 }
+
+func TestOnAlarmIsStartedOnlyByTheCommandThatRaisesTheAlarm(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; bob settings on-alarm 'echo told >>'$PWD/told;" + backUp + "bob mkdir /lost;" + restore)
+	for _, command := range []string{"ls /", "ls /", "mkdir /d", "status"} {
+		s.exits(4, "bob "+command, "ALARM")
+	}
+	s.prints("until test -s told; do sleep 0.05; done; cat told", "told\n")
+}

@@ -66,3 +66,13 @@ func TestAnOldHistoryWithARenamingIsNotTakenForDamage(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestALedgerOfVersion1IsRefusedInWords(t *testing.T) {
+	server := team.Server()
+	server.SetVersion(1)
+	server.Close()
+	_, err := ledger.Open(server.Options, &team.Genesis)
+	if err == nil || errors.Is(err, ledger.ErrDamaged) || !strings.Contains(err.Error(), "version 1 of the format") {
+		t.Errorf("got %v", err)
+	}
+}
