@@ -128,3 +128,33 @@ Under `--stale`, modes and owners are checked against the view, so a `chmod` els
 Waiters poll. One machine held a `flock` for 0.2 s at a time, and asked again at once. Another, 40 ms away, did not get it within 15 s, twice. With turns of 0.02 s it needed 2 and 4 s.
 No order among waiters is promised, and nothing is lost. A fair lock needs a queue in the verified state. A second lock that waiters take, as with the turn, would
 delay all other ranges of a file for as long as one range is waited for. Neither was built.
+
+## A fifth reading
+
+It attacked the fixes of the fourth, and took up two findings of a recorded run with faults.
+
+| what went wrong | state |
+| --- | --- |
+| [A refused write was read back](a-refused-write-was-read-back.md) | fixed |
+| [An `exec` could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md), on older versions of Linux than ours | fixed, by reading only |
+| [After a loss under `--writeback`, removals fail until somebody runs `sync`](writeback-mishandled-what-it-could-not-save.md) | open |
+| [The marks of many holders add up to a stranger's](an-orphan-without-the-descriptor-is-not-fenced.md) | open |
+
+**Held when run.**
+
+- All 74 scenarios that use a mount.
+- Four mounts (two by default, `--stale`, and that with `--writeback`) took turns at 1,680 random steps, and the tree always matched a local directory's. The steps were opens with any of `O_APPEND`, `O_TRUNC` and `O_CREAT`,
+  appends through descriptors that stayed open, renames, links, symlinks, removals, truncations and changes of attributes. No save failed in those runs, and no two calls overlapped.
+
+**By reading only.**
+
+- A process has one mark however many locks it takes, and on however many mounts. Only a line of holders that descend from one another gathers more. A program can still set its limit to anything that it could before.
+- A broken handle drops only unsaved appends that came through it, and everybody who shares it gets `EIO`.
+- No promise bounds the wait for a busy lock. The threat model has always said that a user can keep one for as long as he likes.
+
+**Doubts, not reproduced.** Both need a full home. A write that fails halfway may have changed unsaved bytes that it overlaps.
+A failed write through a mapping, just after another descriptor's save, still makes its draft replace the whole file.
+
+**Changed tests.** `TestAppendsOfAFailedCloseAreDroppedWhereItsCallCannotBeSeen` no longer wants a second try through the same handle to succeed. It is as strict about doubled lines, and now checks a bystander's too.
+The mark had let `TestAnOrphanThatHasClosedTheLocksDescriptorIsFenced` pass without the record of forks, so its worker now sheds the mark.
+In CI, the test of marked orphans now fails where it used to skip. Those that need tracing skip only without root, and now say so.
