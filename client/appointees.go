@@ -100,34 +100,47 @@ func isAmong(p *state.Policy, d *format.Device, user string, devices []string) b
 	return p.Users[d.User].Name == user && (len(devices) == 0 || slices.Contains(devices, d.Name))
 }
 
-// appointedBy returns the appointees of some devices of a user. Of each signer's amendments up to the number
-// that trusted has for it, it counts only the administrators and their devices, if trusted lacks those.
-// They are few, and a thief who is among them has lost nothing.
+func newAppointees() appointees {
+	return appointees{map[format.DeviceID]bool{}, map[format.UserID]bool{}}
+}
+
+func (all appointees) include(d *format.Device) bool {
+	return all.enrolled[d.ID] || all.promoted[d.User]
+}
+
+// appointedBy returns the appointees of some devices of a user. Of those that go back only to amendments
+// up to the number that trusted has for their signers, it counts just the administrators and their devices.
+// They are few, and a thief who is among them has lost nothing. A device that is trusted for ever is the caller.
 func appointedBy(p *state.Policy, amendments []format.Amendment, user string, devices []string, trusted map[format.DeviceID]uint64) appointees {
-	trustedUsers := map[format.UserID]bool{}
+	isCaller := func(id format.DeviceID) bool { return trusted[id] == math.MaxUint64 }
+	isCallersUser := map[format.UserID]bool{}
 	for id := range trusted {
-		trustedUsers[p.Devices[id].User] = true
+		if isCaller(id) {
+			isCallersUser[p.Devices[id].User] = true
+		}
 	}
-	all := appointees{map[format.DeviceID]bool{}, map[format.UserID]bool{}}
+	all, counted := newAppointees(), newAppointees()
 	isAdmin := map[format.UserID]bool{}
 	for _, a := range amendments {
 		signer := &p.Devices[a.Admin]
-		goesBack := a.Number > 0 && (isAmong(p, signer, user, devices) || all.enrolled[signer.ID] || all.promoted[signer.User])
-		isLate := a.Number > trusted[signer.ID]
+		isNamed := isAmong(p, signer, user, devices)
+		goesBack := a.Number > 0 && !isCaller(signer.ID) && (isNamed || all.include(signer))
+		isDoubted := a.Number > trusted[signer.ID] && (isNamed || counted.include(signer))
 		for _, d := range a.Devices {
-			_, isTrusted := trusted[d.ID]
 			if _, isKnown := all.enrolled[d.ID]; !isKnown {
-				all.enrolled[d.ID] = goesBack && (isLate || p.Users[d.User].Admin && !isTrusted)
+				all.enrolled[d.ID] = goesBack
+				counted.enrolled[d.ID] = isDoubted || goesBack && p.Users[d.User].Admin && !isCaller(d.ID)
 			}
 		}
 		for _, u := range a.Users {
 			if u.Admin && !isAdmin[u.ID] {
-				all.promoted[u.ID] = goesBack && (isLate || p.Users[u.ID].Admin && !trustedUsers[u.ID])
+				all.promoted[u.ID] = goesBack
+				counted.promoted[u.ID] = isDoubted || goesBack && p.Users[u.ID].Admin && !isCallersUser[u.ID]
 			}
 			isAdmin[u.ID] = u.Admin
 		}
 	}
-	return all
+	return counted
 }
 
 // trustedUpTo returns, for an administrator's device and each that it owes its rights to, the last

@@ -9,6 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/state"
 )
@@ -179,5 +180,38 @@ func TestAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
 	err := dave.Revoke(dave.ctx, "bob")
 	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted") {
 		t.Errorf("the revocation gives %v", err)
+	}
+}
+
+// The thief has a copy of Alice's key, and has done all this before Bob gets his rights.
+func TestAThiefHidesNoAdministratorsDeviceBehindAnotherDevice(t *testing.T) {
+	t.Parallel()
+	for name, plant := range map[string]func(*inproc.Cluster, user) user{
+		"a user whom he appointed for a moment enrols it": func(cluster *inproc.Cluster, old user) user {
+			proxy := enrolDevice(cluster, old, "carol", "proxy")
+			old.ok(old.SetAdmin(old.ctx, "carol", true))
+			planted := enrolDevice(cluster, proxy, "alice", "planted")
+			old.ok(old.SetAdmin(client.KeepAppointees(old.ctx), "carol", false))
+			old.ok(old.SetAdmin(old.ctx, "bob", true))
+			return planted
+		},
+		"it appoints the one who revokes": func(cluster *inproc.Cluster, old user) user {
+			planted := enrolDevice(cluster, old, "alice", "planted")
+			planted.ok(planted.SetAdmin(planted.ctx, "bob", true))
+			return planted
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, old, bob := start(t, 1)
+			planted := plant(cluster, old)
+			err := bob.Revoke(bob.ctx, "alice", "test")
+			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device alice/planted") {
+				t.Errorf("the revocation gives %v", err)
+			}
+			bob.ok(bob.Revoke(client.RevokeAppointees(bob.ctx), "alice", "test"))
+			if planted.SetAdmin(planted.ctx, "carol", true) == nil {
+				t.Error("the thief still administers")
+			}
+		})
 	}
 }
