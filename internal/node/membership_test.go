@@ -141,3 +141,58 @@ func TestAMembershipThatCouldNotBeWrittenIsWrittenLater(t *testing.T) {
 		t.Errorf("the voters were not written: %v", err)
 	}
 }
+
+func TestAMembershipFileThatIsCutShortIsRefused(t *testing.T) {
+	whole := new(membershipRecord).seal()
+	for size := range whole {
+		if new(membershipRecord).unseal(whole[:size:size]) == nil {
+			t.Errorf("its first %d bytes were accepted", size)
+		}
+	}
+}
+
+func TestAJoinLineWinsUntilTheNodeHasCaughtUpWithIt(t *testing.T) {
+	dir := t.TempDir()
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a")
+	for i, caughtUp := range []bool{false, true} {
+		m, err := openMembership(dir, genesis, nodesAt("moved"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := m.update(&state.Policy{Nodes: nodesAt("a")}, caughtUp); err != nil {
+			t.Fatal(err)
+		}
+		if wins := m.nodes()[0].Addr == "moved"; wins == caughtUp {
+			t.Errorf("in run %d the nodes are %v", i, m.nodes())
+		}
+	}
+	m, err := openMembership(dir, genesis, nodesAt("moved"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := m.nodes(); !slices.Equal(got, nodesAt("a")) {
+		t.Errorf("after a restart with the same line the nodes are %v", got)
+	}
+}
+
+// Or the policies that follow the rollback would be taken for old ones that are being replayed.
+func TestARollbackThatKeepsTheNodesIsWrittenDown(t *testing.T) {
+	dir := t.TempDir()
+	for _, policy := range []state.Policy{{Number: 5, Nodes: nodesAt("a")}, {Number: 1, Nodes: nodesAt("a")}} {
+		m, err := openMembership(dir, new(format.Genesis), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := m.update(&policy, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m, err := openMembership(dir, new(format.Genesis), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m.saved.policy != 1 {
+		t.Errorf("the file is of policy %d", m.saved.policy)
+	}
+}

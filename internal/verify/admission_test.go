@@ -261,3 +261,55 @@ func TestAnAdministratorWhoWasAppointedAgainIsBelieved(t *testing.T) {
 		t.Errorf("%d floors: %v", len(reader.Floors), err)
 	}
 }
+
+// A resumption is judged in this way too, and no endorsement can make up for that.
+func TestWhoseAdmissionsAreFollowedInWhoseNote(t *testing.T) {
+	start := founded()
+	twoAdmins := start.withOffice(alice, mallory, true)
+	demoted := twoAdmins.withOffice(alice, mallory, false)
+	revoked := twoAdmins.without(alice, mallory)
+	byMallory := twoAdmins.withNode(mallory, newNodeKey)
+	byOscar := start.withOffice(alice, oscar, true).withNode(oscar, newNodeKey)
+	byOscar.chain = slices.Delete(byOscar.chain, 1, 2)
+	elsewhere := start.withNode(alice, fx.Key("another"))
+
+	// The two sides may give the next number to different devices.
+	id := format.DeviceID(len(team.Policy.Devices))
+	enrol := func(l line, owner format.DeviceID, key format.PrivateKey) line {
+		return l.amended(alice, format.Edits{Devices: []format.Device{{ID: id, User: team.Policy.Devices[owner].User, Name: "new", Key: key.Public()}}})
+	}
+	byNewDevice := func(l line, key format.PrivateKey) line {
+		a := team.Amendment(l.policy, alice, format.Edits{Nodes: []format.Node{{ID: 1, Key: newNodeKey.Public()}}})
+		a.Admin = id
+		a.Signature = key.Sign(a.Claim(fs))
+		return line{l.policy, append(slices.Clip(l.chain), *a)}
+	}
+	newKey := fx.Key("new")
+	byAlicesNew := byNewDevice(enrol(start, alice, newKey), newKey)
+
+	for name, c := range map[string]struct {
+		reader, theirs line
+		author         format.PublicKey
+		want           bool
+	}{
+		"a revoked key's, for a colleague":      {revoked, byMallory, team.Keys[oscar].Public(), true},
+		"a revoked key's, for its user":         {revoked, byMallory, team.Keys[mallory2].Public(), true},
+		"a revoked key's, for itself":           {revoked, byMallory, team.Keys[mallory].Public(), false},
+		"a revoked key's, for a stranger":       {revoked, byMallory, newKey.Public(), false},
+		"a revoked key's that had no office":    {start.without(alice, oscar), byOscar, team.Keys[mallory].Public(), false},
+		"a former one's, for a colleague":       {demoted, byMallory, team.Keys[oscar].Public(), true},
+		"a former one's, for her other device":  {demoted, byMallory, team.Keys[mallory2].Public(), false},
+		"a former one's, with a void promotion": {elsewhere.withOffice(alice, mallory, true).withOffice(alice, mallory, false), byMallory, team.Keys[mallory].Public(), false},
+		"a new device's":                        {start, byAlicesNew, team.Keys[oscar].Public(), true},
+		"a new device's, whose number is taken": {enrol(start, oscar, fx.Key("Oscar's")), byAlicesNew, team.Keys[oscar].Public(), true},
+		"a device's that nobody enrolled":       {start, byNewDevice(start, newKey), team.Keys[oscar].Public(), false},
+	} {
+		reader := team.Client(bob)
+		reader.Policy = c.reader.policy
+		reader.Amendments = func() []format.Amendment { return c.reader.chain }
+		admissions, _ := verify.AdmissionsOfNode(c.theirs.chain, 1)
+		if got := reader.Follows(c.author, admissions); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

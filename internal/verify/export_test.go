@@ -1,0 +1,8 @@
+package verify
+
+import "forkguard.dev/forkguard/internal/format"
+
+// Follows reports whether c believes all of the admissions that an author shows.
+func (c *Client) Follows(author format.PublicKey, admissions []format.Amendment) bool {
+	return c.admitted(author, admissions).followed == len(admissions)
+}
