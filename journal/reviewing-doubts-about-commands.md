@@ -48,3 +48,29 @@ to another structure, which is for good. Removing nothing is refused, so it cann
 `verify/horizon_test.go` only spells a disputed sighting in the new way.
 
 **No new way was seen** to fix [the stall through spot checks](a-user-can-stall-a-device-through-its-spot-checks.md), and no further attempt was made.
+
+## Attacking the last fixes of commands and keys
+
+A third reader attacked `--save-again`, `revoke`, the escrow of outer zones, the ration of seals and the record of a user's own symlinks.
+
+| finding | state |
+| --- | --- |
+| [A thief hid an administrator's device behind another device](a-thief-hid-an-administrator-behind-another-device.md), in two ways | fixed |
+| [`--save-again` showed a private file to everybody](save-again-showed-a-private-file.md) | fixed |
+| [A version ends up only in the log if a colleague changed a link on the cut-off side](save-again-took-parted-names-for-one-file.md#what-is-left) | reproduced both ways, open |
+| [A second run dropped a removal whose directory had moved](save-again-dropped-a-removal-whose-directory-had-moved.md) | fixed |
+| The recorder excused a lost text if any save to its path had been left | it now demands that very save. One run held, but left no write |
+| Eleven checks in `verify/admission.go` and `node/membership.go` that their own tests did not miss | they have cases now |
+
+**Held when run.**
+
+- With its user made to be over the ration for seven seconds, a device with 400 readers kept its lock, beside a busy writer. No read took over 0.2 s, since readers share seals.
+- None of ten sampled symlinks was followed, of 151 that were fetched while `put -r` saved the same folder again and again, and that were then moved and copied.
+- The README's walk-through, and 100 random histories of `--save-again`.
+
+**Held by reading only.** The cache of old states, and the commands for a lost device in `docs/people.md`. No flood was sent by a hostile client.
+
+**The changed tests.** `perform` and `contents` fail on all that they failed on before, but `contents` shows a symlink like a file with its target as text.
+`TestAgainstAModel` has its first deadline back, `TestTools` its whole workload, and `TestGitWhileLeadersDie` only starts later. The planted late term changes both places where a term starts.
+`TestWritersOfAProtectedDirectoryTakeTurns` runs in CI's plain pass, and a test with eight writers still takes the queue through the race detector.
+The tests that keep a founder's appointees demand what they did before.
