@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -41,7 +42,8 @@ type ruledDir struct {
 	below map[format.Tag]*ruledDir
 }
 
-// Code stores a policy that was already checked, on the holder's own disk.
+// Code stores a policy that was already checked, on the holder's own disk. A list that
+// amendments can lengthen without limit has none here, or they could make that copy unreadable.
 func (p *Policy) Code(c *codec.Coder) {
 	p.FS.Code(c)
 	p.Hash.Code(c)
@@ -49,13 +51,13 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Secrecy)
 	p.Settings.Code(c)
 	codec.List(c, &p.Nodes, format.MaxNodes)
-	codec.List(c, &p.Groups, format.MaxDevices)
-	codec.List(c, &p.Users, format.MaxDevices)
+	codec.List(c, &p.Groups, math.MaxInt)
+	codec.List(c, &p.Users, math.MaxInt)
 	codec.List(c, &p.Devices, format.MaxDevices)
-	codec.List(c, &p.Rules, format.MaxDevices)
-	codec.List(c, &p.Keys, format.MaxDevices)
+	codec.List(c, &p.Rules, math.MaxInt)
+	codec.List(c, &p.Keys, math.MaxInt)
 	codec.List(c, &p.Snapshots, format.MaxSnapshots)
-	codec.List(c, &p.Versions, format.MaxDevices)
+	codec.List(c, &p.Versions, math.MaxInt)
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
 	}
