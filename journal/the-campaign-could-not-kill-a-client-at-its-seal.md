@@ -11,3 +11,6 @@ The checker and its limits are unchanged.
 **The test.** `forkguard dev campaign --attacks 0 --rollbacks 0 --crowd 0 --only client-killed-sealing --faults 12` now strikes 12 times in 12.
 
 **The cost.** None.
+
+**A second reading.** That kept the old case, but no victim died at the seal that the default setting sends, before its caller has heard of the save.
+The fault now kills one victim there and a second at a seal that was put off, and counts as struck only if both died. The command above struck 12 times in 12 again, with no failure.

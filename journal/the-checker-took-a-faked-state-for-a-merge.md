@@ -13,3 +13,15 @@ and no earlier save had counted the update. Without those it is a violation. The
 **The test.** `TestAProtectedFolderIsOvertakenInEitherOrder`. The record that failed was judged again, and now has this one case and no violation.
 
 **The cost.** The checker excuses one more order of two answers. Clients and nodes are unchanged.
+
+## A second reading
+
+**The system kept its promises.** In the record, the listing ran from 316 to 357 ms, and lacked an update that was saved at 284. From 362 ms the device saw that writer's later updates in the open folder.
+Its next read in the protected folder, at 540 ms, raised the alarm, and each of its comparisons said "forked". It was never shown the hidden update.
+Before any of the fixes, the threat model promised that forks never join only while too few vouchers collude. With more, it named "merged forks" outside protected directories, and said that an update inside one can be hidden for good.
+
+**But the new excuse was too wide.** It asked only that the *denied* answer came during the attack. The answer that overtook it could come afterwards, from honest servers, which is a real merge.
+A record made by hand passed in that way. For the attacks whose false answers are taken out of the record first, such as `random`, that was all that the excuse could add.
+
+Now the last answer that showed more of that writer's updates must also have been asked for during the attack. `TestAnOvertakenAnswerExcusesNoMergeAfterTheAttack` failed before, and passes.
+The record still has its one case and no violation from the checker. It does not hold the time at which the attack ended, but the false branch still answered at 540 ms. The 1,000 attacks were not run again.

@@ -316,7 +316,7 @@ func (e *episode) judge(report *Report, record string, err error) {
 		j.Violations = append(j.Violations, history.Violation{Breach: history.Undecided, Detail: "an exchange of notes did not show a split"})
 	}
 	for _, o := range j.Overtaken {
-		if e.told.Colluders == 0 || !e.fooled(*o.Op) || o.Call > e.ended || o.Counted < e.began {
+		if e.told.Colluders == 0 || !e.fooled(*o.Op) || o.Call > e.ended || o.Advanced > e.ended || o.Counted < e.began {
 			j.Violations = append(j.Violations, history.Violation{Breach: history.Contradicted, Detail: fmt.Sprint(o.Op, " lacks an update that it must hold")})
 		}
 	}

@@ -28,6 +28,10 @@ type Overtaken struct {
 	// Counted is when its device had finished a save whose vector must have held
 	// the update, or the end of time. A true vector leaves colluders no room.
 	Counted int64
+	// Advanced is 0 unless it was overtaken only afterwards. Then it is when its device last asked
+	// for an answer that showed more of that writer's updates. If no vouchers
+	// were colluding by then, that answer merged a fork.
+	Advanced int64
 }
 
 // Hostile judges a record made with servers that may do anything. It is in the
@@ -50,11 +54,18 @@ func Hostile(ops []Op, protected ...string) Judgement {
 	}
 	elsewhere := slices.DeleteFunc(slices.Clone(s.sights), func(t *sight) bool { return slices.Contains(protected, t.Folder) })
 	s.sights = slices.DeleteFunc(s.sights, func(t *sight) bool {
-		if !slices.Contains(protected, t.Folder) || t.lacks(t) < 0 && !s.overtakenAfterwards(t, elsewhere) {
+		if !slices.Contains(protected, t.Folder) {
 			return false
 		}
-		j.Overtaken = append(j.Overtaken, Overtaken{t.Op, s.counted(t)})
-		return true
+		if t.lacks(t) >= 0 {
+			j.Overtaken = append(j.Overtaken, Overtaken{Op: t.Op, Counted: s.counted(t)})
+			return true
+		}
+		advanced := s.overtakenAfterwards(t, elsewhere)
+		if advanced > 0 {
+			j.Overtaken = append(j.Overtaken, Overtaken{Op: t.Op, Counted: s.counted(t), Advanced: advanced})
+		}
+		return advanced > 0
 	})
 	splits := s.splits(&found)
 	j.Split = len(splits) > 0
@@ -87,21 +98,24 @@ func Hostile(ops []Op, protected ...string) Judgement {
 	return j
 }
 
-// overtakenAfterwards reports whether t lacks an update that had been saved before it, and
-// its device went on to see, among some answers, one that the same writer began after that.
-func (s *survey) overtakenAfterwards(t *sight, answers []*sight) bool {
+// overtakenAfterwards returns the time for Overtaken.Advanced if t lacks an update that had been saved
+// before it, and its device went on to see, among some answers, one that the same writer began
+// after that. Otherwise it returns 0.
+func (s *survey) overtakenAfterwards(t *sight, answers []*sight) (advanced int64) {
 	for d, n := range t.most {
 		if n < 0 || n >= len(s.updates[d]) || s.updates[d][n].Return > t.Call {
 			continue
 		}
-		overtakes := func(u *sight) bool {
-			return u.device == t.device && u.Call > t.Return && u.least[d] > n && s.updates[d][u.least[d]-1].Call > s.updates[d][n].Return
-		}
-		if slices.ContainsFunc(answers, overtakes) {
-			return true
+		seen := n
+		for _, u := range answers {
+			showsMore := u.device == t.device && u.Call > t.Return && u.least[d] > seen
+			if showsMore && s.updates[d][u.least[d]-1].Call > s.updates[d][n].Return {
+				seen = u.least[d]
+				advanced = max(advanced, u.Call)
+			}
 		}
 	}
-	return false
+	return advanced
 }
 
 // counted returns the time for Overtaken.Counted.
