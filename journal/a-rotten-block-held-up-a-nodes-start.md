@@ -8,8 +8,8 @@ so the rotten one was read again for each. At every such read Pebble tries each 
 The loop that loads the history's hashes went on in the same way. The warnings came from Pebble's statistics, which try a rotten table again without a pause.
 
 **The fix.** Loading stops at the first record that cannot be read. A copy of that cluster now has all nodes ready in 8 s.
-A ledger that is kept although it is known to be damaged gathers no statistics, which serve only the compactions that it does not make. That part has no test.
+A ledger that is kept although it is known to be damaged gathers no statistics, which serve only the compactions that it does not make.
 
-**The test.** `TestALedgerStopsLoadingAtItsFirstRottenBlock`.
+**The tests.** `TestALedgerStopsLoadingAtItsFirstRottenBlock` and `TestALedgerThatIsKnownToBeDamagedGathersNoStatistics`.
 
 **The cost.** None.

@@ -80,3 +80,25 @@ func TestALedgerStopsLoadingAtItsFirstRottenBlock(t *testing.T) {
 		}
 	}
 }
+
+// Pebble's statistics would try a rotten table again and again, without a pause.
+func TestALedgerThatIsKnownToBeDamagedGathersNoStatistics(t *testing.T) {
+	s := team.Server()
+	s.OrderOps(team.Client(0).Count(fx.Update(team.Policy, fx.Write("f", 1))))
+	fx.Must(0, errors.Join(s.Checkpoint(nothing), s.Close()))
+	fx.Must(ledger.Open(s.Options, &team.Genesis)).Close() // moves the records into tables
+	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), KnownDamaged: true}
+	fx.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))
+	damaged := fx.Must(ledger.Open(o, &team.Genesis))
+	defer damaged.Close()
+
+	// The same ledger, opened later and not as damaged, shows how long gathering them takes.
+	sound := fx.Must(ledger.Open(s.Options, &team.Genesis))
+	defer sound.Close()
+	for gathered := false; !gathered; {
+		gathered = sound.Settle().Table.InitialStatsCollectionComplete
+	}
+	if damaged.Settle().Table.InitialStatsCollectionComplete {
+		t.Error("the damaged ledger's tables were read for statistics")
+	}
+}
