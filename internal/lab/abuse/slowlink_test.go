@@ -3,6 +3,7 @@ package abuse_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A slowLink delivers 20 Mbit/s over all of a device's connections together, unless it is told otherwise.
@@ -172,5 +174,49 @@ func TestADeviceThatReplaysEverythingKeepsUpOnASlowLink(t *testing.T) {
 	for i := range 40 {
 		_, err := dave.WriteFile(ctx, "/dave", []byte("x"))
 		must(t, fmt.Sprint("dave's save ", i), err)
+	}
+}
+
+// Each writer adds about 200 KB a second, which is under the floor of its ration.
+// The link carries that of five, so each of Dave's saves takes longer than the last.
+func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
+	openbug.Expect(t)
+	const attackTime, mostWait = 2 * time.Minute, 20 * time.Second
+	var writers []string
+	for i := range 20 {
+		writers = append(writers, fmt.Sprint("writer", i))
+	}
+	c := inproc.Start(t, 1, append([]string{"alice", "dave"}, writers...)...)
+	checks := largeWitness(t, c.Client("alice"))[:30]
+	for _, name := range writers {
+		c.Client(name)
+	}
+	c.Client("dave")
+	c.CloseClient("dave")
+	link := &slowLink{bytesPerSecond: 1_000_000}
+	dave, err := client.Open(t.Context(), client.Options{Home: c.Home("dave"), Dial: link.dial, NoVouches: true})
+	must(t, "dave starts", err)
+	defer dave.Close(within(t, 0))
+	_, err = dave.WriteFile(within(t, 2*time.Minute), "/dave", nil)
+	must(t, "dave catches up", err)
+
+	ctx, stop := context.WithCancel(within(t, attackTime))
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for _, name := range writers {
+		writer := c.Client(name)
+		running.Go(func() {
+			for pace := time.Tick(500 * time.Millisecond); ctx.Err() == nil; <-pace {
+				writer.Apply(ctx, checks...)
+			}
+		})
+	}
+	for i := 0; ctx.Err() == nil; i++ {
+		_, err := dave.WriteFile(within(t, mostWait), "/dave", []byte("x"))
+		if errors.Is(err, context.DeadlineExceeded) {
+			openbug.Shown(t, "dave's save %d took over %v", i, mostWait)
+		}
+		must(t, "dave saves", err)
 	}
 }
