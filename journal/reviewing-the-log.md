@@ -88,7 +88,7 @@ and CI's plain pass runs the simulations that `-short` skips. The old bug "a lea
 | The longer time for slow handshakes | [Reproduced, and fixed](a-slow-handshake-kept-nodes-apart.md#two-cases-that-this-missed): two dials did not get enough. |
 
 Of 1,000 seeds of `TestSurvivorsLoseNothingThatOnlyALearnersStateShows`, seed 734 trips the check for two orders. The survivor loses power before the entries that remove the lost voters are on its disk,
-and then makes them again in a later term. No other node had them and they hold no items, so nothing is lost. The check has been left as strict as it was.
+and then makes them again in a later term. No other node had them and they hold no items, so nothing is lost. The check has been left as strict as it was. A [later test](reviewing-the-nodes-again.md#attacking-the-rebuilt-ledgers-and-the-recorded-terms) aims at that moment.
 
 The suspicions of the first review all have tests, which were run again:
 

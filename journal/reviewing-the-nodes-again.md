@@ -82,3 +82,31 @@ The new `TestANodeThatIsDownWheneverARoundIsDueFreesBlocks` still fails if a nod
 | A refill that took minutes | [Reproduced, and fixed.](a-replaying-node-barely-gained-on-the-log.md) |
 
 The order of confirmations, syncs, compactions and checkpoints was read once more for a way to lose a block. None was found.
+
+## Attacking the rebuilt ledgers and the recorded terms
+
+| finding | state |
+| --- | --- |
+| [Damaged nodes took ledgers that their logs had left behind](a-damaged-node-took-an-older-ledger.md), and the cluster lost saves for good. | fixed |
+| [A rebuilt ledger could not be patched in its turn.](a-rebuilt-ledger-could-not-be-patched.md) | fixed |
+| [A salvage restarted a node that was well again.](a-salvage-restarted-a-healthy-node.md) | fixed |
+| [A malformed base crashed its receiver.](a-malformed-base-crashed-its-receiver.md) | fixed |
+
+**Held, when run.**
+
+- In 180 random histories with snapshots, expiry and interrupted pruning, 679 ledgers were made from remains, most of which had a bad bit. Each kept every retained state and its blocks, also after the next pruning.
+  The other attempts gave an error. Since the second fix that is about one in four, mostly for epochs from before the horizon.
+- Folders written by commits 17496af and 871394b are read, with their snapshots. They pass an audit, and fill an emptied node.
+- The tests of the recorded term, the late answer, the delayed compaction, both holes in the survivor's check, the seals, the backup's retry and the unlisted pack fail with their fixes taken out.
+
+**Seed 734 is no loss of safety.** The survivor counts the entries that remove the lost voters as committed before it has written them, and they hold no items.
+Another node gets entries from a voter only once that leads, and its vote for itself is synced after them. So if a loss of power takes them, no node has them.
+`TestASurvivorThatForgetsItsWriteOffLosesNothing` cuts the power at that moment, and lets the checks forget those entries only if no process and no disk has one. It passed 1,000 seeds, and the first test passed 2,000 on the same terms.
+
+**Held, by reading only.** A crash during a salvage leaves the ledger that was set aside, and the next start begins again. The early vouches are still checked before they count.
+A ledger from a backup needs no term, since every log starts there. One from an earlier program has a term once it has applied an entry.
+
+**Left.** A survivor without a ledger still takes one of another history. A salvage that runs beside a snapshot needs room for a third ledger, and nothing ever deletes `ledger.damaged`.
+
+**Changed tests.** The simulation's Machine now has the term in its state, which makes the check for two orders stricter. Its forks and failing restores are used only by the new tests.
+The two tests that are no longer marked keep their seeds and limits, and now fail on any broken rule. The tests of the reserve and of the membership file only demand more.

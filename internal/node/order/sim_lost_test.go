@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"forkguard.dev/forkguard/internal/codec"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -237,4 +239,71 @@ func TestSurvivorsLoseNothingThatOnlyALearnersStateShows(t *testing.T) {
 		s.demandProgress(s.up())
 		s.over = true
 	})
+}
+
+// The survivor takes the vote from the lost nodes, tells the others, and loses power before it has written that down.
+func TestASurvivorThatForgetsItsWriteOffLosesNothing(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		leader, followers, learner := s.beginWithALearner()
+		survivors := append([]*simNode{leader}, followers[:s.rand.IntN(2)]...)
+		lost := followers[len(survivors)-1:]
+		s.isolate(survivors...)
+		for range oneOf(s, 5, 60) {
+			s.propose(leader)
+			s.sleep(4 * time.Millisecond)
+		}
+		for range oneOf(s, 1, 10) {
+			s.mustSave(lost[0])
+		}
+		for uint64(len(s.committed)) > learner.disk.state.Index && !s.over { // or only the lost would have the last entry
+			s.mustSave(lost[0])
+			s.awaitDurable(learner)
+		}
+		before := s.voters
+		s.loseForGood(lost...)
+		s.sleep(2 * time.Second)
+		for _, n := range survivors {
+			n.diskHangs = true
+		}
+		s.until(simPatience, func() bool { return len(s.voters.ids) < len(before.ids) })
+		s.sleep(s.between(0, 300*time.Millisecond))
+		down := oneOf(s, survivors[:1], survivors, s.except(lost...))
+		s.cutPower(down...)
+		s.forgetTracelessWriteOff(before)
+		for _, n := range survivors {
+			n.diskHangs = false
+		}
+		s.start(down...)
+		s.demandProgress(s.up())
+		s.over = true
+	})
+}
+
+// forgetTracelessWriteOff lets the checks forget the entries that removed the lost voters, if they are the last,
+// and no process and no disk has them. A survivor counts them as committed before it has written them. They hold no items.
+func (s *simulation) forgetTracelessWriteOff(before voterSet) {
+	removed := len(before.ids) - len(s.voters.ids)
+	last := len(s.committed)
+	if removed == 0 || s.voters.since != uint64(last) {
+		return
+	}
+	term := s.committed[last-1].term
+	if slices.ContainsFunc(s.nodes, func(n *simNode) bool { return n.hasEntryOf(term) }) {
+		return
+	}
+	s.committed = s.committed[:last-removed]
+	s.voters = before
+}
+
+func (n *simNode) hasEntryOf(term uint64) bool {
+	for _, stored := range n.disk.records {
+		var r record
+		codec.Decode(stored.body, &r)
+		for _, s := range r.steps {
+			if s.base != nil && s.base.term == term || len(s.entries) > 0 && s.entries[len(s.entries)-1].GetTerm() == term {
+				return true
+			}
+		}
+	}
+	return n.process != nil && n.process.log.entries.last().term == term
 }
