@@ -1,6 +1,6 @@
 # Checking the promises after the fixes
 
-There were three checks. [The third](#the-third-check-from-a7aef9e-on) is of the newest code. [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
+There were four checks. [The fourth](#the-fourth-check-from-6c8c8ef-on) is of the newest code, and gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
 
 The [two recorders](../internal/lab/promises/README.md) were run in every profile, on new random seeds, while the last fixes were
 landing. So the runs are of several commits, and none is of the final one. **No run found lost data, a wrong answer, a false alarm
@@ -275,3 +275,66 @@ The documents speak of a minute, but `recovery` allows five while a node gains o
 - **`saved-again`** was relaxed for a good reason, since the documents say that a device's record lacks a save whose answer never came. But it was relaxed **too far**: one such save excused every name of its author.
   In the records of seeds 997761 and 797926 that hid two violations. Each was an acknowledged save that came back as `NAME.cut-off` after two restores, which is bug 5 of the second check.
   Since a80072a only the names that hold the text of the save that was given up are excused. That catches the first of the two. The second was of that very text, and would still be excused.
+
+## The fourth check, from 6c8c8ef on
+
+Both recorders ran in every profile as they were before the additions, and then in every added one. Of these 30 runs, three broke a rule and one could not go on. None was left out or repeated.
+Every seed was new and random, and the clusters' folders were in memory. Fixes were still landing, so the runs are of several commits. Most ran at a load of 100 to 290 on 32 cores, and many made half the usual saves or fewer. The last three ran under `nice`.
+
+1. **A write that had failed was read back** (12, 149, 150). After a lost lock, the kernel kept the refused bytes, and the next holder on that mount built on them. It showed every time in a small reproduction. [Fixed](a-refused-write-was-read-back.md) in 16e4cfe.
+2. **After one lost lease, no `git push` on a `--writeback` mount succeeded again** (31). Removals and renames fail until an `fsync` has reported the loss, and the program that it concerned had ended. This is a known issue now.
+3. **Under `--stale`, opening a hard-linked file failed with `ESTALE`** (17). [It is open](a-stale-open-of-a-linked-file-fails.md).
+4. **With one of three nodes down, a crash of another stops the cluster** (27, 29), as before.
+
+Reading the documents against the list found one more: inode numbers change when a directory's protection is removed (155). That is a known issue now too.
+Stalls of 3 to 6.4 s came only at loads over 100. They are within the rule's 10 s, and were not looked into.
+
+| commit | recorder | profile | seed | load | saves | stall, s | result |
+| --- | --- | --- | ---: | --- | ---: | ---: | --- |
+| 6c8c8ef | as at first | `hostile` | 481233 | 175, 289 |  |  | **could not go on** after 21 trials, which held: at that load nothing had been saved in time for an attack |
+| 6c8c8ef | as at first | mounts | 176484 | 175, 142 |  |  | **"a change that has failed is never read" 2, progress 1**: findings 1 and 2 |
+| 16e4cfe | as at first | `one-down` | 591684 | 105, 77 | 8,010 | 16.5 | **`progress` 7**: finding 4 |
+| 16e4cfe | extended | mounts | 580195 | 86, 113 |  |  | **patience 1**: finding 3 |
+| 6c8c8ef | as at first | `five` | 727861 | 175, 260 | 6,510 | 5.4 | held |
+| fc2325a | as at first | `leases` | 168630 | 289, 102 | 18,725 | 0.7 | held |
+| fc2325a | as at first | `retention` | 560026 | 142, 222 | 19,464 | 0.5 | held |
+| fc2325a | as at first | `three` | 552951 | 260, 261 | 21,964 | 0.9 | held |
+| fc2325a | as at first | `voters` | 632432 | 102, 209 | 15,195 | 3.2 | held |
+| fc2325a | as at first | mounts | 847240 | 222, 248 |  |  | held |
+| fa7811b | as at first | `hostile`, the other 17 attacks | 869399 | 269, 245 |  |  | held, 38 trials |
+| fa7811b | as at first | `many` | 724270 | 209, 232 | 6,291 | 1.6 | held |
+| fa7811b | as at first | `wiped` | 48560 | 248, 239 | 19,441 | 4.5 | held |
+| fa7811b | as at first | `slow-link` | 336825 | 232, 205 | 10,331 | 6.4 | held |
+| fa7811b | as at first | `flood` | 440855 | 245, 191 | 8,416 | 2.5 | held |
+| fa7811b | as at first | `voters-told` | 600449 | 191, 105 | 17,432 | 0.7 | held |
+| fa7811b | as at first | `crowd` | 957195 | 239, 99 | 37,850 | 1.1 | held |
+| fa7811b | as at first | mounts | 413520 | 205, 86 |  |  | held |
+| 16e4cfe | extended | `recovery` | 185833 | 99, 49 |  |  | held |
+| ecf898b | extended | `owners` | 349058 | 49, 124 | 9,805 | 0.2 | held |
+| ecf898b | extended | `silent` | 589762 | 77, 107 | 9,668 | 0.2 | held |
+| ecf898b | extended | `growth` | 893981 | 124, 111 | 25,250 | 0.1 | held |
+| ecf898b | extended | `new-disks` | 638921 | 113, 114 | 4,800 | 0.3 | held |
+| ecf898b | extended | `busy-disks` | 184704 | 107, 82 | 32,272 | 0.1 | held |
+| 37b9012 | extended | `full` | 164936 | 111, 54 | 9,250 | 0.1 | held |
+| caf2fa2 | extended | `commands` | 604888 | 114, 41 | 28,051 | 0.6 | held |
+| cf8ba6a | extended | `malice` | 882618 | 82, 24 | 33,796 | 0.6 | held |
+| 953fdcc | as at first | mounts | 775678 | 24, 38 |  |  | held |
+| 212fca7 | extended | mounts | 192512 | 38, 41 |  |  | held |
+| 212fca7 | extended | `holders` | 278759 | 41, 16 | 34,075 | 0.1 | held |
+
+### Two more additions
+
+Random faults had missed three planted bugs. The profile `holders` aims at each, and the workload `overtaken` at [changes on a stale view](a-stale-view-led-changes-to-the-wrong-file.md). Neither is part of the short runs in CI.
+
+| addition | run against | seed | result |
+| --- | --- | ---: | --- |
+| `holders` | fc2325a with a lock that outlives its term, updates that are not fenced, and a void under a lease that is final | 373225 | `locks` and `fencing` each failed in 4 of 4 takeovers. The void was **missed** in 8 tries, and the writer now reads just before the cut |
+| `holders`, `-only late-save` | fc2325a with that void alone | 719786 | `no-needless-void` failed in 2 of 5 tries |
+| `holders` | fa7811b | 500525 | held |
+| `overtaken` | 17496af, with no faults | 603489 | six of its nine cases failed every time. Writing in place, appending and `chmod` **do not fail** there |
+| `overtaken` | fc2325a | 979863 | held |
+
+### Promises that nothing checked
+
+Four have new tests: 84, 114, 121 and 129. Tried by hand at fc2325a or near it were the other administrative commands (121), the bounds of 143, 144, 151 and 152, and that a backup holds no key (113). All held.
+`rule remove` changes nothing when it is repeated, but exits with 1. `TestMemoryWhileWalking` (157) ran with `-full` at fa7811b, and measured 422 MB at most.
