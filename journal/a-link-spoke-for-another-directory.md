@@ -12,6 +12,7 @@ A restore that cuts off a rule frees its number in the same way. It takes a writ
 one that removes a writer does. A link that was signed just before it is stale, and its writer makes it again.
 
 **The tests.** `TestALinkForOneDirectoryDoesNotSpeakForAnother` and `TestLinksSignTheirPathOnceApplySaysSo`. `TestFrozenDataStaysReadable` upgrades file systems that have links.
-The fixture's team stays at version 2, so that the test vectors stand.
+`TestAnUpgradeInTheMiddleOfAChainRaisesNoAlarm` and `TestARestoreFromBeforeAnUpgradeCanBeRecoveredFrom` have honest servers.
+The team of the test vectors stays at version 2, and the simulators run version 3.
 
 **The cost.** A new version of apply, which older programs refuse. An older file system is open to the attack until its next amendment, and its states from before then stay so.

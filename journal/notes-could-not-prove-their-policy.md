@@ -1,6 +1,6 @@
 # Notes could not prove their policy, and forks hid behind that
 
-Date: 2027-01-05. Status: current. Fixed, except between two devices that both joined with older programs.
+Date: 2027-01-05. Status: current. Fixed, at the price of a false alarm in some older homes.
 
 ## How it showed
 
@@ -45,15 +45,26 @@ Two tests changed, since they gave the reader no lineage. `TestAnEndorsementOfAn
 ## What it costs
 
 Such a note grows by the whole chain of amendments, which is about a megabyte for 4,000 users. Devices that swap notes by themselves send it only if their policies differ, in a second call.
-A lineage of over 8 MiB is left out, and a note from an older program has none. The fourth case above is then only "unproven".
+A lineage of over 8 MiB [is left out](a-long-lineage-hid-a-fork.md), and a note from an older program has none. The fourth case above is then only "unproven".
 
 An invitation that lists a node which is not a founding one grows by about a kilobyte for each endorsement in its chain. Older programs can read neither such invitations nor such notes.
 
 After a thief's branch has been cut off, a note from there can alarm a device that has no endorsement of its own node. To that device, either branch may be the thief's.
 A newcomer whose host was kept from an endorsement believes revoked keys for as long as that node is in its policy.
 
+## Two devices with no endorsements
+
+If the thief had revoked Alice too, and neither of two devices had any record of how it came to know its node, both refused the other's note and went on.
+That took homes or invitations from before endorsements on both sides, and nodes that were admitted after the split.
+
+Now a device judges a note that rests on a former administrator's key, if that note's lineage shows that its author would refuse the device's own (`verify/refusal.go`).
+`TestNewcomersWithOldInvitationsOnBothSidesOfARevocationFindTheirFork` shows it, and the random forests are also drawn with old invitations.
+
 ## What is open
 
-If the thief has revoked Alice too, and neither of two devices has any record of how it came to know its node, both refuse the other's note. That takes homes or invitations from before this fix, on both
-sides, and nodes that were admitted after the split. All of such a note could have been made up with the revoked key, so to believe it would let that key's holder stop every older home.
-`TestNewcomersWithOldInvitationsOnBothSidesOfARevocationFindTheirFork` shows it, and is expected to fail. A new invitation mends a home, if its host has the endorsement.
+The revoked key's holder can make up all of such a note, and so raise a false alarm in a home that lacks an endorsement of some node. No reader can tell the two cases apart: each side has only a chain of
+amendments that an administrator signed, and heads from a node of that chain. To wait for proof would be no milder, since honest servers can prove only that the note is of another history.
+A hidden fork is the worse of the two, so the device stops.
+
+A file system that has only its founding nodes is not exposed. A new invitation mends a home, if its host has the endorsements.
+`TestAMadeUpBranchRaisesNoAlarmInAHomeThatHasItsEndorsements` shows that, and `TestAMadeUpBranchRaisesNoAlarmInAHomeFromAnOldInvitation` is expected to fail.

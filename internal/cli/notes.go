@@ -10,15 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
 )
 
 func init() { register(groupTrust, newNote, newCompare) }
 
-const (
-	// briefTry is how long notes wait for servers, which help but are not needed.
-	briefTry = 2 * time.Second
-	maxNote  = 16 << 20
-)
+// briefTry is how long notes wait for servers, which help but are not needed.
+const briefTry = 2 * time.Second
 
 // withoutServers is withClient for work that goes on if the servers are silent.
 func (a *app) withoutServers(cmd *cobra.Command, do job) error {
@@ -72,7 +70,7 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			if a.isAddress(args[0]) {
 				return a.compareWith(cmd, args[0])
 			}
-			note, err := a.readInput(cmd.Context(), args[0], maxNote)
+			note, err := a.readInput(cmd.Context(), args[0], format.MaxNote)
 			if err != nil {
 				return err
 			}

@@ -115,7 +115,30 @@ func (d *Device) Note(ctx context.Context) string {
 	d.sealAll(ctx) // if that fails, the note says so
 	note := d.briefNote()
 	note.Lineage = d.v.LineageOf(note, d.allAmendments())
-	return FormatNote(note)
+	return formatToFit(note)
+}
+
+// formatToFit leaves out parts of a note until it is short enough to be read. A stolen key can make any
+// of them long on its own branch, and the rest may still show the fork. The author's signature covers none of them.
+func formatToFit(n *verify.Note) string {
+	text := FormatNote(n)
+	for _, shorten := range []func(){
+		func() { n.Admissions = nil },
+		func() { n.Resumption = nil },
+		func() {
+			for i := range n.Endorsements {
+				n.Endorsements[i].Vector = nil
+			}
+		},
+		func() { n.Lineage = nil },
+	} {
+		if len(text) <= format.MaxNote {
+			break
+		}
+		shorten()
+		text = FormatNote(n)
+	}
+	return text
 }
 
 // BriefNote is Note without the lineage, which can be large. It is enough unless NeedsLineage says otherwise.
@@ -123,7 +146,7 @@ func (d *Device) BriefNote(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealAll(ctx)
-	return FormatNote(d.briefNote())
+	return formatToFit(d.briefNote())
 }
 
 // briefNote is called with d.mu held.

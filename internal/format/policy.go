@@ -37,6 +37,9 @@ func (n *Node) Code(c *codec.Coder) {
 	codec.Uint(c, &n.State)
 }
 
+// MaxNote is the length of the longest text that is taken for a note.
+const MaxNote = 16 << 20
+
 // Limits of the policy.
 const (
 	MaxNodes     = 1024

@@ -22,7 +22,6 @@ import (
 const service wire.Service = "forkguard1/notes"
 
 const (
-	maxNote      = 16 << 20
 	maxAnswered  = 16 // exchanges at once
 	maxPerDevice = 3
 	// patience is how long an exchange may take, and then the judging of its note.
@@ -39,7 +38,7 @@ type message struct {
 }
 
 func (m *message) Code(c *codec.Coder) {
-	c.String(&m.Note, maxNote)
+	c.String(&m.Note, format.MaxNote)
 	c.Bool(&m.Sealed)
 	codec.Uint(c, &m.Port)
 	codec.List(c, &m.Peers, shared)

@@ -141,8 +141,13 @@ var nobody format.PublicKey
 // admitted follows the admissions that a device has shown, up to one that is out of order
 // or whose signer does not count. So no list can cost more work than administrators have signed.
 func (c *Client) admitted(author format.PublicKey, admissions []format.Amendment) *elsewhere {
+	return c.admittedWith(author, author != nobody && c.believesFormerKeys(), admissions)
+}
+
+// admittedWith is admitted for a caller who says whether keys that have lost their office count.
+func (c *Client) admittedWith(author format.PublicKey, formerKeys bool, admissions []format.Amendment) *elsewhere {
 	e := &elsewhere{
-		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: author != nobody && c.believesFormerKeys(),
+		own: c.Policy, author: author, former: map[format.UserID]bool{}, anyAuthor: formerKeys,
 		admins: map[format.UserID]bool{}, devices: map[format.DeviceID]format.Device{}, dismissed: map[format.UserID]uint64{},
 	}
 	if c.Policy == nil || c.Invited != nil || len(admissions) == 0 {

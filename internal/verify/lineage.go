@@ -59,14 +59,18 @@ func (c *Client) LineageOf(n *Note, kept []format.Amendment) []format.Amendment 
 		return nil
 	}
 	all := leadingToAny(kept, append([]Standing{{Checkpoint: n.Head}}, n.Endorsements...))
-	size := 0
-	for i := range all {
-		size += len(codec.Encode(&all[i]))
-	}
-	if size > maxLineage {
+	if isTooLong(all) {
 		return nil
 	}
 	return all
+}
+
+func isTooLong(amendments []format.Amendment) bool {
+	size := 0
+	for i := range amendments {
+		size += len(codec.Encode(&amendments[i]))
+	}
+	return size > maxLineage
 }
 
 // anyLostOffice reports whether a device of somebody who has been an administrator is not one now.
@@ -128,25 +132,4 @@ func (n *Note) isEndorsed(nodes []format.Node, l lineage) bool {
 		}
 	}
 	return n.renumbered(nodes).checkSigners(nodes) == nil
-}
-
-// wouldBeRefused reports whether a stale note's lineage shows that its author cannot believe the client's
-// own note. That takes a node which was admitted after the two histories split, by a key that has lost its
-// office on the author's, and of which the client has no endorsement: its home or its invitation may be too old for that.
-func (c *Client) wouldBeRefused(mine, stale *Note, l lineage) bool {
-	if len(l) == 0 || c.Amendments == nil || c.Kept == nil {
-		return false
-	}
-	own := c.Amendments()
-	if len(own) == 0 {
-		return false
-	}
-	chain := slices.Concat(own[:1], l.leadingTo(stale.Head.Header.Policy))
-	policy, err := OldPolicy(chain, mine.FS, stale.Head.Header.Policy)
-	if err != nil {
-		return false
-	}
-	author := Client{Memory: Memory{Policy: policy}, Amendments: func() []format.Amendment { return chain }}
-	believed := slices.Concat(policy.Nodes, author.admitted(nobody, AdmissionsOfNote(own, mine)).nodes)
-	return !mine.isEndorsed(believed, newLineage(c.LineageOf(mine, c.Kept())))
 }

@@ -4,11 +4,12 @@
 // If this test fails, a format has changed. Teach the code to read the old one, and
 // freeze the new one beside it under a new name:
 //
-//	go test ./internal/lab/frozen -freeze v5
+//	go test ./internal/lab/frozen -freeze v6
 //
 // v1 and v2 are from before lapsing leases and signed grants. Only from v2 on do the
 // history, the state and a journal hold leases and locks. From v4 on, a note has a resumption
-// and an endorsement, and a journal has landmarks and an endorsement.
+// and an endorsement, and a journal has landmarks and an endorsement. From v5 on, links sign their
+// path, a note has its lineage, and an invitation and a newcomer's settings have an endorsement.
 package frozen
 
 import (
@@ -78,12 +79,16 @@ func write(t *testing.T, ctx context.Context, archive string) {
 	}
 	ok(t, alice.SetRetention(ctx, 0))
 	fx.Must(bob.WriteFile(ctx, "/plan", []byte("third")))
-	resumeAndAdmitNode(t, ctx, alice)
+	invitation := resumeAndAdmitNode(t, ctx, alice)
 	holdLeaseAndLock(t, ctx, bob)
 	fx.Must(alice.WriteFile(ctx, "/leased/breaks the lease", nil))
 	c.CloseClient("alice")
 	dir := filepath.Dir(filepath.Dir(c.NodeDir(0)))
 	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(endorsedNote(ctx, bob)), 0o644))
+	ok(t, os.WriteFile(filepath.Join(dir, "invitation"), []byte(invitation), 0o644))
+	newcomer := filepath.Join(dir, "users", "carol")
+	fx.Must(client.NewDevice(newcomer, "carol", "laptop", nil))
+	ok(t, client.Accept(newcomer, invitation))
 	j := job(t, dir, c.NodeDir(0), c.Genesis)
 	fx.Must(j.Make(ctx, j.Genesis.Amendment.Nodes))
 	c.Stop(0)
@@ -97,11 +102,14 @@ func write(t *testing.T, ctx context.Context, archive string) {
 }
 
 // resumeAndAdmitNode begins a generation, and admits a node that is removed before it has run.
-func resumeAndAdmitNode(t *testing.T, ctx context.Context, admin *client.Client) {
+// It returns an invitation that lists that node.
+func resumeAndAdmitNode(t *testing.T, ctx context.Context, admin *client.Client) string {
 	fx.Must(admin.Stat(ctx, "/"))
 	fx.Must(admin.Resume(ctx, client.Head(admin.Status().Head), func() {}))
 	id := fx.Must(admin.AddNode(ctx, client.NodeInfo{Key: fx.Key("passing").Public(), Addr: "127.0.0.1:1"}))
+	invitation := admin.Invitation()
 	ok(t, admin.SetNodeState(ctx, id, client.Removed))
+	return invitation
 }
 
 // endorsedNote adds an endorsement by hand, as the founding node's heads need none.
@@ -177,6 +185,10 @@ func read(t *testing.T, ctx context.Context, dir, addr string) {
 	alice, bob := open("alice"), open("bob")
 	if verdict, err := alice.Compare(ctx, string(fx.Must(os.ReadFile(filepath.Join(dir, "note"))))); verdict != client.Consistent {
 		t.Errorf("an old note is %v: %v", verdict, err)
+	}
+	if invitation, err := os.ReadFile(filepath.Join(dir, "invitation")); err == nil {
+		fx.Must(client.ParseInvitation(string(invitation)))
+		open("carol")
 	}
 	_, err := bob.WriteFile(ctx, "/journalled/new", nil)
 	ok(t, err)

@@ -18,7 +18,7 @@ import (
 
 // Devices 0 to 3 are honest, and 1 and 2 are one user's. Mallory has the next
 // two and works with hostile servers. Oscar has the last.
-var team = fx.NewTeam(0, 1, 1, 2, 3, 3, 4)
+var team = fx.NewPresentTeam(0, 1, 1, 2, 3, 3, 4)
 
 const (
 	honestDevices = 4

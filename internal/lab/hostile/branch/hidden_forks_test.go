@@ -16,7 +16,6 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -308,13 +307,9 @@ func TestNewcomersOnBothSidesOfARevocationFindTheirFork(t *testing.T) {
 }
 
 func TestNewcomersWithOldInvitationsOnBothSidesOfARevocationFindTheirFork(t *testing.T) {
-	openbug.Expect(t)
-	w, _ := newWorldOfTwoNewcomers(t, false)
+	t.Parallel()
+	w, thiefs := newWorldOfTwoNewcomers(t, false)
 	w.forgetEndorsements("carol")
 	w.forgetEndorsements("dave")
-	toCarol, errCarol := w.compare("carol", w.noteOf("dave"))
-	toDave, errDave := w.compare("dave", w.noteOf("carol"))
-	if toCarol != client.Forked && toDave != client.Forked {
-		openbug.Shown(t, "Carol is told %v (%v), and Dave %v (%v)", toCarol, errCarol, toDave, errDave)
-	}
+	w.wantOneAlarm("carol", "dave", w.main, thiefs)
 }

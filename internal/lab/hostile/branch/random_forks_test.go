@@ -12,7 +12,6 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -29,6 +28,12 @@ type forest struct {
 	members  []*member
 	keys     map[format.PublicKey]format.PrivateKey
 	story    []string
+	setting
+}
+
+type setting struct {
+	withThief      bool
+	oldInvitations bool // they carry no endorsements
 }
 
 // A member is an honest device.
@@ -41,7 +46,7 @@ type member struct {
 }
 
 func newForest(t *testing.T, seed uint64) *forest {
-	f := &forest{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, team: fx.NewTeam(0, 0, 1, 2, 3)}
+	f := &forest{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, team: fx.NewPresentTeam(0, 0, 1, 2, 3)}
 	f.keys = map[format.PublicKey]format.PrivateKey{f.team.Node.Public(): f.team.Node, f.team.Keys[0].Public(): f.team.Keys[0]}
 	trunk := fx.Must(New(&f.team.Genesis.Amendment, f.team.Node))
 	trunk.ShowLatest = true
@@ -141,21 +146,14 @@ func (f *forest) administer(what string, edit func(*Branch) format.Edits) {
 
 // usurp has the newest of the thief's devices that still rules on a branch make an amendment there.
 func (f *forest) usurp(b *Branch, what string, edit func(*Branch) format.Edits) {
-	h, p := &b.history, policyOf(b)
+	p := policyOf(b)
 	for _, d := range slices.Backward(p.Devices) {
 		key, stolen := f.keys[d.Key]
 		if !stolen || !p.Administers(d.ID) {
 			continue
 		}
 		f.tell("the thief %s on branch %d", what, slices.Index(f.branches, b))
-		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: d.ID, Edits: edit(b)}
-		a.Signature = key.Sign(a.Claim(p.FS))
-		s := format.Structure{Device: d.ID, Op: format.OpAmend, Amendment: a, View: h.Head()}
-		s.Settled = h.Tip().State.Vector.At(d.ID.Slot())
-		s.Counter = s.Settled + 1
-		s.Prev = h.Tip().State.Device(new(tree.Walk), d.ID).Last
-		s.Signature = key.Sign(format.StructureClaim(p.FS, s.Hash()))
-		h.Order(Random(), format.Counted{Structure: s})
+		b.amendWith(key, edit)
 		return
 	}
 }
@@ -237,6 +235,9 @@ func (f *forest) invite(i int, byThief bool) {
 	}
 	nodes := host.Policy.Nodes
 	inherited := host.EndorsementsFor(nodes)
+	if f.oldInvitations {
+		inherited = nil
+	}
 	if byThief {
 		f.usurp(host.on, "enrols a newcomer", enrolling(key.Public(), 2))
 	} else {
@@ -348,6 +349,12 @@ func (m *member) holds(head format.Head) bool {
 	return head.Size <= m.Size() && m.on.history.Holds(head)
 }
 
+// mustExcuse reports whether another's note is stale, and the servers have kept back no endorsement.
+func (m *member) mustExcuse(author *member) bool {
+	isMissing := func(e verify.Endorsement) bool { return e.Signer == format.PublicKey{} }
+	return author.Head.Generation < m.Head.Generation && !slices.ContainsFunc(m.Endorsements, isMissing)
+}
+
 func (f *forest) checkPair(i, j int) bool {
 	a, b := f.members[i], f.members[j]
 	toA, errA := f.judge(a, b)
@@ -357,7 +364,8 @@ func (f *forest) checkPair(i, j int) bool {
 	together := a.holds(b.Head.Head()) || b.holds(a.Head.Head())
 	// A made-up vector may fool those who have not heard that its voucher is revoked.
 	isFooled := (a.on.Vouch != nil || b.on.Vouch != nil) && a.Policy.Device(0) != nil && b.Policy.Device(0) != nil
-	if forked && !alarmed && !isFooled || together && alarmed {
+	isRevived := !f.withThief && (toA == verify.Forked && a.mustExcuse(b) || toB == verify.Forked && b.mustExcuse(a))
+	if forked && !alarmed && !isFooled || together && alarmed || isRevived {
 		f.t.Errorf("forked: %v; member %d (generation %d) is told %v (%.40v), and member %d (generation %d) %v (%.40v)\n%s",
 			forked, i, a.Head.Generation, toA, errA, j, b.Head.Generation, toB, errB, strings.Join(f.story, "\n"))
 		return false
@@ -384,18 +392,24 @@ func forestCount() uint64 {
 }
 
 func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
-	for name, withThief := range map[string]bool{"servers alone": false, "with a revoked key": true} {
+	for name, s := range map[string]setting{
+		"servers alone":                     {},
+		"servers alone and old invitations": {oldInvitations: true},
+		"with a revoked key":                {withThief: true},
+		"with that and old invitations":     {withThief: true, oldInvitations: true},
+	} {
 		for seed := range forestCount() {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				f := newForest(t, seed)
+				f.setting = s
 				for range f.IntN(4) {
 					f.step(false)
 				}
 				f.split(f.branches[0])
 				f.administer("revokes the stolen key", revoking(0))
 				for range 20 {
-					f.step(withThief)
+					f.step(s.withThief)
 				}
 				if f.checkAll() {
 					f.allWork()

@@ -28,7 +28,7 @@ const (
 	firstHonest
 )
 
-var team = fx.NewTeam(0, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+var team = fx.NewPresentTeam(0, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 
 // The ways in which a run can fail.
 var (

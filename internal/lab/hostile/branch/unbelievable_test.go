@@ -1,0 +1,222 @@
+package branch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/verify"
+)
+
+// The thief's node signs the head in Bob's note, which Alice therefore refuses. Before Bob
+// reads hers, the founding node signs one for him, so that his next note would be believed.
+func TestAChangeOfSignerDuringAnExchangeHidesNoFork(t *testing.T) {
+	t.Parallel()
+	w, bobs := newWorldWithAnOldHome(t)
+	ofBob := w.noteOf("bob")
+	ofAlice := w.noteOf("laptop")
+	bobs.signAs(0, "node")
+	w.noteOf("bob")
+	toAlice, errAlice := w.compare("laptop", ofBob)
+	toBob, errBob := w.compare("bob", ofAlice)
+	if toAlice != client.Forked && toBob != client.Forked {
+		t.Errorf("Alice is told %v (%v), and Bob %v (%v)", toAlice, errAlice, toBob, errBob)
+	}
+}
+
+// The thief resumes twice after Bob has written his note, so each note is stale to its reader. Both are
+// told to ask for a new one, and that shows the fork, however often the thief resumes.
+func TestTheNoteThatAStaleOneAsksForShowsTheFork(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob")
+	bobs := w.split("founder", "bob")
+	w.revokeFounder()
+	w.resume("laptop", w.main)
+	if _, err := w.compare("laptop", w.noteOf("bob")); !errors.Is(err, verify.ErrStaleNote) {
+		t.Fatal("the attack was not set up:", err)
+	}
+	w.resume("founder", bobs)
+	w.resume("founder", bobs)
+	w.wantOneAlarm("laptop", "bob", w.main, bobs)
+}
+
+// The servers are honest. Mallory has the revoked key, and makes up a branch on which it has revoked Alice and admitted a node.
+// With the roles of the two keys swapped, that note would be an honest one from the other side of a fork.
+func madeUpBranchAlarms(t *testing.T, oldInvitation bool) bool {
+	w := newWorld(t, "laptop", "mallory")
+	madeUp := w.split("mallory")
+	w.revokeFounder()
+	w.as("laptop", func(c *client.Client) {
+		fx.Must(c.AddNode(w.ctx, client.NodeInfo{Key: fx.Key("second").Public(), Addr: "127.0.0.1:1"}))
+	})
+	w.invite("carol", "laptop", "laptop")
+	if oldInvitation {
+		w.forgetEndorsements("carol")
+	}
+	w.noteOf("carol")
+	madeUp.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+	madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
+	madeUp.signAs(1, thiefsNode)
+	verdict, _ := w.compare("carol", w.noteOf("mallory"))
+	return verdict == client.Forked
+}
+
+func TestAMadeUpBranchRaisesNoAlarmInAHomeThatHasItsEndorsements(t *testing.T) {
+	t.Parallel()
+	if madeUpBranchAlarms(t, false) {
+		t.Error("the servers are honest, and Carol has an alarm")
+	}
+}
+
+func TestAMadeUpBranchRaisesNoAlarmInAHomeFromAnOldInvitation(t *testing.T) {
+	openbug.Expect(t)
+	if madeUpBranchAlarms(t, true) {
+		openbug.Shown(t, "the servers are honest, and Carol has an alarm")
+	}
+}
+
+// The thief revokes Alice on Bob's branch, so Bob neither takes her calls nor gives her his note.
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorld(t, "laptop", "bob")
+	bobs := w.split("bob")
+	w.revokeFounder()
+	bobs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+	w.noteOf("bob")
+	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	w.as("bob", func(bob *client.Client) {
+		ctx, stop := context.WithCancel(w.ctx)
+		var listening sync.WaitGroup
+		defer listening.Wait()
+		defer stop()
+		listening.Go(func() { bob.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
+		w.as("laptop", func(alice *client.Client) {
+			if verdict, err := alice.CompareWith(ctx, listener.Addr().String(), time.Second); verdict != client.Forked {
+				openbug.Shown(t, "Alice is told %v: %v", verdict, err)
+			}
+		})
+	})
+}
+
+// amendWith orders an amendment with a key that the servers hold.
+func (b *Branch) amendWith(key format.PrivateKey, edit func(*Branch) format.Edits) {
+	b.Use(func(h *History) {
+		p := h.Tip().State.Policy
+		id, _ := numberOn(b, key.Public())
+		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: id, Edits: edit(b)}
+		a.Signature = key.Sign(a.Claim(p.FS))
+		s := format.Structure{Device: id, Op: format.OpAmend, Amendment: a, View: h.Head()}
+		s.Settled = h.Tip().State.Vector.At(id.Slot())
+		s.Counter = s.Settled + 1
+		s.Prev = h.Tip().State.Device(new(tree.Walk), id).Last
+		s.Signature = key.Sign(format.StructureClaim(p.FS, s.Hash()))
+		h.Order(Random(), format.Counted{Structure: s})
+	})
+}
+
+// padded adds most of a megabyte to some edits.
+func padded(edit func(*Branch) format.Edits) func(*Branch) format.Edits {
+	return func(b *Branch) format.Edits {
+		edits := edit(b)
+		grant := format.Grant{Wrapped: make([]byte, 100)}
+		edits.Delivery = &format.Delivery{Escrow: slices.Repeat([]format.Grant{grant}, 9000)}
+		return edits
+	}
+}
+
+// bloat adds more amendments than a note's lineage can hold.
+func (here *side) bloat(key format.PrivateKey) {
+	for range 10 {
+		here.amendWith(key, padded(func(*Branch) format.Edits { return format.Edits{} }))
+	}
+}
+
+func skipSizes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is about sizes")
+	}
+}
+
+// The thief's branch splits off before a true resume, and goes two generations on.
+// While his key was in office, he has made the amendments too long for a note.
+func TestALongLineageHidesNoFork(t *testing.T) {
+	skipSizes(t)
+	for name, afterSplit := range map[string]bool{"before the split": false, "on both sides of it": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "laptop", "bob")
+			stolen := w.keyOf("founder")
+			if !afterSplit {
+				w.main.bloat(stolen)
+			}
+			bobs := w.split("bob")
+			if afterSplit {
+				w.main.bloat(stolen)
+			}
+			w.main.amendWith(w.keyOf("laptop"), revoking(0))
+			w.admitForks(w.main)
+			w.resume("laptop", w.main)
+			bobs.amendWith(stolen, admittingThiefsNode)
+			w.noteOf("bob")
+			if afterSplit {
+				bobs.bloat(stolen)
+			}
+			bobs.amendWith(stolen, resumeHere)
+			bobs.amendWith(stolen, resumeHere)
+			bobs.signAs(1, thiefsNode)
+			w.wantOneAlarm("laptop", "bob", w.main, bobs)
+		})
+	}
+}
+
+func admittingThiefsNode(*Branch) format.Edits {
+	return format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key(thiefsNode).Public(), Addr: "127.0.0.1:1"}}}
+}
+
+// Honest servers are restored from a backup that lacks an amendment, and then get a node. Carol is still on the lost history.
+func TestAStaleNoteRaisesNoAlarmInATeamWithALongLineage(t *testing.T) {
+	skipSizes(t)
+	w := newWorld(t, "laptop", "bob", "carol")
+	w.main.bloat(w.keyOf("founder"))
+	w.split("carol").amendWith(w.keyOf("founder"), appointing(1, true))
+	w.main.amendWith(w.keyOf("laptop"), resumeHere)
+	w.main.amendWith(w.keyOf("laptop"), admittingThiefsNode)
+	w.noteOf("bob")
+	w.main.signAs(1, thiefsNode)
+	w.noteOf("bob")
+	if verdict, err := w.compare("bob", w.noteOf("carol")); !errors.Is(err, verify.ErrStaleNote) {
+		t.Errorf("Bob is told %v: %v", verdict, err)
+	}
+}
+
+// The thief admits his node through a row of devices, each of which he enrols with a large amendment.
+func TestLongAdmissionsLeaveANoteShortEnoughToSend(t *testing.T) {
+	skipSizes(t)
+	w := newWorld(t, "laptop", "bob")
+	bobs := w.split("bob")
+	w.revokeFounder()
+	key := w.keyOf("founder")
+	for _, name := range "abcdefghijklmno" {
+		next := fx.Key(string(name))
+		bobs.amendWith(key, padded(enrolling(next.Public(), 0)))
+		key = next
+	}
+	bobs.amendWith(key, admittingThiefsNode)
+	w.noteOf("bob")
+	bobs.signAs(1, thiefsNode)
+	note := w.noteOf("bob")
+	if len(note) > format.MaxNote {
+		t.Fatalf("Bob's note has %d bytes, and nobody reads more than 16 MiB", len(note))
+	}
+	if verdict, err := w.compare("laptop", note); verdict != client.Forked {
+		t.Errorf("Alice is told %v: %v", verdict, err)
+	}
+}

@@ -1,0 +1,72 @@
+package verify
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// A colleague may be unable to believe that a node signed this device's notes, if a key which has lost its
+// office on her branch admitted that node. Endorsements and the lineage are there to convince her. But a home or its
+// invitation can be too old to have endorsements, and a lineage too long to send. Such a device must
+// find the fork in her note, even if that is stale or rests on a key that has lost its office here.
+
+// wouldBeRefused reports whether a note's author may be unable to believe the client's own notes. Every node
+// counts, since the servers choose who signs each head, and the client's note may have been written earlier.
+func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
+	if c.Policy == nil || c.Invited != nil || c.Amendments == nil || c.Kept == nil || c.hadPolicy(theirs.Head.Header.Policy) {
+		return false
+	}
+	own := c.Amendments()
+	if len(own) == 0 || len(own[0].Nodes) == len(c.Policy.Nodes) {
+		return false
+	}
+	if c.hasResumedElsewhere(theirs) && isTooLong(c.Kept()) {
+		return true // only a lineage lets her use an endorsement from before that resume
+	}
+	if len(l) == 0 || c.endorsesAllFrom(own[0].Nodes) {
+		return false
+	}
+	chain := slices.Concat(own[:1], l.leadingTo(theirs.Head.Header.Policy))
+	policy, err := OldPolicy(chain, c.Policy.FS, theirs.Head.Header.Policy)
+	if err != nil {
+		return false
+	}
+	var admissions []format.Amendment
+	for _, node := range c.Policy.Nodes {
+		ofNode, _ := AdmissionsOfNode(own, node.ID)
+		admissions = JoinAdmissions(admissions, ofNode)
+	}
+	author := Client{Memory: Memory{Policy: policy}, Amendments: func() []format.Amendment { return chain }}
+	return !c.endorsesAllFrom(slices.Concat(policy.Nodes, author.admitted(nobody, admissions).nodes))
+}
+
+// isRefusedInTurn reports whether a note's signers rest on keys that once had an office, and its author would refuse the client's notes.
+func (c *Client) isRefusedInTurn(theirs *Note, nodes []format.Node, l lineage) bool {
+	admitted := c.admittedWith(theirs.Author, true, theirs.Admissions)
+	return theirs.checkSigners(slices.Concat(nodes, admitted.nodes)) == nil && c.wouldBeRefused(theirs, l)
+}
+
+// hasResumedElsewhere reports whether a note's generation is no later than the client's, and began with an amendment that its history lacks.
+func (c *Client) hasResumedElsewhere(theirs *Note) bool {
+	generation := theirs.Head.Generation
+	believed := theirs.Resumption[:c.admittedWith(theirs.Author, true, theirs.Resumption).followed]
+	beginsIt := func(a format.Amendment) bool {
+		return a.Settings != nil && a.Settings.Generation == generation && !c.Policy.Had(a.Number, a.Hash())
+	}
+	return generation > 0 && generation <= c.Head.Generation && slices.ContainsFunc(believed, beginsIt)
+}
+
+// endorsesAllFrom reports whether the client's endorsements lead from some nodes to all those of its policy.
+func (c *Client) endorsesAllFrom(nodes []format.Node) bool {
+	reached := map[format.PublicKey]bool{}
+	for _, node := range nodes {
+		reached[node.Key] = true
+	}
+	for _, e := range slices.Concat(c.Inherited, c.Endorsements) {
+		for _, key := range e.Nodes {
+			reached[key] = reached[key] || !e.isMissing() && reached[e.Signer]
+		}
+	}
+	return !slices.ContainsFunc(c.Policy.Nodes, func(node format.Node) bool { return !reached[node.Key] })
+}
