@@ -85,7 +85,7 @@ It covered endorsements, the notes that bind a recovered device, landmarks, long
 
 | finding | state |
 | --- | --- |
-| `--save-again` lost what had been written through a link: [after a removal that it left](save-again-overwrote-a-write-through-a-link.md), and [in two more ways](save-again-wrote-through-links-that-were-gone.md). The recorder found these. | fixed |
+| `--save-again` lost what had been written through a link: [after a removal that it left](save-again-overwrote-a-write-through-a-link.md), and [in three more ways](save-again-wrote-through-links-that-were-gone.md). The recorder found these. | fixed |
 | With a revoked administrator's key, the servers could [hide a fork in two ways](endorsements-hid-two-forks.md). | fixed |
 | One node [failed every large save](one-node-fails-every-large-save.md), also by dropping blocks that it had taken. | fixed |
 | After a restore, a colleague with such a key can [raise a false alarm](a-revoked-key-raised-a-false-alarm.md#after-a-restore). | fixed since |
@@ -150,12 +150,12 @@ These doubts were not reproduced. Each needs a revoked administrator's key.
 
 ## A second full review
 
-It was held as the servers, by someone new, with working exploits. **It found two more ways to hide a fork, each with a revoked administrator's key. It found none for the servers alone, none to take a device back, and none to forge a protected directory.**
+It was held as the servers, by someone new, with working exploits. **It found three more ways to hide a fork, each with a revoked administrator's key. It found none for the servers alone, none to take a device back, and none to forge a protected directory.**
 
 | finding | state |
 | --- | --- |
 | [A change of signer](a-change-of-signer-hid-a-fork.md) between writing one note and reading the other hid a fork from an older home. | fixed |
-| [Over 8 MiB of amendments](a-long-lineage-hid-a-fork.md) hid a fork from any home. | fixed |
+| [Over 8 MiB of amendments](a-long-lineage-hid-a-fork.md) hid a fork from any home. So did a vector of megabytes. | fixed |
 | Two devices with old invitations [refused each other's notes](notes-could-not-prove-their-policy.md#two-devices-with-no-endorsements). The third doubt above is the same case. | fixed |
 | That fix lets a revoked key raise [a false alarm](notes-could-not-prove-their-policy.md#what-is-open) in such a home. | open, and marked |
 | Long admissions made a note unreadable. This was the second doubt. | fixed |
@@ -165,7 +165,7 @@ It was held as the servers, by someone new, with working exploits. **It found tw
 These held when run:
 
 - No lock, lease, refusal or read came without proof of its fork, to a program or through a mount, though the servers ordered what they could on both sides and held back seals (`results_test.go`).
-  With `seal auto` forced, all of those tests fail but three of the mount's, which then end in a seal all the same.
+  With `seal auto` forced, all of those tests fail but three of the mount's.
 - A longer branch, a false epoch and a false horizon took no device back: under a lease, after a restart or after `recover`.
 - An upgrade of apply between a link's signature and the link, a change of its rule, and a restore from before the upgrade raised no false alarm. A protected directory cannot be renamed.
 - Folders, homes, a note and an invitation that `871394b` wrote were read. Invitations of `17496af` have the same layout.
@@ -173,9 +173,9 @@ These held when run:
 
 If the thief resumes between the writing of a note and the reading of the other, both can be stale. Each reader is told to ask for a new note, and that shows the fork (`TestTheNoteThatAStaleOneAsksForShowsTheFork`).
 
-With 4,000 users in as many amendments, a note is 1.7 kB until a key loses its office or a generation begins. From then on it is 1.2 MB, which needs a file or a pipe. Only an administrator can make it longer.
+With 4,000 users in as many amendments, a note is 1.7 kB until a key loses its office or a generation begins. From then on it is 1.2 MB, which needs a file or a pipe. No colleague can make it longer without an administrator's key or enough vouchers.
 
 The changed tests are as strict as before, but for one thing: `TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord` no longer wants an alarm for a note with no lineage.
 That is right for a colleague's note, and was the gap that the long lineage went through. The forests excuse a made-up vector only between two devices for which its voucher is still in office, which the threat model allows.
 
-The simulators run version 3 of apply, but have no protected directories. This doubt was not reproduced: a thief who also inflates vectors to megabytes may make a note lose its endorsements' vectors and its lineage at once.
+The simulators run version 3 of apply, but have no protected directories.

@@ -8,7 +8,7 @@ import (
 
 // A colleague may be unable to believe that a node signed this device's notes, if a key which has lost its
 // office on her branch admitted that node. Endorsements and the lineage are there to convince her. But a home or its
-// invitation can be too old to have endorsements, and a lineage too long to send. Such a device must
+// invitation can be too old to have endorsements, and a lineage or a vector too long to send. Such a device must
 // find the fork in her note, even if that is stale or rests on a key that has lost its office here.
 
 // wouldBeRefused reports whether a note's author may be unable to believe the client's own notes. Every node
@@ -20,6 +20,9 @@ func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
 	own := c.Amendments()
 	if len(own) == 0 || len(own[0].Nodes) == len(c.Policy.Nodes) {
 		return false
+	}
+	if c.hasLongVectors() {
+		return true
 	}
 	if c.hasResumedElsewhere(theirs) && isTooLong(c.Kept()) {
 		return true // only a lineage lets her use an endorsement from before that resume
@@ -55,6 +58,18 @@ func (c *Client) hasResumedElsewhere(theirs *Note) bool {
 		return a.Settings != nil && a.Settings.Generation == generation && !c.Policy.Had(a.Number, a.Hash())
 	}
 	return generation > 0 && generation <= c.Head.Generation && slices.ContainsFunc(believed, beginsIt)
+}
+
+// maxVectors is how many bytes of vectors leave room for the longest lineage in a note.
+const maxVectors = 2 << 20
+
+// hasLongVectors reports whether the client's notes may have to go without their endorsements' vectors or their lineage.
+func (c *Client) hasLongVectors() bool {
+	size := len(c.Standing.Vector.Delta())
+	for _, e := range c.Endorsements {
+		size += len(e.Standing.Vector.Delta())
+	}
+	return size > maxVectors
 }
 
 // endorsesAllFrom reports whether the client's endorsements lead from some nodes to all those of its policy.

@@ -150,8 +150,10 @@ func skipSizes(t *testing.T) {
 // While his key was in office, he has made the amendments too long for a note.
 func TestALongLineageHidesNoFork(t *testing.T) {
 	skipSizes(t)
+	t.Parallel()
 	for name, afterSplit := range map[string]bool{"before the split": false, "on both sides of it": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t, "laptop", "bob")
 			stolen := w.keyOf("founder")
 			if !afterSplit {
@@ -184,6 +186,7 @@ func admittingThiefsNode(*Branch) format.Edits {
 // Honest servers are restored from a backup that lacks an amendment, and then get a node. Carol is still on the lost history.
 func TestAStaleNoteRaisesNoAlarmInATeamWithALongLineage(t *testing.T) {
 	skipSizes(t)
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	w.main.bloat(w.keyOf("founder"))
 	w.split("carol").amendWith(w.keyOf("founder"), appointing(1, true))
@@ -200,6 +203,7 @@ func TestAStaleNoteRaisesNoAlarmInATeamWithALongLineage(t *testing.T) {
 // The thief admits his node through a row of devices, each of which he enrols with a large amendment.
 func TestLongAdmissionsLeaveANoteShortEnoughToSend(t *testing.T) {
 	skipSizes(t)
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob")
 	bobs := w.split("bob")
 	w.revokeFounder()
@@ -219,4 +223,37 @@ func TestLongAdmissionsLeaveANoteShortEnoughToSend(t *testing.T) {
 	if verdict, err := w.compare("laptop", note); verdict != client.Forked {
 		t.Errorf("Alice is told %v: %v", verdict, err)
 	}
+}
+
+// The thief vouches alone for a vector of megabytes. It crowds the endorsement's vector and the lineage out of Bob's note.
+func TestALongVectorHidesNoFork(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob")
+	stolen := w.keyOf("founder")
+	bobs := w.split("bob")
+	w.revokeFounder()
+	bobs.amendWith(stolen, func(b *Branch) format.Edits {
+		settings := policyOf(b).Settings
+		settings.Vouchers = 1
+		return format.Edits{Settings: &settings}
+	})
+	for range 7 {
+		bobs.amendWith(stolen, padded(func(*Branch) format.Edits { return format.Edits{} }))
+	}
+	bobs.Use(func(h *History) {
+		lie := h.Tip().State
+		lie.Vector = slices.Concat(lie.Vector, slices.Repeat(format.Vector{1 << 31}, 1_000_000))
+		h.Forge(lie)
+		bobs.Vouch = func(head format.Head, policy format.Hash) []format.Vouch {
+			return []format.Vouch{w.vouch("founder", head, policy)}
+		}
+	})
+	w.noteOf("bob")
+	bobs.Use(func(*History) { bobs.Vouch = nil })
+	bobs.amendWith(stolen, admittingThiefsNode)
+	bobs.amendWith(stolen, resumeHere)
+	w.noteOf("bob")
+	bobs.signAs(1, thiefsNode)
+	w.wantOneAlarm("laptop", "bob", w.main, bobs)
 }
