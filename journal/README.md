@@ -337,3 +337,5 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The campaign could no longer kill a client at its seal](the-campaign-could-not-kill-a-client-at-its-seal.md)
 - [The checker took a state that colluders had faked for a merge of forks](the-checker-took-a-faked-state-for-a-merge.md)
 - [The mount's tests outlasted Go's limit](the-mounts-tests-outlasted-gos-limit.md)
+- [A refused write was read back](a-refused-write-was-read-back.md)
+- [An exec could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md)
