@@ -111,6 +111,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Settling the doubts about commands, devices and hostile users](reviewing-doubts-about-commands.md)
 - [Reviewing the nodes' storage and start-up again](reviewing-the-nodes-again.md)
 - [Reviewing the reviewers' fixes](reviewing-the-reviewers-fixes.md)
+- [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
 
 ## Bugs and their fixes
 
@@ -339,3 +340,12 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The mount's tests outlasted Go's limit](the-mounts-tests-outlasted-gos-limit.md)
 - [A refused write was read back](a-refused-write-was-read-back.md)
 - [An exec could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md)
+- [A damaged node took a ledger that was too old](a-damaged-node-took-an-older-ledger.md)
+- [A malformed base crashed its receiver](a-malformed-base-crashed-its-receiver.md)
+- [A rebuilt ledger could not be patched in its turn](a-rebuilt-ledger-could-not-be-patched.md)
+- [A salvage restarted a node that was well again](a-salvage-restarted-a-healthy-node.md)
+- [Under `--stale`, opening a hard-linked file could fail](a-stale-open-of-a-linked-file-fails.md)
+- [A thief who filled the policy made every home unreadable](a-thief-filled-the-policy.md)
+- [A thief hid an administrator's device behind another device](a-thief-hid-an-administrator-behind-another-device.md)
+- [`--save-again` dropped a removal whose directory had moved](save-again-dropped-a-removal-whose-directory-had-moved.md)
+- [`--save-again` showed a private file to everybody](save-again-showed-a-private-file.md)

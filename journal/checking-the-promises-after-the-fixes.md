@@ -283,7 +283,7 @@ Every seed was new and random, and the clusters' folders were in memory. Fixes w
 
 1. **A write that had failed was read back** (12, 149, 150). After a lost lock, the kernel kept the refused bytes, and the next holder on that mount built on them. It showed every time in a small reproduction. [Fixed](a-refused-write-was-read-back.md) in 16e4cfe.
 2. **After one lost lease, no `git push` on a `--writeback` mount succeeded again** (31). Removals and renames fail until an `fsync` has reported the loss, and the program that it concerned had ended. This is a known issue now.
-3. **Under `--stale`, opening a hard-linked file failed with `ESTALE`** (17). [It is open](a-stale-open-of-a-linked-file-fails.md).
+3. **Under `--stale`, opening a hard-linked file failed with `ESTALE`** (17). [It is fixed](a-stale-open-of-a-linked-file-fails.md).
 4. **With one of three nodes down, a crash of another stops the cluster** (27, 29), as before.
 
 Reading the documents against the list found one more: inode numbers change when a directory's protection is removed (155). That is a known issue now too.

@@ -233,11 +233,11 @@ func (f *fileSystem) confirmAbsent(ctx context.Context, dir *node, name string, 
 	f.snapshot.expire()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.reopening[thread] == at {
+	if f.reopening[thread].at == at {
 		delete(f.reopening, thread)
 		return nil // The lookup was fresh, and the kernel tries again only once.
 	}
-	return f.reopen(thread, at)
+	return f.reopen(thread, firstTry{at: at})
 }
 
 // learnID gives an ID to a file whose creation was deferred. If that was not saved,

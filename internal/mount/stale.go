@@ -67,7 +67,8 @@ func (f *fileSystem) confirmNewest(ctx context.Context, n *node, thread uint32) 
 	f.mu.Lock()
 	at := n.path()
 	// The kernel tries again only once. That lookup is fresh enough, whatever has happened since.
-	isSecondTry := f.reopening[thread] == at
+	first := f.reopening[thread]
+	isSecondTry := first.at == at || first.linked != 0 && first.linked == n.info.ID
 	delete(f.reopening, thread)
 	mayBeStale := f.snapshot != nil && n.draft == nil && !n.gone && !isSecondTry
 	f.mu.Unlock()
@@ -85,15 +86,25 @@ func (f *fileSystem) confirmNewest(ctx context.Context, n *node, thread uint32) 
 	if n.draft != nil || err == nil && n.shows(&newest) && sameAttributes {
 		return nil
 	}
-	return f.reopen(thread, at)
+	first = firstTry{at: at}
+	if n.info.IsLinked() {
+		first.linked = n.info.ID
+	}
+	return f.reopen(thread, first)
+}
+
+// A firstTry is what a thread was told to open again.
+type firstTry struct {
+	at     string
+	linked uint64 // the file's ID if it has several names, since the thread may be using any of them
 }
 
 // reopen has the kernel look a name up again for a thread's call. The caller holds mu.
-func (f *fileSystem) reopen(thread uint32, at string) error {
+func (f *fileSystem) reopen(thread uint32, first firstTry) error {
 	if f.reopening == nil || len(f.reopening) > maxThreads {
-		f.reopening = map[uint32]string{}
+		f.reopening = map[uint32]firstTry{}
 	}
-	f.reopening[thread] = at
+	f.reopening[thread] = first
 	return syscall.ESTALE
 }
 
@@ -101,8 +112,8 @@ func (f *fileSystem) reopen(thread uint32, at string) error {
 // It may be a later call, since a second try can end without a request that says so.
 func (f *fileSystem) expireIfReopening(thread uint32, dir *node, name string) {
 	f.mu.Lock()
-	at, marked := f.reopening[thread]
-	marked = marked && at == path.Join(dir.path(), name)
+	first, marked := f.reopening[thread]
+	marked = marked && (first.linked != 0 || first.at == path.Join(dir.path(), name))
 	f.mu.Unlock()
 	if marked {
 		f.snapshot.expire()

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Bob keeps saving a file with two names. Under --stale, Alice reads it and opens it for writing, by either name. No open may fail.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mount_as bob
