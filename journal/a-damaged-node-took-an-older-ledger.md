@@ -11,5 +11,6 @@ A second case needed no race. A learner's log does not hold all that its ledger 
 While it knows of no leader, it takes none that is older than its own.
 
 **Tests.** `TestALedgerThatTheLogHasLeftBehindIsNotTaken` and `TestADamagedLedgerIsKeptIfNoOtherNodeHasItsUpdates`. The trial on real processes now loses nothing.
+That fix first left out the checkpoint that a node writes as it stops its log. `TestWithoutALeaderASuccessorNeedsWhatTheLastCheckpointHolds` covers that.
 
 **Cost.** A node does not serve during that second fetch. If several damaged nodes do so at once, the cluster may pause until they give up or are done.

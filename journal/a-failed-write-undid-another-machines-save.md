@@ -9,3 +9,6 @@
 **Test.** `TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine` in `internal/mount`.
 
 **Cost.** None.
+
+**Through a mapping.** The same happened to a write through a mapping, just after another descriptor's save. `writeDifferences` now marks the draft only once it has written something, or has succeeded.
+`TestAMappedWriteThatHasFailedUndoesNoSaveOfAnotherMachine` shows it.

@@ -11,3 +11,4 @@ In a run with faults, a holder built on such a value and saved the result.
 
 **Cost.** A failed write can take a second longer, if it ends within a page that the kernel has not read. The kernel keeps that page locked until it has the answer, so the mount waits no longer than that.
 A reader that races with the failing call can still see its bytes, as the kernel shows them before the mount is asked.
+The drop also has the kernel hand over what was written through mappings of that file. If the home is still full, those writes fail too, and `msync` says so.

@@ -19,4 +19,10 @@ Otherwise it keeps its data, names the other node, and waits for the operator to
 | A survivor still took the other history, and lost its saves. | Its ledger was from before the histories parted, and it fetched the snapshot while it was still replaying its own log. | It first applies all that it knows to be committed. | `TestASurvivorAppliesItsLogBeforeItJudgesALearnersState` |
 | A survivor told the operator to give up a second survivor of its own history. | After a failed restore it asked any node for any state. An older one does not hold its head, and so looked foreign. | It asks only for states that are at least as new as its own. | `TestASurvivorWhoseRestoreHasFailedTriesAgainAndBlamesNobody` |
 
-A survivor that has lost its ledger, and cannot rebuild it from its log, has no head to compare, and takes any ledger.
+## A survivor without a ledger
+
+A survivor whose ledger had been set aside as damaged took one of another history, in place of salvaging its own. It now compares heads with the one that it has set aside (`setAsideContradicts`).
+`TestASurvivorJudgesALedgerByTheOneThatItHasSetAside` shows it.
+
+**Still open.** If its ledger is gone or its hashes cannot be read, and its log has lost its start, it has no head to compare, and takes any ledger. The log's entries name no head, and both histories use the same indexes and terms.
+Refusing all ledgers would leave it unable to go on from the right one, which is the usual case. `TestASurvivorWithNoStateTakesNoneFromAnotherHistory` is marked as expected to fail.

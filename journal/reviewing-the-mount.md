@@ -152,8 +152,8 @@ It attacked the fixes of the fourth, and took up two findings of a recorded run 
 - A broken handle drops only unsaved appends that came through it, and everybody who shares it gets `EIO`.
 - No promise bounds the wait for a busy lock. The threat model has always said that a user can keep one for as long as he likes.
 
-**Doubts, not reproduced.** Both need a full home. A write that fails halfway may have changed unsaved bytes that it overlaps.
-A failed write through a mapping, just after another descriptor's save, still makes its draft replace the whole file.
+**Doubts, since reproduced and fixed.** Both need a full home. A write that failed halfway [changed unsaved bytes that it overlapped](a-failed-write-changed-earlier-bytes.md).
+A failed write through a mapping, just after another descriptor's save, [made its draft replace the whole file](a-failed-write-undid-another-machines-save.md).
 
 **Changed tests.** `TestAppendsOfAFailedCloseAreDroppedWhereItsCallCannotBeSeen` no longer wants a second try through the same handle to succeed. It is as strict about doubled lines, and now checks a bystander's too.
 The mark had let `TestAnOrphanThatHasClosedTheLocksDescriptorIsFenced` pass without the record of forks, so its worker now sheds the mark.

@@ -107,6 +107,7 @@ Another node gets entries from a voter only once that leads, and its vote for it
 A ledger from a backup needs no term, since every log starts there. One from an earlier program has a term once it has applied an entry.
 
 **Left.** A survivor without a ledger still takes one of another history. A salvage that runs beside a snapshot needs room for a third ledger, and nothing ever deletes `ledger.damaged`.
+A [later reading](reviewing-the-reviewers-fixes.md#damaged-ledgers-and-failed-writes) took up the first and the last of these.
 
 **Changed tests.** The simulation's Machine now has the term in its state, which makes the check for two orders stricter. Its forks and failing restores are used only by the new tests.
 The two tests that are no longer marked keep their seeds and limits, and now fail on any broken rule. The tests of the reserve and of the membership file only demand more.

@@ -24,3 +24,31 @@ After each step every user saved in every directory, without waiting for an appo
 
 - A node whose `Restore` has failed, and which then outlives lost ones, may ask a donor that is behind it. It would call that donor's history another one until it is restarted.
 - That `pageSource.reread` grows with each read was [reproduced later, and fixed](a-mount-noted-every-read-of-a-stale-file.md).
+
+## Damaged ledgers and failed writes
+
+This reading attacked the last fixes to the replacing of ledgers, and to a mount's failed writes.
+
+| what went wrong | state |
+| --- | --- |
+| [A write that failed halfway changed earlier bytes](a-failed-write-changed-earlier-bytes.md) | fixed |
+| [A failed write through a mapping undid another machine's save](a-failed-write-undid-another-machines-save.md) | fixed |
+| [An empty ledger displaced the one that was set aside](an-empty-ledger-displaced-the-one-set-aside.md), and a stale one stayed for ever | fixed |
+| [A crash between two renames left no ledger](a-crash-between-two-renames-left-no-ledger.md) | fixed |
+| [A successor could lack a ledger's last checkpoint](a-damaged-node-took-an-older-ledger.md) | fixed |
+| [A survivor without a ledger took one of another history](a-survivor-took-a-ledger-from-another-history.md#a-survivor-without-a-ledger) | fixed if its own was set aside, and else open |
+
+**Held when run.**
+
+- A campaign of 30 `flipped-bits` faults on three nodes.
+- Three trials on real processes, in which all three ledgers had a bad bit, while one client saved, backups ran and nodes were killed. The nodes kept 20 KiB of log, and asked for a ledger every 5 s. No save was lost.
+  In two trials all nodes ended whole. In the third, two were serving but still damaged when it ended, 20 s after the last kill.
+  Saves paused for up to 25 s, and no backup ended within its 8 s. The likely cause is that Pebble searches each bad block for the flipped bit, and these had 400 KB. That was not profiled.
+- A failed write to a full home, beside dirty pages of a mapping. Those were saved, or `msync` failed. None of the refused bytes was saved.
+- `SIGKILL` and `SIGTERM` while the mount waited for the kernel's locked page. The write returned within a second, and no thread was left.
+
+**By reading only.** A node whose fetch fails opens its own ledger again, so none stays out of service for that. In a cluster of two that are both damaged, a second fetch always fails, as the fetching node gives no patch meanwhile.
+If load outruns every first fetch, they serve and stay damaged until it eases. The ten seconds for a look at `/proc` leave one goroutine waiting until the `exec` ends, and hold no lock.
+
+**Changed tests.** The helper of `TestASurvivorThatForgetsItsWriteOffLosesNothing` forgets only the entries that remove voters, and the check of what Machines apply forgets nothing.
+It would have missed such entries behind one of a later term. It now counts those as a trace too, which is stricter, and 300 seeds pass.

@@ -60,12 +60,36 @@ func (d *draft) write(p []byte, off int64) error {
 	if d.spill == nil {
 		d.memory = append(d.memory, make([]byte, max(0, int(e.End)-len(d.memory)))...)
 		copy(d.memory[off:], p)
-	} else if _, err := d.spill.WriteAt(p, off); err != nil {
+	} else if err := d.writeToSpill(p, off); err != nil {
 		return client.LocalError(err)
 	}
 	d.size = max(d.size, e.End)
 
 	d.written = addExtent(d.written, e)
+	return nil
+}
+
+// writeToSpill first writes the parts that no earlier write covers. Those need room,
+// so a full disk fails the write before it has changed anything that can be read.
+func (d *draft) writeToSpill(p []byte, off int64) error {
+	end := off + int64(len(p))
+	var fresh, again []client.Extent
+	at := off
+	for _, e := range d.after(off) {
+		if e.Start >= end {
+			break
+		}
+		overlap := client.Extent{Start: max(at, e.Start), End: min(end, e.End)}
+		fresh = append(fresh, client.Extent{Start: at, End: overlap.Start})
+		again = append(again, overlap)
+		at = overlap.End
+	}
+	fresh = append(fresh, client.Extent{Start: at, End: end})
+	for _, e := range append(fresh, again...) {
+		if _, err := d.spill.WriteAt(p[e.Start-off:e.End-off], e.Start); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -116,9 +140,11 @@ func (d *draft) writeDifferences(ctx context.Context, p []byte, off int64, earli
 			if err := d.write(p[start:end], off+int64(start)); err != nil {
 				return err
 			}
+			d.positioned = true // even if a later part fails
 		}
 		start = end + 1
 	}
+	d.positioned = true
 	return nil
 }
 

@@ -3,13 +3,16 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -205,4 +208,44 @@ func TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
 		t.Fatal("the write has succeeded")
 	}
 	b.wantSaved(in, "/lock", "theirs")
+}
+
+func TestAMappedWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	in.WriteFlags = fuse.WRITE_CACHE
+	in.Offset = draftMemory
+	b.file.pagesFrom = []pageSource{{version: b.fs.saved(b.file)}} // as after another descriptor's save
+	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/lock", []byte("theirs"))
+	b.check(err)
+	b.fs.TempDir = "/dev/null" // as if the home were full
+	if _, status := b.fs.Write(nil, in, []byte("ours")); status.Ok() {
+		t.Fatal("the write has succeeded")
+	}
+	b.wantSaved(in, "/lock", "theirs")
+}
+
+func TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone(t *testing.T) {
+	const size = 4 << 20 // more than the kernel writes in one step
+	fd, err := unix.MemfdCreate("draft", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := &draft{spill: os.NewFile(uintptr(fd), "draft")}
+	defer d.discard()
+	earlier := bytes.Repeat([]byte("a"), size)
+	if err := d.write(earlier, 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_GROW); err != nil { // as if the home were full
+		t.Fatal(err)
+	}
+	if d.write(bytes.Repeat([]byte("b"), 2*size), 0) == nil {
+		t.Fatal("the write has succeeded")
+	}
+	got := make([]byte, size)
+	_, err = d.ReadAt(t.Context(), got, 0)
+	if !bytes.Equal(got, earlier) {
+		t.Fatalf("the draft holds %.10q, %v", got, err)
+	}
 }

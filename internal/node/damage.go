@@ -25,6 +25,7 @@ const mendEvery = time.Minute
 func (n *Node) watch(ctx context.Context) {
 	salvagePause := firstSalvageAfter
 	salvageDue := time.After(salvagePause)
+	retirementDue := time.Tick(mendEvery)
 	var retry <-chan time.Time
 	for {
 		if !n.damaged.Load() {
@@ -48,9 +49,11 @@ func (n *Node) watch(ctx context.Context) {
 			}
 			err = n.salvage(ctx, r)
 			salvageDue = time.After(salvagePause)
+		case <-retirementDue:
+			r.retireSetAside()
 		case <-retry:
 			retry = nil
-			if n.fetchLedger(ctx, r.oldestSuccessor()) {
+			if n.fetchLedger(ctx, r.oldestSuccessor(r.hasLeader())) {
 				err = n.takeFetched(ctx, r)
 			}
 		}
@@ -80,11 +83,13 @@ func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 	return n.reopen(r, fetched)
 }
 
+func (r *replica) hasLeader() bool { return r.log.Load().Status().HasLeader }
+
 // oldestSuccessor returns the index that a ledger must have reached to replace r's without loss.
 // The log must go on from it. And unless some node leads, r's ledger may hold updates that no log does.
-func (r *replica) oldestSuccessor() uint64 {
+func (r *replica) oldestSuccessor(hasLeader bool) uint64 {
 	log := r.log.Load()
-	if log.Status().HasLeader {
+	if hasLeader {
 		return log.Base()
 	}
 	return max(log.Base(), r.Durable())
@@ -92,16 +97,17 @@ func (r *replica) oldestSuccessor() uint64 {
 
 // closeForSuccessor closes r, and returns its final oldestSuccessor.
 func (r *replica) closeForSuccessor() uint64 {
-	oldest := r.oldestSuccessor()
-	r.close()
-	return max(oldest, r.log.Load().Base())
+	hadLeader := r.hasLeader()
+	r.close() // which writes a last checkpoint
+	return r.oldestSuccessor(hadLeader)
 }
 
 // takeFetched replaces r, which has run while a ledger was fetched. If the log has left
 // that ledger behind, it fetches another while the log stands still, or else keeps its own.
 func (n *Node) takeFetched(ctx context.Context, r *replica) error {
 	oldest := r.closeForSuccessor()
-	return n.reopen(r, n.spareHasReached(ctx, oldest) || n.fetchLedger(ctx, oldest))
+	index, known := indexOf(n.spare(ctx))
+	return n.reopen(r, known && index >= oldest || n.fetchLedger(ctx, oldest))
 }
 
 // spare is where a ledger is made that may replace a damaged one.
@@ -109,13 +115,14 @@ func (n *Node) spare(ctx context.Context) ledger.Options {
 	return ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
 }
 
-func (n *Node) spareHasReached(ctx context.Context, index uint64) bool {
-	spare, err := ledger.OpenRemains(n.spare(ctx)) // which loads no tree
+// indexOf returns the index that a closed ledger has reached, and whether that can be read.
+func indexOf(o ledger.Options) (index uint64, known bool) {
+	remains, err := ledger.OpenRemains(o) // which loads no tree
 	if err != nil {
-		return false
+		return 0, false
 	}
-	defer spare.Close()
-	return spare.Durable() >= index
+	defer remains.Close()
+	return remains.Durable(), true
 }
 
 // fetchLedger reports whether some other node's ledger, of at least an index, has arrived in ledger.spare.
@@ -154,7 +161,6 @@ func (n *Node) reopen(r *replica, fetched bool) error {
 
 // installLedger puts a whole ledger in the place of the present one, which must be closed.
 func (n *Node) installLedger(name string) error {
-	// A crash between the renames leaves no ledger, which is as good as an old one.
 	os.RemoveAll(n.path("ledger.old"))
 	os.Rename(n.path("ledger"), n.path("ledger.old"))
 	if err := durable.Rename(n.path(name), n.path("ledger")); err != nil {
@@ -165,14 +171,37 @@ func (n *Node) installLedger(name string) error {
 	return nil
 }
 
+// recoverLedger puts the ledger back if a crash came between the renames of installLedger.
+func (n *Node) recoverLedger() error {
+	if n.has("ledger.old") && !n.has("ledger") {
+		return durable.Rename(n.path("ledger.old"), n.path("ledger"))
+	}
+	return nil
+}
+
+func (n *Node) has(name string) bool {
+	_, err := os.Stat(n.path(name))
+	return err == nil
+}
+
+// moveLedger renames a closed ledger, over any that has the new name.
+func (n *Node) moveLedger(from, to string) error {
+	return cmp.Or(os.RemoveAll(n.path(to)), durable.Rename(n.path(from), n.path(to)))
+}
+
 // discardLedger sets aside a ledger that is too damaged to open, if other nodes can replace it.
-func (n *Node) discardLedger(cause error) error {
+// It does not take the place of a newer one that has yet to be salvaged.
+func (r *replica) discardLedger(cause error) error {
+	n := r.node
 	if len(n.others()) == 0 {
 		return n.errAlone(cause)
 	}
 	n.config.Logger.Error("starting afresh from the other nodes", "error", cause)
 	n.damaged.Store(false)
-	return cmp.Or(os.RemoveAll(n.path("ledger.damaged")), durable.Rename(n.path("ledger"), n.path("ledger.damaged")))
+	if r.setAsideIsNewer() {
+		return n.moveLedger("ledger", "ledger.unused")
+	}
+	return n.moveLedger("ledger", "ledger.damaged")
 }
 
 func (n *Node) errAlone(cause error) error {

@@ -58,11 +58,67 @@ func (s *setAside) release() {
 
 // isStranded reports whether the node has set a ledger aside, and cannot go on from its log alone.
 func (r *replica) isStranded() bool {
-	if r.Durable() >= r.log.Load().Base() {
+	return r.Durable() < r.log.Load().Base() && r.node.has("ledger.damaged")
+}
+
+// setAsideIsNewer reports whether a ledger was set aside that reaches further than the present one, which is closed.
+func (r *replica) setAsideIsNewer() (newer bool) {
+	r.withSetAside(func(remains *ledger.Remains) error {
+		present, _ := indexOf(r.ledgerOptions("ledger"))
+		newer = remains.Durable() > present
+		return nil
+	})
+	return newer
+}
+
+// setAsideContradicts reports whether the node is stranded, and l is of another history than its own ledger was.
+func (r *replica) setAsideContradicts(l *ledger.Ledger) (contradicts bool) {
+	if !r.isStranded() {
 		return false
 	}
-	_, err := os.Stat(r.node.path("ledger.damaged"))
-	return err == nil
+	r.withSetAside(func(remains *ledger.Remains) error {
+		if remains.Durable() < r.log.Load().Base() { // it may be from long ago
+			return errOutdated
+		}
+		head, err := remains.Head(min(remains.Size(), l.Tip().Size()))
+		contradicts = err == nil && !l.Holds(head)
+		return err
+	})
+	return contradicts
+}
+
+// retireSetAside keeps the ledger that was set aside from being salvaged, once the node is well again.
+// It is deleted only if the present one has all of its updates.
+func (r *replica) retireSetAside() {
+	n := r.node
+	n.setAside.mu.Lock()
+	defer n.setAside.mu.Unlock()
+	if !r.Status().Ready || n.damaged.Load() || n.setAside.users > 0 || !n.has("ledger.damaged") {
+		return
+	}
+	err := n.moveLedger("ledger.damaged", "ledger.unused")
+	if err == nil {
+		err = r.withLedger(r.checkUnusedIsSuperseded)
+	}
+	if err == nil {
+		err = os.RemoveAll(n.path("ledger.unused"))
+	}
+	if err != nil {
+		n.config.Logger.Warn("the damaged ledger is not deleted, and is no longer used", "error", err)
+	}
+}
+
+func (r *replica) checkUnusedIsSuperseded(by *ledger.Ledger) error {
+	remains, err := ledger.OpenRemains(r.ledgerOptions("ledger.unused"))
+	if err != nil {
+		return err
+	}
+	defer remains.Close()
+	head, err := remains.Head(remains.Size())
+	if err == nil && (by.Durable() < remains.Durable() || !by.Holds(head)) {
+		return errors.New("it may have updates that the present one lacks")
+	}
+	return err
 }
 
 // salvage replaces r if the node is stranded, and a whole ledger can be made.

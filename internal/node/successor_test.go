@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"forkguard.dev/forkguard/client"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
+	"forkguard.dev/forkguard/internal/node/ledger"
+	"forkguard.dev/forkguard/internal/node/order"
 )
 
 // A pair is a cluster of two nodes that keep next to nothing of their logs.
@@ -166,5 +169,134 @@ func TestNoSalvageBeginsWhileASnapshotIsLoaded(t *testing.T) {
 	p.waitFor("the old ledger is being closed", old.front.Closed)
 	if !r.receiving.Load() {
 		t.Error("the node says that no snapshot is on its way")
+	}
+}
+
+func TestALedgerIsPutBackIfACrashCameBeforeItsSuccessor(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	saved := p.save("/file")
+	p.stop(0, 1)
+	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "ledger.old")))
+	p.start(0)
+	if index := p.replica(0).Durable(); index < saved {
+		t.Errorf("the ledger has gone back from entry %d to %d", saved, index)
+	}
+}
+
+func TestWithoutALeaderASuccessorNeedsWhatTheLastCheckpointHolds(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	saved := p.save("/file")
+	p.stop(0, 1)
+	p.start(0)
+	r := p.replica(0)
+	log := r.log.Load()
+	p.waitFor("the log is replayed", func() bool { return log.Status().Applied >= log.Status().Commit })
+	r.current.Load().ledger.Skip(saved + 1_000_000)
+	if oldest := r.closeForSuccessor(); oldest < r.Durable() {
+		t.Errorf("a ledger at entry %d may replace one at %d", oldest, r.Durable())
+	}
+}
+
+// spoil keeps a closed ledger from opening.
+func (p *pair) spoil(node int, name string) {
+	for _, path := range fx.Must(filepath.Glob(p.path(node, name+"/MANIFEST-*"))) {
+		fx.Must(0, os.WriteFile(path, bytes.Repeat([]byte("damage"), 100), 0o600))
+	}
+}
+
+// The node has set its ledger aside. The empty one that it began instead is then damaged too.
+func TestALedgerThatWasSetAsideOutlastsAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	saved := p.save("/file")
+	p.stop(0, 1)
+	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
+	p.start(0)
+	p.stop(0)
+	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
+	p.spoil(0, "ledger")
+	p.start(0)
+	p.waitFor("the ledger is salvaged", func() bool {
+		n := p.nodes[0]
+		fx.Must(0, n.replica.Load().withSetAside(func(*ledger.Remains) error { return nil }))
+		return n.replica.Load().Durable() >= saved
+	})
+}
+
+// fork leaves both nodes stopped, with different histories.
+func (p *pair) fork() {
+	p.save("/shared")
+	p.stop(0, 1)
+	old := p.t.TempDir()
+	folders := map[string]string{"0": p.path(0, ""), "1": p.path(1, ""), "home": p.home}
+	for name, folder := range folders {
+		fx.Must(0, os.CopyFS(filepath.Join(old, name), os.DirFS(folder)))
+	}
+	fx.Must(0, filepath.WalkDir(old, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+	p.start(0, 1)
+	p.save("/kept")
+	p.stop(0, 1)
+	kept := filepath.Join(old, "kept")
+	fx.Must(0, os.Rename(p.path(0, ""), kept))
+	for name, folder := range folders {
+		fx.Must(0, os.RemoveAll(folder))
+		fx.Must(0, os.Rename(filepath.Join(old, name), folder))
+	}
+	p.start(0, 1)
+	p.save("/abandoned")
+	p.stop(0, 1)
+	fx.Must(0, os.RemoveAll(p.path(0, "")))
+	fx.Must(0, os.Rename(kept, p.path(0, "")))
+}
+
+// snapshotOf returns that of a stopped node.
+func (p *pair) snapshotOf(node int) *bytes.Buffer {
+	p.start(node)
+	defer p.stop(node)
+	var snapshot bytes.Buffer
+	fx.Must(0, p.replica(node).Snapshot(&snapshot))
+	return &snapshot
+}
+
+func TestASurvivorJudgesALedgerByTheOneThatItHasSetAside(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.fork()
+	own, foreign := p.snapshotOf(0), p.snapshotOf(1)
+	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
+	p.start(0)
+	n, r := p.nodes[0], p.replica(0)
+	n.stop() // so that no salvage begins
+	n.config.Listener.Close()
+	n.running.Wait()
+	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
+	if err := r.extend(foreign, r.digest()); !errors.Is(err, order.ErrOtherHistory) {
+		t.Fatalf("a ledger of another history: %v", err)
+	}
+	fx.Must(0, r.extend(own, r.digest()))
+}
+
+func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.fork()
+	fx.Must(0, os.CopyFS(p.path(0, "ledger.damaged"), os.DirFS(p.path(0, "ledger"))))
+	fx.Must(0, os.Rename(p.path(1, "ledger"), p.path(0, "foreign")))
+	fx.Must(0, os.RemoveAll(p.path(1, "")))
+	fx.Must(0, os.MkdirAll(p.path(1, ""), 0o700))
+	fx.Must(0, os.Rename(p.path(0, "foreign"), p.path(1, "ledger.damaged")))
+	p.start(0, 1)
+	for i, wantKept := range []bool{false, true} {
+		p.waitFor("the ledger is no longer set aside", func() bool {
+			p.replica(i).retireSetAside()
+			_, err := os.Stat(p.path(i, "ledger.damaged"))
+			return err != nil
+		})
+		_, err := os.Stat(p.path(i, "ledger.unused"))
+		if kept := err == nil; kept != wantKept {
+			t.Errorf("node %d has kept it: %v", i, kept)
+		}
 	}
 }

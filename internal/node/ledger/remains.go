@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -51,6 +52,15 @@ func (l *Ledger) loadHead() error {
 
 // Durable is that of a Ledger.
 func (r *Remains) Durable() uint64 { return r.stored.Durable() }
+
+// Size returns the number of epochs.
+func (r *Remains) Size() uint64 { return r.stored.Tip().Size() }
+
+// Head returns the head at a size, or an error if any damage has been met.
+func (r *Remains) Head(size uint64) (format.Head, error) {
+	head := r.stored.Head(size)
+	return head, r.stored.Err()
+}
 
 // PatchedSnapshot is that of a Ledger. It always has the checkpoints made again, as no checksum may show what is wrong with them.
 func (r *Remains) PatchedSnapshot(w io.Writer, fill FillFunc) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -295,15 +296,45 @@ func (s *simulation) forgetTracelessWriteOff(before voterSet) {
 	s.voters = before
 }
 
+// hasEntryOf also counts later terms, whose entries follow those of term.
 func (n *simNode) hasEntryOf(term uint64) bool {
 	for _, stored := range n.disk.records {
 		var r record
 		codec.Decode(stored.body, &r)
 		for _, s := range r.steps {
-			if s.base != nil && s.base.term == term || len(s.entries) > 0 && s.entries[len(s.entries)-1].GetTerm() == term {
+			if s.base != nil && s.base.term >= term || len(s.entries) > 0 && s.entries[len(s.entries)-1].GetTerm() >= term {
 				return true
 			}
 		}
 	}
-	return n.process != nil && n.process.log.entries.last().term == term
+	return n.process != nil && n.process.log.entries.last().term >= term
+}
+
+// As TestASurvivorTakesNoStateFromAnotherHistory, but the survivor has only the end of its log.
+func TestASurvivorWithNoStateTakesNoneFromAnotherHistory(t *testing.T) {
+	openbug.Expect(t)
+	for seed := range uint64(3) {
+		taken := false
+		simulateScript(seed, func(s *simulation) {
+			s.config.Keep = 500
+			survivor, lost, learner := s.beginWithALearner()
+			s.kill(learner)
+			for !s.over && survivor.process.log.entries.base.index == 0 {
+				s.mustSave(survivor)
+			}
+			s.sleep(time.Second)
+			s.cutPower(s.nodes...)
+			foreign := simState{Index: s.tip.Index + 100, Chain: 1}
+			s.forks = map[simState]simState{foreign: {}}
+			learner.disk.state = foreign
+			survivor.disk.state = simState{}
+			s.loseForGood(lost...)
+			s.until(simPatience, func() bool { return survivor.disk.state == foreign })
+			taken = survivor.disk.state == foreign
+			s.over = true
+		})
+		if taken {
+			openbug.Shown(t, "seed %d: the survivor has taken the other history", seed)
+		}
+	}
 }

@@ -1,0 +1,11 @@
+# A failed write changed earlier bytes
+
+**How it showed.** The home was full. A `write` that began over unsaved bytes, and went on beyond them, failed with `ENOSPC`. Its first part was read back all the same, and was saved at `close`.
+
+**Cause.** The mount wrote it to its temporary file from start to end. The start needed no room, and the rest did.
+
+**Fix** (`writeToSpill` in `internal/mount/draft.go`). The parts that need room are written first. Nothing reads those until the write has succeeded.
+
+**Test.** `TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone` in `internal/mount`. The case was also run again on a mount with a full home.
+
+**Cost.** A write that overlaps earlier ones takes more than one system call. On a file system that copies on write, such as Btrfs or ZFS, overwriting needs room too, and could still fail halfway. That was not run.
