@@ -349,3 +349,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A thief hid an administrator's device behind another device](a-thief-hid-an-administrator-behind-another-device.md)
 - [`--save-again` dropped a removal whose directory had moved](save-again-dropped-a-removal-whose-directory-had-moved.md)
 - [`--save-again` showed a private file to everybody](save-again-showed-a-private-file.md)
+- [A change of signer during an exchange hid a fork](a-change-of-signer-hid-a-fork.md)
+- [A crash between two renames left no ledger](a-crash-between-two-renames-left-no-ledger.md)
+- [A failed write changed earlier bytes](a-failed-write-changed-earlier-bytes.md)
+- [A long lineage hid a fork, and long admissions made a note unreadable](a-long-lineage-hid-a-fork.md)
+- [An empty ledger displaced the one that was set aside](an-empty-ledger-displaced-the-one-set-aside.md)
