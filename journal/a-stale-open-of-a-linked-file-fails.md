@@ -6,8 +6,13 @@ With a second program that reads the file by both names, about one open in ten f
 **The cause.** `confirmNewest` answers `ESTALE` if the file has a newer version, and the kernel then tries once more.
 The mount knew that second try by the thread and the node's path. A node with several names can have another path each time, so the second try was refused too.
 
-**The fix.** The second try of a linked file is also known by the file's ID. Every lookup of that thread is fresh until then, since it may be using any of the names.
+**The fix.** The second try of a linked file is also known by the file's ID. Its lookup is fresh by any of the names, because `confirmEntry` ends a view that shows an old version of a linked file.
 
-**The test.** The scenario `stale-open-of-a-linked-file-fails`.
+**What an attack on the fix found.** A second try can end without an open, and then leaves its mark on the thread.
+At first a linked file's mark made every lookup of that thread end the whole mount's view. And a mark from before the file was linked let an open by the new name take an old version.
+The check in `confirmEntry` has put an end to both.
 
-**The cost.** Each directory on the way of such a second try is read afresh.
+**The tests.** The scenario `stale-open-of-a-linked-file-fails`, `TestASecondTryOpensALinkedFileThatKeepsChanging`,
+`TestALeftoverMarkLetsNoOpenTakeAnOldVersion` and `TestALeftoverMarkDoesNotEndTheViewAtEveryLookup`.
+
+**The cost.** The view ends whenever a lookup finds that a linked file has changed.

@@ -334,6 +334,17 @@ Random faults had missed three planted bugs. The profile `holders` aims at each,
 | `overtaken` | 17496af, with no faults | 603489 | six of its nine cases failed every time. Writing in place, appending and `chmod` **do not fail** there |
 | `overtaken` | fc2325a | 979863 | held |
 
+### One more run, and what it found
+
+A later run of the mounts' recorder, with `-time 60s -only registers,order,overtaken -seed 77123`, broke **patience** twice. Under `--stale`, two calls got `ENOENT` for a file that another machine had just made anew.
+For the open for writing, the mount was wrong (17). For the rename, the workload demanded what is not promised, and four of its cases were replaced.
+[Both are described here](a-stale-view-hid-a-file-from-a-writer.md), with the part that is still open.
+
+| run against | seed | result |
+| --- | ---: | --- |
+| the fix, with the new workload | 77123 | held, in 23,231 calls. A seed does not repeat the timing, so the fix rests on its tests |
+| 17496af, the new `overtaken` alone, with no faults | 603489 | the same six cases failed every time as with the old workload |
+
 ### Promises that nothing checked
 
 Four have new tests: 84, 114, 121 and 129. Tried by hand at fc2325a or near it were the other administrative commands (121), the bounds of 143, 144, 151 and 152, and that a backup holds no key (113). All held.

@@ -95,3 +95,34 @@ func TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget(t *testing.T)
 	check(t, syscall.Rename(stale+"/next", stale+"/current"))
 	wantFile(t, other+"/current", "new")
 }
+
+func TestAStaleMountWritesAFileThatItsViewLacks(t *testing.T) {
+	t.Parallel()
+	openWith := func(flags int) func(string) error {
+		return func(name string) error {
+			file, err := os.OpenFile(name, flags, 0o644)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		}
+	}
+	cases := []struct {
+		name, file string
+		call       func(string) error
+	}{
+		{"append", "/f", openWith(os.O_WRONLY | os.O_APPEND)},
+		{"edit", "/f", openWith(os.O_RDWR)},
+		{"create in a new directory", "/dir/f", openWith(os.O_WRONLY | os.O_CREATE)},
+		{"truncate", "/f", func(name string) error { return os.Truncate(name, 3) }},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			stale, other := staleAfter(t, `printf old >f; mv f f.1`)
+			wantNothing(t, stale+c.file)
+			run(t, other, `mkdir dir; printf new >f; printf new >dir/f`)
+			check(t, c.call(stale+c.file))
+			wantFile(t, stale+c.file, "new")
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/mount/kernel"
 )
@@ -63,3 +64,27 @@ func TestAStrangersLockDoesNotFenceTheDescendantOfManyHolders(t *testing.T) {
 
 // nextRound is a script that prints its process's ID, reads a line, and then starts itself again.
 const nextRound = `echo $$ && read -r _ && sh -c "$0" "$0"; true`
+
+// The bench's requests come from no thread, so this lookup is, byte for byte, that of a reader.
+func TestAStaleViewHidesNoFileFromAWriterWhoseCallCannotBeSeen(t *testing.T) {
+	openbug.Expect(t)
+	b := newStaleBench(t)
+	b.walkTo("new")
+	b.saveAsBob("/new", "text")
+	if b.walkTo("new") == 0 {
+		openbug.Shown(t, "the open would fail with ENOENT")
+	}
+}
+
+// The kernel refuses to open a directory for writing, and sends no request but the lookup.
+func TestAStaleViewShowsAWriterNoDirectoryThatAFileHasReplaced(t *testing.T) {
+	openbug.Expect(t)
+	b := newStaleBench(t)
+	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
+	b.walkTo("new")
+	b.applyAsBob(client.Rmdir("/new"))
+	b.saveAsBob("/new", "text")
+	if b.fs.infoOf(b.fs.nodes[b.walkTo("new")]).IsDir() {
+		openbug.Shown(t, "the open would fail with EISDIR")
+	}
+}

@@ -5,6 +5,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"path"
@@ -14,9 +15,29 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/mount/kernel"
 )
 
 // This file keeps programs from writing or locking what only a stale view still shows.
+
+// lookupFor is lookup, but no stale view hides a name from a thread that is about to write.
+// No request would follow the miss. The caller is inside the gate.
+func (f *fileSystem) lookupFor(ctx context.Context, thread uint32, dir *node, name string) (*node, error) {
+	mayBeStale := f.At == nil && f.snapshot.usable()
+	n, err := f.lookup(ctx, dir, name)
+	if n != nil || err != nil || !mayBeStale || !kernel.Thread(thread).MayOpenToWrite() {
+		return n, err
+	}
+	_, err = f.planned().stat(ctx, path.Join(f.pathOf(dir), name), false)
+	if errors.Is(err, client.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil && !isMissing(err) {
+		return nil, err
+	}
+	f.snapshot.expire()
+	return f.lookup(ctx, dir, name)
+}
 
 // mayMisdirect reports whether a stale view's entry could lead a change to another file than
 // the one at its path. The kernel follows a symlink by itself. And changes to an open file follow
@@ -35,10 +56,13 @@ func (f *fileSystem) mayMisdirect(info *client.Info) bool {
 }
 
 // confirmEntry returns what a stale view has shown, if that file is still at its path.
-// If not, it ends the view and returns what is there now. The caller is inside the gate.
+// If not, it ends the view and returns what is there now. A linked file must be unchanged too,
+// since the lookup may be that of a second try. The caller is inside the gate.
 func (f *fileSystem) confirmEntry(ctx context.Context, at string, shown client.Info) (client.Info, error) {
 	newest, err := f.planned().stat(ctx, at, false)
-	if err == nil && inode(&newest) == inode(&shown) && newest.Target == shown.Target {
+	sameFile := inode(&newest) == inode(&shown) && newest.Target == shown.Target
+	sameVersion := newest.Version == shown.Version && newest.Tree == shown.Tree
+	if err == nil && sameFile && (sameVersion || !shown.IsLinked()) {
 		return shown, nil
 	}
 	if err == nil || isMissing(err) {
@@ -68,7 +92,7 @@ func (f *fileSystem) confirmNewest(ctx context.Context, n *node, thread uint32) 
 	at := n.path()
 	// The kernel tries again only once. That lookup is fresh enough, whatever has happened since.
 	first := f.reopening[thread]
-	isSecondTry := first.at == at || first.linked != 0 && first.linked == n.info.ID
+	isSecondTry := first.at == at || first.linked != 0 && first.linked == n.info.ID && n.info.IsLinked()
 	delete(f.reopening, thread)
 	mayBeStale := f.snapshot != nil && n.draft == nil && !n.gone && !isSecondTry
 	f.mu.Unlock()
@@ -110,10 +134,11 @@ func (f *fileSystem) reopen(thread uint32, first firstTry) error {
 
 // expireIfReopening makes a lookup fresh if what follows it will be taken for a second try.
 // It may be a later call, since a second try can end without a request that says so.
+// The lookup of a linked file is fresh anyway, by whichever name: see confirmEntry.
 func (f *fileSystem) expireIfReopening(thread uint32, dir *node, name string) {
 	f.mu.Lock()
 	first, marked := f.reopening[thread]
-	marked = marked && (first.linked != 0 || first.at == path.Join(dir.path(), name))
+	marked = marked && first.at == path.Join(dir.path(), name)
 	f.mu.Unlock()
 	if marked {
 		f.snapshot.expire()

@@ -37,7 +37,8 @@ type race struct {
 	name string
 	// setup makes what the mount then reads, which includes the name f.
 	setup string
-	// change comes just before act.
+	// change comes just before act. Unless that opens f for writing, f must exist throughout,
+	// since the mount may take a view at any moment, and may show a new name late.
 	change string
 	act    func(w *worker, dir string) error
 	// inspect must print want in the end.
@@ -63,18 +64,18 @@ var races = []race{
 		act:     func(_ *worker, dir string) error { return os.Remove(dir + "/current/g") },
 		inspect: "echo [12]/*", want: "1/g\n",
 	}, {
-		name: "rename a former link", setup: "printf old >f; ln f current", change: "rm f; printf new >f",
+		name: "rename a former link", setup: "printf old >f; ln f current", change: "printf new >g; mv g f",
 		act:     func(_ *worker, dir string) error { return failure("rename", syscall.Rename(dir+"/f", dir+"/current")) },
 		inspect: "cat *", want: "new",
 	}, {
-		name: "chmod", setup: "printf old >f; chmod 644 f", change: "mv f f.1; printf new >f; chmod 644 f",
+		name: "chmod", setup: "printf old >f; chmod 644 f", change: "ln f f.1; printf new >g; chmod 644 g; mv g f",
 		act:     func(_ *worker, dir string) error { return os.Chmod(dir+"/f", 0o664) },
 		inspect: "stat -c %a f f.1", want: "664\n644\n",
 	}, {
-		name: "lock an empty file", setup: ": >f", change: "rm f; : >f",
+		name: "lock an empty file", setup: ": >f", change: ": >g; mv g f",
 		act: lockBesideHolder, inspect: "cat holders", want: "1",
 	}, {
-		name: "lock a replaced file", setup: "printf old >f", change: "rm f; printf new >f",
+		name: "lock a replaced file", setup: "printf old >f", change: "printf new >g; mv g f",
 		act: lockBesideHolder, inspect: "cat holders", want: "1",
 	}, {
 		name: "lock through a symlink", setup: "printf 1 >1; printf 2 >2; ln -s 1 f", change: "ln -sfn 2 f",

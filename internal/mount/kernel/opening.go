@@ -1,0 +1,55 @@
+//go:build linux
+
+package kernel
+
+import (
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// These calls of amd64 do not exist on newer architectures.
+const (
+	amd64Open  = 2
+	amd64Creat = 85
+)
+
+// MayOpenToWrite reports whether the thread, which waits for a lookup, may be opening a file for
+// writing or truncating it. The kernel's request does not say so. The answer is no for io_uring,
+// and if this process may not trace the thread.
+func (t Thread) MayOpenToWrite() bool {
+	if t == 0 {
+		return false // It is in a PID namespace that this process cannot see.
+	}
+	// Before Linux 5.7, an exec looks for its program under a lock that /proc needs too.
+	const briefLook = 20 * time.Millisecond
+	writes, known := askWithin(briefLook, func() (yes, known bool) { return t.opensToWrite(), true })
+	return writes || !known
+}
+
+func (t Thread) opensToWrite() bool {
+	const arguments = 3
+	fields := t.systemCall()
+	if len(fields) <= arguments {
+		return false
+	}
+	writes := func(argument string) bool {
+		flags, _ := strconv.ParseUint(argument, 0, 64)
+		return flags&(unix.O_WRONLY|unix.O_RDWR|unix.O_TRUNC) != 0
+	}
+	switch fields[0] {
+	case strconv.Itoa(unix.SYS_OPENAT):
+		return writes(fields[3])
+	case strconv.Itoa(unix.SYS_TRUNCATE):
+		return true
+	case strconv.Itoa(unix.SYS_OPENAT2):
+		return true // Its flags are in the program's memory.
+	case strconv.Itoa(amd64Open):
+		return runtime.GOARCH == "amd64" && writes(fields[2])
+	case strconv.Itoa(amd64Creat):
+		return runtime.GOARCH == "amd64"
+	}
+	return false
+}
