@@ -9,9 +9,9 @@ He could vouch for a vector of megabytes too, which left no room for the rest.
 **The cause.** Both sides relied on parts of a note whose size the thief chooses.
 
 **The fix.** A device whose amendments are too long for a note looks for the fork itself, if the other's generation began with a resume that its own history lacks (`verify/refusal.go`).
-Only such a resume makes the lineage necessary. A device with over 2 MiB of vectors does so for any policy that it has not had. A note that is too long goes without its admissions, its resumption, its endorsements' vectors and its lineage, in that order, until it fits.
+[Two more cases](a-long-lineage-hid-a-newcomers-fork.md) need the lineage. A device with over 2 MiB of vectors does so for any policy that it has not had. A note that is too long goes without its admissions, its resumption, its endorsements' vectors and its lineage, in that order, until it fits.
 
 **The tests.** `TestALongLineageHidesNoFork`, `TestALongVectorHidesNoFork`, `TestAStaleNoteRaisesNoAlarmInATeamWithALongLineage`, `TestLongAdmissionsLeaveANoteShortEnoughToSend` and `TestANoteWithLongEndorsementsKeepsThemAndItsLineage`.
 
-**The cost.** It falls on a team with over 8 MiB of amendments that has added a node and resumed. If a second restore cuts off a resume, a note from that lost generation raises the alarm, where it used to be stale.
+**The cost.** It falls on a team with over 8 MiB of amendments that has added a node and resumed. If a second restore cuts off a resume, a note from that lost generation [raises the alarm](stale-notes-raise-false-alarms.md), where it used to be stale.
 And a revoked administrator's key can raise [a false alarm](notes-could-not-prove-their-policy.md#what-is-open) there. True vectors reach 2 MiB only with some 700,000 devices, or 4,000 and 170 added nodes.

@@ -24,10 +24,16 @@ func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
 	if c.hasLongVectors() {
 		return true
 	}
-	if c.hasResumedElsewhere(theirs) && isTooLong(c.Kept()) {
-		return true // only a lineage lets her use an endorsement from before that resume
+	endorsements := slices.Concat(c.Inherited, c.Endorsements)
+	if isTooLong(c.Kept()) {
+		if c.hasResumedElsewhere(theirs) {
+			return true // only a lineage lets her use an endorsement from before that resume
+		}
+		// She needs one too for an inherited endorsement, which has no vector, and for any of an earlier generation.
+		isEarlier := func(e Endorsement) bool { return e.Standing.Generation < theirs.Head.Generation }
+		endorsements = slices.DeleteFunc(slices.Clone(c.Endorsements), isEarlier)
 	}
-	if len(l) == 0 || c.endorsesAllFrom(own[0].Nodes) {
+	if len(l) == 0 || c.reachesAll(endorsements, own[0].Nodes) {
 		return false
 	}
 	chain := slices.Concat(own[:1], l.leadingTo(theirs.Head.Header.Policy))
@@ -41,7 +47,7 @@ func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
 		admissions = JoinAdmissions(admissions, ofNode)
 	}
 	author := Client{Memory: Memory{Policy: policy}, Amendments: func() []format.Amendment { return chain }}
-	return !c.endorsesAllFrom(slices.Concat(policy.Nodes, author.admitted(nobody, admissions).nodes))
+	return !c.reachesAll(endorsements, slices.Concat(policy.Nodes, author.admitted(nobody, admissions).nodes))
 }
 
 // isRefusedInTurn reports whether a note's signers rest on keys that once had an office, and its author would refuse the client's notes.
@@ -72,13 +78,13 @@ func (c *Client) hasLongVectors() bool {
 	return size > maxVectors
 }
 
-// endorsesAllFrom reports whether the client's endorsements lead from some nodes to all those of its policy.
-func (c *Client) endorsesAllFrom(nodes []format.Node) bool {
+// reachesAll reports whether endorsements lead from some nodes to all those of the client's policy.
+func (c *Client) reachesAll(endorsements []Endorsement, nodes []format.Node) bool {
 	reached := map[format.PublicKey]bool{}
 	for _, node := range nodes {
 		reached[node.Key] = true
 	}
-	for _, e := range slices.Concat(c.Inherited, c.Endorsements) {
+	for _, e := range endorsements {
 		for _, key := range e.Nodes {
 			reached[key] = reached[key] || !e.isMissing() && reached[e.Signer]
 		}
