@@ -60,6 +60,18 @@ type save struct {
 	time       int64        // when it was submitted
 	changes    []Change
 	generation uint32 // in which it was submitted
+	position
+}
+
+// A position places a save among other devices' changes of names. It is zero in older records.
+type position struct {
+	size          uint64 // of the history that ends with the save's epoch
+	othersRenamed uint64 // see verify.Memory
+}
+
+func (p *position) code(c *codec.Coder) {
+	codec.Uint(c, &p.size)
+	codec.Uint(c, &p.othersRenamed)
 }
 
 func (s *save) isGap() bool { return len(s.changes) == 0 }
@@ -67,6 +79,9 @@ func (s *save) isGap() bool { return len(s.changes) == 0 }
 func (s *save) Code(c *codec.Coder) {
 	s.codeFirstLayout(c)
 	codec.Uint(c, &s.generation)
+	if c.More(true) {
+		s.position.code(c)
+	}
 }
 
 func (s *save) codeFirstLayout(c *codec.Coder) {

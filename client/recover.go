@@ -261,6 +261,7 @@ func (all *cutOffs) add(saves []cutOffSave, generation uint32) {
 			x.stamp = s.first + format.Stamp(i)
 			x.generation = generation
 			x.madeIn = s.generation
+			x.position = s.position
 			x.afterGap = afterGap
 			if h.plain.Action == format.Check {
 				continue

@@ -76,10 +76,21 @@ func (u user) takeSome(steps []string) (taken []string) {
 	return taken
 }
 
+// withColleague puts some of Alice's links, removals and renames among Dave's steps.
+func withColleague(r *rand.Rand, steps []string) []string {
+	for range 1 + r.IntN(6) {
+		file := randomDir(r) + "/" + oneOf(r, "x", "x", "y", "y", "z")
+		other := randomDir(r) + "/" + oneOf(r, "x", "y", "z", "w")
+		step := oneOf(r, "ln "+file+" "+other, "ln "+file+" "+other, "rm "+file, "mv "+file+" "+other)
+		steps = slices.Insert(steps, r.IntN(len(steps)), "alice "+step)
+	}
+	return steps
+}
+
 // A splitHistory has the steps of a history that is cut off, and of the recovery from that.
 type splitHistory struct {
 	common    []string // Alice's, before the split
-	cut       []string // Dave's, which are cut off
+	cut       []string // Dave's, which are cut off, and any that begin with "alice"
 	chosen    []string // Carol's, on the other side
 	since     []string // Alice's, once she has resumed
 	cutAgain  []string // Dave's, once he has recovered. A second restore cuts them off.
@@ -195,7 +206,12 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 		th.rollBackBefore(func() {
 			alice.apply(alice.file("/pad", "pad"))
 			dave.reads("/pad", "pad")
-			*steps = dave.takeSome(*steps)
+			*steps = slices.DeleteFunc(*steps, func(step string) bool {
+				if hers, isHers := strings.CutPrefix(step, "alice "); isHers {
+					return alice.take(hers) != nil
+				}
+				return dave.take(step) != nil
+			})
 			daves = append(daves, dave.texts("/docs"))
 		})
 	}
@@ -218,6 +234,11 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 	overtaken := alice.texts("/docs")
 	dave.saveAgain()
 	dave.saveAgain()
+	hasColleague := hasStep(h.cut, "alice")
+	herLeft := 0
+	if hasColleague {
+		herLeft = alice.saveAgain()
+	}
 	final, left := dave.texts("/docs"), must(dave.CutOff())
 
 	isLeft := func(text string) bool {
@@ -249,13 +270,14 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 			// Of a file with several names, each side may have removed another.
 			othersTookAway := overtaken.count(text) < halfway.count(text) || theirs.count(text) < common.count(text)
 			heTookAway := isCommon(text) && slices.ContainsFunc(daves, func(m model) bool { return m.count(text) < common.count(text) }) && len(daves) > 1
-			if text != isDir && final.count(text) == 0 && !othersTookAway && !heTookAway && !isLeft(text) {
+			isHersToSave := isCommon(text) && herLeft > 0
+			if text != isDir && final.count(text) == 0 && !othersTookAway && !heTookAway && !isLeft(text) && !isHersToSave {
 				complaint = "the text " + text + " is nowhere"
 			}
 		}
 	}
 	isInexact := hasStep(h.stops, "power") || hasStep(h.cut, "unrecorded")
-	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact
+	undisturbed := len(h.chosen)+len(h.since)+len(h.cutAgain)+len(h.meanwhile) == 0 && !isInexact && !hasColleague
 	named := maps.Clone(final)
 	maps.DeleteFunc(named, func(name, _ string) bool { return strings.Contains(name, ".cut-off") })
 	if complaint == "" && undisturbed && len(left) == 0 && !maps.Equal(named, daves[0]) {
@@ -270,6 +292,16 @@ func (h *splitHistory) play(t *testing.T) (complaint string) {
 func TestSavingAgainLosesNothingInRandomHistories(t *testing.T) {
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		if complaint := randomSplit(r).play(t); complaint != "" {
+			t.Error(complaint)
+		}
+	})
+}
+
+func TestSavingAgainLosesNothingInRandomHistoriesWhereAColleagueChangedNames(t *testing.T) {
+	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
+		h := randomSplit(r)
+		h.cut = withColleague(r, h.cut)
+		if complaint := h.play(t); complaint != "" {
 			t.Error(complaint)
 		}
 	})

@@ -16,7 +16,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/home"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // perform saves each of some steps, such as "write f text; mv f g", in /docs.
@@ -304,7 +303,19 @@ func TestSavingAgainLosesNobodysWork(t *testing.T) {
 		},
 		"a link that a colleague had removed": {
 			common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f one; write keep two",
-			want: "f=two keep.cut-off=one keep=two",
+			want: "f.cut-off=0 f=two keep.cut-off=one keep=two",
+		},
+		"a rename between two names that a colleague had parted": {
+			common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f one; mv f keep; write f two",
+			want: "f.cut-off-2=one f.cut-off=0 f=two keep=one",
+		},
+		"a colleague's link to a file that is written twice and then replaced": {
+			common: "write f 0", aliceCut: "ln f g", daveCut: "write f one; write f two; write new three; mv new f",
+			want: "f.cut-off=two f=three",
+		},
+		"a colleague who had changed no names": {
+			common: "write f 0", aliceCut: "write g 1; mkdir d", daveCut: "write f one; write new two; mv new f; write h three; rm h",
+			want: "f=two",
 		},
 		"names that a colleague had freed": {
 			common:   "write a 0; write b 0; write c 0; write s 1; write t 2; write l 0; ln l twin; mkdir d; write d/f 0; mkdir e",
@@ -398,23 +409,60 @@ func TestSavingAgainShowsNothingPrivateOnceItsRuleIsRemoved(t *testing.T) {
 
 // Dave last saw g with his text. Nothing tells him that f had that other name.
 func TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *testing.T) {
-	openbug.Expect(t)
-	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f"}.showsLossOf(t, "dave")
+	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f"}.mustKeep(t, "dave")
 }
 
 // Dave last saw keep with its old text. Nothing tells him that his f was a new file.
 func TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide(t *testing.T) {
-	openbug.Expect(t)
-	cutOffCase{common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f dave"}.showsLossOf(t, "0")
+	cutOffCase{common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f dave"}.mustKeep(t, "0")
 }
 
-// showsLossOf reports an open bug if a text is nowhere once Dave and Alice have saved everything again.
-func (c cutOffCase) showsLossOf(t *testing.T, text string) {
-	th := c.split(t)
-	left := th.dave.saveAgain()
+// By the clocks, Dave's symlink is older than Alice's link.
+func TestSavingAgainKeepsWhatAColleagueLinkedWhateverTheClocksSay(t *testing.T) {
+	th := newTheft(t)
+	th.alice.perform("write f 0")
+	th.rollBack(func() {
+		dave := as(t, th.Cluster, "dave")
+		dave.perform("mkdir d")
+		th.alice.perform("ln f g")
+		dave.perform("symlink f dave; all-at-once")
+	})
+	th.alice.ok(th.alice.resume())
+	fixture.Must(th.dave.Recover(th.dave.ctx))
+	th.dave.saveAgain()
 	th.alice.saveAgain()
-	if final := th.dave.texts("/docs"); final.count(text) == 0 && left == 0 {
-		openbug.Shown(t, "%q is only in the log, and /docs has %s", text, final.describe("/docs"))
+	if final := th.dave.texts("/docs"); final.count("0") == 0 {
+		t.Errorf("what she linked is only in the log, and /docs has %s", final.describe("/docs"))
+	}
+}
+
+// Each of Dave's steps is a run of its own, as commands are, and only a read sees Alice's.
+func TestSavingAgainKeepsASaveThatAColleagueMovedBeforeTheNext(t *testing.T) {
+	th := newTheft(t)
+	th.rollBack(func() {
+		run := func(work func(user)) {
+			work(as(t, th.Cluster, "dave"))
+			th.CloseClient("dave")
+		}
+		run(func(dave user) { dave.perform("write f one") })
+		th.alice.perform("mv f g")
+		run(func(dave user) { dave.reads("/docs/g", "one") })
+		run(func(dave user) { dave.perform("write f two") })
+	})
+	th.alice.ok(th.alice.resume())
+	fixture.Must(th.dave.Recover(th.dave.ctx))
+	if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); got != "f.cut-off=one f=two" || left != 0 {
+		t.Errorf("got %s, with %d left", got, left)
+	}
+}
+
+// mustKeep fails if a text is nowhere once Dave and Alice have saved everything again.
+func (c cutOffCase) mustKeep(t *testing.T, text string) {
+	th := c.split(t)
+	th.dave.saveAgain()
+	th.alice.saveAgain()
+	if final := th.dave.texts("/docs"); final.count(text) == 0 {
+		t.Errorf("%q is only in the log, and /docs has %s", text, final.describe("/docs"))
 	}
 }
 
@@ -583,6 +631,21 @@ func TestSavingAgainKeepsAWriteThroughALinkThatTheOtherSideRemoved(t *testing.T)
 	th.alice.ok(th.alice.resume())
 	fixture.Must(dave.Recover(dave.ctx))
 	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "d/ d/f=dave keep=0" || left != 1 {
+		t.Errorf("got %s, with %d left", got, left)
+	}
+}
+
+// Only the head from before the first restore shows that f was a link.
+func TestSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetween(t *testing.T) {
+	th := cutOffCase{common: "write keep 0; ln keep f", daveCut: "write f dave; rm f", since: "rm f"}.split(t)
+	dave := th.dave
+	th.rollBackBefore(func() {
+		th.alice.perform("write pad 0")
+		dave.reads("/docs/pad", "0")
+	})
+	th.alice.ok(th.alice.resume())
+	fixture.Must(dave.Recover(dave.ctx))
+	if left, got := dave.saveAgain(), dave.contents("/docs"); got != "f=dave keep=0" || left != 1 {
 		t.Errorf("got %s, with %d left", got, left)
 	}
 }

@@ -57,7 +57,7 @@ A third reader attacked `--save-again`, `revoke`, the escrow of outer zones, the
 | --- | --- |
 | [A thief hid an administrator's device behind another device](a-thief-hid-an-administrator-behind-another-device.md), in two ways | fixed |
 | [`--save-again` showed a private file to everybody](save-again-showed-a-private-file.md) | fixed |
-| [A version ends up only in the log if a colleague changed a link on the cut-off side](save-again-took-parted-names-for-one-file.md#what-is-left) | reproduced both ways, open |
+| [A version ends up only in the log if a colleague changed a link on the cut-off side](save-again-missed-a-colleagues-links.md) | reproduced both ways, and fixed later |
 | [A second run dropped a removal whose directory had moved](save-again-dropped-a-removal-whose-directory-had-moved.md) | fixed |
 | The recorder excused a lost text if any save to its path had been left | it now demands that very save. One run held, but left no write |
 | Eleven checks in `verify/admission.go` and `node/membership.go` that their own tests did not miss | they have cases now |

@@ -11,6 +11,19 @@ The fixes that came out of the second readings had themselves been read by nobod
 Honest changes of the policy left no directory unwritable. Eight random histories of 25 steps mixed demotions, appointments, enrolments, revocations, new and removed rules, and resumes from the newest head.
 After each step every user saved in every directory, without waiting for an appointment. That test was not kept, as it takes over half a minute.
 
+### Appointees
+
+`appointedBy` in `client/appointees.go` was read a second time, and run on 400,000 random histories of up to 15 amendments. Their signers included a stolen key, its owner and the thief's other devices, and some amendments held several edits.
+Each honest administrator's device then revoked that key, or demoted its user. That test called the functions directly, and was not kept.
+
+- No device that the thief had enrolled was an administrator's after any of the 375,956 dismissals that named nobody, or after any of the 988,246 with `--appointees revoke`.
+- `--appointees revoke` never took the rights of a caller that was not itself dismissed.
+- If a key dismisses itself, all other administrators may be its appointees. `--appointees revoke` is then refused with "the last administrator cannot be removed", and changes nothing. That was run on a node too.
+- A founder's new laptop still revokes her old one without a flag if she has approved only ordinary users.
+
+By reading, [the open case](what-a-thief-leaves-behind.md#what-is-left) reaches further than it seems. The ordinary user's device that goes unnamed becomes an administrator's if that user is appointed later.
+A thief can invite that: he enrols a device for an administrator, and demotes her before the revocation.
+
 ## What held by reading only
 
 - **The escrow.** An upgrade from `17496af`, and a resume from between the two amendments of an appointment, since each resume replaces every key.

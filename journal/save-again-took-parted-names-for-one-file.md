@@ -1,6 +1,6 @@
 # `--save-again` took names that had been parted for one file
 
-Date: 2027-01-05. Status: fixed, but for links that a colleague changed.
+Date: 2027-01-05. Status: fixed.
 
 **How it showed.** `keep` and `f` are hard links of one file. In each of these histories, `recover --save-again` lost a save and reported no failure.
 
@@ -21,11 +21,10 @@ gaps, rules that change between runs, second restores, and stops before and afte
 
 **The cost.** One more read for a write through a link, and at times a `.cut-off` file or a left removal that was not needed.
 
-## What is left
+Links that a colleague had changed on the history that was cut off [were fixed later](save-again-missed-a-colleagues-links.md).
 
-A device [does not know](../docs/alarms.md#saves-that-were-cut-off) what others did on the history that was cut off. If a colleague removed `f` there, Dave's write of `f` also reaches `keep`, whose earlier version is then only in its log.
-If a colleague linked `f` to `g` there, and Dave wrote `f` and removed it, his text is only in the log of `f`.
+## After two restores
 
-Keeping the earlier version at every write through a link was tried, and taken out again. It gave each linked file a needless `.cut-off` copy, still wrote to `keep`, and did nothing for the second case.
-For that one, no removal of a device's own version could be repeated. A fix needs each save's record to say which file it met and how many names that had, which was not built.
-`TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide` and `TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide` are marked as expected to fail.
+A longer run of random histories found one more. Dave writes through a link and removes it, and a restore cuts that off. A colleague removes the link, and a second restore follows before Dave has saved again.
+His write was then only in the log, since links were looked up only at the head before the second restore. Now the head before the first counts too.
+The test is `TestSavingAgainAfterTwoRestoresKeepsAWriteThroughALinkThatWasRemovedInBetween`.

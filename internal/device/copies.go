@@ -121,6 +121,7 @@ func (d *Device) findLink(f *flight, rule *format.Rule) (saved Saved, err error)
 		status = format.OK
 		epoch := links.Links[i].Epoch
 		saved = Saved{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: d.v.Head.Head()}
+		saved.OthersRenamed = d.v.OthersRenamed
 	}
 	return saved, d.judge(d.v.Linked(link, status, links))
 }

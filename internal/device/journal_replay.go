@@ -131,6 +131,7 @@ func (r *replay) apply(e *entry) {
 	m := r.memory
 	m.Progress = e.Progress
 	m.Copied = e.Copied
+	m.OthersRenamed = e.OthersRenamed
 	m.Landmarks = m.Landmarks.With(e.Landmarks...)
 	if e.Standing != nil {
 		m.Standing = *e.Standing
