@@ -354,3 +354,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A failed write changed earlier bytes](a-failed-write-changed-earlier-bytes.md)
 - [A long lineage hid a fork, and long admissions made a note unreadable](a-long-lineage-hid-a-fork.md)
 - [An empty ledger displaced the one that was set aside](an-empty-ledger-displaced-the-one-set-aside.md)
+- [A long lineage hid the fork of a newcomer, or of a recovered device](a-long-lineage-hid-a-newcomers-fork.md)
+- [Under `--stale`, a file that existed could not be opened for writing](a-stale-view-hid-a-file-from-a-writer.md)
+- [`--save-again` missed a colleague's links](save-again-missed-a-colleagues-links.md)
+- [Stale notes raise false alarms in devices that cannot prove their nodes](stale-notes-raise-false-alarms.md)
