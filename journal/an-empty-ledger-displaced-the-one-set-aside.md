@@ -10,4 +10,4 @@ Within a minute of being well again, a node renames `ledger.damaged` to that too
 
 **Tests.** `TestALedgerThatWasSetAsideOutlastsAnEmptyOne` and `TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt`.
 
-**Cost.** A `ledger.unused` that cannot be read, or is of another history, stays until an operator deletes it or the next one replaces it.
+**Cost.** A `ledger.unused` that cannot be read, or is of another history, stays until an operator deletes it. [At first the next one replaced it](a-kept-ledger-was-deleted-for-the-next.md).

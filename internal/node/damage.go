@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -184,9 +183,14 @@ func (n *Node) has(name string) bool {
 	return err == nil
 }
 
-// moveLedger renames a closed ledger, over any that has the new name.
-func (n *Node) moveLedger(from, to string) error {
-	return cmp.Or(os.RemoveAll(n.path(to)), durable.Rename(n.path(from), n.path(to)))
+// markUnused renames a closed ledger so that it is never salvaged, and returns its new name.
+// It replaces no other, since any may hold the only copy of some saves.
+func (n *Node) markUnused(name string) (string, error) {
+	unused := "ledger.unused"
+	for i := 2; n.has(unused); i++ {
+		unused = fmt.Sprintf("ledger.unused.%d", i)
+	}
+	return unused, durable.Rename(n.path(name), n.path(unused))
 }
 
 // discardLedger sets aside a ledger that is too damaged to open, if other nodes can replace it.
@@ -199,9 +203,15 @@ func (r *replica) discardLedger(cause error) error {
 	n.config.Logger.Error("starting afresh from the other nodes", "error", cause)
 	n.damaged.Store(false)
 	if r.setAsideIsNewer() {
-		return n.moveLedger("ledger", "ledger.unused")
+		_, err := n.markUnused("ledger")
+		return err
 	}
-	return n.moveLedger("ledger", "ledger.damaged")
+	if n.has("ledger.damaged") {
+		if _, err := n.markUnused("ledger.damaged"); err != nil {
+			return err
+		}
+	}
+	return durable.Rename(n.path("ledger"), n.path("ledger.damaged"))
 }
 
 func (n *Node) errAlone(cause error) error {

@@ -96,20 +96,20 @@ func (r *replica) retireSetAside() {
 	if !r.Status().Ready || n.damaged.Load() || n.setAside.users > 0 || !n.has("ledger.damaged") {
 		return
 	}
-	err := n.moveLedger("ledger.damaged", "ledger.unused")
+	unused, err := n.markUnused("ledger.damaged")
 	if err == nil {
-		err = r.withLedger(r.checkUnusedIsSuperseded)
+		err = r.withLedger(func(present *ledger.Ledger) error { return r.checkIsSuperseded(unused, present) })
 	}
 	if err == nil {
-		err = os.RemoveAll(n.path("ledger.unused"))
+		err = os.RemoveAll(n.path(unused))
 	}
 	if err != nil {
 		n.config.Logger.Warn("the damaged ledger is not deleted, and is no longer used", "error", err)
 	}
 }
 
-func (r *replica) checkUnusedIsSuperseded(by *ledger.Ledger) error {
-	remains, err := ledger.OpenRemains(r.ledgerOptions("ledger.unused"))
+func (r *replica) checkIsSuperseded(name string, by *ledger.Ledger) error {
+	remains, err := ledger.OpenRemains(r.ledgerOptions(name))
 	if err != nil {
 		return err
 	}

@@ -300,3 +300,41 @@ func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt(
 		}
 	}
 }
+
+func TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.save("/file")
+	p.stop(0)
+	fx.Must(0, os.CopyFS(p.path(0, "aside"), os.DirFS(p.path(0, "ledger"))))
+	p.start(0)
+	n, r := p.nodes[0], p.replica(0)
+	// keep stands for a ledger that may hold the only copy of some saves.
+	keep := func(name, saves string) {
+		fx.Must(0, os.MkdirAll(p.path(0, name), 0o700))
+		fx.Must(0, os.WriteFile(p.path(0, name+"/"+saves), nil, 0o600))
+	}
+	wantKept := func(saves string) {
+		if len(fx.Must(filepath.Glob(p.path(0, "ledger.*/"+saves)))) != 1 {
+			t.Errorf("the %s ledger is gone", saves)
+		}
+	}
+	keep("ledger.unused", "first")
+	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
+	p.waitFor("the ledger is no longer set aside", func() bool {
+		r.retireSetAside()
+		return !n.has("ledger.damaged")
+	})
+	wantKept("first")
+
+	p.stop(0)
+	keep("ledger.damaged", "second")
+	fx.Must(0, r.discardLedger(ledger.ErrDamaged))
+	wantKept("second")
+
+	keep("ledger.unused", "third")
+	keep("ledger", "fourth")
+	fx.Must(0, r.discardLedger(ledger.ErrDamaged))
+	wantKept("third")
+	wantKept("fourth")
+}
