@@ -65,3 +65,24 @@ If load outruns every first fetch, they serve and stay damaged until it eases. T
 
 **Changed tests.** The helper of `TestASurvivorThatForgetsItsWriteOffLosesNothing` forgets only the entries that remove voters, and the check of what Machines apply forgets nothing.
 It would have missed such entries behind one of a later term. It now counts those as a trace too, which is stricter, and 300 seeds pass.
+
+## Kept ledgers, writers under a stale view, and long lineages
+
+This was a short reading of the last three fixes. It found one bug, which is fixed: [a ledger that a node had kept was deleted for the next](a-kept-ledger-was-deleted-for-the-next.md).
+
+**Held when run.**
+
+- An open that the mode forbids, with or without `O_TRUNC`, ends with `EACCES` and leaves no draft, handle or mark. It does now end a stale view, which costs only time.
+- 1,600 missed lookups by `exec` and by readers left no goroutine in `askWithin`.
+
+**By reading only.**
+
+- Under `--allow-other` and `--at` the kernel refuses before the mount is asked to open, so the new order of the checks changes nothing there.
+  Elsewhere, a forbidden open can now report that no server answers, where it gave `EACCES`.
+- A reader's miss asks a server if the look at `/proc` takes over 20 ms. The answer is then only fresher.
+- All of a node's ledgers are inside `data/`, so none comes back after that is emptied. If an operator removes only `data/ledger`, a `ledger.old` that a crash left beside it takes its place.
+- The last change to `wouldBeRefused` alters no verdict in a team with under 8 MiB of amendments.
+
+**Changed tests.** Four cases of the workload `overtaken` now replace `f` by a rename. The old ones demanded that a stale view show a new name at once, which is promised only to those who open it for writing.
+The calls and the results that they demand are the same, and no error is excused. Removing a file and making it anew is still tested, by `TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget`,
+`TestAStaleMountLocksNoFileThatItHasFoundToBeReplaced` and the scenario `stale-flock-has-two-holders`.
