@@ -63,7 +63,8 @@ type save struct {
 	position
 }
 
-// A position places a save among other devices' changes of names. It is zero in older records.
+// A position places a save among other devices' changes of names. It is zero in
+// older records, where any save may have come after one.
 type position struct {
 	size          uint64 // of the history that ends with the save's epoch
 	othersRenamed uint64 // see verify.Memory

@@ -315,3 +315,15 @@ func (c *Client) LoggedSteps() (int, error) {
 	records, _, err := log.ring.All()
 	return len(records), err
 }
+
+// ForgetPositions leaves the record of saves as an older Forkguard wrote it.
+func (c *Client) ForgetPositions() error {
+	saves, err := c.diary.all()
+	if err != nil {
+		return err
+	}
+	for i := range saves {
+		saves[i].position = position{}
+	}
+	return c.diary.replace(saves)
+}

@@ -37,6 +37,8 @@ func (u user) take(step string) error {
 			return err
 		}
 		return u.UnrecordLastSave()
+	case "older-record":
+		return u.ForgetPositions()
 	case "all-at-once":
 		return u.GiveSavesOneTime()
 	case "write":
@@ -415,6 +417,28 @@ func TestSavingAgainKeepsAWriteThroughALinkThatAColleagueMadeOnTheCutOffSide(t *
 // Dave last saw keep with its old text. Nothing tells him that his f was a new file.
 func TestSavingAgainKeepsAFileWhoseLinkAColleagueRemovedOnTheCutOffSide(t *testing.T) {
 	cutOffCase{common: "write keep 0; ln keep f", aliceCut: "rm f", daveCut: "write f dave"}.mustKeep(t, "0")
+}
+
+func TestSavingAgainKeepsAWriteThroughAColleaguesLinkThatAnOlderForkguardRecorded(t *testing.T) {
+	cutOffCase{common: "write f 0", aliceCut: "ln f g", daveCut: "write f dave; rm f; older-record"}.mustKeep(t, "dave")
+}
+
+func TestSavingAgainKeepsASaveThatACopyOfTheHomeMovedBeforeTheNext(t *testing.T) {
+	th := newTheft(t)
+	as(t, th.Cluster, "dave").perform("mkdir d")
+	copyHome(t, th.Cluster, "dave", "copy")
+	th.rollBack(func() {
+		dave := as(t, th.Cluster, "dave")
+		dave.perform("write f one")
+		as(t, th.Cluster, "copy").perform("mv f g")
+		th.CloseClient("copy")
+		dave.perform("write f two")
+	})
+	th.alice.ok(th.alice.resume())
+	fixture.Must(th.dave.Recover(th.dave.ctx))
+	if left, got := th.dave.saveAgain(), th.dave.contents("/docs"); got != "d/ f.cut-off=one f=two" || left != 0 {
+		t.Errorf("got %s, with %d left", got, left)
+	}
 }
 
 // By the clocks, Dave's symlink is older than Alice's link.

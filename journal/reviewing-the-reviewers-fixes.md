@@ -86,3 +86,20 @@ This was a short reading of the last three fixes. It found one bug, which is fix
 **Changed tests.** Four cases of the workload `overtaken` now replace `f` by a rename. The old ones demanded that a stale view show a new name at once, which is promised only to those who open it for writing.
 The calls and the results that they demand are the same, and no error is excused. Removing a file and making it anew is still tested, by `TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget`,
 `TestAStaleMountLocksNoFileThatItHasFoundToBeReplaced` and the scenario `stale-flock-has-two-holders`.
+
+## A colleague's changes of names
+
+This reading attacked [the fix that made journals version 5](save-again-missed-a-colleagues-links.md).
+
+It found [three cases that still lost a version without a word](save-again-missed-a-colleagues-links.md#older-records-and-copies-of-a-home): a save that an older Forkguard had recorded,
+a rename that was seen just before an upgrade, and a rename by another copy of the home. All three are fixed.
+
+**Held when run.** The programs of `17496af` and `871394b` each wrote a home, a record of saves and a list of cut-off changes, and the new one read them without an alarm.
+The upgrade came before the last saves, before `recover`, or between that and `--save-again`. Each time the newest version got the name, the moved one was kept beside it, and a left removal made the exit code 1.
+
+**By reading only.** Every entry of the journal holds the number together with its head, so a crash takes back both or neither, and the next reply brings both again.
+No check of a reply reads the number, so it cannot fail a call or raise an alarm.
+
+**Changed tests.** The two tests that were marked are stricter now, as a left change no longer excuses the loss. The case "a link that a colleague had removed" expects one more kept version.
+The random test's new excuses apply only to its new histories, in which Alice works on the cut-off side. One lets a text from before the split be missing if any change of hers was left.
+That is wider than it need be, but it never covers a text that Dave wrote, and about 90 histories that were watched did not use it.

@@ -26,5 +26,14 @@ The case "a link that a colleague had removed" now expects `f.cut-off=0` as well
 
 **The cost.** Where colleagues worked on the side that was cut off, there are more `.cut-off` files, and more removals are left. A device that jumps on vouches pays that even if they only sealed.
 A write of a name that a colleague had parted still reaches the file's other names, whose earlier version is then beside the written one. A write to a linked symlink always keeps the earlier target.
-Journals are at version 5, and the record of saves and the list of cut-off changes have two more numbers. Older ones are read, and their saves are repeated as before.
-Two copies of one home count as one device, so neither notices the other's changes of names.
+Journals are at version 5, and the record of saves and the list of cut-off changes have two more numbers. Older ones are read.
+
+## Older records, and copies of a home
+
+The same loss remained wherever the number was missing. Each of these cases now counts as a change of names, at the cost above.
+
+| case | test |
+| --- | --- |
+| An older Forkguard recorded the save. | `TestSavingAgainKeepsAWriteThroughAColleaguesLinkThatAnOlderForkguardRecorded` |
+| The device saw the colleague's rename before its upgrade, and saved after it. | `TestAnOlderJournalSaysThatOthersMayHaveChangedNamesUpToItsHead` |
+| Another copy of the home made the rename. A device notices that copy before its own next save, because its counter is taken. | `TestSavingAgainKeepsASaveThatACopyOfTheHomeMovedBeforeTheNext` |

@@ -132,6 +132,9 @@ func (r *replay) apply(e *entry) {
 	m.Progress = e.Progress
 	m.Copied = e.Copied
 	m.OthersRenamed = e.OthersRenamed
+	if e.Version < 5 { // it did not keep track
+		m.OthersRenamed = m.Head.Header.Number + 1
+	}
 	m.Landmarks = m.Landmarks.With(e.Landmarks...)
 	if e.Standing != nil {
 		m.Standing = *e.Standing

@@ -143,6 +143,20 @@ func TestAJournalOfVersion1IsRead(t *testing.T) {
 	}
 }
 
+func TestAnOlderJournalSaysThatOthersMayHaveChangedNamesUpToItsHead(t *testing.T) {
+	c := fixture.NewTeam(0, 1).Client(1)
+	c.Head.Header.Number = 6
+	c.Head.Before = format.Frontier{}
+	for range c.Head.Header.Number {
+		c.Head.Before.Append(new(format.Header))
+	}
+	var m verify.Memory
+	_, err := replayJournal(appendRecord(nil, &entry{Version: 1, Progress: c.Progress}), &m)
+	if err != nil || m.OthersRenamed != 7 {
+		t.Errorf("got %d, and %v", m.OthersRenamed, err)
+	}
+}
+
 // Notes and evidence are made from the kept amendments, and those are sent only once.
 func TestATornAmendmentHidesNoLaterOne(t *testing.T) {
 	s := emptyStage(t)

@@ -115,6 +115,7 @@ func (k *check) adopt(latest *format.Structure) error {
 	k.Settled = latest.Counter
 	k.Last = h
 	k.MustDeclare = true
+	k.OthersRenamed = k.Size() // nothing shows what the other copy did
 	return nil
 }
 
