@@ -17,6 +17,10 @@
 #   bench/mount.sh
 #   SYSTEMS="default moosefs" PARTS="one crowd" RUNS=3 bench/mount.sh
 set -euo pipefail
+# The system and the parts that are not chosen by default add columns and rows, and have no gain to measure. They
+# are off because they lengthen the run, and "large" needs 30 GB. Choose them after a change to --stale, large
+# files or the mount's memory. journal/measuring-the-mount.md is about this script, and docs/mount.md has its
+# results.
 : "${SYSTEMS:=default writeback gluster moosefs local}" # the first two are Forkguard's modes
 : "${PARTS:=one many untar clone status far checkout go npm node python}"
 : "${RUNS:=1}" "${FILES:=2000}" "${LARGE_MB:=2048}"

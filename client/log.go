@@ -49,6 +49,9 @@ type Version struct {
 type Log struct {
 	// Exhaustive makes Each read every epoch in which the path was empty,
 	// however many. Otherwise it reads only stretches of a few thousand.
+	// It rules out that servers have hidden a file that came and went in a longer stretch. It is off because its
+	// time grows with the whole history; neither that nor a gain was measured. Turn it on when a stretch in
+	// Unproven matters. See journal/proving-a-log.md.
 	Exhaustive bool
 	// Progress, if set, is called whenever the servers have answered.
 	Progress func()

@@ -26,6 +26,10 @@ const (
 // returns, even with a refusal. If its answer came from a fork, the device's note
 // can then prove that with no server. That is so in any context, unless the home has
 // "settings seal auto". In this one, no read is answered from the cache under a lease.
+//
+// Use it for results that must be provable whatever the home's settings, as one-shot commands do. Other contexts
+// lack it so that leases can serve them. That gain is one of safety, and was not measured;
+// journal/sealing-first.md has the cost.
 func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ctx, true) }
 
 // Note returns this device's signed statement of what it has seen, as text. It

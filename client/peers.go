@@ -46,6 +46,10 @@ type Peering struct {
 
 // Gossip swaps notes with other devices until ctx ends, and then closes the
 // listener. A fork raises the alarm on both devices.
+//
+// A client does not do this unasked, since it needs colleagues' addresses. Every program that runs for long
+// should: one forked device among 1,000 was noticed in 1.7 to 5.4 s (before sealing first was the default). See
+// journal/finding-forks.md.
 func (c *Client) Gossip(ctx context.Context, p Peering) {
 	c.gossip().Run(ctx, p.Listener, p.Peers, cmp.Or(p.Every, 10*time.Second), func(err error) {
 		c.log.Info("cannot swap notes", "error", err)

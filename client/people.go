@@ -217,6 +217,10 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 }
 
 // SetVouching says whether a user's vouches count. For administrators.
+//
+// A user whose vouches do not count cannot help the servers to make up a state; that gain was not measured. They
+// count by default, since devices replay for themselves when vouchers are too few. Exclude accounts that many
+// people control. No journal entry is about this; see docs/people.md.
 func (c *Client) SetVouching(ctx context.Context, user string, vouches bool) error {
 	return c.amend(ctx, "change user", user, func(d *draft) error {
 		u, err := d.user(user)
@@ -242,6 +246,10 @@ func (c *Client) SetVouchers(ctx context.Context, n int) error {
 // SetVoucherGroup has only the vouches of a group's members count, or with
 // [Everyone] those of all users. While too few of the members are at work, every
 // device replays all updates itself, which is slow. For administrators.
+//
+// With a group, other users cannot help the servers to make up a state; that gain was not measured. There is none
+// by default, because of that slowness. Set one if not all users are trusted, and a few of its members are always
+// at work. No journal entry is about this; see docs/people.md.
 func (c *Client) SetVoucherGroup(ctx context.Context, group string) error {
 	return c.amend(ctx, "set vouchers", group, func(d *draft) error {
 		if group == Everyone {

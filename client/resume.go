@@ -116,6 +116,10 @@ type acceptLostRulesKey struct{}
 // AcceptLostRules lets [Client.Resume] go on in spite of [ErrLostRule]. Such a directory is
 // left with no writers until it gets a rule again. If it is gone, any writer of its parent
 // can make an ordinary one of that name.
+//
+// With it no user can block a recovery for ever; no gain was measured. It is off because colleagues may go on
+// taking that directory for private or protected. Use it once they have been told, and then set the rule again.
+// See journal/resume-left-a-private-directory-open.md.
 func AcceptLostRules(ctx context.Context) context.Context {
 	return context.WithValue(ctx, acceptLostRulesKey{}, true)
 }
@@ -126,6 +130,9 @@ var ErrUnaudited = errors.New("the history may be forged where it cannot be audi
 
 // ResumeUnaudited is [Client.Resume] that accepts such a horizon. It is for a
 // history that the administrator trusts for another reason, such as her own backup.
+// It lets a team go on from there at all; no gain was measured. It is not the default because keys that have lost
+// their rights may have forged the part that has expired, and all who recover would accept that. See "Resuming and
+// recovering" in journal/attacking-the-changes.md.
 func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()) (*Recovery, error) {
 	return c.resume(ctx, head, progress, func(context.Context, *Client, *device.Horizon) error { return nil })
 }

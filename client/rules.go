@@ -27,6 +27,10 @@ type Rule struct {
 	Readers []string
 	// Protected means that what is inside is accepted only on the word of its
 	// writers, never on vouches. There can be no other rule inside.
+	// Servers and colluding vouchers then cannot forge its files; that gain is one of safety, and was not
+	// measured. It is off because an update there takes at least four round trips, writers take turns, and no
+	// lease is granted in or above it. Turn it on for what seldom changes and must not be forged, such as release
+	// keys. See journal/protected-directories.md.
 	Protected bool
 }
 

@@ -150,6 +150,11 @@ func (c *Client) Retention(ctx context.Context) (Retention, error) {
 
 // SetRetention sets the period, in whole seconds. What has expired stays
 // expired. For administrators.
+//
+// Zero keeps every old state readable and auditable for ever; that gain was not measured. It is not the default
+// because each node's disk then grows without end, by about 2.6 MB for each second at the peak (before sealing
+// first was the default). Choose it only if all history must be kept. See journal/expiring-history.md and
+// docs/benchmarks.md.
 func (c *Client) SetRetention(ctx context.Context, period time.Duration) error {
 	return c.amend(ctx, "set", "retention", func(d *draft) error {
 		if period < 0 || period%time.Second != 0 || period/time.Second > math.MaxUint32 {

@@ -14,6 +14,9 @@ import (
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
+// -deep checks the rules on longer histories: one such search covered 102 million states. It is off because of its
+// time and memory. Give it after a change to a model or to the rules that it describes. See
+// journal/modelling-the-protocol.md.
 var deep = flag.Bool("deep", false, "also search the larger bounds, which takes minutes and over 10 GB")
 
 // A search is one model, with some of its rules or bounds changed.

@@ -56,6 +56,9 @@ A request in the name of an existing user needs --add-device.`,
 		},
 	}
 	flags := cmd.Flags()
+	// --add-device gives a user another device, which is safer than a copy of a home; no gain was measured. It is
+	// off because anybody can make a request in that user's name, and would get all her rights. Give it once she
+	// has confirmed the fingerprint. No journal entry is about this flag; see docs/people.md.
 	flags.BoolVar(&b.addDevice, "add-device", false, "allow more devices for users who have one, with all their rights")
 	flags.StringSliceVar(&b.groups, "group", nil, "put the users in these `groups` too")
 	flags.StringSliceVar(&b.fingerprints, "fingerprint", nil, "confirm the request that has this `fingerprint`; may be repeated")

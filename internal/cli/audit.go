@@ -42,6 +42,10 @@ the users who vouched for it are named.`,
 			})
 		},
 	}
+	// --follow catches a false state soon after it is made, and not at the next audit; that gain was not measured.
+	// It is off because the command then never ends, and replays everybody's updates. Give it on a machine that is
+	// to watch the servers. See docs/alarms.md, and journal/an-alarm-reached-nobody.md for what it does after an
+	// alarm.
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep up with the history until signalled; with --monitor or --listen, stay after an alarm too")
 	a.monitorFlag(cmd)
 	a.peerFlags(cmd)

@@ -61,6 +61,7 @@ enrols stay, so use a cluster made for the purpose.`,
 	f.DurationVar(&o.CrowdTime, "crowd-time", time.Minute, "and for how long")
 	f.IntVar(&o.Clusters, "clusters", 8, "how many clusters run side by side")
 	f.IntVar(&o.Nodes, "nodes", 0, "how many nodes a cluster has for the faults (default 3 to 6)")
+	// For the gains of these three, and why they are off, see campaign.Options.
 	f.StringVar(&o.S3, "s3", "", "for the faults, keep blocks in new buckets of the throwaway store at this `URL`: http://KEY:SECRET@HOST:PORT")
 	f.BoolVar(&o.BreakS3, "break-s3", false, "add faults of that store: it goes down, hangs, errs or slows")
 	f.BoolVar(&o.Mount, "mount", false, "mount a disk for each node, to fill it and cut its power (needs root)")

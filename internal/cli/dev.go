@@ -60,6 +60,7 @@ that. Each user's home is DIR/users/NAME, and the first user administers.`,
 	}
 	cmd.Flags().IntVar(&o.Nodes, "nodes", 0, "how many nodes a new cluster has (default 3)")
 	cmd.Flags().StringSliceVar(&o.Users, "users", nil, "the users' `names` (default alice,bob,carol)")
+	// For its gain, and why it is off, see cluster.Options.
 	cmd.Flags().BoolVar(&o.Hostile, "hostile", false, "start servers that can be told to attack")
 	cmd.Flags().IntSliceVar(&o.Only, "only", nil, "start just these `nodes`, and do not wait for them")
 	return cmd
@@ -176,6 +177,7 @@ func newDevNode(a *app) *cobra.Command {
 			return c.RunNode(ctx, n, a.stdout, slog.New(slog.NewTextHandler(a.stderr, nil)))
 		},
 	}
+	// For its gain, and why it is off, see cluster.Options.
 	cmd.Flags().BoolVar(&temporary, "temporary", false, "end when standard input does")
 	return cmd
 }

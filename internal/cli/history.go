@@ -78,6 +78,7 @@ thousands of epochs. Each such stretch is named on standard error, and
 	}
 	cmd.Flags().IntVarP(&limit, "count", "n", 0, "stop after this many versions")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
+	// For its gain, and why it is off, see Exhaustive in client.Log.
 	cmd.Flags().BoolVar(&exhaustive, "exhaustive", false, "read every epoch in which PATH was empty")
 	return cmd
 }

@@ -27,6 +27,9 @@ type newcomer struct {
 func (n *newcomer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&n.user, "user", "", "your `name` (default $USER)")
 	cmd.Flags().StringVar(&n.device, "device", "", "this device's `name` (default the host's)")
+	// --passphrase keeps a stolen home from giving away its key; no gain was measured. It is off because commands
+	// must then be given it, and a lost one means a new device. Give it where the disk may be stolen, above all
+	// for an administrator. No journal entry is about this flag; see docs/people.md.
 	cmd.Flags().BoolVar(&n.passphrase, "passphrase", false, "put the key under a passphrase")
 }
 

@@ -102,8 +102,10 @@ func addBenchFlags(a *app, cmd *cobra.Command) *benchFlags {
 	flags.StringVar(&b.Cluster, "cluster", "", "use the running cluster that dev up made in this `folder`")
 	flags.StringVar(&b.Admin, "admin", "", "use any running cluster, given the `home` of its administrator")
 	flags.DurationVar(&b.Delay, "delay", 0, "add this to each round trip between a client and a node")
+	// For its gain, and why it is off, see load.Options.
 	flags.BoolVar(&b.QuickCheck, "quick-check", false, "in the end, list every directory but read only the files that changed")
 	flags.BoolVar(&b.SplitCores, "split-cores", true, "with 16 cores or more, keep the nodes and the clients on separate ones during the replay")
+	// For its gain, and why it is off, see bench.Config.
 	flags.BoolVar(&b.NoLeases, "no-leases", false, "the clients take no leases, so every read goes to the servers")
 	flags.BoolVar(&b.asJSON, "json", false, "print one JSON object")
 	flags.StringVar(&b.html, "html", "", "also write a report with charts to this `file`")
@@ -157,6 +159,7 @@ An operation has failed once it has waited for --timeout.`,
 	flags.StringVar(&l.Profiles, "cpuprofile", "", "write CPU profiles of the replay, here and on local nodes, into this `folder`")
 	flags.StringArrayVar(&l.peers, "peer", nil, "also run on this `system`: etcd=HOST:PORT,... or NAME=DIRECTORY")
 	flags.StringVar(&l.PeerFaults, "peer-faults", "", "a `program` that carries out the fault lines on a peer, as bench/peers.sh has")
+	// For its gain, and why it is off, see bench.Config.
 	flags.StringVar(&l.Keep, "keep", "", "keep the tree's description and the users in this `folder`, and start from those kept there")
 	flags.BoolVar(&l.peersOnly, "peers-only", false, "leave Forkguard out")
 	flags.StringVar(&l.share, "share", "", "be process `I/N` (from 0) of N that share the users; only share 0 names the cluster")

@@ -46,6 +46,9 @@ saved after all, they are kept in the home, in the folder "unsaved".`,
 			if err != nil {
 				return err
 			}
+			// GOMEMLIMIT replaces this limit. It is unset by default, so that a mount keeps to the memory that
+			// docs/mount.md gives. Set it to trade memory for fewer collections; that gain was not measured, and
+			// no journal entry is about it.
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(mountMemory)
 			}
@@ -58,6 +61,7 @@ saved after all, they are kept in the home, in the folder "unsaved".`,
 			return a.holdClient(cmd, client.Options{Logger: o.Logger}, show)
 		},
 	}
+	// For the gains of these three, and why they are off, see mount.Options.
 	cmd.Flags().DurationVar(&o.Stale, "stale", 0, "answer reads from a verified head no older than this")
 	cmd.Flags().BoolVar(&o.Writeback, "writeback", false, "save in the background, in order; fsync waits for it")
 	cmd.Flags().BoolVar(&o.AllowOther, "allow-other", false, "let this machine's other users in, as far as modes allow")

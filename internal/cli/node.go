@@ -79,6 +79,8 @@ func newNodeRun(a *app) *cobra.Command {
 	flags.StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
 	flags.StringVar(&given.Data, "data", "", "the `folder` for all that the node stores (default DIR/data)")
 	flags.StringSliceVar(&given.Join, "join", nil, "for a node added later: all the `nodes`, in order")
+	// For the gains of --trust-disk and --lost, and why they are off, see order.Config. For --monitor, see
+	// serve.Config.
 	flags.BoolVar(&given.TrustDisk, "trust-disk", false, "vote without asking the others; this can lose updates, see docs/operating.md")
 	flags.UintSliceVar(&given.Lost, "lost", nil, "go on without the nodes with these `numbers`, which must never start again; see docs/operating.md")
 	flags.StringVar(&given.Monitor, "monitor", "", "the `address` for /metrics, /healthz and /readyz")

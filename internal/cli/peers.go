@@ -26,6 +26,7 @@ type peering struct {
 }
 
 func (a *app) peerFlags(cmd *cobra.Command) {
+	// For the gain of --listen and --peer, and why they are off, see Listen in home.Settings.
 	cmd.Flags().StringVar(&a.peering.listen, "listen", "", "swap notes with colleagues who call this `address`")
 	cmd.Flags().StringSliceVar(&a.peering.peers, "peer", nil, "swap notes with the colleague at this `address`, and those it knows")
 	cmd.Flags().DurationVar(&a.peering.every, "swap-every", 10*time.Second, "how often to swap notes with one colleague")

@@ -101,6 +101,8 @@ func userRows(policy *client.Policy) [][]string {
 type appointeesFlag string
 
 func (f *appointeesFlag) addTo(cmd *cobra.Command) {
+	// For the gain of each value, and why neither is the default, see client.KeepAppointees and
+	// client.RevokeAppointees.
 	cmd.Flags().StringVar((*string)(f), "appointees", "", "`keep|revoke` the devices and administrators that owe their rights to it")
 }
 
@@ -251,6 +253,7 @@ A directory must be empty to get its own readers or to become protected. It then
 cannot be moved or removed while it has the rule, nor can those above it.`
 	cmd.Flags().StringSliceVar(&given.Writers, "writers", nil, "`who` may change what is inside")
 	cmd.Flags().StringSliceVar(&given.Readers, "readers", nil, "`who`, beside the administrators, gets its keys")
+	// For its gain, and why it is off, see Protected in client.Rule.
 	cmd.Flags().BoolVar(&given.Protected, "protected", false, "accept what is inside only on its writers' word, never on vouches")
 	return cmd
 }
@@ -267,6 +270,7 @@ func newVouchers(a *app) *cobra.Command {
 	cmd.Long = `Show or set how many users must vouch for a state before others accept it without
 replaying. With --group, only that group's vouches count. Keep enough of its members
 at work, or every device has to replay every update itself.`
+	// For its gain, and why it is off, see Client.SetVoucherGroup.
 	cmd.Flags().StringVar(&group, "group", "", "count only the vouches of this `group`, or of \"everyone\"")
 	return cmd
 }

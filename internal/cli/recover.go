@@ -79,6 +79,7 @@ before anybody recovers.`,
 			})
 		},
 	}
+	// For the gains of these two, and why they are off, see Client.ResumeUnaudited and client.AcceptLostRules.
 	cmd.Flags().BoolVar(&unaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
 	cmd.Flags().BoolVar(&lostRules, "accept-lost-rules", false, "go on although a private or protected directory has lost its rule")
 	return cmd
@@ -151,6 +152,9 @@ The one that does not get the name goes beside it, as NAME.cut-off.`,
 			return a.alone(cmd, func(_ context.Context, c *client.Client) error { return c.ForgetCutOff() })
 		},
 	}
+	// --save-again spares the user redoing cut-off work by hand; that gain was not measured. It is off because it
+	// changes files on which others may have worked since. Give it after reading the list, if that work is still
+	// wanted. See journal/saving-again.md.
 	cmd.Flags().BoolVar(&again, "save-again", false, "repeat the saves that were cut off")
 	cmd.Flags().BoolVar(&forget, "forget", false, "empty the list of them")
 	cmd.MarkFlagsMutuallyExclusive("save-again", "forget")

@@ -46,6 +46,8 @@ type Config struct {
 	Inherited []verify.Endorsement // of those nodes, from its invitations
 	Endpoint  *wire.Endpoint
 	Window    int // updates in flight; the default is 64
+	// For the gains and risks of these three, see NoVouches in client.Options, and SealLater and SyncSaves in
+	// home.Settings.
 	NoVouches bool
 	SealLater bool // give out results up to two seconds before their seals; see sealfirst.go
 	SyncReads bool // with SealLater, force the head to disk before a read returns, and not within a second

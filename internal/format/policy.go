@@ -52,10 +52,11 @@ const (
 
 // A User is a person or a build account.
 type User struct {
-	ID      UserID
-	Name    string
-	Admin   bool
-	NoVouch bool // this user's vouches do not count
+	ID    UserID
+	Name  string
+	Admin bool
+	// NoVouch says that this user's vouches do not count. Client.SetVouching says when to set it.
+	NoVouch bool
 	Groups  []GroupID
 }
 
@@ -202,6 +203,7 @@ type Settings struct {
 	Vouchers uint32 // how many distinct users must vouch for a head
 	// VoucherGroup, if not 0, is one more than the id of the only group whose
 	// members' vouches count.
+	// Client.SetVoucherGroup says when to set it.
 	VoucherGroup uint32
 	// Retention is how many seconds servers must keep a state after it has been
 	// replaced. Zero means for ever.

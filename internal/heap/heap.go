@@ -48,6 +48,9 @@ func nodeRoom(live uint64) uint64 {
 
 // collect starts a collection whenever the heap has used up its room.
 func collect(roomFor func(live uint64) uint64) (stop func()) {
+	// GOGC hands the pacing back to Go and the operator; no gain from that was measured. It is unset by default,
+	// for the reasons given at Headroom. Set it only to try another trade of memory against pauses. See
+	// journal/garbage-and-locks.md.
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}

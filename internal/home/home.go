@@ -64,16 +64,34 @@ type Settings struct {
 	// Endorsements came with the invitations, and are encoded too.
 	Endorsements [][]byte `json:",omitempty"`
 
-	OnAlarm   string `json:",omitempty"` // a shell command
-	NoVouches bool   `json:",omitempty"`
-	NoLeases  bool   `json:",omitempty"`
+	// OnAlarm ("settings on-alarm") is a shell command that tells somebody of an alarm. It is off because there is
+	// no command that suits everybody. Set it wherever nobody watches the device. No gain was measured. See
+	// journal/an-alarm-reached-nobody.md.
+	OnAlarm string `json:",omitempty"`
+	// NoVouches ("settings vouches no") and NoLeases ("settings leases no") are explained at the fields of those
+	// names in client.Options.
+	NoVouches bool `json:",omitempty"`
+	NoLeases  bool `json:",omitempty"`
 	// SealLater gives out results before their seals. SealFirst, which earlier
 	// versions obey too, overrides it.
+	//
+	// SealLater ("settings seal auto") saves mounts and programs a round trip: a lone read took 0.9 ms instead of
+	// 3.3, and a small save 2.3 instead of 5.2. That was before reads were synced; with that sync, on a very busy
+	// machine, a read took 2.9 ms instead of 4.5. It is off because servers that refuse the seal can then serve
+	// old data for two seconds, and leave the fork "unproven" in an exchange of notes. Turn it on only where speed
+	// matters more than that proof. See journal/a-fork-was-only-unproven.md and journal/sealing-first.md.
 	SealLater bool `json:",omitempty"`
 	SealFirst bool `json:",omitempty"`
 	// SyncSaves lets a read that is not sealed return before its head is on disk.
+	// With SealLater, "settings sync saves" so spares each read a sync; that gain was not measured by itself. It
+	// is off because a power cut can then forget the last second of reads, and the servers can serve older
+	// versions unnoticed. Turn it on only where syncs are slow and that risk is acceptable. See
+	// journal/a-version-that-was-read-went-back.md.
 	SyncSaves bool `json:",omitempty"`
 	// Where long-running commands swap notes, and with whom.
+	// That finds a fork with nobody's help: one forked device among 1,000 was noticed in 1.7 to 5.4 s (before
+	// sealing first was the default). It is off because it needs colleagues' addresses, which the servers cannot
+	// be trusted to give. Set both on every machine that runs such a command. See journal/finding-forks.md.
 	Listen string   `json:",omitempty"`
 	Peers  []string `json:",omitempty"`
 }

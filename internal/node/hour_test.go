@@ -18,6 +18,9 @@ import (
 	"forkguard.dev/forkguard/internal/node/ledger"
 )
 
+// -hour shows that a protected read does not grow with others' traffic: it received 6.4 KB after 1.4 million
+// epochs, and 4.5 KB after 2,000 (before sealing first was the default). It is off because it took 12 minutes.
+// Give it after a change to such reads. See journal/protected-directories.md.
 var hour = flag.Bool("hour", false, "put a whole hour at the peak before the read: it takes minutes, and 10 GB of disk")
 
 type traffic struct{ users, files, epochs, updates int }

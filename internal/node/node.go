@@ -43,6 +43,7 @@ type Config struct {
 	// Lost names voters that are gone for good: see order.Config.
 	Lost []format.NodeID
 	// S3, if set, keeps the blocks in an object store.
+	// serve.Config says when to set it.
 	S3     *blocks.S3Config
 	Logger *slog.Logger
 	// TreeMemory is how many bytes the tree may take. The default is three quarters of the machine's.

@@ -23,15 +23,23 @@ const configName = "node.toml"
 
 // A Config is what DIR/node.toml holds. Relative paths start at DIR.
 type Config struct {
-	Listen    string   `toml:"listen"`
-	Genesis   string   `toml:"genesis"`
-	Data      string   `toml:"data"`
-	Join      []string `toml:"join"`
-	Monitor   string   `toml:"monitor"`
-	LogFormat string   `toml:"log_format"`
-	LogLevel  string   `toml:"log_level"`
-	S3        *S3      `toml:"s3"`
+	Listen  string   `toml:"listen"`
+	Genesis string   `toml:"genesis"`
+	Data    string   `toml:"data"`
+	Join    []string `toml:"join"`
+	// Monitor serves the metrics and health checks that alerts need, and profiles; no gain was measured. It is off
+	// because that port has no authentication. Set it on every real node, to an address inside your network. No
+	// journal entry is about this; see docs/operating.md.
+	Monitor   string `toml:"monitor"`
+	LogFormat string `toml:"log_format"`
+	LogLevel  string `toml:"log_level"`
+	// S3 lets the contents outgrow the nodes' disks. No gain in speed was measured: small files are slower. It is
+	// off for that reason, and because it needs a store, and there is no way back to disks. Set it if the data is
+	// mostly large files or outgrows the nodes, and somebody already runs a store. See
+	// journal/uploading-small-blocks.md, and "Which to choose" in docs/storage.md.
+	S3 *S3 `toml:"s3"`
 	// TrustDisk and Lost are for one start only, so they have no place in the file.
+	// order.Config says when to use them.
 	TrustDisk bool   `toml:"-"`
 	Lost      []uint `toml:"-"`
 

@@ -13,6 +13,9 @@ import (
 	"forkguard.dev/forkguard/internal/proof"
 )
 
+// -update spares editing the vectors by hand; no gain was measured. It is off because the test then accepts any
+// change of the protocol's bytes. Give it only after one that was meant. No journal entry is about it; see
+// docs/protocol.md.
 var update = flag.Bool("update", false, "write testdata/vectors.txt anew")
 
 type vectors struct{ strings.Builder }

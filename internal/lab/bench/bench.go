@@ -35,15 +35,22 @@ type Config struct {
 	Cluster string // the folder of a running local cluster
 	Admin   string // or the home of an administrator of any cluster
 
-	Keep string // a folder through which a run hands its tree and users to the next
+	// Keep is a folder through which a run hands its tree and users to the next. That then started in 5 s, where
+	// loading 12 million files had taken 213 (before sealing first was the default). It is off because the runs
+	// then depend on each other, and need a running cluster. Set it for repeated runs on a large tree. See
+	// journal/load-open-loop.md.
+	Keep string
 
 	Share, Shares int
 	Meet          string // where share 0 listens
 
 	PeerFaults string        // a program that carries out fault lines on a peer
 	Delay      time.Duration // added to each round trip of a client
-	NoLeases   bool          // the clients take none
-	Profiles   string        // a folder for CPU profiles of the replay
+	// NoLeases has the clients take none, which shows what leases gain and cost; client.Options has the figures.
+	// It is off so that a run measures the default. Turn it on for that comparison. See
+	// journal/when-to-list-ahead.md.
+	NoLeases bool
+	Profiles string // a folder for CPU profiles of the replay
 }
 
 // A Peer is another system to run the same trace on.

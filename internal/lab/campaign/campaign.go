@@ -39,11 +39,17 @@ type Options struct {
 	// Nodes is the size of the clusters that suffer faults; 0 mixes 3 to 6.
 	Nodes int
 	// S3, if set, is the store for their blocks, as http://KEY:SECRET@HOST:PORT.
+	// That tests the nodes' use of a store; no gain was measured. It is off because it needs one, such as .ci/ceph
+	// starts. Set it after a change to that code. See journal/uploading-small-blocks.md.
 	S3 string
 	// BreakS3 adds faults of the store itself, in a proxy before it.
+	// That tests saves while the store is down or slow; no gain was measured. It is off because it needs S3. Turn
+	// it on after a change to how nodes wait for the store. See journal/uploading-small-blocks.md.
 	BreakS3 bool
 	// Mount gives each node a file system of its own, which takes root. Without
 	// it no disk fills up or loses power.
+	// With it, a build that did not sync its blocks lost a file within three power cuts. It is off only because it
+	// takes root, so turn it on whenever you have that. See journal/judging-a-record.md.
 	Mount bool
 	// Crowd is how many clients write in one directory, for CrowdTime.
 	Crowd     int

@@ -38,11 +38,17 @@ type Options struct {
 	Users    []string // default alice, bob and carol; the first administers
 	UsersDir string   // default Dir/users
 	Binary   string   // the forkguard program; default the running one
-	Hostile  bool     // put an adversary in front of the nodes
-	Only     []int    // start just these, and do not wait for them
+	// Hostile puts an adversary in front of the nodes, so that attacks can be tried; no gain was measured. It is
+	// off because all clients' traffic then takes a detour through a proxy with the nodes' keys. Turn it on to
+	// test or show attacks. See journal/hostile-server.md.
+	Hostile bool
+	Only    []int // start just these, and do not wait for them
 	// Temporary nodes end when this process does, however it ends.
+	// So a killed test leaves none behind; no gain was measured. It is off because the nodes of "dev up" must
+	// outlive that command. Turn it on in tests and tools. No journal entry is about it; docs/testing.md describes
+	// the lab.
 	Temporary bool
-	// S3, if set, holds the blocks.
+	// S3, if set, holds the blocks. campaign.Options says when to set it.
 	S3 *blocks.S3Config
 }
 

@@ -33,7 +33,10 @@ type Options struct {
 
 	Timeout    time.Duration // after which an operation has failed
 	SplitCores bool          // the replay gives the Servers cores of their own
-	QuickCheck bool          // in the end, read only the files that changed
+	// QuickCheck has the final check read only the files that changed. The time saved was not measured. It is off
+	// because it would miss the loss of any other file's contents. Turn it on to measure speed on a large tree. No
+	// journal entry is about it; see docs/benchmarks.md.
+	QuickCheck bool
 
 	// Progress is told when a phase begins, and returns what to call at its end.
 	Progress func(phase string, total int, done *atomic.Int64) (end func())

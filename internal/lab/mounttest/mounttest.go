@@ -20,6 +20,9 @@ import (
 )
 
 // Full is the flag for long runs.
+// It adds large trees, and the test of the mount's memory; no gain was measured. It is off because those take too
+// long for CI. Give it after a change to the mount's caches or queues. No journal entry is about it; see
+// docs/mount.md.
 var Full = flag.Bool("full", false, "give the tests thousands of files and more time")
 
 // ModeFlags are the flags of a mount in each mode that real tools are run in.
@@ -49,6 +52,9 @@ var whyNoFUSE = sync.OnceValue(func() error {
 })
 
 // CannotRun skips a test. With FORKGUARD_NO_SKIP set, as in CI, it fails instead.
+// That keeps the mount from going untested unnoticed; no gain was measured. It is off so that "go test" passes
+// without FUSE or the tools. Set it wherever those should be present. No journal entry is about it; see "How it is
+// tested" in docs/mount.md.
 func CannotRun(t *testing.T, why any) {
 	t.Helper()
 	if os.Getenv("FORKGUARD_NO_SKIP") != "" {

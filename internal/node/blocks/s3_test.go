@@ -38,6 +38,9 @@ var testBucket = sync.OnceValues(func() (bucket.Config, error) {
 	return c, client.MakeBucket(context.Background(), c.Bucket, minio.MakeBucketOptions{})
 })
 
+// onS3 needs FORKGUARD_TEST_S3, which runs the tests against a real store; no gain was measured. It is off because
+// few machines have one. Set it, as .ci/ceph does, after a change to the use of S3. See
+// journal/sweeping-blocks.md, journal/uploading-small-blocks.md and docs/storage.md.
 func onS3(t testing.TB) func(*cluster) {
 	if os.Getenv("FORKGUARD_TEST_S3") == "" {
 		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./internal/node/blocks")

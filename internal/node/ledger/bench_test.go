@@ -27,7 +27,10 @@ import (
 var (
 	benchFiles = flag.Int("files", 200_000, "in the benchmark's tree")
 	benchSkew  = flag.Float64("skew", 6.6, "1 makes all files equally likely to be used")
-	benchDir   = flag.String("keep", "", "a folder that keeps the benchmark's ledger for the next run")
+	// -keep spares the next run filling the ledger; the time saved was not measured. It is off because it leaves a
+	// large folder, and each run then starts where the last one ended. Give it for repeated runs on millions of
+	// files. See journal/layers-on-disk.md.
+	benchDir = flag.String("keep", "", "a folder that keeps the benchmark's ledger for the next run")
 )
 
 const benchDevices = 4000

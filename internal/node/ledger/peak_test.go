@@ -20,7 +20,10 @@ import (
 
 var (
 	peakSeconds = flag.Int("seconds", 60, "of the peak that BenchmarkPeak plays")
-	peakExtras  = flag.Bool("extras", false, "BenchmarkPeak also reads an old state, and prunes half of its history")
+	// -extras adds the times of those two steps; it has no gain to measure. It is off because it lengthens the
+	// run, and prunes a ledger that -keep would hand on. Give it after a change to old states or pruning. See
+	// journal/layers-on-disk.md.
+	peakExtras = flag.Bool("extras", false, "BenchmarkPeak also reads an old state, and prunes half of its history")
 )
 
 // BenchmarkPeak plays the peak to a ledger as fast as it can, but lets Pebble

@@ -20,7 +20,10 @@ var (
 	schedules = flag.Uint64("schedules", defaultSchedules, "how many schedules to run")
 	first     = flag.Uint64("first", 0, "the first seed")
 	only      = flag.String("only", "", "fail only on a violation whose message has this")
-	mutants   = flag.Bool("mutants", false, "take each rule out of the real code, and expect a violation")
+	// -mutants shows that the schedules notice a missing rule: each that was tried showed within the first 600
+	// seeds. It is off because it builds the code again for each rule. Give it after a change to the schedules or
+	// those rules. See journal/modelling-the-protocol.md.
+	mutants = flag.Bool("mutants", false, "take each rule out of the real code, and expect a violation")
 )
 
 // Without these, the schedules would pass for no good reason.
