@@ -2,6 +2,7 @@
 
 **How it showed.** A single node lost its disk and was started on an empty one. The nightly backup then replaced the backup's ledger with one of two epochs,
 deleted all its blocks, and exited 0.
+A reviewer of the servers' storage found this bug at commit 17496af.
 
 **Cause.** A backup never compared the new ledger with the one that it replaced.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** In the `recovery` profile of the [cluster's recorder](../internal/lab/promises/README.md), the leader was killed 50 ms before `node backup` began. The backup exited with 1:
 "no node gave its ledger". A new leader was there 20 ms later. Nothing is lost, but a backup is promised to succeed with one node down.
+The cluster's recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **The cause.** The backup asked each node once, and a node that knows of no leader refuses.
 

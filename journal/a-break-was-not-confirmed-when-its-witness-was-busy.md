@@ -1,6 +1,7 @@
 # A newcomer waited a term because a user was asked only once to confirm a break
 
 **How it showed.** On a machine that was short of CPU, `TestANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm` failed with "the read took 3.5 s".
+A run of [CI on a busy host](ci-failed-on-a-busy-host.md) found this bug.
 
 **Cause.** When a lease is broken on one user's word, the node asks other users to confirm that its term has passed. It asked once.
 A client that had a seal in flight just then, or had not yet held the head for a term, said nothing. On a quiet cluster every newcomer then waited a term.

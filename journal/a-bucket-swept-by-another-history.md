@@ -2,6 +2,7 @@
 
 **How it showed.** A node with S3 started on an empty or unmounted disk, or with another genesis, or a second file system was given the same bucket.
 Its sweep found nothing live, and deleted every block. Separately, a sweep that had been paused for two rounds deleted a block that had been saved again meanwhile.
+Reviewers of the servers' storage and of disks and buckets found this bug at commit 17496af.
 
 **Cause.** Nothing in the bucket said whose blocks it held. And a paused sweep relied on marks of use that another node had cleared since.
 

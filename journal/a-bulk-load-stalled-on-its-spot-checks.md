@@ -2,6 +2,7 @@
 
 **How it showed.** Thirty-two users saved batches of 512 empty files, four at a time each, to one node on four cores. After 635,000 files a device stopped,
 and said that the servers had not shown the epochs that it had picked.
+A load of 12 million files found this bug during [the refused work](the-refused-work.md), and a [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) reproduced it here.
 
 **The cause.** A node keeps the states of the last 20,000 changes, which is under a second of such a load. For every pick it had to rebuild an older state from its disk, and the picks went overdue.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** The servers held a revoked administrator's key, and had resumed with it on Bob's branch. His home had no endorsement of the thief's node. That node signed the head in his note, so Alice refused it.
 Before he read hers, the founding node signed his next head. He took her note for stale, and both went on. The servers could do that in every exchange.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **The cause.** Bob looks for the fork in a stale note if its author would refuse his own. He asked that of the note that he would write now, and not of the one that she had.
 

@@ -3,6 +3,7 @@
 **How it showed.** A voter acknowledged a change of voters, and did not hear that it was committed. The new voters saved files, and the leader then lost its disk.
 The [survey](rejoining-with-an-old-disk.md) ended on the answers of the old voters, the stale node was elected, and the saves were gone. Seeds 428868 and 887553 of
 [the simulation](simulating-the-log.md) were of this kind.
+The log's simulation found this bug, and a reviewer of the log showed that it loses saves.
 
 **Cause.** The Raft library lets a change take effect when a node learns that it is committed, so two nodes can count by different sets. Their quorums share a node, but here that node may lose its disk.
 

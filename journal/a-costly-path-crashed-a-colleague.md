@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 One user built a deep path with large directories beside its end. A colleague who walked down it under a lease had his process panic.
+A reviewer of the defences against hostile servers found this bug at commit 17496af.
 
 ## The cause
 

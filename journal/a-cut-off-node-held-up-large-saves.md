@@ -1,6 +1,7 @@
 # A node that was cut off held up large saves
 
 **How it showed.** One node of three was cut off from the others. A client could reach it, and only one of the other two. An upload then never ended, although the majority had stored its blocks.
+A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found this bug.
 
 **The cause.** The client [asks a second node](one-node-fails-every-large-save.md) about each block. The cut-off node could find none, and called them missing.
 The client then had to send them to any node but the first, and none that it could reach would take them.

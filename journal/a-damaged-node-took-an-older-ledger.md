@@ -2,6 +2,7 @@
 
 **How it showed.** Three nodes served from damaged ledgers, and each fetched a whole one from another while saves went on. Once those had arrived, no node could serve again, and the saves in between were lost for good.
 That was on real processes that kept 20 KiB of log, and took 40 s to make the checkpoints again. With the usual 128 MiB it needs a busy cluster with a long history.
+A [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) found this bug.
 
 **Cause.** A node asked for a ledger from which its log could go on. But the log ran on during the fetch, and was compacted beyond that ledger. The node then deleted its own, which alone had the effect of those entries.
 

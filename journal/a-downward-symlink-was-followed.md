@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** Bob stored `readme`, a symlink to `.ssh/id`. Alice fetched his tree into a folder that had her own `.ssh`, and her `put readme /back` published her key.
 Her `get` wrote into `.ssh` in the same way.
+A [reviewer of the fixes for storage and commands](reviewing-storage-and-commands-again.md) suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** [The record of fetched symlinks](fetched-symlinks-were-still-followed.md) left out those that lead only downward, as if all below them had been fetched too.
 

@@ -1,6 +1,7 @@
 # A failed asynchronous append cut off another machine's lines
 
 **How it showed.** A program appended through `io_submit`, and the write failed. Its `close` then succeeded, and removed what another machine had appended since the file was opened.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** After an asynchronous write beyond the end has failed, the kernel truncates the file to the size that it knows. That size was old, and the mount took the request for the program's.
 

@@ -3,6 +3,7 @@
 **How it showed.** A program's `close` failed while another on the mount had the same file open. The first one tried again, and succeeded.
 When the other closed, the failed bytes replaced the confirmed ones. If they had been appended, the line was there twice.
 A write whose save had failed for a moment could likewise undo a later one through a descriptor of another version.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** A draft that could not be saved was hidden from new descriptors, but stayed until the file's last descriptor was gone. Any of those could save it, on top of all that came later.
 

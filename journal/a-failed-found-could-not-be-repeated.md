@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** The disk for the genesis was full, and `found` failed. Run again, it said that the device already belonged to a file system, whose genesis nobody had.
+A reviewer of accidents with honest servers suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** The home was pinned to the file system before the genesis was written.
 

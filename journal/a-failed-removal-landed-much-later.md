@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `rm -r` got no answer and exited 3. Much later a mere `ls` sent it, and it removed what a colleague had saved
 meanwhile. Nothing was said.
+A reviewer of the commands found this bug at commit 17496af.
 
 **The cause.** A signed update holds its device's counter, so the next run must settle it, and always sent it whole.
 

@@ -1,6 +1,7 @@
 # A failed write changed earlier bytes
 
 **How it showed.** The home was full. A `write` that began over unsaved bytes, and went on beyond them, failed with `ENOSPC`. Its first part was read back all the same, and was saved at `close`.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) suspected this bug, and a [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) reproduced it.
 
 **Cause.** The mount wrote it to its temporary file from start to end. The start needed no room, and the rest did.
 

@@ -1,6 +1,7 @@
 # A failed write undid another machine's save
 
 **How it showed.** A program's only `write` failed, because the home was full. Its `close` then saved the version that it had opened, over a newer one from another machine.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The draft was marked as one that replaces the whole file before the write was tried.
 

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 A program submitted a copy into a protected directory, and then the removal of the original. A write of the journal failed in between. The copy was dropped, and the removal applied.
 A failure at another moment had a saved update reported as failed, without "may still apply".
+Reviewers of accidents with honest servers and of the client found these bugs at commit 17496af.
 
 ## The cause
 

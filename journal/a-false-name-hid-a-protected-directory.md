@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 `get -r /` succeeded without a protected directory, and `mount --stale` said that a file in it did not exist. On a mount, `cmp` called an
 outsider's file equal to a protected one, and `cp -a` put his bytes in the copy.
+Reviewers of the defences against hostile servers and users found these bugs at commit 17496af.
 
 ## The cause
 

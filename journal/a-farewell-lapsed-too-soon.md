@@ -1,6 +1,7 @@
 # Two of three nodes served nobody after an orderly stop
 
 **How it showed.** One of three nodes was stopped in good order. The others saved, and then the follower died. The first came back beside the old leader, and both waited for the third.
+A reviewer of the log found this bug at commit 17496af.
 
 **Cause.** A [farewell](rejoining-with-an-old-disk.md) lapsed with the next commit, because that commit might have been a fence for a later process of the same node.
 

@@ -1,6 +1,7 @@
 # For a second, a file that had replaced a directory was missed
 
 **How it showed.** Another machine removed a directory and saved a file of that name. For up to a second, opening it for writing failed with `EISDIR`.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** The kernel could remember a directory's name for a second, and refuses such an `open` without asking the mount.
 

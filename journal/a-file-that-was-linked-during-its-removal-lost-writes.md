@@ -1,6 +1,7 @@
 # A file that was linked during its removal lost its writes
 
 **How it showed.** Another machine gave an open file a second name just as this mount removed the first. Later writes through the descriptor went nowhere, and `fsync` succeeded.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The mount counts a file's names and then removes one. No condition of an update can tell that a name was added in between.
 

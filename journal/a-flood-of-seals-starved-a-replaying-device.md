@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** A user sent 4,600 seals a second. A device that accepts no vouches, on a link of 320 KiB a second, took 28 s for one save and did not finish the next in 45 s.
+A reviewer of the defences against hostile users suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** Seals counted towards [the ration](rationing-the-history.md), but never waited for it, because a device cannot read or renew its locks without them.
 

@@ -10,6 +10,8 @@ Date: 2027-01-05. Status: current.
 - A backup was written over a home in place. The home used its counters again on another branch, and a note from the first branch was "consistent".
   So did a virtual machine that was rolled back with its memory.
 
+Reviewers of the defences against hostile servers found this bug at commit 17496af, and a reviewer of the fix found another case.
+
 ## The cause
 
 `Pending.Wait` returned "not saved" before the floors, the seal and the sync. And the verdict trusts that a counter in the later vector counts the

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current. Fixed, except for copies of a home.
 
 The servers forked Bob and refused his seal. His mount served a stale file, and with the servers silent both notes gave "unproven".
 The same went for a program. Two devices were given one exclusive lock in this way, even with `settings seal always`.
+Who first found this bug was not recorded; reviewers of the defences against hostile servers, and the cluster's recorder, reproduced it at commit 17496af.
 
 ## The cause
 

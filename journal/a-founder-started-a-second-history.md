@@ -2,6 +2,7 @@
 
 **How it showed.** A file system began on one node and grew to three. The first node's disk was replaced, or an old copy was put back. The node led alone at once,
 and every device that reached it raised the alarm. A single node whose disk was not mounted founded an empty history in the same way.
+Reviewers of the servers' storage and of the log found this bug at commit 17496af, and a reviewer of the fix found another case.
 
 **Cause.** All that a node knew of its past was in `data/`. An empty folder looked like a first start, and an old one like a cluster of one.
 

@@ -8,6 +8,8 @@ again under load showed two faults, and a reading of the code a third.
 - One failed write of a small block made every later checkpoint fail, until a restart. The node looked well.
 - Without checkpoints, applied epochs piled up in memory with no bound.
 
+Who found it was not recorded.
+
 Closing Pebble and opening it again is not open to us: its failure is a panic, on any of its goroutines. So it
 is given a file system on which those writes wait for room. Tables are the exception. Pebble survives a failed
 one and deletes it, whereas half a table that waited would hold on to the room that the Raft log needs.

@@ -8,6 +8,7 @@ Two scripts filled a tmpfs that held a home. In the first, `compare` proved a fo
 the next command read a stale file with exit code 0. In the second, a mount's disk was full for a moment, and the
 mount refused all work until it was restarted. Both came from one choice: any failed write stopped the device in
 memory, and nothing more.
+Who found it was not recorded.
 
 ## The alarm
 

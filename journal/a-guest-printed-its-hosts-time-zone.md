@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** While a mount or `watch` in Tokyo's zone held a home, `TZ=UTC forkguard ls -l` printed Tokyo's times, with nothing to say so.
+A reviewer of the commands found this bug.
 
 **The cause.** The holder of a home runs other processes' commands, and formatted times in its own zone.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** While a mount or a `watch` held Bob's home, his `rm -r` got no answer and exited 3. Whenever the servers came back,
 the host sent it, and removed what Carol had saved there meanwhile.
+A [reviewer of the fixes for commands](reviewing-commands.md) found this bug.
 
 **The cause.** [A stale removal was withdrawn](a-failed-removal-landed-much-later.md) only if an earlier process had signed it.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** When the leader's syncs hung, it made no more entries after 64 MB and never handed over. When a follower's hung, its heartbeats kept the leader in office,
 so a third node that had restarted could neither pass a fence nor survey. A leader whose heartbeats arrived and whose entries did not stayed for ever.
+A reviewer of the log found this bug at commit 17496af.
 
 **Cause.** Only a write that returned an error counted as failing, and nothing watched whether a leader commits.
 

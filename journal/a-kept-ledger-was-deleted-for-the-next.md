@@ -2,6 +2,7 @@
 
 **How it showed.** A node keeps a damaged ledger as `ledger.unused` if that may hold saves that its present one lacks. At the next damage it deleted that ledger unread, even for one that it then deleted as superseded.
 It also deleted a `ledger.damaged` whose index it could not read, or that a later ledger had passed, whatever history that was of.
+A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found this bug.
 
 **Cause.** Each of the two names had room for one ledger, and a move cleared its target first.
 

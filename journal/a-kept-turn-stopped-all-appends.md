@@ -1,6 +1,7 @@
 # A turn that was kept stopped all appends to a file
 
 **How it showed.** A writer took a file's [turn](a-large-append-starves.md) and kept it. Every append to that file, and every save under a lock on it, then waited for ever on all mounts.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The wait had no limit, though any writer can take the turn, and an honest holder can be stuck.
 

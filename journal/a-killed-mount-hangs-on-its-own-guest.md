@@ -1,6 +1,7 @@
 # A killed mount hung on a command that it hosted
 
 **How it showed.** `forkguard get -r` on the mount's home copied into the mounted folder, and the mount got SIGKILL. Its process stayed, with the home locked, until root ran `umount -f`.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** The command runs inside the mount's process. Its threads wait for answers that the killed process will never give, and they keep `/dev/fuse` open, so the kernel does not abort the connection.
 

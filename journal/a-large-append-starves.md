@@ -1,6 +1,7 @@
 # A large append starved behind small ones
 
 **How it showed.** While another machine appended short lines without a pause, an append of some megabytes was never saved, and its attempts filled the nodes.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** An append replaces the version that it was made from, and starts again if there is a newer one. The slower writer always lost.
 Most blocks were sent only once, but each attempt made a new first block and a new index. A save under a range lock races in the same way.

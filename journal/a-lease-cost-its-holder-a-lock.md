@@ -3,6 +3,7 @@
 **How it showed.** With no fault at all, another user could get a lock that a program still held and relied on, in two ways.
 The program kept asking for a lease where that user kept writing. Or that user recalled one of its leases, and saving what had been deferred
 under it took longer than the rest of the term. The first holder was told of the loss, so the lock never had two holders.
+A reviewer of [the refused work](the-refused-work.md) found this bug.
 
 **The cause.** One renewal names all of a process's leases and locks, and a node declines a renewal whole. It declines one that asks for a lease
 where others write, and one that keeps a recalled lease.

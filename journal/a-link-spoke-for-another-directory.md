@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** The servers voided the rule that protected `/staging`, and applied it on a branch where Bob then saved a file. On the main branch, the rule for `/keys`
 got the same number. With two outsiders to vouch, the servers showed Carol that file in `/keys`, under Bob's signature. Nobody had written there, and she had no alarm.
 A restore that cuts off a rule frees its number in the same way. It takes a writer of both directories, and a reader who has not yet seen a link of the second.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **The cause.** A link named its directory only by the rule's number, which means nothing across branches.
 

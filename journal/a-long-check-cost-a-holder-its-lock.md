@@ -2,6 +2,7 @@
 
 **How it showed.** A client held a lock, and saved 800 small files under it to an S3 that takes 50 ms a request. Another client waited for the lock and got it.
 The save failed with "the lock or lease was lost", though its writer had been connected all along.
+An earlier reviewer suspected this bug, and a [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) reproduced it.
 
 **The cause.** A device's renewals wait behind its update while [its blocks are checked](an-updates-blocks-stopped-its-device.md), and a lock runs out after two seconds.
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** While a stolen key was in office, its thief made more than 8 MiB of amendments, so no note had a lineage. His branch split off before a true resume, got a node, and went further in generations.
 Alice refused Bob's note, hers was stale to him, and both went on. With large enrolments the thief could also make Bob's note longer than the 16 MiB that anybody reads.
 He could vouch for a vector of megabytes too, which left no room for the rest.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **The cause.** Both sides relied on parts of a note whose size the thief chooses.
 

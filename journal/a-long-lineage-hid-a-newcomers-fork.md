@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current. Partly fixed.
 
 **How it showed.** The servers held a revoked administrator's key. On their branch they admitted a node, made over 8 MiB of amendments, and resumed. Carol joined there with a current invitation.
 Alice refused Carol's note, hers was stale to Carol, and neither had an alarm. The same happened to a recovered device that had first heard of the thief's node in an earlier generation.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **The cause.** Carol had an endorsement of each node, and so took it that Alice would believe her. But an inherited endorsement has no vector, and one of an earlier generation is never judged.
 Alice can use either only with the lineage, which was too long to send.

@@ -1,6 +1,7 @@
 # A node that needed a long snapshot never caught up
 
 **How it showed.** A node that was being sent a snapshot while others kept saving began it again and again, and never became ready.
+A reviewer of the log found this bug at commit 17496af.
 
 **Cause.** The leader holds 640 MB of log for a node that is being sent a snapshot, and only until 30 s after the transfer. If more was saved meanwhile, the snapshot was out of date, and the node began again, for ever.
 

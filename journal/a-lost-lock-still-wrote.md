@@ -3,6 +3,7 @@
 **How it showed.** After a pause, a holder's unlock failed and its `close` then saved the same bytes over the next holder's. Pages of
 a mapped file were saved with no fence, or were refused and then read back from the kernel's cache. An orphan of a living holder
 wrote freely. A daemon's appends vanished because a job had added one line to the same log under a lock that it lost.
+Reviewers of the mount and of the client found these bugs at commit 17496af.
 
 **Cause.** A draft had the fences of all its writers, and forgot a fence once that lock was released, even if the save under it had
 failed. The holder of a request was found by its thread, which a mapped write does not have, and by its ancestors, which an orphan has lost.

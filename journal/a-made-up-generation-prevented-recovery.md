@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 A node signed a false head of the last possible generation, and a colleague put it in a note. Its reader rightly had an alarm. But `recover` then failed after every `resume`.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 A first fix left two more ways. A colleague with a revoked administrator's key could sign that generation's amendment herself. And a node and a colleague could leave
 one note for each generation to come, each of which failed one `resume`.

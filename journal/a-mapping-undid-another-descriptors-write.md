@@ -2,6 +2,7 @@
 
 **How it showed.** A file was mapped, another machine saved a new version, and a second descriptor on the first mount wrote to that and synced.
 A few other bytes had been changed through the mapping. Their page then replaced the confirmed write.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The kernel hands over whole pages, and the mount laid them over the newer version.
 

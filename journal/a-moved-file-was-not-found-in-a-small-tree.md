@@ -2,6 +2,7 @@
 
 **How it showed.** After another machine had moved an open file far away, `fsync` and `close` failed with `ESTALE`. So did a wait for a lock on a file that its holder then removed.
 The documents promised a search of 50,000 entries, but each directory counted as 21.
+The mounts' recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **Cause.** Only a walk through the whole tree could show that a file was nowhere.
 

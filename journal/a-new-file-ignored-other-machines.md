@@ -2,6 +2,7 @@
 
 **How it showed.** A daemon had created a log and written nothing. Another machine's closed append to that name was invisible, and `rm` succeeded
 and left the file. And if another machine renamed the directory of a new file, `close` failed with `ENOENT`, or saved the file in a new directory of the old name.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** A lookup found a new file without asking the servers, and its first save went by path alone.
 

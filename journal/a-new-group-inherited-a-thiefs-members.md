@@ -4,6 +4,7 @@
 
 **How it showed.** A stolen administrator's key put an accomplice in the group with the next free ID, and gave a private directory to the next group and the next user. No listing showed any of it.
 After the revocation an administrator made the group `release`, and the accomplice read its directory. A new user read a directory that nobody had given him.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** The policy may name IDs that have not been given out, and whoever got one inherited its rights.
 

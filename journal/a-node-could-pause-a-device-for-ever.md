@@ -1,6 +1,7 @@
 # One node could pause a device for ever
 
 **How it showed.** By reading the code of the pause that a node may ask of a device that is over its ration, and then in a test.
+A [reviewer of the fixes for leases and pauses](reviewing-limits.md) found this bug.
 
 **The cause.** Each request to pause replaced the last. A device that pauses signs no update and no take, so it awaits no answer, and never had a reason to try another node.
 

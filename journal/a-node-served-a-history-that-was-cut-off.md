@@ -1,6 +1,7 @@
 # After a rollback, a node that had been away served a third history
 
 **How it showed.** Old disks were put back on all five voters, and the administrator went on from there. A sixth node returned with its newer ledger. It skipped as many entries as that had, applied the rest on top, and said that it was ready.
+A reviewer of the log found this bug at commit 17496af, and a reviewer of the fix found another case.
 
 **Cause.** Nothing compared a node's ledger with the log. A term beside the index would not do: the new history uses the same terms again.
 

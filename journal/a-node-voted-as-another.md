@@ -1,6 +1,7 @@
 # A node voted as another
 
 **How it showed.** A `join` line that left out a node gave the new node another's id. A node with another genesis was taken in as a voter. The old process of a moved node went on voting beside the new one.
+Reviewers of the log and of disks and buckets found this bug at commit 17496af, and a reviewer of the fix found another case.
 
 **Cause.** Nodes knew each other by their keys alone, and kept their connections when an address changed.
 

@@ -1,6 +1,7 @@
 # A node that got no entries stayed ready
 
 **How it showed.** A voter that [could not catch up](a-slow-node-never-caught-up.md) said that it was ready, so its clients waited there and did not go elsewhere.
+Who found it was not recorded.
 
 **Cause.** Only a node that had just started was compared with the leader. After that, heartbeats were enough.
 

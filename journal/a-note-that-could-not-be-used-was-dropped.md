@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 Two forked devices swapped notes, and both went on saving. It was enough that the note's head was signed by a node that had been added
 after the fork, or was of a later generation while the servers held back one read, or that 256 notes were waiting already.
+Reviewers of the defences against hostile servers found this bug at commit 17496af.
 
 ## The cause
 

@@ -7,6 +7,8 @@
 | 10, for 35 s | 14.0 s, and 7 of 139 took over 5 s | 1.6 s, of 333 |
 | 19, for 50 s | one of 94 failed after 30 s, and 11 took over 5 s | 6.4 s, and 1 of 276 took over 5 s |
 
+A run on forty machines found this bug, during [the refused work](the-refused-work.md).
+
 A majority was up all the time, so no command should have failed.
 
 **The cause.** After its first failure a device went on to the node with the next number, and each silent one cost a longer timeout than the last.

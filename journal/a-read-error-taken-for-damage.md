@@ -2,6 +2,7 @@
 
 **How it showed.** On a single node, reads of one pack failed with EIO for a few seconds. Garbage collection then deleted a live file, though no byte was damaged.
 And the last node of a cluster set its only ledger aside after one such error at its start.
+A reviewer of the servers' storage found this bug at commit 17496af.
 
 **Cause.** Any error from a read dropped the block from the index, so the node denied having it. The collector took the file's missing index block for expired, and freed
 all below it. Compaction dropped such blocks too, and a pack that could not be opened was left out without a word. The ledger counted EIO as damage.

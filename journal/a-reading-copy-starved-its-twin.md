@@ -1,6 +1,7 @@
 # A copy of a home that only read starved its twin
 
 **How it showed.** One copy of a home read twenty times a second. Its twin, 100 ms away, could neither save nor read, and lost its lock.
+A reviewer of accidents with honest servers found this bug at commit 17496af.
 
 **The cause.** Each read is sealed, and a seal uses up the counter that the copies share. But only a copy that had saved an update would yield, and yielding held back no seal.
 

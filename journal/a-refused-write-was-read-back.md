@@ -2,6 +2,7 @@
 
 **How it showed.** A program had lost its lock, and its `write` failed with `EIO`. Programs on that mount then read the refused bytes, even after a new `open` and under a new lock.
 In a run with faults, a holder built on such a value and saved the result.
+The mounts' recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **Cause.** The kernel copies a write into its pages before it asks the mount, and keeps them if the write fails. The mount had them dropped only for writes through a mapping.
 

@@ -1,6 +1,7 @@
 # A leader that was still applying its log stalled all saves
 
 **How it showed.** A wiped node was elected soon after it had fetched the log, and nothing was saved for 10 to 50 s.
+The stall was known; a reviewer of the log and the cluster's recorder found this cause at commit 17496af.
 
 **Cause.** A node may vote and lead once it holds the log. A leader makes no entry while it is 64 ahead of its Machine, and it handed over only if the Machine applied nothing at all.
 

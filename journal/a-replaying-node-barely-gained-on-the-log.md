@@ -3,6 +3,7 @@
 **How it showed.** Under load, a node whose disk had been emptied took up to 157 s to become ready, where the documents say a minute. Its blocks were back within seconds.
 It replayed the log at thousands of entries a second at first, and then at about 500, little more than the cluster added.
 The whole campaign failed on it too, at 871394b, with `wiped-disk: nodes [4] are not ready`. On a copy of that cluster, the replay made 10,000 epochs a second while no client worked, and 1,150 while they did.
+A tester found this bug during [a check of the promises](checking-the-promises-after-the-fixes.md), and so did the fault campaign.
 
 **The cause.** A node keeps the vouches that it hears for epochs that it has yet to apply, up to 4,096. After each entry it copied all of them, with an allocation for each.
 That took three quarters of the replay's time. The entries that came in meanwhile brought more vouches, so the list stayed full.

@@ -4,6 +4,7 @@
 
 **How it showed.** A private directory was in a snapshot, and its rule was later removed. Once the administrator had moved to a new laptop and revoked
 the old one, no device could read that directory in the snapshot.
+Reviewers of the commands and of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** No key of a removed zone was ever granted again. And a device judged whether it was a reader by the snapshot's policy, and looked only
 for the key that was newest then. So a later reader could not list the past of a zone that still stood, either.

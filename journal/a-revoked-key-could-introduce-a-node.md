@@ -2,6 +2,7 @@
 
 **How it showed.** A reader of `internal/node/introduce.go` signed an amendment with an administrator's key, and sent it to a node with an empty ledger. The node took his keys for members.
 He could also call a sole voter, wait until its policy had changed, and then stop it with an amendment of the policy before.
+A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 
 **Cause.** An introduction was checked against the ledger's policy at the time of the call. That can be from before the key was revoked: a new or wiped node has only the first policy.
 And any node listened whose log named one voter, as every empty log does if the file system began on one node.

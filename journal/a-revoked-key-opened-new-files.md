@@ -11,6 +11,8 @@ After `revoke` or a demotion had returned, keys that had lost their access could
 | A save that began after `revoke` had returned reached the node under the old keys. | A device trusted its keys for ten seconds after an answer, and the command did not wait for that. | It trusts them for two seconds. A command that outdates keys waits until those are over. | `TestNoSaveLeavesUnderTheOldKeysOnceAccessHasBeenTakenAway` |
 | The servers applied on a branch an enrolment or a promotion that they had called not saved. `resume` kept it, and granted the new keys. | `resume` took nothing back unless amendments had been cut off. | It also does if the branch begins with an amendment of its own that its history lacks. | `TestResumeTakesBackItsOwnAmendmentThatHadFailed` |
 
+A [reviewer of revocations](attacking-the-changes.md#the-last-fixes) found the decoy and the self-demotion, and reviewers of the client and of the defences against hostile users reproduced all four ways at commit 17496af.
+
 ## The cost
 
 A save that comes two to ten seconds after its device's last answer waits for one more round trip. `revoke`, removing a reader, making a directory private

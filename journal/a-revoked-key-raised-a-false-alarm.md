@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 With honest servers, Mallory used a revoked administrator's key to admit a node of her own, signed a false head with that, and put it in her note. Bob was told "forked", and stopped.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 ## The cause
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The only copy of a block had rotted, on a single node or in S3. Its owner saved the file again from a good local copy. The save was acknowledged, and the file could not be read.
 And `put -r` passed over a file whose blocks the servers had lost, as unchanged.
+Reviewers of the servers' storage and of the commands found this bug at commit 17496af, and a reviewer of the fix found another case.
 
 **Cause.** A client does not send a block that the servers have, and they judged that by their index or by the object's name. `put -r` compared only hashes, and asked the servers nothing.
 

@@ -1,6 +1,7 @@
 # A second try through an inherited descriptor appended twice
 
 **How it showed.** In `{ job || job; } >>log`, the first job's `close` failed and the second's succeeded. The log then had the job's lines twice.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** What a failed `close` had left was dropped only when the handle was released. The shell kept that open, and the second job's write made the whole draft good again.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** By reading, and then in a test. A device worked with a clock that was a day fast, under a retention of a month. Once the retention was a day, it refused a true horizon and blamed the servers.
+A reviewer of accidents with honest servers suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** It noted only whether its clock was ahead by enough to matter under the retention of that time.
 

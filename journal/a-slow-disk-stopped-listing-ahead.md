@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 On a busy machine, a cold walk of 1,200 files took up to 1,091 reads where it should take about 35.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 ## The cause
 

@@ -1,6 +1,7 @@
 # A slow handshake kept nodes apart, and a clogged link was kept
 
 **How it showed.** A node whose handshakes each took over a second never reached the others. And a link whose socket took no more, just after a probe had been confirmed, waited for as long as TCP kept trying.
+A [reviewer of the log's fixes](reviewing-the-log.md) found these bugs.
 
 **Cause.** Every dial had one second, and so had the opening of a feed. A link was watched only while a probe was unanswered, and no probe can follow a frame that blocks.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** On an uplink of 1.5 Mbit/s, `put -r` of 1.4 MB of small files never ended, and every later command waited behind it.
 On a slow downlink a large listing never arrived, nor did the epochs of a colleague's bulk load.
+A reviewer of accidents with honest servers found this bug at commit 17496af.
 
 **The cause.** A device gave up a node after at most four seconds without a whole frame, and the next node began that frame again.
 And a node sent no beats until a request had wholly arrived.

@@ -2,6 +2,7 @@
 
 **How it showed.** On a machine that was short of processor time, the log's fault tests failed by chance. A node that had been cut off or restarted stayed
 at the same entry for 30 seconds, while the others went on. Any node that is a megabyte behind, and receives less than about a megabyte a second, could do the same for good.
+A run of [CI on a busy host](ci-failed-on-a-busy-host.md) found this bug.
 
 **Cause.** Small messages passed, and large ones were slow. Three fixed timeouts then always fired before the first large message had arrived, and each new try began from the start.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A save that took longer than a round of garbage collection was reported as not saved, however often it was tried. With a retention of one second
 that made `TestContentsLastAsLongAsTheirLastName` fail on a busy machine.
+A test that failed now and then first showed this bug, and a reviewer of accidents with honest servers reproduced it at commit 17496af.
 
 **Cause.** No file refers to the blocks of an upload until its update is applied. Nodes freed those that had not been used for a round.
 

@@ -9,6 +9,8 @@
 | `mkdir` as a lock guarded old data. | A lease that came after three seconds did not end the view. | Its first use does. |
 | Setting one extended attribute erased another machine's. | They are saved as one set, which came from the view. | The set is read anew. |
 
+Reviewers of the mount and of the client found these bugs at commit 17496af.
+
 **Tests.** The scenarios `stale-truncate-brings-back-old-version`, `stale-open-for-writing-gets-old-version`,
 `stale-unlink-drops-open-files-writes` and `stale-flock-has-two-holders`; `TestAChangeUnderALateLeaseEndsTheStaleView` and
 `TestSettingAnAttributeKeepsOneThatAStaleViewHides`.

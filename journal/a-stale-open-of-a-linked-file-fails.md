@@ -2,6 +2,7 @@
 
 **How it showed.** The mounts' recorder saw one `open` for writing fail with `ESTALE`, while two other machines were saving the file. Nothing was lost.
 With a second program that reads the file by both names, about one open in ten failed. None did without the second name, or without `--stale`.
+The mounts' recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **The cause.** `confirmNewest` answers `ESTALE` if the file has a newer version, and the kernel then tries once more.
 The mount knew that second try by the thread and the node's path. A node with several names can have another path each time, so the second try was refused too.

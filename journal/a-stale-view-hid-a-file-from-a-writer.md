@@ -2,6 +2,7 @@
 
 **How it showed.** In the mounts' recorder (seed 77123), another machine ran `mv f f.1; printf new >f`. An open of `f` with `O_WRONLY|O_APPEND` then failed with `ENOENT`.
 But "opening a file for writing always finds its newest version". It fails every time if the view is taken between the two commands, also at 871394b. Nothing was lost.
+The mounts' recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **The cause.** The mount confirmed a file when the kernel asked to open it. After a lookup that finds nothing the kernel does not ask, and a lookup does not say what it is for.
 

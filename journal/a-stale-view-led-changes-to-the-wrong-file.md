@@ -11,6 +11,8 @@ All of these took `--stale` and no fault. Another machine had made its change be
 | `setxattr` between a `write` and its `close` erased another machine's attribute. | The `open` had compared only the contents with the newest version. | It compares the mode and the extended attributes too. |
 | `close` of a new file never returned, and kept sending updates, where a symlink had taken the place of its directory. | The symlink's ID was taken for the directory's, and was found at the same path after each refusal. | Creating checks that it is a directory. If not, the view ends and the kernel walks the path again. |
 
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found these bugs.
+
 **Tests.** `oldview_test.go` in `internal/mount`.
 
 **Cost.** Under `--stale`, a path through a symlink or to an open or linked file costs a fresh read, as it does by default.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** A test that restarts nodes panicked once with "pebble: closed".
+That test found this bug; who ran it was not recorded.
 
 **The cause.** A node checks each vouch from another node against its ledger. It closes the ledger before it stops hearing the others, and did not wait for such a check.
 

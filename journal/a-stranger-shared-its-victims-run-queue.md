@@ -1,6 +1,7 @@
 # A test's stranger shared a run queue with its victims
 
 **How it showed.** `TestAStrangerStopsNobody/unfinished_frames` failed once: a newcomer's first save timed out. With six such tests on two busy cores it failed 7 times in 12.
+A run of the tests for [mutating the client](mutating-the-client.md) found this bug.
 
 **The cause.** The attacker ran in the test's process, with hundreds of goroutines that each encrypt megabytes. A profile gave it 70% of the processor time, and the node 20%.
 Go schedules goroutines and not parties, so each step of a handshake waited behind all of them, at both ends. A newcomer needs several new connections,

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `put - /reports/$name` with an empty `$name` replaced the file `/reports`, or made one. And `get` gave a file
 its name before its bytes were on the disk, so a loss of power could leave an empty file in place of a good one.
+Reviewers of the commands and of the client found these bugs at commit 17496af.
 
 **The cause.** The slash was dropped before `put` looked at it. `get` never called `fsync`.
 

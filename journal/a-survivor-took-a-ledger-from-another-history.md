@@ -2,6 +2,7 @@
 
 **How it showed.** The voters went back to old disks while a learner was away, and went on. Later most of them were lost. Started with `--lost`, the survivor
 replaced its ledger with the learner's, which was longer. Every save since the old disks was gone, and its only copy with it.
+A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 
 **Cause.** [Taking a restarted learner's state](survivors-passed-over-a-learner.md) compared only indexes, which both histories use. So did taking a snapshot from a learner whose log is compacted.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** For a few seconds an object store gave wrong bytes. A single node's sweep then deleted 5 of the 13 blocks of a present file, and went on. When the store was well again the file was lost.
 A pack that is moved aside for a while, as a node advises when it cannot read one, has the same effect.
+A [reviewer of the fixes for storage](reviewing-storage.md) found this bug.
 
 **Cause.** The collector took an index block that no node could give for one that had expired, and so did not mark the blocks below it.
 

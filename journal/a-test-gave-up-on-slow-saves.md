@@ -1,6 +1,7 @@
 # A test of the log gave up on saves that were only slow
 
 **How it showed.** `TestLeaderIsReplaced/cut` failed once on an overloaded machine: a node did not save within 30 s.
+That test found this bug; who ran it was not recorded.
 
 **Cause.** A proposal may be lost, so the tests' `save` makes another every 200 ms. It then forgot the earlier one, so no save counted while every commit took longer than that.
 With each sync delayed by 250 ms, the test failed in the same way, while all five connected nodes were ready and had applied 258 entries. The log was not at fault.

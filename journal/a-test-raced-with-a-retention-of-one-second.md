@@ -3,6 +3,7 @@
 2027-01-05
 
 **How it showed.** On a busy machine, `TestResumingFromABackupThatCannotAllBeAudited` failed once: its last `resume` said that the history after the chosen head had expired.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** That was true. The test needs a horizon, so it keeps history for one second, and it runs two more commands between choosing a head and signing it.
 With a pause of four seconds there, `17496af` fails in the same way.

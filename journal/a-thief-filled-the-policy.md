@@ -2,6 +2,7 @@
 
 **How it showed.** With an administrator's stolen key, five amendments added 1,048,577 groups. The other administrator's device accepted them, and at its next start said "the home is damaged".
 So it could not revoke the thief. Any device that had taken that policy would fail in the same way.
+A reviewer [found this bug by reading](attacking-the-changes.md#devices-with-an-empty-memory); who reproduced it was not recorded.
 
 **The cause.** Amendments can add groups, users, rules and keys without limit, and each adds a version. A device read no more than 1,048,576 of each from its own copy of the policy.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A stolen administrator's key set a protected directory's anchor to the hash of a made-up link. After its revocation the policy still backed that link,
 so the servers and enough vouchers could have shown it at any device's first look.
+A reviewer of [the refused work](the-refused-work.md) found this bug.
 
 **The cause.** An anchor stayed until another was needed.
 

@@ -7,6 +7,7 @@
 Bob is an administrator, his laptop is stolen, and Alice revokes it. The servers roll back to before that. There the thief
 enrols Eve and makes her an administrator. `resume` revoked Bob again, but looked only at people whom Alice's policy knew. So
 Eve stayed, was given every new key, and could revoke Alice. A test showed it, with the thief acting after Alice had seen the head.
+Who found it was not recorded.
 
 ## Options
 

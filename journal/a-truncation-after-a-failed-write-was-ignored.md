@@ -1,6 +1,7 @@
 # A truncation after a failed write was ignored
 
 **How it showed.** A write at offset 0 failed, and its program then emptied the file with `ftruncate`. That succeeded and did nothing, if the mount could not trace the program.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The mount took the request for [the kernel's own](a-failed-asynchronous-append-cut-the-file.md).
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: open.
 
 **How it shows.** Dave's link carries 2 Mbit/s, and Mallory saves updates with witnesses of 3 MB. Dave picks some to replay, they take too long to arrive, and he finishes nothing until they have.
+A [reviewer who attacked spot checks](attacking-the-changes.md#leases-locks-hard-links-limits-and-spot-checks) found this bug.
 
 **The cause.** Mallory may add 64 MiB at once, and 8 MiB a second. Dave must have replayed each pick within a minute, in which his link carries 15 MB.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The fault campaign failed under `hostile-user`: its device that accepts no vouches finished nothing for a minute.
 [An earlier entry](a-replaying-device-under-overload.md) has the runs.
+The fault campaign found this bug.
 
 **The cause.** Such a device must replay the history up to each of its operations. If the history grows k times as fast as the device replays,
 each operation takes k times as long as the last, so no patience helps. The [ration](rationing-the-history.md) was fixed, and cannot suit every device.

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 Bob read version 2 and lost power. The servers then served him version 1, with no error. And after `recover`, two outsiders who vouched showed him an old
 version of a protected file, though the chosen head held the new one that he had seen.
+Who first found this bug was not recorded; a reviewer of the defences against hostile servers reproduced it at commit 17496af.
 
 ## The cause
 

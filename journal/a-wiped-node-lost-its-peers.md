@@ -1,6 +1,7 @@
 # A wiped node never found peers that had moved or been replaced
 
 **How it showed.** After its disk was replaced, a node dialled the addresses of the genesis for ever, or waited for founders that had been removed. A new `join` line was ignored unless it was longer.
+Reviewers of the log and of the servers' storage, and the cluster's recorder, found this bug at commit 17496af.
 
 **Cause.** The list of nodes was only in the ledger, and a replay put old lists back.
 

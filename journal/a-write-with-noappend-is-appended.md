@@ -1,6 +1,7 @@
 # A write with `RWF_NOAPPEND` is appended (partly fixed)
 
 **How it showed.** `pwritev2` or `io_submit` with `RWF_NOAPPEND`, on a descriptor with `O_APPEND`, landed at the end of the file and succeeded.
+Reviewers of the mount and of the client found this bug at commit 17496af.
 
 **Cause.** The kernel's request carries the descriptor's flags, and not that of the call. The mount ignores the offset of an append, because the kernel may have an old size.
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 `on-alarm` was not run on a full disk. An auditor exited at its alarm, so its metrics never showed it. With every node down, no alert paged.
+A reviewer of accidents with honest servers found these bugs at commit 17496af.
 
 ## The cause
 

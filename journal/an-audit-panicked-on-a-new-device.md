@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 `forkguard audit` crashed there.
+A reviewer of disks and buckets found this bug at commit 17496af.
 
 ## The cause
 

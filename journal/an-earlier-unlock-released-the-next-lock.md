@@ -2,6 +2,7 @@
 
 **How it showed.** Two machines held one exclusive lock, with no fault. It took a program that opens, locks with
 `F_OFD_SETLKW` and closes in a loop, or a signal during an unlock that had much to save.
+Reviewers of the mount and of the client found this bug at commit 17496af.
 
 **Cause.** The mount finds a lock by the kernel's number for its owner. An interrupted unlock goes on in the background, and the
 kernel reports a last close only after it has returned. A new request with the same number found the old lock, was granted it

@@ -2,6 +2,7 @@
 
 **How it showed.** A save is acknowledged at two copies. One of those nodes lost its disk and the other fell silent, before the third copy was made.
 The first then passed `/readyz`, which told the operator that the second could be emptied too.
+A [reviewer of the fixes for storage](reviewing-storage.md) suspected this bug, and a [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) reproduced it.
 
 **The cause.** A refill does without one silent node, so that nodes can be restarted while another is down. It did so even for a node that had lost its copies.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A node had set a damaged ledger aside, and begun an empty one. When that was damaged too, the node deleted the first to set the second aside. Nothing was left to salvage.
 On the other hand, nothing deleted `ledger.damaged` once the node was well, and it could have been salvaged long after, even if the cluster had left its history.
+A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found this bug.
 
 **Cause.** There was one place for a damaged ledger, and the last to come took it.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** `rm` failed with EOVERFLOW for an entry whose user or group a colleague had set to 4294967295.
+A reviewer of the defences against hostile users found this bug.
 
 **The cause.** The kernel changes nothing whose owner is that number, which stands for no owner.
 

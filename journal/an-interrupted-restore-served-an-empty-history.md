@@ -3,6 +3,7 @@
 2027-01-05
 
 **How it showed.** `node restore` was killed on each of three nodes, and they were then started. They elected a leader and served a file system with no files and no users but its founder, who raised the alarm. The backup was unharmed.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** A restore writes the blocks, then a log that starts at the backup, and the ledger last. A node that finds that log and no ledger makes one from the genesis.
 

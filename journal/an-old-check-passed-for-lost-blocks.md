@@ -2,6 +2,7 @@
 
 **How it showed.** A client ended while a node stored its update's 500 blocks in S3. The blocks were then deleted from the bucket. A minute later the client sent the update again,
 with its blocks. It was saved, and the bucket stayed empty.
+A [reviewer of the fixes for time limits](reviewing-forks.md) found this bug.
 
 **The cause.** A check [outlasts its session](an-updates-blocks-stopped-its-device.md), and a node kept its success for as long as it ran. Sweeps were no danger,
 since an update is void if its check began before their fence. Other losses were.

@@ -2,6 +2,7 @@
 
 **How it showed.** A lock's holder started a worker through a process that then ended, and the worker had closed the lock's descriptor or never had it.
 When the lock was lost, the worker's writes were still saved.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** Linux gives an orphan a new parent, and keeps no record of the old one. The mount knew a holder's descendants by their parents, or by the descriptor.
 

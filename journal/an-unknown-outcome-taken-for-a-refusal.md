@@ -3,6 +3,7 @@
 **How it showed.** A line was appended once and was in the log twice, after a few seconds of false acknowledgements, a false "not enrolled",
 or a home that was full for a moment. A `rename` or `close` that had failed with `ENOSPC` took effect later. An append that failed with `EINTR`
 was written all the same, so that the usual retry doubled it. A file came back after `unlink`, when its first `fsync` had been interrupted.
+Reviewers of the mount and of the defences against hostile servers found this bug at commit 17496af.
 
 **Cause.** The device ended the wait for a signed update with `ErrMayApply`, and went on sending it. The mount treated that like any other
 error: it told the program, or saved the draft again on top of its own first attempt.

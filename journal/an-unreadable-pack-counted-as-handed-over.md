@@ -1,6 +1,7 @@
 # A pack that could not be read counted as handed over
 
 **How it showed.** A node could read neither the table of a pack nor its records. It told a node with a new disk that it had been sent its share, and reported no block as short of copies.
+A [reviewer of the fixes for storage](reviewing-storage.md) suspected this bug, and a [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) reproduced it.
 
 **The cause.** The listing of a node's blocks passed over such a pack in silence.
 

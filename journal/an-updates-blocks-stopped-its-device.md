@@ -3,6 +3,7 @@
 **How it showed.** With an S3 that takes 50 ms a request, `put -r` of 2,500 small files never ended, and the device could save nothing more.
 So it went with a file of 16,384 blocks, with a store that had fallen silent, and with 40 KB that were saved after a `node add` with a mistyped address.
 In the last case the only administrator could not remove that node again.
+A reviewer of the servers' storage found this bug at commit 17496af.
 
 **The cause.** A node had 5 s to store an update's blocks, and a device left a node after 4 to 32 s. The update was then neither saved nor void,
 and the next session began the work again. All of the device's later structures waited behind it.

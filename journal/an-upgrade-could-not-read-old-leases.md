@@ -4,6 +4,7 @@
 
 **How it showed.** Renewals and the record of holds had each grown by a byte, and no version had changed. So the program could not decode a history, a log or a journal in which
 an earlier one had used a lease or a lock. The frozen folders had neither, and their test passed. Old and new programs also still talked to each other, though they could not read each other's messages.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** Several fixes changed formats, and each left the version to the others.
 

@@ -3,6 +3,7 @@
 **How it showed.** A log was open for appending, and was moved far away in a tree of 3,000 directories. Later appends went
 nowhere, while `fsync` and `close` succeeded. The same happened when the home was moved away under a mount, and `stat` then said
 that existing files did not exist.
+Reviewers of the mount found this bug at commit 17496af.
 
 **Cause.** The mount took two other answers for "removed". A search that gave up returned `ESTALE`, which also stood for a missing
 path. And `client.ErrNotExist` is `fs.ErrNotExist`, which the local disk's `ENOENT` matches.

@@ -2,6 +2,7 @@
 
 **How it showed.** One program had created a log without `O_APPEND`, as `touch` does, and not closed it yet. A second program on that mount appended to it.
 Another machine had created the same log meanwhile, and its confirmed lines were gone after the second program's `close`.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** Creating a file without `O_APPEND` counted as a write at an offset, so the draft replaced the whole file.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: open.
 
 **How it shows.** Bob awaits a read that is never answered. Alice signs one seal after another, each dated an hour ago, and the servers show him those. His `--timeout` begins anew with each.
 With no colleague's help, servers can do the same for as long as they have true history that he has not seen, one epoch at a time. Nothing false is accepted, and a signal ends the command.
+A [reviewer of the fixes for time limits](reviewing-forks.md) suspected this bug, and a [reviewer of the fixes for commands](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** A replayed epoch counts as progress if a user dated something in it before the wait began, and nothing limits how many do.
 

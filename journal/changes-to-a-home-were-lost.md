@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** Of two `settings` commands at once, one could exit 0 with no effect. Two `passphrase` commands, of which one
 was killed, could leave the only key empty. One that failed could have changed the passphrase without saying so. A `join` that was
 killed left a "damaged" home that no later `join` mended.
+A reviewer of accidents with honest servers found these bugs at commit 17496af.
 
 **The cause.** Nothing locked the settings from the read to the write, or the key's one temporary file. A new home's key file is
 made empty first, to claim it.

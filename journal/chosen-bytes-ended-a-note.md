@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 Servers are free to choose a header's root of tickets, and every hash of a head that nobody has vouched for. With twelve such bytes they
 made each note of a device unreadable, so that no exchange showed a fork. With nine they turned a torn write into "the home is damaged".
+Reviewers of the defences against hostile servers found these bugs at commit 17496af.
 
 ## The cause
 

@@ -2,6 +2,7 @@
 
 A commit that had passed `.ci/run` twice failed it with 18 tests of three packages, all under the race detector. Most had run into a deadline.
 The machine was a virtual one, whose host took a fifth to a quarter of its CPU time.
+A run of CI found these bugs.
 
 ## Causes in the way that CI ran
 

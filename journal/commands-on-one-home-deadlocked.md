@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `./build.sh | forkguard put - /log` hung for ever if the build itself ran `put -`. So did a loop over `cat`
 that ran `put -`, and one over a `user list` that was longer than a pipe holds.
+A reviewer of the commands found this bug at commit 17496af.
 
 **The cause.** A short-lived host turned away every guest that streams its input, even once that input had ended. And commands
 that take no guests wrote their output while they held the home.

@@ -2,6 +2,7 @@
 
 **How it showed.** Ten writes through a descriptor with `O_APPEND|O_SYNC` returned, the mount was killed, and none was there.
 A file that was made with `O_CREAT|O_RDONLY` did not exist for other machines when its `close` had returned.
+Reviewers of the mount found these bugs at commit 17496af.
 
 **Cause.** Appends bypass the kernel's pages, and the kernel then sends no `fsync` for `O_SYNC`. `Write` did not look at the flags.
 `Flush` saved only for descriptors that can write.

@@ -14,6 +14,8 @@ Five scripts on real clusters showed it.
 - A copy that was forked and served a stale file was called "consistent". The verdict rests on the later vector counting the
   earlier note's seal, and the twin's seals had raised the same counter.
 
+Who found it was not recorded.
+
 ## The choice
 
 **A counter for each copy** was weighed on paper only. Copies would never wait for each other. But a stamp names its

@@ -6,6 +6,7 @@ A writer signed its link before the servers chose its epoch. With two colluding
 vouchers they could hide the newest update from a reader, and later show it under
 a later epoch, as if it had been slow to arrive. Only the next link gave that away.
 An attack that does so got through the code at 64cd3a1 with no error.
+Who found it was not recorded.
 
 ## Options
 

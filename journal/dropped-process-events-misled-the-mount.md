@@ -3,6 +3,7 @@
 **How it showed.** Linux drops events while a mount is paused or short of CPU. The record of a process that ended then was kept for ever.
 A new process with its ID took over its ancestors, and so could be refused writes for a lock that was none of its business.
 And a process whose second thread called `exec` was taken for ended, so it lost its ancestors, and as an orphan was not fenced.
+A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The [genealogy](an-orphan-without-the-descriptor-is-not-fenced.md) ignored the kernel's word that events had been dropped, and took the end of a first thread for that of its process.
 

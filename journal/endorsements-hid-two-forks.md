@@ -10,6 +10,8 @@ She must then find the fork in his note, by [its endorsements](a-revoked-key-rai
 1. The thief resumed from before a true node was admitted, and admitted it under another number. Bob recovered. He knew its key, so he kept no new endorsement. Alice looked for its number, and found none.
 2. Bob had once been an administrator. The thief appointed him again, enrolled a device in his name, and had that admit a node. Alice takes no former administrator's word in his own note, and so never looked at the endorsement.
 
+A [reviewer of the fixes for forks](reviewing-forks.md) found these bugs.
+
 **The cause.** The writer of a note knew nodes by key, and the reader by number. And the reader looked at endorsements only once she had followed the admissions, although a true node's signature needs none.
 
 **The fix.** A head that fails under its number is tried under the key of each known node. Endorsements are judged whatever the admissions are.

@@ -2,6 +2,7 @@
 
 **How it showed.** Two nodes each had a bad bit in a part of the ledger that nothing read. The third asked each for a snapshot. Each met its bit, and set its whole ledger aside.
 A last node did the same after one read had failed with `EIO`. And the founder of a cluster that had grown exited over a damaged ledger, as if it were alone.
+Reviewers of disks and buckets and of the servers' storage found this bug at commit 17496af.
 
 **Cause.** A node gave up its ledger before it had another, took an I/O error for damage, and counted the nodes of the genesis, removed ones included.
 

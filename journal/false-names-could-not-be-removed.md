@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** A writer stored a file with a name's true tag and nonsense for the encrypted name. It opened by its path, but
 `diff` did not show it and `restore` left it. Entries with tags of no name could fill the root for good, and thousands of links
 with false names defeated `rm -r`.
+A reviewer of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** Every change addressed its entry by a name, and listings and diffs dropped an entry that had none.
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** Bob stored a symlink to `../.ssh`, and Alice fetched it. Her `put out/docs/id /x` or `put -r out/docs /x` then
 published her key. Her `get` wrote into `~/.ssh` whenever LOCAL did not spell the end of PATH, as with `out/docs/.` or `current/`.
 And if the link at the end of LOCAL led to a pipe or a device, `get` took it for a stream and wrote Bob's bytes there.
+A [reviewer of the fixes for commands](reviewing-commands.md) found this bug.
 
 **The cause.** [The first fix](get-followed-a-colleagues-symlink.md) guessed from the spelling of a path which links an earlier `get`
 had made. Nothing on a disk tells those from the user's own.

@@ -6,6 +6,7 @@
 
 A thief with an administrator's key announced a new key for a directory, and granted it to a writer and to no administrator. The writer saved a file under it.
 The thief's revocation passed over that key, so the file could be read only from the writer's home, and was lost with it.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 ## The cause
 

@@ -5,6 +5,7 @@
 ## A hard link made a colleague's file unwritable
 
 **How it showed.** A user linked a colleague's file, and moved the new name to where only he may write. A write takes the right to write at every name, so its owner could no longer save it, even after his revocation.
+Who first found these bugs was not recorded; a reviewer of the defences against hostile users reproduced them at commit 17496af.
 
 **The cause.** A link could not be made across rules, but could be moved across them.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** Bob made `/builds/latest` a symlink to `../.ssh`, and Alice's `get -r /builds/latest latest` fetched it. He
 then made it a directory, and the same command wrote `~/.ssh/authorized_keys`.
+A reviewer of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** Writes were confined to the folder that LOCAL leads to, but LOCAL itself was followed, though an earlier `get`
 could have made it.

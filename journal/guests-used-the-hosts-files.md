@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** A container shared a home that a `watch` held outside. Its `put result` saved the outside file of that path,
 and its `get` wrote outside, both with exit 0. The host's umask was used too. And `audit --follow` and `watch` exited 0 when their
 host stopped.
+A reviewer of the commands found these bugs at commit 17496af.
 
 **The cause.** The holder of a home runs other processes' commands, and was told only their working directory. It ended its guests
 as a signal does, which is their ordinary end.

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `restore --version` changed a file's other names too. `watch` printed nothing for a write through a name
 outside its path, if that name was removed before its next read.
+A reviewer of the commands found these bugs at commit 17496af.
 
 **The cause.** The first wrote over the entry without unlinking it. The second looked only for files that were still linked in the
 later state.

@@ -4,6 +4,7 @@
 
 **How it showed.** Once a directory had got or lost readers of its own, `log` left out every earlier version below it, and named no stretch.
 `diff` of a path below it missed removals, and `restore` left what had been added. A later reader was refused a listing of the past.
+Reviewers of the commands and of the defences against hostile users found these bugs at commit 17496af.
 
 **The cause.** Such a change gives every name below the directory another tag. `log` used today's tags throughout, and `diff` used one view's tags for both.
 

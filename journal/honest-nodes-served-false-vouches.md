@@ -3,6 +3,7 @@
 2027-01-05
 
 **How it showed.** One node sent the others vouches that nobody had signed. They served those, and a save through an honest node failed as tampering.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** A node checked the vouches of its own clients, and took those from other nodes on trust.
 

@@ -5,6 +5,7 @@
 ## After a rename
 
 **How it showed.** A file was once renamed to `/config`. From then on, `log /config/main` exited 4.
+Reviewers of the commands, of the defences against hostile users and of accidents with honest servers found these bugs at commit 17496af.
 
 **The cause.** A rename onto an ancestor can fill a path, so a client takes one in a stretch that the servers call empty for a lie. But a file on the way left no trace in
 the path's trail, so honest nodes made no step there.

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 A colleague who had put a node of her own into an invitation could raise an alarm at any later time. A revoked administrator could make a
 file that `forkguard evidence` called proof. And servers that forked could first raise an alarm that proves nothing, after which good evidence was thrown away.
+Reviewers of the defences against hostile servers found these bugs at commit 17496af.
 
 ## The cause
 

@@ -7,6 +7,7 @@
 One hostile node passed a `revoke` on without its grants. The honest nodes applied it, the command succeeded, and nobody could read
 any file again. A stolen administrator's key could do the same by announcing a key and granting it to nobody, or by sending nonsense
 in place of the stored grants. Every later `revoke` then failed.
+Reviewers of the defences against hostile servers and users found these bugs at commit 17496af.
 
 ## The cause
 

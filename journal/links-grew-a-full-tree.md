@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** By reading. No node was filled in this way.
+A reviewer of the defences against hostile users suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** Each update in a protected directory leaves a link in the tree for ever. The limit on the tree counted only updates that make an entry or set extended attributes,
 so a writer could go on with `chmod` when the tree was full.

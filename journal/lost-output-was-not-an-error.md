@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `check` and `recover --forget` exited 0 when their output could not be written, and the list of cut-off saves
 was then gone. The README's walk-through ended in an error.
+A reviewer of the commands found these bugs at commit 17496af.
 
 **The cause.** Both ignored the result of printing. The walk-through forked Alice too, so her save was also cut off, and she never
 repeated it.

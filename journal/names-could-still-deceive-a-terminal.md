@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** [The fuzzer](fuzzing-the-commands.md) had `ls` print a name with a right-to-left override, which reverses the rest of the line, and one with Unicode's line separator.
 The lone byte 0x9b went out too, which begins an order to a terminal that reads Latin-1. And a tab in a name gave a line of `watch` a false second path.
+The fuzzer of the commands found this bug.
 
 **The cause.** Only control characters in valid UTF-8 were escaped, and never a tab.
 

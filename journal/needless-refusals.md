@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** `put -r` saved nothing in a directory whose parent the user may not write. `rm` of over 4,096 paths failed.
 After a crash, an unrelated save of the next run could fail as not saved.
+A reviewer of the commands, and the cluster's recorder, found these bugs at commit 17496af.
 
 **The cause.** `put -r` set the top directory's own attributes in one update with the files. `ApplyInParts` split only what the
 servers called too large. And whatever was signed behind a void update was given up, even if that update was an earlier run's.

@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 A device on a fork would neither call nor answer anybody who had joined since. Two copies of one home would not swap notes with each other.
+Reviewers of the defences against hostile servers and of accidents with honest servers found these bugs at commit 17496af.
 
 ## The cause
 

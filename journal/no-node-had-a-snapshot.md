@@ -1,6 +1,7 @@
 # The log stalled because no node had a snapshot
 
 **How it showed.** Seeds 465769 and 467650 of [the simulation](simulating-the-log.md) made no progress. In both, a leader had compacted its log and then lost its Machine's state.
+The log's simulation found this bug.
 
 **Cause and fix.** In 465769 another node held the entries, but not the fact that they were committed, and waited for a snapshot that nobody had. An offer of a base
 that a node already holds now only commits it (`offerBase`). The node applies the entries, and then has the snapshot that the others need.

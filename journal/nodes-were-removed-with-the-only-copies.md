@@ -1,6 +1,7 @@
 # Nodes were removed with the only copies of some blocks
 
 **How it showed.** An operator stopped three nodes of seven and ran `node remove` for each. All three commands succeeded, and 9 files of 300 were gone.
+A reviewer of disks and buckets suspected this bug, and a [reviewer of the fixes for storage](reviewing-storage.md) reproduced it.
 
 **Cause.** `node remove` drained only a node that was up. One that was down it shut out at once, without asking where else its blocks were.
 

@@ -13,6 +13,8 @@ The servers hold a revoked administrator's key, and keep Bob from the revocation
 | The thief revoked Alice too, and a newcomer joined on each side. | Each refused the other's note. Both went on. |
 | The thief raised the generation, and vouched for a vector that covered Alice's. | Her note was stale to Bob, and his "unproven" to her. |
 
+A [reviewer of the fixes for forks](reviewing-forks.md) found these bugs.
+
 ## The cause
 
 A note showed a few amendments, but nothing tied those to a head that a node had signed. So a reader could not tell a thief's branch from a head that a restore had cut off, and had to guess.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: partly fixed.
 
 **How it showed.** A directory held 19 MB of entries. Reading one small entry of it at ten checkpoints left 176 MB in the node's memory. Any user can make such a directory, as large as the tree has room for, and any user can read it so.
+A reviewer of the defences against hostile users suspected this bug, and a [reviewer of earlier doubts](reviewing-doubts-about-commands.md) reproduced it.
 
 **The cause.** To prove anything in an old directory, a node reads all of it and hashes its trie. Each old state keeps the listings that it read last, of whatever size, and eight states are kept.
 

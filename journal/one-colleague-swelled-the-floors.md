@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 ## How it showed
 
 A colleague sent 600 notes, each in the name of another run of her home. All were kept until a server answered, and each rewrote the whole list in the journal.
+A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 ## The cause
 

@@ -1,6 +1,7 @@
 # One descriptor read parts of two versions
 
 **How it showed.** A program read half of a file, another machine rewrote it, and the program read the other half from the new version.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** Another program on the mount had seen the file grow, so that its node counted as a log and followed every change. The new descriptor shared that node.
 

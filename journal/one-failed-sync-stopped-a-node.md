@@ -1,6 +1,7 @@
 # One failed sync of a pack stopped a node for good
 
 **How it showed.** After one error from `fdatasync`, every later checkpoint failed, though the disk was well. Some 400,000 changes later the node stopped applying, and still said that it was ready.
+Reviewers of the servers' storage and of the log found this bug at commit 17496af.
 
 **Cause.** A pack rightly believes no sync after one that failed, since Linux may have dropped the data. But each checkpoint asked that pack again, and nothing wrote its blocks elsewhere.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** [The fuzzer](fuzzing-the-commands.md) stored a file with a wrong key or an impossible size. `get -r` of its directory stopped there with exit 1, and fetched few of the honest files.
+The fuzzer of the commands found this bug.
 
 **The cause.** Only [an impossible symlink](one-impossible-symlink-ended-a-fetch.md) was skipped.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** [The fuzzer](fuzzing-the-commands.md) stored a symlink with an empty target. No state that held it could be restored: the honest files beside it did not come back either.
+The fuzzer of the commands found this bug.
 
 **The cause.** A client refuses to save such a symlink, and with it the whole update. Extended attributes a few bytes longer than a client allows would do the same.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** A colleague stored a symlink whose target was empty or held NUL. `get -r` of any tree around it stopped there.
+A reviewer of the defences against hostile users found this bug.
 
 **The cause.** The kernel's refusal counted as a failure of the local disk.
 

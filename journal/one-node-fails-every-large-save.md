@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** One hostile node of three answered that the cluster held every block, or took blocks and dropped them. The honest nodes made the update void.
 It was reported as "not saved", so nothing was lost. Each new try ended the same way.
+A reviewer of the defences against hostile servers suspected this bug, and a [reviewer of the fixes for forks](reviewing-forks.md) reproduced it.
 
 **The cause.** Each block is asked for, and sent, at the first node in its own order, and the client took that node's word. So a large file met the hostile node each time, with the same blocks.
 

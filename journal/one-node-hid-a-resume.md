@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: current.
 
 **How it showed.** After an administrator had resumed, `recover` exited with 4 and said that nobody had. One of three nodes had sent too few amendments.
+A reviewer of the defences against hostile servers suspected this bug, and a [reviewer of the fixes for forks](reviewing-forks.md) reproduced it.
 
 **The cause.** `Resumption` took the first node's list for the last word.
 

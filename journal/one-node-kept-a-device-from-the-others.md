@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 One hostile node held a session for ever, with padding or a few true epochs, or voided every update of a device that never left it. One that said
 "expired" failed an audit as tampering. A live file that the servers had destroyed was called expired.
+Reviewers of the defences against hostile servers found these bugs at commit 17496af.
 
 ## The cause
 

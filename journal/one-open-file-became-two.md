@@ -3,6 +3,7 @@
 **How it showed.** Two descriptors on one mount wrote different bytes of a file, both were closed with success, and the second `close` erased
 the first one's bytes. It took one of: a rename by another machine between the opens, a `stat` that raced with a rename and then an eviction from
 the kernel's cache, a directory renamed under `--stale`, or a save that had failed once. Also, a lock through one descriptor left another on an old version.
+Reviewers of the mount found this bug at commit 17496af.
 
 **Cause.** A lookup found an open file by its name, and by its ID only if it had hard links. Whatever took the name from the node made the next
 `open` start a second one, which knew nothing of the first.

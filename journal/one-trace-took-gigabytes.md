@@ -4,6 +4,7 @@
 
 **How it showed.** A user buried a file's other names 200 deep, and removed one name. Each trace through that epoch then took over a gigabyte of a node's memory,
 and `log` failed for good for every path that the epoch had changed.
+A reviewer of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** Apply cuts such a removal short. A trace made it in full, with no meter, and so arrived at another tree.
 

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 
 The servers and two users who may not write in a protected directory had a reader shown their own key there, in three ways. In one of them a
 writer's mount saved it under her signature. A trie of empty branches also made a listing panic.
+A reviewer of the defences against hostile servers found these bugs at commit 17496af.
 
 ## The cause
 

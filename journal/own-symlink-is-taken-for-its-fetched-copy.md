@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: fixed for links that the device has saved itself.
 
 **How it showed.** Alice saved a folder with her symlink `latest`, and fetched it to another place. `put own/latest/f /f` was then refused. Nothing was lost.
+A [reviewer of the fixes for commands](reviewing-doubts-about-commands.md) found this bug.
 
 **The cause.** [The record of fetched symlinks](fetched-symlinks-were-still-followed.md) knows each by its target and its time, and a round trip keeps both.
 It cannot go by a fetched link's inode, since one that was moved to another disk would then be followed.

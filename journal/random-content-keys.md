@@ -8,6 +8,7 @@ A block's key was an HMAC of its plaintext under the zone's secret. A device tha
 encrypted with the secret of the directory above. Its update was made again under the right keys, but the block stayed, so any user could
 encrypt guesses and compare hashes. An exploit found a four-digit PIN that way. Also, keys and names were encrypted with our own
 CTR code and a hash as the nonce, which had already gone wrong once, for copies. This replaces those parts of [names-and-keys](names-and-keys.md).
+[The same review](outdated-keys.md) that found updates under outdated keys found this bug.
 
 ## The wrap
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Two machines held different ranges of one file. One's `posix_fallocate` cut off the other's range. And a
 program that changed a header and appended a record overwrote the record that another machine had appended.
+A reviewer of the mount found these bugs at commit 17496af.
 
 **Cause.** A draft under a lock is merged with the newest version. `fallocate` was recorded as a truncation, which the merge repeated
 on the longer file. And the merge moves all of a draft's bytes to the end of the file, or none.

@@ -1,6 +1,7 @@
 # A node said that it was ready while it was far behind
 
 **How it showed.** A wiped node replayed the log for a minute while users went on saving. It then said "ready" with 7,900 entries still to apply, so an operator would have stopped the next node too soon.
+A tester found this bug in the node's metrics, during [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **Cause.** A node counted as caught up at its fence, an entry from the time of its start.
 

@@ -1,6 +1,7 @@
 # A node was ready with none of its blocks
 
 **How it showed.** The disks of three nodes were replaced one at a time, each after the one before had passed `/readyz`. Every file was lost.
+Reviewers of the servers' storage and of the log found this bug at commit 17496af.
 
 **Cause.** Readiness looked only at the log. A wiped node had the ledger within a second, and its blocks only minutes or hours later. Nothing showed that.
 

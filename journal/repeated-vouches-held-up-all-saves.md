@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** In an attack on [the check of relayed vouches](honest-nodes-served-false-vouches.md). One node of three sent the others three users' true vouches
 again and again, and said that those users would go on vouching. A lone writer at an honest node then saved nothing.
+A [reviewer of earlier doubts](reviewing-doubts-about-commands.md) found this bug.
 
 **The cause.** The signature covers the vouch, and not the lease that travels with it. A node took each arrival for a sign of life. So it
 saw enough vouchers at work, all of them behind, and held new updates back until they would catch up.

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** A private directory was emptied and its rule removed. A former reader then restored the tree above it, and
 everybody could read the old secrets.
+A reviewer of the commands found this bug at commit 17496af.
 
 **The cause.** `restore` wrapped each file's key for whichever zone its path is in now, and never compared that with the zone that
 it had been in.

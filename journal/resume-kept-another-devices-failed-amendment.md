@@ -3,6 +3,7 @@
 2027-01-05
 
 **How it showed.** An administrator's laptop was told that a promotion was not saved. Hostile servers applied it on a branch. Another administrator's device resumed that branch, and the promotion stood.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 **The cause.** `resume` recognised only a failed amendment of its own device. Another's looked like one that was made on the branch on purpose, which must be kept.
 

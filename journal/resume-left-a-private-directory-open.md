@@ -4,6 +4,7 @@
 
 **How it showed.** A restore cut off the rule of a private directory, and a user put a file there before the administrator resumed. `resume` exited 0.
 A colleague then saved a secret in that directory, and everybody could read it. A protected directory lost its protection in the same way.
+Who first found this bug was not recorded; a reviewer of the client reproduced it at commit 17496af.
 
 **The cause.** Only an empty directory can get readers or protection. `resume` set just the writers again, and refused only if a revoked administrator had been at work.
 

@@ -1,6 +1,7 @@
 # Rounds of collection waited for a checkpoint by chance
 
 **How it showed.** `TestNodesThatRestartOftenFreeBlocks` took 52 to 83 of its 180 seconds, where its periods need about 20.
+That test found this bug; who ran it was not recorded.
 
 **Cause.** Each round waited for the node's next checkpoint, which comes at random within three seconds. So a restart often caught some nodes after their sweep, and one before it.
 That one then repaired the others' garbage, which counted as used again, and the wait began anew.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: fixed.
 
 **How it showed.** Dave's `rm -r p/d` and `mv p q` were cut off. The first run left the removal and made the rename. A second run said that everything was saved again, though `q/d` was still there.
+A [reviewer of the fixes for commands](reviewing-commands.md) found this bug.
 
 **The cause.** A removal counted as done if its path was vacant.
 

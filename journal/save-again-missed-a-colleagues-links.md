@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: fixed.
 
 **How it showed.** On a history that was then cut off, Alice linked `f` to `g`. Dave wrote `f` and removed it. After `recover --save-again` his text was only in the log of `f`, and nothing said so.
 Or she removed the link `f` of `keep`, and his write of a new `f` then replaced `keep` as well. A file that she had renamed between two of his saves was lost in the same way.
+A [reviewer of the fixes for commands and keys](reviewing-doubts-about-commands.md) found this bug.
 
 **The cause.** He worked out a file's names from the last shared head and his own record, as if nobody else had changed any.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Status: fixed.
 
 **How it showed.** Dave's save in a private directory was cut off. On the chosen history the directory was empty, and Alice removed its rule. Dave then saved again, with no error, and Carol read the file.
+A [reviewer of the fixes for commands and keys](reviewing-doubts-about-commands.md) found this bug.
 
 **The cause.** It looked for the rule in the policy that the device last knew. Its next read brought the new policy, and the update was made under that.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** In the `recovery` profile of the [cluster's recorder](../internal/lab/promises/README.md), a device ran `recover` after one restore, and `recover --save-again` after
 a second. Nobody else worked. It said that files had "been changed since" which had not, and saved its versions as `NAME.cut-off`. Nothing was lost.
+The cluster's recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
 
 **The cause.** `inherited` in `client/ancestry.go` knew only the device's last history. It took no version for older than a change that was cut off in an earlier generation.
 

@@ -8,6 +8,8 @@ Date: 2027-01-05. Status: fixed.
 - He writes `f` and then makes it a symlink, and a colleague has since changed either name. The symlink replaced the only copy of what he had written.
 - He removes `f`, which his record lacks, and then writes `f` and `keep`. Both writes went to both names. So they did if a colleague had removed `f` on the history that was cut off.
 
+A [test with random histories](reviewing-commands.md#random-histories) found this bug.
+
 The reverse happened too. If his `ln keep g` was left, his write of `g` reached no other name, and a second run then repeated his removal of `g`.
 
 **The cause.** It tracked which names were links only through the renames and removals in its list. But a symlink that replaces a file, or the reverse, is a new file too, and the list may lack a removal.

@@ -11,6 +11,8 @@ history that was made by hand. Each text was then only in the log. There were fo
    The recorder found the same with a link that the device had made, under a name that a colleague had taken.
 4. The device renamed one name of a file onto another, which changes nothing. A colleague had removed the second, so the repeated rename did take the first name away.
 
+A [reviewer who attacked `--save-again`](reviewing-forks.md#attacking---save-again) found these bugs, and the cluster's recorder met one of them too.
+
 **The cause.** A write went through whatever links it met, unless a list of special cases forbade that.
 
 **The fix.** Two rules replace those cases.

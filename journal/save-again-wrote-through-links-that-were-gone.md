@@ -8,6 +8,8 @@ name from it. Its text lived on under the other. After `recover --save-again` th
 1. The name was replaced by a rename, and a colleague has since saved the rename's source. The command exits with 0.
 2. The name was removed and then saved anew, and the removal is left, as it is after a gap or after another change that was left. The command exits with 1, for what it left.
 
+The cluster's recorder found this bug, in [a check of the promises](checking-the-promises-after-the-fixes.md).
+
 **The cause,** from the record and the code. In the first, `copyInstead` in `client/repeat.go` repeats the rename as a write. In the second, the write meets the old
 file where the device had a new one. A write goes to all of a file's names.
 

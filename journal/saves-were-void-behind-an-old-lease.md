@@ -1,6 +1,7 @@
 # After a power cut, honest saves failed as void
 
 **How it showed.** Forty nodes lost power for two seconds under the peak, and nine updates then failed as not saved. Nothing was lost, but no fault excused those errors.
+A run on forty machines found this bug, during [the refused work](the-refused-work.md).
 
 **The cause.** A node stamps each update with how much of the history it has had for a lease's term, and an update that would break a younger lease was made void.
 During the backlog an update took seconds to be ordered, so its stamp was stale by then. The device made such an update again, but only twice,

@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** After `recover --save-again` was interrupted, every later run called the first one's work somebody else's, and
 left all renames and removals. And a repeated `mv /www /www.old` took along a file that a colleague had saved since, without a
 word.
+A reviewer of the commands found these bugs at commit 17496af.
 
 **The cause.** What a run knew of its own versions was only in memory. A directory was judged by its version, which does not cover
 what is in it.

@@ -6,6 +6,7 @@ Date: 2027-01-05. Status: current.
 after the other; (2) repeated the removal of a "copy, then delete" whose copy had timed out or had left the record; (3) deleted
 what was written through a hard link; or (4) replaced a colleague's files that only a newer backup held. (5) A second recovery
 also no longer warned that the record was short.
+Reviewers of the commands and of the client found these bugs at commit 17496af.
 
 **The cause.** (1) Older saves were listed after newer ones. (2, 5) The record did not know where it had gaps, and rewriting it
 erased the only sign of an overflow. (3) The copy beside a linked file counted as an ordinary version of that one name. (4) The

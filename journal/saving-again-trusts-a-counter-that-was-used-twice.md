@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** Carol has a copy of her home on each side of a fork. One copy saves `f` on the side that is later chosen. The other uses
 the same counters on Dave's side, where he then saves `f` too. His `recover --save-again` replaced her version without keeping a copy
 or saying so.
+A reviewer of the commands suspected this bug, and a [reviewer of the fixes for commands](reviewing-commands.md) reproduced it.
 
 **The cause.** A version counted as seen if the device's last vector counted it, and a vector holds only numbers.
 

@@ -8,6 +8,7 @@
 broke that. An editor's save (`mv f f~`, write `f`, `rm f~`) moved a colleague's newer `f` away and deleted it, because only a
 rename's target was looked at. And a version that was saved again got today's time, so it beat a newer one whose owner
 recovered later. A third case needs no script: on the other side of a fork, a version can be older and still never seen.
+Who found it was not recorded.
 
 ## What may be replaced
 

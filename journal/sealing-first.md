@@ -7,6 +7,7 @@
 Two people on different sides of a fork should learn of it from one exchange of notes. That takes a seal from each,
 and seals followed within two seconds. A script showed the gap: the servers forked Bob and kept back his seal, his `cat`
 printed a stale file and exited with 0, and with the servers silent both notes gave "unproven".
+Who found it was not recorded.
 
 ## Options
 

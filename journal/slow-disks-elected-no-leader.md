@@ -1,6 +1,7 @@
 # On slow disks no leader was elected, and an orderly restart stopped the cluster
 
 **How it showed.** With syncs of 0.8 s, no election ever ended. With syncs of half a second and one of three nodes down, a leader that was stopped in good order left no successor, and so could say no farewell.
+A reviewer of the log found these bugs at commit 17496af.
 
 **Cause.** A vote waits for a sync, and a candidate always gave up after 350 to 700 ms. A leader that stops waited 350 ms for its successor. It also made a new entry whenever Raft gave up a hand-over, so the successor never caught up.
 

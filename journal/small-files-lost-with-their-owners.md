@@ -3,6 +3,7 @@
 **How it showed.** Three nodes of eight were cut off, or full, while people saved small files. When they came back, one file in 56
 was gone for good. The same happened when three nodes were added at once, and to every small file that a draining node took
 before its successor had started. No disk had failed.
+Reviewers of the servers' storage and of disks and buckets found this bug at commit 17496af.
 
 **Cause.** A small block travels in the Raft log. Only its three owners wrote it, or a stand-in for an owner that was known to be down.
 The other nodes took "not known to be down" for "has kept it", and cut their logs. Owners that later caught up by a snapshot never saw the block.

@@ -2,6 +2,7 @@
 
 **How it showed.** A machine with an open connection was paused, and another connected and committed. When the first one
 disconnected last, those commits were gone.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** The second machine breaks only the lock on the index, `NAME-shm`, since the shared locks on the database do not conflict.
 SQLite closes the index, which ended the fence, and then removes `NAME-wal`, believing its own old index.

@@ -11,5 +11,7 @@ These three cases need honest servers only, and no stolen key. Each team has add
 | In such a team, a second restore loses only a change of settings. An ordinary colleague shows that change as her note's resumption, since all settings name their generation. | `TestALostSettingLetsNoColleagueRaiseAnAlarmInATeamWithALongLineage` |
 | A restore loses Bob's dismissal. He is appointed again, by an amendment whose number is no higher, and adds a node. An honest note from the lost history reaches a home with no endorsement of that node. | `TestAStaleNoteRaisesNoAlarmInAnOldHomeAfterALostDismissal` |
 
+A [reviewer of the fixes for forks](reviewing-forks.md) found these bugs.
+
 No fix was tried. In the first and third case, the reader sees what it would see on a thief's branch, so to excuse the note would hide a fork.
 The second needs proof that an amendment began its generation. The head that it names is not enough, since a thief can resume from the same head.

@@ -2,6 +2,7 @@
 
 **How it showed.** Three of five voters were lost, and a learner held saves that the other two lacked. If the learner answered, the voters that were started with `--lost` waited for good.
 If it did not, they went on without those saves, though it had not been named as lost.
+A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 
 **Cause.** They waited only for voters, and asked for missing entries only after a survey, which cannot end without a quorum.
 

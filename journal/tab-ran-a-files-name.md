@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** Bob saved two files with a command in backquotes in their names. Alice pressed Tab twice in bash, and it ran.
 In fish a name that was already on the line ran too, however well it was quoted. Names also reached the terminal raw in errors,
 where one could forge an alarm.
+A reviewer of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** Cobra's scripts evaluate the line that has been typed so far. Bash puts the common start of several matches on that
 line unquoted, and fish removes the quotes first. Only listings escaped control characters.

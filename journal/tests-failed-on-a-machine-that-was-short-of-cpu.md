@@ -1,6 +1,7 @@
 # Tests of the client and of garbage collection failed on a machine that was short of CPU
 
 **How it showed.** Under `go test -race -short ./...`, on a virtual machine whose host was busy, ten tests of `client` ran into their deadlines, and a few others failed in their own ways.
+Those tests found these bugs; who ran them was not recorded.
 
 **Cause of the deadlines.** Most of those tests need under 15 seconds of CPU, and no client or node was stuck. The race detector maps its shadow memory anew for every large allocation.
 Each page of it then costs a fault and a TLB shootdown, which waits for every virtual CPU that runs the process, even one that the host has taken away.

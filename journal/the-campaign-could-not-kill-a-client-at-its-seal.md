@@ -1,6 +1,7 @@
 # The campaign could no longer kill a client at its seal
 
 **How it showed.** The whole campaign failed at 871394b with `client-killed-sealing never struck`: 8 tries, and no kill. After such a failure it skips its attacks too.
+The fault campaign found this bug.
 
 **The cause.** The test was out of date. Its victim set a trap on its socket and closed the client, which used to send a seal then.
 Every operation is now sealed before it returns, so there was nothing left to send.

@@ -3,6 +3,7 @@
 **How it showed.** One of 1,000 attacks, a `protected-reannounce` with 16 colluding users, failed at 9c6ed43 with `forks merged`.
 A device listed the protected folder, and was denied its last update. It then read the open folder, and saw a later update by the same writer.
 Its next read in the protected folder raised the alarm, and the notes said "forked".
+The fault campaign found this bug.
 
 **The cause.** Both answers fit the one false state that this attack makes: the true tree, less the last protected update. Two vouchers can make a device
 accept that, as [the threat model](../docs/threat-model.md) says. The checker knew this case only if the open folder had been read first. In the other order it saw two branches.

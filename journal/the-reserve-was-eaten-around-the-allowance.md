@@ -2,6 +2,7 @@
 
 **How it showed.** On a full cluster, one user made an epoch with each of four kinds of call, at no charge: seeking a block, asking for grants, asking for a range beyond the head, and naming a head
 beyond the node's. A thousand took a second. And a user who kept within the allowance, but never stopped, used up the reserve in the end, and with it everybody's reads.
+A [reviewer of the fixes for storage](reviewing-storage.md) found these bugs.
 
 **Cause.** A node catches up with the log by ordering a ticket, and only the tickets of reads were charged. And the allowance went by what was left, whoever had taken the rest.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** With two of three disks down to their reserve, small saves went on through the third node until the two had no byte left. With all disks full, one user,
 even one who could write nowhere, did the same with changes of attributes. Then reads and `revoke` stopped too.
+Reviewers of the servers' storage and of the defences against hostile users found this bug at commit 17496af.
 
 **Cause.** Only a node that was itself full refused saves. And it refused only updates that create something, and even put those into the log whole, marked as void.
 Nothing limited what the others took.

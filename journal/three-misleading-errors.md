@@ -5,6 +5,7 @@ Date: 2027-01-05. Status: current.
 **How it showed.** (1) An administrator who revoked her own device was told that its next command would settle the update. (2) A damaged
 journal was not `client.ErrBrokenHome`. (3) After a cut-off `rm -r D; put -r x D`, `--save-again` advised removing `D` by hand, though it
 went on to save the new files there.
+A reviewer of the defences against hostile users found the first, and a reviewer of the commands the other two.
 
 **The cause.** (1) A revoked device can have nothing sealed, so it never learns the outcome. (2) The device's error had no kind.
 

@@ -1,6 +1,7 @@
 # Timeouts ended work that was advancing
 
 **How it showed.** `put` of a large file on a slow uplink said that the servers did not answer. So did `recover` on a device that accepts no vouches, at every attempt.
+A reviewer of the commands found these bugs at commit 17496af.
 
 **The cause.** `put` counted only the reading of its input as progress, and reads 32 MB ahead. A replay counted as none.
 Behind those were two limits of 30 s: on a call for a block, and on the arrival of a request at a node. The largest block takes 34 s at 1 Mbit/s.

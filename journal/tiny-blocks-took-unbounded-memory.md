@@ -1,6 +1,7 @@
 # Tiny blocks took a node's memory without limit
 
 **How it showed.** A user who could write nowhere uploaded six million blocks of four bytes in 25 seconds. The node then held 144 MB more, also after a restart, and reported no trouble.
+A reviewer of the defences against hostile users found this bug at commit 17496af, and a reviewer of the fix found another case.
 
 **Cause.** The index of a node's blocks is in memory, at about 24 bytes a block, and no limit counted it. So tiny blocks used up the memory long before the disk.
 

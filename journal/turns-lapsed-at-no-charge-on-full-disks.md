@@ -2,6 +2,7 @@
 
 **How it showed.** A writer of a protected directory asked for the longest turn on a full disk, and did nothing with it. That cost her a few hundred bytes of her allowance.
 The node then made up to 4,096 epochs so that the turn would lapse, and she could go on at once.
+A [reviewer of the fixes for storage](reviewing-storage.md) suspected this bug, and a [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) reproduced it.
 
 **The cause.** Those epochs are the node's own, and were charged to nobody.
 

@@ -4,6 +4,7 @@
 
 **How it showed.** A writer 100 ms away never got a turn while a near one saved twenty times a second. Among 200 writers, one save waited for 1,185 others.
 A hostile writer who kept asking for the longest turn shut out everybody else, and with 16 such directories made his own `revoke` time out.
+Reviewers of accidents with honest servers and of the defences against hostile users found this bug at commit 17496af.
 
 **The cause.** The turn went to whoever asked first with the chain's next length, and losing earned nothing. An amendment read each protected directory
 in turn, and waited out the open turn in each.

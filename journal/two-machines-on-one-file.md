@@ -3,6 +3,7 @@
 2027-01-05. Four short scripts showed the problem. Of 200 lines appended from two mounts, half were lost. `flock` succeeded on
 both machines. With `--stale --writeback` a `git push` was acknowledged and lost, and a race of two `mkdir`s dropped an unrelated
 file. Each is now a test. Except where a test is named, the other options below were weighed on paper only.
+Who found it was not recorded.
 
 ## Appends
 

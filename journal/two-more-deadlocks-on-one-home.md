@@ -4,6 +4,7 @@ Date: 2027-01-05. Status: current.
 
 **How it showed.** (1) In `forkguard cat LIST | while read f; do forkguard ...; done`, everything hung for ever if the `cat` had become the
 guest of an unrelated command that then finished. (2) So did `put -r ... 2>&1 | while read ...`, once it had said more than a pipe holds.
+A [reviewer of the fixes for commands](reviewing-commands.md) found these bugs.
 
 **The cause.** (1) A host that was done took no more guests, and kept the home until the present ones had ended. Its guest waited for the
 reader, whose command waited for the home. (2) A command that takes no guests wrote its messages while it held the home.

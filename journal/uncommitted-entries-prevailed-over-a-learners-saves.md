@@ -2,6 +2,7 @@
 
 **How it showed.** A leader was cut off, and made entries that nobody else got. The others elected a new leader, saved, and were lost. A learner had those saves, and had restarted.
 Started with `--lost`, the old leader counted its own entries as committed in their place. The learner then stopped, with the only copy of the saves.
+A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 
 **Cause.** A learner wrote no entries to disk, so after a restart nothing showed that its ledger was from a later term. The survivor's log reached as far, and seemed to hold it all.
 

@@ -5,6 +5,7 @@
 ## How it showed
 
 A thief enrolled a device with a stolen administrator's key. `revoke` shut out the stolen key, granted the new keys to that device, and succeeded.
+A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 
 ## The cause
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Two programs on one mount appended to a log, every `fsync` succeeded, and a third of the lines were missing.
 And `O_EXCL` on the mount and `put --exclusive` on the same home both got one name.
+Reviewers of the mount found this bug at commit 17496af.
 
 **Cause.** A deferred change is checked under a lease, which keeps out other devices only. Another change of the same device could
 come between the check and the queue, be on its way to the servers during the check, or overtake the queue.

@@ -2,6 +2,7 @@
 
 **How it showed.** On an uplink of 16 Mbit/s, one save by a colleague made most of a copy fail. And a paused mount lost its queued
 work to a machine that only read.
+A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** The queue held up to 8 MB whatever the link, which took longer to send than a recalled lease lasts. And a reader's client
 asks for shared leases by itself, which broke an exclusive lease that had run out.

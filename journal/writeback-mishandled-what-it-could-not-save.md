@@ -9,6 +9,8 @@
 | The writer's `fsync` succeeded after another program's had failed. | One report served everybody. | A loss is recorded by process and by path (`internal/mount/loss.go`). |
 | `fsync` failed for appends that were saved. | A file kept the error of an old change. | That is reported once. |
 
+Reviewers of the mount found these bugs at commit 17496af.
+
 **Tests.** The scenarios `writeback-drops-files-on-full-home`, `sigterm-leaves-closed-files-unsaved`, `writeback-copy-then-delete-deletes`,
 `writeback-link-publishes-empty-file`, `writeback-fsync-succeeds-after-loss` and `writeback-fsync-fails-for-saved-append`.
 The first used to make room only once its writers had ended. A `close` whose update is signed now waits for room, so it also does so after 15 s.

@@ -8,4 +8,6 @@
 | `nohup forkguard mount` ended at SIGHUP | the command handled a signal that it was told to ignore | an ignored SIGHUP stays ignored | `nohup-mount-ends-at-logout` |
 | a shell's append to a linked file succeeded, though a rule forbade it at another name | `open` checked one name | `open` has a change rehearsed, which reaches all the names | `forbidden-write-to-linked-file-opens` |
 
+Reviewers of the mount and of the client found these bugs at commit 17496af.
+
 **Cost.** Opening a linked file for writing takes one more read, if any rule keeps the user from writing somewhere.

@@ -6,6 +6,7 @@
 their word. One `ls` by an administrator whose clock was 31 days slow signed a seal that looked a month old, and a
 minute later the nodes had deleted all history. So did two such users, or one node whose clock was 31 days fast. Every
 other client then refused the horizon, and called honest servers tampering. Each was reproduced with a build whose clock is off.
+Who found it was not recorded.
 
 **What was weighed, on paper.**
 
