@@ -25,5 +25,13 @@ Otherwise it keeps its data, names the other node, and waits for the operator to
 A survivor whose ledger had been set aside as damaged took one of another history, in place of salvaging its own. It now compares heads with the one that it has set aside (`setAsideContradicts`).
 `TestASurvivorJudgesALedgerByTheOneThatItHasSetAside` shows it.
 
-**Still open.** If its ledger is gone or its hashes cannot be read, and its log has lost its start, it has no head to compare, and takes any ledger. The log's entries name no head, and both histories use the same indexes and terms.
-Refusing all ledgers would leave it unable to go on from the right one, which is the usual case. `TestASurvivorWithNoStateTakesNoneFromAnotherHistory` is marked as expected to fail.
+If its ledger was gone or its hashes could not be read, and its log had lost its start, it had no head to compare, and still took any ledger. The log's entries name no head, and both histories use the same indexes and terms.
+A ledger from before the start of its log is no better, as the histories may have parted since.
+
+**Fix.** Such a node now takes no ledger, and does not take the vote from the lost nodes, since as a leader it would take any. It changes nothing, and says what to do.
+The operator names as lost the nodes that may have another history, and adds `--trust-disk`.
+
+**Tests.** `TestASurvivorWithNoStateTakesNoneFromAnotherHistory` was marked as open. It now also tries a history that ends within the survivor's log, and checks the message.
+`TestASurvivorWithNoStateGoesOnFromALearnersOnTheOperatorsWord` shows the way on.
+
+**Cost.** In the usual case, where there is only one history, that survivor needs one more flag. With the flag it takes any ledger, as before.

@@ -271,7 +271,13 @@ func TestASurvivorJudgesALedgerByTheOneThatItHasSetAside(t *testing.T) {
 	n.stop() // so that no salvage begins
 	n.config.Listener.Close()
 	n.running.Wait()
+	if r.setAsideHasHead() {
+		t.Error("it has a head to compare before it has set a ledger aside")
+	}
 	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
+	if !r.setAsideHasHead() {
+		t.Error("it has no head to compare")
+	}
 	if err := r.extend(foreign, r.digest()); !errors.Is(err, order.ErrOtherHistory) {
 		t.Fatalf("a ledger of another history: %v", err)
 	}

@@ -14,6 +14,9 @@ import (
 // ErrOtherHistory is how Config.Extend refuses a snapshot.
 var ErrOtherHistory = errors.New("the snapshot is from another history")
 
+var errNothingToCompare = errors.New("this node has lost its ledger, and may be unable to tell whether another's is from a history that was given up; " +
+	"if it does not go on, name with --lost every node that may have such a history, start the rest, and add --trust-disk here")
+
 // writeOffLost takes the vote from the nodes in Config.Lost, if no quorum is left that
 // could commit that. One survivor does it for all: it counts its whole log as committed,
 // and adds the changes in a term that no node has used.
@@ -27,6 +30,10 @@ func (l *Log) writeOffLost(t tally) {
 	}
 	if silent := l.silentSurvivors(t); len(silent) > 0 {
 		l.rejoin.waiting = fmt.Sprintf("not voting yet: nodes %v do not answer, and may hold updates that the remaining voters lack; start them, or name them with --lost too", silent)
+		return
+	}
+	if l.lacksState() { // once it led, it would take any snapshot
+		l.rejoin.waiting = "not voting yet: " + errNothingToCompare.Error()
 		return
 	}
 	if t.applied > l.entries.last().index || l.contradicted(t) {
@@ -65,6 +72,15 @@ func (l *Log) takeFurthestState(t tally) {
 			return
 		}
 	}
+}
+
+// lacksState reports whether the Machine has no state from which the log goes on.
+// Any that it has is from before the log's start, and so may be part of several histories.
+func (l *Log) lacksState() bool { return l.machine.applied < l.entries.base.index }
+
+// mayReplaceLostState reports whether a node that lacks its state may ask Config.Extend for another.
+func (l *Log) mayReplaceLostState() bool {
+	return l.cfg.TrustDisk || l.cfg.KnowsLostState != nil && l.cfg.KnowsLostState()
 }
 
 // mustApplyFirst reports whether a snapshot must wait for the node's own committed entries.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -310,31 +309,53 @@ func (n *simNode) hasEntryOf(term uint64) bool {
 	return n.process != nil && n.process.log.entries.last().term >= term
 }
 
+// outgrowLog saves until n's log has lost its start.
+func (s *simulation) outgrowLog(n *simNode) {
+	for !s.over && n.process.log.entries.base.index == 0 {
+		s.mustSave(n)
+	}
+	s.sleep(time.Second)
+}
+
 // As TestASurvivorTakesNoStateFromAnotherHistory, but the survivor has only the end of its log.
+// The other history ends beyond that log, or within it.
 func TestASurvivorWithNoStateTakesNoneFromAnotherHistory(t *testing.T) {
-	openbug.Expect(t)
-	for seed := range uint64(3) {
-		taken := false
-		simulateScript(seed, func(s *simulation) {
+	for _, beyond := range []uint64{100, 0} {
+		simulateSeeds(t, 3, func(s *simulation) {
 			s.config.Keep = 500
 			survivor, lost, learner := s.beginWithALearner()
 			s.kill(learner)
-			for !s.over && survivor.process.log.entries.base.index == 0 {
-				s.mustSave(survivor)
-			}
-			s.sleep(time.Second)
+			s.outgrowLog(survivor)
 			s.cutPower(s.nodes...)
-			foreign := simState{Index: s.tip.Index + 100, Chain: 1}
+			survivor.disk.state = simState{}
+			foreign := simState{Index: s.tip.Index + beyond, Chain: 1}
 			s.forks = map[simState]simState{foreign: {}}
 			learner.disk.state = foreign
-			survivor.disk.state = simState{}
 			s.loseForGood(lost...)
-			s.until(simPatience, func() bool { return survivor.disk.state == foreign })
-			taken = survivor.disk.state == foreign
+			if s.until(simPatience, func() bool { return survivor.disk.state == foreign }) {
+				s.fail("two orders", "the survivor has taken the other history")
+			}
+			if trouble := survivor.status().Trouble; !strings.Contains(trouble, "--trust-disk") {
+				s.fail("no progress", "node %v says %q", survivor, trouble)
+			}
 			s.over = true
 		})
-		if taken {
-			openbug.Shown(t, "seed %d: the survivor has taken the other history", seed)
-		}
 	}
+}
+
+func TestASurvivorWithNoStateGoesOnFromALearnersOnTheOperatorsWord(t *testing.T) {
+	simulateSeeds(t, 20, func(s *simulation) {
+		s.config.Keep = 500
+		survivor, lost, learner := s.beginWithALearner()
+		s.outgrowLog(survivor)
+		s.awaitDurable(learner)
+		s.cutPower(s.nodes...)
+		survivor.disk.state = simState{}
+		s.loseForGood(lost...)
+		s.sleep(20 * time.Second)
+		s.config.TrustDisk = true
+		s.restart(survivor)
+		s.demandProgress(s.up())
+		s.over = true
+	})
 }

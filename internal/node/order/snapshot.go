@@ -73,12 +73,16 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	l.mu.Lock()
 	mustExtend := l.cfg.Extend != nil && l.outlivesLost() && !l.leader.known
 	refused := mustExtend && p.foreign
+	lacksState := l.lacksState()
 	if mustExtend { // an older state of this node's own history would look foreign
 		need = max(need, l.machine.applied)
 	}
 	l.mu.Unlock()
 	if refused {
 		return ErrOtherHistory
+	}
+	if mustExtend && lacksState && !l.mayReplaceLostState() {
+		return errNothingToCompare
 	}
 	conn, err := l.dial(p, serviceSnapshot)
 	if err != nil {
