@@ -15,7 +15,7 @@ Somebody who wrote none of the fixes went through what earlier readers had suspe
 | A `found` that cannot write the genesis cannot be repeated | real, [fixed](a-failed-found-could-not-be-repeated.md) |
 | A shortened retention turns a fast clock into tampering | real, [fixed](a-shortened-retention-turned-a-fast-clock-into-tampering.md) |
 | Backdated updates defeat `--timeout` | real, and [open](backdated-updates-defeat-a-timeout.md) |
-| Archive calls can pin several huge old directories | reproduced, [partly fixed](old-states-each-kept-a-copy-of-a-huge-directory.md) |
+| Archive calls can pin several huge old directories | reproduced, [fixed](old-states-each-kept-a-copy-of-a-huge-directory.md) |
 | Seals never wait for the ration | a flood was reproduced, and starved a device; [fixed](a-flood-of-seals-starved-a-replaying-device.md) |
 | An amendment with megabytes of grants never gets through a slow line | refuted. A revocation with 400 devices and 60 zones sent 2.6 MB on 1 Mbit/s in 29 s, and never went more than 6 s without progress |
 | A void for an early break of a lease is not retried | such an update is now [left out and not void](saves-were-void-behind-an-old-lease.md) |

@@ -47,7 +47,7 @@ Killing a restore of the old backup showed that [an interrupted restore served a
 | A save that follows a rival is proposed again and again. | Reproduced: a session that read nothing made 2,000 epochs a second. It is [fixed](a-save-that-could-never-apply-was-proposed-without-end.md). |
 | Links of protected directories grow a full tree. | Reproduced by a test, and [fixed](links-grew-a-full-tree.md). |
 | Seals never wait for the ration. | Reproduced: a flood starved a device on a slow link. It is [fixed](a-flood-of-seals-starved-a-replaying-device.md). |
-| A huge old directory counts as a quarter of the cache. | Reproduced: small reads held nine times the directory's size. It is [partly fixed](old-states-each-kept-a-copy-of-a-huge-directory.md). |
+| A huge old directory counts as a quarter of the cache. | Reproduced: small reads held nine times the directory's size. It is [fixed](old-states-each-kept-a-copy-of-a-huge-directory.md). |
 | A saved amendment can be reported as failed when the slow lane lets go of its mutex. | Reproduced, and [fixed](a-failing-home-left-a-gap-in-the-order.md). The reproduction passes now. |
 | A founder's home is pinned although the genesis could not be written. | True, and [fixed](a-failed-found-could-not-be-repeated.md). |
 | An amendment with megabytes of grants times out on a slow line. | Refuted. A revocation with 30,000 grants, which take 2.6 MB, was saved in 24 s over an uplink of 250 KB a second, and in 47 s over one of 70 KB. |

@@ -102,6 +102,16 @@ func (n *Node) IsStub() bool { return n.kind == kindStub }
 // Sides returns the two halves of a branch.
 func (n *Node) Sides() (left, right *Node) { return n.child[0], n.child[1] }
 
+// LeafStub stands for a leaf in [Room.Build], where only the trie's hash is wanted.
+func (r *Room) LeafStub(tag format.Tag, h format.Hash) *Node {
+	n := r.Stub(&h, nil, 0)
+	n.tag = tag
+	return n
+}
+
+// Branch returns the trie that has two halves.
+func Branch(left, right *Node) *Node { return (*Room)(nil).branch(left, right) }
+
 // BecomeBranch opens a stub as a branch.
 func (n *Node) BecomeBranch(left, right *Node) {
 	n.kind, n.child[0], n.child[1] = kindBranch, left, right

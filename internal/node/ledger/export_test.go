@@ -71,3 +71,9 @@ func (l *Ledger) CompactAll() { l.db.Compact(context.Background(), key(0), key(0
 
 // SnapshotWithBases is what PatchedSnapshot writes if it meets damage in a layer.
 func (l *Ledger) SnapshotWithBases(w io.Writer) error { return l.patchedSnapshot(w, nil, true) }
+
+// TakeAllDirsForHuge has old directories hashed in passes of a few leaves, however small they are.
+func (o *Options) TakeAllDirsForHuge(leavesPerPass int) {
+	o.hugeDirBytes = 1
+	o.leavesPerPass = leavesPerPass
+}

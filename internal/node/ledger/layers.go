@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -185,35 +186,59 @@ type listing struct {
 	newest uint64 // the size of its top layer
 }
 
-// readDir returns a directory as it was at the last checkpoint of at most a size.
-func (l *Ledger) readDir(dir format.Stamp, size uint64) (s listing, err error) {
+// eachPage visits the pages that make up a directory at the last checkpoint of at most a size,
+// the newest layer first. visit must not keep k or page.
+func (l *Ledger) eachPage(dir format.Stamp, size uint64, visit func(y layer, k, page []byte) error) error {
 	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: layersFrom(dir, size), UpperBound: layersFrom(dir, 0)})
 	if err != nil {
-		return s, err
+		return err
 	}
-	var (
-		above []item // of the layers above the full one, newest first
-		full  []item
-		buf   []byte
-		last  layer
-	)
+	var last layer
 	for it.First(); it.Valid() && err == nil; it.Next() {
 		var y layer
 		if y, err = layerOf(it.Key()); err != nil || last.full && y != last {
 			break
 		}
-		page, list := it.Value(), &above
-		if last = y; y.full {
+		last = y
+		err = visit(y, it.Key(), it.Value())
+	}
+	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
+		return l.failure.set(err)
+	}
+	return err
+}
+
+// readDir returns a directory as it was at the last checkpoint of at most a size.
+func (l *Ledger) readDir(dir format.Stamp, size uint64) (listing, error) {
+	return l.readDirUpTo(dir, size, math.MaxInt)
+}
+
+var errHugeDir = errors.New("the directory is too large to be read at once")
+
+// readDirUpTo is readDir, but fails with errHugeDir if the layers have more than some bytes.
+func (l *Ledger) readDirUpTo(dir format.Stamp, size uint64, room int) (s listing, err error) {
+	var (
+		above []item // of the layers above the full one, newest first
+		full  []item
+		buf   []byte
+	)
+	err = l.eachPage(dir, size, func(y layer, _, page []byte) (err error) {
+		room -= len(page)
+		if room < 0 {
+			return errHugeDir
+		}
+		list := &above
+		if y.full {
 			list = &full
 		}
 		s.newest = max(s.newest, y.size)
 		buf = append(spare(buf, len(page)), page...)
 		*list, err = appendItems(*list, buf)
+		return err
+	})
+	if err == nil {
+		s.merge(above, full)
 	}
-	if err = cmp.Or(it.Close(), err); errors.Is(err, errLayer) {
-		return s, l.failure.set(err)
-	}
-	s.merge(above, full)
 	return s, err
 }
 

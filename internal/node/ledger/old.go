@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -28,7 +29,7 @@ type oldDirs struct {
 	opening  sync.Mutex
 	outlines bounded[*tree.Node]
 	listings bounded[[]item]
-	// isHuge says that it has read a listing of more than maxListed.
+	// isHuge says that it has outlined a directory of more than maxListed: see huge.go.
 	isHuge atomic.Bool
 }
 
@@ -51,12 +52,9 @@ func (o *oldDirs) items(dir format.Stamp) ([]item, error) {
 	if items, ok := o.listings.held[dir]; ok {
 		return items, nil
 	}
-	s, err := o.readDir(dir, o.size)
+	s, err := o.readDirUpTo(dir, o.size, cmp.Or(o.options.hugeDirBytes, maxListed))
 	if err == nil {
 		o.listings.put(dir, s.items, s.stored+8<<10, maxListed)
-	}
-	if s.stored > maxListed {
-		o.isHuge.Store(true)
 	}
 	return s.items, err
 }
@@ -67,6 +65,9 @@ func (o *oldDirs) Open(_ *tree.Room, stub *tree.Node, _ int) error {
 	dir := format.Stamp(stub.Ref())
 	if o.outlines.held[dir] == nil {
 		items, err := o.items(dir)
+		if errors.Is(err, errHugeDir) {
+			return o.openHuge(stub, dir)
+		}
 		if err != nil {
 			return err
 		}

@@ -123,6 +123,8 @@ type Options struct {
 	KnownDamaged bool
 	// Upgrade marks a ledger of an earlier version at once, so that such programs keep away from the log beside it.
 	Upgrade bool
+
+	hugeDirBytes, leavesPerPass int // tests lower them
 }
 
 type pebbleLogger struct{ *slog.Logger }

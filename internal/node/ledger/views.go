@@ -14,6 +14,8 @@ type views struct {
 	// building bounds the states that are being rebuilt for sessions, each of which can
 	// take a few hundred megabytes. Those who wait mostly find theirs nearly made.
 	building chan struct{}
+	// outlining lets one huge directory be hashed at a time.
+	outlining sync.Mutex
 }
 
 type keptView struct {
