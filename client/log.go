@@ -134,7 +134,7 @@ func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags for
 	if !slices.ContainsFunc(p.Rules, isOnTheWay) {
 		return 0, nil, nil
 	}
-	amendments, err := c.device.Amendments(ctx, p)
+	amendments, err := c.device.LocalAmendments(ctx, p)
 	if err != nil {
 		return 0, nil, err
 	}

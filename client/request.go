@@ -162,7 +162,7 @@ func (c *Client) checkInvitations(ctx context.Context, now *state.Policy, reques
 	if oldest == nil || oldest.invited.Number == now.Number {
 		return nil
 	}
-	amendments, err := c.device.Amendments(ctx, now)
+	amendments, err := c.device.LocalAmendments(ctx, now)
 	if err != nil {
 		return err
 	}

@@ -346,6 +346,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A salvage restarted a node that was well again](a-salvage-restarted-a-healthy-node.md)
 - [Under `--stale`, opening a hard-linked file could fail](a-stale-open-of-a-linked-file-fails.md)
 - [A thief who filled the policy made every home unreadable](a-thief-filled-the-policy.md)
+- [No device could catch up on more amendments than a message holds](amendments-outgrew-a-message.md)
 - [A thief hid an administrator's device behind another device](a-thief-hid-an-administrator-behind-another-device.md)
 - [`--save-again` dropped a removal whose directory had moved](save-again-dropped-a-removal-whose-directory-had-moved.md)
 - [`--save-again` showed a private file to everybody](save-again-showed-a-private-file.md)

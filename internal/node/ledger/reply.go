@@ -7,9 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // A Cursor is where a client stands, and so where its next reply starts.
@@ -58,7 +60,18 @@ type Plan struct {
 const (
 	replyEpochs = 256
 	replyBytes  = 1 << 20
+	// jumpBytes of amendments leave a frame room for the rest of a reply.
+	jumpBytes = wire.MaxFrame - 4<<20
 )
+
+// overfill reports whether amendments are too many to jump over.
+func overfill(amendments []format.Amendment) bool {
+	size := 0
+	for i := 0; i < len(amendments) && size <= jumpBytes; i++ {
+		size += len(codec.Encode(&amendments[i]))
+	}
+	return size > jumpBytes
+}
 
 // Reply builds the next reply for a client and moves its cursor. It answers as
 // many of the plan's first reads and saves as the new head covers. The caller
@@ -73,6 +86,12 @@ func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 		b.base, b.Reply.Vouches, b.Marks = limits.Horizon, nil, limits.Marks
 	}
 	err := cmp.Or(b.replay(plan.ReplayTo), b.saves(plan.Saves), b.amendments())
+	if plan.Jump != nil && overfill(b.Reply.Amendments) { // replaying brings them a few at a time
+		plan.ReplayTo = max(plan.ReplayTo, plan.Jump.Size)
+		plan.Jump = nil
+		plan.Quick = nil
+		return l.Reply(c, plan)
+	}
 	if err == nil {
 		err = cmp.Or(b.vector(c), b.reads(&plan), b.steps(), b.onward(c, plan.Tip), l.Err())
 	}
