@@ -24,10 +24,14 @@ type draft struct {
 	// repeatable says that making the same change again replaces every key. Grants that
 	// do not fit in the amendment can then follow it, since an interruption can be mended.
 	repeatable bool
-	// interim says that another amendment follows at once, and replaces the keys again.
-	// Only that one waits until nobody uses the outdated ones.
+	// interim says that another amendment follows at once, and replaces keys too.
+	// Only the last one waits until nobody uses the outdated ones.
 	interim bool
-	users   map[string]format.UserID
+	// isPart says that this is one of several amendments, and that the edit sees to the keys: see dismissInParts.
+	isPart bool
+	// amendments returns those that led to before. A stolen key can make every zone need them.
+	amendments func() ([]format.Amendment, error)
+	users      map[string]format.UserID
 }
 
 func newDraft(p *state.Policy) *draft {
@@ -96,8 +100,10 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	if err := edit(d); err != nil {
 		return device.Draft{}, nil, err
 	}
-	if err := c.keys.shareKeys(ctx, d); err != nil {
-		return device.Draft{}, nil, err
+	if !d.isPart {
+		if err := c.keys.shareKeys(ctx, d); err != nil {
+			return device.Draft{}, nil, err
+		}
 	}
 	edits := d.edits()
 	if bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {
@@ -113,7 +119,10 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 		return device.Draft{}, nil, because(ErrInvalid, "%v", err)
 	}
 	fitting := len(d.grants)
-	if d.repeatable {
+	switch {
+	case d.isPart: // its escrow may take all the room
+		fitting = min(fitting, max(c.keys.grantsPerRequest-len(d.escrow), 0))
+	case d.repeatable:
 		fitting = min(fitting, c.keys.grantsPerRequest)
 	}
 	return device.Draft{Edits: edits, Grants: d.grants[:fitting]}, d.grants[fitting:], nil

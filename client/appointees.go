@@ -52,7 +52,7 @@ func RevokeAppointees(ctx context.Context) context.Context {
 func (c *Client) dismiss(ctx context.Context, op, user string, devices []string, edit func(*draft) error) error {
 	fate, _ := ctx.Value(appointeesKey{}).(appointeesFate)
 	var left []string
-	err := c.amend(ctx, op, user, func(d *draft) error {
+	whole := func(d *draft) error {
 		if err := edit(d); err != nil || fate == appointeesKept {
 			return err
 		}
@@ -73,7 +73,8 @@ func (c *Client) dismiss(ctx context.Context, op, user string, devices []string,
 		}
 		left = doubtful.names(&d.Policy)
 		return nil
-	})
+	}
+	err := c.amendOrSplit(ctx, op, user, whole)
 	if err != nil || len(left) == 0 {
 		return err
 	}

@@ -202,6 +202,19 @@ func (c *Client) AddZone(ctx context.Context, path string, previous []byte) erro
 // LimitGrants sets how many grants go into one request.
 func (c *Client) LimitGrants(n int) { c.keys.grantsPerRequest = n }
 
+// RevokeInParts revokes a user's devices as if that did not fit in one amendment, with some edits in each.
+// It calls step before it drafts each amendment that takes rights away.
+func (c *Client) RevokeInParts(ctx context.Context, user string, edits int, step func() error) error {
+	c.keys.editsPerPart = edits
+	return c.dismissInParts(ctx, "revoke", user, func(d *draft) error {
+		for i := range d.Devices {
+			device := &d.Devices[i]
+			device.Revoked = device.Revoked || device.User == d.users[user]
+		}
+		return step()
+	})
+}
+
 // ReplaceKeysWithoutGrantsFor replaces every key, and leaves the servers with no grant for one device.
 func (c *Client) ReplaceKeysWithoutGrantsFor(ctx context.Context, id format.DeviceID) error {
 	p, err := c.freshPolicy(ctx)

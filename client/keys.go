@@ -25,6 +25,7 @@ type keyring struct {
 	// fetching has room for one, or a rotation would make every call fetch.
 	fetching         chan struct{}
 	grantsPerRequest int
+	editsPerPart     int
 	appointmentWait  time.Duration
 
 	mu           sync.Mutex
@@ -41,7 +42,7 @@ func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
 
 func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring {
 	return &keyring{
-		home: dir, device: d, identity: secret.NewIdentity(key), grantsPerRequest: grantsPerRequest,
+		home: dir, device: d, identity: secret.NewIdentity(key), grantsPerRequest: grantsPerRequest, editsPerPart: editsPerPart,
 		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{}, appointmentWait: appointmentWait,
 	}
 }
@@ -103,7 +104,8 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.Key) (*
 	}
 	var keys *secret.Zone
 	var broken error
-	err = k.fetch(ctx, known, now, key.Zone, func() bool {
+	amendments := func() ([]format.Amendment, error) { return k.device.LocalAmendments(ctx, now) }
+	err = k.fetch(ctx, known, now, amendments, key.Zone, func() bool {
 		keys, broken = reach(known, now, key)
 		return keys != nil
 	})
@@ -141,7 +143,7 @@ func reach(known secret.Set, p *state.Policy, key *format.Key) (*secret.Zone, er
 
 // fetch adds a zone's secrets to known until there are enough: from each node's grants,
 // and for an administrator from the amendments themselves.
-func (k *keyring) fetch(ctx context.Context, known secret.Set, p *state.Policy, zone format.RuleID, isEnough func() bool) error {
+func (k *keyring) fetch(ctx context.Context, known secret.Set, p *state.Policy, amendmentsOfP func() ([]format.Amendment, error), zone format.RuleID, isEnough func() bool) error {
 	found, err := k.device.Grants(ctx, func(sent []format.Grant) bool {
 		k.openAll(known, sent, p, zone)
 		return isEnough()
@@ -153,13 +155,14 @@ func (k *keyring) fetch(ctx context.Context, known secret.Set, p *state.Policy, 
 	if err != nil || !p.Administers(me) {
 		return err
 	}
-	amendments, err := k.device.Amendments(ctx, p)
+	amendments, err := amendmentsOfP()
 	if err != nil {
 		return err
 	}
 	for _, a := range slices.Backward(amendments) {
+		had := len(known)
 		k.openEscrow(known, &a, zone, me)
-		if isEnough() {
+		if len(known) > had && isEnough() {
 			break
 		}
 	}

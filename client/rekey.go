@@ -105,14 +105,17 @@ func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) 
 	if err != nil {
 		return nil, err
 	}
-	if err := k.fetch(ctx, known, p, zone, isComplete); err != nil {
+	if d.amendments == nil {
+		d.amendments = sync.OnceValues(func() ([]format.Amendment, error) { return k.device.LocalAmendments(ctx, p) })
+	}
+	if err := k.fetch(ctx, known, p, d.amendments, zone, isComplete); err != nil {
 		return nil, err
 	}
 	k.keep(known, p, zone, me)
 	if isComplete() {
 		return known, nil
 	}
-	amendments, err := k.device.Amendments(ctx, p)
+	amendments, err := d.amendments()
 	if err != nil {
 		return nil, err
 	}

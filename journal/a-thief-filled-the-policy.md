@@ -12,11 +12,21 @@ A reviewer [found this bug by reading](attacking-the-changes.md#devices-with-an-
 
 **The cost.** None. The format is the same.
 
-## What is left
+## A revocation that was too large
 
-The thief can make the revocation too large to send. After he has enrolled 60,000 devices with long names for an administrator, `revoke` fails with "too much work for one operation".
-If it is to revoke them too, they do not fit in one amendment. If it is not, the new keys' escrow for them does not.
-`TestAThiefCannotBlockHisRevocationByFillingThePolicy` shows the first, and is marked as expected to fail.
+**How it showed.** After the thief had enrolled 60,000 devices with long names for an administrator, `revoke` failed with "too much work for one operation".
+If it was to revoke them too, they did not fit in one amendment. If it was not, the new keys' escrow for them did not. A few thousand administrators in many groups did the same, and so would 65,536 zones.
 
-Room that is kept for revocations would not help, since no list is full. A fix must bound the size of every revocation, or make one in several amendments of which the first shuts out the thief.
-Neither was tried. By the code, over 65,536 zones block a revocation too, as one amendment holds no more keys than that.
+**The cause.** A dismissal and its new keys were one amendment, whose size the thief chose.
+
+**The fix** (`client/dismissal.go`). If that amendment is too large, the dismissal is made in parts. The first ones take the rights away, beginning with the named user's, and replace no key.
+The later ones give every zone a new key, some thousands at a time. Repeating an interrupted command finishes it, since a dismissal that finds nobody to dismiss replaces every key.
+A dismissal that replaces every key in a policy of over 1,000 rules is made so at once, or the thief would keep his rights while the keys are worked out.
+For each zone whose key was kept back, all amendments were also fetched twice, which took four seconds. They are now read once for each amendment that is made.
+
+**The tests.** `TestAThiefCannotBlockHisRevocationByFillingThePolicy` was marked as open, and now has a key that is kept back too. The others are in `client/full_policy_test.go`.
+By hand, a revocation that kept the 60,000 devices took 47 seconds. With 66,000 zones whose keys were all kept back, the thief had lost his rights after 30 seconds, and each 5,000 keys then took a minute or more.
+
+**The cost.** Such a dismissal is not atomic: until it has succeeded, files can be saved under keys that the thief has. It replaces every key, and a repeated one starts again with the first zone.
+A device cannot dismiss itself in parts, and says so. One key's escrow must still fit in an amendment, so with over about 180,000 administrators' devices the appointees must be revoked too.
+No format changes, and amendments apply as before.
