@@ -25,6 +25,20 @@ A voucher is now sent no more while it has over 1 MiB to replay, and one that wa
 one more message between nodes, and one more frame in a session.
 
 **What is left.** Many users who each stay under the floor can together still outrun a very slow device: with twenty who each add 200 KB a second, the sixth save of a device on 8 Mbit/s took over 20 s.
-`TestManyLightWritersDoNotLeaveAReplayingDeviceBehind` is marked as expected to fail. No fix was tried, since without the floor one user who pretends to lag could stop everybody's saves.
-And a writer that has signed more
-than its credit at once can still lose a lock while a device lags.
+`TestManyLightWritersDoNotLeaveAReplayingDeviceBehind` is marked as expected to fail.
+And a writer that has signed more than its credit at once can still lose a lock while a device lags.
+
+## Why the floor stays
+
+A fix was built, and taken out again. It had no floor, and shared half of the slowest device's speed among all users who had just written or were in debt. The marked test passed.
+The same twenty writers were then run for 40 seconds beside a report of a device that replays next to nothing, which any user can cause:
+
+| | their updates | the longest save of one byte by another user |
+| --- | ---: | ---: |
+| with the floor | 1,600 | 0.4 s |
+| without | 60 | 15 s |
+
+No rule can have the one without the other. The device must receive all that is written, so it keeps up only if the writers together are held to its speed.
+A user who reads his socket that slowly on purpose sends the very same messages at the same times, so he holds them to that speed too. A lower floor only moves the number of writers at which the device falls behind.
+
+Nodes could go below the floor just for devices that an administrator has named. That needs a new setting in the policy, and one such device on a bad link would then stall the team as in the table. It was not built.
