@@ -25,7 +25,7 @@ A dismissal that replaces every key in a policy of over 1,000 rules is made so a
 For each zone whose key was kept back, all amendments were also fetched twice, which took four seconds. They are now read once for each amendment that is made.
 
 **The tests.** `TestAThiefCannotBlockHisRevocationByFillingThePolicy` was marked as open, and now has a key that is kept back too. The others are in `client/full_policy_test.go`.
-By hand, a revocation that kept the 60,000 devices took 47 seconds. With 66,000 zones whose keys were all kept back, the thief had lost his rights after 30 seconds, and each 5,000 keys then took a minute or more.
+By hand, a revocation that kept the 60,000 devices took 47 seconds. With 66,000 zones whose keys were all kept back, the thief had lost his rights after 30 seconds, and each 5,000 keys then took longer than the last, from 48 seconds up. That was not run to its end.
 
 **The cost.** Such a dismissal is not atomic: until it has succeeded, files can be saved under keys that the thief has. It replaces every key, and a repeated one starts again with the first zone.
 A device cannot dismiss itself in parts, and says so. One key's escrow must still fit in an amendment, so with over about 180,000 administrators' devices the appointees must be revoked too.

@@ -49,7 +49,7 @@ This reading attacked the last fixes to the replacing of ledgers, and to a mount
 | [An empty ledger displaced the one that was set aside](an-empty-ledger-displaced-the-one-set-aside.md), and a stale one stayed for ever | fixed |
 | [A crash between two renames left no ledger](a-crash-between-two-renames-left-no-ledger.md) | fixed |
 | [A successor could lack a ledger's last checkpoint](a-damaged-node-took-an-older-ledger.md) | fixed |
-| [A survivor without a ledger took one of another history](a-survivor-took-a-ledger-from-another-history.md#a-survivor-without-a-ledger) | fixed if its own was set aside, and else open |
+| [A survivor without a ledger took one of another history](a-survivor-took-a-ledger-from-another-history.md#a-survivor-without-a-ledger) | fixed |
 
 **Held when run.**
 
