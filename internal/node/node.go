@@ -63,6 +63,8 @@ type Node struct {
 	endpoint   *wire.Endpoint
 	members    atomic.Pointer[[]format.Node]
 	membership *membership
+	// toldPolicy says that the parts have been given the nodes of a ledger that had caught up.
+	toldPolicy atomic.Bool
 	// foreigner is the last member that called in the name of another file system.
 	foreigner atomic.Pointer[foreigner]
 
@@ -107,13 +109,14 @@ func Start(c Config) (_ *Node, err error) {
 	}
 	n.blocks, err = blocks.Open(blocks.Config{
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
-		RanBefore:   !n.membership.firstRun,
-		CutOff:      func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
-		IndexMemory: c.TreeMemory / 6, // by default, an eighth of the machine's
-		History:     history{n},
-		Voters:      n.voters,
-		CatchUp:     func() error { return n.Front().Freshen() },
-		Idle:        func() bool { r := n.replica.Load(); return r != nil && r.Status().Ready && n.Front().Idle() },
+		RanBefore:      !n.membership.firstRun,
+		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
+		IndexMemory:    c.TreeMemory / 6, // by default, an eighth of the machine's
+		History:        history{n},
+		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
+		Voters:         n.voters,
+		CatchUp:        func() error { return n.Front().Freshen() },
+		Idle:           func() bool { r := n.replica.Load(); return r != nil && r.Status().Ready && n.Front().Idle() },
 	})
 	if err != nil {
 		return nil, err
@@ -172,6 +175,9 @@ func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
 	n.shutOutRemoved(before)
 	n.blocks.SetMembers(nodes)
 	n.mesh.SetMembers(nodes)
+	if caughtUp {
+		n.toldPolicy.Store(true)
+	}
 	// The log forgets no node. After a rollback it may know some that the policy does not.
 	forLog := slices.Clone(nodes)
 	for _, m := range before[min(len(before), len(nodes)):] {

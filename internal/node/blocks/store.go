@@ -50,6 +50,9 @@ type Config struct {
 	// CutOff, unless nil, reports whether the node is out of touch with the
 	// majority. That could not find the blocks, so then it takes no uploads.
 	CutOff func() bool
+	// MembersInDoubt, unless nil, reports whether the list from SetMembers may not be the policy's, as
+	// before the node has caught up after a restore. No copy is dropped by such a list.
+	MembersInDoubt func() bool
 	// CatchUp, unless nil, returns once Keep has had all that was committed
 	// before the call, or fails.
 	CatchUp func() error
