@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // A carryOver edits the policy of a branch so that it keeps the restrictions of the
@@ -37,6 +40,7 @@ func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch,
 	o.devices()
 	o.people()
 	o.settings()
+	o.addresses(ctx, c.endpoint)
 	if err := o.restoreRules(ctx, c); err != nil {
 		return err
 	}
@@ -69,6 +73,30 @@ func (o *carryOver) people() {
 		u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), isNew)
 	}
 }
+
+// addresses repeats the moves of nodes that were cut off, unless the node was moved on this history too.
+// The node must answer at its new address, since a wrong one may be the very reason for going back.
+func (o *carryOver) addresses(ctx context.Context, endpoint *wire.Endpoint) {
+	ctx, cancel := context.WithTimeout(ctx, movedNodeTimeout)
+	defer cancel()
+	var dials sync.WaitGroup
+	for i, common := range o.branch.Common.Nodes {
+		n := &o.Nodes[i]
+		moved := o.branch.Had.Nodes[i].Addr
+		if moved == common.Addr || n.Addr != common.Addr || n.State == format.NodeRemoved {
+			continue
+		}
+		dials.Go(func() {
+			if conn, err := endpoint.Dial(ctx, moved, n.Key, wire.Archive); err == nil {
+				conn.Close()
+				n.Addr = moved
+			}
+		})
+	}
+	dials.Wait()
+}
+
+const movedNodeTimeout = 5 * time.Second
 
 func (o *carryOver) settings() {
 	had := &o.branch.Had.Settings

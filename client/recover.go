@@ -75,7 +75,7 @@ func (c *Client) successor(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{key: c.key, fs: c.fs, log: c.log, keysTimeout: c.keysTimeout, device: d, keys: newKeyring(c.keys.home, d, c.key)}, nil
+	return &Client{key: c.key, fs: c.fs, log: c.log, keysTimeout: c.keysTimeout, endpoint: c.endpoint, device: d, keys: newKeyring(c.keys.home, d, c.key)}, nil
 }
 
 func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {

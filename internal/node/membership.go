@@ -19,7 +19,7 @@ import (
 
 const (
 	membershipName    = "membership"
-	membershipVersion = 1
+	membershipVersion = 2
 )
 
 // A membership is what a node must know of its cluster even if its data is lost or
@@ -43,12 +43,15 @@ type membershipRecord struct {
 	nodes  []format.Node
 	voters []format.NodeID // see order.Config.LastVoters
 	join   []format.Node   // the operator's list when the node last caught up
+	// outdated lists nodes as a restored backup has them. For as long as the policy
+	// still gives one that address, the address in nodes wins.
+	outdated []format.Node
 }
 
 func (r *membershipRecord) Code(c *codec.Coder) {
 	version := uint8(membershipVersion)
 	codec.Uint(c, &version)
-	if version != membershipVersion {
+	if version < 1 || version > membershipVersion {
 		c.Fail("an unknown version")
 	}
 	r.fs.Code(c)
@@ -56,6 +59,9 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	codec.List(c, &r.nodes, format.MaxNodes)
 	codec.Each(c, &r.voters, format.MaxNodes, codec.Uint)
 	codec.List(c, &r.join, format.MaxNodes)
+	if version > 1 {
+		codec.List(c, &r.outdated, format.MaxNodes)
+	}
 }
 
 // seal returns the file's contents: a checksum, and the record.
@@ -98,6 +104,10 @@ func openMembership(dir string, genesis *format.Genesis, join []format.Node) (*m
 func (m *membership) nodes() []format.Node {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.known()
+}
+
+func (m *membership) known() []format.Node {
 	nodes := slices.Clone(m.saved.nodes)
 	edited := !slices.Equal(m.join, m.saved.join)
 	for i, n := range m.join {
@@ -119,7 +129,7 @@ func (m *membership) update(policy *state.Policy, caughtUp bool) error {
 	next := m.saved
 	if caughtUp || policy.Number > next.policy {
 		next.policy = policy.Number
-		next.nodes = policy.Nodes
+		next.nodes, next.outdated = m.keepMoves(policy.Nodes, caughtUp)
 	}
 	if m.firstRun && policy.Number > 0 { // the ledger is from before there was such a file
 		next.join = m.join
@@ -132,7 +142,57 @@ func (m *membership) update(policy *state.Policy, caughtUp bool) error {
 	}
 	// The policy's number alone is not worth a write: every policy between has the same nodes.
 	m.dirty = m.dirty || !slices.Equal(next.nodes, m.saved.nodes) || !slices.Equal(next.join, m.saved.join) || next.policy < m.saved.policy
+	m.dirty = m.dirty || len(next.outdated) != len(m.saved.outdated)
 	m.saved = next
+	return m.flush()
+}
+
+// keepMoves returns a policy's nodes with the addresses that a restore has lost, and what is still outdated.
+func (m *membership) keepMoves(policy []format.Node, caughtUp bool) (nodes, outdated []format.Node) {
+	nodes = slices.Clone(policy)
+	known := m.known()
+	for _, old := range m.saved.outdated {
+		i := int(old.ID)
+		if i >= min(len(nodes), len(known)) || !samePlace(nodes[i], old) || known[i].Key != old.Key {
+			continue
+		}
+		nodes[i].Addr = known[i].Addr
+		if !caughtUp || known[i].Addr != old.Addr {
+			outdated = append(outdated, old)
+		}
+	}
+	return nodes, outdated
+}
+
+func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Addr }
+
+// NoteRestore tells the node whose key is in dir that its data now comes from a backup, with the given
+// policy and the amendments that led to it. A restore takes back the policy, but moves no machine.
+func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy *state.Policy, amendments []format.Amendment) error {
+	m, err := openMembership(dir, genesis, join)
+	if err != nil {
+		return err
+	}
+	wasOnceAt := func(n format.Node) bool {
+		return slices.ContainsFunc(amendments, func(a format.Amendment) bool {
+			return slices.ContainsFunc(a.Nodes, func(then format.Node) bool { return samePlace(then, n) })
+		})
+	}
+	if m.saved.policy <= policy.Number { // The file or the join line may be older than the backup.
+		nodes := slices.Clone(policy.Nodes)
+		for i, n := range m.known() {
+			if i < len(nodes) && n.Key == nodes[i].Key && !wasOnceAt(n) {
+				nodes[i].Addr = n.Addr
+			}
+		}
+		m.saved.policy = policy.Number
+		m.saved.nodes = nodes
+	}
+	if m.firstRun {
+		m.saved.join = join
+	}
+	m.saved.outdated = policy.Nodes
+	m.dirty = true
 	return m.flush()
 }
 

@@ -196,3 +196,55 @@ func TestARollbackThatKeepsTheNodesIsWrittenDown(t *testing.T) {
 		t.Errorf("the file is of policy %d", m.saved.policy)
 	}
 }
+
+func TestARestoreMovesNoNode(t *testing.T) {
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a", "first b")
+	backup := &state.Policy{Number: 2, Nodes: nodesAt("a", "b")}
+	amendments := []format.Amendment{genesis.Amendment, {}, {Edits: format.Edits{Nodes: backup.Nodes[1:]}}}
+	for name, c := range map[string]struct {
+		file                  *state.Policy // that the node had last seen, if it still has that file
+		joinBefore, joinAfter []format.Node // the line at the restore, and at the start
+		want                  []format.Node
+	}{
+		"moved since":       {file: &state.Policy{Number: 3, Nodes: nodesAt("a", "new", "c")}, want: nodesAt("a", "new")},
+		"moved back since":  {file: &state.Policy{Number: 3, Nodes: nodesAt("a", "first b")}, want: nodesAt("a", "first b")},
+		"an old file":       {file: &state.Policy{Number: 1, Nodes: nodesAt("a", "first b")}, want: nodesAt("a", "b")},
+		"an old line":       {joinBefore: nodesAt("a", "first b"), joinAfter: nodesAt("a", "first b"), want: nodesAt("a", "b")},
+		"a new line":        {joinBefore: nodesAt("x", "y"), joinAfter: nodesAt("x", "y"), want: nodesAt("x", "y")},
+		"a line afterwards": {joinAfter: nodesAt("x", "y"), want: nodesAt("x", "y")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			start := func(policy *state.Policy, join []format.Node) []format.Node {
+				m, err := openMembership(dir, genesis, join)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for _, caughtUp := range []bool{false, true} {
+					if err := m.update(policy, caughtUp); err != nil {
+						t.Fatal(err)
+					}
+				}
+				return m.nodes()
+			}
+			if c.file != nil {
+				start(backup, nil)
+				start(c.file, nil)
+			}
+			if err := NoteRestore(dir, genesis, c.joinBefore, backup, amendments); err != nil {
+				t.Fatal(err)
+			}
+			for _, policy := range []*state.Policy{backup, backup, {Number: 3, Nodes: backup.Nodes}} {
+				if got := start(policy, c.joinAfter); !slices.Equal(got, c.want) {
+					t.Fatalf("under policy %d the nodes are %v, want %v", policy.Number, got, c.want)
+				}
+			}
+			for i, nodes := range [][]format.Node{nodesAt("p", "q"), backup.Nodes} {
+				if got := start(&state.Policy{Number: uint64(4 + i), Nodes: nodes}, c.joinAfter); !slices.Equal(got, nodes) {
+					t.Fatalf("after an administrator has moved them to %v, the nodes are %v", nodes, got)
+				}
+			}
+		})
+	}
+}

@@ -2,12 +2,14 @@ package serve
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node"
 	"forkguard.dev/forkguard/internal/node/backup"
+	"forkguard.dev/forkguard/internal/state"
 )
 
 // Backup copies the running cluster that this node belongs to into dir.
@@ -34,6 +36,9 @@ func (c *Config) job(dir string, progress func(int64)) (job *backup.Job, nodes [
 		return nil, nil, err
 	}
 	job = &backup.Job{Dir: dir, Genesis: new(format.Genesis), Progress: progress, Patience: time.Minute}
+	job.Restoring = func(policy *state.Policy, amendments []format.Amendment) error {
+		return node.NoteRestore(filepath.Dir(n.KeyFile), job.Genesis, n.Join, policy, amendments)
+	}
 	if job.Key, err = node.ReadKey(n.KeyFile); err == nil {
 		err = codec.Decode(n.Genesis, job.Genesis)
 	}

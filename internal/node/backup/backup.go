@@ -28,6 +28,7 @@ import (
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/reach"
+	"forkguard.dev/forkguard/internal/state"
 	"forkguard.dev/forkguard/internal/wire"
 )
 
@@ -40,6 +41,8 @@ type Job struct {
 	Progress func(bytes int64)
 	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
 	Patience time.Duration
+	// Restoring, unless nil, is given the backup's policy and all of its amendments before a restore finishes.
+	Restoring func(*state.Policy, []format.Amendment) error
 }
 
 // A Summary says what a job did.

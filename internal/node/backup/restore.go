@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,11 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	}
 	if err := restoreLedger(l, data); err != nil {
 		return s, err
+	}
+	if j.Restoring != nil {
+		if err := j.Restoring(l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)); err != nil {
+			return s, err
+		}
 	}
 	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
 }

@@ -1,0 +1,34 @@
+# A restored cluster was dead after nodes had moved
+
+Date: 2027-01-06. Status: current.
+
+## How it showed
+
+Two of three nodes were given new addresses after a backup. Restored from it, the cluster elected a leader and then never served again.
+A tester of the operator's tools found this at commit cec7ac7.
+
+## The cause
+
+The nodes found each other through their `membership` files or a `join` line. Once they had caught up, the backup's policy replaced both with addresses at which nobody listened.
+Only an amendment could correct that, and it needs a working cluster.
+
+## The fix
+
+`node restore` notes the backup's nodes in `membership`. For as long as the policy still gives a node that address, the address from `membership` or the `join` line wins.
+A file or a line may also be older than the backup. An address from those is ignored if the backup's own amendments show that the node had left it.
+
+`resume` repeats the moves that were cut off, so that clients learn of them. It first connects to each such node, since a wrong address may be the very reason for the restore.
+
+## The tests
+
+`TestARestoreMovesNoNode`, and the scenario `restore-is-dead-after-nodes-were-moved`.
+
+## What it costs
+
+`membership` is at version 2. Version 1 is read, and older programs refuse the new one. To restore a moved node at its old address, edit the `join` line of every node.
+`resume` can wait five seconds for a node that does not answer, and then leaves its address as it is.
+
+## What is left
+
+If no node is at an address that the administrator's device knows, the nodes serve but she cannot reach them: no command gives a device an address. That would need a new setting, which was not written.
+Nothing is lost. Forward one old address to its node, or name nodes by DNS. The scenario `devices-cannot-find-a-cluster-restored-at-new-addresses` shows this, and is expected to fail.
