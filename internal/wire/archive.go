@@ -7,7 +7,7 @@ import (
 )
 
 // Archive is the service for questions that need no place in the order.
-const Archive Service = "forkguard2/archive"
+const Archive Service = "forkguard3/archive"
 
 // Its calls. Only the first is open to a key that is not enrolled.
 const (
