@@ -42,6 +42,10 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 	if err != nil {
 		return nil, fail("read", "policy", err)
 	}
+	return publicPolicy(p), nil
+}
+
+func publicPolicy(p *state.Policy) *Policy {
 	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers)}
 	for _, g := range p.Groups {
 		policy.Groups = append(policy.Groups, g.Name)
@@ -63,14 +67,23 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 	for _, n := range p.Nodes {
 		policy.Nodes = append(policy.Nodes, Node{int(n.ID), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
 	}
-	return policy, nil
+	return policy
 }
 
 // Enrol admits any number of devices at once, and adds the users that are new.
 // A request that names an existing user gets all of that user's rights, so confirm
 // each [Request.Fingerprint] with its sender first. For administrators.
 func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
+	return c.EnrolIf(ctx, func(*Policy) error { return nil }, requests...)
+}
+
+// EnrolIf is [Client.Enrol] that takes effect only on a policy that check has passed. If
+// another administrator gets in first, check is called again. It must not call c.
+func (c *Client) EnrolIf(ctx context.Context, check func(*Policy) error, requests ...Request) error {
 	return c.amend(ctx, "enrol", "", func(d *draft) error {
+		if err := check(publicPolicy(d.before)); err != nil {
+			return err
+		}
 		byKey, taken := map[format.PublicKey]format.DeviceID{}, map[string]bool{}
 		for _, device := range d.Devices {
 			byKey[device.Key] = device.ID

@@ -38,12 +38,30 @@ type Rule struct {
 // directory can become a zone or protected, or cease to be a zone. If someone is
 // no longer a reader, the zone gets a new key. For administrators.
 func (c *Client) SetRule(ctx context.Context, rule Rule) error {
-	return c.amend(ctx, "set rule", rule.Path, func(d *draft) error {
-		at, err := c.keys.locate(ctx, d.before, rule.Path)
+	return c.ChangeRule(ctx, rule.Path, func(r *Rule, _ bool) error {
+		*r = rule
+		return nil
+	})
+}
+
+// ChangeRule is [Client.SetRule] for a rule that depends on the present one, which change edits in place.
+// If the directory has none, exists is false. The result takes effect only on the policy that it was made
+// from: if another administrator gets in first, change is called again. It must not call c.
+func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *Rule, exists bool) error) error {
+	return c.amend(ctx, "set rule", dir, func(d *draft) error {
+		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
 			return err
 		}
-		if old := d.ruleAt(at.tags); rule.Protected && (old == nil || old.Chain == 0) {
+		old := d.ruleAt(at.tags)
+		rule := Rule{Path: dir}
+		if old != nil {
+			rule = publicRule(d.before, old, dir)
+		}
+		if err := change(&rule, old != nil); err != nil {
+			return err
+		}
+		if rule.Protected && (old == nil || old.Chain == 0) {
 			if err := c.checkNames(ctx, 0, at.tags); err != nil {
 				return err
 			}
@@ -152,6 +170,14 @@ func namesOf(p *state.Policy, s *format.Set) []string {
 	return names
 }
 
+func publicRule(p *state.Policy, r *format.Rule, dir string) Rule {
+	rule := Rule{Path: dir, Writers: namesOf(p, &r.Writers), Protected: r.Chain > 0}
+	if r.Readers != nil {
+		rule.Readers = namesOf(p, r.Readers)
+	}
+	return rule
+}
+
 // Rules returns all rules, sorted by path. A name that this device may not
 // read shows as "?".
 func (c *Client) Rules(ctx context.Context) ([]Rule, error) {
@@ -164,14 +190,11 @@ func (c *Client) Rules(ctx context.Context) ([]Rule, error) {
 		if r.Removed {
 			continue
 		}
-		rule := Rule{Writers: namesOf(p, &r.Writers), Protected: r.Chain > 0}
-		if r.Readers != nil {
-			rule.Readers = namesOf(p, r.Readers)
-		}
-		if rule.Path, err = c.spell(ctx, p, r.Path); err != nil {
+		dir, err := c.spell(ctx, p, r.Path)
+		if err != nil {
 			return nil, fail("read", "rules", err)
 		}
-		rules = append(rules, rule)
+		rules = append(rules, publicRule(p, &r, dir))
 	}
 	slices.SortFunc(rules, func(a, b Rule) int { return strings.Compare(a.Path, b.Path) })
 	return rules, nil

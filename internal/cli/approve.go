@@ -171,6 +171,9 @@ func (b *approval) ask(in io.Reader, out io.Writer) {
 
 // refuseImpostors stops a stranger from becoming alice by asking in her name.
 func (b *approval) refuseImpostors(policy *client.Policy) error {
+	if b.addDevice {
+		return nil
+	}
 	users := map[string]bool{}
 	enrolled := map[string]bool{}
 	for _, u := range policy.Users {
@@ -191,16 +194,7 @@ func (b *approval) refuseImpostors(policy *client.Policy) error {
 }
 
 func (a *app) approve(ctx context.Context, c *client.Client, b *approval) error {
-	if !b.addDevice {
-		policy, err := c.Policy(ctx)
-		if err != nil {
-			return err
-		}
-		if err := b.refuseImpostors(policy); err != nil {
-			return err
-		}
-	}
-	if err := c.Enrol(ctx, b.requests...); err != nil {
+	if err := c.EnrolIf(ctx, b.refuseImpostors, b.requests...); err != nil {
 		return err
 	}
 	var users []string

@@ -224,26 +224,24 @@ func newRuleSet(a *app) *cobra.Command {
 	cmd = a.policyCommand("set PATH", "Set a directory's writers, readers or protection",
 		"rule set /docs --writers @editors,bob\n  forkguard rule set /keys --readers @release --protected", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			rules, err := c.Rules(ctx)
-			if err != nil {
-				return err
-			}
-			flags, rule := cmd.Flags(), client.Rule{Path: remote(args[0]), Writers: given.Readers}
-			if i := slices.IndexFunc(rules, func(r client.Rule) bool { return r.Path == rule.Path }); i >= 0 {
-				rule = rules[i]
-			} else if !flags.Changed("writers") && !flags.Changed("readers") {
-				return usagef("a new rule needs --writers or --readers")
-			}
-			if flags.Changed("writers") {
-				rule.Writers = given.Writers
-			}
-			if flags.Changed("readers") {
-				rule.Readers = append([]string{}, given.Readers...)
-			}
-			if flags.Changed("protected") {
-				rule.Protected = given.Protected
-			}
-			return c.SetRule(ctx, rule)
+			flags := cmd.Flags()
+			return c.ChangeRule(ctx, remote(args[0]), func(rule *client.Rule, exists bool) error {
+				if !exists && !flags.Changed("writers") && !flags.Changed("readers") {
+					return usagef("a new rule needs --writers or --readers")
+				}
+				if flags.Changed("writers") {
+					rule.Writers = given.Writers
+				} else if !exists {
+					rule.Writers = given.Readers
+				}
+				if flags.Changed("readers") {
+					rule.Readers = append([]string{}, given.Readers...)
+				}
+				if flags.Changed("protected") {
+					rule.Protected = given.Protected
+				}
+				return nil
+			})
 		})
 	cmd.Long = `Set the rule for all that is inside a directory, down to the next rule. Lists hold
 users, @groups and "everyone". What is left out stays as it was; in a new rule the
