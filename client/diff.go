@@ -112,6 +112,7 @@ func (d *differ) entry(ctx context.Context, name string, tags format.Path, befor
 	for _, info := range []*Info{before, after} {
 		if info != nil {
 			info.Chain = chainAt(d.client.device.Known(), tags)
+			info.Zone = zoneAt(d.client.device.Known(), tags)
 		}
 	}
 	if !d.skip(before, after) {

@@ -24,8 +24,11 @@ type Info struct {
 	// Chain numbers the protected directory that holds the entry, or is 0. Entries are one file
 	// only if this is the same too: colluding users can give any ID to an entry outside that directory.
 	Chain uint32
-	Mode  fs.FileMode
-	Size  int64
+	// Zone numbers the directory with its own readers whose keys encrypt the entry, and is 0 for the root. No entry
+	// changes its zone, so one with the same ID in another is a stranger's, and must be given none of this one's data.
+	Zone uint32
+	Mode fs.FileMode
+	Size int64
 	// Links is how many names a file or a symlink has, and for a directory 2 and its
 	// subdirectories. Like ChangeTime it can change while Version stays.
 	Links int
@@ -84,6 +87,23 @@ func (c *Client) ChainOf(ctx context.Context, path string) (uint32, error) {
 		return 0, fail("stat", path, err)
 	}
 	return chainAt(c.device.Known(), at.tags), nil
+}
+
+// zoneAt returns the Zone of the entry at a path.
+func zoneAt(p *state.Policy, path format.Path) uint32 {
+	if len(path) == 0 {
+		return 0
+	}
+	return uint32(p.Zone(path[:len(path)-1]).ID)
+}
+
+// ZoneOf returns the [Info.Zone] that an entry at path has, by the policy that the device holds.
+func (c *Client) ZoneOf(ctx context.Context, path string) (uint32, error) {
+	at, err := c.locate(ctx, path)
+	if err != nil {
+		return 0, fail("stat", path, err)
+	}
+	return zoneAt(c.device.Known(), at.tags), nil
 }
 
 // IsDir reports whether i describes a directory.

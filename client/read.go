@@ -74,6 +74,7 @@ func (a *answer) refusal() error { return refusals[a.Status] }
 func (a *answer) entry() Info {
 	info := a.info(a.name, &a.Entry, a.Tree)
 	info.Chain = chainAt(a.policy, a.tags)
+	info.Zone = zoneAt(a.policy, a.tags)
 	return info
 }
 
@@ -203,6 +204,7 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 			return dir, err
 		}
 		chain := a.policy.Rule(a.tags).Chain
+		zone := uint32(a.policy.Zone(a.tags).ID)
 		var entry format.Entry
 		for i := range a.Children {
 			child := &a.Children[i]
@@ -220,6 +222,7 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 			}
 			info := inside.info(name, &entry, child.Tree)
 			info.Chain = chain
+			info.Zone = zone
 			if !each(info) {
 				return dir, nil
 			}

@@ -127,6 +127,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A home that failed for a moment left a gap in the order of updates](a-failing-home-left-a-gap-in-the-order.md)
 - [A false epoch could take all of a client's memory](a-false-epoch-took-a-clients-memory.md)
 - [A false name hid a protected directory, and a file borrowed its inode number](a-false-name-hid-a-protected-directory.md)
+- [A new file followed a forged directory out of a protected one, or into it](a-new-file-followed-a-forged-directory.md)
+- [A mount saved a private file under public keys](a-mount-saved-a-private-file-under-public-keys.md)
 - [Two of three nodes served nobody after an orderly stop](a-farewell-lapsed-too-soon.md)
 - [For a second, a file that had replaced a directory was missed](a-file-in-place-of-a-directory-is-missed.md)
 - [Notes from two sides of a fork were called consistent](a-fork-was-called-consistent.md)
@@ -190,6 +192,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A mount took an unknown outcome for a refusal](an-unknown-outcome-taken-for-a-refusal.md)
 - [An update whose blocks took long stopped its device for good](an-updates-blocks-stopped-its-device.md)
 - [An upgrade could not read old leases](an-upgrade-could-not-read-old-leases.md)
+- [An old client called an upgrade tampering](an-old-client-called-an-upgrade-tampering.md)
 - [Appends were dropped for a file that could not be found](appends-dropped-for-a-file-that-was-not-found.md)
 - [Backups and restores miscounted their blocks](backups-miscounted-their-blocks.md)
 - [Changes to a home were lost](changes-to-a-home-were-lost.md)
@@ -251,6 +254,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Turns in a protected directory were a lottery](turns-were-a-lottery.md)
 - [Two more deadlocks on one home](two-more-deadlocks-on-one-home.md)
 - [A thief's devices outlived his revocation](what-a-thief-leaves-behind.md)
+- [`rule set` brought back a removed reader](rule-set-brought-back-a-removed-reader.md)
 - [`--writeback` checked a change and queued it in two steps](writeback-checked-a-change-too-early.md)
 - [`--writeback` lost its lease on a slow link, and to a reader](writeback-lost-its-lease-needlessly.md)
 - [`--writeback` mishandled what it could not save](writeback-mishandled-what-it-could-not-save.md)
@@ -312,6 +316,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [On full disks, turns lapsed at no charge](turns-lapsed-at-no-charge-on-full-disks.md)
 - [A slow handshake kept nodes apart, and a clogged link was kept](a-slow-handshake-kept-nodes-apart.md)
 - [A survivor took a ledger from another history](a-survivor-took-a-ledger-from-another-history.md)
+- [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
+- [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)
 - [Endorsements hid two forks](endorsements-hid-two-forks.md)
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)

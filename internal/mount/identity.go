@@ -95,7 +95,7 @@ func (f *fileSystem) nodesOf(info *client.Info) (nodes []*node) {
 	}
 	for _, n := range family.nodes {
 		sameID := n.info.ID == info.ID || n.info.ID == 0 || info.ID == 0
-		if sameID && !n.gone {
+		if sameID && n.info.Zone == info.Zone && !n.gone {
 			nodes = append(nodes, n)
 		}
 	}

@@ -200,4 +200,6 @@ func linkCount(info *client.Info) int {
 }
 
 // isSameFile reports whether two entries are names of one file.
-func isSameFile(a, b client.Info) bool { return a.ID != 0 && a.ID == b.ID && a.Chain == b.Chain }
+func isSameFile(a, b client.Info) bool {
+	return a.ID != 0 && a.ID == b.ID && a.Chain == b.Chain && a.Zone == b.Zone
+}

@@ -137,9 +137,10 @@ func (f *fileSystem) followDir(ctx context.Context, n *node) (err error) {
 	var dir string
 	if id := f.dirIDOf(n); id != 0 {
 		f.mu.Lock()
-		lost := trail{id: id, chain: n.info.Chain, path: path.Dir(n.path()), epoch: n.madeIn.epoch}
+		lost := trail{id: id, enclosure: enclosing(&n.info), path: path.Dir(n.path()), epoch: n.madeIn.epoch}
+		name := n.name
 		f.mu.Unlock()
-		dir, err = f.search(ctx, lost)
+		dir, err = f.searchDir(ctx, lost, name)
 	}
 	if err != nil {
 		return err
@@ -153,6 +154,24 @@ func (f *fileSystem) followDir(ctx context.Context, n *node) (err error) {
 	n.detach()
 	n.movedTo = path.Join(dir, n.name)
 	return nil
+}
+
+// searchDir is search for the directory of a new file. A directory's own entry is outside of its rule,
+// so its ID proves nothing about what encloses its files. But no directory with a rule can move.
+func (f *fileSystem) searchDir(ctx context.Context, lost trail, name string) (string, error) {
+	dir, err := f.search(ctx, lost)
+	if dir == "" || err != nil {
+		return "", err
+	}
+	from, err := f.enclosureOf(ctx, path.Join(lost.path, name))
+	if err != nil {
+		return "", err
+	}
+	to, err := f.enclosureOf(ctx, path.Join(dir, name))
+	if err == nil && to != from {
+		err = errUntraced
+	}
+	return dir, err
 }
 
 // confirmNew comes before a lookup, which would find a new file under a name whatever

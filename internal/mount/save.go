@@ -187,8 +187,12 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 		attr = attrOf(n.info)
 	}
 	attr.ChangeTime = new(n.info.ChangeTime) // Programs have seen it already.
+	wasNew := n.isNew
 	f.mu.Unlock()
 	saved, err := f.commit(ctx, n, content, attr)
+	if err == nil && wasNew {
+		f.learnZone(ctx, n)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil || n.gone {
@@ -205,6 +209,15 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 		sibling.missed = n.changed
 	}
 	return nil
+}
+
+// learnZone comes after a file's first save. Until then its directory counted as empty, and could get readers of its own.
+func (f *fileSystem) learnZone(ctx context.Context, n *node) {
+	if zone, err := f.client.ZoneOf(ctx, f.pathOf(n)); err == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		n.info.Zone = zone
+	}
 }
 
 // commit makes content the newest version of n, or has the queue do that.

@@ -22,19 +22,34 @@ var errUntraced = errors.New("the file has been moved or removed, and could not 
 // errFound ends a diff.
 var errFound = errors.New("found")
 
+// An enclosure is the protected directory and the zone that hold an entry. Nothing moves from one to another.
+// Colluding users can give any ID to an entry of their own, so an ID counts only within its enclosure.
+type enclosure struct{ chain, zone uint32 }
+
+func enclosing(info *client.Info) enclosure { return enclosure{info.Chain, info.Zone} }
+
+// enclosureOf goes by the policy that the device holds.
+func (f *fileSystem) enclosureOf(ctx context.Context, at string) (e enclosure, err error) {
+	if e.chain, err = f.client.ChainOf(ctx, at); err != nil {
+		return e, err
+	}
+	e.zone, err = f.client.ZoneOf(ctx, at)
+	return e, err
+}
+
 // A trail is what is known of an entry that has left its path.
 type trail struct {
-	id    uint64
-	chain uint32 // that it had
-	path  string
-	epoch uint64 // at which it was last seen, or 0
+	id        uint64
+	enclosure // that it had
+	path      string
+	epoch     uint64 // at which it was last seen, or 0
 }
 
 // relocate finds an open file that another machine has taken from its path. It
 // returns the new path, which is empty if the file was removed.
 func (f *fileSystem) relocate(ctx context.Context, n *node) (string, error) {
 	f.mu.Lock()
-	lost := trail{id: n.info.ID, chain: n.info.Chain, path: n.path(), epoch: max(n.info.Epoch, n.createdAt)}
+	lost := trail{id: n.info.ID, enclosure: enclosing(&n.info), path: n.path(), epoch: max(n.info.Epoch, n.createdAt)}
 	f.mu.Unlock()
 	at, err := f.search(ctx, lost)
 	if err != nil {
@@ -98,7 +113,7 @@ type searcher struct {
 }
 
 func (s *searcher) matches(info *client.Info) bool {
-	return info.ID == s.id && (info.Chain == s.chain || info.Chain == s.chainNow)
+	return info.ID == s.id && info.Zone == s.zone && (info.Chain == s.chain || info.Chain == s.chainNow)
 }
 
 // amongChanges looks only at what has changed since the trail's epoch, so the size of the tree does not matter.

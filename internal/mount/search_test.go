@@ -85,3 +85,91 @@ func TestAFileIsTracedOutOfADirectoryThatWasThenProtected(t *testing.T) {
 		t.Fatalf("the file is at %q, %v", at, err)
 	}
 }
+
+// newEnclosedBench has the directories /open and /other, and /ruled with a rule. Each holds a file.
+func newEnclosedBench(t *testing.T, rule client.Rule) lockBench {
+	b := newLockBench(t)
+	alice := b.cluster.Client("alice")
+	for _, dir := range []string{"/open", "/other", "/ruled"} {
+		b.applyAsBob(client.Mkdir(dir, client.Attr{}))
+	}
+	rule.Path = "/ruled"
+	rule.Writers = []string{"alice", "bob"}
+	b.check(alice.SetRule(t.Context(), rule))
+	for _, dir := range []string{"/open", "/ruled"} {
+		_, err := alice.WriteFile(t.Context(), dir+"/file", nil)
+		b.check(err)
+	}
+	return b
+}
+
+func (b lockBench) walk(names ...string) *node {
+	b.Helper()
+	n := b.fs.nodes[fuse.FUSE_ROOT_ID]
+	for _, name := range names {
+		var err error
+		n, err = b.fs.lookup(b.Context(), n, name)
+		b.check(err)
+	}
+	return n
+}
+
+// The servers and two users can give their own entry any ID. These tests give the mount's node theirs, which comes to the same.
+func TestAPrivateFileIsNotTakenForAPublicOneWithItsID(t *testing.T) {
+	twin := func(t *testing.T) (lockBench, *node) {
+		b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
+		private := b.walk("ruled", "file")
+		public, err := b.cluster.Client("bob").Stat(t.Context(), "/open/file")
+		b.check(err)
+		private.info.ID = public.ID
+		private.info.Version = public.Version
+		b.fs.enrol(private)
+		return b, private
+	}
+	t.Run("by a search", func(t *testing.T) {
+		b, private := twin(t)
+		if at, _ := b.fs.relocate(t.Context(), private); at != "" {
+			t.Errorf("it would be saved as %s", at)
+		}
+	})
+	t.Run("by a lookup", func(t *testing.T) {
+		b, private := twin(t)
+		if b.walk("open", "file") == private {
+			t.Errorf("it would be saved as %s", private.path())
+		}
+	})
+}
+
+func TestAPrivateFileIsTracedWithinItsZone(t *testing.T) {
+	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
+	b.fs.searchLimit = 3 // so that only the search among the changes can find it
+	private := b.walk("ruled", "file")
+	b.applyAsBob(client.Rename("/ruled/file", "/ruled/moved"))
+	if at, err := b.fs.relocate(t.Context(), private); at != "/ruled/moved" {
+		t.Errorf("the file is at %q, %v", at, err)
+	}
+}
+
+func TestANewFileFollowsNoDirectoryIntoOrOutOfAnEnclosure(t *testing.T) {
+	for name, rule := range map[string]client.Rule{"private": {Readers: []string{"alice", "bob"}}, "protected": {Protected: true}} {
+		t.Run(name, func(t *testing.T) {
+			b := newEnclosedBench(t, rule)
+			for _, c := range []struct {
+				from, to string
+				follows  bool
+			}{{"ruled", "open", false}, {"open", "ruled", false}, {"open", "other", true}} {
+				dir := b.walk(c.from)
+				info, err := b.fs.newInfo(t.Context(), caller{}, dir, "new", 0o644)
+				b.check(err)
+				n := newNode(0, info)
+				n.isNew = true
+				b.fs.register(n, dir, "new")
+				n.madeIn = directory{id: b.walk(c.to).info.ID}
+				err = b.fs.followDir(t.Context(), n)
+				if followed := n.path() == "/"+c.to+"/new"; followed != c.follows {
+					t.Errorf("a file made in /%s would be saved as %s: %v", c.from, n.path(), err)
+				}
+			}
+		})
+	}
+}

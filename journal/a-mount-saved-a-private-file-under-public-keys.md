@@ -1,0 +1,26 @@
+# A mount saved a private file under public keys
+
+Date: 2027-01-06. Status: current.
+
+## How it showed
+
+The servers, with the vouches of two users who were no readers, gave a public file the ID of a private one. A reader then changed one byte of the private file through a mount, and all of it was saved
+in the public file. It was also enough that something looked up the public file while the private one had unsaved writes.
+A tester who played the servers found both at commit cec7ac7.
+
+## The cause
+
+A mount follows an open file by its ID, when a save misses it and when a lookup finds it under another name. It compared protected directories, but not zones. Colluding users can make up any state outside a
+protected directory, so an ID is only their word.
+
+## The fix
+
+`client.Info` has the entry's `Zone`, and two entries are one file only if that is the same. No true history takes an entry from one zone to another.
+
+## The tests
+
+`TestAPrivateFileIsNotTakenForAPublicOneWithItsID`. `TestAPrivateFileIsTracedWithinItsZone` holds that true moves are still followed.
+
+## What it costs
+
+`client.Info` has one more field. Such users can still make the private file seem removed, as they could before.
