@@ -168,10 +168,11 @@ func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Add
 
 // NoteRestore tells the node whose key is in dir that its data now comes from a backup, with the given
 // policy and the amendments that led to it. A restore takes back the policy, but moves no machine.
-func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy *state.Policy, amendments []format.Amendment) error {
+// It returns the newest nodes that are known.
+func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy *state.Policy, amendments []format.Amendment) ([]format.Node, error) {
 	m, err := openMembership(dir, genesis, join)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	wasOnceAt := func(n format.Node) bool {
 		return slices.ContainsFunc(amendments, func(a format.Amendment) bool {
@@ -193,7 +194,7 @@ func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy
 	}
 	m.saved.outdated = policy.Nodes
 	m.dirty = true
-	return m.flush()
+	return m.known(), m.flush()
 }
 
 func (m *membership) unconfirmed() bool {

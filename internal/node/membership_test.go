@@ -232,7 +232,7 @@ func TestARestoreMovesNoNode(t *testing.T) {
 				start(backup, nil)
 				start(c.file, nil)
 			}
-			if err := NoteRestore(dir, genesis, c.joinBefore, backup, amendments); err != nil {
+			if _, err := NoteRestore(dir, genesis, c.joinBefore, backup, amendments); err != nil {
 				t.Fatal(err)
 			}
 			for _, policy := range []*state.Policy{backup, backup, {Number: 3, Nodes: backup.Nodes}} {

@@ -36,7 +36,7 @@ func (c *Config) job(dir string, progress func(int64)) (job *backup.Job, nodes [
 		return nil, nil, err
 	}
 	job = &backup.Job{Dir: dir, Genesis: new(format.Genesis), Progress: progress, Patience: time.Minute}
-	job.Restoring = func(policy *state.Policy, amendments []format.Amendment) error {
+	job.Restoring = func(policy *state.Policy, amendments []format.Amendment) ([]format.Node, error) {
 		return node.NoteRestore(filepath.Dir(n.KeyFile), job.Genesis, n.Join, policy, amendments)
 	}
 	if job.Key, err = node.ReadKey(n.KeyFile); err == nil {

@@ -41,8 +41,9 @@ type Job struct {
 	Progress func(bytes int64)
 	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
 	Patience time.Duration
-	// Restoring, unless nil, is given the backup's policy and all of its amendments before a restore finishes.
-	Restoring func(*state.Policy, []format.Amendment) error
+	// Restoring, unless nil, is given the backup's policy and all of its amendments during a restore.
+	// It returns the nodes as the restored one last knew them.
+	Restoring func(*state.Policy, []format.Amendment) ([]format.Node, error)
 }
 
 // A Summary says what a job did.

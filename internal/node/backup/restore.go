@@ -47,10 +47,15 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		return s, errors.New("this node was not in the cluster at the time of the backup")
 	}
 	s.Size = l.Tip().Size()
-	owns := func(h format.Hash) bool {
-		ranked := bulk.Rank(h, nodes)
-		return slices.Contains(ranked[:min(len(ranked), bulk.Replicas)], &nodes[self])
+	var known []format.Node
+	if j.Restoring != nil {
+		if known, err = j.Restoring(l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)); err != nil {
+			return s, err
+		}
 	}
+	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
+	remaining := withRetirements(nodes, known)
+	owns := func(h format.Hash) bool { return isOwner(h, nodes, self) || isOwner(h, remaining, self) }
 	marker := filepath.Join(data, unfinishedFile)
 	if err := durable.WriteFile(marker, nil); err != nil {
 		return s, err
@@ -67,12 +72,23 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if err := restoreLedger(l, data); err != nil {
 		return s, err
 	}
-	if j.Restoring != nil {
-		if err := j.Restoring(l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)); err != nil {
-			return s, err
+	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
+}
+
+func isOwner(h format.Hash, nodes []format.Node, self int) bool {
+	ranked := bulk.Rank(h, nodes)
+	return slices.Contains(ranked[:min(len(ranked), bulk.Replicas)], &nodes[self])
+}
+
+// withRetirements returns nodes, with those marked as draining that a later list has as draining or removed.
+func withRetirements(nodes, later []format.Node) []format.Node {
+	nodes = slices.Clone(nodes)
+	for i, n := range later[:min(len(later), len(nodes))] {
+		if n.Key == nodes[i].Key && n.State != format.NodeActive && nodes[i].State == format.NodeActive {
+			nodes[i].State = format.NodeDraining
 		}
 	}
-	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
+	return nodes
 }
 
 // One of these is in a data folder for as long as a restore writes to it.

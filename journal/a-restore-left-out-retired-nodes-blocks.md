@@ -1,0 +1,24 @@
+# A restore left out the blocks of retired nodes
+
+Date: 2027-01-06. Status: current.
+
+## How it showed
+
+Eight nodes were backed up, and three were then retired and discarded. The other five were restored from that backup, each with no warning. About one file in fifty was then on no node.
+A tester of the operator's tools found this at commit cec7ac7.
+
+## The cause
+
+Each node took the blocks that it owned under the backup's policy. Nobody took those whose three owners were the retired nodes.
+
+## The fix
+
+A node also takes what it would own without the nodes that its `membership` file has as draining or removed.
+
+## The test
+
+The scenario `restore-leaves-out-retired-nodes-blocks`.
+
+## What it costs
+
+Such a restore copies more. A node that has lost `membership` cannot know who was retired. So the guide now says to make a new backup after retiring a node, and to keep its key for as long as older backups are kept.
