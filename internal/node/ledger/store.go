@@ -48,10 +48,10 @@ func key(kind byte, numbers ...uint64) []byte {
 
 func integer(n *uint64) codec.Value { return codec.Func(func(c *codec.Coder) { codec.Uint(c, n) }) }
 
-// The layout of these two versions is the same. But the newer may hold structures that an
-// older program cannot decode, and would take for damage.
+// The layout of all these versions is the same. But a newer one may hold structures that an older program
+// cannot decode, or its log amendments that such a program would refuse. So each version of apply needs its own.
 const (
-	storeVersion       = 3
+	storeVersion       = 4
 	oldestStoreVersion = 2
 )
 
@@ -213,7 +213,7 @@ func (l *Ledger) loadAnyVersion(o Options, founding *state.Policy, m *meta) erro
 	err := l.load(founding, m)
 	isOld := m.Version < storeVersion
 	switch {
-	case isOld && errors.Is(err, state.ErrIdentity):
+	case m.Version == oldestStoreVersion && errors.Is(err, state.ErrIdentity):
 		return fmt.Errorf("%s holds a history that only an earlier version allows, so copy the files out with that version: %w", o.Dir, err)
 	case err != nil && !isSystemError(err):
 		return l.failure.set(err)
