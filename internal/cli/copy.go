@@ -74,7 +74,9 @@ func (a *app) putStream(cmd *cobra.Command, source, name string, f putFlags) err
 		}
 		f.umask = uint32(a.streamUmask())
 		a.args = slices.Insert(a.args, 0, fmt.Sprint("--umask=", f.umask))
-		a.spool = &spool{in: a.stdin, dir: home}
+		in, release := watchPipe(cmd.Context(), a.stdin)
+		defer release()
+		a.spool = &spool{in: in, dir: home}
 		a.stdin, a.piped = a.spool, true
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {

@@ -86,11 +86,7 @@ func registerUnder(parent string, b ...builder) {
 // Main runs the command that the process was started with, and returns its
 // exit code.
 func Main() int {
-	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
-		stops = append(stops, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), stops...)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	context.AfterFunc(ctx, stop) // so that a second signal kills
 	// A closed pipe must not end the process before it has sealed its work.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
