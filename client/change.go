@@ -46,6 +46,8 @@ type Change struct {
 	target  string
 	xattrs  []byte
 	fences  []Fence
+	// overspecified says that it was given two conditions, of which an update can carry only one.
+	overspecified bool
 	// zoneDepth is that of the zone that it was last sealed for.
 	zoneDepth uint16
 	// minZoneDepth refuses it if its zone, at the time when it is sealed, is further out.
@@ -174,15 +176,23 @@ func RemoveAll(path string) Change { return newChange("remove", format.RemoveTre
 // Check changes nothing. Give it a condition for the whole update to rest on.
 func Check(path string) Change { return newChange("check", format.Check, path) }
 
-// IfAbsent refuses the update if something is at the path.
-func (h Change) IfAbsent() Change { return h.when(format.IfAbsent, 0) }
+// IfAbsent refuses the update if something is at the path. A change can have one condition,
+// and fails with ErrInvalid if it is given two. Put any other on a [Check] before it.
+func (h Change) IfAbsent() Change { return h.require(format.IfAbsent, 0) }
 
 // IfVersion refuses the update unless the entry at the path has that Version.
-func (h Change) IfVersion(version uint64) Change { return h.when(format.IfVersion, version) }
+func (h Change) IfVersion(version uint64) Change { return h.require(format.IfVersion, version) }
 
 // IfID refuses the update unless the entry at the path has that ID.
-func (h Change) IfID(id uint64) Change { return h.when(format.IfID, id) }
+func (h Change) IfID(id uint64) Change { return h.require(format.IfID, id) }
 
+func (h Change) require(condition format.Condition, stamp uint64) Change {
+	isAnother := h.plain.If != condition || h.plain.Stamp != format.Stamp(stamp)
+	h.overspecified = h.overspecified || h.plain.If != format.Always && isAnother
+	return h.when(condition, stamp)
+}
+
+// when replaces any condition that h has.
 func (h Change) when(condition format.Condition, stamp uint64) Change {
 	h.plain.If, h.plain.Stamp = condition, format.Stamp(stamp)
 	return h
@@ -191,6 +201,8 @@ func (h Change) when(condition format.Condition, stamp uint64) Change {
 func (h *Change) check() error {
 	symlink := h.plain.Action == format.WriteSymlink
 	switch {
+	case h.overspecified:
+		return because(ErrInvalid, "a change can have only one condition: put the other on a Check before it")
 	case symlink && len(h.target) > MaxTarget:
 		return ErrNameTooLong
 	case symlink && (h.target == "" || strings.Contains(h.target, "\x00")):

@@ -406,3 +406,24 @@ func TestAFullDiskHereIsNotBlamedOnTheServers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestFSResolvesASymlinkBeforeTheDotsAfterIt(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/releases", none), client.Mkdir("/releases/v2", none), alice.file("/releases/conf", "right"), alice.file("/conf", "wrong"),
+		client.Symlink("/current", "releases/v2", none), client.Symlink("/via", "current/../conf", none), client.Symlink("/up", "/../current/..", none),
+		client.Symlink("/through-a-file", "conf/../conf", none), client.Symlink("/loop", "loop/../loop", none))
+	for name, want := range map[string]error{"via": nil, "up/conf": nil, "through-a-file": client.ErrNotDir, "loop": fs.ErrInvalid} {
+		if data, err := fs.ReadFile(bob.FS(bob.ctx), name); !errors.Is(err, want) || err == nil && string(data) != "right" {
+			t.Errorf("%s: %q, %v", name, data, err)
+		}
+	}
+}
+
+func TestASecondConditionDoesNotReplaceTheFirst(t *testing.T) {
+	_, alice, _ := start(t, 1)
+	alice.apply(alice.file("/f", "old"))
+	old := alice.stat("/f")
+	alice.apply(alice.file("/f", "newer"))
+	alice.is(alice.try(alice.file("/f", "lost update").IfVersion(old.Version).IfID(old.ID)), client.ErrInvalid)
+	alice.reads("/f", "newer")
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"strings"
 	"time"
 )
 
@@ -27,32 +28,57 @@ func (f *ioFS) resolve(op, name string, followLast bool) (string, Info, error) {
 	if !fs.ValidPath(name) {
 		return "", Info{}, &fs.PathError{Op: op, Path: name, Err: ErrInvalid}
 	}
-	at := path.Join("/", name)
-	for range maxSymlinks {
+	symlinksLeft := maxSymlinks
+	at, info, err := f.walk("/"+name, followLast, &symlinksLeft)
+	if err != nil {
+		return "", Info{}, &fs.PathError{Op: op, Path: name, Err: err}
+	}
+	info.Name = path.Base(name)
+	return at, info, nil
+}
+
+// walk is resolve for an absolute path that may hold "..", which leads above wherever the part before it leads.
+func (f *ioFS) walk(at string, followLast bool, symlinksLeft *int) (string, Info, error) {
+	for {
+		if before, after, found := strings.Cut(at+"/", "/../"); found {
+			dir, info, err := f.walk("/"+before, true, symlinksLeft)
+			if err != nil {
+				return "", Info{}, err
+			}
+			if !info.IsDir() {
+				return "", Info{}, ErrNotDir
+			}
+			at = path.Dir(dir) + "/" + after
+			continue
+		}
+		at = path.Clean(at)
 		// A symlink on the way shows as something that is not a directory.
 		link, rest := at, ""
 		info, err := f.view.Stat(f.ctx, at)
-		for first := err; kindOf(err) == ErrNotDir; {
+		for kindOf(err) == ErrNotDir {
 			link, rest = path.Dir(link), path.Join(path.Base(link), rest)
 			if info, err = f.view.Stat(f.ctx, link); err == nil && info.Target == "" {
-				return "", Info{}, &fs.PathError{Op: op, Path: name, Err: kindOf(first)}
+				return "", Info{}, ErrNotDir
 			}
 		}
 		if kindOf(err) == ErrNotExist {
 			err = ErrNotExist // os.IsNotExist looks no deeper
 		}
 		if err != nil {
-			return "", Info{}, &fs.PathError{Op: op, Path: name, Err: err}
+			return "", Info{}, err
 		}
 		if info.Target == "" || (rest == "" && !followLast) {
-			info.Name = path.Base(name)
 			return at, info, nil
 		}
-		if at = path.Join(info.Target, rest); !path.IsAbs(at) {
-			at = path.Join(path.Dir(link), at)
+		*symlinksLeft--
+		if *symlinksLeft <= 0 {
+			return "", Info{}, because(ErrInvalid, "too many symlinks")
+		}
+		at = info.Target + "/" + rest
+		if !path.IsAbs(at) {
+			at = path.Dir(link) + "/" + at
 		}
 	}
-	return "", Info{}, &fs.PathError{Op: op, Path: name, Err: because(ErrInvalid, "too many symlinks")}
 }
 
 func kindOf(err error) error {

@@ -27,6 +27,8 @@ type Watcher struct {
 	path     string
 	seen     answer // the latest read of the path
 	reported uint64 // the epoch up to which changes have been returned
+	// oldestPolicy is the number of a policy that was in force at that epoch, or before it.
+	oldestPolicy uint64
 	// linkedWrites are the changes that gave linked files at or below the path their versions.
 	linkedWrites map[format.Stamp]bool
 	// hadLinks says that there may have been such files in the epoch that was reported last.
@@ -83,6 +85,7 @@ func (w *Watcher) awaitChange(ctx context.Context) error {
 		if untouched(&w.seen, &now) {
 			w.reported = now.epoch
 		}
+		w.oldestPolicy = w.seen.policy.Number
 		w.seen = now
 	}
 	return nil
@@ -115,10 +118,13 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 		return nil, err
 	}
 	var changes []RecentChange
-	names := speller{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
+	eras, err := w.eras(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, record := range slices.Backward(records) {
 		for i := range record.Counted {
-			found, err := w.changesIn(ctx, &names, &record.Counted[i], record.Header.Number+1)
+			found, err := w.changesIn(ctx, eras, &record.Counted[i], record.Header.Number+1)
 			if err != nil {
 				return nil, err
 			}
@@ -126,6 +132,52 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 		}
 	}
 	return changes, nil
+}
+
+// A watchedEra is a stretch of the history in which the watched path had the same tags.
+type watchedEra struct {
+	tags  format.Path
+	until uint64 // its last epoch, which can hold changes of the next era too
+	names *speller
+}
+
+// eras returns those that may have unreported changes, oldest first. One begins whenever
+// a directory on the way gets readers of its own, or loses them.
+func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
+	var eras []watchedEra
+	policy := w.seen.policy
+	era := watchedEra{tags: w.seen.tags, until: w.seen.epoch}
+	for {
+		era.names = &speller{client: w.client, policy: policy, names: map[format.Tag]string{}}
+		eras = slices.Insert(eras, 0, era)
+		if policy.Number <= w.oldestPolicy {
+			return eras, nil
+		}
+		began, before, err := w.client.lastChangeOfTags(ctx, policy, era.tags, len(era.tags))
+		if err != nil || before == nil || before.Number < w.oldestPolicy {
+			return eras, err
+		}
+		at, err := w.client.keys.locate(ctx, before, w.path)
+		if err != nil {
+			return nil, err
+		}
+		policy = before
+		era = watchedEra{tags: at.tags, until: began + 1}
+	}
+}
+
+// eraOf returns the speller for a change, and whether that altered anything at or below the watched path.
+func (w *Watcher) eraOf(ctx context.Context, eras []watchedEra, h *format.Change, epoch uint64) (names *speller, matters bool, err error) {
+	for _, era := range eras {
+		if epoch > era.until {
+			continue
+		}
+		matters, err = w.matters(ctx, era.tags, h, epoch)
+		if matters || err != nil {
+			return era.names, matters, err
+		}
+	}
+	return eras[len(eras)-1].names, false, nil
 }
 
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
@@ -156,7 +208,7 @@ func makesLink(r *proof.Record) bool {
 }
 
 // changesIn returns what one update did to the watched path.
-func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Counted, epoch uint64) ([]RecentChange, error) {
+func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, n *format.Counted, epoch uint64) ([]RecentChange, error) {
 	if n.Result.Status != format.OK {
 		return nil, nil
 	}
@@ -164,7 +216,7 @@ func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Count
 	update := &n.Structure.Update
 	for i := range update.Changes {
 		h := &update.Changes[i]
-		matters, err := w.matters(ctx, h, epoch)
+		names, matters, err := w.eraOf(ctx, eras, h, epoch)
 		if err != nil {
 			return nil, err
 		}
@@ -172,7 +224,7 @@ func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Count
 		if !matters && !w.linkedWrites[stamp] {
 			continue
 		}
-		change := RecentChange{Event: newEvent(names.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
+		change := RecentChange{Event: newEvent(w.seen.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
 		change.Path, err = names.spell(ctx, h, h.Path, epoch)
 		if err == nil && h.Action.HasTo() {
 			change.To, err = names.spell(ctx, h, h.To, epoch)
@@ -186,8 +238,7 @@ func (w *Watcher) changesIn(ctx context.Context, names *speller, n *format.Count
 }
 
 // matters reports whether a change altered anything at or below the watched path.
-func (w *Watcher) matters(ctx context.Context, h *format.Change, epoch uint64) (bool, error) {
-	watched := w.seen.tags
+func (w *Watcher) matters(ctx context.Context, watched format.Path, h *format.Change, epoch uint64) (bool, error) {
 	overlaps := func(p format.Path) bool { return p.Within(watched) || watched.Within(p) }
 	switch {
 	case h.Action.Moves():

@@ -68,3 +68,32 @@ func TestAWatcherSeesAWriteThroughANameThatIsGone(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchReportsWhatHappenedBeforeAChangeOfReaders(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	ctx := t.Context()
+	alice.apply(client.Mkdir("/d", client.Attr{}))
+	watcher, err := bob.Watch(ctx, "/d/x")
+	bob.ok(err)
+	comeAndGo := func() {
+		alice.apply(alice.file("/d/x", "text"), alice.file("/d/other", "text"))
+		alice.apply(client.Remove("/d/x"), client.Remove("/d/other"))
+	}
+	comeAndGo()
+	both := []string{"alice", "bob"}
+	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/d", Readers: both, Writers: both}))
+	comeAndGo()
+	alice.ok(alice.RemoveRule(ctx, "/d"))
+	alice.apply(client.Mkdir("/d/x", client.Attr{}))
+	var got []string
+	for !slices.Contains(got, "mkdir /d/x") {
+		changes, err := watcher.Next(ctx)
+		bob.ok(err)
+		for _, c := range changes {
+			got = append(got, c.Action+" "+c.Path)
+		}
+	}
+	if want := []string{"write /d/x", "remove /d/x", "write /d/x", "remove /d/x", "mkdir /d/x"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

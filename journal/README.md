@@ -193,6 +193,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An update whose blocks took long stopped its device for good](an-updates-blocks-stopped-its-device.md)
 - [An upgrade could not read old leases](an-upgrade-could-not-read-old-leases.md)
 - [An old client called an upgrade tampering](an-old-client-called-an-upgrade-tampering.md)
+- [Going back to an old program rewrote the history](going-back-to-an-old-program-rewrote-the-history.md)
 - [Appends were dropped for a file that could not be found](appends-dropped-for-a-file-that-was-not-found.md)
 - [Backups and restores miscounted their blocks](backups-miscounted-their-blocks.md)
 - [Changes to a home were lost](changes-to-a-home-were-lost.md)
@@ -249,6 +250,10 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The reserve of full disks was eaten around the allowance](the-reserve-was-eaten-around-the-allowance.md)
 - [Full disks lost their reserve](the-reserve-was-eaten.md)
 - [Three misleading errors](three-misleading-errors.md)
+- [`Client.FS` opened the wrong file behind a symlink](fs-opened-the-wrong-file-behind-a-symlink.md)
+- [A second condition replaced the first](a-second-condition-replaced-the-first.md)
+- [`watch` missed changes before a change of readers](watch-missed-changes-before-a-change-of-readers.md)
+- [An interrupted `put` saved half a stream](an-interrupted-put-saved-half-a-stream.md)
 - [Timeouts ended work that was advancing](timeouts-ended-work-that-advanced.md)
 - [Tiny blocks took a node's memory without limit](tiny-blocks-took-unbounded-memory.md)
 - [Turns in a protected directory were a lottery](turns-were-a-lottery.md)
@@ -318,6 +323,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor took a ledger from another history](a-survivor-took-a-ledger-from-another-history.md)
 - [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
 - [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)
+- [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)
 - [Endorsements hid two forks](endorsements-hid-two-forks.md)
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)
