@@ -50,7 +50,7 @@ func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
 	}
 	s.Options.Upgrade = true
 	s.Restart()
-	if version := s.Version(); version != 3 {
+	if version := s.Version(); version != 4 {
 		t.Errorf("it is still of version %d", version)
 	}
 }
