@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -23,7 +24,7 @@ type refilling struct {
 	asking   map[format.NodeID]bool
 	answered map[format.NodeID]bool // have fulfilled the request
 	over     bool
-	emptied  bool // the node has lost its disk, and no refill has been over since
+	emptied  bool // the node has lost its disk or has drained, and no refill has been over since
 }
 
 // emptiedPath names a file that exists for as long as refilling.emptied holds.
@@ -39,11 +40,15 @@ func noteIfEmptied(fs vfs.FS, c Config) (emptied bool, err error) {
 	if err := fs.MkdirAll(fs.PathDir(c.Dir), 0o700); err != nil {
 		return false, err
 	}
+	return true, noteEmptied(fs, c)
+}
+
+func noteEmptied(fs vfs.FS, c Config) error {
 	note, err := fs.Create(c.emptiedPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, note.Close()
+	return note.Close()
 }
 
 // restart makes a new request, for which no earlier answer counts. The mutex is held.
@@ -61,6 +66,26 @@ func (s *Store) Refill() {
 	s.refilling.restart(s.Self, s.view.Load().digest)
 	s.refilling.mu.Unlock()
 	s.repairEverywhere()
+}
+
+// refillAfterDraining is for a node that owns blocks again, after it has given its own away. It is as good as emptied.
+func (s *Store) refillAfterDraining() {
+	r := &s.refilling
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.restart(s.Self, s.view.Load().digest)
+	r.emptied = true
+	if err := cmp.Or(noteEmptied(s.fs, s.Config), syncDir(s.fs, s.fs.PathDir(s.Dir))); err != nil {
+		s.Logger.Warn("cannot record that this node lacks its blocks", "error", err)
+	}
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // askForRefill repeats the request to the nodes that have yet to fulfil it.

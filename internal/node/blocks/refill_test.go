@@ -159,3 +159,39 @@ func TestARoundThatCannotListAPackRefillsNobody(t *testing.T) {
 		t.Fatal("the block has not come")
 	}
 }
+
+func TestANodeThatIsPutBackAfterDrainingIsRefilledFirst(t *testing.T) {
+	c, _, names := filled(t, 3)
+	for _, n := range c.nodes {
+		c.eventually("a node is refilled", n.Refilled)
+	}
+	c.nodes[1].State = format.NodeDraining
+	c.nodes[2].State = format.NodeDraining
+	c.announce()
+	c.eventually("two nodes have drained", func() bool { return c.nodes[1].Stats().Drained && c.nodes[2].Stats().Drained })
+	c.stop(c.nodes[0])
+	c.nodes[1].State = format.NodeActive
+	c.nodes[2].State = format.NodeActive
+	c.announce()
+	n := c.nodes[1]
+	for _, when := range []string{"at once", "after a restart"} {
+		if n.Refilled() || !n.Stats().Refilling {
+			t.Fatalf("%s, a node that has none of its blocks is said to be refilled", when)
+		}
+		c.eventually("the other node has done what it can", func() bool {
+			n.refilling.mu.Lock()
+			defer n.refilling.mu.Unlock()
+			return len(n.refilling.answered) == 1 && n.silent(&c.nodes[0].Node)
+		})
+		if !n.Stats().Refilling {
+			t.Fatalf("%s, it does without the node that has the only copies", when)
+		}
+		c.stop(n)
+		c.start(n)
+	}
+	c.start(c.nodes[0])
+	c.refilled(n)
+	if slices.ContainsFunc(names, func(h format.Hash) bool { return !slices.Contains(c.holders(h), n.ID) }) {
+		t.Error("it is said to be refilled while it lacks a block")
+	}
+}

@@ -197,7 +197,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	return s, nil
 }
 
-// SetMembers tells the store who the nodes are. It never blocks.
+// SetMembers tells the store who the nodes are. It waits for no other node.
 func (s *Store) SetMembers(nodes []format.Node) {
 	v := &view{nodes: slices.Clone(nodes)}
 	v.digest = format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &v.nodes, len(nodes)) })))
@@ -211,7 +211,10 @@ func (s *Store) SetMembers(nodes []format.Node) {
 			v.others = append(v.others, n)
 		}
 	}
-	if s.view.Load().digest != v.digest {
+	if old := s.view.Load(); old.digest != v.digest {
+		if old.leaving && !v.leaving {
+			s.refillAfterDraining()
+		}
 		s.view.Store(v)
 		s.wantRepair()
 	}
