@@ -28,6 +28,9 @@ type patientDisk struct {
 	full    atomic.Int64 // when a write last found no room, in Unix nanoseconds
 }
 
+// walCategory is how Pebble marks its write-ahead log.
+const walCategory vfs.DiskWriteCategory = "pebble-wal"
+
 func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // abort is for when Pebble can neither go on nor be told so. To the files it is
@@ -63,23 +66,26 @@ func (d *patientDisk) insist(try func() error) error {
 	return err
 }
 
-func (d *patientDisk) open(name string, open func() (vfs.File, error)) (f vfs.File, err error) {
+func (d *patientDisk) open(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (f vfs.File, err error) {
 	table := strings.HasSuffix(name, ".sst")
 	if table && d.lately() { // Pebble would try again without a break
 		time.Sleep(tableRest)
 	}
 	if err := d.insist(func() error { f, err = open(); return err }); err != nil {
+		if d.patient.Load() && category == walCategory { // Pebble would panic, and not say why
+			abort(err)
+		}
 		return nil, err
 	}
 	return &patientFile{f, d, table}, nil
 }
 
 func (d *patientDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.FS.Create(name, c) })
+	return d.open(name, c, func() (vfs.File, error) { return d.FS.Create(name, c) })
 }
 
 func (d *patientDisk) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(name, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, name, c) })
+	return d.open(name, c, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, name, c) })
 }
 
 func (d *patientDisk) Rename(old, name string) error {
