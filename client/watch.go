@@ -166,18 +166,14 @@ func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 	}
 }
 
-// eraOf returns the speller for a change, and whether that altered anything at or below the watched path.
-func (w *Watcher) eraOf(ctx context.Context, eras []watchedEra, h *format.Change, epoch uint64) (names *speller, matters bool, err error) {
+// eraOf returns the speller for a change, and whether that reaches anything at or below the watched path.
+func eraOf(eras []watchedEra, h *format.Change, epoch uint64) (names *speller, matters bool) {
 	for _, era := range eras {
-		if epoch > era.until {
-			continue
-		}
-		matters, err = w.matters(ctx, era.tags, h, epoch)
-		if matters || err != nil {
-			return era.names, matters, err
+		if epoch <= era.until && reaches(h, era.tags) {
+			return era.names, true
 		}
 	}
-	return eras[len(eras)-1].names, false, nil
+	return eras[len(eras)-1].names, false
 }
 
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
@@ -216,11 +212,15 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, n *format.Co
 	update := &n.Structure.Update
 	for i := range update.Changes {
 		h := &update.Changes[i]
-		names, matters, err := w.eraOf(ctx, eras, h, epoch)
+		stamp := format.NewStamp(n.Structure.Device, n.Structure.Counter, i)
+		names, matters := eraOf(eras, h, epoch)
+		var err error
+		if matters && h.Action == format.EnsureDir {
+			matters, err = w.madeDir(ctx, h.Path, stamp, epoch)
+		}
 		if err != nil {
 			return nil, err
 		}
-		stamp := format.NewStamp(n.Structure.Device, n.Structure.Counter, i)
 		if !matters && !w.linkedWrites[stamp] {
 			continue
 		}
@@ -237,27 +237,36 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, n *format.Co
 	return changes, nil
 }
 
-// matters reports whether a change altered anything at or below the watched path.
-func (w *Watcher) matters(ctx context.Context, watched format.Path, h *format.Change, epoch uint64) (bool, error) {
+// reaches reports whether a change can alter anything at or below a path.
+func reaches(h *format.Change, watched format.Path) bool {
 	overlaps := func(p format.Path) bool { return p.Within(watched) || watched.Within(p) }
 	switch {
 	case h.Action.Moves():
-		return overlaps(h.Path) || overlaps(h.To), nil
+		return overlaps(h.Path) || overlaps(h.To)
 	case h.Action == format.HardLink:
-		return h.Path.Within(watched) || h.To.Within(watched), nil
+		return h.Path.Within(watched) || h.To.Within(watched)
 	case h.Action == format.RemoveTree:
-		return overlaps(h.Path), nil
-	case actionNames[h.Action] == "" || !h.Path.Within(watched):
-		return false, nil
-	case h.Action != format.EnsureDir:
-		return true, nil
+		return overlaps(h.Path)
 	}
-	// EnsureDir mostly finds its directory there, and changes nothing.
-	before, err := w.client.device.Read(ctx, device.Read{At: epoch - 1, Queries: []format.Query{{Ask: format.Stat, Path: h.Path}}})
+	return actionNames[h.Action] != "" && h.Path.Within(watched)
+}
+
+// madeDir reports whether an EnsureDir made its directory. Mostly it finds one there, and changes nothing.
+func (w *Watcher) madeDir(ctx context.Context, path format.Path, stamp format.Stamp, epoch uint64) (bool, error) {
+	stat := []format.Query{{Ask: format.Stat, Path: path}}
+	before, err := w.client.device.Read(ctx, device.Read{At: epoch - 1, Queries: stat})
 	if errors.Is(err, ErrExpired) {
 		return true, nil
 	}
-	return err == nil && before.Found[0].Status != format.OK, err
+	if err != nil {
+		return false, err
+	}
+	if found := &before.Found[0]; found.Status != format.OK || found.Entry.Kind != format.Dir {
+		return true, nil
+	}
+	// The directory that was there may have been removed earlier in the epoch.
+	after, err := w.client.device.Read(ctx, device.Read{At: epoch, Queries: stat})
+	return err == nil && after.Found[0].Entry.ID == stamp, err
 }
 
 // HasPrefix reports whether f begins with all the bytes of old, as it does if it

@@ -97,3 +97,22 @@ func TestWatchReportsWhatHappenedBeforeAChangeOfReaders(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	ctx := t.Context()
+	alice.apply(alice.file("/file", "text"), client.Mkdir("/dir", client.Attr{}), client.Mkdir("/stays", client.Attr{}))
+	watcher, err := bob.Watch(ctx, "/")
+	bob.ok(err)
+	ensure := func(path string) client.Change { return client.EnsureDir(path, client.Attr{}) }
+	alice.apply(client.Remove("/file"), ensure("/file"), client.Remove("/dir"), ensure("/dir"), ensure("/stays"))
+	changes, err := watcher.Next(ctx)
+	bob.ok(err)
+	var got []string
+	for _, c := range changes {
+		got = append(got, c.Action+" "+c.Path)
+	}
+	if want := []string{"remove /file", "mkdir /file", "remove /dir", "mkdir /dir"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
