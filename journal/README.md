@@ -253,6 +253,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`Client.FS` opened the wrong file behind a symlink](fs-opened-the-wrong-file-behind-a-symlink.md)
 - [A second condition replaced the first](a-second-condition-replaced-the-first.md)
 - [`watch` missed changes before a change of readers](watch-missed-changes-before-a-change-of-readers.md)
+- [`watch` missed a directory that replaced a file](watch-missed-a-directory-that-replaced-a-file.md)
 - [An interrupted `put` saved half a stream](an-interrupted-put-saved-half-a-stream.md)
 - [Timeouts ended work that was advancing](timeouts-ended-work-that-advanced.md)
 - [Tiny blocks took a node's memory without limit](tiny-blocks-took-unbounded-memory.md)
@@ -324,6 +325,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
 - [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)
 - [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)
+- [One failed open made a node panic without a reason](a-failed-open-made-a-node-panic.md)
+- [A node that was put back after draining was ready without its blocks](an-undrained-node-was-ready-without-its-blocks.md)
 - [Endorsements hid two forks](endorsements-hid-two-forks.md)
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)
@@ -368,6 +371,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A long lineage hid a fork, and long admissions made a note unreadable](a-long-lineage-hid-a-fork.md)
 - [An empty ledger displaced the one that was set aside](an-empty-ledger-displaced-the-one-set-aside.md)
 - [A long lineage hid the fork of a newcomer, or of a recovered device](a-long-lineage-hid-a-newcomers-fork.md)
+- [A `resume` hid a fork from one exchange](a-resume-hid-a-fork-from-one-exchange.md)
 - [Under `--stale`, a file that existed could not be opened for writing](a-stale-view-hid-a-file-from-a-writer.md)
 - [`--save-again` missed a colleague's links](save-again-missed-a-colleagues-links.md)
 - [Stale notes raise false alarms in devices that cannot prove their nodes](stale-notes-raise-false-alarms.md)
