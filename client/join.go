@@ -89,6 +89,7 @@ type Invite struct {
 	policy verify.Invitation
 	// The newcomer's notes carry these, for colleagues who do not know its nodes.
 	endorsements []verify.Endorsement
+	certificates []format.Certificate
 }
 
 // An invitation names only a few servers, to stay short.
@@ -100,8 +101,11 @@ func (i *Invite) code(c *codec.Coder) {
 	if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
 		c.Fail("empty invitation")
 	}
-	if c.More(len(i.endorsements) > 0) {
+	if c.More(len(i.endorsements)+len(i.certificates) > 0) {
 		codec.List(c, &i.endorsements, format.MaxNodes)
+	}
+	if c.More(len(i.certificates) > 0) {
+		codec.List(c, &i.certificates, format.MaxNodes)
 	}
 }
 
@@ -116,6 +120,7 @@ func (c *Client) Invitation() string {
 		}
 	}
 	invite.endorsements = c.device.EndorsementsFor(invite.nodes)
+	invite.certificates = c.device.CertificatesToInherit(invite.nodes)
 	return armor("invitation", invite.code)
 }
 
@@ -138,15 +143,22 @@ func Accept(dir, invitation string) error {
 		}
 		settings.Pin(invite.FS, invite.nodes)
 		settings.Invited = codec.Encode(&invite.policy)
-		for _, e := range invite.endorsements {
-			encoded := codec.Encode(&e)
-			if !slices.ContainsFunc(settings.Endorsements, func(kept []byte) bool { return bytes.Equal(kept, encoded) }) {
-				settings.Endorsements = append(settings.Endorsements, encoded)
-			}
-		}
+		settings.Endorsements = appendEncoded(settings.Endorsements, invite.endorsements)
+		settings.Certificates = appendEncoded(settings.Certificates, invite.certificates)
 		return nil
 	})
 	return fail("accept", "invitation", err)
+}
+
+// appendEncoded adds those of some values that a list in a home's settings lacks.
+func appendEncoded[T any, P codec.Pointer[T]](list [][]byte, values []T) [][]byte {
+	for i := range values {
+		encoded := codec.Encode(P(&values[i]))
+		if !slices.ContainsFunc(list, func(kept []byte) bool { return bytes.Equal(kept, encoded) }) {
+			list = append(list, encoded)
+		}
+	}
+	return list
 }
 
 // invited returns the version of the policy that a home's invitation named. A
@@ -162,11 +174,11 @@ func invited(s *home.Settings) (*verify.Invitation, error) {
 	return i, nil
 }
 
-// inherited returns the endorsements that came with a home's invitations.
-func inherited(s *home.Settings) ([]verify.Endorsement, error) {
-	all := make([]verify.Endorsement, len(s.Endorsements))
-	for i, encoded := range s.Endorsements {
-		if codec.Decode(encoded, &all[i]) != nil {
+// inherited decodes the endorsements or the certificates that came with a home's invitations.
+func inherited[T any, P codec.Pointer[T]](list [][]byte) ([]T, error) {
+	all := make([]T, len(list))
+	for i, encoded := range list {
+		if codec.Decode(encoded, P(&all[i])) != nil {
 			return nil, ErrBrokenHome
 		}
 	}

@@ -16,3 +16,4 @@ A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **The cost.** It falls on a team with over 8 MiB of amendments that has added a node and resumed. If a second restore cuts off a resume, a note from that lost generation [raises the alarm](stale-notes-raise-false-alarms.md), where it used to be stale.
 And a revoked administrator's key can raise [a false alarm](notes-could-not-prove-their-policy.md#what-is-open) there. True vectors reach 2 MiB only with some 700,000 devices, or 4,000 and 170 added nodes.
+[Certificates](stale-notes-raise-false-alarms.md) have since removed this cost for the devices that have them.

@@ -69,4 +69,4 @@ amendments that an administrator signed, and heads from a node of that chain. To
 A hidden fork is the worse of the two, so the device stops.
 
 A file system that has only its founding nodes is not exposed. A new invitation mends a home, if its host has the endorsements.
-`TestAMadeUpBranchRaisesNoAlarmInAHomeThatHasItsEndorsements` shows that, and `TestAMadeUpBranchRaisesNoAlarmInAHomeFromAnOldInvitation` is expected to fail.
+`TestAMadeUpBranchRaisesNoAlarmInAHomeThatHasItsEndorsements` shows that. A home now also mends itself [with certificates](stale-notes-raise-false-alarms.md), so this is open only where it can get none.

@@ -44,6 +44,9 @@ type Config struct {
 	Nodes     []format.Node        // to start from: the policy's take over
 	Invited   *verify.Invitation   // that a new device must meet, if any
 	Inherited []verify.Endorsement // of those nodes, from its invitations
+	// Certificates came with those too.
+	Certificates []format.Certificate
+
 	Endpoint  *wire.Endpoint
 	Window    int // updates in flight; the default is 64
 	// For the gains and risks of these three, see NoVouches in client.Options, and SealLater and SyncSaves in
@@ -110,6 +113,7 @@ type Device struct {
 	link
 	clocks
 	spotChecking
+	certifying
 }
 
 // A turn is a lock, or a few, that can be waited for with a context.
@@ -154,6 +158,7 @@ func Open(c Config) (*Device, error) {
 	d.admissions = map[format.NodeID][]format.Amendment{}
 	d.resumptions = map[uint32][]format.Amendment{}
 	d.sightings = readSightings(c.Dir)
+	d.readCertificates()
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
 		return nil, err
@@ -406,6 +411,7 @@ func (d *Device) Close(ctx context.Context) error {
 			err = d.sealAll(ctx)
 		}
 		d.awaitPicks(ctx)
+		d.awaitCertificates(ctx, certifyAtClose)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.record())
 		}

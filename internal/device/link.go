@@ -365,6 +365,7 @@ func (d *Device) accept(reply *wire.Reply, size int) (*format.Vouch, error) {
 	d.v.Landmarks = d.v.Landmarks.With(accepted.Landmarks...)
 	d.noteReplayed(reply.Epochs)
 	d.policyChanged()
+	d.seekCertificates(now)
 	d.age(now)
 	d.endOutdatedLeases()
 	d.sample(before.Number+1, &reply.Reply, &accepted, now)

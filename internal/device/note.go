@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -112,8 +113,7 @@ func onlyBase64(text string) string {
 func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.sealAll(ctx) // if that fails, the note says so
-	note := d.briefNote()
+	note := d.briefNote(ctx)
 	note.Lineage = d.v.LineageOf(note, d.allAmendments())
 	return formatToFit(note)
 }
@@ -145,13 +145,19 @@ func formatToFit(n *verify.Note) string {
 func (d *Device) BriefNote(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.sealAll(ctx)
-	return formatToFit(d.briefNote())
+	return formatToFit(d.briefNote(ctx))
 }
 
 // briefNote is called with d.mu held.
-func (d *Device) briefNote() *verify.Note {
+func (d *Device) briefNote(ctx context.Context) *verify.Note {
+	d.sealAll(ctx) // if that fails, the note says so
+	d.seekCertificates(time.Now())
+	if d.isFetching {
+		d.awaitCertificates(ctx, certifyTimeout)
+		d.sealAll(ctx) // operations may have finished meanwhile
+	}
 	note := d.v.Note(d.config.FS)
+	d.certify(note)
 	for _, signer := range note.Signers() {
 		note.Admissions = verify.JoinAdmissions(note.Admissions, d.admissionsOf(signer))
 	}

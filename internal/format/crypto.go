@@ -37,6 +37,7 @@ const (
 	DomainRequest
 	DomainPolicy
 	DomainGrants
+	DomainCertificate
 )
 
 // A Hash is a SHA-256 digest.

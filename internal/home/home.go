@@ -63,6 +63,7 @@ type Settings struct {
 	Invited []byte `json:",omitempty"`
 	// Endorsements came with the invitations, and are encoded too.
 	Endorsements [][]byte `json:",omitempty"`
+	Certificates [][]byte `json:",omitempty"` // the same
 
 	// OnAlarm ("settings on-alarm") is a shell command that tells somebody of an alarm. It is off because there is
 	// no command that suits everybody. Set it wherever nobody watches the device. No gain was measured. See

@@ -8,8 +8,8 @@ import (
 
 // A colleague may be unable to believe that a node signed this device's notes, if a key which has lost its
 // office on her branch admitted that node. Endorsements and the lineage are there to convince her. But a home or its
-// invitation can be too old to have endorsements, and a lineage or a vector too long to send. Such a device must
-// find the fork in her note, even if that is stale or rests on a key that has lost its office here.
+// invitation can be too old to have endorsements, and a lineage or a vector too long to send. Unless it has certificates,
+// such a device must find the fork in her note, even if that is stale or rests on a key that has lost its office here.
 
 // wouldBeRefused reports whether a note's author may be unable to believe the client's own notes. Every node
 // counts, since the servers choose who signs each head, and the client's note may have been written earlier.
@@ -18,7 +18,7 @@ func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
 		return false
 	}
 	own := c.Amendments()
-	if len(own) == 0 || len(own[0].Nodes) == len(c.Policy.Nodes) {
+	if len(own) == 0 || c.isBelievedByAll(own[0].Nodes) || len(own[0].Nodes) == len(c.Policy.Nodes) {
 		return false
 	}
 	if c.hasLongVectors() {

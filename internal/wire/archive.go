@@ -25,6 +25,7 @@ const (
 	CallHorizon             // the size of the caller's head, as Range.To -> proof.Expiry
 	CallVouches             // nothing -> Vouches
 	CallExcerpt             // Records -> proof.Excerpt
+	CallCertify             // a node's format.PublicKey -> the format.Signature of its certificate
 )
 
 // NodeStatus is a node's own, unverified, account of itself.

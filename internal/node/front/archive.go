@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
@@ -133,6 +134,8 @@ func (f *Front) call(l ledger.Archive, guest *Guest, kind wire.Kind, request []b
 		return f.records(request)
 	case wire.CallExcerpt:
 		return f.excerpt(l, request)
+	case wire.CallCertify:
+		return f.certify(request)
 	case wire.CallProbe:
 		return f.probe(guest.User, request)
 	}
@@ -166,6 +169,27 @@ func (f *Front) amendments(r wire.Range) (codec.Value, error) {
 	}
 	amendments := f.Ledger.Amendments(r.From, r.To)
 	return (*wire.Amendments)(&amendments), nil
+}
+
+// certify signs that a key is a node's, if the policy says so. A removed node counts, since its heads still do.
+func (f *Front) certify(request []byte) (codec.Value, error) {
+	var key format.PublicKey
+	if err := codec.Decode(request, &key); err != nil {
+		return nil, err
+	}
+	isNode := func() bool {
+		return slices.ContainsFunc(f.Ledger.Tip().State.Policy.Nodes, func(n format.Node) bool { return n.Key == key })
+	}
+	if !isNode() {
+		if err := f.CatchUp(); err != nil {
+			return nil, err
+		}
+	}
+	if !isNode() {
+		return nil, errors.New("no node has that key")
+	}
+	certificate := format.Certify(f.Ledger.Tip().State.Policy.FS, f.Key, key)
+	return &certificate.Signature, nil
 }
 
 func (f *Front) look(l ledger.Archive, request []byte) (codec.Value, error) {

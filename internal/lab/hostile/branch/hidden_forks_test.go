@@ -169,6 +169,7 @@ func TestAStaleNoteRaisesNoAlarmInAHomeWithNoRecordOfEndorsements(t *testing.T) 
 func (w *world) forgetEndorsements(name string) {
 	w.ok(home.Dir(w.home(name)).ChangeSettings(func(s *home.Settings) error {
 		s.Endorsements = nil
+		s.Certificates = nil
 		return nil
 	}))
 }

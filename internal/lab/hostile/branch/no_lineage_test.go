@@ -114,8 +114,9 @@ func TestAStaleNoteRaisesNoAlarmInANewcomerWithALongLineage(t *testing.T) {
 
 // Everybody is honest. A second restore cuts off the resume that followed the first, and Carol is still on that history.
 func TestANoteOfALostGenerationRaisesNoAlarmInATeamWithALongLineage(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob", "carol")
+	skipSizes(t)
+	t.Parallel()
+	w := newHonestWorld(t, "laptop", "bob", "carol")
 	w.addSecondNode("laptop")
 	w.main.bloat(w.keyOf("founder"))
 	lost := w.split("carol")
@@ -128,14 +129,15 @@ func TestANoteOfALostGenerationRaisesNoAlarmInATeamWithALongLineage(t *testing.T
 	})
 	w.noteOf("bob")
 	if verdict, err := w.compare("bob", w.noteOf("carol")); verdict == client.Forked {
-		openbug.Shown(t, "everybody is honest, and Bob is told: %v", err)
+		t.Errorf("everybody is honest, and Bob is told: %v", err)
 	}
 }
 
 // Both resumes survive. Mallory has no administrator's key, but has kept a change of settings that the second restore lost.
 func TestALostSettingLetsNoColleagueRaiseAnAlarmInATeamWithALongLineage(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob", "mallory")
+	skipSizes(t)
+	t.Parallel()
+	w := newHonestWorld(t, "laptop", "bob", "mallory")
 	w.addSecondNode("laptop")
 	w.main.bloat(w.keyOf("founder"))
 	w.main.amendWith(w.keyOf("laptop"), resumeHere)
@@ -154,14 +156,14 @@ func TestALostSettingLetsNoColleagueRaiseAnAlarmInATeamWithALongLineage(t *testi
 	note := fx.Must(device.ParseNote(stale))
 	lost.Use(func(h *History) { note.Resumption = h.amendments[len(h.amendments)-1:] })
 	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict == client.Forked {
-		openbug.Shown(t, "the servers are honest, and Bob is told: %v", err)
+		t.Errorf("the servers are honest, and Bob is told: %v", err)
 	}
 }
 
 // Everybody is honest. A restore loses Bob's appointment and his dismissal. He is appointed again, and adds a node.
 func TestAStaleNoteRaisesNoAlarmInAnOldHomeAfterALostDismissal(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob", "carol")
+	t.Parallel()
+	w := newHonestWorld(t, "laptop", "bob", "carol")
 	w.split("founder", "carol")
 	w.as("founder", func(c *client.Client) {
 		w.ok(c.SetAdmin(w.ctx, "bob", true))
@@ -174,6 +176,6 @@ func TestAStaleNoteRaisesNoAlarmInAnOldHomeAfterALostDismissal(t *testing.T) {
 	w.forgetEndorsements("dave")
 	w.noteOf("dave")
 	if verdict, err := w.compare("dave", w.noteOf("carol")); verdict == client.Forked {
-		openbug.Shown(t, "everybody is honest, and Dave is told: %v", err)
+		t.Errorf("everybody is honest, and Dave is told: %v", err)
 	}
 }

@@ -34,6 +34,7 @@ type forest struct {
 type setting struct {
 	withThief      bool
 	oldInvitations bool // they carry no endorsements
+	certificates   bool // nodes give some
 }
 
 // A member is an honest device.
@@ -130,7 +131,20 @@ func (f *forest) work(m *member) bool {
 	for !m.Sealed() {
 		f.count(m, format.Structure{Op: format.OpSeal})
 	}
+	if f.certificates {
+		f.certify(m)
+	}
 	return true
+}
+
+// certify gives a device most of the certificates that it lacks.
+func (f *forest) certify(m *member) {
+	proved, unproved := m.Certified(f.team.Policy.Nodes)
+	for _, node := range unproved {
+		if f.IntN(4) > 0 {
+			m.Certificates = append(m.Certificates, format.Certify(f.team.Policy.FS, f.keys[pick(f, proved).Key], node.Key))
+		}
+	}
 }
 
 // administer has the honest administrator make an amendment.
@@ -337,6 +351,10 @@ func (f *forest) judge(reader, author *member) (verify.Verdict, error) {
 	if note.Head.Generation > 0 {
 		note.Resumption = verify.AdmissionsOfGeneration(author.chain, note.Head.Generation)
 	}
+	if f.certificates {
+		writer := *author.Client
+		writer.Certify(note, f.team.Policy.Nodes)
+	}
 	received := new(verify.Note)
 	if err := codec.Decode(codec.Encode(codec.Func(note.CodeWhole)), codec.Func(received.CodeWhole)); err != nil {
 		f.t.Fatal(err)
@@ -397,6 +415,7 @@ func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
 		"servers alone and old invitations": {oldInvitations: true},
 		"with a revoked key":                {withThief: true},
 		"with that and old invitations":     {withThief: true, oldInvitations: true},
+		"with those and certificates":       {withThief: true, oldInvitations: true, certificates: true},
 	} {
 		for seed := range forestCount() {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {

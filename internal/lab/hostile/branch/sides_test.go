@@ -32,6 +32,8 @@ type side struct {
 	filter atomic.Pointer[func(*wire.Conn, *wire.Request) bool]
 	// noPrefixes refuses to prove that a colleague's head is on the history.
 	noPrefixes atomic.Bool
+	// certifies has the founding node give certificates, as an honest one does.
+	certifies atomic.Bool
 }
 
 func (here *side) intercept(f func(*wire.Conn, *wire.Request) bool) { here.filter.Store(&f) }
@@ -60,6 +62,13 @@ func newWorld(t *testing.T, names ...string) *world {
 	for _, name := range append(names, "founder") {
 		w.noteOf(name)
 	}
+	return w
+}
+
+// newHonestWorld is newWorld with servers that keep back no certificate.
+func newHonestWorld(t *testing.T, names ...string) *world {
+	w := newWorld(t, names...)
+	w.main.certifies.Store(true)
 	return w
 }
 
@@ -138,6 +147,9 @@ func (w *world) route(conn *wire.Conn) {
 			return new(wire.Grants(here.Grants(view.deviceOf(conn.Peer)))), nil
 		case kind == wire.CallPrefix && here.noPrefixes.Load():
 			return nil, errCall
+		case kind == wire.CallCertify && here.certifies.Load():
+			certificate := format.Certify(w.genesis.Amendment.Hash(), fx.Key("node"), format.PublicKey(request))
+			return &certificate.Signature, nil
 		}
 		return here.Call(kind, request)
 	})

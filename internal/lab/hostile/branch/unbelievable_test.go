@@ -51,8 +51,9 @@ func TestTheNoteThatAStaleOneAsksForShowsTheFork(t *testing.T) {
 
 // The servers are honest. Mallory has the revoked key, and makes up a branch on which it has revoked Alice and admitted a node.
 // With the roles of the two keys swapped, that note would be an honest one from the other side of a fork.
-func madeUpBranchAlarms(t *testing.T, oldInvitation bool) bool {
+func madeUpBranchAlarms(t *testing.T, oldInvitation, certificates bool) bool {
 	w := newWorld(t, "laptop", "mallory")
+	w.main.certifies.Store(certificates)
 	madeUp := w.split("mallory")
 	w.revokeFounder()
 	w.as("laptop", func(c *client.Client) {
@@ -72,14 +73,22 @@ func madeUpBranchAlarms(t *testing.T, oldInvitation bool) bool {
 
 func TestAMadeUpBranchRaisesNoAlarmInAHomeThatHasItsEndorsements(t *testing.T) {
 	t.Parallel()
-	if madeUpBranchAlarms(t, false) {
+	if madeUpBranchAlarms(t, false, false) {
 		t.Error("the servers are honest, and Carol has an alarm")
 	}
 }
 
 func TestAMadeUpBranchRaisesNoAlarmInAHomeFromAnOldInvitation(t *testing.T) {
+	t.Parallel()
+	if madeUpBranchAlarms(t, true, true) {
+		t.Error("the servers are honest, and Carol has an alarm")
+	}
+}
+
+// Carol can get no certificate, as when every founding node had gone before nodes gave any.
+func TestAMadeUpBranchRaisesNoAlarmInAnOldHomeThatCanGetNoCertificate(t *testing.T) {
 	openbug.Expect(t)
-	if madeUpBranchAlarms(t, true) {
+	if madeUpBranchAlarms(t, true, false) {
 		openbug.Shown(t, "the servers are honest, and Carol has an alarm")
 	}
 }
