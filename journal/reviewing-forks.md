@@ -182,16 +182,16 @@ The simulators run version 3 of apply, but have no protected directories.
 
 ## A third full review
 
-It was short, and covered the fixes of the second: `verify/refusal.go` and the shortening of notes. **It found four ways to hide a fork, and two are open.** Each needs the servers, a revoked administrator's key and over 8 MiB of amendments.
+It was short, and covered the fixes of the second: `verify/refusal.go` and the shortening of notes. **It found four ways to hide a fork, and left two open.** Each needs the servers, a revoked administrator's key and over 8 MiB of amendments.
 It found none for the servers alone. It found no way to forge a protected file, but made no new attack on one: these fixes do not touch that code.
 
 | finding | who it takes | state |
 | --- | --- | --- |
-| Long amendments on both sides [hide a newcomer's fork](a-long-lineage-hid-a-newcomers-fork.md#what-is-open). On the honest side alone, they hide that of an older home. | the servers and a key that is later revoked | open, and marked |
+| Long amendments on both sides [hide a newcomer's fork](a-long-lineage-hid-a-newcomers-fork.md#a-colleagues-long-lineage). On the honest side alone, they hide that of an older home. | the servers and a key that is later revoked | fixed later |
 | On the thief's side alone, they [hid the fork of a newcomer, and of a recovered device](a-long-lineage-hid-a-newcomers-fork.md). | the servers and a revoked key | fixed |
-| With long amendments, two restores lead to [a false alarm](stale-notes-raise-false-alarms.md). This cost was known, and had not been run. | nobody | open, and marked |
-| There, a lost change of settings lets a colleague raise one. | an ordinary colleague | open, and marked |
-| A lost dismissal leads to one in an older home, in a team of any size. | nobody | open, and marked |
+| With long amendments, two restores lead to [a false alarm](stale-notes-raise-false-alarms.md). This cost was known, and had not been run. | nobody | fixed later |
+| There, a lost change of settings lets a colleague raise one. | an ordinary colleague | fixed later |
+| A lost dismissal leads to one in an older home, in a team of any size. | nobody | fixed later |
 
 One restore raised no false alarm in a newcomer with long amendments. By reading only, an ordinary colleague can neither lengthen a vector nor make up a note's signer, and no node can change its key.
 

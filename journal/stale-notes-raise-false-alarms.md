@@ -47,6 +47,8 @@ The false alarms remain in a device that has an older home or over 8 MiB of amen
 - can get no certificate, because every node that it can prove was removed before nodes gave any (`TestAMadeUpBranchRaisesNoAlarmInAnOldHomeThatCanGetNoCertificate`, expected to fail); or
 - gave out a note, signed by an added node, before it had the certificate.
 
+A note that [lacks its lineage](a-long-lineage-hid-a-newcomers-fork.md#a-colleagues-long-lineage) can raise one in these devices too.
+
 No fix is possible there. Such a device holds exactly what one on a thief's branch holds, and its colleague may hold a note of it that she must refuse. With the two administrators' keys swapped,
 the made-up note is an honest one from across a fork, so whatever excuses the one hides the other (`TestNewcomersWithOldInvitationsOnBothSidesOfARevocationFindTheirFork`).
 

@@ -114,7 +114,11 @@ func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	note := d.briefNote(ctx)
-	note.Lineage = d.v.LineageOf(note, d.allAmendments())
+	kept := d.allAmendments()
+	note.Lineage = d.v.LineageOf(note, kept)
+	if len(note.Lineage) == 0 || len(FormatNote(note)) > format.MaxNote {
+		note.KnownNodes = d.v.KnownNodes(kept)
+	}
 	return formatToFit(note)
 }
 
@@ -165,7 +169,7 @@ func (d *Device) briefNote(ctx context.Context) *verify.Note {
 	return note
 }
 
-// NeedsLineage reports whether this device's note has a lineage, and the author of another note may lack some of it.
+// NeedsLineage reports whether this device's note has a lineage or what stands in for it, and the author of another note may lack some of it.
 func (d *Device) NeedsLineage(text string) bool {
 	theirs, err := ParseNote(text)
 	d.mu.Lock()
@@ -173,7 +177,8 @@ func (d *Device) NeedsLineage(text string) bool {
 	if err != nil || theirs.Head.Header.Policy == d.v.Head.Header.Policy {
 		return false
 	}
-	return len(d.v.LineageOf(d.v.Note(d.config.FS), d.allAmendments())) > 0
+	kept := d.allAmendments()
+	return len(d.v.KnownNodes(kept)) > 0 || len(d.v.LineageOf(d.v.Note(d.config.FS), kept)) > 0
 }
 
 // Instance is new with each Open, so it tells running copies of a home apart.

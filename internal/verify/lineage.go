@@ -65,6 +65,18 @@ func (c *Client) LineageOf(n *Note, kept []format.Amendment) []format.Amendment 
 	return all
 }
 
+// KnownNodes returns what the client's note says if it must go without its lineage: the only nodes
+// that the client is sure to believe. While no key has lost its office it believes any admission, and says nothing.
+func (c *Client) KnownNodes(kept []format.Amendment) (keys []format.PublicKey) {
+	if c.Policy == nil || !anyLostOffice(c.Policy, kept) {
+		return nil
+	}
+	for _, node := range c.Policy.Nodes {
+		keys = append(keys, node.Key)
+	}
+	return keys
+}
+
 func isTooLong(amendments []format.Amendment) bool {
 	size := 0
 	for i := range amendments {

@@ -33,8 +33,15 @@ func (c *Client) wouldBeRefused(theirs *Note, l lineage) bool {
 		isEarlier := func(e Endorsement) bool { return e.Standing.Generation < theirs.Head.Generation }
 		endorsements = slices.DeleteFunc(slices.Clone(c.Endorsements), isEarlier)
 	}
-	if len(l) == 0 || c.reachesAll(endorsements, own[0].Nodes) {
+	if c.reachesAll(endorsements, own[0].Nodes) {
 		return false
+	}
+	if len(l) == 0 {
+		known := slices.Clone(own[0].Nodes)
+		for _, key := range theirs.KnownNodes {
+			known = append(known, format.Node{Key: key})
+		}
+		return len(theirs.KnownNodes) > 0 && !c.reachesAll(endorsements, known)
 	}
 	chain := slices.Concat(own[:1], l.leadingTo(theirs.Head.Header.Policy))
 	policy, err := OldPolicy(chain, c.Policy.FS, theirs.Head.Header.Policy)

@@ -121,26 +121,31 @@ func TestGossipSendsTheLineageThatShowsAFork(t *testing.T) {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
 			t.Parallel()
 			w, _ := newWorldWithAnOldHome(t)
-			w.noteOf("laptop")
-			w.noteOf("bob")
-			listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
-			w.as(pair[0], func(caller *client.Client) {
-				w.as(pair[1], func(called *client.Client) {
-					ctx, stop := context.WithCancel(w.ctx)
-					var gossiping sync.WaitGroup
-					defer gossiping.Wait()
-					defer stop()
-					calling := client.Peering{Peers: []string{listener.Addr().String()}, Every: 100 * time.Millisecond}
-					gossiping.Go(func() { caller.Gossip(ctx, calling) })
-					gossiping.Go(func() { called.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
-					for caller.Status().Alarm == nil && called.Status().Alarm == nil {
-						w.ok(ctx.Err())
-						time.Sleep(10 * time.Millisecond)
-					}
-				})
-			})
+			w.wantAlarmByGossip(pair[0], pair[1])
 		})
 	}
+}
+
+// wantAlarmByGossip has one device call another until either has an alarm.
+func (w *world) wantAlarmByGossip(a, b string) {
+	w.noteOf(a)
+	w.noteOf(b)
+	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	w.as(a, func(caller *client.Client) {
+		w.as(b, func(called *client.Client) {
+			ctx, stop := context.WithCancel(w.ctx)
+			var gossiping sync.WaitGroup
+			defer gossiping.Wait()
+			defer stop()
+			calling := client.Peering{Peers: []string{listener.Addr().String()}, Every: 100 * time.Millisecond}
+			gossiping.Go(func() { caller.Gossip(ctx, calling) })
+			gossiping.Go(func() { called.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
+			for caller.Status().Alarm == nil && called.Status().Alarm == nil {
+				w.ok(ctx.Err())
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	})
 }
 
 // Honest servers are restored from a backup that lacks a revocation, which the resume repeats. They then get a node,

@@ -2,6 +2,7 @@ package branch
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -57,29 +58,18 @@ func TestALongLineageHidesNoForkFromARecoveredDevice(t *testing.T) {
 	w.wantOneAlarm("laptop", "bob", w.main, bobs)
 }
 
-// showIfHidden reports an open bug if two devices swap notes and neither has an alarm.
-func (w *world) showIfHidden(t *testing.T, a, b string) {
-	ofA := w.noteOf(a)
-	ofB := w.noteOf(b)
-	toA, errA := w.compare(a, ofB)
-	toB, errB := w.compare(b, ofA)
-	if toA != client.Forked && toB != client.Forked {
-		openbug.Shown(t, "%s is told %v (%v), and %s %v (%v). Both go on: %v", a, toA, errA, b, toB, errB, w.goesOn(a) && w.goesOn(b))
-	}
-}
-
 func TestLongLineagesOnBothSidesHideNoForkFromANewcomer(t *testing.T) {
-	openbug.Expect(t)
-	w, _ := newWorldWithABloatedBranch(t, true)
-	w.showIfHidden(t, "laptop", "carol")
+	skipSizes(t)
+	t.Parallel()
+	w, thiefs := newWorldWithABloatedBranch(t, true)
+	w.wantOneAlarm("laptop", "carol", w.main, thiefs)
 }
 
-// Only Alice's amendments are too long, so nothing tells Bob that her note should have had a lineage.
-func TestAColleaguesLongLineageHidesNoForkFromAnOldHome(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob")
+// newWorldWithAnOldHomeAndALongLineage is newWorldWithAnOldHome, but Alice's amendments are too long for a note.
+func newWorldWithAnOldHomeAndALongLineage(t *testing.T) (w *world, bobs *side) {
+	w = newWorld(t, "laptop", "bob")
 	stolen := w.keyOf("founder")
-	bobs := w.split("founder", "bob")
+	bobs = w.split("founder", "bob")
 	w.main.bloat(stolen)
 	w.revokeFounder()
 	w.admitThiefsNode("founder")
@@ -87,7 +77,100 @@ func TestAColleaguesLongLineageHidesNoForkFromAnOldHome(t *testing.T) {
 	w.forgetEndorsements("bob")
 	bobs.amendWith(stolen, resumeHere)
 	bobs.signAs(1, thiefsNode)
-	w.showIfHidden(t, "laptop", "bob")
+	return w, bobs
+}
+
+// Bob's own amendments are short, so Alice's note must tell him that it should have had a lineage.
+func TestAColleaguesLongLineageHidesNoForkFromAnOldHome(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w, bobs := newWorldWithAnOldHomeAndALongLineage(t)
+	w.wantOneAlarm("laptop", "bob", w.main, bobs)
+}
+
+// Everybody is honest, and a key has been revoked. Carol's note has no lineage, but says that she knows the node which Dave cannot prove.
+func TestAStaleNoteWithNoLineageRaisesNoAlarmIfItsAuthorKnowsTheNodes(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob", "carol")
+	w.addSecondNode("laptop")
+	w.invite("dave", "bob", "laptop")
+	w.main.bloat(w.keyOf("founder"))
+	w.revokeFounder()
+	w.split("carol").amendWith(w.keyOf("laptop"), appointing(1, true))
+	w.main.amendWith(w.keyOf("laptop"), resumeHere)
+	w.noteOf("dave")
+	if verdict, err := w.compare("dave", w.noteOf("carol")); !errors.Is(err, verify.ErrStaleNote) {
+		t.Errorf("Dave is told %v: %v", verdict, err)
+	}
+}
+
+// inflate has the thief, on a side with long amendments, vouch alone for a longer history whose vector covers some devices'.
+func (w *world) inflate(here *side, names ...string) {
+	here.amendWith(w.keyOf("founder"), func(b *Branch) format.Edits {
+		settings := policyOf(b).Settings
+		settings.Vouchers = 1
+		return format.Edits{Settings: &settings}
+	})
+	here.bloat(w.keyOf("founder"))
+	here.pad(100)
+	var slots []format.Slot
+	for _, name := range names {
+		slots = append(slots, w.deviceOf(w.keyOf(name).Public()).Slot())
+	}
+	here.Use(func(h *History) {
+		lie := h.Tip().State
+		lie.Vector = slices.Clone(lie.Vector)
+		lie.Vector[format.DeclarationsSlot] += 1000
+		for _, slot := range slots {
+			lie.Vector[slot] += 1000
+		}
+		h.Forge(lie)
+		here.Vouch = func(head format.Head, policy format.Hash) []format.Vouch {
+			return []format.Vouch{w.vouch("founder", head, policy)}
+		}
+	})
+}
+
+// Bob refuses Carol's note, since the thief has revoked Alice, who admitted its node, and the servers have kept back its endorsement. His own is stale, and has no lineage.
+func TestAMadeUpVectorHidesNoForkInAStaleNote(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob", "carol")
+	bobs := w.split("bob")
+	w.revokeFounder()
+	w.resume("laptop", w.main)
+	w.main.amendWith(w.keyOf("laptop"), admittingThiefsNode)
+	w.main.signAs(1, thiefsNode)
+	bobs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+	w.inflate(bobs, "laptop", "carol")
+	w.wantOneAlarm("carol", "bob", w.main, bobs)
+}
+
+// The thief has resumed, so Alice's note is stale to Bob. Only the lineage of his would give the fork away.
+func TestAMadeUpVectorAndALongLineageHideNoFork(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorld(t, "laptop", "bob")
+	bobs := w.split("bob")
+	w.revokeFounder()
+	bobs.amendWith(w.keyOf("founder"), resumeHere)
+	w.inflate(bobs, "laptop")
+	ofAlice := w.noteOf("laptop")
+	ofBob := w.noteOf("bob")
+	w.main.intercept(ignoreAll)
+	toAlice, errAlice := w.compare("laptop", ofBob)
+	toBob, errBob := w.compare("bob", ofAlice)
+	if toAlice != client.Forked && toBob != client.Forked {
+		openbug.Shown(t, "Alice is told %v (%v), and Bob %v (%v)", toAlice, errAlice, toBob, errBob)
+	}
+}
+
+// Only Bob can find the fork, and only in what Alice's whole note has in place of its lineage.
+func TestGossipSendsWhatStandsInForALongLineage(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w, _ := newWorldWithAnOldHomeAndALongLineage(t)
+	w.wantAlarmByGossip("laptop", "bob")
 }
 
 func (w *world) addSecondNode(admin string) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -35,6 +36,7 @@ type setting struct {
 	withThief      bool
 	oldInvitations bool // they carry no endorsements
 	certificates   bool // nodes give some
+	longLineages   bool // no note has room for its own
 }
 
 // A member is an honest device.
@@ -86,12 +88,25 @@ func (f *forest) start(key format.PrivateKey, b *Branch, nodes []format.Node, in
 	m.Inherited = inherited
 	m.Endorsements = endorsements
 	m.Amendments = func() []format.Amendment { return m.chain }
-	m.Kept = func() []format.Amendment { return slices.Concat(m.chain, m.bequest) }
+	m.Kept = func() []format.Amendment { return slices.Concat(m.chain, m.bequest, f.padding()) }
 	if !f.work(m) {
 		return nil
 	}
 	return m
 }
+
+// padding makes a device's amendments too long for a note, if the setting asks for that.
+func (f *forest) padding() []format.Amendment {
+	if !f.longLineages {
+		return nil
+	}
+	return longAmendment()
+}
+
+var longAmendment = sync.OnceValue(func() []format.Amendment {
+	keys := slices.Repeat([]format.Key{{Previous: make([]byte, 256)}}, 30_000)
+	return []format.Amendment{{Edits: format.Edits{Keys: keys}}}
+})
 
 func (f *forest) join(key format.PrivateKey, b *Branch, nodes []format.Node, inherited []verify.Endorsement) {
 	if m := f.start(key, b, nodes, inherited, nil); m != nil {
@@ -343,11 +358,15 @@ func (f *forest) allWork() {
 }
 
 // judge returns what a device makes of a colleague's note, and changes neither.
-func (f *forest) judge(reader, author *member) (verify.Verdict, error) {
+func (f *forest) judge(reader, author *member) (verdict verify.Verdict, floors []verify.Note, err error) {
 	fs := f.team.Policy.FS
 	note := author.Note(fs)
 	note.Admissions = verify.AdmissionsOfNote(author.chain, note)
-	note.Lineage = author.LineageOf(note, author.Kept())
+	if f.longLineages {
+		note.KnownNodes = author.KnownNodes(author.Kept())
+	} else {
+		note.Lineage = author.LineageOf(note, author.Kept())
+	}
 	if note.Head.Generation > 0 {
 		note.Resumption = verify.AdmissionsOfGeneration(author.chain, note.Head.Generation)
 	}
@@ -360,7 +379,15 @@ func (f *forest) judge(reader, author *member) (verify.Verdict, error) {
 		f.t.Fatal(err)
 	}
 	snapshot := *reader.Client
-	return snapshot.Compare(fs, reader.Policy.Nodes, received)
+	verdict, err = snapshot.Compare(fs, reader.Policy.Nodes, received)
+	return verdict, snapshot.Floors, err
+}
+
+// cannotPass reports whether one of some floors will stop a device.
+func (m *member) cannotPass(floors []verify.Note) bool {
+	return slices.ContainsFunc(floors, func(n verify.Note) bool {
+		return n.Head.Generation >= m.Head.Generation && !m.on.history.Holds(n.Head.Head())
+	})
 }
 
 func (m *member) holds(head format.Head) bool {
@@ -375,15 +402,17 @@ func (m *member) mustExcuse(author *member) bool {
 
 func (f *forest) checkPair(i, j int) bool {
 	a, b := f.members[i], f.members[j]
-	toA, errA := f.judge(a, b)
-	toB, errB := f.judge(b, a)
+	toA, floorsOfA, errA := f.judge(a, b)
+	toB, floorsOfB, errB := f.judge(b, a)
 	alarmed := toA == verify.Forked || toB == verify.Forked
 	forked := !a.holds(b.told) && !b.holds(a.told)
 	together := a.holds(b.Head.Head()) || b.holds(a.Head.Head())
 	// A made-up vector may fool those who have not heard that its voucher is revoked.
 	isFooled := (a.on.Vouch != nil || b.on.Vouch != nil) && a.Policy.Device(0) != nil && b.Policy.Device(0) != nil
+	// With no lineage, it may also leave the reader with a floor in place of an alarm: see TestAMadeUpVectorAndALongLineageHideNoFork.
+	isHeldUp := f.longLineages && (a.on.Vouch != nil || b.on.Vouch != nil) && (a.cannotPass(floorsOfA) || b.cannotPass(floorsOfB))
 	isRevived := !f.withThief && (toA == verify.Forked && a.mustExcuse(b) || toB == verify.Forked && b.mustExcuse(a))
-	if forked && !alarmed && !isFooled || together && alarmed || isRevived {
+	if forked && !alarmed && !isFooled && !isHeldUp || together && alarmed || isRevived {
 		f.t.Errorf("forked: %v; member %d (generation %d) is told %v (%.40v), and member %d (generation %d) %v (%.40v)\n%s",
 			forked, i, a.Head.Generation, toA, errA, j, b.Head.Generation, toB, errB, strings.Join(f.story, "\n"))
 		return false
@@ -416,6 +445,8 @@ func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
 		"with a revoked key":                {withThief: true},
 		"with that and old invitations":     {withThief: true, oldInvitations: true},
 		"with those and certificates":       {withThief: true, oldInvitations: true, certificates: true},
+		"with those and long lineages":      {withThief: true, oldInvitations: true, certificates: true, longLineages: true},
+		"with a key and long lineages":      {withThief: true, longLineages: true},
 	} {
 		for seed := range forestCount() {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
