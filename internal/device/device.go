@@ -47,8 +47,8 @@ type Config struct {
 	// Certificates came with those too.
 	Certificates []format.Certificate
 
-	Endpoint  *wire.Endpoint
-	Window    int // updates in flight; the default is 64
+	Endpoint *wire.Endpoint
+	Window   int // updates in flight; the default is 64
 	// For the gains and risks of these three, see NoVouches in client.Options, and SealLater and SyncSaves in
 	// home.Settings.
 	NoVouches bool
