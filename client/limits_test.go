@@ -54,7 +54,9 @@ func TestAStrangerAtADevicesPortAddsNothingToTheHistory(t *testing.T) {
 	defer stop()
 	gossiping.Go(func() { bob.Gossip(ctx, client.Peering{Listener: l, Every: 1000 * time.Hour}) })
 	before := cluster.Stats(0).Front.Reads
-	stranger := &gossip.Gossip{Device: new(liar), Endpoint: wire.NewEndpoint(fx.Key("stranger"), nil)}
+	evil := new(liar)
+	evil.note.Store(new("a note"))
+	stranger := &gossip.Gossip{Device: evil, Endpoint: wire.NewEndpoint(fx.Key("stranger"), nil)}
 	if _, _, err := stranger.Ask(ctx, l.Addr().String(), "a note"); err == nil {
 		t.Error("a stranger was answered")
 	}

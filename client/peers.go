@@ -77,6 +77,15 @@ func (g *gossiper) Introduces(key format.PublicKey, enrolment []format.Amendment
 	return g.client.device.Introduces(key, enrolment)
 }
 
+func (g *gossiper) HasRevoked(key format.PublicKey) bool {
+	p := g.client.device.Known()
+	return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && d.Revoked })
+}
+
+func (g *gossiper) HearAppeal(from format.PublicKey, note string) (elsewhere, forked bool) {
+	return g.client.device.HearAppeal(from, note)
+}
+
 // Enrolled asks the servers about a stranger, but at most once a second.
 func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {
 	known := func() bool {

@@ -159,7 +159,7 @@ It was held as the servers, by someone new, with working exploits. **It found th
 | Two devices with old invitations [refused each other's notes](notes-could-not-prove-their-policy.md#two-devices-with-no-endorsements). The third doubt above is the same case. | fixed |
 | That fix lets a revoked key raise [a false alarm](notes-could-not-prove-their-policy.md#what-is-open) in such a home. | open, and marked |
 | Long admissions made a note unreadable. This was the second doubt. | fixed |
-| A device that the thief has revoked is turned away over the network. This was the first doubt. To take its notes would undo the only cure for a colleague who sends false ones. | open, and marked |
+| A device that the thief has revoked is turned away over the network. This was the first doubt. To take its notes would undo the only cure for a colleague who sends false ones. | [fixed later](a-thief-stopped-gossip-by-revoking.md), in part |
 | Notes with a lineage, invitations with endorsements and links that sign their path were not frozen. | they are, as `v5` |
 
 These held when run:

@@ -58,6 +58,10 @@ type Device interface {
 	Enrolment() []format.Amendment
 	// Introduces reports whether amendments show the enrolment of a key that it has not heard of.
 	Introduces(key format.PublicKey, enrolment []format.Amendment) bool
+	// HasRevoked reports whether its policy has a key as a revoked device's.
+	HasRevoked(key format.PublicKey) bool
+	// HearAppeal reports whether such a device's note shows it to be on another history, and whether it proves a fork.
+	HearAppeal(from format.PublicKey, note string) (elsewhere, forked bool)
 	// Judge is given each note that comes by itself, and who sent it.
 	Judge(ctx context.Context, from format.PublicKey, note string)
 	// Alarmed reports whether it has stopped work.
@@ -81,14 +85,19 @@ func (g *Gossip) Ask(ctx context.Context, addr, note string) (format.PublicKey, 
 	return g.ask(ctx, peer{Addr: addr}, &message{Note: note, Sealed: true})
 }
 
-// ask begins again with an introduction if either end does not know the other.
+// ask begins again with an introduction if either end does not know the other, and then with an appeal.
 func (g *Gossip) ask(ctx context.Context, p peer, out *message) (key format.PublicKey, note string, err error) {
 	key, note, err = g.swap(ctx, p, service, out)
 	if errors.As(err, new(*unacquainted)) {
 		key, note, err = g.swap(ctx, p, introducing, out)
 	}
 	if errors.As(err, new(*unacquainted)) && g.introduction().isLong() {
-		return g.swap(ctx, p, introducingAtLength, out)
+		key, note, err = g.swap(ctx, p, introducingAtLength, out)
+	}
+	if errors.As(err, new(*unacquainted)) {
+		if key, note, ok := g.appeal(ctx, p); ok {
+			return key, note, nil
+		}
 	}
 	return key, note, err
 }
@@ -218,8 +227,12 @@ func (g *Gossip) serve(ctx context.Context, l net.Listener) {
 	slots := make(chan struct{}, maxAnswered)
 	longSlots := make(chan struct{}, maxLongIntroductions)
 	answering := &askers{count: map[format.PublicKey]int{}}
-	g.Endpoint.Screen(ctx, l, []wire.Service{service, introducing, introducingAtLength}, func(conn *wire.Conn) {
+	g.Endpoint.Screen(ctx, l, []wire.Service{service, introducing, introducingAtLength, appealing}, func(conn *wire.Conn) {
 		defer time.AfterFunc(patience, func() { conn.Close() }).Stop()
+		if conn.Service == appealing && g.Device.HasRevoked(conn.Peer) {
+			g.hearAppeal(ctx, conn, longSlots)
+			return
+		}
 		if !g.admit(ctx, conn, longSlots) {
 			conn.Drain(sealWait)
 			return
@@ -230,13 +243,20 @@ func (g *Gossip) serve(ctx context.Context, l net.Listener) {
 		defer answering.end(conn.Peer)
 		select {
 		case slots <- struct{}{}:
-			g.answer(ctx, conn)
+			if conn.Service == appealing {
+				g.makeAppeal(ctx, conn)
+			} else {
+				g.answer(ctx, conn)
+			}
 			<-slots
 		default:
 		}
 	})
 	for range maxAnswered { // so that nothing is being judged when Run returns
 		slots <- struct{}{}
+	}
+	for range maxLongIntroductions {
+		longSlots <- struct{}{}
 	}
 }
 
@@ -250,7 +270,7 @@ func (g *Gossip) admit(ctx context.Context, conn *wire.Conn, longSlots chan stru
 		default:
 		}
 	}
-	if conn.Service != service {
+	if conn.Service == introducing || conn.Service == introducingAtLength {
 		return g.beIntroduced(ctx, conn)
 	}
 	if ctx.Err() != nil || !g.Device.Enrolled(ctx, conn.Peer) {

@@ -51,7 +51,7 @@ func TestTheNoteThatAStaleOneAsksForShowsTheFork(t *testing.T) {
 
 // The servers are honest. Mallory has the revoked key, and makes up a branch on which it has revoked Alice and admitted a node.
 // With the roles of the two keys swapped, that note would be an honest one from the other side of a fork.
-func madeUpBranchAlarms(t *testing.T, oldInvitation, certificates bool) bool {
+func newWorldWithAMadeUpBranch(t *testing.T, oldInvitation, certificates bool) *world {
 	w := newWorld(t, "laptop", "mallory")
 	w.main.certifies.Store(certificates)
 	madeUp := w.split("mallory")
@@ -67,6 +67,11 @@ func madeUpBranchAlarms(t *testing.T, oldInvitation, certificates bool) bool {
 	madeUp.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
 	madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
 	madeUp.signAs(1, thiefsNode)
+	return w
+}
+
+func madeUpBranchAlarms(t *testing.T, oldInvitation, certificates bool) bool {
+	w := newWorldWithAMadeUpBranch(t, oldInvitation, certificates)
 	verdict, _ := w.compare("carol", w.noteOf("mallory"))
 	return verdict == client.Forked
 }
@@ -93,27 +98,117 @@ func TestAMadeUpBranchRaisesNoAlarmInAnOldHomeThatCanGetNoCertificate(t *testing
 	}
 }
 
-// The thief revokes Alice on Bob's branch, so Bob neither takes her calls nor gives her his note.
-func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob")
-	bobs := w.split("bob")
+// newWorldWithAliceRevoked returns one in which the thief has revoked Alice on Bob's branch.
+func newWorldWithAliceRevoked(t *testing.T) (w *world, bobs *side) {
+	w = newWorld(t, "laptop", "bob")
+	bobs = w.split("bob")
 	w.revokeFounder()
 	bobs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
 	w.noteOf("bob")
+	return w, bobs
+}
+
+// call has one device compare with another that listens, and returns its verdict, and whether the other has an alarm.
+func (w *world) call(caller, called string) (verdict client.Verdict, alarmed bool, err error) {
 	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
-	w.as("bob", func(bob *client.Client) {
+	w.as(called, func(listening *client.Client) {
 		ctx, stop := context.WithCancel(w.ctx)
-		var listening sync.WaitGroup
-		defer listening.Wait()
-		defer stop()
-		listening.Go(func() { bob.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
-		w.as("laptop", func(alice *client.Client) {
-			if verdict, err := alice.CompareWith(ctx, listener.Addr().String(), time.Second); verdict != client.Forked {
-				openbug.Shown(t, "Alice is told %v: %v", verdict, err)
+		var running sync.WaitGroup
+		running.Go(func() { listening.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
+		w.as(caller, func(c *client.Client) { verdict, err = c.CompareWith(ctx, listener.Addr().String(), time.Second) })
+		stop()
+		running.Wait()
+		alarmed = listening.Status().Alarm != nil
+	})
+	return verdict, alarmed, err
+}
+
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"laptop", "bob"}, {"bob", "laptop"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			w, _ := newWorldWithAliceRevoked(t)
+			if verdict, alarmed, err := w.call(pair[0], pair[1]); verdict != client.Forked || !alarmed {
+				t.Errorf("the caller is told %v (%v), and the other has an alarm: %v", verdict, err, alarmed)
 			}
 		})
-	})
+		// Alice's note is then stale to Bob, so she must get his.
+		t.Run(pair[0]+" calls "+pair[1]+" after the thief has resumed", func(t *testing.T) {
+			t.Parallel()
+			w, bobs := newWorldWithAliceRevoked(t)
+			bobs.amendWith(w.keyOf("founder"), resumeHere)
+			w.wantAlarmByGossip(pair[0], pair[1])
+		})
+	}
+}
+
+// The servers are honest. Carol would take Mallory's made-up branch for a fork, but has revoked her.
+func TestARevokedDeviceCannotAppealWithAMadeUpBranch(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"mallory", "carol"}, {"carol", "mallory"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			w := newWorldWithAMadeUpBranch(t, true, false)
+			w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
+			w.noteOf("carol")
+			w.noteOf("mallory")
+			if verdict, alarmed, err := w.call(pair[0], pair[1]); verdict != client.Unproven || err == nil || alarmed {
+				t.Errorf("the caller is told %v (%v), and the other has an alarm: %v", verdict, err, alarmed)
+			}
+		})
+	}
+}
+
+func removingSecondNode(b *Branch) format.Edits {
+	node := policyOf(b).Nodes[1]
+	node.State = format.NodeRemoved
+	return format.Edits{Nodes: []format.Node{node}}
+}
+
+// newWorldWithARemovedSigner returns one in which Bob has revoked Carol's device and removed the node that signs her history. That is a generation ahead.
+func newWorldWithARemovedSigner(t *testing.T) *world {
+	w := newWorld(t, "laptop", "bob", "carol")
+	w.addSecondNode("laptop")
+	w.noteOf("carol")
+	carols := w.split("carol")
+	carols.amendWith(w.keyOf("laptop"), resumeHere)
+	carols.signAs(1, "second")
+	w.main.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("carol").Public())))
+	w.main.amendWith(w.keyOf("founder"), removingSecondNode)
+	w.noteOf("carol")
+	w.noteOf("bob")
+	return w
+}
+
+// Carol may be a thief who had that node's key and an administrator's. Then Bob has done all that he can to be rid of her.
+func TestARevokedDeviceCannotAppealWithARemovedNodesKey(t *testing.T) {
+	t.Parallel()
+	if _, alarmed, _ := newWorldWithARemovedSigner(t).call("carol", "bob"); alarmed {
+		t.Error("Bob has an alarm")
+	}
+}
+
+// Or the thief is on Bob's side, and Carol is honest. Then she should find the fork, but his note is stale to her.
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode(t *testing.T) {
+	openbug.Expect(t)
+	if verdict, alarmed, err := newWorldWithARemovedSigner(t).call("carol", "bob"); verdict != client.Forked && !alarmed {
+		openbug.Shown(t, "Carol is told %v: %v", verdict, err)
+	}
+}
+
+// Only the revoked key has enrolled Carol, so Alice takes her for a stranger.
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorld(t, "laptop", "bob")
+	thiefs := w.split("founder", "bob")
+	w.revokeFounder()
+	w.invite("carol", "bob", "founder")
+	w.seat("carol", thiefs)
+	w.noteOf("carol")
+	if verdict, alarmed, err := w.call("carol", "laptop"); verdict != client.Forked && !alarmed {
+		openbug.Shown(t, "Carol is told %v: %v", verdict, err)
+	}
 }
 
 // amendWith orders an amendment with a key that the servers hold.
