@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -20,6 +22,8 @@ const (
 	userEdits = 20
 	// With more than manyRules, replacing every key can take minutes, for which a thief must not keep his rights.
 	manyRules = 1000
+	// The rules of all protected directories fit in any part, if none has more than smallRule bytes.
+	smallRule = 2 << 10
 )
 
 // amendOrSplit is amend for an edit that revokes devices and demotes users, and does nothing else.
@@ -43,6 +47,9 @@ func (c *Client) keepsItsRights(d *draft) bool {
 }
 
 func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(*draft) error) error {
+	if err := c.anchorLargeRules(ctx); err != nil {
+		return fail(op, user, err)
+	}
 	for isBegun, isWhole := false, false; !isWhole; isBegun = true {
 		err := c.amend(ctx, op, user, func(d *draft) error {
 			if err := edit(d); err != nil {
@@ -65,6 +72,19 @@ func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(
 	}
 	if err := c.replaceKeysInParts(ctx); err != nil {
 		return fail(op, user, fmt.Errorf("the rights are gone, but some old keys may be in use until that is repeated, if need be with the appointees: %w", err))
+	}
+	return nil
+}
+
+// anchorLargeRules anchors each protected directory that has a large rule, in an amendment of its own.
+// The one that takes away their last writer would otherwise have to hold all those rules.
+func (c *Client) anchorLargeRules(ctx context.Context) error {
+	for _, rule := range c.device.Known().Rules {
+		if rule.Protects() && len(codec.Encode(&rule)) > smallRule {
+			if err := c.sendWithoutEdits(ctx, device.Draft{Anchor: rule.ID}); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -46,6 +46,9 @@ func TestAThiefCannotBlockHisRevocationByFillingThePolicy(t *testing.T) {
 
 // The thief appoints more administrators, each in many groups, than one amendment can demote.
 func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
 	s := stealKey(t)
 	var users []format.User
 	for id := len(s.policy.Users); len(users) < 2400; id++ {
@@ -61,6 +64,9 @@ func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
 
 // The thief keeps the keys of all his zones back, so each takes a while.
 func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
 	s := stealKey(t)
 	edits := format.Edits{Delivery: new(format.Delivery)}
 	var dirs []client.Change
@@ -78,6 +84,25 @@ func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.
 	if len(made) != 2 || len(made[0].Keys) > 0 || len(made[1].Keys) != len(s.policy.Rules) {
 		t.Errorf("%d amendments were made, the first with %d keys", len(made), len(made[0].Keys))
 	}
+	s.checkShutOut()
+}
+
+// The thief is the last writer of protected directories whose rules do not fit in one amendment.
+func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	for i := range 3 {
+		dir := fmt.Sprint("/protected", i)
+		s.thief.apply(client.Mkdir(dir, none))
+		rule := format.Rule{ID: format.RuleID(len(s.policy.Rules) + i), Path: must(s.thief.TagsOf(s.thief.ctx, dir)), Chain: uint32(i + 1)}
+		rule.Writers.Users = slices.Repeat([]format.UserID{1}, 900_000)
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: []format.Rule{rule}}))
+		s.thief.apply(s.thief.file(dir+"/file", "his"))
+	}
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	s.alice.reads("/protected2/file", "his")
 	s.checkShutOut()
 }
 

@@ -30,3 +30,16 @@ By hand, a revocation that kept the 60,000 devices took 47 seconds. With 66,000 
 **The cost.** Such a dismissal is not atomic: until it has succeeded, files can be saved under keys that the thief has. It replaces every key, and a repeated one starts again with the first zone.
 A device cannot dismiss itself in parts, and says so. One key's escrow must still fit in an amendment, so with over about 180,000 administrators' devices the appointees must be revoked too.
 No format changes, and amendments apply as before.
+
+## Anchors that were too large
+
+**How it showed.** The thief gave a few protected directories rules with 900,000 writers, and wrote there last. `revoke` never got an answer, and the administrator's device could save nothing afterwards.
+A developer found it while looking for other ways to make a revocation too large.
+
+**The cause.** The amendment that takes away a directory's last writer anchors its tip, and so repeats its rule. The device added those rules after it had checked the size, and put into its journal what no node would take.
+
+**The fix.** The size is checked again before the amendment is counted. A dismissal in parts first anchors each protected directory that has a large rule, in an amendment of its own.
+
+**The test.** `TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor`.
+
+**The cost.** One more amendment for each such rule. By the code, a single rule that only just fitted in the thief's own amendment may still not fit in that one. That was not tried.
