@@ -57,6 +57,8 @@ func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 	for _, s := range kept {
 		checkpoints = append(checkpoints, s.checkpoint)
 	}
+	// The epochs name its files too, but Open has checked this state against its hashes, and has not checked them.
+	checkpoints = append(checkpoints, l.Saved())
 	if err := l.present(checkpoints, pace, visit); err != nil {
 		return err
 	}

@@ -77,3 +77,6 @@ func (o *Options) TakeAllDirsForHuge(leavesPerPass int) {
 	o.hugeDirBytes = 1
 	o.leavesPerPass = leavesPerPass
 }
+
+// LoseStructures deletes those of an epoch.
+func (l *Ledger) LoseStructures(epoch uint64) { l.db.Delete(key(keyCounted, epoch), pebble.Sync) }

@@ -138,8 +138,9 @@ type Ledger struct {
 	failure   failure
 	expired   map[byte]expired // by kind of key; belongs to the goroutine that prunes
 
-	saving  sync.Mutex // held for the whole of a checkpoint
-	tallies tallies    // of the last one's directories
+	saving   sync.Mutex // held for the whole of a checkpoint
+	tallies  tallies    // of the last one's directories
+	bookmark uint64     // the size in the bookmark on disk, or 0 if there is none
 
 	mu         sync.RWMutex
 	recent     []*Epoch // the newest epochs; those from firstWhole on are whole

@@ -165,6 +165,9 @@ func (l *Ledger) withClone(use func(*clone) error) (err error) {
 	if err := stored.get(key(keyMeta), &m); err != nil {
 		return err
 	}
+	if err := stored.loadBookmark(); err != nil {
+		return err
+	}
 	var limits Limits
 	if err := stored.get(key(keyLimits), &limits); err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err

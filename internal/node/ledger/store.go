@@ -22,7 +22,7 @@ import (
 
 // A key is one of these letters and then big-endian numbers.
 const (
-	keyMeta       = 'm' // -> meta
+	keyMeta       = 'm' // -> meta; and size of the last checkpoint -> nothing (see bookmark.go)
 	keyHeader     = 'h' // epoch -> Header
 	keyCounted    = 'e' // epoch -> its structures and results, if it has any
 	keySubtree    = 't' // height, index -> Hash
@@ -230,6 +230,7 @@ func (l *Ledger) found(genesis *format.Genesis, header format.Header, m *meta) e
 	b.putEpoch(&Epoch{Header: header, grants: genesis.Grants})
 	b.put(key(keySubtree, 0, 0), &leaf)
 	b.Set(key(keyCheckpoint, 1), nil, nil)
+	b.moveBookmark(0, 1)
 	return b.commit(m)
 }
 
@@ -246,7 +247,7 @@ func (l *Ledger) loadAmendments() error {
 
 // load brings the last checkpoint into memory, checking it against its header.
 func (l *Ledger) load(founding *state.Policy, m *meta) error {
-	if err := l.loadAmendments(); err != nil {
+	if err := cmp.Or(l.loadBookmark(), l.loadAmendments()); err != nil {
 		return err
 	}
 	tip, err := l.readEpoch(m.Size - 1)
@@ -400,6 +401,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 		}
 	}
 	b.Set(key(keyCheckpoint, m.Size), to.State.Vector.Delta(), nil)
+	b.moveBookmark(l.bookmark, m.Size)
 	b.put(key(keyLimits), &limits)
 	b.put(key(keyAges), &ages)
 	b.put(key(keyLastEntry), &last)
@@ -412,6 +414,7 @@ func (l *Ledger) Checkpoint(sync func() error) error {
 		return err
 	}
 	l.tallies.update(tallies)
+	l.bookmark = m.Size
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.saved, l.savedIndex, l.savedLimits, l.savedVouches = to, m.Index, limits, vouches
