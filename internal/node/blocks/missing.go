@@ -58,16 +58,22 @@ func (s *Store) down() (count int) {
 }
 
 func (s *Store) missing(ctx context.Context, hs []format.Hash) (missing []format.Hash, err error) {
+	unasked := hs
 	for batch := range slices.Chunk(hs, bulk.MaxBatch) {
 		names := make(bulk.Names, len(batch))
 		for i, h := range batch {
 			names[i].Hash = h
 		}
 		held, err := s.held(ctx, names)
+		if s.shouldDelegate(err) {
+			more, err := s.delegateMissing(ctx, unasked)
+			return append(missing, more...), err
+		}
 		if err != nil {
 			return nil, err
 		}
 		noteProgress(ctx)
+		unasked = unasked[len(batch):]
 		for i, h := range batch {
 			if !held[i] {
 				missing = append(missing, h)

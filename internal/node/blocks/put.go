@@ -27,7 +27,11 @@ func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
 		named[i] = pack.Block{Hash: format.BlockHash(data), Data: data, Used: now}
 		s.remember(named[i].Hash, data)
 	}
-	return s.put(ctx, named, nil)
+	err := s.put(ctx, named, nil)
+	if s.shouldDelegate(err) {
+		return s.delegatePut(ctx, blocks)
+	}
+	return err
 }
 
 // put shares loan, which the blocks may be part of, with whatever outlives the call.

@@ -1,0 +1,48 @@
+package blocks
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
+)
+
+// addCutFromS3 adds a node whose every request to the object store fails.
+func (c *cluster) addCutFromS3() *testNode {
+	working := c.s3
+	defer func() { c.s3 = working }()
+	c.s3 = new(*working)
+	var g gate
+	g.Store(new(func(*http.Request) bool { return false }))
+	through(&g)(c)
+	return c.add()
+}
+
+func TestANodeThatIsCutFromS3StoresAndFindsBlocksThroughTheOthers(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	cut := c.addCutFromS3()
+	blocks, names := someBlocks(310, 100)
+	c.must(cut.Put(c.ctx, blocks[:300]))
+	c.wantStored(c.nodes[0], blocks[:300])
+	c.wantMissing(cut, names, names[300:])
+}
+
+func TestNodesThatAreAllCutFromS3SaySo(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 0, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	for range 3 {
+		c.addCutFromS3()
+	}
+	blocks, names := someBlocks(1, 100)
+	_, lostErr := c.nodes[0].Lost(c.ctx, names)
+	for _, err := range []error{c.nodes[0].Put(c.ctx, blocks), lostErr} {
+		if !errors.Is(err, bulk.ErrBackend) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
