@@ -24,6 +24,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	objects map[string]object
+	quota   int // in bytes, or 0 for none
 }
 
 type object struct {
@@ -58,6 +59,9 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodDelete:
 		delete(s.objects, key)
 		w.WriteHeader(http.StatusNoContent)
+	case r.Method == http.MethodPut && !copies && s.exceedsQuota(body), copies && s.exceedsQuota(o.data):
+		w.WriteHeader(http.StatusForbidden)
+		io.WriteString(w, "<Error><Code>QuotaExceeded</Code></Error>")
 	case r.Method == http.MethodPut && !copies:
 		s.objects[key] = object{body, r.Header.Get("X-Amz-Meta-Entry"), time.Now()}
 	case !found:
@@ -73,6 +77,17 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Length", fmt.Sprint(len(o.data)))
 		w.Write(o.data)
 	}
+}
+
+func (s *Store) exceedsQuota(more []byte) bool {
+	if s.quota == 0 {
+		return false
+	}
+	used := len(more)
+	for _, o := range s.objects {
+		used += len(o.data)
+	}
+	return used > s.quota
 }
 
 func (s *Store) list(w io.Writer, query url.Values) {
@@ -104,6 +119,13 @@ func Start(t testing.TB) (*Store, bucket.Config) {
 
 // SetLatency makes each request from now on take a time.
 func (s *Store) SetLatency(d time.Duration) { s.latency.Store(int64(d)) }
+
+// SetQuota has writes refused after which the bucket would hold more bytes than that, as Ceph does. 0 ends it.
+func (s *Store) SetQuota(bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quota = bytes
+}
 
 // Keys returns those that start with a prefix.
 func (s *Store) Keys(prefix string) (keys []string) {

@@ -28,7 +28,8 @@ type S3Config struct {
 type remote struct {
 	*bucket.Bucket
 	cache    *pack.Store
-	receipts *pack.Store                   // the outbox's
+	receipts *pack.Store // the outbox's
+	trash    localTrash
 	failing  atomic.Bool                   // from when offloading fails until any upload works
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
@@ -48,8 +49,12 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	if err != nil {
 		return errors.Join(err, cache.Close())
 	}
+	trash, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "trash"))
+	if err != nil {
+		return errors.Join(err, cache.Close(), receipts.Close())
+	}
 	s.outbox.load(receipts)
-	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, turns: semaphore.NewWeighted(latecomers)}
+	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, turns: semaphore.NewWeighted(latecomers)}
 	s.every(s.timing.rest, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
 		if _, size := cache.Usage(); s.diskFull() || s.atIndexLimit(cache) {
@@ -60,6 +65,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 		}
 	})
 	s.every(recordEvery*s.timing.rest, func() { s.RecordHead(s.ctx) })
+	s.every(recordEvery*s.timing.rest, s.restoreTrash)
 	return nil
 }
 
@@ -80,10 +86,13 @@ func (s *Store) fetch(ctx context.Context, h format.Hash, loan *spare.Loan) ([]b
 		return nil, cmp.Or(s.ctx.Err(), here) // a closed disk must not pass for an empty one
 	}
 	block, err := s.fetchObject(ctx, h)
-	if errors.Is(err, ErrNotFound) {
-		return nil, here
+	if !errors.Is(err, ErrNotFound) {
+		return block, err
 	}
-	return block, err
+	if block, err := s.remote.trash.Get(h); err == nil {
+		return block, nil
+	}
+	return nil, here
 }
 
 // fetchObject reads a block from the object store itself.
@@ -171,6 +180,9 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second))
 	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
+	sweep.LocalTrash = &s.remote.trash
+	s.remote.trash.sweeping.Lock()
+	defer s.remote.trash.sweeping.Unlock()
 	sweep.Freed = func(h format.Hash) {
 		s.cache.Invalidate(h)
 		s.remote.cache.Drop(h, time.Now())

@@ -227,7 +227,7 @@ func (s *Store) Close() error {
 	s.running.Wait()
 	s.cache.StopAllGoroutines()
 	if s.remote != nil {
-		return errors.Join(s.disk.Close(), s.remote.cache.Close(), s.remote.receipts.Close())
+		return errors.Join(s.disk.Close(), s.remote.cache.Close(), s.remote.receipts.Close(), s.remote.trash.Close())
 	}
 	return s.disk.Close()
 }

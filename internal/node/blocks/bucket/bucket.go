@@ -49,6 +49,7 @@ type Config struct {
 type Bucket struct {
 	name, prefix string
 	client       *minio.Client
+	transport    http.RoundTripper // the client's
 	slots        chan struct{}
 	answers      atomic.Uint64
 }
@@ -74,7 +75,7 @@ func New(c Config) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
-	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, slots: make(chan struct{}, connections)}, nil
+	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, transport: transport, slots: make(chan struct{}, connections)}, nil
 }
 
 // The store's refusals of a configuration.

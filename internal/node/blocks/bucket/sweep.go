@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
 	"path"
 	"strconv"
 	"time"
@@ -27,6 +28,14 @@ type Sweep struct {
 	UnusedSince time.Time
 	Freed       func(format.Hash)
 	Skew        time.Duration // see Bucket.Skew
+	LocalTrash  Trash         // for when the bucket has no room for its own
+}
+
+// A Trash holds blocks durably, outside the bucket, while they are being deleted. If one is
+// added and never removed, the Trash must give it to readers and put it back in the bucket.
+type Trash interface {
+	Add(h format.Hash, block []byte) error
+	Remove(ctx context.Context, h format.Hash) error
 }
 
 // Run sweeps the blocks whose names start with a byte.
@@ -34,6 +43,9 @@ func (s Sweep) Run(ctx context.Context, first byte) error {
 	part := fmt.Sprintf("%02x", first)
 	err := s.list(ctx, s.key("trash", part), func(o minio.ObjectInfo) error {
 		err := s.copy(ctx, o.Key, s.key("blocks", path.Base(path.Dir(o.Key))))
+		if errors.Is(err, bulk.ErrFull) { // it can wait there until the sweep has made room
+			return nil
+		}
 		// Another node may need its own for any length of time, as it may be paused.
 		mine := path.Base(o.Key) == fmt.Sprint(s.Node)
 		if err == nil && mine && o.LastModified.Add(-s.Skew).Before(s.UnusedSince) {
@@ -79,7 +91,11 @@ func (s Sweep) clearMarks(ctx context.Context, part string) (used map[string]boo
 	}
 	// This comes first. It tells a sweep that has been paused that marks which it would heed may be gone.
 	notice := s.key("cleared", fmt.Sprintf("%s/%020d", part, newest.UnixNano()))
-	if err := s.write(ctx, notice, nil, nil); err != nil {
+	err = s.write(ctx, notice, nil, nil)
+	if errors.Is(err, bulk.ErrFull) { // the old marks stay for a later sweep
+		return used, nil
+	}
+	if err != nil {
 		return nil, err
 	}
 	err = s.list(ctx, s.key("cleared", part), func(o minio.ObjectInfo) error {
@@ -142,7 +158,11 @@ func (s Sweep) timeOf(mark minio.ObjectInfo) (used time.Time, known bool) {
 // which makes objects look newer than they are.
 func (b *Bucket) Skew(ctx context.Context, node format.NodeID) (skew time.Duration, err error) {
 	key := b.key("clock", fmt.Sprint(node, "/now"))
-	if err := b.write(ctx, key, nil, nil); err != nil {
+	err = b.write(ctx, key, nil, nil)
+	if errors.Is(err, bulk.ErrFull) {
+		return b.skewByDate(ctx)
+	}
+	if err != nil {
 		return 0, err
 	}
 	written := time.Now()
@@ -153,12 +173,59 @@ func (b *Bucket) Skew(ctx context.Context, node format.NodeID) (skew time.Durati
 	return info.LastModified.Sub(written), b.remove(ctx, key)
 }
 
+// skewByDate is Skew for a store that takes no new object. Even a refusal has a Date header.
+func (b *Bucket) skewByDate(ctx context.Context) (skew time.Duration, err error) {
+	err = b.do(ctx, func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, b.client.EndpointURL().String(), nil)
+		if err != nil {
+			return err
+		}
+		response, err := b.transport.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		date, err := http.ParseTime(response.Header.Get("Date"))
+		skew = time.Until(date)
+		return err
+	})
+	return skew, err
+}
+
 func (s Sweep) free(ctx context.Context, h format.Hash) error {
 	home, trash := s.key("blocks", h.String()), s.key("trash", fmt.Sprintf("%s/%d", h, s.Node))
-	if err := s.copy(ctx, home, trash); err != nil {
+	err := s.copy(ctx, home, trash)
+	if errors.Is(err, bulk.ErrFull) {
+		return s.freeByLocalTrash(ctx, h)
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.remove(ctx, home); err != nil {
+	if err := s.deleteUnlessWanted(ctx, h, func() error { return s.copy(ctx, trash, home) }); err != nil {
+		return err
+	}
+	return s.remove(ctx, trash)
+}
+
+// freeByLocalTrash is free for a bucket that is full.
+func (s Sweep) freeByLocalTrash(ctx context.Context, h format.Hash) error {
+	home := s.key("blocks", h.String())
+	block, err := s.read(ctx, home)
+	if err != nil {
+		return err
+	}
+	if err := s.LocalTrash.Add(h, block); err != nil {
+		return err
+	}
+	if err := s.deleteUnlessWanted(ctx, h, func() error { return s.write(ctx, home, block, nil) }); err != nil {
+		return err
+	}
+	return s.LocalTrash.Remove(ctx, h)
+}
+
+// deleteUnlessWanted deletes a block that has a copy in a trash, and puts it back if it has been used meanwhile.
+func (s Sweep) deleteUnlessWanted(ctx context.Context, h format.Hash, putBack func() error) error {
+	if err := s.remove(ctx, s.key("blocks", h.String())); err != nil {
 		return err
 	}
 	wanted := false
@@ -169,16 +236,14 @@ func (s Sweep) free(ctx context.Context, h format.Hash) error {
 	if err == nil && !wanted { // second, as the notice is written before the marks go
 		wanted, err = s.overtaken(ctx, h)
 	}
-	if err == nil && wanted {
-		err = s.copy(ctx, trash, home)
-	}
 	if err != nil {
 		return err
 	}
-	if !wanted {
-		s.Freed(h)
+	if wanted {
+		return putBack()
 	}
-	return s.remove(ctx, trash)
+	s.Freed(h)
+	return nil
 }
 
 func (b *Bucket) copy(ctx context.Context, from, to string) error {

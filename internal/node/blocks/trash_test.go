@@ -1,0 +1,57 @@
+package blocks
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
+)
+
+// Uploads that run at once can take a bucket past its quota. It then refuses even empty objects.
+func TestASweepFreesABucketThatIsAtOrOverItsQuota(t *testing.T) {
+	t.Parallel()
+	for _, quota := range []int{10_000, 500} {
+		store, config := memorys3.Start(t)
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		n := c.nodes[0]
+		blocks, names := someBlocks(10, 1000)
+		c.must(n.Put(c.ctx, blocks))
+		store.SetQuota(quota)
+		c.must(n.Sweep(c.ctx, func(h format.Hash) bool { return h == names[0] }, time.Now()))
+		if left := store.Keys("blocks/"); len(left) != 1 {
+			t.Errorf("with a quota of %d, %d blocks are left", quota, len(left))
+		}
+		c.wantStored(n, blocks[:1])
+		c.stop(n)
+		c.start(n)
+		if count := n.remote.trash.Count(); count > 0 {
+			t.Errorf("%d blocks are back in the node's trash", count)
+		}
+	}
+}
+
+func TestABlockThatIsUsedWhileAFullBucketIsSweptIsKept(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	n := c.nodes[0]
+	blocks, names := someBlocks(1, 1000)
+	c.must(n.remote.Put(c.ctx, names[0], blocks[0], 0)) // which leaves it in no cache
+	useAndFill := func(format.Hash) bool {
+		c.wantMissing(n, names, nil)
+		store.SetQuota(1)
+		return false
+	}
+	if err := n.Sweep(c.ctx, useAndFill, time.Now()); !errors.Is(err, bulk.ErrFull) {
+		t.Fatalf("a sweep that could not put the block back: got %v", err)
+	}
+	c.powerCycle()
+	c.wantBlocks(n, blocks)
+
+	store.SetQuota(0)
+	c.eventually("the trash is empty", func() bool { return n.remote.trash.Count() == 0 })
+	c.wantStored(n, blocks)
+}
