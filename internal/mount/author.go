@@ -107,6 +107,20 @@ func (f *fileSystem) isLocked(n *node) bool {
 	return false
 }
 
+// isLockedInPart reports whether programs on this mount have range locks on n's file that
+// leave other machines free to lock some byte from an offset on.
+func (f *fileSystem) isLockedInPart(n *node, from uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var held []client.Range
+	for _, l := range f.locks {
+		if l.key.file == n.lockedAs() && l.key.kind == client.RangeLock && !l.local {
+			held = append(held, l.ranges...)
+		}
+	}
+	return len(held) > 0 && len(uncovered(client.Range{Start: from, End: endOfLocks}, held)) > 0
+}
+
 // A changeKind says what a request does to a file.
 type changeKind int
 

@@ -1,0 +1,49 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+func TestSettingTheSizeUnderARangeLockKeepsAnotherMachinesRange(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, c := range map[string]struct {
+		before, want string
+		size         int64
+		bobIsFirst   bool
+	}{
+		"longer":      {before: "", size: 4, want: "A\x00\x00\x00BB"},
+		"longer late": {before: "", size: 4, want: "A\x00\x00\x00BB", bobIsFirst: true},
+		"the same":    {before: "....", size: 4, want: "A...BB"},
+		"shorter":     {before: "....", size: 2, want: "A.\x00\x00BB"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write(t, a+"/"+name, c.before)
+			alice := open(t, a+"/"+name, os.O_RDWR)
+			bobWrites := func() {
+				bob := open(t, b+"/"+name, os.O_RDWR)
+				check(t, setRange(bob, unix.F_WRLCK, 4, 2))
+				writeAt(t, bob, "BB", 4)
+				check(t, bob.Close())
+			}
+			check(t, setRange(alice, unix.F_WRLCK, 0, 4))
+			if c.bobIsFirst {
+				bobWrites()
+			}
+			check(t, alice.Truncate(c.size))
+			writeAt(t, alice, "A", 0)
+			if !c.bobIsFirst {
+				bobWrites()
+			}
+			check(t, alice.Close())
+			wantFile(t, b+"/"+name, c.want)
+		})
+	}
+}
