@@ -39,6 +39,22 @@ func (n *node) addName(dir *node, name string) {
 	n.attach(dir, name)
 }
 
+// goBy has changes to a file sent by a name that was just found to lead to it. Another
+// machine may have removed the one that it went by. The caller holds mu.
+func (n *node) goBy(dir *node, name string) {
+	if n.parent != dir || n.name != name {
+		n.addName(dir, name)
+	}
+}
+
+// otherPaths returns the further names under which n was found. The caller holds mu.
+func (n *node) otherPaths() (paths []string) {
+	for _, a := range n.aliases {
+		paths = append(paths, path.Join(a.dir.path(), a.name))
+	}
+	return paths
+}
+
 // dropName keeps lookups of one name from finding n, which goes by another from then
 // on if one is known. The caller holds mu.
 func (n *node) dropName(dir *node, name string) {

@@ -43,6 +43,8 @@ type trail struct {
 	enclosure // that it had
 	path      string
 	epoch     uint64 // at which it was last seen, or 0
+	// links has the other paths at which it was seen.
+	links []string
 }
 
 // relocate finds an open file that another machine has taken from its path. It
@@ -50,6 +52,7 @@ type trail struct {
 func (f *fileSystem) relocate(ctx context.Context, n *node) (string, error) {
 	f.mu.Lock()
 	lost := trail{id: n.info.ID, enclosure: enclosing(&n.info), path: n.path(), epoch: max(n.info.Epoch, n.createdAt)}
+	lost.links = n.otherPaths()
 	f.mu.Unlock()
 	at, err := f.search(ctx, lost)
 	if err != nil {
@@ -72,6 +75,9 @@ func (f *fileSystem) search(ctx context.Context, lost trail) (string, error) {
 	s, err := f.newSearcher(ctx, lost)
 	if err != nil {
 		return "", err
+	}
+	if at := s.amongLinks(ctx); at != "" {
+		return at, nil
 	}
 	at, err := s.amongChanges(ctx, f.client)
 	if err == nil || errors.Is(err, client.ErrTampering) {
@@ -114,6 +120,17 @@ type searcher struct {
 
 func (s *searcher) matches(info *client.Info) bool {
 	return info.ID == s.id && info.Zone == s.zone && (info.Chain == s.chain || info.Chain == s.chainNow)
+}
+
+// amongLinks returns one of the entry's other paths that still leads to it, or "".
+func (s *searcher) amongLinks(ctx context.Context) string {
+	for _, at := range s.links {
+		// If a failure lasts, the wider search reports it.
+		if info, err := s.view.Stat(ctx, at); err == nil && s.matches(&info) {
+			return at
+		}
+	}
+	return ""
 }
 
 // amongChanges looks only at what has changed since the trail's epoch, so the size of the tree does not matter.
