@@ -173,30 +173,67 @@ func (f *fileSystem) saveOnce(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	return f.enter(ctx, 1, func() error { return f.saveContent(ctx, n, content) })
+	return f.saveContent(ctx, n, content)
 }
 
-// An outcome is what a save has made of a file's entry. What is not known is 0.
-type outcome struct{ id, version, epoch uint64 }
-
+// saveContent saves the draft's content with its attributes. The caller holds n's lock.
 func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.Content) error {
 	f.mu.Lock()
-	n.recordHoles(content)
+	edits := n.hiddenEdits(content)
 	attr := n.unsaved
 	if n.isNew {
 		attr = attrOf(n.info)
 	}
 	attr.ChangeTime = new(n.info.ChangeTime) // Programs have seen it already.
-	wasNew := n.isNew
 	f.mu.Unlock()
-	saved, err := f.commit(ctx, n, content, attr)
-	if err == nil && wasNew {
-		f.learnZone(ctx, n)
+	commit := func() (outcome, error) {
+		saved, err := f.commit(ctx, n, content, attr)
+		saved.xattrs = attr.Xattrs
+		return saved, err
 	}
+	switch {
+	case len(edits) == 0:
+	case n.isNew || attr.Xattrs != nil:
+		attr.Xattrs = edits.applyTo(attr.Xattrs)
+	default:
+		newest, err := f.newest(ctx, n)
+		if isMissing(err) {
+			return nil // relocate has proved that it is gone.
+		}
+		if err != nil {
+			return err
+		}
+		attr.Xattrs = edits.applyTo(newest.Xattrs)
+		commit = func() (outcome, error) { return f.commitOnto(ctx, n, newest.Version, content, attr) }
+	}
+	return f.enter(ctx, 1, func() error {
+		saved, err := commit()
+		if err != nil {
+			return err
+		}
+		if n.isNew {
+			f.learnZone(ctx, n)
+		}
+		f.noteCommitted(n, content, saved)
+		return nil
+	})
+}
+
+// An outcome is what a save has made of a file's entry. What is not known is 0.
+type outcome struct {
+	id, version, epoch uint64
+	xattrs             map[string][]byte // nil if it has left them alone
+}
+
+// noteCommitted makes content n's saved version. The caller holds n's lock.
+func (f *fileSystem) noteCommitted(n *node, content *client.Content, saved outcome) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err != nil || n.gone {
-		return err
+	if n.gone {
+		return
+	}
+	if saved.xattrs != nil {
+		n.info.Xattrs = saved.xattrs
 	}
 	n.info = n.info.WithContent(content)
 	n.info.ID = cmp.Or(saved.id, n.info.ID)
@@ -208,7 +245,23 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 	for _, sibling := range f.siblings(n) {
 		sibling.missed = n.changed
 	}
-	return nil
+}
+
+// commitOnto is commit for extended attributes that were read from a version, and that no
+// program has set. They are saved as one set, so they are left out if the file has changed since.
+func (f *fileSystem) commitOnto(ctx context.Context, n *node, version uint64, content *client.Content, attr client.Attr) (outcome, error) {
+	if n.draft.merges() && f.infoOf(n).Version != version {
+		return outcome{}, errBehind
+	}
+	saved, err := f.apply(ctx, client.Write(f.pathOf(n), content, attr).IfVersion(version))
+	if !isElsewhere(err) {
+		return outcome{version: saved.Version(0), epoch: saved.Epoch, xattrs: attr.Xattrs}, err
+	}
+	if n.draft.merges() {
+		return outcome{}, errBehind
+	}
+	attr.Xattrs = nil
+	return f.commit(ctx, n, content, attr)
 }
 
 // learnZone comes after a file's first save. Until then its directory counted as empty, and could get readers of its own.

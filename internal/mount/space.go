@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -126,22 +125,17 @@ func (d *draft) holes() []client.Extent {
 	return holes
 }
 
-// recordHoles adds the holes of n's draft to the attributes that are saved with
-// it. The caller holds n's lock and mu.
-func (n *node) recordHoles(content *client.Content) {
-	holes := n.draft.holes()
+// holesRecord returns the value of holesXattr for the draft's content, or nil if it has no holes.
+func (d *draft) holesRecord(content *client.Content) []byte {
+	holes := d.holes()
 	if len(holes) == 0 {
-		return
+		return nil
 	}
-	hash := n.info.WithContent(content).Tree
+	hash := client.Info{}.WithContent(content).Tree
 	record := hash[:]
 	for _, hole := range holes {
 		record = binary.BigEndian.AppendUint64(record, uint64(hole.Start))
 		record = binary.BigEndian.AppendUint64(record, uint64(hole.End))
 	}
-	xattrs := map[string][]byte{}
-	maps.Copy(xattrs, n.info.Xattrs)
-	xattrs[holesXattr] = record
-	n.info.Xattrs = xattrs
-	n.unsaved.Xattrs = xattrs
+	return record
 }

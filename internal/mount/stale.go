@@ -148,8 +148,13 @@ func (f *fileSystem) expireIfReopening(thread uint32, dir *node, name string) {
 // newestXattrs returns the attributes that a change to one of them must keep, since they
 // are saved as one set. The caller holds n's lock.
 func (f *fileSystem) newestXattrs(ctx context.Context, n *node) (map[string][]byte, error) {
-	known := f.infoOf(n)
-	if f.snapshot == nil || n.draft != nil || n.id == fuse.FUSE_ROOT_ID {
+	f.mu.Lock()
+	known := n.info
+	onlyHere := n.isNew || n.draft != nil && n.unsaved.Xattrs != nil || n.id == fuse.FUSE_ROOT_ID
+	// A call with a descriptor has no lookup before it.
+	mayBeOld := f.snapshot != nil || n.opens > 0 && !known.IsDir()
+	f.mu.Unlock()
+	if onlyHere || !mayBeOld {
 		return known.Xattrs, nil
 	}
 	newest, err := f.planned().stat(ctx, f.pathOf(n), false)

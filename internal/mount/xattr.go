@@ -121,3 +121,30 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 		})
 	})
 }
+
+// xattrEdits has new values for some extended attributes. A nil value removes one.
+type xattrEdits map[string][]byte
+
+// applyTo returns a copy of xattrs with the edits.
+func (e xattrEdits) applyTo(xattrs map[string][]byte) map[string][]byte {
+	edited := map[string][]byte{}
+	maps.Copy(edited, xattrs)
+	for name, value := range e {
+		if value == nil {
+			delete(edited, name)
+		} else {
+			edited[name] = value
+		}
+	}
+	return edited
+}
+
+// hiddenEdits returns what saving content changes in the attributes that the mount keeps
+// for itself. The caller holds n's lock and mu.
+func (n *node) hiddenEdits(content *client.Content) xattrEdits {
+	edits := xattrEdits{}
+	if record := n.draft.holesRecord(content); record != nil {
+		edits[holesXattr] = record
+	}
+	return edits
+}
