@@ -4,7 +4,9 @@ package mount
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,6 +36,23 @@ func TestAWriteWithNoAppendAtAFormerEndGoesThereWhereItsCallCannotBeSeen(t *test
 	b.check(err)
 	if string(got) != "second;" {
 		openbug.Shown(t, "the file holds %q", got)
+	}
+}
+
+// The bench's requests come from no thread, so these two are, byte for byte, those of two calls.
+func TestAnAppendThatComesInPartsStaysWholeWhereItsCallCannotBeSeen(t *testing.T) {
+	openbug.Expect(t)
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	in.Flags = syscall.O_APPEND
+	b.write(in, strings.Repeat("r", os.Getpagesize()))
+	b.check(b.fs.flush(t.Context(), b.file)) // as the timer may
+	saved, err := b.cluster.Client("bob").Stat(t.Context(), "/lock")
+	b.check(err)
+	in.Offset = uint64(os.Getpagesize())
+	b.write(in, "the rest of the call")
+	if saved.Size == int64(os.Getpagesize()) {
+		openbug.Shown(t, "the first part was saved alone")
 	}
 }
 

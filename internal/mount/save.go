@@ -76,7 +76,7 @@ func (f *fileSystem) flush(ctx context.Context, n *node) error {
 
 // saveToTheEnd takes n's lock and saves its draft.
 func (f *fileSystem) saveToTheEnd(ctx context.Context, n *node) error {
-	if err := n.lock.lock(ctx); err != nil {
+	if err := f.lockToSave(ctx, n); err != nil {
 		return err
 	}
 	if n.draft == nil {

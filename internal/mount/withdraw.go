@@ -40,7 +40,7 @@ func (d *draft) noteAppend(by appender, size int64) {
 // saveAtClose saves n's draft for a close. A failure is noted before anybody else can try.
 func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn) error {
 	defer f.showSaved(ctx, n)
-	if err := n.lock.lock(ctx); err != nil {
+	if err := f.lockToSave(ctx, n); err != nil {
 		return err
 	}
 	if n.draft == nil {
