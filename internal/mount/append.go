@@ -192,14 +192,21 @@ func (n *node) moveTo(file *client.File, d *draft) {
 	if n.info.Tree != newest.Tree || n.info.Version != newest.Version {
 		n.markPagesStale()
 	}
+	size := newest.Size
+	if d != nil {
+		size = d.size
+	}
+	if size != n.info.Size {
+		n.resizes++
+	}
 	n.isNew = false
 	n.openings = nil
 	n.info = newest
+	n.info.Size = size
 	n.file = file
 	n.draft = d
 	n.checked = time.Now()
 	if d != nil {
-		n.info.Size = d.size
 		apply(&n.info, n.unsaved, time.Now())
 	}
 }

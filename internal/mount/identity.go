@@ -235,7 +235,7 @@ func (f *fileSystem) showSaved(ctx context.Context, n *node) {
 		f.collectPages(ctx, sibling)
 		// If this fails, the sibling catches up before it is saved.
 		_ = sibling.with(ctx, func() error { return f.catchUp(ctx, sibling) })
-		_ = f.freshPages(ctx, sibling)
+		_ = cmp.Or(f.freshPages(ctx, sibling), f.showSize(ctx, sibling))
 	}
 }
 

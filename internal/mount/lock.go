@@ -274,7 +274,7 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	f.noteHolder(l, in)
-	err = cmp.Or(f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
+	err = cmp.Or(f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -324,14 +324,14 @@ func (f *fileSystem) identify(ctx context.Context, n *node) error {
 
 // showNewestToAll is showNewest for every descriptor of n's file, but for those that keep
 // the version which the holder of a lost lock may still be reading.
-func (f *fileSystem) showNewestToAll(ctx context.Context, n *node) error {
+func (f *fileSystem) showNewestToAll(ctx context.Context, n *node, thread uint32) error {
 	hasLostLock := func(sibling *node) bool { return len(f.lostOn(sibling)) > 0 }
 	for _, open := range append(slices.DeleteFunc(f.openSiblings(n), hasLostLock), n) {
 		if err := f.showNewest(ctx, open); err != nil {
 			return err
 		}
 	}
-	return nil
+	return f.showSize(ctx, n, thread) // Its opener may have handed it on, and ended.
 }
 
 // showNewest brings an open file up to date for a program that has locked it.
@@ -349,7 +349,7 @@ func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
 		}
 		return f.catchUp(ctx, n)
 	})
-	return cmp.Or(err, f.freshPages(ctx, n))
+	return cmp.Or(err, f.freshPages(ctx, n), f.showSize(ctx, n))
 }
 
 // useLock returns the lock that a request is about. The caller must call doneWith.

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"context"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -136,4 +138,42 @@ func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
 	f.mu.Unlock()
 	follows := handle != 0 && failed.by == author{thread: in.Pid, handle: handle}
 	return follows && toOldEnd && !kernel.Thread(in.Pid).Calls(syscall.SYS_FTRUNCATE)
+}
+
+// showSize has the kernel learn n's size if that has changed behind its back. Until then it
+// would end some reads early, and pad others with zeros. The way to its inode is a descriptor
+// of one of the threads or of an opener, or else n's path. The caller holds no lock.
+func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) error {
+	f.mu.Lock()
+	resizes := n.resizes
+	if n.resizesShown == resizes {
+		f.mu.Unlock()
+		return nil
+	}
+	for _, h := range f.handles {
+		if h.node == n {
+			threads = appendNew(threads, h.opener)
+		}
+	}
+	number := inode(&n.info)
+	at := n.path()
+	hasItsName := alias{n.parent, n.name}.leadsTo(n) && !n.appended // A lookup would save appends.
+	f.mu.Unlock()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if slices.ContainsFunc(threads, func(t uint32) bool { return f.conn.RefreshSize(kernel.Thread(t), number) }) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			n.resizesShown = max(n.resizesShown, resizes)
+		} else if hasItsName {
+			f.conn.RefreshSizeAt(at)
+		}
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
