@@ -14,9 +14,7 @@ import (
 // Recreate puts at a path what an Info describes, uploading nothing. A
 // directory comes without its entries, and is refused if there is one already.
 func Recreate(path string, info Info) Change {
-	if !info.IsDir() {
-		info.Xattrs = withoutInode(info.Xattrs)
-	}
+	info.Xattrs = withoutInode(info.Xattrs)
 	return put(path, info)
 }
 
@@ -38,8 +36,8 @@ func rewrite(path string, info Info, present *Info) Change {
 }
 
 // InodeXattr holds the inode number that a mount gave an entry before it had an ID.
-// Programs take files with one number for hard links, so [Recreate] does not copy
-// a file's, and [View.Diff] ignores it.
+// Programs take entries with one number for the same, so [Recreate] does not copy
+// it, and [View.Diff] ignores it.
 const InodeXattr = "forkguard.inode"
 
 func withoutInode(xattrs map[string][]byte) map[string][]byte {
