@@ -40,6 +40,9 @@ func rewrite(path string, info Info, present *Info) Change {
 // it, and [View.Diff] ignores it.
 const InodeXattr = "forkguard.inode"
 
+// SpecialXattr makes a mount show an empty file as a FIFO, a socket or a device. A [Write] keeps it.
+const SpecialXattr = "forkguard.special"
+
 func withoutInode(xattrs map[string][]byte) map[string][]byte {
 	xattrs = maps.Clone(xattrs)
 	delete(xattrs, InodeXattr)

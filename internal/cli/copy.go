@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -135,6 +136,15 @@ func putFile(ctx context.Context, c *client.Client, r io.Reader, name string, at
 		return err
 	}
 	p.Advanced(0)
+	if content.Size() == 0 { // Only an empty file can go on being a FIFO.
+		old, err := c.Stat(ctx, name)
+		if err != nil && !errors.Is(err, client.ErrNotExist) {
+			return err
+		}
+		if transfer.IsSpecial(&old) {
+			attr.Xattrs = map[string][]byte{}
+		}
+	}
 	change := client.Write(name, content, attr)
 	if f.swap {
 		_, err := c.Apply(ctx, change.IfVersion(f.version))

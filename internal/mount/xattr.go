@@ -146,5 +146,8 @@ func (n *node) hiddenEdits(content *client.Content) xattrEdits {
 	if record := n.draft.holesRecord(content); record != nil {
 		edits[holesXattr] = record
 	}
+	if _, wasSpecial := n.info.Xattrs[specialXattr]; wasSpecial {
+		edits[specialXattr] = nil // or it would be again once it is empty
+	}
 	return edits
 }

@@ -23,6 +23,12 @@ func AttrOf(info fs.FileInfo) client.Attr {
 	return client.Attr{Mode: new(info.Mode() & modeBits), ModTime: new(info.ModTime())}
 }
 
+// IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device.
+func IsSpecial(info *client.Info) bool {
+	_, special := info.Xattrs[client.SpecialXattr]
+	return special
+}
+
 // Upload stores what r holds, for the file at name.
 func Upload(ctx context.Context, c *client.Client, name string, r io.Reader, o Observer) (*client.Content, error) {
 	return c.Upload(ctx, name, io.TeeReader(r, meter{o}))
@@ -145,7 +151,7 @@ func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change
 	p.mu.Lock()
 	p.stale[path.Dir(name)] = true
 	p.mu.Unlock()
-	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked()) {
+	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked() || IsSpecial(old)) {
 		p.queue <- []client.Change{client.Unlink(name), change} // refused if old is a directory
 		return
 	}
@@ -255,7 +261,7 @@ func (p *putter) putFile(local, name string, info fs.FileInfo, old *client.Info)
 // proof: reproducible builds give every output the same mtime, and old may have been
 // saved from another folder or by somebody else.
 func (p *putter) unchanged(f *os.File, info fs.FileInfo, old *client.Info) (bool, error) {
-	if old == nil || !old.Mode.IsRegular() || old.Size != info.Size() {
+	if old == nil || !old.Mode.IsRegular() || IsSpecial(old) || old.Size != info.Size() {
 		return false, nil
 	}
 	saved := p.client.OpenInfo(*old)
