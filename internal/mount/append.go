@@ -6,11 +6,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"path"
 	"slices"
 	"sort"
 	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -36,16 +39,30 @@ var errBehind = errors.New("the file has a newer version")
 // saveSoon sees to it that what was just appended is saved, even if the file stays
 // open. The bytes are in the draft, so their write has succeeded whatever happens here:
 // a program that was told otherwise would write them again.
-func (f *fileSystem) saveSoon(ctx context.Context, n *node) {
+func (f *fileSystem) saveSoon(ctx context.Context, n *node, in *fuse.WriteIn) {
 	f.mu.Lock()
 	isRead := func(n *node) bool { return n.opens > n.writers }
-	hasReader := n.appended && (isRead(n) || slices.ContainsFunc(f.siblings(n), isRead))
+	hasReader := n.appended && (isRead(n) || slices.ContainsFunc(f.siblings(n), isRead) || f.writerMayReadCached(n, in))
 	f.mu.Unlock()
 	// The reader must not see these bytes at a place from which they may yet move.
 	if hasReader && f.saveToTheEnd(ctx, n) == nil {
 		return
 	}
 	f.saveAfter(n, appendDelay)
+}
+
+// writerMayReadCached reports whether a handle that is open for both reading and writing
+// could get a write's bytes from the kernel's pages, with no request. The caller holds mu.
+func (f *fileSystem) writerMayReadCached(n *node, in *fuse.WriteIn) bool {
+	if f.handles[in.Fh].direct || !n.wasRead && n.info.Size < int64(os.Getpagesize()) {
+		return false
+	}
+	for _, h := range f.handles {
+		if h.node == n && h.reads && !h.direct {
+			return true
+		}
+	}
+	return false
 }
 
 // saveAfter has n's draft saved in the background, unless that is planned already.

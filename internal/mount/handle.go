@@ -14,6 +14,7 @@ import (
 type handle struct {
 	node   *node
 	opener uint32 // the thread that opened it
+	reads  bool
 	writes bool
 	// created is set if the file was new, and nobody else had it open.
 	created bool
@@ -33,6 +34,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	n.noteOpening(who, flags)
 	n.kernelSize.noteReturn(who.Pid)
 	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
+	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.direct = h.writes && flags&syscall.O_APPEND != 0
 	out.Fh = f.next()

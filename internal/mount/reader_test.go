@@ -1,0 +1,47 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+func TestAReaderOfALogGetsNoBytesThatMoveLater(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, c := range map[string]struct{ writer, reader int }{
+		"cached reader": {os.O_WRONLY | os.O_APPEND, os.O_RDWR},
+		"direct reader": {os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND},
+		"cached writer": {os.O_WRONLY, os.O_RDWR},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write(t, b+"/"+name, "first;")
+			writer := open(t, a+"/"+name, c.writer)
+			_, err := unix.FcntlInt(writer.Fd(), unix.F_SETFL, unix.O_APPEND)
+			check(t, err)
+			reader := open(t, a+"/"+name, c.reader)
+			var got []byte
+			readOn := func() {
+				more, err := io.ReadAll(reader)
+				check(t, err)
+				got = append(got, more...)
+			}
+			readOn()
+			check(t, appendTo(b+"/"+name, "bobby;"))
+			_, err = writer.WriteString("alice;")
+			check(t, err)
+			readOn()
+			check(t, writer.Close())
+			readOn()
+			if want := "first;bobby;alice;"; string(got) != want {
+				t.Fatalf("the reader got %q, want %q", got, want)
+			}
+		})
+	}
+}
