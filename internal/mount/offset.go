@@ -142,7 +142,7 @@ func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
 
 // showSize has the kernel learn n's size if that has changed behind its back. Until then it
 // would end some reads early, and pad others with zeros. The way to its inode is a descriptor
-// of one of the threads or of an opener, or else n's path. The caller holds no lock.
+// or a bind mount of one of the threads or of an opener, or else n's path. The caller holds no lock.
 func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) error {
 	f.mu.Lock()
 	resizes := n.resizes

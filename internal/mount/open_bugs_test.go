@@ -56,6 +56,18 @@ func TestAnAppendThatComesInPartsStaysWholeWhereItsCallCannotBeSeen(t *testing.T
 	}
 }
 
+// The bench's requests come from no thread, so this open is, byte for byte, one that follows a lookup.
+func TestAFileThatIsReachedWithNoLookupIsFreshForAThreadThatCannotBeSeen(t *testing.T) {
+	openbug.Expect(t)
+	b := newLockBench(t)
+	b.open()
+	b.saveAsBob("/lock", "newer")
+	b.open()
+	if b.fs.infoOf(b.file).Size == 0 {
+		openbug.Shown(t, "the open shows the old version")
+	}
+}
+
 // The worker's ancestors have each taken a lock, and started the next. None has the lock of this test.
 func TestAStrangersLockDoesNotFenceTheDescendantOfManyHolders(t *testing.T) {
 	openbug.Expect(t)

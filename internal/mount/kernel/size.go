@@ -5,6 +5,7 @@ package kernel
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,12 +14,10 @@ import (
 // It takes a new one only from an answer. So the functions here make a request to their own mount.
 
 // RefreshSize has the kernel ask for the size of each file with an inode number that the thread
-// has open on this mount. It reports whether it has, which it cannot if the thread is hidden from this process.
+// has open or bind-mounted. It reports whether it has, which it cannot if the thread is hidden from this process.
 func (c *Conn) RefreshSize(t Thread, inode uint64) bool {
 	refreshed, _ := askWithin(longestLook, func() (yes, known bool) {
-		descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", t))
-		for _, descriptor := range descriptors {
-			link := fmt.Sprintf("/proc/%d/fd/%s", t, descriptor.Name())
+		for _, link := range append(t.descriptorLinks(), t.bindMounts(c.device)...) {
 			if c.isFile(link, inode) && fetchSize(link) {
 				yes = true
 			}
@@ -26,6 +25,32 @@ func (c *Conn) RefreshSize(t Thread, inode uint64) bool {
 		return yes, true
 	})
 	return refreshed
+}
+
+// descriptorLinks returns a path to each file that the thread has open.
+func (t Thread) descriptorLinks() (links []string) {
+	descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", t))
+	for _, descriptor := range descriptors {
+		links = append(links, fmt.Sprintf("/proc/%d/fd/%s", t, descriptor.Name()))
+	}
+	return links
+}
+
+// mountinfoEscapes undoes those of a path in /proc/PID/mountinfo.
+var mountinfoEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// bindMounts returns a path to each place where the thread sees a part of a device's file system mounted.
+func (t Thread) bindMounts(device uint64) (paths []string) {
+	const deviceField, rootField, placeField = 2, 3, 4
+	number := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", t))
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Split(line, " ")
+		if len(fields) > placeField && fields[deviceField] == number && fields[rootField] != "/" {
+			paths = append(paths, fmt.Sprintf("/proc/%d/root%s", t, mountinfoEscapes.Replace(fields[placeField])))
+		}
+	}
+	return paths
 }
 
 // RefreshSizeAt has the kernel look up a path of this mount, whose answer has the size.

@@ -1,0 +1,105 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file keeps a file fresh when the kernel reaches it with no lookup: through a bind
+// mount of the file itself, or through /proc/PID/fd. No other node can take its place there.
+
+// lastLookups has the node that each thread has looked up last, unless it has used that since.
+// It forgets a thread only after many others have come. It is guarded by fileSystem.mu.
+type lastLookups struct{ recent, older map[uint32]uint64 }
+
+// note records a thread's lookup. The node is 0 until one has been found.
+func (l *lastLookups) note(thread uint32, node uint64) {
+	if l.recent == nil || len(l.recent) >= maxThreads {
+		l.older = l.recent
+		l.recent = map[uint32]uint64{}
+	}
+	delete(l.older, thread)
+	l.recent[thread] = node
+}
+
+// use reports whether a thread has just looked up a node. One that cannot be seen is taken to have.
+func (l *lastLookups) use(thread uint32, node uint64) bool {
+	last := cmp.Or(l.recent[thread], l.older[thread])
+	l.note(thread, 0)
+	return thread == 0 || last == node
+}
+
+// catchUpForPath comes before a call that takes a path to n, and does what a missing lookup would
+// have. It reports whether the kernel may have an old size. The caller holds no lock.
+func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32) (oldSize bool, err error) {
+	f.mu.Lock()
+	lookedUp := f.lastLookups.use(thread, n.id)
+	f.mu.Unlock()
+	if lookedUp {
+		return f.followUnopened(ctx, n), nil // That lookup may have been for an earlier call.
+	}
+	// A running program and the holder of a lost lock must keep their version.
+	if f.At != nil || len(f.lostOn(n)) > 0 {
+		return false, nil
+	}
+	err = n.with(ctx, func() error {
+		f.mu.Lock()
+		keeps := n.gone || n.executed || n.draft != nil
+		f.mu.Unlock()
+		if keeps {
+			return nil
+		}
+		return f.catchUp(ctx, n)
+	})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.resizes != n.resizesShown, err
+}
+
+// followUnopened moves a file that nobody has open to its newest version, unless it was looked up
+// lately. It reports whether that has another size. Like followAppends, it neither waits long nor fails.
+func (f *fileSystem) followUnopened(ctx context.Context, n *node) (resized bool) {
+	f.mu.Lock()
+	old := n.info
+	checked := n.checked
+	began := f.serial
+	isUntouched := func() bool {
+		return n.opens == 0 && n.draft == nil && !n.gone && n.changed <= began && n.checked == checked
+	}
+	due := f.At == nil && old.Mode.IsRegular() && isUntouched() && time.Since(checked) >= followInterval
+	f.mu.Unlock()
+	if !due {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	var newest client.Info
+	err := f.enter(ctx, 1, func() (err error) {
+		newest, err = f.source().stat(ctx, f.pathOf(n), false)
+		return err
+	})
+	if err != nil || !isSameFile(old, newest) || inode(&old) != inode(&newest) || newest.Epoch < old.Epoch {
+		return false
+	}
+	if unixMode(&newest)&syscall.S_IFMT != syscall.S_IFREG || unixMode(&old)&syscall.S_IFMT != syscall.S_IFREG {
+		return false
+	}
+	f.adopt(&newest)
+	_ = n.with(ctx, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if isUntouched() {
+			n.moveTo(f.client.OpenInfo(newest), nil)
+			n.file = nil // Only an open file keeps one.
+			resized = newest.Size != old.Size
+		}
+		return nil
+	})
+	return resized
+}
