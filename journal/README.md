@@ -354,6 +354,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The checker took a state that colluders had faked for a merge of forks](the-checker-took-a-faked-state-for-a-merge.md)
 - [The mount's tests outlasted Go's limit](the-mounts-tests-outlasted-gos-limit.md)
 - [A refused write was read back](a-refused-write-was-read-back.md)
+- [A write with `RWF_APPEND` overwrote another machine's append](rwf-append-overwrote-anothers-append.md)
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)

@@ -89,15 +89,17 @@ func (f *fileSystem) noteResize(n *node, size int64) {
 }
 
 // isAppend reports whether a write belongs at the end of its file. The request does not say
-// if the call had RWF_NOAPPEND, but the kernel gives an append its own size as the offset.
+// if the call had RWF_APPEND or RWF_NOAPPEND, but the kernel gives an append its own size as the offset.
 func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
-	if in.Flags&syscall.O_APPEND == 0 {
-		return false
-	}
 	offset := int64(in.Offset)
 	f.mu.Lock()
 	mayAppend := offset == n.info.Size || n.kernelSize.allow(offset)
+	// Any other draft replaces the whole file, so its writes need not pay for a look at their calls.
+	mayMerge := n.draft == nil || n.appended || n.info.Size == 0 || f.isLocked(n)
 	f.mu.Unlock()
+	if in.Flags&syscall.O_APPEND == 0 {
+		return mayAppend && mayMerge && kernel.Thread(in.Pid).AsksToAppend()
+	}
 	return mayAppend && !kernel.Thread(in.Pid).DeclinesAppending()
 }
 

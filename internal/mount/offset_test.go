@@ -132,3 +132,23 @@ func TestAppendsOverwriteNothingAfterTheyHaveRacedWithATruncatingOpen(t *testing
 		}
 	}
 }
+
+func TestAWriteWithTheFlagToAppendFollowsThoseOfAnotherMachine(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, appendOwn := range map[string]func(*os.File) error{
+		"pwritev2": func(f *os.File) error {
+			_, err := unix.Pwritev2(int(f.Fd()), [][]byte{[]byte("alice;")}, 0, unix.RWF_APPEND)
+			return err
+		},
+		"io_submit": func(f *os.File) error { return submitWrite(t, f, "alice;", 0, unix.RWF_APPEND) },
+	} {
+		write(t, a+"/"+name, "first;")
+		log := open(t, a+"/"+name, os.O_WRONLY)
+		check(t, appendTo(b+"/"+name, "bob;"))
+		check(t, appendOwn(log))
+		check(t, appendOwn(log))
+		check(t, log.Close())
+		wantFile(t, b+"/"+name, "first;bob;alice;alice;")
+	}
+}

@@ -68,6 +68,21 @@ func TestAFileThatIsReachedWithNoLookupIsFreshForAThreadThatCannotBeSeen(t *test
 	}
 }
 
+// The bench's requests come from no thread, so this one is, byte for byte, that for a write at an offset.
+func TestAWriteWithTheFlagToAppendGoesToTheEndWhereItsCallCannotBeSeen(t *testing.T) {
+	openbug.Expect(t)
+	b := newLockBench(t)
+	in := b.openToWrite(b.file)
+	b.saveAsBob("/lock", "theirs;")
+	b.write(in, "second;")
+	b.check(b.fs.flush(t.Context(), b.file))
+	got, _, err := b.cluster.Client("bob").ReadFile(t.Context(), "/lock")
+	b.check(err)
+	if string(got) != "theirs;second;" {
+		openbug.Shown(t, "the file holds %q", got)
+	}
+}
+
 // The worker's ancestors have each taken a lock, and started the next. None has the lock of this test.
 func TestAStrangersLockDoesNotFenceTheDescendantOfManyHolders(t *testing.T) {
 	openbug.Expect(t)

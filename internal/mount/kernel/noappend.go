@@ -15,7 +15,12 @@ import (
 // DeclinesAppending reports whether the thread, which waits for a write, has asked with
 // RWF_NOAPPEND that it go to its offset. The kernel's request does not say so. The answer
 // is no for io_uring, and if this process may not trace the thread.
-func (t Thread) DeclinesAppending() bool {
+func (t Thread) DeclinesAppending() bool { return t.writesWith(unix.RWF_NOAPPEND) }
+
+// AsksToAppend is like DeclinesAppending, for RWF_APPEND.
+func (t Thread) AsksToAppend() bool { return t.writesWith(unix.RWF_APPEND) }
+
+func (t Thread) writesWith(flag uint64) bool {
 	const arguments = 6
 	fields := t.systemCall()
 	if len(fields) <= arguments {
@@ -27,9 +32,9 @@ func (t Thread) DeclinesAppending() bool {
 	}
 	switch fields[0] {
 	case strconv.Itoa(unix.SYS_PWRITEV2):
-		return argument(6)&unix.RWF_NOAPPEND != 0
+		return argument(6)&flag != 0
 	case strconv.Itoa(unix.SYS_IO_SUBMIT):
-		return t.submitsNoAppends(argument(3), argument(2))
+		return t.submitsWith(flag, argument(3), argument(2))
 	}
 	return false
 }
@@ -41,9 +46,9 @@ type iocb struct {
 	Operation   uint16
 }
 
-// submitsNoAppends reports whether every write in a list of requests to io_submit has
-// RWF_NOAPPEND. Nothing says which of them is being served.
-func (t Thread) submitsNoAppends(list, count uint64) bool {
+// submitsWith reports whether every write in a list of requests to io_submit has
+// a flag. Nothing says which of them is being served.
+func (t Thread) submitsWith(flag, list, count uint64) bool {
 	const (
 		opWrite     = 1
 		opWriteMany = 8
@@ -74,7 +79,7 @@ func (t Thread) submitsNoAppends(list, count uint64) bool {
 		if request.Operation != opWrite && request.Operation != opWriteMany {
 			continue
 		}
-		if request.KeyAndFlags>>32&unix.RWF_NOAPPEND == 0 {
+		if request.KeyAndFlags>>32&flag == 0 {
 			return false
 		}
 		found = true
