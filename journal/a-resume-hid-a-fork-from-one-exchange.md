@@ -13,12 +13,15 @@ A note left out a standing of an earlier generation than its head. That standing
 
 ## The fix
 
-The note keeps it. A standing is on the same history as its head, so a clash with it is a true one. Such a note is still not sealed, and so is never called consistent.
+A client refuses a reply that takes it into a new generation without the vector, and nodes send that. So its standing is always of its head's generation, and counts all that the old one did.
 
-## The test
+The first fix kept the old standing in the note. A tester of that fix showed that anybody could then raise a false alarm, by joining a head of today to a standing that a restore had cut off. It was undone.
 
-`TestAJumpPastAResumeHidesNoFork`.
+## The tests
+
+`TestAJumpPastAResumeHidesNoFork`, and `TestAStandingOfAnEarlierGenerationFramesNobody` for the first fix's mistake.
+`TestNotesOfAnEarlierGenerationAreStale` relied on a jump with no vector. It now demands that such a jump is refused, and sets the old standing by hand.
 
 ## What it costs
 
-Earlier programs refuse such a note as unusable.
+After the first `resume`, a reply that passes over a change of the settings holds the vector too.

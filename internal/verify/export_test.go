@@ -6,3 +6,9 @@ import "forkguard.dev/forkguard/internal/format"
 func (c *Client) Follows(author format.PublicKey, admissions []format.Amendment) bool {
 	return c.admitted(author, admissions).followed == len(admissions)
 }
+
+// SignWith makes the holder of a key the note's author.
+func (n *Note) SignWith(key format.PrivateKey) {
+	n.Author = key.Public()
+	n.Signature = key.Sign(n.claim())
+}

@@ -208,11 +208,31 @@ func TestNotesOfAnEarlierGenerationAreStale(t *testing.T) {
 		t.Errorf("the device that was left behind is told %v (%v), and has %d floors", verdict, err, len(b.Floors))
 	}
 	exchange(t, a, team.Client(mallory), verify.Consistent)
+	bare := left.jump(c)
+	bare.Vector = nil
+	left.reject(c, bare)
+	earlier := c.Standing
 	left.accept(c, left.jump(c))
 	if !c.DropStaleFloor() || len(c.Floors) > 0 {
 		t.Error("the floor still stands")
 	}
-	exchange(t, a, c, verify.Unproven) // its vector is of the old generation
+	c.Standing = earlier // as in a home that an older program has moved on
+	exchange(t, a, c, verify.Unproven)
+}
+
+// Nothing shows that a standing and a head of two generations are on one history. A restore may have cut off the first.
+func TestAStandingOfAnEarlierGenerationFramesNobody(t *testing.T) {
+	left, _, a, b := forked(t)
+	settings := team.Policy.Settings
+	settings.Generation++
+	left.amend(a, format.Edits{Settings: &settings})
+	left.do(a, seal)
+	spliced := a.Note(fs)
+	spliced.Standing = b.Note(fs).Standing
+	spliced.SignWith(b.Key)
+	if verdict, err := compare(a, spliced); !errors.Is(err, verify.ErrBadNote) {
+		t.Errorf("the verdict is %v: %v", verdict, err)
+	}
 }
 
 func TestDiverged(t *testing.T) {

@@ -300,7 +300,7 @@ func (b *reply) steps() error {
 }
 
 // amendments adds those that the jump passes over. A client that hears of a
-// new node keeps the head with its vector, as that node's endorsement.
+// new node keeps the head with its vector, as that node's endorsement. One that enters a generation needs it for its notes.
 func (b *reply) amendments() error {
 	if b.base == b.old.Size {
 		return nil
@@ -314,8 +314,10 @@ func (b *reply) amendments() error {
 		return err
 	}
 	b.Reply.Amendments = b.Ledger.Amendments(b.policyNumber(old)+1, b.policyNumber(policy)+1)
-	changesNodes := func(a format.Amendment) bool { return len(a.Nodes) > 0 }
-	b.wantVector = b.wantVector || slices.ContainsFunc(b.Reply.Amendments, changesNodes)
+	needsVector := func(a format.Amendment) bool {
+		return len(a.Nodes) > 0 || a.Settings != nil && a.Settings.Generation > 0
+	}
+	b.wantVector = b.wantVector || slices.ContainsFunc(b.Reply.Amendments, needsVector)
 	return nil
 }
 

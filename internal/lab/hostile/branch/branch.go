@@ -244,7 +244,8 @@ func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
 			c.Size = size
 		}
 		r.Epochs = h.replays(c.Size, h.Size())
-		if withVector || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
+		resumes := h.At(from).State.Policy.Settings.Generation != h.At(c.Size).State.Policy.Settings.Generation
+		if withVector || resumes || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
 			r.Vector, r.Whole = h.At(c.Size).State.Vector.Delta(), true
 			r.Witness = Answers(&h.At(c.Size+uint64(len(r.Epochs))).State, nil)
 		}
