@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/proof"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A RecentChange is an event with its paths. A name that this device may not
@@ -32,7 +33,7 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 	if err != nil {
 		return nil, 0, fail("read", "recent changes", err)
 	}
-	s := speller{c, now.Policy, map[format.Tag]string{}}
+	s := speller{client: c, policy: now.Policy, names: map[format.Tag]string{}}
 	err = c.device.Records(ctx, max(since, now.Size-min(now.Size-1, recentEpochs)), now.Size, func(e *proof.Record) (err error) {
 		for _, n := range slices.Backward(e.Counted) {
 			for _, h := range slices.Backward(n.Structure.Update.Changes) {
@@ -65,6 +66,8 @@ type speller struct {
 	client *Client
 	policy *state.Policy
 	names  map[format.Tag]string
+	// earlier is the last older policy that was needed. Changes come in order, so one is enough.
+	earlier *state.Policy
 }
 
 func (s *speller) spell(ctx context.Context, h *format.Change, tags format.Path, epoch uint64) (string, error) {
@@ -85,11 +88,41 @@ func (s *speller) spell(ctx context.Context, h *format.Change, tags format.Path,
 	return spelt, nil
 }
 
-// name tries the name that a change carries, and then the entry on each side of
-// its epoch. It returns "" if none of them fits.
+// name tries the present policy, and then those on each side of the epoch,
+// since the directory may have gained or lost readers of its own. It returns "" if none fits.
 func (s *speller) name(ctx context.Context, sealed []byte, tags format.Path, epoch uint64) (string, error) {
+	name, err := s.nameUnder(ctx, s.policy, sealed, tags, epoch)
+	for _, size := range []uint64{epoch - 1, epoch} {
+		isUnnamed := name == "" && (err == nil || err == errNotReader || errors.Is(err, ErrExpired))
+		replacement := slices.IndexFunc(s.policy.Versions, func(v state.Version) bool { return v.Epoch >= size })
+		if !isUnnamed || replacement <= 0 {
+			break
+		}
+		var then *state.Policy
+		if then, err = s.earlierPolicy(ctx, replacement-1); err == nil {
+			name, err = s.nameUnder(ctx, then, sealed, tags, epoch)
+		}
+	}
+	return name, err
+}
+
+func (s *speller) earlierPolicy(ctx context.Context, number int) (*state.Policy, error) {
+	if s.earlier != nil && s.earlier.Number == uint64(number) {
+		return s.earlier, nil
+	}
+	amendments, err := s.client.device.LocalAmendments(ctx, s.policy)
+	if err != nil {
+		return nil, err
+	}
+	s.earlier, err = verify.OldPolicy(amendments, s.policy.FS, s.policy.Versions[number].Hash)
+	return s.earlier, err
+}
+
+// nameUnder tries the name that a change carries, and then the entry on each side of
+// its epoch. It returns "" if none of them fits.
+func (s *speller) nameUnder(ctx context.Context, p *state.Policy, sealed []byte, tags format.Path, epoch uint64) (string, error) {
 	last := len(tags) - 1
-	zone, err := s.client.keys.zone(ctx, s.policy, s.policy.Zone(tags[:last]))
+	zone, err := s.client.keys.zone(ctx, p, p.Zone(tags[:last]))
 	for at := epoch; err == nil; at-- {
 		if name, err := zone.OpenName(sealed, tags[last]); err == nil || at < epoch-1 {
 			return name, nil

@@ -118,13 +118,14 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 		return nil, err
 	}
 	var changes []RecentChange
+	names := speller{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
 	eras, err := w.eras(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, record := range slices.Backward(records) {
 		for i := range record.Counted {
-			found, err := w.changesIn(ctx, eras, &record.Counted[i], record.Header.Number+1)
+			found, err := w.changesIn(ctx, eras, &names, &record.Counted[i], record.Header.Number+1)
 			if err != nil {
 				return nil, err
 			}
@@ -138,7 +139,6 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 type watchedEra struct {
 	tags  format.Path
 	until uint64 // its last epoch, which can hold changes of the next era too
-	names *speller
 }
 
 // eras returns those that may have unreported changes, oldest first. One begins whenever
@@ -148,7 +148,6 @@ func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 	policy := w.seen.policy
 	era := watchedEra{tags: w.seen.tags, until: w.seen.epoch}
 	for {
-		era.names = &speller{client: w.client, policy: policy, names: map[format.Tag]string{}}
 		eras = slices.Insert(eras, 0, era)
 		if policy.Number <= w.oldestPolicy {
 			return eras, nil
@@ -164,16 +163,6 @@ func (w *Watcher) eras(ctx context.Context) ([]watchedEra, error) {
 		policy = before
 		era = watchedEra{tags: at.tags, until: began + 1}
 	}
-}
-
-// eraOf returns the speller for a change, and whether that reaches anything at or below the watched path.
-func eraOf(eras []watchedEra, h *format.Change, epoch uint64) (names *speller, matters bool) {
-	for _, era := range eras {
-		if epoch <= era.until && reaches(h, era.tags) {
-			return era.names, true
-		}
-	}
-	return eras[len(eras)-1].names, false
 }
 
 // findLinkedWrites sets linkedWrites for the epochs that are about to be reported. The
@@ -204,7 +193,7 @@ func makesLink(r *proof.Record) bool {
 }
 
 // changesIn returns what one update did to the watched path.
-func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, n *format.Counted, epoch uint64) ([]RecentChange, error) {
+func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *speller, n *format.Counted, epoch uint64) ([]RecentChange, error) {
 	if n.Result.Status != format.OK {
 		return nil, nil
 	}
@@ -213,7 +202,7 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, n *format.Co
 	for i := range update.Changes {
 		h := &update.Changes[i]
 		stamp := format.NewStamp(n.Structure.Device, n.Structure.Counter, i)
-		names, matters := eraOf(eras, h, epoch)
+		matters := slices.ContainsFunc(eras, func(era watchedEra) bool { return epoch <= era.until && reaches(h, era.tags) })
 		var err error
 		if matters && h.Action == format.EnsureDir {
 			matters, err = w.madeDir(ctx, h.Path, stamp, epoch)

@@ -70,14 +70,21 @@ func TestAWatcherSeesAWriteThroughANameThatIsGone(t *testing.T) {
 }
 
 func TestWatchReportsWhatHappenedBeforeAChangeOfReaders(t *testing.T) {
+	for _, path := range []string{"/d/x", "/d", "/"} {
+		t.Run(path, func(t *testing.T) { watchAcrossChangesOfReaders(t, path) })
+	}
+}
+
+func watchAcrossChangesOfReaders(t *testing.T, path string) {
 	_, alice, bob := start(t, 1)
-	ctx := t.Context()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
 	alice.apply(client.Mkdir("/d", client.Attr{}))
-	watcher, err := bob.Watch(ctx, "/d/x")
+	watcher, err := bob.Watch(ctx, path)
 	bob.ok(err)
 	comeAndGo := func() {
-		alice.apply(alice.file("/d/x", "text"), alice.file("/d/other", "text"))
-		alice.apply(client.Remove("/d/x"), client.Remove("/d/other"))
+		alice.apply(alice.file("/d/x", "text"))
+		alice.apply(client.Remove("/d/x"))
 	}
 	comeAndGo()
 	both := []string{"alice", "bob"}

@@ -15,6 +15,8 @@ New readers mean new keys, and so new tags for the path. The watcher held all un
 
 When the policy has changed, it works out the tags of each era since its last report, as `log` does. It fails if it may not read one of those.
 
+A tester of this fix found that a watch of that directory, or of one above, printed `?` for the names in such changes. A name that the present keys do not open is now tried with those of its own epoch.
+
 ## The test
 
 `TestWatchReportsWhatHappenedBeforeAChangeOfReaders`.
