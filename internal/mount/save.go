@@ -212,7 +212,7 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 			return err
 		}
 		if n.isNew {
-			f.learnZone(ctx, n)
+			f.learnZone(ctx, n, f.pathOf(n))
 		}
 		f.noteCommitted(n, content, saved)
 		return nil
@@ -264,9 +264,9 @@ func (f *fileSystem) commitOnto(ctx context.Context, n *node, version uint64, co
 	return f.commit(ctx, n, content, attr)
 }
 
-// learnZone comes after a file's first save. Until then its directory counted as empty, and could get readers of its own.
-func (f *fileSystem) learnZone(ctx context.Context, n *node) {
-	if zone, err := f.client.ZoneOf(ctx, f.pathOf(n)); err == nil {
+// learnZone comes after an entry's first save. Until then its directory counted as empty, and could gain or lose readers of its own.
+func (f *fileSystem) learnZone(ctx context.Context, n *node, at string) {
+	if zone, err := f.client.ZoneOf(ctx, at); err == nil && at != "" {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		n.info.Zone = zone

@@ -103,23 +103,23 @@ func (f *fileSystem) newSearcher(ctx context.Context, lost trail) (*searcher, er
 	if err != nil {
 		return nil, err
 	}
-	chain, err := f.client.ChainOf(ctx, lost.path) // nothing moves into or out of a protected directory
+	now, err := f.enclosureOf(ctx, lost.path)
 	if err != nil {
 		return nil, err
 	}
-	return &searcher{trail: lost, view: view, chainNow: chain, left: f.searchLimit}, nil
+	return &searcher{trail: lost, view: view, now: now, left: f.searchLimit}, nil
 }
 
 // A searcher follows a trail in one view.
 type searcher struct {
 	trail
-	view     *client.View
-	chainNow uint32 // of its path, whose directory may have gained or lost protection since
-	left     int    // how many more entries it may look at
+	view *client.View
+	now  enclosure // of its path, whose directory may have gained or lost a rule since
+	left int       // how many more entries it may look at
 }
 
 func (s *searcher) matches(info *client.Info) bool {
-	return info.ID == s.id && info.Zone == s.zone && (info.Chain == s.chain || info.Chain == s.chainNow)
+	return info.ID == s.id && (enclosing(info) == s.enclosure || enclosing(info) == s.now)
 }
 
 // amongLinks returns one of the entry's other paths that still leads to it, or "".

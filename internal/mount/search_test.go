@@ -173,3 +173,37 @@ func TestANewFileFollowsNoDirectoryIntoOrOutOfAnEnclosure(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatIsMadeAsItsDirectoryGetsReadersKnowsItsZone(t *testing.T) {
+	b := newEnclosedBench(t, client.Rule{})
+	ctx := t.Context()
+	dir := b.walk("other")
+	info, err := b.fs.newInfo(ctx, caller{}, dir, "new", 0o644)
+	b.check(err)
+	both := []string{"alice", "bob"}
+	b.check(b.cluster.Client("alice").SetRule(ctx, client.Rule{Path: "/other", Readers: both, Writers: both}))
+	b.check(b.fs.make(ctx, dir, info, new(fuse.EntryOut)))
+	n := dir.children["new"]
+	b.applyAsBob(client.Rename("/other/new", "/other/moved"))
+	if b.walk("other", "moved") != n {
+		t.Error("the file has got a second node")
+	}
+}
+
+func TestANewFileFollowsADirectoryThatHasLostItsReaders(t *testing.T) {
+	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
+	ctx := t.Context()
+	b.applyAsBob(client.Remove("/ruled/file"))
+	dir := b.walk("ruled")
+	info, err := b.fs.newInfo(ctx, caller{}, dir, "new", 0o644)
+	b.check(err)
+	n := newNode(0, info)
+	n.isNew = true
+	b.fs.register(n, dir, "new")
+	n.madeIn = directory{id: dir.info.ID}
+	b.check(b.cluster.Client("alice").RemoveRule(ctx, "/ruled"))
+	b.applyAsBob(client.Rename("/ruled", "/old"), client.Mkdir("/ruled", client.Attr{}))
+	if err := b.fs.followDir(ctx, n); n.path() != "/old/new" {
+		t.Errorf("it would be saved as %s: %v", n.path(), err)
+	}
+}

@@ -234,6 +234,11 @@ func (f *fileSystem) planRename(ctx context.Context, r *renaming, from, to strin
 // noteSaved is called with the deferred changes that an update has saved.
 func (f *fileSystem) noteSaved(batch []*ticket) {
 	f.snapshot.noteUpdate()
+	for _, t := range batch {
+		if t.made != nil {
+			f.learnZone(f.life, t.made, t.paths[0])
+		}
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, t := range batch {
