@@ -76,13 +76,15 @@ func (c *Client) hasResumedElsewhere(theirs *Note) bool {
 // maxVectors is how many bytes of vectors leave room for the longest lineage in a note.
 const maxVectors = 2 << 20
 
-// hasLongVectors reports whether the client's notes may have to go without their endorsements' vectors or their lineage.
+// hasLongVectors reports whether the client's notes may have to go, or be read, without their endorsements' vectors or their lineage.
 func (c *Client) hasLongVectors() bool {
 	size := len(c.Standing.Vector.Delta())
+	counters := 0
 	for _, e := range c.Endorsements {
 		size += len(e.Standing.Vector.Delta())
+		counters += len(e.Standing.Vector)
 	}
-	return size > maxVectors
+	return size > maxVectors || counters > maxCounters
 }
 
 // reachesAll reports whether endorsements lead from some nodes to all those of the client's policy.
