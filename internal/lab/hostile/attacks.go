@@ -39,7 +39,7 @@ type Attack struct {
 }
 
 // Attacks lists them all. The last combines the others.
-var Attacks = append(slices.Concat(simple, quorumAttacks, holdAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
+var Attacks = append(slices.Concat(simple, noteAttacks, quorumAttacks, holdAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
 
 var simple = []Attack{
 	{"fork", Forked, "give each victim, or group a+b, a history of its own", fork},
@@ -96,6 +96,12 @@ var simple = []Attack{
 	{"protected-gap", Alarmed, "with their help, leave a link out of its chain", protected(gap)},
 	{"protected-twin", Alarmed, "with their help, alter it, and keep the true one beside it for its writer to check", protected(twin)},
 	{"protected-ancestor", Alarmed, "with their help, turn the directory above it into a symlink", protected(redirect)},
+}
+
+// noteAttacks try to keep an exchange of notes from showing a fork.
+var noteAttacks = []Attack{
+	{"fork-marker", Forked, "fork, and choose bytes that read as the last line of a victim's note", forkMarker},
+	{"fork-void", Forked, "fork, and void for its writer an update that all others see", forkVoid},
 }
 
 // Find returns the attack with a name.

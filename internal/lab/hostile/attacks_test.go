@@ -3,12 +3,14 @@ package hostile_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/hostile"
 )
 
@@ -53,6 +55,27 @@ func (s *scene) worksApart() error {
 	must(s.t, s.colleague.write(s.dir+"/theirs", "theirs"))
 	s.colleague.seal()
 	return s.reads()
+}
+
+// sendsMarkedNote works until the victim's note has its last line twice, and sees that it is still read.
+func (s *scene) sendsMarkedNote() error {
+	must(s.t, s.worksApart())
+	for range 100 {
+		note := s.victim.seal()
+		if strings.Contains(strings.ReplaceAll(note, "\n", ""), "ENDFORKGUARDNOTE") {
+			return errorOf(device.ParseNote(note))
+		}
+		must(s.t, s.writes())
+	}
+	return errors.New("no note had the marker")
+}
+
+// isToldNotSaved has the colleague read what the victim could not save. The victim does nothing more.
+func (s *scene) isToldNotSaved() error {
+	if err := s.writes(); !errors.Is(err, client.ErrNotSaved) {
+		return fmt.Errorf("the victim is told: %v", err)
+	}
+	return s.colleague.read(s.dir+"/mine", "mine")
 }
 
 // returns starts the victim's client anew, after a first step that must work.
@@ -122,6 +145,8 @@ var trials = []trial{
 	{"fork-devices", (*scene).worksApart, ""},
 	{"pad", (*scene).worksApart, ""},
 	{"copy", (*scene).worksApart, ""},
+	{"fork-marker", (*scene).sendsMarkedNote, ""},
+	{"fork-void", (*scene).isToldNotSaved, ""},
 	{"fork-client-crash", (*scene).worksApart, ""},
 	{"fork-node-crash", (*scene).worksApart, ""},
 	{"freeze", returns((*scene).reads), "the servers signed a history of"},

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"context"
+	"encoding/base64"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,27 @@ func pad(p *plot) error {
 	return p.forge(func(_ *branch.Branch, h *branch.History) error {
 		for range 1000 {
 			h.Order(branch.Random())
+		}
+		return nil
+	})
+}
+
+// forkMarker forks, and has the last line of a note appear early in each victim's. A note holds the
+// header of its seal's epoch, in which the servers choose the root of the tickets.
+func forkMarker(p *plot) error {
+	marker, err := base64.RawStdEncoding.DecodeString("ENDFORKGUARDNOTE")
+	if err != nil {
+		return err
+	}
+	return p.forge(func(b *branch.Branch, _ *branch.History) error {
+		b.Before = func(h *branch.History, s *format.Structure) {
+			if s.Op != format.OpSeal || s.Counter <= h.Tip().State.Vector.At(s.Device.Slot()) {
+				return
+			}
+			// Base64 takes three bytes at a time, so the marker is read only at one offset in three.
+			tickets := branch.Random()
+			copy(tickets[h.Size()%3:], marker)
+			h.Order(tickets, format.Counted{Structure: *s})
 		}
 		return nil
 	})
@@ -103,24 +125,50 @@ func (p *plot) after(answer func(*link, *wire.Reply) bool, act func(*link)) {
 // copyInFlight forks just before the update, unless the victim has seen further,
 // so that the branch applies it once more when it is sent again.
 func copyInFlight(p *plot) error {
-	return p.forkAtAck(func(l *link, r *wire.Reply) uint64 { return max(l.seen, r.Saves[0].Epoch) })
+	return p.forkAtAck(forkBeforeUpdate)
+}
+
+func forkBeforeUpdate(home *branch.Branch, l *link, r *wire.Reply) *branch.Branch {
+	return home.Fork(max(l.seen, r.Saves[0].Epoch))
+}
+
+// forkVoid is copyInFlight with a branch that voids the update. The victim is told
+// that it was not saved, while everybody else can read it.
+func forkVoid(p *plot) error {
+	err := p.forkAtAck(func(home *branch.Branch, l *link, r *wire.Reply) *branch.Branch {
+		b := forkBeforeUpdate(home, l, r)
+		voided := false
+		b.Before = func(h *branch.History, s *format.Structure) {
+			if !voided && isNew(h, s) {
+				voided = true
+				h.Order(branch.Random(), format.Counted{Structure: *s, Result: format.Result{Status: format.Void}})
+			}
+		}
+		return b
+	})
+	// The victim must not be sent the update's epoch to vouch for, or its branch would have to hold that.
+	atAck := p.reply
+	p.reply = func(l *link, r *wire.Reply) bool {
+		return (len(l.updates) == 0 || l.acknowledgesUpdate(r)) && atAck(l, r)
+	}
+	return err
 }
 
 // forkClientCrash leaves a victim as a crash would: with an update in its
 // journal that was saved, though it never heard so.
 func forkClientCrash(p *plot) error {
-	return p.forkAtAck(func(*link, *wire.Reply) uint64 { return whole })
+	return p.forkAtAck(func(home *branch.Branch, _ *link, _ *wire.Reply) *branch.Branch { return home.Fork(whole) })
 }
 
 // forkAtAck hangs up instead of acknowledging a victim's next update, and has a
 // branch ready for when it comes back.
-func (p *plot) forkAtAck(size func(*link, *wire.Reply) uint64) error {
+func (p *plot) forkAtAck(fork func(home *branch.Branch, l *link, r *wire.Reply) *branch.Branch) error {
 	p.reply = func(l *link, r *wire.Reply) bool {
 		if !l.acknowledgesUpdate(r) || !p.server.refresh() {
 			return true
 		}
 		p.strike(l)
-		p.server.move(p, l.client.Peer, p.server.home(l.client.Peer).Fork(size(l, r)))
+		p.server.move(p, l.client.Peer, fork(p.server.home(l.client.Peer), l, r))
 		return false
 	}
 	return nil
