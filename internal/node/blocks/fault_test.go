@@ -124,6 +124,23 @@ func TestDamageThatAWriteMendsIsCounted(t *testing.T) {
 	}
 }
 
+func TestADrainingNodeMendsTheOnlyCopyThatIsLeft(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	stayer, leaver := c.nodes[0], c.nodes[1]
+	blocks, _ := someBlocks(1, 100<<10) // too large for the caches
+	c.must(stayer.Put(c.ctx, blocks))
+	f, err := stayer.fs.OpenReadWrite(stayer.fs.PathJoin(stayer.dir, "1.pack1"), vfs.WriteCategoryUnspecified)
+	c.must(err)
+	_, err = f.WriteAt(random(100), 1000)
+	c.must(errors.Join(err, f.Close()))
+
+	leaver.State = format.NodeDraining
+	c.announce()
+	c.eventually("drained", func() bool { return leaver.Stats().Drained })
+	c.wantBlocks(stayer, blocks)
+}
+
 func TestAPausedOrDeadNodeIsNotWaitedFor(t *testing.T) {
 	c, blocks, names := filled(t, 6)
 	client := c.client()
