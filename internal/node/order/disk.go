@@ -38,6 +38,9 @@ func (s *step) Code(c *codec.Coder) {
 type record struct {
 	hard  hardState
 	steps []step
+	// anchor is a committed entry, with the voters as of then. If earlier records are damaged,
+	// it can stand in for their base. Earlier versions wrote none.
+	anchor *base
 }
 
 func (r *record) Code(c *codec.Coder) {
@@ -45,6 +48,9 @@ func (r *record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.hard.vote)
 	codec.Uint(c, &r.hard.commit)
 	codec.List(c, &r.steps, math.MaxInt32)
+	if c.More(r.anchor != nil) {
+		codec.Option(c, &r.anchor)
+	}
 }
 
 // mark is the index to which the log must be compacted before r is needless.
@@ -65,6 +71,7 @@ type write struct {
 	fenced   bool            // see saveFence
 	repaired bool            // whatever damage had taken is back
 	voters   []format.NodeID // for Config.SaveVoters, once a fence has shown them to be current
+	anchor   *base           // see record
 	replies  []*pb.Message   // votes and acknowledgements, which need a sync first
 }
 
@@ -76,9 +83,10 @@ type disk struct {
 	// Under Log.mu:
 	next      write
 	failing   bool
-	due       int  // the tick by which the write that is under way should end, or 0
-	syncTicks int  // how long the slowest of the recent synced promises took to write
-	fenced    bool // what saveFence queued is on disk
+	due       int   // the tick by which the write that is under way should end, or 0
+	syncTicks int   // how long the slowest of the recent synced promises took to write
+	anchor    *base // the newest, for the next record
+	fenced    bool  // what saveFence queued is on disk
 	// A learner promises nothing, so it writes entries only when a term begins, and a
 	// base now and then. While it skips them, the disk has the log up to reach.
 	skipping bool
@@ -165,17 +173,17 @@ func (l *Log) saveAll() {
 
 // load reads the disk into memory.
 func (l *Log) load() error {
-	alone := slices.Equal(l.cfg.LastVoters, []format.NodeID{l.cfg.Self})
-	if alone { // no other node could replace the records after a damaged one
-		if err := l.host.skipDamage(l.cfg.Dir, l.suffice); err != nil {
-			return fmt.Errorf("opening the log: %w", err)
-		}
+	// There may be no other node that could replace the records after a damaged one.
+	if err := l.host.skipDamage(l.cfg.Dir, l.suffice); err != nil {
+		return fmt.Errorf("opening the log: %w", err)
 	}
 	var list []*pb.Entry
+	var anchors []*base
 	w, err := l.host.openWAL(l.cfg.Dir, func(body []byte) (uint64, error) {
 		var r record
 		err := codec.Decode(body, &r)
 		l.hard = r.hard
+		anchors = append(anchors, r.anchor)
 		for _, s := range r.steps {
 			if list = s.replay(list); s.base != nil {
 				l.entries.base = *s.base
@@ -187,15 +195,13 @@ func (l *Log) load() error {
 		return fmt.Errorf("opening the log: %w", err)
 	}
 	l.disk = &disk{wal: w, wake: newSignal(), close: sync.OnceValue(w.Close), written: l.hard, voters: l.cfg.LastVoters}
-	switch {
+	switch substitute := l.substituteBase(list, anchors); {
 	case len(list) == 0 || list[0].GetIndex() == l.entries.base.index+1:
 		l.entries.put(list)
-	case alone && l.followsMachine(list):
+	case substitute != nil:
 		l.cfg.Logger.Warn("old records of the log are damaged; they were no longer needed")
-		// Their last term is not known, and only a node that had stopped just there could tell.
-		before := position{list[0].GetTerm(), list[0].GetIndex() - 1}
-		l.entries.base = base{before, voterSet{l.cfg.LastVoters, before.index}}
-		l.entries.put(list)
+		l.entries.base = *substitute
+		l.entries.put(list[substitute.index+1-list[0].GetIndex():])
 		l.saveAll()
 	default: // the record with their base is lost
 		l.saveAll()
@@ -209,23 +215,41 @@ func (l *Log) load() error {
 	return err
 }
 
-// suffice reports whether the given records hold every entry that the Machine lacks.
+// suffice reports whether the log can go on from the given records alone.
 func (l *Log) suffice(bodies [][]byte) bool {
 	var list []*pb.Entry
+	var anchors []*base
 	for _, body := range bodies {
 		var r record
 		if codec.Decode(body, &r) != nil {
 			return false
 		}
+		anchors = append(anchors, r.anchor)
 		for _, s := range r.steps {
 			list = s.replay(list)
 		}
 	}
-	return l.followsMachine(list)
+	return l.substituteBase(list, anchors) != nil
 }
 
-func (l *Log) followsMachine(list []*pb.Entry) bool {
-	return len(list) > 0 && list[0].GetIndex() <= l.machine.durable+1
+// substituteBase returns a base for entries whose own is lost, as if the log had been compacted
+// there. It returns nil unless they hold all that the Machine lacks. Anchors may be nil.
+func (l *Log) substituteBase(list []*pb.Entry, anchors []*base) *base {
+	if len(list) == 0 {
+		return nil
+	}
+	first := list[0].GetIndex()
+	if alone := slices.Equal(l.cfg.LastVoters, []format.NodeID{l.cfg.Self}); alone && first <= l.machine.durable+1 {
+		// The term is not known, and only a node that had stopped just there could tell.
+		return &base{position{list[0].GetTerm(), first - 1}, voterSet{l.cfg.LastVoters, first - 1}}
+	}
+	last := min(list[len(list)-1].GetIndex(), l.machine.durable)
+	for _, a := range anchors {
+		if a != nil && first <= a.index && a.index <= last && list[a.index-first].GetTerm() == a.term {
+			return a
+		}
+	}
+	return nil
 }
 
 // replay returns what s makes of list, a run of entries whose start may be gone.
@@ -249,6 +273,7 @@ func (l *Log) writeLoop() {
 		running = l.await(d.wake)
 		l.mu.Lock()
 		w, hard := d.next, l.hard
+		w.anchor = d.anchor
 		if d.next = (write{}); d.skipping {
 			hard.commit = min(hard.commit, d.reach)
 		}
@@ -323,7 +348,7 @@ func (l *Log) persist(w write, hard hardState) error {
 	drop := newBase != nil && d.wal.CanDrop(newBase.index)
 	sync := len(w.replies) > 0 || w.sync || drop
 	if news || sync && d.wal.Dirty() {
-		r := record{hard, w.steps}
+		r := record{hard, w.steps, w.anchor}
 		d.buf = codec.Append(d.buf[:0], &r)
 		if err := d.wal.Append(d.buf, r.mark(), sync); err != nil {
 			return err

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -198,6 +199,52 @@ func TestAllDisksGoBack(t *testing.T) {
 	c.start(c.nodes...)
 	c.nodes[5].save(5, 100)
 	c.settle(c.nodes...)
+}
+
+// segmentWith returns the path of the oldest segment of a node's log that holds a text, or "".
+func (n *testNode) segmentWith(text string) string {
+	paths, _ := filepath.Glob(filepath.Join(n.dir, "*.log"))
+	for _, path := range paths {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
+			return path
+		}
+	}
+	return ""
+}
+
+// The voters have changed before the damaged record, so only a later one can say who they are.
+func TestVotersGoOnThoughEachHasLostAnOldRecord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, Config{})
+	c.start(c.add(), c.add())
+	c.awaitVoters(c.nodes[2], 0, 1, 2)
+	const old = "the contents of an entry that all have long applied"
+	c.eventually("all have written the old entry", func() bool {
+		c.nodes[0].log.Load().Propose(append(binary.BigEndian.AppendUint64(nil, c.serial.Add(1)), old...))
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.segmentWith(old) == "" })
+	})
+	for _, n := range c.nodes {
+		n.save(10, 100)
+		c.settle(c.nodes...)
+	}
+	c.kill(c.nodes...)
+	for _, n := range c.nodes {
+		n.durable, _ = n.machine.states()
+		path := n.segmentWith(old)
+		data, err := os.ReadFile(path)
+		if err == nil {
+			data[bytes.Index(data, []byte(old))] ^= 1
+			err = os.WriteFile(path, data, 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		c.awaitVoters(n, 0, 1, 2)
+		n.save(5, 100)
+	}
 }
 
 func TestLoneNodeDoesNotContradictItself(t *testing.T) {
