@@ -14,10 +14,11 @@ Each node took the blocks that it owned under the backup's policy. Nobody took t
 ## The fix
 
 A node also takes what it would own without the nodes that its `membership` file has as draining or removed.
+A tester of this fix found that the file forgot them once the restored node had run, so that a second restore left the blocks out again. It now keeps a list of them.
 
-## The test
+## The tests
 
-The scenario `restore-leaves-out-retired-nodes-blocks`.
+The scenario `restore-leaves-out-retired-nodes-blocks`, and `TestARetirementIsKnownAtASecondRestore`.
 
 ## What it costs
 

@@ -19,13 +19,16 @@ A file or a line may also be older than the backup. An address from those is ign
 
 `resume` repeats the moves that were cut off, so that clients learn of them. It first connects to each such node, since a wrong address may be the very reason for the restore.
 
+A tester of this fix found two bugs in it. A mistaken address outlived the restore, so nodes now keep trying the backup's address, and take it if the node answers there.
+And nodes that differed in an address never refilled each other, since they compare a digest of their lists. That digest now leaves the addresses out.
+
 ## The tests
 
-`TestARestoreMovesNoNode`, and the scenario `restore-is-dead-after-nodes-were-moved`.
+`TestARestoreMovesNoNode`, and the scenario `restore-is-dead-after-nodes-were-moved`. For the two later bugs, `restore-keeps-a-wrong-address` and `TestNodesThatDifferOnlyInAnAddressRefillEachOther`.
 
 ## What it costs
 
-`membership` is at version 2. Version 1 is read, and older programs refuse the new one. To restore a moved node at its old address, edit the `join` line of every node.
+`membership` is at version 2. Version 1 is read, and older programs refuse the new one.
 `resume` can wait five seconds for a node that does not answer, and then leaves its address as it is.
 
 ## What is left

@@ -46,6 +46,8 @@ type membershipRecord struct {
 	// outdated lists nodes as a restored backup has them. For as long as the policy
 	// still gives one that address, the address in nodes wins.
 	outdated []format.Node
+	// retired lists the nodes that had been removed before a restore, which makes them active again.
+	retired []format.NodeID
 }
 
 func (r *membershipRecord) Code(c *codec.Coder) {
@@ -61,6 +63,7 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	codec.List(c, &r.join, format.MaxNodes)
 	if version > 1 {
 		codec.List(c, &r.outdated, format.MaxNodes)
+		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
 	}
 }
 
@@ -156,6 +159,9 @@ func (m *membership) keepMoves(policy []format.Node, caughtUp bool) (nodes, outd
 		if i >= min(len(nodes), len(known)) || !samePlace(nodes[i], old) || known[i].Key != old.Key {
 			continue
 		}
+		if nodes[i].State == format.NodeRemoved {
+			continue
+		}
 		nodes[i].Addr = known[i].Addr
 		if !caughtUp || known[i].Addr != old.Addr {
 			outdated = append(outdated, old)
@@ -164,15 +170,41 @@ func (m *membership) keepMoves(policy []format.Node, caughtUp bool) (nodes, outd
 	return nodes, outdated
 }
 
+// overruled returns the nodes of a restored backup that are taken to be elsewhere now.
+func (m *membership) overruled() []format.Node {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.saved.outdated), func(old format.Node) bool {
+		i := int(old.ID)
+		return i >= len(m.saved.nodes) || m.saved.nodes[i].Key != old.Key || m.saved.nodes[i].Addr == old.Addr
+	})
+}
+
+// foundAt takes the address of a node from overruled, which has answered there.
+func (m *membership) foundAt(old format.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.Contains(m.saved.outdated, old) && int(old.ID) < len(m.saved.nodes) {
+		m.saved.nodes = slices.Clone(m.saved.nodes)
+		m.saved.nodes[old.ID].Addr = old.Addr
+		m.dirty = true
+	}
+}
+
 func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Addr }
 
 // NoteRestore tells the node whose key is in dir that its data now comes from a backup, with the given
 // policy and the amendments that led to it. A restore takes back the policy, but moves no machine.
-// It returns the newest nodes that are known.
+// It returns the newest nodes that are known, with those that were ever retired as removed.
 func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy *state.Policy, amendments []format.Amendment) ([]format.Node, error) {
 	m, err := openMembership(dir, genesis, join)
 	if err != nil {
 		return nil, err
+	}
+	for _, n := range m.saved.nodes {
+		if n.State == format.NodeRemoved && !slices.Contains(m.saved.retired, n.ID) {
+			m.saved.retired = append(m.saved.retired, n.ID)
+		}
 	}
 	wasOnceAt := func(n format.Node) bool {
 		return slices.ContainsFunc(amendments, func(a format.Amendment) bool {
@@ -194,7 +226,13 @@ func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy
 	}
 	m.saved.outdated = policy.Nodes
 	m.dirty = true
-	return m.known(), m.flush()
+	known := m.known()
+	for i := range known {
+		if slices.Contains(m.saved.retired, known[i].ID) {
+			known[i].State = format.NodeRemoved
+		}
+	}
+	return known, m.flush()
 }
 
 func (m *membership) unconfirmed() bool {

@@ -248,3 +248,25 @@ func TestARestoreMovesNoNode(t *testing.T) {
 		})
 	}
 }
+
+func TestARetirementIsKnownAtASecondRestore(t *testing.T) {
+	dir := t.TempDir()
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a", "b")
+	backup := &state.Policy{Nodes: genesis.Amendment.Nodes}
+	later := &state.Policy{Number: 1, Nodes: nodesAt("a", "b")}
+	later.Nodes[1].State = format.NodeRemoved
+	for i, ranUnder := range []*state.Policy{later, backup} {
+		m, err := openMembership(dir, genesis, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := m.update(ranUnder, true); err != nil {
+			t.Fatal(err)
+		}
+		known, err := NoteRestore(dir, genesis, nil, backup, []format.Amendment{genesis.Amendment})
+		if err != nil || known[1].State != format.NodeRemoved {
+			t.Fatalf("at restore %d the nodes are %v: %v", i+1, known, err)
+		}
+	}
+}

@@ -195,3 +195,14 @@ func TestANodeThatIsPutBackAfterDrainingIsRefilledFirst(t *testing.T) {
 		t.Error("it is said to be refilled while it lacks a block")
 	}
 }
+
+func TestNodesThatDifferOnlyInAnAddressRefillEachOther(t *testing.T) {
+	c, _, _ := filled(t, 3)
+	n := c.nodes[0]
+	c.wipe(n)
+	members := slices.Clone(*c.members.Load())
+	members[0].Addr = "elsewhere:1"
+	n.SetMembers(members)
+	n.Refill()
+	c.eventually("the node is refilled", n.Refilled)
+}

@@ -200,7 +200,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 // SetMembers tells the store who the nodes are. It waits for no other node.
 func (s *Store) SetMembers(nodes []format.Node) {
 	v := &view{nodes: slices.Clone(nodes)}
-	v.digest = format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &v.nodes, len(nodes)) })))
+	v.digest = ownersDigest(nodes)
 	for _, n := range nodes {
 		if n.State == format.NodeActive {
 			v.active++
@@ -211,13 +211,23 @@ func (s *Store) SetMembers(nodes []format.Node) {
 			v.others = append(v.others, n)
 		}
 	}
-	if old := s.view.Load(); old.digest != v.digest {
+	if old := s.view.Load(); !slices.Equal(old.nodes, v.nodes) {
 		if old.leaving && !v.leaving {
 			s.refillAfterDraining()
 		}
 		s.view.Store(v)
 		s.wantRepair()
 	}
+}
+
+// ownersDigest is the same for two lists that give each block the same owners. It leaves
+// out the addresses, about which nodes can differ for good after a restore.
+func ownersDigest(nodes []format.Node) format.Hash {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].Addr = ""
+	}
+	return format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &nodes, len(nodes)) })))
 }
 
 // Close stops all work and makes what was kept durable.

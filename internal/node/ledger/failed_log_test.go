@@ -4,19 +4,40 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// A logless disk creates no log once the ledger has opened.
+type logless struct {
+	vfs.FS
+	opened *atomic.Bool
+}
+
+func (l logless) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if l.opened.Load() && strings.HasSuffix(name, ".log") {
+		return nil, syscall.EIO
+	}
+	return l.FS.Create(name, c)
+}
 
 // Pebble panics, and names no error, if it cannot create its next log.
 func TestALogThatCannotBeCreatedStopsTheNodeInWords(t *testing.T) {
 	const inChild = "FORKGUARD_TEST_FAILED_LOG"
 	if os.Getenv(inChild) != "" {
 		disk := new(patientDisk)
+		disk.FS = logless{vfs.NewMem(), &disk.patient}
+		db, err := pebble.Open("ledger", &pebble.Options{FS: disk})
+		if err != nil {
+			t.Fatal(err)
+		}
 		disk.patient.Store(true)
-		disk.open("000007.log", walCategory, func() (vfs.File, error) { return nil, syscall.EIO })
+		db.Set([]byte("key"), nil, nil)
+		db.Flush()
 		return
 	}
 	child := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")

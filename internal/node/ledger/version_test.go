@@ -42,16 +42,18 @@ func TestAnEarlierVersionsEntryThatCameTooEarlyIsStillVoid(t *testing.T) {
 }
 
 func TestOnlyANodeUpgradesAnOldLedger(t *testing.T) {
-	s := newStory(t)
-	s.SetVersion(2)
-	s.Restart()
-	if version := s.Version(); version != 2 {
-		t.Errorf("reading it made it version %d", version)
-	}
-	s.Options.Upgrade = true
-	s.Restart()
-	if version := s.Version(); version != 4 {
-		t.Errorf("it is still of version %d", version)
+	for _, old := range []uint8{2, 3} {
+		s := newStory(t)
+		s.SetVersion(old)
+		s.Restart()
+		if version := s.Version(); version != old {
+			t.Errorf("reading version %d made it version %d", old, version)
+		}
+		s.Options.Upgrade = true
+		s.Restart()
+		if version := s.Version(); version != 4 {
+			t.Errorf("it is still of version %d", version)
+		}
 	}
 }
 
