@@ -52,6 +52,9 @@ func (c *cluster) newNode() *node {
 	if c.profile.ownDisks {
 		n.mountOwnDisk()
 	}
+	if c.profile.loopDisks {
+		n.makeLoopDisk()
+	}
 	c.nodes = append(c.nodes, n)
 	go c.watch(n)
 	return n

@@ -102,7 +102,7 @@ func (c *conductor) killEverything() {
 		if n.process != nil {
 			n.process.kill()
 		}
-		if c.profile.ownDisks {
+		if c.profile.ownDisks || c.profile.loopDisks {
 			syscall.Unmount(n.dir+"/data", syscall.MNT_DETACH)
 		}
 	}

@@ -13,9 +13,10 @@ import (
 
 // A process is one run of a node or a worker.
 type process struct {
-	cmd    *exec.Cmd
-	doomed atomic.Bool // it has been told to end
-	ended  chan struct{}
+	cmd       *exec.Cmd
+	doomed    atomic.Bool // it has been told to end
+	mayGiveUp atomic.Bool // its disk has trouble, so it may end with a message
+	ended     chan struct{}
 }
 
 // spawn starts a process whose output goes to the end of a log. If it ends by
@@ -33,6 +34,8 @@ func (r *run) spawn(name string, cmd *exec.Cmd) *process {
 		signalled := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal()
 		switch {
 		case p.doomed.Load() && (signalled == syscall.SIGKILL || signalled == syscall.SIGTERM):
+			err = nil
+		case p.mayGiveUp.Load() && cmd.ProcessState.ExitCode() == exitWithMessage:
 			err = nil
 		case !p.doomed.Load():
 			err = fmt.Errorf("it ended by itself: %v", cmd.ProcessState)

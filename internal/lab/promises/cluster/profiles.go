@@ -18,6 +18,7 @@ type profile struct {
 	retention          time.Duration // the default of 30 days, if zero
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
+	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
 	once               bool          // no scenario is played twice
 	hostile            bool
 	recovery           bool // the scenarios are ways to cut off work
@@ -51,9 +52,12 @@ var profiles = map[string]profile{
 	"new-disks":  {nodes: 3, scenarios: []string{"replace-disks"}, pace: 0.1},
 	"busy-disks": {nodes: 3, scenarios: []string{"replace-busy"}, pace: 1},
 	"full":       {nodes: 3, scenarios: []string{"fill-disks"}, pace: 1, ownDisks: true},
-	"commands":   {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
-	"malice":     {nodes: 3, scenarios: []string{"trick"}, pace: 1},
-	"holders":    {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},
-	"recovery":   {recovery: true, scenarios: []string{"fork", "restore", "two-restores"}},
-	"hostile":    {hostile: true, pace: 1},
+	"power": {nodes: 3, scenarios: []string{"power-loss", "power-loss", "power-and-disk", "hung-disk", "failing-disk", "failing-disk"},
+		harass: true, pace: 1, loopDisks: true},
+	"damage":   {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
+	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
+	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
+	"holders":  {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},
+	"recovery": {recovery: true, scenarios: []string{"fork", "restore", "two-restores"}},
+	"hostile":  {hostile: true, pace: 1},
 }

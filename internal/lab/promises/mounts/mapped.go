@@ -32,8 +32,8 @@ var mappedGuards = []guard{
 }
 
 // withMapping maps the start of a file. The SIGBUS of a mount that has died becomes an error.
-func withMapping(fd int, use func(memory []byte) error) (err error) {
-	memory, err := syscall.Mmap(fd, 0, slotSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+func withMapping(fd, size int, use func(memory []byte) error) (err error) {
+	memory, err := syscall.Mmap(fd, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	if err != nil {
 		return failure("mmap", err)
 	}
@@ -55,7 +55,7 @@ func changeMapped(w *worker, g guard) {
 			}
 			e.Granted = now()
 			return withFile(g.file, syscall.O_RDWR, func(fd int) error {
-				return withMapping(fd, func(memory []byte) error { return w.replaceMapped(e, fd, memory) })
+				return withMapping(fd, slotSize, func(memory []byte) error { return w.replaceMapped(e, fd, memory) })
 			})
 		})
 	})

@@ -66,7 +66,7 @@ func writeAndStop(w *worker) {
 		if e.Op != "mmap" {
 			return cmp.Or(write(fd, written), stop())
 		}
-		return withMapping(fd, func(memory []byte) error {
+		return withMapping(fd, slotSize, func(memory []byte) error {
 			copy(memory, written)
 			return stop()
 		})
