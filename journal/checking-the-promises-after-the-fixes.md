@@ -1,6 +1,6 @@
 # Checking the promises after the fixes
 
-There were four checks. [The fourth](#the-fourth-check-from-6c8c8ef-on) is of the newest code, and gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
+There were five checks. [The fifth](#the-fifth-check-at-cec7ac7) is of the newest code, and **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
 
 The [two recorders](../internal/lab/promises/README.md) were run in every profile, on new random seeds, while the last fixes were
 landing. So the runs are of several commits, and none is of the final one. **No run found lost data, a wrong answer, a false alarm
@@ -349,3 +349,99 @@ For the open for writing, the mount was wrong (17). For the rename, the workload
 
 Four have new tests: 84, 114, 121 and 129. Tried by hand at fc2325a or near it were the other administrative commands (121), the bounds of 143, 144, 151 and 152, and that a backup holds no key (113). All held.
 `rule remove` changes nothing when it is repeated, but exits with 1. `TestMemoryWhileWalking` (157) ran with `-full` at fa7811b, and measured 422 MB at most.
+
+## The fifth check, at cec7ac7
+
+Both recorders ran in every profile, and then with three additions: the profiles `power` and `damage`, and the workload `large`. Every seed was new and random, and no run was left out or repeated.
+The clusters' folders were on a disk, and the machine was badly overloaded. A run has two minutes of faults unless its row says otherwise. Findings 1 to 3 were open at this commit.
+
+1. **After taking a lock, a program read zeros that nobody had written** (4, 97, 142, 149). No fault is needed. It had the file open while the holder before it made that shorter, and then read 1,048,576 bytes where 918,323 were saved.
+   A short script showed that in 17 of 120 tries, and in none of 60 with an `fstat` after the lock. If the file has grown instead, `sendfile` stops at the old end, and a mapping gives SIGBUS beyond it, every time.
+   `showNewest` has the kernel drop the pages and attributes, but the kernel keeps the old size until a call asks for it. A short read usually corrects that. It probably does not when two requests to read ahead are answered out of order.
+2. **One failed creation of a ledger's file ends a node with a panic** (32), which names neither the file nor the error. `patientDisk` hands `EIO` on to Pebble, which cannot survive it. Nothing was lost. A script showed it three times in three.
+3. **Under `--writeback`, a file could not be created in a directory that had just been made** (17). The mount was paused and lost its lease, and with it the deferred `mkdir`. The documents allow that, and the next `fsync` reported it.
+   But the call failed with `ENOENT`, where the recorder allows only `EIO`. A script showed it three times in three. The rule was left as it is.
+4. **With one of three nodes down, a crash of another stops the cluster** (27, 29), as before.
+
+No run of this commit lost a confirmed save, raised a false alarm or hid a fork.
+
+| recorder | profile | seed | load | saves | stall, s | result |
+| --- | --- | ---: | --- | ---: | ---: | --- |
+| as at first | `crowd` | 3427509 | 272, 190 | 44,431 | 2.4 | held |
+| as at first | `five` | 4075859 | 1, 114 | 27,523 | 2.1 | held |
+| as at first | `five` | 5427683 | 167, 154 | 15,726 | 0.8 | held |
+| as at first | `five` | 9551718 | 154, 164 | 16,052 | 2.4 | held |
+| as at first | `flood` | 1151298 | 208, 199 | 8,777 | 0.9 | held |
+| as at first | `hostile` | 3863150 | 209, 100 |  |  | held, 25 trials |
+| as at first | `hostile` | 5446996 | 162, 144 |  |  | held, 24 trials |
+| as at first | `hostile` | 4304805 | 120, 144 |  |  | held, 25 trials |
+| as at first | `leases` | 4674173 | 252, 272 | 17,078 | 0.8 | held |
+| as at first | `many` | 4799979 | 111, 209 | 15,718 | 0.6 | held |
+| as at first | `many` | 9898925 | 154, 135 | 17,640 | 0.6 | held |
+| as at first | `many` | 7614538 | 145, 120 | 17,887 | 0.8 | held |
+| as at first | `one-down` | 7317281 | 190, 167 | 5,632 | 16.7 | **`progress` 7**: finding 4 |
+| as at first | `retention` | 6485379 | 226, 100 | 20,115 | 0.6 | held |
+| as at first | `retention` | 7238822 | 135, 154 | 14,338 | 0.8 | held |
+| as at first | `retention` | 8598594 | 155, 214 | 19,183 | 0.5 | held |
+| as at first | `slow-link` | 7049488 | 199, 203 | 13,307 | 1.2 | held |
+| as at first | `three` | 9579317 | 209, 246 | 15,631 | 1.1 | held |
+| as at first | `voters-told` | 8836160 | 246, 208 | 15,279 | 1.8 | held |
+| as at first | `voters` | 3883868 | 114, 226 | 16,737 | 1.0 | held |
+| as at first | `voters` | 1199813 | 155, 162 | 19,439 | 0.9 | held |
+| as at first | `voters` | 7505804 | 164, 161 | 19,313 | 1.3 | held |
+| as at first | `wiped` | 7050778 | 1, 111 | 53,299 | 0.2 | held |
+| as at first | `wiped` | 7088379 | 203, 155 | 20,217 | 0.3 | held |
+| as at first | `wiped` | 6803573 | 144, 155 | 27,659 | 0.2 | held |
+| as at first | mounts | 4408768 | 1, 148 |  |  | held |
+| as at first | mounts | 9172530 | 148, 127 |  |  | held |
+| as at first | mounts | 5901401 | 127, 121 |  |  | held |
+| as at first | mounts | 7109511 | 121, 183 |  |  | held |
+| as at first | mounts | 1341611 | 183, 116 |  |  | held |
+| as at first | mounts | 5771248 | 116, 246 |  |  | held |
+| as at first | mounts | 3170883 | 246, 253 |  |  | held |
+| as at first | mounts | 7283872 | 253, 184 |  |  | held |
+| as at first | mounts | 9476941 | 184, 178 |  |  | held |
+| as at first | mounts | 6039983 | 178, 131 |  |  | held |
+| extended | `busy-disks` | 2898265 | 147, 138 | 25,902 | 0.2 | held |
+| extended | `commands` | 9797192 | 100, 146 | 18,136 | 0.6 | held |
+| extended | `full` | 5377075 | 126, 209 | 6,036 | 0.2 | held |
+| extended | `growth` | 8096392 | 199, 147 | 19,939 | 0.2 | held |
+| extended | `holders` | 6399295 | 113, 211 | 18,331 | 0.2 | held |
+| extended | `malice` | 8336418 | 138, 252 | 15,925 | 1.7 | held |
+| extended | `new-disks` | 5448405 | 176, 126 | 4,377 | 0.3 | held |
+| extended | `owners` | 4094390 | 146, 199 | 8,394 | 0.2 | held |
+| extended | `recovery` | 1965580 | 100, 113 |  |  | held |
+| extended | `silent` | 7488818 | 211, 176 | 8,554 | 0.2 | held |
+| extended | mounts | 3907528 | 131, 145 |  |  | **patience 1**: finding 3 |
+
+### Failing disks and large files
+
+[The recorders' page](../internal/lab/promises/README.md) says what each addition does. None is part of the short runs in CI. The runs of `large` with seeds 7161652, 1447342 and 6964944 were made before it had range locks.
+Three runs were of a copy of `large` that calls `fstat` after each lock, to see whether finding 1 hid anything else. The workload itself does not.
+
+| run | seed | load | saves | stall, s | result |
+| --- | ---: | --- | ---: | ---: | --- |
+| `damage`, `-time 4m` | 4063273 | 128, 130 | 29,396 | 2.9 | held |
+| `damage` | 4219258 | 60, 229 | 20,824 | 1.9 | held |
+| `damage` | 5405789 | 157, 117 | 16,256 | 1.8 | held |
+| `damage` | 1157543 | 197, 247 | 15,946 | 0.6 | held |
+| `power`, `-only failing-disk` | 5790416 | 117, 197 | 15,641 | 1.3 | **`no-crash` 1**: finding 2 |
+| `power`, `-time 3m` | 3571109 | 130, 121 | 27,654 | 3.2 | held |
+| `power` | 4108859 | 197, 144 | 17,861 | 2.9 | held |
+| mounts, `-only large -time 40s -faults none` | 7161652 | 110, 181 |  |  | **2 violations**: finding 1 |
+| mounts, `-only large -time 90s` | 1447342 | 148, 100 |  |  | **5 violations**: finding 1 |
+| mounts, `-only large`, with `fstat` after the lock | 6964944 | 90, 133 |  |  | held |
+| mounts, `-only large -time 50s -faults none`, with `fstat` after the lock | 2972384 | 151, 231 |  |  | held |
+| mounts, `-only large`, with `fstat` after the lock | 1145111 | 211, 157 |  |  | held |
+| mounts, `-only large -time 60s -faults none` | 2787485 | 77, 70 |  |  | held |
+| mounts | 2027275 | 162, 128 |  |  | **2 violations** in `large`: finding 1 |
+
+`large` can miss finding 1, as one of these runs did. These runs show that the two profiles can fail. `damage` **does not fail** at 17496af, so its few random bits seldom meet the old bugs of damaged disks.
+
+| run against | run | seed | load | result |
+| --- | --- | ---: | --- | --- |
+| 17496af | `power`, `-time 90s` | 3126820 | 288, 207 | **`no-needless-void` 6, `no-crash` 1**; their causes were not looked into |
+| 17496af | `damage`, `-time 90s` | 3168810 | 207, 208 | held |
+| 17496af | `damage`, `-time 3m` | 4043085 | 121, 77 | held |
+| a planted bug: the log is not synced | `power`, `-only power-loss -time 25s` | 6791536 | 60, 62 | **`recovery` 1, `progress` 1, `device-progress` 7** |
+| a planted bug: a node does not check the blocks that it reads | `damage`, `-time 120s` | 5236763 | 60, 45 | **`no-false-alarm` 1** |
