@@ -36,10 +36,4 @@ The operator names as lost the nodes that may have another history, and adds `--
 
 **Cost.** In the usual case, where there is only one history, that survivor needs one more flag. With the flag it takes any ledger, as before.
 
-## A node that had a vote in the other history
-
-**Open.** A developer found this when `survivors-take-a-learners-ledger-only-of-their-history` failed once on an overloaded machine. The same failure follows, also without the fix above, if the voters changed in the history that was given up.
-Histories are compared only when a ledger is fetched. But that node's list of voters, or its log, looks newer, and the survivor defers to it before that.
-
-In two trials the survivor then waited for ever, and blamed the lost nodes. In a third the other node led, and the survivor applied its entries before it found the histories different and stopped. It then told the operator to move its own data aside, which is the wrong side.
-`survivors-do-not-refuse-a-voter-of-an-abandoned-history` is marked as expected to fail. A fix must compare heads in the survey, which changes the protocol between nodes. None was tried.
+A node that had a vote in the other history was [followed before any ledger was fetched](a-survivor-followed-a-voter-of-another-history.md).

@@ -24,6 +24,7 @@ put_back n0 n1 n2 n3 n4
 rm -rf $C/users/ada; cp -a $T/old/ada $C/users/ada
 start 0 1 2 3 4; ready 0 1 2 3 4
 make_dirs kept 1
+catch_up 0 1 2 3 4
 stop_together 0 1 2 3 4
 outlive_the_rest
 decided() { grep -q "node 5 are from different histories" $T/log0 || leads; }
@@ -34,6 +35,7 @@ stop_together 0 5
 put_back n5
 start 1 2 3 4 5; ready 1 2 3 4 5
 make_dirs late 3
+catch_up 5 1 2 3 4
 stop_together 1 2 3 4 5
 outlive_the_rest
 for dir in first1 kept1 late3; do ada ls /$dir || bug "/$dir is lost"; done

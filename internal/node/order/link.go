@@ -49,6 +49,11 @@ type peer struct {
 
 	holdUntil int  // the tick until which the entries after its snapshot are kept for it
 	foreign   bool // Config.Extend has refused its snapshot
+
+	// See compare.go.
+	judged        *finding // this node's, on the last state that the peer has named
+	kinship       finding  // what its last answer has shown of this node's state
+	comparedUntil int      // the tick until which that answer counts
 }
 
 // A link is a connection in each direction, on which messages arrive in order

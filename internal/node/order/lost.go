@@ -85,9 +85,12 @@ func (l *Log) mayReplaceLostState() bool {
 
 // mustApplyFirst reports whether a snapshot must wait for the node's own committed entries.
 // Config.Extend keeps only what the Machine has applied.
-func (l *Log) mustApplyFirst() bool {
+func (l *Log) mustApplyFirst() bool { return l.outlivesLost() && l.hasUnapplied() }
+
+// hasUnapplied reports whether the log has committed entries that the Machine can apply, and has not.
+func (l *Log) hasUnapplied() bool {
 	m := &l.machine
-	return l.outlivesLost() && !m.broken && l.entries.base.index <= m.applied && m.applied < l.hard.commit
+	return !m.broken && l.entries.base.index <= m.applied && m.applied < l.hard.commit
 }
 
 // contradicted reports whether some node has applied another entry than the one that this log
@@ -104,8 +107,7 @@ func (l *Log) contradicted(t tally) bool {
 
 func (l *Log) noteForeignDonor(p *peer) {
 	p.foreign = true
-	l.rejoin.foreignDonor = fmt.Sprintf("not voting yet: the data of this node and of node %d are from different histories; "+
-		"stop the one whose history was given up, and name it with --lost too", p.id)
+	l.rejoin.foreignDonor = foreignTrouble(p)
 	l.cfg.Logger.Error(l.rejoin.foreignDonor)
 }
 

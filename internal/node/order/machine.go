@@ -29,6 +29,7 @@ const (
 type machine struct {
 	applied, durable uint64
 	appliedTerm      uint64 // of the entry at applied, or 0 if that is not known
+	digest           []byte // of the state at applied
 	wake             signal
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
@@ -36,7 +37,8 @@ type machine struct {
 	offered position      // the base that a leader has in place of the entries needed
 	donor   format.NodeID // that leader
 	broken  bool          // a Restore has failed
-	digest  []byte        // of the last state that was whole before a Restore
+
+	mustJudge bool // some peer's state awaits a verdict
 
 	sending int // snapshots on their way out
 }
@@ -99,7 +101,11 @@ func (l *Log) applyLoop() {
 		if !restore && l.machine.applied < l.hard.commit {
 			list = l.entries.after(l.machine.applied, l.hard.commit, maxAppend)
 		}
+		mustJudge := l.machine.mustJudge
 		l.mu.Unlock()
+		if mustJudge {
+			l.judgeStates()
+		}
 		switch {
 		case restore:
 			l.restore()
@@ -123,6 +129,7 @@ func (l *Log) apply(list []*pb.Entry) {
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
 		l.machine.appliedTerm = e.GetTerm()
+		l.machine.digest = l.digest()
 		l.auditEntry(e)
 		if l.unlock(); l.ctx.Err() != nil {
 			return

@@ -49,6 +49,9 @@ func (s *simulation) check(p *process) {
 		}
 		return
 	}
+	if p.node.abandoned {
+		return
+	}
 	s.checkCommitted(p)
 	if s.spoiled == p.node || !p.node.hasBegun {
 		s.noteRecovery(p)
@@ -175,6 +178,9 @@ func (s *simulation) checkSent(from, to *process, ms messages) {
 
 // checkApplied demands that all Machines follow one history, with no item twice.
 func (s *simulation) checkApplied(p *process, from, to simState, items [][]byte) {
+	if p.node.abandoned {
+		return
+	}
 	if known, ok := s.next[from]; ok {
 		if known != to {
 			s.fail("two orders", "after entry %d %v applied %+v, but another applied %+v", from.Index, p, to, known)

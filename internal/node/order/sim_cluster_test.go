@@ -82,6 +82,7 @@ type simNode struct {
 	machineStuck bool
 	restoreFails bool
 	hasBegun     bool // its disk has had entries
+	abandoned    bool // its disk is from a history that the checks have forgotten
 }
 
 func scramble(hash, word uint64) uint64 {
@@ -238,6 +239,7 @@ func (s *simulation) boot(n *simNode) {
 	config.Logger = slog.New(simLogger{p})
 	config.host = p
 	config.Digest = func() []byte { return binary.BigEndian.AppendUint64(nil, p.machine.state.Chain) }
+	config.Holds = func(digest []byte) (bool, error) { return s.passesThrough(p.machine.state, digest), nil }
 	config.Extend = p.machine.extend
 	config.SetTerm = func(term uint64) { p.machine.term = term }
 	config.Term = func() uint64 { return p.machine.state.Term }

@@ -231,13 +231,22 @@ func (m *simMachine) extend(r io.Reader, digest []byte) error {
 	if _, err := binary.Decode(data, binary.BigEndian, &target); err != nil {
 		return err
 	}
-	shared, isFork := m.sim.forks[target]
+	if !m.sim.passesThrough(target, digest) {
+		return ErrOtherHistory
+	}
+	return m.Restore(bytes.NewReader(data))
+}
+
+// passesThrough reports whether the history that ends in target has a state with a digest.
+func (s *simulation) passesThrough(target simState, digest []byte) bool {
+	chain := binary.BigEndian.Uint64(digest)
+	shared, isFork := s.forks[target]
 	passed := false
-	for state, known := (simState{}), true; known; state, known = m.sim.next[state] {
-		passed = passed || state.Chain == binary.BigEndian.Uint64(digest)
+	for state, known := (simState{}), true; known; state, known = s.next[state] {
+		passed = passed || state.Chain == chain
 		if passed && (state == target || isFork && state == shared) {
-			return m.Restore(bytes.NewReader(data))
+			return true
 		}
 	}
-	return ErrOtherHistory
+	return target.Chain == chain
 }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -355,6 +356,79 @@ func TestASurvivorWithNoStateGoesOnFromALearnersOnTheOperatorsWord(t *testing.T)
 		s.sleep(20 * time.Second)
 		s.config.TrustDisk = true
 		s.restart(survivor)
+		s.demandProgress(s.up())
+		s.over = true
+	})
+}
+
+// abandon runs a script, and then puts all nodes but one back on the disks that they had before.
+func (s *simulation) abandon(away *simNode, script func()) {
+	s.cutPower(s.nodes...)
+	var old []simNode
+	for _, n := range s.nodes {
+		was := *n
+		was.disk = new(n.disk.copy(s))
+		old = append(old, was)
+	}
+	past := s.history
+	past.leaders = maps.Clone(s.leaders)
+	past.next = maps.Clone(s.next)
+	s.start(s.nodes...)
+	script()
+	s.cutPower(s.nodes...)
+
+	past.forks = map[simState]simState{}
+	for _, state := range s.next {
+		if state.Index > past.tip.Index {
+			past.forks[state] = past.tip
+		}
+	}
+	s.history = past
+	for _, n := range s.except(away) {
+		*n = old[n.id]
+	}
+	away.abandoned = true
+}
+
+// The other node has a vote in its history, which is the longer or the shorter, and may have the later terms.
+func TestASurvivorFollowsNoVoterOfAnAbandonedHistory(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		s.beginWithALearner()
+		voters, away := s.nodes[:5], s.nodes[5]
+		survivor := oneOf(s, voters...)
+		lost := s.except(survivor, away)
+		s.config.ReplaceAfter = time.Second
+		s.abandon(away, func() {
+			s.mustSave(survivor)
+			s.kill(oneOf(s, voters...))
+			if !s.until(simPatience, func() bool { return away.status().Voter }) {
+				s.fail("no progress", "node %v gets no vote", away)
+			}
+			for range oneOf(s, 1, 30) {
+				s.mustSave(away)
+			}
+			s.awaitDurable(away)
+		})
+		s.start(voters...)
+		for range oneOf(s, 1, 60) {
+			s.mustSave(survivor)
+		}
+		s.sleep(time.Second)
+		s.awaitDurable(survivor)
+
+		s.loseForGood(lost...)
+		if s.oneIn(2) {
+			s.config.Lost = nil
+			s.restart(away)
+		}
+		s.sleep(20 * time.Second)
+		if trouble := survivor.status().Trouble; !strings.Contains(trouble, "node 5 are from different histories") {
+			s.fail("no progress", "node %v says %q", survivor, trouble)
+		}
+		if away.status().HasLeader {
+			s.fail("two orders", "the abandoned history goes on")
+		}
+		s.loseForGood(s.except(survivor)...)
 		s.demandProgress(s.up())
 		s.over = true
 	})

@@ -51,6 +51,8 @@ func (l *Log) restore() {
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
 	m.appliedTerm = term
+	m.digest = l.digest()
+	l.forgetVerdicts()
 	l.unlock()
 	if meanwhile == nil {
 		return
@@ -102,9 +104,6 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	l.mu.Lock()
 	m := &l.machine
 	wasBroken := m.broken
-	if !wasBroken {
-		m.digest = l.digest()
-	}
 	m.broken, m.durable = true, 0
 	l.unlock()
 	if !mustExtend {
