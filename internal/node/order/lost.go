@@ -21,11 +21,13 @@ var errNothingToCompare = errors.New("this node has lost its ledger, and may be 
 // could commit that. One survivor does it for all: it counts its whole log as committed,
 // and adds the changes in a term that no node has used.
 func (l *Log) writeOffLost(t tally) {
-	voters := l.nextVoters()
+	own := l.report() // which leaves out the uncommitted entries of a node without a vote
+	voters := own.next
 	lost := slices.DeleteFunc(slices.Clone(voters.ids), func(id format.NodeID) bool { return !l.isLost(id) })
 	// A pending change needs the old voters too, even if it removes the lost one.
 	needed := len(lost) > 0 || slices.ContainsFunc(l.voters.ids, l.isLost)
-	if !needed || !voters.has(l.cfg.Self) || !l.mayWriteOff(t) {
+	inherits := len(lost) == len(voters.ids) && l.isHeir(t)
+	if !needed || !voters.has(l.cfg.Self) && !inherits || !l.mayWriteOff(t) {
 		return
 	}
 	if silent := l.silentSurvivors(t); len(silent) > 0 {
@@ -36,21 +38,39 @@ func (l *Log) writeOffLost(t tally) {
 		l.rejoin.waiting = "not voting yet: " + errNothingToCompare.Error()
 		return
 	}
-	if t.applied > l.entries.last().index || l.contradicted(t) {
+	if t.applied > own.last.index || l.contradicted(t) {
 		l.takeFurthestState(t)
 		return
 	}
 	l.cfg.Logger.Warn("taking the vote from nodes that are said to be lost; they must never start again", "nodes", l.cfg.Lost)
 	term := t.term + termMargin
-	list := slices.Clone(l.entries.list[l.hard.commit-l.entries.base.index:])
-	index := l.entries.last().index
-	for _, id := range lost {
+	list := slices.Clone(l.entries.list[l.hard.commit-l.entries.base.index : own.last.index-l.entries.base.index])
+	index := own.last.index
+	change := func(kind pb.ConfChangeType, id format.NodeID) {
 		index++
-		change, _ := proto.Marshal(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(raftID(id))})
-		list = append(list, &pb.Entry{Type: pb.EntryConfChange.Enum(), Term: new(term), Index: new(index), Data: change})
+		data, _ := proto.Marshal(&pb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(id))})
+		list = append(list, &pb.Entry{Type: pb.EntryConfChange.Enum(), Term: new(term), Index: new(index), Data: data})
+	}
+	for i, id := range lost {
+		if inherits && i == len(lost)-1 { // there are never more than maxVoters, and never none
+			change(pb.ConfChangeAddNode, l.cfg.Self)
+		}
+		change(pb.ConfChangeRemoveNode, id)
 	}
 	l.takeCommitted(term, list)
 	l.raft.ForgetLeader()
+}
+
+// isHeir reports whether this node is the one to take a vote if all voters are lost: the one whose removal
+// is pending, or else the first that answers. The others hand it their entries. It must not depend on
+// whose log is the furthest, as that changes meanwhile, and two heirs would make two histories.
+func (l *Log) isHeir(t tally) bool {
+	for id := range t.reports {
+		if id < l.cfg.Self {
+			return l.voters.has(l.cfg.Self)
+		}
+	}
+	return true
 }
 
 // takeFurthestState has the log start from a state that no log leads to, such as that of
@@ -58,7 +78,7 @@ func (l *Log) writeOffLost(t tally) {
 func (l *Log) takeFurthestState(t tally) {
 	m := &l.machine
 	if m.durable >= t.applied {
-		l.replaceLog(base{position{t.term + termMargin, t.applied}, l.nextVoters()})
+		l.replaceLog(base{position{t.term + termMargin, t.applied}, l.report().next})
 		l.raft.ForgetLeader()
 		return
 	}
@@ -135,7 +155,7 @@ func (l *Log) mayWriteOff(t tally) bool {
 	if l.rejoin.fence > 0 || t.led || l.ticks-l.rejoin.leaderless <= graceTicks {
 		return false
 	}
-	last := l.entries.last()
+	last := l.report().last
 	if last.index == 0 || last.before(t.floor) || t.voters.since > l.voters.since {
 		return false
 	}

@@ -86,11 +86,17 @@ func (l *Log) offerBase(b base, from format.NodeID, m *pb.Message) bool {
 		l.machine.wake.raise()
 		return false
 	}
-	m.Snapshot = b.snapshot()
-	if !b.voters.has(l.cfg.Self) { // Raft takes no snapshot that leaves it out
-		m.Snapshot.Metadata.ConfState.Learners = []uint64{raftID(l.cfg.Self)}
-	}
+	m.Snapshot = l.ownSnapshot(b)
 	return true
+}
+
+// ownSnapshot returns b as this node's Raft takes it.
+func (l *Log) ownSnapshot(b base) *pb.Snapshot {
+	s := b.snapshot()
+	if !b.voters.has(l.cfg.Self) { // Raft takes no snapshot that leaves it out
+		s.Metadata.ConfState.Learners = []uint64{raftID(l.cfg.Self)}
+	}
+	return s
 }
 
 func (l *Log) applyLoop() {

@@ -429,7 +429,77 @@ func TestASurvivorFollowsNoVoterOfAnAbandonedHistory(t *testing.T) {
 			s.fail("two orders", "the abandoned history goes on")
 		}
 		s.loseForGood(s.except(survivor)...)
-		s.demandProgress(s.up())
+		for _, n := range s.up() {
+			s.mustSave(n)
+		}
+		s.over = true
+	})
+}
+
+// The leader replaces a voter that is down, and the other voters are lost before the learner has its vote, or soon after.
+// A restarted learner's log shows the removal only if a term has begun since.
+func TestSurvivorsGoOnThoughOneWasBeingReplacedByTheOther(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		s.beginWithALearner()
+		replaced, learner := oneOf(s, s.nodes[:5]...), s.nodes[5]
+		lost := s.except(replaced, learner)
+		s.config.ReplaceAfter = time.Second
+		s.cutPower(s.nodes...)
+		s.start(s.except(replaced)...)
+		s.mustSave(learner)
+		s.awaitDurable(learner)
+		s.until(simPatience, func() bool { return !s.voters.has(replaced.id) })
+		if s.oneIn(4) {
+			s.sleep(s.between(0, 300*time.Millisecond))
+		} else {
+			before := learner.status()
+			s.kill(s.nodes[before.Leader])
+			s.until(simPatience, func() bool { return learner.status().Term > before.Term && learner.status().Commit > s.voters.since })
+		}
+		s.cutPower(lost...)
+		s.sleep(time.Second)
+		s.loseForGood(lost...)
+		s.forgetWhatOnlyTheLostHeld()
+		for _, n := range s.up() {
+			s.mustSave(n)
+		}
+		s.over = true
+	})
+}
+
+// forgetWhatOnlyTheLostHeld lets the checks forget the last entries, if they hold no items and no running node has them.
+func (s *simulation) forgetWhatOnlyTheLostHeld() {
+	last := uint64(len(s.committed))
+	for last > s.tip.Index && !slices.ContainsFunc(s.up(), func(n *simNode) bool { return s.holds(n.process.log, last) }) {
+		last--
+	}
+	s.committed = s.committed[:last]
+	s.voters.since = min(s.voters.since, last)
+	for _, n := range s.up() {
+		n.process.checked.owed = last
+	}
+}
+
+// One learner may have been away, and so be behind the other.
+func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		s.config.ReplaceAfter = time.Hour
+		s.loadGap = 1000 * time.Hour
+		leader, _ := s.begin(7)
+		learners := s.nodes[5:]
+		s.sleep(time.Second)
+		for _, n := range oneOf(s, learners, []*simNode{learners[1], learners[0]}) {
+			for range oneOf(s, 0, 1, 30) {
+				s.mustSave(leader)
+			}
+			s.awaitDurable(n)
+			s.kill(n)
+		}
+		s.loseForGood(s.nodes[:5]...)
+		s.forgetWhatOnlyTheLostHeld()
+		for _, n := range s.up() {
+			s.mustSave(n)
+		}
 		s.over = true
 	})
 }
