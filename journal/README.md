@@ -324,6 +324,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor took a ledger from another history](a-survivor-took-a-ledger-from-another-history.md)
 - [A survivor followed a voter of another history](a-survivor-followed-a-voter-of-another-history.md)
 - [Survivors without a vote waited for ever](survivors-without-a-vote-waited-for-ever.md)
+- [A learner stalled after its snapshot](a-learner-stalled-after-its-snapshot.md)
 - [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
 - [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)
 - [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)

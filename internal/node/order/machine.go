@@ -28,6 +28,7 @@ const (
 // ahead, it skips entries; behind the base, it is restored from a peer.
 type machine struct {
 	applied, durable uint64
+	storable         uint64 // where durable will get to: it does not count entries without items
 	appliedTerm      uint64 // of the entry at applied, or 0 if that is not known
 	digest           []byte // of the state at applied
 	wake             signal
@@ -67,7 +68,7 @@ func (l *Log) replaying() bool { return l.hard.commit > l.machine.applied+2*maxU
 
 // awaitingSnapshot reports whether the log cannot go on before the Machine has.
 func (l *Log) awaitingSnapshot() bool {
-	return l.machine.offered.index > max(l.hard.commit, l.machine.applied)
+	return l.machine.offered.index > max(l.hard.commit, l.machine.storable)
 }
 
 func (l *Log) needsSnapshot() bool {
@@ -126,7 +127,8 @@ func (l *Log) applyLoop() {
 func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
 		var it items
-		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 && codec.Decode(e.Data, &it) == nil && len(it) > 0 {
+		hasItems := e.GetType() == pb.EntryNormal && len(e.Data) > 0 && codec.Decode(e.Data, &it) == nil && len(it) > 0
+		if hasItems {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())
 			}
@@ -136,6 +138,9 @@ func (l *Log) apply(list []*pb.Entry) {
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
 		l.machine.appliedTerm = e.GetTerm()
 		l.machine.digest = l.digest()
+		if hasItems {
+			l.machine.storable = e.GetIndex()
+		}
 		l.auditEntry(e)
 		if l.unlock(); l.ctx.Err() != nil {
 			return

@@ -503,3 +503,27 @@ func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
 		s.over = true
 	})
 }
+
+// In these seeds the entries that come during the learner's snapshot end in one without items, which is
+// then the leader's base. No state is ever stored at that index, and the cluster is idle.
+func TestALearnerCatchesUpThoughItsSpoolEndsInAnEmptyEntry(t *testing.T) {
+	for _, seed := range []uint64{166, 522, 698} {
+		o := simulateScript(seed, func(s *simulation) {
+			s.beginWithALearner()
+			voters, learner := s.nodes[:5], s.nodes[5]
+			saver := oneOf(s, voters...)
+			s.config.ReplaceAfter = time.Second
+			s.abandon(learner, func() {
+				s.mustSave(saver)
+				s.kill(oneOf(s, voters...))
+				if !s.until(simPatience, func() bool { return learner.status().Ready }) {
+					s.fail("no progress", "node %v does not catch up", learner)
+				}
+			})
+			s.over = true
+		})
+		if o.kind != "" {
+			t.Errorf("seed %d: %s", seed, o.failure)
+		}
+	}
+}

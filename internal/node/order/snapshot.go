@@ -50,6 +50,7 @@ func (l *Log) restore() {
 	term := l.stateTerm()
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
+	m.storable = durable
 	m.appliedTerm = term
 	m.digest = l.digest()
 	l.forgetVerdicts()
