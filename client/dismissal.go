@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 )
 
@@ -22,8 +20,10 @@ const (
 	userEdits = 20
 	// With more than manyRules, replacing every key can take minutes, for which a thief must not keep his rights.
 	manyRules = 1000
-	// The rules of all protected directories fit in any part, if none has more than smallRule bytes.
-	smallRule = 2 << 10
+	// The rules of all protected directories fit in any part, if they list no more than maxListed users and groups.
+	maxListed = 1 << 18
+	// They list no more if each of their four lists is short.
+	shortList = maxListed / format.MaxProtected / 4
 )
 
 // amendOrSplit is amend for an edit that revokes devices and demotes users, and does nothing else.
@@ -47,22 +47,12 @@ func (c *Client) keepsItsRights(d *draft) bool {
 }
 
 func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(*draft) error) error {
-	if err := c.anchorLargeRules(ctx); err != nil {
-		return fail(op, user, err)
-	}
 	for isBegun, isWhole := false, false; !isWhole; isBegun = true {
-		err := c.amend(ctx, op, user, func(d *draft) error {
-			if err := edit(d); err != nil {
-				return err
-			}
-			if !c.keepsItsRights(d) {
-				return because(ErrTooLarge, "that takes several amendments, so it must be done from a device that keeps its rights")
-			}
-			d.isPart = true
-			d.interim = true
-			isWhole = d.keepFirstDismissals(d.users[user], c.keys.editsPerPart)
-			return nil
-		})
+		var err error
+		isWhole, err = c.dismissPart(ctx, op, user, edit, false)
+		if errors.Is(err, ErrTooLarge) {
+			isWhole, err = c.dismissPart(ctx, op, user, edit, true)
+		}
 		if err != nil && isBegun {
 			return fail(op, user, fmt.Errorf("only a part of that is done, and no key has been replaced, so repeat it: %w", err))
 		}
@@ -76,17 +66,67 @@ func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(
 	return nil
 }
 
-// anchorLargeRules anchors each protected directory that has a large rule, in an amendment of its own.
-// The one that takes away their last writer would otherwise have to hold all those rules.
-func (c *Client) anchorLargeRules(ctx context.Context) error {
-	for _, rule := range c.device.Known().Rules {
-		if rule.Protects() && len(codec.Encode(&rule)) > smallRule {
-			if err := c.sendWithoutEdits(ctx, device.Draft{Anchor: rule.ID}); err != nil {
-				return err
-			}
+// dismissPart takes away as many rights as one amendment can, and reports whether that was all.
+func (c *Client) dismissPart(ctx context.Context, op, user string, edit func(*draft) error, mayCut bool) (isWhole bool, err error) {
+	isCut := false
+	err = c.amend(ctx, op, user, func(d *draft) error {
+		if err := edit(d); err != nil {
+			return err
+		}
+		if !c.keepsItsRights(d) {
+			return because(ErrTooLarge, "that takes several amendments, so it must be done from a device that keeps its rights")
+		}
+		d.isPart = true
+		d.interim = true
+		isWhole = d.keepFirstDismissals(d.users[user], c.keys.editsPerPart)
+		isCut = d.shrinkRules(mayCut)
+		return nil
+	})
+	if err == nil && isCut {
+		c.log.Warn("the rules of protected directories were too large for that, so the longest have lost their newest users and groups: check them")
+	}
+	return isWhole, err
+}
+
+// shrinkRules makes the rules of protected directories small, since an amendment repeats each whose anchor it
+// changes. It leaves out what names nobody or repeats a name. If it may cut, the longest lists also lose
+// their newest users and groups until all fit, and it reports whether any has.
+func (d *draft) shrinkRules(mayCut bool) (isCut bool) {
+	var sets []*format.Set
+	for i := range d.Rules {
+		rule := &d.Rules[i]
+		if !rule.Protects() {
+			continue
+		}
+		sets = append(sets, &rule.Writers)
+		if rule.Readers != nil {
+			readers := *rule.Readers
+			rule.Readers = &readers
+			sets = append(sets, &readers)
 		}
 	}
-	return nil
+	for longest := format.MaxDevices; ; longest /= 2 {
+		listed := 0
+		for _, set := range sets {
+			set.Users = oldest(set.Users, len(d.Users), longest)
+			set.Groups = oldest(set.Groups, len(d.Groups), longest)
+			listed += len(set.Users) + len(set.Groups)
+		}
+		if !mayCut || listed <= maxListed {
+			return longest < format.MaxDevices
+		}
+	}
+}
+
+// oldest returns at most some of the IDs in a list that exist, once each. A short list stays as it is.
+func oldest[ID ~uint32](list []ID, existing, most int) []ID {
+	if len(list) <= shortList {
+		return list
+	}
+	list = slices.DeleteFunc(slices.Clone(list), func(id ID) bool { return int(id) >= existing })
+	slices.Sort(list)
+	list = slices.Compact(list)
+	return list[:min(len(list), most)]
 }
 
 // keepFirstDismissals undoes the revocations and demotions that find no room, and reports whether all

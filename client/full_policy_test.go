@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -87,22 +89,107 @@ func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.
 	s.checkShutOut()
 }
 
-// The thief is the last writer of protected directories whose rules do not fit in one amendment.
-func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the policy is large")
-	}
-	s := stealKey(t)
-	for i := range 3 {
+func (s *stolenKey) protectWithLargeRules(count int) (dirs []string) {
+	for i := range count {
 		dir := fmt.Sprint("/protected", i)
 		s.thief.apply(client.Mkdir(dir, none))
 		rule := format.Rule{ID: format.RuleID(len(s.policy.Rules) + i), Path: must(s.thief.TagsOf(s.thief.ctx, dir)), Chain: uint32(i + 1)}
 		rule.Writers.Users = slices.Repeat([]format.UserID{1}, 900_000)
 		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: []format.Rule{rule}}))
 		s.thief.apply(s.thief.file(dir+"/file", "his"))
+		dirs = append(dirs, dir)
+	}
+	return dirs
+}
+
+// The thief is the last writer of protected directories whose rules do not fit in one amendment.
+func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	s.protectWithLargeRules(3)
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	s.alice.reads("/protected2/file", "his")
+	s.checkShutOut()
+}
+
+// The same, and he goes on saving, so that no anchor that is made beforehand stays true.
+func TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	dirs := s.protectWithLargeRules(4)
+	ctx, stop := context.WithCancel(s.thief.ctx)
+	var saving sync.WaitGroup
+	saving.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			s.thief.WriteFile(ctx, dirs[i%len(dirs)]+"/more", nil)
+		}
+	})
+	err := s.alice.Revoke(s.alice.ctx, "bob")
+	stop()
+	saving.Wait()
+	s.alice.ok(err)
+	s.checkShutOut()
+}
+
+// The thief makes the rules of two directories that he wrote in last too large for any amendment that is not padded.
+func TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	users := slices.Repeat([]format.UserID{1}, 800_000)
+	padding := &format.Delivery{Escrow: slices.Repeat([]format.Grant{{Wrapped: make([]byte, 100)}}, 40_000)}
+	for _, dir := range []string{"/p", "/q"} {
+		s.thief.apply(client.Mkdir(dir, none))
+		s.thief.ok(s.thief.rule(dir, who("bob"), who("alice", "bob"), true))
+		s.thief.apply(s.thief.file(dir+"/file", "his"))
+	}
+	for _, rule := range must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):] {
+		rule.Writers = format.Set{Users: users, Groups: make([]format.GroupID, len(users))}
+		rule.Readers = &format.Set{Users: append(users[1:], 0)}
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: []format.Rule{rule}, Delivery: padding}))
+	}
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	s.alice.reads("/q/file", "his")
+	s.checkShutOut()
+}
+
+// The rules list real groups, each once, so that only cutting them short makes room.
+func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	var groups []format.Group
+	writers := format.Set{Users: []format.UserID{0, 1}}
+	for id := format.GroupID(len(s.policy.Groups)); len(groups) < 100_000; id++ {
+		groups = append(groups, format.Group{ID: id, Name: fmt.Sprint("g", id)})
+		writers.Groups = append(writers.Groups, id)
+	}
+	s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Groups: groups}))
+	var rules []format.Rule
+	for i := range 64 {
+		dir := fmt.Sprint("/protected", i)
+		s.thief.apply(client.Mkdir(dir, none))
+		path := must(s.thief.TagsOf(s.thief.ctx, dir))
+		rules = append(rules, format.Rule{ID: format.RuleID(len(s.policy.Rules) + i), Path: path, Chain: uint32(i + 1), Writers: writers})
+	}
+	for part := range slices.Chunk(rules, 16) {
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: part}))
+	}
+	for i := range rules {
+		s.thief.apply(s.thief.file(fmt.Sprint("/protected", i, "/file"), "his"))
 	}
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 	s.alice.reads("/protected2/file", "his")
+	s.alice.apply(s.alice.file("/protected2/file", "hers"))
+	if rules := must(s.alice.FreshPolicy(s.alice.ctx)).Rules; len(rules[len(rules)-1].Writers.Groups) == len(groups) {
+		t.Error("the attack was not set up: no rule had to be cut")
+	}
 	s.checkShutOut()
 }
 

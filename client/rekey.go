@@ -193,22 +193,19 @@ const grantsPerRequest = 100_000
 // sendGrants sends grants of keys that the policy has, with amendments that change nothing.
 func (c *Client) sendGrants(ctx context.Context, grants []format.Grant) error {
 	for part := range slices.Chunk(grants, c.keys.grantsPerRequest) {
-		if err := c.sendWithoutEdits(ctx, device.Draft{Grants: part}); err != nil {
+		pending, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) {
+			return device.Draft{Edits: new(format.Edits), Grants: part}, nil
+		})
+		if err != nil {
+			return err
+		}
+		saved, err := pending.Wait(ctx)
+		if err != nil {
+			return err
+		}
+		if err := refusals[saved.Result.Status]; err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (c *Client) sendWithoutEdits(ctx context.Context, draft device.Draft) error {
-	draft.Edits = new(format.Edits)
-	pending, err := c.device.Submit(ctx, func(*state.Policy) (device.Draft, error) { return draft, nil })
-	if err != nil {
-		return err
-	}
-	saved, err := pending.Wait(ctx)
-	if err != nil {
-		return err
-	}
-	return refusals[saved.Result.Status]
 }

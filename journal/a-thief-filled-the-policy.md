@@ -38,8 +38,8 @@ A developer found it while looking for other ways to make a revocation too large
 
 **The cause.** The amendment that takes away a directory's last writer anchors its tip, and so repeats its rule. The device added those rules after it had checked the size, and put into its journal what no node would take.
 
-**The fix.** The size is checked again before the amendment is counted. A dismissal in parts first anchors each protected directory that has a large rule, in an amendment of its own.
+**The fix.** The size is checked again before the amendment is counted. A dismissal in parts [makes large rules small](large-rules-blocked-a-revocation.md).
 
 **The test.** `TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor`.
 
-**The cost.** One more amendment for each such rule. By the code, a single rule that only just fitted in the thief's own amendment may still not fit in that one. That was not tried.
+**The cost.** None for the check.
