@@ -60,6 +60,7 @@ func (c *Client) CertificatesFor(founding, nodes []format.Node) (chain []format.
 }
 
 // Certify adds the certificates of its signers to the client's own note, which is about to be given out.
+// If any is lacking, it adds all that the client has, for the signers of the endorsements.
 func (c *Client) Certify(n *Note, founding []format.Node) {
 	if n.Head.Header.Number == 0 {
 		return
@@ -67,6 +68,7 @@ func (c *Client) Certify(n *Note, founding []format.Node) {
 	var complete bool
 	n.Certificates, complete = c.CertificatesFor(founding, []format.Node{c.Policy.Nodes[n.Head.Node], c.Policy.Nodes[n.Standing.Node]})
 	if !complete {
+		n.Certificates, _ = c.CertificatesFor(founding, c.Policy.Nodes)
 		c.GaveUncertifiedNote = true
 	}
 }

@@ -20,8 +20,10 @@ import (
 // An Endorsement says how a device came to know some nodes.
 type Endorsement struct {
 	Nodes []format.PublicKey
-	// Standing has a policy that names them, and Signer was known before. Both are zero if the
+	// Standing has a policy that names them, and Signer was known before. Signer is zero if the
 	// reply lacked the vector or was signed by one of the new nodes, which no honest node does.
+	// Standing is then the device's last before that reply. It may have left a fork to a
+	// colleague who could believe that one, and its next note must still show it.
 	Standing Standing
 	Signer   format.PublicKey
 }
@@ -35,7 +37,7 @@ func (e *Endorsement) Code(c *codec.Coder) {
 func (e Endorsement) isMissing() bool { return e.Signer == format.PublicKey{} }
 
 // endorse records how the reply has brought the nodes that follow the first known ones.
-func (k *check) endorse(known int) {
+func (k *check) endorse(known int, before *Standing) {
 	var e Endorsement
 	for _, node := range k.Policy.Nodes[known:] {
 		isSame := func(n format.Node) bool { return n.Key == node.Key }
@@ -50,6 +52,8 @@ func (k *check) endorse(known int) {
 	if k.Standing.Size() == k.Size() && !slices.Contains(e.Nodes, signer) {
 		e.Standing = k.Standing
 		e.Signer = signer
+	} else if before.Size() > 1 {
+		e.Standing = *before
 	}
 	k.Endorsements = append(slices.Clip(k.Endorsements), e)
 }
@@ -84,9 +88,16 @@ func (c *Client) endorsementsOf(n *Note) (standings []Standing) {
 	signers := []format.PublicKey{c.Policy.Nodes[n.Head.Node].Key, c.Policy.Nodes[n.Standing.Node].Key}
 	isSigner := func(key format.PublicKey) bool { return slices.Contains(signers, key) }
 	for _, e := range slices.Backward(all) {
-		if !e.isMissing() && slices.ContainsFunc(e.Nodes, isSigner) {
+		signer := e.Signer
+		if e.isMissing() {
+			if e.Standing.Size() == 1 || int(e.Standing.Node) >= len(c.Policy.Nodes) {
+				continue
+			}
+			signer = c.Policy.Nodes[e.Standing.Node].Key
+		}
+		if slices.ContainsFunc(e.Nodes, isSigner) {
 			standings = append(standings, e.Standing)
-			signers = append(signers, e.Signer)
+			signers = append(signers, signer)
 		}
 	}
 	return standings
@@ -147,8 +158,8 @@ func (c *Client) Heritage() ([]format.Node, []Endorsement) {
 }
 
 // compareEndorsements judges a note whose signers are not believed, by those of its endorsements
-// that some nodes have signed and whose policy is not the reader's. Unless they show a fork,
-// the newest becomes a floor.
+// that some nodes have signed and whose policy is not the reader's. The oldest may also rest
+// on certificates. Unless they show a fork, the newest becomes a floor.
 //
 // Anybody may hold a head that a resume has cut off. So an endorsement of an earlier generation
 // is not judged. It can only show that the note's signers are nodes: see isEndorsed.
@@ -157,8 +168,12 @@ func (c *Client) compareEndorsements(mine, theirs *Note, nodes []format.Node, l 
 		return Unproven, ErrStaleNote
 	}
 	var believed []*Note
-	for _, n := range c.foreignEndorsements(theirs, nodes) {
-		if n.checkSigners(nodes) != nil || n.Head.Generation < mine.Head.Generation {
+	current := slices.DeleteFunc(c.foreignEndorsements(theirs, nodes), func(n *Note) bool { return n.Head.Generation < mine.Head.Generation })
+	for i, n := range current {
+		if i == len(current)-1 { // one is enough, and certificates take long to follow
+			n.Certificates = theirs.Certificates
+		}
+		if n.checkSigners(nodes) != nil && !n.isCertified(nodes) {
 			continue
 		}
 		if x := cmp.Or(c.policyClash(n), clash(mine, n), c.lineageClash(&n.Head, l)); x != nil {
