@@ -77,13 +77,8 @@ func (g *gossiper) Introduces(key format.PublicKey, enrolment []format.Amendment
 	return g.client.device.Introduces(key, enrolment)
 }
 
-func (g *gossiper) HasRevoked(key format.PublicKey) bool {
-	p := g.client.device.Known()
-	return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && d.Revoked })
-}
-
-func (g *gossiper) HearAppeal(from format.PublicKey, note string) (elsewhere, forked bool) {
-	return g.client.device.HearAppeal(from, note)
+func (g *gossiper) HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool) {
+	return g.client.device.HearAppeal(from, enrolment, note)
 }
 
 // Enrolled asks the servers about a stranger, but at most once a second.

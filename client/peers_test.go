@@ -146,9 +146,10 @@ func (*liar) Enrolled(context.Context, format.PublicKey) bool      { return true
 func (*liar) Enrolment() []format.Amendment                        { return nil }
 func (*liar) Introduces(format.PublicKey, []format.Amendment) bool { return false }
 func (*liar) Judge(context.Context, format.PublicKey, string)      {}
-func (*liar) HasRevoked(format.PublicKey) bool                     { return false }
-func (*liar) HearAppeal(format.PublicKey, string) (bool, bool)     { return false, false }
-func (*liar) Alarmed() bool                                        { return false }
+func (*liar) HearAppeal(format.PublicKey, []format.Amendment, string) (bool, bool) {
+	return false, false
+}
+func (*liar) Alarmed() bool { return false }
 
 func TestAHostilePeerChangesNothing(t *testing.T) {
 	cluster, alice, bob := start(t, 1)

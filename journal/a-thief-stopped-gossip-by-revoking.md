@@ -1,14 +1,14 @@
 # A thief stopped devices from swapping notes by revoking one
 
-Date: 2027-01-06. Status: current. Fixed, unless he also removes its node. A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
+Date: 2027-01-06. Status: current. Fixed, unless he also removes its node, or each device turns the other away. A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **How it showed.** The servers kept Bob on a branch where a stolen administrator's key still ruled, and the thief revoked Alice's device there. Bob's device then neither took her calls nor called her, so only notes that were swapped by hand showed the fork.
 
 **The cause.** A revocation decided who may show a fork, though it could itself be part of one. But simply to take a revoked device's notes would undo the only cure for a colleague who sends false ones.
 
-**The fix.** If an exchange is refused, the caller tries the service `forkguard1/appealed-notes` (`gossip/appeal.go`). Whichever end is revoked shows its brief note first, and the other looks at that without changing anything (`verify/appeal.go`).
+**The fix.** If an exchange is refused, the caller tries the service `forkguard1/appealed-notes` (`gossip/appeal.go`). Whichever end is revoked shows its note first, and the other looks at that without changing anything (`verify/appeal.go`).
 
-- If the note shows a fork, or is of an earlier generation and under a policy that the reader has never had, the reader answers with its own brief note.
+- If the note shows a fork, or is of an earlier generation and not on the reader's history, the reader answers with its own note.
 - The reader raises the alarm only if a node that still serves has signed the head that shows the fork. It makes none of the allowances of a device that cannot prove its nodes.
 - Otherwise the revoked device gets nothing, as before.
 
@@ -16,8 +16,26 @@ Date: 2027-01-06. Status: current. Fixed, unless he also removes its node. A [re
 `TestARevokedDeviceCannotAppealWithAMadeUpBranch`, `TestARevokedDeviceCannotAppealWithARemovedNodesKey` and `TestAHostilePeerChangesNothing` show that a revocation still shuts a device out.
 
 **The cost.** A refused exchange takes one more connection. A revoked device can send 2 MiB, in one of the two places for long introductions.
-One that holds a head from a fork, or from before a restore that lost an amendment, can go on reading brief notes: heads, counters, and the amendments that admitted nodes or began the generation.
+One that holds a head from a fork, or one that a restore cut off, can go on reading notes: heads, counters and amendments, which hold no secret that it can open.
 If a node has signed a fork for it, it can raise the alarm until that node is removed.
+
+## A device that the thief enrolled
+
+The same reviewer found that a device which a revoked key had enrolled was turned away as a stranger. Such a device can now appeal too. It sends its enrolment, which must lead back to a device that the
+reader's policy has, revoked or not (`MayAppeal`). That gives nobody a new right, since whoever holds that device's key could appeal with it. Other strangers get nothing, whatever evidence they hold.
+The test is `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne`. The cost is that a stranger's appeal is read, up to 2 MiB, as his long introduction is.
+
+## Mistakes in the first fix
+
+A tester of the fixes for forks found these three.
+
+| how it showed | the cause | the fix | the test |
+| --- | --- | --- | --- |
+| The thief resumed, and the revoked device's side had no amendment. Its appeal was not answered. | Only a foreign policy counted as another history. | Any clash counts. | `TestAnAppealIsHeardFromASideThatHasNoAmendment` |
+| The revoked device refused the answer, or found it only "unproven". | The answer had no lineage. | It has one if the other's policy differs, and so has the appeal if that fits. | `TestAnAppealIsAnsweredWithTheLineageThatShowsAFork` |
+| After an honest restore, a revoked device raised the alarm with a new head and a standing that was cut off. | For a while, notes could hold a standing of an earlier generation. | [That was undone](a-resume-hid-a-fork-from-one-exchange.md). | `TestAStandingOfAnEarlierGenerationFramesNobody` |
+
+`TestARevokedDeviceGetsNoNoteAfterAResumeThatCutNothingOff` shows that an old note alone gets no answer.
 
 ## What is left
 
@@ -27,5 +45,5 @@ If the thief has also removed the node that signs Alice's heads, Bob answers but
 No fix is possible that keeps the cure. That test has the very same set-up as `TestARevokedDeviceCannotAppealWithARemovedNodesKey`, in which the revoked device is the thief's.
 If Bob raised the alarm there, whoever once stole a node's key and a device's could stop every listening device again after each recovery.
 
-Devices that have each revoked the other make no appeal. Nor is one heard that the thief has enrolled on his side (`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne`, expected to fail).
-No fix was tried for that. To hear every stranger would give brief notes to anybody who has a copy of some evidence.
+If each device turns the other away, neither shows its note first (`TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway`, expected to fail).
+No fix was tried for that. A device would have to show its note to one that it has revoked, and that has shown nothing.

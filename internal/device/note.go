@@ -202,15 +202,18 @@ func (d *Device) Introduces(key format.PublicKey, enrolment []format.Amendment) 
 	return snapshot.Introduces(key, enrolment)
 }
 
-// HearAppeal is verify.Client.HearAppeal for a note that came from a key.
-func (d *Device) HearAppeal(from format.PublicKey, text string) (elsewhere, forked bool) {
+// HearAppeal is verify.Client.HearAppeal for a note that came from a key, if that may appeal.
+func (d *Device) HearAppeal(from format.PublicKey, enrolment []format.Amendment, text string) (elsewhere, forked bool) {
+	d.mu.Lock()
+	snapshot := verify.Client{Memory: d.v.Memory, Key: d.v.Key, Device: d.v.Device}
+	d.mu.Unlock() // a revoked device must not hold up this one's work
+	if !snapshot.MayAppeal(from, enrolment) {
+		return false, false
+	}
 	theirs, err := ParseNote(text)
 	if err != nil || theirs.Author != from {
 		return false, false
 	}
-	d.mu.Lock()
-	snapshot := verify.Client{Memory: d.v.Memory, Key: d.v.Key, Device: d.v.Device}
-	d.mu.Unlock() // a revoked device must not hold up this one's work
 	return snapshot.HearAppeal(theirs)
 }
 

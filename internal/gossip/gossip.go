@@ -58,10 +58,9 @@ type Device interface {
 	Enrolment() []format.Amendment
 	// Introduces reports whether amendments show the enrolment of a key that it has not heard of.
 	Introduces(key format.PublicKey, enrolment []format.Amendment) bool
-	// HasRevoked reports whether its policy has a key as a revoked device's.
-	HasRevoked(key format.PublicKey) bool
-	// HearAppeal reports whether such a device's note shows it to be on another history, and whether it proves a fork.
-	HearAppeal(from format.PublicKey, note string) (elsewhere, forked bool)
+	// HearAppeal reports whether the note of a device that it has revoked, or that such a device has
+	// enrolled, shows that one to be on another history, and whether it proves a fork.
+	HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool)
 	// Judge is given each note that comes by itself, and who sent it.
 	Judge(ctx context.Context, from format.PublicKey, note string)
 	// Alarmed reports whether it has stopped work.
@@ -229,7 +228,7 @@ func (g *Gossip) serve(ctx context.Context, l net.Listener) {
 	answering := &askers{count: map[format.PublicKey]int{}}
 	g.Endpoint.Screen(ctx, l, []wire.Service{service, introducing, introducingAtLength, appealing}, func(conn *wire.Conn) {
 		defer time.AfterFunc(patience, func() { conn.Close() }).Stop()
-		if conn.Service == appealing && g.Device.HasRevoked(conn.Peer) {
+		if conn.Service == appealing && !g.Device.Enrolled(ctx, conn.Peer) {
 			g.hearAppeal(ctx, conn, longSlots)
 			return
 		}
@@ -292,14 +291,18 @@ func (g *Gossip) answer(ctx context.Context, conn *wire.Conn) {
 		sealing, cancel = context.WithTimeout(ctx, sealWait)
 		defer cancel()
 	}
-	note := g.Device.BriefNote
-	if g.Device.NeedsLineage(in.Note) {
-		note = g.Device.Note
-	}
-	conn.Send(0, &message{Note: note(sealing), Peers: g.sample()})
+	conn.Send(0, &message{Note: g.noteFor(sealing, in.Note), Peers: g.sample()})
 	if host, _, err := net.SplitHostPort(conn.RemoteAddr().String()); err == nil && in.Port != 0 {
 		in.Peers = append(in.Peers, peer{conn.Peer, net.JoinHostPort(host, strconv.Itoa(int(in.Port)))})
 	}
 	g.learn(g.Self, in.Peers)
 	g.judge(ctx, conn.Peer, in.Note)
+}
+
+// noteFor returns as much of the device's note as the author of another needs.
+func (g *Gossip) noteFor(ctx context.Context, theirs string) string {
+	if g.Device.NeedsLineage(theirs) {
+		return g.Device.Note(ctx)
+	}
+	return g.Device.BriefNote(ctx)
 }

@@ -7,9 +7,43 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 )
 
-// HearAppeal looks at the note of a device that is revoked here, and changes nothing. It reports whether
-// nodes have signed another history for that device, and whether a node that still serves has signed a fork. A revoked
-// device can show neither unless a node has lied, or a restore has cut off an amendment.
+// MayAppeal reports whether a key is a device's here, revoked or not, or amendments show that such a device has enrolled
+// it, directly or through others. Whether they had the right is no matter, since the first of them could as well appeal itself.
+func (c *Client) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
+	if c.Policy == nil {
+		return false
+	}
+	isIt := func(d format.Device) bool { return d.Key == key }
+	if slices.ContainsFunc(c.Policy.Devices, isIt) {
+		return true
+	}
+	enrolled := map[format.DeviceID]format.PublicKey{}
+	for i := range enrolment {
+		a := &enrolment[i]
+		if c.Policy.Had(a.Number, a.Hash()) {
+			continue
+		}
+		signer, known := enrolled[a.Admin]
+		if !known && int(a.Admin) < len(c.Policy.Devices) {
+			signer = c.Policy.Devices[a.Admin].Key
+			known = true
+		}
+		if !known || !signer.Signed(a.Claim(c.Policy.FS), a.Signature) {
+			return false
+		}
+		if slices.ContainsFunc(a.Devices, isIt) {
+			return true
+		}
+		for _, d := range a.Devices {
+			enrolled[d.ID] = d.Key
+		}
+	}
+	return false
+}
+
+// HearAppeal looks at the note of a device that is not enrolled here, and changes nothing. It reports whether
+// nodes have signed another history for that device, and whether a node that still serves has signed a fork. Such a
+// device can show neither unless a node has lied, or a restore has cut off some of the history.
 func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 	if c.Policy == nil || c.Invited != nil || theirs.check(c.Policy.FS) != nil {
 		return false, false
@@ -25,9 +59,11 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 		return true, head.renumbered(serving).checkSigners(serving) == nil
 	}
 	// If the note is stale, only its author can find the fork, in the client's.
+	mine := c.Note(theirs.FS)
 	isCutOff := func(n *Note) bool {
-		isForeign := n.Head.Header.Number > 0 && n.Head.Generation < c.Head.Generation && !c.hadPolicy(n.Head.Header.Policy)
-		return isForeign && (n.checkSigners(nodes) == nil || n.isCertified(nodes))
+		isStale := n.Head.Header.Number > 0 && n.Head.Generation < c.Head.Generation
+		isForeign := !c.hadPolicy(n.Head.Header.Policy) || c.policyClash(n) != nil || clash(mine, n) != nil
+		return isStale && isForeign && (n.checkSigners(nodes) == nil || n.isCertified(nodes))
 	}
 	return isCutOff(theirs.renumbered(nodes)) || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), isCutOff), false
 }

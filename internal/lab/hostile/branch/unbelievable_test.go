@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -197,17 +198,96 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedIt
 	}
 }
 
-// Only the revoked key has enrolled Carol, so Alice takes her for a stranger.
-func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing.T) {
-	openbug.Expect(t)
-	w := newWorld(t, "laptop", "bob")
-	thiefs := w.split("founder", "bob")
+// newWorldWithAThiefsNewcomer returns one in which only the revoked key has enrolled Carol, so Alice takes her for a stranger.
+func newWorldWithAThiefsNewcomer(t *testing.T) (w *world, thiefs *side) {
+	w = newWorld(t, "laptop", "bob")
+	thiefs = w.split("founder", "bob")
 	w.revokeFounder()
 	w.invite("carol", "bob", "founder")
 	w.seat("carol", thiefs)
 	w.noteOf("carol")
-	if verdict, alarmed, err := w.call("carol", "laptop"); verdict != client.Forked && !alarmed {
-		openbug.Shown(t, "Carol is told %v: %v", verdict, err)
+	return w, thiefs
+}
+
+// findsForkByCall reports whether one call ends with an alarm at either end.
+func (w *world) findsForkByCall(caller, called string) bool {
+	w.noteOf(caller)
+	w.noteOf(called)
+	verdict, alarmed, err := w.call(caller, called)
+	w.t.Logf("%s is told %v: %v", caller, verdict, err)
+	return verdict == client.Forked || alarmed
+}
+
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"carol", "laptop"}, {"laptop", "carol"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			if w, _ := newWorldWithAThiefsNewcomer(t); !w.findsForkByCall(pair[0], pair[1]) {
+				t.Error("neither has an alarm")
+			}
+		})
+	}
+}
+
+// Each takes the other for no colleague, and waits to be shown a note.
+func TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway(t *testing.T) {
+	openbug.Expect(t)
+	w, thiefs := newWorldWithAThiefsNewcomer(t)
+	thiefs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+	if !w.findsForkByCall("carol", "laptop") && !w.findsForkByCall("laptop", "carol") {
+		openbug.Shown(t, "neither has an alarm")
+	}
+}
+
+// Carol's note is stale to Bob, and its policy is one that he has had.
+func TestAnAppealIsHeardFromASideThatHasNoAmendment(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"carol", "bob"}, {"bob", "carol"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "bob", "carol")
+			bobs := w.split("bob")
+			bobs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("carol").Public())))
+			bobs.amendWith(w.keyOf("founder"), resumeHere)
+			w.wantAlarmByGossip(pair[0], pair[1])
+		})
+	}
+}
+
+// Alice can believe Bob's note only with its lineage.
+func TestAnAppealIsAnsweredWithTheLineageThatShowsAFork(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"laptop", "bob"}, {"bob", "laptop"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "laptop", "bob")
+			stolen := w.keyOf("founder")
+			bobs := w.split("bob")
+			w.revokeFounder()
+			w.resume("laptop", w.main)
+			bobs.amendWith(stolen, admittingThiefsNode)
+			w.noteOf("bob")
+			bobs.amendWith(stolen, revoking(w.deviceOf(w.keyOf("laptop").Public())))
+			bobs.amendWith(stolen, resumeHere)
+			bobs.amendWith(stolen, resumeHere)
+			bobs.signAs(1, thiefsNode)
+			w.wantAlarmByGossip(pair[0], pair[1])
+		})
+	}
+}
+
+// The servers are honest, and Carol has only her own old note to show.
+func TestARevokedDeviceGetsNoNoteAfterAResumeThatCutNothingOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "bob", "carol")
+	w.noteOf("carol")
+	w.split("carol").intercept(ignoreAll)
+	w.main.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("carol").Public())))
+	w.main.amendWith(w.keyOf("founder"), resumeHere)
+	w.noteOf("bob")
+	if _, alarmed, err := w.call("carol", "bob"); alarmed || err == nil || !strings.Contains(err.Error(), "does not know this one") {
+		t.Errorf("Carol is told %v, and Bob has an alarm: %v", err, alarmed)
 	}
 }
 
