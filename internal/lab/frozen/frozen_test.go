@@ -4,12 +4,13 @@
 // If this test fails, a format has changed. Teach the code to read the old one, and
 // freeze the new one beside it under a new name:
 //
-//	go test ./internal/lab/frozen -freeze v6
+//	go test ./internal/lab/frozen -freeze v7
 //
 // v1 and v2 are from before lapsing leases and signed grants. Only from v2 on do the
 // history, the state and a journal hold leases and locks. From v4 on, a note has a resumption
 // and an endorsement, and a journal has landmarks and an endorsement. From v5 on, links sign their
 // path, a note has its lineage, and an invitation and a newcomer's settings have an endorsement.
+// From v6 on, those and the homes have certificates, and a note lists the nodes that its author knows.
 package frozen
 
 import (
@@ -87,7 +88,7 @@ func write(t *testing.T, ctx context.Context, archive string) {
 	fx.Must(alice.WriteFile(ctx, "/leased/breaks the lease", nil))
 	c.CloseClient("alice")
 	dir := filepath.Dir(filepath.Dir(c.NodeDir(0)))
-	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(endorsedNote(ctx, bob)), 0o644))
+	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(fullNote(ctx, bob, fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))))), 0o644))
 	ok(t, os.WriteFile(filepath.Join(dir, "invitation"), []byte(invitation), 0o644))
 	newcomer := filepath.Join(dir, "users", "carol")
 	fx.Must(client.NewDevice(newcomer, "carol", "laptop", nil))
@@ -110,15 +111,18 @@ func resumeAndAdmitNode(t *testing.T, ctx context.Context, admin *client.Client)
 	fx.Must(admin.Stat(ctx, "/"))
 	fx.Must(admin.Resume(ctx, client.Head(admin.Status().Head), func() {}))
 	id := fx.Must(admin.AddNode(ctx, client.NodeInfo{Key: fx.Key("passing").Public(), Addr: "127.0.0.1:1"}))
+	fx.Must(admin.Note(ctx)) // which waits for the node's certificate
 	invitation := admin.Invitation()
 	ok(t, admin.SetNodeState(ctx, id, client.Removed))
 	return invitation
 }
 
-// endorsedNote adds an endorsement by hand, as the founding node's heads need none.
-func endorsedNote(ctx context.Context, c *client.Client) string {
+// fullNote adds by hand what the founding node's heads and a short lineage do not need.
+func fullNote(ctx context.Context, c *client.Client, founding format.PrivateKey) string {
 	note := fx.Must(device.ParseNote(fx.Must(c.Note(ctx))))
 	note.Endorsements = append(note.Endorsements, note.Standing)
+	note.Certificates = append(note.Certificates, format.Certify(note.FS, founding, fx.Key("passing").Public()))
+	note.KnownNodes = append(note.KnownNodes, founding.Public())
 	return device.FormatNote(note)
 }
 
