@@ -39,4 +39,12 @@ Such a reader now takes a policy that its history has never had for proof, as th
 If the note with the made-up vector is of a later generation than its reader, and has no lineage, the verdict is "unproven" (`TestAMadeUpVectorAndALongLineageHideNoFork`, expected to fail).
 It becomes a floor, so the reader finishes nothing more, and has an alarm once a server answers. The random forests excuse only this: no lineage, a made-up vector, and a floor that cannot pass.
 
-No fix was tried in code. Without its lineage, that head looks like a true one from the reader's future, and a thief can make any part of the lineage long. A fix needs another way to hash the policy.
+Without its lineage, that head looks like a true one from the reader's future. So a fix was tried at the other end: a device whose amendments are too long for a note looked for the fork in every stale note
+with a foreign policy. That test then passed, but four others had false alarms after an honest restore, such as `TestAStaleNoteRaisesNoAlarmInATeamWithALongLineage`. It was undone.
+
+Two more were only thought through:
+
+- The reader could go by the note's resumption, which contradicts her own amendments. But nothing binds it to the head, so the holder of a revoked key could attach a made-up one to a true head.
+- A note could leave out each amendment's edits. But an amendment's digest covers its predecessor's hash together with its edits, so no link can be checked without them.
+
+A fix needs another way to hash the policy, with links that skip back, since a thief can also make very many small amendments. That is a new version of apply.
