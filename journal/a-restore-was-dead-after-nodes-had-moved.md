@@ -21,10 +21,11 @@ A file or a line may also be older than the backup. An address from those is ign
 
 A tester of this fix found two bugs in it. A mistaken address outlived the restore, so nodes now keep trying the backup's address, and take it if the node answers there.
 And nodes that differed in an address never refilled each other, since they compare a digest of their lists. That digest now leaves the addresses out.
+The next tester found that a restore which is rehearsed beside the live cluster then called the live nodes, and joined them. So the backup's address is tried only if no `join` line gives the other one, and the node does not answer there.
 
 ## The tests
 
-`TestARestoreMovesNoNode`, and the scenario `restore-is-dead-after-nodes-were-moved`. For the two later bugs, `restore-keeps-a-wrong-address` and `TestNodesThatDifferOnlyInAnAddressRefillEachOther`.
+`TestARestoreMovesNoNode`, and the scenario `restore-is-dead-after-nodes-were-moved`. For the later bugs, `restore-keeps-a-wrong-address`, `TestNodesThatDifferOnlyInAnAddressRefillEachOther` and `TestARehearsedRestoreDoesNotLookForTheLiveNodes`.
 
 ## What it costs
 

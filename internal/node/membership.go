@@ -170,13 +170,19 @@ func (m *membership) keepMoves(policy []format.Node, caughtUp bool) (nodes, outd
 	return nodes, outdated
 }
 
-// overruled returns the nodes of a restored backup that are taken to be elsewhere now.
+// overruled returns the nodes of a restored backup that are taken to be elsewhere now, unless a join line
+// says so. A restore that is rehearsed has such a line, and the live nodes answer at the backup's addresses.
 func (m *membership) overruled() []format.Node {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	known := m.known()
 	return slices.DeleteFunc(slices.Clone(m.saved.outdated), func(old format.Node) bool {
 		i := int(old.ID)
-		return i >= len(m.saved.nodes) || m.saved.nodes[i].Key != old.Key || m.saved.nodes[i].Addr == old.Addr
+		if i >= len(known) || known[i].Key != old.Key || known[i].Addr == old.Addr {
+			return true
+		}
+		isKnownPlace := func(n format.Node) bool { return samePlace(n, known[i]) }
+		return slices.ContainsFunc(m.join, isKnownPlace) || slices.ContainsFunc(m.saved.join, isKnownPlace)
 	})
 }
 

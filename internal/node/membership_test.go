@@ -270,3 +270,26 @@ func TestARetirementIsKnownAtASecondRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestARehearsedRestoreDoesNotLookForTheLiveNodes(t *testing.T) {
+	dir := t.TempDir()
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("live a", "live b")
+	backup := &state.Policy{Nodes: genesis.Amendment.Nodes}
+	join := nodesAt("copy a", "copy b")
+	if _, err := NoteRestore(dir, genesis, join, backup, []format.Amendment{genesis.Amendment}); err != nil {
+		t.Fatal(err)
+	}
+	m, err := openMembership(dir, genesis, join)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, caughtUp := range []bool{false, true} {
+		if err := m.update(backup, caughtUp); err != nil {
+			t.Fatal(err)
+		}
+		if sought := m.overruled(); len(sought) > 0 {
+			t.Fatalf("it would call %v", sought)
+		}
+	}
+}
