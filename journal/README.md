@@ -368,6 +368,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A write to a sparse file undid another machine's `setxattr`](a-write-undid-anothers-setxattr.md)
 - [Changes to a hard-linked file went by a name that another machine had removed](changes-went-by-a-removed-name.md)
 - [`ftruncate` cut off what another machine wrote later in its own range](ftruncate-cut-another-machines-range.md)
+- [A size that was set before a range lock cut off another machine's range](a-size-set-before-a-lock-cut-anothers-range.md)
 - [An exec could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md)
 - [A damaged node took a ledger that was too old](a-damaged-node-took-an-older-ledger.md)
 - [A bad bit in one ledger's manifest had live blocks freed](a-bad-bit-in-a-manifest-freed-live-blocks.md)

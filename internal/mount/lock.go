@@ -274,6 +274,11 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	f.noteHolder(l, in)
+	if l.key.kind == client.RangeLock {
+		for _, open := range append(f.openSiblings(n), n) {
+			f.shareDraft(ctx, open)
+		}
+	}
 	err = cmp.Or(f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
@@ -281,6 +286,27 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		f.startUnlock(l, r) // The program is told that it has no lock.
 	}
 	return err
+}
+
+// shareDraft keeps what was done to n before a range lock from undoing what other
+// machines write in their ranges from now on. The caller holds no lock.
+func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
+	var cut bool
+	var cutAt int64
+	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if d := n.draft; d != nil && !n.refused && f.isLocked(n) {
+			d.locked = true
+			f.underLocks[n] = struct{}{}
+			cut = d.truncated
+			cutAt = d.cutAt
+		}
+		return nil
+	})
+	if cut {
+		f.saveCutNow(ctx, n, uint64(cutAt))
+	}
 }
 
 // awaitEarlierUnlocks lets a request start from what its owner's unlocks leave. One

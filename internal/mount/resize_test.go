@@ -47,3 +47,30 @@ func TestSettingTheSizeUnderARangeLockKeepsAnotherMachinesRange(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatCameBeforeARangeLockKeepsAnotherMachinesRange(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	lock := func(t *testing.T, f *os.File) { check(t, setRange(f, unix.F_WRLCK, 0, 2)) }
+	for name, c := range map[string]struct {
+		want  string
+		alice func(*testing.T, *os.File)
+	}{
+		"ftruncate":              {".\x00BB", func(t *testing.T, f *os.File) { check(t, f.Truncate(1)); lock(t, f) }},
+		"O_TRUNC":                {"\x00\x00BB", func(t *testing.T, f *os.File) { open(t, f.Name(), os.O_RDWR|os.O_TRUNC); lock(t, f) }},
+		"O_TRUNC under the lock": {"\x00\x00BB", func(t *testing.T, f *os.File) { lock(t, f); open(t, f.Name(), os.O_RDWR|os.O_TRUNC) }},
+		"write":                  {"A.BB", func(t *testing.T, f *os.File) { writeAt(t, f, "A", 0); lock(t, f) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write(t, a+"/"+name, "..")
+			alice := open(t, a+"/"+name, os.O_RDWR)
+			c.alice(t, alice)
+			bob := open(t, b+"/"+name, os.O_RDWR)
+			check(t, setRange(bob, unix.F_WRLCK, 2, 2))
+			writeAt(t, bob, "BB", 2)
+			check(t, bob.Close())
+			check(t, alice.Close())
+			wantFile(t, b+"/"+name, c.want)
+		})
+	}
+}
