@@ -366,6 +366,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [After taking a lock, a program read zeros that nobody had written](a-lock-holder-read-zeros-past-the-end.md)
 - [Small appends were torn, and another machine's landed inside them](small-appends-were-torn.md)
 - [A write to a sparse file undid another machine's `setxattr`](a-write-undid-anothers-setxattr.md)
+- [`setxattr` with no lookup dropped another machine's attribute](setxattr-with-no-lookup-undid-anothers.md)
 - [Changes to a hard-linked file went by a name that another machine had removed](changes-went-by-a-removed-name.md)
 - [`ftruncate` cut off what another machine wrote later in its own range](ftruncate-cut-another-machines-range.md)
 - [A size that was set before a range lock cut off another machine's range](a-size-set-before-a-lock-cut-anothers-range.md)

@@ -150,15 +150,21 @@ func (f *fileSystem) expireIfReopening(thread uint32, dir *node, name string) {
 func (f *fileSystem) newestXattrs(ctx context.Context, n *node) (map[string][]byte, error) {
 	f.mu.Lock()
 	known := n.info
-	onlyHere := n.isNew || n.draft != nil && n.unsaved.Xattrs != nil || n.id == fuse.FUSE_ROOT_ID
-	// A call with a descriptor has no lookup before it.
-	mayBeOld := f.snapshot != nil || n.opens > 0 && !known.IsDir()
+	onlyHere := n.isNew || n.gone || n.draft != nil && n.unsaved.Xattrs != nil || n.id == fuse.FUSE_ROOT_ID
+	// A call with a descriptor, or through a bind mount of the file, has no lookup before it.
+	mayBeOld := f.snapshot != nil || !known.IsDir()
+	open := n.opens > 0 && !known.IsDir()
 	f.mu.Unlock()
 	if onlyHere || !mayBeOld {
 		return known.Xattrs, nil
 	}
 	newest, err := f.planned().stat(ctx, f.pathOf(n), false)
-	if isMissing(err) || err == nil && !known.IsDir() && inode(&newest) != inode(&known) {
+	elsewhere := isMissing(err) || err == nil && !known.IsDir() && inode(&newest) != inode(&known)
+	if elsewhere && open {
+		newest, err = f.newest(ctx, n) // The change will follow the file too.
+		elsewhere = isMissing(err)
+	}
+	if elsewhere {
 		return known.Xattrs, nil
 	}
 	return newest.Xattrs, err

@@ -40,3 +40,27 @@ func TestAnOpenFileKeepsTheExtendedAttributesThatAnotherMachineSets(t *testing.T
 		})
 	}
 }
+
+func TestSettingAnAttributeWithNoLookupKeepsAnotherMachines(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	t.Run("pinned", func(t *testing.T) {
+		write(t, a+"/pinned", "text")
+		pinned := pin(t, a+"/pinned")
+		check(t, unix.Setxattr(b+"/pinned", "user.bob", []byte("1"), 0))
+		check(t, unix.Setxattr(pinned, "user.alice", []byte("1"), 0))
+		_, err := unix.Getxattr(b+"/pinned", "user.bob", nil)
+		check(t, err)
+	})
+	t.Run("moved", func(t *testing.T) {
+		write(t, a+"/f", "text")
+		f := open(t, a+"/f", os.O_RDONLY)
+		check(t, unix.Setxattr(b+"/f", "user.bob", []byte("1"), 0))
+		check(t, os.Rename(b+"/f", b+"/moved"))
+		check(t, unix.Fsetxattr(int(f.Fd()), "user.alice", []byte("1"), 0))
+		for _, name := range []string{"user.alice", "user.bob"} {
+			_, err := unix.Getxattr(b+"/moved", name, nil)
+			check(t, err)
+		}
+	})
+}
