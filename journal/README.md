@@ -364,6 +364,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`put` over a FIFO succeeded, and mounts still showed a FIFO](put-over-a-fifo-left-a-fifo.md)
 - [A restored directory had the inode number of the one that was moved aside](a-restored-directory-shared-an-inode-number.md)
 - [After taking a lock, a program read zeros that nobody had written](a-lock-holder-read-zeros-past-the-end.md)
+- [A killed mount waited for its own `stat`](a-killed-mount-waited-for-its-own-stat.md)
 - [Small appends were torn, and another machine's landed inside them](small-appends-were-torn.md)
 - [A write to a sparse file undid another machine's `setxattr`](a-write-undid-anothers-setxattr.md)
 - [`setxattr` with no lookup dropped another machine's attribute](setxattr-with-no-lookup-undid-anothers.md)

@@ -6,7 +6,7 @@ his bytes and then zeros, up to 1 MiB. If the file had grown, `sendfile` always 
 **Cause.** The mount had the kernel drop the file's pages and attributes, but the kernel keeps its size until an answer brings another. `sendfile` never asks, and `read` only at the old end.
 A short read does tell the size, but of two that are under way the kernel believes the first, which may lie wholly past the end.
 
-**Fix.** If a lock or a save through another descriptor gives an open file another size, the mount calls `statx` on it before that call returns. It reaches the inode through a descriptor
+**Fix.** If a lock or a save through another descriptor gives an open file another size, the mount [has a shell call `stat`](a-killed-mount-waited-for-its-own-stat.md) on it before that call returns. It reaches the inode through a descriptor
 in `/proc`, or by its path if the program is hidden from it. A hidden program whose file has also left its path is not helped.
 
 **Tests.** `TestTheKernelKnowsTheNewestSizeWhenALockIsGranted` and `TestTheKernelKnowsTheSizeThatWasSavedThroughAnotherDescriptor`.

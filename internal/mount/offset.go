@@ -164,7 +164,9 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if slices.ContainsFunc(threads, func(t uint32) bool { return f.conn.RefreshSize(kernel.Thread(t), number) }) {
+		f.dropStalePages(n) // That drops its attributes too, or the kernel would not ask.
+		size := func() int64 { return f.infoOf(n).Size }
+		if slices.ContainsFunc(threads, func(t uint32) bool { return f.conn.RefreshSize(kernel.Thread(t), number, size) }) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			n.resizesShown = max(n.resizesShown, resizes)

@@ -11,14 +11,15 @@ import (
 )
 
 // No notice makes the kernel change the size that it has for a file, and by which it ends reads.
-// It takes a new one only from an answer. So the functions here make a request to their own mount.
+// It takes a new one only from an answer. So the functions here have a request made to their own mount.
 
 // RefreshSize has the kernel ask for the size of each file with an inode number that the thread
 // has open or bind-mounted. It reports whether it has, which it cannot if the thread is hidden from this process.
-func (c *Conn) RefreshSize(t Thread, inode uint64) bool {
+// The file's attributes must have been dropped since its size changed, and size returns what the mount would answer.
+func (c *Conn) RefreshSize(t Thread, inode uint64, size func() int64) bool {
 	refreshed, _ := askWithin(longestLook, func() (yes, known bool) {
 		for _, link := range append(t.descriptorLinks(), t.bindMounts(c.device)...) {
-			if c.isFile(link, inode) && fetchSize(link) {
+			if c.isFile(link, inode) && c.fetchSize(link, size) {
 				yes = true
 			}
 		}
@@ -56,7 +57,7 @@ func (t Thread) bindMounts(device uint64) (paths []string) {
 // RefreshSizeAt has the kernel look up a path of this mount, whose answer has the size.
 func (c *Conn) RefreshSizeAt(path string) {
 	if device, err := deviceOf(c.dir); err == nil && device == c.device {
-		_ = unix.Lstat(c.dir+path, new(unix.Stat_t)) // If the file has left that path, there is no other way to it.
+		c.probe(c.dir+path, false) // If the file has left that path, there is no other way to it.
 	}
 }
 
@@ -69,13 +70,11 @@ func (c *Conn) isFile(link string, inode uint64) bool {
 
 // fetchSize reports whether the kernel has asked for a file's size, and has kept the answer.
 // It ignores one if the file was written or invalidated meanwhile.
-func fetchSize(link string) bool {
+func (c *Conn) fetchSize(link string, size func() int64) bool {
 	for range 3 {
-		var fresh, kept unix.Statx_t
-		if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &fresh) != nil {
-			continue
-		}
-		if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &kept) == nil && kept.Size == fresh.Size {
+		c.probe(link, true)
+		var kept unix.Statx_t
+		if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &kept) == nil && int64(kept.Size) == size() {
 			return true
 		}
 	}
