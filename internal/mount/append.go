@@ -98,6 +98,25 @@ func (f *fileSystem) saveAppends(ctx context.Context, dir *node, name string) er
 	return ctx.Err()
 }
 
+// settleEnd comes before the kernel learns the size at which it will end a read. That read would
+// save n's appends, and end within another machine's if they moved. The caller holds no lock.
+func (f *fileSystem) settleEnd(ctx context.Context, n *node, thread uint32) error {
+	f.mu.Lock()
+	unsaved := n.appended && !n.refused
+	f.mu.Unlock()
+	if unsaved {
+		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
+	}
+	f.mu.Lock()
+	moved := n.appendsMoved
+	n.appendsMoved = false
+	f.mu.Unlock()
+	if !moved {
+		return ctx.Err()
+	}
+	return f.showSize(ctx, n, thread) // The kernel ignores an answer during which pages were dropped.
+}
+
 // newest returns the present version of an open file, wherever it is by now. It
 // fails with ErrNotExist if there is none. The caller holds n's lock.
 func (f *fileSystem) newest(ctx context.Context, n *node) (info client.Info, err error) {
@@ -215,6 +234,7 @@ func (n *node) moveTo(file *client.File, d *draft) {
 	}
 	if size != n.info.Size {
 		n.resizes++
+		n.appendsMoved = n.appendsMoved || n.appended
 	}
 	n.isNew = false
 	n.openings = nil

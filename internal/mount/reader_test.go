@@ -45,3 +45,26 @@ func TestAReaderOfALogGetsNoBytesThatMoveLater(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadThatSavesAppendsEndsAtTheNewEnd(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "")
+	writer := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
+	reader := open(t, a+"/log", os.O_RDWR)
+	var want string
+	for range 5 {
+		check(t, appendTo(b+"/log", "a record of Bob's;"))
+		_, err := writer.WriteString("alice;")
+		check(t, err)
+		want += "a record of Bob's;alice;"
+		_, err = reader.Stat() // The kernel must not go by this answer.
+		check(t, err)
+		got := make([]byte, 1000)
+		size, err := unix.Pread(int(reader.Fd()), got, 0)
+		check(t, err)
+		if string(got[:size]) != want {
+			t.Fatalf("the reader got %q, want %q", got[:size], want)
+		}
+	}
+}
