@@ -361,6 +361,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)
+- [A reader still got appends that moved, if they came in parts](a-reader-got-parts-that-moved.md)
 - [A reader of a shared log got half a record](a-reader-of-a-log-got-half-a-record.md)
 - [`put` over a FIFO succeeded, and mounts still showed a FIFO](put-over-a-fifo-left-a-fifo.md)
 - [A restored directory had the inode number of the one that was moved aside](a-restored-directory-shared-an-inode-number.md)
