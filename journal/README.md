@@ -359,6 +359,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A refused write was read back](a-refused-write-was-read-back.md)
 - [A write with `RWF_APPEND` overwrote another machine's append](rwf-append-overwrote-anothers-append.md)
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
+- [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)
 - [A reader still got appends that moved, if they came in parts](a-reader-got-parts-that-moved.md)

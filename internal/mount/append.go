@@ -177,7 +177,8 @@ func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n.missed != 0 && n.info.Tree != newest.Tree {
+	mayBeMapped := n.draft == nil && n.writers > 0 && n.hasPages
+	if (n.missed != 0 || mayBeMapped) && n.info.Tree != newest.Tree {
 		n.pagesFrom = append(n.pagesFrom, pageSource{version: f.baseOf(n)})
 	}
 	n.moveTo(file, rebased)

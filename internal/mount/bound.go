@@ -48,6 +48,7 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32)
 	if f.At != nil || len(f.lostOn(n)) > 0 {
 		return false, nil
 	}
+	f.collectPages(ctx, n) // What was written through a mapping becomes a draft.
 	err = n.with(ctx, func() error {
 		f.mu.Lock()
 		keeps := n.gone || n.executed || n.draft != nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,25 @@ func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
 			t.Fatalf("stat still shows %d bytes", info.Size())
 		}
 	}
+}
+
+// It runs alone, since another test's child would close the file, and so save the mapping early.
+func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	size := 3 * os.Getpagesize()
+	write(t, b+"/f", strings.Repeat("o", size))
+	pinned := pin(t, a+"/f")
+	f := open(t, pinned, os.O_RDWR)
+	pages, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	// A fault in Go code could stop the goroutines that serve it, so the kernel writes to the mapping.
+	source := t.TempDir() + "/source"
+	write(t, source, "A")
+	_, err = open(t, source, os.O_RDONLY).Read(pages[size-1:])
+	check(t, err)
+	write(t, b+"/f", "another version")
+	open(t, pinned, os.O_RDONLY)
+	check(t, unix.Munmap(pages))
+	check(t, f.Close())
+	wantFile(t, b+"/f", strings.Repeat("o", size-1)+"A")
 }

@@ -1,0 +1,12 @@
+# An open with no lookup mixed a mapping's pages into another machine's version
+
+**How it showed.** Alice wrote to a shared mapping, and Bob saved the file. She then opened it again through a bind mount, or `/proc/PID/fd`. What she saved had pages of the old version, a part of Bob's, and zeros.
+A tester of the mount's fixes found it.
+
+**Cause.** [Such an open moves the file to its newest version](a-bind-mounted-file-was-stale-for-ever.md) unless it has unsaved writes. The mount knew nothing of those that were still in the kernel's pages.
+
+**Fix.** It has the kernel hand those over first. Of a page that is written between that and the move, only the bytes that were changed go to the newest version. That goes for taking a lock too.
+
+**Test.** `TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten`. No test covers a write in between.
+
+**Cost.** While a file is open for writing, each such open drops its pages from the kernel's cache.
