@@ -369,6 +369,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [After taking a lock, a program read zeros that nobody had written](a-lock-holder-read-zeros-past-the-end.md)
 - [A killed mount waited for its own `stat`](a-killed-mount-waited-for-its-own-stat.md)
 - [Small appends were torn, and another machine's landed inside them](small-appends-were-torn.md)
+- [An append with `O_SYNC` that the kernel shortened was not saved](a-shortened-synchronous-append-was-not-saved.md)
 - [A write to a sparse file undid another machine's `setxattr`](a-write-undid-anothers-setxattr.md)
 - [`setxattr` with no lookup dropped another machine's attribute](setxattr-with-no-lookup-undid-anothers.md)
 - [Changes to a hard-linked file went by a name that another machine had removed](changes-went-by-a-removed-name.md)

@@ -40,17 +40,23 @@ type partialAppend struct {
 // progressOf places a request to append in its call.
 func (f *fileSystem) progressOf(n *node, in *fuse.WriteIn) progress {
 	size := uint64(in.Size)
-	length := kernel.Thread(in.Pid).WriteLength()
-	if length <= size || length > longestWholeAppend {
+	thread := kernel.Thread(in.Pid)
+	call := thread.Write()
+	length := call.Length
+	if length <= size || length > longestWholeAppend || f.handle(in.Fh).direct && call.FitsOneRequest() {
 		return progress{done: size, length: size}
 	}
+	done := size
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	p := n.partial
 	if p != nil && p.by == (author{thread: in.Pid, handle: in.Fh}) && p.offset == in.Offset && p.length == length {
-		return progress{done: p.done + size, length: length}
+		done += p.done
 	}
-	return progress{done: size, length: length}
+	f.mu.Unlock()
+	if !thread.MayWriteAt(in.Offset + size) {
+		length = done // The kernel has shortened the call.
+	}
+	return progress{done: done, length: length}
 }
 
 // noteProgress comes after each write. The kernel lets nobody else write during

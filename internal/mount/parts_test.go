@@ -60,3 +60,25 @@ func TestNoVersionHoldsAPartOfAnAppend(t *testing.T) {
 		})
 	}
 }
+
+func TestASynchronousAppendThatTheKernelShortensIsSaved(t *testing.T) {
+	t.Parallel()
+	needTools(t, "python3")
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	const limit = "resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))"
+	for name, call := range map[string]string{
+		"limit":  limit + "; n = os.write(f, bytes(5000))",
+		"writev": limit + "; n = os.writev(f, [bytes(10)] * 600)",
+		"bad-buffer": "m = mmap.mmap(-1, 2 * mmap.PAGESIZE); p = ctypes.addressof(ctypes.c_char.from_buffer(m)); c = ctypes.CDLL(None); " +
+			"c.mprotect(ctypes.c_void_p(p + mmap.PAGESIZE), 1, 0); n = c.write(f, ctypes.c_void_p(p), len(m))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			write(t, a+"/"+name, "")
+			run(t, a, `python3 -c 'import ctypes, mmap, os, resource, sys
+f = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+`+call+`
+saved = os.stat(sys.argv[2]).st_size
+assert saved == max(n, 0), (saved, n)' `+name+" "+b+"/"+name)
+		})
+	}
+}

@@ -12,45 +12,69 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// WriteLength returns how many bytes the thread, which waits for a write, has passed to its
-// system call. The kernel may send those in several requests, and does not say so. The answer
-// is 0 for asynchronous writes, and if this process may not trace the thread.
-func (t Thread) WriteLength() uint64 {
+// A Write is what a thread has passed to a system call. The kernel may send it in several
+// requests, and does not say so.
+type Write struct {
+	Length uint64
+	pages  uint64 // of memory, counted for each buffer apart
+}
+
+func (w *Write) add(address, length uint64) {
+	if length == 0 {
+		return
+	}
+	page := uint64(os.Getpagesize())
+	w.Length += length
+	w.pages += (address%page + length + page - 1) / page
+}
+
+// FitsOneRequest reports whether the kernel sends all that it will of w at once, if it bypasses the file's pages.
+func (w Write) FitsOneRequest() bool { return w.pages <= uint64(maxTransfer/os.Getpagesize()) }
+
+// Write returns the call for which the thread waits. It is empty for asynchronous
+// writes, and if this process may not trace the thread.
+func (t Thread) Write() (w Write) {
 	const arguments = 3
 	fields := t.systemCall()
 	if len(fields) <= arguments {
-		return 0
+		return w
 	}
 	address, _ := strconv.ParseUint(fields[2], 0, 64)
 	count, _ := strconv.ParseUint(fields[3], 0, 64)
 	number, _ := strconv.Atoi(fields[0])
 	switch number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return count
+		w.add(address, count)
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return t.vectorLength(address, count)
+		return t.vectorWrite(address, count)
 	}
-	return 0
+	return w
 }
 
-// vectorLength adds up the lengths in an array of iovecs, or returns 0 if it cannot be read.
-func (t Thread) vectorLength(address, count uint64) (total uint64) {
+// MayWriteAt reports whether the thread's limit on the size of files lets it write at an offset.
+func (t Thread) MayWriteAt(offset uint64) bool {
+	var limit unix.Rlimit
+	return unix.Prlimit(int(t), unix.RLIMIT_FSIZE, nil, &limit) != nil || offset < limit.Cur
+}
+
+// vectorWrite adds up an array of iovecs. The result is empty if that cannot be read.
+func (t Thread) vectorWrite(address, count uint64) (w Write) {
 	const longestVector = 1024
 	if strconv.IntSize != 64 || count > longestVector {
-		return 0
+		return w
 	}
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", t))
 	if err != nil {
-		return 0
+		return w
 	}
 	defer memory.Close()
 	vector := make([]struct{ Base, Length uint64 }, count)
 	section := io.NewSectionReader(memory, int64(address), int64(binary.Size(vector)))
 	if binary.Read(section, binary.NativeEndian, vector) != nil {
-		return 0
+		return w
 	}
 	for _, buffer := range vector {
-		total += buffer.Length
+		w.add(buffer.Base, buffer.Length)
 	}
-	return total
+	return w
 }
