@@ -357,6 +357,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [The checker took a state that colluders had faked for a merge of forks](the-checker-took-a-faked-state-for-a-merge.md)
 - [The mount's tests outlasted Go's limit](the-mounts-tests-outlasted-gos-limit.md)
 - [A refused write was read back](a-refused-write-was-read-back.md)
+- [A create in a directory whose `mkdir` was lost said "no such file"](a-lost-mkdir-gave-no-such-file.md)
 - [A write with `RWF_APPEND` overwrote another machine's append](rwf-append-overwrote-anothers-append.md)
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
 - [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)

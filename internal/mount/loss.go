@@ -22,6 +22,7 @@ type losses struct {
 type loss struct {
 	err       error
 	processes []uint32
+	madeDir   bool
 }
 
 // add records that a ticket was not saved.
@@ -35,7 +36,7 @@ func (l *losses) add(t *ticket, err error) {
 		l.byProcess[process] = err
 	}
 	for _, at := range t.paths {
-		l.byPath[at] = loss{err, t.processes}
+		l.byPath[at] = loss{err: err, processes: t.processes, madeDir: t.action == actionMkdir || l.byPath[at].madeDir}
 	}
 }
 
@@ -77,6 +78,21 @@ func (q *queue) report(at string, process uint32) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.losses.report(at, process)
+}
+
+// explainMiss comes after a lookup has found nothing at a path. If that is because a mkdir
+// was not saved, a program that wants to write there hears of the loss, and not "no such file".
+func (q *queue) explainMiss(at string, thread uint32) error {
+	if q == nil {
+		return nil
+	}
+	q.mu.Lock()
+	lost := q.losses.byPath[at]
+	q.mu.Unlock()
+	if lost.madeDir && kernel.Thread(thread).OpensToWrite() {
+		return lost.err
+	}
+	return nil
 }
 
 // checkEarlier comes before a removal, a rename or a link that is not deferred. It waits

@@ -29,6 +29,12 @@ func (t Thread) MayOpenToWrite() bool {
 	return writes || !known
 }
 
+// OpensToWrite is MayOpenToWrite that waits for the answer, and says no if none comes.
+func (t Thread) OpensToWrite() bool {
+	writes, _ := askWithin(longestLook, func() (yes, known bool) { return t != 0 && t.opensToWrite(), true })
+	return writes
+}
+
 func (t Thread) opensToWrite() bool {
 	const arguments = 3
 	fields := t.systemCall()
