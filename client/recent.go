@@ -75,7 +75,7 @@ func (s *speller) spell(ctx context.Context, h *format.Change, tags format.Path,
 	for i, tag := range tags {
 		if s.names[tag] == "" {
 			name, err := s.name(ctx, h.Name, tags[:i+1], epoch)
-			if err != nil && err != errNotReader && !errors.Is(err, ErrExpired) {
+			if err != nil && !isUnknowable(err) {
 				return "", err
 			}
 			s.names[tag] = name
@@ -88,12 +88,17 @@ func (s *speller) spell(ctx context.Context, h *format.Change, tags format.Path,
 	return spelt, nil
 }
 
+// isUnknowable reports whether an error means that an old entry is not to be had, however often one asks.
+func isUnknowable(err error) bool {
+	return err == errNotReader || errors.Is(err, ErrExpired) || errors.Is(err, ErrUnprotected)
+}
+
 // name tries the present policy, and then those on each side of the epoch,
 // since the directory may have gained or lost readers of its own. It returns "" if none fits.
 func (s *speller) name(ctx context.Context, sealed []byte, tags format.Path, epoch uint64) (string, error) {
 	name, err := s.nameUnder(ctx, s.policy, sealed, tags, epoch)
 	for _, size := range []uint64{epoch - 1, epoch} {
-		isUnnamed := name == "" && (err == nil || err == errNotReader || errors.Is(err, ErrExpired))
+		isUnnamed := name == "" && (err == nil || isUnknowable(err))
 		replacement := slices.IndexFunc(s.policy.Versions, func(v state.Version) bool { return v.Epoch >= size })
 		if !isUnnamed || replacement <= 0 {
 			break

@@ -244,7 +244,7 @@ func reaches(h *format.Change, watched format.Path) bool {
 func (w *Watcher) madeDir(ctx context.Context, path format.Path, stamp format.Stamp, epoch uint64) (bool, error) {
 	stat := []format.Query{{Ask: format.Stat, Path: path}}
 	before, err := w.client.device.Read(ctx, device.Read{At: epoch - 1, Queries: stat})
-	if errors.Is(err, ErrExpired) {
+	if isUnknowable(err) {
 		return true, nil
 	}
 	if err != nil {

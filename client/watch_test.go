@@ -123,3 +123,22 @@ func TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	ctx := t.Context()
+	alice.apply(client.Mkdir("/d", client.Attr{}))
+	watcher, err := bob.Watch(ctx, "/")
+	bob.ok(err)
+	alice.apply(client.EnsureDir("/d/sub", client.Attr{}))
+	alice.apply(alice.file("/d/sub/x", "text"))
+	alice.apply(client.RemoveAll("/d/sub"))
+	both := []string{"alice", "bob"}
+	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/d", Readers: both, Writers: both, Protected: true}))
+	alice.apply(alice.file("/later", "text"))
+	changes, err := watcher.Next(ctx)
+	bob.ok(err)
+	if len(changes) != 4 || changes[3].Path != "/later" {
+		t.Errorf("got %v", changes)
+	}
+}
