@@ -128,6 +128,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A false epoch could take all of a client's memory](a-false-epoch-took-a-clients-memory.md)
 - [A false name hid a protected directory, and a file borrowed its inode number](a-false-name-hid-a-protected-directory.md)
 - [A new file followed a forged directory out of a protected one, or into it](a-new-file-followed-a-forged-directory.md)
+- [A file split in two as its directory became protected](a-file-split-as-its-directory-became-protected.md)
 - [A mount saved a private file under public keys](a-mount-saved-a-private-file-under-public-keys.md)
 - [Two of three nodes served nobody after an orderly stop](a-farewell-lapsed-too-soon.md)
 - [For a second, a file that had replaced a directory was missed](a-file-in-place-of-a-directory-is-missed.md)
@@ -253,6 +254,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`Client.FS` opened the wrong file behind a symlink](fs-opened-the-wrong-file-behind-a-symlink.md)
 - [A second condition replaced the first](a-second-condition-replaced-the-first.md)
 - [`watch` missed changes before a change of readers](watch-missed-changes-before-a-change-of-readers.md)
+- [`note` waits behind a stalled command](note-waits-behind-a-stalled-command.md)
+- [Protecting a directory ended a `watch`](protecting-a-directory-ended-a-watch.md)
 - [`watch` missed a directory that replaced a file](watch-missed-a-directory-that-replaced-a-file.md)
 - [An interrupted `put` saved half a stream](an-interrupted-put-saved-half-a-stream.md)
 - [Timeouts ended work that was advancing](timeouts-ended-work-that-advanced.md)

@@ -18,7 +18,8 @@ protected directory, so an ID is only their word.
 `client.Info` has the entry's `Zone`, and two entries are one file only if that is the same. No true history takes an entry from one zone to another.
 
 A tester of this fix found two bugs in it. A file that was made just as its directory got readers kept the old zone in the mount, and its writes were dropped once a colleague had moved it. And a new file did not follow
-a directory that had lost its readers. The mount now learns an entry's zone at its first save, and a search also accepts the zone that the entry's old path has now.
+a directory that had lost its readers. The mount now learns an entry's zone at its first save, and the search for a new file's directory goes by its ID alone, since its result is checked apart.
+For a short while every search accepted the zone that the old path had now. The next tester showed that this leaked a file which was removed together with its rule (`TestARemovedPrivateFileIsNotTakenForAPublicOneOnceItsRuleIsGone`).
 
 ## The tests
 

@@ -13,7 +13,7 @@ A note left out a standing of an earlier generation than its head. That standing
 
 ## The fix
 
-A client refuses a reply that takes it into a new generation without the vector, and nodes send that. So its standing is always of its head's generation, and counts all that the old one did.
+A client refuses a reply that takes it into a new generation without the vector, and nodes send that. So its standing stays of its head's generation, and counts all that the old one did. A home that an older program has moved on gets such a standing with its next seal.
 
 The first fix kept the old standing in the note. A tester of that fix showed that anybody could then raise a false alarm, by joining a head of today to a standing that a restore had cut off. It was undone.
 

@@ -137,7 +137,7 @@ func (f *fileSystem) followDir(ctx context.Context, n *node) (err error) {
 	var dir string
 	if id := f.dirIDOf(n); id != 0 {
 		f.mu.Lock()
-		lost := trail{id: id, enclosure: enclosing(&n.info), path: path.Dir(n.path()), epoch: n.madeIn.epoch}
+		lost := trail{id: id, enclosure: enclosing(&n.info), path: path.Dir(n.path()), epoch: n.madeIn.epoch, isDir: true}
 		name := n.name
 		f.mu.Unlock()
 		dir, err = f.searchDir(ctx, lost, name)

@@ -212,7 +212,7 @@ func (f *fileSystem) saveContent(ctx context.Context, n *node, content *client.C
 			return err
 		}
 		if n.isNew {
-			f.learnZone(ctx, n, f.pathOf(n))
+			f.learnEnclosure(ctx, n, f.pathOf(n))
 		}
 		f.noteCommitted(n, content, saved)
 		return nil
@@ -264,7 +264,23 @@ func (f *fileSystem) commitOnto(ctx context.Context, n *node, version uint64, co
 	return f.commit(ctx, n, content, attr)
 }
 
-// learnZone comes after an entry's first save. Until then its directory counted as empty, and could gain or lose readers of its own.
+// learnEnclosure comes after an entry's first save. Until then its directory counted as empty, and could become
+// private or protected. The latter changes its inode number. The caller holds n's lock, if anybody else knows n.
+func (f *fileSystem) learnEnclosure(ctx context.Context, n *node, at string) {
+	now, err := f.enclosureOf(ctx, at)
+	if err != nil || at == "" {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.info.Zone = now.zone
+	n.info.Chain = now.chain
+	if n.family != nil {
+		f.enrol(n)
+	}
+}
+
+// learnZone is learnEnclosure for a creation that was deferred, which no protected directory allows.
 func (f *fileSystem) learnZone(ctx context.Context, n *node, at string) {
 	if zone, err := f.client.ZoneOf(ctx, at); err == nil && at != "" {
 		f.mu.Lock()

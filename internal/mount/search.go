@@ -43,6 +43,8 @@ type trail struct {
 	enclosure // that it had
 	path      string
 	epoch     uint64 // at which it was last seen, or 0
+	// isDir says that the enclosure is that of its files, and may not be its own: see searchDir.
+	isDir bool
 	// links has the other paths at which it was seen.
 	links []string
 }
@@ -103,23 +105,24 @@ func (f *fileSystem) newSearcher(ctx context.Context, lost trail) (*searcher, er
 	if err != nil {
 		return nil, err
 	}
-	now, err := f.enclosureOf(ctx, lost.path)
+	chain, err := f.client.ChainOf(ctx, lost.path)
 	if err != nil {
 		return nil, err
 	}
-	return &searcher{trail: lost, view: view, now: now, left: f.searchLimit}, nil
+	return &searcher{trail: lost, view: view, chainNow: chain, left: f.searchLimit}, nil
 }
 
 // A searcher follows a trail in one view.
 type searcher struct {
 	trail
-	view *client.View
-	now  enclosure // of its path, whose directory may have gained or lost a rule since
-	left int       // how many more entries it may look at
+	view     *client.View
+	chainNow uint32 // of its path, whose directory may have gained or lost protection since
+	left     int    // how many more entries it may look at
 }
 
 func (s *searcher) matches(info *client.Info) bool {
-	return info.ID == s.id && (enclosing(info) == s.enclosure || enclosing(info) == s.now)
+	sameZone := info.Zone == s.zone || s.isDir
+	return info.ID == s.id && sameZone && (info.Chain == s.chain || info.Chain == s.chainNow)
 }
 
 // amongLinks returns one of the entry's other paths that still leads to it, or "".

@@ -175,13 +175,22 @@ func TestANewFileFollowsNoDirectoryIntoOrOutOfAnEnclosure(t *testing.T) {
 }
 
 func TestAFileThatIsMadeAsItsDirectoryGetsReadersKnowsItsZone(t *testing.T) {
+	makeFileAsRuleIsSet(t, client.Rule{Readers: []string{"alice", "bob"}})
+}
+
+func TestAFileThatIsMadeAsItsDirectoryBecomesProtectedKnowsItsChain(t *testing.T) {
+	makeFileAsRuleIsSet(t, client.Rule{Protected: true})
+}
+
+func makeFileAsRuleIsSet(t *testing.T, rule client.Rule) {
 	b := newEnclosedBench(t, client.Rule{})
 	ctx := t.Context()
 	dir := b.walk("other")
 	info, err := b.fs.newInfo(ctx, caller{}, dir, "new", 0o644)
 	b.check(err)
-	both := []string{"alice", "bob"}
-	b.check(b.cluster.Client("alice").SetRule(ctx, client.Rule{Path: "/other", Readers: both, Writers: both}))
+	rule.Path = "/other"
+	rule.Writers = []string{"alice", "bob"}
+	b.check(b.cluster.Client("alice").SetRule(ctx, rule))
 	b.check(b.fs.make(ctx, dir, info, new(fuse.EntryOut)))
 	n := dir.children["new"]
 	b.applyAsBob(client.Rename("/other/new", "/other/moved"))
@@ -205,5 +214,16 @@ func TestANewFileFollowsADirectoryThatHasLostItsReaders(t *testing.T) {
 	b.applyAsBob(client.Rename("/ruled", "/old"), client.Mkdir("/ruled", client.Attr{}))
 	if err := b.fs.followDir(ctx, n); n.path() != "/old/new" {
 		t.Errorf("it would be saved as %s: %v", n.path(), err)
+	}
+}
+
+func TestARemovedPrivateFileIsNotTakenForAPublicOneOnceItsRuleIsGone(t *testing.T) {
+	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
+	private := b.walk("ruled", "file")
+	private.info.ID = b.walk("open", "file").info.ID
+	b.applyAsBob(client.Remove("/ruled/file"))
+	b.check(b.cluster.Client("alice").RemoveRule(t.Context(), "/ruled"))
+	if at, _ := b.fs.relocate(t.Context(), private); at != "" {
+		t.Errorf("it would be saved as %s", at)
 	}
 }
