@@ -63,6 +63,8 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	codec.List(c, &r.join, format.MaxNodes)
 	if version > 1 {
 		codec.List(c, &r.outdated, format.MaxNodes)
+	}
+	if version > 1 && c.More(len(r.retired) > 0) {
 		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
 	}
 }
