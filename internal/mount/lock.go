@@ -451,6 +451,11 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, h
 	mayBeClosing := l.key.kind == client.FileLock || f.closingLocks > 0
 	f.mu.Unlock()
 	released, err := f.take(ctx, l, r, handle, l.shared.TryLock)
+	if err == syscall.EAGAIN {
+		if err := f.saveBeforeWaiting(ctx, l); err != nil {
+			return err
+		}
+	}
 	if err != syscall.EAGAIN || waiting == nil && !mayBeClosing {
 		return err
 	}
@@ -476,6 +481,34 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, h
 		return gaveUp
 	}
 	return err
+}
+
+// saveBeforeWaiting saves what was done to l's file under no lock, once another owner is found
+// to be in the way. Saved later, it would undo what that owner has yet to write.
+func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock) error {
+	f.mu.Lock()
+	asked := l.node
+	f.mu.Unlock()
+	for _, n := range append(f.openSiblings(asked), asked) {
+		var early bool
+		err := n.with(ctx, func() error {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			early = n.draft != nil && !n.draft.merges() && !n.refused
+			if early {
+				n.draft.locked = true // The save keeps what that owner has saved already.
+				f.underLocks[n] = struct{}{}
+			}
+			return nil
+		})
+		if early {
+			err = f.flushOwn(ctx, n)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isBlocked reports whether what is held on this mount keeps l from having r. The caller holds mu.

@@ -5,6 +5,7 @@ package mount_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -72,5 +73,43 @@ func TestWhatCameBeforeARangeLockKeepsAnotherMachinesRange(t *testing.T) {
 			check(t, alice.Close())
 			wantFile(t, b+"/"+name, c.want)
 		})
+	}
+}
+
+// It runs alone, since another test's child would close the file, and so save it early.
+func TestWhatCameBeforeAWaitForALockKeepsTheHoldersLaterWrite(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	locks := map[string]func(*os.File) error{
+		"flock": func(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) },
+		"fcntl": func(f *os.File) error { return setRange(f, unix.F_WRLCK, 0, 0) },
+	}
+	for name, c := range map[string]struct {
+		want string
+		bob  func(*testing.T, *os.File)
+	}{
+		"O_TRUNC":   {"\x00AA", func(t *testing.T, f *os.File) { open(t, f.Name(), os.O_RDWR|os.O_TRUNC) }},
+		"ftruncate": {"aAA", func(t *testing.T, f *os.File) { check(t, f.Truncate(1)) }},
+		"write":     {"aAAB", func(t *testing.T, f *os.File) { writeAt(t, f, "BB", 2) }},
+	} {
+		for kind, lock := range locks {
+			t.Run(name+" "+kind, func(t *testing.T) {
+				at := "/" + name + kind
+				write(t, a+at, "....")
+				alice := open(t, a+at, os.O_RDWR)
+				check(t, lock(alice))
+				bob := open(t, b+at, os.O_RDWR)
+				writeAt(t, alice, "a", 0)
+				check(t, alice.Sync())
+				c.bob(t, bob)
+				wantErr(t, lock(bob), unix.EAGAIN)
+				writeAt(t, alice, "AA", 1)
+				check(t, alice.Close())
+				for lock(bob) == unix.EAGAIN {
+					time.Sleep(time.Millisecond)
+				}
+				check(t, bob.Close())
+				wantFile(t, a+at, c.want)
+			})
+		}
 	}
 }
