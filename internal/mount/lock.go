@@ -680,7 +680,13 @@ func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, r := range ranges {
-		l.remove(r)
+		given := []client.Range{r}
+		if err != nil {
+			given = uncovered(r, l.shared.Ranges()) // The rest is left for a later unlock, or the close.
+		}
+		for _, part := range given {
+			l.remove(part)
+		}
 	}
 	l.unlocks--
 	f.forgetIfEmpty(l)
@@ -705,9 +711,14 @@ func (f *fileSystem) unlockHandle(handle uint64) {
 	var unlocks []<-chan error
 	f.mu.Lock()
 	for _, l := range f.locks {
-		if ranges := l.through[handle]; len(ranges) > 0 {
-			unlocks = append(unlocks, f.startUnlock(l, ranges...))
+		ranges := l.through[handle]
+		if len(ranges) == 0 {
+			continue
 		}
+		if len(l.through) == 1 {
+			ranges = []client.Range{client.WholeFile(false)} // That cannot be refused.
+		}
+		unlocks = append(unlocks, f.startUnlock(l, ranges...))
 	}
 	f.closingLocks += len(unlocks)
 	f.mu.Unlock()

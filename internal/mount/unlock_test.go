@@ -116,3 +116,22 @@ func TestALockThatIsLostBeforeItsOwnerHearsOfItIsTakenAgain(t *testing.T) {
 	b.check(b.lock(t.Context(), b.open(), 0))
 	b.wantHeld(0, true)
 }
+
+func TestARefusedUnlockLeavesItsRangeForTheClose(t *testing.T) {
+	const mostRanges = 64
+	b := newLockBench(t)
+	handle := b.open()
+	set := func(kind uint32, first, last uint64) error {
+		in := &fuse.LkIn{Fh: handle, Owner: 1, Lk: fuse.FileLock{Start: first, End: last, Typ: kind}}
+		return b.fs.setLock(t.Context(), b.file, in, nil)
+	}
+	for i := range uint64(mostRanges) {
+		b.check(set(syscall.F_WRLCK, 10*i, 10*i+2))
+	}
+	if err := set(syscall.F_UNLCK, 1, 1); !errors.Is(err, client.ErrTooManyLocks) {
+		t.Fatalf("the unlock ended with %v", err)
+	}
+	b.wantHeld(1, true)
+	b.fs.unlockHandle(handle)
+	b.wantHeld(1, false)
+}
