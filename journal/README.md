@@ -405,6 +405,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A long lineage hid the fork of a newcomer, or of a recovered device](a-long-lineage-hid-a-newcomers-fork.md)
 - [A `resume` hid a fork from one exchange](a-resume-hid-a-fork-from-one-exchange.md)
 - [Under `--stale`, a file that existed could not be opened for writing](a-stale-view-hid-a-file-from-a-writer.md)
+- [A `--stale` mount served a fork after its alarm](an-old-view-was-served-after-an-alarm.md)
 - [`--save-again` missed a colleague's links](save-again-missed-a-colleagues-links.md)
 - [Notes raised false alarms in devices that could not prove their nodes](stale-notes-raise-false-alarms.md)
 - [A thief stopped devices from swapping notes by revoking one](a-thief-stopped-gossip-by-revoking.md)
