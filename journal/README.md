@@ -366,6 +366,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)
+- [A log that was rewritten was read with its new bytes and its old length](a-rewritten-log-was-read-with-its-old-length.md)
 - [A reader still got appends that moved, if they came in parts](a-reader-got-parts-that-moved.md)
 - [A reader of a shared log got half a record](a-reader-of-a-log-got-half-a-record.md)
 - [`put` over a FIFO succeeded, and mounts still showed a FIFO](put-over-a-fifo-left-a-fifo.md)

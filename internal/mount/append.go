@@ -99,8 +99,9 @@ func (f *fileSystem) saveAppends(ctx context.Context, dir *node, name string) er
 }
 
 // settleEnd comes before the kernel learns the size at which it will end a read. That read would
-// save n's appends, and end within another machine's if they moved. The caller holds no lock.
-func (f *fileSystem) settleEnd(ctx context.Context, n *node, thread uint32) error {
+// save n's appends, and end within another machine's if they moved. With followed, n has just
+// moved to a newer version. The caller holds no lock.
+func (f *fileSystem) settleEnd(ctx context.Context, n *node, thread uint32, followed bool) error {
 	f.mu.Lock()
 	unsaved := n.appended && !n.refused
 	f.mu.Unlock()
@@ -108,7 +109,7 @@ func (f *fileSystem) settleEnd(ctx context.Context, n *node, thread uint32) erro
 		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
 	}
 	f.mu.Lock()
-	moved := n.appendsMoved
+	moved := followed || n.appendsMoved
 	n.appendsMoved = false
 	f.mu.Unlock()
 	if !moved {
@@ -278,13 +279,13 @@ func (d *draft) rebase(ctx context.Context, base *client.File) (*draft, error) {
 // followAppends lets an open file grow if another machine has appended to it.
 // Until then, any other change leaves it with the version that it has. From then on
 // it is a log, whose reader must also see it truncated. A call with a descriptor is
-// promised nothing newer, so this neither waits long nor fails.
-func (f *fileSystem) followAppends(ctx context.Context, n *node) {
+// promised nothing newer, so this neither waits long nor fails. It reports whether n has moved.
+func (f *fileSystem) followAppends(ctx context.Context, n *node) (moved bool) {
 	f.mu.Lock()
 	due := n.opens > 0 && n.draft == nil && !n.gone && time.Since(n.checked) >= followInterval
 	if !due {
 		f.mu.Unlock()
-		return
+		return false
 	}
 	n.checked = time.Now()
 	old := n.info
@@ -295,7 +296,7 @@ func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 	defer cancel()
 	newer := f.newerVersion(ctx, n, old)
 	if newer == nil || !isLog && !f.extends(ctx, newer, old) {
-		return
+		return false
 	}
 	_ = n.with(ctx, func() error {
 		f.mu.Lock()
@@ -303,9 +304,11 @@ func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 		if n.draft == nil && n.info.Tree == old.Tree {
 			n.moveTo(newer, nil)
 			n.grew = true
+			moved = true
 		}
 		return nil
 	})
+	return moved
 }
 
 // isFollowedLog reports whether n moves to every new version only because of what its

@@ -5,7 +5,9 @@ package mount_test
 import (
 	"io"
 	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -65,6 +67,29 @@ func TestAReadThatSavesAppendsEndsAtTheNewEnd(t *testing.T) {
 		check(t, err)
 		if string(got[:size]) != want {
 			t.Fatalf("the reader got %q, want %q", got[:size], want)
+		}
+	}
+}
+
+func TestAFollowedLogThatIsRewrittenIsReadWhole(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/log", "old")
+	log := open(t, b+"/log", os.O_RDONLY)
+	shown := "old"
+	for _, next := range []string{"old, longer", "quite other contents"} {
+		write(t, a+"/log", next)
+		for buffer := make([]byte, 100); shown != next; time.Sleep(10 * time.Millisecond) {
+			size, err := syscall.Pread(int(log.Fd()), buffer, 0)
+			if err == syscall.EINTR {
+				continue
+			}
+			check(t, err)
+			got := string(buffer[:size])
+			if got != shown && got != next {
+				t.Fatalf("%q was replaced by %q, and read as %q", shown, next, got)
+			}
+			shown = got
 		}
 	}
 }
