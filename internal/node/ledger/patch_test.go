@@ -11,7 +11,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/ledger"
 )
 
@@ -38,21 +37,26 @@ type flip struct {
 	percent int64
 }
 
-// damaged returns a copy of a server's ledger with a bad bit.
-func (a *aging) damaged(s *fixture.Server, at flip) *ledger.Ledger {
+// damaged returns a copy of a server's ledger with bad bits.
+func (a *aging) damaged(s *fixture.Server, flips ...flip) *ledger.Ledger {
 	s.Restart()
-	name, size := s.LargestTable(at.kind)
+	names, sizes := map[byte]string{}, map[byte]int64{}
+	for _, at := range flips {
+		names[at.kind], sizes[at.kind] = s.LargestTable(at.kind)
+	}
 	s.Close()
 	o := ledger.Options{Dir: s.Options.Dir, FS: vfs.NewMem(), KnownDamaged: true}
 	fixture.Must(vfs.Clone(s.Options.FS, o.FS, o.Dir, o.Dir))
 	s.Ledger = fixture.Must(ledger.Open(s.Options, &a.team.Genesis))
 
-	table := fixture.Must(o.FS.OpenReadWrite(o.FS.PathJoin(o.Dir, name), vfs.WriteCategoryUnspecified))
-	bit := make([]byte, 1)
-	fixture.Must(table.ReadAt(bit, size*at.percent/100))
-	bit[0] ^= 1
-	fixture.Must(table.WriteAt(bit, size*at.percent/100))
-	table.Close()
+	for _, at := range flips {
+		table := fixture.Must(o.FS.OpenReadWrite(o.FS.PathJoin(o.Dir, names[at.kind]), vfs.WriteCategoryUnspecified))
+		bit := make([]byte, 1)
+		fixture.Must(table.ReadAt(bit, sizes[at.kind]*at.percent/100))
+		bit[0] ^= 1
+		fixture.Must(table.WriteAt(bit, sizes[at.kind]*at.percent/100))
+		table.Close()
+	}
 	l := fixture.Must(ledger.Open(o, &a.team.Genesis))
 	a.t.Cleanup(func() { l.Close() })
 	return l
@@ -117,7 +121,16 @@ func TestNoPatchComesFromALedgerThatLacksTheRecords(t *testing.T) {
 	pruned := a.Fork(a.Size())
 	fixture.Must(0, pruned.Checkpoint(unpaced))
 	pruned.Limit(ledger.Limits{Horizon: pruned.Size()})
-	helpers := map[string]*ledger.Ledger{"equally damaged": a.damaged(a.Server, flip{'e', 10})}
+	equallyDamaged := a.damaged(a.Server, flip{'e', 10})
+	err := l.PatchedSnapshot(io.Discard, func(g *ledger.Gap, read func(io.Reader) error) error {
+		whole := *g
+		whole.Partial = false
+		return from(equallyDamaged)(&whole, read)
+	})
+	if err == nil {
+		t.Error("a ledger that is equally damaged gave a whole patch")
+	}
+	helpers := map[string]*ledger.Ledger{}
 	for name, s := range map[string]*fixture.Server{"shorter": shorter, "forked": forked, "pruned": pruned} {
 		defer s.Close()
 		fixture.Must(0, s.Checkpoint(unpaced))
@@ -128,15 +141,5 @@ func TestNoPatchComesFromALedgerThatLacksTheRecords(t *testing.T) {
 		if _, _, err := a.patched(l, helper); err == nil {
 			t.Errorf("a ledger that is %s gave a patch", name)
 		}
-	}
-}
-
-// Nothing else says what those epochs did. A ledger without them would not know which blocks they keep alive.
-func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
-	openbug.Expect(t)
-	a := newAging(t)
-	a.removeManyFiles()
-	if _, _, err := a.patched(a.damaged(a.Server, flip{'e', 10}), a.damaged(a.Server, flip{'e', 10})); err != nil {
-		openbug.Shown(t, "no snapshot can be made: %v", err)
 	}
 }

@@ -21,9 +21,12 @@ import (
 func from(helpers ...*ledger.Ledger) ledger.FillFunc {
 	return func(g *ledger.Gap, read func(io.Reader) error) error {
 		err := errors.New("there is no other ledger")
-		for i := 0; i < len(helpers) && err != nil; i++ {
+		for _, helper := range helpers {
 			var patch bytes.Buffer
-			err = errors.Join(helpers[i].Fill(&patch, g), read(&patch))
+			err = errors.Join(helper.Fill(&patch, g), read(&patch))
+			if g.Partial == (err != nil) { // a whole patch from one, or a partial one from each
+				break
+			}
 		}
 		return err
 	}
