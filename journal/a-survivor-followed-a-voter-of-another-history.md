@@ -17,3 +17,7 @@ Both scenarios also stopped the nodes without waiting for the survivors to have 
 Questions and reports have a new part, which is sent only under `--lost`. So nodes can still be upgraded one at a time, but a node with `--lost` gets no answer from an earlier program.
 
 **Limit.** If one ledger merely continues the other, nothing tells them from one history, and they are taken for one.
+
+**Seen on the way.** `TestSurvivorsLoseNothingThatARestartedLearnerHolds` fails in about one of some thousand seeds, with and without this fix (seeds 57 and 7334), and in none that `go test` runs.
+In seed 57 a survivor loses power before it has written down the removals of the lost voters, and makes them again in another term. No item is lost.
+`TestASurvivorThatForgetsItsWriteOffLosesNothing` allows for that, and this test does not. It was left as it is.
