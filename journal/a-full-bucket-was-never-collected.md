@@ -13,4 +13,4 @@ and old marks wait for a later sweep. A reserve in the bucket would not do: uplo
 **Tests.** `TestASweepFreesABucketThatIsAtOrOverItsQuota` and `TestABlockThatIsUsedWhileAFullBucketIsSweptIsKept`. They use the store in memory; this has not been run against Ceph's quotas.
 
 **Cost.** Until there is room, each block is downloaded and written to disk before it is deleted. A block that is used again just while it is deleted, and that the bucket
-then refuses to take back, is on that one disk until there is room. Nodes have one more folder, `blocks/trash`, which earlier programs do not read.
+then refuses to take back, waits [on the nodes' disks](a-removed-node-took-its-trash-along.md) until there is room. Nodes have one more folder, `blocks/trash`, which earlier programs do not read.

@@ -55,6 +55,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	}
 	s.outbox.load(receipts)
 	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, turns: semaphore.NewWeighted(latecomers)}
+	s.remote.trash.leaving = func() bool { return s.view.Load().leaving }
 	s.every(s.timing.rest, func() {
 		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
 		if _, size := cache.Usage(); s.diskFull() || s.atIndexLimit(cache) {

@@ -213,7 +213,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 	}
 	err := s.disk.Put(blocks)
 	stray := func(b pack.Block) bool { return !slices.ContainsFunc(top(v.homes(b.Hash)), s.isSelf) }
-	if s.view.Load() != v || slices.ContainsFunc(blocks, stray) {
+	if s.remote != nil || s.view.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()
 	}
 	return diskError(err)

@@ -34,12 +34,16 @@ func (s *Store) Stats() Stats {
 	c := &s.counts
 	return Stats{
 		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
-		Drained:      s.view.Load().leaving && blocks == 0,
+		Drained:      s.drained(blocks),
 		IndexFull:    s.indexFull(),
 		Refilling:    s.isRefilling(),
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),
 	}
+}
+
+func (s *Store) drained(blocks int64) bool {
+	return s.view.Load().leaving && blocks == 0 && (s.remote == nil || s.remote.trash.Count() == 0)
 }
 
 // MadeUpFor returns the draining nodes, once each block here has all its copies without them.

@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,10 +16,18 @@ import (
 type localTrash struct {
 	*pack.Store
 	sweeping sync.Mutex // whatever is here while nobody holds this was left by a sweep that failed
+	leaving  func() bool
 }
 
+// Add fails on a node that is leaving, which may already have said that it is drained.
 func (t *localTrash) Add(h format.Hash, block []byte) error {
-	return diskError(t.Put([]pack.Block{{Hash: h, Data: block}}))
+	if err := t.Put([]pack.Block{{Hash: h, Data: block}}); err != nil {
+		return diskError(err)
+	}
+	if t.leaving() { // only now, so that Store.drained sees any block that is accepted
+		return errors.Join(errLeaving, t.Remove(context.Background(), h))
+	}
+	return nil
 }
 
 // Remove compacts at once, or a restart would bring the block back.
@@ -37,7 +46,7 @@ func (s *Store) restoreTrash() {
 	for _, left := range slices.Collect(trash.All()) {
 		block, err := trash.Get(left.Hash)
 		if err == nil {
-			err = s.putObject(s.ctx, left.Hash, block, 0)
+			err = s.putBack(pack.Block{Hash: left.Hash, Data: block, Used: time.Now()})
 		}
 		if err == nil {
 			err = trash.Remove(s.ctx, left.Hash)
@@ -46,4 +55,19 @@ func (s *Store) restoreTrash() {
 			s.Logger.Warn("could not put a block back in the object store", "block", left.Hash, "error", err)
 		}
 	}
+}
+
+// putBack uploads a block from the trash. If that fails it gives the other owners copies,
+// which they upload in their turn, so that the block does not depend on this disk.
+func (s *Store) putBack(b pack.Block) error {
+	err := s.putObject(s.ctx, b.Hash, b.Data, 0)
+	if err == nil || s.ctx.Err() != nil {
+		return err
+	}
+	for _, n := range top(slices.DeleteFunc(s.view.Load().homes(b.Hash), s.pool.Down)) {
+		if !s.isSelf(n) {
+			err = errors.Join(err, s.holdAt(n, []pack.Block{b}))
+		}
+	}
+	return err
 }
