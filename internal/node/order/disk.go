@@ -202,7 +202,8 @@ func (l *Log) load() error {
 		l.cfg.Logger.Warn("old records of the log are damaged; they were no longer needed")
 		l.entries.base = *substitute
 		l.entries.put(list[substitute.index+1-list[0].GetIndex():])
-		l.saveAll()
+		l.saveBase() // alone, as the disk may have no room for a copy of the entries
+		l.disk.force()
 	default: // the record with their base is lost
 		l.saveAll()
 		err = w.SetDamaged(true)

@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -52,6 +54,33 @@ func TestASpareDoesNotTakeTheLastOfADisk(t *testing.T) {
 	must(t, l.Close())
 	l, bodies := open(t, dir)
 	if got := firstBytes(bodies); !slices.Equal(got, []byte{1, 2}) || l.Damaged() {
+		t.Errorf("records %v, damaged %v", got, l.Damaged())
+	}
+}
+
+func TestSkippingDamageNeedsNoRoom(t *testing.T) {
+	name, data := threeRecords(t, true)
+	dir := t.TempDir()
+	data[recordSize-1] ^= 1
+	data = append(data, make([]byte, 2<<20)...) // as in a segment that was a spare
+	must(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+
+	var old syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &old))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: old.Max}))
+	err := SkipDamage(dir, func([][]byte) bool { return true })
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old))
+	must(t, err)
+
+	l, _ := open(t, dir)
+	must(t, l.Append(body(4, 5), 4, true))
+	must(t, l.Close())
+	must(t, SkipDamage(dir, func([][]byte) bool {
+		t.Error("damage that was skipped is found again")
+		return false
+	}))
+	l, bodies := open(t, dir)
+	if got := firstBytes(bodies); !slices.Equal(got, []byte{2, 3, 4}) || l.Damaged() {
 		t.Errorf("records %v, damaged %v", got, l.Damaged())
 	}
 }

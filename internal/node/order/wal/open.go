@@ -39,6 +39,9 @@ func listSegments(dir string) (segments []segment, err error) {
 	for _, file := range files {
 		var s segment
 		_, err := fmt.Sscanf(file.Name(), nameFormat, &s.number, &s.salt)
+		if err != nil {
+			_, err = fmt.Sscanf(file.Name(), partFormat, &s.number, &s.salt, &s.start)
+		}
 		if err == nil && filepath.Ext(file.Name()) == ".log" { // and not a replacement that was cut short
 			segments = append(segments, s)
 		}
@@ -51,7 +54,8 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 	if err != nil {
 		return err
 	}
-	rest := data
+	start := min(s.start, len(data))
+	rest := data[start:]
 	for {
 		r, ok := parse(rest, s.salt)
 		if !ok || l.serial > 0 && r.serial != l.serial+1 {
@@ -69,7 +73,7 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 			return err
 		}
 	}
-	if len(rest) == len(data) {
+	if len(rest) == len(data)-start {
 		return os.Remove(l.path(s))
 	}
 	l.segments = append(l.segments, s)

@@ -21,7 +21,7 @@ type run struct {
 
 // SkipDamage is for a caller that may not need the old records, and goes before Open.
 // If the log has a gap, it shows suffice the records after the last one. If they do
-// suffice, it deletes all before them, where Open would delete all after the gap.
+// suffice, it gives up all before them, where Open would delete all after the gap.
 func SkipDamage(dir string, suffice func(bodies [][]byte) bool) error {
 	l := &Log{dir: dir}
 	segments, err := listSegments(dir)
@@ -40,12 +40,11 @@ func SkipDamage(dir string, suffice func(bodies [][]byte) bool) error {
 			return err
 		}
 	}
-	first := l.path(segments[last.segment])
-	data, err := os.ReadFile(first)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(first, data[last.offset:])
+	// A new name needs no room on a full disk, as a copy would.
+	whole := segments[last.segment]
+	part := whole
+	part.start = last.offset
+	return durable.Rename(l.path(whole), l.path(part))
 }
 
 func (l *Log) lastRun(segments []segment) (last run, err error) {
@@ -54,7 +53,7 @@ func (l *Log) lastRun(segments []segment) (last run, err error) {
 		if err != nil {
 			return last, err
 		}
-		for at := 0; at < len(data); {
+		for at := s.start; at < len(data); {
 			r, ok := parse(data[at:], s.salt)
 			if !ok {
 				at = nextMagic(data, at+1)
@@ -62,7 +61,7 @@ func (l *Log) lastRun(segments []segment) (last run, err error) {
 			}
 			isFirst := last.bodies == nil
 			if isFirst || r.serial != last.serial+1 {
-				last = run{segment: i, offset: at, afterGap: !isFirst || i > 0 || at > 0}
+				last = run{segment: i, offset: at, afterGap: !isFirst || i > 0 || at > s.start}
 			}
 			last.bodies = append(last.bodies, r.body)
 			last.serial = r.serial

@@ -19,7 +19,9 @@ import (
 const (
 	segmentSize = 8 << 20
 	nameFormat  = "%016x-%08x.log" // the segment's number and salt
-	spareName   = "spare"
+	// partFormat also gives the offset at which a segment starts, if SkipDamage has given up what lies before.
+	partFormat = "%016x-%08x-from-%d.log"
+	spareName  = "spare"
 
 	// A record is magic, checksum, size, serial number, a flag that says that
 	// all earlier records had been synced when it was written, and the body.
@@ -32,6 +34,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type segment struct {
 	number uint64
 	salt   uint32 // keeps a body that imitates a record from passing as one
+	start  int    // the offset of its first record
 	mark   uint64 // the highest of its records'
 }
 
@@ -59,6 +62,9 @@ type Log struct {
 }
 
 func (l *Log) path(s segment) string {
+	if s.start > 0 {
+		return filepath.Join(l.dir, fmt.Sprintf(partFormat, s.number, s.salt, s.start))
+	}
 	return filepath.Join(l.dir, fmt.Sprintf(nameFormat, s.number, s.salt))
 }
 
