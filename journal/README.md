@@ -392,6 +392,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Bad bits in old records of two logs stopped the cluster](old-damage-in-two-logs-stopped-the-cluster.md)
 - [Removing a node lost a saved block that waited in its trash](a-removed-node-took-its-trash-along.md)
 - [A node with a full disk and a bad bit in an old record did not start](a-full-disk-and-an-old-bad-bit-stopped-a-node.md)
+- [Bad bits near the ends of two logs stopped the cluster](damage-near-the-end-of-two-logs-stopped-the-cluster.md)
 - [A malformed base crashed its receiver](a-malformed-base-crashed-its-receiver.md)
 - [A rebuilt ledger could not be patched in its turn](a-rebuilt-ledger-could-not-be-patched.md)
 - [A salvage restarted a node that was well again](a-salvage-restarted-a-healthy-node.md)

@@ -12,4 +12,4 @@ hold an anchor and its entry, and the ledger has reached that entry, the node go
 **Test.** `TestVotersGoOnThoughEachHasLostAnOldRecord`.
 
 **Cost.** A record is about 15 bytes longer, and earlier programs cannot read it; the ledger's version already keeps them from the folder. Every node reads its log twice when it starts.
-Damage to entries that the ledger has yet to take, or in a log that only an earlier version wrote, is handled as before.
+Damage to entries that the ledger has yet to take, [at the very end of the log](damage-near-the-end-of-two-logs-stopped-the-cluster.md#what-is-left), or in a log that only an earlier version wrote, is handled as before.

@@ -246,7 +246,11 @@ func (l *Log) substituteBase(list []*pb.Entry, anchors []*base) *base {
 	}
 	last := min(list[len(list)-1].GetIndex(), l.machine.durable)
 	for _, a := range anchors {
-		if a != nil && first <= a.index && a.index <= last && list[a.index-first].GetTerm() == a.term {
+		if a == nil || a.index+1 < first || a.index > last {
+			continue
+		}
+		// No entry replaces a committed one, so the list also follows on from an anchor just before it.
+		if a.index < first || list[a.index-first].GetTerm() == a.term {
 			return a
 		}
 	}

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // spoil applies change to the newest or the oldest segment of a node's log.
@@ -227,20 +229,81 @@ func TestVotersGoOnThoughEachHasLostAnOldRecord(t *testing.T) {
 		n.save(10, 100)
 		c.settle(c.nodes...)
 	}
+	c.restartWithDamageTo(old)
+	c.wantThreeVoters()
+}
+
+// The last record's anchor is then the damaged entry itself.
+func TestVotersGoOnThoughEachHasLostItsLastRecordButOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{})
+	const text = "the contents of the last entry but one"
+	c.nodes[0].save(5, 100)
+	c.writeEverywhere(text)
+	c.writeEverywhere("the contents of the newest entry")
+	c.restartWithDamageTo(text)
+	c.wantThreeVoters()
+}
+
+// A record without entries, as a compaction writes, does not say where the log ends.
+func TestVotersGoOnThoughEachHasLostItsLastEntry(t *testing.T) {
+	openbug.Expect(t)
+	c := newCluster(t, 3, Config{})
+	const text = "the contents of the last entry"
+	c.nodes[0].save(5, 100)
+	c.writeEverywhere(text)
+	for _, n := range c.nodes {
+		l := n.log.Load()
+		l.mu.Lock()
+		l.disk.force()
+		l.mu.Unlock()
+	}
+	c.restartWithDamageTo(text)
+	for _, n := range c.nodes {
+		c.eventually("it is ready, or says why not", func() bool {
+			s := n.status()
+			if strings.Contains(s.Trouble, "damaged logs") {
+				openbug.Shown(t, "node %d: %s", n.ID, s.Trouble)
+			}
+			return s.Ready
+		})
+	}
+}
+
+// writeEverywhere has every node write and apply an entry with a text, after all earlier ones.
+func (c *cluster) writeEverywhere(text string) {
+	c.settle(c.nodes...)
+	c.eventually("the entry is applied", func() bool {
+		serial, applied := c.serial.Add(1), newSignal()
+		c.nodes[0].waiting.Store(serial, applied)
+		c.nodes[0].log.Load().Propose(append(binary.BigEndian.AppendUint64(nil, serial), text...))
+		return raisedWithin(applied, patience/4)
+	})
+	c.eventually("all have written it", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.segmentWith(text) == "" })
+	})
+	c.settle(c.nodes...)
+}
+
+// restartWithDamageTo restarts the nodes with their Machines up to date, and a bad bit in each one's first record with a text.
+func (c *cluster) restartWithDamageTo(text string) {
 	c.kill(c.nodes...)
 	for _, n := range c.nodes {
 		n.durable, _ = n.machine.states()
-		path := n.segmentWith(old)
+		path := n.segmentWith(text)
 		data, err := os.ReadFile(path)
 		if err == nil {
-			data[bytes.Index(data, []byte(old))] ^= 1
+			data[bytes.Index(data, []byte(text))] ^= 1
 			err = os.WriteFile(path, data, 0o600)
 		}
 		if err != nil {
-			t.Fatal(err)
+			c.t.Fatal(err)
 		}
 	}
 	c.start(c.nodes...)
+}
+
+func (c *cluster) wantThreeVoters() {
 	for _, n := range c.nodes {
 		c.awaitVoters(n, 0, 1, 2)
 		n.save(5, 100)
