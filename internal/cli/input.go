@@ -3,7 +3,10 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"hash"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -153,18 +156,40 @@ func (s *spool) drain() io.Reader {
 	}
 	os.Remove(f.Name())
 	var size int64
+	written := crc32.NewIEEE()
 	for buffer := make([]byte, 64<<10); !s.wanted.Load(); {
 		n, err := s.in.Read(buffer)
 		if _, err := f.Write(buffer[:n]); err != nil {
 			return s.abandon(err)
 		}
 		size += int64(n)
+		written.Write(buffer[:n])
 		if err != nil {
 			s.ended.Store(true)
-			return io.MultiReader(io.NewSectionReader(f, 0, size), failedReader{err})
+			return io.MultiReader(readBack(f, size, written.Sum32()), failedReader{err})
 		}
 	}
-	return io.MultiReader(io.NewSectionReader(f, 0, size), s.in)
+	return io.MultiReader(readBack(f, size, written.Sum32()), s.in)
+}
+
+// readBack reads the start of a file, and fails at the end of that if it has another checksum.
+// A file that was never synced can read as zeros, with no error, after its disk has failed to write.
+func readBack(f *os.File, size int64, want uint32) io.Reader {
+	got := crc32.NewIEEE()
+	return io.MultiReader(io.TeeReader(io.NewSectionReader(f, 0, size), got), sumCheck{got, want})
+}
+
+// A sumCheck is an empty reader that fails unless a checksum is right.
+type sumCheck struct {
+	got  hash.Hash32
+	want uint32
+}
+
+func (c sumCheck) Read([]byte) (int, error) {
+	if c.got.Sum32() != c.want {
+		return 0, errors.New("the disk failed to keep the input while this command waited for the home")
+	}
+	return 0, io.EOF
 }
 
 // abandon lets the writer finish, so that the home comes free and err is seen.

@@ -27,7 +27,7 @@ type draft struct {
 	// Written bytes sit at their own offsets: in memory at first, and then in a
 	// sparse file that has no name.
 	memory  []byte
-	spill   *os.File
+	spill   *spillFile
 	tempDir string
 
 	// positioned is set by any change but an append. Until then the written bytes
@@ -160,7 +160,7 @@ func (d *draft) startSpill() error {
 		file.Close()
 		return err
 	}
-	d.spill, d.memory = file, nil
+	d.spill, d.memory = newSpillFile(file), nil
 	return nil
 }
 

@@ -231,7 +231,7 @@ func TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := &draft{spill: os.NewFile(uintptr(fd), "draft")}
+	d := &draft{spill: newSpillFile(os.NewFile(uintptr(fd), "draft"))}
 	defer d.discard()
 	earlier := bytes.Repeat([]byte("a"), size)
 	if err := d.write(earlier, 0); err != nil {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,7 @@ const (
 // Nothing shows in the tree until then. If it fails or is stopped, the draft is
 // saved like any other, and the blocks that got through are not sent again.
 type stream struct {
-	file *os.File
+	file *spillFile
 	read int64
 	size atomic.Int64  // how much of file is written
 	grew chan struct{} // closed when it will grow no more
