@@ -268,6 +268,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`--writeback` checked a change and queued it in two steps](writeback-checked-a-change-too-early.md)
 - [`--writeback` lost its lease on a slow link, and to a reader](writeback-lost-its-lease-needlessly.md)
 - [`--writeback` mishandled what it could not save](writeback-mishandled-what-it-could-not-save.md)
+- [`forkguard rm` removed the originals of copies that `--writeback` had lost](a-command-removed-the-originals-of-lost-copies.md)
 - [Writes went nowhere when a mount stopped, or through a link](writes-lost-when-a-mount-stopped.md)
 - [A scenario took ports that were in use](a-scenario-took-ports-that-were-in-use.md)
 - [A newcomer waited a term because a user was asked only once to confirm a break](a-break-was-not-confirmed-when-its-witness-was-busy.md)

@@ -224,9 +224,9 @@ func newMv(a *app) *cobra.Command {
 				to = remote(to + "/" + path.Base(from))
 			}
 			if keep {
-				return a.apply(cmd, client.RenameNoReplace(from, to))
+				return a.applyRemoval(cmd, client.RenameNoReplace(from, to))
 			}
-			return a.apply(cmd, client.Rename(from, to))
+			return a.applyRemoval(cmd, client.Rename(from, to))
 		},
 	}
 	cmd.Flags().BoolVarP(&keep, "no-clobber", "n", false, "fail if TO exists")
@@ -251,7 +251,7 @@ func newRm(a *app) *cobra.Command {
 					changes = append(changes, client.Remove(name))
 				}
 			}
-			return a.apply(cmd, changes...)
+			return a.applyRemoval(cmd, changes...)
 		},
 	}
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove directories with all that they hold")
@@ -260,6 +260,19 @@ func newRm(a *app) *cobra.Command {
 
 func (a *app) apply(cmd *cobra.Command, changes ...client.Change) error {
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		return c.ApplyInParts(ctx, changes...)
+	})
+}
+
+// applyRemoval is apply for changes that take a name away. They may rest on copies that a mount has deferred.
+func (a *app) applyRemoval(cmd *cobra.Command, changes ...client.Change) error {
+	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		if mount := a.mounted.Load(); mount != nil {
+			if err := (*mount).CheckEarlier(ctx); err != nil {
+				return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+
+					"see forkguard status, and then run sync on the mounted folder", err)
+			}
+		}
 		return c.ApplyInParts(ctx, changes...)
 	})
 }

@@ -109,15 +109,17 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	return err
 }
 
-// A deferrer has made changes that are not saved yet.
-type deferrer interface {
-	// Drain waits for those that it has made so far.
+// A hostMount is a mount, as the commands that run in its process see it.
+type hostMount interface {
+	// Drain waits for the changes that it has deferred so far.
 	Drain(context.Context) error
+	// CheckEarlier fails if one of those was not saved, and no fsync has reported that.
+	CheckEarlier(context.Context) error
 }
 
 // afterDeferred makes a guest's job come after what the host's mount has deferred.
 func (a *app) afterDeferred(do job) job {
-	mount := a.deferring.Load()
+	mount := a.mounted.Load()
 	if mount == nil || a.offline {
 		return do
 	}
@@ -281,7 +283,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
 			home: a.home, hosted: c, guest: &guest{home: a.home, foreign: r.Files != share.FilesID()},
 		}
-		run.deferring.Store(a.deferring.Load())
+		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)
 		if code == 0 && run.stays && (holding.Err() != nil || residing.Err() != nil) {
 			run.say("forkguard: the process that held this home has stopped, and this command with it: start it again")

@@ -81,7 +81,7 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	if err != nil {
 		return err
 	}
-	a.deferring.Store(new(deferrer(m)))
+	a.mounted.Store(new(hostMount(m)))
 	a.say("forkguard: mounted on %s", dir)
 	for _, kept := range mount.Unsaved(a.home) {
 		a.say("forkguard: an earlier mount could not save the changes in %s; remove that once you have dealt with them", kept)

@@ -51,9 +51,9 @@ type app struct {
 	prompting atomic.Bool    // for a passphrase
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted
-	// deferring is the mount in this process or its host, if that may hold changes back.
-	deferring atomic.Pointer[deferrer]
-	dog       *watchdog // inside withClient
+	// mounted is the mount in this process or its host, if there is one.
+	mounted atomic.Pointer[hostMount]
+	dog     *watchdog // inside withClient
 }
 
 // A builder makes a command for one run.

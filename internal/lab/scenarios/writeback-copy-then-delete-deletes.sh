@@ -1,6 +1,6 @@
 #!/bin/bash
 # Alice copies some files under --writeback, and loses the lease before they are saved. Then she removes the originals
-# with rm -r. The documents say that "copy, then delete" cannot lose its first half: each file must stay in one place.
+# with rm -r, and with forkguard's mv and rm. The documents say that "copy, then delete" cannot lose its first half: each file must stay in one place.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice --writeback; ALICE=${PIDS##* }; mount_as bob
@@ -26,6 +26,6 @@ save(bob + "/to/other", "Bob's")
 os.kill(pid, signal.SIGCONT); time.sleep(3)
 PY
 grep -q 'writeback failed' $T/alice.log || { echo "no change was lost"; exit 2; }
-rm -r $T/alice/from; sync $T/alice 2>/dev/null
+rm -r $T/alice/from; as alice mv /from /moved; as alice rm -r /from; sync $T/alice 2>/dev/null
 lost=0; for i in $(seq 10); do [ -s $T/bob/from/$i -o -s $T/bob/to/$i ] || lost=$((lost + 1)); done
 echo "$lost of 10 files are in neither directory"; [ $lost = 0 ]
