@@ -55,7 +55,8 @@ func (a *app) homeDir() (string, error) {
 // A guest is what a host knows of another process whose command it runs.
 type guest struct {
 	home    string // as the host names it
-	foreign bool   // local paths mean other files there
+	process int
+	foreign bool // local paths mean other files there
 }
 
 var localZone = sync.OnceValue(func() share.TimeZone { return share.ZoneOf(time.Local) })
@@ -115,6 +116,8 @@ type hostMount interface {
 	Drain(context.Context) error
 	// CheckEarlier fails if one of those was not saved, and no fsync has reported that.
 	CheckEarlier(context.Context) error
+	// ActFor has another process's locks fence what this one writes there, until done is called.
+	ActFor(process int) (done func())
 }
 
 // afterDeferred makes a guest's job come after what the host's mount has deferred.
@@ -206,7 +209,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 			return nil
 		}
 		return share.Ask(ctx, a.home, share.Request{
-			Args: a.args, Dir: a.dir, Files: share.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+			Args: a.args, Process: os.Getpid(), Dir: a.dir, Files: share.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(),
 		})
 	}
@@ -281,7 +284,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run := &app{
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, hosted: c, guest: &guest{home: a.home, foreign: r.Files != share.FilesID()},
+			home: a.home, hosted: c, guest: &guest{home: a.home, process: r.Process, foreign: r.Files != share.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)
