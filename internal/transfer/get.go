@@ -258,6 +258,10 @@ func (g *getter) makeDir(local string, info client.Info) error {
 			mode = narrowest(mode, old.Mode())
 		}
 		err = g.root.Chmod(local, old.Mode()|0o700)
+		showsMore := old.Mode()&0o055&^mode != 0
+		if errors.Is(err, fs.ErrPermission) && !showsMore {
+			return nil // It is another user's, and keeps its mode and time.
+		}
 	} else {
 		if err == nil {
 			g.root.Remove(local) // above all a symlink, which would lead elsewhere
