@@ -92,6 +92,7 @@ func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web
 	}
 	if err != nil {
 		page.Trouble, page.Lie = err.Error(), errors.Is(err, client.ErrTampering)
+		page.Silent = unanswered(err)
 	}
 	asking.Wait()
 

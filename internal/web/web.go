@@ -20,9 +20,10 @@ type Page struct {
 	User, Device, FS string
 	Epoch            uint64
 	Pending          int
-	// Trouble is why a fresh read has just failed, and Lie says if it failed a check.
+	// Trouble is why a fresh read has just failed, Lie says if it failed a check, and Silent if it got no answer.
 	Trouble string
 	Lie     bool
+	Silent  bool
 	Alarm   *Alarm
 	Changes []Change
 	Nodes   []Node
