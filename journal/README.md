@@ -259,6 +259,9 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Protecting a directory ended a `watch`](protecting-a-directory-ended-a-watch.md)
 - [`watch` missed a directory that replaced a file](watch-missed-a-directory-that-replaced-a-file.md)
 - [An interrupted `put` saved half a stream](an-interrupted-put-saved-half-a-stream.md)
+- [The page blamed the servers for a device's own trouble](the-page-blamed-the-servers-for-a-devices-trouble.md)
+- [`get -r` fetched nothing into a shared folder](get-fetched-nothing-into-a-shared-folder.md)
+- [The next command missed an update that then applied](the-next-command-missed-an-update-that-then-applied.md)
 - [Timeouts ended work that was advancing](timeouts-ended-work-that-advanced.md)
 - [Tiny blocks took a node's memory without limit](tiny-blocks-took-unbounded-memory.md)
 - [Turns in a protected directory were a lottery](turns-were-a-lottery.md)

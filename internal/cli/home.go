@@ -74,7 +74,7 @@ type job func(context.Context, *client.Client) error
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := client.SealFirst(cmd.Context())
 	if a.hosted != nil {
-		return a.watch(ctx, a.hosted, a.afterDeferred(do))
+		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}
 	messages := &backlog{out: a.stderr}
 	if !a.piped {
