@@ -338,6 +338,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)
 - [One failed open made a node panic without a reason](a-failed-open-made-a-node-panic.md)
 - [A node that was put back after draining was ready without its blocks](an-undrained-node-was-ready-without-its-blocks.md)
+- [Undraining a node that had just stopped gave it a vote](a-stopped-node-was-made-a-voter.md)
 - [Endorsements hid two forks](endorsements-hid-two-forks.md)
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)

@@ -38,6 +38,7 @@ type peer struct {
 	// Under Log.mu:
 	heard    int      // on the leader, the tick of its last answer in this term, or 0
 	promoted int      // the tick at which this node made it a voter
+	changed  int      // the tick at which this node last learnt of a change to its state
 	appended position // on the leader, its term, and the index after which it last sent entries
 	synced   position // its last acknowledgement: see commit.go
 	report   *report
