@@ -266,6 +266,7 @@ func TestASurvivorJudgesALedgerByTheOneThatItHasSetAside(t *testing.T) {
 	p.fork()
 	own, foreign := p.snapshotOf(0), p.snapshotOf(1)
 	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
+	fx.Must(0, os.Remove(p.path(0, lastHeadFile)))
 	p.start(0)
 	n, r := p.nodes[0], p.replica(0)
 	n.stop() // so that no salvage begins
@@ -343,4 +344,60 @@ func TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother(t *testing.T) {
 	fx.Must(0, r.discardLedger(ledger.ErrDamaged))
 	wantKept("third")
 	wantKept("fourth")
+}
+
+// startWithoutLedger starts node 0, whose ledger is gone.
+func (p *pair) startWithoutLedger() *replica {
+	fx.Must(0, os.RemoveAll(p.path(0, "ledger")))
+	p.start(0)
+	p.stop(0) // which must not write the empty ledger's head down
+	p.start(0)
+	return p.replica(0)
+}
+
+func TestANodeThatHasLostItsLedgerJudgesAnotherByItsLastHead(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.fork()
+	own, foreign := p.snapshotOf(0), p.snapshotOf(1)
+	r := p.startWithoutLedger()
+	if err := r.extend(foreign, r.digest()); !errors.Is(err, order.ErrOtherHistory) && !errors.Is(err, errTooShort) {
+		t.Fatalf("a ledger of another history: %v", err)
+	}
+	fx.Must(0, r.extend(own, r.digest()))
+}
+
+func TestALedgerThatEndsBeforeTheLostOneIsTakenOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.save("/first")
+	var short bytes.Buffer
+	fx.Must(0, p.replica(1).Snapshot(&short))
+	p.save("/second")
+	p.stop(0, 1)
+	r := p.startWithoutLedger()
+	if err := r.extend(bytes.NewReader(short.Bytes()), r.digest()); !errors.Is(err, errTooShort) {
+		t.Fatalf("a ledger that cannot be compared: %v", err)
+	}
+	p.stop(0)
+	p.configs[0].TrustDisk = true
+	r = p.startWithoutLedger()
+	fx.Must(0, r.extend(&short, r.digest()))
+}
+
+func TestADamagedLastHeadCountsAsUnknown(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.save("/file")
+	p.stop(0, 1)
+	r := p.startWithoutLedger()
+	if !r.knowsLostHead() {
+		t.Fatal("the node does not know its last head")
+	}
+	content := fx.Must(os.ReadFile(p.path(0, lastHeadFile)))
+	content[len(content)/4] ^= 1
+	fx.Must(0, os.WriteFile(p.path(0, lastHeadFile), content, 0o600))
+	if r.knowsLostHead() {
+		t.Error("the node believes a damaged head")
+	}
 }

@@ -74,9 +74,10 @@ func (l *Log) trySpool(from position) *spool {
 
 func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	l.mu.Lock()
-	mustExtend := l.cfg.Extend != nil && l.outlivesLost() && !l.leader.known
+	mustExtend := l.cfg.Extend != nil && !l.takesForLeader(p)
 	refused := mustExtend && p.foreign
-	lacksState := l.lacksState()
+	survivesWithoutState := l.lacksState() && l.outlivesLost() && !l.leader.known
+	awaitsLeader := l.awaitsLeader()
 	if mustExtend { // an older state of this node's own history would look foreign
 		need = max(need, l.machine.applied)
 	}
@@ -84,7 +85,10 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	if refused {
 		return ErrOtherHistory
 	}
-	if mustExtend && lacksState && !l.mayReplaceLostState() {
+	if mustExtend && awaitsLeader {
+		return errors.New("this node has lost its ledger, and takes no other until there is a leader")
+	}
+	if mustExtend && survivesWithoutState && !l.mayReplaceLostState() {
 		return errNothingToCompare
 	}
 	conn, err := l.dial(p, serviceSnapshot)
@@ -118,6 +122,22 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 		l.unlock()
 	}
 	return err
+}
+
+// takesForLeader reports whether p's history is the right one because p leads.
+// A node that a feed has told to fetch a snapshot knows of that only from p's report.
+func (l *Log) takesForLeader(p *peer) bool {
+	if l.leader.known {
+		return l.leader.id == p.id
+	}
+	return p.report != nil && p.report.leading && !l.outlivesLost()
+}
+
+// awaitsLeader reports whether a node that lacks its state puts off getting another.
+// It can vote and be elected without one, unless its log needs a snapshot too.
+func (l *Log) awaitsLeader() bool {
+	overruled := l.outlivesLost() || l.cfg.TrustDisk
+	return l.lacksState() && !l.leader.known && !l.awaitingSnapshot() && !overruled
 }
 
 // FetchSnapshot has receive read the snapshot of a node, if that is at least as new
