@@ -343,6 +343,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)
 - [A node that was not told of lost voters took a ledger from another history](a-node-took-another-history-without-lost.md)
+- [A damaged ledger was replaced by one of another history](a-damaged-ledger-was-replaced-by-another-history.md)
 - [A node that was cut off held up large saves](a-cut-off-node-held-up-large-saves.md)
 - [`--save-again` wrote through links that the device never had](save-again-wrote-through-links-that-the-device-never-had.md)
 - [A backup gave up during an election](a-backup-gave-up-during-an-election.md)

@@ -125,6 +125,7 @@ func indexOf(o ledger.Options) (index uint64, known bool) {
 }
 
 // fetchLedger reports whether some other node's ledger, of at least an index, has arrived in ledger.spare.
+// It passes over those of another history.
 func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 	spare := n.spare(ctx)
 	receive := func(snapshot io.Reader) error { return ledger.Receive(spare, snapshot) }
@@ -133,6 +134,9 @@ func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 		if err == nil {
 			err = order.FetchSnapshot(ctx, n.endpoint, other, oldest, receive)
 		}
+		if err == nil && n.replica.Load().contradicts(spare) {
+			err = order.ErrOtherHistory
+		}
 		if err == nil {
 			return true
 		}
@@ -140,6 +144,38 @@ func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 	}
 	os.RemoveAll(spare.Dir)
 	return false
+}
+
+// contradicts reports whether r's ledger, open or closed, is known to be of another history than a closed one.
+func (r *replica) contradicts(o ledger.Options) bool {
+	other, err := ledger.OpenRemains(o)
+	if err != nil {
+		return false
+	}
+	defer other.Close()
+	own, err := r.headUpTo(other.Size())
+	if err != nil {
+		return false
+	}
+	others, err := other.Head(own.Size)
+	return err == nil && others != own
+}
+
+// headUpTo returns the head of r's ledger at a size, or its last if it is shorter.
+func (r *replica) headUpTo(size uint64) (head format.Head, err error) {
+	if r.open.Err() == nil {
+		err = r.withLedger(func(l *ledger.Ledger) error {
+			head = l.Head(min(size, l.Tip().Size()))
+			return l.Err()
+		})
+		return head, err
+	}
+	own, err := ledger.OpenRemains(r.ledgerOptions("ledger"))
+	if err != nil {
+		return head, err
+	}
+	defer own.Close()
+	return own.Head(min(size, own.Size()))
 }
 
 // reopen replaces r, and also its ledger if another has been fetched.

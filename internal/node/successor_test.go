@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -399,5 +400,29 @@ func TestADamagedLastHeadCountsAsUnknown(t *testing.T) {
 	fx.Must(0, os.WriteFile(p.path(0, lastHeadFile), content, 0o600))
 	if r.knowsLostHead() {
 		t.Error("the node believes a damaged head")
+	}
+}
+
+func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.fork()
+	for i := range p.nodes { // so that no leader is elected
+		fx.Must(0, os.RemoveAll(p.path(i, "log")))
+	}
+	p.start(0, 1)
+	n, r := p.nodes[0], p.replica(0)
+	p.waitFor("node 1 gives its ledger", func() bool {
+		return order.FetchSnapshot(p.ctx, n.endpoint, n.others()[0], 0, func(in io.Reader) error {
+			_, err := io.Copy(io.Discard, in)
+			return err
+		}) == nil
+	})
+	if n.fetchLedger(p.ctx, 0) {
+		t.Error("it is fetched while the node's own is open")
+	}
+	r.close()
+	if n.fetchLedger(p.ctx, 0) {
+		t.Error("it is fetched while the node's own is closed")
 	}
 }
