@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestWatchReportsEachChangeBelowItsPath(t *testing.T) {
@@ -140,5 +141,35 @@ func TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testin
 	bob.ok(err)
 	if len(changes) != 4 || changes[3].Path != "/later" {
 		t.Errorf("got %v", changes)
+	}
+}
+
+func TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *testing.T) {
+	openbug.Expect(t)
+	_, alice, bob := start(t, 1)
+	ctx := t.Context()
+	alice.apply(client.Mkdir("/d", client.Attr{}), alice.file("/d/x", "text"), client.Link("/d/x", "/d/y"))
+	watcher, err := bob.Watch(ctx, "/d")
+	bob.ok(err)
+	alice.apply(client.Remove("/d/x"), client.Remove("/d/y"))
+	both := []string{"alice", "bob"}
+	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/d", Readers: both, Writers: both, Protected: true}))
+	alice.apply(alice.file("/d/later", "text"))
+	if _, err := watcher.Next(ctx); err != nil {
+		openbug.Shown(t, "%v", err)
+	}
+}
+
+func TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) {
+	openbug.Expect(t)
+	_, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/d", client.Attr{}))
+	watcher, err := bob.Watch(t.Context(), "/")
+	bob.ok(err)
+	alice.apply(client.Rmdir("/d"), client.EnsureDir("/d", client.Attr{}), client.Rmdir("/d"))
+	changes, err := watcher.Next(t.Context())
+	bob.ok(err)
+	if !slices.ContainsFunc(changes, func(c client.RecentChange) bool { return c.Action == "mkdir" }) {
+		openbug.Shown(t, "got %v", changes)
 	}
 }

@@ -10,5 +10,5 @@ and kept `/dev/fuse` open. [The watchdog](a-killed-mount-hangs-on-its-own-guest.
 
 **Tests.** The scenario `killed-mount-waits-for-its-own-stat`, and `TestAProberRunsNoPartOfAName`. The scenario aims at a short moment, so it can miss the bug.
 
-**Cost.** Up to four idle shells for each mount, started when first needed. Where none can be started, the mount makes the call itself, as before.
+**Cost.** Up to four idle shells for each mount, started when first needed. Where none can be started, the mount makes the call itself, as before (`killed-mount-without-a-shell-waits-for-its-own-stat`, expected to fail).
 It also still walks the paths of a program's bind mounts itself, which is a request to itself if they lie inside the mounted folder.

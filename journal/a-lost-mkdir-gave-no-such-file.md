@@ -6,7 +6,7 @@ The `mkdir` was kept in the home, and the next `fsync` reported it. The checker 
 **Cause.** Lookups saw the saved tree, and knew nothing of losses.
 
 **Fix.** Until the loss is reported, a lookup that misses such a directory gives `EIO` if its program is opening a file for writing. Other calls still get `ENOENT`, which is true, and lets them make it again.
-So does a program that the mount may not trace, or whose working directory is the lost one.
+So does a program that the mount may not trace, or whose working directory is the lost one (`TestMakingADirectoryBelowALostMkdirReportsTheLoss`, expected to fail).
 
 **Test.** `TestWritingBelowALostMkdirReportsTheLoss`.
 

@@ -25,3 +25,4 @@ The first fix kept the old standing in the note. A tester of that fix showed tha
 ## What it costs
 
 After the first `resume`, a reply that passes over a change of the settings holds the vector too.
+A tester of the client's fixes found that a new client therefore refuses honest replies of a node from just before this fix, as tampering, though with no lasting alarm. Upgrade the nodes first.

@@ -5,7 +5,7 @@
 **Cause.** The mount [waits for the rest of a call](small-appends-were-torn.md) before it saves. It took the length from the call's arguments, though the kernel had cut it.
 
 **Fix.** A request that reaches the program's `RLIMIT_FSIZE` ends its call. So does one whose buffers the kernel had no need to split, which covers a buffer that is partly unreadable.
-A `writev` of over 256 buffers with such a one still returns a short count of bytes that are not saved yet.
+A `writev` of over 256 buffers with such a one still returns a short count of bytes that are not saved yet (`TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes`, expected to fail).
 
 **Test.** `TestASynchronousAppendThatTheKernelShortensIsSaved`.
 

@@ -21,7 +21,7 @@ An earlier program takes a tombstone for damage.
 
 ## What is left
 
-Nothing but a backup brings the epochs back. Until they have expired, an audit cannot pass them, and neither can a device that must replay them because it has no vouches. An audit raises no alarm there, but only says that the servers did not answer. A device whose unanswered update is in one learns no result.
+Nothing but a backup brings the epochs back. Until they have expired, an audit cannot pass them, and neither can a device that must replay them because it has no vouches. An audit raises no alarm there, but only says that the servers did not answer (`TestAnAuditGetsPastEpochsThatAllHaveLost`, expected to fail). A device whose unanswered update is in one learns no result.
 
 There is still no ledger in these cases:
 

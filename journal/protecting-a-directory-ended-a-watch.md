@@ -20,4 +20,4 @@ Such a name is printed as `?`, like one whose state has expired.
 
 ## What it costs
 
-Nothing. If the watched tree holds hard links, the watcher must also compare two states, and still ends with that error.
+Nothing. If the watched tree holds hard links, the watcher must also compare two states, and still ends with that error (`TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected`, expected to fail).

@@ -20,4 +20,4 @@ It reports the change if no directory was there, or if the directory at the end 
 
 ## What it costs
 
-One more read for each such change that finds its directory. If a directory is removed, made anew in that way and removed again within one epoch, only the removals are printed.
+One more read for each such change that finds its directory. If a directory is removed, made anew in that way and removed again within one epoch, only the removals are printed (`TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch`, expected to fail).

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -10,23 +11,29 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-func TestWritingBelowALostMkdirReportsTheLoss(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the mount may not be able to trace this process")
-	}
+// mountWithLostMkdir returns the folder of a mount that has lost a deferred mkdir of /new.
+func mountWithLostMkdir(t *testing.T) string {
 	dir := t.TempDir()
 	options := Options{Writeback: true, TempDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	m, err := Start(inproc.Start(t, 1, "alice").Client("alice"), dir, options)
 	if err != nil {
 		t.Skip(err)
 	}
-	defer m.Close(t.Context()) // It reports the loss.
+	t.Cleanup(func() { m.Close(context.Background()) }) // It reports the loss.
 	m.fs.queue.mu.Lock()
 	m.fs.queue.losses.add(newTicket(actionMkdir, "/new"), errors.New("the lease was lost"))
 	m.fs.queue.mu.Unlock()
+	return dir
+}
 
+func TestWritingBelowALostMkdirReportsTheLoss(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount may not be able to trace this process")
+	}
+	dir := mountWithLostMkdir(t)
 	if err := os.WriteFile(dir+"/new/file", nil, 0o644); !errors.Is(err, syscall.EIO) {
 		t.Errorf("creating a file gave %v, want EIO", err)
 	}
@@ -35,5 +42,12 @@ func TestWritingBelowALostMkdirReportsTheLoss(t *testing.T) {
 	}
 	if err := os.WriteFile(dir+"/new/file", nil, 0o644); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestMakingADirectoryBelowALostMkdirReportsTheLoss(t *testing.T) {
+	openbug.Expect(t)
+	if err := os.Mkdir(mountWithLostMkdir(t)+"/new/sub", 0o755); errors.Is(err, syscall.ENOENT) {
+		openbug.Shown(t, "%v", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node"
 	"forkguard.dev/forkguard/internal/node/backup"
 	"forkguard.dev/forkguard/internal/node/ledger"
@@ -93,4 +94,29 @@ func oldestTableOfEpochs(dir string) string {
 	tables := slices.DeleteFunc(slices.Concat(fx.Must(db.SSTables())...), func(t pebble.SSTableInfo) bool { return t.Smallest.UserKey[0] != 'e' })
 	oldest := slices.MinFunc(tables, func(a, b pebble.SSTableInfo) int { return slices.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	return fmt.Sprintf("%06d.sst", uint64(oldest.FileNum))
+}
+
+func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
+	openbug.Expect(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	c := inproc.Start(t, 3, "alice")
+	genesis := new(format.Genesis)
+	fx.Must(0, codec.Decode(c.Genesis, genesis))
+	alice := c.Client("alice")
+	for _, name := range []string{"/old", "/newer", "/newest"} {
+		fx.Must(alice.WriteFile(ctx, name, []byte(name)))
+		c.Restart(0)
+	}
+	fx.Must(alice.Stat(ctx, "/old"))
+	c.CloseClient("alice")
+	loseOldestEpochs(ctx, t, c, genesis)
+	alice = c.Client("alice")
+	fx.Must(alice.Stat(ctx, "/old"))
+
+	brief, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if _, err := alice.Auditor().Advance(brief, func() {}); err != nil {
+		openbug.Shown(t, "%v", err)
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/order"
 )
@@ -424,5 +425,28 @@ func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 	r.close()
 	if n.fetchLedger(p.ctx, 0) {
 		t.Error("it is fetched while the node's own is closed")
+	}
+}
+
+// The node has its last head beside its ledger, so it could tell.
+func TestALedgerWhoseHeadCannotBeReadIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
+	openbug.Expect(t)
+	p := startPair(t)
+	p.fork()
+	for i := range p.nodes { // so that no leader is elected
+		fx.Must(0, os.RemoveAll(p.path(i, "log")))
+	}
+	p.start(0, 1)
+	n := p.nodes[0]
+	p.waitFor("node 1 gives its ledger", func() bool {
+		return order.FetchSnapshot(p.ctx, n.endpoint, n.others()[0], 0, func(in io.Reader) error {
+			_, err := io.Copy(io.Discard, in)
+			return err
+		}) == nil
+	})
+	p.replica(0).close()
+	p.spoil(0, "ledger")
+	if n.fetchLedger(p.ctx, 0) {
+		openbug.Shown(t, "the other history's ledger is fetched")
 	}
 }

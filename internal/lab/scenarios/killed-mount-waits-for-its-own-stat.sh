@@ -1,12 +1,13 @@
 #!/bin/bash
 # SIGKILL for all the processes of a mount, as for a control group, must end it even while it grants a lock.
+# A second argument says for how many seconds to wait for that.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as bob
-python3 - $FG $C $T <<'P'
+python3 - $FG $C $T ${2:-30} <<'P'
 import os, sys, time, fcntl, subprocess
 sys.excepthook = lambda *e: (sys.__excepthook__(*e), os._exit(2))
-FG, C, T = sys.argv[1:]; B = T + "/bob/"
+FG, C, T, PATIENCE = sys.argv[1:]; B = T + "/bob/"
 def put(p, b, mode="wb"):
     with open(p, mode) as f: f.write(b)
 def get(p):
@@ -35,9 +36,9 @@ while time.time() < end:
     for p in kids + [m.pid]:
         with contextlib.suppress(ProcessLookupError): os.kill(p, 9)
     hung = False
-    try: m.wait(30)
+    try: m.wait(int(PATIENCE))
     except subprocess.TimeoutExpired:
-        hung = True; print(f"kill {r}: still there 30 s after SIGKILL:", list(of_threads(m.pid, "wchan")))
+        hung = True; print(f"kill {r}: still there {PATIENCE} s after SIGKILL:", list(of_threads(m.pid, "wchan")))
     ctypes.CDLL(None).umount2(M.encode(), 3) # umount -f -l, the way out
     for p in ps: os.kill(p, 9); os.waitpid(p, 0)
     m.wait(); [os.close(f) for f in fds]

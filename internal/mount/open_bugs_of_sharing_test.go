@@ -1,0 +1,52 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+func TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "..")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, setRange(bob, unix.F_WRLCK, 2, 2))
+	writeAt(t, bob, "BB", 2)
+	check(t, bob.Close())
+	check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+	check(t, alice.Close())
+	got, err := os.ReadFile(b + "/f")
+	check(t, err)
+	if !strings.HasSuffix(string(got), "BB") {
+		openbug.Shown(t, "the file holds %q", got)
+	}
+}
+
+// The last of 257 buffers cannot be read, so the call ends after the kernel's first request.
+func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "")
+	unreadable, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	defer unix.Munmap(unreadable)
+	var buffers [][]byte
+	for range 256 {
+		buffers = append(buffers, make([]byte, 16))
+	}
+	f := open(t, a+"/f", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	written, err := unix.Writev(int(f.Fd()), append(buffers, unreadable))
+	check(t, err)
+	if saved := lstat(t, b+"/f").Size; saved < int64(written) {
+		openbug.Shown(t, "the call counted %d bytes, and %d are saved", written, saved)
+	}
+}
