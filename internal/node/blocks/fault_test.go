@@ -16,6 +16,8 @@ import (
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
 // filled returns a cluster that holds some blocks, each where it belongs.
@@ -366,4 +368,27 @@ func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
 	close(resume)
 	callers.Wait()
 	c.must(c.client().Put(c.ctx, [][]byte{upload[0].Data}))
+}
+
+func TestADrainingNodeKeepsTheLastGoodOfFourCopies(t *testing.T) {
+	openbug.Expect(t)
+	c := newCluster(t, 4)
+	blocks, names := someBlocks(1, 100<<10) // too large for the caches
+	for _, n := range c.nodes {
+		c.must(n.disk.Put([]pack.Block{{Hash: names[0], Data: blocks[0], Used: time.Now()}}))
+	}
+	leaver, stayers := c.nodes[0], c.nodes[1:]
+	for _, n := range stayers {
+		f, err := n.fs.OpenReadWrite(n.fs.PathJoin(n.dir, "1.pack1"), vfs.WriteCategoryUnspecified)
+		c.must(err)
+		_, err = f.WriteAt(random(100), 1000)
+		c.must(errors.Join(err, f.Close()))
+	}
+
+	leaver.State = format.NodeDraining
+	c.announce()
+	c.eventually("drained", func() bool { return leaver.Stats().Drained })
+	if _, err := c.client().Get(c.ctx, names[0]); err != nil {
+		openbug.Shown(t, "%v", err)
+	}
 }
