@@ -90,7 +90,11 @@ func (a *app) mount(ctx context.Context, c *client.Client, dir string, o mount.O
 	case <-ctx.Done():
 	case <-m.Done():
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.timeout)
+	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), a.timeout)
 	defer cancel()
-	return m.Close(ctx)
+	err = m.Close(closing)
+	if err != nil && ctx.Err() != nil {
+		a.say("forkguard: %v", err) // After a signal, report says only "interrupted".
+	}
+	return err
 }

@@ -17,9 +17,6 @@ import (
 	"forkguard.dev/forkguard/internal/durable"
 )
 
-// keepTimeout bounds the fetching of large files, whose blocks are on the servers.
-const keepTimeout = time.Minute
-
 // keepUnsaved writes a new folder with a list of changes, and a copy of each file
 // that they would have written. It keeps all that it can, on disk, and returns the folder.
 func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
@@ -31,8 +28,6 @@ func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
 	if err != nil {
 		return parent, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), keepTimeout)
-	defer cancel()
 	var errs []error
 	var list bytes.Buffer
 	fmt.Fprintf(&list, "%s\n\n", report)
@@ -40,8 +35,11 @@ func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
 		fmt.Fprintf(&list, "%s\t%s", t.action, strings.Join(t.paths, "\t"))
 		if t.file != nil {
 			name := fmt.Sprintf("%04d-%.60s", i, path.Base(t.paths[0]))
+			if err := keepFile(filepath.Join(dir, name), t.file); err != nil {
+				errs = append(errs, err)
+				name = "(no copy could be kept)"
+			}
 			fmt.Fprintf(&list, "\t%s", name)
-			errs = append(errs, keepFile(ctx, filepath.Join(dir, name), t.file))
 		}
 		fmt.Fprintln(&list)
 	}
@@ -57,11 +55,15 @@ func discardKept(home, dir string) {
 	}
 }
 
-func keepFile(ctx context.Context, name string, file *client.File) error {
+// keepFile writes a whole copy or none. It needs no server, as a deferred file is in memory.
+func keepFile(name string, file *client.File) error {
 	out, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteTo(ctx, out)
-	return errors.Join(err, out.Sync(), out.Close())
+	_, err = file.WriteTo(context.Background(), out)
+	if err := errors.Join(err, out.Sync(), out.Close()); err != nil {
+		return errors.Join(err, os.Remove(name))
+	}
+	return nil
 }

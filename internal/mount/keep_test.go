@@ -10,8 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
@@ -42,6 +44,57 @@ func TestTheListOfKeptChangesOutlivesAPowerCut(t *testing.T) {
 		t.Fatal(err)
 	}
 	if list, err := os.ReadFile(filepath.Join(dir, "changes.txt")); !strings.Contains(string(list), "/a/new") {
+		t.Errorf("the list is %q, %v", list, err)
+	}
+}
+
+func TestAClosedFileIsSavedOrCanBeKeptWithNoServer(t *testing.T) {
+	for name, size := range map[string]int{"small": draftMemory, "large": draftMemory + 1} {
+		t.Run(name, func(t *testing.T) {
+			b := newLockBench(t)
+			alice, home := b.fs.client, t.TempDir()
+			_, err := alice.Apply(t.Context(), client.Mkdir("/d", client.Attr{}), client.Write("/d/f", nil, client.Attr{}))
+			b.check(err)
+			b.fs.TempDir = home
+			b.fs.queue = newQueue(alice, b.fs.Options, nil) // Nothing saves it.
+			in := b.openToWrite(b.walk("d", "f"))
+			text := strings.Repeat("x", size)
+			b.write(in, text)
+			for alice.Owned("/d/f") == nil {
+				if _, err := alice.Own(t.Context(), "/d"); !errors.Is(err, client.ErrLocked) {
+					b.check(err)
+				}
+			}
+			b.wantOK(b.fs.Flush(nil, &fuse.FlushIn{InHeader: in.InHeader, Fh: in.Fh}))
+
+			var got []byte
+			if b.fs.queue.isEmpty() {
+				got, _, err = b.cluster.Client("bob").ReadFile(t.Context(), "/d/f")
+			} else {
+				b.cluster.Stop(0)
+				dir, errKeep := keepUnsaved(home, "the mount has ended", b.fs.queue.tickets)
+				b.check(errKeep)
+				got, err = os.ReadFile(filepath.Join(dir, "0000-f"))
+			}
+			if string(got) != text {
+				t.Errorf("%d of %d bytes are left: %v", len(got), size, err)
+			}
+		})
+	}
+}
+
+func TestACopyThatFailedIsNotListedAsKept(t *testing.T) {
+	b := newLockBench(t)
+	write := newTicket(actionWrite, "/f")
+	write.file = b.fs.client.OpenInfo(client.Info{Mode: os.ModeDir}) // It cannot be read.
+	dir, err := keepUnsaved(t.TempDir(), "the lease was lost", []*ticket{write})
+	if err == nil {
+		t.Error("the failure was not reported")
+	}
+	if _, err := os.Stat(filepath.Join(dir, "0000-f")); err == nil {
+		t.Error("a partial copy is left")
+	}
+	if list, err := os.ReadFile(filepath.Join(dir, "changes.txt")); !strings.Contains(string(list), "/f\t(no copy could be kept)\n") {
 		t.Errorf("the list is %q, %v", list, err)
 	}
 }

@@ -92,9 +92,10 @@ func (f *fileSystem) deferFor(ctx context.Context, n *node, t *ticket, check pla
 }
 
 // deferSave queues the saving of n's draft if that is allowed, and reports whether
-// it did. The caller holds n's lock.
+// it did. A large file is never deferred: only the servers have all of its blocks, so
+// no copy could be kept while they are away. The caller holds n's lock.
 func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Content, attr client.Attr) bool {
-	if f.queue == nil {
+	if f.queue == nil || content.Size() > draftMemory {
 		return false
 	}
 	f.mu.Lock()

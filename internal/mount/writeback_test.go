@@ -152,6 +152,17 @@ func TestWorkIsKeptIfTheMountEndsWhileServersAreAway(t *testing.T) {
 	}
 }
 
+func TestAMountThatIsStoppedNamesAFileThatItCouldNotSave(t *testing.T) {
+	c := startProcesses(t, 1)
+	m := startMount(t, c.Home("alice"), "--timeout=2s")
+	file := open(t, m.dir+"/precious", os.O_WRONLY|os.O_CREATE)
+	writeAt(t, file, "text", 0)
+	check(t, c.Stop(0))
+	if log, err := m.stop(syscall.SIGTERM); err == nil || !strings.Contains(log, "/precious was still open") {
+		t.Errorf("the mount ended with %v:\n%s", err, log)
+	}
+}
+
 func TestACommandBesideTheMountComesAfterWhatWasDeferred(t *testing.T) {
 	t.Parallel()
 	c := startProcesses(t, 1)
