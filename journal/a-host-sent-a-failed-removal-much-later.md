@@ -10,7 +10,7 @@ A [reviewer of the fixes for commands](reviewing-commands.md) found this bug.
 
 **The fix.** The same holds within a process, once `Apply` has returned without an outcome. One that is signed goes redacted. One that
 waits in the slow lane, as for a protected directory, is never signed. The log says so, and the updates behind it are made again.
-The mount's own removals are not withdrawn, since it waits for their outcome.
+The mount's own removals are withdrawn [only if their call was interrupted](an-interrupted-rm-removed-newer-work.md), since it otherwise waits for their outcome.
 
 **The test.** `TestARemovalThatWasGivenUpOnIsNotSentMuchLater`, and the scenario `failed-rm-lands-later-through-a-host`.
 

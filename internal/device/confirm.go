@@ -98,9 +98,9 @@ func (d *Device) withdraws(f *flight) bool {
 }
 
 // withdrawsPending is withdraws for an update of this run, signed or not. The caller of one
-// that is ordered or patient may wait again, and may have made later ones that rest on it.
+// that is ordered may wait again, and may have made later ones that rest on it.
 func (d *Device) withdrawsPending(p *Pending) bool {
-	return p.seen.Load() && p.draft.Unordered && !p.patient && d.isStaleRemoval(p.draft.Changes, p.submitted)
+	return p.seen.Load() && p.draft.Unordered && d.isStaleRemoval(p.draft.Changes, p.submitted)
 }
 
 // isStaleRemoval reports whether changes were asked for a while ago, to remove whatever

@@ -3,12 +3,15 @@ package device
 import (
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // submitPatient signs a patient update, which no server has answered yet.
@@ -41,6 +44,28 @@ func TestAPatientUpdateOutlastsAFailureOfTheJournal(t *testing.T) {
 	unblock()
 	if saved, err := s.wait(p); err != nil || saved.Result.Status != format.OK {
 		t.Errorf("it gave %v, %v", saved.Result.Status, err)
+	}
+}
+
+func TestAPatientRemovalThatWasInterruptedIsNotSentMuchLater(t *testing.T) {
+	s := newStage(t)
+	s.readBegunAgo(-time.Hour) // The keys stay confirmed, however slow the machine is.
+	p := s.submitPatient(fx.Do(format.RemoveFile, "f"))
+	s.locked(func(*Device) {
+		p.draft.Unordered = true
+		p.submitted = p.submitted.Add(-removalLife)
+	})
+	var whole *wire.Request
+	s.locked(func(d *Device) { whole = d.inFlight[0].request })
+	isSentWhole := func() bool { return slices.Contains(s.sendable(), whole) }
+	if !isSentWhole() {
+		t.Fatal("it was withdrawn while its caller waited")
+	}
+	if _, err := p.Wait(s.ended()); !errors.Is(err, ErrMayApply) {
+		t.Fatalf("the wait ended with %v", err)
+	}
+	if isSentWhole() {
+		t.Error("it is still sent after its caller has gone")
 	}
 }
 
