@@ -380,6 +380,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`put` over a FIFO succeeded, and mounts still showed a FIFO](put-over-a-fifo-left-a-fifo.md)
 - [A restored directory had the inode number of the one that was moved aside](a-restored-directory-shared-an-inode-number.md)
 - [After taking a lock, a program read zeros that nobody had written](a-lock-holder-read-zeros-past-the-end.md)
+- [A `close` failed for another program's append, and the second try doubled a record](a-close-failed-for-anothers-append.md)
 - [An interrupted `rm` on a mount removed newer work much later](an-interrupted-rm-removed-newer-work.md)
 - [A `--writeback` mount that was cut off kept empty copies of large files](writeback-kept-empty-copies.md)
 - [A killed mount waited for its own `stat`](a-killed-mount-waited-for-its-own-stat.md)

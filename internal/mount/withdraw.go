@@ -48,8 +48,12 @@ func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn)
 		return nil
 	}
 	request := *in // The save may outlive the kernel's request.
+	bystander := !n.isNew && !slices.Contains(n.draft.handles, in.Fh)
 	return f.finish(ctx, n, func() error {
 		err := f.save(f.life, n)
+		if bystander {
+			return nil // All that it wrote is saved, and an error would have it write that again.
+		}
 		if errors.Is(err, client.ErrLockLost) {
 			return nil // checkDropped tells those whose writes it has cost.
 		}

@@ -54,6 +54,27 @@ func TestAFailedCloseOfADuplicateDoesNotUndoALaterSave(t *testing.T) {
 	wantStored(t, cluster, "/dir/file", "confirmed")
 }
 
+func TestACloseDoesNotFailForAnothersUnsavedAppend(t *testing.T) {
+	cluster := startCluster(t)
+	setWriters := restrictedDir(t, cluster, "/logs")
+	name := mountAs(t, cluster, "bob", mount.Options{}) + "/logs/log"
+	write(t, name, "first;")
+	daemon := open(t, name, os.O_WRONLY|os.O_APPEND)
+	job := open(t, name, os.O_WRONLY|os.O_APPEND)
+	_, err := job.WriteString("job;")
+	check(t, err)
+	check(t, job.Sync())
+	setWriters("alice")
+	_, err = daemon.WriteString("daemon;")
+	check(t, err)
+	check(t, job.Close())
+	wantErr(t, daemon.Sync(), syscall.EACCES)
+
+	setWriters("alice", "bob")
+	check(t, daemon.Close())
+	wantStored(t, cluster, "/logs/log", "first;job;daemon;")
+}
+
 func TestAnAppendThatIsRepeatedAfterAFailedCloseIsSavedOnce(t *testing.T) {
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/logs")
