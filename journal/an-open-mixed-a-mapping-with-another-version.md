@@ -10,3 +10,8 @@ A tester of the mount's fixes found it.
 **Test.** `TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten`. No test covers a write in between.
 
 **Cost.** While a file is open for writing, each such open drops its pages from the kernel's cache.
+
+## A bug in the fix
+
+A tester of this fix found that `truncate` through `/proc/PID/fd` or a bind mount then hung, if a mapping was dirty. The kernel writes no pages of a file while it truncates that.
+Such a call no longer collects them. If the file may have a dirty mapping it keeps its version, as one with a draft does. The scenario `truncate-with-no-lookup-hangs-on-a-mapping` shows this.

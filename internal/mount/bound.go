@@ -37,7 +37,8 @@ func (l *lastLookups) use(thread uint32, node uint64) bool {
 
 // catchUpForPath comes before a call that takes a path to n, and does what a missing lookup would
 // have. It reports whether the kernel may have an old size. The caller holds no lock.
-func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32) (oldSize bool, err error) {
+// While the kernel truncates a file it writes none of its pages, so those of a mapping cannot be collected.
+func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32, truncating bool) (oldSize bool, err error) {
 	f.mu.Lock()
 	lookedUp := f.lastLookups.use(thread, n.id)
 	f.mu.Unlock()
@@ -48,10 +49,12 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32)
 	if f.At != nil || len(f.lostOn(n)) > 0 {
 		return false, nil
 	}
-	f.collectPages(ctx, n) // What was written through a mapping becomes a draft.
+	if !truncating {
+		f.collectPages(ctx, n) // What was written through a mapping becomes a draft.
+	}
 	err = n.with(ctx, func() error {
 		f.mu.Lock()
-		keeps := n.gone || n.executed || n.draft != nil
+		keeps := n.gone || n.executed || n.draft != nil || truncating && n.writers > 0 && n.hasPages
 		f.mu.Unlock()
 		if keeps {
 			return nil
