@@ -52,6 +52,8 @@ type Change struct {
 	zoneDepth uint16
 	// minZoneDepth refuses it if its zone, at the time when it is sealed, is further out.
 	minZoneDepth uint16
+	// zone refuses it if that has ended, at the time when it is sealed.
+	zone uint32
 }
 
 func newChange(op string, action format.Action, path string) Change {
@@ -186,6 +188,15 @@ func (h Change) IfVersion(version uint64) Change { return h.require(format.IfVer
 // IfID refuses the update unless the entry at the path has that ID.
 func (h Change) IfID(id uint64) Change { return h.require(format.IfID, id) }
 
+// FromZone says that the change holds data of the directory with that [Info.Zone]. The update is refused with
+// ErrPermission if that directory has since lost its own readers, so that the data goes under no other keys.
+func (h Change) FromZone(zone uint32) Change {
+	h.zone = zone
+	return h
+}
+
+var errZoneEnded = because(ErrPermission, "its directory has lost its own readers, so others could read it")
+
 func (h Change) require(condition format.Condition, stamp uint64) Change {
 	isAnother := h.plain.If != condition || h.plain.Stamp != format.Stamp(stamp)
 	h.overspecified = h.overspecified || h.plain.If != format.Always && isAnother
@@ -226,6 +237,9 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	}
 	if err != nil {
 		return sealed, err
+	}
+	if int(h.zone) < len(p.Rules) && p.Rules[h.zone].Removed {
+		return sealed, errZoneEnded
 	}
 	if at.depth < int(h.minZoneDepth) {
 		return sealed, errExposed

@@ -283,6 +283,6 @@ func (f *fileSystem) learnID(ctx context.Context, n *node) error {
 		return errNotCreated
 	}
 	n.info.ID = found.ID
-	n.info.Zone = found.Zone
+	n.info.Zone = max(n.info.Zone, found.Zone)
 	return nil
 }

@@ -253,7 +253,7 @@ func (f *fileSystem) commitOnto(ctx context.Context, n *node, version uint64, co
 	if n.draft.merges() && f.infoOf(n).Version != version {
 		return outcome{}, errBehind
 	}
-	saved, err := f.apply(ctx, client.Write(f.pathOf(n), content, attr).IfVersion(version))
+	saved, err := f.apply(ctx, client.Write(f.pathOf(n), content, attr).FromZone(f.infoOf(n).Zone).IfVersion(version))
 	if !isElsewhere(err) {
 		return outcome{version: saved.Version(0), epoch: saved.Epoch, xattrs: attr.Xattrs}, err
 	}
@@ -273,7 +273,7 @@ func (f *fileSystem) learnEnclosure(ctx context.Context, n *node, at string) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n.info.Zone = now.zone
+	n.info.Zone = max(n.info.Zone, now.zone) // A zone that has ended by now held the entry, or it would not have been saved.
 	n.info.Chain = now.chain
 	if n.family != nil {
 		f.enrol(n)
@@ -285,7 +285,7 @@ func (f *fileSystem) learnZone(ctx context.Context, n *node, at string) {
 	if zone, err := f.client.ZoneOf(ctx, at); err == nil && at != "" {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		n.info.Zone = zone
+		n.info.Zone = max(n.info.Zone, zone)
 	}
 }
 
@@ -297,7 +297,8 @@ func (f *fileSystem) commit(ctx context.Context, n *node, content *client.Conten
 	if err := f.queue.drain(ctx); err != nil {
 		return outcome{}, err
 	}
-	write := func(at string) client.Change { return client.Write(at, content, attr) }
+	zone := f.infoOf(n).Zone
+	write := func(at string) client.Change { return client.Write(at, content, attr).FromZone(zone) }
 	switch {
 	case n.isNew:
 		return f.saveNew(ctx, n, write)

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -225,5 +226,22 @@ func TestARemovedPrivateFileIsNotTakenForAPublicOneOnceItsRuleIsGone(t *testing.
 	b.check(b.cluster.Client("alice").RemoveRule(t.Context(), "/ruled"))
 	if at, _ := b.fs.relocate(t.Context(), private); at != "" {
 		t.Errorf("it would be saved as %s", at)
+	}
+}
+
+// Lying servers can keep a file with the right ID at the old path, or lead a new file to a directory of theirs.
+func TestAPrivateFileIsSavedNowhereOnceItsRuleIsGone(t *testing.T) {
+	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
+	ctx := t.Context()
+	private := b.walk("ruled", "file")
+	b.applyAsBob(client.Remove("/ruled/file"))
+	b.check(b.cluster.Client("alice").RemoveRule(ctx, "/ruled"))
+	forged, err := b.cluster.Client("bob").WriteFile(ctx, "/ruled/file", nil)
+	b.check(err)
+	private.info.ID = forged.Version(0)
+	b.fs.learnEnclosure(ctx, private, "/ruled/file") // as if the answer to its first save had been held back
+	private.draft = &draft{positioned: true}
+	if _, err := b.fs.commit(ctx, private, nil, client.Attr{}); !errors.Is(err, client.ErrPermission) {
+		t.Errorf("its save gave %v", err)
 	}
 }

@@ -102,7 +102,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	at := n.path()
 	isNew := n.isNew
 	base := n.draft.base.Info()
-	t := newTicket(actionWrite, at, client.Write(at, content, attr))
+	t := newTicket(actionWrite, at, client.Write(at, content, attr).FromZone(n.info.Zone))
 	t.content = content
 	t.file = f.client.OpenContent(n.info, content)
 	f.mu.Unlock()
