@@ -12,7 +12,8 @@ It changed the mode of every folder that was already there, and left out the who
 
 ## The fix
 
-Another user's folder keeps its mode and time. It is still refused if it lets more people look inside than the fetched directory does.
+Another user's folder keeps its mode and time. It is still refused unless the fetched directory's mode lets everybody look inside.
+The first fix compared only the two modes. A tester of it found that a directory of mode 750 was then shown to the folder's owner.
 
 ## The test
 

@@ -258,8 +258,8 @@ func (g *getter) makeDir(local string, info client.Info) error {
 			mode = narrowest(mode, old.Mode())
 		}
 		err = g.root.Chmod(local, old.Mode()|0o700)
-		showsMore := old.Mode()&0o055&^mode != 0
-		if errors.Is(err, fs.ErrPermission) && !showsMore {
+		isForAll := info.Mode&0o005 == 0o005 // Anything less could be shown to a folder's other owner, or its group.
+		if errors.Is(err, fs.ErrPermission) && isForAll {
 			return nil // It is another user's, and keeps its mode and time.
 		}
 	} else {

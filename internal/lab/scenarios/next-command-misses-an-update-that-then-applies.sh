@@ -6,7 +6,7 @@ ip link set lo up && "$FG" dev up $C >/dev/null 2>&1 || exit 2
 alice=(setpriv --regid 4242 --clear-groups "$FG" --home $C/users/alice) # the group lets her alone be cut off
 mkdir $T/alice; MOUNTS=$T/alice
 "${alice[@]}" mount $T/alice 2>$T/log & PIDS=$!; disown
-for _ in $(seq 600); do mountpoint -q $T/alice && break; sleep .1; done
+for _ in $(seq 600); do grep -q mounted $T/log && break; sleep .1; done
 for i in 1 2; do
   echo old | "${alice[@]}" --timeout 120s put - /f || exit 2
   nft "add table inet cut; add chain inet cut out { type filter hook output priority 0; }
