@@ -54,16 +54,32 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 	}
 	err = n.with(ctx, func() error {
 		f.mu.Lock()
-		keeps := n.gone || n.executed || n.draft != nil || truncating && n.writers > 0 && n.hasPages
+		keeps := n.gone || n.executed || n.draft != nil
+		mayBeDirty := truncating && n.writers > 0 && n.hasPages
 		f.mu.Unlock()
 		if keeps {
 			return nil
+		}
+		if mayBeDirty {
+			return f.checkIsNewest(ctx, n)
 		}
 		return f.catchUp(ctx, n)
 	})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return n.resizes != n.resizesShown, err
+}
+
+// checkIsNewest is for a node that cannot move to another version, and whose truncation would undo one.
+func (f *fileSystem) checkIsNewest(ctx context.Context, n *node) error {
+	newest, err := f.newest(ctx, n)
+	if isMissing(err) {
+		return nil
+	}
+	if err == nil && newest.Tree != f.infoOf(n).Tree {
+		return syscall.ESTALE
+	}
+	return err
 }
 
 // followUnopened moves a file that nobody has open to its newest version, unless it was looked up
