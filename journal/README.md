@@ -332,6 +332,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor took a ledger from another history](a-survivor-took-a-ledger-from-another-history.md)
 - [A survivor followed a voter of another history](a-survivor-followed-a-voter-of-another-history.md)
 - [Survivors without a vote waited for ever](survivors-without-a-vote-waited-for-ever.md)
+- [A learner that was away took the vote](a-learner-that-was-away-took-the-vote.md)
+- [A survivor turned away a node that was added later](a-survivor-turned-away-a-later-node.md)
 - [A learner stalled after its snapshot](a-learner-stalled-after-its-snapshot.md)
 - [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
 - [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)

@@ -10,4 +10,4 @@ A developer found this in the simulation, while looking for other ways in which 
 
 **Tests.** `TestSurvivorsGoOnThoughOneWasBeingReplacedByTheOther` and `TestLearnersGoOnThoughAllVotersAreLost`.
 
-**Cost.** None in format or protocol. That survivor needs `--lost` too.
+**Cost.** None in format or protocol. That survivor needs `--lost` too, and [in most cases `--trust-disk`](a-learner-that-was-away-took-the-vote.md).

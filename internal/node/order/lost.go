@@ -17,6 +17,9 @@ var ErrOtherHistory = errors.New("the snapshot is from another history")
 var errNothingToCompare = errors.New("this node has lost its ledger, and may be unable to tell whether another's is from a history that was given up; " +
 	"if it does not go on, name with --lost every node that may have such a history, start the rest, and add --trust-disk here")
 
+const noVoterLeft = "not voting yet: all the voters that this node knows of are lost, but nodes may have been added while it was away; " +
+	"start every node that is left, and if this is still said a minute later, add --trust-disk here"
+
 // writeOffLost takes the vote from the nodes in Config.Lost, if no quorum is left that
 // could commit that. One survivor does it for all: it counts its whole log as committed,
 // and adds the changes in a term that no node has used.
@@ -40,6 +43,10 @@ func (l *Log) writeOffLost(t tally) {
 	}
 	if t.applied > own.last.index || l.contradicted(t) {
 		l.takeFurthestState(t)
+		return
+	}
+	if inherits && !l.cfg.TrustDisk && !l.wasVoterUntilNow() {
+		l.awaitOperator(noVoterLeft)
 		return
 	}
 	l.cfg.Logger.Warn("taking the vote from nodes that are said to be lost; they must never start again", "nodes", l.cfg.Lost)
@@ -71,6 +78,23 @@ func (l *Log) isHeir(t tally) bool {
 		}
 	}
 	return true
+}
+
+// wasVoterUntilNow reports whether this node had a vote when it last ran, and the voters have at most lost it since.
+// Any other node may have been away for long without anybody minding, so its lists prove nothing.
+func (l *Log) wasVoterUntilNow() bool {
+	withSelf := append(slices.Clone(l.voters.ids), l.cfg.Self)
+	slices.Sort(withSelf)
+	return l.voters.has(l.cfg.Self) || slices.Equal(withSelf, l.cfg.LastVoters)
+}
+
+// awaitOperator notes a wait that may not end by itself, and logs it once.
+func (l *Log) awaitOperator(why string) {
+	l.rejoin.waiting = why
+	if l.rejoin.logged != why {
+		l.rejoin.logged = why
+		l.cfg.Logger.Error(why)
+	}
 }
 
 // takeFurthestState has the log start from a state that no log leads to, such as that of

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // beginWithALearner founds five voters and a learner. It returns the leader, the other voters and the learner.
@@ -495,6 +496,7 @@ func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
 			s.awaitDurable(n)
 			s.kill(n)
 		}
+		s.config.TrustDisk = true
 		s.loseForGood(s.nodes[:5]...)
 		s.forgetWhatOnlyTheLostHeld()
 		for _, n := range s.up() {
@@ -502,6 +504,58 @@ func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
 		}
 		s.over = true
 	})
+}
+
+// growWhileAway adds a node while another is down, and gives it the vote of one of the first five.
+func (s *simulation) growWhileAway(away, replaced *simNode) (added *simNode) {
+	s.config.ReplaceAfter = time.Second
+	s.cutPower(s.nodes...)
+	s.start(s.except(away, replaced)...)
+	added = s.addNode()
+	s.enrolAll()
+	s.start(added)
+	if !s.until(simPatience, func() bool { return added.status().Voter }) {
+		s.fail("no progress", "node %v gets no vote", added)
+	}
+	s.mustSave(added)
+	s.awaitDurable(added)
+	return added
+}
+
+// The learner is started first, and knows nothing of the voter that is left.
+func TestALearnerThatWasAwayTakesNoVoteUnasked(t *testing.T) {
+	simulateSeeds(t, 10, func(s *simulation) {
+		_, followers, learner := s.beginWithALearner()
+		added := s.growWhileAway(learner, followers[0])
+		s.loseForGood(s.nodes[:5]...)
+		s.kill(added)
+		s.sleep(20 * time.Second)
+		if status := learner.status(); status.Voter || !strings.Contains(status.Trouble, "--trust-disk") {
+			s.fail("two orders", "node %v does not wait, or does not say why: %+v", learner, status)
+		}
+		s.over = true
+	})
+}
+
+// As above, but the node that was away had a vote, and does not know that it has lost it.
+func TestAVoterThatWasAwayDoesNotGoOnWithoutItsSuccessor(t *testing.T) {
+	openbug.Expect(t)
+	o := simulateScript(0, func(s *simulation) {
+		s.loadGap = 1000 * time.Hour
+		away, lost := s.begin(5)
+		added := s.growWhileAway(away, away)
+		s.loseForGood(lost...)
+		s.kill(added)
+		s.sleep(20 * time.Second)
+		s.over = true
+	})
+	switch o.kind {
+	case "":
+	case "two orders":
+		openbug.Shown(t, "%s", o.failure)
+	default:
+		t.Error(o.failure)
+	}
 }
 
 // In these seeds the entries that come during the learner's snapshot end in one without items, which is
