@@ -2,8 +2,10 @@ package order
 
 import (
 	"fmt"
+	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/format"
 )
 
 // If the voters have gone back to old disks, a node that was away holds a history that the
@@ -11,6 +13,9 @@ import (
 // told of lost ones has no quorum to outvote that. So until it knows a leader, it heeds no report
 // before the two Machines have been compared. Of one history, the one that has applied more
 // has passed through the state of the other.
+//
+// A node that is behind may share its history with two that have parted since. So it also
+// asks the peer that has applied most about the state of each other one that is ahead of it.
 
 // A summary names a Machine's state.
 type summary struct {
@@ -67,14 +72,16 @@ func (l *Log) judge(p *peer, state summary) verdict {
 	if l.cfg.Holds == nil || state.index > l.machine.applied {
 		return undecided
 	}
-	if p.judged == nil || p.judged.state != state {
-		p.judged = &finding{state: state}
+	i := slices.IndexFunc(p.judged[:], func(f *finding) bool { return f != nil && f.state == state })
+	if i < 0 {
+		i = 0
+		p.judged = [2]*finding{{state: state}, p.judged[0]}
 	}
-	if p.judged.verdict == undecided {
+	if p.judged[i].verdict == undecided {
 		l.machine.mustJudge = true
 		l.machine.wake.raise()
 	}
-	return p.judged.verdict
+	return p.judged[i].verdict
 }
 
 // judgeStates asks the Machine about the states that judge has left undecided. It is for applyLoop.
@@ -83,10 +90,11 @@ func (l *Log) judgeStates() {
 	l.mu.Lock()
 	l.machine.mustJudge = false
 	for _, n := range l.members {
-		if p := l.peers[n.ID]; p != nil && p.judged != nil && p.judged.verdict == undecided {
-			open = append(open, p.judged)
+		if p := l.peers[n.ID]; p != nil {
+			open = append(open, p.judged[:]...)
 		}
 	}
+	open = slices.DeleteFunc(open, func(f *finding) bool { return f == nil || f.verdict != undecided })
 	l.mu.Unlock()
 	for _, f := range open {
 		held, err := l.cfg.Holds([]byte(f.state.digest))
@@ -106,7 +114,7 @@ func (l *Log) judgeStates() {
 // forgetVerdicts is called when the Machine's state has been replaced.
 func (l *Log) forgetVerdicts() {
 	for _, p := range l.peers {
-		p.judged = nil
+		clear(p.judged[:])
 	}
 }
 
@@ -119,6 +127,15 @@ func (l *Log) sharesHistory(p *peer, r *report) bool {
 	c := r.comparison
 	if c == nil || r.boot != l.rejoin.boot {
 		return false
+	}
+	p.state = c.own
+	if r.led { // its state keeps changing, and a leader settles which history goes on
+		p.state = summary{}
+	}
+	for _, other := range l.peers {
+		if other != p && other.state == c.state && c.verdict != undecided {
+			other.onFurthest, other.furthest = c.finding, c.own
+		}
 	}
 	v := l.verdictOf(p, c)
 	if v == differentHistories && p.kinship.verdict != v {
@@ -143,6 +160,53 @@ func (l *Log) verdictOf(p *peer, c *comparison) verdict {
 	return v
 }
 
+// unmatchedPeers returns the peer with the furthest state, and another that is ahead of this node
+// and not known to be of the same history. If there is no such pair, other is nil.
+func (l *Log) unmatchedPeers() (furthest, other *peer) {
+	var ahead []*peer
+	for _, n := range l.members {
+		if p := l.peers[n.ID]; p != nil && l.ticks < p.comparedUntil && p.state.index > l.machine.applied {
+			ahead = append(ahead, p)
+			if furthest == nil || p.state.index > furthest.state.index {
+				furthest = p
+			}
+		}
+	}
+	for _, p := range ahead {
+		if p.state != furthest.state && p.verdictBy(furthest) != sameHistory {
+			return furthest, p
+		}
+	}
+	return furthest, nil
+}
+
+// verdictBy returns what furthest has said of p's state, if neither state has changed since.
+func (p *peer) verdictBy(furthest *peer) verdict {
+	if p.onFurthest.state != p.state || p.furthest != furthest.state {
+		return undecided
+	}
+	return p.onFurthest.verdict
+}
+
+// questionFor returns q, or one about another peer's state if id must judge that.
+func (l *Log) questionFor(id format.NodeID, q *question) *question {
+	if q.state == nil {
+		return q
+	}
+	furthest, other := l.unmatchedPeers()
+	if other == nil || furthest.id != id || other.verdictBy(furthest) != undecided {
+		return q
+	}
+	aboutOther := *q
+	aboutOther.state = new(other.state)
+	return &aboutOther
+}
+
+// mayTakeLacking reports whether the nodes that run have had time to answer, and are all of one history.
+func (l *Log) mayTakeLacking() bool {
+	return !l.comparing() || l.ticks > graceTicks/2 && l.awaitedComparison() == ""
+}
+
 // awaitedComparison says why this node can decide nothing, or "" if all that answer share its history.
 // A node that answers must not count as a silent one, which may be passed over.
 func (l *Log) awaitedComparison() (why string) {
@@ -158,10 +222,18 @@ func (l *Log) awaitedComparison() (why string) {
 			why = fmt.Sprintf("not voting yet: it has yet to compare its history with that of node %d", p.id)
 		}
 	}
-	return why
+	switch furthest, other := l.unmatchedPeers(); {
+	case other == nil:
+		return why
+	case other.verdictBy(furthest) == differentHistories:
+		return fmt.Sprintf("not voting yet: the data of nodes %d and %d are from different histories; %s", furthest.id, other.id, stopTheAbandoned)
+	default:
+		return fmt.Sprintf("not voting yet: it has yet to compare the histories of nodes %d and %d", furthest.id, other.id)
+	}
 }
 
+const stopTheAbandoned = "stop the one whose history was given up, and name it with --lost too"
+
 func foreignTrouble(p *peer) string {
-	return fmt.Sprintf("not voting yet: the data of this node and of node %d are from different histories; "+
-		"stop the one whose history was given up, and name it with --lost too", p.id)
+	return fmt.Sprintf("not voting yet: the data of this node and of node %d are from different histories; %s", p.id, stopTheAbandoned)
 }

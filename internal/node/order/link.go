@@ -52,9 +52,12 @@ type peer struct {
 	foreign   bool // Config.Extend has refused its snapshot
 
 	// See compare.go.
-	judged        *finding // this node's, on the last state that the peer has named
-	kinship       finding  // what its last answer has shown of this node's state
-	comparedUntil int      // the tick until which that answer counts
+	judged        [2]*finding // this node's, on the last two states that the peer has named
+	kinship       finding     // what its last answer has shown of this node's state
+	comparedUntil int         // the tick until which that answer counts
+	state         summary     // its own in that answer, unless it knew of a leader
+	onFurthest    finding     // the verdict on that state by the peer that had the furthest,
+	furthest      summary     // which was this one
 }
 
 // A link is a connection in each direction, on which messages arrive in order

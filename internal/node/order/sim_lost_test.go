@@ -558,6 +558,35 @@ func TestAVoterThatWasAwayDoesNotGoOnWithoutItsSuccessor(t *testing.T) {
 	}
 }
 
+// The survivor went down before the histories parted. One learner has each, and either may be the longer.
+func TestALaggingSurvivorTakesNeitherOfTwoHistories(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		s.config.ReplaceAfter = time.Hour
+		s.loadGap = 1000 * time.Hour
+		s.begin(7)
+		survivor, lost, away, learner := s.nodes[0], s.nodes[1:5], s.nodes[5], s.nodes[6]
+		s.sleep(time.Second)
+		saveWithoutSurvivor := func(n *simNode) {
+			for range oneOf(s, 3, 30) {
+				s.mustSave(n)
+			}
+			s.awaitDurable(n)
+		}
+		s.abandon(away, func() { saveWithoutSurvivor(away) })
+		s.start(s.except(survivor, away)...)
+		saveWithoutSurvivor(learner)
+		s.loseForGood(lost...)
+		s.sleep(20 * time.Second)
+		if trouble := survivor.status().Trouble; !strings.Contains(trouble, "are from different histories") {
+			s.fail("no progress", "node %v says %q", survivor, trouble)
+		}
+		s.loseForGood(s.except(survivor, learner)...)
+		s.forgetWhatOnlyTheLostHeld()
+		s.mustSave(survivor)
+		s.over = true
+	})
+}
+
 // In these seeds the entries that come during the learner's snapshot end in one without items, which is
 // then the leader's base. No state is ever stored at that index, and the cluster is idle.
 func TestALearnerCatchesUpThoughItsSpoolEndsInAnEmptyEntry(t *testing.T) {
