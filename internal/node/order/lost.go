@@ -149,6 +149,22 @@ func (l *Log) contradicted(t tally) bool {
 	return false
 }
 
+// namePartedVoter explains a wait for a voter whose log has parted from this one, though its state has not.
+// It has committed a change of voters which this log lacks, and yet this log ends in a later term.
+func (l *Log) namePartedVoter(t tally) {
+	if !l.comparing() || t.led || l.ticks-l.rejoin.leaderless <= graceTicks {
+		return
+	}
+	own := t.reports[l.cfg.Self]
+	for _, n := range l.members {
+		r := t.reports[n.ID]
+		if r != nil && r.voters.has(n.ID) && r.voters.since > own.next.since && r.last.term < own.last.term {
+			l.awaitOperator(foreignTrouble(l.peers[n.ID]))
+			return
+		}
+	}
+}
+
 func (l *Log) noteForeignDonor(p *peer) {
 	p.foreign = true
 	l.rejoin.foreignDonor = foreignTrouble(p)

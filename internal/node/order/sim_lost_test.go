@@ -587,6 +587,35 @@ func TestALaggingSurvivorTakesNeitherOfTwoHistories(t *testing.T) {
 	})
 }
 
+// The other node got its vote in a history in which nothing was saved, so its state shows no difference.
+func TestASurvivorNamesAVoterWhoseLogAloneHasParted(t *testing.T) {
+	simulateSeeds(t, *simCount/10, func(s *simulation) {
+		survivor, lost, away := s.beginWithALearner()
+		s.config.ReplaceAfter = time.Second
+		s.abandon(away, func() {
+			s.kill(lost[0])
+			if !s.until(simPatience, func() bool { return away.status().Voter }) {
+				s.fail("no progress", "node %v gets no vote", away)
+			}
+			s.sleep(time.Second)
+		})
+		for term := uint64(0); term < 10*termMargin && !s.over; term = survivor.status().Term {
+			s.cutPower(s.nodes...)
+			s.start(s.except(away, lost[0])...)
+			s.mustSave(survivor)
+			s.awaitDurable(survivor)
+		}
+		s.loseForGood(lost...)
+		s.sleep(20 * time.Second)
+		if trouble := survivor.status().Trouble; !strings.Contains(trouble, "node 5 are from different histories") {
+			s.fail("no progress", "node %v says %q", survivor, trouble)
+		}
+		s.loseForGood(s.except(survivor)...)
+		s.mustSave(survivor)
+		s.over = true
+	})
+}
+
 // In these seeds the entries that come during the learner's snapshot end in one without items, which is
 // then the leader's base. No state is ever stored at that index, and the cluster is idle.
 func TestALearnerCatchesUpThoughItsSpoolEndsInAnEmptyEntry(t *testing.T) {
