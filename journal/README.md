@@ -334,6 +334,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Survivors without a vote waited for ever](survivors-without-a-vote-waited-for-ever.md)
 - [A lagging survivor took the history that was given up](a-lagging-survivor-took-the-abandoned-history.md)
 - [A survivor blamed the lost nodes for a voter whose log had parted](a-survivor-blamed-the-lost-for-a-parted-log.md)
+- [A survivor with no ledger took one from a leader of another history](a-survivor-with-no-ledger-trusted-its-leader.md)
 - [A learner that was away took the vote](a-learner-that-was-away-took-the-vote.md)
 - [A survivor turned away a node that was added later](a-survivor-turned-away-a-later-node.md)
 - [A learner stalled after its snapshot](a-learner-stalled-after-its-snapshot.md)

@@ -73,8 +73,11 @@ func (l *Log) trySpool(from position) *spool {
 }
 
 func (l *Log) fetchSnapshot(p *peer, need uint64) error {
+	// A survivor that lacks its state had none to compare, so its leader may be from any history.
+	doubtsLeader := len(l.cfg.Lost) > 0 && !l.cfg.TrustDisk && l.cfg.KnowsLostState != nil && l.cfg.KnowsLostState()
 	l.mu.Lock()
-	mustExtend := l.cfg.Extend != nil && !l.takesForLeader(p)
+	doubtsLeader = doubtsLeader && l.lacksState() && l.outlivesLost()
+	mustExtend := l.cfg.Extend != nil && (doubtsLeader || !l.takesForLeader(p))
 	refused := mustExtend && p.foreign
 	survivesWithoutState := l.lacksState() && l.outlivesLost() && !l.leader.known
 	awaitsLeader := l.awaitsLeader()
