@@ -60,7 +60,16 @@ func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(
 			return err
 		}
 	}
-	if err := c.replaceKeysInParts(ctx); err != nil {
+	err := c.replaceKeysInParts(ctx)
+	if errors.Is(err, ErrTooLarge) {
+		// The parts that took the rights may have needed no cut, as when there were none left to take.
+		// The keys are then replaced from the start, since a cut can take readers from any zone.
+		_, err = c.dismissPart(ctx, op, user, edit, true)
+		if err == nil {
+			err = c.replaceKeysInParts(ctx)
+		}
+	}
+	if err != nil {
 		return fail(op, user, fmt.Errorf("the rights are gone, but some old keys may be in use until that is repeated, if need be with the appointees: %w", err))
 	}
 	return nil

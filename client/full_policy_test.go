@@ -158,19 +158,25 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit(t *testin
 	s.checkShutOut()
 }
 
+// addManyGroups has the thief add 100,000 groups, which are empty.
+func (s *stolenKey) addManyGroups() (ids []format.GroupID) {
+	var groups []format.Group
+	for id := format.GroupID(len(s.policy.Groups)); len(groups) < 100_000; id++ {
+		groups = append(groups, format.Group{ID: id, Name: fmt.Sprint("g", id)})
+		ids = append(ids, id)
+	}
+	s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Groups: groups}))
+	return ids
+}
+
 // The rules list real groups, each once, so that only cutting them short makes room.
 func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
 	s := stealKey(t)
-	var groups []format.Group
-	writers := format.Set{Users: []format.UserID{0, 1}}
-	for id := format.GroupID(len(s.policy.Groups)); len(groups) < 100_000; id++ {
-		groups = append(groups, format.Group{ID: id, Name: fmt.Sprint("g", id)})
-		writers.Groups = append(writers.Groups, id)
-	}
-	s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Groups: groups}))
+	groups := s.addManyGroups()
+	writers := format.Set{Users: []format.UserID{0, 1}, Groups: groups}
 	var rules []format.Rule
 	for i := range 64 {
 		dir := fmt.Sprint("/protected", i)
@@ -190,6 +196,40 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T)
 	if rules := must(s.alice.FreshPolicy(s.alice.ctx)).Rules; len(rules[len(rules)-1].Writers.Groups) == len(groups) {
 		t.Error("the attack was not set up: no rule had to be cut")
 	}
+	s.checkShutOut()
+}
+
+// The thief anchors such rules and gives up his own rights. Alice's saves make the anchors stale, so every amendment must clear them.
+func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the policy is large")
+	}
+	s := stealKey(t)
+	var dirs []string
+	for i := range 64 {
+		dir := fmt.Sprint("/protected", i)
+		s.thief.apply(client.Mkdir(dir, none))
+		s.thief.ok(s.thief.rule(dir, nil, who("bob"), true))
+		s.thief.apply(s.thief.file(dir+"/file", "his"))
+		dirs = append(dirs, dir)
+	}
+	writers := format.Set{Users: []format.UserID{0}, Groups: s.addManyGroups()}
+	rules := slices.Clone(must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):])
+	for i := range rules {
+		rules[i].Writers = writers
+	}
+	for part := range slices.Chunk(rules, 8) { // his device anchors them, since they lose their last writer
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: part}))
+	}
+	device, user := s.policy.Devices[1], s.policy.Users[1]
+	device.Revoked = true
+	user.Admin = false
+	s.amend(format.Edits{Devices: []format.Device{device}, Users: []format.User{user}})
+	for _, dir := range dirs {
+		s.alice.apply(s.alice.file(dir+"/file", "hers"))
+	}
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	s.alice.reads("/protected2/file", "hers")
 	s.checkShutOut()
 }
 

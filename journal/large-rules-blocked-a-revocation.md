@@ -1,6 +1,6 @@
 # Large rules blocked a thief's revocation
 
-Date: 2027-01-06. Status: current. Fixed. A tester of the fixes for forks found both ways to do it.
+Date: 2027-01-06. Status: current. Fixed, with [a later correction](large-rules-blocked-new-keys.md). A tester of the fixes for forks found both ways to do it.
 
 **How it showed.** With honest servers, a thief with an administrator's key gave protected directories rules with millions of entries. `revoke` then failed with "too much work for one operation" in two cases:
 
@@ -11,7 +11,7 @@ Date: 2027-01-06. Status: current. Fixed. A tester of the fixes for forks found 
 But one save makes an anchor stale, and it could do nothing for a rule that did not fit by itself.
 
 **The fix** (`shrinkRules` in `client/dismissal.go`). The first fix is undone. The amendment that takes the rights away also makes the rules of protected directories small, so nothing can come in between.
-A list of over 512 entries loses those that repeat or name nobody, which changes nobody's rights. Only if the amendment is still too large are the longest lists cut, until all have 262,144 entries together.
+A list of over 512 entries loses those that repeat or name nobody, which changes nobody's rights. Only if that amendment is still too large, or one that replaces the keys is, are the longest lists cut, until all have 262,144 entries together.
 They keep their oldest users and groups, at least 512 of each.
 
 **The tests.** `TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules` and `TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit` failed before.
