@@ -1,6 +1,6 @@
 # A thief stopped devices from swapping notes by revoking one
 
-Date: 2027-01-06. Status: current. Fixed, unless he also removes its node, or each device turns the other away. A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
+Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gives it a new one](an-added-node-hides-a-fork-from-an-appeal.md), or each device turns the other away. A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **How it showed.** The servers kept Bob on a branch where a stolen administrator's key still ruled, and the thief revoked Alice's device there. Bob's device then neither took her calls nor called her, so only notes that were swapped by hand showed the fork.
 
@@ -14,6 +14,7 @@ Date: 2027-01-06. Status: current. Fixed, unless he also removes its node, or ea
 
 **The tests.** `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne` has either device call, with and without a resume by the thief.
 `TestARevokedDeviceCannotAppealWithAMadeUpBranch`, `TestARevokedDeviceCannotAppealWithARemovedNodesKey` and `TestAHostilePeerChangesNothing` show that a revocation still shuts a device out.
+At first no appeal was made in the first of those, since each device turned the other away. It now fails if every appeal is heard.
 
 **The cost.** A refused exchange takes one more connection. A revoked device can send 2 MiB, in one of the two places for long introductions.
 One that holds a head from a fork, or one that a restore cut off, can go on reading notes: heads, counters and amendments, which hold no secret that it can open.
@@ -22,7 +23,7 @@ If a node has signed a fork for it, it can raise the alarm until that node is re
 ## A device that the thief enrolled
 
 The same reviewer found that a device which a revoked key had enrolled was turned away as a stranger. Such a device can now appeal too. It sends its enrolment, which must lead back to a device that the
-reader's policy has, revoked or not (`MayAppeal`). That gives nobody a new right, since whoever holds that device's key could appeal with it. Other strangers get nothing, whatever evidence they hold.
+reader's policy has, revoked or not (`MayAppeal`). That gives nobody a new right, since whoever holds that device's key could appeal with it. Other strangers get nothing, whatever evidence they hold (`TestAStrangerCannotAppeal`).
 The test is `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne`. The cost is that a stranger's appeal is read, up to 2 MiB, as his long introduction is.
 
 ## Mistakes in the first fix
@@ -40,7 +41,7 @@ A tester of the fixes for forks found these three.
 ## What is left
 
 If the thief has also removed the node that signs Alice's heads, Bob answers but raises no alarm. She then finds the fork, unless her generation is later than his
-(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same holds for a node that was admitted on her side only.
+(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same holds for [a node that was admitted on her side only](an-added-node-hides-a-fork-from-an-appeal.md), also if the thief has enrolled her.
 
 No fix is possible that keeps the cure. That test has the very same set-up as `TestARevokedDeviceCannotAppealWithARemovedNodesKey`, in which the revoked device is the thief's.
 If Bob raised the alarm there, whoever once stole a node's key and a device's could stop every listening device again after each recovery.

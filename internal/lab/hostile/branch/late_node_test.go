@@ -77,3 +77,24 @@ func TestALineageThatGrowsDuringAnExchangeHidesNoFork(t *testing.T) {
 		openbug.Shown(t, "Alice is told %v: %v", verdict, err)
 	}
 }
+
+// The thief's key is in office on both sides. Once Bob has read Alice's note, the thief resumes past the standing that Bob would keep.
+func TestResumesDuringAnExchangeHideNoFork(t *testing.T) {
+	openbug.Expect(t)
+	w := newHonestWorld(t, "laptop", "bob")
+	stolen := w.keyOf("founder")
+	bobs := w.split("bob")
+	bobs.amendWith(stolen, resumeHere)
+	w.findsNoteStale("bob")
+	for range 2 {
+		w.main.amendWith(stolen, resumeHere)
+		bobs.amendWith(stolen, resumeHere)
+	}
+	w.main.amendWith(stolen, revoking(0))
+	w.noteOf("laptop")
+	bobs.amendWith(stolen, admittingThiefsNode)
+	bobs.signAs(1, thiefsNode)
+	if verdict, err := w.compare("laptop", w.noteOf("bob")); verdict != client.Forked {
+		openbug.Shown(t, "Alice is told %v: %v", verdict, err)
+	}
+}

@@ -12,10 +12,12 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/tree"
 	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // The thief's node signs the head in Bob's note, which Alice therefore refuses. Before Bob
@@ -53,6 +55,15 @@ func TestTheNoteThatAStaleOneAsksForShowsTheFork(t *testing.T) {
 // The servers are honest. Mallory has the revoked key, and makes up a branch on which it has revoked Alice and admitted a node.
 // With the roles of the two keys swapped, that note would be an honest one from the other side of a fork.
 func newWorldWithAMadeUpBranch(t *testing.T, oldInvitation, certificates bool) *world {
+	w, madeUp := newWorldWithMalloryApart(t, oldInvitation, certificates)
+	madeUp.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+	madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
+	madeUp.signAs(1, thiefsNode)
+	return w
+}
+
+// newWorldWithMalloryApart returns one in which Mallory has a copy of the history from before the revocation, a second node and Carol.
+func newWorldWithMalloryApart(t *testing.T, oldInvitation, certificates bool) (*world, *side) {
 	w := newWorld(t, "laptop", "mallory")
 	w.main.certifies.Store(certificates)
 	madeUp := w.split("mallory")
@@ -65,10 +76,7 @@ func newWorldWithAMadeUpBranch(t *testing.T, oldInvitation, certificates bool) *
 		w.forgetEndorsements("carol")
 	}
 	w.noteOf("carol")
-	madeUp.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
-	madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
-	madeUp.signAs(1, thiefsNode)
-	return w
+	return w, madeUp
 }
 
 func madeUpBranchAlarms(t *testing.T, oldInvitation, certificates bool) bool {
@@ -111,17 +119,25 @@ func newWorldWithAliceRevoked(t *testing.T) (w *world, bobs *side) {
 
 // call has one device compare with another that listens, and returns its verdict, and whether the other has an alarm.
 func (w *world) call(caller, called string) (verdict client.Verdict, alarmed bool, err error) {
+	alarmed = w.whileListening(called, func(ctx context.Context, addr string) {
+		w.as(caller, func(c *client.Client) { verdict, err = c.CompareWith(ctx, addr, time.Second) })
+	})
+	return verdict, alarmed, err
+}
+
+// whileListening has a device listen during some calls, and reports whether it then has an alarm.
+func (w *world) whileListening(name string, call func(ctx context.Context, addr string)) (alarmed bool) {
 	listener := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
-	w.as(called, func(listening *client.Client) {
+	w.as(name, func(listening *client.Client) {
 		ctx, stop := context.WithCancel(w.ctx)
 		var running sync.WaitGroup
 		running.Go(func() { listening.Gossip(ctx, client.Peering{Listener: listener, Every: time.Hour}) })
-		w.as(caller, func(c *client.Client) { verdict, err = c.CompareWith(ctx, listener.Addr().String(), time.Second) })
+		call(ctx, listener.Addr().String())
 		stop()
 		running.Wait()
 		alarmed = listening.Status().Alarm != nil
 	})
-	return verdict, alarmed, err
+	return alarmed
 }
 
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.T) {
@@ -144,17 +160,22 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.
 	}
 }
 
-// The servers are honest. Carol would take Mallory's made-up branch for a fork, but has revoked her.
+// The servers are honest. Carol cannot prove her nodes, so she believes more than others do. But she has revoked Mallory.
 func TestARevokedDeviceCannotAppealWithAMadeUpBranch(t *testing.T) {
 	t.Parallel()
 	for _, pair := range [][2]string{{"mallory", "carol"}, {"carol", "mallory"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
 			t.Parallel()
-			w := newWorldWithAMadeUpBranch(t, true, false)
+			w, madeUp := newWorldWithMalloryApart(t, true, false)
+			// Her branch revokes nobody, or she would turn Carol away and make no appeal.
+			madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
+			madeUp.signAs(1, thiefsNode)
 			w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
 			w.noteOf("carol")
 			w.noteOf("mallory")
-			if verdict, alarmed, err := w.call(pair[0], pair[1]); verdict != client.Unproven || err == nil || alarmed {
+			verdict, alarmed, err := w.call(pair[0], pair[1])
+			gotNote := err == nil || errors.Is(err, verify.ErrBadNote)
+			if verdict != client.Unproven || gotNote || alarmed {
 				t.Errorf("the caller is told %v (%v), and the other has an alarm: %v", verdict, err, alarmed)
 			}
 		})
@@ -198,6 +219,44 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedIt
 	}
 }
 
+// newWorldWithASignerThatBobLacks returns one in which Bob has revoked Carol's device. Her history is a generation ahead
+// of his, and its signer is a node that only her side has admitted, with a true endorsement and a true certificate.
+func newWorldWithASignerThatBobLacks(t *testing.T, isRestored bool) *world {
+	w := newHonestWorld(t, "bob", "carol")
+	stolen := w.keyOf("founder")
+	carols := w.split("carol")
+	carols.certifies.Store(true)
+	carols.amendWith(stolen, admittingThiefsNode)
+	w.noteOf("carol")
+	carols.amendWith(stolen, resumeHere)
+	if isRestored {
+		w.main.amendWith(stolen, resumeHere)
+		carols.amendWith(stolen, resumeHere)
+	}
+	carols.signAs(1, thiefsNode)
+	w.main.amendWith(stolen, revoking(w.deviceOf(w.keyOf("carol").Public())))
+	w.noteOf("carol")
+	w.noteOf("bob")
+	return w
+}
+
+// The servers are honest. Carol is a thief who had admitted a node of her own, until a restore cut that off. She makes up the rest.
+func TestARevokedDeviceCannotAppealWithANodeThatARestoreCutOff(t *testing.T) {
+	t.Parallel()
+	if _, alarmed, _ := newWorldWithASignerThatBobLacks(t, true).call("carol", "bob"); alarmed {
+		t.Error("Bob has an alarm")
+	}
+}
+
+// Or the servers have forked them, and Carol is honest. Bob's note is stale to her.
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndGivenItANode(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorldWithASignerThatBobLacks(t, false)
+	if !w.findsForkByCall("carol", "bob") && !w.findsForkByCall("bob", "carol") {
+		openbug.Shown(t, "neither has an alarm")
+	}
+}
+
 // newWorldWithAThiefsNewcomer returns one in which only the revoked key has enrolled Carol, so Alice takes her for a stranger.
 func newWorldWithAThiefsNewcomer(t *testing.T) (w *world, thiefs *side) {
 	w = newWorld(t, "laptop", "bob")
@@ -227,6 +286,65 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing
 				t.Error("neither has an alarm")
 			}
 		})
+	}
+}
+
+// Carol's side is a generation ahead, and a node that only that side has admitted signs her heads.
+func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode(t *testing.T) {
+	openbug.Expect(t)
+	w, thiefs := newWorldWithAThiefsNewcomer(t)
+	thiefs.certifies.Store(true)
+	thiefs.amendWith(w.keyOf("founder"), admittingThiefsNode)
+	w.noteOf("carol")
+	thiefs.amendWith(w.keyOf("founder"), resumeHere)
+	thiefs.signAs(1, thiefsNode)
+	if !w.findsForkByCall("carol", "laptop") && !w.findsForkByCall("laptop", "carol") {
+		openbug.Shown(t, "neither has an alarm")
+	}
+}
+
+// An appellant shows a note, with any enrolment, to whoever it calls.
+type appellant struct {
+	gossip.Device
+	note      string
+	enrolment []format.Amendment
+}
+
+func (a *appellant) Note(context.Context) string                        { return a.note }
+func (a *appellant) Enrolment() []format.Amendment                      { return a.enrolment }
+func (*appellant) Enrolled(context.Context, format.PublicKey) bool      { return true }
+func (*appellant) Introduces(format.PublicKey, []format.Amendment) bool { return false }
+
+// Carol's note shows a true fork. But unless her enrolment leads back to a device that Alice knows, she is a stranger.
+func TestAStrangerCannotAppeal(t *testing.T) {
+	t.Parallel()
+	w, thiefs := newWorldWithAThiefsNewcomer(t)
+	key := w.keyOf("carol")
+	note := w.noteOf("carol")
+	var enrolment []format.Amendment
+	thiefs.Use(func(h *History) {
+		id, _ := numberOn(thiefs.Branch, key.Public())
+		enrolment = verify.AdmissionsOfDevice(h.amendments, id)
+	})
+	forged := slices.Clone(enrolment)
+	last := &forged[len(forged)-1]
+	last.Signature = key.Sign(last.Claim(w.genesis.Amendment.Hash()))
+
+	appeal := func(enrolment []format.Amendment) (isAnswered, alarmed bool) {
+		g := gossip.Gossip{Device: &appellant{note: note, enrolment: enrolment}, Endpoint: wire.NewEndpoint(key, nil), Self: key.Public()}
+		alarmed = w.whileListening("laptop", func(ctx context.Context, addr string) {
+			_, answer, _ := g.Ask(ctx, addr, note)
+			isAnswered = answer != ""
+		})
+		return isAnswered, alarmed
+	}
+	for name, enrolment := range map[string][]format.Amendment{"no": nil, "a forged": forged} {
+		if isAnswered, alarmed := appeal(enrolment); isAnswered || alarmed {
+			t.Fatalf("with %s enrolment, Carol gets a note: %v, and Alice has an alarm: %v", name, isAnswered, alarmed)
+		}
+	}
+	if isAnswered, _ := appeal(enrolment); !isAnswered {
+		t.Error("the attack was not set up: Carol gets no note with her true enrolment either")
 	}
 }
 
