@@ -292,9 +292,13 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing
 // Carol's side is a generation ahead, and a node that only that side has admitted signs her heads.
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode(t *testing.T) {
 	openbug.Expect(t)
-	w, thiefs := newWorldWithAThiefsNewcomer(t)
+	w := newHonestWorld(t, "laptop", "bob")
+	thiefs := w.split("founder", "bob")
 	thiefs.certifies.Store(true)
-	thiefs.amendWith(w.keyOf("founder"), admittingThiefsNode)
+	w.revokeFounder()
+	w.admitThiefsNode("founder")
+	w.invite("carol", "bob", "founder")
+	w.seat("carol", thiefs)
 	w.noteOf("carol")
 	thiefs.amendWith(w.keyOf("founder"), resumeHere)
 	thiefs.signAs(1, thiefsNode)
