@@ -9,7 +9,7 @@ Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gi
 **The fix.** If an exchange is refused, the caller tries the service `forkguard1/appealed-notes` (`gossip/appeal.go`). Whichever end is revoked shows its note first, and the other looks at that without changing anything (`verify/appeal.go`).
 
 - If the note shows a fork, or is of an earlier generation and not on the reader's history, the reader answers with its own note.
-- The reader raises the alarm only if a node that still serves has signed the head that shows the fork. It makes none of the allowances of a device that cannot prove its nodes.
+- The reader raises the alarm only if a node that still serves has signed the head or the endorsement that shows the fork. It makes none of the allowances of a device that cannot prove its nodes.
 - Otherwise the revoked device gets nothing, as before.
 
 **The tests.** `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne` has either device call, with and without a resume by the thief.
@@ -41,7 +41,7 @@ A tester of the fixes for forks found these three.
 ## What is left
 
 If the thief has also removed the node that signs Alice's heads, Bob answers but raises no alarm. She then finds the fork, unless her generation is later than his
-(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same holds for [a node that was admitted on her side only](an-added-node-hides-a-fork-from-an-appeal.md), also if the thief has enrolled her.
+(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same can hold for [a node that was admitted on her side only](an-added-node-hides-a-fork-from-an-appeal.md), also if the thief has enrolled her.
 
 No fix is possible that keeps the cure. That test has the very same set-up as `TestARevokedDeviceCannotAppealWithARemovedNodesKey`, in which the revoked device is the thief's.
 If Bob raised the alarm there, whoever once stole a node's key and a device's could stop every listening device again after each recovery.

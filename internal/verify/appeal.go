@@ -51,15 +51,20 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 	// With no amendments, this one fears no refusal, so no key that has lost its office can alarm it.
 	strict := Client{Memory: c.Memory, Key: c.Key, Device: c.Device}
 	nodes := c.Policy.Nodes
+	mine := c.Note(theirs.FS)
 	_, err := strict.Compare(c.Policy.FS, nodes, theirs)
 	if alarm := new(Alarm); errors.As(err, &alarm) {
 		// A removed node's word is not enough, or nothing would shut out a thief who has its key.
 		serving := slices.DeleteFunc(slices.Clone(nodes), func(n format.Node) bool { return n.State == format.NodeRemoved })
 		head := &Note{FS: theirs.FS, Head: alarm.Evidence.Clash[1].Checkpoint}
-		return true, head.renumbered(serving).checkSigners(serving) == nil
+		// An endorsement can show no more than a note with that head, which its holder could as well have sent.
+		showsFork := func(n *Note) bool {
+			isCurrent := n.Head.Generation >= mine.Head.Generation
+			return isCurrent && (c.policyClash(n) != nil || clash(mine, n) != nil) && n.checkSigners(serving) == nil
+		}
+		return true, head.renumbered(serving).checkSigners(serving) == nil || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), showsFork)
 	}
 	// If the note is stale, only its author can find the fork, in the client's.
-	mine := c.Note(theirs.FS)
 	isCutOff := func(n *Note) bool {
 		isStale := n.Head.Header.Number > 0 && n.Head.Generation < c.Head.Generation
 		isForeign := !c.hadPolicy(n.Head.Header.Policy) || c.policyClash(n) != nil || clash(mine, n) != nil

@@ -221,7 +221,7 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedIt
 
 // newWorldWithASignerThatBobLacks returns one in which Bob has revoked Carol's device. Her history is a generation ahead
 // of his, and its signer is a node that only her side has admitted, with a true endorsement and a true certificate.
-func newWorldWithASignerThatBobLacks(t *testing.T, isRestored bool) *world {
+func newWorldWithASignerThatBobLacks(t *testing.T, hasBobResumed bool) *world {
 	w := newHonestWorld(t, "bob", "carol")
 	stolen := w.keyOf("founder")
 	carols := w.split("carol")
@@ -229,7 +229,7 @@ func newWorldWithASignerThatBobLacks(t *testing.T, isRestored bool) *world {
 	carols.amendWith(stolen, admittingThiefsNode)
 	w.noteOf("carol")
 	carols.amendWith(stolen, resumeHere)
-	if isRestored {
+	if hasBobResumed {
 		w.main.amendWith(stolen, resumeHere)
 		carols.amendWith(stolen, resumeHere)
 	}
@@ -238,6 +238,19 @@ func newWorldWithASignerThatBobLacks(t *testing.T, isRestored bool) *world {
 	w.noteOf("carol")
 	w.noteOf("bob")
 	return w
+}
+
+// The founding node has signed Carol's endorsement of that node, and that shows the fork.
+func TestAnAppealShowsAForkByAnEndorsement(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][2]string{{"carol", "bob"}, {"bob", "carol"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			if !newWorldWithASignerThatBobLacks(t, false).findsForkByCall(pair[0], pair[1]) {
+				t.Error("neither has an alarm")
+			}
+		})
+	}
 }
 
 // The servers are honest. Carol is a thief who had admitted a node of her own, until a restore cut that off. She makes up the rest.
@@ -251,7 +264,7 @@ func TestARevokedDeviceCannotAppealWithANodeThatARestoreCutOff(t *testing.T) {
 // Or the servers have forked them, and Carol is honest. Bob's note is stale to her.
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndGivenItANode(t *testing.T) {
 	openbug.Expect(t)
-	w := newWorldWithASignerThatBobLacks(t, false)
+	w := newWorldWithASignerThatBobLacks(t, true)
 	if !w.findsForkByCall("carol", "bob") && !w.findsForkByCall("bob", "carol") {
 		openbug.Shown(t, "neither has an alarm")
 	}
@@ -289,7 +302,7 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing
 	}
 }
 
-// Carol's side is a generation ahead, and a node that only that side has admitted signs her heads.
+// Carol's side is a generation ahead, and a node that only that side has admitted signs her heads. She came after it, so her endorsement has no vector.
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode(t *testing.T) {
 	openbug.Expect(t)
 	w := newHonestWorld(t, "laptop", "bob")
