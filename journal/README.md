@@ -203,7 +203,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Two calls confirmed what was not saved yet](confirmed-writes-that-were-not-saved-yet.md)
 - [Trouble with old records of the log lost newer ones](damage-to-old-records-lost-new-ones.md)
 - [Two bad bits and a replaced disk left no node with a ledger](every-node-gave-up-its-ledger.md)
-- [Epochs that every node had lost stopped backups and new nodes](epochs-that-all-had-lost-stopped-backups.md)
+- [Epochs that every node has lost stop backups and new nodes](epochs-that-all-had-lost-stopped-backups.md) (open: a fix was undone)
 - [Entries with false names could not be seen or removed](false-names-could-not-be-removed.md)
 - [Symlinks that `get` had fetched were still followed](fetched-symlinks-were-still-followed.md)
 - [Two things that a colleague can still do](former-readers-and-hard-links.md)

@@ -1,31 +1,40 @@
-# Epochs that every node had lost stopped backups and new nodes
+# Epochs that every node has lost stop backups and new nodes
 
-**How it showed.** Every ledger had a bad bit in the same old epochs, as after copying one disk. The present state was whole, but a new node got no ledger and every backup failed.
+This bug is open. A fix was made, and undone because it lost history for good.
+
+**How it shows.** Every ledger has a bad bit in the same old epochs, as after copying one disk. The present state is whole, but a new node gets no ledger, every backup fails, and an audit gets no answer.
 This was left open when [reviewers found that damaged ledgers were given up](every-node-gave-up-its-ledger.md).
 
-**Cause.** A snapshot had to have every epoch. Without some, a ledger could not tell them from empty ones, and would have freed the blocks that they keep alive.
+**Cause.** A snapshot must have every epoch. Without some, a ledger could not tell them from empty ones, and would free the blocks that they keep alive.
 
-**Fix** (`internal/node/ledger/holes.go`). If no node gives a whole patch for some epochs, the sender asks every other node for whatever it can read of them. If one does not answer, there is no snapshot.
-For each header or list of structures that nobody has, the snapshot gets a tombstone: an empty record in its place. It is copied and pruned like the epoch.
+## What was tried
 
-- **Nothing false is served.** An answer that needs a lost epoch fails with `ErrLost`, which is neither "expired" nor "not found". The states from the next checkpoint on are served as before.
-- **No block is freed** while an epoch is kept whose structures are lost. Pruning goes on, so that ends once the epoch has expired and no snapshot is made from it.
-- **A backup** has the files of every state that can be shown, and warns of lost epochs. If the backup that it replaces has those epochs, it keeps them.
-- A ledger with tombstones gives no whole patch for them, so a third node's records are still found.
+If no node gave a whole patch, the sender asked every other node for whatever it could read of those epochs. For each record that nobody gave, the snapshot got a tombstone: an empty record in its place.
+Answers that needed such an epoch failed, no block was freed until it had expired, and a backup kept the epochs that it already had and warned of the rest.
 
-**Tests.** `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` was marked as open. It now also reads every state, and lets the hole expire. The other tests in `ledger/holes_test.go` cover the points above.
-`TestANewNodeAndBackupsGetALedgerThoughAllHaveLostTheSameEpochs` runs real nodes. `TestNoPatchComesFromALedgerThatLacksTheRecords` demanded that an equally damaged ledger lead to no snapshot, which is this bug. It now demands that it give no whole patch.
+## Why it was undone
 
-**Cost.** Disks grow while nothing is freed, for up to a retention period. A backup reads the history once more. A request for a patch has one more flag, so earlier programs and this one give each other none.
-An earlier program takes a tombstone for damage.
+The damaged nodes replace their own ledgers with such a snapshot, so a tombstone destroys the last copies of its epoch. A tester of the ledger found that tombstones were made for epochs that were not lost:
+
+- Two nodes had one bad bit each, in neighbouring blocks, so each epoch was whole on one of them. Some were still given up, in 4 runs of 4.
+  A backward scan misses the first record after the damage, and the scan that made up for that did not allow for empty epochs, which have no record.
+- Good blocks between bad ones were sought only at the middle of a gap. With 217 epochs in bad blocks, three runs gave up 577, 362 and 577.
+- Epochs were given up though a node still had its whole Raft log, and could have replayed them.
+- A backup that had every epoch got tombstones for the empty ones when it was brought up to date, and warned of a loss.
+
+The tester also saw that with one active user, new and idle devices could do nothing until the hole had expired, and that the backup's warning did not mention snapshots.
+No test failed if the sender ignored a node that did not answer.
+
+The scans could have been mended, but that would not have shown that no node can read or replay an epoch, and no such mending was tried. The old bug is the lesser one:
+it stops with an error, and leaves the damaged ledgers and the last backup as they are. No release has written tombstones.
+
+Another attempt must read every good block of every ledger, those set aside too, and replay every log that reaches back far enough. It should then give up epochs only when an operator says so, who may have a backup.
 
 ## What is left
 
-Nothing but a backup brings the epochs back. Until they have expired, an audit cannot pass them, and neither can a device that must replay them because it has no vouches. An audit raises no alarm there, but only says that the servers did not answer (`TestAnAuditGetsPastEpochsThatAllHaveLost`, expected to fail). A device whose unanswered update is in one learns no result.
+Empty no node's data while every ledger is damaged, and keep the last backup. These tests are expected to fail:
 
-There is still no ledger in these cases:
+- `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` shows the bug, and `TestAnAuditGetsPastEpochsThatAllHaveLost` shows the audit.
+- `TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate` shows that there can be no snapshot even though each epoch is whole somewhere. With real nodes, the case of neighbouring blocks above also ends in a failed backup. Joining partial patches might mend both, and needs no tombstones.
 
-- The sender's checkpoints or its index of removals are damaged too, or its ledger does not open. Those are made again by replaying from the horizon, which cannot get over a hole.
-  `TestALedgerIsMadeThoughAllHaveLostEpochsAndPartOfAnIndex` shows it. Going on from a base after the hole was not tried.
-- The newest epoch is among the lost ones, or one from before the horizon, or the header of one in which the policy may have changed.
-- Another node is down, or has those epochs in a ledger that is behind and cannot catch up. It may have what the others lack. Start it, or else remove it.
+`TestNoPatchComesFromALedgerThatLacksTheRecords` demands again that two equally damaged ledgers give no snapshot. It fails with the undone change.

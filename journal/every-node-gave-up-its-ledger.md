@@ -39,8 +39,11 @@ The snapshot has two new kinds of record, which an earlier program would keep an
 
 ## What is left
 
-An epoch's structures and header are in no other record. If every node has lost the same ones, the ledger now [goes on with a known hole](epochs-that-all-had-lost-stopped-backups.md), in most cases.
-No ledger is made without a directory of a base that no node can reach, because each has lost it or one above it.
+An epoch's structures and header are in no other record. If every node has lost the same ones, only a backup has them. A ledger that went on without them would not know which blocks those epochs keep alive,
+and would free them, so none is made. `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` shows it.
+No fix can bring those epochs back: the other records have only their hashes. A ledger that carries a known hole [was tried and undone](epochs-that-all-had-lost-stopped-backups.md), as it gave up epochs that could still be read.
+A patch must come whole from one node, so two ledgers whose bad blocks alternate cannot help each other (`TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate`).
+Nor is a ledger made without a directory of a base that no node can reach, because each has lost it or one above it.
 
 Some small records are not patched either: the amendments, the limits, the newest epoch and its hashes, and the epochs that are kept from before the horizon. One node that has those whole is enough.
 In a trial by hand, two copies of a small pruned ledger each got one bad bit, in tables that were drawn so as to favour the small ones. The first gave a whole ledger in 24 cases of 60, and an error in the others. None gave a wrong one.

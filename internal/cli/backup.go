@@ -76,9 +76,6 @@ func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func
 		if s.Missing > 0 {
 			a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))
 		}
-		if s.LostEpochs > 0 {
-			a.say("forkguard: warning: every node has lost %s of the history; the backup lacks some old versions, but no present file", count(s.LostEpochs, "epoch"))
-		}
 		return printFields(a.stdout, false, []field{{"epoch", s.Size}, {"blocks_copied", s.Blocks}, {"bytes_copied", s.Bytes}})
 	}
 	return cmd

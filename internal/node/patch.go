@@ -36,9 +36,6 @@ func (r *replica) sendPatched(w io.Writer, l *ledger.Ledger) error {
 }
 
 func (r *replica) fillGap(gap *ledger.Gap, read func(io.Reader) error) error {
-	if gap.Partial {
-		return r.askAllForPatches(gap, read)
-	}
 	failures := errors.New("no node has the records that this ledger has lost")
 	for _, other := range r.node.others() {
 		err := r.askForPatch(other, gap, read)
@@ -48,17 +45,6 @@ func (r *replica) fillGap(gap *ledger.Gap, read func(io.Reader) error) error {
 		failures = fmt.Errorf("%w; node %d: %v", failures, other.ID, err)
 	}
 	return failures
-}
-
-// askAllForPatches fails unless every other node answers, since one that does not may have the epochs.
-func (r *replica) askAllForPatches(gap *ledger.Gap, read func(io.Reader) error) error {
-	for _, other := range r.node.others() {
-		if err := r.askForPatch(other, gap, read); err != nil {
-			return fmt.Errorf("no node has given the epochs that this ledger has lost, and node %d has not said that it lacks them: %w", other.ID, err)
-		}
-	}
-	r.node.config.Logger.Warn("no node has given all of some old epochs; going on with what each can read of them")
-	return nil
 }
 
 func (r *replica) askForPatch(from format.Node, gap *ledger.Gap, read func(io.Reader) error) error {
@@ -93,13 +79,11 @@ func (n *Node) sendPatch(conn *wire.Conn) {
 }
 
 func (r *replica) fill(w io.Writer, gap *ledger.Gap) error {
-	size := r.current.Load().ledger.Tip().Size()
-	if r.isStranded() || gap.FollowsAll(size) && r.node.has("ledger.damaged") {
+	if r.isStranded() {
 		return r.withSetAside(func(remains *ledger.Remains) error { return remains.Fill(w, gap) })
 	}
-	if size < gap.Head.Size {
-		// A new node cannot catch up before it has a ledger, and must still say that it lacks the epochs.
-		if err := r.markers.catchUp(); err != nil && (!gap.FollowsAll(size) || r.isReplaying()) {
+	if r.current.Load().ledger.Tip().Size() < gap.Head.Size {
+		if err := r.markers.catchUp(); err != nil {
 			return err
 		}
 	}
@@ -107,11 +91,4 @@ func (r *replica) fill(w io.Writer, gap *ledger.Gap) error {
 		return err
 	}
 	return r.withLedger(func(l *ledger.Ledger) error { return l.Fill(w, gap) })
-}
-
-// isReplaying reports whether the node is making its ledger from its own log.
-func (r *replica) isReplaying() bool {
-	log := r.log.Load()
-	s := log.Status()
-	return log.Base() <= s.Applied && s.Applied < s.Commit
 }

@@ -53,8 +53,6 @@ type Summary struct {
 	// Missing counts, for a backup, the blocks of old versions that no node had. Those that expire
 	// meanwhile are among them. For a restore it counts all that the backup lacks or has damaged.
 	Missing int64
-	// LostEpochs counts, for a backup, those that neither the nodes nor the backup before it had.
-	LostEpochs int
 }
 
 func options(dir, name string) ledger.Options {
@@ -88,15 +86,11 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 			l.Tip().Size(), previous.Size, j.Dir)
 		return s, errors.Join(err, l.Close(), os.RemoveAll(fresh.Dir))
 	}
-	lost, err := j.keepLostEpochs(l, previous != nil)
-	if err != nil {
-		return s, errors.Join(err, l.Close())
-	}
 	members := l.Tip().State.Policy.Nodes
 	c := &copier{job: j, store: store, source: bulk.NewClient(endpoint, func() []format.Node { return members }), began: time.Now()}
 	defer c.source.Close()
 	err = c.copyAll(ctx, l)
-	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load(), lost}
+	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err
 	}
@@ -135,24 +129,6 @@ func (j *Job) previousHead() (*format.Head, error) {
 	}
 	head := l.Head(l.Tip().Size())
 	return &head, errors.Join(l.Err(), l.Close())
-}
-
-// keepLostEpochs gives l the epochs that every node has lost, if the backup that it will replace has them.
-// It returns how many l still lacks.
-func (j *Job) keepLostEpochs(l *ledger.Ledger, hasPrevious bool) (int, error) {
-	if !hasPrevious {
-		return l.TakeLostEpochs(nil)
-	}
-	o, err := j.finishedLedger()
-	if err != nil {
-		return 0, err
-	}
-	previous, err := ledger.OpenRemains(o)
-	if err != nil {
-		return 0, err
-	}
-	lost, err := l.TakeLostEpochs(previous)
-	return lost, cmp.Or(err, previous.Close())
 }
 
 // replace leaves the old ledger as dir.old if it is cut short.

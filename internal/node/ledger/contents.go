@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/codec"
@@ -49,8 +47,7 @@ func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
 }
 
 // Contents also visits those in every earlier state that is kept. It may not
-// run beside Prune. It fails while an epoch is kept whose structures are lost: another
-// node's checkpoints, or a backup that has the epoch, may need what that saved.
+// run beside Prune.
 func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 	kept, err := l.kept()
 	if err != nil {
@@ -66,41 +63,26 @@ func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 		return err
 	}
 	// What came after one of those checkpoints is in an epoch.
-	return l.written(kept.holds, pace, visit, func(size uint64) error {
-		return fmt.Errorf("nothing is freed until epoch %d has expired, and no snapshot is made from it: %w", size-1, ErrLost)
-	})
+	return l.written(kept.holds, pace, visit)
 }
 
 // ServedContents visits the files in every state that clients may ask for: the snapshots,
 // and all from the horizon on. Contents also visits some that only lead from one of this
 // node's checkpoints to such a state, and that other nodes may have freed. It may not
-// run beside Prune. After a lost epoch, it goes on from the next checkpoint.
+// run beside Prune.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 	horizon := l.Horizon()
 	seen := map[format.Hash]bool{}
-	var resumed []uint64
-	resume := func(size uint64) error {
-		checkpoint, err := l.checkpointFrom(size)
-		resumed = append(resumed, checkpoint)
-		return err
-	}
 	for _, size := range baseSizes(horizon, l.Tip().State.Policy) {
 		v, err := l.viewFromDisk(size, pace)
-		if errors.Is(err, ErrLost) {
-			err = resume(size)
-		} else if err == nil {
-			err = filesBelow(v.Files, seen, pace, visit)
-		}
 		if err != nil {
 			return err
 		}
+		if err := filesBelow(v.Files, seen, pace, visit); err != nil {
+			return err
+		}
 	}
-	err := l.written(func(size uint64) bool { return size > horizon }, pace, visit, resume)
-	if err != nil || len(resumed) == 0 {
-		return err
-	}
-	slices.Sort(resumed)
-	return l.present(slices.Compact(resumed), pace, visit)
+	return l.written(func(size uint64) bool { return size > horizon }, pace, visit)
 }
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
@@ -141,15 +123,11 @@ func filesBelow(dir *tree.Node, seen map[format.Hash]bool, pace func() error, vi
 }
 
 // written visits what was saved in the wanted epochs, each known by the size at which it ends.
-// It calls lost for those whose structures are.
-func (l *Ledger) written(wanted func(size uint64) bool, pace func() error, visit ContentFunc, lost func(size uint64) error) error {
+func (l *Ledger) written(wanted func(size uint64) bool, pace func() error, visit ContentFunc) error {
 	return scan(l.db, key(keyCounted), func(k, value []byte) error {
 		var counted []format.Counted
 		if !wanted(lastNumber(k) + 1) {
 			return nil
-		}
-		if len(value) == 0 {
-			return lost(lastNumber(k) + 1)
 		}
 		err := cmp.Or(codec.Decode(value, countedList(&counted)), pace())
 		for _, n := range counted {

@@ -32,9 +32,6 @@ func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	best := map[format.UserID]*format.Structure{}
 	// No view is later than its epoch, so earlier epochs cannot do better.
 	for it.Last(); it.Valid() && lastNumber(it.Key()) > horizon && err == nil; it.Prev() {
-		if isTombstone(it.Key(), it.Value()) {
-			continue
-		}
 		var counted []format.Counted
 		err = cmp.Or(codec.Decode(bytes.Clone(it.Value()), countedList(&counted)), pace())
 		for i := range counted {

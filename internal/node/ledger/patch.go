@@ -29,8 +29,6 @@ type Gap struct {
 	// Head and Horizon are those of that ledger's last checkpoint.
 	Head    format.Head
 	Horizon uint64
-	// Partial asks for whatever can be read of some epochs, and not for all or none.
-	Partial bool
 }
 
 func (g *Gap) Code(c *codec.Coder) {
@@ -39,7 +37,6 @@ func (g *Gap) Code(c *codec.Coder) {
 	c.Bytes(&g.To, maxKey)
 	g.Head.Code(c)
 	codec.Uint(c, &g.Horizon)
-	c.Bool(&g.Partial)
 }
 
 // sharedKinds has, for each kind of key that all nodes share, the size of the first history with a given key.
@@ -66,13 +63,13 @@ func (g *Gap) survives(horizon uint64) bool {
 		return true
 	}
 	kind := g.From[0]
+	isEpochs := kind == keyHeader || kind == keyCounted
 	// Of the epochs before the horizon, each node keeps those that its own checkpoints need.
-	mayBePruned := isEpochKind(kind) && bytes.Compare(g.From, key(kind, horizon-1)) < 0
+	mayBePruned := isEpochs && bytes.Compare(g.From, key(kind, horizon-1)) < 0
 	return horizon <= g.Horizon && !mayBePruned
 }
 
 // A FillFunc has read take what another ledger's Fill writes. It may try several.
-// For a partial gap it must ask every other node, and fail unless all have answered.
 type FillFunc func(g *Gap, read func(io.Reader) error) error
 
 // PatchedSnapshot is Snapshot for a ledger that is known to be damaged.
@@ -90,9 +87,6 @@ func (l *Ledger) patchedSnapshot(w io.Writer, fill FillFunc, needsBases bool) er
 			err := ErrNoPatch
 			if g.isShared() {
 				err = fill(g, func(r io.Reader) error { return readRecords(r, out.put) })
-			}
-			if err != nil && g.mayBeHole() {
-				return c.putWithHoles(*g, out.put, fill)
 			}
 			if err != nil && g.isDerived() {
 				needsBases = true
@@ -114,11 +108,8 @@ func (l *Ledger) patchedSnapshot(w io.Writer, fill FillFunc, needsBases bool) er
 
 // Fill writes the records that another ledger's gap stands for, in the form of a snapshot.
 func (l *Ledger) Fill(w io.Writer, g *Gap) error {
-	if !g.isShared() && !g.isBase() || g.Partial && !g.mayBeHole() {
+	if !g.isShared() && !g.isBase() {
 		return ErrNoPatch
-	}
-	if g.FollowsAll(l.Tip().Size()) {
-		return newRecordWriter(w).end()
 	}
 	return l.withClone(func(c *clone) error {
 		if c.size < g.Head.Size || !l.Holds(g.Head) || g.isShared() && !g.survives(c.horizon) {
@@ -131,30 +122,18 @@ func (l *Ledger) Fill(w io.Writer, g *Gap) error {
 			}
 			return out.end()
 		}
-		if err := cmp.Or(c.putShared(g, out.put), l.Err()); err != nil {
+		firstSize := sharedKinds[g.From[0]]
+		_, err := c.scan(g.From, g.To, forwards, func(k, value []byte) error {
+			if firstSize(k) > g.Head.Size {
+				return nil
+			}
+			return out.put(k, value)
+		})
+		if err := cmp.Or(err, l.Err()); err != nil {
 			return err
 		}
 		return out.end()
 	})
-}
-
-// putShared writes the records in a gap, but for those that are newer than its ledger.
-func (c *clone) putShared(g *Gap, out recordFunc) error {
-	firstSize := sharedKinds[g.From[0]]
-	put := func(k, value []byte) error {
-		switch {
-		case firstSize(k) > g.Head.Size:
-			return nil
-		case isTombstone(k, value) && !g.Partial:
-			return ErrLost
-		}
-		return out(k, value)
-	}
-	if g.Partial {
-		return c.visitReadable(*g, put)
-	}
-	_, err := c.scan(g.From, g.To, forwards, put)
-	return err
 }
 
 // A clone is a second database on the same tables. Meeting damage in it does not end the ledger's use.

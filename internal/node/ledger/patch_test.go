@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/ledger"
 )
 
@@ -121,16 +122,7 @@ func TestNoPatchComesFromALedgerThatLacksTheRecords(t *testing.T) {
 	pruned := a.Fork(a.Size())
 	fixture.Must(0, pruned.Checkpoint(unpaced))
 	pruned.Limit(ledger.Limits{Horizon: pruned.Size()})
-	equallyDamaged := a.damaged(a.Server, flip{'e', 10})
-	err := l.PatchedSnapshot(io.Discard, func(g *ledger.Gap, read func(io.Reader) error) error {
-		whole := *g
-		whole.Partial = false
-		return from(equallyDamaged)(&whole, read)
-	})
-	if err == nil {
-		t.Error("a ledger that is equally damaged gave a whole patch")
-	}
-	helpers := map[string]*ledger.Ledger{}
+	helpers := map[string]*ledger.Ledger{"equally damaged": a.damaged(a.Server, flip{'e', 10})}
 	for name, s := range map[string]*fixture.Server{"shorter": shorter, "forked": forked, "pruned": pruned} {
 		defer s.Close()
 		fixture.Must(0, s.Checkpoint(unpaced))
@@ -141,5 +133,29 @@ func TestNoPatchComesFromALedgerThatLacksTheRecords(t *testing.T) {
 		if _, _, err := a.patched(l, helper); err == nil {
 			t.Errorf("a ledger that is %s gave a patch", name)
 		}
+	}
+}
+
+// Nothing else says what those epochs did. A ledger without them would not know which blocks they keep alive.
+func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
+	openbug.Expect(t)
+	a := newAging(t)
+	a.removeManyFiles()
+	if _, _, err := a.patched(a.damaged(a.Server, flip{'e', 10}), a.damaged(a.Server, flip{'e', 10})); err != nil {
+		openbug.Shown(t, "no snapshot can be made: %v", err)
+	}
+}
+
+// Each epoch is whole in one of the two. But a gap reaches from a table's first bad block to its last, and a patch is whole or refused.
+func TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate(t *testing.T) {
+	openbug.Expect(t)
+	a := newAging(t)
+	a.removeManyFiles()
+	one := a.damaged(a.Server, flip{'e', 10}, flip{'e', 60})
+	other := a.damaged(a.Server, flip{'e', 35}, flip{'e', 85})
+	_, _, err := a.patched(one, other)
+	_, _, reverseErr := a.patched(other, one)
+	if err != nil && reverseErr != nil {
+		openbug.Shown(t, "neither can make a snapshot: %v", err)
 	}
 }

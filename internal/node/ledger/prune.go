@@ -172,9 +172,6 @@ func (p *pruner) epochs() error {
 		p.clear(key(keyCounted), key(keyCounted, floor), func(k, _ []byte) (bool, error) { return stays(lastNumber(k)), nil }),
 		// The first header of each policy stays, for policyAt.
 		p.clear(key(keyHeader), key(keyHeader, floor), func(k, value []byte) (bool, error) {
-			if isTombstone(k, value) {
-				return stays(lastNumber(k)), nil
-			}
 			before := last.Policy
 			err := codec.Decode(value, &last)
 			return stays(lastNumber(k)) || last.Policy != before, err
@@ -193,12 +190,12 @@ func (p *pruner) findOwed() error {
 		if err != nil || last == 0 || d.Revoked {
 			continue
 		}
-		number, settled, err := p.findSettled(d.ID, last, floor)
+		e, i, err := p.find(d.ID, last, floor)
 		if err = cmp.Or(err, p.pace()); err != nil {
 			return err
 		}
-		p.owed[format.NewStamp(d.ID, last, 0)] = number
-		for n, by := last-1, number+1; n > settled && last-n <= wire.MaxWindow; n-- {
+		p.owed[placeOf(&e.Counted[i].Structure)] = e.Header.Number
+		for n, by := last-1, e.Size(); n > e.Counted[i].Structure.Settled && last-n <= wire.MaxWindow; n-- {
 			place := format.NewStamp(d.ID, n, 0)
 			number, err := p.epochOf(place, by)
 			if err = cmp.Or(p.pace(), err); err == nil {
@@ -209,19 +206,6 @@ func (p *pruner) findOwed() error {
 		}
 	}
 	return err
-}
-
-// findSettled returns the epoch of a structure, and the last counter whose result its device knew by then, or 0 if that is lost.
-func (p *pruner) findSettled(d format.DeviceID, counter uint32, by uint64) (number uint64, settled uint32, err error) {
-	e, i, err := p.find(d, counter, by)
-	if errors.Is(err, ErrLost) {
-		number, err = p.epochOf(format.NewStamp(d, counter, 0), by)
-		return number, 0, err
-	}
-	if err != nil {
-		return 0, 0, err
-	}
-	return e.Header.Number, e.Counted[i].Structure.Settled, nil
 }
 
 // keepOwed gives those a record each, since their checkpoints' lists will go.
@@ -285,18 +269,14 @@ func (p *pruner) subtrees() (err error) {
 // policyAt returns the hash of the policy at a size, even one that has expired.
 func (l *Ledger) policyAt(size uint64) (format.Hash, error) {
 	h, err := l.Header(size - 1)
-	if !isGone(err) {
+	if !errors.Is(err, pebble.ErrNotFound) {
 		return h.Policy, err
 	}
 	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: key(keyHeader), UpperBound: key(keyHeader, size)})
 	if err != nil {
 		return h.Policy, err
 	}
-	it.Last()
-	for it.Valid() && isTombstone(it.Key(), it.Value()) {
-		it.Prev()
-	}
-	if err = pebble.ErrNotFound; it.Valid() {
+	if err = pebble.ErrNotFound; it.Last() {
 		err = codec.Decode(it.Value(), &h)
 	}
 	return h.Policy, cmp.Or(it.Close(), err)

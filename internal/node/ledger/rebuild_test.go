@@ -21,12 +21,9 @@ import (
 func from(helpers ...*ledger.Ledger) ledger.FillFunc {
 	return func(g *ledger.Gap, read func(io.Reader) error) error {
 		err := errors.New("there is no other ledger")
-		for _, helper := range helpers {
+		for i := 0; i < len(helpers) && err != nil; i++ {
 			var patch bytes.Buffer
-			err = errors.Join(helper.Fill(&patch, g), read(&patch))
-			if g.Partial == (err != nil) { // a whole patch from one, or a partial one from each
-				break
-			}
+			err = errors.Join(helpers[i].Fill(&patch, g), read(&patch))
 		}
 		return err
 	}

@@ -261,8 +261,8 @@ func (b *reply) onward(c *Cursor, tip *Epoch) (err error) {
 
 func (b *reply) stepTo(steps []proof.Step, at, number uint64) ([]proof.Step, error) {
 	h, err := b.Header(number)
-	if isGone(err) && number+1 == b.old.Ahead {
-		h, err = format.Header{Number: number}, nil // it has been pruned or lost, but the client has it
+	if errors.Is(err, pebble.ErrNotFound) && number+1 == b.old.Ahead {
+		h, err = format.Header{Number: number}, nil // it has been pruned, but the client has it
 	}
 	return append(steps, proof.Step{Gap: b.Span(at, number), Header: h}), err
 }

@@ -24,7 +24,7 @@ import (
 const (
 	keyMeta       = 'm' // -> meta; and size of the last checkpoint -> nothing (see bookmark.go)
 	keyHeader     = 'h' // epoch -> Header
-	keyCounted    = 'e' // epoch -> its structures and results, if it has any; for both, see holes.go
+	keyCounted    = 'e' // epoch -> its structures and results, if it has any
 	keySubtree    = 't' // height, index -> Hash
 	keyPlaces     = 'p' // size of a checkpoint -> the stamps and epochs of its structures
 	keyOwed       = 's' // an expired structure's stamp -> epoch
@@ -337,9 +337,6 @@ func (l *Ledger) get(k []byte, v codec.Value) error {
 		return err
 	}
 	defer closer.Close()
-	if isTombstone(k, value) {
-		return ErrLost
-	}
 	if err := codec.Decode(bytes.Clone(value), v); err != nil {
 		return l.failure.set(err)
 	}

@@ -17,52 +17,9 @@ import (
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/node/backup"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/order"
 )
-
-// Two nodes have the same bad bit in their oldest epochs, and the third has a new disk.
-func TestANewNodeAndBackupsGetALedgerThoughAllHaveLostTheSameEpochs(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	c := inproc.Start(t, 3, "alice")
-	genesis := new(format.Genesis)
-	fx.Must(0, codec.Decode(c.Genesis, genesis))
-	job := backup.Job{
-		Dir: t.TempDir(), Key: fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))),
-		Genesis: genesis, Progress: func(int64) {}, Patience: time.Minute,
-	}
-	alice := c.Client("alice")
-	for _, name := range []string{"/old", "/newer", "/newest"} { // each start of the node makes a table of the epochs before it
-		fx.Must(alice.WriteFile(ctx, name, []byte(name)))
-		fx.Must(job.Make(ctx, genesis.Amendment.Nodes))
-		c.Restart(0)
-	}
-	fx.Must(alice.Stat(ctx, "/old"))
-	c.CloseClient("alice")
-	loseOldestEpochs(ctx, t, c, genesis)
-
-	waitFor(ctx, t, "the new node is ready", func() bool { return c.Stats(2).Order.Ready })
-	alice = c.Client("alice")
-	if data, _, err := alice.ReadFile(ctx, "/old"); err != nil || string(data) != "/old" {
-		t.Fatalf("read %q, %v", data, err)
-	}
-	fx.Must(alice.WriteFile(ctx, "/later", nil))
-
-	if s, err := job.Make(ctx, genesis.Amendment.Nodes); err != nil || s.LostEpochs > 0 {
-		t.Errorf("the backup that had the epochs ends with %+v, %v", s, err)
-	}
-	job.Dir = t.TempDir()
-	if s, err := job.Make(ctx, genesis.Amendment.Nodes); err != nil || s.LostEpochs == 0 || s.Blocks != 3 {
-		t.Errorf("a new backup ends with %+v, %v", s, err)
-	}
-	if s, err := job.Restore(ctx, t.TempDir()); err != nil || s.Missing > 0 {
-		t.Errorf("a restore ends with %+v, %v", s, err)
-	}
-}
 
 // loseOldestEpochs restarts three nodes with a log that has lost its start: two with one damaged ledger, and one with a new disk.
 func loseOldestEpochs(ctx context.Context, t *testing.T, c *inproc.Cluster, genesis *format.Genesis) {
