@@ -12,9 +12,11 @@ type history struct {
 	leaders   map[uint64]*process
 	next      map[simState]simState
 	forks     map[simState]simState // for a state of another history, the last that it shares with this one
-	tip       simState
-	ordered   map[uint64]bool // the items' serial numbers
-	voters    voterSet
+	// comparesNothing leaves out Config.Holds.
+	comparesNothing bool
+	tip             simState
+	ordered         map[uint64]bool // the items' serial numbers
+	voters          voterSet
 	// seemedUp has, for each change of voters, the nodes from which its leader had
 	// received a frame just before.
 	seemedUp map[position][]*simNode

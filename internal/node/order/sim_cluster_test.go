@@ -240,6 +240,9 @@ func (s *simulation) boot(n *simNode) {
 	config.host = p
 	config.Digest = func() []byte { return binary.BigEndian.AppendUint64(nil, p.machine.state.Chain) }
 	config.Holds = func(digest []byte) (bool, error) { return s.passesThrough(p.machine.state, digest), nil }
+	if s.comparesNothing {
+		config.Holds = nil
+	}
 	config.Extend = p.machine.extend
 	config.SetTerm = func(term uint64) { p.machine.term = term }
 	config.Term = func() uint64 { return p.machine.state.Term }

@@ -95,7 +95,7 @@ func TestUncommittedEntriesYieldToALearnerThatCrashedAsATermBegan(t *testing.T) 
 
 // The learner was away when the voters went back to old disks, and its state is ahead of theirs.
 func TestASurvivorTakesNoStateFromAnotherHistory(t *testing.T) {
-	simulateSeeds(t, 10, func(s *simulation) {
+	simulateEachGuard(t, 10, func(s *simulation) {
 		survivor, lost, learner := s.beginWithALearner()
 		s.kill(learner)
 		s.mustSave(survivor)
@@ -153,7 +153,7 @@ func TestSurvivorsLoseNothingThatARestartedLearnerHolds(t *testing.T) {
 
 // The survivor starts with a state from before the histories parted, and has yet to apply its own log.
 func TestASurvivorAppliesItsLogBeforeItJudgesALearnersState(t *testing.T) {
-	simulateSeeds(t, 10, func(s *simulation) {
+	simulateEachGuard(t, 10, func(s *simulation) {
 		s.config.Keep = 1 << 30
 		survivor, lost, learner := s.beginWithALearner()
 		s.kill(learner)
@@ -430,9 +430,7 @@ func TestASurvivorFollowsNoVoterOfAnAbandonedHistory(t *testing.T) {
 			s.fail("two orders", "the abandoned history goes on")
 		}
 		s.loseForGood(s.except(survivor)...)
-		for _, n := range s.up() {
-			s.mustSave(n)
-		}
+		s.demandProgress(s.up())
 		s.over = true
 	})
 }
@@ -638,4 +636,15 @@ func TestALearnerCatchesUpThoughItsSpoolEndsInAnEmptyEntry(t *testing.T) {
 			t.Errorf("seed %d: %s", seed, o.failure)
 		}
 	}
+}
+
+// simulateEachGuard runs a scenario twice. The comparison of histories would otherwise hide a fault in the check of snapshots.
+func simulateEachGuard(t *testing.T, seeds uint64, scenario func(*simulation)) {
+	t.Run("compared", func(t *testing.T) { simulateSeeds(t, seeds, scenario) })
+	t.Run("not compared", func(t *testing.T) {
+		simulateSeeds(t, seeds, func(s *simulation) {
+			s.comparesNothing = true
+			scenario(s)
+		})
+	})
 }
