@@ -266,7 +266,7 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	wasHeld := f.holds(l)
-	err := f.acquire(ctx, l, r, in.Fh, waiting)
+	err := f.acquire(ctx, l, in, waiting)
 	if errors.Is(err, client.ErrLockLost) && f.forgetIfLostEarly(l) {
 		return errLostEarly
 	}
@@ -445,14 +445,16 @@ func (f *fileSystem) yieldForChange(ctx context.Context, l *fileLock, r client.R
 	return nil
 }
 
-// acquire adds r to what l holds.
-func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, handle uint64, waiting context.Context) error {
+// acquire adds the range of a request to what l holds.
+func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, waiting context.Context) error {
+	r := rangeOf(&in.Lk)
+	handle := in.Fh
 	f.mu.Lock()
 	mayBeClosing := l.key.kind == client.FileLock || f.closingLocks > 0
 	f.mu.Unlock()
 	released, err := f.take(ctx, l, r, handle, l.shared.TryLock)
 	if err == syscall.EAGAIN {
-		if err := f.saveBeforeWaiting(ctx, l); err != nil {
+		if err := f.saveBeforeWaiting(ctx, l, in); err != nil {
 			return err
 		}
 	}
@@ -483,13 +485,16 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, r client.Range, h
 	return err
 }
 
-// saveBeforeWaiting saves what was done to l's file under no lock, once another owner is found
-// to be in the way. Saved later, it would undo what that owner has yet to write.
-func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock) error {
+// saveBeforeWaiting saves what the asker has done to l's file under no lock, once another owner
+// is found to be in the way. Saved later, it would undo what that owner has yet to write.
+func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fuse.LkIn) error {
 	f.mu.Lock()
 	asked := l.node
 	f.mu.Unlock()
 	for _, n := range append(f.openSiblings(asked), asked) {
+		if f.isStrangersDraft(n, in) {
+			continue
+		}
 		var early bool
 		err := n.with(ctx, func() error {
 			f.mu.Lock()
@@ -509,6 +514,33 @@ func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock) error {
 		}
 	}
 	return nil
+}
+
+// isStrangersDraft reports whether n has a draft that is known to be the work of other programs
+// than the one that asks for a lock, or that opened its descriptor. The caller holds no lock.
+func (f *fileSystem) isStrangersDraft(n *node, in *fuse.LkIn) bool {
+	var writers []uint32
+	f.mu.Lock()
+	if d := n.draft; d != nil && !slices.Contains(d.handles, in.Fh) {
+		writers = slices.Clone(d.threads)
+		for _, id := range d.handles {
+			writers = append(writers, f.handles[id].opener)
+		}
+	}
+	f.mu.Unlock()
+	if len(writers) == 0 {
+		return false
+	}
+	askers := []uint32{f.processOf(in.Pid), f.processOf(f.handle(in.Fh).opener)}
+	seen := false
+	for _, thread := range writers {
+		process := f.processOf(thread)
+		if process != 0 && slices.Contains(askers, process) {
+			return false
+		}
+		seen = seen || process != 0
+	}
+	return seen
 }
 
 // isBlocked reports whether what is held on this mount keeps l from having r. The caller holds mu.
