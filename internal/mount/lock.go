@@ -274,8 +274,8 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	f.noteHolder(l, in)
-	if l.key.kind == client.RangeLock {
-		for _, open := range append(f.openSiblings(n), n) {
+	for _, open := range append(f.openSiblings(n), n) {
+		if l.key.kind == client.RangeLock || !f.isStrangersDraft(open, in) {
 			f.shareDraft(ctx, open)
 		}
 	}
@@ -288,8 +288,8 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	return err
 }
 
-// shareDraft keeps what was done to n before a range lock from undoing what other
-// machines write in their ranges from now on. The caller holds no lock.
+// shareDraft keeps what was done to n before a lock from undoing what other
+// machines write under their locks from now on. The caller holds no lock.
 func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 	var cut bool
 	var cutAt int64

@@ -113,3 +113,30 @@ func TestWhatCameBeforeAWaitForALockKeepsTheHoldersLaterWrite(t *testing.T) {
 		}
 	}
 }
+
+// It runs alone, since another test's child would close the file, and so save it early.
+func TestWhatCameBeforeAFlockIsSavedByTheUnlock(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, c := range map[string]struct {
+		want  string
+		alice func(*testing.T, *os.File)
+	}{
+		"ftruncate": {".\x00BB", func(t *testing.T, f *os.File) { check(t, f.Truncate(1)) }},
+		"O_TRUNC":   {"\x00\x00BB", func(t *testing.T, f *os.File) { open(t, f.Name(), os.O_RDWR|os.O_TRUNC) }},
+		"write":     {"A.BB", func(t *testing.T, f *os.File) { writeAt(t, f, "A", 0) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			write(t, a+"/"+name, "..")
+			alice := open(t, a+"/"+name, os.O_RDWR)
+			c.alice(t, alice)
+			check(t, unix.Flock(int(alice.Fd()), unix.LOCK_EX))
+			check(t, unix.Flock(int(alice.Fd()), unix.LOCK_UN))
+			bob := open(t, b+"/"+name, os.O_RDWR)
+			check(t, unix.Flock(int(bob.Fd()), unix.LOCK_EX))
+			writeAt(t, bob, "BB", 2)
+			check(t, bob.Close())
+			check(t, alice.Close())
+			wantFile(t, b+"/"+name, c.want)
+		})
+	}
+}
