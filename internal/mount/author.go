@@ -41,6 +41,7 @@ type authorship struct {
 	pieces  []piece     // its appends, in order
 	fences  []*fileLock // the locks under which they have
 	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
+	byPath  bool        // attributes were set with no handle, as even fchmod sets them
 	doomed  bool        // it was given up, and is never saved
 }
 

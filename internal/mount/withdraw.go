@@ -48,7 +48,7 @@ func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn)
 		return nil
 	}
 	request := *in // The save may outlive the kernel's request.
-	bystander := !n.isNew && !slices.Contains(n.draft.handles, in.Fh)
+	bystander := !n.isNew && !n.draft.byPath && !slices.Contains(n.draft.handles, in.Fh)
 	return f.finish(ctx, n, func() error {
 		err := f.save(f.life, n)
 		if bystander {

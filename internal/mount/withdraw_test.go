@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -96,4 +97,24 @@ func TestAnAppendThatIsRepeatedAfterAFailedCloseIsSavedOnce(t *testing.T) {
 	check(t, appendTo(name, "job;"))
 	check(t, daemon.Close())
 	wantStored(t, cluster, "/logs/log", "first;before;after;job;")
+}
+
+func TestACloseFailsIfAnotherThreadsFchmodIsNotSaved(t *testing.T) {
+	cluster := startCluster(t)
+	setWriters := restrictedDir(t, cluster, "/dir")
+	name := mountAs(t, cluster, "bob", mount.Options{}) + "/dir/file"
+	write(t, name, "first")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	writer := open(t, name, os.O_WRONLY)
+	setter := open(t, name, os.O_WRONLY)
+	writeAt(t, writer, "later", 0)
+	set := make(chan error)
+	go func() { set <- setter.Chmod(0o600) }()
+	check(t, <-set)
+	setWriters("alice")
+	wantErr(t, setter.Close(), syscall.EACCES)
+
+	setWriters("alice", "bob")
+	check(t, writer.Close())
 }
