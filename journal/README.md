@@ -389,6 +389,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An interrupted `rm` on a mount removed newer work much later](an-interrupted-rm-removed-newer-work.md)
 - [A `--writeback` mount that was cut off kept empty copies of large files](writeback-kept-empty-copies.md)
 - [A killed mount waited for its own `stat`](a-killed-mount-waited-for-its-own-stat.md)
+- [A mount's new shell saved half of a fetched file](a-new-shell-saved-half-a-fetched-file.md)
 - [A `close` confirmed an `fchmod` that was dropped](a-close-confirmed-an-fchmod-that-was-dropped.md)
 - [A write before a `flock` erased the next holder's](a-write-before-a-flock-erased-the-next-holders.md)
 - [Another program's failed lock saved half a file](a-bystanders-failed-lock-saved-half-a-file.md)

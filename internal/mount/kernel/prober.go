@@ -5,9 +5,14 @@ package kernel
 import (
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A thread that waits for its own process's mount outlasts a SIGKILL, and the watchdog may be
@@ -23,7 +28,21 @@ type prober struct {
 	output io.Reader
 }
 
+// probersStarting counts the shells that may still have copies of this process's descriptors.
+var probersStarting atomic.Int32
+
+// IsStartingProber reports whether the thread is about to become one of this process's shells.
+func (t Thread) IsStartingProber() bool {
+	if t == 0 || probersStarting.Load() == 0 {
+		return false
+	}
+	session, err := unix.Getsid(int(t))
+	return err == nil && session == int(t) && t.Status()["PPid"] == strconv.Itoa(os.Getpid())
+}
+
 func startProber() (p *prober, err error) {
+	probersStarting.Add(1)
+	defer probersStarting.Add(-1)
 	p = &prober{shell: exec.Command("/bin/sh", "-s", "fuse-prober")}
 	p.shell.Dir = "/"
 	p.shell.Env = []string{}
