@@ -134,7 +134,10 @@ const (
 // admit takes n's lock for a request's change, once any draft that the change must not
 // share has been saved. It is no failure if that draft has lost somebody else's lock.
 func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
-	if kind != ofAttributes {
+	// The rest of an append must not wait for a sibling's, which may be waiting for this one.
+	p := f.partialOf(n)
+	continues := kind == atEnd && p != nil && p.by == authorOf(ctx)
+	if kind != ofAttributes && !continues {
 		if err := f.saveSiblings(ctx, n); err != nil {
 			return err
 		}
