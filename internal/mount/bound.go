@@ -38,7 +38,9 @@ func (l *lastLookups) use(thread uint32, node uint64) bool {
 // catchUpForPath comes before a call that takes a path to n, and does what a missing lookup would
 // have. It reports whether the kernel may have an old size. The caller holds no lock.
 // While the kernel truncates a file it writes none of its pages, so those of a mapping cannot be collected.
-func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32, truncating bool) (oldSize bool, err error) {
+// cutAt is the size that such a call asks for, and nil for any other.
+func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32, cutAt *uint64) (oldSize bool, err error) {
+	truncating := cutAt != nil
 	f.mu.Lock()
 	lookedUp := f.lastLookups.use(thread, n.id)
 	f.mu.Unlock()
@@ -59,6 +61,9 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 		f.mu.Unlock()
 		if keeps {
 			return nil
+		}
+		if mayBeDirty && *cutAt == 0 {
+			return nil // Nothing of the old version stays.
 		}
 		if mayBeDirty {
 			return f.checkIsNewest(ctx, n)

@@ -82,3 +82,16 @@ func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
 	check(t, f.Close())
 	wantFile(t, b+"/f", strings.Repeat("o", size-1)+"A")
 }
+
+func TestALogThatIsReachedWithNoLookupCanBeEmptiedAfterAnothersAppend(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "first;")
+	pinned := pin(t, a+"/log")
+	log := open(t, pinned, os.O_RDWR)
+	wantContent(t, log, "first;")
+	check(t, appendTo(b+"/log", "second;"))
+	check(t, os.Truncate(pinned, 0))
+	check(t, log.Close())
+	wantFile(t, b+"/log", "")
+}
