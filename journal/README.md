@@ -112,6 +112,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Reviewing the nodes' storage and start-up again](reviewing-the-nodes-again.md)
 - [Reviewing the reviewers' fixes](reviewing-the-reviewers-fixes.md)
 - [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
+- [Testing the system from outside](testing-the-system-from-outside.md)
 
 ## Bugs and their fixes
 
