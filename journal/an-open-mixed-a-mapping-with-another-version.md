@@ -17,5 +17,5 @@ A tester of this fix found that `truncate` through `/proc/PID/fd` or a bind moun
 Such a call no longer collects them. The scenario `truncate-with-no-lookup-hangs-on-a-mapping` shows this.
 
 At first a file that might have a dirty mapping kept its version. The same tester showed that the call then undid another machine's save (`truncate-with-no-lookup-restores-an-old-version`).
-Unless it [empties the file](a-bind-mounted-log-could-not-be-emptied.md), it now fails with `ESTALE` if another machine has saved the file, and this one has it open for writing and has cached some of it. `ftruncate`, and `truncate` by the file's own path, are unchanged.
+Unless it [empties the file](a-bind-mounted-log-could-not-be-emptied.md), it now fails with `ESTALE` if another machine has saved the file, and this one has it open for writing and has cached some of it (`TestATruncationWithNoLookupWorksAfterAnotherMachinesSave`, expected to fail). `ftruncate`, and `truncate` by the file's own path, are unchanged.
 The tester's script expects the call to succeed, so it now ends as a failed set-up.

@@ -37,7 +37,7 @@ A find counts as caused by a fix if its tester traced it to one, wholly or in pa
 | The core's | 5 | 4 | [A node's trash](a-removed-node-took-its-trash-along.md), [a full disk](a-full-disk-and-an-old-bad-bit-stopped-a-node.md), [a rehearsed restore and a rolling upgrade](a-restore-was-dead-after-nodes-had-moved.md) | [The ends of two logs](damage-near-the-end-of-two-logs-stopped-the-cluster.md) |
 | Those for forks and thieves, first attack | 6 | 2 | [A false alarm by appeal](a-thief-stopped-gossip-by-revoking.md#mistakes-in-the-first-fix), and in part [a newly admitted node](a-node-admitted-during-an-exchange-hid-a-fork.md) | [Appeals](a-thief-stopped-gossip-by-revoking.md#mistakes-in-the-first-fix) (two), [large rules](large-rules-blocked-a-revocation.md) (two) |
 | The mount's, first attack | 7 | 4 | [A mapping](an-open-mixed-a-mapping-with-another-version.md), [half a record](a-reader-of-a-log-got-half-a-record.md), [a shortened append](a-shortened-synchronous-append-was-not-saved.md), [a killed mount](a-killed-mount-waited-for-its-own-stat.md) | [A size before a lock](a-size-set-before-a-lock-cut-anothers-range.md), [parts that moved](a-reader-got-parts-that-moved.md), [`setxattr`](setxattr-with-no-lookup-undid-anothers.md) |
-| The mount's, second attack | 10 | 7 | [`truncate` with no lookup](an-open-mixed-a-mapping-with-another-version.md#a-bug-in-the-fix) (three), [a bystander's lock](a-bystanders-failed-lock-saved-half-a-file.md), [`fchmod`](a-close-confirmed-an-fchmod-that-was-dropped.md), [a new shell](a-new-shell-saved-half-a-fetched-file.md), and in part [appends that waited](appends-in-parts-waited-for-each-other.md) | [A write before a `flock`](a-write-before-a-flock-erased-the-next-holders.md), [a holder's `close`](a-lock-holders-close-fails-for-anothers-append.md), [a hidden reader](a-hidden-reader-gets-a-log-with-its-old-length.md) |
+| The mount's, second attack | 10 | 7 | [`truncate` with no lookup](an-open-mixed-a-mapping-with-another-version.md#a-bug-in-the-fix) (two), [emptying a log](a-bind-mounted-log-could-not-be-emptied.md), [a bystander's lock](a-bystanders-failed-lock-saved-half-a-file.md), [`fchmod`](a-close-confirmed-an-fchmod-that-was-dropped.md), [a new shell](a-new-shell-saved-half-a-fetched-file.md), and in part [appends that waited](appends-in-parts-waited-for-each-other.md) | [A write before a `flock`](a-write-before-a-flock-erased-the-next-holders.md), [a holder's `close`](a-lock-holders-close-fails-for-anothers-append.md), [a hidden reader](a-hidden-reader-gets-a-log-with-its-old-length.md) |
 | Those for forks and thieves, second attack, and for zones | 5 | 1 | [New keys](large-rules-blocked-new-keys.md) | [A private file](a-mount-saved-a-private-file-under-public-keys.md) (two), [resumes](resumes-during-an-exchange-hide-a-fork.md), [an added node](an-added-node-hides-a-fork-from-an-appeal.md) |
 | Those for the survivors of lost voters | 5 | 1 | [A learner that was away](a-learner-that-was-away-took-the-vote.md) | [A lagging survivor](a-lagging-survivor-took-the-abandoned-history.md), [one with no ledger](a-survivor-with-no-ledger-trusted-its-leader.md), [a later node](a-survivor-turned-away-a-later-node.md), [a parted log](a-survivor-blamed-the-lost-for-a-parted-log.md) |
 | Those for lost epochs and for `get -r` | 4 | 4 | [Epochs that were given up](epochs-that-all-had-lost-stopped-backups.md) (three), [a shared folder](get-fetched-nothing-into-a-shared-folder.md) | None |

@@ -3,6 +3,8 @@
 package mount_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -49,4 +51,19 @@ func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
 	if saved := lstat(t, b+"/f").Size; saved < int64(written) {
 		openbug.Shown(t, "the call counted %d bytes, and %d are saved", written, saved)
 	}
+}
+
+func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "first")
+	f := open(t, a+"/f", os.O_RDWR)
+	_, err := f.Read(make([]byte, 5))
+	check(t, err)
+	write(t, b+"/f", "second")
+	err = os.Truncate(fmt.Sprintf("/proc/self/fd/%d", f.Fd()), 3)
+	if errors.Is(err, unix.ESTALE) {
+		openbug.Shown(t, "%v", err)
+	}
+	check(t, err)
 }
