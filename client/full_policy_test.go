@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/secret"
 )
 
@@ -231,6 +232,38 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 	s.alice.reads("/protected2/file", "hers")
 	s.checkShutOut()
+}
+
+// The anchors are true when the thief is revoked, so no rule is cut. Alice's saves make them stale afterwards.
+func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
+	openbug.Expect(t)
+	s := stealKey(t)
+	var dirs []string
+	for i := range 64 {
+		dir := fmt.Sprint("/protected", i)
+		s.thief.apply(client.Mkdir(dir, none))
+		s.thief.ok(s.thief.rule(dir, nil, who("bob"), true))
+		s.thief.apply(s.thief.file(dir+"/file", "his"))
+		dirs = append(dirs, dir)
+	}
+	writers := format.Set{Users: []format.UserID{0}, Groups: s.addManyGroups()}
+	rules := slices.Clone(must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):])
+	for i := range rules {
+		rules[i].Writers = writers
+	}
+	for part := range slices.Chunk(rules, 8) {
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: part}))
+	}
+	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+	for _, dir := range dirs {
+		s.alice.apply(s.alice.file(dir+"/file", "hers"))
+	}
+	s.alice.apply(client.Mkdir("/new", none))
+	err := s.alice.rule("/new", nil, who("alice"), false)
+	if errors.Is(err, client.ErrTooLarge) {
+		openbug.Shown(t, "%v", err)
+	}
+	s.alice.ok(err)
 }
 
 func TestARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut(t *testing.T) {

@@ -11,3 +11,4 @@ So did `put -` that had waited for the home. A tester of the device's faults fou
 
 **Cost.** One more system call for each such read. With the home on an overlay file system that call is `fdatasync`, so large files are written to its disk before they are saved.
 A disk that changes a draft's bytes and reports no error is still not noticed.
+`TestADraftThatTheDiskHasSilentlyChangedIsNeverRead` shows that, and is expected to fail.

@@ -14,3 +14,4 @@ With no rights left to take, that part changed nothing and was never sent. The p
 
 **The cost.** The same cut as in the earlier fix, with its warning. No format changes.
 A revocation that fits without a cut still makes none. If saves then make other amendments fail with "too much work", revoke the thief again.
+`TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment` shows that, and is expected to fail.

@@ -585,6 +585,38 @@ func TestALaggingSurvivorTakesNeitherOfTwoHistories(t *testing.T) {
 	})
 }
 
+// As above, but the learner with the true history is down, though nobody has called it lost.
+func TestALaggingSurvivorTakesNoAbandonedEntriesWhileTheTrueHistoryIsAway(t *testing.T) {
+	openbug.Expect(t)
+	o := simulateScript(0, func(s *simulation) {
+		s.config.ReplaceAfter = time.Hour
+		s.loadGap = 1000 * time.Hour
+		s.begin(7)
+		survivor, lost, away, learner := s.nodes[0], s.nodes[1:5], s.nodes[5], s.nodes[6]
+		s.sleep(time.Second)
+		saveWithoutSurvivor := func(n *simNode) {
+			for range 30 {
+				s.mustSave(n)
+			}
+			s.awaitDurable(n)
+		}
+		s.abandon(away, func() { saveWithoutSurvivor(away) })
+		s.start(s.except(survivor, away)...)
+		saveWithoutSurvivor(learner)
+		s.loseForGood(lost...)
+		s.kill(learner)
+		s.sleep(20 * time.Second)
+		s.over = true
+	})
+	switch o.kind {
+	case "":
+	case "two orders":
+		openbug.Shown(t, "%s", o.failure)
+	default:
+		t.Error(o.failure)
+	}
+}
+
 // The other node got its vote in a history in which nothing was saved, so its state shows no difference.
 func TestASurvivorNamesAVoterWhoseLogAloneHasParted(t *testing.T) {
 	simulateSeeds(t, *simCount/10, func(s *simulation) {
