@@ -14,6 +14,7 @@ Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gi
 
 **The tests.** `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne` has either device call, with and without a resume by the thief.
 `TestARevokedDeviceCannotAppealWithAMadeUpBranch`, `TestARevokedDeviceCannotAppealWithARemovedNodesKey` and `TestAHostilePeerChangesNothing` show that a revocation still shuts a device out.
+Testers found twice that the first of those made no appeal at all. It now fails if every appeal is granted. No test yet has an appeal whose note would alarm its reader if it were given by hand.
 At first no appeal was made in the first of those, since each device turned the other away. It now fails if every appeal is heard.
 
 **The cost.** A refused exchange takes one more connection. A revoked device can send 2 MiB, in one of the two places for long introductions.

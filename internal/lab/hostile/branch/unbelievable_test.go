@@ -160,16 +160,25 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne(t *testing.
 	}
 }
 
-// The servers are honest. Carol cannot prove her nodes, so she believes more than others do. But she has revoked Mallory.
+// The servers are honest. Mallory, whom Carol knows as revoked, appeals with a branch that a revoked key has made up.
 func TestARevokedDeviceCannotAppealWithAMadeUpBranch(t *testing.T) {
 	t.Parallel()
 	for _, pair := range [][2]string{{"mallory", "carol"}, {"carol", "mallory"}} {
 		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
 			t.Parallel()
-			w, madeUp := newWorldWithMalloryApart(t, true, false)
-			// Her branch revokes nobody, or she would turn Carol away and make no appeal.
-			madeUp.amendWith(w.keyOf("founder"), admittingThiefsNode)
-			madeUp.signAs(1, thiefsNode)
+			w := newWorld(t, "laptop", "mallory")
+			w.addSecondNode("laptop")
+			w.invite("carol", "laptop", "laptop")
+			w.forgetEndorsements("carol")
+			// Her branch has Carol and revokes nobody, or she would turn Carol away and make no appeal.
+			madeUp := w.split("mallory")
+			w.revokeFounder()
+			madeUp.amendWith(w.keyOf("founder"), func(b *Branch) format.Edits {
+				edits := admittingThiefsNode(b)
+				edits.Nodes[0].ID = 2
+				return edits
+			})
+			madeUp.signAs(2, thiefsNode)
 			w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
 			w.noteOf("carol")
 			w.noteOf("mallory")
