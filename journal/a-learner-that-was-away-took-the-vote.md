@@ -12,6 +12,12 @@ Only a node that had a vote when it last ran, and knows of no change but its own
 
 **Cost.** If all voters are lost, the operator has one more flag to give.
 
+## A learner that waited could not follow
+
+A tester of this fix found two bugs with one cause. A learner that waited for the operator never caught up with a voter that started later. And it could call that voter's history a different one.
+Before it waited, it had already replaced its log with one of a term that no node had used. It now fetches the furthest state, but keeps its log until the operator has given the word.
+The scenarios `learner-that-waited-never-catches-up` and `survivor-blames-a-node-of-its-own-history` show them. This costs nothing.
+
 ## What is left
 
 A voter's lists can be as old. If it was down while a node was added and took its place, and `--lost` names all the other nodes that it knows, it goes on alone.

@@ -7,7 +7,7 @@ mostly with real processes. A *find* is a script that shows a bug. Most have a c
 
 **The first six testers had 43 finds.** Several lost confirmed data, and some needed no fault at all. With lying servers and two colluding users, a mount saved private files under public keys.
 
-**The attacks on the fixes had 61 more, and a fix had caused 30 of those.** Most of the rest were cases that a fix had missed, or older bugs beside it.
+**The attacks on the fixes had 63 more, and a fix had caused 31 of those.** Most of the rest were cases that a fix had missed, or older bugs beside it.
 Every attack found something, the last ones too, so more are likely to be there. The last fixes of each part were not attacked. One whole fix, that for lost epochs, was undone.
 
 One find can hold two bugs, and one entry can tell of several finds. Bugs that developers found on the way are not counted. What is still open is in the [known issues](../README.md#known-issues).
@@ -40,4 +40,5 @@ A find counts as caused by a fix if its tester traced it to one, wholly or in pa
 | The mount's, second attack | 10 | 7 | [`truncate` with no lookup](an-open-mixed-a-mapping-with-another-version.md#a-bug-in-the-fix) (two), [emptying a log](a-bind-mounted-log-could-not-be-emptied.md), [a bystander's lock](a-bystanders-failed-lock-saved-half-a-file.md), [`fchmod`](a-close-confirmed-an-fchmod-that-was-dropped.md), [a new shell](a-new-shell-saved-half-a-fetched-file.md), and in part [appends that waited](appends-in-parts-waited-for-each-other.md) | [A write before a `flock`](a-write-before-a-flock-erased-the-next-holders.md), [a holder's `close`](a-lock-holders-close-fails-for-anothers-append.md), [a hidden reader](a-hidden-reader-gets-a-log-with-its-old-length.md) |
 | Those for forks and thieves, second attack, and for zones | 5 | 1 | [New keys](large-rules-blocked-new-keys.md) | [A private file](a-mount-saved-a-private-file-under-public-keys.md) (two), [resumes](resumes-during-an-exchange-hide-a-fork.md), [an added node](an-added-node-hides-a-fork-from-an-appeal.md) |
 | Those for the survivors of lost voters | 5 | 1 | [A learner that was away](a-learner-that-was-away-took-the-vote.md) | [A lagging survivor](a-lagging-survivor-took-the-abandoned-history.md), [one with no ledger](a-survivor-with-no-ledger-trusted-its-leader.md), [a later node](a-survivor-turned-away-a-later-node.md), [a parted log](a-survivor-blamed-the-lost-for-a-parted-log.md) |
+| The last ones for survivors and for appeals | 2 | 1 | [A learner that blamed its own history](a-learner-that-was-away-took-the-vote.md#a-learner-that-waited-could-not-follow) | [One that never caught up](a-learner-that-was-away-took-the-vote.md#a-learner-that-waited-could-not-follow) |
 | Those for lost epochs and for `get -r` | 4 | 4 | [Epochs that were given up](epochs-that-all-had-lost-stopped-backups.md) (three), [a shared folder](get-fetched-nothing-into-a-shared-folder.md) | None |

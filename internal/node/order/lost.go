@@ -41,12 +41,17 @@ func (l *Log) writeOffLost(t tally) {
 		l.rejoin.waiting = "not voting yet: " + errNothingToCompare.Error()
 		return
 	}
-	if t.applied > own.last.index || l.contradicted(t) {
-		l.takeFurthestState(t)
+	// It may fetch a state meanwhile, but must not replace its log: a voter that starts later could not lead it then.
+	if inherits && !l.cfg.TrustDisk && !l.wasVoterUntilNow() {
+		if l.machine.applied < t.applied && t.applied > own.last.index {
+			l.takeFurthestState(t)
+			return
+		}
+		l.awaitOperator(noVoterLeft)
 		return
 	}
-	if inherits && !l.cfg.TrustDisk && !l.wasVoterUntilNow() {
-		l.awaitOperator(noVoterLeft)
+	if t.applied > own.last.index || l.contradicted(t) {
+		l.takeFurthestState(t)
 		return
 	}
 	l.cfg.Logger.Warn("taking the vote from nodes that are said to be lost; they must never start again", "nodes", l.cfg.Lost)

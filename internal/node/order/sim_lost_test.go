@@ -494,9 +494,11 @@ func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
 			s.awaitDurable(n)
 			s.kill(n)
 		}
-		s.config.TrustDisk = true
 		s.loseForGood(s.nodes[:5]...)
 		s.forgetWhatOnlyTheLostHeld()
+		s.sleep(20 * time.Second)
+		s.config.TrustDisk = true
+		s.restart(learners[0])
 		for _, n := range s.up() {
 			s.mustSave(n)
 		}
