@@ -1,6 +1,6 @@
 # Checking the promises after the fixes
 
-There were five checks. [The fifth](#the-fifth-check-at-cec7ac7) is of the newest code, and **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
+There were six checks. [The sixth](#the-sixth-check-at-9c5a444-and-c1085a8) is the latest, and found nothing. [The fifth](#the-fifth-check-at-cec7ac7) **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
 
 The [two recorders](../internal/lab/promises/README.md) were run in every profile, on new random seeds, while the last fixes were
 landing. So the runs are of several commits, and none is of the final one. **No run found lost data, a wrong answer, a false alarm
@@ -445,3 +445,67 @@ Three runs were of a copy of `large` that calls `fstat` after each lock, to see 
 | 17496af | `damage`, `-time 3m` | 4043085 | 121, 77 | held |
 | a planted bug: the log is not synced | `power`, `-only power-loss -time 25s` | 6791536 | 60, 62 | **`recovery` 1, `progress` 1, `device-progress` 7** |
 | a planted bug: a node does not check the blocks that it reads | `damage`, `-time 120s` | 5236763 | 60, 45 | **`no-false-alarm` 1** |
+
+## The sixth check, at 9c5a444 and c1085a8
+
+The nodes and the mount had many fixes after the fifth check, so both recorders ran again: 28 times at 9c5a444, and 11 times at the later c1085a8. The commits after that were not run.
+**Every run held.** Every seed was new and random, no rule was changed, and no run was left out or repeated. Each run was set to two minutes, with its folders on a disk.
+
+The machine was badly overloaded again, so most runs made fewer saves than those of 17496af, and are weaker evidence. Most of the bugs that were fixed in between were found by other means, and these runs do not show that those fixes work.
+A `du` walked the folders of two runs of mounts from outside (seeds 1357086 and 2453841).
+
+| recorder | profile | commit | seed | load | saves | stall, s | result |
+| --- | --- | --- | ---: | --- | ---: | ---: | --- |
+| as at first | `crowd` | c1085a8 | 7280975 | 110, 80 | 52,161 | 0.9 | held |
+| as at first | `five` | 9c5a444 | 6680125 | 73, 252 | 8,121 | 1.0 | held |
+| as at first | `five` | 9c5a444 | 1501557 | 123, 105 | 22,847 | 0.6 | held |
+| as at first | `five` | 9c5a444 | 5677684 | 219, 194 | 16,229 | 0.9 | held |
+| as at first | `flood` | c1085a8 | 1507947 | 119, 110 | 15,559 | 0.6 | held |
+| as at first | `hostile` | 9c5a444 | 3908518 | 229, 173 |  |  | held, 23 trials |
+| as at first | `hostile` | 9c5a444 | 6559202 | 117, 183 |  |  | held, 24 trials |
+| as at first | `hostile` | c1085a8 | 3065058 | 236, 119 |  |  | held, 25 trials |
+| as at first | `leases` | c1085a8 | 3111067 | 171, 110 | 20,006 | 0.9 | held |
+| as at first | `many` | 9c5a444 | 2069873 | 73, 252 | 6,354 | 1.3 | held |
+| as at first | `many` | 9c5a444 | 1110167 | 103, 176 | 15,571 | 1.2 | held |
+| as at first | `many` | 9c5a444 | 1745878 | 185, 236 | 12,463 | 0.8 | held |
+| as at first | `retention` | 9c5a444 | 5048090 | 252, 159 | 12,735 | 1.2 | held |
+| as at first | `retention` | 9c5a444 | 5809356 | 114, 219 | 14,266 | 0.9 | held |
+| as at first | `retention` | c1085a8 | 5738711 | 194, 171 | 14,637 | 0.7 | held |
+| as at first | `slow-link` | c1085a8 | 8647348 | 105, 108 | 16,746 | 0.9 | held |
+| as at first | `three` | c1085a8 | 7242158 | 224, 105 | 18,809 | 1.3 | held |
+| as at first | `voters` | 9c5a444 | 5387801 | 252, 159 | 14,485 | 1.3 | held |
+| as at first | `voters` | 9c5a444 | 4897539 | 105, 171 | 14,838 | 1.0 | held |
+| as at first | `voters` | 9c5a444 | 6130643 | 189, 183 | 15,556 | 1.3 | held |
+| as at first | `wiped` | 9c5a444 | 9199249 | 73, 229 | 9,216 | 0.9 | held |
+| as at first | `wiped` | 9c5a444 | 6398566 | 85, 114 | 32,696 | 0.1 | held |
+| as at first | `wiped` | 9c5a444 | 4063101 | 190, 224 | 19,241 | 0.7 | held |
+| as at first | mounts | 9c5a444 | 7407584 | 73, 192 |  |  | held |
+| as at first | mounts | 9c5a444 | 1357086 | 192, 145 |  |  | held |
+| as at first | mounts | 9c5a444 | 4290856 | 145, 103 |  |  | held |
+| as at first | mounts | 9c5a444 | 1727691 | 103, 221 |  |  | held |
+| as at first | mounts | 9c5a444 | 9024305 | 221, 263 |  |  | held |
+| as at first | mounts | c1085a8 | 3301981 | 263, 115 |  |  | held |
+| as at first | mounts | c1085a8 | 4292231 | 115, 71 |  |  | held |
+| as at first | mounts | c1085a8 | 3589054 | 71, 20 |  |  | held |
+| extended | `commands` | 9c5a444 | 6653104 | 183, 189 | 16,267 | 0.7 | held |
+| extended | `damage` | 9c5a444 | 4728348 | 159, 123 | 15,692 | 1.7 | held |
+| extended | `growth` | 9c5a444 | 7719473 | 171, 185 | 18,556 | 0.2 | held |
+| extended | `new-disks` | 9c5a444 | 3929740 | 176, 190 | 4,468 | 0.4 | held |
+| extended | `power` | 9c5a444 | 4697465 | 159, 131 | 17,286 | 2.9 | held |
+| extended | `recovery` | 9c5a444 | 9960889 | 131, 103 |  |  | held |
+| extended | mounts | 9c5a444 | 2453841 | 173, 85 |  |  | held |
+| extended | mounts | c1085a8 | 8284589 | 110, 41 |  |  | held |
+
+Not run: `voters-told`, `one-down`, `owners`, `silent`, `busy-disks`, `full`, `malice` and `holders`. Nor were bugs planted this time to show that the recorders can fail.
+
+### Outside suites
+
+These ran at both commits, on a default mount and on one with `--writeback`, each with `--allow-other`, on three nodes with no faults. **All passed.** None of them is part of the project.
+After fsx and fsstress another user's mount showed the same files. fsx left out what the mount does not support, such as punching holes and cloning, and both were built without AIO and io_uring.
+
+| commit | mount | pjdfstest | fsx, 3,000 operations: seeds | fsstress, 4 processes of 1,500: seed |
+| --- | --- | --- | --- | ---: |
+| 9c5a444 | default | 8,798 cases | 1112298, 5040816, 7117012 | 1158517 |
+| 9c5a444 | `--writeback` | 8,798 cases | 5758071, 4158168, 3583288 | 7899661 |
+| c1085a8 | default | 8,798 cases | 2971190, 7559618, 8661790 | 4851915 |
+| c1085a8 | `--writeback` | 8,798 cases | 2629181, 4720254, 3233239 | 2861954 |
