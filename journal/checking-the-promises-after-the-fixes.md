@@ -448,7 +448,7 @@ Three runs were of a copy of `large` that calls `fstat` after each lock, to see 
 
 ## The sixth check, at 9c5a444 and c1085a8
 
-The nodes and the mount had many fixes after the fifth check, so both recorders ran again: 28 times at 9c5a444, and 11 times at the later c1085a8. The commits after that were not run.
+The nodes and the mount had many fixes after the fifth check, so both recorders ran again: 28 times at 9c5a444, and 11 times at the later c1085a8.
 **Every run held.** Every seed was new and random, no rule was changed, and no run was left out or repeated. Each run was set to two minutes, with its folders on a disk.
 
 The machine was badly overloaded again, so most runs made fewer saves than those of 17496af, and are weaker evidence. Most of the bugs that were fixed in between were found by other means, and these runs do not show that those fixes work.
@@ -509,3 +509,6 @@ After fsx and fsstress another user's mount showed the same files. fsx left out 
 | 9c5a444 | `--writeback` | 8,798 cases | 5758071, 4158168, 3583288 | 7899661 |
 | c1085a8 | default | 8,798 cases | 2971190, 7559618, 8661790 | 4851915 |
 | c1085a8 | `--writeback` | 8,798 cases | 2629181, 4720254, 3233239 | 2861954 |
+
+Six more runs, by the author of some of the fixes, were of beef1f2, which has all the later changes to the code. All held: `five` (seed 216396), `wiped` (2096970), `many` (2588106), `voters` (3260770),
+`retention` (1429341), and the extended recorder for mounts (2045714).
