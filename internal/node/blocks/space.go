@@ -1,9 +1,13 @@
 package blocks
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
+	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
@@ -66,6 +70,45 @@ func (s *Store) Full() bool {
 	}
 	s.reserve.Store(&log.free)
 	return true
+}
+
+// StillFull is Full for a caller who would refuse a save. If this node has room, it
+// first asks the others again, since they may have been given room since their last ping.
+func (s *Store) StillFull() bool {
+	called := time.Now()
+	if !s.Full() || s.diskFull() {
+		return s.Full()
+	}
+	s.watcher.askingFull.Lock()
+	defer s.watcher.askingFull.Unlock()
+	if s.watcher.askedFull.Before(called) { // Those who have waited share one round.
+		s.watcher.askedFull = time.Now()
+		s.askFullNodes()
+	}
+	return s.Full()
+}
+
+func (s *Store) askFullNodes() {
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for _, n := range s.view.Load().others {
+		h := s.watcher.peers[n.ID]
+		if h == nil || !h.full || h.silent {
+			continue
+		}
+		asking.Go(func() {
+			var pong bulk.Pong
+			if s.pool.Call(ctx, &n, bulk.KindPing, 0, nil, &pong) == nil {
+				s.watcher.mu.Lock()
+				defer s.watcher.mu.Unlock()
+				h.space = space{pong.Free, pong.Full}
+			}
+		})
+	}
 }
 
 // Reserve says whether the store was Full a moment ago, with no more than a reserve left

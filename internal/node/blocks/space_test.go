@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,4 +56,25 @@ func TestTinyBlocksFillANodeBeforeTheyTakeItsMemory(t *testing.T) {
 	}
 	c.sweep(nothingLives, age())
 	c.must(client.Put(c.ctx, [][]byte{{1}}))
+}
+
+func TestNoSaveIsRefusedOnAnOldReportOfAFullDisk(t *testing.T) {
+	t.Parallel()
+	var full sync.Map
+	c := newCluster(t, 3, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
+		c.timing.ping = time.Hour
+	})
+	roomy := c.nodes[2]
+	full.Store(c.nodes[0].fs, true)
+	full.Store(c.nodes[1].fs, true)
+	roomy.pingAll()
+	c.eventually("saves are refused", roomy.Full)
+	if !roomy.StillFull() {
+		t.Fatal("a save is taken while two of three disks are full")
+	}
+	full.Clear()
+	if roomy.StillFull() {
+		t.Error("a save is refused although all disks have room")
+	}
 }

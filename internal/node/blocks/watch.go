@@ -29,6 +29,9 @@ var usualTiming = timing{
 type watcher struct {
 	mu    sync.Mutex
 	peers map[format.NodeID]*health
+
+	askingFull sync.Mutex // see StillFull
+	askedFull  time.Time
 }
 
 type health struct {

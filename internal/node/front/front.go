@@ -37,6 +37,8 @@ type Blocks interface {
 	Peek(h format.Hash) ([]byte, bool)
 	Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error)
 	Full() bool
+	// StillFull is Full that goes by no old report of another node's, and may wait for a new one.
+	StillFull() bool
 	// Reserve says whether Full was true a moment ago, and how many bytes are left for the log.
 	Reserve() (left uint64, inUse bool)
 	// Refilled and MadeUpFor are those of a wire.NodeStatus.

@@ -65,7 +65,7 @@ func (s *session) save(r *wire.Request, size int) error {
 		// Writers cannot check that the administrators have keys which are announced as earlier versions did.
 		v.entry.Void = true
 		v.stored = true
-	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)):
+	case f.Blocks.Full() && (grows(structure) || len(r.Blocks) > 0 || s.tooLargeForReserve(structure, size)) && f.Blocks.StillFull():
 		v.entry = ledger.Entry{Structure: structure.Redact(), Void: true}
 		v.stored = true
 	case carried*len(policy.Nodes) <= logBlockBytes && !slices.ContainsFunc(structure.Update.Changes, indexed):
