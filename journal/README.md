@@ -416,6 +416,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [One node that could not reach S3 had saves ordered as void](one-node-cut-from-s3-voided-saves.md)
 - [A bucket that had reached its quota was never collected](a-full-bucket-was-never-collected.md)
 - [Removing a node dropped the last good copy of a block](a-drain-dropped-the-last-good-copy.md)
+- [A fourth node dropped the last good copy of a block](a-fourth-node-dropped-the-last-good-copy.md)
 - [Bad bits in old records of two logs stopped the cluster](old-damage-in-two-logs-stopped-the-cluster.md)
 - [Removing a node lost a saved block that waited in its trash](a-removed-node-took-its-trash-along.md)
 - [A node with a full disk and a bad bit in an old record did not start](a-full-disk-and-an-old-bad-bit-stopped-a-node.md)

@@ -10,5 +10,5 @@ A node that is sent a block reads the copy that it has, and replaces it if it is
 
 **Test.** `TestADrainingNodeMendsTheOnlyCopyThatIsLeft`.
 
-**Cost.** Going down to two nodes or one sends all of the leaving node's blocks, and waits while a remaining node is full. With three or more owners their word is still taken,
-so a block is lost there if all three copies have gone bad since their last scrubs (`TestADrainingNodeKeepsTheLastGoodOfFourCopies`, expected to fail).
+**Cost.** Going down to two nodes or one sends all of the leaving node's blocks. With three or more owners their word was still taken,
+until [a later fix](a-fourth-node-dropped-the-last-good-copy.md).

@@ -16,7 +16,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
@@ -371,7 +370,7 @@ func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
 }
 
 func TestADrainingNodeKeepsTheLastGoodOfFourCopies(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	c := newCluster(t, 4)
 	blocks, names := someBlocks(1, 100<<10) // too large for the caches
 	for _, n := range c.nodes {
@@ -389,6 +388,6 @@ func TestADrainingNodeKeepsTheLastGoodOfFourCopies(t *testing.T) {
 	c.announce()
 	c.eventually("drained", func() bool { return leaver.Stats().Drained })
 	if _, err := c.client().Get(c.ctx, names[0]); err != nil {
-		openbug.Shown(t, "%v", err)
+		t.Error(err)
 	}
 }

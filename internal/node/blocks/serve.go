@@ -204,7 +204,8 @@ func (s *Store) hold(blocks []pack.Block) error {
 	if v.leaving {
 		return errLeaving
 	}
-	if !s.fits(sizeOf(blocks)) || s.indexFull() {
+	full := !s.fits(sizeOf(blocks)) || s.indexFull()
+	if full && !s.hasGoodCopies(blocks) {
 		return bulk.ErrFull
 	}
 	for i, b := range blocks {
@@ -217,6 +218,16 @@ func (s *Store) hold(blocks []pack.Block) error {
 		s.wantRepair()
 	}
 	return diskError(err)
+}
+
+// hasGoodCopies reports whether all the blocks can be read from the disk, so that holding them takes no room.
+func (s *Store) hasGoodCopies(blocks []pack.Block) bool {
+	for _, b := range blocks {
+		if _, err := s.read(b.Hash, nil); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // have says which blocks are durably on this node's disk.

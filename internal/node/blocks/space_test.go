@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
 func TestANodeWithRoomKnowsWhenTheClusterIsFull(t *testing.T) {
@@ -77,4 +78,25 @@ func TestNoSaveIsRefusedOnAnOldReportOfAFullDisk(t *testing.T) {
 	if roomy.StillFull() {
 		t.Error("a save is refused although all disks have room")
 	}
+}
+
+func TestANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
+	t.Parallel()
+	var full sync.Map
+	c := newCluster(t, 4, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
+	})
+	blocks, names := someBlocks(1, 100<<10)
+	for _, n := range c.nodes {
+		c.must(n.disk.Put([]pack.Block{{Hash: names[0], Data: blocks[0], Used: time.Now()}}))
+	}
+	leaver := c.nodes[0]
+	for _, n := range c.nodes[1:] {
+		full.Store(n.fs, true)
+		c.eventually("the disk is full", func() bool { return !n.fits(1) })
+	}
+	leaver.State = format.NodeDraining
+	c.announce()
+	c.eventually("drained", func() bool { return leaver.Stats().Drained })
+	c.wantBlocks(c.client(), blocks)
 }
