@@ -205,6 +205,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Trouble with old records of the log lost newer ones](damage-to-old-records-lost-new-ones.md)
 - [Two bad bits and a replaced disk left no node with a ledger](every-node-gave-up-its-ledger.md)
 - [Epochs that every node has lost stop backups and new nodes](epochs-that-all-had-lost-stopped-backups.md) (open: a fix was undone)
+- [Two ledgers with different bad blocks gave no snapshot](ledgers-with-different-bad-blocks-gave-no-snapshot.md)
 - [Entries with false names could not be seen or removed](false-names-could-not-be-removed.md)
 - [Symlinks that `get` had fetched were still followed](fetched-symlinks-were-still-followed.md)
 - [Two things that a colleague can still do](former-readers-and-hard-links.md)

@@ -35,6 +35,7 @@ Another attempt must read every good block of every ledger, those set aside too,
 Empty no node's data while every ledger is damaged, and keep the last backup. These tests are expected to fail:
 
 - `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` shows the bug, and `TestAnAuditGetsPastEpochsThatAllHaveLost` shows the audit.
-- `TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate` shows that there can be no snapshot even though each epoch is whole somewhere. With real nodes, the case of neighbouring blocks above also ends in a failed backup. Joining partial patches might mend both, and needs no tombstones.
+
+Bad blocks that alternate or are neighbours [no longer stop a snapshot](ledgers-with-different-bad-blocks-gave-no-snapshot.md).
 
 `TestNoPatchComesFromALedgerThatLacksTheRecords` demands again that two equally damaged ledgers give no snapshot. It fails with the undone change.

@@ -42,7 +42,7 @@ The snapshot has two new kinds of record, which an earlier program would keep an
 An epoch's structures and header are in no other record. If every node has lost the same ones, only a backup has them. A ledger that went on without them would not know which blocks those epochs keep alive,
 and would free them, so none is made. `TestALedgerIsMadeThoughAllHaveLostTheSameEpochs` shows it.
 No fix can bring those epochs back: the other records have only their hashes. A ledger that carries a known hole [was tried and undone](epochs-that-all-had-lost-stopped-backups.md), as it gave up epochs that could still be read.
-A patch must come whole from one node, so two ledgers whose bad blocks alternate cannot help each other (`TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate`).
+Two ledgers whose bad blocks alternate [can now help each other](ledgers-with-different-bad-blocks-gave-no-snapshot.md).
 Nor is a ledger made without a directory of a base that no node can reach, because each has lost it or one above it.
 
 Some small records are not patched either: the amendments, the limits, the newest epoch and its hashes, and the epochs that are kept from before the horizon. One node that has those whole is enough.

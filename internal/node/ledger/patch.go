@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,15 +58,27 @@ func afterLastNumber(k []byte) uint64 { return lastNumber(k) + 1 }
 
 func (g *Gap) isShared() bool { return g.hasOneKind() && sharedKinds[g.From[0]] != nil }
 
+// isEpochs reports whether the gap's keys are one for each epoch, at most.
+func (g *Gap) isEpochs() bool {
+	return g.hasOneKind() && (g.From[0] == keyHeader || g.From[0] == keyCounted)
+}
+
+// epochs returns the first epoch whose key is in a gap that isEpochs, and the first after those.
+func (g *Gap) epochs() (first, end uint64) {
+	firstFrom := func(bound []byte) uint64 {
+		reaches := func(n int) bool { return bytes.Compare(key(g.From[0], uint64(n)), bound) >= 0 }
+		return uint64(sort.Search(int(g.Head.Size), reaches))
+	}
+	return firstFrom(g.From), firstFrom(g.To)
+}
+
 // survives reports whether pruning up to a horizon leaves all that the gap's ledger needs.
 func (g *Gap) survives(horizon uint64) bool {
 	if horizon <= 1 {
 		return true
 	}
-	kind := g.From[0]
-	isEpochs := kind == keyHeader || kind == keyCounted
 	// Of the epochs before the horizon, each node keeps those that its own checkpoints need.
-	mayBePruned := isEpochs && bytes.Compare(g.From, key(kind, horizon-1)) < 0
+	mayBePruned := g.isEpochs() && bytes.Compare(g.From, key(g.From[0], horizon-1)) < 0
 	return horizon <= g.Horizon && !mayBePruned
 }
 
@@ -82,11 +95,15 @@ func (l *Ledger) patchedSnapshot(w io.Writer, fill FillFunc, needsBases bool) er
 	return l.withClone(func(c *clone) error {
 		out := newRecordWriter(w)
 		head := l.Head(c.size)
+		ask := func(g *Gap) error { return fill(g, func(r io.Reader) error { return readRecords(r, out.put) }) }
 		patch := func(from, to []byte) error {
 			g := &Gap{From: from, To: to, Head: head, Horizon: c.horizon}
 			err := ErrNoPatch
 			if g.isShared() {
-				err = fill(g, func(r io.Reader) error { return readRecords(r, out.put) })
+				err = ask(g)
+			}
+			if err != nil && g.isEpochs() {
+				err = c.salvageEpochs(g, out.put, ask)
 			}
 			if err != nil && g.isDerived() {
 				needsBases = true
@@ -122,18 +139,27 @@ func (l *Ledger) Fill(w io.Writer, g *Gap) error {
 			}
 			return out.end()
 		}
-		firstSize := sharedKinds[g.From[0]]
-		_, err := c.scan(g.From, g.To, forwards, func(k, value []byte) error {
-			if firstSize(k) > g.Head.Size {
-				return nil
-			}
-			return out.put(k, value)
-		})
-		if err := cmp.Or(err, l.Err()); err != nil {
+		if err := cmp.Or(c.visitGap(g, out.put), l.Err()); err != nil {
 			return err
 		}
 		return out.end()
 	})
+}
+
+// visitGap visits all the records of another ledger's gap, some perhaps twice, or fails.
+func (c *clone) visitGap(g *Gap, visit recordFunc) error {
+	firstSize := sharedKinds[g.From[0]]
+	_, err := c.scan(g.From, g.To, forwards, func(k, value []byte) error {
+		if firstSize(k) > g.Head.Size {
+			return nil
+		}
+		return visit(k, value)
+	})
+	if pebble.ExtractDataCorruptionInfo(err) == nil || !g.isEpochs() {
+		return err
+	}
+	// A scan reads ahead, so the damage may lie beside the gap.
+	return c.salvageEpochs(g, visit, func(*Gap) error { return err })
 }
 
 // A clone is a second database on the same tables. Meeting damage in it does not end the ledger's use.
@@ -227,6 +253,47 @@ func (c *clone) salvageBackwards(from, to []byte, visit recordFunc, patch func(f
 		to = first
 	}
 	return patch(from, to)
+}
+
+// salvageEpochs is salvage for a gap that isEpochs. It looks each key up, which is slower
+// than a scan, but also reaches the records that lie between bad blocks or next to one.
+func (c *clone) salvageEpochs(g *Gap, visit recordFunc, patch func(*Gap) error) error {
+	kind := g.From[0]
+	var unreadable []*Gap
+	first, end := g.epochs()
+	for n := first; n < end; n++ {
+		k := key(kind, n)
+		err := c.lookUp(k, visit)
+		last := len(unreadable) - 1
+		switch {
+		case err == nil:
+		case pebble.ExtractDataCorruptionInfo(err) == nil:
+			return err
+		case last >= 0 && bytes.Equal(unreadable[last].To, k):
+			unreadable[last].To = key(kind, n+1)
+		default:
+			unreadable = append(unreadable, &Gap{From: k, To: key(kind, n+1), Head: g.Head, Horizon: g.Horizon})
+		}
+	}
+	for _, part := range unreadable {
+		if err := patch(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lookUp visits the record with a key, if there is one.
+func (c *clone) lookUp(k []byte, visit recordFunc) error {
+	value, closer, err := c.db.Get(k)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return visit(k, value)
 }
 
 type direction struct{ begin, step func(*pebble.Iterator) bool }

@@ -146,16 +146,30 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	}
 }
 
-// Each epoch is whole in one of the two. But a gap reaches from a table's first bad block to its last, and a patch is whole or refused.
+// wantWholeFromTwo checks that each of two damaged copies of the ledger gives a whole snapshot with the other's help.
+func (a *aging) wantWholeFromTwo(ones, others []flip) {
+	a.t.Helper()
+	pair := []*ledger.Ledger{a.damaged(a.Server, ones...), a.damaged(a.Server, others...)}
+	var want bytes.Buffer
+	fixture.Must(0, a.Snapshot(&want))
+	for i, l := range pair {
+		got, gaps, err := a.patched(l, pair[1-i])
+		if err != nil || gaps == 0 || !bytes.Equal(got, want.Bytes()) {
+			a.t.Errorf("%v and %v: %d bytes of %d came, with %d patches: %v", ones, others, len(got), want.Len(), gaps, err)
+		}
+	}
+}
+
+// Each epoch is whole in one of the two, but neither can read all between the other's first bad block and its last.
 func TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate(t *testing.T) {
-	openbug.Expect(t)
 	a := newAging(t)
 	a.removeManyFiles()
-	one := a.damaged(a.Server, flip{'e', 10}, flip{'e', 60})
-	other := a.damaged(a.Server, flip{'e', 35}, flip{'e', 85})
-	_, _, err := a.patched(one, other)
-	_, _, reverseErr := a.patched(other, one)
-	if err != nil && reverseErr != nil {
-		openbug.Shown(t, "neither can make a snapshot: %v", err)
-	}
+	a.wantWholeFromTwo([]flip{{'e', 10}, {'e', 60}}, []flip{{'e', 35}, {'e', 85}})
+}
+
+// A block is three hundredths of the table.
+func TestALedgerIsMadeFromTwoWhoseBadBlocksAreNeighbours(t *testing.T) {
+	a := newAging(t)
+	a.removeManyFiles()
+	a.wantWholeFromTwo([]flip{{'e', 10}}, []flip{{'e', 13}})
 }

@@ -1,0 +1,17 @@
+# Two ledgers with different bad blocks gave no snapshot
+
+**How it showed.** Each epoch was whole in one of two damaged ledgers, but their bad blocks alternated in one table, or were neighbours. Neither could make a snapshot, so backups failed and a new node got no ledger.
+A tester of the ledger found this in [a fix that was undone](epochs-that-all-had-lost-stopped-backups.md).
+
+**Cause.** A gap reached from a table's first bad block to its last, and a patch is whole or refused. Also, a scan reads ahead, so it fails on a record that lies next to a bad block.
+
+**Fix** (`salvageEpochs` in `internal/node/ledger/patch.go`). If no node patches a gap in the epochs, the ledger looks up each epoch in it, and asks again for just the runs that it cannot read.
+A ledger that meets damage while it makes a patch looks the epochs up in the same way. No epoch is ever given up: if a run gets no patch, there is no snapshot.
+
+**Tests.** `TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate` and `TestALedgerIsMadeFromTwoWhoseBadBlocksAreNeighbours`.
+In a trial by hand, 150 pairs of ledgers each got one to four bad bits in one table. Of those, 119 gave exactly the snapshot from before the damage.
+The other 31 gave an error, and in each of them both ledgers had a bad bit within about a block of the same place.
+
+**Cost.** A snapshot that cannot be made asks the other nodes once more before it fails. Formats and the protocol are the same.
+
+**Limit.** Each run must still come from one node, and only the epochs' headers and structures are looked up singly.
