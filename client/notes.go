@@ -34,12 +34,20 @@ func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ct
 
 // Note returns this device's signed statement of what it has seen, as text. It
 // first seals the device's operations, if the servers answer before ctx ends.
-func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }
+//
+// If colleagues may be unable to believe it, the device judges again the notes that [Client.Compare]
+// could not use. That can raise the alarm, which [Client.Status] then shows.
+func (c *Client) Note(ctx context.Context) (string, error) { return c.device.NoteByHand(ctx), nil }
 
 // Compare checks another device's note against this one's history. It needs no
 // server. A fork raises the alarm, which is then returned beside every verdict.
 func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
-	verdict, err := c.device.Compare(ctx, note)
+	verdict, err := c.device.CompareByHand(ctx, note)
+	return c.compared(note, verdict, err)
+}
+
+// compared records the outcome of a comparison, and returns it as callers should see it.
+func (c *Client) compared(note string, verdict Verdict, err error) (Verdict, error) {
 	if err == nil || errors.As(err, new(*Alarm)) {
 		c.recordComparison(note, verdict)
 	}

@@ -34,7 +34,8 @@ func (c *Client) compareFrom(ctx context.Context, from format.PublicKey, note st
 	if n, err := device.ParseNote(note); err == nil && n.Author != from {
 		return Unproven, fail("compare", "", because(ErrInvalid, "the note cannot be used: it is not its sender's own"))
 	}
-	return c.Compare(ctx, note)
+	verdict, err := c.device.Compare(ctx, note)
+	return c.compared(note, verdict, err)
 }
 
 // Peering says how a client swaps notes by itself.

@@ -444,7 +444,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Notes raised false alarms in devices that could not prove their nodes](stale-notes-raise-false-alarms.md)
 - [A thief stopped devices from swapping notes by revoking one](a-thief-stopped-gossip-by-revoking.md)
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)
-- [Resumes during an exchange hide a fork](resumes-during-an-exchange-hide-a-fork.md)
+- [Resumes during an exchange hid a fork](resumes-during-an-exchange-hide-a-fork.md)
 - [Large rules blocked a thief's revocation](large-rules-blocked-a-revocation.md)
 - [Large rules blocked the new keys of a revocation](large-rules-blocked-new-keys.md)
 - [A node that was admitted during an exchange hid a fork](a-node-admitted-during-an-exchange-hid-a-fork.md)

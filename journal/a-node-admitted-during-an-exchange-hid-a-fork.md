@@ -1,6 +1,6 @@
 # A node that was admitted during an exchange hid a fork
 
-Date: 2027-01-06. Status: current. Fixed, unless the thief also makes over 8 MiB of amendments, or [resumes on the reader's side](resumes-during-an-exchange-hide-a-fork.md). A tester of the fixes for forks found this bug.
+Date: 2027-01-06. Status: current. Fixed. A tester of the fixes for forks found this bug.
 
 **How it showed.** A thief with a revoked administrator's key had resumed on Bob's side of a fork. Bob compared Alice's note, which was stale, and was told to send his own.
 The thief then admitted a node that signed Bob's heads, with no endorsement and no certificate. Alice refused Bob's note, and both went on.
@@ -17,9 +17,7 @@ This adds no false alarm. Anybody could already put any standing among a note's 
 
 **The cost.** One more standing in the journal and in notes, for each endorsement that hostile servers keep back. No format changes.
 
-## What is left
+## A lineage that grew
 
-The thief can instead make the lineage too long to send, in the same interval. That hides the fork if the note needs its lineage, as a newcomer's with no certificate does
-(`TestALineageThatGrowsDuringAnExchangeHidesNoFork`, expected to fail). By the code, a vector of megabytes does the same. The device finds the fork if it compares again.
-
-No fix was tried. The device would have to keep each stale note, and judge it again whenever it writes one that colleagues may refuse.
+The thief could instead make the lineage too long to send, in the same interval. That hid the fork if the note needed its lineage, as a newcomer's with no certificate does
+(`TestALineageThatGrowsDuringAnExchangeHidesNoFork`). A device now [keeps each stale note](resumes-during-an-exchange-hide-a-fork.md), and judges it again whenever it writes one that colleagues may refuse.

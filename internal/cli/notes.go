@@ -40,9 +40,13 @@ colleague by chat or mail, for 'forkguard compare'. It holds no names or content
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			a.piped = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
+				earlier := c.Status().Alarm
 				note, err := c.Note(ctx)
 				if err == nil {
 					_, err = fmt.Fprintln(a.stdout, strings.TrimSpace(note))
+				}
+				if alarm := c.Status().Alarm; alarm != nil && earlier == nil {
+					return alarm
 				}
 				return err
 			})

@@ -111,6 +111,12 @@ func onlyBase64(text string) string {
 
 // Note returns the device's note. It seals first, if the servers answer in time.
 func (d *Device) Note(ctx context.Context) string {
+	text, _ := d.wholeNote(ctx)
+	return text
+}
+
+// wholeNote also reports whether the note has the certificates of its signers, with which every colleague believes it.
+func (d *Device) wholeNote(ctx context.Context) (text string, isCertified bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	note := d.briefNote(ctx)
@@ -119,7 +125,7 @@ func (d *Device) Note(ctx context.Context) string {
 	if len(note.Lineage) == 0 || len(FormatNote(note)) > format.MaxNote {
 		note.KnownNodes = d.v.KnownNodes(kept)
 	}
-	return formatToFit(note)
+	return formatToFit(note), note.IsProvedBy(d.foundingNodes())
 }
 
 // formatToFit leaves out parts of a note until it is short enough to be read. A stolen key can make any

@@ -195,7 +195,7 @@ func (d *Device) dropAlarm(next *Device, folder string) error {
 	if err := durable.Rename(next.config.Dir, chosen); err != nil {
 		return err
 	}
-	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, spentFile, uncertifiedFile, alarmFile)
+	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, spentFile, uncertifiedFile, deferredDir, alarmFile)
 }
 
 // takeOverChosen puts a chosen successor's memory in place, if there is one.

@@ -68,7 +68,7 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 	isCutOff := func(n *Note) bool {
 		isStale := n.Head.Header.Number > 0 && n.Head.Generation < c.Head.Generation
 		isForeign := !c.hadPolicy(n.Head.Header.Policy) || c.policyClash(n) != nil || clash(mine, n) != nil
-		return isStale && isForeign && (n.checkSigners(nodes) == nil || n.isCertified(nodes))
+		return isStale && isForeign && n.IsProvedBy(nodes)
 	}
 	return isCutOff(theirs.renumbered(nodes)) || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), isCutOff), false
 }

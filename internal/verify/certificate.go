@@ -79,6 +79,11 @@ func (c *Client) isBelievedByAll(founding []format.Node) bool {
 	return len(unproved) == 0 && !c.GaveUncertifiedNote
 }
 
+// IsProvedBy reports whether some nodes have signed a note's heads, or its certificates lead from those to the signers.
+func (n *Note) IsProvedBy(nodes []format.Node) bool {
+	return n.checkSigners(nodes) == nil || n.isCertified(nodes)
+}
+
 // isCertified reports whether a note's certificates lead from some nodes to its signers.
 func (n *Note) isCertified(nodes []format.Node) bool {
 	followed, _ := followCertificates(n.FS, nodes, n.Certificates)

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -20,6 +21,21 @@ func (w *world) findsNoteStale(name string) {
 	}
 }
 
+// hasAlarm reports whether a device has one in its home.
+func (w *world) hasAlarm(name string) (alarmed bool) {
+	w.command(name, func(_ context.Context, c *client.Client) { alarmed = c.Status().Alarm != nil })
+	return alarmed
+}
+
+// wantAlarmFromAnswerOf has a device send Alice a note. That ends their exchange, so one of them must have the alarm.
+func (w *world) wantAlarmFromAnswerOf(name string) {
+	w.t.Helper()
+	verdict, err := w.compare("laptop", w.noteOf(name))
+	if verdict != client.Forked && !w.hasAlarm(name) {
+		w.t.Errorf("%s has no alarm, and Alice is told %v: %v", name, verdict, err)
+	}
+}
+
 // Bob leaves it to Alice to find the fork, since she would believe his note. Before he writes that, the thief admits a node to sign it.
 func TestANodeThatIsAdmittedDuringAnExchangeHidesNoFork(t *testing.T) {
 	t.Parallel()
@@ -30,7 +46,7 @@ func TestANodeThatIsAdmittedDuringAnExchangeHidesNoFork(t *testing.T) {
 	w.findsNoteStale("bob")
 	bobs.amendWith(w.keyOf("founder"), admittingThiefsNode)
 	bobs.signAs(1, thiefsNode)
-	w.noteOf("bob")
+	w.goesOn("bob")
 	if verdict, err := w.compare("laptop", w.noteOf("bob")); verdict != client.Forked {
 		t.Errorf("Alice is told %v: %v", verdict, err)
 	}
@@ -62,7 +78,8 @@ func TestANodeThatIsAdmittedDuringAnExchangeHidesNoForkFromAnOldHome(t *testing.
 
 // Carol has no certificate of the thief's node, and her endorsement of it needs a lineage. The thief makes that too long once she has read Alice's note.
 func TestALineageThatGrowsDuringAnExchangeHidesNoFork(t *testing.T) {
-	openbug.Expect(t)
+	skipSizes(t)
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob")
 	thiefs := w.split("founder", "bob")
 	w.revokeFounder()
@@ -73,14 +90,12 @@ func TestALineageThatGrowsDuringAnExchangeHidesNoFork(t *testing.T) {
 	thiefs.signAs(1, thiefsNode)
 	w.findsNoteStale("carol")
 	thiefs.bloat(w.keyOf("founder"))
-	if verdict, err := w.compare("laptop", w.noteOf("carol")); verdict != client.Forked {
-		openbug.Shown(t, "Alice is told %v: %v", verdict, err)
-	}
+	w.wantAlarmFromAnswerOf("carol")
 }
 
 // The thief's key is in office on both sides. Once Bob has read Alice's note, the thief resumes past the standing that Bob would keep.
 func TestResumesDuringAnExchangeHideNoFork(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	w := newHonestWorld(t, "laptop", "bob")
 	stolen := w.keyOf("founder")
 	bobs := w.split("bob")
@@ -94,7 +109,94 @@ func TestResumesDuringAnExchangeHideNoFork(t *testing.T) {
 	w.noteOf("laptop")
 	bobs.amendWith(stolen, admittingThiefsNode)
 	bobs.signAs(1, thiefsNode)
-	if verdict, err := w.compare("laptop", w.noteOf("bob")); verdict != client.Forked {
-		openbug.Shown(t, "Alice is told %v: %v", verdict, err)
+	w.wantAlarmFromAnswerOf("bob")
+}
+
+// Bob refuses Dave's note, since a key that is revoked on his side has admitted its signer, and so leaves the fork to Dave.
+// Before he writes his own, the thief admits a node to sign it, by amendments that are too long to send.
+func TestANodeThatIsAdmittedAfterARefusalHidesNoFork(t *testing.T) {
+	skipSizes(t)
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob")
+	founder := w.keyOf("founder")
+	laptop := w.keyOf("laptop")
+	bobs := w.split("bob")
+	bobs.amendWith(founder, revoking(w.deviceOf(laptop.Public())))
+	w.revokeFounder()
+	w.addSecondNode("laptop")
+	w.noteOf("laptop")
+	w.main.signAs(1, "second")
+	w.invite("dave", "laptop", "laptop")
+	w.forgetEndorsements("dave")
+	w.noteOf("bob")
+	if verdict, err := w.compare("bob", w.noteOf("dave")); !errors.Is(err, verify.ErrUnknownNode) {
+		t.Fatal("the attack was not set up:", verdict, err)
+	}
+	w.main.amendWith(laptop, resumeHere)
+	w.noteOf("dave")
+	bobs.amendWith(founder, resumeHere)
+	key := founder
+	for _, name := range "abcdefghijklmno" {
+		next := fx.Key(string(name))
+		bobs.amendWith(key, padded(enrolling(next.Public(), 0)))
+		key = next
+	}
+	bobs.amendWith(key, admittingThiefsNode)
+	bobs.signAs(1, thiefsNode)
+	if verdict, err := w.compare("dave", w.noteOf("bob")); verdict != client.Forked && !w.hasAlarm("bob") {
+		t.Errorf("Bob has no alarm, and Dave is told %v: %v", verdict, err)
+	}
+}
+
+// Only the stolen key's word proves the node that signs Carol's note. Alice revokes that key after she has written hers.
+func TestARevocationDuringAnExchangeHidesNoFork(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorld(t, "laptop", "bob")
+	thiefs := w.split("founder", "bob")
+	w.admitThiefsNode("founder")
+	w.invite("carol", "bob", "founder")
+	w.seat("carol", thiefs)
+	w.forgetEndorsements("carol")
+	thiefs.amendWith(w.keyOf("founder"), resumeHere)
+	thiefs.signAs(1, thiefsNode)
+	w.findsNoteStale("carol")
+	w.revokeFounder()
+	if verdict, err := w.compare("laptop", w.noteOf("carol")); verdict != client.Forked && !w.hasAlarm("carol") {
+		openbug.Shown(t, "Carol has no alarm, and Alice is told %v: %v", verdict, err)
+	}
+}
+
+// The servers are honest, and Bob has kept a note from a history that a restore cut off. Then a new node signs his own.
+func TestAKeptStaleNoteRaisesNoAlarmAfterANodeIsAdded(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ isLong, certifies bool }{
+		"with a certificate and a long lineage":  {true, true},
+		"with no certificate":                    {false, false},
+		"with no certificate and a long lineage": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.isLong {
+				skipSizes(t)
+			}
+			t.Parallel()
+			w := newWorld(t, "laptop", "bob", "carol")
+			w.main.certifies.Store(c.certifies)
+			if c.isLong {
+				w.main.bloat(w.keyOf("founder"))
+			}
+			w.split("carol").amendWith(w.keyOf("founder"), appointing(1, true))
+			w.main.amendWith(w.keyOf("laptop"), resumeHere)
+			w.noteOf("bob")
+			if verdict, err := w.compare("bob", w.noteOf("carol")); !errors.Is(err, verify.ErrStaleNote) {
+				t.Fatalf("Bob is told %v: %v", verdict, err)
+			}
+			w.main.amendWith(w.keyOf("laptop"), admittingThiefsNode)
+			w.noteOf("bob")
+			w.main.signAs(1, thiefsNode)
+			w.noteOf("bob")
+			if w.hasAlarm("bob") {
+				t.Error("everybody is honest, and Bob has an alarm")
+			}
+		})
 	}
 }
