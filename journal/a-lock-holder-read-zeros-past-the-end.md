@@ -7,8 +7,8 @@ his bytes and then zeros, up to 1 MiB. If the file had grown, `sendfile` always 
 A short read does tell the size, but of two that are under way the kernel believes the first, which may lie wholly past the end.
 
 **Fix.** If a lock or a save through another descriptor gives an open file another size, the mount [has a shell call `stat`](a-killed-mount-waited-for-its-own-stat.md) on it before that call returns. It reaches the inode through a descriptor
-in `/proc`, or by its path if the program is hidden from it. A hidden program whose file has also left its path is not helped (`hidden-lock-holder-reads-a-moved-file-to-its-old-end`, expected to fail).
+in `/proc`, or [by a secret name](a-hidden-reader-gets-a-log-with-its-old-length.md) if the program is hidden from it.
 
 **Tests.** `TestTheKernelKnowsTheNewestSizeWhenALockIsGranted` and `TestTheKernelKnowsTheSizeThatWasSavedThroughAnotherDescriptor`.
 
-**Cost.** Such a call goes through the program's descriptors once, and makes one more request to the mount. It needs no more round trips unless it goes by path.
+**Cost.** Such a call goes through the program's descriptors once, and makes one more request to the mount. It needs no more round trips.

@@ -5,7 +5,9 @@ package mount
 import (
 	"context"
 	"slices"
+	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -142,9 +144,13 @@ func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
 	return follows && toOldEnd && !kernel.Thread(in.Pid).Calls(syscall.SYS_FTRUNCATE)
 }
 
+// longestProbe bounds the wait for a lookup of a secret name.
+const longestProbe = 10 * time.Second
+
 // showSize has the kernel learn n's size if that has changed behind its back. Until then it
 // would end some reads early, and pad others with zeros. The way to its inode is a descriptor
-// or a bind mount of one of the threads or of an opener, or else n's path. The caller holds no lock.
+// or a bind mount of one of the threads or of an opener, or else n's secret name. The caller holds no lock.
+// It names a thread only if the kernel holds no directory's lock for that thread's call.
 func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) error {
 	f.mu.Lock()
 	resizes := n.resizes
@@ -152,14 +158,16 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 		f.mu.Unlock()
 		return nil
 	}
+	patience := briefWait
+	if len(threads) > 0 {
+		patience = longestProbe
+	}
 	for _, h := range f.handles {
 		if h.node == n {
 			threads = appendNew(threads, h.opener)
 		}
 	}
 	number := inode(&n.info)
-	at := n.path()
-	hasItsName := alias{n.parent, n.name}.leadsTo(n) && !n.appended // A lookup would save appends.
 	f.mu.Unlock()
 	done := make(chan struct{})
 	go func() {
@@ -170,8 +178,8 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			n.resizesShown = max(n.resizesShown, resizes)
-		} else if hasItsName {
-			f.conn.RefreshSizeAt(at)
+		} else {
+			f.conn.RefreshSizeAt(f.secretPrefix+strconv.FormatUint(n.id, 10), patience)
 		}
 	}()
 	select {
@@ -180,4 +188,25 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// lookupSecret answers the lookup of a node's secret name, which is fileSystem.secretPrefix and then its
+// number. Such a name leads to the kernel's inode even if no path does, and no listing shows it.
+func (f *fileSystem) lookupSecret(ctx context.Context, thread uint32, number string, out *fuse.EntryOut) error {
+	id, _ := strconv.ParseUint(number, 10, 64) // No node has the number 0.
+	f.mu.Lock()
+	n := f.nodes[id]
+	f.mu.Unlock()
+	if n == nil {
+		return nil
+	}
+	if err := f.awaitWholeAppend(ctx, n); err != nil {
+		return err
+	}
+	return f.withFreshPages(ctx, n, func() {
+		if f.nodes[id] == n {
+			n.introduce(out)
+			n.kernelSize.noteLookup(thread, n.info.Size)
+		}
+	})
 }

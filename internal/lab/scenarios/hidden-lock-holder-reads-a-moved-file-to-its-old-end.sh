@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A mount is in a PID namespace, and cannot see the program that has a file open. Another machine moves that file
 # and makes it longer. Once the program has taken its lock, sendfile must give all of it.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mkdir $T/alice; MOUNTS=$T/alice

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A mount is in a PID namespace, and cannot see the program that follows a log. Another machine rewrites the log.
 # A read must give one whole version. CONTROL=1 uses no such namespace.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,11 +55,15 @@ func (t Thread) bindMounts(device uint64) (paths []string) {
 	return paths
 }
 
-// RefreshSizeAt has the kernel look up a path of this mount, whose answer has the size.
-func (c *Conn) RefreshSizeAt(path string) {
-	if device, err := deviceOf(c.dir); err == nil && device == c.device {
-		c.probe(c.dir+path, false) // If the file has left that path, there is no other way to it.
-	}
+// RefreshSizeAt has the kernel look up a name in this mount's root, whose answer has the size.
+// It waits no longer than limit, since the call that is being served may hold the root's lock.
+func (c *Conn) RefreshSizeAt(name string, limit time.Duration) {
+	askWithin(limit, func() (yes, known bool) {
+		if device, err := deviceOf(c.dir); err == nil && device == c.device {
+			c.probe(c.dir+"/"+name, false)
+		}
+		return true, true
+	})
 }
 
 // isFile reports whether a link leads to an inode of this mount. It asks no server of any file system.
