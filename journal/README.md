@@ -379,6 +379,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A create in a directory whose `mkdir` was lost said "no such file"](a-lost-mkdir-gave-no-such-file.md)
 - [A write with `RWF_APPEND` overwrote another machine's append](rwf-append-overwrote-anothers-append.md)
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
+- [A bind-mounted file stayed stale for a hidden program, or after a `stat` by its own path](an-old-lookup-kept-a-bind-mounted-file-stale.md)
 - [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)

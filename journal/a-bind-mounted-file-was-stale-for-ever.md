@@ -14,6 +14,12 @@ has the kernel learn that [as it does for a lock](a-lock-holder-read-zeros-past-
 
 ## What is left
 
-A request does not say how its path was walked. So an `open` can still show the old version if its thread is in a PID namespace that the mount cannot see, or if that thread's last lookup
-on the mount, for an earlier call, was of the same file. In the second case the file must also be open, or have been looked up within a quarter of a second
-(`TestAFileThatIsReachedWithNoLookupIsFreshForAThreadThatCannotBeSeen`).
+A request does not say how its path was walked. So an `open` can still show the old version [for a second](an-old-lookup-kept-a-bind-mounted-file-stale.md) after its thread has looked up the same file for an earlier call.
+All threads that the mount cannot see count as one. The file must also be open, or have been looked up within a quarter of a second (`TestAFileThatIsReachedWithNoLookupIsFreshJustAfterAnotherCallsLookup`, expected to fail).
+Only another read for every `open` would close that gap, and it would fail a plain `open` with `ESTALE` whenever that loses two races with other machines' saves.
+
+## Other descriptors move too
+
+That breaks the promise that a descriptor keeps its version (`TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion`, expected to fail). The kernel has one size and one set of pages for the inode, and an answer to `open` cannot name another inode.
+A new descriptor could bypass the pages, but `fstat` and `mmap` would still show it the old version. So either the old descriptors move, or the `open` is stale, or it is refused for as long as any program has the file open.
+Refusing would keep a service from ever reading its new settings, so the descriptors move.

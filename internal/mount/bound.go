@@ -14,25 +14,48 @@ import (
 // This file keeps a file fresh when the kernel reaches it with no lookup: through a bind
 // mount of the file itself, or through /proc/PID/fd. No other node can take its place there.
 
-// lastLookups has the node that each thread has looked up last, unless it has used that since.
-// It forgets a thread only after many others have come. It is guarded by fileSystem.mu.
-type lastLookups struct{ recent, older map[uint32]uint64 }
+// lookupLife is how long after a lookup a call is taken for the one that made it.
+const lookupLife = time.Second
 
-// note records a thread's lookup. The node is 0 until one has been found.
-func (l *lastLookups) note(thread uint32, node uint64) {
-	if l.recent == nil || len(l.recent) >= maxThreads {
-		l.older = l.recent
-		l.recent = map[uint32]uint64{}
-	}
-	delete(l.older, thread)
-	l.recent[thread] = node
+// A lastLookup is the node that a thread has found, and when.
+type lastLookup struct {
+	node uint64
+	at   time.Time
 }
 
-// use reports whether a thread has just looked up a node. One that cannot be seen is taken to have.
-func (l *lastLookups) use(thread uint32, node uint64) bool {
+// lastLookups has what each thread has looked up last, unless it has used that since.
+// It forgets a thread only after many others have come. It is guarded by fileSystem.mu.
+type lastLookups struct{ recent, older map[uint32]lastLookup }
+
+// note records a thread's lookup. The node is nil until one has been found.
+func (l *lastLookups) note(thread uint32, n *node) {
+	if l.recent == nil || len(l.recent) >= maxThreads {
+		l.older = l.recent
+		l.recent = map[uint32]lastLookup{}
+	}
+	delete(l.older, thread)
+	switch {
+	case n == nil:
+		delete(l.recent, thread)
+	case thread == 0:
+		n.hiddenLookup = time.Now()
+	default:
+		l.recent[thread] = lastLookup{n.id, time.Now()}
+	}
+}
+
+// use returns when a thread looked n up, or zero if its last lookup was of something else.
+// Threads that cannot be seen share the last lookup that any of them has made of n.
+func (l *lastLookups) use(thread uint32, n *node) time.Time {
+	if thread == 0 {
+		return n.hiddenLookup
+	}
 	last := cmp.Or(l.recent[thread], l.older[thread])
-	l.note(thread, 0)
-	return thread == 0 || last == node
+	l.note(thread, nil)
+	if last.node != n.id {
+		return time.Time{}
+	}
+	return last.at
 }
 
 // catchUpForPath comes before a call that takes a path to n, and does what a missing lookup would
@@ -42,21 +65,24 @@ func (l *lastLookups) use(thread uint32, node uint64) bool {
 func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32, cutAt *uint64) (oldSize bool, err error) {
 	truncating := cutAt != nil
 	f.mu.Lock()
-	lookedUp := f.lastLookups.use(thread, n.id)
+	lookedUp := f.lastLookups.use(thread, n)
 	f.mu.Unlock()
-	if lookedUp {
+	if !lookedUp.IsZero() && time.Since(lookedUp) < lookupLife {
 		return f.followUnopened(ctx, n), nil // That lookup may have been for an earlier call.
 	}
 	// A running program and the holder of a lost lock must keep their version.
 	if f.At != nil || len(f.lostOn(n)) > 0 {
 		return false, nil
 	}
+	if !lookedUp.IsZero() {
+		return f.doubtLookup(ctx, n, thread, lookedUp)
+	}
 	if !truncating {
 		f.collectPages(ctx, n) // What was written through a mapping becomes a draft.
 	}
 	err = n.with(ctx, func() error {
 		f.mu.Lock()
-		keeps := n.gone || n.executed || n.draft != nil
+		keeps := n.keepsItsVersion()
 		mayBeDirty := truncating && n.writers > 0 && n.hasPages
 		f.mu.Unlock()
 		if keeps {
@@ -75,7 +101,36 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 	return n.resizes != n.resizesShown, err
 }
 
-// checkIsNewest is for a node that cannot move to another version, and whose truncation would undo one.
+// doubtLookup is catchUpForPath after an old lookup, which was either for an earlier call or for one that
+// has stalled since. In the second case n must not move, as it may be open. So if there is a newer version,
+// ESTALE has the kernel try again, which it does with a new lookup or with none.
+func (f *fileSystem) doubtLookup(ctx context.Context, n *node, thread uint32, lookedUp time.Time) (oldSize bool, err error) {
+	f.followUnopened(ctx, n)
+	err = n.with(ctx, func() error {
+		f.mu.Lock()
+		keeps := n.keepsItsVersion()
+		f.mu.Unlock()
+		if keeps {
+			return nil
+		}
+		return f.checkIsNewest(ctx, n)
+	})
+	endsHiddenLookup := err == syscall.ESTALE && thread == 0
+	if endsHiddenLookup {
+		time.Sleep(followInterval) // Calls that have stalled along with this one must still find that lookup.
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if endsHiddenLookup && n.hiddenLookup.Equal(lookedUp) {
+		n.hiddenLookup = time.Time{}
+	}
+	return n.resizes != n.resizesShown, err
+}
+
+// keepsItsVersion reports whether a call that takes a path must leave n as it is. The caller holds mu.
+func (n *node) keepsItsVersion() bool { return n.gone || n.executed || n.draft != nil }
+
+// checkIsNewest fails with ESTALE if n's file has newer contents. The caller holds n's lock.
 func (f *fileSystem) checkIsNewest(ctx context.Context, n *node) error {
 	newest, err := f.newest(ctx, n)
 	if isMissing(err) {

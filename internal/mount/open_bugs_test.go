@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/openbug"
@@ -56,12 +57,14 @@ func TestAnAppendThatComesInPartsStaysWholeWhereItsCallCannotBeSeen(t *testing.T
 	}
 }
 
-// The bench's requests come from no thread, so this open is, byte for byte, one that follows a lookup.
-func TestAFileThatIsReachedWithNoLookupIsFreshForAThreadThatCannotBeSeen(t *testing.T) {
+// The lookup is that of a stat. The second open is, byte for byte, one that has made it.
+func TestAFileThatIsReachedWithNoLookupIsFreshJustAfterAnotherCallsLookup(t *testing.T) {
 	openbug.Expect(t)
 	b := newLockBench(t)
 	b.open()
+	b.walkTo("lock")
 	b.saveAsBob("/lock", "newer")
+	b.file.hiddenLookup = time.Now() // however long that save has taken
 	b.open()
 	if b.fs.infoOf(b.file).Size == 0 {
 		openbug.Shown(t, "the open shows the old version")

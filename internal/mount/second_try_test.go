@@ -4,8 +4,10 @@ package mount
 
 import (
 	"io/fs"
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -128,4 +130,37 @@ func TestACreationIsTriedAgainIfAStaleViewHidesItsFile(t *testing.T) {
 		t.Fatalf("the first try has ended with %v", status)
 	}
 	b.wantOK(b.tryToOpen(b.walkTo("new")))
+}
+
+// The bench's requests come from no thread.
+func TestAFileThatIsReachedWithNoLookupIsFreshForAThreadThatCannotBeSeen(t *testing.T) {
+	b := newLockBench(t)
+	b.open()
+	b.saveAsBob("/lock", "newer")
+	b.open()
+	if b.fs.infoOf(b.file).Size == 0 {
+		t.Error("the open shows the old version")
+	}
+}
+
+func TestAnOpenLongAfterALookupNeitherShowsAnOldVersionNorMovesOtherDescriptors(t *testing.T) {
+	for _, thread := range []uint32{0, uint32(os.Getpid())} {
+		b := newLockBench(t)
+		b.open()
+		root := &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}
+		root.Pid = thread
+		b.wantOK(b.fs.Lookup(nil, root, "lock", new(fuse.EntryOut)))
+		b.saveAsBob("/lock", "newer")
+		time.Sleep(lookupLife)
+		in := &fuse.OpenIn{InHeader: *root}
+		in.NodeId = b.file.id
+		status := b.fs.Open(nil, in, new(fuse.OpenOut))
+		if size := b.fs.infoOf(b.file).Size; status != fuse.Status(syscall.ESTALE) || size != 0 {
+			t.Fatalf("thread %d: the first try gave %v, and left the open file with %d bytes", thread, status, size)
+		}
+		b.wantOK(b.fs.Open(nil, in, new(fuse.OpenOut)))
+		if b.fs.infoOf(b.file).Size == 0 {
+			t.Errorf("thread %d: a second try with no lookup shows the old version", thread)
+		}
+	}
 }
