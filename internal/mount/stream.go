@@ -48,7 +48,7 @@ func (f *fileSystem) follow(n *node) {
 		case d.stream.grew <- struct{}{}:
 		default:
 		}
-	case !d.patched && d.size >= streamAbove && f.streams.TryAcquire(1):
+	case !d.patched && d.size >= streamAbove && d.isAllSpilled() && f.streams.TryAcquire(1):
 		ctx, stop := context.WithTimeout(f.life, streamLife)
 		s := &stream{file: d.spill, grew: make(chan struct{}, 1), stop: stop, done: make(chan struct{})}
 		s.size.Store(d.size)
@@ -59,6 +59,11 @@ func (f *fileSystem) follow(n *node) {
 			s.content, _ = f.client.Upload(ctx, path, streamReader{ctx, s})
 		}(n.path())
 	}
+}
+
+// isAllSpilled reports whether the spill file holds every byte of the draft, since a stream reads nothing else.
+func (d *draft) isAllSpilled() bool {
+	return d.spill != nil && len(d.written) == 1 && d.written[0] == client.Extent{Start: 0, End: d.size}
 }
 
 type streamReader struct {
