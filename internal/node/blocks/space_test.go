@@ -100,3 +100,41 @@ func TestANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull(t *testing.T) {
 	c.eventually("drained", func() bool { return leaver.Stats().Drained })
 	c.wantBlocks(c.client(), blocks)
 }
+
+// Blocks that two full nodes own are also on nodes that stand in, and a new disk there must get them back.
+func TestDisksCanBeReplacedInTurnWhileTwoOthersAreFull(t *testing.T) {
+	t.Parallel()
+	var full sync.Map
+	c := newCluster(t, 5, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
+	})
+	for _, n := range c.nodes[3:] {
+		full.Store(n.fs, true)
+	}
+	blocks, names := someBlocks(100, 100)
+	c.must(c.nodes[0].Put(c.ctx, blocks))
+	roomy := c.nodes[:3]
+	for _, n := range roomy {
+		c.wipe(n)
+		c.eventually("it is refilled", n.Refilled)
+	}
+	for i, h := range names {
+		copies := 0
+		for _, n := range roomy {
+			if n.disk.Claim(h, time.Time{}) {
+				copies++
+			}
+		}
+		if copies < bulk.Replicas {
+			t.Fatalf("block %d has %d copies", i, copies)
+		}
+	}
+	full.Clear()
+	c.eventually("the stand-ins have handed their copies over", func() bool {
+		var copies int64
+		for _, n := range c.nodes {
+			copies += n.Stats().Blocks
+		}
+		return copies == int64(bulk.Replicas*len(blocks))
+	})
+}
