@@ -14,8 +14,7 @@ Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gi
 
 **The tests.** `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOne` has either device call, with and without a resume by the thief.
 `TestARevokedDeviceCannotAppealWithAMadeUpBranch`, `TestARevokedDeviceCannotAppealWithARemovedNodesKey` and `TestAHostilePeerChangesNothing` show that a revocation still shuts a device out.
-Testers found twice that the first of those made no appeal at all. It now fails if every appeal is granted. No test yet has an appeal whose note would alarm its reader if it were given by hand.
-At first no appeal was made in the first of those, since each device turned the other away. It now fails if every appeal is heard.
+Testers found twice that the first of those made no appeal at all, once because each device turned the other away. It now fails if every appeal is granted. No test yet has an appeal whose note would alarm its reader if it were given by hand.
 
 **The cost.** A refused exchange takes one more connection. A revoked device can send 2 MiB, in one of the two places for long introductions.
 One that holds a head from a fork, or one that a restore cut off, can go on reading notes: heads, counters and amendments, which hold no secret that it can open.
@@ -42,10 +41,12 @@ A tester of the fixes for forks found these three.
 ## What is left
 
 If the thief has also removed the node that signs Alice's heads, Bob answers but raises no alarm. She then finds the fork, unless her generation is later than his
-(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same can hold for [a node that was admitted on her side only](an-added-node-hides-a-fork-from-an-appeal.md), also if the thief has enrolled her.
+(`TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedItsNode`, expected to fail). The same can hold for [a node that was admitted on her side only](an-added-node-hides-a-fork-from-an-appeal.md).
 
 No fix is possible that keeps the cure. That test has the very same set-up as `TestARevokedDeviceCannotAppealWithARemovedNodesKey`, in which the revoked device is the thief's.
 If Bob raised the alarm there, whoever once stole a node's key and a device's could stop every listening device again after each recovery.
+If Carol raised it, she would do so after an honest restore that has cut off her revocation, whenever she called a device that is still on the lost history (`TestTheAnswerToAnAppealRaisesNoAlarmIfARestoreCutItOff`, with the same set-up again).
+To finish nothing until there is proof would not help. The servers on each side can prove that side's history, and honest ones can prove no more.
 
 If each device turns the other away, neither shows its note first (`TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway`, expected to fail).
 No fix was tried for that. A device would have to show its note to one that it has revoked, and that has shown nothing.

@@ -12,12 +12,19 @@ That adds no false alarm, since whoever holds it could already have appealed wit
 
 **The cost.** An appeal that shows a clash can take one more check of a signature for each endorsement. No format changes.
 
+## A device that was enrolled after the node
+
+Carol then has inherited her endorsement, which has no vector, and Bob skipped it. He now judges its head by its policy and its lineage, under the same conditions (`endorsedHeadClashes`).
+Its holder could have appealed with that head too. `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode` fails without this, and now has either device call.
+`TestAThiefsNewcomerCannotAppealWithAnEndorsementThatARestoreCutOff` has honest servers. It costs one more pass over the appeal's lineage.
+
 ## What is left
 
-The fork stays hidden if Bob's side too has resumed since that endorsement, or if Carol was enrolled after the node, so that her endorsement has no vector.
+The fork stays hidden if Bob's side too has resumed since that endorsement.
 
-If Bob also takes a certificate from a serving node, he finds those forks. But a certificate never lapses, and honest servers give one for any node that an administrator has admitted.
+If Bob also takes a certificate from a serving node, he finds that fork. But a certificate never lapses, and honest servers give one for any node that an administrator has admitted.
 A thief can admit a node of his own. After a restore has cut that off, the node is not in the policy to be removed, and its key can sign heads of any generation.
 His revoked device could then stop every listening device, again after each recovery: `TestARevokedDeviceCannotAppealWithANodeThatARestoreCutOff` fails with that change. So it was left out.
 
-The tests are `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndGivenItANode`, `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode`, both expected to fail.
+Nor can Carol raise the alarm, since [an honest restore can show her the same note](a-thief-stopped-gossip-by-revoking.md#what-is-left).
+The test is `TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndGivenItANode`, expected to fail.

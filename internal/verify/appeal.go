@@ -62,7 +62,8 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 			isCurrent := n.Head.Generation >= mine.Head.Generation
 			return isCurrent && (c.policyClash(n) != nil || clash(mine, n) != nil) && n.checkSigners(serving) == nil
 		}
-		return true, head.renumbered(serving).checkSigners(serving) == nil || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), showsFork)
+		isSigned := head.renumbered(serving).checkSigners(serving) == nil
+		return true, isSigned || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), showsFork) || c.endorsedHeadClashes(theirs, serving)
 	}
 	// If the note is stale, only its author can find the fork, in the client's.
 	isCutOff := func(n *Note) bool {
@@ -71,4 +72,33 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 		return isStale && isForeign && n.IsProvedBy(nodes)
 	}
 	return isCutOff(theirs.renumbered(nodes)) || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), isCutOff), false
+}
+
+// endorsedHeadClashes reports whether the policy of an endorsement shows a fork. That needs no vector, and an inherited one has none.
+func (c *Client) endorsedHeadClashes(theirs *Note, nodes []format.Node) bool {
+	n := c.endorsedHead(theirs, nodes)
+	if n == nil || n.Head.Generation < c.Head.Generation {
+		return false
+	}
+	return c.policyClash(n) != nil || c.lineageClash(&n.Head, newLineage(theirs.Lineage)) != nil
+}
+
+// endorsedHead returns, as a note, the head of the newest endorsement that one of some nodes
+// has signed under a policy that the client has not had. It returns nil if there is none.
+func (c *Client) endorsedHead(theirs *Note, nodes []format.Node) *Note {
+	renumbered := 0
+	for _, s := range theirs.Endorsements {
+		if s.Size() == 1 || c.hadPolicy(s.Header.Policy) {
+			continue
+		}
+		n := &Note{FS: theirs.FS, Head: s.Checkpoint}
+		if n.checkSigners(nodes) != nil && renumbered < maxRenumbered {
+			n = n.renumbered(nodes)
+			renumbered++
+		}
+		if n.checkSigners(nodes) == nil {
+			return n
+		}
+	}
+	return nil
 }

@@ -228,6 +228,15 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasRevokedOneAndRemovedIt
 	}
 }
 
+// Or everybody is honest. A restore has cut off Carol's revocation and the removal of her node, and Bob is still on that history.
+// She is shown the very note that she gets if a thief is on his side.
+func TestTheAnswerToAnAppealRaisesNoAlarmIfARestoreCutItOff(t *testing.T) {
+	t.Parallel()
+	if verdict, _, err := newWorldWithARemovedSigner(t).call("carol", "bob"); !errors.Is(err, verify.ErrStaleNote) {
+		t.Errorf("Carol is told %v: %v", verdict, err)
+	}
+}
+
 // newWorldWithASignerThatBobLacks returns one in which Bob has revoked Carol's device. Her history is a generation ahead
 // of his, and its signer is a node that only her side has admitted, with a true endorsement and a true certificate.
 func newWorldWithASignerThatBobLacks(t *testing.T, hasBobResumed bool) *world {
@@ -313,9 +322,32 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOne(t *testing
 
 // Carol's side is a generation ahead, and a node that only that side has admitted signs her heads. She came after it, so her endorsement has no vector.
 func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItANode(t *testing.T) {
-	openbug.Expect(t)
-	w := newHonestWorld(t, "laptop", "bob")
-	thiefs := w.split("founder", "bob")
+	t.Parallel()
+	for _, pair := range [][2]string{{"carol", "laptop"}, {"laptop", "carol"}} {
+		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			if w, _ := newWorldWithANewcomerOnAThiefsNode(t); !w.findsForkByCall(pair[0], pair[1]) {
+				t.Error("neither has an alarm")
+			}
+		})
+	}
+}
+
+// The servers are honest. A restore has cut off the thief's node and Carol, and Alice has resumed. He makes up a later generation.
+func TestAThiefsNewcomerCannotAppealWithAnEndorsementThatARestoreCutOff(t *testing.T) {
+	t.Parallel()
+	w, thiefs := newWorldWithANewcomerOnAThiefsNode(t)
+	w.resume("laptop", w.main)
+	thiefs.amendWith(w.keyOf("founder"), resumeHere)
+	w.noteOf("carol")
+	if _, alarmed, _ := w.call("carol", "laptop"); alarmed {
+		t.Error("Alice has an alarm")
+	}
+}
+
+func newWorldWithANewcomerOnAThiefsNode(t *testing.T) (w *world, thiefs *side) {
+	w = newHonestWorld(t, "laptop", "bob")
+	thiefs = w.split("founder", "bob")
 	thiefs.certifies.Store(true)
 	w.revokeFounder()
 	w.admitThiefsNode("founder")
@@ -324,9 +356,7 @@ func TestDevicesFindTheirForkOverTheNetworkThoughAThiefHasEnrolledOneAndGivenItA
 	w.noteOf("carol")
 	thiefs.amendWith(w.keyOf("founder"), resumeHere)
 	thiefs.signAs(1, thiefsNode)
-	if !w.findsForkByCall("carol", "laptop") && !w.findsForkByCall("laptop", "carol") {
-		openbug.Shown(t, "neither has an alarm")
-	}
+	return w, thiefs
 }
 
 // An appellant shows a note, with any enrolment, to whoever it calls.
