@@ -78,6 +78,12 @@ func (g *gossiper) Introduces(key format.PublicKey, enrolment []format.Amendment
 	return g.client.device.Introduces(key, enrolment)
 }
 
+func (g *gossiper) HeadNote() string { return g.client.device.HeadNote() }
+
+func (g *gossiper) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
+	return g.client.device.MayAppeal(key, enrolment)
+}
+
 func (g *gossiper) HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool) {
 	return g.client.device.HearAppeal(from, enrolment, note)
 }

@@ -149,7 +149,9 @@ func (*liar) Judge(context.Context, format.PublicKey, string)      {}
 func (*liar) HearAppeal(format.PublicKey, []format.Amendment, string) (bool, bool) {
 	return false, false
 }
-func (*liar) Alarmed() bool { return false }
+func (*liar) Alarmed() bool                                       { return false }
+func (*liar) HeadNote() string                                    { return "" }
+func (*liar) MayAppeal(format.PublicKey, []format.Amendment) bool { return false }
 
 func TestAHostilePeerChangesNothing(t *testing.T) {
 	cluster, alice, bob := start(t, 1)

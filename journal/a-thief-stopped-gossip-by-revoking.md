@@ -1,6 +1,6 @@
 # A thief stopped devices from swapping notes by revoking one
 
-Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gives it a new one](an-added-node-hides-a-fork-from-an-appeal.md), or each device turns the other away. A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
+Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gives it a new one](an-added-node-hides-a-fork-from-an-appeal.md). A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **How it showed.** The servers kept Bob on a branch where a stolen administrator's key still ruled, and the thief revoked Alice's device there. Bob's device then neither took her calls nor called her, so only notes that were swapped by hand showed the fork.
 
@@ -48,5 +48,4 @@ If Bob raised the alarm there, whoever once stole a node's key and a device's co
 If Carol raised it, she would do so after an honest restore that has cut off her revocation, whenever she called a device that is still on the lost history (`TestTheAnswerToAnAppealRaisesNoAlarmIfARestoreCutItOff`, with the same set-up again).
 To finish nothing until there is proof would not help. The servers on each side can prove that side's history, and honest ones can prove no more.
 
-If each device turns the other away, neither shows its note first (`TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway`, expected to fail).
-No fix was tried for that. A device would have to show its note to one that it has revoked, and that has shown nothing.
+Devices that [each turn the other away](devices-that-turned-each-other-away-missed-their-fork.md) now find their fork too.

@@ -208,6 +208,21 @@ func (d *Device) Introduces(key format.PublicKey, enrolment []format.Amendment) 
 	return snapshot.Introduces(key, enrolment)
 }
 
+// HeadNote is verify.Client.HeadNote, as text.
+func (d *Device) HeadNote() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return FormatNote(d.v.HeadNote(d.config.FS, d.foundingNodes()))
+}
+
+// MayAppeal is verify.Client.MayAppeal.
+func (d *Device) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
+	d.mu.Lock()
+	snapshot := verify.Client{Memory: d.v.Memory}
+	d.mu.Unlock() // a stranger must not hold up the device's work
+	return snapshot.MayAppeal(key, enrolment)
+}
+
 // HearAppeal is verify.Client.HearAppeal for a note that came from a key, if that may appeal.
 func (d *Device) HearAppeal(from format.PublicKey, enrolment []format.Amendment, text string) (elsewhere, forked bool) {
 	d.mu.Lock()

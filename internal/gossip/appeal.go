@@ -12,17 +12,24 @@ import (
 // A thief with an administrator's key can revoke or enrol honest devices on his side of a fork. So on a connection
 // for this service, a device that is turned away can appeal: it shows its note first, and gets the other's only
 // if nodes have signed another history for it. The end that turns the other away sends an empty plea before that.
+//
+// If each turns the other away, the caller begins again, and they show only their heads. Their policies then differ,
+// so the one with the longer history sees that the other is elsewhere. It shows its whole note, as in any appeal.
 const appealing wire.Service = "forkguard1/appealed-notes"
 
 // A plea is a message of an appeal.
 type plea struct {
 	Note      string
 	Enrolment []format.Amendment
+	HeadOnly  bool // it is a caller's first, and asks for the listener's head
 }
 
 func (p *plea) Code(c *codec.Coder) {
 	c.String(&p.Note, format.MaxNote)
 	codec.List(c, &p.Enrolment, format.MaxDevices)
+	if c.More(p.HeadOnly) {
+		c.Bool(&p.HeadOnly)
+	}
 }
 
 // ownPlea leaves out what does not fit in some bytes.
@@ -55,7 +62,10 @@ func (g *Gossip) appeal(ctx context.Context, p peer) (key format.PublicKey, note
 		out = g.ownPlea(maxLongIntroduction)
 	}
 	if errors.Join(conn.Send(0, out), receive(conn, &in)) != nil || in.Note == "" {
-		return key, "", false
+		if isColleague {
+			return key, "", false
+		}
+		return g.showHead(ctx, p)
 	}
 	if isColleague {
 		return conn.Peer, in.Note, true
@@ -65,6 +75,32 @@ func (g *Gossip) appeal(ctx context.Context, p peer) (key format.PublicKey, note
 		conn.Send(0, &plea{Note: g.noteFor(atOnce(), in.Note)})
 	}
 	return conn.Peer, in.Note, forked
+}
+
+// showHead is appeal for a caller that turns the listener away, and has been shown no note.
+func (g *Gossip) showHead(ctx context.Context, p peer) (key format.PublicKey, note string, forked bool) {
+	conn, err := g.Endpoint.DialAny(ctx, p.Addr, appealing)
+	if err != nil {
+		return key, "", false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var in plea
+	out := &plea{Note: g.Device.HeadNote(), Enrolment: g.Device.Enrolment(), HeadOnly: true}
+	if errors.Join(conn.Send(0, out), receive(conn, &in)) != nil {
+		return key, "", false
+	}
+	elsewhere, forked := g.Device.HearAppeal(conn.Peer, in.Enrolment, in.Note)
+	if !elsewhere {
+		return key, "", false
+	}
+	conn.Send(0, g.ownPlea(maxLongIntroduction-len(codec.Encode(out))))
+	var whole plea
+	if forked || receive(conn, &whole) != nil {
+		return conn.Peer, in.Note, forked
+	}
+	_, forked = g.Device.HearAppeal(conn.Peer, in.Enrolment, whole.Note)
+	return conn.Peer, whole.Note, forked
 }
 
 // hearAppeal is the part of a listener whose caller is no colleague.
@@ -81,11 +117,41 @@ func (g *Gossip) hearAppeal(ctx context.Context, conn *wire.Conn, longSlots chan
 		return
 	}
 	elsewhere, forked := g.Device.HearAppeal(conn.Peer, in.Enrolment, in.Note)
+	if in.HeadOnly && !forked {
+		g.answerHead(ctx, conn, in.Enrolment, elsewhere)
+		return
+	}
 	if !elsewhere {
 		return
 	}
 	conn.Trust()
-	conn.Send(0, &plea{Note: g.noteFor(atOnce(), in.Note)})
+	out := &plea{Note: g.noteFor(atOnce(), in.Note)}
+	if in.HeadOnly {
+		out.Enrolment = g.Device.Enrolment()
+	}
+	conn.Send(0, out)
+	if forked {
+		g.judge(ctx, conn.Peer, in.Note)
+	}
+}
+
+// answerHead shows the listener's whole note once the caller is known to be elsewhere, and until then only its head.
+func (g *Gossip) answerHead(ctx context.Context, conn *wire.Conn, enrolment []format.Amendment, isElsewhere bool) {
+	if !g.Device.MayAppeal(conn.Peer, enrolment) {
+		return
+	}
+	out := &plea{Note: g.Device.HeadNote(), Enrolment: g.Device.Enrolment()}
+	if isElsewhere {
+		out = g.ownPlea(format.MaxNote)
+	}
+	var in plea
+	if errors.Join(conn.Send(0, out), receive(conn, &in)) != nil {
+		return
+	}
+	elsewhere, forked := g.Device.HearAppeal(conn.Peer, enrolment, in.Note)
+	if elsewhere && !isElsewhere {
+		conn.Send(0, g.ownPlea(format.MaxNote))
+	}
 	if forked {
 		g.judge(ctx, conn.Peer, in.Note)
 	}

@@ -58,6 +58,10 @@ type Device interface {
 	Enrolment() []format.Amendment
 	// Introduces reports whether amendments show the enrolment of a key that it has not heard of.
 	Introduces(key format.PublicKey, enrolment []format.Amendment) bool
+	// HeadNote returns a note that says no more than its head.
+	HeadNote() string
+	// MayAppeal reports whether a key is that of a device which it has revoked, or which such a device has enrolled.
+	MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool
 	// HearAppeal reports whether the note of a device that it has revoked, or that such a device has
 	// enrolled, shows that one to be on another history, and whether it proves a fork.
 	HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool)

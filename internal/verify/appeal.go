@@ -41,6 +41,22 @@ func (c *Client) MayAppeal(key format.PublicKey, enrolment []format.Amendment) b
 	return false
 }
 
+// HeadNote returns a note with only heads, and what proves their signers. It has no counters
+// and no amendments, so it can be shown to a device that has been revoked.
+func (c *Client) HeadNote(fs format.Hash, founding []format.Node) *Note {
+	whole := c.Note(fs)
+	n := &Note{FS: fs, Author: whole.Author, Head: whole.Head}
+	n.Signature = c.Key.Sign(n.claim())
+	if n.Head.Header.Number == 0 {
+		return n
+	}
+	for _, e := range whole.Endorsements {
+		n.Endorsements = append(n.Endorsements, Standing{Checkpoint: e.Checkpoint})
+	}
+	n.Certificates, _ = c.CertificatesFor(founding, []format.Node{c.Policy.Nodes[n.Head.Node]})
+	return n
+}
+
 // HearAppeal looks at the note of a device that is not enrolled here, and changes nothing. It reports whether
 // nodes have signed another history for that device, and whether a node that still serves has signed a fork. Such a
 // device can show neither unless a node has lied, or a restore has cut off some of the history.
@@ -70,6 +86,9 @@ func (c *Client) HearAppeal(theirs *Note) (elsewhere, forked bool) {
 		isStale := n.Head.Header.Number > 0 && n.Head.Generation < c.Head.Generation
 		isForeign := !c.hadPolicy(n.Head.Header.Policy) || c.policyClash(n) != nil || clash(mine, n) != nil
 		return isStale && isForeign && n.IsProvedBy(nodes)
+	}
+	if n := c.endorsedHead(theirs, nodes); n != nil && (isCutOff(n) || c.policyClash(n) != nil) {
+		return true, false
 	}
 	return isCutOff(theirs.renumbered(nodes)) || slices.ContainsFunc(c.foreignEndorsements(theirs, nodes), isCutOff), false
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
@@ -404,13 +405,81 @@ func TestAStrangerCannotAppeal(t *testing.T) {
 	}
 }
 
-// Each takes the other for no colleague, and waits to be shown a note.
+// Each takes the other for no colleague. Either may have the longer history, and either side may have resumed.
 func TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway(t *testing.T) {
-	openbug.Expect(t)
-	w, thiefs := newWorldWithAThiefsNewcomer(t)
-	thiefs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
-	if !w.findsForkByCall("carol", "laptop") && !w.findsForkByCall("laptop", "carol") {
-		openbug.Shown(t, "neither has an alarm")
+	t.Parallel()
+	for name, more := range map[string]func(w *world, thiefs *side){
+		"Alice's is longer": func(w *world, _ *side) { w.main.pad(50) },
+		"Carol's is longer": func(_ *world, thiefs *side) { thiefs.pad(50) },
+		"Alice's is longer and has resumed": func(w *world, _ *side) {
+			w.resume("laptop", w.main)
+			w.main.pad(50)
+		},
+		"Carol's is longer and Alice's has resumed": func(w *world, thiefs *side) {
+			w.resume("laptop", w.main)
+			thiefs.pad(50)
+		},
+		"Alice's is longer and Carol's has a new node": func(w *world, thiefs *side) {
+			thiefs.amendWith(w.keyOf("founder"), admittingThiefsNode)
+			w.noteOf("carol")
+			thiefs.signAs(1, thiefsNode)
+			w.main.pad(50)
+		},
+	} {
+		for _, pair := range [][2]string{{"carol", "laptop"}, {"laptop", "carol"}} {
+			t.Run(pair[0]+" calls "+pair[1]+", and "+name, func(t *testing.T) {
+				t.Parallel()
+				w, thiefs := newWorldWithAThiefsNewcomer(t)
+				thiefs.amendWith(w.keyOf("founder"), revoking(w.deviceOf(w.keyOf("laptop").Public())))
+				more(w, thiefs)
+				if !w.findsForkByCall(pair[0], pair[1]) {
+					t.Error("neither has an alarm")
+				}
+			})
+		}
+	}
+}
+
+// A prier pretends to turn everybody away, shows any note, and keeps those that it is shown.
+type prier struct {
+	appellant
+	shown []string
+}
+
+func (*prier) Enrolled(context.Context, format.PublicKey) bool { return false }
+func (p *prier) HeadNote() string                              { return p.note }
+
+func (p *prier) HearAppeal(_ format.PublicKey, _ []format.Amendment, note string) (elsewhere, forked bool) {
+	p.shown = append(p.shown, note)
+	return true, false
+}
+
+// The servers are honest. Mallory is revoked, and has made up a branch on which Alice is.
+func TestADeviceThatPretendsToTurnAnotherAwayGetsOnlyItsHead(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithAMadeUpBranch(t, false, true)
+	w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
+	w.noteOf("laptop")
+	note := w.noteOf("mallory")
+	pry := func(key format.PrivateKey) []string {
+		p := &prier{appellant: appellant{note: note}}
+		g := gossip.Gossip{Device: p, Endpoint: wire.NewEndpoint(key, nil), Self: key.Public()}
+		if w.whileListening("laptop", func(ctx context.Context, addr string) { g.Ask(ctx, addr, note) }) {
+			t.Fatal("Alice has an alarm")
+		}
+		return p.shown
+	}
+	if shown := pry(fx.Key("stranger")); len(shown) > 0 {
+		t.Errorf("a stranger is shown %d notes", len(shown))
+	}
+	shown := pry(w.keyOf("mallory"))
+	if len(shown) != 1 {
+		t.Fatalf("Mallory is shown %d notes", len(shown))
+	}
+	n := fx.Must(device.ParseNote(shown[0]))
+	hasVector := func(s verify.Standing) bool { return len(s.Vector) > 0 }
+	if slices.ContainsFunc(append(n.Endorsements, n.Standing), hasVector) || len(n.Lineage)+len(n.Admissions)+len(n.Resumption) > 0 {
+		t.Errorf("Mallory is shown more than heads: %+v", n)
 	}
 }
 
