@@ -32,7 +32,11 @@ A backup holds no key. Keep the genesis and each node's key and node.toml too.`,
 }
 
 func newNodeRestore(a *app) *cobra.Command {
-	return a.backupCommand((*serve.Config).Restore, &cobra.Command{
+	var ownShare bool
+	restore := func(c *serve.Config, ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
+		return c.Restore(ctx, dir, ownShare, progress)
+	}
+	cmd := a.backupCommand(restore, &cobra.Command{
 		Use:   "restore DIR BACKUP",
 		Short: "Make a node's data from a backup, to restore a whole cluster",
 		Long: `Fill the empty data folder of the node in DIR from BACKUP. Stop all nodes, restore
@@ -43,6 +47,8 @@ Devices that worked after the backup was made will see a rollback, and raise an
 alarm, until an administrator goes on from the backup: see docs/history.md.`,
 		Example: "  forkguard node restore /var/lib/forkguard /mnt/backup/forkguard",
 	})
+	cmd.Flags().BoolVar(&ownShare, "own-share", false, "take only this node's share of the blocks, even if its membership file is lost")
+	return cmd
 }
 
 func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func(int64)) (backup.Summary, error), cmd *cobra.Command) *cobra.Command {

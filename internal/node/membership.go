@@ -204,6 +204,7 @@ func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Add
 // NoteRestore tells the node whose key is in dir that its data now comes from a backup, with the given
 // policy and the amendments that led to it. A restore takes back the policy, but moves no machine.
 // It returns the newest nodes that are known, with those that were ever retired as removed.
+// If the node has not run since it lost that file, it cannot tell who was retired, and returns none.
 func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy *state.Policy, amendments []format.Amendment) ([]format.Node, error) {
 	m, err := openMembership(dir, genesis, join)
 	if err != nil {
@@ -234,6 +235,9 @@ func NoteRestore(dir string, genesis *format.Genesis, join []format.Node, policy
 	}
 	m.saved.outdated = policy.Nodes
 	m.dirty = true
+	if len(m.saved.voters) == 0 && len(m.saved.retired) == 0 {
+		return nil, m.flush()
+	}
 	known := m.known()
 	for i := range known {
 		if slices.Contains(m.saved.retired, known[i].ID) {

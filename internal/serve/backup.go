@@ -21,12 +21,13 @@ func (c *Config) Backup(ctx context.Context, dir string, progress func(int64)) (
 	return job.Make(ctx, nodes)
 }
 
-// Restore makes this node's data from the backup in dir.
-func (c *Config) Restore(ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
+// Restore makes this node's data from the backup in dir. For ownShare, see backup.Job.
+func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progress func(int64)) (backup.Summary, error) {
 	job, _, err := c.job(dir, progress)
 	if err != nil {
 		return backup.Summary{}, err
 	}
+	job.OwnShare = ownShare
 	return job.Restore(ctx, c.path(c.Data))
 }
 

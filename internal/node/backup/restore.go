@@ -55,7 +55,13 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	}
 	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
 	remaining := withRetirements(nodes, known)
-	owns := func(h format.Hash) bool { return isOwner(h, nodes, self) || isOwner(h, remaining, self) }
+	takesAll := len(known) == 0 && !j.OwnShare && len(bulk.Rank(format.Hash{}, nodes)) > bulk.Replicas
+	owns := func(h format.Hash) bool { return takesAll || isOwner(h, nodes, self) || isOwner(h, remaining, self) }
+	if takesAll {
+		if err := checkRoomForAll(source, data); err != nil {
+			return s, err
+		}
+	}
 	marker := filepath.Join(data, unfinishedFile)
 	if err := durable.WriteFile(marker, nil); err != nil {
 		return s, err
@@ -73,6 +79,16 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		return s, err
 	}
 	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
+}
+
+// checkRoomForAll leaves a quarter of the free space to the ledger and the log.
+func checkRoomForAll(source *pack.Store, data string) error {
+	usage, err := vfs.Default.GetDiskUsage(data)
+	if _, size := source.Usage(); err != nil || uint64(size) <= usage.AvailBytes/4*3 {
+		return nil
+	}
+	return fmt.Errorf("this node has lost its membership file, so it cannot tell which nodes are left to take the other blocks, "+
+		"and %s has no room for all; add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)
 }
 
 func isOwner(h format.Hash, nodes []format.Node, self int) bool {
