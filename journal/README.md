@@ -353,6 +353,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)
 - [A node that was not told of lost voters took a ledger from another history](a-node-took-another-history-without-lost.md)
 - [A damaged ledger was replaced by one of another history](a-damaged-ledger-was-replaced-by-another-history.md)
+- [A ledger that showed no head was replaced by one of another history](a-ledger-without-a-head-was-replaced-by-another-history.md)
 - [A node that was cut off held up large saves](a-cut-off-node-held-up-large-saves.md)
 - [`--save-again` wrote through links that the device never had](save-again-wrote-through-links-that-the-device-never-had.md)
 - [A backup gave up during an election](a-backup-gave-up-during-an-election.md)

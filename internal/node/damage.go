@@ -134,8 +134,8 @@ func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 		if err == nil {
 			err = order.FetchSnapshot(ctx, n.endpoint, other, oldest, receive)
 		}
-		if err == nil && n.replica.Load().contradicts(spare) {
-			err = order.ErrOtherHistory
+		if err == nil {
+			err = n.replica.Load().checkSameHistory(spare)
 		}
 		if err == nil {
 			return true
@@ -146,19 +146,31 @@ func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 	return false
 }
 
-// contradicts reports whether r's ledger, open or closed, is known to be of another history than a closed one.
-func (r *replica) contradicts(o ledger.Options) bool {
+// checkSameHistory returns an error if a closed ledger may be of another history than r's, which is open or closed.
+// If r's is too damaged to show its head, the last head that was written down stands in for it.
+func (r *replica) checkSameHistory(o ledger.Options) error {
 	other, err := ledger.OpenRemains(o)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer other.Close()
 	own, err := r.headUpTo(other.Size())
-	if err != nil {
-		return false
+	known := err == nil
+	if !known {
+		own, known = r.node.lastHead()
 	}
-	others, err := other.Head(own.Size)
-	return err == nil && others != own
+	switch {
+	case !known:
+		return nil
+	case own.Size > other.Size() && r.node.config.TrustDisk:
+		return nil
+	case own.Size > other.Size():
+		return errTooShort
+	}
+	if others, err := other.Head(own.Size); err == nil && others != own {
+		return order.ErrOtherHistory
+	}
+	return nil
 }
 
 // headUpTo returns the head of r's ledger at a size, or its last if it is shorter.

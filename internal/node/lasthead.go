@@ -43,7 +43,12 @@ func (r *replica) lostHead() (head format.Head, known bool) {
 	if !r.hasLostLedger() {
 		return head, false
 	}
-	data, err := os.ReadFile(r.node.path(lastHeadFile))
+	return r.node.lastHead()
+}
+
+// lastHead returns what writeLastHead has written, if that can be read.
+func (n *Node) lastHead() (head format.Head, known bool) {
+	data, err := os.ReadFile(n.path(lastHeadFile))
 	if err != nil || codec.Decode(data[:len(data)/2], &head) != nil {
 		return head, false
 	}

@@ -16,7 +16,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/node/order"
 )
@@ -428,9 +427,9 @@ func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 	}
 }
 
-// The node has its last head beside its ledger, so it could tell.
+// The node has its last head beside its ledger, so it can tell.
 func TestALedgerWhoseHeadCannotBeReadIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	p := startPair(t)
 	p.fork()
 	for i := range p.nodes { // so that no leader is elected
@@ -447,6 +446,18 @@ func TestALedgerWhoseHeadCannotBeReadIsNotReplacedByOneOfAnotherHistory(t *testi
 	p.replica(0).close()
 	p.spoil(0, "ledger")
 	if n.fetchLedger(p.ctx, 0) {
-		openbug.Shown(t, "the other history's ledger is fetched")
+		t.Error("the other history's ledger is fetched")
 	}
+}
+
+func TestALedgerWhoseHeadCannotBeReadIsReplacedByOneOfItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.save("/file")
+	p.replica(0).close()
+	p.spoil(0, "ledger")
+	p.waitFor("a ledger has come", func() bool {
+		p.replica(1).hurryCheckpoint()
+		return p.nodes[0].fetchLedger(p.ctx, 0)
+	})
 }
