@@ -229,6 +229,8 @@ func (n *node) moveTo(file *client.File, d *draft) {
 	newest := file.Info()
 	if n.info.Tree != newest.Tree || n.info.Version != newest.Version {
 		n.markPagesStale()
+	} else if d == nil {
+		n.noteAttributes(&newest)
 	}
 	size := newest.Size
 	if d != nil {

@@ -137,7 +137,8 @@ func (f *fileSystem) share(dir *node, name string, info *client.Info, began uint
 		best.detach()
 	}
 	best.addName(dir, name)
-	if best.draft != nil {
+	if best.draft != nil && best.info.Links != info.Links {
+		best.noteAttributes(info)
 		best.info.Links = info.Links
 	}
 	if best.appended {
