@@ -415,6 +415,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`O_TRUNC` before a wait for a lock erased the holder's later write](a-cut-before-a-wait-erased-the-holders-write.md)
 - [A refused unlock left a lock that outlived its process](a-refused-unlock-leaked-a-lock.md)
 - [A holder that had lost its lock overwrote a file with `forkguard get`](get-into-a-mount-was-not-fenced.md)
+- [A holder that had lost its lock could still `put` and `rm`](a-holders-put-was-not-fenced.md)
 - [A write error on the home's disk had zeros saved](a-failing-home-saved-zeros.md)
 - [An exec could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md)
 - [A damaged node took a ledger that was too old](a-damaged-node-took-an-older-ledger.md)

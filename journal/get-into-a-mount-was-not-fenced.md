@@ -6,7 +6,7 @@ A tester of the device's faults found it.
 **Cause.** A mount runs the commands on its home in its own process. Their writes came from its own threads, which descend from no holder.
 
 **Fix.** A command tells its host its process number. While a `get` runs, the locks that fence that process also fence the mount's own threads.
-Commands such as `put` and `rm` do not go through the mount, and no lock of the mount fences them.
+Commands such as `put` and `rm` do not go through the mount, and [were fenced later](a-holders-put-was-not-fenced.md).
 
 **Test.** The scenario `get-into-a-mount-is-not-fenced`.
 

@@ -118,9 +118,11 @@ type hostMount interface {
 	CheckEarlier(context.Context) error
 	// ActFor has another process's locks fence what this one writes there, until done is called.
 	ActFor(process int) (done func())
+	// FenceFor returns a context whose updates are fenced by another process's locks.
+	FenceFor(ctx context.Context, process int) context.Context
 }
 
-// afterDeferred makes a guest's job come after what the host's mount has deferred.
+// afterDeferred makes a guest's job come after what the host's mount has deferred, and under the guest's locks there.
 func (a *app) afterDeferred(do job) job {
 	mount := a.mounted.Load()
 	if mount == nil || a.offline {
@@ -134,7 +136,7 @@ func (a *app) afterDeferred(do job) job {
 		if err != nil {
 			return fmt.Errorf("%w: the mount has changes to save first", err)
 		}
-		return do(ctx, c)
+		return do((*mount).FenceFor(ctx, a.guest.process), c)
 	}
 }
 

@@ -1,0 +1,12 @@
+# A holder that had lost its lock could still `put` and `rm`
+
+**How it showed.** A script under `flock` on a mount was paused, and another machine took the lock and saved a file. The script's `forkguard put` then replaced that file.
+The page about the mount admitted this, but the promise is that such a holder can change nothing.
+
+**Cause.** The mount's process runs such a command on its own client, and only requests from the kernel were matched with locks.
+
+**Fix.** Before each update of a command, the mount finds the locks that fence the command's process, and the update is made under them. So it is refused in the verified state if one is lost.
+
+**Test.** The scenario `commands-of-a-holder-are-not-fenced`.
+
+**Cost.** An unlock waits for such an update that is under way. A command on another home is another device's, and no lock of this one can fence it. Nor is a command in another PID namespace known for the holder's.
