@@ -238,7 +238,7 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 	if err := f.confirmOpening(ctx, n, in.Fh); err != nil {
 		return err
 	}
-	if err := f.identify(ctx, n); err != nil {
+	if err := f.identify(ctx, n, in); err != nil {
 		return err
 	}
 	if err := f.awaitEarlierUnlocks(ctx, n, in); err != nil {
@@ -274,12 +274,8 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	f.noteHolder(l, in)
-	for _, open := range append(f.openSiblings(n), n) {
-		if l.key.kind == client.RangeLock || !f.isStrangersDraft(open, in) {
-			f.shareDraft(ctx, open)
-		}
-	}
-	err = cmp.Or(f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
+	err = f.shareDrafts(ctx, n, l, in)
+	err = cmp.Or(err, f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -288,12 +284,41 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	return err
 }
 
+// shareDrafts is shareDraft for the drafts of n's file that l, which has just been granted, is to cover.
+// A flock covers none that an ancestor has written bytes to, since its unlock would save half a file.
+func (f *fileSystem) shareDrafts(ctx context.Context, n *node, l *fileLock, in *fuse.LkIn) error {
+	for _, open := range append(f.openSiblings(n), n) {
+		isOwn := !f.isStrangersDraft(open, in, f.hasOnlyACut(ctx, open))
+		if isOwn {
+			if err := f.letCutYield(ctx, open); err != nil {
+				return err
+			}
+		}
+		if isOwn || l.key.kind == client.RangeLock {
+			f.shareDraft(ctx, open)
+		}
+	}
+	return nil
+}
+
+// hasOnlyACut reports whether n is truncated, and has no unsaved bytes. The caller holds no lock.
+func (f *fileSystem) hasOnlyACut(ctx context.Context, n *node) (only bool) {
+	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
+		only = n.draft != nil && n.draft.truncated && len(n.draft.written) == 0
+		return nil
+	})
+	return only
+}
+
 // shareDraft keeps what was done to n before a lock from undoing what other
 // machines write under their locks from now on. The caller holds no lock.
 func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 	var cut bool
 	var cutAt int64
 	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
+		if d := n.draft; d != nil && !f.isLockedInPart(n, uint64(d.cutAt)) {
+			d.unlockedCut = nil // The lock covers it from now on.
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if d := n.draft; d != nil && !n.refused && f.isLocked(n) {
@@ -337,10 +362,15 @@ func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
 }
 
 // identify sees to it that an open file has an entry, whose ID can name its locks.
-func (f *fileSystem) identify(ctx context.Context, n *node) error {
+func (f *fileSystem) identify(ctx context.Context, n *node, in *fuse.LkIn) error {
 	// The servers check the lock's path, so they must have any deferred rename.
 	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
 		return err
+	}
+	if !f.isStrangersDraft(n, in, f.hasOnlyACut(ctx, n)) {
+		if err := f.letCutYield(ctx, n); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(f.flush(ctx, n), f.queue.drain(ctx)); err != nil || f.infoOf(n).ID != 0 {
 		return err
@@ -454,7 +484,7 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 	f.mu.Unlock()
 	released, err := f.take(ctx, l, r, handle, l.shared.TryLock)
 	if err == syscall.EAGAIN {
-		if err := f.saveBeforeWaiting(ctx, l, in); err != nil {
+		if err := f.saveBeforeWaiting(ctx, l, in, waiting != nil); err != nil {
 			return err
 		}
 	}
@@ -487,12 +517,13 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 
 // saveBeforeWaiting saves what the asker has done to l's file under no lock, once another owner
 // is found to be in the way. Saved later, it would undo what that owner has yet to write.
-func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fuse.LkIn) error {
+// One that waits may be doing so for an ancestor, whose changes are then saved too.
+func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fuse.LkIn, waits bool) error {
 	f.mu.Lock()
 	asked := l.node
 	f.mu.Unlock()
 	for _, n := range append(f.openSiblings(asked), asked) {
-		if f.isStrangersDraft(n, in) {
+		if f.isStrangersDraft(n, in, waits) {
 			continue
 		}
 		var early bool
@@ -507,6 +538,9 @@ func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fus
 			return nil
 		})
 		if early {
+			err = f.letCutYield(ctx, n)
+		}
+		if early && err == nil {
 			err = f.flushOwn(ctx, n)
 		}
 		if err != nil {
@@ -517,8 +551,9 @@ func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fus
 }
 
 // isStrangersDraft reports whether n has a draft that is known to be the work of other programs
-// than the one that asks for a lock, or that opened its descriptor. The caller holds no lock.
-func (f *fileSystem) isStrangersDraft(n *node, in *fuse.LkIn) bool {
+// than the one that asks for a lock, or that opened its descriptor. With orAncestors, the
+// asker's ancestors are no strangers either. The caller holds no lock.
+func (f *fileSystem) isStrangersDraft(n *node, in *fuse.LkIn, orAncestors bool) bool {
 	var writers []uint32
 	f.mu.Lock()
 	if d := n.draft; d != nil && !slices.Contains(d.handles, in.Fh) {
@@ -532,6 +567,9 @@ func (f *fileSystem) isStrangersDraft(n *node, in *fuse.LkIn) bool {
 		return false
 	}
 	askers := []uint32{f.processOf(in.Pid), f.processOf(f.handle(in.Fh).opener)}
+	if orAncestors {
+		askers = append(askers, f.lineageOf(in.Pid).processes...)
+	}
 	seen := false
 	for _, thread := range writers {
 		process := f.processOf(thread)

@@ -1,0 +1,135 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/mount"
+)
+
+// These tests run alone, since another test's child would close their files, and so save them early.
+
+func TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "..")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, setRange(bob, unix.F_WRLCK, 2, 2))
+	writeAt(t, bob, "BB", 2)
+	check(t, bob.Close())
+	check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+	check(t, alice.Close())
+	got, err := os.ReadFile(b + "/f")
+	check(t, err)
+	if !strings.HasSuffix(string(got), "BB") {
+		t.Errorf("the file holds %q", got)
+	}
+}
+
+func TestACutBeforeALockRemovesOnlyWhatIsOlder(t *testing.T) {
+	for mode, options := range modes {
+		a, b := twoMounts(t, options, mount.Options{})
+		for name, c := range map[string]struct {
+			old, beforeCut, afterCut string // the last two are Bob's versions, if he saves any
+			size                     int64
+			aliceWrites, want        string
+		}{
+			"alone":            {old: "....", size: 1, want: "."},
+			"after his save":   {old: "....", beforeCut: "bbbbbb", size: 1, want: "b"},
+			"before his save":  {old: "....", afterCut: "..BB", size: 1, want: "..BB"},
+			"between his":      {old: "....", beforeCut: "bbbb", afterCut: "BBBB", size: 1, want: "BBBB"},
+			"he writes below":  {old: "....", afterCut: "B...", size: 2, want: "B."},
+			"both write below": {old: "....", afterCut: ".B..", size: 2, aliceWrites: "A", want: "AB"},
+			"it extends":       {old: ".", afterCut: "BBBBBB", size: 4, aliceWrites: "A", want: "ABBBBB"},
+			"it extends more":  {old: ".", afterCut: "BB", size: 4, want: "BB\x00\x00"},
+		} {
+			t.Run(mode+" "+name, func(t *testing.T) {
+				write(t, b+"/"+name, c.old)
+				alice := open(t, a+"/"+name, os.O_RDWR)
+				if c.beforeCut != "" {
+					write(t, b+"/"+name, c.beforeCut)
+				}
+				check(t, alice.Truncate(c.size))
+				writeAt(t, alice, c.aliceWrites, 0)
+				if c.afterCut != "" {
+					write(t, b+"/"+name, c.afterCut)
+				}
+				check(t, flock(alice, unix.LOCK_EX))
+				wantContent(t, alice, c.want)
+				check(t, alice.Sync())
+				check(t, alice.Close())
+				wantFile(t, b+"/"+name, c.want)
+			})
+		}
+	}
+}
+
+func TestACutOfANewFileKeepsWhatARivalSavesBeforeTheLock(t *testing.T) {
+	for mode, options := range modes {
+		t.Run(mode, func(t *testing.T) {
+			a, b := twoMounts(t, options, mount.Options{})
+			alice := open(t, a+"/f", os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+			write(t, b+"/f", "BB")
+			check(t, flock(alice, unix.LOCK_EX))
+			wantContent(t, alice, "BB")
+			check(t, alice.Close())
+			wantFile(t, b+"/f", "BB")
+		})
+	}
+}
+
+func TestACutBeforeARefusedLockKeepsWhatTheHolderHasSaved(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "..")
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, flock(bob, unix.LOCK_EX))
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	writeAt(t, bob, "BB", 0)
+	check(t, bob.Sync())
+	wantErr(t, flock(alice, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	check(t, alice.Close())
+	check(t, bob.Close())
+	wantFile(t, a+"/f", "BB")
+}
+
+func TestACutStandsOnceALockCoversIt(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "....")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	check(t, flock(alice, unix.LOCK_EX))
+	write(t, b+"/f", "no lock")
+	writeAt(t, alice, "A", 0)
+	check(t, alice.Close())
+	wantFile(t, b+"/f", "A")
+}
+
+func TestARewriteThatWasOvertakenFailsItsLockAndMixesNothing(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "....")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	writeAt(t, alice, "A", 0)
+	write(t, b+"/f", "....BB")
+	wantErr(t, flock(alice, unix.LOCK_EX), unix.EIO)
+	wantContent(t, alice, "....BB")
+	check(t, flock(open(t, b+"/f", os.O_RDONLY), unix.LOCK_EX))
+	wantErr(t, alice.Close(), unix.EIO)
+	wantFile(t, a+"/f", "....BB")
+	wantFile(t, b+"/f", "....BB")
+}
+
+func TestARewriteThatTakesNoLockReplacesTheWholeFile(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for _, text := range []string{"", "A"} {
+		write(t, a+"/f", "....")
+		alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+		write(t, b+"/f", "....BB")
+		writeAt(t, alice, text, 0)
+		check(t, alice.Close())
+		wantFile(t, b+"/f", text)
+	}
+}
