@@ -773,7 +773,11 @@ func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, owner uint64) e
 	f.mu.Lock()
 	l := f.locks[lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: owner}]
 	f.mu.Unlock()
-	return f.unlock(ctx, l, client.WholeFile(false))
+	err := f.unlock(ctx, l, client.WholeFile(false))
+	if errors.Is(err, errOthersAppends) {
+		return nil // All that it wrote is saved, and an error would have it write that again.
+	}
+	return err
 }
 
 // unlockHandle releases the locks that belong to a handle, and not to a process.

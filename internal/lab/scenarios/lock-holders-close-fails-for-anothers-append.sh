@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A program with an fcntl lock has had its record saved. The home then fills up, and another program appends.
 # The first one's close must not fail, or it writes the record again. CONTROL=1 takes no lock.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
