@@ -10,5 +10,4 @@ So did `put -` that had waited for the home. A tester of the device's faults fou
 **Tests.** `TestADraftThatTheDiskFailedToWriteIsNeverRead`, which stands in for the kernel's report, and `TestAnInputThatTheDiskHasSpoiltDoesNotEndWell`. The case with a real loop device was run by hand.
 
 **Cost.** One more system call for each such read. With the home on an overlay file system that call is `fdatasync`, so large files are written to its disk before they are saved.
-A disk that changes a draft's bytes and reports no error is still not noticed.
-`TestADraftThatTheDiskHasSilentlyChangedIsNeverRead` shows that, and is expected to fail.
+A disk that changes a draft's bytes and reports no error was [left to a later fix](a-disk-changed-a-draft-unnoticed.md).

@@ -155,14 +155,15 @@ func (d *draft) startSpill() error {
 	if err != nil {
 		return err
 	}
+	spill := newSpillFile(file)
 	if err = os.Remove(file.Name()); err == nil {
-		_, err = file.Write(d.memory)
+		_, err = spill.WriteAt(d.memory, 0)
 	}
 	if err != nil {
 		file.Close()
 		return err
 	}
-	d.spill, d.memory = newSpillFile(file), nil
+	d.spill, d.memory = spill, nil
 	return nil
 }
 
