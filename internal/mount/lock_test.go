@@ -227,7 +227,7 @@ func TestAHolderOfManyLocksIsFencedByTheLast(t *testing.T) {
 		check(t, flock(last, unix.LOCK_EX))
 	}
 	writeAt(t, last, "late", 0)
-	check(t, paused.Process.Signal(syscall.SIGSTOP))
+	paused.pause(t) // Were it still running, the save would rightly succeed.
 	defer paused.Process.Signal(syscall.SIGCONT)
 	saved := make(chan error, 1)
 	go func() { saved <- last.Sync() }()

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
@@ -91,6 +93,17 @@ func mountAll(t *testing.T, c *cluster.Cluster) (dirs []string) {
 		dirs = append(dirs, startMount(t, c.Home(user)).dir)
 	}
 	return dirs
+}
+
+// pause returns once an idle mount has stopped. Its threads run on for a moment after the signal.
+func (m *mounted) pause(t *testing.T) {
+	t.Helper()
+	check(t, m.Process.Signal(syscall.SIGSTOP))
+	var err error = unix.EINTR
+	for err == unix.EINTR {
+		err = unix.Waitid(unix.P_PID, m.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil)
+	}
+	check(t, err)
 }
 
 func (m *mounted) stop(signal os.Signal) (log string, err error) {
