@@ -382,6 +382,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A write with `RWF_APPEND` overwrote another machine's append](rwf-append-overwrote-anothers-append.md)
 - [A bind-mounted file never showed other machines' saves, and an edit there undid them](a-bind-mounted-file-was-stale-for-ever.md)
 - [A bind-mounted file stayed stale for a hidden program, or after a `stat` by its own path](an-old-lookup-kept-a-bind-mounted-file-stale.md)
+- [Under `--stale`, a later write showed before an earlier one](a-stale-view-outlived-a-newer-open.md)
 - [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)
 - [A dirty page with no change in it crashed the mount](an-unchanged-mapped-page-crashed-the-mount.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)

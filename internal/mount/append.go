@@ -153,6 +153,7 @@ func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
 	began := f.serial
 	f.mu.Unlock()
 	newest, err := f.newest(ctx, n)
+	f.snapshot.expire() // Nothing that is read afterwards may be older.
 	if isMissing(err) {
 		return nil // Either n is new, or relocate has proved that it is gone.
 	}

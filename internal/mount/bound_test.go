@@ -95,3 +95,15 @@ func TestALogThatIsReachedWithNoLookupCanBeEmptiedAfterAnothersAppend(t *testing
 	check(t, log.Close())
 	wantFile(t, b+"/log", "")
 }
+
+func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{Stale: 10 * time.Second}, mount.Options{})
+	write(t, b+"/data", "1")
+	write(t, b+"/flag", "1")
+	pinned := pin(t, a+"/flag")
+	write(t, b+"/data", "2")
+	write(t, b+"/flag", "2")
+	wantFile(t, pinned, "2")
+	wantFile(t, a+"/data", "2")
+}
