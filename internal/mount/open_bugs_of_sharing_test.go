@@ -14,26 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/mount"
 )
 
-// The last of 257 buffers cannot be read, so the call ends after the kernel's first request.
-func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
-	openbug.Expect(t)
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, a+"/f", "")
-	unreadable, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	check(t, err)
-	defer unix.Munmap(unreadable)
-	var buffers [][]byte
-	for range 256 {
-		buffers = append(buffers, make([]byte, 16))
-	}
-	f := open(t, a+"/f", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
-	written, err := unix.Writev(int(f.Fd()), append(buffers, unreadable))
-	check(t, err)
-	if saved := lstat(t, b+"/f").Size; saved < int64(written) {
-		openbug.Shown(t, "the call counted %d bytes, and %d are saved", written, saved)
-	}
-}
-
 func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
 	openbug.Expect(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
@@ -62,5 +42,20 @@ func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
 	check(t, err)
 	if string(got) != "old old" {
 		openbug.Shown(t, "the earlier descriptor reads %q", got)
+	}
+}
+
+func TestASynchronousAppendOfManyBuffersThatFailsCountsNoBytes(t *testing.T) {
+	openbug.Expect(t)
+	cluster := startCluster(t)
+	setWriters := restrictedDir(t, cluster, "/logs")
+	log := open(t, mountAs(t, cluster, "bob", mount.Options{})+"/logs/log", os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND|os.O_SYNC)
+	setWriters("alice")
+	var buffers [][]byte
+	for range 257 {
+		buffers = append(buffers, make([]byte, 16))
+	}
+	if written, _ := unix.Writev(int(log.Fd()), buffers); written > 0 {
+		openbug.Shown(t, "the call counted %d bytes, and none can be saved", written)
 	}
 }

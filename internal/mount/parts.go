@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -53,8 +54,10 @@ func (f *fileSystem) progressOf(n *node, in *fuse.WriteIn) progress {
 		done += p.done
 	}
 	f.mu.Unlock()
-	if !thread.MayWriteAt(in.Offset + size) {
-		length = done // The kernel has shortened the call.
+	// The kernel follows a synchronous write with an fsync only if it went through pages.
+	needsSave := in.Flags&syscall.O_DSYNC != 0 && f.handle(in.Fh).direct
+	if !thread.MayWriteAt(in.Offset+size) || needsSave && thread.FaultsAt(call, done) {
+		length = done // The kernel has shortened the call, or will.
 	}
 	return progress{done: done, length: length}
 }

@@ -82,3 +82,22 @@ assert saved == max(n, 0), (saved, n)' `+name+" "+b+"/"+name)
 		})
 	}
 }
+
+// The last of 257 buffers cannot be read, so the call ends after the kernel's first request.
+func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "")
+	unreadable, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	defer unix.Munmap(unreadable)
+	var buffers [][]byte
+	for range 256 {
+		buffers = append(buffers, make([]byte, 16))
+	}
+	f := open(t, a+"/f", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	written, err := unix.Writev(int(f.Fd()), append(buffers, unreadable))
+	check(t, err)
+	if saved := lstat(t, b+"/f").Size; saved < int64(written) {
+		t.Errorf("the call counted %d bytes, and %d are saved", written, saved)
+	}
+}

@@ -15,8 +15,9 @@ import (
 // A Write is what a thread has passed to a system call. The kernel may send it in several
 // requests, and does not say so.
 type Write struct {
-	Length uint64
-	pages  uint64 // of memory, counted for each buffer apart
+	Length  uint64
+	pages   uint64 // of memory, counted for each buffer apart
+	buffers []unix.RemoteIovec
 }
 
 func (w *Write) add(address, length uint64) {
@@ -24,6 +25,7 @@ func (w *Write) add(address, length uint64) {
 		return
 	}
 	page := uint64(os.Getpagesize())
+	w.buffers = append(w.buffers, unix.RemoteIovec{Base: uintptr(address), Len: int(length)})
 	w.Length += length
 	w.pages += (address%page + length + page - 1) / page
 }
@@ -49,6 +51,25 @@ func (t Thread) Write() (w Write) {
 		return t.vectorWrite(address, count)
 	}
 	return w
+}
+
+// FaultsAt reports whether the byte at an offset in the thread's write is known to be unreadable.
+// Unlike /proc/PID/mem, process_vm_readv obeys the protection of pages.
+func (t Thread) FaultsAt(w Write, offset uint64) bool {
+	for _, buffer := range w.buffers {
+		if offset >= uint64(buffer.Len) {
+			offset -= uint64(buffer.Len)
+			continue
+		}
+		faults, _ := askWithin(longestLook, func() (yes, known bool) {
+			local := []unix.Iovec{{Base: new(byte), Len: 1}}
+			remote := []unix.RemoteIovec{{Base: buffer.Base + uintptr(offset), Len: 1}}
+			_, err := unix.ProcessVMReadv(int(t), local, remote, 0)
+			return err == unix.EFAULT, true
+		})
+		return faults
+	}
+	return false
 }
 
 // MayWriteAt reports whether the thread's limit on the size of files lets it write at an offset.
