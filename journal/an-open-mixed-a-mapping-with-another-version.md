@@ -17,5 +17,8 @@ A tester of this fix found that `truncate` through `/proc/PID/fd` or a bind moun
 Such a call no longer collects them. The scenario `truncate-with-no-lookup-hangs-on-a-mapping` shows this.
 
 At first a file that might have a dirty mapping kept its version. The same tester showed that the call then undid another machine's save (`truncate-with-no-lookup-restores-an-old-version`).
-Unless it [empties the file](a-bind-mounted-log-could-not-be-emptied.md), it now fails with `ESTALE` if another machine has saved the file, and this one has it open for writing and has cached some of it (`TestATruncationWithNoLookupWorksAfterAnotherMachinesSave`, expected to fail). `ftruncate`, and `truncate` by the file's own path, are unchanged.
-The tester's script expects the call to succeed, so it now ends as a failed set-up.
+Unless it [emptied the file](a-bind-mounted-log-could-not-be-emptied.md), it then failed with `ESTALE` if another machine had saved the file, and this one had it open for writing and had cached some of it.
+
+That refused too much, as the mount could not tell cached pages from dirty ones. Now it asks the kernel to drop the pages, and waits a second at most. If that ends, none was dirty, and the file moves to its newest version.
+If not, the call gets `ESTALE`. The kernel then writes the pages and tries again, and the file keeps the version that was written to, like any other with unsaved writes.
+The tests are `TestATruncationWithNoLookupWorksAfterAnotherMachinesSave` and the scenario `truncate-with-no-lookup-mixes-no-versions`. The cost is that wait, once or twice, where a mapping is dirty.

@@ -80,11 +80,15 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 	}
 	if !truncating {
 		f.collectPages(ctx, n) // What was written through a mapping becomes a draft.
+	} else if *cutAt > 0 {
+		brief, cancel := context.WithTimeout(ctx, briefWait)
+		defer cancel()
+		f.collectPages(brief, n) // It ends in time only if no page is dirty.
 	}
 	err = n.with(ctx, func() error {
 		f.mu.Lock()
 		keeps := n.keepsItsVersion()
-		mayBeDirty := truncating && n.writers > 0 && n.hasPages
+		mayBeDirty := truncating && n.writers > 0 && (n.hasPages || n.pagesDropped < n.pagesMarked)
 		f.mu.Unlock()
 		if keeps {
 			return nil

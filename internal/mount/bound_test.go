@@ -107,3 +107,14 @@ func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
 	wantFile(t, pinned, "2")
 	wantFile(t, a+"/data", "2")
 }
+
+func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "first")
+	pinned := pin(t, a+"/f")
+	wantContent(t, open(t, pinned, os.O_RDWR), "first")
+	write(t, b+"/f", "second")
+	check(t, os.Truncate(pinned, 3))
+	wantFile(t, b+"/f", "sec")
+}

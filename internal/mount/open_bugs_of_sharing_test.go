@@ -3,8 +3,6 @@
 package mount_test
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"testing"
 
@@ -13,21 +11,6 @@ import (
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/mount"
 )
-
-func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
-	openbug.Expect(t)
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, b+"/f", "first")
-	f := open(t, a+"/f", os.O_RDWR)
-	_, err := f.Read(make([]byte, 5))
-	check(t, err)
-	write(t, b+"/f", "second")
-	err = os.Truncate(fmt.Sprintf("/proc/self/fd/%d", f.Fd()), 3)
-	if errors.Is(err, unix.ESTALE) {
-		openbug.Shown(t, "%v", err)
-	}
-	check(t, err)
-}
 
 func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
 	openbug.Expect(t)
