@@ -34,7 +34,12 @@ The next tester found that a restore which is rehearsed beside the live cluster 
 A tester of the servers' fixes found that the new digest keeps a node from becoming ready beside nodes of an earlier program. So this upgrade [needs a stop of all nodes](../docs/history.md#old-formats).
 That tester also found that a `membership` file with no list of retired nodes was refused. It is now read.
 
-## What is left
+## Every node at a new address
 
-If no node is at an address that the administrator's device knows, the nodes serve but she cannot reach them: no command gives a device an address. That would need a new setting, which was not written.
-Nothing is lost. Forward one old address to its node, or name nodes by DNS. The scenario `devices-cannot-find-a-cluster-restored-at-new-addresses` shows this, and is expected to fail.
+If no node was at an address that the administrator's device knew, the nodes served but she could not reach them. Only the policy gave a device addresses, and she had to reach a node to amend it.
+
+`forkguard settings moved OLD=NEW,...` now has a device call one address in place of another. It is a setting, and no part of `node add`, since a device with an alarm must `resume` or `recover` before it can amend anything.
+A node must still prove its key, so a wrong address can only fail. The scenario `devices-cannot-find-a-cluster-restored-at-new-addresses` fails without it. That used to demand only that `node add` reach a node.
+It now gives the setting, resumes after a lost save, corrects the policy, clears the setting, and reads and saves.
+
+The cost is a step on each device. Older programs ignore the setting. If it is never cleared, the device cannot reach a later node at the old address.

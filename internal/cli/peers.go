@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -133,7 +135,9 @@ obeys them. An empty VALUE clears one.
              and seal "auto", a power cut can forget the last second of reads, and the
              servers can then serve older versions unnoticed
   listen     the [HOST]:PORT at which long-running commands swap notes
-  peers      colleagues' addresses to swap notes with, separated by commas`,
+  peers      colleagues' addresses to swap notes with, separated by commas
+  moved      OLD=NEW addresses, separated by commas, of nodes that a restore has moved;
+             this device calls NEW wherever the policy says OLD`,
 		Example: `  forkguard settings on-alarm 'echo "$FORKGUARD_ALARM" | mail -s fork security@example.com'`,
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -155,7 +159,12 @@ obeys them. An empty VALUE clears one.
 			sync := map[bool]string{false: "reads", true: "saves"}[s.SyncSaves]
 			seal := map[bool]string{false: "always", true: "auto"}[s.SealsLater()]
 			leases := map[bool]string{false: "yes", true: "no"}[s.NoLeases]
-			_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\n", s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","))
+			var moves []string
+			for _, old := range slices.Sorted(maps.Keys(s.Moved)) {
+				moves = append(moves, old+"="+s.Moved[old])
+			}
+			_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\nmoved %s\n",
+				s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","), strings.Join(moves, ","))
 			return err
 		},
 	}
@@ -193,6 +202,15 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 		s.Peers = strings.Fields(strings.ReplaceAll(value, ",", " "))
 		for _, addr := range s.Peers {
 			err = cmp.Or(err, checkAddress(addr))
+		}
+	case "moved":
+		s.Moved = map[string]string{}
+		for move := range strings.FieldsSeq(strings.ReplaceAll(value, ",", " ")) {
+			old, moved, _ := strings.Cut(move, "=")
+			if checkAddress(old) != nil || checkAddress(moved) != nil {
+				return usagef("%q is not HOST:PORT=HOST:PORT", move)
+			}
+			s.Moved[old] = moved
 		}
 	default:
 		return usagef("there is no setting %q", name)

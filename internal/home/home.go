@@ -95,6 +95,11 @@ type Settings struct {
 	// be trusted to give. Set both on every machine that runs such a command. See journal/finding-forks.md.
 	Listen string   `json:",omitempty"`
 	Peers  []string `json:",omitempty"`
+	// Moved ("settings moved") has the address to call in place of another. With it a device reaches a cluster that
+	// was restored with every node at a new address; no gain was measured. It is empty because the policy otherwise
+	// says where nodes are. Set it after such a restore, and clear it once the device has the new policy. See
+	// journal/a-restore-was-dead-after-nodes-had-moved.md.
+	Moved map[string]string `json:",omitempty"`
 }
 
 // SealsLater reports whether results may be given out before their seals.
