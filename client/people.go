@@ -208,6 +208,9 @@ func (c *Client) mayHaveAmended(p *state.Policy, devices []format.DeviceID) bool
 // any more: he may have stepped down and kept the keys. It can then fail with
 // [ErrAppointees]. Saying yes to a user who has been demoted replaces the keys too, in a
 // second step: if that fails, call again. For administrators.
+//
+// Under an alarm, a former administrator can say yes to a present one. That appoints him on the
+// servers' history, if she is still in office there, so that he can [Client.Resume].
 func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 	edit := func(d *draft) error {
 		u, err := d.user(user)
@@ -222,6 +225,9 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 	const op = "change user"
 	if !admin {
 		return c.dismiss(ctx, op, user, nil, edit)
+	}
+	if c.mayAppointAgain(user) {
+		return c.appointAgain(ctx, op, user)
 	}
 	if err := c.amend(ctx, op, user, edit); err != nil {
 		return err

@@ -68,10 +68,8 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 	if err != nil && !alarmed {
 		return err
 	}
-	had, on := c.device.Known(), c
-	if had == nil || !slices.ContainsFunc(had.Devices, func(d format.Device) bool {
-		return d.Key == c.key.Public() && !d.Revoked && had.Users[d.User].Admin
-	}) {
+	on := c
+	if !isAdministrator(c.device.Known(), c.key.Public()) {
 		return because(ErrPermission, "only an administrator can do that")
 	}
 	if alarmed {
@@ -139,6 +137,10 @@ func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()
 
 func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, *device.Horizon) error) (r *Recovery, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
+		if on != c && !isAdministrator(on.device.Known(), c.key.Public()) {
+			return because(ErrPermission, "only an administrator can do that, and on the servers' history this device is not one's: "+
+				`somebody who was one then must first run "forkguard user admin USER yes", which a former administrator can do under an alarm`)
+		}
 		holds, err := on.device.Holds(ctx, format.Head(head))
 		if err != nil {
 			return err

@@ -223,6 +223,9 @@ func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
 	return known != nil && known.Revoked || isIntruder || b.suspect[administers(signer.User)] != ""
 }
 
+// HasOwnDecision reports whether a true administrator has amended the branch. Any later amendment by a usurper is then Damage.
+func (b *Branch) HasOwnDecision() bool { return b.hasOwnDecision }
+
 // Objections says, in order, which rights on the branch this device must not accept.
 func (b *Branch) Objections() (objections []string) {
 	for right, words := range b.suspect {

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/state"
+)
+
+// Whoever resumes must be an administrator both in her own policy and on the servers' history. After a
+// restore to before a change of administrators, nobody may be. So a former one can appoint a present one
+// there, although her device has an alarm.
+
+// isAdministrator reports whether a key is that of an administrator's device in a policy, which may be nil.
+func isAdministrator(p *state.Policy, key format.PublicKey) bool {
+	return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && p.Administers(d.ID) })
+}
+
+// mayAppointAgain reports whether c has an alarm, is not revoked, and knows that a user is an administrator and that its own is not.
+func (c *Client) mayAppointAgain(user string) bool {
+	had := c.device.Known()
+	if had == nil || c.Status().Alarm == nil || isAdministrator(had, c.key.Public()) {
+		return false
+	}
+	isEnrolled := slices.ContainsFunc(had.Devices, func(d format.Device) bool { return d.Key == c.key.Public() && !d.Revoked })
+	return isEnrolled && slices.ContainsFunc(had.Users, func(u format.User) bool { return u.Name == user && u.Admin })
+}
+
+// appointAgain makes such a user an administrator on the servers' history. The alarm stands.
+func (c *Client) appointAgain(ctx context.Context, op, user string) error {
+	next, err := c.successor(ctx)
+	if err != nil {
+		return fail(op, user, err)
+	}
+	defer next.device.Close(ctx)
+	err = next.amend(ctx, op, user, func(d *draft) error {
+		u, err := d.user(user)
+		if err != nil {
+			return err
+		}
+		branch, err := c.branchOf(ctx, next, d.before)
+		if err != nil {
+			return err
+		}
+		if branch.HasOwnDecision() {
+			return because(ErrInvalid, "an administrator has amended the servers' history, and nobody could resume after this change: let that one resume")
+		}
+		for i := range d.Devices {
+			device := &d.Devices[i]
+			if device.User == u.ID && !device.Revoked && !branch.Admits(d.before, device) {
+				return because(ErrInvalid, "on the servers' history that would give every key to %s, which this device knows as revoked or not at all", d.before.DeviceName(device.ID))
+			}
+		}
+		u.Admin = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return next.finishAppointment(ctx, op, user)
+}
