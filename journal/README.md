@@ -335,6 +335,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor followed a voter of another history](a-survivor-followed-a-voter-of-another-history.md)
 - [Survivors without a vote waited for ever](survivors-without-a-vote-waited-for-ever.md)
 - [A lagging survivor took the history that was given up](a-lagging-survivor-took-the-abandoned-history.md)
+- [A lagging survivor did not wait for the node with the true history](a-survivor-did-not-wait-for-the-true-history.md)
 - [A survivor blamed the lost nodes for a voter whose log had parted](a-survivor-blamed-the-lost-for-a-parted-log.md)
 - [A survivor with no ledger took one from a leader of another history](a-survivor-with-no-ledger-trusted-its-leader.md)
 - [A learner that was away took the vote](a-learner-that-was-away-took-the-vote.md)

@@ -11,5 +11,4 @@ All three were started with `--lost`. The learners said that they differed, but 
 
 **Cost.** None in format or protocol. In its first second and a half a node with `--lost` takes no entries from learners, so that all which run can answer first.
 
-**Limit.** Only nodes that answer are compared. A survivor can still take entries from a learner of the abandoned history while the node with the true one is down.
-`TestALaggingSurvivorTakesNoAbandonedEntriesWhileTheTrueHistoryIsAway` shows that, and is expected to fail.
+**Limit.** Only nodes that answer are compared, so a survivor [now waits for all](a-survivor-did-not-wait-for-the-true-history.md).

@@ -8,7 +8,7 @@ After three seconds it gave itself a vote, and confirmed a save on its old histo
 **Fix** (`internal/node/order/lost.go`). Such a node waits, and says what to do: start every node that is left, and then give it `--trust-disk`.
 Only a node that had a vote when it last ran, and knows of no change but its own removal, still goes on by itself. It would have done so anyway, had it not learnt of that removal.
 
-**Tests.** `TestALearnerThatWasAwayTakesNoVoteUnasked`. `TestLearnersGoOnThoughAllVotersAreLost` now gives the flag.
+**Tests.** `TestALearnerThatWasAwayTakesNoVoteUnasked`. `TestLearnersGoOnThoughAllVotersAreLost` now gives the flag, once from the start and once after the wait.
 
 **Cost.** If all voters are lost, the operator has one more flag to give.
 

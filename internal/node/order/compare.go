@@ -202,9 +202,13 @@ func (l *Log) questionFor(id format.NodeID, q *question) *question {
 	return &aboutOther
 }
 
-// mayTakeLacking reports whether the nodes that run have had time to answer, and are all of one history.
+// mayTakeLacking reports whether all nodes that are not lost have answered, and are of one history.
+// A silent one may hold the true history, and those that answer one that was given up.
 func (l *Log) mayTakeLacking() bool {
-	return !l.comparing() || l.ticks > graceTicks/2 && l.awaitedComparison() == ""
+	if !l.comparing() {
+		return true
+	}
+	return l.ticks > graceTicks/2 && l.awaitedComparison() == "" && len(l.silentSurvivors(l.tally())) == 0
 }
 
 // awaitedComparison says why this node can decide nothing, or "" if all that answer share its history.

@@ -34,7 +34,7 @@ func (l *Log) writeOffLost(t tally) {
 		return
 	}
 	if silent := l.silentSurvivors(t); len(silent) > 0 {
-		l.rejoin.waiting = fmt.Sprintf("not voting yet: nodes %v do not answer, and may hold updates that the remaining voters lack; start them, or name them with --lost too", silent)
+		l.rejoin.waiting = silentTrouble(silent)
 		return
 	}
 	if l.lacksState() { // once it led, it would take any snapshot
@@ -192,6 +192,18 @@ func (l *Log) silentSurvivors(t tally) (silent []format.NodeID) {
 		}
 	}
 	return silent
+}
+
+func silentTrouble(silent []format.NodeID) string {
+	return fmt.Sprintf("not voting yet: nodes %v do not answer, and may hold updates that the remaining voters lack; start them, or name them with --lost too", silent)
+}
+
+// nameSilentSurvivors explains the wait of a node that is behind, and takes no entries for now: see mayTakeLacking.
+func (l *Log) nameSilentSurvivors(t tally) {
+	silent := l.silentSurvivors(t)
+	if l.comparing() && !t.led && l.entries.last().before(t.floor) && len(silent) > 0 {
+		l.rejoin.waiting = silentTrouble(silent)
+	}
 }
 
 // mayWriteOff reports whether the silent voters are just the lost ones, they leave no

@@ -481,6 +481,11 @@ func (s *simulation) forgetWhatOnlyTheLostHeld() {
 
 // One learner may have been away, and so be behind the other.
 func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
+	t.Run("the disks are trusted from the start", func(t *testing.T) { loseAllVoters(t, true) })
+	t.Run("the heir's disk is trusted later", func(t *testing.T) { loseAllVoters(t, false) })
+}
+
+func loseAllVoters(t *testing.T, trustsAtOnce bool) {
 	simulateSeeds(t, *simCount/10, func(s *simulation) {
 		s.config.ReplaceAfter = time.Hour
 		s.loadGap = 1000 * time.Hour
@@ -494,11 +499,14 @@ func TestLearnersGoOnThoughAllVotersAreLost(t *testing.T) {
 			s.awaitDurable(n)
 			s.kill(n)
 		}
+		s.config.TrustDisk = trustsAtOnce
 		s.loseForGood(s.nodes[:5]...)
 		s.forgetWhatOnlyTheLostHeld()
-		s.sleep(20 * time.Second)
-		s.config.TrustDisk = true
-		s.restart(learners[0])
+		if !trustsAtOnce {
+			s.sleep(20 * time.Second)
+			s.config.TrustDisk = true
+			s.restart(learners[0])
+		}
 		for _, n := range s.up() {
 			s.mustSave(n)
 		}
@@ -589,8 +597,7 @@ func TestALaggingSurvivorTakesNeitherOfTwoHistories(t *testing.T) {
 
 // As above, but the learner with the true history is down, though nobody has called it lost.
 func TestALaggingSurvivorTakesNoAbandonedEntriesWhileTheTrueHistoryIsAway(t *testing.T) {
-	openbug.Expect(t)
-	o := simulateScript(0, func(s *simulation) {
+	simulateSeeds(t, *simCount/20, func(s *simulation) {
 		s.config.ReplaceAfter = time.Hour
 		s.loadGap = 1000 * time.Hour
 		s.begin(7)
@@ -608,15 +615,14 @@ func TestALaggingSurvivorTakesNoAbandonedEntriesWhileTheTrueHistoryIsAway(t *tes
 		s.loseForGood(lost...)
 		s.kill(learner)
 		s.sleep(20 * time.Second)
+		if trouble := survivor.status().Trouble; !strings.Contains(trouble, "nodes [6] do not answer") {
+			s.fail("no progress", "node %v says %q", survivor, trouble)
+		}
+		s.loseForGood(s.except(survivor, learner)...)
+		s.forgetWhatOnlyTheLostHeld()
+		s.mustSave(survivor)
 		s.over = true
 	})
-	switch o.kind {
-	case "":
-	case "two orders":
-		openbug.Shown(t, "%s", o.failure)
-	default:
-		t.Error(o.failure)
-	}
 }
 
 // The other node got its vote in a history in which nothing was saved, so its state shows no difference.
