@@ -353,6 +353,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Rounds of collection waited for a checkpoint by chance](rounds-waited-for-a-checkpoint-by-chance.md)
 - [A survivor's uncommitted entries prevailed over a learner's saves](uncommitted-entries-prevailed-over-a-learners-saves.md)
 - [A node that was not told of lost voters took a ledger from another history](a-node-took-another-history-without-lost.md)
+- [A node gave its ledger away before it followed the leader](a-node-gave-a-ledger-before-it-followed-the-leader.md)
 - [A damaged ledger was replaced by one of another history](a-damaged-ledger-was-replaced-by-another-history.md)
 - [A ledger that showed no head was replaced by one of another history](a-ledger-without-a-head-was-replaced-by-another-history.md)
 - [A node that was cut off held up large saves](a-cut-off-node-held-up-large-saves.md)

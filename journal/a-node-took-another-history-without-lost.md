@@ -24,5 +24,5 @@ A node with no ledger gets none while nobody leads, and takes none that ends bef
 
 ## What is left
 
-A node that has lost `data/head` too, as on an empty disk, has nothing to compare. It still takes any node's ledger if it leads, if the leader's snapshot fails, or if only a node without a vote has the entries that it lacks.
-Refusing would stop clusters that recover by themselves today, whose leader has a damaged ledger or none. `TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory` is marked as expected to fail.
+A node that has lost `data/head` too, as on an empty disk, has nothing to compare. It still took any node's ledger if it leads, if the leader's snapshot fails, or if only a node without a vote has the entries that it lacks.
+Refusing would stop clusters that recover by themselves today, whose leader has a damaged ledger or none. [A later fix](a-node-gave-a-ledger-before-it-followed-the-leader.md) has narrowed this.

@@ -106,33 +106,50 @@ func TestRestartedVotersTakeNoOtherHistoryThatALearnerOffers(t *testing.T) {
 	})
 }
 
-// No voter knows anything of the state that it has lost, and the only node with one was away.
+// offerAnotherHistory leaves no voter with anything of its state, and starts a learner that was away. Its state ends some entries
+// beyond the voters' last. The result says whether a voter takes that.
+func (s *simulation) offerAnotherHistory(beyond uint64, prepare func(learner *simNode)) (taken bool) {
+	s.config.Keep = 500
+	_, _, learner := s.beginWithALearner()
+	s.kill(learner)
+	for _, n := range s.except(learner) {
+		s.outgrowLog(n)
+	}
+	s.cutPower(s.nodes...)
+	for _, n := range s.nodes {
+		n.disk.state = simState{}
+	}
+	foreign := simState{Index: s.tip.Index + beyond, Chain: 1}
+	s.forks = map[simState]simState{foreign: {}}
+	learner.disk.state = foreign
+	s.start(s.except(learner)...)
+	s.sleep(surveyTime)
+	prepare(learner)
+	s.start(learner)
+	hasTaken := func(n *simNode) bool { return n != learner && n.disk.state == foreign }
+	s.until(simPatience, func() bool { return slices.ContainsFunc(s.nodes, hasTaken) })
+	s.over = true
+	return slices.ContainsFunc(s.nodes, hasTaken)
+}
+
+// The voters ask the learner before it has heard from them.
 func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *testing.T) {
+	for seed := range uint64(2) {
+		taken := false
+		o := simulateScript(seed, func(s *simulation) {
+			taken = s.offerAnotherHistory(100, func(learner *simNode) { s.stall(learner, s.nodes, serviceFeed) })
+		})
+		if taken || o.kind != "" {
+			t.Errorf("seed %d: a voter has taken the other history (%v): %s", seed, taken, o.failure)
+		}
+	}
+}
+
+// The learner's state ends within the leader's log, and the leader has no state to compare it with.
+func TestALeaderWithNoStateTakesNoneFromAnotherHistoryThatFitsItsLog(t *testing.T) {
 	openbug.Expect(t)
 	taken := false
-	simulateScript(0, func(s *simulation) {
-		s.config.Keep = 500
-		_, _, learner := s.beginWithALearner()
-		s.kill(learner)
-		for _, n := range s.except(learner) {
-			s.outgrowLog(n)
-		}
-		s.cutPower(s.nodes...)
-		for _, n := range s.nodes {
-			n.disk.state = simState{}
-		}
-		foreign := simState{Index: s.tip.Index + 100, Chain: 1}
-		s.forks = map[simState]simState{foreign: {}}
-		learner.disk.state = foreign
-		s.start(s.except(learner)...)
-		s.sleep(surveyTime)
-		s.stall(learner, s.nodes, serviceFeed) // so that the voters ask it before it has heard from them
-		s.start(learner)
-		hasTaken := func(n *simNode) bool { return n != learner && n.disk.state == foreign }
-		s.until(simPatience, func() bool { return slices.ContainsFunc(s.nodes, hasTaken) })
-		taken = slices.ContainsFunc(s.nodes, hasTaken)
-		s.over = true
-	})
+	simulateScript(0, func(s *simulation) { taken = s.offerAnotherHistory(0, func(*simNode) {}) })
 	if taken {
 		openbug.Shown(t, "a voter has taken the other history")
 	}

@@ -84,6 +84,10 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	if mustExtend { // an older state of this node's own history would look foreign
 		need = max(need, l.machine.applied)
 	}
+	request := position{index: need}
+	if !l.takesForLeader(p) && !l.cfg.TrustDisk {
+		request.term = l.leadersTerm()
+	}
 	l.mu.Unlock()
 	if refused {
 		return ErrOtherHistory
@@ -101,7 +105,7 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
 	defer l.host.afterDone(l.ctx, s.Close)()
-	if err := conn.Send(kindData, &position{index: need}); err != nil {
+	if err := conn.Send(kindData, &request); err != nil {
 		return err
 	}
 	// The Machine is left alone unless something does come.
@@ -136,6 +140,23 @@ func (l *Log) takesForLeader(p *peer) bool {
 	return p.report != nil && p.report.leading && !l.outlivesLost()
 }
 
+// leadersTerm returns the term of the leader whose entries a snapshot must lead up to, or 0 if there is none.
+func (l *Log) leadersTerm() uint64 {
+	if l.leader.known {
+		return l.leader.term
+	}
+	if p := l.peers[l.machine.donor]; p != nil && l.takesForLeader(p) && l.ticks-p.reported < staleTicks {
+		return p.report.term
+	}
+	return 0
+}
+
+// followsLeader reports whether a leader of at least a term has accepted this node's log, and that log reaches its state.
+// A node that was away while the others went back to old disks mostly fails one of the two.
+func (l *Log) followsLeader(term uint64) bool {
+	return l.leader.known && l.leader.term >= term && l.machine.applied <= l.hard.commit
+}
+
 // awaitsLeader reports whether a node that lacks its state puts off getting another.
 // It can vote and be elected without one, unless its log needs a snapshot too.
 func (l *Log) awaitsLeader() bool {
@@ -168,6 +189,7 @@ func (l *Log) Base() uint64 {
 	return l.entries.base.index
 }
 
+// serveSnapshot is sent the least index that will do. A term with it asks for the history of that term's leader.
 func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
@@ -178,6 +200,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	l.mu.Lock()
 	l.machine.sending++
 	broken := l.machine.broken
+	unproven := need.term > 0 && !l.followsLeader(need.term)
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
@@ -187,6 +210,9 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	}()
 	if broken || l.cfg.Machine.Durable() < need.index {
 		return errors.New("there is no snapshot that new here")
+	}
+	if unproven {
+		return errors.New("this node does not follow the leader yet, so its state may be from another history")
 	}
 	out := bufio.NewWriterSize(s, wire.StreamChunk)
 	if err := l.cfg.Machine.Snapshot(out); err != nil {
