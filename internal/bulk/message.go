@@ -13,7 +13,7 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/2"
 
-// The calls. Only nodes make Hold, Have, Ping, Uploads, Freed and Refill.
+// The calls. Only nodes make Hold, Have, Ping, Uploads, Freed, Refill and Store.
 const (
 	KindPut     wire.Kind = iota + 2 // Blocks: have the cluster store them durably
 	KindMissing                      // Names -> Holdings: which does the cluster hold durably?
@@ -27,6 +27,7 @@ const (
 	KindIdle                         // nothing -> Idle
 	KindRefill                       // Refill -> Refilled
 	KindCheck                        // like Missing, but a block that has only one copy is read first
+	KindStore                        // nothing -> format.Hash: which bucket and prefix does this node use?
 )
 
 const (

@@ -301,10 +301,13 @@ type Stats struct {
 func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Order.Voters, s.ID) }
 
 // Ready reports whether the node serves, and could take the place of another that is lost.
-func (s Stats) Ready() bool { return s.Order.Ready && !s.Blocks.Refilling }
+func (s Stats) Ready() bool { return s.Order.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore }
 
 // Trouble says what keeps the node from its work, or nothing.
 func (s Stats) Trouble() string {
+	if s.Blocks.OtherStore {
+		return strings.TrimSuffix("its S3 bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Order.Trouble, "; ")
+	}
 	if s.Blocks.IndexFull {
 		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Order.Trouble, "; ")
 	}

@@ -46,3 +46,28 @@ func TestNodesThatAreAllCutFromS3SaySo(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithAnotherPrefixUploadsNothingThere(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 3, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	config.Prefix += "other"
+	c.s3 = &S3Config{Config: config}
+	odd := c.add()
+	c.eventually("it sees that it differs", func() bool { return odd.Stats().OtherStore })
+	put, _ := someBlocks(10, 100)
+	c.must(odd.Put(c.ctx, put))
+	c.wantStored(c.nodes[0], put)
+
+	kept, _ := someBlocks(40, 100)
+	for _, n := range c.nodes {
+		n.Keep(1, kept)
+	}
+	for _, n := range c.nodes {
+		c.eventually("no block waits", func() bool { return n.Stats().Blocks == 0 })
+	}
+	c.wantStored(c.nodes[0], kept)
+	if c.nodes[0].Stats().OtherStore {
+		t.Error("a node with the right prefix is blamed")
+	}
+}

@@ -65,8 +65,11 @@ func (s *Store) addRecord(ctx context.Context) (latest bucket.Record, added bool
 	return latest, true, nil
 }
 
-// recordFirst comes before each use of a block, so that none is there without a record.
+// recordFirst comes before each use of a block, so that none is there without a record, or in the wrong store.
 func (s *Store) recordFirst(ctx context.Context) error {
+	if err := s.checkSameStore(); err != nil {
+		return err
+	}
 	if s.History == nil || s.remote.recorded.Load() != nil {
 		return nil
 	}

@@ -34,6 +34,8 @@ type remote struct {
 	putTime  atomic.Int64                  // what the upload of a small block has lately taken
 	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
 
+	comparison storeComparison
+
 	turns *semaphore.Weighted // for latecomers
 }
 
@@ -67,6 +69,7 @@ func (s *Store) openRemote(b *bucket.Bucket) error {
 	})
 	s.every(recordEvery*s.timing.rest, func() { s.RecordHead(s.ctx) })
 	s.every(recordEvery*s.timing.rest, s.restoreTrash)
+	s.every(compareEvery*s.timing.ping, s.compareStoresAgain)
 	return nil
 }
 

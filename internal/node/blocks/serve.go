@@ -40,7 +40,7 @@ var (
 
 // nodesOnly are the calls about one node's disk. They take the caller's word for
 // when a block was used.
-var nodesOnly = []wire.Kind{bulk.KindHold, bulk.KindHave, bulk.KindUploads, bulk.KindFreed, bulk.KindRefill}
+var nodesOnly = []wire.Kind{bulk.KindHold, bulk.KindHave, bulk.KindUploads, bulk.KindFreed, bulk.KindRefill, bulk.KindStore}
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
 	nodes := s.view.Load().nodes
@@ -107,6 +107,8 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *spare.Loan) (codec.
 			return nil, err
 		}
 		return new(s.answerRefill(refill)), nil
+	case bulk.KindStore:
+		return new(s.storeName()), nil
 	case bulk.KindIdle:
 		return new(bulk.Idle(s.Idle != nil && s.Idle())), nil
 	case bulk.KindFetch, bulk.KindSeek:

@@ -13,6 +13,7 @@ type Stats struct {
 	IndexFull     bool  // the index of the blocks has all the memory that it may have
 	Drained       bool  // this node is leaving, and others now hold all that it had
 	Refilling     bool  // other nodes may hold blocks that this one owns and lacks
+	OtherStore    bool  // its bucket or prefix is not that of most nodes, so it uploads nothing
 	NodesDown     int
 
 	RepairRounds int64
@@ -36,6 +37,7 @@ func (s *Store) Stats() Stats {
 		Blocks: blocks, Bytes: bytes, Full: s.diskFull(), NodesDown: s.down(),
 		Drained:      s.drained(blocks),
 		IndexFull:    s.indexFull(),
+		OtherStore:   s.remote != nil && s.remote.comparison.outvoted.Load(),
 		Refilling:    s.isRefilling(),
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),

@@ -1,0 +1,86 @@
+package blocks
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
+)
+
+// Owners drop their copies of a block once one of them has uploaded it. If that one was given another
+// bucket or prefix, the block would go with it. So a node uses its object store only if it is that of most nodes.
+
+// compareEvery is how many pings pass between comparisons.
+const compareEvery = 4
+
+var errOtherStore = fmt.Errorf("%w: this node's bucket or prefix is not that of most nodes", bulk.ErrBackend)
+
+// A storeComparison is what the other nodes have last said of their object stores.
+type storeComparison struct {
+	mu       sync.Mutex
+	view     atomic.Pointer[view] // whose nodes were asked
+	outvoted atomic.Bool
+}
+
+// storeName is zero without S3. It leaves out the endpoint, since one store may have several.
+func (s *Store) storeName() format.Hash {
+	if s.S3 == nil {
+		return format.Hash{}
+	}
+	return format.BlockHash([]byte(path.Join(s.S3.Bucket, s.S3.Prefix)))
+}
+
+// checkSameStore waits for other nodes only if they have not been asked since the list of nodes changed.
+func (s *Store) checkSameStore() error {
+	c := &s.remote.comparison
+	if c.view.Load() != s.view.Load() {
+		c.mu.Lock()
+		if c.view.Load() != s.view.Load() {
+			s.compareStores()
+		}
+		c.mu.Unlock()
+	}
+	if c.outvoted.Load() {
+		return errOtherStore
+	}
+	return nil
+}
+
+func (s *Store) compareStoresAgain() {
+	s.remote.comparison.mu.Lock()
+	defer s.remote.comparison.mu.Unlock()
+	s.compareStores()
+}
+
+// compareStores does not count nodes that are silent, have no object store, or run an earlier program. The mutex is held.
+func (s *Store) compareStores() {
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	v, own := s.view.Load(), s.storeName()
+	var same, different, none atomic.Int64
+	var asking sync.WaitGroup
+	for _, n := range v.others {
+		asking.Go(func() {
+			var name format.Hash
+			switch err := s.pool.Call(ctx, &n, bulk.KindStore, 0, nil, &name); {
+			case err != nil:
+			case name == format.Hash{}:
+				none.Add(1)
+			case name == own:
+				same.Add(1)
+			default:
+				different.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	c := &s.remote.comparison
+	if same.Load()+different.Load()+none.Load() > 0 || c.view.Load() != v { // silence alone lifts no verdict
+		c.outvoted.Store(different.Load() > same.Load())
+	}
+	c.view.Store(v)
+}
