@@ -103,10 +103,11 @@ func (s *Store) writeUnsynced(blocks []pack.Block) error {
 
 // Keep takes the small blocks in a committed entry of the log. It writes those
 // that belong here without waiting for the disk, and holds the others in memory
-// until Sync has seen to them. It may use the reserve, since they are already
-// promised: check Full before promising more.
+// until Sync has seen to them. A full node leaves them to the others too, but may use
+// its reserve in the end, since they are already promised: check Full before promising more.
 func (s *Store) Keep(entry uint64, blocks [][]byte) {
 	v, now := s.view.Load(), time.Now()
+	leavesAll := v.active > bulk.Durable && s.diskFull()
 	var mine []pack.Block
 	for _, data := range blocks {
 		if bulk.CheckSize(data) != nil {
@@ -115,13 +116,16 @@ func (s *Store) Keep(entry uint64, blocks [][]byte) {
 		h := format.BlockHash(data)
 		s.remember(h, data)
 		block := pack.Block{Hash: h, Data: data, Used: now}
-		if v.active == 0 || s.belongs(v.homes(h)) {
+		if v.active == 0 || !leavesAll && s.belongs(v.homes(h)) {
 			mine = append(mine, block)
 		} else {
 			s.unconfirmed.add(entry, block)
 		}
 	}
 	s.writeKept(entry, mine)
+	if leavesAll {
+		s.repairEverywhere() // nothing else tells the others that this node lacks them
+	}
 }
 
 // writeKept puts blocks from an entry of the log on this node's disk.

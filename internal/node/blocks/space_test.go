@@ -138,3 +138,33 @@ func TestDisksCanBeReplacedInTurnWhileTwoOthersAreFull(t *testing.T) {
 		return copies == int64(bulk.Replicas*len(blocks))
 	})
 }
+
+func TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack(t *testing.T) {
+	t.Parallel()
+	var full sync.Map
+	c := newCluster(t, 3, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
+	})
+	small := c.nodes[2]
+	for _, n := range c.nodes {
+		c.eventually("the first rounds of repair are over", n.Refilled)
+	}
+	full.Store(small.fs, true)
+	var names []format.Hash
+	keepOne := func(nodes ...*testNode) (written bool) {
+		blocks, name := someBlocks(1, 100)
+		names = append(names, name...)
+		for _, n := range nodes {
+			n.Keep(uint64(len(names)), blocks)
+		}
+		c.must(small.Sync())
+		return small.disk.Has(name[0])
+	}
+	// It also writes a block if the others are slow to confirm it.
+	c.eventually("a block is left to the others", func() bool { return !keepOne(c.nodes...) })
+	if !keepOne(small) {
+		t.Error("a block that the others lack is on no disk")
+	}
+	full.Clear()
+	c.settles(names)
+}
