@@ -201,6 +201,15 @@ func (m *membership) foundAt(old format.Node) {
 
 func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Addr }
 
+// KnownNodes returns the nodes that the one whose key is in dir knows of, without those that were removed.
+func KnownNodes(dir string, genesis *format.Genesis, join []format.Node) ([]format.Node, error) {
+	m, err := openMembership(dir, genesis, join)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(m.nodes(), func(n format.Node) bool { return n.State == format.NodeRemoved }), nil
+}
+
 // NoteRestore tells the node whose key is in dir that its data now comes from a backup, with the given
 // policy and the amendments that led to it. A restore takes back the policy, but moves no machine.
 // It returns the newest nodes that are known, with those that were ever retired as removed.

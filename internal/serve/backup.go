@@ -43,8 +43,8 @@ func (c *Config) job(dir string, progress func(int64)) (job *backup.Job, nodes [
 	if job.Key, err = node.ReadKey(n.KeyFile); err == nil {
 		err = codec.Decode(n.Genesis, job.Genesis)
 	}
-	if nodes = n.Join; len(nodes) == 0 {
-		nodes = job.Genesis.Amendment.Nodes
+	if err == nil {
+		nodes, err = node.KnownNodes(filepath.Dir(n.KeyFile), job.Genesis, n.Join)
 	}
 	return job, nodes, err
 }
