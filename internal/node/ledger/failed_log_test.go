@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // A logless disk creates no log once the ledger has opened.
@@ -27,16 +28,34 @@ func (l logless) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) 
 
 // Pebble panics, and names no error, if it cannot create its next log.
 func TestALogThatCannotBeCreatedStopsTheNodeInWords(t *testing.T) {
+	wantStopInWords(t, func(opened *atomic.Bool) vfs.FS { return logless{vfs.NewMem(), opened} })
+}
+
+// It does the same if it cannot sync the log that it leaves.
+func TestALogThatCannotBeSyncedStopsTheNodeInWords(t *testing.T) {
+	wantStopInWords(t, func(opened *atomic.Bool) vfs.FS {
+		return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if opened.Load() && isSync && strings.HasSuffix(op.Path, ".log") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+}
+
+// wantStopInWords has a child process change logs on a faulty disk.
+func wantStopInWords(t *testing.T, faulty func(opened *atomic.Bool) vfs.FS) {
 	const inChild = "FORKGUARD_TEST_FAILED_LOG"
 	if os.Getenv(inChild) != "" {
 		disk := new(patientDisk)
-		disk.FS = logless{vfs.NewMem(), &disk.patient}
+		disk.FS = faulty(&disk.patient)
 		db, err := pebble.Open("ledger", &pebble.Options{FS: disk})
 		if err != nil {
 			t.Fatal(err)
 		}
 		disk.patient.Store(true)
-		db.Set([]byte("key"), nil, nil)
+		db.Set([]byte("key"), nil, pebble.NoSync)
 		db.Flush()
 		return
 	}

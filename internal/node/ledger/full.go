@@ -77,7 +77,7 @@ func (d *patientDisk) open(name string, category vfs.DiskWriteCategory, open fun
 		}
 		return nil, err
 	}
-	return &patientFile{f, d, table}, nil
+	return &patientFile{File: f, disk: d, table: table, log: category == walCategory}, nil
 }
 
 func (d *patientDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
@@ -96,13 +96,31 @@ type patientFile struct {
 	vfs.File
 	disk  *patientDisk
 	table bool
+	log   bool // the write-ahead log
+}
+
+// checked ends the process if the log has failed. Pebble may be changing logs, and would then panic and not say why.
+func (f *patientFile) checked(err error) error {
+	if err != nil && f.log && f.disk.patient.Load() {
+		abort(err)
+	}
+	return err
+}
+
+func (f *patientFile) Sync() error     { return f.checked(f.File.Sync()) }
+func (f *patientFile) SyncData() error { return f.checked(f.File.SyncData()) }
+func (f *patientFile) Close() error    { return f.checked(f.File.Close()) }
+
+func (f *patientFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.checked(err)
 }
 
 func (f *patientFile) Write(p []byte) (done int, err error) {
 	for {
 		n, err := f.File.Write(p[done:])
 		if done += n; !noRoom(err) {
-			return done, err
+			return done, f.checked(err)
 		}
 		// Pebble does survive a failed table, and deletes it. If that waited, it
 		// would keep the last of the room from the Raft log.

@@ -1,0 +1,12 @@
+# A failed sync of the ledger's log made a node panic
+
+**How it showed.** A sync of the ledger's write-ahead log failed with `EIO` just as Pebble began a new one. The node ended with a panic that named neither the file nor the disk. Nothing was lost.
+A tester of the promises found this bug.
+
+**Cause.** Pebble panics on any error while it changes logs. [An earlier fix](a-failed-open-made-a-node-panic.md) covered only the creation of the next one.
+
+**Fix** (`internal/node/ledger/full.go`). Once the ledger is open, any error of that log other than a write that finds no room ends the process with a message.
+
+**Test.** `TestALogThatCannotBeSyncedStopsTheNodeInWords`.
+
+**Cost.** None: such an error ended the process before too. A failed sync of the ledger's folder at that moment may still end it with a panic; that has not been seen.
