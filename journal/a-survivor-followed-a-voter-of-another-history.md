@@ -20,4 +20,5 @@ Questions and reports have a new part, which is sent only under `--lost`. So nod
 
 **Seen on the way.** `TestSurvivorsLoseNothingThatARestartedLearnerHolds` fails in about one of some thousand seeds, with and without this fix (seeds 57 and 7334), and in none that `go test` runs.
 In seed 57 a survivor loses power before it has written down the removals of the lost voters, and makes them again in another term. No item is lost.
-`TestASurvivorThatForgetsItsWriteOffLosesNothing` allows for that, and this test does not. It was left as it is.
+`TestASurvivorThatForgetsItsWriteOffLosesNothing` allows for that, and this test did not. Now it does, and also runs seed 2760, which had come to show the same.
+The fault was the test's: the checks forget those removals only if they are the last entries, and no process and no disk has them.

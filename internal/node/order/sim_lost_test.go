@@ -118,7 +118,7 @@ func TestASurvivorTakesNoStateFromAnotherHistory(t *testing.T) {
 
 // Voters drop out one after another, and the survivors crash while they take over.
 func TestSurvivorsLoseNothingThatARestartedLearnerHolds(t *testing.T) {
-	simulateSeeds(t, *simCount/10, func(s *simulation) {
+	script := func(s *simulation) {
 		leader, followers, learner := s.beginWithALearner()
 		voters := slices.Insert(followers, s.rand.IntN(5), leader)
 		survivors := voters[:oneOf(s, 1, 2)]
@@ -136,19 +136,27 @@ func TestSurvivorsLoseNothingThatARestartedLearnerHolds(t *testing.T) {
 		lost := voters[len(survivors):]
 		s.sleep(time.Second)
 		s.awaitDurable(learner)
+		before := s.voters
 		s.loseForGood(lost...)
 		for range s.rand.IntN(3) {
 			n := oneOf(s, s.except(lost...)...)
 			snapshots := s.counts[countSnapshots]
 			s.until(surveyTime, func() bool { return s.counts[countSnapshots] > snapshots })
 			s.sleep(s.between(0, 300*time.Millisecond))
-			s.restart(n)
+			s.crash(n)
+			s.forgetTracelessWriteOff(before)
+			s.start(n)
 		}
 		for _, n := range s.except(lost...) {
 			s.mustSave(n)
 		}
 		s.over = true
-	})
+	}
+	simulateSeeds(t, *simCount/10, script)
+	const crashesInItsWriteOff = 2760
+	if o := simulateScript(crashesInItsWriteOff, script); o.kind != "" {
+		t.Errorf("seed %d: %s", crashesInItsWriteOff, o.failure)
+	}
 }
 
 // The survivor starts with a state from before the histories parted, and has yet to apply its own log.
