@@ -126,6 +126,18 @@ func (m *membership) known() []format.Node {
 	return nodes
 }
 
+// checkJoin returns an error if the operator's list has been edited to give this node another id than the file does.
+func (m *membership) checkJoin(self format.Node) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i := slices.IndexFunc(m.join, func(n format.Node) bool { return n.Key == self.Key })
+	if i < 0 || m.join[i].ID == self.ID || slices.Equal(m.join, m.saved.join) {
+		return nil
+	}
+	return fmt.Errorf("the join line has this node as node %d, but it has run as node %d; correct that line, or if the node "+
+		"was added again after a restore, move its data folder and %s aside", m.join[i].ID, self.ID, m.path)
+}
+
 // update takes the nodes of a policy, unless it is an old one that the node is replaying.
 // Once the node has caught up any policy is the present one, even after a rollback.
 func (m *membership) update(policy *state.Policy, caughtUp bool) error {

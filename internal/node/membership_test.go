@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/state"
 )
 
@@ -292,4 +295,27 @@ func TestARehearsedRestoreDoesNotLookForTheLiveNodes(t *testing.T) {
 			t.Fatalf("it would call %v", sought)
 		}
 	}
+}
+
+// A restore has taken back the last two nodes, and only the second is added again.
+func TestANodeThatIsAddedAgainUnderAnotherIDIsToldToDropItsMembership(t *testing.T) {
+	keyDir := t.TempDir()
+	genesis := new(format.Genesis)
+	before := nodesAt("a", "b", "c")
+	before[2].Key = fx.Must(Init(keyDir))
+	genesis.Amendment.Nodes = before[:1]
+	m := fx.Must(openMembership(keyDir, genesis, before))
+	fx.Must(0, m.update(&state.Policy{Number: 2, Nodes: before}, true))
+	identify := func(join []format.Node) error {
+		n := &Node{config: Config{KeyFile: filepath.Join(keyDir, "key"), Genesis: codec.Encode(genesis), Join: join}}
+		return n.identify()
+	}
+	fx.Must(0, identify(before))
+	after := []format.Node{before[0], before[2]}
+	after[1].ID = 1
+	if err := identify(after); err == nil || !strings.Contains(err.Error(), m.path) {
+		t.Fatalf("with its old membership: %v", err)
+	}
+	fx.Must(0, os.Remove(m.path))
+	fx.Must(0, identify(after))
 }

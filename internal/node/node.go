@@ -158,6 +158,9 @@ func (n *Node) identify() (err error) {
 		return errors.New("this node's key is neither in the genesis nor in the list of nodes to join")
 	}
 	n.self = known[i].ID
+	if err := n.membership.checkJoin(known[i]); err != nil {
+		return err
+	}
 	n.endpoint = wire.NewEndpoint(n.key, n.config.Dial)
 	n.endpoint.Realm = realm(n.membership.saved.fs)
 	n.members.Store(&known)
