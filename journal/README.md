@@ -406,8 +406,6 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`stat` missed another machine's `chmod` while a second program looked at the file](a-stat-missed-another-machines-chmod.md)
 - [Two appends in parts waited for each other, and were torn](appends-in-parts-waited-for-each-other.md)
 - [A hidden reader got a rewritten log with its old length](a-hidden-reader-gets-a-log-with-its-old-length.md)
-- [A lock holder's `close` fails for another program's append](a-lock-holders-close-fails-for-anothers-append.md)
-- [A hidden reader gets a rewritten log with its old length](a-hidden-reader-gets-a-log-with-its-old-length.md)
 - [A lock holder's `close` failed for another program's append](a-lock-holders-close-fails-for-anothers-append.md)
 - [A mount's new shell saved half of a fetched file](a-new-shell-saved-half-a-fetched-file.md)
 - [A `close` confirmed an `fchmod` that was dropped](a-close-confirmed-an-fchmod-that-was-dropped.md)

@@ -19,5 +19,5 @@ Saving every truncation at once would show other machines an empty file during e
 **Tests.** `TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock` and the others in `cut_test.go`, and the scenario `childs-wait-for-a-lock-leaves-a-cut-unsaved`.
 
 **Cost.** One more read for `ftruncate` or `O_TRUNC` of a file that is not locked, so `ftruncate` now waits while the servers are away. If that read fails, the truncation is saved as it was before.
-A truncation that is left out removes none of the old bytes that the other machine's version has kept. A child that waits for a lock shows other machines what its parent has written to that file so far.
+A truncation that is left out removes none of the old bytes that the other machine's version has kept. A child that waits for a lock shows other machines what its parent has written to that file so far. One that is granted a lock has its unlock save the parent's bare truncation.
 A draft whose writers the mount cannot see counts as the asker's, so there a bystander's lock can make an overtaken rewrite fail.
