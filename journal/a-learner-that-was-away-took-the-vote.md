@@ -23,4 +23,6 @@ The scenarios `learner-that-waited-never-catches-up` and `survivor-blames-a-node
 A voter's lists can be as old. If it was down while a node was added and took its place, and `--lost` names all the other nodes that it knows, it goes on alone.
 It [waits for the added node](a-survivor-turned-away-a-later-node.md) only if that calls within its first three seconds, and no other voter that it knows is left.
 Its disk is the same as that of a true last survivor, so only the operator could tell it, by naming the nodes that are left. The runbook now says which node to start first.
+Having every lone survivor wait for `--trust-disk` was tried. The marked test then passed, but true last survivors waited too, which failed three other tests.
+The operator would have given that flag in both cases, so it was not kept.
 `TestAVoterThatWasAwayDoesNotGoOnWithoutItsSuccessor` is marked as expected to fail.
