@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,6 +48,9 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 				l.entries, err = f.list(ctx, dir)
 				return err
 			})
+			if errors.Is(err, client.ErrNotExist) || errors.Is(err, errDirGone) {
+				return syscall.ESTALE // It may have been moved, and the C library takes ENOENT for "empty".
+			}
 			if err != nil {
 				return err
 			}
