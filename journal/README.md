@@ -390,6 +390,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Under `--stale`, a later write showed before an earlier one](a-stale-view-outlived-a-newer-open.md)
 - [An open with no lookup mixed a mapping's pages into another machine's version](an-open-mixed-a-mapping-with-another-version.md)
 - [A dirty page with no change in it crashed the mount](an-unchanged-mapped-page-crashed-the-mount.md)
+- [`munmap` saved nothing while another descriptor was open for writing](munmap-saved-nothing-beside-an-idle-writer.md)
 - [A mount of the past let commands overtake another mount's deferred changes](a-mount-of-the-past-ended-anothers-order.md)
 - [A reader of a shared log got some lines twice and others never](a-reader-got-appends-that-moved.md)
 - [A log that was rewritten was read with its new bytes and its old length](a-rewritten-log-was-read-with-its-old-length.md)

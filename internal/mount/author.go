@@ -42,6 +42,7 @@ type authorship struct {
 	fences  []*fileLock // the locks under which they have
 	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
 	byPath  bool        // attributes were set with no handle, as even fchmod sets them
+	mapped  bool        // some of it came from a mapping
 	doomed  bool        // it was given up, and is never saved
 }
 
@@ -68,6 +69,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
 	d.threads = appendNew(d.threads, by.thread)
+	d.mapped = d.mapped || by.mapped
 	for _, l := range fencesOf(ctx) {
 		d.fences = appendNew(d.fences, l)
 	}
