@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -125,7 +126,7 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 	}
 	for _, record := range slices.Backward(records) {
 		for i := range record.Counted {
-			found, err := w.changesIn(ctx, eras, &names, &record.Counted[i], record.Header.Number+1)
+			found, err := w.changesIn(ctx, eras, &names, record.Counted[:i], &record.Counted[i], record.Header.Number+1)
 			if err != nil {
 				return nil, err
 			}
@@ -175,13 +176,49 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 	}
 	w.linkedWrites = map[format.Stamp]bool{}
 	before := &View{client: w.client, epoch: w.reported}
-	err := before.Diff(ctx, &View{client: w.client, epoch: epoch}, w.path, func(d Difference) error {
+	after := &View{client: w.client, epoch: epoch}
+	err := before.Diff(ctx, after, w.path, func(d Difference) error {
 		if d.After != nil && !d.After.IsDir() {
 			w.linkedWrites[format.Stamp(d.After.Version)] = true
 		}
 		return nil
 	})
+	if errors.Is(err, ErrUnprotected) {
+		return w.addLinkedFiles(ctx, after, w.path)
+	}
 	if errors.Is(err, ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// addLinkedFiles puts into linkedWrites the version of every linked file at or below a path, changed or not.
+// It passes over what this device may not read, and over a directory that has become protected only since.
+func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
+	found, err := view.ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{})
+	if err != nil || found.Status != format.OK || !found.holdsLinks() {
+		return unlessBarred(err)
+	}
+	if found.Entry.Kind != format.Dir {
+		w.linkedWrites[found.Entry.Version] = true
+		return nil
+	}
+	_, entries, err := view.ReadDir(ctx, name)
+	if err != nil {
+		return unlessBarred(err)
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			w.linkedWrites[format.Stamp(entry.Version)] = true
+		} else if err := w.addLinkedFiles(ctx, view, path.Join(name, entry.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func unlessBarred(err error) error {
+	if errors.Is(err, ErrUnprotected) || errors.Is(err, ErrPermission) {
 		return nil
 	}
 	return err
@@ -192,8 +229,8 @@ func makesLink(r *proof.Record) bool {
 	return slices.ContainsFunc(r.Counted, func(n format.Counted) bool { return slices.ContainsFunc(n.Structure.Update.Changes, isLink) })
 }
 
-// changesIn returns what one update did to the watched path.
-func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *speller, n *format.Counted, epoch uint64) ([]RecentChange, error) {
+// changesIn returns what one update did to the watched path. earlier are those before it in its epoch.
+func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *speller, earlier []format.Counted, n *format.Counted, epoch uint64) ([]RecentChange, error) {
 	if n.Result.Status != format.OK {
 		return nil, nil
 	}
@@ -205,7 +242,10 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *spell
 		matters := slices.ContainsFunc(eras, func(era watchedEra) bool { return epoch <= era.until && reaches(h, era.tags) })
 		var err error
 		if matters && h.Action == format.EnsureDir {
-			matters, err = w.madeDir(ctx, h.Path, stamp, epoch)
+			matters = wasVacated(h.Path, earlier, update.Changes[:i])
+			if !matters {
+				matters, err = w.madeDir(ctx, h.Path, stamp, epoch)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -238,6 +278,31 @@ func reaches(h *format.Change, watched format.Path) bool {
 		return overlaps(h.Path)
 	}
 	return actionNames[h.Action] != "" && h.Path.Within(watched)
+}
+
+// wasVacated reports whether an epoch's updates, and then some changes, have left nothing at a path.
+func wasVacated(at format.Path, updates []format.Counted, changes []format.Change) (vacated bool) {
+	follow := func(changes []format.Change) {
+		for i := range changes {
+			switch h := &changes[i]; {
+			case h.Action.Creates() && slices.Equal(at, h.Path), h.Action.HasTo() && at.Within(h.To):
+				vacated = false
+			case takesAway(h.Action) && at.Within(h.Path):
+				vacated = true
+			}
+		}
+	}
+	for i := range updates {
+		if updates[i].Result.Status == format.OK {
+			follow(updates[i].Structure.Update.Changes)
+		}
+	}
+	follow(changes)
+	return vacated
+}
+
+func takesAway(a format.Action) bool {
+	return a.Moves() || a == format.Remove || a == format.RemoveFile || a == format.RemoveDir || a == format.RemoveTree
 }
 
 // madeDir reports whether an EnsureDir made its directory. Mostly it finds one there, and changes nothing.

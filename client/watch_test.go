@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestWatchReportsEachChangeBelowItsPath(t *testing.T) {
@@ -145,7 +144,6 @@ func TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected(t *testin
 }
 
 func TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *testing.T) {
-	openbug.Expect(t)
 	_, alice, bob := start(t, 1)
 	ctx := t.Context()
 	alice.apply(client.Mkdir("/d", client.Attr{}), alice.file("/d/x", "text"), client.Link("/d/x", "/d/y"))
@@ -156,12 +154,11 @@ func TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected(t *
 	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/d", Readers: both, Writers: both, Protected: true}))
 	alice.apply(alice.file("/d/later", "text"))
 	if _, err := watcher.Next(ctx); err != nil {
-		openbug.Shown(t, "%v", err)
+		t.Error(err)
 	}
 }
 
 func TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) {
-	openbug.Expect(t)
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", client.Attr{}))
 	watcher, err := bob.Watch(t.Context(), "/")
@@ -170,6 +167,23 @@ func TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch(t *testing.T) 
 	changes, err := watcher.Next(t.Context())
 	bob.ok(err)
 	if !slices.ContainsFunc(changes, func(c client.RecentChange) bool { return c.Action == "mkdir" }) {
-		openbug.Shown(t, "got %v", changes)
+		t.Errorf("got %v", changes)
+	}
+}
+
+func TestWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	ctx := t.Context()
+	alice.apply(client.Mkdir("/top", client.Attr{}), client.Mkdir("/top/d", client.Attr{}), client.Mkdir("/top/sub", client.Attr{}))
+	alice.apply(alice.file("/top/sub/x", "text"), client.Link("/top/sub/x", "/outside"), alice.file("/top/d/y", "text"))
+	watcher, err := bob.Watch(ctx, "/top")
+	bob.ok(err)
+	alice.apply(client.Remove("/top/d/y"))
+	alice.ok(alice.SetRule(ctx, client.Rule{Path: "/top/d", Writers: []string{"alice", "bob"}, Protected: true}))
+	alice.apply(alice.file("/outside", "newer"), alice.file("/unrelated", "text"))
+	changes, err := watcher.Next(ctx)
+	bob.ok(err)
+	if len(changes) != 2 || changes[1].Path != "/outside" {
+		t.Errorf("got %v", changes)
 	}
 }

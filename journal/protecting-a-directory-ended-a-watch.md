@@ -14,10 +14,12 @@ To spell a name, the watcher reads an old state. That is refused for a state fro
 
 Such a name is printed as `?`, like one whose state has expired.
 
-## The test
+If the watched tree holds hard links, the watcher also compares two states, to find writes through names outside it. At first that still ended with the error. Now it lists the directories that hold links in the later state instead.
 
-`TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected`.
+## The tests
+
+`TestWatchGoesOnPastChangesInADirectoryThatHasSinceBecomeProtected`, `TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected` and `TestWatchReportsAWriteThroughAnOutsideLinkWhileADirectoryBecomesProtected`.
 
 ## What it costs
 
-Nothing. If the watched tree holds hard links, the watcher must also compare two states, and still ends with that error (`TestWatchOfATreeWithHardLinksGoesOnPastADirectoryThatHasBecomeProtected`, expected to fail).
+Those listings, once. Nothing is read from the directory's state before its protection, so a write that reached a file there through an outside name is not printed. That file's removal is.

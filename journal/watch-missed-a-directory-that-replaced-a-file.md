@@ -14,10 +14,12 @@ When `put -r` replaced a file by a directory, `watch` printed the removal and ne
 
 It reports the change if no directory was there, or if the directory at the end of the epoch is the one that this change made.
 
-## The test
+At first it still missed a directory that was removed, made anew in that way and removed again within one epoch. So it now also goes through the epoch's earlier changes, and reports the change if they have left nothing at that path.
 
-`TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate`.
+## The tests
+
+`TestWatchReportsADirectoryThatReplacesSomethingInOneUpdate` and `TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch`.
 
 ## What it costs
 
-One more read for each such change that finds its directory. If a directory is removed, made anew in that way and removed again within one epoch, only the removals are printed (`TestWatchReportsADirectoryThatIsMadeAnewAndRemovedInOneEpoch`, expected to fail).
+One more read for each such change that finds its directory.
