@@ -66,10 +66,10 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 	truncating := cutAt != nil
 	f.mu.Lock()
 	lookedUp := f.lastLookups.use(thread, n)
-	sizeIgnored := n.attrsDropped > 0 && n.resizes != n.resizesShown // See dropStaleAttributes.
+	resized := n.resizes != n.resizesShown // The kernel may have ignored the size in a lookup's answer.
 	f.mu.Unlock()
 	if !lookedUp.IsZero() && time.Since(lookedUp) < lookupLife {
-		return f.followUnopened(ctx, n) || sizeIgnored, nil // That lookup may have been for an earlier call.
+		return f.followUnopened(ctx, n) || resized, nil // That lookup may have been for an earlier call.
 	}
 	// A running program and the holder of a lost lock must keep their version.
 	if f.At != nil || len(f.lostOn(n)) > 0 {

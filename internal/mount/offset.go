@@ -150,7 +150,7 @@ const longestProbe = 10 * time.Second
 // showSize has the kernel learn n's size if that has changed behind its back. Until then it
 // would end some reads early, and pad others with zeros. The way to its inode is a descriptor
 // or a bind mount of one of the threads or of an opener, or else n's secret name. The caller holds no lock.
-// It names a thread only if the kernel holds no directory's lock for that thread's call.
+// A caller that names no thread may be serving a change to a directory, so it waits less for that name.
 func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) error {
 	f.mu.Lock()
 	resizes := n.resizes
