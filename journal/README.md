@@ -257,7 +257,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`Client.FS` opened the wrong file behind a symlink](fs-opened-the-wrong-file-behind-a-symlink.md)
 - [A second condition replaced the first](a-second-condition-replaced-the-first.md)
 - [`watch` missed changes before a change of readers](watch-missed-changes-before-a-change-of-readers.md)
-- [`note` waits behind a stalled command](note-waits-behind-a-stalled-command.md)
+- [`note` waited behind a stalled command](note-waits-behind-a-stalled-command.md)
 - [Protecting a directory ended a `watch`](protecting-a-directory-ended-a-watch.md)
 - [`watch` missed a directory that replaced a file](watch-missed-a-directory-that-replaced-a-file.md)
 - [An interrupted `put` saved half a stream](an-interrupted-put-saved-half-a-stream.md)

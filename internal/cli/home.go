@@ -27,8 +27,10 @@ import (
 
 const (
 	hostAfter = 100 * time.Millisecond // how long a command runs before it takes guests
-	askEvery  = 25 * time.Millisecond  // how often a waiting command looks for a host
-	sayAfter  = 3 * time.Second        // how long it waits in silence
+	// stalledAfter is the same for a command that takes only note and compare.
+	stalledAfter = time.Second
+	askEvery     = 25 * time.Millisecond // how often a waiting command looks for a host
+	sayAfter     = 3 * time.Second       // how long it waits in silence
 	// lastTry is how long to try the servers when they have just failed to
 	// answer, or when the command can do without them.
 	lastTry = 300 * time.Millisecond
@@ -78,7 +80,7 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	}
 	messages := &backlog{out: a.stderr}
 	if !a.piped {
-		a.stderr = messages // it takes no guests, so it must wait for no reader while it has the home
+		a.stderr = messages // it takes next to no guests, so it must wait for no reader while it has the home
 	}
 	defer messages.flush()
 	c, visit, err := a.await(ctx, client.Options{NoLeases: true}, true)
@@ -93,9 +95,13 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	stdout := a.stdout
 	var output bytes.Buffer
 	if a.piped {
-		stopHosting = a.hostSoon(ctx, c)
+		stopHosting = a.hostSoon(ctx, c, hostAfter)
 	} else {
 		a.stdout = &output
+		a.notesOnly = true
+		if !a.solitary {
+			stopHosting = a.hostSoon(ctx, c, stalledAfter)
+		}
 	}
 	err = a.watch(ctx, c, do)
 	stopHosting()
@@ -141,7 +147,14 @@ func (a *app) afterDeferred(do job) job {
 }
 
 func (a *app) relay(ctx context.Context, visit *share.Visit) error {
-	code, err := visit.Relay(ctx, share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr})
+	streams := share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr}
+	var output bytes.Buffer
+	if a.swapsNotes {
+		streams.Out = &output // Its host may be one that must wait for no reader.
+	}
+	code, err := visit.Relay(ctx, streams)
+	_, unwritten := output.WriteTo(a.stdout)
+	err = cmp.Or(err, unwritten)
 	if err == nil && code != 0 {
 		err = exitCode(code)
 	}
@@ -212,7 +225,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		}
 		return share.Ask(ctx, a.home, share.Request{
 			Args: a.args, Process: os.Getpid(), Dir: a.dir, Files: share.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
-			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(),
+			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), SwapsNotes: a.swapsNotes,
 		})
 	}
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
@@ -277,7 +290,12 @@ func (a *app) passphrase() ([]byte, error) {
 // host takes guests. Those that may never end by themselves are taken only for
 // as long as residing lasts, and not at all if it is nil.
 func (a *app) host(holding, residing context.Context, c *client.Client) (stop func(), err error) {
-	accept := func(r share.Request) bool { return !r.Endless || residing != nil && residing.Err() == nil }
+	accept := func(r share.Request) bool {
+		if a.notesOnly && !r.SwapsNotes {
+			return false
+		}
+		return !r.Endless || residing != nil && residing.Err() == nil
+	}
 	serve := func(ctx context.Context, r share.Request, s share.Streams) int {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -299,11 +317,11 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 	return share.Host{Accept: accept, Run: serve}.Serve(holding, a.home)
 }
 
-// hostSoon makes a command that is still running after a moment a host. It has
+// hostSoon makes a command that is still running after a delay a host. It has
 // to outlive its guests, so it takes none whose input might wait for its exit.
-func (a *app) hostSoon(ctx context.Context, c *client.Client) (stop func()) {
+func (a *app) hostSoon(ctx context.Context, c *client.Client, delay time.Duration) (stop func()) {
 	stops := make(chan func(), 1)
-	timer := time.AfterFunc(hostAfter, func() {
+	timer := time.AfterFunc(delay, func() {
 		defer close(stops)
 		if stop, err := a.host(ctx, nil, c); err == nil {
 			stops <- stop

@@ -39,6 +39,7 @@ colleague by chat or mail, for 'forkguard compare'. It holds no names or content
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			a.piped = true
+			a.swapsNotes = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
 				earlier := c.Status().Alarm
 				note, err := c.Note(ctx)
@@ -78,6 +79,7 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			if err != nil {
 				return err
 			}
+			a.swapsNotes = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
 				verdict, err := c.Compare(ctx, string(note))
 				return a.pronounce(c, verdict, err)

@@ -19,6 +19,7 @@ func (a *app) alone(cmd *cobra.Command, do job) error {
 	if a.hosted != nil {
 		return errors.New("first stop the mount, or whichever command is holding this home")
 	}
+	a.solitary = true
 	return a.withClient(cmd, do)
 }
 

@@ -43,11 +43,14 @@ type app struct {
 	peering peering
 
 	// A command sets these before it calls withClient.
-	piped   bool   // it may wait on a pipe, so it takes guests
-	spool   *spool // it streams its input
-	stays   bool   // it runs until it is signalled
-	offline bool   // it can do without servers, so it does not wait for them at the end
+	piped      bool   // it may wait on a pipe, so it takes guests
+	spool      *spool // it streams its input
+	stays      bool   // it runs until it is signalled
+	swapsNotes bool   // it is note or compare, which end soon whatever the servers do
+	solitary   bool   // it takes no guests at all
+	offline    bool   // it can do without servers, so it does not wait for them at the end
 
+	notesOnly bool           // it takes no guests but those that swap notes
 	prompting atomic.Bool    // for a passphrase
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted

@@ -34,6 +34,8 @@ type Request struct {
 	// Endless is set if the command may not end by itself: it streams an input that
 	// has not ended, or runs until it is signalled.
 	Endless bool
+	// SwapsNotes is set for note and compare, which wait for no server and for no reader.
+	SwapsNotes bool
 }
 
 // FilesID is the same for two processes only if a local path means the same to both:
