@@ -11,3 +11,7 @@ So does a program that the mount may not trace, or whose working directory is th
 **Test.** `TestWritingBelowALostMkdirReportsTheLoss`.
 
 **Cost.** Until then no file can be created with that directory's own name either.
+
+**A further fix that was tried.** Giving `EIO` to `mkdir` too makes the marked test pass, but then the lost directory cannot be made again, and `TestWritingBelowALostMkdirReportsTheLoss` fails.
+The kernel sends the same lookup for `mkdir new` and for `mkdir new/sub`. The mount could read the path from the program's memory, but many libraries make a path's parents only after `ENOENT` for its last directory, and would fail as well.
+That is worse than an answer that is true, so it was undone.
