@@ -223,6 +223,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Newcomers and copies of a home swapped no notes over the network](newcomers-and-twins-swapped-no-notes.md)
 - [The log stalled because no node had a snapshot](no-node-had-a-snapshot.md)
 - [Nodes were removed with the only copies of some blocks](nodes-were-removed-with-the-only-copies.md)
+- [A node that had been alone was removed with the only copies](a-node-that-had-been-alone-was-removed-with-the-only-copies.md)
 - [One colleague could swell a device's floors without bound](one-colleague-swelled-the-floors.md)
 - [One descriptor read parts of two versions](one-descriptor-read-two-versions.md)
 - [One failed sync of a pack stopped a node for good](one-failed-sync-stopped-a-node.md)

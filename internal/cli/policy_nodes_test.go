@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -24,6 +25,34 @@ func TestANodeThatIsDownIsRemovedOnlyOnceTheOthersHaveItsBlocks(t *testing.T) {
 			nodes = append(nodes, client.NodeStatus{NodeStatus: other, Up: true})
 		}
 		if got := isDispensable(nodes, 0); got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies(t *testing.T) {
+	var down client.NodeStatus
+	fresh := client.NodeStatus{Up: true, State: format.NodeActive}
+	refilled := fresh
+	refilled.Refilled = true
+	drained := refilled
+	drained.State = format.NodeDraining
+	for name, test := range map[string]struct {
+		nodes []client.NodeStatus
+		want  bool
+	}{
+		"only a drained node is refilled": {[]client.NodeStatus{down, drained, fresh}, false},
+		"two new nodes may own a block":   {[]client.NodeStatus{down, refilled, fresh, fresh}, false},
+		"the older node has drained":      {[]client.NodeStatus{drained, down, refilled, fresh, fresh}, false},
+		"one node is new":                 {[]client.NodeStatus{down, refilled, refilled, fresh}, true},
+		"an older node is active":         {[]client.NodeStatus{refilled, down, fresh, fresh}, true},
+	} {
+		id := slices.IndexFunc(test.nodes, func(n client.NodeStatus) bool { return !n.Up })
+		for i := range test.nodes {
+			test.nodes[i].ID = format.NodeID(i)
+			test.nodes[i].MadeUpFor = []format.NodeID{format.NodeID(id)}
+		}
+		if got := isDispensable(test.nodes, id); got != test.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
