@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/format"
@@ -309,5 +311,33 @@ func TestADeviceDoesNotRevokeItselfInParts(t *testing.T) {
 	err := s.alice.RevokeInParts(s.alice.ctx, "alice", 1, func() error { return nil })
 	if !errors.Is(err, client.ErrTooLarge) || must(s.alice.FreshPolicy(s.alice.ctx)).Number != s.policy.Number {
 		t.Errorf("it began what it could not finish: %v", err)
+	}
+}
+
+// Carol has never worked, so she lacks them all. She gets them from the call that resume and recover use too.
+func TestADeviceJoinsAfterMoreAmendmentsHaveExpiredThanAFrameHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it hashes hundreds of megabytes")
+	}
+	cluster, alice, bob := start(t, 1)
+	group := format.Group{ID: format.GroupID(len(must(alice.FreshPolicy(alice.ctx)).Groups)), Name: strings.Repeat("g", 255)}
+	for range 4 {
+		alice.ok(alice.AmendBare(alice.ctx, &format.Edits{Groups: slices.Repeat([]format.Group{group}, 33_000)}))
+	}
+	alice.apply(alice.file("/f", "saved"))
+	afterAmendments := alice.view()
+	alice.ok(alice.SetRetention(alice.ctx, time.Second))
+	for pace := time.Tick(100 * time.Millisecond); ; <-pace {
+		must(alice.WriteFile(alice.ctx, "/clock", nil))
+		must(bob.WriteFile(bob.ctx, "/clock", nil))
+		_, err := afterAmendments.Stat(alice.ctx, "/f")
+		if errors.Is(err, client.ErrExpired) {
+			break
+		}
+		alice.ok(err)
+	}
+	carol := as(t, cluster, "carol")
+	if got, _, err := carol.ReadFile(carol.ctx, "/f"); string(got) != "saved" {
+		t.Errorf("Carol reads %q: %v", got, err)
 	}
 }

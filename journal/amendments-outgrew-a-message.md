@@ -12,8 +12,16 @@ to pass over a key that was kept back, to check an invitation, for `log`, and to
 
 **The cost.** Such a device replays the history up to those amendments, and a new one starts from the genesis. No format changes.
 
-## What is left
+## Amendments that have expired, and `resume`
 
-Epochs that have expired cannot be replayed. So once over 32 MiB of amendments have expired, a device that lacks them cannot catch up, and none can join.
-`TestADeviceCatchesUpOnMoreExpiredAmendmentsThanAFrameHolds` is marked as expected to fail. By the code, `resume` and `recover` fail in such a team too, expired or not, as they still ask for all amendments in one call.
-A fix must let a device take amendments in several messages before it accepts a head. That changes the protocol and the verifier, and was not tried.
+**How it showed.** Epochs that have expired cannot be replayed. So once over 32 MiB of amendments had expired, a device that lacked them could not catch up, and none could join.
+And `resume` and `recover` got no answer in such a team, expired or not, as they asked for all amendments in one call.
+
+**The fix.** A node answers that call with as many as fit. A device that gets a large answer checks it, and asks the same node for the rest (`laterPages` in `device/archive.go`).
+A jump to the horizon leaves out amendments that do not fit. The device fetches them by that call, and puts them into the reply before it is verified (`supplyAmendments`). So the verifier is unchanged.
+
+**The tests.** `TestADeviceJoinsAfterMoreAmendmentsHaveExpiredThanAFrameHolds` has a real node, and needs both parts. `TestADeviceCatchesUpOnMoreExpiredAmendmentsThanAFrameHolds` checks the reply's size.
+A trial of `resume` and `recover` over 35 MB of amendments got no answer before the fix, and passed after it. It took 40 s of CPU time, so it is not among the tests.
+
+**The cost.** No format changes, but an older program takes such a shortened answer for a false one, where it used to get none. A hostile node can make a device fetch the amendments in vain, for up to two minutes.
+That is also all the time that a fetch has, and a page of 31 MiB has 12 s at most, so catching up so still takes a link of over 20 Mbit/s.

@@ -273,6 +273,9 @@ func (d *Device) receiveReply(conn *wire.Conn, reply *wire.Reply, body []byte) e
 	if err := codec.Decode(body, reply); err != nil {
 		return err
 	}
+	if err := d.supplyAmendments(&reply.Reply); err != nil {
+		return err
+	}
 	vouch, err := d.accept(reply, len(body))
 	if vouch != nil {
 		err = conn.Send(wire.KindVouch, vouch)

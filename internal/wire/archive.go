@@ -109,3 +109,21 @@ func (a *Amendments) Code(c *codec.Coder) { codec.List(c, (*[]format.Amendment)(
 func (g *Grants) Code(c *codec.Coder)     { codec.List(c, (*[]format.Grant)(g), format.MaxDevices) }
 func (e *Epochs) Code(c *codec.Coder)     { proof.CodeEpochs(c, (*[]proof.Epoch)(e)) }
 func (v *Vouches) Code(c *codec.Coder)    { codec.List(c, (*[]format.Vouch)(v), 4*format.MaxVouchers) }
+
+// pageBytes is how many bytes of amendments an answer holds at most.
+const pageBytes = MaxFrame - 1<<20
+
+// FirstPage returns as many of the first amendments as fit in one answer.
+func (a Amendments) FirstPage() Amendments {
+	size := 0
+	for i := range a {
+		size += len(codec.Encode(&a[i]))
+		if size > pageBytes {
+			return a[:i]
+		}
+	}
+	return a
+}
+
+// MayBeCut reports whether a page is so large that the next amendment may not have fitted. Each came in a request.
+func (a Amendments) MayBeCut() bool { return len(codec.Encode(&a)) > pageBytes-MaxRequest }

@@ -167,8 +167,8 @@ func (f *Front) amendments(r wire.Range) (codec.Value, error) {
 			return nil, err
 		}
 	}
-	amendments := f.Ledger.Amendments(r.From, r.To)
-	return (*wire.Amendments)(&amendments), nil
+	amendments := wire.Amendments(f.Ledger.Amendments(r.From, r.To)).FirstPage()
+	return &amendments, nil
 }
 
 // certify signs that a key is a node's, if the policy says so. A removed node counts, since its heads still do.

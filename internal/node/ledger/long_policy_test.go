@@ -8,7 +8,6 @@ import (
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/node/ledger"
 	"forkguard.dev/forkguard/internal/wire"
 )
@@ -44,12 +43,15 @@ func TestADeviceCatchesUpOnMoreAmendmentsThanAFrameHolds(t *testing.T) {
 	}
 }
 
+// The device asks the archive for them: see TestADeviceJoinsAfterMoreAmendmentsHaveExpiredThanAFrameHolds.
 func TestADeviceCatchesUpOnMoreExpiredAmendmentsThanAFrameHolds(t *testing.T) {
-	openbug.Expect(t)
+	if testing.Short() {
+		t.Skip("it hashes hundreds of megabytes")
+	}
 	s := newStory(t)
 	jump := s.amendBeyondAFrame()
 	s.Limit(ledger.Limits{Horizon: jump.Size})
 	if size := len(codec.Encode(s.Answer(team.Client(1), jump, 0, nil))); size > wire.MaxFrame {
-		openbug.Shown(t, "the reply has %d bytes, and cannot be sent", size)
+		t.Errorf("the reply has %d bytes, and cannot be sent", size)
 	}
 }

@@ -92,6 +92,9 @@ func (l *Ledger) Reply(c *Cursor, plan Plan) (*proof.Reply, error) {
 		plan.Quick = nil
 		return l.Reply(c, plan)
 	}
+	if overfill(b.Reply.Amendments) { // their epochs have expired, so the client must ask the archive for them
+		b.Reply.Amendments = nil
+	}
 	if err == nil {
 		err = cmp.Or(b.vector(c), b.reads(&plan), b.steps(), b.onward(c, plan.Tip), l.Err())
 	}
