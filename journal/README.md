@@ -466,6 +466,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A thief stopped devices from swapping notes by revoking one](a-thief-stopped-gossip-by-revoking.md)
 - [Devices that turned each other away missed their fork](devices-that-turned-each-other-away-missed-their-fork.md)
 - [Nobody could resume after a change of administrator](nobody-could-resume-after-a-change-of-administrator.md)
+- [A revoked device blamed the servers](a-revoked-device-blamed-the-servers.md)
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)
 - [Resumes during an exchange hid a fork](resumes-during-an-exchange-hide-a-fork.md)
 - [Large rules blocked a thief's revocation](large-rules-blocked-a-revocation.md)
