@@ -438,6 +438,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A fourth node dropped the last good copy of a block](a-fourth-node-dropped-the-last-good-copy.md)
 - [Copies that stood in for full disks were never repaired](stand-ins-for-full-disks-were-never-repaired.md)
 - [One full disk was filled to the end by small files](one-full-disk-was-filled-to-the-end.md)
+- [A node with no room for two ledgers never catches up](a-node-had-no-room-for-two-ledgers.md) (open)
 - [A node with another S3 prefix took blocks with it](a-node-with-another-prefix-took-blocks-with-it.md)
 - [Bad bits in old records of two logs stopped the cluster](old-damage-in-two-logs-stopped-the-cluster.md)
 - [Removing a node lost a saved block that waited in its trash](a-removed-node-took-its-trash-along.md)

@@ -336,7 +336,11 @@ func (n *Node) Stats() Stats {
 		status.Ready = false
 		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
 	}
-	return Stats{n.self, status, b.front.Stats(), n.blocks.Stats(), b.collector.Failing.Load()}
+	blocks := n.blocks.Stats()
+	if r.receiving.Load() && blocks.Full && !blocks.IndexFull {
+		status.Trouble = "it may have no room for the ledger that it fetches beside its own; see ForkguardNodeBehind in docs/operating.md"
+	}
+	return Stats{n.self, status, b.front.Stats(), blocks, b.collector.Failing.Load()}
 }
 
 // Close hands over what it can and stops.
