@@ -13,7 +13,12 @@
 With `O_SYNC`, a failed save is now that of all the parts. The kernel still reports the earlier parts of a `writev` as written, so they are kept, and saved later.
 If the parts went through pages they are all taken back, and the descriptor fails from then on, since only a failed `fsync` makes the kernel fail the whole call.
 
+## A write that is alone in its `io_submit`
+
+The checker of the promises found that one with `RWF_APPEND` was still torn at a page's border, about once in a thousand appends. The mount read that call's flags, but not its length.
+Now it reads both, at the cost of one more look at the program's memory (`TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone`).
+
 ## What is left
 
-Nothing in a request says that another follows. So a call can still be torn if it comes through `io_uring` or `io_submit`, or if the mount may not trace the program
+Nothing in a request says that another follows. So a call can still be torn if it comes through `io_uring`, or through an `io_submit` that has several writes or bypasses the pages, or if the mount may not trace the program
 (`TestAnAppendThatComesInPartsStaysWholeWhereItsCallCannotBeSeen`). Guessing from a request that ends on a page's border was not tried: it would delay the `close` of every such append, and cannot work for `writev`.

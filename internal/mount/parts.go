@@ -42,7 +42,7 @@ type partialAppend struct {
 func (f *fileSystem) progressOf(n *node, in *fuse.WriteIn) progress {
 	size := uint64(in.Size)
 	thread := kernel.Thread(in.Pid)
-	call := thread.Write()
+	call := thread.Write(!f.handle(in.Fh).direct && in.Flags&syscall.O_DIRECT == 0)
 	length := call.Length
 	if length <= size || length > longestWholeAppend || f.handle(in.Fh).direct && call.FitsOneRequest() {
 		return progress{done: size, length: size}

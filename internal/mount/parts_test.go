@@ -101,3 +101,24 @@ func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
 		t.Errorf("the call counted %d bytes, and %d are saved", written, saved)
 	}
 }
+
+func TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	name := mountAs(t, cluster, "alice", mount.Options{}) + "/log"
+	record := strings.Repeat("r", 3000)
+	write(t, name, "")
+	open(t, name, os.O_RDONLY)
+	log := open(t, name, os.O_WRONLY)
+	for range 3 {
+		check(t, submitWrite(t, log, record, 0, unix.RWF_APPEND))
+	}
+	check(t, log.Close())
+	wantFile(t, name, strings.Repeat(record, 3))
+	check(t, cluster.Client("bob").Log("/log").Each(t.Context(), func(v client.Version) bool {
+		if v.Info != nil && v.Info.Size%int64(len(record)) != 0 {
+			t.Errorf("a version has %d bytes", v.Info.Size)
+		}
+		return true
+	}))
+}

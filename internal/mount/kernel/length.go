@@ -33,9 +33,10 @@ func (w *Write) add(address, length uint64) {
 // FitsOneRequest reports whether the kernel sends all that it will of w at once, if it bypasses the file's pages.
 func (w Write) FitsOneRequest() bool { return w.pages <= uint64(maxTransfer/os.Getpagesize()) }
 
-// Write returns the call for which the thread waits. It is empty for asynchronous
-// writes, and if this process may not trace the thread.
-func (t Thread) Write() (w Write) {
+// Write returns the call for which the thread waits. It is empty if this process may not trace the
+// thread, and for an asynchronous write unless that is alone in its io_submit and goes through pages.
+// The thread does not wait for one that bypasses them, and may be making another call by now.
+func (t Thread) Write(throughPages bool) (w Write) {
 	const arguments = 3
 	fields := t.systemCall()
 	if len(fields) <= arguments {
@@ -49,7 +50,25 @@ func (t Thread) Write() (w Write) {
 		w.add(address, count)
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		return t.vectorWrite(address, count)
+	case unix.SYS_IO_SUBMIT:
+		if throughPages {
+			return t.submittedWrite(count, address) // Its list comes after its count.
+		}
 	}
+	return w
+}
+
+// submittedWrite returns the only write in a list of requests to io_submit. It is empty if there are several.
+func (t Thread) submittedWrite(list, count uint64) (w Write) {
+	writes := t.submittedWrites(list, count)
+	if len(writes) != 1 {
+		return w
+	}
+	only := writes[0]
+	if only.Operation == opWriteMany {
+		return t.vectorWrite(only.Address, only.Count)
+	}
+	w.add(only.Address, only.Count)
 	return w
 }
 

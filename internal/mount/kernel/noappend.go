@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -44,22 +45,34 @@ type iocb struct {
 	_           uint64
 	KeyAndFlags uint64 // The flags are its upper half, in either byte order.
 	Operation   uint16
+	_           [6]byte
+	Address     uint64 // of the buffer, or of an array of iovecs
+	Count       uint64 // of bytes, or of iovecs
 }
+
+// These are the operations of an iocb that write.
+const (
+	opWrite     = 1
+	opWriteMany = 8
+)
 
 // submitsWith reports whether every write in a list of requests to io_submit has
 // a flag. Nothing says which of them is being served.
 func (t Thread) submitsWith(flag, list, count uint64) bool {
-	const (
-		opWrite     = 1
-		opWriteMany = 8
-		longestList = 1024
-	)
+	writes := t.submittedWrites(list, count)
+	lacksFlag := func(request iocb) bool { return request.KeyAndFlags>>32&flag == 0 }
+	return len(writes) > 0 && !slices.ContainsFunc(writes, lacksFlag)
+}
+
+// submittedWrites returns the writes in a list of requests to io_submit, or nil if that cannot be read.
+func (t Thread) submittedWrites(list, count uint64) (writes []iocb) {
+	const longestList = 1024
 	if strconv.IntSize != 64 || count > longestList {
-		return false
+		return nil
 	}
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", t))
 	if err != nil {
-		return false
+		return nil
 	}
 	defer memory.Close()
 	read := func(address uint64, into any) bool {
@@ -68,21 +81,16 @@ func (t Thread) submitsWith(flag, list, count uint64) bool {
 	}
 	addresses := make([]uint64, count)
 	if !read(list, addresses) {
-		return false
+		return nil
 	}
-	found := false
 	for _, address := range addresses {
 		var request iocb
 		if !read(address, &request) {
-			return false
+			return nil
 		}
-		if request.Operation != opWrite && request.Operation != opWriteMany {
-			continue
+		if request.Operation == opWrite || request.Operation == opWriteMany {
+			writes = append(writes, request)
 		}
-		if request.KeyAndFlags>>32&flag == 0 {
-			return false
-		}
-		found = true
 	}
-	return found
+	return writes
 }
