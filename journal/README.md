@@ -428,6 +428,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A holder that had lost its lock overwrote a file with `forkguard get`](get-into-a-mount-was-not-fenced.md)
 - [A holder that had lost its lock could still `put` and `rm`](a-holders-put-was-not-fenced.md)
 - [A removal in parts went on after its lock was lost](a-removal-in-parts-lost-its-fence.md)
+- [`rm -r` emptied a tree that another machine had put in the old one's place](rm-emptied-a-tree-that-was-swapped-in.md)
 - [A write error on the home's disk had zeros saved](a-failing-home-saved-zeros.md)
 - [Bytes that the home's disk had silently changed were saved](a-disk-changed-a-draft-unnoticed.md)
 - [An exec could wait for its own failed close](an-exec-could-wait-for-its-own-failed-close.md)

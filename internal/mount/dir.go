@@ -26,7 +26,7 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 		if f.queue.isEmpty() {
 			f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
 		}
-		if err := cmp.Or(f.recheck(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
+		if err := cmp.Or(f.recheck(ctx, dir), f.recheckAbove(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
 			return err
 		}
 		f.mu.Lock()
