@@ -6,7 +6,8 @@ A tester of the promises found this bug.
 **Cause.** Pebble panics on any error while it changes logs. [An earlier fix](a-failed-open-made-a-node-panic.md) covered only the creation of the next one.
 
 **Fix** (`internal/node/ledger/full.go`). Once the ledger is open, any error of that log other than a write that finds no room ends the process with a message.
+So does a failed sync of the ledger's folder, which led to the same panic.
 
-**Test.** `TestALogThatCannotBeSyncedStopsTheNodeInWords`.
+**Test.** `TestALogThatCannotBeSyncedStopsTheNodeInWords`, `TestAFolderThatCannotBeSyncedStopsTheNodeInWords`.
 
-**Cost.** None: such an error ended the process before too. A failed sync of the ledger's folder at that moment may still end it with a panic; that has not been seen.
+**Cost.** An error of the log ended the process before too. A failed sync of the folder now always does, though Pebble could survive one that followed a new table.

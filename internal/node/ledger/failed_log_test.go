@@ -44,6 +44,18 @@ func TestALogThatCannotBeSyncedStopsTheNodeInWords(t *testing.T) {
 	})
 }
 
+// It does the same if it cannot sync the folder of its next log.
+func TestAFolderThatCannotBeSyncedStopsTheNodeInWords(t *testing.T) {
+	wantStopInWords(t, func(opened *atomic.Bool) vfs.FS {
+		return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if opened.Load() && op.Kind == errorfs.OpFileSync && op.Path == "ledger" {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+}
+
 // wantStopInWords has a child process change logs on a faulty disk.
 func wantStopInWords(t *testing.T, faulty func(opened *atomic.Bool) vfs.FS) {
 	const inChild = "FORKGUARD_TEST_FAILED_LOG"

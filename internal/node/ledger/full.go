@@ -92,6 +92,28 @@ func (d *patientDisk) Rename(old, name string) error {
 	return d.insist(func() error { return d.FS.Rename(old, name) })
 }
 
+func (d *patientDisk) OpenDir(name string) (vfs.File, error) {
+	f, err := d.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &patientFolder{f, d}, nil
+}
+
+type patientFolder struct {
+	vfs.File
+	disk *patientDisk
+}
+
+// Sync ends the process if the disk fails, for the reason that patientFile.checked gives.
+func (f *patientFolder) Sync() error {
+	err := f.File.Sync()
+	if err != nil && !noRoom(err) && f.disk.patient.Load() {
+		abort(err)
+	}
+	return err
+}
+
 type patientFile struct {
 	vfs.File
 	disk  *patientDisk
