@@ -10,6 +10,9 @@ Unless most of those that answer, itself included, have its own, it acts as if i
 
 **Test.** `TestANodeWithAnotherPrefixUploadsNothingThere`.
 
+**A case that the first fix missed.** A tester who attacked it lost files in the same way with the prefixes `fg` and `/fg`, whose hashes were equal though their keys differ.
+The hash is now of a key (`TestPrefixesAreTheSameOnlyIfTheyGiveTheSameKeys`).
+
 **Cost.** There is one new call between nodes. An earlier program refuses it and is not counted, so nodes can be upgraded one at a time.
 The first upload after a start or a change of nodes can wait two seconds for a silent node. If two nodes differ and no third answers, neither uploads.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
 )
 
@@ -69,5 +70,21 @@ func TestANodeWithAnotherPrefixUploadsNothingThere(t *testing.T) {
 	c.wantStored(c.nodes[0], kept)
 	if c.nodes[0].Stats().OtherStore {
 		t.Error("a node with the right prefix is blamed")
+	}
+}
+
+func TestPrefixesAreTheSameOnlyIfTheyGiveTheSameKeys(t *testing.T) {
+	name := func(prefix string) format.Hash {
+		s := new(Store)
+		s.S3 = new(S3Config)
+		s.S3.Bucket = "bucket"
+		s.S3.Prefix = prefix
+		return s.storeName()
+	}
+	if name("team") == name("/team") || name("") == name("/") {
+		t.Error("a leading slash is overlooked")
+	}
+	if name("team") != name("team/") || name("") != name(".") {
+		t.Error("prefixes that give the same keys are taken to differ")
 	}
 }

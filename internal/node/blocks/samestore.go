@@ -31,7 +31,8 @@ func (s *Store) storeName() format.Hash {
 	if s.S3 == nil {
 		return format.Hash{}
 	}
-	return format.BlockHash([]byte(path.Join(s.S3.Bucket, s.S3.Prefix)))
+	someKey := path.Join(s.S3.Prefix, "folder") // made like the bucket's keys, which keep a leading slash
+	return format.BlockHash([]byte(s.S3.Bucket + "\x00" + someKey))
 }
 
 // checkSameStore waits for other nodes only if they have not been asked since the list of nodes changed.
