@@ -20,4 +20,4 @@ Before a node that has room refuses a save, it asks again those that it takes to
 
 ## What it costs
 
-Such a refusal takes one more round trip, or up to two seconds if a full node has just fallen silent.
+Such a refusal takes one more round trip, or up to four seconds if a full node has just fallen silent: two for a round that is under way, and two for its own.
