@@ -411,6 +411,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Two appends in parts waited for each other, and were torn](appends-in-parts-waited-for-each-other.md)
 - [A hidden reader got a rewritten log with its old length](a-hidden-reader-gets-a-log-with-its-old-length.md)
 - [A lock holder's `close` failed for another program's append](a-lock-holders-close-fails-for-anothers-append.md)
+- [An append was dropped with a lock, and no call failed](an-append-was-dropped-with-a-lock-unreported.md)
 - [A mount's new shell saved half of a fetched file](a-new-shell-saved-half-a-fetched-file.md)
 - [A `close` confirmed an `fchmod` that was dropped](a-close-confirmed-an-fchmod-that-was-dropped.md)
 - [A write before a `flock` erased the next holder's](a-write-before-a-flock-erased-the-next-holders.md)
@@ -424,6 +425,8 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A size that was set before a range lock cut off another machine's range](a-size-set-before-a-lock-cut-anothers-range.md)
 - [`O_TRUNC` before a wait for a lock erased the holder's later write](a-cut-before-a-wait-erased-the-holders-write.md)
 - [A truncation with no lock erased what a holder saved later](a-cut-with-no-lock-erased-a-later-save.md)
+- [An overtaken rewrite was mixed into another machine's save](an-overtaken-rewrite-was-mixed-into-a-save.md)
+- [An interrupted `ftruncate` emptied a file](an-interrupted-ftruncate-emptied-a-file.md)
 - [A refused unlock left a lock that outlived its process](a-refused-unlock-leaked-a-lock.md)
 - [A holder that had lost its lock overwrote a file with `forkguard get`](get-into-a-mount-was-not-fenced.md)
 - [A holder that had lost its lock could still `put` and `rm`](a-holders-put-was-not-fenced.md)

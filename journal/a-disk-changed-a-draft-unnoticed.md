@@ -11,3 +11,4 @@ A mismatch fails that read or write, and the save, with `EIO`.
 **Tests.** `TestADraftThatTheDiskHasSilentlyChangedIsNeverRead`. `TestALargeDraftReadsAsItWasWritten` checks that random writes raise no false error.
 
 **Cost.** About half a megabyte of memory for each unsaved gigabyte, and one more copy of what is read. A write that does not continue its block reads that block first.
+So many small scattered writes are slower: in one run, a lock over 4 MB of finely changed mapped pages took 11.1 s, against 2.9 s before.

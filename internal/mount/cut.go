@@ -5,7 +5,6 @@ package mount
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -13,41 +12,45 @@ import (
 // This file deals with a truncation that is made under no lock. It waits in the draft, so that
 // other machines never see a file half rewritten, and they may save newer versions meanwhile.
 // If its program takes no lock, it replaces those like any last writer. If it does take one,
-// the truncation must not remove what other holders have written after it.
+// a bare truncation must not remove what other holders have written after it. One with writes
+// still does, since they would otherwise be mixed with the bytes that it was to remove.
 
-// errCutOvertaken says that a draft was dropped, as it could be saved neither with its truncation nor without.
-var errCutOvertaken = errors.New("another machine has saved the file since it was truncated and written with no lock")
-
-// An unlockedCut is a draft's deepest truncation, if that was made under no lock.
+// An unlockedCut is a draft's last truncation, if that was made under no lock and none before it was deeper.
 type unlockedCut struct {
 	of     client.Info // the newest version at that time, or nothing if there was no file
 	yields bool        // its program has asked for a lock since
 }
 
 // describeCut comes before a descriptor truncates n. It returns nil if the file is locked, or if
-// its newest version cannot be read. The caller holds n's lock.
-func (f *fileSystem) describeCut(ctx context.Context, n *node) *unlockedCut {
+// its newest version cannot be read soon. It fails only if the caller is told to stop, and the
+// truncation must then not be made. The caller holds n's lock.
+func (f *fileSystem) describeCut(ctx context.Context, n *node, size uint64) (*unlockedCut, error) {
 	f.mu.Lock()
-	needless := authorOf(ctx).handle == 0 || n.gone || f.isLocked(n)
+	afterDeeper := n.draft != nil && n.draft.truncated && uint64(n.draft.cutAt) < size
+	needless := afterDeeper || n.gone || f.isLocked(n)
 	isNew := n.isNew
 	known := n.info
 	f.mu.Unlock()
 	if needless {
-		return nil
+		return nil, nil
 	}
-	cut := f.describeCutAt(ctx, f.pathOf(n))
+	brief, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	cut := f.describeCutAt(brief, f.pathOf(n))
 	if cut == nil || isNew || inode(&cut.of) == inode(&known) {
-		return cut
+		return cut, ctx.Err()
 	}
-	moved, err := f.newest(ctx, n)
+	moved, err := f.newest(brief, n)
 	if err != nil {
-		return nil
+		return nil, ctx.Err()
 	}
-	return &unlockedCut{of: moved}
+	return &unlockedCut{of: moved}, ctx.Err()
 }
 
-// describeCutAt is describeCut for whatever is at a path.
+// describeCutAt describes a truncation of whatever is at a path, or returns nil if that cannot be read soon.
 func (f *fileSystem) describeCutAt(ctx context.Context, at string) *unlockedCut {
+	ctx, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
 	cut := new(unlockedCut)
 	err := f.enter(ctx, 1, func() (err error) {
 		cut.of, err = f.planned().stat(ctx, at, false)
@@ -62,13 +65,35 @@ func (f *fileSystem) describeCutAt(ctx context.Context, at string) *unlockedCut 
 	return cut
 }
 
-// letCutYield records that the program which has truncated n wants a lock, and brings the draft
-// up to date. The caller holds no lock.
+// isBareCut reports whether d is a truncation that has no unsaved bytes, and has not grown since.
+func (d *draft) isBareCut() bool {
+	return d != nil && d.truncated && len(d.written) == 0 && d.size == d.cutAt
+}
+
+// hasOnlyACut reports whether n's draft is a bare truncation, and no mapping has bytes for it.
+// The caller holds no lock.
+func (f *fileSystem) hasOnlyACut(ctx context.Context, n *node) (only bool) {
+	look := func() error {
+		only = n.draft.isBareCut()
+		return nil
+	}
+	if n.with(ctx, look) != nil || !only { // If ctx has ended, the lock's call fails next.
+		return false
+	}
+	f.collectPages(ctx, n)
+	return n.with(ctx, look) == nil && only
+}
+
+// letCutYield records that the program which has made a bare truncation of n wants a lock, and
+// brings the draft up to date. The caller holds no lock.
 func (f *fileSystem) letCutYield(ctx context.Context, n *node) error {
-	err := n.with(ctx, func() error {
+	if !f.hasOnlyACut(ctx, n) {
+		return nil
+	}
+	return n.with(ctx, func() error {
 		f.mu.Lock()
 		d := n.draft
-		yields := d != nil && d.unlockedCut != nil && !n.refused && !n.gone
+		yields := d.isBareCut() && d.unlockedCut != nil && !n.refused && !n.gone
 		if yields {
 			d.unlockedCut.yields = true
 			d.locked = true
@@ -81,36 +106,21 @@ func (f *fileSystem) letCutYield(ctx context.Context, n *node) error {
 		}
 		return f.catchUp(ctx, n)
 	})
-	if err != nil {
-		_ = f.freshPages(ctx, n) // It fails only if the caller is told to stop.
-	}
-	return err
 }
 
-// yieldCut takes a truncation that yields out of n's draft, if it would remove what another machine
+// yieldCut takes a bare truncation that yields out of n's draft, if it would remove what another machine
 // has saved since. It then counts as having come before that save, which has replaced the whole file.
 // The caller holds n's lock, and moves the draft onto newest next.
 func (f *fileSystem) yieldCut(ctx context.Context, n *node, newest *client.File) error {
 	d := n.draft
-	if d == nil || d.unlockedCut == nil || !d.unlockedCut.yields {
+	if !d.isBareCut() || d.unlockedCut == nil || !d.unlockedCut.yields {
 		return nil
 	}
-	old := d.unlockedCut.of
-	overtaken, err := differFrom(ctx, f.client.OpenInfo(old), newest, d.cutAt)
+	overtaken, err := differFrom(ctx, f.client.OpenInfo(d.unlockedCut.of), newest, d.cutAt)
 	if err != nil || !overtaken {
 		return err
 	}
-	switch {
-	case old.Size <= d.cutAt:
-		d.atLeast = d.size // It has cut nothing off.
-	case len(d.written) == 0 && d.size == d.cutAt:
-		d.atLeast = 0
-	default: // What came after the cut would be mixed with the bytes that it was to remove.
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		n.dropFenced()
-		return errCutOvertaken
-	}
+	d.atLeast = 0
 	d.truncated = false
 	d.unlockedCut = nil
 	return nil

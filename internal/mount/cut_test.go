@@ -45,7 +45,7 @@ func TestACutBeforeALockRemovesOnlyWhatIsOlder(t *testing.T) {
 			"between his":      {old: "....", beforeCut: "bbbb", afterCut: "BBBB", size: 1, want: "BBBB"},
 			"he writes below":  {old: "....", afterCut: "B...", size: 2, want: "B."},
 			"both write below": {old: "....", afterCut: ".B..", size: 2, aliceWrites: "A", want: "AB"},
-			"it extends":       {old: ".", afterCut: "BBBBBB", size: 4, aliceWrites: "A", want: "ABBBBB"},
+			"it extends":       {old: ".", afterCut: "BBBBBB", size: 4, want: "BBBBBB"},
 			"it extends more":  {old: ".", afterCut: "BB", size: 4, want: "BB\x00\x00"},
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
@@ -108,18 +108,58 @@ func TestACutStandsOnceALockCoversIt(t *testing.T) {
 	wantFile(t, b+"/f", "A")
 }
 
-func TestARewriteThatWasOvertakenFailsItsLockAndMixesNothing(t *testing.T) {
+func TestARewriteThatWasOvertakenMixesNothing(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/full", "....")
+	write(t, a+"/empty", "")
+	for _, name := range []string{"/full", "/empty", "/new"} {
+		alice := open(t, a+name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+		writeAt(t, alice, "A", 0)
+		write(t, b+name, "....BB")
+		check(t, flock(alice, unix.LOCK_EX))
+		writeAt(t, alice, "A", 1)
+		check(t, alice.Close())
+		wantFile(t, b+name, "AA")
+	}
+}
+
+func TestACutWithMappedWritesIsNotLeftOut(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, a+"/f", "....")
-	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
-	writeAt(t, alice, "A", 0)
-	write(t, b+"/f", "....BB")
-	wantErr(t, flock(alice, unix.LOCK_EX), unix.EIO)
-	wantContent(t, alice, "....BB")
-	check(t, flock(open(t, b+"/f", os.O_RDONLY), unix.LOCK_EX))
-	wantErr(t, alice.Close(), unix.EIO)
-	wantFile(t, a+"/f", "....BB")
-	wantFile(t, b+"/f", "....BB")
+	alice := open(t, a+"/f", os.O_RDWR)
+	check(t, alice.Truncate(2))
+	mapped, err := unix.Mmap(int(alice.Fd()), 0, 2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	// The kernel fills the mapping, since a page fault of this process could stop its own mount.
+	r, w, err := os.Pipe()
+	check(t, err)
+	defer r.Close()
+	_, err = w.WriteString("AA")
+	check(t, err)
+	check(t, w.Close())
+	_, err = r.Read(mapped)
+	check(t, err)
+	write(t, b+"/f", "BBBBBB")
+	check(t, flock(alice, unix.LOCK_EX))
+	check(t, unix.Munmap(mapped))
+	check(t, alice.Close())
+	wantFile(t, b+"/f", "AA")
+}
+
+func TestALargerCutAfterAnothersSaveIsNotLeftOut(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", ".")
+	alice := open(t, a+"/f", os.O_RDWR)
+	check(t, alice.Truncate(2))
+	write(t, b+"/f", "BBBBBB")
+	check(t, alice.Truncate(4))
+	check(t, flock(alice, unix.LOCK_EX))
+	check(t, alice.Close())
+	saved, err := os.ReadFile(b + "/f")
+	check(t, err)
+	if len(saved) != 4 {
+		t.Errorf("the file holds %q", saved)
+	}
 }
 
 func TestARewriteThatTakesNoLockReplacesTheWholeFile(t *testing.T) {

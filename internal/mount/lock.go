@@ -301,15 +301,6 @@ func (f *fileSystem) shareDrafts(ctx context.Context, n *node, l *fileLock, in *
 	return nil
 }
 
-// hasOnlyACut reports whether n is truncated, and has no unsaved bytes. The caller holds no lock.
-func (f *fileSystem) hasOnlyACut(ctx context.Context, n *node) (only bool) {
-	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
-		only = n.draft != nil && n.draft.truncated && len(n.draft.written) == 0
-		return nil
-	})
-	return only
-}
-
 // shareDraft keeps what was done to n before a lock from undoing what other
 // machines write under their locks from now on. The caller holds no lock.
 func (f *fileSystem) shareDraft(ctx context.Context, n *node) {

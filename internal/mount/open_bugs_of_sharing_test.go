@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,28 @@ import (
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/mount"
 )
+
+func TestACutWithWritesAndNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, size := range map[string]int64{"/shortened": 0, "/extended": 4} {
+		write(t, a+name, ".")
+		alice := open(t, a+name, os.O_RDWR)
+		check(t, alice.Truncate(size))
+		writeAt(t, alice, "A", 0)
+		bob := open(t, b+name, os.O_RDWR)
+		check(t, setRange(bob, unix.F_WRLCK, 4, 2))
+		writeAt(t, bob, "BB", 4)
+		check(t, bob.Close())
+		check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+		check(t, alice.Close())
+		got, err := os.ReadFile(b + name)
+		check(t, err)
+		if !strings.HasSuffix(string(got), "BB") {
+			openbug.Shown(t, "%s holds %q", name, got)
+		}
+	}
+}
 
 func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
 	openbug.Expect(t)
