@@ -445,6 +445,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [One full disk was filled to the end by small files](one-full-disk-was-filled-to-the-end.md)
 - [A node with no room for two ledgers never catches up](a-node-had-no-room-for-two-ledgers.md) (open)
 - [A node with another S3 prefix took blocks with it](a-node-with-another-prefix-took-blocks-with-it.md)
+- [Large saves failed while S3 was being turned on](saves-failed-while-s3-was-turned-on.md)
 - [Bad bits in old records of two logs stopped the cluster](old-damage-in-two-logs-stopped-the-cluster.md)
 - [Removing a node lost a saved block that waited in its trash](a-removed-node-took-its-trash-along.md)
 - [A node with a full disk and a bad bit in an old record did not start](a-full-disk-and-an-old-bad-bit-stopped-a-node.md)

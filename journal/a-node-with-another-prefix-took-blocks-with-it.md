@@ -17,4 +17,4 @@ The hash is now of a key (`TestPrefixesAreTheSameOnlyIfTheyGiveTheSameKeys`).
 The first upload after a start or a change of nodes can wait two seconds for a silent node. If two nodes differ and no third answers, neither uploads.
 
 **Limit.** Endpoints are not compared, since one store may have several. A node that no other has answered yet uses its store.
-Nodes without `[s3]` are not counted, so that S3 can be turned on one node at a time. The tester saw large saves fail with an error meanwhile, and nothing lost.
+Nodes without `[s3]` are not counted, so that S3 can be turned on one node at a time. Large saves [used to fail meanwhile](saves-failed-while-s3-was-turned-on.md).

@@ -3,6 +3,7 @@ package blocks
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/bulk"
@@ -86,5 +87,27 @@ func TestPrefixesAreTheSameOnlyIfTheyGiveTheSameKeys(t *testing.T) {
 	}
 	if name("team") != name("team/") || name("") != name(".") {
 		t.Error("prefixes that give the same keys are taken to differ")
+	}
+}
+
+// As while S3 is turned on one node at a time.
+func TestANodeWithoutS3FindsAnUpdatesBlocksThatAreOnlyThere(t *testing.T) {
+	t.Parallel()
+	_, config := memorys3.Start(t)
+	c := newCluster(t, 3)
+	c.s3 = &S3Config{Config: config}
+	first := c.add()
+	blocks, names := someBlocks(21, 100)
+	c.must(first.Put(c.ctx, blocks[:20]))
+	if lost, err := c.nodes[0].Lost(c.ctx, names[:20]); err != nil || len(lost) > 0 {
+		t.Fatalf("%d blocks are lost, %v", len(lost), err)
+	}
+	if lost, err := c.nodes[0].Lost(c.ctx, names); err != nil || !slices.Contains(lost, names[20]) {
+		t.Errorf("a block that nobody has is not lost: %v", err)
+	}
+	for _, h := range names[:20] { // or they would go with the only node that has S3
+		if !slices.ContainsFunc(c.holders(h), func(id format.NodeID) bool { return id != first.ID }) {
+			t.Errorf("no node without S3 has block %v", h)
+		}
 	}
 }

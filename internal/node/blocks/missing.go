@@ -26,7 +26,33 @@ func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, e
 // Lost is Missing for the blocks of an update, which cannot be uploaded again.
 // It waits while nodes that have only just fallen silent could hold all copies.
 func (s *Store) Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
-	return s.search(ctx, hs, func() bool { return s.justGone() >= s.view.Load().need() })
+	lost, err := s.search(ctx, hs, func() bool { return s.justGone() >= s.view.Load().need() })
+	if len(lost) == 0 || s.remote != nil || !s.anotherHasS3(ctx) {
+		return lost, err
+	}
+	// S3 is being turned on, and the blocks may be there. They are put again, since
+	// that store is of no use without the few nodes that may have it so far.
+	if s.replicateAll(ctx, lost) != nil {
+		return lost, ctx.Err()
+	}
+	return nil, nil
+}
+
+// replicateAll stops at the first block that fails.
+func (s *Store) replicateAll(ctx context.Context, hs []format.Hash) error {
+	group, rescue := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, h := range hs {
+		if rescue.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(rescue, workLimit)
+			defer cancel()
+			return s.replicate(ctx, h)
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
 }
 
 // search gives absent nodes a moment, which begins once hidden reports false.

@@ -35,6 +35,28 @@ func (s *Store) storeName() format.Hash {
 	return format.BlockHash([]byte(s.S3.Bucket + "\x00" + someKey))
 }
 
+// anotherHasS3 reports whether any node that answers has an object store.
+func (s *Store) anotherHasS3(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 4*s.timing.ping)
+	defer cancel()
+	var found atomic.Bool
+	var asking sync.WaitGroup
+	for _, n := range s.view.Load().others {
+		if s.pool.Down(&n) {
+			continue
+		}
+		asking.Go(func() {
+			var name format.Hash
+			err := s.pool.Call(ctx, &n, bulk.KindStore, 0, nil, &name)
+			if err == nil && name != (format.Hash{}) {
+				found.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return found.Load()
+}
+
 // checkSameStore waits for other nodes only if they have not been asked since the list of nodes changed.
 func (s *Store) checkSameStore() error {
 	c := &s.remote.comparison
