@@ -347,6 +347,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)
 - [A restore without membership files left out blocks](a-restore-without-membership-left-out-blocks.md)
 - [A backup looked for the nodes at their first addresses](a-backup-looked-for-nodes-at-their-first-addresses.md)
+- [A backup dropped a damaged block and reported success](a-backup-dropped-a-damaged-block-silently.md)
 - [A node that was added again after a restore never joined](a-node-that-was-added-again-never-joined.md)
 - [One failed open made a node panic without a reason](a-failed-open-made-a-node-panic.md)
 - [A failed sync of the ledger's log made a node panic](a-failed-sync-made-a-node-panic.md)

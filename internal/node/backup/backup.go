@@ -104,7 +104,18 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
 	}
-	return s, store.Compact(ctx, func(context.Context, int) error { return ctx.Err() })
+	return s, j.compact(ctx, store)
+}
+
+// compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
+func (j *Job) compact(ctx context.Context, store *pack.Store) error {
+	before := store.Damaged()
+	err := store.Compact(ctx, func(context.Context, int) error { return ctx.Err() })
+	if dropped := store.Damaged() - before; dropped > 0 {
+		return errors.Join(err, fmt.Errorf("%d of the blocks in %s were damaged, so the backup lacks them: "+
+			"check that disk, and run the backup again to fetch them", dropped, j.Dir))
+	}
+	return err
 }
 
 // finishedLedger returns where the ledger of the last finished backup is, or an error that is fs.ErrNotExist.

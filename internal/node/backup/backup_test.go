@@ -1,21 +1,28 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/node"
 	"forkguard.dev/forkguard/internal/node/backup"
+	"forkguard.dev/forkguard/internal/node/blocks/pack"
 )
 
 func must(t *testing.T, err error) {
@@ -106,6 +113,42 @@ func TestABackupHoldsWhatIsServedAndNoMore(t *testing.T) {
 	must(t, err)
 	if restored.Missing != 2 {
 		t.Errorf("a backup that has lost both blocks restores as %+v", restored)
+	}
+}
+
+// The second backup compacts the pack that holds the file's block, and so reads it.
+func TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt(t *testing.T) {
+	c, ctx := inproc.Start(t, 1), patient(t)
+	j := newJob(t, c)
+	nodes := j.Genesis.Amendment.Nodes
+	_, err := c.Client("alice").WriteFile(ctx, "/f", []byte("saved"))
+	must(t, err)
+	_, err = j.Make(ctx, nodes)
+	must(t, err)
+
+	// Put the file's block in one pack with garbage, and damage it there.
+	dir := filepath.Join(j.Dir, "blocks")
+	store := fx.Must(pack.Open(vfs.Default, dir))
+	live := slices.Collect(store.All())[0].Hash
+	block := fx.Must(store.Get(live))
+	must(t, errors.Join(store.Close(), os.RemoveAll(dir)))
+	garbage := make([]byte, 4*len(block))
+	store = fx.Must(pack.Open(vfs.Default, dir))
+	must(t, store.Write([]pack.Block{{Hash: live, Data: block}, {Hash: format.BlockHash(garbage), Data: garbage}}))
+	must(t, store.Close())
+	file := filepath.Join(dir, "1.pack1")
+	damaged := fx.Must(os.ReadFile(file))
+	damaged[bytes.Index(damaged, block)]++
+	must(t, os.WriteFile(file, damaged, 0o600))
+	must(t, os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour)))
+
+	if _, err := j.Make(ctx, nodes); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the backup that drops the block gives %v", err)
+	}
+	_, err = j.Make(ctx, nodes)
+	must(t, err)
+	if restored := fx.Must(j.Restore(ctx, t.TempDir())); restored.Blocks != 1 || restored.Missing != 0 {
+		t.Errorf("the next restores as %+v", restored)
 	}
 }
 
