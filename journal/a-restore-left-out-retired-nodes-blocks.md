@@ -22,4 +22,4 @@ The scenario `restore-leaves-out-retired-nodes-blocks`, and `TestARetirementIsKn
 
 ## What it costs
 
-Such a restore copies more. A node that has lost `membership` cannot know who was retired, and [now takes all blocks](a-restore-without-membership-left-out-blocks.md). The guide also says to make a new backup after retiring a node, and to keep its key for as long as older backups are kept.
+Such a restore copies more. A node that has lost `membership` cannot know who was retired, nor can one with an old copy, so [all now take all blocks](a-restore-without-membership-left-out-blocks.md) unless told otherwise. The guide also says to make a new backup after retiring a node, and to keep its key for as long as older backups are kept.

@@ -12,8 +12,11 @@ If they would take over three quarters of its free space, it refuses before it c
 
 **Cost.** In a cluster of over three nodes such a restore copies more: thirteen times as much among forty, unless the operator gives the flag. Formats and the protocol are the same.
 
-## What is left
+## Old membership files
 
-A `membership` file that was copied before the nodes were retired is the same as the present one of a cluster that has retired none.
-A node could only be safe from that by always taking all blocks, for which the nodes of a large cluster have no room. The guide says to remove the file on one node.
-`restore-with-old-membership-leaves-out-retired-nodes-blocks` is marked as expected to fail.
+That fix left a case open. A `membership` file that was copied before the nodes were retired is the same as the present one of a cluster that has retired none, so the blocks were left out again.
+
+Now every restore takes all blocks, or refuses for want of room, unless it is given `--own-share`. The scenario is `restore-with-old-membership-leaves-out-retired-nodes-blocks`.
+Two scenarios that test how shares are chosen and kept now give that flag, so that they test what they did before.
+
+The cost above now falls on every restore of over three nodes. With S3, each node may also upload all that it took. A script that restores a large cluster needs the flag on all nodes but one, or on all if at most two are gone.

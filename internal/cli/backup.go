@@ -47,7 +47,7 @@ Devices that worked after the backup was made will see a rollback, and raise an
 alarm, until an administrator goes on from the backup: see docs/history.md.`,
 		Example: "  forkguard node restore /var/lib/forkguard /mnt/backup/forkguard",
 	})
-	cmd.Flags().BoolVar(&ownShare, "own-share", false, "take only this node's share of the blocks, even if its membership file is lost")
+	cmd.Flags().BoolVar(&ownShare, "own-share", false, "take only this node's share of the blocks; safe if at most two of the backup's nodes are gone")
 	return cmd
 }
 

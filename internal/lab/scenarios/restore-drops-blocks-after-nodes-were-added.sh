@@ -11,7 +11,7 @@ for n in $added; do add $n; start $n; ready $n; done
 ada check || exit 2
 crash $first $added
 for n in $first $added; do empty $n; done
-for n in $first; do "$FG" node restore $T/n$n $T/backup >/dev/null || exit 2; done
+for n in $first; do "$FG" node restore --own-share $T/n$n $T/backup >/dev/null || exit 2; done
 start $added
 for n in $first; do start $n; sleep 2; done
 ready $first

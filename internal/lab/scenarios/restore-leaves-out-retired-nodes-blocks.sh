@@ -9,7 +9,7 @@ ada put -r $T/files /files && "$FG" node backup $T/n0 $T/backup >/dev/null || ex
 for n in $retired; do ada node remove $n || exit 2; stop $n; rm -rf $T/n$n; done
 ada check || exit 2
 crash $staying
-for n in $staying; do empty $n; "$FG" node restore $T/n$n $T/backup >/dev/null || exit 2; done
+for n in $staying; do empty $n; "$FG" node restore --own-share $T/n$n $T/backup >/dev/null || exit 2; done
 start $staying
 ada resume $(ada resume) || bug "resume fails"
 for n in $retired; do ada node remove --force $n || exit 2; done

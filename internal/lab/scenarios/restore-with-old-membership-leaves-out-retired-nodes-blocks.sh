@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Eight nodes are backed up, and three are then retired and discarded. The other five are restored from that backup,
 # with membership files that were copied when it was made. They must also take the blocks whose three owners were the retired nodes.
-# Open bug: expected to fail.
 . "$(dirname "$0")/runbook.bash"
 staying="0 1 2 3 4"; retired="5 6 7"
 found $staying $retired; start $staying $retired; ready $staying $retired

@@ -44,7 +44,7 @@ type Job struct {
 	// Restoring, unless nil, is given the backup's policy and all of its amendments during a restore.
 	// It returns the nodes as the restored one last knew them, or none if it has forgotten.
 	Restoring func(*state.Policy, []format.Amendment) ([]format.Node, error)
-	// OwnShare has a node that has forgotten restore only its share of the blocks, and not all. Among forty nodes that is
+	// OwnShare has a node restore only its share of the blocks, and not all. Among forty nodes that is
 	// a thirteenth. It is off because blocks are left out if three of the backup's nodes are not restored. Turn it on if
 	// they all are, or if another takes all blocks. See journal/a-restore-without-membership-left-out-blocks.md.
 	OwnShare bool

@@ -24,7 +24,7 @@ import (
 )
 
 // Restore fills the empty data folder of the node with the job's key: with the
-// ledger, its share of the blocks, and a log that starts there.
+// ledger, the blocks, and a log that starts there.
 func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if entries, _ := os.ReadDir(data); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
 		return s, fmt.Errorf("%s is not empty: stop every node, and move each one's data aside first", data)
@@ -55,7 +55,8 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	}
 	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
 	remaining := withRetirements(nodes, known)
-	takesAll := len(known) == 0 && !j.OwnShare && len(bulk.Rank(format.Hash{}, nodes)) > bulk.Replicas
+	// A node cannot be sure that it knows of them, since its list may be an old copy.
+	takesAll := !j.OwnShare && len(bulk.Rank(format.Hash{}, nodes)) > bulk.Replicas
 	owns := func(h format.Hash) bool { return takesAll || isOwner(h, nodes, self) || isOwner(h, remaining, self) }
 	if takesAll {
 		if err := checkRoomForAll(source, data); err != nil {
@@ -87,8 +88,8 @@ func checkRoomForAll(source *pack.Store, data string) error {
 	if _, size := source.Usage(); err != nil || uint64(size) <= usage.AvailBytes/4*3 {
 		return nil
 	}
-	return fmt.Errorf("this node has lost its membership file, so it cannot tell which nodes are left to take the other blocks, "+
-		"and %s has no room for all; add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)
+	return fmt.Errorf("%s has no room for all blocks, and this node cannot tell which nodes are left to take the others; "+
+		"add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)
 }
 
 func isOwner(h format.Hash, nodes []format.Node, self int) bool {
