@@ -10,6 +10,10 @@ Repair brings it the rest once it has room.
 
 **Test.** `TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack`.
 
-**Cost.** A node asks for its free space at each entry that carries blocks. In a cluster of three, small blocks have two copies while one disk is full, as large ones do.
+**A bug in the fix.** A tester who attacked it filled five disks of ten. A block with two full owners then had one copy, so most nodes wrote it at their checkpoints, full ones too: about 900 copies of 200 blocks.
+Now the next nodes with room stand in at once for an owner that is full, and are the ones that are asked to confirm (`TestNodesWithRoomStandInAtOnceForFullOwnersOfASmallBlock`).
 
-**Limit.** The ledger still grows into the reserve, and so do blocks whose other owners are full or down. Heed the alert about a full disk.
+**Cost.** A node asks for its free space at each entry that carries blocks. In a cluster of three, small blocks have two copies while one disk is full, as large ones do.
+A full node that is restarted lacks blocks that it owns, so it fails `/readyz` until it has room. That holds up a rolling restart.
+
+**Limit.** The ledger still grows into the reserve, and so do blocks that no two nodes with room confirm. Heed the alert about a full disk.

@@ -112,7 +112,8 @@ func (s *Store) askOwners(ctx context.Context, blocks []*carried) []*carried {
 	for _, b := range blocks {
 		lacking[b] = v.need()
 		others := slices.DeleteFunc(v.homes(b.Hash), s.isSelf)
-		for _, n := range top(slices.DeleteFunc(others, s.pool.Down)) {
+		others = slices.DeleteFunc(others, s.pool.Down)
+		for _, n := range top(bulk.Prefer(others, s.saidFull)) {
 			shares[n] = append(shares[n], b)
 		}
 	}

@@ -141,14 +141,14 @@ func (s *Store) writeKept(entry uint64, mine []pack.Block) {
 	}
 }
 
-// belongs reports whether this node is an owner, or stands in for one that is down.
+// belongs reports whether this node is an owner, or stands in for one that is down or full.
 func (s *Store) belongs(homes []*format.Node) bool {
 	ahead := 0
 	for _, n := range homes {
 		if s.isSelf(n) {
 			return true
 		}
-		if !s.pool.Down(n) {
+		if !s.pool.Down(n) && !s.saidFull(n) {
 			if ahead++; ahead == bulk.Replicas {
 				break
 			}

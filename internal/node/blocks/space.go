@@ -120,6 +120,14 @@ func (s *Store) Reserve() (left uint64, inUse bool) {
 	return 0, false
 }
 
+// saidFull reports whether another node was full at its last ping.
+func (s *Store) saidFull(n *format.Node) bool {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	h := s.watcher.peers[n.ID]
+	return h != nil && h.full
+}
+
 func (s *Store) anyOtherFull(v *view) bool {
 	s.watcher.mu.Lock()
 	defer s.watcher.mu.Unlock()

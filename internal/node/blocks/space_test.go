@@ -2,6 +2,7 @@ package blocks
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -167,4 +168,31 @@ func TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack(t *testing.T) {
 	}
 	full.Clear()
 	c.settles(names)
+}
+
+func TestNodesWithRoomStandInAtOnceForFullOwnersOfASmallBlock(t *testing.T) {
+	t.Parallel()
+	var full sync.Map
+	c := newCluster(t, 7, func(c *cluster) {
+		c.newDisk = func() (vfs.FS, string) { return &fillableDisk{vfs.NewMem(), &full}, "/blocks" }
+	})
+	for _, n := range c.nodes[:3] {
+		full.Store(n.fs, true)
+	}
+	// Any node writes a block if the others are slow to confirm it, or not yet known to be full. So there are several tries.
+	var entry uint64
+	c.eventually("each block has three copies, all on nodes with room", func() bool {
+		entry++
+		blocks, names := someBlocks(30, 100)
+		for _, n := range c.nodes {
+			n.Keep(entry, blocks)
+		}
+		for _, n := range c.nodes {
+			c.must(n.Sync())
+		}
+		return !slices.ContainsFunc(names, func(h format.Hash) bool {
+			holders := c.holders(h)
+			return len(holders) != bulk.Replicas || holders[0] < 3
+		})
+	})
 }
