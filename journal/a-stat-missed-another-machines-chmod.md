@@ -12,3 +12,15 @@ As it ignores their size too, an `open` of such a file first [has it learn that]
 **Test.** `TestAStatShowsAnotherMachinesChmodWhileOthersStatTheFile`.
 
 **Cost.** One notice to the kernel and one more request from it, for each such change. No more round trips.
+
+## A bug in the fix
+
+A tester of the fix found that with `--allow-other`, the first call after another machine's `chown` obeyed the former owner, who could still change the file's mode, or remove it from a sticky directory.
+The kernel asks again only for `stat` and for the rights in a mode. It takes the owner and the setuid and setgid bits as it has them, and it had ignored the answer with the new ones.
+
+That was worse than the first bug, so the fix is undone for a lookup that brings a new owner, group, setuid bit or setgid bit (`TestTheFirstCallAfterAnotherMachinesChownObeysTheNewOwner`).
+
+## What is left
+
+After such a change, a call that runs beside another program's lookup of the file can still get the old attributes (`TestAStatShowsAnotherMachinesChownWhileOthersStatTheFile`, expected to fail).
+Having the kernel take the new ones through the file's secret name, between the drop and the answer, was not tried: that lookup needs the root's lock, which the call that is being served may hold.
