@@ -24,6 +24,11 @@ Below an open directory, opening another or opening a file for writing takes one
 
 `rm` fails, where on a local disk it would go on in the old tree. While any program has a replaced directory open, `fstat` on it fails with `ESTALE`, and so do listings, removals and opens for writing from a working directory or a bind mount that is still there.
 
+## A bug in the fix
+
+A tester of the fix found that `echo x >>/dev/stdout` failed with `ENOENT` once another machine had moved an open directory above the output's file. That `open` goes through no directory,
+so the check is now made only if the thread has just looked the file up (`TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved`). A program that the mount cannot see is always checked, and still gets the error.
+
 ## What is left
 
 Other calls through an open directory still go by its path. They list and read the new tree, add files to it and set attributes in it

@@ -58,6 +58,16 @@ func (l *lastLookups) use(thread uint32, n *node) time.Time {
 	return last.at
 }
 
+// cameByName reports whether a thread's call may have reached n through a lookup. It must come before catchUpForPath.
+func (f *fileSystem) cameByName(n *node, thread uint32) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if thread == 0 {
+		return true // It cannot be told from others.
+	}
+	return cmp.Or(f.lastLookups.recent[thread], f.lastLookups.older[thread]).node == n.id
+}
+
 // catchUpForPath comes before a call that takes a path to n, and does what a missing lookup would
 // have. It reports whether the kernel may have an old size. The caller holds no lock.
 // While the kernel truncates a file it writes none of its pages, so those of a mapping cannot be collected.

@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -77,6 +78,17 @@ func TestAWriteByPathReachesATreeThatHasReplacedAnOpenDirectory(t *testing.T) {
 		write(t, a+"/out/sub/f", "written")
 		wantFile(t, b+"/out/sub/f", "written")
 	}
+}
+
+func TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, b, "mkdir run && touch run/log")
+	open(t, a+"/run", os.O_RDONLY)
+	log := open(t, a+"/run/log", os.O_WRONLY|os.O_APPEND)
+	check(t, os.Rename(b+"/run", b+"/moved"))
+	run(t, "/", fmt.Sprintf("echo line >>/proc/%d/fd/%d", os.Getpid(), log.Fd()))
+	wantFile(t, b+"/moved/log", "line\n")
 }
 
 func TestAnOpenDirectoryShowsNoFileOfATreeThatHasTakenItsPlace(t *testing.T) {
