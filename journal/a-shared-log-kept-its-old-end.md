@@ -16,6 +16,12 @@ A read that bypasses the pages looks for appends if it begins at the end.
 
 **Cost.** Each such call makes one or two more requests to the mount. An `open` that can only append makes none.
 
+## A bug in the fix
+
+A tester of the fix found that every later `open` of such a file went through all of its program's descriptors: 108 ms in place of 6, with 10,000 of them. An opener has no descriptor of the file yet,
+so the size went by the file's secret name, and the mount never counted that as done. For an `open` after a lookup it now does, unless the file may have been written or dropped meanwhile
+(`TestOnlyTheFirstOpenOfAResizedLogGoesThroughItsProgramsDescriptors`).
+
 ## What is left
 
 `sendfile` and `splice` at the end of a file send the mount no request at all, so a program that polls with nothing else never sees it grow (`TestAnOpenLogGrowsForSendfileAlone`, expected to fail).

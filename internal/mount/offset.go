@@ -179,7 +179,7 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 			defer f.mu.Unlock()
 			n.resizesShown = max(n.resizesShown, resizes)
 		} else {
-			f.conn.RefreshSizeAt(f.secretPrefix+strconv.FormatUint(n.id, 10), patience)
+			f.probeSize(n, patience)
 		}
 	}()
 	select {
@@ -187,6 +187,24 @@ func (f *fileSystem) showSize(ctx context.Context, n *node, threads ...uint32) e
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// probeSize has n's secret name looked up. The kernel keeps the size in the answer
+// unless the file is written, or its pages or attributes are dropped, meanwhile.
+func (f *fileSystem) probeSize(n *node, patience time.Duration) {
+	f.mu.Lock()
+	resizes := n.resizes
+	changed := n.changed
+	drops := n.pagesDropped + n.attrsDropped
+	hadWriters := n.writers > 0
+	f.mu.Unlock()
+	ended := f.conn.RefreshSizeAt(f.secretPrefix+strconv.FormatUint(n.id, 10), patience)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	mayBeWritten := hadWriters || n.writers > 0 || n.changed != changed
+	if ended && !mayBeWritten && n.pagesMarked+n.attrsMarked == drops {
+		n.resizesProbed = max(n.resizesProbed, resizes)
 	}
 }
 

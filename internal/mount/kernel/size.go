@@ -57,13 +57,16 @@ func (t Thread) bindMounts(device uint64) (paths []string) {
 
 // RefreshSizeAt has the kernel look up a name in this mount's root, whose answer has the size.
 // It waits no longer than limit, since the call that is being served may hold the root's lock.
-func (c *Conn) RefreshSizeAt(name string, limit time.Duration) {
-	askWithin(limit, func() (yes, known bool) {
-		if device, err := deviceOf(c.dir); err == nil && device == c.device {
-			c.probe(c.dir+"/"+name, false)
+// It reports whether the lookup has been made and has ended.
+func (c *Conn) RefreshSizeAt(name string, limit time.Duration) bool {
+	ended, _ := askWithin(limit, func() (yes, known bool) {
+		if device, err := deviceOf(c.dir); err != nil || device != c.device {
+			return false, true
 		}
+		c.probe(c.dir+"/"+name, false)
 		return true, true
 	})
+	return ended
 }
 
 // isFile reports whether a link leads to an inode of this mount. It asks no server of any file system.
