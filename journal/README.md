@@ -317,6 +317,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [After two restores, `--save-again` took unchanged files for changed](save-again-took-files-for-changed-after-two-restores.md)
 - [`--save-again` dropped a write through a link that nothing showed any longer](saving-again-dropped-a-write-through-a-forgotten-link.md)
 - [Tests of the client and of garbage collection failed on a machine that was short of CPU](tests-failed-on-a-machine-that-was-short-of-cpu.md)
+- [The test of SQLite asked for fair locks](the-sqlite-test-asked-for-fair-locks.md)
 - [A node's dates crowded out a device's sightings](a-nodes-dates-crowded-out-a-devices-sightings.md)
 - [Backdated updates defeat a timeout](backdated-updates-defeat-a-timeout.md)
 - [A user's own symlink was taken for its fetched copy](own-symlink-is-taken-for-its-fetched-copy.md)

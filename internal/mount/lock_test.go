@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -252,6 +253,8 @@ func TestAHolderOfManyLocksIsFencedByTheLast(t *testing.T) {
 type inserter struct {
 	user      string
 	mount     *mounted
+	rival     *inserter
+	yields    atomic.Bool // while it is set, no transaction is begun
 	mu        sync.Mutex
 	committed []string
 }
@@ -262,6 +265,10 @@ func (w *inserter) run(dir string, stop <-chan struct{}) {
 		case <-stop:
 			return
 		default:
+		}
+		if w.yields.Load() {
+			time.Sleep(10 * time.Millisecond)
+			continue
 		}
 		row := fmt.Sprint(w.user, "-", i)
 		// With mode=rw it creates nothing in the bare folder while the mount is away.
@@ -281,12 +288,26 @@ func (w *inserter) count() int {
 	return len(w.committed)
 }
 
-// awaitRows returns when each inserter has committed some more rows.
+// longestStreak is how many rows an inserter may commit while the test waits for one of its rival's.
+const longestStreak = 10
+
+// awaitRows returns when each inserter has committed some more rows. Waiters for a lock
+// have no order, so a rival that keeps winning is made to yield, for one row.
 func awaitRows(t *testing.T, more int, inserters ...*inserter) {
 	t.Helper()
 	for _, w := range inserters {
-		goal := w.count() + more
-		await(t, w.user+" to commit", func() bool { return w.count() >= goal })
+		rows := w.count()
+		goal := rows + more
+		streakBegan := w.rival.count()
+		await(t, w.user+" to commit", func() bool {
+			rivalRows := w.rival.count()
+			if now := w.count(); now > rows {
+				rows = now
+				streakBegan = rivalRows
+			}
+			w.rival.yields.Store(rivalRows-streakBegan >= longestStreak)
+			return rows >= goal
+		})
 	}
 }
 
@@ -316,6 +337,8 @@ func TestSQLiteLosesNoCommittedRow(t *testing.T) {
 		{user: "alice", mount: startMount(t, c.Home("alice"))},
 		{user: "bob", mount: startMount(t, c.Home("bob"), modeFlags["build"]...)},
 	}
+	inserters[0].rival = inserters[1]
+	inserters[1].rival = inserters[0]
 	run(t, inserters[0].mount.dir, `mkdir d; sqlite3 d/db 'CREATE TABLE rows (name PRIMARY KEY, filler); CREATE TABLE total AS SELECT 0 AS n'`)
 	stop := make(chan struct{})
 	var group sync.WaitGroup
