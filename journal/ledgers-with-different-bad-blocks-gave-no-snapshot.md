@@ -12,6 +12,10 @@ A ledger that meets damage while it makes a patch looks the epochs up in the sam
 In a trial by hand, 150 pairs of ledgers each got one to four bad bits in one table. Of those, 119 gave exactly the snapshot from before the damage.
 The other 31 gave an error, and in each of them both ledgers had a bad bit within about a block of the same place.
 
-**Cost.** A snapshot that cannot be made asks the other nodes once more before it fails. Formats and the protocol are the same.
+**Two faults of the fix.** A tester who attacked it with real nodes found both. Pebble searches a bad block for the flipped bit at each lookup, so a backup that had taken 3 seconds took 28.
+And real nodes' blocks end at different epochs, so a run could overlap a bad block on each other node, and there was still no snapshot.
+Now the end of a run is found by bisection, a helper stops at its first failed lookup, and a run that nobody patches is halved (`TestALedgerIsMadeThoughEachHelperHasOnlyPartOfABadBlock`). The tester's two backups take 3 and 4 seconds.
 
-**Limit.** Each run must still come from one node, and only the epochs' headers and structures are looked up singly.
+**Cost.** A snapshot that cannot be made asks the other nodes again for each halving before it fails, and a node that is out of reach can cost five seconds each time. Formats and the protocol are the same.
+
+**Limit.** Only the epochs' headers and structures are looked up singly.

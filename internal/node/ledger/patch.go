@@ -159,7 +159,13 @@ func (c *clone) visitGap(g *Gap, visit recordFunc) error {
 		return err
 	}
 	// A scan reads ahead, so the damage may lie beside the gap.
-	return c.salvageEpochs(g, visit, func(*Gap) error { return err })
+	first, end := g.epochs()
+	for n := first; n < end; n++ {
+		if err := c.lookUp(key(g.From[0], n), visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A clone is a second database on the same tables. Meeting damage in it does not end the ledger's use.
@@ -259,28 +265,41 @@ func (c *clone) salvageBackwards(from, to []byte, visit recordFunc, patch func(f
 // than a scan, but also reaches the records that lie between bad blocks or next to one.
 func (c *clone) salvageEpochs(g *Gap, visit recordFunc, patch func(*Gap) error) error {
 	kind := g.From[0]
-	var unreadable []*Gap
-	first, end := g.epochs()
-	for n := first; n < end; n++ {
-		k := key(kind, n)
-		err := c.lookUp(k, visit)
-		last := len(unreadable) - 1
-		switch {
-		case err == nil:
-		case pebble.ExtractDataCorruptionInfo(err) == nil:
-			return err
-		case last >= 0 && bytes.Equal(unreadable[last].To, k):
-			unreadable[last].To = key(kind, n+1)
-		default:
-			unreadable = append(unreadable, &Gap{From: k, To: key(kind, n+1), Head: g.Head, Horizon: g.Horizon})
-		}
+	part := func(from, to uint64) *Gap {
+		return &Gap{From: key(kind, from), To: key(kind, to), Head: g.Head, Horizon: g.Horizon}
 	}
-	for _, part := range unreadable {
-		if err := patch(part); err != nil {
+	for n, end := g.epochs(); n < end; {
+		err := c.lookUp(key(kind, n), visit)
+		if err == nil {
+			n++
+			continue
+		}
+		if pebble.ExtractDataCorruptionInfo(err) == nil {
 			return err
 		}
+		next := c.nextReadable(kind, n, end)
+		for err := patch(part(n, next)); err != nil; err = patch(part(n, next)) {
+			if next == n+1 {
+				return err
+			}
+			next = n + (next-n)/2 // other nodes' blocks end at other epochs, so each may have only some of these
+		}
+		n = next
 	}
 	return nil
+}
+
+// nextReadable returns an epoch that can be read and follows one that cannot, or else end. It searches
+// from a bad one with few lookups, since Pebble spends long on each that fails. So it may pass over good ones.
+func (c *clone) nextReadable(kind byte, bad, end uint64) uint64 {
+	readable := func(n uint64) bool { return c.lookUp(key(kind, n), func(_, _ []byte) error { return nil }) == nil }
+	step := uint64(1)
+	for bad+step < end && !readable(bad+step) {
+		bad += step
+		step *= 2
+	}
+	between := int(min(bad+step, end) - bad - 1)
+	return bad + 1 + uint64(sort.Search(between, func(i int) bool { return readable(bad + 1 + uint64(i)) }))
 }
 
 // lookUp visits the record with a key, if there is one.

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -172,4 +173,31 @@ func TestALedgerIsMadeFromTwoWhoseBadBlocksAreNeighbours(t *testing.T) {
 	a := newAging(t)
 	a.removeManyFiles()
 	a.wantWholeFromTwo([]flip{{'e', 10}}, []flip{{'e', 13}})
+}
+
+// The blocks of two nodes' tables end at different epochs, so no one node may have all that was in a bad block.
+func TestALedgerIsMadeThoughEachHelperHasOnlyPartOfABadBlock(t *testing.T) {
+	a := newAging(t)
+	a.removeManyFiles()
+	l := a.damaged(a.Server, flip{'e', 10})
+	var sent, got, want bytes.Buffer
+	err := l.PatchedSnapshot(&sent, func(g *ledger.Gap, read func(io.Reader) error) error {
+		if epochs := binary.BigEndian.Uint64(g.To[1:]) - binary.BigEndian.Uint64(g.From[1:]); epochs > 2 {
+			return errors.New("no node has all of those")
+		}
+		var patch bytes.Buffer
+		fixture.Must(0, a.Fill(&patch, g))
+		return read(&patch)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := ledger.Options{Dir: "received", FS: vfs.NewMem()}
+	fixture.Must(0, ledger.Receive(o, &sent))
+	received := fixture.Must(ledger.Open(o, &a.team.Genesis))
+	defer received.Close()
+	fixture.Must(0, errors.Join(received.Snapshot(&got), a.Snapshot(&want)))
+	if !bytes.Equal(got.Bytes(), want.Bytes()) {
+		t.Errorf("%d bytes of %d came", got.Len(), want.Len())
+	}
 }
