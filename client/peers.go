@@ -84,6 +84,8 @@ func (g *gossiper) MayAppeal(key format.PublicKey, enrolment []format.Amendment)
 	return g.client.device.MayAppeal(key, enrolment)
 }
 
+func (g *gossiper) ShowsOtherPolicy(note string) bool { return g.client.device.ShowsOtherPolicy(note) }
+
 func (g *gossiper) HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool) {
 	return g.client.device.HearAppeal(from, enrolment, note)
 }

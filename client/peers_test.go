@@ -151,6 +151,7 @@ func (*liar) HearAppeal(format.PublicKey, []format.Amendment, string) (bool, boo
 }
 func (*liar) Alarmed() bool                                       { return false }
 func (*liar) HeadNote() string                                    { return "" }
+func (*liar) ShowsOtherPolicy(string) bool                        { return false }
 func (*liar) MayAppeal(format.PublicKey, []format.Amendment) bool { return false }
 
 func TestAHostilePeerChangesNothing(t *testing.T) {

@@ -474,6 +474,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Notes raised false alarms in devices that could not prove their nodes](stale-notes-raise-false-alarms.md)
 - [A thief stopped devices from swapping notes by revoking one](a-thief-stopped-gossip-by-revoking.md)
 - [Devices that turned each other away missed their fork](devices-that-turned-each-other-away-missed-their-fork.md)
+- [A revoked device read later enrolments](a-revoked-device-read-later-enrolments.md)
 - [Nobody could resume after a change of administrator](nobody-could-resume-after-a-change-of-administrator.md)
 - [A revoked device blamed the servers](a-revoked-device-blamed-the-servers.md)
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)

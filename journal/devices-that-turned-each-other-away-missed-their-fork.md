@@ -6,7 +6,7 @@ Date: 2027-01-06. Status: current. Fixed. This was left open by [the fix that le
 
 **The cause.** In an appeal, the device that is turned away shows its note first. Here each waited for the other. To show a whole note regardless would give any revoked device the team's later counters and amendments.
 
-**The fix** (`gossip/appeal.go`). The caller begins again, and the two show each other only their heads, with no counters or amendments (`HeadNote`). The listener does so only for a device that may appeal.
+**The fix** (`gossip/appeal.go`). The caller begins again, and the two show each other only their heads, with no counters or amendments (`HeadNote`). The listener does so only for a device that may appeal, and [adds its enrolment](a-revoked-device-read-later-enrolments.md) only for one with another policy.
 Devices that turn each other away have different policies, so the one with the longer history can see from a head alone that the other is elsewhere. It then shows its whole note, and the appeal goes on as any other.
 The alarm needs the same proof as before, so this adds no false one.
 

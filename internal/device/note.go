@@ -223,6 +223,15 @@ func (d *Device) MayAppeal(key format.PublicKey, enrolment []format.Amendment) b
 	return snapshot.MayAppeal(key, enrolment)
 }
 
+// ShowsOtherPolicy is verify.Client.ShowsOtherPolicy.
+func (d *Device) ShowsOtherPolicy(text string) bool {
+	d.mu.Lock()
+	snapshot := verify.Client{Memory: d.v.Memory}
+	d.mu.Unlock() // a revoked device must not hold up this one's work
+	theirs, err := ParseNote(text)
+	return err == nil && snapshot.ShowsOtherPolicy(theirs)
+}
+
 // HearAppeal is verify.Client.HearAppeal for a note that came from a key, if that may appeal.
 func (d *Device) HearAppeal(from format.PublicKey, enrolment []format.Amendment, text string) (elsewhere, forked bool) {
 	d.mu.Lock()

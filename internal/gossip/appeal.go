@@ -118,7 +118,7 @@ func (g *Gossip) hearAppeal(ctx context.Context, conn *wire.Conn, longSlots chan
 	}
 	elsewhere, forked := g.Device.HearAppeal(conn.Peer, in.Enrolment, in.Note)
 	if in.HeadOnly && !forked {
-		g.answerHead(ctx, conn, in.Enrolment, elsewhere)
+		g.answerHead(ctx, conn, &in, elsewhere)
 		return
 	}
 	if !elsewhere {
@@ -136,19 +136,22 @@ func (g *Gossip) hearAppeal(ctx context.Context, conn *wire.Conn, longSlots chan
 }
 
 // answerHead shows the listener's whole note once the caller is known to be elsewhere, and until then only its head.
-func (g *Gossip) answerHead(ctx context.Context, conn *wire.Conn, enrolment []format.Amendment, isElsewhere bool) {
-	if !g.Device.MayAppeal(conn.Peer, enrolment) {
+func (g *Gossip) answerHead(ctx context.Context, conn *wire.Conn, first *plea, isElsewhere bool) {
+	if !g.Device.MayAppeal(conn.Peer, first.Enrolment) {
 		return
 	}
-	out := &plea{Note: g.Device.HeadNote(), Enrolment: g.Device.Enrolment()}
+	out := &plea{Note: g.Device.HeadNote()}
 	if isElsewhere {
 		out = g.ownPlea(format.MaxNote)
+	} else if g.Device.ShowsOtherPolicy(first.Note) {
+		// Such a caller may need this to hear the appeal. One that was merely revoked must not read later amendments.
+		out.Enrolment = g.Device.Enrolment()
 	}
 	var in plea
 	if errors.Join(conn.Send(0, out), receive(conn, &in)) != nil {
 		return
 	}
-	elsewhere, forked := g.Device.HearAppeal(conn.Peer, enrolment, in.Note)
+	elsewhere, forked := g.Device.HearAppeal(conn.Peer, first.Enrolment, in.Note)
 	if elsewhere && !isElsewhere {
 		conn.Send(0, g.ownPlea(format.MaxNote))
 	}

@@ -62,6 +62,8 @@ type Device interface {
 	HeadNote() string
 	// MayAppeal reports whether a key is that of a device which it has revoked, or which such a device has enrolled.
 	MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool
+	// ShowsOtherPolicy reports whether nodes have signed a head of a note under a policy that it has not had.
+	ShowsOtherPolicy(note string) bool
 	// HearAppeal reports whether the note of a device that it has revoked, or that such a device has
 	// enrolled, shows that one to be on another history, and whether it proves a fork.
 	HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool)

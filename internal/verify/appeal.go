@@ -57,6 +57,16 @@ func (c *Client) HeadNote(fs format.Hash, founding []format.Node) *Note {
 	return n
 }
 
+// ShowsOtherPolicy reports whether nodes have signed one of a note's heads under a policy that the client has not had.
+func (c *Client) ShowsOtherPolicy(theirs *Note) bool {
+	if c.Policy == nil || theirs.check(c.Policy.FS) != nil {
+		return false
+	}
+	nodes := c.Policy.Nodes
+	isOther := theirs.Head.Header.Number > 0 && !c.hadPolicy(theirs.Head.Header.Policy)
+	return isOther && theirs.renumbered(nodes).IsProvedBy(nodes) || c.endorsedHead(theirs, nodes) != nil
+}
+
 // HearAppeal looks at the note of a device that is not enrolled here, and changes nothing. It reports whether
 // nodes have signed another history for that device, and whether a node that still serves has signed a fork. Such a
 // device can show neither unless a node has lied, or a restore has cut off some of the history.

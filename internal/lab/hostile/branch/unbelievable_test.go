@@ -419,6 +419,12 @@ func TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway(t *testin
 			w.resume("laptop", w.main)
 			thiefs.pad(50)
 		},
+		"Alice's is longer and has a new node": func(w *world, _ *side) {
+			w.addSecondNode("laptop")
+			w.noteOf("laptop")
+			w.main.signAs(1, "second")
+			w.main.pad(50)
+		},
 		"Alice's is longer and Carol's has a new node": func(w *world, thiefs *side) {
 			thiefs.amendWith(w.keyOf("founder"), admittingThiefsNode)
 			w.noteOf("carol")
@@ -443,14 +449,16 @@ func TestDevicesFindTheirForkOverTheNetworkThoughEachTurnsTheOtherAway(t *testin
 // A prier pretends to turn everybody away, shows any note, and keeps those that it is shown.
 type prier struct {
 	appellant
-	shown []string
+	shown      []string
+	amendments []format.Amendment
 }
 
 func (*prier) Enrolled(context.Context, format.PublicKey) bool { return false }
 func (p *prier) HeadNote() string                              { return p.note }
 
-func (p *prier) HearAppeal(_ format.PublicKey, _ []format.Amendment, note string) (elsewhere, forked bool) {
+func (p *prier) HearAppeal(_ format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool) {
 	p.shown = append(p.shown, note)
+	p.amendments = append(p.amendments, enrolment...)
 	return true, false
 }
 
@@ -466,6 +474,9 @@ func TestADeviceThatPretendsToTurnAnotherAwayGetsOnlyItsHead(t *testing.T) {
 		g := gossip.Gossip{Device: p, Endpoint: wire.NewEndpoint(key, nil), Self: key.Public()}
 		if w.whileListening("laptop", func(ctx context.Context, addr string) { g.Ask(ctx, addr, note) }) {
 			t.Fatal("Alice has an alarm")
+		}
+		if len(p.amendments) > 0 {
+			t.Errorf("Alice shows %d amendments of her enrolment", len(p.amendments))
 		}
 		return p.shown
 	}
