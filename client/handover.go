@@ -6,6 +6,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/verify"
 )
 
 // Whoever resumes must be an administrator both in her own policy and on the servers' history. After a
@@ -17,10 +18,11 @@ func isAdministrator(p *state.Policy, key format.PublicKey) bool {
 	return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && p.Administers(d.ID) })
 }
 
-// mayAppointAgain reports whether c has an alarm, is not revoked, and knows that a user is an administrator and that its own is not.
+// mayAppointAgain reports whether c has an alarm, is not revoked, and knows that a user is an administrator.
+// It may take itself for an administrator's device too, since one that has stopped work does not hear of its demotion.
 func (c *Client) mayAppointAgain(user string) bool {
 	had := c.device.Known()
-	if had == nil || c.Status().Alarm == nil || isAdministrator(had, c.key.Public()) {
+	if had == nil || c.Status().Alarm == nil {
 		return false
 	}
 	isEnrolled := slices.ContainsFunc(had.Devices, func(d format.Device) bool { return d.Key == c.key.Public() && !d.Revoked })
@@ -39,6 +41,9 @@ func (c *Client) appointAgain(ctx context.Context, op, user string) error {
 		if err != nil {
 			return err
 		}
+		if u.Admin && isAdministrator(c.device.Known(), c.key.Public()) {
+			return c.Status().Alarm // there is nothing to hand over
+		}
 		branch, err := c.branchOf(ctx, next, d.before)
 		if err != nil {
 			return err
@@ -46,11 +51,8 @@ func (c *Client) appointAgain(ctx context.Context, op, user string) error {
 		if branch.HasOwnDecision() {
 			return because(ErrInvalid, "an administrator has amended the servers' history, and nobody could resume after this change: let that one resume")
 		}
-		for i := range d.Devices {
-			device := &d.Devices[i]
-			if device.User == u.ID && !device.Revoked && !branch.Admits(d.before, device) {
-				return because(ErrInvalid, "on the servers' history that would give every key to %s, which this device knows as revoked or not at all", d.before.DeviceName(device.ID))
-			}
+		if err := d.keepKnownDevices(u, branch); err != nil {
+			return err
 		}
 		u.Admin = true
 		return nil
@@ -59,4 +61,28 @@ func (c *Client) appointAgain(ctx context.Context, op, user string) error {
 		return err
 	}
 	return next.finishAppointment(ctx, op, user)
+}
+
+// keepKnownDevices revokes the devices of a user that were revoked on the history that is lost, so
+// that an appointment gives them no key. It fails if he has an unknown one, or is left with none.
+func (d *draft) keepKnownDevices(u *format.User, branch *verify.Branch) error {
+	hasDevice := false
+	for i := range d.Devices {
+		device := &d.Devices[i]
+		if device.User != u.ID || device.Revoked {
+			continue
+		}
+		switch known := branch.Device(device); {
+		case branch.Admits(d.before, device):
+			hasDevice = true
+		case known != nil && known.Revoked:
+			device.Revoked = true
+		default:
+			return because(ErrInvalid, "on the servers' history that would give every key to %s, which this device does not know", d.before.DeviceName(device.ID))
+		}
+	}
+	if !hasDevice {
+		return because(ErrInvalid, "on the servers' history %s has no device that is still in use", u.Name)
+	}
+	return nil
 }

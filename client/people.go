@@ -209,8 +209,8 @@ func (c *Client) mayHaveAmended(p *state.Policy, devices []format.DeviceID) bool
 // [ErrAppointees]. Saying yes to a user who has been demoted replaces the keys too, in a
 // second step: if that fails, call again. For administrators.
 //
-// Under an alarm, a former administrator can say yes to a present one. That appoints him on the
-// servers' history, if she is still in office there, so that he can [Client.Resume].
+// Under an alarm, a former administrator can say yes to a present one, even if her device has not heard of her demotion.
+// That appoints him on the servers' history, if she is still in office there, so that he can [Client.Resume].
 func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 	edit := func(d *draft) error {
 		u, err := d.user(user)

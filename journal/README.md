@@ -476,6 +476,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [Devices that turned each other away missed their fork](devices-that-turned-each-other-away-missed-their-fork.md)
 - [A revoked device read later enrolments](a-revoked-device-read-later-enrolments.md)
 - [Nobody could resume after a change of administrator](nobody-could-resume-after-a-change-of-administrator.md)
+- [A handover still left nobody to resume](a-handover-still-left-nobody-to-resume.md)
 - [A revoked device blamed the servers](a-revoked-device-blamed-the-servers.md)
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)
 - [Resumes during an exchange hid a fork](resumes-during-an-exchange-hide-a-fork.md)

@@ -1,6 +1,6 @@
 # Nobody could resume after a change of administrator
 
-Date: 2027-01-06. Status: current. Fixed if the backup has the present administrator's device. A tester of the operator's tools found this bug.
+Date: 2027-01-06. Status: current. Fixed in part: see the end, and [the cases that this missed](a-handover-still-left-nobody-to-resume.md). A tester of the operator's tools found this bug.
 
 **How it showed.** After a backup, Ada appointed Dave and he demoted her. The cluster was restored. Both were told that only an administrator can resume, and every device that had worked since kept its alarm.
 
@@ -11,7 +11,7 @@ His `resume` then demotes her again. It warns that she has amended that history,
 
 This gives her no new power, since her key was in office on that history anyway. The command refuses in two cases in which it would do harm:
 
-- The user has a device there that hers knows as revoked, or does not know. That device would get every key.
+- The user has a device there that hers does not know, which would get every key. Or all his devices there have been revoked since.
 - A true administrator has amended that history. An amendment of hers after his would make it one that nobody may resume.
 
 **The test.** The scenario `nobody-can-resume-after-a-change-of-administrator`, which fails without the fix.
