@@ -18,7 +18,9 @@ Over the network a device sends its note before it judges the other's, so nothin
 
 **The tests.** `TestResumesDuringAnExchangeHideNoFork`, `TestALineageThatGrowsDuringAnExchangeHidesNoFork` and `TestANodeThatIsAdmittedAfterARefusalHidesNoFork` fail without the fix.
 The first two had demanded that Alice be told "forked", which she cannot be without the false alarm above. They now demand the alarm on either device, as the other tests of one exchange do.
+A second reader accepted the changes to existing tests. Those two are looser, but the promise asks no more, and both fail if kept notes are not judged again.
 In `TestANodeThatIsAdmittedDuringAnExchangeHidesNoFork`, Bob now writes one note and not two, since his first raises the alarm. `TestAKeptStaleNoteRaisesNoAlarmAfterANodeIsAdded` has honest servers.
+`TestANoteThatRaisesTheAlarmExitsWith4AndStartsOnAlarm` runs the command itself.
 
 **The cost.** A home keeps the last such note of each of up to 64 authors, in `state/deferred-notes`, until it can use one of hers or recovers. No format changes.
 A device that is already [open to a false alarm from a stale note](stale-notes-raise-false-alarms.md#what-is-left) can now get it when it writes a note without certificates, and not only when it reads one afterwards.

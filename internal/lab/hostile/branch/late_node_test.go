@@ -3,10 +3,17 @@ package branch
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/verify"
@@ -96,6 +103,11 @@ func TestALineageThatGrowsDuringAnExchangeHidesNoFork(t *testing.T) {
 // The thief's key is in office on both sides. Once Bob has read Alice's note, the thief resumes past the standing that Bob would keep.
 func TestResumesDuringAnExchangeHideNoFork(t *testing.T) {
 	t.Parallel()
+	newWorldWithResumesDuringAnExchange(t).wantAlarmFromAnswerOf("bob")
+}
+
+// newWorldWithResumesDuringAnExchange returns one in which Bob has kept Alice's note, and she would refuse his.
+func newWorldWithResumesDuringAnExchange(t *testing.T) *world {
 	w := newHonestWorld(t, "laptop", "bob")
 	stolen := w.keyOf("founder")
 	bobs := w.split("bob")
@@ -109,7 +121,40 @@ func TestResumesDuringAnExchangeHideNoFork(t *testing.T) {
 	w.noteOf("laptop")
 	bobs.amendWith(stolen, admittingThiefsNode)
 	bobs.signAs(1, thiefsNode)
-	w.wantAlarmFromAnswerOf("bob")
+	return w
+}
+
+// The command runs as a process of its own, with this program in the place of forkguard: see TestMain.
+func TestANoteThatRaisesTheAlarmExitsWith4AndStartsOnAlarm(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithResumesDuringAnExchange(t)
+	told := filepath.Join(t.TempDir(), "told")
+	w.ok(home.Dir(w.home("bob")).ChangeSettings(func(s *home.Settings) error {
+		s.OnAlarm = "touch " + told
+		return nil
+	}))
+	// The command waits only briefly for servers, so Bob meets the new node beforehand.
+	if !w.goesOn("bob") || w.hasAlarm("bob") {
+		t.Fatal("the attack was not set up")
+	}
+	note := exec.CommandContext(w.ctx, fx.Must(os.Executable()), "--home", w.home("bob"), "note")
+	note.Env = append(os.Environ(), "RUN_AS_FORKGUARD=1")
+	var said strings.Builder
+	note.Stderr = &said
+	printed, err := note.Output()
+	if note.ProcessState.ExitCode() != 4 || !strings.Contains(said.String(), "ALARM") {
+		t.Fatalf("note ends with %v, and says: %s", err, &said)
+	}
+	if _, err := device.ParseNote(string(printed)); err != nil {
+		t.Error("it prints no note:", err)
+	}
+	for _, err := os.Stat(told); err != nil; _, err = os.Stat(told) {
+		select {
+		case <-w.ctx.Done():
+			t.Fatal("on-alarm was not started")
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
 }
 
 // Bob refuses Dave's note, since a key that is revoked on his side has admitted its signer, and so leaves the fork to Dave.
