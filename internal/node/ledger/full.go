@@ -108,7 +108,7 @@ type patientFolder struct {
 // Sync ends the process if the disk fails, for the reason that patientFile.checked gives.
 func (f *patientFolder) Sync() error {
 	err := f.File.Sync()
-	if err != nil && !noRoom(err) && f.disk.patient.Load() {
+	if err != nil && f.disk.patient.Load() {
 		abort(err)
 	}
 	return err
