@@ -84,3 +84,18 @@ func TestTheFirstCallAfterAnotherMachinesChownObeysTheNewOwner(t *testing.T) {
 		check(t, firstCallBy(present))
 	}
 }
+
+func TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "")
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	check(t, err)
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, a+"/f", unix.IN_DELETE_SELF)
+	check(t, err)
+	check(t, os.Link(b+"/f", b+"/second"))
+	check(t, unix.Unlink(a+"/f"))
+	_, err = unix.Read(events, make([]byte, 1024))
+	wantErr(t, err, unix.EAGAIN)
+}
