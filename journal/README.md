@@ -410,6 +410,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`stat` missed another machine's `chmod` while a second program looked at the file](a-stat-missed-another-machines-chmod.md)
 - [A directory that another machine had moved was listed as empty](a-moved-directory-was-listed-as-empty.md)
 - [A log that another machine had appended to kept its old end for some readers](a-shared-log-kept-its-old-end.md)
+- [An `open` missed another machine's append while a program here was appending](an-open-missed-an-append-beside-a-local-appender.md)
 - [Two appends in parts waited for each other, and were torn](appends-in-parts-waited-for-each-other.md)
 - [A hidden reader got a rewritten log with its old length](a-hidden-reader-gets-a-log-with-its-old-length.md)
 - [A lock holder's `close` failed for another program's append](a-lock-holders-close-fails-for-anothers-append.md)

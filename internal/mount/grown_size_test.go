@@ -3,7 +3,12 @@
 package mount_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +82,37 @@ func TestALogThatIsOpenForAppendingGrowsForItsReader(t *testing.T) {
 	})
 	if string(rest) != "second;" {
 		t.Errorf("read %q after the old end", rest)
+	}
+}
+
+func TestAnOpenShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "")
+	log := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
+	var appender sync.WaitGroup
+	var done atomic.Bool
+	defer appender.Wait()
+	defer done.Store(true)
+	appender.Go(func() {
+		for !done.Load() {
+			log.WriteString("local;")
+			time.Sleep(rand.N(40 * time.Millisecond))
+		}
+	})
+	for i := range 100 {
+		line := fmt.Sprintf("line %d;", i)
+		check(t, appendTo(b+"/log", line))
+		reader := open(t, a+"/log", os.O_RDONLY)
+		info, err := reader.Stat()
+		check(t, err)
+		text := make([]byte, info.Size())
+		_, err = reader.ReadAt(text, 0)
+		check(t, err)
+		check(t, reader.Close())
+		if !strings.Contains(string(text), line) {
+			t.Fatalf("the %d bytes that fstat shows lack %q", len(text), line)
+		}
 	}
 }
 
