@@ -427,9 +427,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [`ftruncate` cut off what another machine wrote later in its own range](ftruncate-cut-another-machines-range.md)
 - [A size that was set before a range lock cut off another machine's range](a-size-set-before-a-lock-cut-anothers-range.md)
 - [`O_TRUNC` before a wait for a lock erased the holder's later write](a-cut-before-a-wait-erased-the-holders-write.md)
-- [A truncation with no lock erased what a holder saved later](a-cut-with-no-lock-erased-a-later-save.md)
-- [An overtaken rewrite was mixed into another machine's save](an-overtaken-rewrite-was-mixed-into-a-save.md)
-- [An interrupted `ftruncate` emptied a file](an-interrupted-ftruncate-emptied-a-file.md)
+- [A truncation with no lock erases what a holder saves later](a-cut-with-no-lock-erased-a-later-save.md)
 - [A refused unlock left a lock that outlived its process](a-refused-unlock-leaked-a-lock.md)
 - [A holder that had lost its lock overwrote a file with `forkguard get`](get-into-a-mount-was-not-fenced.md)
 - [A holder that had lost its lock could still `put` and `rm`](a-holders-put-was-not-fenced.md)

@@ -6,7 +6,7 @@ A tester of the client's fixes found it.
 **Cause.** The truncation stayed in Bob's draft during the wait, and was repeated on the newest version. So were `ftruncate` and plain writes.
 
 **Fix.** Once another owner is found to be in the way, what was done to the file under no lock is saved on top of its newest version, whether the call may wait or not.
-A write with no lock still takes effect when it is saved, so it covers what others saved there between that write and the request for the lock. A bare truncation [no longer does](a-cut-with-no-lock-erased-a-later-save.md).
+A change with no lock still takes effect when it is saved, so it covers what others saved between that change and the request for the lock. For a truncation that is [an open bug](a-cut-with-no-lock-erased-a-later-save.md).
 
 **Test.** `TestWhatCameBeforeAWaitForALockKeepsTheHoldersLaterWrite`.
 

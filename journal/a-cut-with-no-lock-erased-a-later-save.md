@@ -1,30 +1,41 @@
-# A truncation with no lock erased what a holder saved later
+# A truncation with no lock erases what a holder saves later
 
-**How it showed.** Alice opened a file with `O_TRUNC`. Bob locked it on another machine, wrote, and closed it. Alice then took a lock, and her `close` emptied the file.
-A tester of the mount's fixes found it. Another found that [the fix for a bystander's lock](a-bystanders-failed-lock-saved-half-a-file.md) had widened it:
-the same happened if the lock was asked for by a child of hers that lacked her descriptor, even if Bob wrote during its wait.
+This bug is open. Two fixes were tried, and both were undone.
 
-**Cause.** A truncation waits in the draft, so that other machines never see a file half rewritten. A lock moved the draft onto the newest version, and repeated the truncation there.
-Her child counted as a stranger, so its wait saved nothing.
+**How it shows.** Alice opens a file with `O_TRUNC`. Bob locks it on another machine, writes, and closes it. Alice then takes a lock, and her `close` empties the file.
+A tester of the mount's fixes found it.
 
-**Fix.** A truncation under no lock notes which version is the newest. When its program asks for a lock, that is compared with the newest version then.
-If another machine has put other bytes beyond the cut, a bare truncation counts as having come before that save, which has replaced the whole file, and is left out.
-It is bare if the file has no unsaved bytes, not even in a mapping, and has not been made longer since.
+**Cause.** A truncation waits in the draft, so that other machines never see a file half rewritten. A lock moves the draft onto the newest version, and repeats the truncation there.
 
-A request that waits also saves the drafts of the asker's ancestors first. A `flock` that is granted at once covers theirs only if that is a bare truncation, and one that is refused still saves nothing of theirs.
+**Tests.** `TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock`, `TestACutWithWritesAndNoLockKeepsWhatAHolderWritesBeforeTheNextLock`
+and the scenario `childs-free-lock-leaves-a-cut-unsaved` are expected to fail.
 
-A program that takes no lock is still the last writer when it closes, and replaces the whole file. Leaving its truncation out too would keep `> log` from emptying a busy log.
-Saving every truncation at once would show other machines an empty file during each rewrite.
+## The first attempt
 
-**Tests.** `TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock` and the others in `cut_test.go`, and the scenario `childs-wait-for-a-lock-leaves-a-cut-unsaved`.
+A truncation read which version was the newest. If another machine had saved other bytes beyond the cut by the time of the lock, the truncation was left out. If the program had also written, its draft was dropped and the lock failed.
+A tester broke that in three ways, which these scenarios keep:
 
-**Cost.** One more read for `ftruncate` or `O_TRUNC` of a file that is not locked. While the servers are away, the call waits a second for it.
-A truncation that is left out removes none of the old bytes that the other machine's version has kept. A child that waits for a lock shows other machines what its parent has written to that file so far.
+- Nothing refused the program's later writes, so a flushed buffer or a mapping's pages went into Bob's version (`overtaken-rewrite-is-mixed-into-a-holders-save`).
+- If the file had been new or empty, the truncation was left out and the writes were kept, with no error (`rewrite-of-a-new-file-is-mixed-with-a-holders-save`).
+- The read hung while the servers were away. A program that was stopped there still truncated, and its exit saved an empty file (`interrupted-ftruncate-empties-the-file`).
 
-## What is left
+## The second attempt
 
-A truncation that is not bare still takes effect when it is saved, and removes what a holder has saved before the request for the lock. So does one whose read failed or took over a second.
-`TestACutWithWritesAndNoLockKeepsWhatAHolderWritesBeforeTheNextLock` shows the first, and is expected to fail.
+The read got a time limit, no draft was dropped, and only a bare truncation was left out: one with no unsaved bytes.
+A tester broke that with the usual order of calls: `open` with `O_TRUNC`, `flock`, `write`. The truncation is bare at the lock only because the writes come after it.
+If Bob had appended a line meanwhile, Alice's bytes landed on the old ones, and every call succeeded. In free-running loops the old text outlived 12 of 88 rewrites (`locked-rewrite-keeps-the-truncated-bytes`).
 
-The first fix tried to cover it, by dropping such a draft and failing the lock. That [left files which nobody had written](an-overtaken-rewrite-was-mixed-into-a-save.md), and was taken out.
-A sound fix would have to refuse every later write of that program, also through mappings, and must not fail a parent for its child's lock. That has not been tried.
+## Why it was undone
+
+At the lock, the mount cannot know whether writes will follow. A bare truncation that is left out leaves old bytes under later writes, and one that is made erases the holder's save.
+The first gives a file that nobody wrote, and the second gives Alice's whole, so the truncation is made again, and reads nothing. `cut_test.go` checks that it is never left out.
+
+Saving every truncation at once was not tried, since it would show other machines an empty file during each rewrite.
+
+## What was kept: a child's wait
+
+Another tester found that [the fix for a bystander's lock](a-bystanders-failed-lock-saved-half-a-file.md) had widened the bug. A child of Alice's that lacked her descriptor counted as a stranger,
+so its wait for a lock saved nothing, and her `close` erased even what Bob wrote during that wait.
+
+A request that waits now saves the drafts of the asker's ancestors first (`childs-wait-for-a-lock-leaves-a-cut-unsaved`). The cost is that other machines see what the parent has written to that file so far.
+A child's `flock` that is granted or refused at once still saves nothing of theirs.

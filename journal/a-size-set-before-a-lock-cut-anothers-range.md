@@ -7,7 +7,7 @@ When Alice closed the file, his bytes were gone. A tester of the mount's fixes f
 A draft that was written before the lock, and not under it, even replaced the whole file.
 
 **Fix.** When a range lock is granted, the file's drafts count as written under it, and a cut is saved if others may lock what lies beyond it. `O_TRUNC` under such a lock is saved at once.
-What others write between the call and the lock was [left to a later fix](a-cut-with-no-lock-erased-a-later-save.md).
+A cut with no lock still takes effect when it is saved, so it removes what others wrote between the call and the lock. That is [an open bug](a-cut-with-no-lock-erased-a-later-save.md).
 
 **Test.** `TestWhatCameBeforeARangeLockKeepsAnotherMachinesRange`.
 

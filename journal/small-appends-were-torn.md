@@ -17,6 +17,7 @@ If the parts went through pages they are all taken back, and the descriptor fail
 
 The checker of the promises found that one with `RWF_APPEND` was still torn at a page's border, about once in a thousand appends. The mount read that call's flags, but not its length.
 Now it reads both, at the cost of one more look at the program's memory (`TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone`).
+It also shares the cost above: such an append whose buffer faults midway now takes five seconds.
 
 ## What is left
 

@@ -169,9 +169,6 @@ func (f *fileSystem) catchUp(ctx context.Context, n *node) error {
 		}
 	}
 	file, _ := f.client.OpenCached(newest)
-	if err := f.yieldCut(ctx, n, file); err != nil {
-		return err
-	}
 	var rebased *draft
 	if n.draft != nil {
 		rebased, err = n.draft.rebase(ctx, file)
@@ -261,7 +258,7 @@ func (d *draft) rebase(ctx context.Context, base *client.File) (*draft, error) {
 	size := base.Info().Size
 	rebased := &draft{
 		base: base, kept: size, size: size, tempDir: d.tempDir,
-		positioned: d.positioned, unlockedCut: d.unlockedCut, authorship: d.authorship,
+		positioned: d.positioned, authorship: d.authorship,
 	}
 	var shift int64
 	if !d.positioned {

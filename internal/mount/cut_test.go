@@ -4,7 +4,6 @@ package mount_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -14,24 +13,7 @@ import (
 
 // These tests run alone, since another test's child would close their files, and so save them early.
 
-func TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, a+"/f", "..")
-	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
-	bob := open(t, b+"/f", os.O_RDWR)
-	check(t, setRange(bob, unix.F_WRLCK, 2, 2))
-	writeAt(t, bob, "BB", 2)
-	check(t, bob.Close())
-	check(t, setRange(alice, unix.F_WRLCK, 0, 2))
-	check(t, alice.Close())
-	got, err := os.ReadFile(b + "/f")
-	check(t, err)
-	if !strings.HasSuffix(string(got), "BB") {
-		t.Errorf("the file holds %q", got)
-	}
-}
-
-func TestACutBeforeALockRemovesOnlyWhatIsOlder(t *testing.T) {
+func TestACutBeforeALockIsMadeOnTheNewestVersion(t *testing.T) {
 	for mode, options := range modes {
 		a, b := twoMounts(t, options, mount.Options{})
 		for name, c := range map[string]struct {
@@ -41,12 +23,8 @@ func TestACutBeforeALockRemovesOnlyWhatIsOlder(t *testing.T) {
 		}{
 			"alone":            {old: "....", size: 1, want: "."},
 			"after his save":   {old: "....", beforeCut: "bbbbbb", size: 1, want: "b"},
-			"before his save":  {old: "....", afterCut: "..BB", size: 1, want: "..BB"},
-			"between his":      {old: "....", beforeCut: "bbbb", afterCut: "BBBB", size: 1, want: "BBBB"},
 			"he writes below":  {old: "....", afterCut: "B...", size: 2, want: "B."},
 			"both write below": {old: "....", afterCut: ".B..", size: 2, aliceWrites: "A", want: "AB"},
-			"it extends":       {old: ".", afterCut: "BBBBBB", size: 4, want: "BBBBBB"},
-			"it extends more":  {old: ".", afterCut: "BB", size: 4, want: "BB\x00\x00"},
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
 				write(t, b+"/"+name, c.old)
@@ -67,34 +45,6 @@ func TestACutBeforeALockRemovesOnlyWhatIsOlder(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestACutOfANewFileKeepsWhatARivalSavesBeforeTheLock(t *testing.T) {
-	for mode, options := range modes {
-		t.Run(mode, func(t *testing.T) {
-			a, b := twoMounts(t, options, mount.Options{})
-			alice := open(t, a+"/f", os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-			write(t, b+"/f", "BB")
-			check(t, flock(alice, unix.LOCK_EX))
-			wantContent(t, alice, "BB")
-			check(t, alice.Close())
-			wantFile(t, b+"/f", "BB")
-		})
-	}
-}
-
-func TestACutBeforeARefusedLockKeepsWhatTheHolderHasSaved(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, a+"/f", "..")
-	bob := open(t, b+"/f", os.O_RDWR)
-	check(t, flock(bob, unix.LOCK_EX))
-	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
-	writeAt(t, bob, "BB", 0)
-	check(t, bob.Sync())
-	wantErr(t, flock(alice, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
-	check(t, alice.Close())
-	check(t, bob.Close())
-	wantFile(t, a+"/f", "BB")
 }
 
 func TestACutStandsOnceALockCoversIt(t *testing.T) {

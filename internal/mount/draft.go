@@ -37,8 +37,6 @@ type draft struct {
 	cutAt      int64 // the least size that it was set to
 	atLeast    int64 // the size that it was extended to, which cuts no longer version
 
-	unlockedCut *unlockedCut // nil unless truncated is set
-
 	authorship
 
 	// Only a draft that was empty and has been appended to since is streamed.

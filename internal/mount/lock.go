@@ -238,7 +238,7 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 	if err := f.confirmOpening(ctx, n, in.Fh); err != nil {
 		return err
 	}
-	if err := f.identify(ctx, n, in); err != nil {
+	if err := f.identify(ctx, n); err != nil {
 		return err
 	}
 	if err := f.awaitEarlierUnlocks(ctx, n, in); err != nil {
@@ -274,8 +274,12 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 		return err
 	}
 	f.noteHolder(l, in)
-	err = f.shareDrafts(ctx, n, l, in)
-	err = cmp.Or(err, f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
+	for _, open := range append(f.openSiblings(n), n) {
+		if l.key.kind == client.RangeLock || !f.isStrangersDraft(open, in, false) {
+			f.shareDraft(ctx, open)
+		}
+	}
+	err = cmp.Or(f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -284,32 +288,12 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	return err
 }
 
-// shareDrafts is shareDraft for the drafts of n's file that l, which has just been granted, is to cover.
-// A flock covers none that an ancestor has written bytes to, since its unlock would save half a file.
-func (f *fileSystem) shareDrafts(ctx context.Context, n *node, l *fileLock, in *fuse.LkIn) error {
-	for _, open := range append(f.openSiblings(n), n) {
-		isOwn := !f.isStrangersDraft(open, in, f.hasOnlyACut(ctx, open))
-		if isOwn {
-			if err := f.letCutYield(ctx, open); err != nil {
-				return err
-			}
-		}
-		if isOwn || l.key.kind == client.RangeLock {
-			f.shareDraft(ctx, open)
-		}
-	}
-	return nil
-}
-
 // shareDraft keeps what was done to n before a lock from undoing what other
 // machines write under their locks from now on. The caller holds no lock.
 func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 	var cut bool
 	var cutAt int64
 	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
-		if d := n.draft; d != nil && !f.isLockedInPart(n, uint64(d.cutAt)) {
-			d.unlockedCut = nil // The lock covers it from now on.
-		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if d := n.draft; d != nil && !n.refused && f.isLocked(n) {
@@ -353,15 +337,10 @@ func (f *fileSystem) awaitUnlocks(ctx context.Context, l *fileLock) error {
 }
 
 // identify sees to it that an open file has an entry, whose ID can name its locks.
-func (f *fileSystem) identify(ctx context.Context, n *node, in *fuse.LkIn) error {
+func (f *fileSystem) identify(ctx context.Context, n *node) error {
 	// The servers check the lock's path, so they must have any deferred rename.
 	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
 		return err
-	}
-	if !f.isStrangersDraft(n, in, f.hasOnlyACut(ctx, n)) {
-		if err := f.letCutYield(ctx, n); err != nil {
-			return err
-		}
 	}
 	if err := cmp.Or(f.flush(ctx, n), f.queue.drain(ctx)); err != nil || f.infoOf(n).ID != 0 {
 		return err
@@ -529,9 +508,6 @@ func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fus
 			return nil
 		})
 		if early {
-			err = f.letCutYield(ctx, n)
-		}
-		if early && err == nil {
 			err = f.flushOwn(ctx, n)
 		}
 		if err != nil {

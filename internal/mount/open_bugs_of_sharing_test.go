@@ -13,6 +13,24 @@ import (
 	"forkguard.dev/forkguard/internal/mount"
 )
 
+func TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "..")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, setRange(bob, unix.F_WRLCK, 2, 2))
+	writeAt(t, bob, "BB", 2)
+	check(t, bob.Close())
+	check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+	check(t, alice.Close())
+	got, err := os.ReadFile(b + "/f")
+	check(t, err)
+	if !strings.HasSuffix(string(got), "BB") {
+		openbug.Shown(t, "the file holds %q", got)
+	}
+}
+
 func TestACutWithWritesAndNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
 	openbug.Expect(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})

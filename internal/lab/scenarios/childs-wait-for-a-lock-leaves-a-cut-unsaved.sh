@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Alice opens a file with O_TRUNC, and a child of hers that lacks her descriptor locks it. What Bob writes
-# under his own lock after her open must outlast her close.
+# under his own lock after her open must outlast her close. He writes during the child's wait, or with
+# HOW=before or HOW=after, before or after a call that need not wait.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 mount_as alice; mount_as bob
 
-python3 - $T <<'P'
+python3 - $T ${HOW:-during} <<'P'
 import os, sys, time, fcntl, subprocess
 sys.excepthook = lambda *e: (sys.__excepthook__(*e), os._exit(2))
 A = sys.argv[1] + "/alice/"; B = sys.argv[1] + "/bob/"
@@ -29,8 +30,8 @@ def during(name):
 def before(name): write(lock(name)); ask(name); child.stdout.readline()
 def after(name): ask(name); child.stdout.readline(); write(lock(name))
 got = {}
-for bob in during, before, after:
-    name = bob.__name__
+for name in sys.argv[2:]:
+    bob = {"during": during, "before": before, "after": after}[name]
     with open(B + name, "wb") as f: f.write(b"old")
     f = os.open(A + name, os.O_WRONLY | os.O_TRUNC); bob(name); os.close(f); got[name] = get(name)
 print("by when Bob wrote, against the child's call:", got); sys.exit(int(set(got.values()) != {b"bob"}))
