@@ -447,6 +447,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A node with no room for two ledgers never catches up](a-node-had-no-room-for-two-ledgers.md) (open)
 - [A node with another S3 prefix took blocks with it](a-node-with-another-prefix-took-blocks-with-it.md)
 - [Large saves failed while S3 was being turned on](saves-failed-while-s3-was-turned-on.md)
+- [The last node with S3 took its blocks along](the-last-node-with-s3-took-its-blocks-along.md)
 - [Bad bits in old records of two logs stopped the cluster](old-damage-in-two-logs-stopped-the-cluster.md)
 - [Removing a node lost a saved block that waited in its trash](a-removed-node-took-its-trash-along.md)
 - [A node with a full disk and a bad bit in an old record did not start](a-full-disk-and-an-old-bad-bit-stopped-a-node.md)

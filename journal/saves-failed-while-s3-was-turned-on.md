@@ -13,4 +13,4 @@ Taking that node's word would be cheaper. But if only one node was given `[s3]`,
 
 **Cost.** While the nodes differ, some blocks travel twice. In a cluster with no S3, an update that lacks blocks costs one more small call to each node, which can take two seconds if one has just fallen silent.
 
-**Limit.** A save whose session is on a node with S3 still leaves its blocks only there. So give `[s3]` to all nodes before you remove one that has it.
+**Limit.** A save whose session is on a node with S3 still leaves its blocks only there. So [the last node with S3 does not drain](the-last-node-with-s3-took-its-blocks-along.md) until another has it.

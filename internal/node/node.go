@@ -311,6 +311,9 @@ func (s Stats) Trouble() string {
 	if s.Blocks.OtherStore {
 		return strings.TrimSuffix("its S3 bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Order.Trouble, "; ")
 	}
+	if s.Blocks.LastWithS3 {
+		return strings.TrimSuffix("it cannot drain until an active node answers that has [s3]; give all nodes the same [s3]; "+s.Order.Trouble, "; ")
+	}
 	if s.Blocks.IndexFull {
 		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Order.Trouble, "; ")
 	}

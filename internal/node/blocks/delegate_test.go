@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // addCutFromS3 adds a node whose every request to the object store fails.
@@ -109,5 +110,67 @@ func TestANodeWithoutS3FindsAnUpdatesBlocksThatAreOnlyThere(t *testing.T) {
 		if !slices.ContainsFunc(c.holders(h), func(id format.NodeID) bool { return id != first.ID }) {
 			t.Errorf("no node without S3 has block %v", h)
 		}
+	}
+}
+
+// clusterWithOneS3Node returns one whose last node alone has S3, and has saved some blocks there.
+func clusterWithOneS3Node(t *testing.T) (c *cluster, only *testNode, blocks [][]byte) {
+	_, config := memorys3.Start(t)
+	c = newCluster(t, 3)
+	c.s3 = &S3Config{Config: config}
+	only = c.add()
+	blocks, _ = someBlocks(5, 100)
+	c.must(only.Put(c.ctx, blocks))
+	return c, only, blocks
+}
+
+func TestTheLastNodeWithS3IsNotDrainedUntilAnotherHasIt(t *testing.T) {
+	t.Parallel()
+	c, only, blocks := clusterWithOneS3Node(t)
+	only.State = format.NodeDraining
+	c.announce()
+	only.compareStoresAgain()
+	if only.Stats().Drained {
+		t.Fatal("the node is drained, though no other can read its bucket")
+	}
+	if !only.Stats().LastWithS3 {
+		t.Error("the node does not say what it waits for")
+	}
+	heir := c.nodes[0]
+	c.stop(heir)
+	c.start(heir) // with S3
+	c.eventually("drained", func() bool { return only.Stats().Drained })
+	c.stop(only)
+	c.wantBlocks(heir, blocks)
+
+	c.start(only)
+	heir.State = format.NodeDraining
+	c.announce()
+	heir.compareStoresAgain()
+	if heir.Stats().Drained {
+		t.Error("a node is drained, though the only other with S3 is leaving too")
+	}
+}
+
+// The others' word is what lets a node that is down be removed without --force.
+func TestNobodyMakesUpForTheLastNodeWithS3WhileItIsDown(t *testing.T) {
+	openbug.Expect(t)
+	c, only, blocks := clusterWithOneS3Node(t)
+	for _, n := range c.nodes {
+		c.eventually("it has been refilled", n.Refilled)
+	}
+	c.stop(only)
+	only.State = format.NodeDraining
+	c.announce()
+	for _, n := range c.nodes[:3] {
+		n.repair()
+		if !slices.Contains(n.MadeUpFor(), only.ID) {
+			return
+		}
+	}
+	only.State = format.NodeRemoved
+	c.announce()
+	if _, err := c.nodes[0].Get(c.ctx, format.BlockHash(blocks[0])); err != nil {
+		openbug.Shown(t, "all say that they have made up for the node, and a saved block cannot be read: %v", err)
 	}
 }

@@ -24,6 +24,7 @@ type storeComparison struct {
 	mu       sync.Mutex
 	view     atomic.Pointer[view] // whose nodes were asked
 	outvoted atomic.Bool
+	shared   atomic.Pointer[view] // the last in which another active node had S3
 }
 
 // storeName is zero without S3. It leaves out the endpoint, since one store may have several.
@@ -89,7 +90,11 @@ func (s *Store) compareStores() {
 	for _, n := range v.others {
 		asking.Go(func() {
 			var name format.Hash
-			switch err := s.pool.Call(ctx, &n, bulk.KindStore, 0, nil, &name); {
+			err := s.pool.Call(ctx, &n, bulk.KindStore, 0, nil, &name)
+			if err == nil && name != (format.Hash{}) && n.State == format.NodeActive {
+				s.remote.comparison.shared.Store(v)
+			}
+			switch {
 			case err != nil:
 			case name == format.Hash{}:
 				none.Add(1)
@@ -106,4 +111,10 @@ func (s *Store) compareStores() {
 		c.outvoted.Store(different.Load() > same.Load())
 	}
 	c.view.Store(v)
+}
+
+// lastWithS3 reports whether this node is leaving, and has asked in vain for an active one with S3.
+func (s *Store) lastWithS3() bool {
+	v := s.view.Load()
+	return v.leaving && s.remote != nil && s.remote.comparison.view.Load() == v && s.remote.comparison.shared.Load() != v
 }

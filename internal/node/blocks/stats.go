@@ -14,6 +14,7 @@ type Stats struct {
 	Drained       bool  // this node is leaving, and others now hold all that it had
 	Refilling     bool  // other nodes may hold blocks that this one owns and lacks
 	OtherStore    bool  // its bucket or prefix is not that of most nodes, so it uploads nothing
+	LastWithS3    bool  // it is leaving, and cannot be drained until an active node has S3
 	NodesDown     int
 
 	RepairRounds int64
@@ -38,6 +39,7 @@ func (s *Store) Stats() Stats {
 		Drained:      s.drained(blocks),
 		IndexFull:    s.indexFull(),
 		OtherStore:   s.remote != nil && s.remote.comparison.outvoted.Load(),
+		LastWithS3:   s.lastWithS3(),
 		Refilling:    s.isRefilling(),
 		RepairRounds: c.rounds.Load(), Unsettled: c.unsettled.Load(), Copied: c.copied.Load(),
 		HandedOff: c.handedOff.Load(), Scrubbed: c.scrubbed.Load(), Damaged: s.disk.Damaged() + c.damagedObjects.Load(), Swept: c.swept.Load(),
@@ -45,7 +47,12 @@ func (s *Store) Stats() Stats {
 }
 
 func (s *Store) drained(blocks int64) bool {
-	return s.view.Load().leaving && blocks == 0 && (s.remote == nil || s.remote.trash.Count() == 0)
+	v := s.view.Load()
+	if !v.leaving || blocks > 0 {
+		return false
+	}
+	// What is in the object store can be read only through a node that has S3.
+	return s.remote == nil || s.remote.trash.Count() == 0 && s.remote.comparison.shared.Load() == v
 }
 
 // MadeUpFor returns the draining nodes, once each block here has all its copies without them.
