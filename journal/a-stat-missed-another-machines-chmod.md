@@ -19,7 +19,8 @@ A tester of the fix found that with `--allow-other`, the first call after anothe
 The kernel asks again only for `stat` and for the rights in a mode. It takes the owner and the setuid and setgid bits as it has them, and it had ignored the answer with the new ones.
 
 That was worse than the first bug, so the fix is undone for a lookup that brings a new owner, group, setuid bit or setgid bit (`TestTheFirstCallAfterAnotherMachinesChownObeysTheNewOwner`).
-It is also undone for one that brings more links. The same tester found that `unlink` counted down from the old number, and told inotify that a file with another name was deleted (`TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch`).
+It is also undone for one that brings another number of links. The same tester found that `unlink` counted down from the old number, and told inotify that a file with another name was deleted (`TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch`).
+Another tester found the reverse: inotify was not told when the last name went (`TestRemovingTheLastNameAfterAnotherMachinesUnlinkEndsAWatch`).
 
 ## What is left
 

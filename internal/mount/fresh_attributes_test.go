@@ -99,3 +99,21 @@ func TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch(t *testing.T) {
 	_, err = unix.Read(events, make([]byte, 1024))
 	wantErr(t, err, unix.EAGAIN)
 }
+
+func TestRemovingTheLastNameAfterAnotherMachinesUnlinkEndsAWatch(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "")
+	check(t, os.Link(b+"/f", b+"/second"))
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	check(t, err)
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, a+"/f", unix.IN_DELETE_SELF)
+	check(t, err)
+	check(t, unix.Unlink(b+"/second"))
+	check(t, unix.Unlink(a+"/f"))
+	await(t, "the watch to end", func() bool {
+		_, err := unix.Read(events, make([]byte, 1024))
+		return err == nil
+	})
+}
