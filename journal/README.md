@@ -344,6 +344,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A survivor turned away a node that was added later](a-survivor-turned-away-a-later-node.md)
 - [A learner stalled after its snapshot](a-learner-stalled-after-its-snapshot.md)
 - [A restored cluster was dead after nodes had moved](a-restore-was-dead-after-nodes-had-moved.md)
+- [A slow dial spoke to a moved node's old address](a-slow-dial-spoke-to-a-moved-nodes-old-address.md)
 - [A restore dropped blocks after nodes were added](a-restore-dropped-blocks-after-nodes-were-added.md)
 - [A restore left out the blocks of retired nodes](a-restore-left-out-retired-nodes-blocks.md)
 - [A restore without membership files left out blocks](a-restore-without-membership-left-out-blocks.md)

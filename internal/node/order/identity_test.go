@@ -1,10 +1,14 @@
 package order
 
 import (
+	"context"
+	"net"
 	"strings"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/codec"
 	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/wire"
 )
 
 // A node is given a new address, and the process at the old one is left running.
@@ -127,4 +131,39 @@ func TestAMovedNodeVotesOnlyOnceEnoughVotersKnowOfTheMove(t *testing.T) {
 	}
 	c.announce()
 	c.eventually("it votes", func() bool { return moved.status().Voter })
+}
+
+// A slowToClose is a connection that counts what is sent, also after it has been told to close.
+type slowToClose struct {
+	ctx  context.Context
+	sent int
+}
+
+func (c *slowToClose) Send(wire.Kind, codec.Value) error {
+	c.sent++
+	return nil
+}
+
+func (c *slowToClose) Recv() (wire.Kind, []byte, error) {
+	<-c.ctx.Done()
+	return 0, nil, net.ErrClosed
+}
+
+func (c *slowToClose) Close() error { return nil }
+
+// The peer moves while its old address is being dialled, and the dial then succeeds.
+func TestNothingIsSentOnALinkThatWasHungUpDuringItsDial(t *testing.T) {
+	t.Parallel()
+	l := newCluster(t, 1, Config{}).nodes[0].log.Load()
+	ctx, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	conn := &slowToClose{ctx: ctx}
+	for range 100 { // A select picks at random between the hang-up and the message.
+		k := &link{wake: newSignal(), queue: []message{{report: new(report)}}}
+		k.wake.raise()
+		l.pump(ctx, k, conn)
+	}
+	if conn.sent > 0 {
+		t.Errorf("%d messages went to the old address", conn.sent)
+	}
 }

@@ -245,6 +245,9 @@ func (l *Log) pump(ctx context.Context, k *link, conn connection) {
 	unconfirmed := 0
 	for l.host.await(ctx, k.wake) {
 		ms, size := k.take()
+		if ctx.Err() != nil {
+			return // The peer may have moved, and conn is only closed in the background.
+		}
 		if len(ms) == 0 {
 			continue
 		}
