@@ -9,4 +9,10 @@ The page about the mount admitted this, but the promise is that such a holder ca
 
 **Test.** The scenario `commands-of-a-holder-are-not-fenced`.
 
-**Cost.** An unlock waits for such an update that is under way. A command on another home is another device's, and no lock of this one can fence it. Nor is a command in another PID namespace known for the holder's.
+**Cost.** An unlock waits for such an update that is under way. A command on another home is another device's, and no lock of this one can fence it.
+
+## What is left
+
+A command tells the mount its own process number, which means nothing in another PID namespace. So such a command is not known for the holder's (`holders-put-from-another-pid-namespace-is-not-fenced`).
+And `snapshot add` and `snapshot remove` make amendments, which are not made under locks (`holders-snapshot-commands-are-not-fenced`). By the code, the same goes for the other administrative commands.
+Both scenarios are expected to fail. No fix has been tried.

@@ -27,11 +27,12 @@ Below an open directory, opening another or opening a file for writing takes one
 ## A bug in the fix
 
 A tester of the fix found that `echo x >>/dev/stdout` failed with `ENOENT` once another machine had moved an open directory above the output's file. That `open` goes through no directory,
-so the check is now made only if the thread has just looked the file up (`TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved`). A program that the mount cannot see is always checked, and still gets the error.
+so the check is now made only if the thread has just looked the file up (`TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved`). A program that the mount cannot see is always checked, and still gets the error (`hidden-program-cannot-reopen-below-a-moved-directory`, expected to fail).
 
 ## What is left
 
 Other calls through an open directory still go by its path. They list and read the new tree, add files to it and set attributes in it
 (`TestAnOpenDirectoryShowsNoFileOfATreeThatHasTakenItsPlace`, expected to fail). To stop that, every lookup in an open directory would need a second read. That has not been tried.
 
-A working directory, or a descriptor with `O_PATH`, is not open as far as the mount can tell, so removals and writes through it reach the new tree too.
+A working directory, or a descriptor with `O_PATH`, is not open as far as the mount can tell, so removals and writes through it reach the new tree too
+(`TestARemovalFromADirectoryThatIsNotOpenSparesATreeThatHasTakenItsPlace`, expected to fail). No fix has been tried.

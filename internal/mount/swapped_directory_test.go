@@ -100,3 +100,20 @@ func TestAnOpenDirectoryShowsNoFileOfATreeThatHasTakenItsPlace(t *testing.T) {
 		openbug.Shown(t, "it shows the new tree's file")
 	}
 }
+
+// The mount is told of no O_PATH descriptor, and of no working directory.
+func TestARemovalFromADirectoryThatIsNotOpenSparesATreeThatHasTakenItsPlace(t *testing.T) {
+	openbug.Expect(t)
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, b, "mkdir out new && touch out/f out/g new/f new/g")
+	old := int(open(t, a+"/out", unix.O_PATH).Fd())
+	t.Chdir(a + "/out")
+	run(t, b, "mv out old && mv new out")
+	byDescriptor := unix.Unlinkat(old, "f", 0)
+	byWorkingDirectory := unix.Unlink("g")
+	left, err := os.ReadDir(b + "/out")
+	check(t, err)
+	if len(left) < 2 {
+		openbug.Shown(t, "the new tree has %d of its 2 files; the removals gave %v and %v", len(left), byDescriptor, byWorkingDirectory)
+	}
+}

@@ -494,6 +494,34 @@ func TestADeviceThatPretendsToTurnAnotherAwayGetsOnlyItsHead(t *testing.T) {
 	}
 }
 
+// The servers are honest. Carol is enrolled after Mallory's revocation, and is cut off before the next amendment.
+// Mallory asks Alice for her head, and shows that to Carol.
+func TestARevokedDeviceGetsNoEnrolmentWithABorrowedHead(t *testing.T) {
+	openbug.Expect(t)
+	w := newWorld(t, "bob", "mallory")
+	own := w.noteOf("mallory")
+	w.as("founder", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
+	w.invite("carol", "founder", "founder")
+	w.noteOf("carol")
+	w.split("carol").intercept(ignoreAll)
+	w.invite("dave", "founder", "founder")
+	w.noteOf("founder")
+	pry := func(listener, note string) *prier {
+		p := &prier{appellant: appellant{note: note}}
+		key := w.keyOf("mallory")
+		g := gossip.Gossip{Device: p, Endpoint: wire.NewEndpoint(key, nil), Self: key.Public()}
+		w.whileListening(listener, func(ctx context.Context, addr string) { g.Ask(ctx, addr, note) })
+		if len(p.shown) == 0 {
+			t.Fatalf("%s shows no head", listener)
+		}
+		return p
+	}
+	borrowed := pry("founder", own).shown[0]
+	if shown := pry("carol", borrowed).amendments; len(shown) > 0 {
+		openbug.Shown(t, "Carol shows %d amendments of her enrolment", len(shown))
+	}
+}
+
 // Carol's note is stale to Bob, and its policy is one that he has had.
 func TestAnAppealIsHeardFromASideThatHasNoAmendment(t *testing.T) {
 	t.Parallel()
