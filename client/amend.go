@@ -125,7 +125,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	case d.repeatable:
 		fitting = min(fitting, c.keys.grantsPerRequest)
 	}
-	return device.Draft{Edits: edits, Grants: d.grants[:fitting]}, d.grants[fitting:], nil
+	return device.Draft{Edits: edits, Grants: d.grants[:fitting], LeavesRules: c.leavesRules}, d.grants[fitting:], nil
 }
 
 // amend changes the policy in one step. If another administrator gets in first,

@@ -151,6 +151,7 @@ var causes = []struct{ cause, kind error }{
 	{bulk.ErrFull, ErrNoSpace},
 	{syscall.ENOSPC, ErrNoSpace},
 	{secret.ErrBadName, ErrInvalid},
+	{device.ErrChangesRule, ErrInvalid},
 	{device.ErrDamaged, ErrBrokenHome},
 	{context.DeadlineExceeded, ErrNoAnswer},
 	{context.Canceled, ErrNoAnswer},

@@ -36,6 +36,8 @@ func (c *Client) appointAgain(ctx context.Context, op, user string) error {
 		return fail(op, user, err)
 	}
 	defer next.device.Close(ctx)
+	// Nobody may resume after a former administrator has changed a rule, even if only its anchor.
+	next.leavesRules = true
 	err = next.amend(ctx, op, user, func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {

@@ -478,6 +478,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [A revoked device read later enrolments](a-revoked-device-read-later-enrolments.md)
 - [Nobody could resume after a change of administrator](nobody-could-resume-after-a-change-of-administrator.md)
 - [A handover still left nobody to resume](a-handover-still-left-nobody-to-resume.md)
+- [A repeated handover spoiled the history](a-repeated-handover-spoiled-the-history.md)
 - [A revoked device blamed the servers](a-revoked-device-blamed-the-servers.md)
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)
 - [Resumes during an exchange hid a fork](resumes-during-an-exchange-hide-a-fork.md)

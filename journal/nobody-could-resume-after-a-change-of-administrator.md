@@ -9,7 +9,7 @@ Date: 2027-01-06. Status: current. Fixed in part: see the end, and [the cases th
 **The fix** (`client/handover.go`). Under an alarm, a former administrator can run `user admin USER yes` for somebody whom her device knows as an administrator. That appoints him on the servers' history, and her alarm stands.
 His `resume` then demotes her again. It warns that she has amended that history, as it would of anybody who has lost her office. A `resume` that is refused now says what to do.
 
-This gives her no new power, since her key was in office on that history anyway. The command refuses in two cases in which it would do harm:
+This gives her no new power, since her key was in office on that history anyway. The command refuses if it [would change a rule](a-repeated-handover-spoiled-the-history.md), and in two more cases in which it would do harm:
 
 - The user has a device there that hers does not know, which would get every key. Or all his devices there have been revoked since.
 - A true administrator has amended that history. An amendment of hers after his would make it one that nobody may resume.
