@@ -25,3 +25,5 @@ Bob saved after the backup, and has not worked since before the handover. His de
 
 No fix was tried. An alarm may end only on the word of an administrator whom the device already knew, and the restore has destroyed the amendment that would have told it of Dave.
 The way out, which the scenario checks, is for Ada to recover, for Dave to make her an administrator again, and for her to resume. He can demote her once Bob has recovered. If she cannot be trusted with that, Bob needs a new home.
+
+A tester of this fix saw one more case, once. If Ada has not heard of her demotion and runs `resume` before she appoints Dave, a rule that her `resume` sets again still keeps him from resuming. It has no test.

@@ -26,3 +26,6 @@ Another tester found the reverse: inotify was not told when the last name went (
 
 After such a change, a call that runs beside another program's lookup of the file can still get the old attributes (`TestAStatShowsAnotherMachinesChownWhileOthersStatTheFile`, expected to fail).
 Having the kernel take the new ones through the file's secret name, between the drop and the answer, was not tried: that lookup needs the root's lock, which the call that is being served may hold.
+
+A tester of the last fix showed the effect on rights with a program that only appends to the file. The former owner's `chmod` succeeded in 22 of 71 tries, and in 32 of 68 before any of these fixes
+(`former-owner-may-chmod-beside-an-appender`, expected to fail). The mount could check the caller against the owner that it knows, and not leave that to the kernel. There was no time to try that.

@@ -512,3 +512,21 @@ After fsx and fsstress another user's mount showed the same files. fsx left out 
 
 Six more runs, by the author of some of the fixes, were of beef1f2, which has all the later changes to the code. All held: `five` (seed 216396), `wiped` (2096970), `many` (2588106), `voters` (3260770),
 `retention` (1429341), and the extended recorder for mounts (2045714).
+
+## The seventh check, at 9962793
+
+A tester who had written none of the code made 59 runs, with seeds from 9100 on: every profile of both recorders, and some with further requests and faults that are not part of the project. **Ten runs failed.**
+The unchanged recorders showed no lost save, wrong answer, false alarm or hidden fork. Most runs had only 30 to 90 s of faults, at a load of 40 to 180.
+
+| seeds | what failed | promises | |
+| --- | --- | --- | --- |
+| 9104, 9142 | A failed sync made a node panic. | 32 | New, and [fixed](a-failed-sync-made-a-node-panic.md). |
+| 9145 | An asynchronous append was torn. | 143 | New, and [fixed](small-appends-were-torn.md) for one that is submitted alone. |
+| 9130, 9140 | `RWF_APPEND` beside other writes lost appends, a truncation before a lock erased a holder's range, and an open through `/proc` was stale. | 139, 143, 149 | Known issues. |
+| 9137 | The first node's whole folder went back, and devices raised the alarm. | 7, 25, 80 | A known issue. |
+| 9144 | All ledgers were damaged, and the cluster did not recover. | 17, 27, 31, 36, 39 | A known issue. |
+| 9138 | The ends of two logs were damaged, and the cluster stopped. | 31, 39 | A known issue. |
+| 9113 | One node was down, another crashed, and saves stopped for 16 s. | 27, 29 | A known issue. |
+| 9149 | `node backup` found no `join` line. | | The tester's own mistake. The seed held once that was mended. |
+
+The further faults that held were those of an object store, slow disks, disks that fill and are freed quickly, moved and replaced nodes, backups under faults, `--lost`, and single bad bits in several ledgers.

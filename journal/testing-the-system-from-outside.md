@@ -7,8 +7,10 @@ mostly with real processes. A *find* is a script that shows a bug. Most have a c
 
 **The first six testers had 43 finds.** Several lost confirmed data, and some needed no fault at all. With lying servers and two colluding users, a mount saved private files under public keys.
 
-**The attacks on the fixes had 63 more, and a fix had caused 31 of those.** Most of the rest were cases that a fix had missed, or older bugs beside it.
+**The attacks on the fixes had 64 more, and a fix had caused 32 of those.** The tables lack the last of them, [a truncation before a child's wait](a-cut-with-no-lock-erased-a-later-save.md). Most of the rest were cases that a fix had missed, or older bugs beside it.
 Every attack found something, the last ones too, so more are likely to be there. The last fixes of each part were not attacked. One whole fix, that for lost epochs, was undone.
+
+[A second pass](#a-second-pass-at-9962793) had 20 finds, and 21 more on its fixes.
 
 One find can hold two bugs, and one entry can tell of several finds. Bugs that developers found on the way are not counted. What is still open is in the [known issues](../README.md#known-issues).
 
@@ -42,3 +44,42 @@ A find counts as caused by a fix if its tester traced it to one, wholly or in pa
 | Those for the survivors of lost voters | 5 | 1 | [A learner that was away](a-learner-that-was-away-took-the-vote.md) | [A lagging survivor](a-lagging-survivor-took-the-abandoned-history.md), [one with no ledger](a-survivor-with-no-ledger-trusted-its-leader.md), [a later node](a-survivor-turned-away-a-later-node.md), [a parted log](a-survivor-blamed-the-lost-for-a-parted-log.md) |
 | The last ones for survivors and for appeals | 2 | 1 | [A learner that blamed its own history](a-learner-that-was-away-took-the-vote.md#a-learner-that-waited-could-not-follow) | [One that never caught up](a-learner-that-was-away-took-the-vote.md#a-learner-that-waited-could-not-follow) |
 | Those for lost epochs and for `get -r` | 4 | 4 | [Epochs that were given up](epochs-that-all-had-lost-stopped-backups.md) (three), [a shared folder](get-fetched-nothing-into-a-shared-folder.md) | None |
+
+## A second pass, at 9962793
+
+Four new testers took the code with all those fixes, for 30 to 40 minutes each. **They had 20 finds.** Four lost confirmed data: stand-ins that were not repaired, the removal of a node that had been alone, a node with another prefix, and `rm -r` in a tree that was swapped in.
+
+| part | finds | entries |
+| --- | ---: | --- |
+| The core | 3 | [Stand-ins for full disks](stand-ins-for-full-disks-were-never-repaired.md), [one full disk](one-full-disk-was-filled-to-the-end.md), [room for two ledgers](a-node-had-no-room-for-two-ledgers.md) |
+| The clients | 9 | [A crash](an-unchanged-mapped-page-crashed-the-mount.md), [`rm -r`](rm-emptied-a-tree-that-was-swapped-in.md), [an empty listing](a-moved-directory-was-listed-as-empty.md), [`stat`](a-stat-missed-another-machines-chmod.md), [`munmap`](munmap-saved-nothing-beside-an-idle-writer.md), [a log's old end](a-shared-log-kept-its-old-end.md) (three), [`--stale`](a-stale-view-outlived-a-newer-open.md) |
+| The operator's tools | 6 | [`node remove`](a-node-that-had-been-alone-was-removed-with-the-only-copies.md), [a prefix](a-node-with-another-prefix-took-blocks-with-it.md), [a handover](nobody-could-resume-after-a-change-of-administrator.md), [a backup](a-backup-looked-for-nodes-at-their-first-addresses.md), [a node added again](a-node-that-was-added-again-never-joined.md), [a revoked device](a-revoked-device-blamed-the-servers.md) |
+| [The promises](checking-the-promises-after-the-fixes.md#the-seventh-check-at-9962793) | 2 | [A torn append](small-appends-were-torn.md), [a panic](a-failed-sync-made-a-node-panic.md) |
+
+Seven more testers attacked the fixes of those finds and of the known issues. **They had 21 finds, of which a fix had caused 15.** One fix, that for a truncation with no lock, failed two attacks and was undone.
+
+| fixes attacked | finds | caused by a fix | entries |
+| --- | ---: | ---: | --- |
+| Truncation, locks and drafts | 4 | 4 | [Truncation](a-cut-with-no-lock-erased-a-later-save.md) (three), [a dropped append](an-append-was-dropped-with-a-lock-unreported.md) |
+| The same, again | 2 | 1 | [Truncation](a-cut-with-no-lock-erased-a-later-save.md), [a sync with no room](a-failed-sync-made-a-node-panic.md) |
+| Lookups, sizes and directories | 5 | 4 | [Owners and links](a-stat-missed-another-machines-chmod.md) (two), [`/dev/stdout`](rm-emptied-a-tree-that-was-swapped-in.md#a-bug-in-the-fix), [slow opens](a-shared-log-kept-its-old-end.md), [a missed append](an-open-missed-an-append-beside-a-local-appender.md) |
+| The same, again | 2 | 1 | [Owners and links](a-stat-missed-another-machines-chmod.md) (two) |
+| The nodes | 3 | 2 | [Slow patches](ledgers-with-different-bad-blocks-gave-no-snapshot.md), [too many copies](one-full-disk-was-filled-to-the-end.md), [a leading slash](a-node-with-another-prefix-took-blocks-with-it.md) |
+| Forks and handovers | 3 | 1 | [Enrolments](a-revoked-device-read-later-enrolments.md), [handovers](a-handover-still-left-nobody-to-resume.md), [two stale notes](two-stale-notes-hide-a-fork.md) |
+| Both of those, again | 2 | 2 | [A spoiled history](a-repeated-handover-spoiled-the-history.md), [a full node that is not ready](one-full-disk-was-filled-to-the-end.md) |
+
+Every attack found something again, so more bugs are there. These fixes were read or had their tests run, but were not attacked on real processes: those for [a slow dial](a-slow-dial-spoke-to-a-moved-nodes-old-address.md),
+[a lagging survivor](a-survivor-did-not-wait-for-the-true-history.md), [a node that had been alone](a-node-that-had-been-alone-was-removed-with-the-only-copies.md), [a ledger with no head](a-ledger-without-a-head-was-replaced-by-another-history.md),
+[very many amendments](amendments-outgrew-a-message.md), [notes that are judged again](resumes-during-an-exchange-hide-a-fork.md), and [an endorsement in an appeal](an-added-node-hides-a-fork-from-an-appeal.md).
+
+Someone else than its author checked each change to an existing test. Three tests ask less than they did, and their readers accepted that: [the test of SQLite](the-sqlite-test-asked-for-fair-locks.md) asks for no fair locks,
+the survivors' test forgets a write-off that left no trace, and the tests of forks during an exchange accept the alarm on either device. Undoing the fix for truncation removed the tests that only it had passed.
+
+These leads were not followed up:
+
+- Compaction can fill a disk of 400 MB or less to its end, since the reserve there is smaller than a pack.
+- With every ledger heavily damaged, saves once stopped for 40 s before any disk was emptied.
+- A mistyped address in `node add` for a sole node locks out every device that learns of it.
+- On a mount, a reader with no lock once got parts of two versions when another program took a shared lock, and once beside an idle writer of a log that had grown.
+- On a mount, unsaved writes once hid another machine's `chmod` from `stat`, and an offset was once wrong after an append had been moved.
+- If just two nodes have S3 and their buckets differ, either can drain.

@@ -16,3 +16,5 @@ The faults, the rows that are awaited, the minute and the checks of the database
 
 **Test.** `TestSQLiteLosesNoCommittedRow` passed 15 times in 15 on the same busy machine, and no wait took ten seconds.
 It fails with lost rows if the mount keeps its locks to itself, and at the minute if the mount stops releasing them.
+
+A second reader agreed that the old test was wrong. The new one failed on each of four bugs that this reader planted in the locks.
