@@ -1,7 +1,7 @@
 # Bytes that the home's disk had silently changed were saved
 
 **How it showed.** A test changed one byte of a large draft's file, as a faulty disk would. The draft gave that byte with no error, so a save would have signed it.
-It was left open by [the fix for a disk that reports its errors](a-failing-home-saved-zeros.md).
+It was left open by [the fix for a disk that reports its errors](a-failing-home-saved-zeros.md), whose bug a tester of the device's faults had found.
 
 **Cause.** Nothing checked what was read back from that file.
 

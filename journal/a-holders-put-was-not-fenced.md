@@ -1,7 +1,7 @@
 # A holder that had lost its lock could still `put` and `rm`
 
 **How it showed.** A script under `flock` on a mount was paused, and another machine took the lock and saved a file. The script's `forkguard put` then replaced that file.
-The page about the mount admitted this, but the promise is that such a holder can change nothing.
+The page about the mount admitted this, but the promise is that such a holder can change nothing. It was left open by [the fix for `get`](get-into-a-mount-was-not-fenced.md), whose bug a tester of the device's faults had found.
 
 **Cause.** The mount's process runs such a command on its own client, and only requests from the kernel were matched with locks.
 

@@ -1,7 +1,7 @@
 # A bind-mounted file stayed stale for a hidden program, or after a `stat` by its own path
 
 **How it showed.** A mount ran in a PID namespace of its own, and one of its files was bind-mounted and kept open. Another machine saved the file. Every later `open` through the bind mount showed the old version, and an edit undid the new one.
-It was a known gap of [the earlier fix](a-bind-mounted-file-was-stale-for-ever.md).
+It was a known gap of [the earlier fix](a-bind-mounted-file-was-stale-for-ever.md), whose bug a tester of the clients had found.
 
 **Cause.** The mount took every `open` by a thread that it cannot see for one that follows a lookup. For other threads a lookup counted however old it was.
 
