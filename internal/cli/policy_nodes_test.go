@@ -24,7 +24,7 @@ func TestANodeThatIsDownIsRemovedOnlyOnceTheOthersHaveItsBlocks(t *testing.T) {
 			other.ID = format.NodeID(i + 1)
 			nodes = append(nodes, client.NodeStatus{NodeStatus: other, Up: true})
 		}
-		if got := isDispensable(nodes, 0); got != test.want {
+		if got := isDispensable(nodes, 0, nil); got != test.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -52,8 +52,22 @@ func TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies(t *tes
 			test.nodes[i].ID = format.NodeID(i)
 			test.nodes[i].MadeUpFor = []format.NodeID{format.NodeID(id)}
 		}
-		if got := isDispensable(test.nodes, id); got != test.want {
+		if got := isDispensable(test.nodes, id, nil); got != test.want {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+func TestAnOlderNodeThatWasUndrainedDoesNotShowThatAnotherWasNeverAlone(t *testing.T) {
+	nodes := make([]client.NodeStatus, 4)
+	for i := range nodes {
+		nodes[i].ID = format.NodeID(i)
+		nodes[i].State = format.NodeActive
+		nodes[i].Up = i != 1
+		nodes[i].Refilled = i == 0
+		nodes[i].MadeUpFor = []format.NodeID{1}
+	}
+	if isDispensable(nodes, 1, []int{0}) {
+		t.Error("node 1 may be removed, though it may have the only copies")
 	}
 }
