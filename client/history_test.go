@@ -186,17 +186,6 @@ func TestRecentChanges(t *testing.T) {
 	bob.same(recent(10))
 }
 
-func TestANodeThatIsActiveAgainIsKnownToHaveDrained(t *testing.T) {
-	_, alice, bob := start(t, 3)
-	alice.ok(alice.SetNodeState(alice.ctx, 1, client.Draining))
-	alice.ok(alice.SetNodeState(alice.ctx, 1, client.Active))
-	ids, err := bob.EverDrained(bob.ctx)
-	bob.ok(err)
-	if len(ids) != 1 || ids[0] != 1 {
-		t.Errorf("nodes %v have drained, want only 1", ids)
-	}
-}
-
 func TestAnOpenFileFollowsItsBlocksToNewNodes(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	alice.apply(alice.file("/f", strings.Repeat("x", 100<<10)))

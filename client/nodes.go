@@ -60,24 +60,3 @@ func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) erro
 		return nil
 	})
 }
-
-// EverDrained returns the nodes that have at some time been draining or removed, even if they are active again.
-func (c *Client) EverDrained(ctx context.Context) ([]int, error) {
-	policy, err := c.freshPolicy(ctx)
-	if err != nil {
-		return nil, fail("read", "policy", err)
-	}
-	amendments, err := c.device.LocalAmendments(ctx, policy)
-	if err != nil {
-		return nil, fail("read", "policy", err)
-	}
-	var ids []int
-	for _, a := range amendments {
-		for _, n := range a.Nodes {
-			if n.State != format.NodeActive && !slices.Contains(ids, int(n.ID)) {
-				ids = append(ids, int(n.ID))
-			}
-		}
-	}
-	return ids, nil
-}

@@ -5,12 +5,13 @@ A tester of the operator's tools found this bug.
 
 **Cause.** [The earlier fix](nodes-were-removed-with-the-only-copies.md) was content if any other node had been refilled. That could be a drained one, which holds nothing, or one that holds only its own share.
 
-**Fix** (`isDispensable` in `internal/cli/policy_nodes.go`). Only an active node counts. And if no older node has always been active, the one that is down may have been alone, so all others but one must have been refilled.
-Each block has two owners besides it, and one of those then has the block.
+**Fix** (`isDispensable` in `internal/cli/policy_nodes.go`). Only an active node counts. And of the nodes that were added after the one that is down, all but one must have been refilled.
+Each block has two owners besides it, and one of those is then older or refilled. An older one that was emptied or undrained holds the removal up until it has been refilled.
 
-**A case that the first fix missed.** It was content with an older node that is active now. A tester of it lost two thirds of the files with one that had been drained and then undrained.
-The command now reads in the amendments which nodes have ever been drained.
+**Cases that the first fix missed.** It asked nothing of the newer nodes if an older one was active. Two testers of it lost over half of the files in that way: one with an older node that had been drained and undrained,
+and one with an older node on a new disk. Either held only its own share. That exception is gone.
 
-**Tests.** `TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies`, `TestAnOlderNodeThatWasUndrainedDoesNotShowThatAnotherWasNeverAlone`, `TestANodeThatIsActiveAgainIsKnownToHaveDrained`.
+**Test.** `TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies`.
 
-**Cost.** Removing such a node while it is down takes `--force` if two others have been added or restarted since it went down. Until then the command waits, and ends at its timeout.
+**Cost.** Removing a node that is down takes `--force` if two with higher numbers have been added or restarted since it went down, since the command cannot tell a restarted node from a new one.
+Until then it waits, and ends at its timeout. So remove a dead node before a rolling restart.

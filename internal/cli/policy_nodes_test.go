@@ -24,7 +24,7 @@ func TestANodeThatIsDownIsRemovedOnlyOnceTheOthersHaveItsBlocks(t *testing.T) {
 			other.ID = format.NodeID(i + 1)
 			nodes = append(nodes, client.NodeStatus{NodeStatus: other, Up: true})
 		}
-		if got := isDispensable(nodes, 0, nil); got != test.want {
+		if got := isDispensable(nodes, 0); got != test.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -45,29 +45,16 @@ func TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies(t *tes
 		"two new nodes may own a block":   {[]client.NodeStatus{down, refilled, fresh, fresh}, false},
 		"the older node has drained":      {[]client.NodeStatus{drained, down, refilled, fresh, fresh}, false},
 		"one node is new":                 {[]client.NodeStatus{down, refilled, refilled, fresh}, true},
-		"an older node is active":         {[]client.NodeStatus{refilled, down, fresh, fresh}, true},
+		"the older node was emptied":      {[]client.NodeStatus{refilled, down, fresh, fresh}, false},
+		"two older nodes have restarted":  {[]client.NodeStatus{fresh, fresh, down, refilled}, true},
 	} {
 		id := slices.IndexFunc(test.nodes, func(n client.NodeStatus) bool { return !n.Up })
 		for i := range test.nodes {
 			test.nodes[i].ID = format.NodeID(i)
 			test.nodes[i].MadeUpFor = []format.NodeID{format.NodeID(id)}
 		}
-		if got := isDispensable(test.nodes, id, nil); got != test.want {
+		if got := isDispensable(test.nodes, id); got != test.want {
 			t.Errorf("%s: got %v", name, got)
 		}
-	}
-}
-
-func TestAnOlderNodeThatWasUndrainedDoesNotShowThatAnotherWasNeverAlone(t *testing.T) {
-	nodes := make([]client.NodeStatus, 4)
-	for i := range nodes {
-		nodes[i].ID = format.NodeID(i)
-		nodes[i].State = format.NodeActive
-		nodes[i].Up = i != 1
-		nodes[i].Refilled = i == 0
-		nodes[i].MadeUpFor = []format.NodeID{1}
-	}
-	if isDispensable(nodes, 1, []int{0}) {
-		t.Error("node 1 may be removed, though it may have the only copies")
 	}
 }
