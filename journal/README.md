@@ -483,6 +483,7 @@ Each entry says how a bug showed, its cause, its fix, its test and what the fix 
 - [An added node hides a fork from an appeal](an-added-node-hides-a-fork-from-an-appeal.md)
 - [Resumes during an exchange hid a fork](resumes-during-an-exchange-hide-a-fork.md)
 - [Two stale notes hide a fork](two-stale-notes-hide-a-fork.md)
+- [`compare` gave up while the servers were answering](compare-gave-up-while-servers-answered.md)
 - [Large rules blocked a thief's revocation](large-rules-blocked-a-revocation.md)
 - [Large rules blocked the new keys of a revocation](large-rules-blocked-new-keys.md)
 - [A node that was admitted during an exchange hid a fork](a-node-admitted-during-an-exchange-hid-a-fork.md)
