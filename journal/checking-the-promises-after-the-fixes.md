@@ -1,6 +1,6 @@
 # Checking the promises after the fixes
 
-There were six checks. [The sixth](#the-sixth-check-at-9c5a444-and-c1085a8) is the latest, and found nothing. [The fifth](#the-fifth-check-at-cec7ac7) **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
+There were eight checks. [The last](#the-last-check-at-e1a6f26) found a comparison that gave up too soon, and [the seventh](#the-seventh-check-at-9962793) a torn append and a panic. [The fifth](#the-fifth-check-at-cec7ac7) **found a wrong answer** on a mount. [The fourth](#the-fourth-check-from-6c8c8ef-on) gave [each promise its result](../internal/lab/promises/RESULTS.md). [The second](#the-second-check-from-d5641d4-on) drove recovery too, and **found lost data** there. What follows is the first.
 
 The [two recorders](../internal/lab/promises/README.md) were run in every profile, on new random seeds, while the last fixes were
 landing. So the runs are of several commits, and none is of the final one. **No run found lost data, a wrong answer, a false alarm
@@ -530,3 +530,67 @@ The unchanged recorders showed no lost save, wrong answer, false alarm or hidden
 | 9149 | `node backup` found no `join` line. | | The tester's own mistake. The seed held once that was mended. |
 
 The further faults that held were those of an object store, slow disks, disks that fill and are freed quickly, moved and replaced nodes, backups under faults, `--lost`, and single bad bits in several ledgers.
+
+## The last check, at e1a6f26
+
+Someone who had written none of the fixes ran every profile of both recorders on new random seeds. **Of 39 runs, 2 failed.** None showed lost data, a wrong read, a false alarm or a hidden fork.
+One failure is a known issue, and the other is [new and still open](compare-gave-up-while-servers-answered.md). No rule was changed, and no run was repeated or left out.
+
+The machine was overloaded, so most runs made far fewer saves than those of 17496af, and are weaker evidence. All but `one-down` were set to two minutes.
+One of the ten runs of mounts (3898556) ran beside the others and not in their row. The further faults of the seventh check were not run again.
+
+| recorder | profile | commit | seed | load | saves | stall, s | result |
+| --- | --- | --- | ---: | --- | ---: | ---: | --- |
+| as at first | `crowd` | e1a6f26 | 3050755 | 93, 228 | 30,230 | 3.4 | **`notes` 1**: promise 80. One `compare` said "unproven" at its limit of two seconds, with 10,400 epochs to replay that only one user had vouched for. On the same disks, 9962793 does so too |
+| as at first | `one-down`, `-time 20s` | e1a6f26 | 1345631 | 87, 71 | 1,644 | 16.0 | **`progress` 1**: promises 27 and 29, the known stop with one node down and a crash |
+| as at first | `five` | e1a6f26 | 7871757 | 117, 146 | 8,210 | 2.2 | held |
+| as at first | `flood` | e1a6f26 | 7789897 | 244, 224 | 4,499 | 1.3 | held |
+| as at first | `hostile` | e1a6f26 | 4442131 | 130, 104 |  |  | held, 24 trials |
+| as at first | `hostile` | e1a6f26 | 7440213 | 136, 93 |  |  | held, 24 trials |
+| as at first | `hostile` | e1a6f26 | 7385689 | 80, 87 |  |  | held, 23 trials |
+| as at first | `leases` | e1a6f26 | 9779110 | 99, 89 | 15,270 | 0.8 | held |
+| as at first | `many` | e1a6f26 | 3022105 | 85, 147 | 12,698 | 1.4 | held |
+| as at first | `retention` | e1a6f26 | 4231012 | 120, 153 | 18,864 | 0.6 | held |
+| as at first | `slow-link` | e1a6f26 | 8089152 | 228, 221 | 6,449 | 1.9 | held |
+| as at first | `three` | e1a6f26 | 9033414 | 120, 136 | 16,266 | 0.9 | held |
+| as at first | `voters-told` | e1a6f26 | 5368733 | 91, 86 | 16,204 | 1.0 | held |
+| as at first | `voters` | e1a6f26 | 5831247 | 104, 83 | 15,342 | 0.9 | held |
+| as at first | `wiped` | e1a6f26 | 8063493 | 83, 120 | 19,814 | 0.3 | held |
+| as at first | mounts | e1a6f26 | 7052883 | 117, 118 |  |  | held |
+| as at first | mounts | e1a6f26 | 2202284 | 118, 82 |  |  | held |
+| as at first | mounts | e1a6f26 | 2283984 | 82, 93 |  |  | held |
+| as at first | mounts | e1a6f26 | 6935093 | 93, 97 |  |  | held |
+| as at first | mounts | e1a6f26 | 8185702 | 97, 246 |  |  | held |
+| as at first | mounts | e1a6f26 | 6764332 | 246, 235 |  |  | held |
+| as at first | mounts | e1a6f26 | 2908771 | 235, 205 |  |  | held |
+| as at first | mounts | e1a6f26 | 9414904 | 205, 93 |  |  | held |
+| as at first | mounts | e1a6f26 | 3898556 | 202, 84 |  |  | held |
+| as at first | mounts | e1a6f26 | 8977601 | 93, 91 |  |  | held |
+| extended | `busy-disks` | e1a6f26 | 5371492 | 84, 80 | 26,786 | 0.2 | held |
+| extended | `commands` | e1a6f26 | 1789123 | 95, 102 | 15,017 | 1.0 | held |
+| extended | `damage` | e1a6f26 | 5385874 | 97, 85 | 14,081 | 2.6 | held |
+| extended | `full` | e1a6f26 | 8332791 | 146, 97 | 6,630 | 0.1 | held |
+| extended | `growth` | e1a6f26 | 1173134 | 102, 244 | 19,969 | 0.4 | held |
+| extended | `holders` | e1a6f26 | 9519630 | 97, 242 | 6,743 | 0.9 | held |
+| extended | `malice` | e1a6f26 | 6098795 | 242, 223 | 7,907 | 0.6 | held |
+| extended | `new-disks` | e1a6f26 | 5444838 | 153, 99 | 4,693 | 0.3 | held |
+| extended | `owners` | e1a6f26 | 4561338 | 147, 95 | 11,434 | 0.2 | held |
+| extended | `power` | e1a6f26 | 7696708 | 117, 130 | 10,978 | 2.8 | held |
+| extended | `recovery` | e1a6f26 | 8933962 | 124, 120 |  |  | held |
+| extended | `silent` | e1a6f26 | 6943561 | 89, 97 | 11,004 | 0.1 | held |
+| extended | mounts | e1a6f26 | 1534264 | 117, 124 |  |  | held |
+| extended | mounts | e1a6f26 | 7862285 | 221, 202 |  |  | held |
+
+### Outside suites and the first reproductions
+
+pjdfstest, fsx and fsstress ran as in the sixth check. **All passed**, and another user's mount then showed the same files.
+
+| mount | pjdfstest | fsx, 3,000 operations: seeds | fsstress, 4 processes of 1,500: seed |
+| --- | --- | --- | ---: |
+| default | 8,798 cases | 8161612, 4824715, 6591968 | 1879141 |
+| `--writeback` | 8,798 cases | 7366260, 1839186, 7380251 | 500979 |
+
+Of the 242 reproductions that reviewers wrote against 17496af, 236 pass. Three show known issues: `three-nodes-stop-with-a-majority-up`, `copied-home-fork-is-only-unproven`, and a former reader's guesses of names.
+The other three were found wrong, and have checked replacements in the project.
+
+All 18 scripts of the review before that pass. Its 18 Go tests were patched to build, and 10 pass. The other 8 stop where the program now refuses their set-up or their attack, so they show nothing either way.

@@ -10,7 +10,7 @@ mostly with real processes. A *find* is a script that shows a bug. Most have a c
 **The attacks on the fixes had 64 more, and a fix had caused 32 of those.** The tables lack the last of them, [a truncation before a child's wait](a-cut-with-no-lock-erased-a-later-save.md). Most of the rest were cases that a fix had missed, or older bugs beside it.
 Every attack found something, the last ones too, so more are likely to be there. The last fixes of each part were not attacked. One whole fix, that for lost epochs, was undone.
 
-[A second pass](#a-second-pass-at-9962793) had 20 finds, and 23 more on its fixes.
+[A second pass](#a-second-pass-at-9962793) had 20 finds, and 24 more on its fixes.
 
 One find can hold two bugs, and one entry can tell of several finds. Bugs that developers found on the way are not counted. What is still open is in the [known issues](../README.md#known-issues).
 
@@ -56,7 +56,7 @@ Four new testers took the code with all those fixes, for 30 to 40 minutes each. 
 | The operator's tools | 6 | [`node remove`](a-node-that-had-been-alone-was-removed-with-the-only-copies.md), [a prefix](a-node-with-another-prefix-took-blocks-with-it.md), [a handover](nobody-could-resume-after-a-change-of-administrator.md), [a backup](a-backup-looked-for-nodes-at-their-first-addresses.md), [a node added again](a-node-that-was-added-again-never-joined.md), [a revoked device](a-revoked-device-blamed-the-servers.md) |
 | [The promises](checking-the-promises-after-the-fixes.md#the-seventh-check-at-9962793) | 2 | [A torn append](small-appends-were-torn.md), [a panic](a-failed-sync-made-a-node-panic.md) |
 
-Nine more testers attacked the fixes of those finds and of the known issues. **They had 23 finds, of which a fix had caused 15.** One fix, that for a truncation with no lock, failed two attacks and was undone.
+Ten more testers attacked the fixes of those finds and of the known issues. **They had 24 finds, of which a fix had caused 15.** One fix, that for a truncation with no lock, failed two attacks and was undone.
 
 | fixes attacked | finds | caused by a fix | entries |
 | --- | ---: | ---: | --- |
@@ -68,7 +68,7 @@ Nine more testers attacked the fixes of those finds and of the known issues. **T
 | Forks and handovers | 3 | 1 | [Enrolments](a-revoked-device-read-later-enrolments.md), [handovers](a-handover-still-left-nobody-to-resume.md), [two stale notes](two-stale-notes-hide-a-fork.md) |
 | Both of those, again | 2 | 2 | [A spoiled history](a-repeated-handover-spoiled-the-history.md), [a full node that is not ready](one-full-disk-was-filled-to-the-end.md) |
 | Those that had only been read | 1 | 0 | [An undrained node](a-node-that-had-been-alone-was-removed-with-the-only-copies.md) |
-| The fix for that | 1 | 0 | [A node on a new disk](a-node-that-had-been-alone-was-removed-with-the-only-copies.md) |
+| The fix for that, twice | 2 | 0 | [A node on a new disk, and nodes that started late](a-node-that-had-been-alone-was-removed-with-the-only-copies.md) |
 
 Every attack found something again, so more bugs are there. On real processes nobody reached the cases that these fixes are for: [a slow dial](a-slow-dial-spoke-to-a-moved-nodes-old-address.md),
 [a lagging survivor](a-survivor-did-not-wait-for-the-true-history.md), [notes that are judged again](resumes-during-an-exchange-hide-a-fork.md), and [an endorsement in an appeal](an-added-node-hides-a-fork-from-an-appeal.md).

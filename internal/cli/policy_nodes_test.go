@@ -35,6 +35,8 @@ func TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies(t *tes
 	fresh := client.NodeStatus{Up: true, State: format.NodeActive}
 	refilled := fresh
 	refilled.Refilled = true
+	leaving := fresh
+	leaving.State = format.NodeDraining
 	drained := refilled
 	drained.State = format.NodeDraining
 	for name, test := range map[string]struct {
@@ -44,6 +46,7 @@ func TestANodeThatMayHaveBeenAloneIsNotRemovedWhileItMayHaveTheOnlyCopies(t *tes
 		"only a drained node is refilled": {[]client.NodeStatus{down, drained, fresh}, false},
 		"two new nodes may own a block":   {[]client.NodeStatus{down, refilled, fresh, fresh}, false},
 		"the older node has drained":      {[]client.NodeStatus{drained, down, refilled, fresh, fresh}, false},
+		"an older node is leaving":        {[]client.NodeStatus{leaving, down, refilled, fresh}, false},
 		"one node is new":                 {[]client.NodeStatus{down, refilled, refilled, fresh}, true},
 		"the older node was emptied":      {[]client.NodeStatus{refilled, down, fresh, fresh}, false},
 		"two older nodes have restarted":  {[]client.NodeStatus{fresh, fresh, down, refilled}, true},
