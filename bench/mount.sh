@@ -121,7 +121,7 @@ if [ -z "${work:-}" ]; then
     rm -rf "$top/run"
   done
   [ ! -f results ] || table
-  if chosen memory; then go -C "$repo" test ./internal/mount -v -timeout 1h -run TestMemoryWhileWalking -full; fi
+  if chosen memory; then go -C "$repo" test ./internal/access/mount -v -timeout 1h -run TestMemoryWhileWalking -full; fi
   exit
 fi
 cd "$work"

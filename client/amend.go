@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // A draft is a copy of the policy for an administrator to edit. The lists
@@ -113,7 +113,7 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 		d.Settings.Apply = format.ApplyVersion
 		edits.Settings = &d.Settings
 	}
-	trial := format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: me, Edits: *edits}
+	trial := format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: me, Edits: *edits}
 	trial.Signature = c.key.Sign(trial.Claim(p.FS))
 	if _, err := p.Preview(&trial); err != nil {
 		return device.Draft{}, nil, because(ErrInvalid, "%v", err)
@@ -128,9 +128,9 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	return device.Draft{Edits: edits, Grants: d.grants[:fitting], LeavesRules: c.leavesRules}, d.grants[fitting:], nil
 }
 
-// amend changes the policy in one step. If another administrator gets in first,
+// editAsAdmin changes the policy in one step. If another administrator gets in first,
 // edit is called again.
-func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft) error) error {
+func (c *Client) editAsAdmin(ctx context.Context, op, subject string, edit func(*draft) error) error {
 	for {
 		status, err := c.tryAmend(ctx, edit)
 		switch {
@@ -194,6 +194,6 @@ func takesAccess(e *format.Edits, p *state.Policy) bool {
 		return int(r.ID) >= len(p.Rules) && r.Readers != nil && !r.Readers.Everyone
 	}
 	return slices.ContainsFunc(e.Devices, func(d format.Device) bool { return d.Revoked }) ||
-		slices.ContainsFunc(e.Keys, func(k format.Key) bool { return int(k.Zone) < len(p.Rules) }) ||
+		slices.ContainsFunc(e.Keys, func(k format.ZoneKey) bool { return int(k.Zone) < len(p.Rules) }) ||
 		slices.ContainsFunc(e.Rules, isNewlyPrivate)
 }

@@ -8,19 +8,19 @@ import (
 	"slices"
 	"strings"
 
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 )
 
-// A basis is what a device needs to tell which versions were there before the history
+// forkPoint is what a device needs to tell which versions were there before the history
 // split. Such a version is at the head that was chosen, and the vector of the history
 // that the device left counts it. Neither is enough alone: the first takes in work on
 // the chosen side of a fork, and devices use their counters again once they recover.
 //
 // Even both leave a doubt, since two copies of a home can use one counter on the two sides.
 // Only a version at a head that both histories are proved to hold is certain.
-type basis struct {
+type forkPoint struct {
 	generation uint32        // of the history that was left
 	vector     format.Vector // the last that the device had there
 	size       uint64        // of the head that was chosen, or of an earlier one: see newBasis
@@ -29,7 +29,7 @@ type basis struct {
 }
 
 // sharedWith returns the size of a head that is proved to be on the chosen history and on x's, or 0.
-func (b *basis) sharedWith(x *CutOff) uint64 {
+func (b *forkPoint) sharedWith(x *CutOff) uint64 {
 	if x.generation != b.generation {
 		return b.earlier
 	}
@@ -42,9 +42,9 @@ func (b *basis) sharedWith(x *CutOff) uint64 {
 // A colleague who has worked on both has used the same counters on each. If she went from
 // next's history to the device's, which takes a generation that next's lacks, then the
 // vector counts versions at the chosen head that the device never saw.
-func newBasis(ctx context.Context, left, next *device.Device, amendments []format.Amendment, shared format.Head) (basis, error) {
-	b := basis{generation: left.Status().Generation, vector: left.Vector(), size: math.MaxUint64}
-	had, now := left.Known(), next.Known()
+func newBasis(ctx context.Context, left, next *device.Device, amendments []format.Amendment, shared format.Head) (forkPoint, error) {
+	b := forkPoint{generation: left.Status().Generation, vector: left.Vector(), size: math.MaxUint64}
+	had, now := left.KnownPolicy(), next.KnownPolicy()
 	var generation, sharedGeneration uint32
 	for i, a := range amendments {
 		begins := a.Settings != nil && a.Settings.Generation > generation
@@ -52,16 +52,16 @@ func newBasis(ctx context.Context, left, next *device.Device, amendments []forma
 			continue
 		}
 		generation = a.Settings.Generation
-		if had.Had(uint64(i), now.Versions[i].Hash) {
+		if had.HasVersion(uint64(i), now.Versions[i].Hash) {
 			sharedGeneration = generation
 		} else {
 			b.size = min(b.size, a.Settings.Resume.Size)
 		}
 	}
 	if had.Settings.Generation > sharedGeneration { // so only what both are proved to hold will do
-		holds, err := next.Holds(ctx, had.Settings.Resume)
+		holds, err := next.HistoryContains(ctx, had.Settings.Resume)
 		if err != nil {
-			return basis{}, err
+			return forkPoint{}, err
 		}
 		if holds && had.Settings.Resume.Size > shared.Size {
 			shared = had.Settings.Resume
@@ -73,14 +73,14 @@ func newBasis(ctx context.Context, left, next *device.Device, amendments []forma
 	return b, err
 }
 
-func (b *basis) Code(c *codec.Coder) {
+func (b *forkPoint) Code(c *codec.Coder) {
 	codec.Uint(c, &b.generation)
 	codec.Each(c, (*[]uint32)(&b.vector), math.MaxInt32, func(c *codec.Coder, n *uint32) { codec.Uint(c, n) })
 	codec.Uint(c, &b.size)
 }
 
 // precedes reports whether a version at the chosen head was written before a cut-off change.
-func (b *basis) precedes(version uint64, x *CutOff) bool {
+func (b *forkPoint) precedes(version uint64, x *CutOff) bool {
 	stamp := format.Stamp(version)
 	if stamp.Device() == x.stamp.Device() && stamp >= x.stamp {
 		return false
@@ -90,7 +90,7 @@ func (b *basis) precedes(version uint64, x *CutOff) bool {
 
 // An ancestry follows paths back to the chosen head while cut-off changes are made again.
 type ancestry struct {
-	basis
+	forkPoint
 	chosen      *pastTree
 	proved      *pastTree // at the shared head
 	oldest      *pastTree // at the earlier one
@@ -102,9 +102,9 @@ type ancestry struct {
 	replaced []string        // the device made a new directory there, so somebody had taken this one away
 }
 
-func newAncestry(c *Client, all *cutOffs) ancestry {
-	b := all.basis
-	a := ancestry{basis: b, chosen: newPastTree(c, b.size), emptied: map[string]bool{}}
+func newAncestry(c *Client, all *cutOffList) ancestry {
+	b := all.forkPoint
+	a := ancestry{forkPoint: b, chosen: newPastTree(c, b.size), emptied: map[string]bool{}}
 	for _, x := range all.list {
 		a.lastMadeIn = max(a.lastMadeIn, x.madeIn)
 	}

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // The appointees of a device are the devices that it has enrolled and the administrators that it
@@ -85,7 +85,7 @@ func (c *Client) dismiss(ctx context.Context, op, user string, devices []string,
 // that they have appointed, also through one another, as far as those still have their rights. If no
 // device is named, all are meant.
 func (c *Client) Appointees(ctx context.Context, user string, devices ...string) ([]string, error) {
-	p := c.device.Known()
+	p := c.device.KnownPolicy()
 	if p == nil {
 		return nil, nil
 	}
@@ -128,7 +128,7 @@ func appointedBy(p *state.Policy, amendments []format.Amendment, user string, de
 	all, counted := newAppointees(), newAppointees()
 	isAdmin := map[format.UserID]bool{}
 	for _, a := range amendments {
-		signer := &p.Devices[a.Admin]
+		signer := &p.Devices[a.Signer]
 		isNamed := isAmong(p, signer, user, devices)
 		goesBack := a.Number > 0 && !isCaller(signer.ID) && (isNamed || all.include(signer))
 		isDoubted := a.Number > trusted[signer.ID] && (isNamed || counted.include(signer))
@@ -167,7 +167,7 @@ func trustedUpTo(p *state.Policy, amendments []format.Amendment, me format.Devic
 		}
 		trusted[id] = upTo
 		for _, number := range []uint64{enrolment[id], appointment[p.Devices[id].User]} {
-			trust(amendments[number].Admin, number)
+			trust(amendments[number].Signer, number)
 		}
 	}
 	trust(me, math.MaxUint64)
@@ -186,7 +186,7 @@ func undisputedAppointments(amendments []format.Amendment) map[format.UserID]uin
 			case !u.Admin || isAdmin[u.ID]:
 			case !wasAppointed:
 				first[u.ID] = a.Number
-			case amendments[earlier].Admin != a.Admin:
+			case amendments[earlier].Signer != a.Signer:
 				first[u.ID] = 0
 			}
 			isAdmin[u.ID] = u.Admin

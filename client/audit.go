@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // An Auditor replays the history itself, whoever vouched for it. It is not safe
@@ -47,7 +47,7 @@ func (a *Auditor) Advance(ctx context.Context, progress func()) (Audited, error)
 	audited := Audited{Head: Head(a.audit.Head), Structures: a.audit.Structures}
 	if h := a.audit.From; h != nil {
 		audited.From = h.Size()
-		audited.Daters, audited.AdminDated = h.Daters(a.device.Known())
+		audited.Daters, audited.AdminDated = h.Attesters(a.device.KnownPolicy())
 	}
 	return audited, fail("audit", "", err)
 }

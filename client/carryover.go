@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A carryOver edits the policy of a branch so that it keeps the restrictions of the
@@ -32,11 +32,11 @@ func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch,
 		return because(ErrInvalid, "on this history, %s, which cannot safely be undone: have the servers show a history from before that", branch.Damage)
 	}
 	// The servers can apply a promotion that failed, and this device cannot tell that from a true one.
-	if len(branch.Strangers) > 0 {
+	if len(branch.UnknownAdmins) > 0 {
 		return because(ErrInvalid, "%s has amended this history, and was never an administrator on this device's: let an administrator who made that appointment resume, or have the servers show a history from before it",
-			d.before.DeviceName(branch.Strangers[0]))
+			d.before.DeviceName(branch.UnknownAdmins[0]))
 	}
-	o := &carryOver{d, branch, len(branch.Usurpers) > 0, failed}
+	o := &carryOver{d, branch, len(branch.UnauthorizedAdmins) > 0, failed}
 	o.devices()
 	o.people()
 	o.settings()
@@ -82,7 +82,7 @@ func (o *carryOver) addresses(ctx context.Context, endpoint *wire.Endpoint) {
 	var dials sync.WaitGroup
 	for i, common := range o.branch.Common.Nodes {
 		n := &o.Nodes[i]
-		moved := o.branch.Had.Nodes[i].Addr
+		moved := o.branch.Known.Nodes[i].Addr
 		if moved == common.Addr || n.Addr != common.Addr || n.State == format.NodeRemoved {
 			continue
 		}
@@ -99,7 +99,7 @@ func (o *carryOver) addresses(ctx context.Context, endpoint *wire.Endpoint) {
 const movedNodeTimeout = 5 * time.Second
 
 func (o *carryOver) settings() {
-	had := &o.branch.Had.Settings
+	had := &o.branch.Known.Settings
 	o.Settings.Vouchers = max(o.Settings.Vouchers, had.Vouchers)
 	if had.Retention == 0 || o.Settings.Retention != 0 && o.Settings.Retention < had.Retention {
 		o.Settings.Retention = had.Retention
@@ -112,7 +112,7 @@ func (o *carryOver) settings() {
 // ensureGroup returns the ID here of a group that the administrator had. If the
 // group was cut off, it is made again with those of its members who are here.
 func (o *carryOver) ensureGroup(known format.GroupID) format.GroupID {
-	group := &o.branch.Had.Groups[known]
+	group := &o.branch.Known.Groups[known]
 	for _, g := range o.Groups {
 		if o.branch.Group(&o.Policy, g.ID) == group {
 			return g.ID
@@ -131,12 +131,12 @@ func (o *carryOver) ensureGroup(known format.GroupID) format.GroupID {
 // until narrowRules has run.
 func (o *carryOver) restoreRules(ctx context.Context, c *Client) error {
 	var exposed []string
-	for i := range o.branch.Had.Rules {
-		known := &o.branch.Had.Rules[i]
+	for i := range o.branch.Known.Rules {
+		known := &o.branch.Known.Rules[i]
 		if known.Removed || !verify.LacksRule(o.before, known) {
 			continue
 		}
-		reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat, Path: known.Path}}})
+		reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: known.Path}}})
 		if err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (o *carryOver) restoreRules(ctx context.Context, c *Client) error {
 		wasCutOff := !isThere && i >= len(o.branch.Common.Rules) // along with its directory
 		if o.usurped && !wasCutOff {
 			return because(ErrInvalid, "%s has amended this history, and rule %d cannot be set again there: have the servers show a history from before that",
-				o.before.DeviceName(o.branch.Usurpers[0]), known.ID)
+				o.before.DeviceName(o.branch.UnauthorizedAdmins[0]), known.ID)
 		}
 		if known.Readers == nil && known.Chain == 0 {
 			continue
@@ -177,7 +177,7 @@ func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 	if !hasRule && governing.Chain > 0 {
 		return false
 	}
-	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.Set{Everyone: true}}
+	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.UserSet{Everyone: true}}
 	switch {
 	case isEmpty:
 		if known.Readers != nil || hasRule && governing.Readers != nil {
@@ -187,9 +187,9 @@ func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 	case known.Readers == nil && known.Chain == 0:
 		return o.putRule(next, false) == nil
 	case hasRule:
-		o.Rules[governing.ID].Writers = format.Set{}
+		o.Rules[governing.ID].Writers = format.UserSet{}
 	default:
-		next.Writers = format.Set{}
+		next.Writers = format.UserSet{}
 		o.Rules = append(o.Rules, next)
 	}
 	return false
@@ -198,7 +198,7 @@ func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 // narrowRules leaves in each rule only those whom the administrator's policy admits
 // in that directory, by whichever rule.
 func (o *carryOver) narrowRules() {
-	had := o.branch.Had
+	had := o.branch.Known
 	for i := range o.Rules {
 		r := &o.Rules[i]
 		if r.Removed {
@@ -212,12 +212,12 @@ func (o *carryOver) narrowRules() {
 }
 
 // narrow returns those who are both in s and in a set of the administrator's policy.
-func (o *carryOver) narrow(s format.Set, known *format.Set) (both format.Set) {
+func (o *carryOver) narrow(s format.UserSet, known *format.UserSet) (both format.UserSet) {
 	if known.Everyone {
 		return s
 	}
 	for _, g := range known.Groups {
-		if s.Everyone && int(g) < len(o.branch.Had.Groups) {
+		if s.Everyone && int(g) < len(o.branch.Known.Groups) {
 			both.Groups = append(both.Groups, o.ensureGroup(g))
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 func TestResumeRefusesABranchOnWhichARuleCannotBeSetAgain(t *testing.T) {

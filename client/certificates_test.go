@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestADeviceFetchesAndKeepsTheCertificateOfAnAddedNode(t *testing.T) {
@@ -31,7 +31,7 @@ func TestANodeCertifiesOnlyNodes(t *testing.T) {
 	cluster, _, bob := start(t, 1)
 	key := fx.Must(home.Dir(cluster.Home("bob")).Key(nil))
 	conn := fx.Must(wire.NewEndpoint(key, nil).DialAny(bob.ctx, fx.Must(home.Dir(cluster.Home("bob")).Settings()).Nodes[0].Addr, wire.Archive))
-	caller := wire.NewCaller(conn)
+	caller := wire.NewRPCClient(conn)
 	defer caller.Close()
 	bob.ok(caller.Call(bob.ctx, wire.CallCertify, &conn.Peer, new(format.Signature)))
 	if caller.Call(bob.ctx, wire.CallCertify, new(key.Public()), new(format.Signature)) == nil {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // Limits of a change.
@@ -249,16 +249,16 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 		sealed.Attr.Mode &^= 0o077 // or a reader's get or mount would show it to that machine's other users
 	}
 	if (sealed.Action.Creates() || sealed.Action.HasTo()) && len(at.tags) > 0 {
-		sealed.Name = at.zone.SealName(at.name, at.tags[len(at.tags)-1])
+		sealed.Name = at.zone.EncryptName(at.name, at.tags[len(at.tags)-1])
 	}
 	if h.xattrs != nil {
-		sealed.Attr.Xattrs = at.zone.Seal(secret.Xattrs, h.xattrs)
+		sealed.Attr.Xattrs = at.zone.Encrypt(secret.Xattrs, h.xattrs)
 	}
 	if ref := &h.content.ref; ref.Levels > 0 {
 		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root}
 		sealed.Content.Secret = at.zone.WrapKey(ref.Key, &sealed.Content)
 	} else if sealed.Action == format.WriteSymlink {
-		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Seal(secret.Target, []byte(h.target))}
+		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Encrypt(secret.Target, []byte(h.target))}
 	}
 	if sealed.Name == nil && sealed.Attr.Xattrs == nil && sealed.Content.Secret == nil {
 		return sealed, nil

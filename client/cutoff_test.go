@@ -3,12 +3,12 @@ package client
 import (
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 func TestARecoveryThatIsRunAgainListsEachChangeOnce(t *testing.T) {
 	saves := []cutOffSave{{save: save{first: format.NewStamp(1, 5, 0), changes: []Change{Remove("/f")}}}}
-	var all cutOffs
+	var all cutOffList
 	for _, step := range []struct{ generation, want int }{{0, 1}, {0, 1}, {1, 2}, {1, 2}} {
 		all.add(saves, uint32(step.generation)) // a device uses its counters again in each generation
 		if len(all.list) != step.want {
@@ -18,7 +18,7 @@ func TestARecoveryThatIsRunAgainListsEachChangeOnce(t *testing.T) {
 }
 
 func TestOnlyAVersionThatTheDeviceHadSeenPrecedesItsChange(t *testing.T) {
-	var b basis
+	var b forkPoint
 	b.vector.Add(format.DeviceID(1).Slot(), 9)
 	b.vector.Add(format.DeviceID(2).Slot(), 7)
 	x := &CutOff{stamp: format.NewStamp(1, 5, 0)}

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 func TestADamagedJournalIsABrokenHome(t *testing.T) {

@@ -10,19 +10,19 @@ import (
 	"slices"
 	"sync"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/ring"
-	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/ring"
+	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// A diary remembers the device's latest saves, so that it can tell which were
+// recentWrites remembers the device's latest saves, so that it can tell which were
 // cut off if the servers lose them. It holds names and content keys, so it is
 // encrypted with the device's key, and a passphrase covers it.
 //
 // It also records gaps: the places at which a save may be missing from it.
-type diary struct {
+type recentWrites struct {
 	box    cipher.AEAD
 	log    *slog.Logger
 	saves  ring.Ring
@@ -40,15 +40,15 @@ type diary struct {
 
 // A ring holds from one to two times these many bytes.
 const (
-	diarySaves  = 4 << 20
-	diaryBlocks = 16 << 20
+	recentSavesBytes  = 4 << 20
+	recentBlocksBytes = 16 << 20
 )
 
-func newDiary(dir string, key format.PrivateKey, keepBlocks bool, log *slog.Logger) *diary {
-	d := &diary{box: secret.DeviceBox(key), log: log, saves: ring.Ring{Path: filepath.Join(dir, "saves"), Half: diarySaves}}
+func newRecentWrites(dir string, key format.PrivateKey, keepBlocks bool, log *slog.Logger) *recentWrites {
+	d := &recentWrites{box: secret.DeviceAEAD(key), log: log, saves: ring.Ring{Path: filepath.Join(dir, "saves"), FileBytes: recentSavesBytes}}
 	d.marker = filepath.Join(dir, "saving")
 	if keepBlocks {
-		d.blocks = &ring.Ring{Path: filepath.Join(dir, "saved-blocks"), Half: diaryBlocks}
+		d.blocks = &ring.Ring{Path: filepath.Join(dir, "saved-blocks"), FileBytes: recentBlocksBytes}
 	}
 	return d
 }
@@ -111,7 +111,7 @@ func codeChange(c *codec.Coder, h *Change) {
 
 // begin must be called before an update is signed, and finish once afterwards.
 // Like add, neither fails a save.
-func (d *diary) begin() {
+func (d *recentWrites) begin() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unfinished++
@@ -121,7 +121,7 @@ func (d *diary) begin() {
 }
 
 // mark makes the marker. One that is there already was left by a crash. d.mu is held.
-func (d *diary) mark() error {
+func (d *recentWrites) mark() error {
 	if d.marked {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (d *diary) mark() error {
 
 // finish ends an update that was submitted at some time. If its caller was told that it may
 // still apply, that is a gap, unless add is called for it later.
-func (d *diary) finish(submitted int64, told error) {
+func (d *recentWrites) finish(submitted int64, told error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unfinished--
@@ -150,7 +150,7 @@ func (d *diary) finish(submitted int64, told error) {
 }
 
 // add does not fail a save: the servers have it.
-func (d *diary) add(s *save) {
+func (d *recentWrites) add(s *save) {
 	if s.head.Size == 0 { // it changed nothing, and was never signed
 		return
 	}
@@ -170,7 +170,7 @@ func (d *diary) add(s *save) {
 }
 
 // record writes s, after any gap that is owed. d.mu is held.
-func (d *diary) record(s *save) {
+func (d *recentWrites) record(s *save) {
 	var err error
 	if d.gapOwed {
 		err = d.write(&save{})
@@ -186,7 +186,7 @@ func (d *diary) record(s *save) {
 
 // all returns the saves and the gaps, in the order in which they were waited for.
 // Small files come with their blocks, where those are kept.
-func (d *diary) all() (saves []save, err error) {
+func (d *recentWrites) all() (saves []save, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err := d.mark(); err != nil {
@@ -224,7 +224,7 @@ func (d *diary) all() (saves []save, err error) {
 }
 
 // decode returns a gap for a record that is damaged.
-func (d *diary) decode(record []byte) save {
+func (d *recentWrites) decode(record []byte) save {
 	plain, err := d.box.Open(nil, nil, record, nil)
 	if err != nil {
 		return save{}
@@ -239,7 +239,7 @@ func (d *diary) decode(record []byte) save {
 	return save{}
 }
 
-func (d *diary) close() {
+func (d *recentWrites) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.marked && d.unfinished == 0 && !d.gapOwed && d.saves.Sync() == nil {
@@ -252,7 +252,7 @@ func (d *diary) close() {
 }
 
 // replace leaves the diary with these saves and gaps alone. They come from all.
-func (d *diary) replace(saves []save) error {
+func (d *recentWrites) replace(saves []save) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := d.saves.Clear()
@@ -263,7 +263,7 @@ func (d *diary) replace(saves []save) error {
 	return err
 }
 
-func (d *diary) write(s *save) (err error) {
+func (d *recentWrites) write(s *save) (err error) {
 	codec.Borrow(nil, s, func(plain []byte) { err = d.saves.Add(d.box.Seal(nil, nil, plain, nil)) })
 	return err
 }

@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // The version before gaps were recorded wrote these for "mv /a /b; rm /c": as a save, and as a list of cut-off changes.
@@ -21,17 +21,17 @@ const (
 
 func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
 	dir := t.TempDir()
-	c := &Client{keys: &keyring{home: home.Dir(dir)}, diary: newDiary(dir, format.NewPrivateKey([32]byte{}), false, slog.Default())}
-	defer c.diary.close()
+	c := &Client{keys: &keyring{home: home.Dir(dir)}, recent: newRecentWrites(dir, format.NewPrivateKey([32]byte{}), false, slog.Default())}
+	defer c.recent.close()
 	sealed := func(digits string) []byte {
 		plain, _ := hex.DecodeString(digits)
-		return c.diary.box.Seal(nil, nil, plain, nil)
+		return c.recent.box.Seal(nil, nil, plain, nil)
 	}
-	if err := errors.Join(c.diary.saves.Add(sealed(firstLayoutSave)), durable.WriteFile(c.cutOffFile(), sealed(firstLayoutList))); err != nil {
+	if err := errors.Join(c.recent.saves.Add(sealed(firstLayoutSave)), durable.WriteFile(c.cutOffFile(), sealed(firstLayoutList))); err != nil {
 		t.Fatal(err)
 	}
 
-	saves, err := c.diary.all()
+	saves, err := c.recent.all()
 	if err != nil || len(saves) != 1 || len(saves[0].changes) != 2 {
 		t.Fatalf("the record holds %+v: %v", saves, err)
 	}
@@ -39,7 +39,7 @@ func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
 		t.Errorf("the save is %+v", s)
 	}
 	all, err := c.remainingCutOffs()
-	if err != nil || len(all.list) != 2 || all.basis.size != 6 {
+	if err != nil || len(all.list) != 2 || all.forkPoint.size != 6 {
 		t.Fatalf("the list is %+v: %v", all, err)
 	}
 	if x := all.list[1]; x.Op != "remove" || x.Path != "/c" || x.key() != (changeKey{2, format.NewStamp(1, 5, 1)}) || x.afterGap {
@@ -50,7 +50,7 @@ func TestTheFirstLayoutsOfTheRecordAndTheListAreStillRead(t *testing.T) {
 func BenchmarkDiary(b *testing.B) {
 	for name, keepBlocks := range map[string]bool{"without blocks": false, "with a block of 4 KB": true} {
 		b.Run(name, func(b *testing.B) {
-			d := newDiary(b.TempDir(), format.NewPrivateKey([32]byte{}), keepBlocks, slog.Default())
+			d := newRecentWrites(b.TempDir(), format.NewPrivateKey([32]byte{}), keepBlocks, slog.Default())
 			defer d.close()
 			content := &Content{block: make([]byte, 4096)}
 			content.ref.Levels = 1

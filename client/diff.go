@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // A Difference is a path that two views disagree about. A directory that only
@@ -48,7 +48,7 @@ func (v *View) diff(ctx context.Context, to *View, name string, skip func(before
 		paths []format.Path // in each view, since a directory's own keys change the tags
 	)
 	for i, view := range []*View{v, to} {
-		a, err := view.ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{})
+		a, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
 		if err != nil {
 			return fail("diff", name, err)
 		}
@@ -84,13 +84,13 @@ type differ struct {
 // its chain. A diff passes over what has the same hash in both, and the hashes above
 // such a directory rest on vouches.
 func (d *differ) checkProtected(ctx context.Context, paths []format.Path) error {
-	for _, rule := range d.client.device.Known().Rules {
+	for _, rule := range d.client.device.KnownPolicy().Rules {
 		if !rule.Protects() || !slices.ContainsFunc(paths, rule.Path.Within) {
 			continue
 		}
 		var errs [2]error
 		for i, size := range d.at {
-			_, errs[i] = d.client.device.Read(ctx, device.Read{At: size, Queries: []format.Query{{Ask: format.Stat, Path: rule.Path}}})
+			_, errs[i] = d.client.device.Read(ctx, device.ReadRequest{At: size, Queries: []format.Query{{Kind: format.Stat, Path: rule.Path}}})
 			if errs[i] == nil {
 				errs[i] = d.client.checkNames(ctx, size, rule.Path)
 			}
@@ -111,8 +111,8 @@ func alike(a, b *Info) bool {
 func (d *differ) entry(ctx context.Context, name string, tags format.Path, before, after *Info) error {
 	for _, info := range []*Info{before, after} {
 		if info != nil {
-			info.Chain = chainAt(d.client.device.Known(), tags)
-			info.Zone = zoneAt(d.client.device.Known(), tags)
+			info.Chain = chainAt(d.client.device.KnownPolicy(), tags)
+			info.Zone = zoneAt(d.client.device.KnownPolicy(), tags)
 		}
 	}
 	if !d.skip(before, after) {
@@ -185,7 +185,7 @@ func appendPair(pairs []pair, sides *[2]decoder, difference state.Difference) []
 		if child == nil {
 			continue
 		}
-		name, err := sides[i].zone.OpenName(child.Entry.Name, child.Tag)
+		name, err := sides[i].zone.DecryptName(child.Entry.Name, child.Tag)
 		if err != nil {
 			name = secret.StandIn(child.Tag)
 		}

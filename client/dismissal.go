@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A stolen key can enrol so many devices, or make so many zones, that no one amendment holds its
@@ -28,7 +28,7 @@ const (
 
 // amendOrSplit is amend for an edit that revokes devices and demotes users, and does nothing else.
 func (c *Client) amendOrSplit(ctx context.Context, op, user string, edit func(*draft) error) error {
-	err := c.amend(ctx, op, user, func(d *draft) error {
+	err := c.editAsAdmin(ctx, op, user, func(d *draft) error {
 		err := edit(d)
 		if err == nil && d.rotate && len(d.Rules) > manyRules && c.keepsItsRights(d) {
 			return ErrTooLarge
@@ -78,7 +78,7 @@ func (c *Client) dismissInParts(ctx context.Context, op, user string, edit func(
 // dismissPart takes away as many rights as one amendment can, and reports whether that was all.
 func (c *Client) dismissPart(ctx context.Context, op, user string, edit func(*draft) error, mayCut bool) (isWhole bool, err error) {
 	isCut := false
-	err = c.amend(ctx, op, user, func(d *draft) error {
+	err = c.editAsAdmin(ctx, op, user, func(d *draft) error {
 		if err := edit(d); err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (c *Client) dismissPart(ctx context.Context, op, user string, edit func(*dr
 // changes. It leaves out what names nobody or repeats a name. If it may cut, the longest lists also lose
 // their newest users and groups until all fit, and it reports whether any has.
 func (d *draft) shrinkRules(mayCut bool) (isCut bool) {
-	var sets []*format.Set
+	var sets []*format.UserSet
 	for i := range d.Rules {
 		rule := &d.Rules[i]
 		if !rule.Protects() {
@@ -167,7 +167,7 @@ func (d *draft) keepFirstDismissals(first format.UserID, room int) bool {
 func (c *Client) replaceKeysInParts(ctx context.Context) error {
 	for next, isLast := 0, false; !isLast; {
 		from := next
-		err := c.amend(ctx, "replace", "keys", func(d *draft) error {
+		err := c.editAsAdmin(ctx, "replace", "keys", func(d *draft) error {
 			d.rotate = true
 			d.isPart = true
 			for next = from; next < len(d.Rules) && c.keys.hasRoomForAZone(d); next++ {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/content"
 )
 
 // An Edit is a new version of a file, told by how it differs from the old.
@@ -46,7 +46,7 @@ func (c *Client) Seal(ctx context.Context, path string, data []byte) (*Content, 
 	if _, err := c.locate(ctx, path); err != nil {
 		return nil, fail("upload", path, err)
 	}
-	ref, block, err := content.Seal(data)
+	ref, block, err := content.EncryptLeaf(data)
 	if err != nil {
 		return nil, fail("upload", path, because(ErrInvalid, "%v", err))
 	}
@@ -71,7 +71,7 @@ func (i Info) WithContent(n *Content) Info {
 	i.Tree = n.ref.Root
 	i.Version = 0
 	i.ref = n.ref
-	i.locked = false
+	i.keyIsWrapped = false
 	i.generation = nil
 	return i
 }
@@ -85,7 +85,7 @@ func (c *Client) MayWrite(ctx context.Context, path string) error {
 		if err != nil {
 			return err
 		}
-		if !p.Writes(me, p.Rule(at.tags[:max(0, len(at.tags)-1)])) {
+		if !p.MayWrite(me, p.Rule(at.tags[:max(0, len(at.tags)-1)])) {
 			return ErrPermission
 		}
 		return c.keys.checkEscrows(ctx, at)
@@ -106,7 +106,7 @@ func (c *Client) MayWriteLinked(ctx context.Context, path string) error {
 	if err != nil {
 		return fail("write", path, err)
 	}
-	forbids := func(r format.Rule) bool { return !r.Removed && !policy.Writes(me, &r) }
+	forbids := func(r format.Rule) bool { return !r.Removed && !policy.MayWrite(me, &r) }
 	if !slices.ContainsFunc(policy.Rules, forbids) {
 		return nil
 	}
@@ -115,10 +115,10 @@ func (c *Client) MayWriteLinked(ctx context.Context, path string) error {
 	if err != nil {
 		return fail("write", path, err)
 	}
-	update := format.Update{Secrecy: policy.Secrecy, Changes: []format.Change{change}}
-	query := format.Query{Ask: format.Rehearse, Update: update, Stamp: format.NewStamp(me, 1, 0)}
-	reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{query}})
-	if err == nil && reading.Found[0].Rehearsal.Status == format.Denied {
+	update := format.Update{KeyVersion: policy.KeyVersion, Changes: []format.Change{change}}
+	query := format.Query{Kind: format.DryRun, Update: update, Stamp: format.NewStamp(me, 1, 0)}
+	reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{query}})
+	if err == nil && reading.Found[0].DryRunResult.Status == format.Denied {
 		err = ErrPermission
 	}
 	return fail("write", path, err)
@@ -150,7 +150,7 @@ func (c *Client) Permits(ctx context.Context, paths ...string) bool {
 			return false
 		}
 		rule := policy.Rule(at.tags)
-		if !policy.Writes(me, rule) || common != nil && rule.ID != common.ID {
+		if !policy.MayWrite(me, rule) || common != nil && rule.ID != common.ID {
 			return false
 		}
 		common = rule

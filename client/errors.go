@@ -8,12 +8,12 @@ import (
 	"strings"
 	"syscall"
 
-	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 // Refusals. They are verified like any other answer, and nothing was changed.
@@ -146,9 +146,9 @@ var kinds = []error{
 
 // causes are the errors of lower layers that have a kind without being one.
 var causes = []struct{ cause, kind error }{
-	{bulk.ErrCorrupt, ErrTampering},
-	{bulk.ErrBackend, ErrNoAnswer},
-	{bulk.ErrFull, ErrNoSpace},
+	{blockrpc.ErrCorrupt, ErrTampering},
+	{blockrpc.ErrBackend, ErrNoAnswer},
+	{blockrpc.ErrFull, ErrNoSpace},
 	{syscall.ENOSPC, ErrNoSpace},
 	{secret.ErrBadName, ErrInvalid},
 	{device.ErrChangesRule, ErrInvalid},

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // An amendment holds each secret that it announces in escrow: wrapped to every device that is
@@ -45,7 +45,7 @@ func (k *keyring) openEscrow(known secret.Set, a *format.Amendment, zone format.
 	if a.Delivery == nil {
 		return
 	}
-	keys := map[format.KeyID]*format.Key{}
+	keys := map[format.KeyID]*format.ZoneKey{}
 	for i, key := range a.Keys {
 		if key.Zone == zone {
 			keys[key.ID] = &a.Keys[i]
@@ -67,11 +67,11 @@ func (k *keyring) openEscrow(known secret.Set, a *format.Amendment, zone format.
 type escrowChecks struct {
 	policy         format.Hash // the last that was compared
 	administrators []format.DeviceID
-	passed         map[format.KeyID]*secret.Generation
+	passed         map[format.KeyID]*secret.KeySet
 }
 
 // under returns the keys that are known to pass under a policy.
-func (e *escrowChecks) under(p *state.Policy) map[format.KeyID]*secret.Generation {
+func (e *escrowChecks) under(p *state.Policy) map[format.KeyID]*secret.KeySet {
 	if e.policy == p.Hash {
 		return e.passed
 	}
@@ -83,7 +83,7 @@ func (e *escrowChecks) under(p *state.Policy) map[format.KeyID]*secret.Generatio
 	}
 	if !slices.Equal(administrators, e.administrators) {
 		e.administrators = administrators
-		e.passed = map[format.KeyID]*secret.Generation{}
+		e.passed = map[format.KeyID]*secret.KeySet{}
 	}
 	e.policy = p.Hash
 	return e.passed
@@ -103,7 +103,7 @@ func (k *keyring) checkEscrows(ctx context.Context, at place) error {
 // checkEscrow returns an error unless the administrators can read what is saved with a zone's
 // keys. That takes the newest secret, and the first for the tags.
 func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
-	p := k.device.Known()
+	p := k.device.KnownPolicy()
 	newest := zone.Newest()
 	k.mu.Lock()
 	passed := k.escrowChecks.under(p)
@@ -136,9 +136,9 @@ func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
 //
 // The founder made the first key, and earlier versions made no escrow. Their amendments
 // cannot follow one of this version, and honest nodes take no more of them.
-func keptBack(p *state.Policy, amendments []format.Amendment, g *secret.Generation) error {
+func keptBack(p *state.Policy, amendments []format.Amendment, g *secret.KeySet) error {
 	announces := func(a format.Amendment) bool {
-		return slices.ContainsFunc(a.Keys, func(key format.Key) bool { return key.ID == g.ID() })
+		return slices.ContainsFunc(a.Keys, func(key format.ZoneKey) bool { return key.ID == g.ID() })
 	}
 	at := slices.IndexFunc(amendments, announces)
 	if at == 0 || !slices.ContainsFunc(amendments[:at+1], func(a format.Amendment) bool { return a.Delivery != nil }) {
@@ -155,7 +155,7 @@ func keptBack(p *state.Policy, amendments []format.Amendment, g *secret.Generati
 		}
 		return isUsable && !slices.ContainsFunc(escrow, isWanted)
 	}
-	maker := p.DeviceName(amendments[at].Admin)
+	maker := p.DeviceName(amendments[at].Signer)
 	before := administratorsDevices(amendments[:at])
 	after := administratorsDevices(amendments[:at+1])
 	for _, id := range slices.Sorted(maps.Keys(before)) {
@@ -218,7 +218,7 @@ func demotedDevices(amendments []format.Amendment) []format.DeviceID {
 // finishAppointment replaces every key if the user had been demoted, so that writers can check an escrow
 // for that user's devices. The appointment itself cannot hold one, since it may fail.
 func (c *Client) finishAppointment(ctx context.Context, op, user string) error {
-	p := c.device.Known()
+	p := c.device.KnownPolicy()
 	amendments, err := c.device.LocalAmendments(ctx, p)
 	if err != nil {
 		return unfinishedAppointment(op, user, err)
@@ -227,7 +227,7 @@ func (c *Client) finishAppointment(ctx context.Context, op, user string) error {
 	if !slices.ContainsFunc(demotedDevices(amendments), isUsers) {
 		return nil
 	}
-	err = c.amend(ctx, "replace", "keys", func(d *draft) error {
+	err = c.editAsAdmin(ctx, "replace", "keys", func(d *draft) error {
 		d.rotate = true
 		d.repeatable = true
 		return nil

@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/skip"
-	"forkguard.dev/forkguard/internal/mount"
-	"forkguard.dev/forkguard/internal/secret"
 )
 
 // Shells and many programs do not check close, and nobody can check a save that is deferred.
@@ -23,7 +23,7 @@ func TestAMountRefusesAtOpenToWriteUnderAKeyThatWasKeptBack(t *testing.T) {
 	s := stealKey(t)
 	planted := secret.New()
 	id := format.KeyID(len(s.policy.Keys))
-	s.amend(format.Edits{Keys: []format.Key{planted.Announce(id, privateZone, s.stolen)}}, must(planted.Grant(id, &s.policy.Devices[2])))
+	s.amend(format.Edits{Keys: []format.ZoneKey{planted.PolicyRecord(id, privateZone, s.stolen)}}, must(planted.Grant(id, &s.policy.Devices[2])))
 	carol := as(t, s.Cluster, "carol")
 	must(carol.FreshPolicy(carol.ctx))
 	if carol.Permits(carol.ctx, "/keys/new") {

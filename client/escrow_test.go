@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Carol's save must be refused, and say why, or else stay readable to her and to Alice.
@@ -38,7 +38,7 @@ func TestAnAdministratorReadsWhatWasSavedUnderAKeyThatAThiefKeptFromHer(t *testi
 			s := stealKey(t)
 			planted := secret.New()
 			id := format.KeyID(len(s.policy.Keys))
-			edits := format.Edits{Keys: []format.Key{planted.Announce(id, privateZone, s.stolen)}, Delivery: c.escrow(s, planted, id)}
+			edits := format.Edits{Keys: []format.ZoneKey{planted.PolicyRecord(id, privateZone, s.stolen)}, Delivery: c.escrow(s, planted, id)}
 			s.amend(edits, must(planted.Grant(id, &s.policy.Devices[2])))
 			carol := as(t, s.Cluster, "carol")
 			must(carol.FreshPolicy(carol.ctx))
@@ -64,11 +64,11 @@ func TestAnAdministratorReadsWhatWasSavedUnderAKeyThatAThiefKeptFromHer(t *testi
 func TestNothingIsSavedInAZoneWhoseFirstKeyWasKeptFromAnAdministrator(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/trap", none))
-	everyone := format.Set{Everyone: true}
+	everyone := format.UserSet{Everyone: true}
 	rule := format.Rule{ID: privateZone + 1, Path: must(s.thief.TagsOf(s.thief.ctx, "/trap")), Readers: &everyone, Writers: everyone}
 	planted := secret.New()
 	id := format.KeyID(len(s.policy.Keys))
-	edits := format.Edits{Rules: []format.Rule{rule}, Keys: []format.Key{planted.Announce(id, rule.ID, nil)}}
+	edits := format.Edits{Rules: []format.Rule{rule}, Keys: []format.ZoneKey{planted.PolicyRecord(id, rule.ID, nil)}}
 	s.amend(edits, must(planted.Grant(id, &s.policy.Devices[2])))
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 	carol := as(t, s.Cluster, "carol")
@@ -86,14 +86,14 @@ func TestANodeTakesNoNewKeyInTheFormOfAnEarlierVersion(t *testing.T) {
 	alice.ok(alice.SetAdmin(alice.ctx, "carol", true))
 	p := must(alice.FreshPolicy(alice.ctx))
 	key := must(home.Dir(cluster.Home("carol")).Key(nil))
-	amendment := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: 2}
-	amendment.Keys = []format.Key{secret.New().Announce(format.KeyID(len(p.Keys)), 0, nil)}
+	amendment := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: 2}
+	amendment.Keys = []format.ZoneKey{secret.New().PolicyRecord(format.KeyID(len(p.Keys)), 0, nil)}
 	amendment.Signature = key.Sign(amendment.Claim(p.FS))
 	head := format.Head(alice.Status().Head)
 	structure := format.Structure{Device: 2, View: head, Op: format.OpAmend, Counter: 1, Amendment: amendment}
 	structure.Signature = key.Sign(format.StructureClaim(p.FS, structure.Hash()))
 	conn := alice.dialAs(key, must(alice.Policy(alice.ctx)).Nodes[0], wire.Session)
-	alice.ok(conn.Send(wire.KindHello, &wire.Hello{FS: p.FS, Head: head, Accepted: head.Size, Standing: 1}))
+	alice.ok(conn.Send(wire.KindHello, &wire.Hello{FS: p.FS, Head: head, Accepted: head.Size, VectorSize: 1}))
 	alice.ok(conn.Send(wire.KindRequest, &wire.Request{Structure: structure}))
 
 	alice.until("the amendment is ordered", func() bool {
@@ -121,7 +121,7 @@ func TestAThiefWhoDemotesEveryOtherAdministratorForAWhileLosesNobodysFile(t *tes
 			s.setAlice(false)
 			planted := secret.New()
 			id := format.KeyID(len(s.policy.Keys))
-			edits := format.Edits{Keys: []format.Key{planted.Announce(id, privateZone, s.stolen)}, Delivery: s.escrow(planted, id, 1)}
+			edits := format.Edits{Keys: []format.ZoneKey{planted.PolicyRecord(id, privateZone, s.stolen)}, Delivery: s.escrow(planted, id, 1)}
 			grant := must(planted.Grant(id, &s.policy.Devices[2]))
 			if when == "with the appointment" {
 				edits.Users = []format.User{{ID: 0, Name: "alice", Admin: true}}
@@ -206,17 +206,17 @@ func TestAWriterWhoIsAppointedPassesOnAKeyThatAThiefKeptBack(t *testing.T) {
 func TestNothingIsSavedBelowAZoneWhoseKeyWasKeptFromAnAdministrator(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/trap", none))
-	everyone := format.Set{Everyone: true}
+	everyone := format.UserSet{Everyone: true}
 	outer := format.Rule{ID: privateZone + 1, Path: must(s.thief.TagsOf(s.thief.ctx, "/trap")), Readers: &everyone, Writers: everyone}
 	hidden := secret.New()
 	id := format.KeyID(len(s.policy.Keys))
-	edits := format.Edits{Rules: []format.Rule{outer}, Keys: []format.Key{hidden.Announce(id, outer.ID, nil)}}
+	edits := format.Edits{Rules: []format.Rule{outer}, Keys: []format.ZoneKey{hidden.PolicyRecord(id, outer.ID, nil)}}
 	s.amend(edits, must(hidden.Grant(id, &s.policy.Devices[1])), must(hidden.Grant(id, &s.policy.Devices[2])))
 	must(s.thief.FreshPolicy(s.thief.ctx))
 	inner := format.Rule{ID: outer.ID + 1, Path: must(s.thief.TagsOf(s.thief.ctx, "/trap/inner")), Readers: &everyone, Writers: everyone}
 	must(s.thief.SaveAsIs(s.thief.ctx, format.Change{Action: format.MakeDir, Path: inner.Path}))
 	shown := secret.New()
-	edits = format.Edits{Rules: []format.Rule{inner}, Keys: []format.Key{shown.Announce(id+1, inner.ID, nil)}, Delivery: s.escrow(shown, id+1, 0, 1)}
+	edits = format.Edits{Rules: []format.Rule{inner}, Keys: []format.ZoneKey{shown.PolicyRecord(id+1, inner.ID, nil)}, Delivery: s.escrow(shown, id+1, 0, 1)}
 	s.amend(edits, must(shown.Grant(id+1, &s.policy.Devices[2])))
 
 	carol := as(t, s.Cluster, "carol")

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 func check(err error) {

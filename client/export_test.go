@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Forge saves a change that forge has altered after its encryption, with more
@@ -99,12 +99,12 @@ func (c *Client) History(ctx context.Context) (all []format.Counted, err error) 
 	if err != nil {
 		return nil, err
 	}
-	node := c.device.Known().Nodes[0]
+	node := c.device.KnownPolicy().Nodes[0]
 	conn, err := wire.NewEndpoint(c.key, nil).Dial(ctx, node.Addr, node.Key, wire.Archive)
 	if err != nil {
 		return nil, err
 	}
-	caller := wire.NewCaller(conn)
+	caller := wire.NewRPCClient(conn)
 	defer caller.Close()
 	for from := uint64(1); from < end; {
 		var epochs wire.Epochs
@@ -127,7 +127,7 @@ func (c *Client) Zone(ctx context.Context, path string) (*secret.Zone, error) {
 
 // EditPolicy signs any edit of the policy.
 func (c *Client) EditPolicy(ctx context.Context, edit func(*state.Policy)) error {
-	return c.amend(ctx, "edit", "", func(d *draft) error {
+	return c.editAsAdmin(ctx, "edit", "", func(d *draft) error {
 		edit(&d.Policy)
 		return nil
 	})
@@ -136,10 +136,10 @@ func (c *Client) EditPolicy(ctx context.Context, edit func(*state.Policy)) error
 // BreakChain gives the root a new key that does not hold the one before, so that
 // every name gets another tag.
 func (c *Client) BreakChain(ctx context.Context) error {
-	return c.amend(ctx, "edit", "", func(d *draft) error {
+	return c.editAsAdmin(ctx, "edit", "", func(d *draft) error {
 		s := secret.New()
 		id := format.KeyID(len(d.Keys))
-		d.Keys = append(d.Keys, s.Announce(id, 0, nil))
+		d.Keys = append(d.Keys, s.PolicyRecord(id, 0, nil))
 		afresh, err := secret.NewZone(d.FS, d.Keys[id:], s) // no honest client takes such a key
 		if err != nil {
 			return err
@@ -186,7 +186,7 @@ func (c *Client) AddZone(ctx context.Context, path string, previous []byte) erro
 	}
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		d := newDraft(p)
-		everyone := format.Set{Everyone: true}
+		everyone := format.UserSet{Everyone: true}
 		d.Rules = append(d.Rules, format.Rule{ID: format.RuleID(len(d.Rules)), Path: at.tags, Writers: everyone, Readers: &everyone})
 		err := c.keys.shareKeys(ctx, d)
 		d.Keys[len(d.Keys)-1].Previous = previous
@@ -252,7 +252,7 @@ func (c *Client) InvitationWith(more ...format.Node) string {
 }
 
 // ShrinkDiary makes the record of saves hold from one to two times some bytes.
-func (c *Client) ShrinkDiary(bytes int64) { c.diary.saves.Half = bytes }
+func (c *Client) ShrinkDiary(bytes int64) { c.recent.saves.FileBytes = bytes }
 
 // LoseLastStep leaves the home as if SaveAgain had been killed just before it learned of its last update's outcome.
 func (c *Client) LoseLastStep() error {
@@ -284,7 +284,7 @@ func (c *Client) Records(ctx context.Context) (all []format.Counted, err error) 
 // VouchFor signs a vouch for a head that has the present policy.
 func (c *Client) VouchFor(device format.DeviceID, head format.Head) format.Vouch {
 	v := format.Vouch{Device: device, Base: 1, Size: head.Size}
-	v.Signature = c.key.Sign(v.Claim(c.device.Known().Hash, head.Root))
+	v.Signature = c.key.Sign(v.Claim(c.device.KnownPolicy().Hash, head.Root))
 	return v
 }
 
@@ -300,25 +300,25 @@ func (c *Client) WaitForAppointments(wait time.Duration) { c.keys.appointmentWai
 
 // UnrecordLastSave leaves a gap in place of the last save in the record.
 func (c *Client) UnrecordLastSave() error {
-	saves, err := c.diary.all()
+	saves, err := c.recent.all()
 	if err != nil {
 		return err
 	}
 	last := &saves[len(saves)-1]
 	*last = save{time: last.time}
-	return c.diary.replace(saves)
+	return c.recent.replace(saves)
 }
 
 // GiveSavesOneTime has the record say that all were submitted at once, as the changes of one update are.
 func (c *Client) GiveSavesOneTime() error {
-	saves, err := c.diary.all()
+	saves, err := c.recent.all()
 	if err != nil {
 		return err
 	}
 	for i := range saves {
 		saves[i].time = saves[0].time
 	}
-	return c.diary.replace(saves)
+	return c.recent.replace(saves)
 }
 
 // LoggedSteps returns how many steps SaveAgain has logged.
@@ -331,12 +331,12 @@ func (c *Client) LoggedSteps() (int, error) {
 
 // ForgetPositions leaves the record of saves as an older Forkguard wrote it.
 func (c *Client) ForgetPositions() error {
-	saves, err := c.diary.all()
+	saves, err := c.recent.all()
 	if err != nil {
 		return err
 	}
 	for i := range saves {
 		saves[i].position = position{}
 	}
-	return c.diary.replace(saves)
+	return c.recent.replace(saves)
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 var errWiderReaders = because(ErrPermission,
@@ -14,7 +14,7 @@ var errWiderReaders = because(ErrPermission,
 
 // policy returns the one that was in force in v.
 func (v *View) policy(ctx context.Context) (*state.Policy, error) {
-	a, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{})
+	a, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})
 	return a.policy, err
 }
 
@@ -30,7 +30,7 @@ func (v *View) checkExposure(ctx context.Context, from, to string) error {
 // checkExposure is that of a view whose policy is known. Whoever reads a zone now can read all
 // of its past, so only those zones matter that the entry was in and would no longer be in.
 func (c *Client) checkExposure(ctx context.Context, then *state.Policy, from, to string) error {
-	now := c.device.Known()
+	now := c.device.KnownPolicy()
 	before, err := c.zonesAround(ctx, then, from)
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (c *Client) zonesAround(ctx context.Context, p *state.Policy, name string) 
 }
 
 // readersWithin reports whether each of some readers is an administrator, or was among some earlier ones.
-func readersWithin(now *state.Policy, readers *format.Set, then *state.Policy, earlier *format.Set) bool {
+func readersWithin(now *state.Policy, readers *format.UserSet, then *state.Policy, earlier *format.UserSet) bool {
 	if earlier.Everyone || readers.Everyone {
 		return earlier.Everyone
 	}

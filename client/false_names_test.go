@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/access/transfer"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/transfer"
 )
 
 func falseName(_ *secret.Zone, c *format.Change) { c.Name = []byte("nonsense") }
@@ -87,7 +87,7 @@ func TestSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
 	alice.apply(changes...)
 	for i, target := range []string{"", "a\x00b", "\x00"} {
 		bob.ok(bob.Forge(bob.ctx, client.Symlink(fmt.Sprint("/link", i), "x", none), func(z *secret.Zone, c *format.Change) {
-			c.Content.Secret = z.Seal(secret.Target, []byte(target))
+			c.Content.Secret = z.Encrypt(secret.Target, []byte(target))
 		}))
 	}
 	out := t.TempDir()

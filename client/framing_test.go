@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // madeUpHead returns one of the same size as another, signed with a key that passes for a node's.
@@ -79,8 +79,8 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	a := format.Amendment{Number: 1, Prev: note.FS}
 	a.Nodes = []format.Node{{ID: 1, Key: fake.Public(), Addr: genesis.Nodes[0].Addr}}
 	a.Signature = fx.Must(home.Dir(cluster.Home("alice")).Key(nil)).Sign(a.Claim(note.FS))
-	clash := verify.Clash{{Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 1)}, {Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 2)}}
-	file := codec.Encode(&verify.Alarm{Evidence: verify.Evidence{Clash: &clash}, Amendments: []format.Amendment{genesis, a}})
+	clash := verify.HeadConflict{{Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 1)}, {Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 2)}}
+	file := codec.Encode(&verify.Alarm{Evidence: verify.Evidence{HeadConflict: &clash}, Amendments: []format.Amendment{genesis, a}})
 
 	for _, dir := range []string{"", cluster.Home("bob")} {
 		if finding, err := client.CheckEvidenceWith(dir, file); err == nil {

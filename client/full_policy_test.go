@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/secret"
 )
 
 // enrolMany has the thief enrol devices with long names for a user.
@@ -79,7 +79,7 @@ func TestAThiefWithManyZonesLosesHisRightsBeforeTheirKeysAreReplaced(t *testing.
 		path := fmt.Sprint("/zone", i)
 		dirs = append(dirs, client.Mkdir(path, none))
 		zone := format.RuleID(len(s.policy.Rules) + i)
-		edits.Rules = append(edits.Rules, format.Rule{ID: zone, Path: must(s.thief.TagsOf(s.thief.ctx, path)), Readers: new(format.Set)})
+		edits.Rules = append(edits.Rules, format.Rule{ID: zone, Path: must(s.thief.TagsOf(s.thief.ctx, path)), Readers: new(format.UserSet)})
 		edits.Keys = append(edits.Keys, secret.New().AnnounceAfter(format.KeyID(len(s.policy.Keys)+i), zone, nil))
 	}
 	s.thief.apply(dirs...)
@@ -152,8 +152,8 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit(t *testin
 		s.thief.apply(s.thief.file(dir+"/file", "his"))
 	}
 	for _, rule := range must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):] {
-		rule.Writers = format.Set{Users: users, Groups: make([]format.GroupID, len(users))}
-		rule.Readers = &format.Set{Users: append(users[1:], 0)}
+		rule.Writers = format.UserSet{Users: users, Groups: make([]format.GroupID, len(users))}
+		rule.Readers = &format.UserSet{Users: append(users[1:], 0)}
 		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: []format.Rule{rule}, Delivery: padding}))
 	}
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
@@ -179,7 +179,7 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T)
 	}
 	s := stealKey(t)
 	groups := s.addManyGroups()
-	writers := format.Set{Users: []format.UserID{0, 1}, Groups: groups}
+	writers := format.UserSet{Users: []format.UserID{0, 1}, Groups: groups}
 	var rules []format.Rule
 	for i := range 64 {
 		dir := fmt.Sprint("/protected", i)
@@ -216,7 +216,7 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 		s.thief.apply(s.thief.file(dir+"/file", "his"))
 		dirs = append(dirs, dir)
 	}
-	writers := format.Set{Users: []format.UserID{0}, Groups: s.addManyGroups()}
+	writers := format.UserSet{Users: []format.UserID{0}, Groups: s.addManyGroups()}
 	rules := slices.Clone(must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):])
 	for i := range rules {
 		rules[i].Writers = writers
@@ -248,7 +248,7 @@ func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
 		s.thief.apply(s.thief.file(dir+"/file", "his"))
 		dirs = append(dirs, dir)
 	}
-	writers := format.Set{Users: []format.UserID{0}, Groups: s.addManyGroups()}
+	writers := format.UserSet{Users: []format.UserID{0}, Groups: s.addManyGroups()}
 	rules := slices.Clone(must(s.thief.FreshPolicy(s.thief.ctx)).Rules[len(s.policy.Rules):])
 	for i := range rules {
 		rules[i].Writers = writers

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // Whoever resumes must be an administrator both in her own policy and on the servers' history. After a
@@ -21,7 +21,7 @@ func isAdministrator(p *state.Policy, key format.PublicKey) bool {
 // mayAppointAgain reports whether c has an alarm, is not revoked, and knows that a user is an administrator.
 // It may take itself for an administrator's device too, since one that has stopped work does not hear of its demotion.
 func (c *Client) mayAppointAgain(user string) bool {
-	had := c.device.Known()
+	had := c.device.KnownPolicy()
 	if had == nil || c.Status().Alarm == nil {
 		return false
 	}
@@ -38,12 +38,12 @@ func (c *Client) appointAgain(ctx context.Context, op, user string) error {
 	defer next.device.Close(ctx)
 	// Nobody may resume after a former administrator has changed a rule, even if only its anchor.
 	next.leavesRules = true
-	err = next.amend(ctx, op, user, func(d *draft) error {
+	err = next.editAsAdmin(ctx, op, user, func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {
 			return err
 		}
-		if u.Admin && isAdministrator(c.device.Known(), c.key.Public()) {
+		if u.Admin && isAdministrator(c.device.KnownPolicy(), c.key.Public()) {
 			return c.Status().Alarm // there is nothing to hand over
 		}
 		branch, err := c.branchOf(ctx, next, d.before)

@@ -19,12 +19,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/skip"
-	"forkguard.dev/forkguard/internal/mount"
-	"forkguard.dev/forkguard/internal/secret"
 )
 
 // The fuzzer of the mount is here because only this package's tests can forge an entry.
@@ -50,7 +50,7 @@ func sharedTree(shape []byte) (content format.Content, key secret.BlockKey, bloc
 		return content, key, nil
 	}
 	key = secret.NewBlockKey()
-	blocks = [][]byte{key.Seal(make([]byte, shape[0]))}
+	blocks = [][]byte{key.Encrypt(make([]byte, shape[0]))}
 	content = format.Content{Size: uint64(shape[0]), Levels: 1, Root: format.BlockHash(blocks[0])}
 	for _, count := range shape[1:min(len(shape), 10)] {
 		hidden := codec.Encode(codec.Func(func(c *codec.Coder) {
@@ -61,7 +61,7 @@ func sharedTree(shape []byte) (content format.Content, key secret.BlockKey, bloc
 			}
 		}))
 		key = secret.NewBlockKey()
-		block := codec.Encode(&format.Index{Children: slices.Repeat([]format.Hash{content.Root}, int(count)), Secret: key.Seal(hidden)})
+		block := codec.Encode(&format.Index{Children: slices.Repeat([]format.Hash{content.Root}, int(count)), Secret: key.Encrypt(hidden)})
 		blocks = append(blocks, block)
 		content = format.Content{Size: content.Size * uint64(count), Levels: content.Levels + 1, Root: format.BlockHash(block)}
 	}
@@ -100,11 +100,11 @@ func (e hostileEntry) store(bob user, dir string) error {
 	err = bob.Forge(bob.ctx, change, func(z *secret.Zone, c *format.Change) {
 		tag := z.Tag(e.name)
 		c.Path[len(c.Path)-1] = tag
-		c.Name = z.SealName(e.name, tag)
+		c.Name = z.EncryptName(e.name, tag)
 		c.Fields |= format.FieldMode
 		c.Attr.Mode = e.mode
 		if c.Action == format.WriteSymlink {
-			c.Content = format.Content{Size: e.size, Secret: z.Seal(secret.Target, e.secret)}
+			c.Content = format.Content{Size: e.size, Secret: z.Encrypt(secret.Target, e.secret)}
 		} else if c.Action == format.WriteFile {
 			c.Content = content
 			c.Content.Secret = z.WrapKey(key, &content)

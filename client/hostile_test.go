@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // Servers cannot check what they cannot read, so a writer can store anything.
@@ -20,7 +20,7 @@ func TestAHostileWriterHarmsOnlyItsOwnEntries(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	alice.apply(client.Mkdir("/d", none), alice.file("/d/good", "x"))
 	named := func(name, at string) func(*secret.Zone, *format.Change) {
-		return func(z *secret.Zone, c *format.Change) { c.Path[1], c.Name = z.Tag(at), z.SealName(name, z.Tag(at)) }
+		return func(z *secret.Zone, c *format.Change) { c.Path[1], c.Name = z.Tag(at), z.EncryptName(name, z.Tag(at)) }
 	}
 	for path, forge := range map[string]func(*secret.Zone, *format.Change){
 		"/d/1":      named("..", ".."),
@@ -65,7 +65,7 @@ func TestACopyGivesAwayNoKey(t *testing.T) {
 		var key secret.BlockKey
 		tail := func(wrapped []byte) []byte { return wrapped[len(wrapped)-len(key):] }
 		subtle.XORBytes(key[:], tail(target.Secret), tail(copied.Secret))
-		if plain, err := key.Open(block); err == nil {
+		if plain, err := key.Decrypt(block); err == nil {
 			t.Errorf("with %s, the servers can read %q", path, plain)
 		}
 	}
@@ -91,7 +91,7 @@ func TestASaveAfterARevocationGivesAwayNoKey(t *testing.T) {
 	for _, c := range signed {
 		wrapped := stolen.ParseKey(c.Secret)
 		key, _ := wrapped.Unwrap(&c)
-		if plain, err := key.Open(block); err == nil {
+		if plain, err := key.Decrypt(block); err == nil {
 			t.Errorf("the revoked device can read %q", plain)
 		}
 	}

@@ -15,11 +15,11 @@ import (
 	"unicode"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/secret"
 )
 
 // A forgedEntry is a few bytes of a fuzzer's input. Each picks from a list.
@@ -69,9 +69,9 @@ func (e forgedEntry) spoil(z *secret.Zone, c *format.Change, index []byte, text 
 		func() {
 			name := pick(e.value, illegalNames)
 			*tag = z.Tag(name)
-			c.Name = z.SealName(name, *tag)
+			c.Name = z.EncryptName(name, *tag)
 		},
-		func() { c.Content.Secret = z.Seal(secret.Target, []byte(pick(e.value, hostileTargets))) },
+		func() { c.Content.Secret = z.Encrypt(secret.Target, []byte(pick(e.value, hostileTargets))) },
 		func() { c.Content.Secret = []byte(text) },
 		func() { c.Content.Size = number },
 		func() { c.Content.Levels = uint8(number) },
@@ -85,10 +85,10 @@ func (e forgedEntry) spoil(z *secret.Zone, c *format.Change, index []byte, text 
 			c.Attr = format.Attr{UID: uint32(number), GID: uint32(number), Mtime: int64(number), Atime: int64(number)}
 		},
 		func() { c.Attr.Xattrs = []byte(text) },
-		func() { c.Attr.Xattrs = z.Seal(secret.Xattrs, []byte(text)) },
+		func() { c.Attr.Xattrs = z.Encrypt(secret.Xattrs, []byte(text)) },
 		func() { // as long as servers allow, which is more than a client does
-			sealed := z.Seal(secret.Xattrs, nil)
-			c.Attr.Xattrs = z.Seal(secret.Xattrs, client.XattrsOfSize(format.MaxXattrs-len(sealed)))
+			sealed := z.Encrypt(secret.Xattrs, nil)
+			c.Attr.Xattrs = z.Encrypt(secret.Xattrs, client.XattrsOfSize(format.MaxXattrs-len(sealed)))
 		},
 	})()
 }

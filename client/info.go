@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/content"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/content"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // Info describes one version of a file, directory or symlink.
@@ -49,19 +49,19 @@ type Info struct {
 	Lease *Lease `json:"-"`
 
 	// ref lacks its key for as long as locked is set: see unlocked.
-	ref        content.Ref
-	locked     bool
-	wrapped    secret.WrappedKey
-	generation *secret.Generation // that ref's key was under
+	ref          content.Ref
+	keyIsWrapped bool
+	wrapped      secret.WrappedKey
+	generation   *secret.KeySet // that ref's key was under
 }
 
-// unlocked returns i with the key of its contents. If its writer wrapped that
+// withKey returns i with the key of its contents. If its writer wrapped that
 // wrongly it gets a random one, so that no block opens.
-func (i Info) unlocked() Info {
-	if !i.locked {
+func (i Info) withKey() Info {
+	if !i.keyIsWrapped {
 		return i
 	}
-	i.locked = false
+	i.keyIsWrapped = false
 	key, err := i.wrapped.Unwrap(&format.Content{Size: i.ref.Size, Levels: i.ref.Levels, Root: i.ref.Root})
 	if err != nil {
 		i.ref.Key = secret.NewBlockKey()
@@ -86,7 +86,7 @@ func (c *Client) ChainOf(ctx context.Context, path string) (uint32, error) {
 	if err != nil {
 		return 0, fail("stat", path, err)
 	}
-	return chainAt(c.device.Known(), at.tags), nil
+	return chainAt(c.device.KnownPolicy(), at.tags), nil
 }
 
 // zoneAt returns the Zone of the entry at a path.
@@ -103,7 +103,7 @@ func (c *Client) ZoneOf(ctx context.Context, path string) (uint32, error) {
 	if err != nil {
 		return 0, fail("stat", path, err)
 	}
-	return zoneAt(c.device.Known(), at.tags), nil
+	return zoneAt(c.device.KnownPolicy(), at.tags), nil
 }
 
 // IsDir reports whether i describes a directory.
@@ -149,11 +149,11 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 		info.Mode, info.Tree = info.Mode|fs.ModeDir, tree
 	case format.Symlink:
 		var target []byte
-		target, err = d.zone.Open(secret.Target, e.Content.Secret)
+		target, err = d.zone.Decrypt(secret.Target, e.Content.Secret)
 		info.Mode, info.Target, info.Size = info.Mode|fs.ModeSymlink, string(target), int64(len(target))
 	default:
 		info.ref = content.Ref{Size: e.Content.Size, Levels: e.Content.Levels, Root: e.Content.Root}
-		info.locked = e.Content.Levels > 0
+		info.keyIsWrapped = e.Content.Levels > 0
 		info.wrapped = d.zone.ParseKey(e.Content.Secret)
 	}
 	if len(e.Xattrs) > 0 && err == nil {
@@ -217,7 +217,7 @@ func encodeXattrs(xattrs map[string][]byte) []byte {
 }
 
 func openXattrs(zone *secret.Zone, sealed []byte) (map[string][]byte, error) {
-	plain, err := zone.Open(secret.Xattrs, sealed)
+	plain, err := zone.Decrypt(secret.Xattrs, sealed)
 	var list []xattr
 	if err != nil || len(plain) > MaxXattrs || codec.Decode(plain, codeXattrs(&list)) != nil {
 		return nil, ErrGarbled

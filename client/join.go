@@ -12,12 +12,12 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 const checksumSize = 8
@@ -244,13 +244,13 @@ func found(ctx context.Context, o Options, nodes []NodeInfo, keep func([]byte) e
 }
 
 func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*format.Genesis, error) {
-	everyone, first := format.Set{Everyone: true}, secret.New()
+	everyone, first := format.UserSet{Everyone: true}, secret.New()
 	a := format.Amendment{Edits: format.Edits{
 		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2, Retention: defaultRetention},
 		Users:    []format.User{{Name: founder.User, Admin: true}},
 		Devices:  []format.Device{{Name: founder.Device, Key: founder.key, WrapKey: founder.wrapKey}},
 		Rules:    []format.Rule{{Writers: everyone, Readers: &everyone}},
-		Keys:     []format.Key{first.Announce(0, 0, nil)},
+		Keys:     []format.ZoneKey{first.PolicyRecord(0, 0, nil)},
 	}}
 	grant, err := first.Grant(0, &a.Devices[0])
 	if err != nil {
@@ -267,7 +267,7 @@ func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*for
 		a.Nodes = append(a.Nodes, n)
 	}
 	a.Signature = key.Sign(a.Claim(a.Hash()))
-	if _, err := state.Founding(&a); err != nil {
+	if _, err := state.GenesisPolicy(&a); err != nil {
 		return nil, because(ErrInvalid, "%v", err)
 	}
 	return &format.Genesis{Amendment: a, Grants: grants}, nil

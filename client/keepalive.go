@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 const (
@@ -58,7 +58,7 @@ func (k *keepAlive) run() {
 		case <-k.ctx.Done():
 			return
 		}
-		policy := k.client.device.Known()
+		policy := k.client.device.KnownPolicy()
 		if policy == nil || policy.Retention() == 0 || time.Since(used) < policy.CollectionPeriod()/usesPerRound {
 			continue
 		}

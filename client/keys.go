@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // A keyring holds the zones that this device has been granted.
@@ -47,7 +47,7 @@ func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring 
 	}
 }
 
-func (k *keyring) held(key *format.Key) *secret.Zone {
+func (k *keyring) held(key *format.ZoneKey) *secret.Zone {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if z := k.zones[key.Zone]; z != nil && z.Holds(key) {
@@ -58,7 +58,7 @@ func (k *keyring) held(key *format.Key) *secret.Zone {
 
 // zone returns the keys of a zone, as of a policy or a later one.
 func (k *keyring) zone(ctx context.Context, p *state.Policy, zone *format.Rule) (*secret.Zone, error) {
-	key := p.Key(zone.ID)
+	key := p.NewestKey(zone.ID)
 	if held := k.held(key); held != nil {
 		return held, nil
 	}
@@ -85,9 +85,9 @@ var errNotGranted = because(ErrNoAnswer, "it was not granted, or the servers wit
 
 // find looks for a secret that leads to key: in the home, or else on the servers.
 // Whoever became a reader after p was granted only a later one.
-func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.Key) (*secret.Zone, error) {
-	now := k.device.Known()
-	if now == nil || !now.Had(p.Number, p.Hash) {
+func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey) (*secret.Zone, error) {
+	now := k.device.KnownPolicy()
+	if now == nil || !now.HasVersion(p.Number, p.Hash) {
 		now = p
 	}
 	known := secret.Set{}
@@ -128,7 +128,7 @@ func isReader(p *state.Policy, zone format.RuleID, id format.DeviceID) bool {
 }
 
 // reach returns the keys of key's zone, or nil if the known secrets do not lead to key.
-func reach(known secret.Set, p *state.Policy, key *format.Key) (*secret.Zone, error) {
+func reach(known secret.Set, p *state.Policy, key *format.ZoneKey) (*secret.Zone, error) {
 	ends := known.Follow(p.Keys, key.Zone)
 	if _, ok := known[key.Check]; !ok {
 		return nil, nil
@@ -182,7 +182,7 @@ func (k *keyring) openAll(known secret.Set, grants []format.Grant, p *state.Poli
 		if key.Zone != zone || !isGranted || isKnown {
 			continue
 		}
-		if s, ok := k.identity.Open(grant, &key); ok {
+		if s, ok := k.identity.Unwrap(grant, &key); ok {
 			known.Add(s)
 			known.Follow(p.Keys, zone)
 		}
@@ -297,7 +297,7 @@ func (c *Client) withFreshPolicy(ctx context.Context, try func(*state.Policy) er
 }
 
 func (c *Client) freshPolicy(ctx context.Context) (*state.Policy, error) {
-	reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat}}})
+	reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 	if err != nil {
 		return nil, err
 	}

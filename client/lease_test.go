@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 	labcluster "forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 	"forkguard.dev/forkguard/internal/lab/inproc"
@@ -418,13 +418,13 @@ func TestANewcomerDoesNotWaitOutABreakThatAnIdleUserCanConfirm(t *testing.T) {
 	bob.lease("/d/f")
 	cable.cut(true)
 	// Carol is to see bob's last renewal before alice does, so none may still be on its way.
-	bob.until("the node has lost him", func() bool { return cluster.Stats(0).Front.Sessions == 0 })
+	bob.until("the node has lost him", func() bool { return cluster.Stats(0).Frontend.Sessions == 0 })
 	carol := as(t, cluster, "carol")
 	carol.stat("/d")
 	alice := as(t, cluster, "alice")
 	alice.apply(alice.file("/d/f", "new"))
 	// A newcomer waits for a term only at a head whose break is not confirmed.
-	carol.until("the break is confirmed", func() bool { return cluster.Header(0).Forced == 0 })
+	carol.until("the break is confirmed", func() bool { return cluster.Header(0).UnconfirmedAged == 0 })
 	// One who waits takes a term on any machine, so a single quick read shows that newcomers do not.
 	newcomers := 0
 	carol.until("a newcomer reads in less than a term", func() bool {

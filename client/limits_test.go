@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/gossip"
+	"forkguard.dev/forkguard/internal/device/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestWhatIsOverALimitIsRefusedInWords(t *testing.T) {
@@ -53,14 +53,14 @@ func TestAStrangerAtADevicesPortAddsNothingToTheHistory(t *testing.T) {
 	defer gossiping.Wait()
 	defer stop()
 	gossiping.Go(func() { bob.Gossip(ctx, client.Peering{Listener: l, Every: 1000 * time.Hour}) })
-	before := cluster.Stats(0).Front.Reads
+	before := cluster.Stats(0).Frontend.Reads
 	evil := new(liar)
 	evil.note.Store(new("a note"))
 	stranger := &gossip.Gossip{Device: evil, Endpoint: wire.NewEndpoint(fx.Key("stranger"), nil)}
 	if _, _, err := stranger.Ask(ctx, l.Addr().String(), "a note"); err == nil {
 		t.Error("a stranger was answered")
 	}
-	if reads := cluster.Stats(0).Front.Reads - before; reads > 0 {
+	if reads := cluster.Stats(0).Frontend.Reads - before; reads > 0 {
 		t.Errorf("a stranger caused %d reads", reads)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 )
 
 // A Range is the bytes of a file from Start up to, and without, End.
@@ -100,7 +100,7 @@ func (l *Lock) Held() bool {
 // only if a renewal is overdue.
 func (l *Lock) Confirm(ctx context.Context) error {
 	if h := l.fence(); h != nil && h.Remaining() == 0 {
-		if err := h.Confirm(ctx); err != nil {
+		if err := h.AwaitValid(ctx); err != nil {
 			return l.fail(err)
 		}
 	}
@@ -144,7 +144,7 @@ func (l *Lock) TryLock(ctx context.Context, r Range) error {
 	if r.Start >= r.End {
 		return l.fail(because(ErrInvalid, "an empty range"))
 	}
-	return l.inTurn(ctx, func(report func(error) bool) {
+	return l.serially(ctx, func(report func(error) bool) {
 		old := l.held()
 		want := withRange(old, format.Range(r))
 		changed, err := l.set(ctx, want)
@@ -162,7 +162,7 @@ func (l *Lock) Lock(ctx context.Context, r Range) error {
 		select {
 		case <-time.After(pause/2 + rand.N(pause)):
 		case <-ctx.Done():
-			return l.fail(l.client.device.NoAnswer(ctx))
+			return l.fail(l.client.device.NoAnswerError(ctx))
 		}
 		// A read costs less than a take, and leaves nothing in the history.
 		holder, testErr := l.Test(ctx, r)
@@ -179,7 +179,7 @@ func (l *Lock) Lock(ctx context.Context, r Range) error {
 // Unlock gives up whatever l holds of a range. Wait for saves under l first. If ctx
 // ends, it goes on in the background.
 func (l *Lock) Unlock(ctx context.Context, r Range) error {
-	return l.inTurn(ctx, func(report func(error) bool) {
+	return l.serially(ctx, func(report func(error) bool) {
 		_, err := l.set(ctx, withoutRange(l.held(), format.Range(r)))
 		report(err)
 	})
@@ -188,24 +188,24 @@ func (l *Lock) Unlock(ctx context.Context, r Range) error {
 // Test returns a lock that keeps l from having a range, or nil.
 func (l *Lock) Test(ctx context.Context, r Range) (*LockHolder, error) {
 	d := l.client.device
-	reading, err := d.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Locks, Lock: l.kind, Stamp: l.id}}})
+	reading, err := d.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Locks, Lock: l.kind, Stamp: l.id}}})
 	if err != nil {
 		return nil, l.fail(err)
 	}
 	own := l.fence()
 	for _, other := range reading.Found[0].Locks {
 		held, conflicts := other.Conflict(format.Range(r))
-		if conflicts && !own.Is(other.HoldID) && !d.Elapsed(other.Renewed) {
+		if conflicts && !own.HasID(other.HoldID) && !d.TermElapsed(other.Renewed) {
 			return &LockHolder{Range(held), reading.Policy.DeviceName(other.Device)}, nil
 		}
 	}
 	return nil, nil
 }
 
-// inTurn runs a change after all earlier ones, and to its end even if ctx ends first,
+// serially runs a change after all earlier ones, and to its end even if ctx ends first,
 // so that l and the state never disagree. The change calls report once, which says
 // whether the caller was still there to hear of the outcome.
-func (l *Lock) inTurn(ctx context.Context, change func(report func(error) bool)) error {
+func (l *Lock) serially(ctx context.Context, change func(report func(error) bool)) error {
 	done, outcome, gone := make(chan struct{}), make(chan error), make(chan struct{})
 	defer close(gone)
 	l.mu.Lock()
@@ -230,7 +230,7 @@ func (l *Lock) inTurn(ctx context.Context, change func(report func(error) bool))
 	case err := <-outcome:
 		return l.fail(err)
 	case <-ctx.Done():
-		return l.fail(l.client.device.NoAnswer(ctx))
+		return l.fail(l.client.device.NoAnswerError(ctx))
 	}
 }
 
@@ -277,7 +277,7 @@ func (l *Lock) set(ctx context.Context, want []format.Range) (changed bool, err 
 }
 
 func (l *Lock) take(h *device.Hold, old, want []format.Range) (changed bool, err error) {
-	status, err := h.Take(want)
+	status, err := h.Acquire(want)
 	if status != format.OK {
 		l.record(l.fence(), old)
 		return false, cmp.Or(err, refusals[status])

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // An Event is a change that was saved.
@@ -81,7 +81,7 @@ const shortStretch = 4096
 func (l *Log) Each(ctx context.Context, visit func(Version) bool) error {
 	l.Horizon = 0
 	l.Unproven = nil
-	now, err := l.client.fresh().ask(ctx, l.path, format.Query{Ask: format.Stat}, device.Read{})
+	now, err := l.client.fresh().query(ctx, l.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err == nil && len(now.tags) == 0 {
 		err = because(ErrInvalid, "the root has no versions")
 	}
@@ -152,7 +152,7 @@ func (c *Client) lastChangeOfTags(ctx context.Context, p *state.Policy, tags for
 		return 0, nil, nil
 	}
 	before, err = verify.OldPolicy(amendments, p.FS, amendments[last].Prev)
-	return amendments[last].Place.Epoch, before, err
+	return amendments[last].Position.Epoch, before, err
 }
 
 // eachSince visits the versions of an era, which began in an epoch. It reports whether
@@ -172,7 +172,7 @@ func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit fu
 			return false, err
 		}
 		if step.Unproven {
-			l.Unproven = append(l.Unproven, Stretch{max(step.Quiet, began) + 1, at})
+			l.Unproven = append(l.Unproven, Stretch{max(step.UnchangedSince, began) + 1, at})
 		}
 		if step.Size < began || step.Last && step.Size == began {
 			break
@@ -193,7 +193,7 @@ func (l *Log) eachSince(ctx context.Context, era *answer, began uint64, visit fu
 	return true, nil
 }
 
-func versionsOf(now *answer, step *device.Step) (versions []Version) {
+func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 	add := func(e Event, child *state.Child) {
 		v := Version{Event: e}
 		if d := now.decoder; child != nil {
@@ -204,7 +204,7 @@ func versionsOf(now *answer, step *device.Step) (versions []Version) {
 	}
 	for _, r := range slices.Backward(step.Revisions) {
 		u := &r.By.Update
-		add(newEvent(now.policy, actionNames[u.Changes[r.Change].Action], r.By.Device, u.Time, step.Quiet), r.Child)
+		add(newEvent(now.policy, actionNames[u.Changes[r.Change].Action], r.By.Device, u.Time, step.UnchangedSince), r.Child)
 	}
 	if oldest := step.Before.Child; step.Last && oldest != nil {
 		add(newEvent(now.policy, "", oldest.Entry.Version.Device(), oldest.Entry.Ctime, step.Size), oldest)

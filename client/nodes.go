@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A Node is a server that the policy names.
@@ -32,7 +32,7 @@ func (s NodeState) String() string {
 // administrators.
 func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 	same := func(n format.Node) bool { return n.Key == info.Key }
-	err := c.amend(ctx, "add node", info.Addr, func(d *draft) error {
+	err := c.editAsAdmin(ctx, "add node", info.Addr, func(d *draft) error {
 		id := slices.IndexFunc(d.Nodes, same)
 		if id < 0 {
 			id, d.Nodes = len(d.Nodes), append(d.Nodes, format.Node{})
@@ -52,7 +52,7 @@ func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 // SetNodeState drains a node, makes it active again or removes it. Remove a
 // node that works only once it has drained. For administrators.
 func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) error {
-	return c.amend(ctx, "change node", strconv.Itoa(id), func(d *draft) error {
+	return c.editAsAdmin(ctx, "change node", strconv.Itoa(id), func(d *draft) error {
 		if id < 0 || id >= len(d.Nodes) {
 			return because(ErrNotExist, "there is no such node")
 		}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // A Verdict is what two notes show together.
@@ -85,7 +85,7 @@ type Comparison struct {
 // Comparisons returns whom this device has compared notes with, newest first.
 func (c *Client) Comparisons() (all []Comparison) {
 	names := map[format.PublicKey]string{}
-	if p := c.device.Known(); p != nil {
+	if p := c.device.KnownPolicy(); p != nil {
 		for _, d := range p.Devices {
 			names[d.Key] = p.Users[d.User].Name + " on " + d.Name
 		}
@@ -114,8 +114,8 @@ func (c *Client) Fork() []Branch {
 	switch alarm := status.Alarm; {
 	case alarm != nil && alarm.Evidence.Split != nil:
 		own, other = &alarm.Evidence.Split.Head, &alarm.Evidence.Split.From.Head
-	case alarm != nil && alarm.Evidence.Clash != nil:
-		own, other = &alarm.Evidence.Clash[0].Checkpoint, &alarm.Evidence.Clash[1].Checkpoint
+	case alarm != nil && alarm.Evidence.HeadConflict != nil:
+		own, other = &alarm.Evidence.HeadConflict[0].Checkpoint, &alarm.Evidence.HeadConflict[1].Checkpoint
 	default:
 		return nil
 	}

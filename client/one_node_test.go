@@ -12,16 +12,16 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // A meddler sees each frame that a device sends to a hostile node. It returns the body
@@ -47,7 +47,7 @@ func openBehindOneHostileNode(t *testing.T, cluster *inproc.Cluster, meddle medd
 		t.Cleanup(func() { front.Close() })
 		fronts[n.Addr] = front.Addr().String()
 		key := fx.Must(node.ReadKey(filepath.Join(cluster.NodeDir(int(n.ID)), "key")))
-		go wire.NewEndpoint(key, nil).Serve(ctx, front, []wire.Service{wire.Session, wire.Archive, bulk.Service}, func(outer *wire.Conn) {
+		go wire.NewEndpoint(key, nil).Serve(ctx, front, []wire.Service{wire.Session, wire.Archive, blockrpc.Service}, func(outer *wire.Conn) {
 			inner, err := inside.Dial(ctx, n.Addr, n.Key, outer.Service)
 			if err != nil {
 				return
@@ -146,20 +146,20 @@ func TestOneNodeThatClaimsEveryBlockFailsNoLargeSave(t *testing.T) {
 	t.Parallel()
 	const result wire.Kind = 0
 	for name, lies := range map[string][]wire.Kind{
-		"it says that they are held":   {bulk.KindCheck},
-		"it drops those that it takes": {bulk.KindPut},
-		"it does both, and confirms":   {bulk.KindCheck, bulk.KindPut, bulk.KindMissing},
+		"it says that they are held":   {blockrpc.KindCheck},
+		"it drops those that it takes": {blockrpc.KindPut},
+		"it does both, and confirms":   {blockrpc.KindCheck, blockrpc.KindPut, blockrpc.KindMissing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bob := openBehindOneHostileNode(t, inproc.Start(t, 3), func(device *wire.Conn, kind wire.Kind, body []byte) []byte {
-				if device.Service != bulk.Service || !slices.Contains(lies, kind) {
+				if device.Service != blockrpc.Service || !slices.Contains(lies, kind) {
 					return body
 				}
 				answer := body[:8:8]
-				if kind != bulk.KindPut {
-					var names bulk.Names
+				if kind != blockrpc.KindPut {
+					var names blockrpc.Names
 					codec.Decode(body[8:], &names)
-					answer = codec.Append(answer, &bulk.Holdings{Held: slices.Repeat([]bool{true}, len(names))})
+					answer = codec.Append(answer, &blockrpc.Presence{Held: slices.Repeat([]bool{true}, len(names))})
 				}
 				device.Send(result, frameBody(answer))
 				return nil

@@ -37,7 +37,7 @@ func (c *Client) beforeUpdate(ctx context.Context, changes []Change) (done func(
 func (c *Client) submitInOrder(ctx context.Context, changes []Change, under fences, draft device.Draft) (*Pending, error) {
 	done, err := c.beforeUpdate(ctx, changes)
 	if err != nil && ctx.Err() != nil {
-		err = c.device.NoAnswer(ctx)
+		err = c.device.NoAnswerError(ctx)
 	}
 	if err != nil {
 		return nil, fail("save", "", err)

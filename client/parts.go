@@ -6,7 +6,7 @@ import (
 	"path"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // removalBatch is how many entries of a directory are removed in one update, if

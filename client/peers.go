@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/gossip"
+	"forkguard.dev/forkguard/internal/device/gossip"
 )
 
 // CompareWith swaps notes with the enrolled device that listens at addr, and is
@@ -93,7 +93,7 @@ func (g *gossiper) HearAppeal(from format.PublicKey, enrolment []format.Amendmen
 // Enrolled asks the servers about a stranger, but at most once a second.
 func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {
 	known := func() bool {
-		p := g.client.device.Known()
+		p := g.client.device.KnownPolicy()
 		return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && !d.Revoked })
 	}
 	if now := time.Now().Unix(); !known() && g.refreshed.Swap(now) != now {
@@ -111,7 +111,7 @@ func (g *gossiper) Judge(ctx context.Context, from format.PublicKey, note string
 	c := g.client
 	verdict, err := c.compareFrom(ctx, from, note)
 	if err == nil && verdict == Consistent {
-		_, err = c.device.Prove(ctx) // or the user's next operation would have to
+		_, err = c.device.ProveNotes(ctx) // or the user's next operation would have to
 	}
 	if err != nil && !g.Alarmed() {
 		c.log.Warn("a colleague's note proved nothing", "error", err)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // Policy is who is who. Only administrators can change it, with the methods of
@@ -80,7 +80,7 @@ func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 // EnrolIf is [Client.Enrol] that takes effect only on a policy that check has passed. If
 // another administrator gets in first, check is called again. It must not call c.
 func (c *Client) EnrolIf(ctx context.Context, check func(*Policy) error, requests ...Request) error {
-	return c.amend(ctx, "enrol", "", func(d *draft) error {
+	return c.editAsAdmin(ctx, "enrol", "", func(d *draft) error {
 		if err := check(publicPolicy(d.before)); err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func (d *draft) addDevice(r *Request) format.DeviceID {
 	if !known {
 		user = format.UserID(len(d.Users))
 		d.Users, d.users[r.User] = append(d.Users, format.User{ID: user, Name: r.User}), user
-		d.clearRules(func(s *format.Set) { s.Users = without(s.Users, user) })
+		d.clearRules(func(s *format.UserSet) { s.Users = without(s.Users, user) })
 	}
 	id := format.DeviceID(len(d.Devices))
 	d.Devices = append(d.Devices, format.Device{ID: id, User: user, Name: r.Device, Key: r.key, WrapKey: r.wrapKey})
@@ -138,12 +138,12 @@ func (d *draft) addGroup(name string) format.GroupID {
 	for i := range d.Users {
 		d.Users[i].Groups = without(d.Users[i].Groups, id)
 	}
-	d.clearRules(func(s *format.Set) { s.Groups = without(s.Groups, id) })
+	d.clearRules(func(s *format.UserSet) { s.Groups = without(s.Groups, id) })
 	return id
 }
 
 // clearRules has remove edit the writers and the readers of every rule that is in force.
-func (d *draft) clearRules(remove func(*format.Set)) {
+func (d *draft) clearRules(remove func(*format.UserSet)) {
 	for i := range d.Rules {
 		r := &d.Rules[i]
 		if r.Removed {
@@ -199,7 +199,7 @@ func (c *Client) Revoke(ctx context.Context, user string, devices ...string) err
 // a policy. It says yes if this device has not kept them all.
 func (c *Client) mayHaveAmended(p *state.Policy, devices []format.DeviceID) bool {
 	kept := c.device.KeptAmendments()
-	signed := func(a format.Amendment) bool { return slices.Contains(devices, a.Admin) }
+	signed := func(a format.Amendment) bool { return slices.Contains(devices, a.Signer) }
 	return uint64(len(kept)) <= p.Number || slices.ContainsFunc(kept, signed)
 }
 
@@ -229,7 +229,7 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 	if c.mayAppointAgain(user) {
 		return c.appointAgain(ctx, op, user)
 	}
-	if err := c.amend(ctx, op, user, edit); err != nil {
+	if err := c.editAsAdmin(ctx, op, user, edit); err != nil {
 		return err
 	}
 	return c.finishAppointment(ctx, op, user)
@@ -241,7 +241,7 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 // count by default, since devices replay for themselves when vouchers are too few. Exclude accounts that many
 // people control. No journal entry is about this; see docs/people.md.
 func (c *Client) SetVouching(ctx context.Context, user string, vouches bool) error {
-	return c.amend(ctx, "change user", user, func(d *draft) error {
+	return c.editAsAdmin(ctx, "change user", user, func(d *draft) error {
 		u, err := d.user(user)
 		if err == nil {
 			u.NoVouch = !vouches
@@ -253,7 +253,7 @@ func (c *Client) SetVouching(ctx context.Context, user string, vouches bool) err
 // SetVouchers says how many users must vouch for a state before others accept
 // it without replaying. For administrators.
 func (c *Client) SetVouchers(ctx context.Context, n int) error {
-	return c.amend(ctx, "set", "vouchers", func(d *draft) error {
+	return c.editAsAdmin(ctx, "set", "vouchers", func(d *draft) error {
 		if n < 1 || n > maxVouchers {
 			return because(ErrInvalid, "it must be from 1 to %d", maxVouchers)
 		}
@@ -270,7 +270,7 @@ func (c *Client) SetVouchers(ctx context.Context, n int) error {
 // by default, because of that slowness. Set one if not all users are trusted, and a few of its members are always
 // at work. No journal entry is about this; see docs/people.md.
 func (c *Client) SetVoucherGroup(ctx context.Context, group string) error {
-	return c.amend(ctx, "set vouchers", group, func(d *draft) error {
+	return c.editAsAdmin(ctx, "set vouchers", group, func(d *draft) error {
 		if group == Everyone {
 			d.Settings.VoucherGroup = 0
 			return nil
@@ -298,7 +298,7 @@ const (
 
 // AddToGroup puts users in a group, which it makes if need be. For administrators.
 func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) error {
-	return c.amend(ctx, "add to group", group, func(d *draft) error {
+	return c.editAsAdmin(ctx, "add to group", group, func(d *draft) error {
 		if err := checkLabel("group", group); err != nil {
 			return err
 		}
@@ -324,7 +324,7 @@ func (c *Client) AddToGroup(ctx context.Context, group string, users ...string) 
 // RemoveFromGroup takes users out of a group. A zone that they could read only
 // through it gets a new key. For administrators.
 func (c *Client) RemoveFromGroup(ctx context.Context, group string, users ...string) error {
-	return c.amend(ctx, "remove from group", group, func(d *draft) error {
+	return c.editAsAdmin(ctx, "remove from group", group, func(d *draft) error {
 		id, err := d.group(group)
 		if err != nil {
 			return err

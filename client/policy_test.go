@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -454,7 +454,7 @@ func TestReplacingTheOnlyNode(t *testing.T) {
 	bob.apply(bob.file("/small", "x"), bob.file("/big", big))
 	added := cluster.AddNode()
 	alice.ok(alice.SetNodeState(alice.ctx, 0, client.Draining))
-	for !cluster.Stats(0).Blocks.Drained || !slices.Equal(cluster.Stats(added).Order.Voters, []format.NodeID{1}) {
+	for !cluster.Stats(0).Blocks.Drained || !slices.Equal(cluster.Stats(added).Log.Voters, []format.NodeID{1}) {
 		alice.ok(alice.ctx.Err())
 		time.Sleep(50 * time.Millisecond)
 	}

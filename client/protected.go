@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // The entry of a protected directory, and those of its ancestors, are outside its chain. If
@@ -22,7 +22,7 @@ func leadsToProtected(p *state.Policy, path format.Path) bool {
 // exists and this device may read. It looks at a size of the history, or afresh if that is 0.
 func (c *Client) checkNames(ctx context.Context, size uint64, path format.Path) error {
 	for i, tag := range path {
-		reading, err := c.device.Read(ctx, device.Read{At: size, Queries: []format.Query{{Ask: format.Stat, Path: path[:i+1]}}})
+		reading, err := c.device.Read(ctx, device.ReadRequest{At: size, Queries: []format.Query{{Kind: format.Stat, Path: path[:i+1]}}})
 		if err != nil || reading.Found[0].Status != format.OK {
 			return err
 		}
@@ -33,7 +33,7 @@ func (c *Client) checkNames(ctx context.Context, size uint64, path format.Path) 
 		if err != nil {
 			return err
 		}
-		if _, err := zone.OpenName(reading.Found[0].Entry.Name, tag); err != nil {
+		if _, err := zone.DecryptName(reading.Found[0].Entry.Name, tag); err != nil {
 			return errHiddenProtected
 		}
 	}

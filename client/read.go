@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // Stat describes what is at path. Like every read of a Client it is fresh: it
@@ -32,7 +32,7 @@ func (c *Client) Probe(ctx context.Context, path string, fetch bool) (info Info,
 	if fetch {
 		a, err = c.fresh().fetch(ctx, path)
 	} else {
-		a, err = c.fresh().ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{Quick: true})
+		a, err = c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
 	}
 	info, trees, _, err := a.lookup(path, err)
 	return info, len(trees), err
@@ -62,7 +62,7 @@ func (c *Client) ReadDir(ctx context.Context, path string) (dir Info, entries []
 
 // An answer is what one verified query found.
 type answer struct {
-	*state.Found
+	*state.Answer
 	decoder
 	name  string
 	tags  format.Path
@@ -78,8 +78,8 @@ func (a *answer) entry() Info {
 	return info
 }
 
-// ask sends r with one query about path.
-func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Read) (a answer, err error) {
+// query sends r with one query about path.
+func (v *View) query(ctx context.Context, path string, q format.Query, r device.ReadRequest) (a answer, err error) {
 	c := v.client
 	err = c.withPolicy(ctx, func(policy *state.Policy) error {
 		for {
@@ -93,7 +93,7 @@ func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Re
 			if err != nil {
 				return err
 			}
-			if reading.Policy.Secrecy == policy.Secrecy {
+			if reading.Policy.KeyVersion == policy.KeyVersion {
 				if err := v.admit(reading, at.tags); err != nil {
 					return err
 				}
@@ -107,7 +107,7 @@ func (v *View) ask(ctx context.Context, path string, q format.Query, r device.Re
 }
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
-	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{Quick: true})
+	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
 	if err == nil {
 		err = a.refusal()
 	}
@@ -118,7 +118,7 @@ func (v *View) Stat(ctx context.Context, path string) (Info, error) {
 }
 
 func (v *View) Lookup(ctx context.Context, path string) (info Info, trees [][32]byte, epoch uint64, err error) {
-	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	return a.lookup(path, err)
 }
 
@@ -126,8 +126,8 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 	if err != nil {
 		return Info{}, nil, 0, fail("stat", path, err)
 	}
-	trees = make([][32]byte, len(a.Above))
-	for i, tree := range a.Above {
+	trees = make([][32]byte, len(a.AncestorHashes))
+	for i, tree := range a.AncestorHashes {
 		trees[i] = tree
 	}
 	info.Lease = a.lease
@@ -142,11 +142,11 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 	c := v.client
 	hint := c.hints.get(path)
-	cached, r := c.cache.Peek(hint), device.Read{Fetch: true, Quick: true}
+	cached, r := c.cache.Peek(hint), device.ReadRequest{Fetch: true, Quick: true}
 	if cached != nil {
 		r.Cached = hint
 	}
-	a, err := v.ask(ctx, path, format.Query{Ask: format.Stat}, r)
+	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, r)
 	if err != nil {
 		return a, err
 	}
@@ -167,7 +167,7 @@ func (v *View) OpenFile(ctx context.Context, path string) (*File, error) {
 	if err != nil {
 		return nil, fail("open", path, err)
 	}
-	f := &File{client: v.client, path: path, info: a.entry().unlocked(), block: a.block}
+	f := &File{client: v.client, path: path, info: a.entry().withKey(), block: a.block}
 	if err := f.regular(); err != nil {
 		return nil, fail("open", path, err)
 	}
@@ -185,7 +185,7 @@ func (v *View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) 
 
 // list calls each with the entries of a directory, until it returns false.
 func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, err error) {
-	q := format.Query{Ask: format.List, Limit: format.MaxPage}
+	q := format.Query{Kind: format.List, Limit: format.MaxPage}
 	for a := (answer{}); ; {
 		a, err = v.nextPage(ctx, path, q, a)
 		if err == nil {
@@ -209,7 +209,7 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 		for i := range a.Children {
 			child := &a.Children[i]
 			child.Decode(&entry)
-			name, err := inside.zone.OpenName(entry.Name, child.Tag)
+			name, err := inside.zone.DecryptName(entry.Name, child.Tag)
 			if err != nil && leadsToProtected(a.policy, append(slices.Clip(a.tags), child.Tag)) {
 				return dir, errHiddenProtected
 			}
@@ -237,16 +237,16 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 // nextPage asks for the page of a listing after last, from the same version of the
 // directory. Under a lease that is most likely still the one in the cache.
 func (v *View) nextPage(ctx context.Context, path string, q format.Query, last answer) (answer, error) {
-	if last.Found == nil {
-		return v.ask(ctx, path, q, device.Read{Quick: true})
+	if last.Answer == nil {
+		return v.query(ctx, path, q, device.ReadRequest{Quick: true})
 	}
 	if last.lease != nil {
-		a, err := v.ask(ctx, path, q, device.Read{Quick: true})
+		a, err := v.query(ctx, path, q, device.ReadRequest{Quick: true})
 		if err != nil || a.Tree == last.Tree {
 			return a, err
 		}
 	}
-	return (&View{client: v.client, epoch: last.epoch}).ask(ctx, path, q, device.Read{})
+	return (&View{client: v.client, epoch: last.epoch}).query(ctx, path, q, device.ReadRequest{})
 }
 
 func (v *View) List(ctx context.Context, path string) iter.Seq2[Info, error] {

@@ -6,11 +6,11 @@ import (
 	"path"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A RecentChange is an event with its paths. A name that this device may not
@@ -29,11 +29,11 @@ var errEnough = errors.New("enough")
 // the epoch that they go up to. To poll, pass that as the next since; 0 looks
 // some thousands of epochs back.
 func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes []RecentChange, epoch uint64, err error) {
-	now, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat}}})
+	now, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 	if err != nil {
 		return nil, 0, fail("read", "recent changes", err)
 	}
-	s := speller{client: c, policy: now.Policy, names: map[format.Tag]string{}}
+	s := pathDecrypter{client: c, policy: now.Policy, names: map[format.Tag]string{}}
 	err = c.device.Records(ctx, max(since, now.Size-min(now.Size-1, recentEpochs)), now.Size, func(e *proof.Record) (err error) {
 		for _, n := range slices.Backward(e.Counted) {
 			for _, h := range slices.Backward(n.Structure.Update.Changes) {
@@ -45,8 +45,8 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 					return errEnough
 				}
 				r := RecentChange{Event: newEvent(s.policy, actionNames[h.Action], n.Structure.Device, n.Structure.Update.Time, e.Header.Number+1)}
-				if r.Path, err = s.spell(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.HasTo() {
-					r.To, err = s.spell(ctx, &h, h.To, r.Epoch)
+				if r.Path, err = s.decrypt(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.HasTo() {
+					r.To, err = s.decrypt(ctx, &h, h.To, r.Epoch)
 				}
 				if changes = append(changes, r); err != nil {
 					return err
@@ -61,8 +61,8 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 	return changes, now.Size, nil
 }
 
-// A speller turns the tags in old changes back into names.
-type speller struct {
+// pathDecrypter turns the tags in old changes back into names.
+type pathDecrypter struct {
 	client *Client
 	policy *state.Policy
 	names  map[format.Tag]string
@@ -70,7 +70,7 @@ type speller struct {
 	earlier *state.Policy
 }
 
-func (s *speller) spell(ctx context.Context, h *format.Change, tags format.Path, epoch uint64) (string, error) {
+func (s *pathDecrypter) decrypt(ctx context.Context, h *format.Change, tags format.Path, epoch uint64) (string, error) {
 	spelt := "/"
 	for i, tag := range tags {
 		if s.names[tag] == "" {
@@ -95,7 +95,7 @@ func isUnknowable(err error) bool {
 
 // name tries the present policy, and then those on each side of the epoch,
 // since the directory may have gained or lost readers of its own. It returns "" if none fits.
-func (s *speller) name(ctx context.Context, sealed []byte, tags format.Path, epoch uint64) (string, error) {
+func (s *pathDecrypter) name(ctx context.Context, sealed []byte, tags format.Path, epoch uint64) (string, error) {
 	name, err := s.nameUnder(ctx, s.policy, sealed, tags, epoch)
 	for _, size := range []uint64{epoch - 1, epoch} {
 		isUnnamed := name == "" && (err == nil || isUnknowable(err))
@@ -111,7 +111,7 @@ func (s *speller) name(ctx context.Context, sealed []byte, tags format.Path, epo
 	return name, err
 }
 
-func (s *speller) earlierPolicy(ctx context.Context, number int) (*state.Policy, error) {
+func (s *pathDecrypter) earlierPolicy(ctx context.Context, number int) (*state.Policy, error) {
 	if s.earlier != nil && s.earlier.Number == uint64(number) {
 		return s.earlier, nil
 	}
@@ -125,15 +125,15 @@ func (s *speller) earlierPolicy(ctx context.Context, number int) (*state.Policy,
 
 // nameUnder tries the name that a change carries, and then the entry on each side of
 // its epoch. It returns "" if none of them fits.
-func (s *speller) nameUnder(ctx context.Context, p *state.Policy, sealed []byte, tags format.Path, epoch uint64) (string, error) {
+func (s *pathDecrypter) nameUnder(ctx context.Context, p *state.Policy, sealed []byte, tags format.Path, epoch uint64) (string, error) {
 	last := len(tags) - 1
 	zone, err := s.client.keys.zone(ctx, p, p.Zone(tags[:last]))
 	for at := epoch; err == nil; at-- {
-		if name, err := zone.OpenName(sealed, tags[last]); err == nil || at < epoch-1 {
+		if name, err := zone.DecryptName(sealed, tags[last]); err == nil || at < epoch-1 {
 			return name, nil
 		}
-		var r *device.Reading
-		if r, err = s.client.device.Read(ctx, device.Read{At: at, Queries: []format.Query{{Ask: format.Stat, Path: tags}}}); err == nil {
+		var r *device.ReadResult
+		if r, err = s.client.device.Read(ctx, device.ReadRequest{At: at, Queries: []format.Query{{Kind: format.Stat, Path: tags}}}); err == nil {
 			sealed = r.Found[0].Entry.Name
 		}
 	}

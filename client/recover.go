@@ -11,9 +11,9 @@ import (
 	"sort"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // ErrNoResume comes with ErrTampering when nothing allows a device to recover.
@@ -88,12 +88,12 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	allowed, _, err := verify.Resumed(c.device.Known(), c.device.KeptAmendments(), amendments)
+	allowed, _, err := verify.CheckResume(c.device.KnownPolicy(), c.device.KeptAmendments(), amendments)
 	if err != nil {
 		return nil, err
 	}
 	settings := allowed.Settings
-	through, err := next.device.Holds(ctx, settings.Resume)
+	through, err := next.device.HistoryContains(ctx, settings.Resume)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 		return nil, err
 	}
 	r := &Recovery{
-		Generation: settings.Generation, Head: Head(settings.Resume), By: policy.DeviceName(allowed.Admin),
+		Generation: settings.Generation, Head: Head(settings.Resume), By: policy.DeviceName(allowed.Signer),
 		Evidence:       filepath.Join(string(c.keys.home), "evidence", time.Now().UTC().Format("2006-01-02T150405.000")),
 		Unacknowledged: c.device.Unsettled(),
 	}
@@ -131,7 +131,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 
 // listCutOff adds to the home's list the saves that next's history lacks. That history has these amendments.
 func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments []format.Amendment) (forgotten bool, err error) {
-	records, err := c.diary.all()
+	records, err := c.recent.all()
 	if err != nil {
 		return false, err
 	}
@@ -143,8 +143,8 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments
 	if err != nil {
 		return false, err
 	}
-	previous := all.basis
-	if all.basis, err = newBasis(ctx, c.device, next, amendments, lastKept); err != nil {
+	previous := all.forkPoint
+	if all.forkPoint, err = newBasis(ctx, c.device, next, amendments, lastKept); err != nil {
 		return false, err
 	}
 	isCutOff := func(s save) bool { return s.head.Size > lastKept.Size }
@@ -154,21 +154,21 @@ func (c *Client) listCutOff(ctx context.Context, next *device.Device, amendments
 		return false, err
 	}
 	if len(gaps) == 0 || len(repeated) == 0 { // or else a gap may hide the repetition of a change that has left the list
-		all.basis.earlier = all.sharedWithEarlier(&previous)
+		all.forkPoint.earlier = all.sharedWithEarlier(&previous)
 	}
-	all.add(markGaps(records, gaps, isCutOff), all.basis.generation)
-	if err := c.setCutOff(&all); err != nil {
+	all.add(markGaps(records, gaps, isCutOff), all.forkPoint.generation)
+	if err := c.writeCutOffs(&all); err != nil {
 		return false, err
 	}
-	return len(gaps) > 0, c.diary.replace(slices.DeleteFunc(records, isCutOff))
+	return len(gaps) > 0, c.recent.replace(slices.DeleteFunc(records, isCutOff))
 }
 
 // sharedWithEarlier returns the size of a head that is proved to be on the chosen history, and on
 // those that earlier recoveries have listed changes of. The last of them had the previous basis.
-func (all *cutOffs) sharedWithEarlier(previous *basis) uint64 {
-	size := min(all.basis.shared, all.basis.size)
+func (all *cutOffList) sharedWithEarlier(previous *forkPoint) uint64 {
+	size := min(all.forkPoint.shared, all.forkPoint.size)
 	for _, x := range all.list {
-		if x.generation != all.basis.generation {
+		if x.generation != all.forkPoint.generation {
 			size = min(size, previous.sharedWith(&x))
 		}
 	}
@@ -189,7 +189,7 @@ func lastHeld(ctx context.Context, next *device.Device, heads []format.Head) (la
 	slices.SortFunc(heads, func(a, b format.Head) int { return cmp.Compare(a.Size, b.Size) })
 	// The heads are on one line, so those that were kept come first.
 	kept := sort.Search(len(heads), func(i int) bool {
-		holds, failed := next.Holds(ctx, heads[i])
+		holds, failed := next.HistoryContains(ctx, heads[i])
 		err = cmp.Or(err, failed)
 		return !holds
 	})
@@ -248,7 +248,7 @@ func markGaps(records []save, gaps []int, isCutOff func(save) bool) (saves []cut
 // add lists the changes of saves that were cut off from a generation, except those that an interrupted
 // attempt has listed. A second recovery can go further back than the first, so it sorts the list:
 // of the changes that were made in one generation, those that were cut off later are the earlier.
-func (all *cutOffs) add(saves []cutOffSave, generation uint32) {
+func (all *cutOffList) add(saves []cutOffSave, generation uint32) {
 	listed := map[changeKey]bool{}
 	for _, x := range all.list {
 		listed[x.key()] = true

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // shareKeys makes the keys follow whatever was edited. In each zone, a device
@@ -65,7 +65,7 @@ func (d *draft) readersOf(zone *format.Rule) (readers, gained []*format.Device, 
 // not lead to all the others gets a new one that does, which mends what a stolen key broke.
 func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) error {
 	readers, gained, lost := d.readersOf(zone)
-	newest := d.before.Key(zone.ID)
+	newest := d.before.NewestKey(zone.ID)
 	if newest == nil || !d.rotate && !lost && len(gained) == 0 {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (k *keyring) shareKey(ctx context.Context, d *draft, zone *format.Rule) err
 func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) (secret.Set, error) {
 	p := d.before
 	known := secret.Set{}
-	isMissing := func(key format.Key) bool {
+	isMissing := func(key format.ZoneKey) bool {
 		_, isKnown := known[key.Check]
 		return key.Zone == zone && !isKnown
 	}
@@ -125,7 +125,7 @@ func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) 
 // maySkip returns an error unless a new key may pass over all the missing ones. It may if
 // their amendment's escrow left out this device, which proves that its signer kept them back.
 // Where there is no such proof, it takes that signer's removal from office.
-func (d *draft) maySkip(amendments []format.Amendment, me format.DeviceID, isMissing func(format.Key) bool) error {
+func (d *draft) maySkip(amendments []format.Amendment, me format.DeviceID, isMissing func(format.ZoneKey) bool) error {
 	owner := d.Devices[me].User
 	var isEnrolled, isAdmin, hadEscrow bool
 	for _, a := range amendments {
@@ -139,8 +139,8 @@ func (d *draft) maySkip(amendments []format.Amendment, me format.DeviceID, isMis
 		hadEscrow = hadEscrow || a.Delivery != nil
 		isProved := hadEscrow && wasOwedEscrow && isAdmin
 		at := slices.IndexFunc(a.Keys, isMissing)
-		if at >= 0 && !isProved && (a.Number == 0 || d.Administers(a.Admin)) {
-			return fmt.Errorf("this device lacks key %d, which %q announced: %w", a.Keys[at].ID, d.before.DeviceName(a.Admin), errNotGranted)
+		if at >= 0 && !isProved && (a.Number == 0 || d.Administers(a.Signer)) {
+			return fmt.Errorf("this device lacks key %d, which %q announced: %w", a.Keys[at].ID, d.before.DeviceName(a.Signer), errNotGranted)
 		}
 	}
 	return nil

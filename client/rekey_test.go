@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // A stolenKey is a file system with a directory that is private to Carol, in which a
@@ -56,7 +56,7 @@ func (s *stolenKey) plant(zone format.RuleID, earlier []secret.Secret, to ...for
 		grants = append(grants, must(planted.Grant(id, &s.policy.Devices[device])))
 	}
 	delivery := s.escrow(planted, id, append(to, 1)...)
-	s.amend(format.Edits{Keys: []format.Key{planted.AnnounceAfter(id, zone, earlier)}, Delivery: delivery}, grants...)
+	s.amend(format.Edits{Keys: []format.ZoneKey{planted.AnnounceAfter(id, zone, earlier)}, Delivery: delivery}, grants...)
 }
 
 func (s *stolenKey) escrow(planted secret.Secret, id format.KeyID, to ...format.DeviceID) *format.Delivery {
@@ -127,10 +127,10 @@ func TestARevocationPassesOverAKeyThatNobodyWasGranted(t *testing.T) {
 func TestARevocationPassesOverAZoneWhoseKeyNobodyWasGranted(t *testing.T) {
 	s := stealKey(t)
 	s.thief.apply(client.Mkdir("/dead", none))
-	everyone := format.Set{Everyone: true}
+	everyone := format.UserSet{Everyone: true}
 	rule := format.Rule{ID: privateZone + 1, Path: format.Path{must(s.thief.Zone(s.thief.ctx, "/dead")).Tag("dead")}, Readers: &everyone}
-	key := secret.New().Announce(format.KeyID(len(s.policy.Keys)), rule.ID, nil)
-	s.amend(format.Edits{Rules: []format.Rule{rule}, Keys: []format.Key{key}})
+	key := secret.New().PolicyRecord(format.KeyID(len(s.policy.Keys)), rule.ID, nil)
+	s.amend(format.Edits{Rules: []format.Rule{rule}, Keys: []format.ZoneKey{key}})
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 	s.checkShutOut()
 	enrolDevice(s.Cluster, s.alice, "alice", "laptop").reads("/keys/old", "the old release key")
@@ -336,11 +336,11 @@ func TestARevocationClearsAnAnchorThatAThiefPlanted(t *testing.T) {
 	rule := must(s.thief.FreshPolicy(s.thief.ctx)).Rules[privateZone+1]
 	rule.Anchor = forged.Hash()
 	s.amend(format.Edits{Rules: []format.Rule{rule}})
-	if !s.policy.Backs(&s.policy.Rules[rule.ID], forged) {
+	if !s.policy.AcceptsTip(&s.policy.Rules[rule.ID], forged) {
 		t.Fatal("the anchor was not planted")
 	}
 	alice.ok(alice.Revoke(alice.ctx, "bob"))
-	if policy := must(alice.FreshPolicy(alice.ctx)); policy.Backs(&policy.Rules[rule.ID], forged) {
+	if policy := must(alice.FreshPolicy(alice.ctx)); policy.AcceptsTip(&policy.Rules[rule.ID], forged) {
 		t.Error("an unsigned link still speaks for the directory")
 	}
 	as(t, s.Cluster, "carol").reads("/release/f", "true")

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // Nodes decline a lease where another user keeps writing, and with it the whole renewal.
@@ -17,7 +17,7 @@ func TestDeclinedLeasesCostNoLock(t *testing.T) {
 	alice.ok(alice.lockOf("/f").TryLock(alice.ctx, exclusive))
 	rival := bob.lockOf("/f")
 	bob.apply(bob.file("/d/f", "1"))
-	ctx, cancel := context.WithTimeout(alice.ctx, 2*format.Term)
+	ctx, cancel := context.WithTimeout(alice.ctx, 2*format.LeaseTerm)
 	defer cancel()
 	var asking sync.WaitGroup
 	asking.Go(func() {

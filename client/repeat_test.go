@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"math"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/ring"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/ring"
 )
 
 // A repeatLog records how far SaveAgain has come with the home's list. Without it, a
@@ -20,7 +20,7 @@ type repeatLog struct {
 }
 
 func (c *Client) repeatLog() repeatLog {
-	return repeatLog{c.diary.box, &ring.Ring{Path: c.cutOffFile() + ".progress", Half: math.MaxInt64}}
+	return repeatLog{c.recent.box, &ring.Ring{Path: c.cutOffFile() + ".progress", FileBytes: math.MaxInt64}}
 }
 
 // A step says that a change is about to be made again, or that it has been.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // A Request asks an administrator to enrol a device. It holds nothing secret.
@@ -152,7 +152,7 @@ func (c *Client) checkInvitations(ctx context.Context, now *state.Policy, reques
 		if r.fs == (format.Hash{}) { // it has accepted no invitation yet
 			continue
 		}
-		if !now.Had(r.invited.Number, r.invited.Policy) {
+		if !now.HasVersion(r.invited.Number, r.invited.Policy) {
 			return because(ErrInvalid, "the invitation of %s/%s was forged, or is from the other side of a fork: %s", r.User, r.Device, advice)
 		}
 		if oldest == nil || r.invited.Number < oldest.invited.Number {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 

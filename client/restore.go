@@ -8,7 +8,7 @@ import (
 	"path"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // Recreate puts at a path what an Info describes, uploading nothing. A
@@ -23,7 +23,7 @@ func put(path string, info Info) Change {
 	case info.IsDir():
 		return Mkdir(path, attr)
 	case info.Mode.IsRegular():
-		return Write(path, &Content{ref: info.unlocked().ref}, attr)
+		return Write(path, &Content{ref: info.withKey().ref}, attr)
 	default:
 		return Symlink(path, info.Target, attr)
 	}
@@ -90,7 +90,7 @@ func (v *View) Restore(ctx context.Context, name string, progress func(changes i
 	if err != nil {
 		return fail("restore", name, err)
 	}
-	if !sameZones(then, c.device.Known()) {
+	if !sameZones(then, c.device.KnownPolicy()) {
 		dryRun := &restorer{view: v, policy: then, progress: progress, dry: true}
 		if err := dryRun.run(ctx, now, path.Clean(name)); err != nil {
 			return err
@@ -132,7 +132,7 @@ func (r *restorer) run(ctx context.Context, now *View, name string) error {
 			r.queue = slices.Insert(r.queue, 0, EnsureDir(dir, Attr{}))
 		}
 	}
-	if err := now.Diff(ctx, r.view, name, func(d Difference) error { return r.undo(ctx, d) }); err != nil {
+	if err := now.Diff(ctx, r.view, name, func(d Difference) error { return r.revert(ctx, d) }); err != nil {
 		return err
 	}
 	return r.add(ctx)
@@ -150,7 +150,7 @@ type restorer struct {
 	copies     map[string]Change // what to put at a further name if it cannot be linked
 }
 
-func (r *restorer) undo(ctx context.Context, d Difference) error {
+func (r *restorer) revert(ctx context.Context, d Difference) error {
 	switch {
 	case d.Unreadable:
 		return fail("restore", d.Path, errNotReader)

@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A Head names one history.
@@ -55,7 +55,7 @@ func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err er
 		} else if err != nil {
 			return err
 		}
-		s.Own, err = on.device.Holds(ctx, c.device.Head())
+		s.Own, err = on.device.HistoryContains(ctx, c.device.Head())
 		return err
 	})
 	return s, fail("survey", "", err)
@@ -69,7 +69,7 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 		return err
 	}
 	on := c
-	if !isAdministrator(c.device.Known(), c.key.Public()) {
+	if !isAdministrator(c.device.KnownPolicy(), c.key.Public()) {
 		return because(ErrPermission, "only an administrator can do that")
 	}
 	if alarmed {
@@ -137,11 +137,11 @@ func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()
 
 func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, *device.Horizon) error) (r *Recovery, err error) {
 	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
-		if on != c && !isAdministrator(on.device.Known(), c.key.Public()) {
+		if on != c && !isAdministrator(on.device.KnownPolicy(), c.key.Public()) {
 			return because(ErrPermission, "only an administrator can do that, and on the servers' history this device is not one's: "+
 				`somebody who was one then must first run "forkguard user admin USER yes", which a former administrator can do under an alarm`)
 		}
-		holds, err := on.device.Holds(ctx, format.Head(head))
+		holds, err := on.device.HistoryContains(ctx, format.Head(head))
 		if err != nil {
 			return err
 		}
@@ -173,7 +173,7 @@ var (
 // place of that one, so whoever recovers is on a state that has been replayed. It replaces
 // the keys even if takeBack has, since a thief whom c does not know may have left in between.
 func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func()) error {
-	had := c.device.Known()
+	had := c.device.KnownPolicy()
 	tookBack := false
 	for {
 		audited, err := auditor.Advance(ctx, progress)
@@ -193,8 +193,8 @@ func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, aud
 				continue
 			}
 		}
-		err = on.amend(ctx, "resume", "", func(d *draft) error {
-			if d.before.Since() >= audited.Head.Size {
+		err = on.editAsAdmin(ctx, "resume", "", func(d *draft) error {
+			if d.before.LastAmendedIn() >= audited.Head.Size {
 				return errAmendedSince
 			}
 			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
@@ -211,7 +211,7 @@ func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, aud
 
 // lostAmendments reports whether next's history lacks an amendment that c knows.
 func (c *Client) lostAmendments(next *Client) bool {
-	return next != c && !next.device.Follows(c.device.Known())
+	return next != c && !next.device.Follows(c.device.KnownPolicy())
 }
 
 // takeBack takes away on next's history what c knows to be taken away, or never to have been given.
@@ -220,7 +220,7 @@ func (c *Client) takeBack(ctx context.Context, next *Client) (bool, error) {
 	if next == c {
 		return false, nil
 	}
-	branch, err := c.branchOf(ctx, next, next.device.Known())
+	branch, err := c.branchOf(ctx, next, next.device.KnownPolicy())
 	if err != nil {
 		return false, err
 	}
@@ -228,7 +228,7 @@ func (c *Client) takeBack(ctx context.Context, next *Client) (bool, error) {
 	if err != nil || failed == nil && !c.lostAmendments(next) {
 		return false, err
 	}
-	return true, next.amend(ctx, "resume", "", func(d *draft) error {
+	return true, next.editAsAdmin(ctx, "resume", "", func(d *draft) error {
 		d.rotate = true
 		d.repeatable = true
 		d.interim = true
@@ -249,11 +249,11 @@ func (c *Client) takeBack(ctx context.Context, next *Client) (bool, error) {
 // the place of the one before.
 func (c *Client) failedAmendment(ctx context.Context, next *Client, branch *verify.Branch) (*format.Amendment, error) {
 	first := branch.First
-	if first == nil || branch.Now.Devices[first.Admin].Key == c.key.Public() {
+	if first == nil || branch.Current.Devices[first.Signer].Key == c.key.Public() {
 		return first, nil
 	}
 	var counter uint32
-	epoch := first.Place.Epoch
+	epoch := first.Position.Epoch
 	err := next.device.Records(ctx, epoch, epoch+1, func(r *proof.Record) error {
 		for _, n := range r.Counted {
 			if n.Structure.Op == format.OpAmend && n.Result.Status == format.OK && n.Structure.Amendment.Number == first.Number {
@@ -267,10 +267,10 @@ func (c *Client) failedAmendment(ctx context.Context, next *Client, branch *veri
 	}
 	// If c's history has used up that counter and lacks the amendment, then it failed there.
 	// The counter of one that has expired is unknown, and stays 0.
-	if counter > c.device.Vector().At(first.Admin.Slot()) {
+	if counter > c.device.Vector().At(first.Signer.Slot()) {
 		return nil, nil
 	}
-	lostNothing, err := next.device.Holds(ctx, c.device.Head())
+	lostNothing, err := next.device.HistoryContains(ctx, c.device.Head())
 	if lostNothing || err != nil {
 		return nil, err
 	}
@@ -284,12 +284,12 @@ func (c *Client) checkHorizon(ctx context.Context, next *Client, horizon *device
 	if horizon.Size() <= 1 || next == c {
 		return nil
 	}
-	branch, err := c.branchOf(ctx, next, next.device.Known())
+	branch, err := c.branchOf(ctx, next, next.device.KnownPolicy())
 	if err != nil {
 		return err
 	}
 	// The place of the last amendment that both histories have pins all before it.
-	isPinned := horizon.Size() <= branch.Common.Since()
+	isPinned := horizon.Size() <= branch.Common.LastAmendedIn()
 	var doubt string
 	switch {
 	case branch.Cleared > 0 && !isPinned:
@@ -299,7 +299,7 @@ func (c *Client) checkHorizon(ctx context.Context, next *Client, horizon *device
 	default:
 		return nil
 	}
-	daters, _ := horizon.Daters(branch.Now)
+	daters, _ := horizon.Attesters(branch.Current)
 	return because(ErrUnaudited, "the history before epoch %d was not audited, on the word of %s. %s",
 		horizon.Size(), strings.Join(daters, " and "), doubt)
 }
@@ -310,7 +310,7 @@ func (c *Client) branchOf(ctx context.Context, next *Client, now *state.Policy) 
 	if err != nil {
 		return nil, err
 	}
-	return verify.CompareBranch(c.device.Known(), c.device.KeptAmendments(), amendments)
+	return verify.CompareBranch(c.device.KnownPolicy(), c.device.KeptAmendments(), amendments)
 }
 
 func groupNames(p *state.Policy, u *format.User) (names []string) {
@@ -324,21 +324,21 @@ func groupNames(p *state.Policy, u *format.User) (names []string) {
 
 // differences lists what holds under only one of two clients' policies.
 func (c *Client) differences(ctx context.Context, next *Client) (lines []string, err error) {
-	had := c.device.Known()
+	had := c.device.KnownPolicy()
 	if next == c {
 		return nil, nil
 	}
-	branch, err := c.branchOf(ctx, next, next.device.Known())
+	branch, err := c.branchOf(ctx, next, next.device.KnownPolicy())
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range branch.Usurpers {
-		lines = append(lines, fmt.Sprintf("WARNING: it was amended by %s, whom this device knows as no administrator: check the files too", branch.Now.DeviceName(id)))
+	for _, id := range branch.UnauthorizedAdmins {
+		lines = append(lines, fmt.Sprintf("WARNING: it was amended by %s, whom this device knows as no administrator: check the files too", branch.Current.DeviceName(id)))
 	}
 	if branch.Damage != "" {
 		lines = append(lines, "WARNING: it cannot be resumed, because "+branch.Damage)
 	}
-	before, after := facts(had), facts(branch.Now)
+	before, after := facts(had), facts(branch.Current)
 	for fact := range before {
 		if !after[fact] {
 			lines = append(lines, "no longer: "+fact)

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // In these attacks a thief gives nobody a right. He leaves something in the policy
@@ -40,7 +40,7 @@ func TestResumeRefusesAnAnchorForALinkYetToBeForged(t *testing.T) {
 	th.thief.ok(th.thief.AmendBare(ctx, &format.Edits{Rules: []format.Rule{rule}}))
 	th.wantRefusal(func() any {
 		policy := fixture.Must(alice.FreshPolicy(ctx))
-		return map[string]bool{"an unsigned link speaks for /keys": policy.Backs(&policy.Rules[1], forged)}
+		return map[string]bool{"an unsigned link speaks for /keys": policy.AcceptsTip(&policy.Rules[1], forged)}
 	})
 }
 
@@ -94,7 +94,7 @@ func TestNoKeyThatAThiefHeldOutlivesResume(t *testing.T) {
 		thief.AmendBare(ctx, &format.Edits{Devices: []format.Device{self}}) // he may be shut out before he hears
 	}
 	fixture.Must(carol.Resume(ctx, fixture.Must(carol.Survey(ctx, quiet)).Head, leave))
-	if stolen.Holds(fixture.Must(carol.FreshPolicy(ctx)).Key(0)) {
+	if stolen.Holds(fixture.Must(carol.FreshPolicy(ctx)).NewestKey(0)) {
 		t.Error("the thief has the key of the new generation")
 	}
 }

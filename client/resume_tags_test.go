@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // A rule names its directory by tags. In these attacks a thief leaves the rule as it is, and

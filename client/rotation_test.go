@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A thief who has an administrator's key gives up its rights before anybody can take

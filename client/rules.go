@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // Everyone stands for all users in a Rule.
@@ -48,7 +48,7 @@ func (c *Client) SetRule(ctx context.Context, rule Rule) error {
 // If the directory has none, exists is false. The result takes effect only on the policy that it was made
 // from: if another administrator gets in first, change is called again. It must not call c.
 func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *Rule, exists bool) error) error {
-	return c.amend(ctx, "set rule", dir, func(d *draft) error {
+	return c.editAsAdmin(ctx, "set rule", dir, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, dir)
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 			return err
 		}
 		if rule.Readers != nil {
-			next.Readers = new(format.Set)
+			next.Readers = new(format.UserSet)
 			if *next.Readers, err = d.set(rule.Readers); err != nil {
 				return err
 			}
@@ -106,7 +106,7 @@ func (d *draft) putRule(next format.Rule, protected bool) error {
 
 // RemoveRule puts a directory back under the rule above it. For administrators.
 func (c *Client) RemoveRule(ctx context.Context, path string) error {
-	return c.amend(ctx, "remove rule", path, func(d *draft) error {
+	return c.editAsAdmin(ctx, "remove rule", path, func(d *draft) error {
 		at, err := c.keys.locate(ctx, d.before, path)
 		if err != nil {
 			return err
@@ -130,7 +130,7 @@ func (d *draft) ruleAt(dir format.Path) *format.Rule {
 	return nil
 }
 
-func (d *draft) set(names []string) (s format.Set, err error) {
+func (d *draft) set(names []string) (s format.UserSet, err error) {
 	for _, name := range names {
 		switch group, isGroup := strings.CutPrefix(name, "@"); {
 		case name == Everyone:
@@ -152,7 +152,7 @@ func (d *draft) set(names []string) (s format.Set, err error) {
 	return s, nil
 }
 
-func namesOf(p *state.Policy, s *format.Set) []string {
+func namesOf(p *state.Policy, s *format.UserSet) []string {
 	names := []string{}
 	if s.Everyone {
 		names = append(names, Everyone)
@@ -207,11 +207,11 @@ func (c *Client) spell(ctx context.Context, p *state.Policy, tags format.Path) (
 		name := "?"
 		zone, err := c.keys.zone(ctx, p, p.Zone(tags[:i]))
 		if err == nil {
-			reading, err := c.device.Read(ctx, device.Read{Queries: []format.Query{{Ask: format.Stat, Path: tags[:i+1]}}})
+			reading, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: tags[:i+1]}}})
 			if err != nil {
 				return "", err
 			}
-			if opened, err := zone.OpenName(reading.Found[0].Entry.Name, tag); err == nil {
+			if opened, err := zone.DecryptName(reading.Found[0].Entry.Name, tag); err == nil {
 				name = opened
 			}
 		} else if err != errNotReader {

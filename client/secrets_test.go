@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // keyOf returns the number of the zone's key that a small file's key is wrapped with.
@@ -65,7 +65,7 @@ func (d *deafness) dial(ctx context.Context, addr string) (net.Conn, error) {
 func opensWith(z *secret.Zone, h *format.Change) bool {
 	wrapped := z.ParseKey(h.Content.Secret)
 	_, keyErr := wrapped.Unwrap(&h.Content)
-	_, nameErr := z.OpenName(h.Name, h.Path[len(h.Path)-1])
+	_, nameErr := z.DecryptName(h.Name, h.Path[len(h.Path)-1])
 	return keyErr == nil || nameErr == nil
 }
 
@@ -255,7 +255,7 @@ func TestAnInterruptedUploadGoesOnInTheNextRun(t *testing.T) {
 // A writer who is no reader cannot wrap a key, and must not get by without.
 func TestAFileWithoutAWrappedKeyDoesNotOpen(t *testing.T) {
 	_, alice, bob := start(t, 1)
-	block := new(secret.BlockKey).Seal(bytes.Clone([]byte("forged")))
+	block := new(secret.BlockKey).Encrypt(bytes.Clone([]byte("forged")))
 	bob.ok(bob.Forge(bob.ctx, bob.file("/f", "honest"), func(_ *secret.Zone, c *format.Change) {
 		c.Content.Root = format.BlockHash(block)
 		c.Content.Secret = nil

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/node/front"
-	"forkguard.dev/forkguard/internal/node/mesh"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/frontend"
+	"forkguard.dev/forkguard/internal/server/mesh"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // dialAs opens a connection with any key. It is closed when the user's time is up.
@@ -42,19 +42,19 @@ func (u user) awaitClosed(conn *wire.Conn) {
 
 // sendFalseVouches claims that Bob and Carol have vouched for some epochs.
 func sendFalseVouches(conn *wire.Conn, from, to uint64) error {
-	var words []front.Word
+	var words []frontend.VouchMsg
 	for size := from; size < to; size++ {
 		for _, device := range []format.DeviceID{1, 2} {
-			words = append(words, front.Word{Vouch: format.Vouch{Device: device, Base: 1, Size: size}})
+			words = append(words, frontend.VouchMsg{Vouch: format.Vouch{Device: device, Base: 1, Size: size}})
 		}
 	}
 	return sendWords(conn, words)
 }
 
-func sendWords(conn *wire.Conn, words []front.Word) error {
+func sendWords(conn *wire.Conn, words []frontend.VouchMsg) error {
 	var messages [][]byte
 	for _, word := range words {
-		messages = append(messages, codec.Encode(&front.News{Word: &word}))
+		messages = append(messages, codec.Encode(&frontend.PeerMsg{Vouch: &word}))
 	}
 	return conn.Send(0, codec.Func(func(c *codec.Coder) {
 		codec.Each(c, &messages, len(messages), func(c *codec.Coder, m *[]byte) { c.Bytes(m, mesh.MaxMessage) })
@@ -70,7 +70,7 @@ func TestARemovedNodeLosesItsConnectionsAndItsWord(t *testing.T) {
 	from := alice.Status().Head.Size + later
 	var conns []*wire.Conn
 	for _, n := range must(alice.Policy(alice.ctx)).Nodes[:3] {
-		news, blocks := alice.dialAs(key, n, mesh.Service), alice.dialAs(key, n, bulk.Service)
+		news, blocks := alice.dialAs(key, n, mesh.Service), alice.dialAs(key, n, blockrpc.Service)
 		alice.ok(sendFalseVouches(news, from, from+20))
 		conns = append(conns, news, blocks)
 	}
@@ -97,9 +97,9 @@ func TestADeviceThatHoldsBackItsHelloGetsNoSessionOnceItIsRevoked(t *testing.T) 
 	go func() { revoked <- alice.Revoke(alice.ctx, "bob") }()
 	alice.until("Bob is revoked", func() bool { return must(alice.FreshPolicy(alice.ctx)).Devices[1].Revoked })
 
-	conn.Send(wire.KindHello, &wire.Hello{FS: policy.FS, Head: head, Accepted: head.Size, Standing: 1})
-	read := format.Structure{Device: 1, View: head, Queries: []format.Query{{Ask: format.Stat}}}
-	conn.Send(wire.KindRequest, &wire.Request{Structure: read, Ask: wire.Ask{ID: 1}})
+	conn.Send(wire.KindHello, &wire.Hello{FS: policy.FS, Head: head, Accepted: head.Size, VectorSize: 1})
+	read := format.Structure{Device: 1, View: head, Queries: []format.Query{{Kind: format.Stat}}}
+	conn.Send(wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{ID: 1}})
 	for kind, _, err := conn.Recv(); err == nil; kind, _, err = conn.Recv() {
 		if kind == wire.KindReply {
 			t.Fatal("the node answers a revoked device")
@@ -151,10 +151,10 @@ func TestANodeThatRepeatsOldVouchesHoldsUpNoSaves(t *testing.T) {
 		cluster.CloseClient(name)
 	}
 	must(alice.WriteFile(alice.ctx, "/f", nil))
-	var words []front.Word
+	var words []frontend.VouchMsg
 	for i, voucher := range vouchers {
 		vouch := voucher.VouchFor(format.DeviceID(i+1), alice.Status().Head)
-		words = append(words, front.Word{Vouch: vouch, LeaseMs: math.MaxUint32, Lot: math.MaxUint32, Node: 2})
+		words = append(words, frontend.VouchMsg{Vouch: vouch, ActiveMs: math.MaxUint32, Priority: math.MaxUint32, Node: 2})
 	}
 	for _, n := range nodes {
 		conn := alice.dialAs(key, n, mesh.Service)

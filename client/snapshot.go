@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 )
 
 // ViewAt returns the tree as it was at an epoch.
@@ -23,7 +23,7 @@ func (c *Client) ViewAt(ctx context.Context, epoch uint64) (*View, error) {
 		return nil, fail("view", "", because(ErrInvalid, "epochs go from 1 to %d so far", now.epoch))
 	}
 	v := &View{client: c, epoch: epoch}
-	if _, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{}); err != nil {
+	if _, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{}); err != nil {
 		return nil, fail("view", "", err)
 	}
 	return v, nil
@@ -64,7 +64,7 @@ func (c *Client) ViewSnapshot(ctx context.Context, name string) (*View, error) {
 		return nil, fail("view", "", noSnapshot(name))
 	}
 	v := &View{client: c, epoch: snapshots[i].Epoch}
-	root, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{})
+	root, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err == nil && root.Tree != snapshots[i].tree {
 		err = fmt.Errorf("%w: the tree is not the one that the administrator signed", ErrTampering)
 	}
@@ -85,11 +85,11 @@ func (c *Client) AddSnapshot(ctx context.Context, name string, v *View) error {
 	if !snapshotName.MatchString(name) {
 		return fail("snapshot", name, because(ErrInvalid, "a name is a letter and then up to 62 letters, digits and . _ : -"))
 	}
-	root, err := v.ask(ctx, "/", format.Query{Ask: format.Stat}, device.Read{})
+	root, err := v.query(ctx, "/", format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err != nil {
 		return fail("snapshot", name, err)
 	}
-	return c.amend(ctx, "snapshot", name, func(d *draft) error {
+	return c.editAsAdmin(ctx, "snapshot", name, func(d *draft) error {
 		if d.snapshot(name) != nil {
 			return ErrExist
 		}
@@ -105,7 +105,7 @@ func (c *Client) AddSnapshot(ctx context.Context, name string, v *View) error {
 
 // RemoveSnapshot lets a snapshot's state expire. For administrators.
 func (c *Client) RemoveSnapshot(ctx context.Context, name string) error {
-	return c.amend(ctx, "remove snapshot", "", func(d *draft) error {
+	return c.editAsAdmin(ctx, "remove snapshot", "", func(d *draft) error {
 		s := d.snapshot(name)
 		if s == nil || name == "" {
 			return noSnapshot(name)
@@ -141,9 +141,9 @@ func (c *Client) Retention(ctx context.Context) (Retention, error) {
 	if err != nil {
 		return Retention{}, fail("read", "retention", err)
 	}
-	r := Retention{Period: c.device.Known().Retention(), Horizon: h.Size()}
-	for i := 0; h.Size() > 1 && i < len(h.Marks); i++ {
-		r.SignedBy = append(r.SignedBy, h.Policy.Users[h.Policy.Devices[h.Marks[i].Structure.Device].User].Name)
+	r := Retention{Period: c.device.KnownPolicy().Retention(), Horizon: h.Size()}
+	for i := 0; h.Size() > 1 && i < len(h.Attestations); i++ {
+		r.SignedBy = append(r.SignedBy, h.Policy.Users[h.Policy.Devices[h.Attestations[i].Structure.Device].User].Name)
 	}
 	return r, nil
 }
@@ -156,7 +156,7 @@ func (c *Client) Retention(ctx context.Context) (Retention, error) {
 // first was the default). Choose it only if all history must be kept. See journal/expiring-history.md and
 // docs/benchmarks.md.
 func (c *Client) SetRetention(ctx context.Context, period time.Duration) error {
-	return c.amend(ctx, "set", "retention", func(d *draft) error {
+	return c.editAsAdmin(ctx, "set", "retention", func(d *draft) error {
 		if period < 0 || period%time.Second != 0 || period/time.Second > math.MaxUint32 {
 			return because(ErrInvalid, "it must be a whole number of seconds, and under 136 years")
 		}

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"forkguard.dev/forkguard/internal/bulk"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
 // Space is how many bytes of files the servers have room for.
@@ -29,6 +29,6 @@ func (c *Client) Space(ctx context.Context) (Space, error) {
 	if answered == 0 {
 		return Space{}, fail("measure", "free space", ErrNoAnswer)
 	}
-	copies := min(active, bulk.Replicas)
+	copies := min(active, blockrpc.Replicas)
 	return Space{Total: sum.Total / copies, Free: min(sum.Free, sum.Total) / copies}, nil
 }

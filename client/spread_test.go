@@ -25,11 +25,11 @@ func TestClientsSpreadOverAllNodesButTheLeader(t *testing.T) {
 		onLeader, onUninvited := len(users), 0
 		for i := range nodes {
 			s := c.Stats(i)
-			if s.Order.HasLeader && s.Order.Leader == s.ID {
-				onLeader = s.Front.Sessions
+			if s.Log.HasLeader && s.Log.Leader == s.ID {
+				onLeader = s.Frontend.Sessions
 			}
 			if i >= invited {
-				onUninvited += s.Front.Sessions
+				onUninvited += s.Frontend.Sessions
 			}
 		}
 		if onLeader == 0 && onUninvited >= 3 {

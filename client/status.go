@@ -7,10 +7,10 @@ import (
 	"net"
 	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/secret"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Status is what a device knows of itself.
@@ -38,13 +38,13 @@ func (c *Client) Traffic() (sent, received, saveBytes int64) {
 	return c.traffic.sent.Load(), c.traffic.received.Load(), c.device.SaveBytes()
 }
 
-type meter struct{ sent, received, content, listings atomic.Int64 }
+type trafficCounters struct{ sent, received, content, listings atomic.Int64 }
 
-func (m *meter) countBlock(block []byte) {
+func (m *trafficCounters) countBlock(block []byte) {
 	m.content.Add(int64(max(len(block)-secret.BlockOverhead, 0)))
 }
 
-func (m *meter) countListing(children []state.Listed) {
+func (m *trafficCounters) countListing(children []state.DirEntry) {
 	size := 0
 	for i := range children {
 		size += len(children[i].Value)
@@ -52,7 +52,7 @@ func (m *meter) countListing(children []state.Listed) {
 	m.listings.Add(int64(size))
 }
 
-func (m *meter) dialer(dial wire.DialFunc) wire.DialFunc {
+func (m *trafficCounters) dialer(dial wire.DialFunc) wire.DialFunc {
 	return func(ctx context.Context, addr string) (conn net.Conn, err error) {
 		if dial != nil {
 			conn, err = dial(ctx, addr)
@@ -62,24 +62,24 @@ func (m *meter) dialer(dial wire.DialFunc) wire.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		return meteredConn{conn, m}, nil
+		return countingConn{conn, m}, nil
 	}
 }
 
-type meteredConn struct {
+type countingConn struct {
 	net.Conn
-	meter *meter
+	counters *trafficCounters
 }
 
-func (c meteredConn) Read(p []byte) (int, error) {
+func (c countingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.meter.received.Add(int64(n))
+	c.counters.received.Add(int64(n))
 	return n, err
 }
 
-func (c meteredConn) Write(p []byte) (int, error) {
+func (c countingConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
-	c.meter.sent.Add(int64(n))
+	c.counters.sent.Add(int64(n))
 	return n, err
 }
 

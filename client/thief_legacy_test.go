@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // No listing shows a place in a group or a rule whose ID has yet to be given out.
@@ -25,7 +25,7 @@ func TestANewGroupOrUserInheritsNothingThatAThiefPlanted(t *testing.T) {
 	mallory := policy.Users[nextUser-1]
 	mallory.Groups = []format.GroupID{nextGroup}
 	rule := policy.Rules[privateZone]
-	rule.Readers = &format.Set{Users: append(slices.Clone(rule.Readers.Users), nextUser), Groups: []format.GroupID{nextGroup + 1}}
+	rule.Readers = &format.UserSet{Users: append(slices.Clone(rule.Readers.Users), nextUser), Groups: []format.GroupID{nextGroup + 1}}
 	s.amend(format.Edits{Users: []format.User{mallory}, Rules: []format.Rule{rule}})
 	alice.ok(alice.Revoke(alice.ctx, "bob"))
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -120,7 +120,7 @@ func (c *toolchain) startReader(name string) {
 	})
 	c.b.Cleanup(func() {
 		reading.Wait()
-		ctx, cancel := context.WithTimeout(context.Background(), format.Term)
+		ctx, cancel := context.WithTimeout(context.Background(), format.LeaseTerm)
 		defer cancel()
 		reader.Close(ctx)
 	})
@@ -140,7 +140,7 @@ func (c *toolchain) counts() (made, sent uint64) {
 		made += reader.Status().Reads
 	}
 	for node := range toolchainNodes {
-		sent += c.cluster.Stats(node).Front.Reads
+		sent += c.cluster.Stats(node).Frontend.Reads
 	}
 	return made, sent
 }
@@ -151,7 +151,7 @@ func (c *toolchain) awaitWarm() uint64 {
 	unleased := func(reader *client.Client) bool { return reader.Status().Leases == 0 }
 	for range 60 {
 		madeBefore, sentBefore := c.counts()
-		time.Sleep(time.Second + rand.N(format.Term/2)) // so that saves fall anywhere between renewals
+		time.Sleep(time.Second + rand.N(format.LeaseTerm/2)) // so that saves fall anywhere between renewals
 		made, sent := c.counts()
 		if sent == sentBefore && !slices.ContainsFunc(c.readers, unleased) {
 			return made - madeBefore

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/transfer"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/transfer"
 )
 
 // A described entry is what diff compares, and what restore, put and get keep.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
@@ -21,7 +21,7 @@ func TestARevocationWaitsForNoWritersTurn(t *testing.T) {
 	began := alice.Status().Head.Size
 	cluster.Squat("mallory")
 	alice.ok(alice.Revoke(alice.ctx, "mallory"))
-	if epochs := must(alice.FreshPolicy(alice.ctx)).Since() - began; epochs >= format.MaxLease {
+	if epochs := must(alice.FreshPolicy(alice.ctx)).LastAmendedIn() - began; epochs >= format.MaxReservationEpochs {
 		t.Errorf("it applied only after %d epochs, when the turn had lapsed", epochs)
 	}
 }
@@ -68,7 +68,7 @@ func TestWritersOfAProtectedDirectoryTakeTurns(t *testing.T) {
 	joins := 0
 	for _, n := range must(crowd[0].Records(crowd[0].ctx)) {
 		s := &n.Structure
-		a := s.Update.Announcement
+		a := s.Update.Reserve
 		switch {
 		case n.Result.Status != format.OK:
 		case a != nil && a.Move == format.JoinQueue:
@@ -105,7 +105,7 @@ func TestAWriterWhoIsRefusedLeavesTheQueue(t *testing.T) {
 	}
 	waiting := map[format.DeviceID]bool{}
 	for _, n := range must(crowd[0].Records(crowd[0].ctx)) {
-		if a := n.Structure.Update.Announcement; a != nil && n.Result.Status == format.OK {
+		if a := n.Structure.Update.Reserve; a != nil && n.Result.Status == format.OK {
 			waiting[n.Structure.Device] = a.Move == format.JoinQueue
 		}
 	}

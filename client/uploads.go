@@ -9,18 +9,18 @@ import (
 	"path/filepath"
 	"sync"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/ring"
-	"forkguard.dev/forkguard/internal/secret"
+	"forkguard.dev/forkguard/internal/device/content"
+	"forkguard.dev/forkguard/internal/device/ring"
+	"forkguard.dev/forkguard/internal/device/secret"
 )
 
 // baseFor finds what a large file at a path is written with. The read for the
 // version that it replaces also confirms the keys that decide where it is cut.
 func (c *Client) baseFor(ctx context.Context, name string) (content.Base, error) {
-	a, err := c.fresh().ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{Quick: true})
+	a, err := c.fresh().query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
 	if err != nil {
 		return content.Base{}, err
 	}
@@ -77,7 +77,7 @@ func (u *upload) Code(c *codec.Coder) {
 }
 
 func newUploadLog(dir string, key format.PrivateKey) *uploadLog {
-	return &uploadLog{box: secret.DeviceBox(key), ring: ring.Ring{Path: filepath.Join(dir, "uploads"), Half: uploadLogBytes}}
+	return &uploadLog{box: secret.DeviceAEAD(key), ring: ring.Ring{Path: filepath.Join(dir, "uploads"), FileBytes: uploadLogBytes}}
 }
 
 // load is called with l.mu held.

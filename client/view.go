@@ -5,18 +5,18 @@ import (
 	"errors"
 	"slices"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 )
 
 // A View is the whole tree at one moment. Its methods are like those of Client,
 // but nothing that is saved later shows in them. Once it is older than the
 // retention period, and no snapshot, they may fail with [ErrExpired].
 type View struct {
-	client   *Client
-	epoch    uint64          // 0 makes every read fresh
-	undated  []format.RuleID // protected directories whose writers it did not wait for
-	standIns bool            // its listings hold the entries with false names too, under stand-ins
+	client    *Client
+	epoch     uint64          // 0 makes every read fresh
+	unawaited []format.RuleID // protected directories whose writers it did not wait for
+	standIns  bool            // its listings hold the entries with false names too, under stand-ins
 }
 
 // ErrOutdated means that a view from [Client.ViewOf] was led into a protected
@@ -41,19 +41,19 @@ func (c *Client) ViewOf(ctx context.Context, paths ...string) (*View, error) {
 			}
 		}
 		v := &View{client: c}
-		var now *device.Reading
+		var now *device.ReadResult
 		now, err = c.device.Present(ctx, policy, func(r *format.Rule) bool {
-			_, wanted := c.viewed.Load(r.ID)
+			_, wanted := c.awaited.Load(r.ID)
 			wanted = wanted || slices.ContainsFunc(within, func(p format.Path) bool { return p.Within(r.Path) || r.Path.Within(p) })
 			if !wanted {
-				v.undated = append(v.undated, r.ID)
+				v.unawaited = append(v.unawaited, r.ID)
 			}
 			return wanted
 		})
 		if err != nil {
 			break
 		}
-		if now.Policy == policy || now.Policy.Secrecy == policy.Secrecy && len(within) == len(paths) {
+		if now.Policy == policy || now.Policy.KeyVersion == policy.KeyVersion && len(within) == len(paths) {
 			v.epoch = now.Size
 			return v, nil
 		}
@@ -65,15 +65,15 @@ func (c *Client) ViewOf(ctx context.Context, paths ...string) (*View, error) {
 // admit judges a reading from a directory that v did not wait for. It is as good
 // as a fresh one if the directory is still the same. If not, the servers may have
 // been hiding that update.
-func (v *View) admit(r *device.Reading, path format.Path) error {
-	if len(v.undated) == 0 {
+func (v *View) admit(r *device.ReadResult, path format.Path) error {
+	if len(v.unawaited) == 0 {
 		return nil
 	}
 	rule := r.Policy.Rule(path).ID
-	if !slices.Contains(v.undated, rule) {
+	if !slices.Contains(v.unawaited, rule) {
 		return nil
 	}
-	if v.client.viewed.Store(rule, true); r.Outdated {
+	if v.client.awaited.Store(rule, true); r.Outdated {
 		return ErrOutdated
 	}
 	return nil

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/device/content"
 )
 
 const (
@@ -38,7 +38,7 @@ type Watcher struct {
 
 // Watch starts to watch a path, which need not exist yet.
 func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
-	now, err := c.fresh().ask(ctx, path, format.Query{Ask: format.Stat}, device.Read{})
+	now, err := c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err != nil {
 		return nil, fail("watch", path, err)
 	}
@@ -79,7 +79,7 @@ func (w *Watcher) awaitChange(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		now, err := w.client.fresh().ask(ctx, w.path, format.Query{Ask: format.Stat}, device.Read{})
+		now, err := w.client.fresh().query(ctx, w.path, format.Query{Kind: format.Stat}, device.ReadRequest{})
 		if err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (w *Watcher) changesUpTo(ctx context.Context, epoch uint64) ([]RecentChange
 		return nil, err
 	}
 	var changes []RecentChange
-	names := speller{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
+	names := pathDecrypter{client: w.client, policy: w.seen.policy, names: map[format.Tag]string{}}
 	eras, err := w.eras(ctx)
 	if err != nil {
 		return nil, err
@@ -195,7 +195,7 @@ func (w *Watcher) findLinkedWrites(ctx context.Context, epoch uint64, records []
 // addLinkedFiles puts into linkedWrites the version of every linked file at or below a path, changed or not.
 // It passes over what this device may not read, and over a directory that has become protected only since.
 func (w *Watcher) addLinkedFiles(ctx context.Context, view *View, name string) error {
-	found, err := view.ask(ctx, name, format.Query{Ask: format.Stat}, device.Read{})
+	found, err := view.query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{})
 	if err != nil || found.Status != format.OK || !found.holdsLinks() {
 		return unlessBarred(err)
 	}
@@ -230,7 +230,7 @@ func makesLink(r *proof.Record) bool {
 }
 
 // changesIn returns what one update did to the watched path. earlier are those before it in its epoch.
-func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *speller, earlier []format.Counted, n *format.Counted, epoch uint64) ([]RecentChange, error) {
+func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *pathDecrypter, earlier []format.Counted, n *format.Counted, epoch uint64) ([]RecentChange, error) {
 	if n.Result.Status != format.OK {
 		return nil, nil
 	}
@@ -254,9 +254,9 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *spell
 			continue
 		}
 		change := RecentChange{Event: newEvent(w.seen.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
-		change.Path, err = names.spell(ctx, h, h.Path, epoch)
+		change.Path, err = names.decrypt(ctx, h, h.Path, epoch)
 		if err == nil && h.Action.HasTo() {
-			change.To, err = names.spell(ctx, h, h.To, epoch)
+			change.To, err = names.decrypt(ctx, h, h.To, epoch)
 		}
 		if err != nil {
 			return nil, err
@@ -307,8 +307,8 @@ func takesAway(a format.Action) bool {
 
 // madeDir reports whether an EnsureDir made its directory. Mostly it finds one there, and changes nothing.
 func (w *Watcher) madeDir(ctx context.Context, path format.Path, stamp format.Stamp, epoch uint64) (bool, error) {
-	stat := []format.Query{{Ask: format.Stat, Path: path}}
-	before, err := w.client.device.Read(ctx, device.Read{At: epoch - 1, Queries: stat})
+	stat := []format.Query{{Kind: format.Stat, Path: path}}
+	before, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch - 1, Queries: stat})
 	if isUnknowable(err) {
 		return true, nil
 	}
@@ -319,7 +319,7 @@ func (w *Watcher) madeDir(ctx context.Context, path format.Path, stamp format.St
 		return true, nil
 	}
 	// The directory that was there may have been removed earlier in the epoch.
-	after, err := w.client.device.Read(ctx, device.Read{At: epoch, Queries: stat})
+	after, err := w.client.device.Read(ctx, device.ReadRequest{At: epoch, Queries: stat})
 	return err == nil && after.Found[0].Entry.ID == stamp, err
 }
 

@@ -5,7 +5,7 @@ Until another backup was made, a restore would have lacked the block.
 
 **Cause.** A backup ends by compacting its packs. Compaction drops a damaged block and only counts it. That suits a node, whose repair fetches another copy, but the backup never read the count.
 
-**Fix** (`compact` in `internal/node/backup/backup.go`). The backup fails, says how many blocks were damaged, and says to run it again. That run fetches them. All else in the backup is up to date and can be restored.
+**Fix** (`compact` in `internal/server/backup/backup.go`). The backup fails, says how many blocks were damaged, and says to run it again. That run fetches them. All else in the backup is up to date and can be restored.
 
 **Test.** `TestABackupThatDropsADamagedBlockSaysSoAndTheNextFetchesIt`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A backup took the nodes from the `join` line or the genesis, and never from the `membership` file. So it also asked nodes that had been removed.
 
-**Fix** (`internal/serve/backup.go`). It asks the nodes that the node itself would, and no removed one.
+**Fix** (`internal/ops/serve/backup.go`). It asks the nodes that the node itself would, and no removed one.
 
 **Test.** The scenario `backup-fails-after-nodes-have-moved`.
 

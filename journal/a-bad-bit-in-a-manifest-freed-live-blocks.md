@@ -7,7 +7,7 @@
 So the ledger had its newest checkpoint, and lacked some before it. Loading checks only the present state, which was whole because the same directories had been written again since.
 A sweep took the live blocks from the oldest checkpoint and the epochs after it, and did not notice that epochs were missing. A snapshot would have passed the gap on.
 
-**Fix** (`internal/node/ledger/bookmark.go`). Each checkpoint writes a key with its size, and deletes that of the one before. Whichever file is at fault, checkpoints that
+**Fix** (`internal/server/ledger/bookmark.go`). Each checkpoint writes a key with its size, and deletes that of the one before. Whichever file is at fault, checkpoints that
 are lost in the middle take a deletion with them, and two such keys are left. That ledger does not open and gives no patches, so the node gets another as it does
 [after other damage](every-node-gave-up-its-ledger.md). A sweep now also keeps every file of the last checkpoint, whatever the epochs say.
 

@@ -9,6 +9,6 @@ The test was wrong too: it timed the whole of opening a home and reading, which 
 
 **Fix.** The node asks again until the break is confirmed, with pauses that grow by a quarter each time. The test now waits for the confirmation itself, while no user works.
 
-**Test.** `TestUsersAreAskedAgainUntilABreakIsConfirmed` in `internal/node/front`.
+**Test.** `TestUsersAreAskedAgainUntilABreakIsConfirmed` in `internal/server/frontend`.
 
 **Cost.** While a break stays unconfirmed, up to four clients get about twenty empty frames in the first minute, and ever fewer afterwards. They may answer with a seal.

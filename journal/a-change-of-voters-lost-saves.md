@@ -7,7 +7,7 @@ The log's simulation found this bug, and a reviewer of the log showed that it lo
 
 **Cause.** The Raft library lets a change take effect when a node learns that it is committed, so two nodes can count by different sets. Their quorums share a node, but here that node may lose its disk.
 
-**Fix.** Joint quorums (`internal/node/order/joint.go`). A change takes effect when it enters a node's log. Until it is committed, elections and commits need a quorum of the old voters and one of the new.
+**Fix.** Joint quorums (`internal/server/raftlog/joint.go`). A change takes effect when it enters a node's log. Until it is committed, elections and commits need a quorum of the old voters and one of the new.
 A survey asks both sets if the furthest log ends with a pending change. This replaces the rule that ignored a leaving voter's answers. The simulation showed that these are needed too:
 
 | rule | scenario |

@@ -9,6 +9,6 @@
 A [reviewer of the mount's fixes](reviewing-the-mount.md) found these bugs.
 
 **Tests.** `FuzzAMountWithHostileEntries` in `client` forges names, modes, owners, times, links, sizes, indexes, targets and the attributes that mounts read, and makes the usual calls on them through a real mount.
-Two of its seeds show the first two rows. `shared_test.go` in `internal/content` has the last two. The fuzzer makes only a few inputs a second, and about 1,500 in six minutes have found nothing else.
+Two of its seeds show the first two rows. `shared_test.go` in `internal/device/content` has the last two. The fuzzer makes only a few inputs a second, and about 1,500 in six minutes have found nothing else.
 
 **Cost.** The worst file that is still accepted has eight times as many leaves as the largest sparse one, so its save can take minutes. A signal ends the caller's wait.

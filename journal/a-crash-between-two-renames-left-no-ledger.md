@@ -6,7 +6,7 @@ A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found thi
 
 **Cause.** `installLedger` renames the ledger to `ledger.old`, and then its successor to `ledger`. Nothing looked at `ledger.old` after a crash.
 
-**Fix** (`recoverLedger` in `internal/node/damage.go`). A node that has only `ledger.old` puts it back.
+**Fix** (`recoverLedger` in `internal/server/node/damage.go`). A node that has only `ledger.old` puts it back.
 
 **Test.** `TestALedgerIsPutBackIfACrashCameBeforeItsSuccessor`.
 

@@ -5,7 +5,7 @@ A developer found this while looking for siblings of [a tester's find](a-node-to
 
 **Cause.** `fetchLedger` took the first ledger whose index was high enough, and both histories use the same indexes.
 
-**Fix** (`checkSameHistory` in `internal/node/damage.go`). The node compares the two heads at the size of the shorter ledger, and asks the next node if they differ.
+**Fix** (`checkSameHistory` in `internal/server/node/damage.go`). The node compares the two heads at the size of the shorter ledger, and asks the next node if they differ.
 If the damage keeps it from reading its own head, it [compares with `data/head`](a-ledger-without-a-head-was-replaced-by-another-history.md).
 
 **Test.** `TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory`.

@@ -8,7 +8,7 @@ A [reviewer of the nodes' fixes](reviewing-the-nodes-again.md) found this bug.
 
 A second case needed no race. A learner's log does not hold all that its ledger does. If the voters were lost and the learner then met damage, it replaced its ledger with the older one of a survivor.
 
-**Fix** (`internal/node/damage.go`). A node stops its log, and only then judges the ledger that has arrived. If that is too old, it fetches another while the log stands still, or else keeps its own.
+**Fix** (`internal/server/node/damage.go`). A node stops its log, and only then judges the ledger that has arrived. If that is too old, it fetches another while the log stands still, or else keeps its own.
 While it knows of no leader, it takes none that is older than its own.
 
 **Tests.** `TestALedgerThatTheLogHasLeftBehindIsNotTaken` and `TestADamagedLedgerIsKeptIfNoOtherNodeHasItsUpdates`. The trial on real processes now loses nothing.

@@ -8,7 +8,7 @@ A reviewer of the log found these bugs at commit 17496af.
 **A lost majority.** `--trust-disk` did nothing if most voters were lost with their keys: the survivor could vote, but was no quorum.
 That flag must not do more. Of two voters that are started with it a minute apart, the first would go on alone, without what only the second holds.
 
-So the operator names the lost nodes, with `node run --lost 1,2` (`internal/node/order/lost.go`). If just those nodes are silent, and they leave no quorum, the survivor with the furthest log
+So the operator names the lost nodes, with `node run --lost 1,2` (`internal/server/raftlog/lost.go`). If just those nodes are silent, and they leave no quorum, the survivor with the furthest log
 counts that log as committed and adds entries that take their votes. If the named nodes do run somewhere, there are two histories, and the devices raise the alarm.
 The tests are `TestSurvivorsGoOnWithoutALostMajority` and the others in `lost_test.go`. `a-survivor-outlives-a-lost-majority.sh` follows the runbook, and replaces a script that expected the same of `--trust-disk`.
 

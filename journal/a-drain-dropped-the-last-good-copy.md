@@ -5,7 +5,7 @@ A tester of the servers found this bug.
 
 **Cause.** A node drops a copy once all owners say that they hold the block. They say so from their indexes, and read nothing.
 
-**Fix** (`internal/node/blocks/repair.go`). If fewer than three nodes remain, a node sends each block before it drops it, even to owners that claim it.
+**Fix** (`internal/server/blocks/repair.go`). If fewer than three nodes remain, a node sends each block before it drops it, even to owners that claim it.
 A node that is sent a block reads the copy that it has, and replaces it if it is bad.
 
 **Test.** `TestADrainingNodeMendsTheOnlyCopyThatIsLeft`.

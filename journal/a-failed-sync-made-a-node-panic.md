@@ -5,7 +5,7 @@ A tester of the promises found this bug.
 
 **Cause.** Pebble panics on any error while it changes logs. [An earlier fix](a-failed-open-made-a-node-panic.md) covered only the creation of the next one.
 
-**Fix** (`internal/node/ledger/full.go`). Once the ledger is open, any error of that log other than a write that finds no room ends the process with a message.
+**Fix** (`internal/server/ledger/diskfull.go`). Once the ledger is open, any error of that log other than a write that finds no room ends the process with a message.
 So does a failed sync of the ledger's folder, which led to the same panic. A tester of that fix found that it had left out a sync that finds no room, which now ends the process too.
 
 **Test.** `TestALogThatCannotBeSyncedStopsTheNodeInWords`, `TestAFolderThatCannotBeSyncedStopsTheNodeInWords`, `TestAFolderWhoseSyncFindsNoRoomStopsTheNodeInWords`.

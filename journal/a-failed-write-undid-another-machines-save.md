@@ -5,9 +5,9 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The draft was marked as one that replaces the whole file before the write was tried.
 
-**Fix** (`write` in `internal/mount/file.go`). It is marked only once the write has succeeded.
+**Fix** (`write` in `internal/access/mount/file.go`). It is marked only once the write has succeeded.
 
-**Test.** `TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine` in `internal/mount`.
+**Test.** `TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine` in `internal/access/mount`.
 
 **Cost.** None.
 

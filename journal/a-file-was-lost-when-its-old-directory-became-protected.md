@@ -5,8 +5,8 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The search accepted only an entry of the protected directory that holds the file's old path now.
 
-**Fix** (`internal/mount/search.go`). It also accepts one with the protection that the file had when it was last seen.
+**Fix** (`internal/access/mount/search.go`). It also accepts one with the protection that the file had when it was last seen.
 
-**Test.** `TestAFileIsTracedOutOfADirectoryThatWasThenProtected` in `internal/mount`.
+**Test.** `TestAFileIsTracedOutOfADirectoryThatWasThenProtected` in `internal/access/mount`.
 
 **Cost.** None.

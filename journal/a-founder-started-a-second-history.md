@@ -6,12 +6,12 @@ Reviewers of the servers' storage and of the log found this bug at commit 17496a
 
 **Cause.** All that a node knew of its past was in `data/`. An empty folder looked like a first start, and an old one like a cluster of one.
 
-**Fix.** A file named `membership` lies beside the key (`internal/node/membership.go`). It holds the file system's id, the newest list of nodes, and the last voters.
+**Fix.** A file named `membership` lies beside the key (`internal/server/node/membership.go`). It holds the file system's id, the newest list of nodes, and the last voters.
 The log saves the voters there before it writes a change of them, and first does so when the node passes its first fence.
 
 - If any node that answers a survey has such voters, the start is not a first one. Empty disks then found nothing, even with `--trust-disk`.
 - A node whose disk says that it is the sole voter waits for all of its last voters, however long that takes. `--trust-disk` ends that wait.
-- If the whole folder has gone back, the node hangs up on the later nodes as strangers. They then send it the signed amendments that admit them (`internal/node/introduce.go`),
+- If the whole folder has gone back, the node hangs up on the later nodes as strangers. They then send it the signed amendments that admit them (`internal/server/node/introduce.go`),
   and it waits for them as for voters. A sole voter that restarts leaves them a second for that. If they come later, it stops serving then.
 
 **Tests.** The simulation's scenario `lone-founder`, `TestASoleNodeThatHasRunBeforeFoundsNoNewHistory`, `TestAStrangerCannotIntroduceItselfAsANode`,

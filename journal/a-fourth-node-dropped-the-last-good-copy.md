@@ -5,7 +5,7 @@ The developer who fixed [the same bug for small clusters](a-drain-dropped-the-la
 
 **Cause.** Owners say from their indexes that they hold a block, and read nothing.
 
-**Fix** (`supply` in `internal/node/blocks/repair.go`). A node drops a copy only if it has sent it to some owner in the same round. If all claim it, it is sent to the last that is asked,
+**Fix** (`supply` in `internal/server/blocks/repair.go`). A node drops a copy only if it has sent it to some owner in the same round. If all claim it, it is sent to the last that is asked,
 which reads its own copy and replaces a bad one. A full node now accepts blocks of which it has good copies, or full owners would hold up every drop.
 
 **Tests.** `TestADrainingNodeKeepsTheLastGoodOfFourCopies` and `TestANodeDrainsThoughTheOwnersThatHoldItsBlocksAreFull`.

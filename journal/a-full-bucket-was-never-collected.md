@@ -6,7 +6,7 @@ A tester of the servers found this bug.
 **Cause.** A sweep [copies a block to the trash](sweeping-blocks.md) before it deletes it, and that needs room. The first refusal ended the sweep, in every round.
 A bucket that is over its quota also refuses the empty objects with which a sweep reads the store's clock and announces the clearing of marks.
 
-**Fix** (`internal/node/blocks/bucket/sweep.go`, `internal/node/blocks/trash.go`). If the bucket has no room, the copy goes to a trash on the sweeping node's disk.
+**Fix** (`internal/server/blocks/bucket/sweep.go`, `internal/server/blocks/trash.go`). If the bucket has no room, the copy goes to a trash on the sweeping node's disk.
 Should the sweep fail or die, readers find the block there, and the node puts it back as soon as the bucket takes it. The store's clock is then read from the `Date` header of an answer,
 and old marks wait for a later sweep. A reserve in the bucket would not do: uploads could take it as soon as it was freed, and a quota can be lowered.
 

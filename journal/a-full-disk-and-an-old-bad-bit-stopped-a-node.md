@@ -5,7 +5,7 @@ A tester of [the fix that keeps the records after such damage](old-damage-in-two
 
 **Cause.** To drop the damaged record, the node copied the rest of its segment, up to 8 MB, to a new file. It then wrote all its entries once more.
 
-**Fix** (`internal/node/order/wal/skip.go`, `internal/node/order/disk.go`). The segment is renamed, and its new name says at which offset it starts. The node then writes only its new base, as after a compaction.
+**Fix** (`internal/server/raftlog/wal/skip.go`, `internal/server/raftlog/disk.go`). The segment is renamed, and its new name says at which offset it starts. The node then writes only its new base, as after a compaction.
 
 **Test.** `TestSkippingDamageNeedsNoRoom`.
 

@@ -6,7 +6,7 @@ A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found thi
 
 **Cause.** Each of the two names had room for one ledger, and a move cleared its target first.
 
-**Fix** (`markUnused` in `internal/node/damage.go`). A move replaces nothing. Further ledgers become `ledger.unused.2` and so on.
+**Fix** (`markUnused` in `internal/server/node/damage.go`). A move replaces nothing. Further ledgers become `ledger.unused.2` and so on.
 A ledger that was set aside is now deleted only if the present one holds its head.
 
 **Test.** `TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother`.

@@ -5,7 +5,7 @@ A reviewer of the mount found this bug at commit 17496af.
 
 **Cause.** The command runs inside the mount's process. Its threads wait for answers that the killed process will never give, and they keep `/dev/fuse` open, so the kernel does not abort the connection.
 
-**Fix** (`internal/mount/kernel/watchdog.go`). Each mount starts a shell that does nothing but abort the connection when the mount dies.
+**Fix** (`internal/access/mount/kernel/watchdog.go`). Each mount starts a shell that does nothing but abort the connection when the mount dies.
 
 **Test.** The scenario `killed-mount-hangs-on-its-own-guest`.
 

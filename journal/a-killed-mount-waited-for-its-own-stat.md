@@ -6,7 +6,7 @@ A tester of the mount's fixes found it.
 **Cause.** [To tell the kernel a new size](a-lock-holder-read-zeros-past-the-end.md), the mount called `statx` on its own file. That thread waited for an answer that never came,
 and kept `/dev/fuse` open. [The watchdog](a-killed-mount-hangs-on-its-own-guest.md) had been killed too.
 
-**Fix** (`internal/mount/kernel/prober.go`). A shell makes that call. It does not have `/dev/fuse` open, so the connection ends with the mount.
+**Fix** (`internal/access/mount/kernel/prober.go`). A shell makes that call. It does not have `/dev/fuse` open, so the connection ends with the mount.
 
 **Tests.** The scenario `killed-mount-waits-for-its-own-stat`, and `TestAProberRunsNoPartOfAName`. The scenario aims at a short moment, so it can miss the bug.
 

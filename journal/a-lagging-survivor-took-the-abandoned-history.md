@@ -5,7 +5,7 @@ All three were started with `--lost`. The learners said that they differed, but 
 
 **Cause.** A survivor [compared each node with itself](a-survivor-followed-a-voter-of-another-history.md), and its own history was the start of both.
 
-**Fix** (`internal/node/order/compare.go`). It also asks the node that has applied most whether it holds the head of each other node that is ahead. Until all match, it takes no entries and no ledger, and if two differ, its status names them.
+**Fix** (`internal/server/raftlog/compare.go`). It also asks the node that has applied most whether it holds the head of each other node that is ahead. Until all match, it takes no entries and no ledger, and if two differ, its status names them.
 
 **Test.** `TestALaggingSurvivorTakesNeitherOfTwoHistories`.
 

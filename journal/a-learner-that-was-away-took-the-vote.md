@@ -5,7 +5,7 @@ After three seconds it gave itself a vote, and confirmed a save on its old histo
 
 **Cause.** The fix for [survivors without a vote](survivors-without-a-vote-waited-for-ever.md) caused it. The learner judged by its own lists that all voters were lost and that all other nodes had answered. Nothing can show it that those lists are old.
 
-**Fix** (`internal/node/order/lost.go`). Such a node waits, and says what to do: start every node that is left, and then give it `--trust-disk`.
+**Fix** (`internal/server/raftlog/lost.go`). Such a node waits, and says what to do: start every node that is left, and then give it `--trust-disk`.
 Only a node that had a vote when it last ran, and knows of no change but its own removal, still goes on by itself. It would have done so anyway, had it not learnt of that removal.
 
 **Tests.** `TestALearnerThatWasAwayTakesNoVoteUnasked`. `TestLearnersGoOnThoughAllVotersAreLost` now gives the flag, once from the start and once after the wait.

@@ -5,7 +5,7 @@ The developer of [the fix for lesser damage](a-damaged-ledger-was-replaced-by-an
 
 **Cause.** With no head to compare, the node took any ledger, although it keeps its last head in `data/head`.
 
-**Fix** (`checkSameHistory` in `internal/node/damage.go`). It now compares with that. A ledger that ends before that head cannot be compared, and is taken only under `--trust-disk`.
+**Fix** (`checkSameHistory` in `internal/server/node/damage.go`). It now compares with that. A ledger that ends before that head cannot be compared, and is taken only under `--trust-disk`.
 
 **Tests.** `TestALedgerWhoseHeadCannotBeReadIsNotReplacedByOneOfAnotherHistory` and `TestALedgerWhoseHeadCannotBeReadIsReplacedByOneOfItsOwnHistory`.
 

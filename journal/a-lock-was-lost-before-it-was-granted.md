@@ -7,6 +7,6 @@ The mounts' recorder found this bug, in [a check of the promises](checking-the-p
 
 **Fix.** If the owner holds no range, the request starts again with a new lock.
 
-**Test.** `TestALockThatIsLostBeforeItsOwnerHearsOfItIsTakenAgain` in `internal/mount`.
+**Test.** `TestALockThatIsLostBeforeItsOwnerHearsOfItIsTakenAgain` in `internal/access/mount`.
 
 **Cost.** Such a request waits on where it used to fail.

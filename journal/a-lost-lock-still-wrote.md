@@ -8,7 +8,7 @@ Reviewers of the mount and of the client found these bugs at commit 17496af.
 **Cause.** A draft had the fences of all its writers, and forgot a fence once that lock was released, even if the save under it had
 failed. The holder of a request was found by its thread, which a mapped write does not have, and by its ancestors, which an orphan has lost.
 
-**Fix** (`internal/mount/author.go` and `fence.go`).
+**Fix** (`internal/access/mount/author.go` and `fence.go`).
 
 - A draft records its writers. It never holds the writes of two programs with different locks: the first one's are saved before the
   second one's begin. Dropping only some bytes would not do, since they may have overwritten another program's.
@@ -21,7 +21,7 @@ failed. The holder of a request was found by its thread, which a mapped write do
 
 An orphan that has also closed the descriptor cannot be traced to the holder.
 
-**Tests.** `internal/mount/fence_test.go`, and the scenarios `close-saves-after-lost-lock`, `lost-lock-drops-others-appends`,
+**Tests.** `internal/access/mount/fence_test.go`, and the scenarios `close-saves-after-lost-lock`, `lost-lock-drops-others-appends`,
 `lost-lock-does-not-fence-mmap`, `refused-mmap-write-is-read-back` and `orphan-writes-after-its-lock-is-lost`.
 
 **Cost.** One more save whenever programs with different locks take turns at one open file, which other machines can see. While any

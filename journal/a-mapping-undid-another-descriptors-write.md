@@ -8,7 +8,7 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Fix.** Before an open version follows a save by its own mount, its pages are collected, and only the bytes in which they differ from that version are kept (`collectPages`, `writeDifferences`).
 
-**Test.** `TestAMappingOfAnOlderVersionUndoesNoOtherDescriptorsWrite` in `internal/mount`.
+**Test.** `TestAMappingOfAnOlderVersionUndoesNoOtherDescriptorsWrite` in `internal/access/mount`.
 
 **Cost.** Before a mapped file follows a save, its dirty pages are compared with the older version.
 

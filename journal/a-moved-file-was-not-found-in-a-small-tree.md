@@ -6,9 +6,9 @@ The mounts' recorder found this bug, in [a check of the promises](checking-the-p
 
 **Cause.** Only a walk through the whole tree could show that a file was nowhere.
 
-**Fix** (`internal/mount/search.go`). The mount first compares the tree with the one in which it last saw the file. A file that has no name among the changes, and has
+**Fix** (`internal/access/mount/search.go`). The mount first compares the tree with the one in which it last saw the file. A file that has no name among the changes, and has
 lost its only one, was removed. If the old tree has expired, or over 50,000 entries have changed, it walks as before, and a directory counts as one.
 
-**Tests.** `search_test.go` in `internal/mount`, and the scenario `flock-on-removed-file-fails-in-large-tree`.
+**Tests.** `search_test.go` in `internal/access/mount`, and the scenario `flock-on-removed-file-fails-in-large-tree`.
 
 **Cost.** Where it comes to the walk, that can take up to 50,000 listings before it gives up. `client.View` has one more method, `DiffEntries`.

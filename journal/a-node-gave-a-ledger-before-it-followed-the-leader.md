@@ -5,7 +5,7 @@ The developer of [the fix for nodes that know their last head](a-node-took-anoth
 
 **Cause.** A node with nothing to compare took any ledger that was long enough, and any node gave one.
 
-**Fix** (`followsLeader` in `internal/node/order/snapshot.go`). A node that knows of a leader puts the leader's term into its request to any other node.
+**Fix** (`followsLeader` in `internal/server/raftlog/snapshot.go`). A node that knows of a leader puts the leader's term into its request to any other node.
 That one gives its ledger only if a leader of at least that term has accepted its log, and has committed as many entries as the ledger has. `--trust-disk` on the asking node lifts this.
 
 **Test.** `TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory`.

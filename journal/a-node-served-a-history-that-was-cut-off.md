@@ -5,7 +5,7 @@ A reviewer of the log found this bug at commit 17496af, and a reviewer of the fi
 
 **Cause.** Nothing compared a node's ledger with the log. A term beside the index would not do: the new history uses the same terms again.
 
-**Fix.** The leader and the restarted node both note their ledger's head just after the entry that is the node's fence, and the leader sends its own with the fence (`internal/node/order/audit.go`).
+**Fix.** The leader and the restarted node both note their ledger's head just after the entry that is the node's fence, and the leader sends its own with the fence (`internal/server/raftlog/audit.go`).
 If they differ, or the ledger was beyond the fence from the start, the node stops its log before it is ready, and says what to do. It keeps its data, which may be the only copy of what was cut off.
 A voter that comes back while there is no leader passes no such fence. It compares at the next leader's first entry, and is not ready before that.
 

@@ -5,7 +5,7 @@ A tester of the operator's tools found this bug. Nothing was lost.
 
 **Cause.** The node took its id from its `membership` file, which was from the history that was given up.
 
-**Fix** (`checkJoin` in `internal/node/membership.go`). If an edited `join` line gives the node another id than that file does, it refuses to start, and says to correct the line or to move the file aside.
+**Fix** (`checkJoin` in `internal/server/node/membership.go`). If an edited `join` line gives the node another id than that file does, it refuses to start, and says to correct the line or to move the file aside.
 It cannot tell which of the two is wrong. The guide to restoring now has that step.
 
 **Test.** `TestANodeThatIsAddedAgainUnderAnotherIDIsToldToDropItsMembership`.

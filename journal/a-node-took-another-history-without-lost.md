@@ -6,8 +6,8 @@ A tester of the operator's tools found this bug, and the developer who fixed it 
 
 **Cause.** [The earlier fix](a-survivor-took-a-ledger-from-another-history.md) compared histories only under `--lost`. Otherwise any member's snapshot would do.
 
-**Fix.** Only the leader's snapshot is now taken as it is (`takesForLeader` in `internal/node/order/snapshot.go`). Any other must continue the node's own history.
-So that a lost ledger leaves something to compare, each checkpoint also writes the head to `data/head` (`internal/node/lasthead.go`).
+**Fix.** Only the leader's snapshot is now taken as it is (`takesForLeader` in `internal/server/raftlog/snapshot.go`). Any other must continue the node's own history.
+So that a lost ledger leaves something to compare, each checkpoint also writes the head to `data/head` (`internal/server/node/lasthead.go`).
 
 | who took another history | what it does now | test |
 | --- | --- | --- |

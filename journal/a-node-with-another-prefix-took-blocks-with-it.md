@@ -5,7 +5,7 @@ A tester of the operator's tools found this bug.
 
 **Cause.** Nodes never compared their stores, and the other owners dropped their copies on that node's word that it had uploaded them.
 
-**Fix** (`internal/node/blocks/samestore.go`). Each node asks the others for a hash of their bucket and prefix, before its first upload and every two seconds.
+**Fix** (`internal/server/blocks/samestore.go`). Each node asks the others for a hash of their bucket and prefix, before its first upload and every two seconds.
 Unless most of those that answer, itself included, have its own, it acts as if its store were down: the others upload for it. It also fails `/readyz`, and its status says why.
 
 **Test.** `TestANodeWithAnotherPrefixUploadsNothingThere`.

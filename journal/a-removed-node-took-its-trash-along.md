@@ -5,7 +5,7 @@ They waited in [the sweeping node's trash](a-full-bucket-was-never-collected.md)
 
 **Cause.** A node called itself drained without looking in its trash, and no other node had a copy of what was there.
 
-**Fix** (`internal/node/blocks/trash.go`, `stats.go`). A node is drained only once its trash is empty, and a node that is leaving puts nothing more there.
+**Fix** (`internal/server/blocks/trash.go`, `stats.go`). A node is drained only once its trash is empty, and a node that is leaving puts nothing more there.
 If the bucket refuses a block from the trash, the node gives the block's other owners copies, which they upload as they do small blocks.
 
 **Tests.** `TestANodeWithABlockInItsTrashIsNotDrained`, `TestADrainedNodeMovesNoBlockToItsTrash` and `TestABlockInATrashOutlivesItsNode`.

@@ -7,7 +7,7 @@ Date: 2027-01-06. Status: current. The harm is fixed, but in one case nobody can
 **The cause.** Every amendment looks after the anchors of protected directories, and an anchor travels with its whole rule. Hers set one if it revoked the device that had last saved there, and cleared any that was out of date.
 Nobody may resume after a former administrator has changed a rule. That must stay so, since an anchor accepts a link with no signature.
 
-**The fix** (`client/handover.go`, `internal/device/slow.go`). The amendments of that command leave old anchors as the backup has them, for the `resume` to clear. If one would still carry a rule, the command fails before sending it.
+**The fix** (`client/handover.go`, `internal/device/serial.go`). The amendments of that command leave old anchors as the backup has them, for the `resume` to clear. If one would still carry a rule, the command fails before sending it.
 
 **The test.** The scenario `repeated-handover-leaves-rules-alone` has both cases, and fails without the fix.
 

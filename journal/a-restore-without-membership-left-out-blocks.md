@@ -5,7 +5,7 @@
 
 **Cause.** Only the `membership` file says who was retired. Without it a node took just its share under the backup's policy.
 
-**Fix** (`internal/node/backup/restore.go`). A node that has not run since it lost that file takes all blocks, and repair hands over those of others.
+**Fix** (`internal/server/backup/restore.go`). A node that has not run since it lost that file takes all blocks, and repair hands over those of others.
 If they would take over three quarters of its free space, it refuses before it copies any. A large cluster must still be restored, so `--own-share` has it take only its share, as before.
 
 **Test.** The scenario `restore-without-membership-leaves-out-retired-nodes-blocks`.

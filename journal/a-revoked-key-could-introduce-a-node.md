@@ -1,6 +1,6 @@
 # A revoked key could introduce a node
 
-**How it showed.** A reader of `internal/node/introduce.go` signed an amendment with an administrator's key, and sent it to a node with an empty ledger. The node took his keys for members.
+**How it showed.** A reader of `internal/server/node/introduce.go` signed an amendment with an administrator's key, and sent it to a node with an empty ledger. The node took his keys for members.
 He could also call a sole voter, wait until its policy had changed, and then stop it with an amendment of the policy before.
 A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 

@@ -7,6 +7,6 @@ A reviewer of the mount suspected this bug, and a [reviewer of the mount's fixes
 
 **Fix.** The next look lists the directory again.
 
-**Test.** `TestARotatedLogIsFoundAfterAListingHasFailed` in `internal/mount`.
+**Test.** `TestARotatedLogIsFoundAfterAListingHasFailed` in `internal/access/mount`.
 
 **Cost.** One more listing after each that has failed.

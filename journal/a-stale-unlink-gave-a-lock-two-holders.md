@@ -8,6 +8,6 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Fix.** `countNames` asks the servers about every file of which any version is open.
 
-**Test.** `TestStaleMountLocksAFileThatHasKeptANameUnknownToIt` in `internal/mount`.
+**Test.** `TestStaleMountLocksAFileThatHasKeptANameUnknownToIt` in `internal/access/mount`.
 
 **Cost.** One more read to remove or replace a file that is open for reading.

@@ -13,6 +13,6 @@ All of these took `--stale` and no fault. Another machine had made its change be
 
 A [reviewer of the mount's fixes](reviewing-the-mount.md) found these bugs.
 
-**Tests.** `oldview_test.go` in `internal/mount`.
+**Tests.** `oldview_test.go` in `internal/access/mount`.
 
 **Cost.** Under `--stale`, a path through a symlink or to an open or linked file costs a fresh read, as it does by default.

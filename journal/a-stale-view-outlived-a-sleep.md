@@ -7,6 +7,6 @@ Reviewers of the mount suspected this bug, and a [reviewer of the mount's fixes]
 
 **Fix.** It uses the clock of leases and locks.
 
-**Test.** `TestAStaleViewAgesWhileTheMachineSleeps` in `internal/mount`.
+**Test.** `TestAStaleViewAgesWhileTheMachineSleeps` in `internal/access/mount`.
 
 **Cost.** None.

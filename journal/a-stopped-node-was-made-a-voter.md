@@ -6,7 +6,7 @@ A tester of the operator's tools found this bug.
 **Cause.** The leader gives a vote to an active node whose last report is at most 11 ticks old, which is 275 ms. That report could be from before the node had stopped: in five failing runs it was 7 to 11 ticks old.
 The sole voter then needed the stopped node to commit the change.
 
-**Fix** (`spare` in `internal/node/order/members.go`). Only a report that came after the node was made active counts.
+**Fix** (`spare` in `internal/server/raftlog/members.go`). Only a report that came after the node was made active counts.
 
 **Test.** `TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote`.
 

@@ -5,7 +5,7 @@ Both waited for ever, and said that the lost nodes did not answer. A tester of t
 
 **Cause.** [Only ledgers were compared](a-survivor-followed-a-voter-of-another-history.md), and one continued the other. The survivor deferred to the other's newer list of voters, and that node to the survivor's newer log.
 
-**Fix** (`internal/node/order/lost.go`). In one history, a log that ends in a later term has the changes of voters that were committed before. A survivor whose log does not says that the histories differ, and names the node.
+**Fix** (`internal/server/raftlog/lost.go`). In one history, a log that ends in a later term has the changes of voters that were committed before. A survivor whose log does not says that the histories differ, and names the node.
 It goes on once that node is named as lost too. Only the message is new.
 
 **Test.** `TestASurvivorNamesAVoterWhoseLogAloneHasParted`.

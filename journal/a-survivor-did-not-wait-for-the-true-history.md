@@ -5,7 +5,7 @@ The developer of [the fix that compares such learners](a-lagging-survivor-took-t
 
 **Cause.** A survivor waited for silent nodes before it took the vote from the lost ones, but not before it took entries.
 
-**Fix** (`mayTakeLacking` in `internal/node/order/compare.go`). Under `--lost`, a node takes no entries from a learner until every node that is not named has answered. Its status names those that it waits for.
+**Fix** (`mayTakeLacking` in `internal/server/raftlog/compare.go`). Under `--lost`, a node takes no entries from a learner until every node that is not named has answered. Its status names those that it waits for.
 
 **Test.** `TestALaggingSurvivorTakesNoAbandonedEntriesWhileTheTrueHistoryIsAway`.
 

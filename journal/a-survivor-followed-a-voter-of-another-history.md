@@ -6,7 +6,7 @@ A developer found this when `survivors-take-a-learners-ledger-only-of-their-hist
 
 **Cause.** Histories were [compared only when a ledger was fetched](a-survivor-took-a-ledger-from-another-history.md). But that node's list of voters, or its log, looked newer, and the survivor deferred to it before that.
 
-**Fix** (`internal/node/order/compare.go`). A node that is run with `--lost` sends its index and its head with each question, until it knows a leader. Of the two nodes, the one that has applied more checks that its history holds the other's head.
+**Fix** (`internal/server/raftlog/compare.go`). A node that is run with `--lost` sends its index and its head with each question, until it knows a leader. Of the two nodes, the one that has applied more checks that its history holds the other's head.
 The shorter side must first have applied all that it knows to be committed. The survivor uses no answer before that check, and makes the check again whenever its own state changes.
 While a node that answers has not passed it, the survivor ends no survey and takes no vote away. If the histories differ, it names that node, and changes nothing.
 

@@ -5,7 +5,7 @@ It then said "entries were applied that no log holds" for ever. A tester of the 
 
 **Cause.** A node let an unknown one introduce itself only while it was the sole voter. So a survivor heard of later nodes only after it had taken the vote from the lost ones, which is too late to take their state.
 
-**Fix** (`internal/node/introduce.go`). A node also hears introductions if all the other voters are named as lost.
+**Fix** (`internal/server/node/introduce.go`). A node also hears introductions if all the other voters are named as lost.
 
 **Test.** The scenario `a-survivor-hears-of-a-node-that-was-added-later`.
 

@@ -5,7 +5,7 @@ Both were started with `--lost`. The node of the abandoned history led, and the 
 
 **Cause.** An empty ledger passes [the comparison of histories](a-survivor-followed-a-voter-of-another-history.md) with any node, and a leader's ledger was taken with no check against `data/head`.
 
-**Fix** (`internal/node/order/snapshot.go`). A survivor that has lost its ledger and knows its head checks a leader's ledger like any other, unless it has `--trust-disk`. If the histories differ, its log names that node.
+**Fix** (`internal/server/raftlog/snapshot.go`). A survivor that has lost its ledger and knows its head checks a leader's ledger like any other, unless it has `--trust-disk`. If the histories differ, its log names that node.
 
 **Test.** The scenario `a-survivor-with-no-ledger-checks-its-leaders`.
 

@@ -5,8 +5,8 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** The mount took the request for [the kernel's own](a-failed-asynchronous-append-cut-the-file.md).
 
-**Fix** (`internal/mount/offset.go`). The kernel sends its own only after a write with `O_DIRECT`, and only to the size that it knows. The mount ignores no other.
+**Fix** (`internal/access/mount/offset.go`). The kernel sends its own only after a write with `O_DIRECT`, and only to the size that it knows. The mount ignores no other.
 
-**Test.** `TestATruncationAfterAFailedWriteIsNotIgnored` in `internal/mount`.
+**Test.** `TestATruncationAfterAFailedWriteIsNotIgnored` in `internal/access/mount`.
 
 **Cost.** None.

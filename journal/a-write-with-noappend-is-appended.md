@@ -5,7 +5,7 @@ Reviewers of the mount and of the client found this bug at commit 17496af.
 
 **Cause.** The kernel's request carries the descriptor's flags, and not that of the call. The mount ignores the offset of an append, because the kernel may have an old size.
 
-**Fix** (`internal/mount/offset.go`). The kernel gives an append the size that it knows as its offset. The mount keeps the least and the greatest size that the kernel may have,
+**Fix** (`internal/access/mount/offset.go`). The kernel gives an append the size that it knows as its offset. The mount keeps the least and the greatest size that the kernel may have,
 from its own answers and the writes that it has served. A write outside those bounds is no append, and goes to its offset.
 Within them the mount reads the waiting thread's call from `/proc/PID/syscall`, and the requests of an `io_submit` from `/proc/PID/mem`.
 
@@ -18,7 +18,7 @@ For the first write after an `open` they can [start lower](an-append-overwrote-l
 An error wherever the mount cannot see the call would fail every such program's true appends, or at the least all that race with another machine's, and those are promised to arrive.
 `io_uring` copies a request before it writes, so the program's memory proves nothing. Only a flag in the kernel's request would tell them apart.
 
-**Tests.** `offset_test.go` in `internal/mount`, `TestAWriteWithNoAppendGoesToTheStartOfAFileThatItsOpenHasEmptied`, and the scenario `noappend-write-is-appended`.
+**Tests.** `offset_test.go` in `internal/access/mount`, `TestAWriteWithNoAppendGoesToTheStartOfAFileThatItsOpenHasEmptied`, and the scenario `noappend-write-is-appended`.
 `TestAWriteWithNoAppendAtAFormerEndGoesThereWhereItsCallCannotBeSeen` is marked as expected to fail.
 
 **Cost.** A read of `/proc` for each append. On a busy machine a small one took about 70 µs instead of 45.

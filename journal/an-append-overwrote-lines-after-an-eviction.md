@@ -7,8 +7,8 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) suspected this bug, an
 
 **Cause.** The [fix for `RWF_NOAPPEND`](a-write-with-noappend-is-appended.md) relies on the kernel to ignore answers that are older than a write. It does so only while it keeps the inode.
 
-**Fix** (`internal/mount/offset.go`). The mount remembers the least size among the lookups whose threads have not come back to the file. At the last close, that size is allowed again.
+**Fix** (`internal/access/mount/offset.go`). The mount remembers the least size among the lookups whose threads have not come back to the file. At the last close, that size is allowed again.
 
-**Test.** `TestAnAppendOverwritesNothingAfterTheKernelHasEvictedItsInode` in `internal/mount`.
+**Test.** `TestAnAppendOverwritesNothingAfterTheKernelHasEvictedItsInode` in `internal/access/mount`.
 
 **Cost.** The open bug of `RWF_NOAPPEND` covers more offsets in the first write after an `open`.

@@ -6,7 +6,7 @@ A [reviewer of the reviewers' fixes](reviewing-the-reviewers-fixes.md) found thi
 
 **Cause.** There was one place for a damaged ledger, and the last to come took it.
 
-**Fix** (`internal/node/salvage.go`). The ledger that reaches further keeps the place, and the other becomes `ledger.unused`, which is never salvaged.
+**Fix** (`internal/server/node/salvage.go`). The ledger that reaches further keeps the place, and the other becomes `ledger.unused`, which is never salvaged.
 Within a minute of being well again, a node renames `ledger.damaged` to that too. It deletes it only if its present ledger holds that one's head.
 
 **Tests.** `TestALedgerThatWasSetAsideOutlastsAnEmptyOne` and `TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt`.

@@ -7,7 +7,7 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 **Cause.** After a failed close the mount [reads the program's call](a-second-try-on-one-descriptor-appended-twice.md) from `/proc`.
 Many earlier versions of Linux close descriptors while `exec` holds a lock that those reads need too.
 
-**Fix** (`HearsOfClose` in `internal/mount/kernel/thread.go`). The mount gives up that look after ten seconds, and goes on as for a program that it may not trace.
+**Fix** (`HearsOfClose` in `internal/access/mount/kernel/thread.go`). The mount gives up that look after ten seconds, and goes on as for a program that it may not trace.
 
 **Tests.** `TestALookThatWaitsForItsOwnAnswerIsGivenUp`, and `TestAnExecEndsThoughItsAppendsCannotBeSaved`, which passes without the fix on our machines.
 

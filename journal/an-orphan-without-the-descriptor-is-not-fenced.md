@@ -6,7 +6,7 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** Linux gives an orphan a new parent, and keeps no record of the old one. The mount knew a holder's descendants by their parents, or by the descriptor.
 
-**Fix** (`internal/mount/kernel/forks.go`). The mount listens to Linux's process events, and keeps the ancestors that each living process was born with.
+**Fix** (`internal/access/mount/kernel/forks.go`). The mount listens to Linux's process events, and keeps the ancestors that each living process was born with.
 Those are numbered by the mount, so a process ID that is used again misleads nobody.
 
 Linux sends no such events into a container, nor before 6.6 to anybody but root. It also drops them while the mount is paused for longer than its buffer lasts.
@@ -20,7 +20,7 @@ if it has reset its limits, if `RLIMIT_LOCKS` had been set to a number, or if th
 A process group or a session is shared with the other programs of the same script. All those would lose their writes with the lock, which must not happen
 (`TestAnOrphanOfTheScriptThatHasStartedAHolderIsNotFenced`).
 
-**Tests.** `orphan_test.go` and `TestAnOrphanIsFencedWhereLinuxTellsOfNoForks` in `internal/mount`, and `TestAMarkIsInheritedBesideOthersAndByNoStranger`.
+**Tests.** `orphan_test.go` and `TestAnOrphanIsFencedWhereLinuxTellsOfNoForks` in `internal/access/mount`, and `TestAMarkIsInheritedBesideOthersAndByNoStranger`.
 `TestAnOrphanThatIsOlderThanTheLockIsFencedWhereLinuxTellsOfNoForks` is marked as expected to fail.
 
 **Cost.** Each mount reads an event for every fork, exec and exit on its machine, in up to 50 batches a second. A daemon that a program has started, however long ago, now falls under that program's locks.

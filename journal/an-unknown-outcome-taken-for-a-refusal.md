@@ -18,7 +18,7 @@ error: it told the program, or saved the draft again on top of its own first att
 - A draft whose outcome is still unknown is never saved again, and `ErrMayApply` always gives `EIO`.
 - An append whose bytes are in the draft has succeeded. A truncation by path that fails is dropped.
 
-**Tests.** `patient_test.go` in `internal/device`, `outcome_test.go` in `internal/mount`, and the scenarios `lying-servers-double-an-append`,
+**Tests.** `patient_test.go` in `internal/device`, `outcome_test.go` in `internal/access/mount`, and the scenarios `lying-servers-double-an-append`,
 `full-home-appends-twice`, `append-is-saved-twice`, `full-home-applies-failed-rename`, `failed-close-lands-later`,
 `interrupted-append-is-written-twice` and `removed-file-comes-back`.
 

@@ -12,6 +12,6 @@ A [reviewer of the fixes for keys](reviewing-keys.md) found this bug.
 makes the epochs that it had shown. The ledger is at version 3, which keeps old programs from taking new data for damage. Every service of a node has a new name, and a client says when it meets another version.
 An old history with a renaming is refused in words, where it would have been set aside as damaged. [history.md](../docs/history.md#old-formats) lists all the changes.
 
-**The tests.** `TestFrozenDataStaysReadable`, whose `v2` was written by `17496af` with a lease, a lock and a renewal in a journal, and `internal/node/ledger/version_test.go`.
+**The tests.** `TestFrozenDataStaysReadable`, whose `v2` was written by `17496af` with a lease, a lock and a renewal in a journal, and `internal/server/ledger/version_test.go`.
 
 **The cost.** All nodes and clients must be upgraded together, and there is no way back.

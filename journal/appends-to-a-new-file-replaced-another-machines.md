@@ -6,8 +6,8 @@ A [reviewer of the mount's fixes](reviewing-the-mount.md) found this bug.
 
 **Cause.** Creating a file without `O_APPEND` counted as a write at an offset, so the draft replaced the whole file.
 
-**Fix** (`Create` in `internal/mount/names.go`). Only `O_TRUNC` or a real write does.
+**Fix** (`Create` in `internal/access/mount/names.go`). Only `O_TRUNC` or a real write does.
 
-**Test.** `TestAppendsToAFileThatWasCreatedWithoutOAppendKeepThoseOfAnotherMachine` in `internal/mount`.
+**Test.** `TestAppendsToAFileThatWasCreatedWithoutOAppendKeepThoseOfAnotherMachine` in `internal/access/mount`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each check in `internal/verify` had a test, and 42 named attacks ran against real clients. All of those
+Each check in `internal/core/verify` had a test, and 42 named attacks ran against real clients. All of those
 lie in one reply. What was left is what lies between replies: the servers also choose when each arrives,
 and what the policy does meanwhile. `internal/device`, which holds that logic, had no test of its own.
 

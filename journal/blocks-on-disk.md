@@ -6,7 +6,7 @@ which is the worst case for a log-structured merge tree, and nothing ever needs 
 
 Three stores were compared (commit f5b63b8 has them all):
 
-    go test ./internal/node/blocks/pack -run - -bench Engines -benchtime 200000x
+    go test ./internal/server/blocks/pack -run - -bench Engines -benchtime 200000x
 
 32 writers sync 200,000 blocks of 100 B to 13 KB, with one in 500 of 1 MB: about 1 GB. Then one reader gets
 blocks at random and checks their hashes. One run, on a shared 32-core machine.

@@ -23,7 +23,7 @@ so they are weaker evidence. The clusters' folders were in memory. Numbers of pr
    to become ready (31), since at a load of 280 it applied the log only about 1.4 times as fast as that grew.
 4. **A `flock` that waits failed with `EIO`** (147). The leader was killed while the lock was being granted, and the mount finished nothing for 2.8 s.
    Another machine took the lock meanwhile. The mount reported the loss of a lock that the program never had, and should have asked again
-   (`acquire` in `internal/mount/lock.go`). Seen once, and the cause is from the record and the code. [Fixed](a-lock-was-lost-before-it-was-granted.md) in cc70d6f.
+   (`acquire` in `internal/access/mount/lock.go`). Seen once, and the cause is from the record and the code. [Fixed](a-lock-was-lost-before-it-was-granted.md) in cc70d6f.
 5. **With one of three nodes down, a crash of another stops the cluster** (27, 29), as the design has it.
 
 ## The recorders as they were before the additions

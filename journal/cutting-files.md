@@ -2,7 +2,7 @@
 
 One client should move a large file at 300 MB/s. Hashing and encrypting leaves spread over all
 cores, but finding the cuts is one loop, and it shares a goroutine with reading the input.
-`go test ./internal/content -bench Write` showed that this loop was the limit.
+`go test ./internal/device/content -bench Write` showed that this loop was the limit.
 
 The chunker skips the first `minLeaf` bytes of each leaf and runs its rolling hash over the rest.
 Both settings below give leaves of 1 MB on average. "Sent again" is what 100 KB inserted at a

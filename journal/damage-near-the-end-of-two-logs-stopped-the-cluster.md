@@ -5,7 +5,7 @@ A tester of [the fix for damage to older records](old-damage-in-two-logs-stopped
 
 **Cause.** A node went on from an anchor only if the anchor's entry was among the records that were left. A record's anchor is older than its entries, so the last record alone never sufficed.
 
-**Fix** (`internal/node/order/disk.go`). An anchor just before the first entry that is left will do too. It is committed, so whatever the node wrote at the next index follows on from it.
+**Fix** (`internal/server/raftlog/disk.go`). An anchor just before the first entry that is left will do too. It is committed, so whatever the node wrote at the next index follows on from it.
 A node that takes a snapshot forgets its anchor, which may be of a history that was given up.
 
 **Test.** `TestVotersGoOnThoughEachHasLostItsLastRecordButOne`.

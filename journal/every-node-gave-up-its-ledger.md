@@ -6,7 +6,7 @@ Reviewers of disks and buckets and of the servers' storage found this bug at com
 
 **Cause.** A node gave up its ledger before it had another, took an I/O error for damage, and counted the nodes of the genesis, removed ones included.
 
-**Fix** (`internal/node/damage.go`). A node that meets damage first fetches a whole ledger from another node, and only then replaces its own. If none comes, it opens its own again, which checks the present state against its hashes.
+**Fix** (`internal/server/node/damage.go`). A node that meets damage first fetches a whole ledger from another node, and only then replaces its own. If none comes, it opens its own again, which checks the present state against its hashes.
 It then serves, reports the damage, compacts nothing, and asks again every minute. Only a ledger that cannot be opened is set aside, and only if there is another node that has not been removed.
 An I/O error at the start ends the process, and changes nothing.
 

@@ -25,7 +25,7 @@ Falling back to the last good key was weighed on paper. It would keep the direct
 
 ## The tests
 
-`client/escrow_test.go`, and `TestAnEscrowIsAlwaysTheSameAndOpensOnlyForItsDevice` in `internal/secret`.
+`client/escrow_test.go`, and `TestAnEscrowIsAlwaysTheSameAndOpensOnlyForItsDevice` in `internal/device/secret`.
 
 `TestAnAdministratorReadsWhatWasSavedUnderAKeyThatAThiefKeptFromHer` took it for granted that the save succeeds. It now demands a refusal that names the thief, or where the escrow is true a save,
 and that the file can afterwards be read by its writer and by the administrator's new device.

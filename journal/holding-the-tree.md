@@ -23,7 +23,7 @@ and the race detector sees them. Hashes and the format on disk did not change.
 
 ## Figures
 
-`BenchmarkLedger` in `internal/node/ledger`: 12 million files in 40,000 directories, 4,000 devices, half of the
+`BenchmarkLedger` in `internal/server/ledger`: 12 million files in 40,000 directories, 4,000 devices, half of the
 traffic on a hundredth of the files, a checkpoint every 2 s. 8 cores of a busy shared machine, `GOGC=25`, 4 s for
 each line, the range of two alternate runs. "After" is c7cb33d, which lacks the rows below.
 

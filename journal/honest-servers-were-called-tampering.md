@@ -12,7 +12,7 @@ the path's trail, so honest nodes made no step there.
 
 **The fix.** The trail holds the version of a file on the way. Nodes therefore step at the rename, and while that version stands, it proves that nothing is below it.
 
-**The tests.** `TestTraceBelowAFileThatWasRenamedIntoTheWay` in `internal/verify`, and the scenarios `log-calls-a-rename-tampering` and `log-calls-honest-servers-tampering`.
+**The tests.** `TestTraceBelowAFileThatWasRenamedIntoTheWay` in `internal/core/verify`, and the scenarios `log-calls-a-rename-tampering` and `log-calls-honest-servers-tampering`.
 One check in `past_test.go` demanded that such a file leaves no trace. It now demands that the stretch needs no records, and still that nothing is at the path.
 
 **The cost.** A trace's witness changes, so nodes and clients must both be new for `log` to work where a path's directory is missing.

@@ -32,7 +32,7 @@ The escrow leaves out administrators whom the same amendment appoints, because t
 
 ## The tests
 
-`TestAnAmendmentIsVoidWithoutTheGrantsThatItSigned` in `internal/node/ledger`, and `client/rekey_test.go`.
+`TestAnAmendmentIsVoidWithoutTheGrantsThatItSigned` in `internal/server/ledger`, and `client/rekey_test.go`.
 
 `TestAChainEndsWhereNoSecretPrecedes` demanded that a chain may end early, which was the bug. `TestAChainMustReachTheFirstSecret` replaces it.
 

@@ -13,7 +13,7 @@ memory that had been used before took 7 GB/s. And once that was mended, the tran
 
 ## What was done
 
-1. **Blocks move through borrowed buffers** (`internal/spare`). A call's loan is shared with its third copy, which outlives it. A call
+1. **Blocks move through borrowed buffers** (`internal/sys/bufpool`). A call's loan is shared with its third copy, which outlives it. A call
    that gives up withdraws its request, so nothing reads it later.
 2. **Only a block's best owner leaves it in the kernel's cache.** Readers ask that one first, so the cluster also caches three times as many blocks.
 3. **A client keeps to 350 MB/s each way**, unless a node says that the cluster is idle. It asks only once it is over that rate. Blocks of up

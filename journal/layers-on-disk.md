@@ -5,7 +5,7 @@
 In an hour at the peak with 12 million files, Pebble's compaction was every node's largest cost, 20 to 25% of its CPU.
 Memory rose from 3.65 to 4.4 GB, and one node touched 6.7.
 
-`BenchmarkPeak` in `internal/node/ledger` plays the peak's updates and seals to a ledger alone, and lets Pebble finish
+`BenchmarkPeak` in `internal/server/ledger` plays the peak's updates and seals to a ledger alone, and lets Pebble finish
 after each checkpoint. It showed both: storing took 0.21 cores, and reading **one** old state took 2.2 GB.
 
 Compaction is paid for by the key more than by the byte, and we made, by calculation, some 17,000 keys a second in random
@@ -53,8 +53,8 @@ Before, 12.7 million files took 3.55 GB, and 5.3 with an old state. Three loads 
 took up to 30 s. Loading reads replaced leaves too, so it slows as a tree ages: after 30 more minutes of updates spread evenly over all files,
 13.6 million took 26 s of CPU, where 12 million fresh ones took 17.
 
-    go test ./internal/node/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 0 -keep DIR     # fills it
-    go test ./internal/node/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 1200 -extras -keep DIR
+    go test ./internal/server/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 0 -keep DIR     # fills it
+    go test ./internal/server/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 1200 -extras -keep DIR
 
 On 40 machines a node then took a third less CPU than in the hour, and the p99s were less than half: see [benchmarks.md](../docs/benchmarks.md#on-separate-machines).
 Those were other machines on another day, and other changes came with it.

@@ -5,7 +5,7 @@ A tester of the ledger found this in [a fix that was undone](epochs-that-all-had
 
 **Cause.** A gap reached from a table's first bad block to its last, and a patch is whole or refused. Also, a scan reads ahead, so it fails on a record that lies next to a bad block.
 
-**Fix** (`salvageEpochs` in `internal/node/ledger/patch.go`). If no node patches a gap in the epochs, the ledger looks up each epoch in it, and asks again for just the runs that it cannot read.
+**Fix** (`salvageEpochs` in `internal/server/ledger/patch.go`). If no node patches a gap in the epochs, the ledger looks up each epoch in it, and asks again for just the runs that it cannot read.
 A ledger that meets damage while it makes a patch looks the epochs up in the same way. No epoch is ever given up: if a run gets no patch, there is no snapshot.
 
 **Tests.** `TestALedgerIsMadeFromTwoWhoseBadBlocksAlternate` and `TestALedgerIsMadeFromTwoWhoseBadBlocksAreNeighbours`.

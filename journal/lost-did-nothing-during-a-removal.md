@@ -5,7 +5,7 @@ A [reviewer of the log's fixes](reviewing-the-log.md) found this bug by reading.
 
 **Cause.** It looked for lost nodes among the voters at the end of its log, and found none. But a pending change also needs a quorum of the old voters.
 
-**Fix.** It looks at both sets, and counts its log as committed (`internal/node/order/lost.go`).
+**Fix.** It looks at both sets, and counts its log as committed (`internal/server/raftlog/lost.go`).
 
 **Test.** `TestASurvivorGoesOnThoughTheLostVotersRemovalIsPending`.
 

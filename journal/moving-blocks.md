@@ -6,7 +6,7 @@ With a plain timeout each of those reads would wait it out.
 A read therefore asks the next owner after twice the usual time plus four deviations, and 2 ms. The call
 that lost is left running, and its node is asked last until it answers anything. Five nodes in one process,
 16 readers, 100,000 blocks of 2 KB, two runs each
-(`go test ./internal/node/blocks -run - -bench Disks/small/get -benchtime 100000x`):
+(`go test ./internal/server/blocks -run - -bench Disks/small/get -benchtime 100000x`):
 
 | | gets a second | p99 | slowest |
 | --- | --- | --- | --- |

@@ -22,7 +22,7 @@ out of each entry. But a file uploaded just before a revocation and saved just a
 readable with the revoked key, or would have to be uploaded again. With a key per block, only the
 33 bytes are encrypted anew, and a copy into another zone uploads nothing.
 
-**No cache of tags.** We expected to need one. `go test ./internal/secret -bench .` gives 207 ns and
+**No cache of tags.** We expected to need one. `go test ./internal/device/secret -bench .` gives 207 ns and
 no allocation for a tag, with the HMAC's state reused, so a path of seven names costs 1.5 µs beside
 about 20 µs for signing the read. Opening a name in a listing takes 700 ns.
 

@@ -6,7 +6,7 @@ a quorum of the voters had damaged logs, and served nobody. A tester of the serv
 **Cause.** Only a sole voter kept the records after a damaged one. Other nodes cut the log there, and so might have lost entries that they had acknowledged.
 They could not keep the rest, because the damaged record might have changed the voters.
 
-**Fix** (`internal/node/order/disk.go`). Each record of the log now has an *anchor*: a committed entry's position, with the voters as of that entry. If the records after the last damage
+**Fix** (`internal/server/raftlog/disk.go`). Each record of the log now has an *anchor*: a committed entry's position, with the voters as of that entry. If the records after the last damage
 hold an anchor and its entry, and the ledger has reached that entry, the node goes on as if it had compacted the log there. It has then lost nothing that it needs, and does not count as damaged.
 
 **Test.** `TestVotersGoOnThoughEachHasLostAnOldRecord`.

@@ -5,7 +5,7 @@ A tester of the core promises found this bug.
 
 **Cause.** An owner wrote every small block from the log, even into its reserve. That is safe only if saves are refused by then, and they are not while two other nodes have room.
 
-**Fix** (`Keep` in `internal/node/blocks/keep.go`). A full node treats such blocks as one that does not own them does: it holds them in memory, and writes only those that two other nodes have not confirmed by its next checkpoint.
+**Fix** (`Keep` in `internal/server/blocks/keep.go`). A full node treats such blocks as one that does not own them does: it holds them in memory, and writes only those that two other nodes have not confirmed by its next checkpoint.
 Repair brings it the rest once it has room.
 
 **Test.** `TestAFullNodeSpendsItsReserveOnlyOnBlocksThatTheOthersLack`.

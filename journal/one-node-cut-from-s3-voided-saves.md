@@ -6,7 +6,7 @@ though the store and two nodes worked. Killing the same node failed none. A test
 **Cause.** Before an update is ordered, the node of its session stores the blocks that it brings and looks for those that it names. That node asked only its own client
 of the store, and any error made the update void. Reads and clients' uploads already went on to other nodes.
 
-**Fix** (`internal/node/blocks/delegate.go`). When the store fails, the node has the other nodes store the blocks or look for them, with the calls that clients use.
+**Fix** (`internal/server/blocks/delegate.go`). When the store fails, the node has the other nodes store the blocks or look for them, with the calls that clients use.
 The node that answers leaves the same marks of use in the store. The update is void only if the store fails for most of the others too, or for three of them.
 
 **Tests.** `TestANodeThatIsCutFromS3StoresAndFindsBlocksThroughTheOthers`. `TestNodesThatAreAllCutFromS3SaySo` shows that the calls do not go round in a circle.

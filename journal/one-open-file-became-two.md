@@ -8,7 +8,7 @@ Reviewers of the mount found this bug at commit 17496af.
 **Cause.** A lookup found an open file by its name, and by its ID only if it had hard links. Whatever took the name from the node made the next
 `open` start a second one, which knew nothing of the first.
 
-**Fix** (`internal/mount/identity.go`).
+**Fix** (`internal/access/mount/identity.go`).
 
 - Every lookup finds a file's nodes by its inode number and ID. A directory's node stays while it has a child. A stale view ends as soon as the device has made an update.
 - A failed `fsync` or timed save no longer hides the file. Only a failed `close` does, as its bytes must not be read back.
@@ -16,7 +16,7 @@ Reviewers of the mount found this bug at commit 17496af.
   A write to one first saves the others' drafts, a save moves the others to its version, and a lock brings them all up to date.
 - An `unlink` counts the names of every file that has a writer. A save between the lookup and the `unlink` used to leave an old count, so that later writes were dropped.
 
-**Tests.** `identity_test.go` and `TestAFileThatIsSavedDuringAnUnlinkKeepsItsOtherName` in `internal/mount`, and the scenarios `linked-file-splits-in-two`,
+**Tests.** `identity_test.go` and `TestAFileThatIsSavedDuringAnUnlinkKeepsItsOtherName` in `internal/access/mount`, and the scenarios `linked-file-splits-in-two`,
 `moved-open-file-splits-in-two`, `stale-mount-splits-file-in-renamed-directory`, `failed-save-splits-file`, `lock-leaves-other-descriptor-stale` and `rename-splits-file-on-one-mount`.
 
 `TestAFileWhoseNameWentToAnotherMachineDoesNotReplaceThatOnes` was changed. It failed now and then because Alice's claim had reached the node before her

@@ -12,6 +12,6 @@ A reviewer of the defences against hostile users found this bug at commit 17496a
 A flag in the result would be exact, but would change the format of every epoch. A trace also failed at two amendments in one epoch, because it made the first without
 its place. It now takes the second one's word for the first one's hash.
 
-**The tests.** `TestTraceThroughTheRemovalOfANameWhoseOthersAreBuried` and `TestTraceThroughTwoAmendmentsInOneEpoch` in `internal/verify`.
+**The tests.** `TestTraceThroughTheRemovalOfANameWhoseOthersAreBuried` and `TestTraceThroughTwoAmendmentsInOneEpoch` in `internal/core/verify`.
 
 **The cost.** None for an ordinary epoch.

@@ -1,6 +1,6 @@
 # From proposing an item to applying it
 
-All figures are from `go test ./internal/node/order -run - -bench .`: every node in one process, with TLS on
+All figures are from `go test ./internal/server/raftlog -run - -bench .`: every node in one process, with TLS on
 loopback and real syncs on one disk, on a 32-core machine that had other work. Items are 500 bytes.
 
 One proposer, on a follower: the median is 0.16 ms with one node, 0.55 ms with three and 0.67 ms with five

@@ -33,7 +33,7 @@ does not.
 
 ## After an hour of other traffic
 
-    go test ./internal/node -run Protected -v -hour -timeout 1h
+    go test ./internal/server/node -run Protected -v -hour -timeout 1h
 
 This writes 1.4 million epochs with 10.8 million updates by 4,000 users straight
 into a stopped node's ledger, which takes 12 minutes, and has two users vouch for

@@ -13,7 +13,7 @@ Five writers on one disk of a shared 32-core machine, 5,000 synced writes each, 
 The comparison is `BenchmarkSyncedWrite` in commit 784a979. It times the stores alone: the log as a whole
 was never built on Pebble.
 
-The files (`internal/node/order/wal`) won, and give two more things that we need. A write that fails can
+The files (`internal/server/raftlog/wal`) won, and give two more things that we need. A write that fails can
 simply be tried again, so a full disk is a delay. And each record says whether all before it had been synced,
 which tells damage from a torn write.
 

@@ -5,7 +5,7 @@ A tester found this bug in the node's metrics, during [a check of the promises](
 
 **Cause.** A node counted as caught up at its fence, an entry from the time of its start.
 
-**Fix.** It must also have come within 1,000 entries of what is committed, once (`noteLevel` in `internal/node/order/rejoin.go`).
+**Fix.** It must also have come within 1,000 entries of what is committed, once (`noteLevel` in `internal/server/raftlog/rejoin.go`).
 
 **Test.** The scenario `long-replay` of the simulation (`TestScenarios`), with its entry among the old bugs.
 

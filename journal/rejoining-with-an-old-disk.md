@@ -3,7 +3,7 @@
 Raft assumes that a disk keeps what it was given. Ours may come back empty, old, torn or with flipped
 bits, and a lost entry looks to clients like an attack. An old copy of a disk is a valid disk, so no check
 on the node can find it. Every start is therefore treated alike: the node gives no vote and no
-acknowledgement until one of two things has happened (`internal/node/order/rejoin.go`).
+acknowledgement until one of two things has happened (`internal/server/raftlog/rejoin.go`).
 
 - **The fence.** With a leader at work, the node follows as a learner until it holds an entry that was made
   after it started and committed without it. That also settles the leader's stale idea of the node's log, on
@@ -71,7 +71,7 @@ committed entries to a voter that is below its floor. The first version of that 
 receiver took the giver for a leader, and refused its vote to anyone else. With that mended all 24 passed, with
 986 orderly restarts, 416 of them onto an old or empty disk, and so did 24 runs on 4, 5 and 7 nodes:
 
-    go test ./internal/node/order -run RandomFa -fault-runs 24 -faults 80
+    go test ./internal/server/raftlog -run RandomFa -fault-runs 24 -faults 80
 
 ## Options
 
@@ -92,7 +92,7 @@ any old disk dangerous. Now it only cuts the wait short, and still respects whoe
 
 ## What was run
 
-    go test ./internal/node/order -run Random -fault-runs 45 -faults 100
+    go test ./internal/server/raftlog -run Random -fault-runs 45 -faults 100
 
 Clusters of 4, 5 and 7 nodes in one process, over TCP, under load: 3,764 overlapping faults (1,139 bad disks,
 one at a time; 1,110 kills and restarts; 780 partitions; 365 pauses; 370 drains), which caused 1,639 elections

@@ -11,7 +11,7 @@ A [reviewer of the fixes for commands and keys](reviewing-doubts-about-commands.
 **What does not work.** A save's receipt proves only its outcome, so recording the file that it met would take a read for each save.
 The version vector alone cannot tell a colleague's rename from a seal or an amendment.
 
-**The fix.** A device remembers the last head at which another may have renamed, linked or removed something (`internal/verify/renames.go`). An epoch that it replays shows that exactly.
+**The fix.** A device remembers the last head at which another may have renamed, linked or removed something (`internal/core/verify/renames.go`). An epoch that it replays shows that exactly.
 A jump on vouches counts if both the files and another device's counter have changed. Each save's record holds that head's size, and its own.
 If that head is past the shared one, `client/repeat.go` takes any name to have had others:
 

@@ -6,7 +6,7 @@ A tester of the operator's tools found this bug.
 **Cause.** A client uploads each block to one of its owners, and an owner with S3 puts it only there. Before an update is ordered, the node of its session
 looks for its blocks. A node without S3 looked only on the nodes' disks.
 
-**Fix** (`Lost` in `internal/node/blocks/missing.go`). Before such a node calls a block lost, it asks whether another node has S3. If one has, it reads the block through the others and stores it on two disks.
+**Fix** (`Lost` in `internal/server/blocks/missing.go`). Before such a node calls a block lost, it asks whether another node has S3. If one has, it reads the block through the others and stores it on two disks.
 Taking that node's word would be cheaper. But if only one node was given `[s3]`, by mistake, the saved file would be unreadable once that node was removed.
 
 **Test.** `TestANodeWithoutS3FindsAnUpdatesBlocksThatAreOnlyThere`.

@@ -71,7 +71,7 @@ Seeds 400,000 to 999,999 then ran on `0d9705c`, whose excuse for a stall is narr
 | 428868, 887553 | a node may vote though it lacks an entry, which breaks a rule of safety |
 | 465769, 467650 | no progress after healing |
 
-    go test ./internal/node/order -run 'Simulation$' -v -sim-first 428868 -sim-count 1 -sim-story
+    go test ./internal/server/raftlog -run 'Simulation$' -v -sim-first 428868 -sim-count 1 -sim-story
 
 The first two tell one story. A restarted node believes that the voters are itself and one other, whose disk has just been lost. Its survey ends with
 that one's answer, and so misses a third node that holds later committed entries. Both happen while the voters change between two and three.

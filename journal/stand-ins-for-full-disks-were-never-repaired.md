@@ -5,7 +5,7 @@ A tester of the core promises found this bug.
 
 **Cause.** Repair sent a block only to its owners, and passed over only dead ones. Nobody gave a stand-in its copy back, so a block with two full owners was left with one copy, and then with none.
 
-**Fix** (`settle` in `internal/node/blocks/repair.go`). For each node that lacks a block and does not take it, repair turns to the next in rank, as a save does. A node that refills waits for those copies too.
+**Fix** (`settle` in `internal/server/blocks/repair.go`). For each node that lacks a block and does not take it, repair turns to the next in rank, as a save does. A node that refills waits for those copies too.
 
 **Test.** `TestDisksCanBeReplacedInTurnWhileTwoOthersAreFull`.
 

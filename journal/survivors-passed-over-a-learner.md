@@ -6,7 +6,7 @@ A [reviewer of the log's fixes](reviewing-the-log.md) found this bug.
 
 **Cause.** They waited only for voters, and asked for missing entries only after a survey, which cannot end without a quorum.
 
-**Fix.** They ask every node for committed entries, and go on only once every node answers or is named as lost (`internal/node/order/lost.go`).
+**Fix.** They ask every node for committed entries, and go on only once every node answers or is named as lost (`internal/server/raftlog/lost.go`).
 
 **Tests.** `TestSurvivorsTakeWhatOnlyALearnerStillHolds` and `TestNoVoterIsWrittenOffWhileALearnerMayReturn`.
 

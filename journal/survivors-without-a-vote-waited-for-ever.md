@@ -6,7 +6,7 @@ A developer found this in the simulation, while looking for other ways in which 
 
 **Cause.** Only a voter could take the vote from lost nodes.
 
-**Fix** (`internal/node/order/lost.go`). If all voters are lost, the survivor with the lowest number gives itself a vote as it takes theirs. It first hears every other node, and gets the entries or the state that they have and it lacks.
+**Fix** (`internal/server/raftlog/lost.go`). If all voters are lost, the survivor with the lowest number gives itself a vote as it takes theirs. It first hears every other node, and gets the entries or the state that they have and it lacks.
 
 **Tests.** `TestSurvivorsGoOnThoughOneWasBeingReplacedByTheOther` and `TestLearnersGoOnThoughAllVotersAreLost`.
 

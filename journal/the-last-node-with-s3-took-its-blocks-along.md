@@ -5,7 +5,7 @@ The author of [an earlier fix](saves-failed-while-s3-was-turned-on.md) saw this 
 
 **Cause.** A node was drained once its disk was empty. With S3 it empties its disk into the bucket, and it never asked whether another node could read that.
 
-**Fix** (`drained` in `internal/node/blocks/stats.go`). A node with S3 is drained only once an active node has said that it has S3 too, under the present list of nodes. Until then `cluster status` says what it waits for.
+**Fix** (`drained` in `internal/server/blocks/stats.go`). A node with S3 is drained only once an active node has said that it has S3 too, under the present list of nodes. Until then `cluster status` says what it waits for.
 
 **Test.** `TestTheLastNodeWithS3IsNotDrainedUntilAnotherHasIt`.
 

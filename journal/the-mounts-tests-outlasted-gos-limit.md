@@ -1,6 +1,6 @@
 # The mount's tests outlasted Go's limit
 
-**How it showed.** On two shared cores `go test ./internal/mount` took over ten minutes, which is Go's limit for one package.
+**How it showed.** On two shared cores `go test ./internal/access/mount` took over ten minutes, which is Go's limit for one package.
 Who found it was not recorded.
 
 **Cause.** The tests were short of CPU, so running more at once could not help. `TestTools` took about two fifths of the time, most of it to compile this project twice on a mount.

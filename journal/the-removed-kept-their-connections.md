@@ -12,6 +12,6 @@ Reviewers of the defences against hostile users and of the client found these bu
 **The fix.** A node closes a removed node's connections for news, blocks and backups.
 A session is checked again when its hello comes. A front that is closed closes every connection that it admitted.
 
-**The tests.** `client/shutout_test.go`, and `TestNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt` in `internal/node`.
+**The tests.** `client/shutout_test.go`, and `TestNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt` in `internal/server/node`.
 
 **The cost.** Devices connect again for blocks after a node has taken a snapshot. False vouches have [a fix of their own](honest-nodes-served-false-vouches.md).

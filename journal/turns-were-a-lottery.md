@@ -15,7 +15,7 @@ refused leaves. Readers do not look at the queue, so what they check is unchange
 
 With 200 writers on one busy machine, 1,199 saves now took 6 signed structures each in place of 88, and the slowest 4 s in place of 63.
 
-**The tests.** `TestTurnsGoInTheOrderOfTheQueue` and `TestTheFirstInTheQueueCannotKeepItsPlaceForEver` in `internal/state`;
+**The tests.** `TestTurnsGoInTheOrderOfTheQueue` and `TestTheFirstInTheQueueCannotKeepItsPlaceForEver` in `internal/core/state`;
 `TestWritersOfAProtectedDirectoryTakeTurns` and `TestARevocationWaitsForNoWritersTurn` in `client`.
 
 **The cost.** The protocol has two new kinds of announcement and a new record, which older programs refuse. A contended save takes one more structure.

@@ -6,7 +6,7 @@
 | A stop left closed files unsaved. | Changes were still deferred after the last wait for the queue. | A mount that is stopping defers nothing. |
 | After a lost copy, `rm -r` removed all originals but one. | Only the first removal was refused. | All are, until an `fsync` of the writer, or of a directory above the lost files, has reported the loss. |
 | `link` put an empty file into place. | It was not guarded as `rename` is. | Now it is. |
-| The writer's `fsync` succeeded after another program's had failed. | One report served everybody. | A loss is recorded by process and by path (`internal/mount/loss.go`). |
+| The writer's `fsync` succeeded after another program's had failed. | One report served everybody. | A loss is recorded by process and by path (`internal/access/mount/loss.go`). |
 | `fsync` failed for appends that were saved. | A file kept the error of an old change. | That is reported once. |
 
 Reviewers of the mount found these bugs at commit 17496af.

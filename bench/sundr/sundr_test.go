@@ -15,8 +15,8 @@ import (
 	"slices"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 func eachCase(b *testing.B, run func(b *testing.B, users, active int)) {
@@ -56,7 +56,7 @@ func ordered(own format.Vector, received []structure) bool {
 		format.Vector
 		sum int
 	}
-	var batch format.Batch
+	var batch format.SignatureBatch
 	vectors := make([]summed, len(received))
 	for i, s := range received {
 		batch.Add(s.key, claim(s.body), s.signature)

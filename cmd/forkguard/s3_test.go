@@ -29,7 +29,7 @@ type s3Cluster struct {
 }
 
 func newS3Cluster(t *testing.T) *s3Cluster {
-	// For this switch, see onS3 in internal/node/blocks/s3_test.go.
+	// For this switch, see onS3 in internal/server/blocks/s3_test.go.
 	if os.Getenv("FORKGUARD_TEST_S3") == "" {
 		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./cmd/forkguard -run S3")
 	}

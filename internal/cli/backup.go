@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/node/backup"
-	"forkguard.dev/forkguard/internal/serve"
-	"forkguard.dev/forkguard/internal/transfer"
+	"forkguard.dev/forkguard/internal/access/transfer"
+	"forkguard.dev/forkguard/internal/ops/serve"
+	"forkguard.dev/forkguard/internal/server/backup"
 )
 
 func init() {

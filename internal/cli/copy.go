@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/transfer"
+	"forkguard.dev/forkguard/internal/access/transfer"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 func init() { register(groupFiles, newPut, newGet, newCat) }

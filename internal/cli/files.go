@@ -21,7 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/transfer"
+	"forkguard.dev/forkguard/internal/access/transfer"
 )
 
 func init() { register(groupFiles, newLs, newStat, newMkdir, newMv, newRm) }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/term"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/share"
+	"forkguard.dev/forkguard/internal/access/cmdproxy"
 )
 
 // One process at a time holds a home. Short commands take turns. A process
@@ -61,7 +61,7 @@ type guest struct {
 	foreign bool // local paths mean other files there
 }
 
-var localZone = sync.OnceValue(func() share.TimeZone { return share.ZoneOf(time.Local) })
+var localZone = sync.OnceValue(func() cmdproxy.TimeZone { return cmdproxy.ZoneOf(time.Local) })
 
 // A job is the part of a command that needs the home.
 type job func(context.Context, *client.Client) error
@@ -146,8 +146,8 @@ func (a *app) afterDeferred(do job) job {
 	}
 }
 
-func (a *app) relay(ctx context.Context, visit *share.Visit) error {
-	streams := share.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr}
+func (a *app) relay(ctx context.Context, visit *cmdproxy.Visit) error {
+	streams := cmdproxy.Streams{In: a.stdin, Out: a.stdout, Err: a.stderr}
 	var output bytes.Buffer
 	if a.swapsNotes {
 		streams.Out = &output // Its host may be one that must wait for no reader.
@@ -212,19 +212,19 @@ func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
 
 // await waits for the home or, if mayVisit, for a host that takes the command.
 // The servers have no part in this wait, so --timeout does not bound it.
-func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*client.Client, *share.Visit, error) {
+func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*client.Client, *cmdproxy.Visit, error) {
 	var err error
 	if a.home, err = a.homeDir(); err != nil {
 		return nil, nil, err
 	}
 	o.KeysTimeout = a.timeout / 2
 	o.Home, o.Passphrase, o.Logger = a.home, a.passphrase, cmp.Or(o.Logger, slog.New(warnings{a}))
-	ask := func() *share.Visit {
+	ask := func() *cmdproxy.Visit {
 		if !mayVisit {
 			return nil
 		}
-		return share.Ask(ctx, a.home, share.Request{
-			Args: a.args, Process: os.Getpid(), Dir: a.dir, Files: share.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
+			Args: a.args, Process: os.Getpid(), Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), SwapsNotes: a.swapsNotes,
 		})
 	}
@@ -232,7 +232,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		return nil, visit, nil
 	}
 	waiting, cancel := context.WithCancel(ctx)
-	visits := make(chan *share.Visit, 1)
+	visits := make(chan *cmdproxy.Visit, 1)
 	go func() {
 		defer cancel()
 		visits <- a.keepAsking(ask, waiting.Done())
@@ -249,7 +249,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 	return nil, visit, nil
 }
 
-func (a *app) keepAsking(ask func() *share.Visit, stop <-chan struct{}) *share.Visit {
+func (a *app) keepAsking(ask func() *cmdproxy.Visit, stop <-chan struct{}) *cmdproxy.Visit {
 	notice := time.After(sayAfter)
 	for {
 		select {
@@ -290,13 +290,13 @@ func (a *app) passphrase() ([]byte, error) {
 // host takes guests. Those that may never end by themselves are taken only for
 // as long as residing lasts, and not at all if it is nil.
 func (a *app) host(holding, residing context.Context, c *client.Client) (stop func(), err error) {
-	accept := func(r share.Request) bool {
+	accept := func(r cmdproxy.Request) bool {
 		if a.notesOnly && !r.SwapsNotes {
 			return false
 		}
 		return !r.Endless || residing != nil && residing.Err() == nil
 	}
-	serve := func(ctx context.Context, r share.Request, s share.Streams) int {
+	serve := func(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) int {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if r.Endless {
@@ -304,7 +304,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run := &app{
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, hosted: c, guest: &guest{home: a.home, process: r.Process, foreign: r.Files != share.FilesID()},
+			home: a.home, hosted: c, guest: &guest{home: a.home, process: r.Process, foreign: r.Files != cmdproxy.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)
@@ -314,7 +314,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		return code
 	}
-	return share.Host{Accept: accept, Run: serve}.Serve(holding, a.home)
+	return cmdproxy.Host{Accept: accept, Run: serve}.Serve(holding, a.home)
 }
 
 // hostSoon makes a command that is still running after a delay a host. It has

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 // local returns the absolute form of a local path.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/heap"
-	"forkguard.dev/forkguard/internal/mount"
+	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 func init() { register(groupFiles, newMount) }

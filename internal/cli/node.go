@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/serve"
+	"forkguard.dev/forkguard/internal/ops/serve"
 )
 
 func init() {

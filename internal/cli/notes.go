@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 func init() { register(groupTrust, newNote, newCompare) }

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 func init() { register(groupTrust, newListen, newSettings) }

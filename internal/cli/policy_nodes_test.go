@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestANodeThatIsDownIsRemovedOnlyOnceTheOthersHaveItsBlocks(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 	"golang.org/x/term"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/share"
+	"forkguard.dev/forkguard/internal/access/cmdproxy"
 )
 
 // An app is one run of one command.
@@ -33,8 +33,8 @@ type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	umask          fs.FileMode
-	zone           share.TimeZone // a guest's; every time that is printed goes through it
-	columns        int            // of the terminal behind stderr, or 0 if there is none
+	zone           cmdproxy.TimeZone // a guest's; every time that is printed goes through it
+	columns        int               // of the terminal behind stderr, or 0 if there is none
 
 	home    string
 	timeout time.Duration

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/monitor"
-	"forkguard.dev/forkguard/internal/web"
+	"forkguard.dev/forkguard/internal/access/web"
+	"forkguard.dev/forkguard/internal/ops/monitor"
 )
 
 func init() { register(groupTrust, newWeb) }

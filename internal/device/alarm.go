@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 const alarmFile = "alarm"
@@ -41,9 +41,9 @@ func readAlarm(dir string) (*Alarm, error) {
 	return &Alarm{a.Reason, path, a.Evidence}, nil
 }
 
-// judge raises the alarm if err is one, and returns what callers should see.
+// raiseIfAlarm raises the alarm if err is one, and returns what callers should see.
 // d.mu is held.
-func (d *Device) judge(err error) error {
+func (d *Device) raiseIfAlarm(err error) error {
 	var found *verify.Alarm
 	if !errors.As(err, &found) {
 		return err
@@ -58,7 +58,7 @@ func (d *Device) judge(err error) error {
 		a.Reason += fmt.Sprintf(" (the evidence could not be saved: %v)", err)
 	}
 	d.config.Logger.Error("alarm", "reason", a.Reason, "evidence", a.Path)
-	d.die(a)
+	d.halt(a)
 	if d.config.OnAlarm != nil {
 		d.running.Go(func() { d.config.OnAlarm(a) })
 	}

@@ -6,14 +6,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 func (s *stage) raise(reason string) {
-	s.locked(func(d *Device) { d.judge(&verify.Alarm{Reason: reason}) })
+	s.locked(func(d *Device) { d.raiseIfAlarm(&verify.Alarm{Reason: reason}) })
 }
 
 func TestADeviceWithAnAlarmChangesNothingMore(t *testing.T) {
@@ -23,11 +23,11 @@ func TestADeviceWithAnAlarmChangesNothingMore(t *testing.T) {
 	s.raise("the second")
 	s.Order(nil)
 	c, _ := s.view()
-	_, lockErr := s.bob.NewLock(format.FileLock, nil, 0, func() {}).Take(wholeFile)
-	_, _, leaseErr := s.bob.Own(s.ctx, nil, team.Policy.Secrecy)
+	_, lockErr := s.bob.NewLock(format.FileLock, nil, 0, func() {}).Acquire(wholeFile)
+	_, _, leaseErr := s.bob.AcquireExclusiveLease(s.ctx, nil, team.Policy.KeyVersion)
 	_, compareErr := s.bob.Compare(s.ctx, noteOf(s.alice))
 	var countErr error
-	s.locked(func(d *Device) { _, countErr = d.count(seal, new(Draft)) })
+	s.locked(func(d *Device) { _, countErr = d.signCounted(seal, new(Draft)) })
 	for what, err := range map[string]error{
 		"a reply": s.send(s.Answer(c, nil, s.Size(), nil)),
 		"a lock":  lockErr, "a lease": leaseErr, "a comparison": compareErr, "a seal": countErr,
@@ -58,8 +58,8 @@ func TestADeviceDoesNoWorkUntilItHasMetItsInvitation(t *testing.T) {
 	s := emptyStage(t)
 	first := verify.Invitation{Number: 1, Policy: format.Hash{1}}
 	s.locked(func(d *Device) {
-		d.v.Memory = team.Client(bob).Memory
-		d.v.Invited = &first
+		d.verifier.DurableState = team.Client(bob).DurableState
+		d.verifier.Invited = &first
 		d.policyChanged()
 		d.unrecorded = true
 	})
@@ -137,8 +137,8 @@ func TestAForkThatOnlyTheServersProofShowsIsCalledOne(t *testing.T) {
 func TestAJournalThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"no bytes":        nil,
-		"a torn record":   appendRecord(nil, &entry{Version: journalVersion})[:20],
-		"another version": appendRecord(nil, &entry{Version: journalVersion + 1}),
+		"a torn record":   appendRecord(nil, &journalEntry{Version: journalVersion})[:20],
+		"another version": appendRecord(nil, &journalEntry{Version: journalVersion + 1}),
 	} {
 		dir := t.TempDir()
 		fx.Must(0, os.WriteFile(filepath.Join(dir, journalFile), data, 0o600))

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func beat(conn *wire.Conn, d time.Duration) {
-	for end := time.Now().Add(d); time.Now().Before(end) && wire.Beat(conn) == nil; {
+	for end := time.Now().Add(d); time.Now().Before(end) && wire.Heartbeat(conn) == nil; {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -27,8 +27,8 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 				delay(s, c)
 			}
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, beatingTimeouts/2*callTimeout)
-		_, err := s.bob.prefix(ctx, 1, s.Head(1))
+		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeouts/2*callTimeout)
+		_, err := s.bob.consistencyProof(ctx, 1, s.Head(1))
 		if cancel(); err != nil || calls.Load() != want || s.bob.badAnswers > 0 {
 			t.Errorf("%d calls and not %d: %v", calls.Load(), want, err)
 		}
@@ -38,8 +38,8 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 func TestANodeCannotHoldACallForEverWithBeats(t *testing.T) {
 	s := newStage(t)
 	s.delay = func(c *wire.Conn) { beat(c, time.Hour) }
-	caller := fx.Must(s.bob.dial(s.ctx, 0, callTimeout))
-	ctx, cancel := s.bob.archive.patience(s.ctx, caller, 100*time.Millisecond)
+	caller := fx.Must(s.bob.dialArchive(s.ctx, 0, callTimeout))
+	ctx, cancel := s.bob.archive.callContext(s.ctx, caller, 100*time.Millisecond)
 	defer cancel()
 	if caller.Call(ctx, wire.CallGrants, nil, nil); s.ctx.Err() != nil {
 		t.Error("it did")

@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // auditFile takes an audit's evidence if an earlier alarm has the usual place.
@@ -32,11 +32,11 @@ type Audit struct {
 // Audit returns one that has not started.
 func (d *Device) Audit() *Audit { return &Audit{device: d} }
 
-// asker returns a twin of d that can only call the archive, and does so whatever
+// archiveOnlyTwin returns a twin of d that can only call the archive, and does so whatever
 // alarm d holds. The caller drops its connection.
-func (d *Device) asker() *Device {
+func (d *Device) archiveOnlyTwin() *Device {
 	twin := &Device{config: d.config}
-	twin.known.Store(d.Known())
+	twin.knownPolicy.Store(d.KnownPolicy())
 	return twin
 }
 
@@ -46,10 +46,10 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	d := a.device
 	var goal format.Checkpoint
 	renew := func() error {
-		_, err := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}})
+		_, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		goal = d.v.Head
+		goal = d.verifier.Head
 		return err
 	}
 	err := renew()
@@ -61,20 +61,20 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	}
 	switch {
 	case earlier == nil:
-	case d.Known() == nil: // its first contact raised the alarm, so it has no history to audit
+	case d.KnownPolicy() == nil: // its first contact raised the alarm, so it has no history to audit
 		return earlier
 	case earlier.Evidence.FalseState != nil:
 		goal = *earlier.Evidence.FalseState
 	case earlier.Evidence.FalseEpoch != nil:
 		goal = earlier.Evidence.FalseEpoch.Signed
 	}
-	asker := d.asker()
+	asker := d.archiveOnlyTwin()
 	defer asker.archive.drop(nil)
 	lie, err := a.replay(ctx, asker, &goal, renew, progress)
 	switch {
 	case lie != nil:
 		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
-		return d.convict(lie)
+		return d.raiseAuditAlarm(lie)
 	case earlier != nil:
 		return errors.Join(earlier, err)
 	}
@@ -88,8 +88,8 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 	refusals := 0
 	for err == nil && lie == nil && a.Head.Size < goal.Head().Size {
 		end := goal.Head().Size
-		_, err = call(ctx, asker, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
-			rest, err := asker.prefix(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
+		_, err = callArchive(ctx, asker, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
+			rest, err := asker.consistencyProof(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
 			if err != nil {
 				return err
 			}
@@ -138,11 +138,11 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 	ask := func(attempt int) (_ codec.Value, err error) {
 		if attempt > 0 {
 			err = renew()
-			asker.known.Store(a.device.Known())
+			asker.knownPolicy.Store(a.device.KnownPolicy())
 		}
 		return &wire.Range{From: 1, To: goal.Head().Size}, err
 	}
-	_, err := callAnew(ctx, asker, wire.CallHorizon, ask, func(e *proof.Expiry) error {
+	_, err := callArchiveWith(ctx, asker, wire.CallHorizon, ask, func(e *proof.Horizon) error {
 		policy, err := asker.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
@@ -152,7 +152,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 			return err
 		}
 		at := (&format.Checkpoint{Before: e.Before, Header: e.Header}).Head()
-		if err := verify.Covers(a.Head.Size+1, at.Size); err != nil {
+		if err := verify.CheckHistoryStart(a.Head.Size+1, at.Size); err != nil {
 			return err
 		}
 		a.From, a.Head, a.replayer = h, at, &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector}
@@ -161,9 +161,9 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 	return err
 }
 
-// prefix returns what the history at a head was at a size that it covers.
-func (d *Device) prefix(ctx context.Context, size uint64, head format.Head) (*proof.Prefix, error) {
-	return call(ctx, d, wire.CallPrefix, &wire.Range{From: size, To: head.Size}, func(p *proof.Prefix) error {
+// consistencyProof returns what the history at a head was at a size that it covers.
+func (d *Device) consistencyProof(ctx context.Context, size uint64, head format.Head) (*proof.Consistency, error) {
+	return callArchive(ctx, d, wire.CallConsistency, &wire.Range{From: size, To: head.Size}, func(p *proof.Consistency) error {
 		if p.Size != size || !p.Of(head) {
 			return fmt.Errorf("%w: it is about another history than this device's", verify.ErrProof)
 		}
@@ -174,39 +174,39 @@ func (d *Device) prefix(ctx context.Context, size uint64, head format.Head) (*pr
 // gatherVouches adds to the evidence, as far as the servers let it, the earliest
 // vouch of each device among those that holder or a node has kept.
 func (d *Device) gatherVouches(ctx context.Context, holder *Device, lie *verify.FalseEpoch) {
-	ctx, cancel := context.WithTimeout(ctx, maxStretch*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxTimeoutScale*callTimeout)
 	defer cancel()
 	holder.mu.Lock()
 	vouches := holder.lastVouches()
 	holder.mu.Unlock()
 	limit, stop := context.WithTimeout(ctx, callTimeout)
 	defer stop()
-	if kept, err := call(limit, d, wire.CallVouches, nil, func(*wire.Vouches) error { return nil }); err == nil {
+	if kept, err := callArchive(limit, d, wire.CallVouches, nil, func(*wire.Vouches) error { return nil }); err == nil {
 		vouches = append(vouches, *kept...)
 	}
 	slices.SortFunc(vouches, func(a, b format.Vouch) int { return cmp.Compare(a.Base, b.Base) })
-	size, named := lie.Line().Size, map[format.DeviceID]bool{}
+	size, named := lie.History().Size, map[format.DeviceID]bool{}
 	for _, v := range vouches {
 		if v.Size < size || named[v.Device] || len(lie.Vouches) == format.MaxVouchers {
 			continue
 		}
 		limit, stop := context.WithTimeout(ctx, callTimeout)
-		p, err := call(limit, d, wire.CallPrefix, &wire.Range{From: size, To: v.Size}, func(*proof.Prefix) error { return nil })
+		p, err := callArchive(limit, d, wire.CallConsistency, &wire.Range{From: size, To: v.Size}, func(*proof.Consistency) error { return nil })
 		if stop(); err != nil {
 			continue
 		}
-		if vouched := (proof.Vouched{Vouch: v, Ahead: p.After}); lie.Backed(&vouched, d.Known()) {
+		if vouched := (proof.VouchProof{Vouch: v, After: p.After}); lie.CoveredBy(&vouched, d.KnownPolicy()) {
 			lie.Vouches, named[v.Device] = append(lie.Vouches, vouched), true
 		}
 	}
 }
 
-// convict raises an audit's alarm, or keeps its evidence beside an earlier one.
-func (d *Device) convict(lie *verify.Alarm) error {
+// raiseAuditAlarm raises an audit's alarm, or keeps its evidence beside an earlier one.
+func (d *Device) raiseAuditAlarm(lie *verify.Alarm) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.fatal == nil {
-		return d.judge(lie)
+		return d.raiseIfAlarm(lie)
 	}
 	lie.Amendments = d.keptAmendments()
 	a := &Alarm{lie.Reason, filepath.Join(d.config.Dir, auditFile), lie.Evidence}

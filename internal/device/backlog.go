@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // On a slow link, picks of large epochs can take longer than pickOverdue with honest
@@ -28,16 +28,16 @@ func replayBytes(epochs []proof.Epoch) (bytes int) {
 		e := &epochs[i]
 		bytes += len(e.Files) + len(e.Registry)
 		for j := range e.Counted {
-			bytes += state.Size(&e.Counted[j].Structure)
+			bytes += state.StructureSize(&e.Counted[j].Structure)
 		}
 	}
 	return bytes
 }
 
-// noteProgress is told of the verified bytes that have moved a pick on. They count
+// observeProgress is told of the verified bytes that have moved a pick on. They count
 // for that pick and for those that wait behind it. They never count for an older
 // one, which the servers may be refusing. d.mu is held.
-func (s *spotChecking) noteProgress(p *pick, bytes int, now time.Time) {
+func (s *spotCheckState) observeProgress(p *pick, bytes int, now time.Time) {
 	if bytes >= largeExcerpt {
 		s.lastLarge = now
 	}
@@ -61,7 +61,7 @@ func (p *pick) extend(by time.Duration, now time.Time) {
 // turnAt returns the time until which a pick must wait for older ones. A late pick
 // neither waits nor is waited for, since a node may take long to rebuild its states.
 // d.mu is held.
-func (s *spotChecking) turnAt(p *pick) time.Time {
+func (s *spotCheckState) turnAt(p *pick) time.Time {
 	older := s.picks[:slices.Index(s.picks, p)]
 	if p.late || !slices.ContainsFunc(older, func(other *pick) bool { return !other.late }) {
 		return time.Time{}

@@ -6,8 +6,8 @@ import (
 )
 
 // openPicks returns some that were all drawn at one time.
-func openPicks(count int, drawn time.Time) *spotChecking {
-	s := new(spotChecking)
+func openPicks(count int, drawn time.Time) *spotCheckState {
+	s := new(spotCheckState)
 	for range count {
 		s.picks = append(s.picks, &pick{drawn: drawn, due: drawn.Add(pickOverdue)})
 	}
@@ -15,12 +15,12 @@ func openPicks(count int, drawn time.Time) *spotChecking {
 }
 
 // feed gives a pick some bytes each second, and returns when another one is overdue.
-func feed(s *spotChecking, fed, watched *pick, bytes int) time.Duration {
+func feed(s *spotCheckState, fed, watched *pick, bytes int) time.Duration {
 	for now := watched.drawn; now.Sub(watched.drawn) < time.Hour; now = now.Add(time.Second) {
 		if now.After(watched.due) {
 			break
 		}
-		s.noteProgress(fed, bytes, now)
+		s.observeProgress(fed, bytes, now)
 	}
 	return watched.due.Sub(watched.drawn)
 }
@@ -47,7 +47,7 @@ func TestProgressPutsOffAStallWithinBounds(t *testing.T) {
 func TestTimeCannotBeSavedUpForARefusal(t *testing.T) {
 	now := time.Now()
 	s := openPicks(1, now)
-	s.noteProgress(s.picks[0], 100*fairByteRate, now.Add(time.Second))
+	s.observeProgress(s.picks[0], 100*fairByteRate, now.Add(time.Second))
 	if got := s.picks[0].due.Sub(now); got != time.Second+pickOverdue {
 		t.Errorf("overdue after %v", got)
 	}
@@ -58,11 +58,11 @@ func TestPicksTakeTurnsOnlyWhileExcerptsAreLarge(t *testing.T) {
 	s := openPicks(3, now)
 	s.picks[0].late = true
 	waits := func(i int, at time.Time) bool { return at.Before(s.turnAt(s.picks[i])) }
-	s.noteProgress(s.picks[1], largeExcerpt-1, now)
+	s.observeProgress(s.picks[1], largeExcerpt-1, now)
 	if waits(2, now) {
 		t.Error("a pick waits after a small excerpt")
 	}
-	s.noteProgress(s.picks[1], largeExcerpt, now)
+	s.observeProgress(s.picks[1], largeExcerpt, now)
 	if waits(0, now) || waits(1, now) || !waits(2, now) {
 		t.Error("after a large excerpt, not only the youngest pick waits")
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A node holds back the updates of a user who is over the ration, and all that the
@@ -20,7 +20,7 @@ const maxPause = 16 * time.Second
 // take to answer, the device spends it at another node.
 func (d *Device) pauseFor(p wire.Pause) {
 	spent := time.Since(d.heavySettled)
-	if slices.ContainsFunc(d.inFlight, func(f *flight) bool { return !f.op.IsLight() }) {
+	if slices.ContainsFunc(d.inFlight, func(f *signedOp) bool { return !f.op.IsLight() }) {
 		spent = 0
 	}
 	if spent >= maxPause {
@@ -41,7 +41,7 @@ func (d *Device) pauseFor(p wire.Pause) {
 			return
 		}
 		d.pauseEnd = nil
-		d.announce()
+		d.wakeWaiters()
 		if len(d.takes) > 0 {
 			d.renewSoon()
 		}

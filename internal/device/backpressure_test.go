@@ -5,7 +5,7 @@ import (
 	"time"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A device that pauses awaits nothing, so it would never leave that node.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A node that answers nothing must not keep a device from the others for ever.
@@ -15,10 +15,10 @@ func TestPaddingIsNoProgressAndTrueEpochsAreOnlyForATime(t *testing.T) {
 		for range epochs {
 			s.Order(nil)
 		}
-		s.locked(func(d *Device) { d.answered = time.Time{} })
+		s.locked(func(d *Device) { d.lastAnswered = time.Time{} })
 		view, _ := s.view()
 		fx.Must(s.bob.accept(&wire.Reply{Reply: *s.Answer(view, nil, s.Size(), nil)}, size))
-		s.locked(func(d *Device) { counts = !d.answered.IsZero() })
+		s.locked(func(d *Device) { counts = !d.lastAnswered.IsZero() })
 		return counts
 	}
 	if countsAsProgress(0, 2<<20) {

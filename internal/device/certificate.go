@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A device fetches a certificate of each added node while it has a server: see verify/certificate.go.
@@ -48,9 +48,9 @@ func (d *Device) readCertificates() {
 		kept = nil
 	}
 	isKept := func(c format.Certificate) bool { return slices.Contains(kept, c) }
-	d.v.Certificates = slices.Concat(kept, slices.DeleteFunc(slices.Clone(d.config.Certificates), isKept))
+	d.verifier.Certificates = slices.Concat(kept, slices.DeleteFunc(slices.Clone(d.config.Certificates), isKept))
 	_, err := os.Stat(filepath.Join(d.config.Dir, uncertifiedFile))
-	d.v.GaveUncertifiedNote = !errors.Is(err, fs.ErrNotExist)
+	d.verifier.GaveUncertifiedNote = !errors.Is(err, fs.ErrNotExist)
 }
 
 // foundingNodes returns none if the device has not kept the genesis. d.mu is held.
@@ -71,12 +71,12 @@ func (d *Device) seekCertificates(now time.Time) {
 	if !d.enrolled || d.fatal != nil || d.isFetching {
 		return
 	}
-	if len(d.v.Policy.Nodes) == d.fetchedFor && now.Sub(d.fetchedAt) < certifyAgain {
+	if len(d.verifier.Policy.Nodes) == d.fetchedFor && now.Sub(d.fetchedAt) < certifyAgain {
 		return
 	}
-	d.fetchedFor = len(d.v.Policy.Nodes)
+	d.fetchedFor = len(d.verifier.Policy.Nodes)
 	d.fetchedAt = now
-	proved, unproved := d.v.Certified(d.foundingNodes())
+	proved, unproved := d.verifier.Certified(d.foundingNodes())
 	signers := serving(proved)
 	if len(unproved) == 0 || len(signers) == 0 {
 		return
@@ -96,7 +96,7 @@ func (d *Device) seekCertificates(now time.Time) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.isFetching = false
-		d.announce()
+		d.wakeWaiters()
 	})
 }
 
@@ -108,7 +108,7 @@ func (d *Device) fetchCertificates(signer format.Node, nodes []format.Node) (fet
 	if err != nil {
 		return nil
 	}
-	caller := wire.NewCaller(conn)
+	caller := wire.NewRPCClient(conn)
 	defer caller.Close()
 	for _, node := range nodes {
 		c := format.Certificate{Node: node.Key, Signer: signer.Key}
@@ -125,8 +125,8 @@ func (d *Device) keepCertificates(fetched []format.Certificate) {
 		return
 	}
 	d.mu.Lock()
-	all := slices.Concat(d.v.Certificates, fetched)
-	d.v.Certificates = all
+	all := slices.Concat(d.verifier.Certificates, fetched)
+	d.verifier.Certificates = all
 	d.mu.Unlock()
 	if err := durable.WriteFile(filepath.Join(d.config.Dir, certificatesFile), appendRecord(nil, codeCertificates(&all))); err != nil {
 		d.config.Logger.Warn("cannot keep the certificates of new nodes, so the next run will fetch them again", "error", err)
@@ -142,9 +142,9 @@ func (d *Device) awaitCertificates(ctx context.Context, limit time.Duration) {
 
 // certify adds its certificates to a note. If any is lacking, later runs must know that. d.mu is held.
 func (d *Device) certify(note *verify.Note) {
-	gave := d.v.GaveUncertifiedNote
-	d.v.Certify(note, d.foundingNodes())
-	if gave == d.v.GaveUncertifiedNote {
+	gave := d.verifier.GaveUncertifiedNote
+	d.verifier.Certify(note, d.foundingNodes())
+	if gave == d.verifier.GaveUncertifiedNote {
 		return
 	}
 	if err := durable.WriteFile(filepath.Join(d.config.Dir, uncertifiedFile), nil); err != nil {
@@ -156,9 +156,9 @@ func (d *Device) certify(note *verify.Note) {
 func (d *Device) CertificatesToInherit(nodes []format.Node) []format.Certificate {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.v.Policy == nil {
+	if d.verifier.Policy == nil {
 		return nil
 	}
-	chain, _ := d.v.CertificatesFor(d.foundingNodes(), nodes)
+	chain, _ := d.verifier.CertificatesFor(d.foundingNodes(), nodes)
 	return chain
 }

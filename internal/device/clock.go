@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // ErrClock means that the device cannot accept that old history has expired,
@@ -23,8 +23,8 @@ type clocks struct {
 	warnedSkew bool
 }
 
-// hearDate takes the date in a reply, in Unix milliseconds. d.mu is held.
-func (d *Device) hearDate(millis uint64, now time.Time) {
+// observeNodeDate takes the date in a reply, in Unix milliseconds. d.mu is held.
+func (d *Device) observeNodeDate(millis uint64, now time.Time) {
 	if millis == 0 {
 		return
 	}
@@ -49,7 +49,7 @@ func (d *Device) blameClock(err error, now time.Time) error {
 		return clockError{err, fmt.Sprintf("it says %s, and the servers say %s. Set it right. If it is right, the servers are expiring history early",
 			formatDate(now), formatDate(d.nodeDate))}
 	}
-	if refusal.OwnDate.IsZero() || !d.sightings.Disputed(refusal.Retention, now) {
+	if refusal.OwnDate.IsZero() || !d.datedEpochs.Disputed(refusal.Retention, now) {
 		return err
 	}
 	return clockError{err, fmt.Sprintf("it dated its own work %s while it was ahead of the servers' clocks. Wait until %s, or join as a new device",
@@ -69,10 +69,10 @@ func (e clockError) Error() string {
 
 func (e clockError) Unwrap() []error { return []error{ErrClock, e.refusal} }
 
-// suspect notes an answer that failed verification, and returns what to report if
+// observeBadAnswer notes an answer that failed verification, and returns what to report if
 // no good one comes. One node with a wrong clock of its own does not turn a matter
 // of clocks into tampering. d.mu is held.
-func (d *Device) suspect(earlier, err error) error {
+func (d *Device) observeBadAnswer(earlier, err error) error {
 	sameCause := errors.Is(earlier, ErrClock) && errors.As(err, new(*verify.DateError))
 	switch {
 	case errors.Is(err, ErrClock):

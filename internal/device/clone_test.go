@@ -3,9 +3,9 @@ package device
 import (
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // A virtual machine can be cloned while it runs. The clone then has the same
@@ -30,7 +30,7 @@ func TestTheCacheDoesNotOutliveAWriteByAClone(t *testing.T) {
 func TestAProcessLeavesItsLocksToItsClone(t *testing.T) {
 	s := newStage(t)
 	lock := s.bob.NewLock(format.FileLock, nil, 0, func() {})
-	s.serve(func() { fx.Must(lock.Take([]format.Range{{End: 1, Exclusive: true}})) })
+	s.serve(func() { fx.Must(lock.Acquire([]format.Range{{End: 1, Exclusive: true}})) })
 	s.settle(func() {})
 	clone := s.twin()
 	renewal := format.Structure{Op: format.OpSeal, Incarnation: s.bob.incarnation, Renewal: &format.Renewal{Keep: []uint32{lock.Fence()}}}

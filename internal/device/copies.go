@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // Copies of one home share their device's counter. One that finds it used goes
@@ -26,28 +26,28 @@ func (outcomeUnknown) Error() string {
 	return "whether the update was saved can no longer be known: another copy of this home has gone on, and the history of that time has expired"
 }
 
-// giveUp ends the flights whose counters another copy has used. d.mu is held.
-func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.Structure) {
+// dropSuperseded ends the flights whose counters another copy has used. d.mu is held.
+func (d *Device) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest *format.Structure) {
 	if !d.warnedOfCopy {
 		d.warnedOfCopy = true
 		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
-	d.lostCounter(latest)
-	d.displaced = time.Now()
+	d.adjustYield(latest)
+	d.counterLostAt = time.Now()
 	if latest.Incarnation == d.incarnation && d.incarnation != 0 {
 		d.leaveHoldsToClone()
 	}
 	// The cache cannot follow an update whose outcome is unknown, nor any that a clone has made.
 	d.endLeases()
-	d.hangUp()        // the node ends such a session, so nothing more should be sent on it
-	d.arm(time.Now()) // a seal may have been among them
+	d.hangUp()             // the node ends such a session, so nothing more should be sent on it
+	d.armTimer(time.Now()) // a seal may have been among them
 	for i, f := range flights {
 		f.settled = true
 		f.saved.Result.Status = format.Void
 		f.unknown = i < len(a.Unknown)
 		f.dropped = !f.unknown
 		switch {
-		case f.op.Op == format.OpSeal || f.op.Update.Announcement != nil:
+		case f.op.Op == format.OpSeal || f.op.Update.Reserve != nil:
 		case f.signed.IsZero():
 			d.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
 		case f.update != nil: // the slow lane sees to its own
@@ -57,35 +57,35 @@ func (d *Device) giveUp(flights []*flight, a *verify.Accepted, latest *format.St
 }
 
 // redo sees to a pipelined update that has lost its place.
-func (d *Device) redo(f *flight) {
+func (d *Device) redo(f *signedOp) {
 	if err := d.signAgain(f); err != nil {
-		d.lost = d.v.Settled // which stops all that were signed with it
+		d.lastVoidCounter = d.verifier.Settled // which stops all that were signed with it
 		d.notSaved(f, err)
 	}
 }
 
 // signAgain gives an update a new place, if that is safe.
-func (d *Device) signAgain(f *flight) error {
+func (d *Device) signAgain(f *signedOp) error {
 	p := f.update
 	switch {
 	case f.unknown:
 		return ErrOutcomeUnknown
-	case p.finished || f.op.Settled < d.lost:
+	case p.finished || f.op.Settled < d.lastVoidCounter:
 		return errAfterVoid
-	case f.op.Update.Secrecy != d.v.Policy.Secrecy || d.redoing(p):
-		d.goSlow(p)
+	case f.op.Update.KeyVersion != d.verifier.Policy.KeyVersion || d.redoingEarlier(p):
+		d.enqueueSerial(p)
 		return nil
 	}
-	next, err := d.count(p.draft.structure(p.policy, d.config.Clock()), &p.draft)
+	next, err := d.signCounted(p.draft.structure(p.policy, d.config.Clock()), &p.draft)
 	if err == nil {
 		next.update = p
 	}
 	return err
 }
 
-// afterGivingUp returns the outcome of a flight of the slow lane that giveUp
+// outcomeOfSuperseded returns the outcome of a flight of the slow lane that giveUp
 // ended, or errAgain. If the flight holds a link, rule is its directory's.
-func (d *Device) afterGivingUp(p *Pending, f *flight, rule *format.Rule) (saved Saved, err error) {
+func (d *Device) outcomeOfSuperseded(p *PendingUpdate, f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
 	switch {
 	case f.op.Update.Link != nil:
 		saved, err = d.findLink(f, rule)
@@ -97,7 +97,7 @@ func (d *Device) afterGivingUp(p *Pending, f *flight, rule *format.Rule) (saved 
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.slowSigned = false
+	d.serialSigned = false
 	if saved.Size == 0 {
 		return saved, errAgain
 	}
@@ -107,7 +107,7 @@ func (d *Device) afterGivingUp(p *Pending, f *flight, rule *format.Rule) (saved 
 
 // findLink looks for a flight's link in its chain, which never expires. It
 // returns a zero outcome if the link is not there.
-func (d *Device) findLink(f *flight, rule *format.Rule) (saved Saved, err error) {
+func (d *Device) findLink(f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
 	link := f.op.Update.Link
 	links, err := d.linksSince(d.ctx, rule, link.Length-1)
 	if err != nil {
@@ -116,14 +116,14 @@ func (d *Device) findLink(f *flight, rule *format.Rule) (saved Saved, err error)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	status := format.Void
-	i := slices.IndexFunc(links.Links, func(l format.PlacedLink) bool { return l.Link == *link })
+	i := slices.IndexFunc(links.Links, func(l format.PlacedLink) bool { return l.ChainLink == *link })
 	if i >= 0 && f.unknown {
 		status = format.OK
 		epoch := links.Links[i].Epoch
-		saved = Saved{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: d.v.Head.Head()}
-		saved.OthersRenamed = d.v.OthersRenamed
+		saved = SaveResult{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: d.verifier.Head.Head()}
+		saved.OthersRenamed = d.verifier.OthersRenamed
 	}
-	return saved, d.judge(d.v.Linked(link, status, links))
+	return saved, d.raiseIfAlarm(d.verifier.CheckLinkResult(link, status, links))
 }
 
 // A copy that is asked to yield signs no new update or seal for a while. The pause
@@ -157,7 +157,7 @@ func (d *Device) yield() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.yielding = false
-		d.announce()
+		d.wakeWaiters()
 	})
 }
 
@@ -167,10 +167,10 @@ func (d *Device) yieldsToCopy() bool {
 	return d.yielding && d.noting == 0 && time.Since(d.unsealedSince) < d.sealAfter
 }
 
-// lostCounter shortens the next pause if the last let the other copy finish
+// adjustYield shortens the next pause if the last let the other copy finish
 // something. An announcement is only half of an update.
-func (d *Device) lostCounter(latest *format.Structure) {
-	if d.yielded && latest.Update.Announcement == nil {
+func (d *Device) adjustYield(latest *format.Structure) {
+	if d.yielded && latest.Update.Reserve == nil {
 		d.yieldFor /= 4
 	}
 	d.yielded = false

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // twin returns a copy of Bob's home as it is now, with what is in its journal.
@@ -44,7 +44,7 @@ func (s *stage) workOn(twin *verify.Client) {
 	do(s.Server, twin, seal)
 }
 
-func (s *stage) wantSaved(updates ...*Pending) {
+func (s *stage) wantSaved(updates ...*PendingUpdate) {
 	s.t.Helper()
 	var last uint64
 	for i, p := range updates {
@@ -120,11 +120,11 @@ func TestASavedUpdateWhoseEpochHasExpiredIsNotCalledNotSaved(t *testing.T) {
 // Pruning keeps the second update, which is Bob's own and so displaces nothing.
 func TestAnExpiredUpdateBeforeAKeptOneAccusesNobody(t *testing.T) {
 	s := newStage(t)
-	updates := []*Pending{s.submit(fx.Write("f", 1)), s.submit(fx.Write("g", 1))}
+	updates := []*PendingUpdate{s.submit(fx.Write("f", 1)), s.submit(fx.Write("g", 1))}
 	twin := s.twin()
 	s.OrderOps(twin.Pending[0])
 	fx.Must(twin.Accept(s.Answer(twin, nil, s.Size(), nil)))
-	twin.Count(seal)
+	twin.SignCounted(seal)
 	s.OrderOps(twin.Pending...)
 	s.expire()
 	for _, p := range updates {
@@ -191,11 +191,11 @@ func TestEachRunThatSignsNamesItselfOnce(t *testing.T) {
 		s.wantSaved(saving)
 		s.wantSaved(s.submit(fx.Write("f", 2)))
 		s.restart()
-		note := s.bob.v.Note(team.Policy.FS)
+		note := s.bob.verifier.Note(team.Policy.FS)
 		if !first.Declares || note.Copy != format.CopyIDOf(first.Hash) {
 			t.Errorf("run %d began with %x, and its note is of copy %x", run, first.Hash, note.Copy)
 		}
-		if note.Copies.Of(bob) != format.CopyIDOf(s.bob.v.Last) {
+		if note.Copies.Of(bob) != format.CopyIDOf(s.bob.verifier.Last) {
 			t.Errorf("the table %x lacks the last structure of run %d", note.Copies, run)
 		}
 	}
@@ -234,15 +234,15 @@ func TestTwoCopiesThatRemoveOneProtectedFileRaiseNoAlarm(t *testing.T) {
 	removing := s.submit(removal)
 
 	// Bob gets the turn, but hears of it only when it has lapsed and the twin has one.
-	s.OrderOps(s.awaitSigned(func(op *verify.Op) bool { return op.Update.Announcement != nil }))
-	for range firstLease {
+	s.OrderOps(s.awaitSigned(func(op *verify.Op) bool { return op.Update.Reserve != nil }))
+	for range firstReservationEpochs {
 		s.Order(nil)
 	}
-	twin.Count(seal)
+	twin.SignCounted(seal)
 	for twin.Size() < s.Size() || len(twin.Pending) > 0 {
 		fx.Must(twin.Accept(s.Answer(twin, nil, s.Size(), nil)))
 	}
-	do(s.Server, twin, fx.Announce(twin.Policy, 2, firstLease))
+	do(s.Server, twin, fx.Announce(twin.Policy, 2, firstReservationEpochs))
 	for c, _ := s.view(); c.Size() < s.Size(); c, _ = s.view() {
 		c.Pending = nil
 		fx.Must(0, s.send(s.Answer(c, nil, s.Size(), nil)))
@@ -256,7 +256,7 @@ func TestTwoCopiesThatRemoveOneProtectedFileRaiseNoAlarm(t *testing.T) {
 	}
 
 	update := fx.Update(twin.Policy, removal)
-	tip := s.Tip().State.Look(new(tree.Walk), &format.Query{Path: fx.Path("keys")}).Tip
+	tip := s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path("keys")}).Tip
 	update.Update.Link = team.Link(bob, 1, tip, format.Hash{}, twin.Head.Head())
 	do(s.Server, twin, update)
 	if s.exists("keys/a") {
@@ -273,11 +273,11 @@ func TestTheJournalForgetsWhatLeavesTheTableOfCopies(t *testing.T) {
 	s.wantSaved(s.submit(fx.Write("f", 1)))
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
-	memory := s.bob.v.Memory
-	memory.Copies = format.Copies{{Device: carol, Copy: format.CopyID{1}}}
-	memory.Standing.Vector = slices.Clone(memory.Standing.Vector)
-	memory.Standing.Vector.Add(format.DeclarationsSlot, 1)
-	fx.Must(0, s.bob.journal.write(entry{Standing: &memory.Standing}, &memory, nil))
+	memory := s.bob.verifier.DurableState
+	memory.Copies = format.CopyTable{{Device: carol, Copy: format.CopyID{1}}}
+	memory.VectorCheckpoint.Vector = slices.Clone(memory.VectorCheckpoint.Vector)
+	memory.VectorCheckpoint.Vector.Add(format.DeclarationsSlot, 1)
+	fx.Must(0, s.bob.journal.write(journalEntry{Vector: &memory.VectorCheckpoint}, &memory, nil))
 	_, onDisk, _, err := openJournal(s.bob.config.Dir)
 	if err != nil || !slices.Equal(onDisk.Copies, memory.Copies) {
 		t.Errorf("the journal gives the table %x: %v", onDisk.Copies, err)
@@ -294,12 +294,12 @@ func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 		if !d.yielding {
 			t.Fatal("the device does not yield")
 		}
-		if err := d.noteFinished(); err != nil {
+		if err := d.markFinished(); err != nil {
 			t.Fatal(err)
 		}
 		d.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
 		d.sealSoon()
-		if d.v.Sealed() || len(d.inFlight) > 0 {
+		if d.verifier.Sealed() || len(d.inFlight) > 0 {
 			t.Error("the device seals while it yields")
 		}
 		d.unsealedSince = time.Now().Add(-d.sealAfter)
@@ -316,13 +316,13 @@ func TestAnUpdateIsSavedThoughATwinTookTheCounterOfItsMoveInTheQueue(t *testing.
 	s.amend(fx.Protect("keys", 0, 1))
 	moveAlice := func(move format.QueueMove) {
 		moving := fx.Announce(s.alice.Policy, 0, 0)
-		moving.Update.Announcement.Move = move
+		moving.Update.Reserve.Move = move
 		do(s.Server, s.alice, moving)
 	}
 	moveAlice(format.JoinQueue)
 	s.answer()
 	making := s.submit(fx.Do(format.MakeDir, "keys/a"))
-	s.awaitSigned(func(op *verify.Op) bool { return op.Update.Announcement != nil })
+	s.awaitSigned(func(op *verify.Op) bool { return op.Update.Reserve != nil })
 	twin := s.twin()
 	twin.Pending = nil
 	s.workOn(twin)

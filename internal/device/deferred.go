@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A device that cannot use a colleague's note leaves it to her to find a fork, since she would believe

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // The errors that callers tell apart.
@@ -75,51 +75,51 @@ type Device struct {
 
 	warnOfVersion sync.Once
 
-	journal   *journal
-	archive   archive
-	known     atomic.Pointer[state.Policy]
-	working   atomic.Bool     // enrolled, and not stopped
-	me        format.DeviceID // fixed before working is set
-	inherited atomic.Bool     // an earlier run may have left structures unsettled
-	gathering gathering
-	saveBytes atomic.Int64
+	journal     *journal
+	archive     archive
+	knownPolicy atomic.Pointer[state.Policy]
+	working     atomic.Bool     // enrolled, and not stopped
+	me          format.DeviceID // fixed before working is set
+	inherited   atomic.Bool     // an earlier run may have left structures unsettled
+	batcher     readBatcher
+	saveBytes   atomic.Int64
 
 	// Each of these is held for as long as a few round trips.
-	starting, submitting, flooring turn
-	readSlots                      turn
-	sighting                       sync.Mutex // held while the sightings are written to disk
-	savingPicks                    sync.Mutex // and the picks
+	starting, submitting, confirmingNotes semaphore
+	readSlots                             semaphore
+	savingDatedEpochs                     sync.Mutex // held while the sightings are written to disk
+	savingPicks                           sync.Mutex // and the picks
 
-	mu        sync.Mutex // guards all that follows
-	v         verify.Client
-	enrolled  bool           // the policy has confirmed v.Device
-	fatal     error          // an alarm, or ErrClosed
-	changed   chan struct{}  // closed when something that callers wait for happens
-	vouches   []format.Vouch // the last that it accepted
-	sightings verify.Sightings
-	unkept    []byte // records of amendments that the disk has yet to take
-	keptSize  int64  // of the whole records in their file, or 0 until that has been read
+	mu                sync.Mutex // guards all that follows
+	verifier          verify.Client
+	enrolled          bool           // the policy has confirmed v.Device
+	fatal             error          // an alarm, or ErrClosed
+	changed           chan struct{}  // closed when something that callers wait for happens
+	vouches           []format.Vouch // the last that it accepted
+	datedEpochs       verify.DatedEpochs
+	unsavedAmendments []byte // records of amendments that the disk has yet to take
+	keptSize          int64  // of the whole records in their file, or 0 until that has been read
 
 	admissions  map[format.NodeID][]format.Amendment // those that notes have needed
 	resumptions map[uint32][]format.Amendment        // the same, by generation
 	enrolment   []format.Amendment                   // the device's own, once an introduction has needed them
 
-	asking
+	readState
 	pipeline
 	sealing
 	holding
 	leasing
 	sharing
-	link
+	sessionState
 	clocks
-	spotChecking
+	spotCheckState
 	certifying
 }
 
-// A turn is a lock, or a few, that can be waited for with a context.
-type turn chan struct{}
+// semaphore is a lock, or a few, that can be waited for with a context.
+type semaphore chan struct{}
 
-func (t turn) take(ctx context.Context) error {
+func (t semaphore) acquire(ctx context.Context) error {
 	select {
 	case t <- struct{}{}:
 		return nil
@@ -133,7 +133,7 @@ func (t turn) take(ctx context.Context) error {
 	}
 }
 
-func (t turn) give() { <-t }
+func (t semaphore) release() { <-t }
 
 // Open reads a device's journal. It needs no server. The caller holds the lock
 // on the folder.
@@ -147,17 +147,17 @@ func Open(c Config) (*Device, error) {
 		c.Clock = time.Now
 	}
 	d := &Device{
-		config: c, asking: asking{reads: map[uint64]*readCall{}},
-		starting: make(turn, 1), submitting: make(turn, 1), flooring: make(turn, 1), readSlots: make(turn, wire.MaxReads/4),
+		config: c, readState: readState{reads: map[uint64]*readCall{}},
+		starting: make(semaphore, 1), submitting: make(semaphore, 1), confirmingNotes: make(semaphore, 1), readSlots: make(semaphore, wire.MaxReads/4),
 	}
-	d.v = verify.Client{
-		Key: c.Key, NoVouches: c.NoVouches, Aside: aside,
+	d.verifier = verify.Client{
+		Key: c.Key, NoVouches: c.NoVouches, Async: runInBackground,
 		Amendments: d.acceptedAmendments, Kept: d.allAmendments, Introduced: c.Nodes, Inherited: c.Inherited,
 	}
 	d.instance = nonce()
 	d.admissions = map[format.NodeID][]format.Amendment{}
 	d.resumptions = map[uint32][]format.Amendment{}
-	d.sightings = readSightings(c.Dir)
+	d.datedEpochs = readSightings(c.Dir)
 	d.readCertificates()
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
@@ -172,31 +172,31 @@ func Open(c Config) (*Device, error) {
 		return nil, err
 	}
 	var unsettled []*wire.Request
-	if d.journal, d.v.Memory, unsettled, err = openJournal(c.Dir); err != nil {
+	if d.journal, d.verifier.DurableState, unsettled, err = openJournal(c.Dir); err != nil {
 		return nil, err
 	}
 	// No run can tell that its home has not been copied, or its disk rolled back.
-	d.v.MustDeclare = true
+	d.verifier.MustDeclare = true
 	if alarm != nil {
 		d.fatal = alarm
 	} else {
-		reserveRoom(c.Dir) // if this fails, so does the journal's first write
+		reserveAlarmSpace(c.Dir) // if this fails, so does the journal's first write
 	}
-	if d.v.Invited != nil {
-		d.v.Invited = cmp.Or(c.Invited, d.v.Invited) // a new invitation replaces one that was never met
+	if d.verifier.Invited != nil {
+		d.verifier.Invited = cmp.Or(c.Invited, d.verifier.Invited) // a new invitation replaces one that was never met
 	}
 	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
-	d.timer = time.AfterFunc(time.Hour, d.tend)
+	d.timer = time.AfterFunc(time.Hour, d.onTimer)
 	d.wakeRenewer = make(chan struct{}, 1)
-	d.age(time.Now())
+	d.updateAged(time.Now())
 	d.sealAfter = drawSealAfter()
-	d.gathering.timer = time.AfterFunc(time.Hour, d.sendReads)
-	d.gathering.timer.Stop() // or it would keep a closed device in memory
+	d.batcher.timer = time.AfterFunc(time.Hour, d.sendReads)
+	d.batcher.timer.Stop() // or it would keep a closed device in memory
 	for i, r := range unsettled {
-		d.inFlight = append(d.inFlight, &flight{op: d.v.Pending[i], request: r, size: len(codec.Encode(r))})
+		d.inFlight = append(d.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
 	}
 	d.inherited.Store(len(unsettled) > 0)
-	if !d.v.Sealed() {
+	if !d.verifier.Sealed() {
 		d.unsealedSince = time.Now().Add(-sealOverdue)
 	}
 	d.policyChanged()
@@ -205,19 +205,19 @@ func Open(c Config) (*Device, error) {
 
 // policyChanged is called with d.mu held.
 func (d *Device) policyChanged() {
-	p, key := d.v.Policy, d.config.Key.Public()
-	d.known.Store(p)
-	if p == nil || d.enrolled || d.v.Invited != nil {
+	p, key := d.verifier.Policy, d.config.Key.Public()
+	d.knownPolicy.Store(p)
+	if p == nil || d.enrolled || d.verifier.Invited != nil {
 		return
 	}
 	if i := slices.IndexFunc(p.Devices, func(e format.Device) bool { return e.Key == key }); i >= 0 {
-		d.me, d.v.Device, d.enrolled = format.DeviceID(i), format.DeviceID(i), true
+		d.me, d.verifier.Device, d.enrolled = format.DeviceID(i), format.DeviceID(i), true
 		d.working.Store(d.fatal == nil)
 	}
 }
 
-// Known returns the policy at the accepted head, or nil before the first contact.
-func (d *Device) Known() *state.Policy { return d.known.Load() }
+// KnownPolicy returns the policy at the accepted head, or nil before the first contact.
+func (d *Device) KnownPolicy() *state.Policy { return d.knownPolicy.Load() }
 
 // Invitation names the newest version of the policy that the device has heard of.
 // Until it has met its own invitation, that is the one.
@@ -225,10 +225,10 @@ func (d *Device) Invitation() verify.Invitation {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case d.v.Invited != nil:
-		return *d.v.Invited
-	case d.v.Policy != nil:
-		return verify.Invitation{Number: d.v.Policy.Number, Policy: d.v.Policy.Hash}
+	case d.verifier.Invited != nil:
+		return *d.verifier.Invited
+	case d.verifier.Policy != nil:
+		return verify.Invitation{Number: d.verifier.Policy.Number, Policy: d.verifier.Policy.Hash}
 	case d.config.Invited != nil:
 		return *d.config.Invited
 	}
@@ -239,18 +239,18 @@ func (d *Device) Invitation() verify.Invitation {
 func (d *Device) EndorsementsFor(nodes []format.Node) []verify.Endorsement {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.v.EndorsementsFor(nodes)
+	return d.verifier.EndorsementsFor(nodes)
 }
 
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
 func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
 	if d.working.Load() {
-		return d.Known(), d.me, nil
+		return d.KnownPolicy(), d.me, nil
 	}
 	for {
 		d.mu.Lock()
-		p, me, enrolled, err := d.v.Policy, d.v.Device, d.enrolled, d.fatal
+		p, me, enrolled, err := d.verifier.Policy, d.verifier.Device, d.enrolled, d.fatal
 		d.mu.Unlock()
 		if err != nil || enrolled {
 			return p, me, err
@@ -264,19 +264,19 @@ func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, er
 // start fetches the genesis, and then follows the history until the policy
 // shows this device's key.
 func (d *Device) start(ctx context.Context) error {
-	if err := d.starting.take(ctx); err != nil {
+	if err := d.starting.acquire(ctx); err != nil {
 		return err
 	}
-	defer d.starting.give()
+	defer d.starting.release()
 	d.mu.Lock()
 	done := d.enrolled
 	d.mu.Unlock()
 	if done {
 		return nil
 	}
-	var memory verify.Memory
-	who, err := call(ctx, d, wire.CallWho, nil, func(w *wire.Who) (err error) {
-		memory, err = verify.NewMemory(d.config.FS, &w.Genesis)
+	var memory verify.DurableState
+	who, err := callArchive(ctx, d, wire.CallWho, nil, func(w *wire.Who) (err error) {
+		memory, err = verify.NewDurableState(d.config.FS, &w.Genesis)
 		return err
 	})
 	if err != nil {
@@ -284,19 +284,19 @@ func (d *Device) start(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	if !d.enrolled { // a late reply may have brought the policy's word meanwhile
-		d.v.Device = who.Device
+		d.verifier.Device = who.Device
 	}
-	if d.v.Policy == nil {
-		memory.Floors = d.v.Floors
-		memory.Endorsements = d.v.Endorsements
-		memory.MustDeclare = d.v.MustDeclare
+	if d.verifier.Policy == nil {
+		memory.PendingNotes = d.verifier.PendingNotes
+		memory.Endorsements = d.verifier.Endorsements
+		memory.MustDeclare = d.verifier.MustDeclare
 		memory.Invited = d.config.Invited
-		d.v.Memory = memory
+		d.verifier.DurableState = memory
 		d.keepAmendments(who.Genesis)
 		d.policyChanged()
 	}
 	d.mu.Unlock()
-	if _, err := d.fresh(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); err != nil {
+	if _, err := d.readFresh(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -309,7 +309,7 @@ func (d *Device) start(ctx context.Context) error {
 
 // nodes returns those to try.
 func (d *Device) nodes() []format.Node {
-	if p := d.Known(); p != nil && (p.Number > 0 || len(d.config.Nodes) == 0) {
+	if p := d.KnownPolicy(); p != nil && (p.Number > 0 || len(d.config.Nodes) == 0) {
 		if nodes := serving(p.Nodes); len(p.Nodes) >= len(d.config.Nodes) {
 			return append(nodes, d.newlyInvited(p)...)
 		}
@@ -336,7 +336,7 @@ func serving(nodes []format.Node) []format.Node {
 func (d *Device) await(ctx context.Context, done func() bool) error {
 	for d.fatal == nil && !done() {
 		if ctx.Err() != nil {
-			return noAnswer(ctx, d.suspicion)
+			return noAnswer(ctx, d.lastBadAnswer)
 		}
 		if d.changed == nil {
 			d.changed = make(chan struct{})
@@ -352,7 +352,7 @@ func (d *Device) await(ctx context.Context, done func() bool) error {
 	return d.fatal
 }
 
-func (d *Device) announce() {
+func (d *Device) wakeWaiters() {
 	if d.changed != nil {
 		close(d.changed)
 		d.changed = nil
@@ -375,8 +375,8 @@ func tampering(lie error) error {
 	return fmt.Errorf("%w: no node gave a good answer: %w", ErrTampering, lie)
 }
 
-// die stops all work for good. d.mu is held.
-func (d *Device) die(err error) {
+// halt stops all work for good. d.mu is held.
+func (d *Device) halt(err error) {
 	if d.fatal != nil {
 		return
 	}
@@ -387,10 +387,10 @@ func (d *Device) die(err error) {
 	}
 	d.failAll(err)
 	d.hangUp()
-	d.announce()
+	d.wakeWaiters()
 }
 
-func aside(check func() bool) (wait func() bool) {
+func runInBackground(check func() bool) (wait func() bool) {
 	outcome := make(chan bool, 1)
 	go func() { outcome <- check() }()
 	return func() bool { return <-outcome }
@@ -413,11 +413,11 @@ func (d *Device) Close(ctx context.Context) error {
 		d.awaitPicks(ctx)
 		d.awaitCertificates(ctx, certifyAtClose)
 		if d.fatal == nil {
-			err = cmp.Or(err, d.record())
+			err = cmp.Or(err, d.journalProgress())
 		}
 	}
 	wasOpen := d.fatal == nil
-	d.die(ErrClosed)
+	d.halt(ErrClosed)
 	d.timer.Stop()
 	d.saveVouches()
 	d.mu.Unlock()
@@ -458,13 +458,13 @@ func (d *Device) Status() Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := Status{
-		FS: d.config.FS, Sealed: d.v.Sealed(), Pending: len(d.v.Pending), Floors: len(d.v.Floors),
-		BadAnswers: d.badAnswers, Replayed: d.replayed, Generation: d.v.Head.Generation,
+		FS: d.config.FS, Sealed: d.verifier.Sealed(), Pending: len(d.verifier.Pending), Floors: len(d.verifier.PendingNotes),
+		BadAnswers: d.badAnswers, Replayed: d.replayed, Generation: d.verifier.Head.Generation,
 		SpotChecked: d.spotChecked, SpotChance: d.sampler.chance,
 	}
 	if d.enrolled {
-		me := d.v.Policy.Devices[d.v.Device]
-		s.User, s.Device, s.Head = d.v.Policy.Users[me.User].Name, me.Name, d.v.Head.Head()
+		me := d.verifier.Policy.Devices[d.verifier.Device]
+		s.User, s.Device, s.Head = d.verifier.Policy.Users[me.User].Name, me.Name, d.verifier.Head.Head()
 	}
 	s.LeasedReads = d.leasedReads.Load()
 	s.Reads = d.asked.Load()

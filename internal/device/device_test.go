@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -14,7 +14,7 @@ import (
 func TestTheServersCannotTellADeviceThatItIsAnother(t *testing.T) {
 	s := emptyStage(t)
 	id := format.DeviceID(len(team.Keys))
-	s.bob.config.Key, s.bob.v.Key = fx.Key("new"), fx.Key("new")
+	s.bob.config.Key, s.bob.verifier.Key = fx.Key("new"), fx.Key("new")
 	s.amend(format.Edits{Devices: []format.Device{{ID: id, User: 1, Name: "new", Key: fx.Key("new").Public()}}})
 	asked, answers := make(chan struct{}, 16), make(chan format.DeviceID, 1)
 	s.who = func() format.DeviceID {

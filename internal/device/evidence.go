@@ -11,27 +11,27 @@ import (
 	"sort"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // Servers that are caught will not help to make the case. So a device keeps
 // what that takes as it goes by: every amendment, the last vouches, and when a
 // few epochs were made.
 const (
-	amendmentsFile = "amendments"
-	vouchesFile    = "vouches"
-	keptVouches    = 128
-	sightingsFile  = "sightings"
+	amendmentsFile  = "amendments"
+	vouchesFile     = "vouches"
+	keptVouches     = 128
+	datedEpochsFile = "sightings"
 )
 
-// keep is given each reply with the amendments that it brought, and the verdict
+// keepEvidence is given each reply with the amendments that it brought, and the verdict
 // on it. d.mu is held.
-func (d *Device) keep(r *proof.Reply, amendments []format.Amendment, verdict error) {
+func (d *Device) keepEvidence(r *proof.Reply, amendments []format.Amendment, verdict error) {
 	if verdict != nil && !errors.As(verdict, new(*verify.Alarm)) {
 		return
 	}
@@ -47,14 +47,14 @@ func (d *Device) keep(r *proof.Reply, amendments []format.Amendment, verdict err
 }
 
 func (d *Device) keepAmendments(amendments ...format.Amendment) {
-	d.unkept = appendRecord(d.unkept, (*wire.Amendments)(&amendments))
+	d.unsavedAmendments = appendRecord(d.unsavedAmendments, (*wire.Amendments)(&amendments))
 	d.flushAmendments()
 }
 
 // flushAmendments adds to the file what it lacks. The journal waits for that, since
 // amendments are sent only once. d.mu is held.
 func (d *Device) flushAmendments() error {
-	if len(d.unkept) == 0 {
+	if len(d.unsavedAmendments) == 0 {
 		return nil
 	}
 	f, err := os.OpenFile(filepath.Join(d.config.Dir, amendmentsFile), os.O_RDWR|os.O_CREATE, 0o600)
@@ -70,12 +70,12 @@ func (d *Device) flushAmendments() error {
 		d.keptSize = int64(wholeRecords(data))
 	}
 	// This writes over any torn record, which would hide all later ones.
-	_, err = f.WriteAt(d.unkept, d.keptSize)
+	_, err = f.WriteAt(d.unsavedAmendments, d.keptSize)
 	if err := cmp.Or(err, f.Sync()); err != nil {
 		return err
 	}
-	d.keptSize += int64(len(d.unkept))
-	d.unkept = nil
+	d.keptSize += int64(len(d.unsavedAmendments))
+	d.unsavedAmendments = nil
 	return nil
 }
 
@@ -127,11 +127,11 @@ func (d *Device) readAmendments() (chain []format.Amendment) {
 
 // acceptedAmendments returns those of the present policy, as far as they are on disk. d.mu is held.
 func (d *Device) acceptedAmendments() []format.Amendment {
-	p := d.v.Policy
+	p := d.verifier.Policy
 	if p == nil {
 		return nil
 	}
-	return slices.DeleteFunc(d.readAmendments(), func(a format.Amendment) bool { return !p.Had(a.Number, a.Hash()) })
+	return slices.DeleteFunc(d.readAmendments(), func(a format.Amendment) bool { return !p.HasVersion(a.Number, a.Hash()) })
 }
 
 // keptAmendments returns the longest good chain from the genesis on.
@@ -167,8 +167,8 @@ func (d *Device) saveVouches() {
 	}
 }
 
-func readSightings(dir string) (s verify.Sightings) {
-	if data, _ := os.ReadFile(filepath.Join(dir, sightingsFile)); codec.Decode(data, &s) != nil {
+func readSightings(dir string) (s verify.DatedEpochs) {
+	if data, _ := os.ReadFile(filepath.Join(dir, datedEpochsFile)); codec.Decode(data, &s) != nil {
 		return nil
 	}
 	return s
@@ -178,27 +178,27 @@ func readSightings(dir string) (s verify.Sightings) {
 // file is rarely written. d.mu is held.
 //
 // The date is held against the node's as of when it was signed. That is unknown if an earlier run signed it.
-func (d *Device) sight(r *verify.SaveResult, f *flight) {
+func (d *Device) sight(r *verify.SaveResult, f *signedOp) {
 	if f.signed.IsZero() {
 		return
 	}
 	signed, dated := r.Op.Time()
-	retention := d.v.Policy.Retention()
+	retention := d.verifier.Policy.Retention()
 	nodeDateThen := d.nodeDate.Add(-time.Since(f.signed))
 	ahead := time.Unix(0, signed).Sub(nodeDateThen)
 	if d.nodeDate.IsZero() || ahead <= min(retention/4, time.Minute) { // the retention may be shortened later
 		ahead = 0
 	}
-	if !dated || retention == 0 || !d.sightings.Add(verify.Sighting{Time: signed, Epoch: r.Epoch, Ahead: ahead}, retention) {
+	if !dated || retention == 0 || !d.datedEpochs.Add(verify.DatedEpoch{Time: signed, Epoch: r.Epoch, Ahead: ahead}, retention) {
 		return
 	}
 	d.running.Go(func() {
-		d.sighting.Lock()
-		defer d.sighting.Unlock()
+		d.savingDatedEpochs.Lock()
+		defer d.savingDatedEpochs.Unlock()
 		d.mu.Lock()
-		data := codec.Encode(&d.sightings)
+		data := codec.Encode(&d.datedEpochs)
 		d.mu.Unlock()
-		if err := durable.WriteFile(filepath.Join(d.config.Dir, sightingsFile), data); err != nil {
+		if err := durable.WriteFile(filepath.Join(d.config.Dir, datedEpochsFile), data); err != nil {
 			d.config.Logger.Warn("cannot keep the dates by which an audit judges a horizon", "error", err)
 		}
 	})

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/elapsed"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
-var statFile = Read{Queries: []format.Query{{Ask: format.Stat, Path: fx.Path("d/f")}}, Quick: true}
+var statFile = ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: fx.Path("d/f")}}, Quick: true}
 
 // leasedStage is one on which Bob has a lease on d, and d/f in his cache. The lease
 // is given an hour, so that no test depends on the machine's speed.
@@ -24,7 +24,7 @@ func leasedStage(t *testing.T) (*stage, *Hold) {
 	s.save(fx.Do(format.MakeDir, "d"), fx.Write("d/f", 1))
 	var h *Hold
 	s.serve(func() {
-		h, _, _ = s.bob.Own(s.ctx, fx.Path("d"), team.Policy.Secrecy)
+		h, _, _ = s.bob.AcquireExclusiveLease(s.ctx, fx.Path("d"), team.Policy.KeyVersion)
 		for !s.cached() {
 			fx.Must(s.bob.Read(s.ctx, statFile))
 		}
@@ -53,14 +53,14 @@ func (d *Device) renewalUnderWay() bool { return len(d.holds) > 0 && d.untilRene
 func (s *stage) cached() bool {
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
-	reading, _ := s.bob.lookUp(&statFile.Queries[0])
+	reading, _ := s.bob.lookUpLeased(&statFile.Queries[0])
 	return reading != nil
 }
 
 // awaitRenewal has a renewal fall due, and returns it.
 func (s *stage) awaitRenewal() *verify.Op {
 	s.bob.mu.Lock()
-	s.bob.extend(elapsed.Now() - format.Term)
+	s.bob.extend(elapsed.Now() - format.LeaseTerm)
 	s.bob.renewSoon()
 	s.bob.mu.Unlock()
 	return s.nextRenewal()
@@ -94,7 +94,7 @@ func TestATermStartsWhenItsRenewalIsSigned(t *testing.T) {
 	s.OrderOps(s.pending()[0])
 	s.answer()
 	s.until("the term began", func(*Device) bool { return h.until.Load() >= int64(signedBy) })
-	if late := time.Duration(h.until.Load()) - signedBy - format.Term; late > 0 {
+	if late := time.Duration(h.until.Load()) - signedBy - format.LeaseTerm; late > 0 {
 		t.Fatalf("the term ends %v late", late)
 	}
 }
@@ -135,7 +135,7 @@ func TestNothingFinishesWithinATermOfAForcedBreak(t *testing.T) {
 			pending.Wait(s.ctx)
 			finished <- time.Since(leasedBy)
 		}()
-		fx.Must(s.bob.Read(s.ctx, Read{Queries: statFile.Queries}))
+		fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: statFile.Queries}))
 		finished <- time.Since(leasedBy)
 		if first := min(<-finished, <-finished); first < format.AgedAfter {
 			t.Errorf("an operation finished after %v", first)
@@ -170,13 +170,13 @@ func TestACachedReadUnsealsAndObeysFloorsAndAlarms(t *testing.T) {
 	if !s.bob.Status().Sealed || !s.cached() || s.bob.Status().Sealed {
 		t.Error("a cached read leaves the device sealed")
 	}
-	s.settle(func() { s.bob.v.Floors = []verify.Note{*s.alice.Note(team.Policy.FS)} })
+	s.settle(func() { s.bob.verifier.PendingNotes = []verify.Note{*s.alice.Note(team.Policy.FS)} })
 	if s.cached() {
 		t.Error("the cache answers below a floor")
 	}
 	s.settle(func() {
-		s.bob.v.Floors = nil
-		s.bob.die(&Alarm{})
+		s.bob.verifier.PendingNotes = nil
+		s.bob.halt(&Alarm{})
 	})
 	if _, err := s.bob.Read(context.Background(), statFile); !errors.Is(err, ErrTampering) || h.Remaining() > 0 {
 		t.Errorf("after an alarm: %v, and %v left", err, h.Remaining())
@@ -222,11 +222,11 @@ func TestTheCacheWaitsForAnOverdueSeal(t *testing.T) {
 func TestAnUpdateThatTheCacheHasBeenShownIsNotMadeOnItAgain(t *testing.T) {
 	s, _ := leasedStage(t)
 	s.serve(func() {
-		fx.Must(s.bob.Read(s.ctx, Read{Queries: []format.Query{{Ask: format.List, Path: fx.Path("d"), Limit: 10}}}))
+		fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Kind: format.List, Path: fx.Path("d"), Limit: 10}}}))
 	})
 	pending := s.submit(fx.Move("d/f", "d/g"), fx.Write("d/f", 2))
 	s.OrderOps(s.pending()...)
-	moved := Read{Queries: []format.Query{{Ask: format.Stat, Path: fx.Path("d/g")}, {Ask: format.List, Path: fx.Path("d"), Limit: 10}}}
+	moved := ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: fx.Path("d/g")}, {Kind: format.List, Path: fx.Path("d"), Limit: 10}}}
 	go s.bob.Read(s.ctx, moved)
 	_, read := s.awaitRead()
 	s.OrderOps(read)
@@ -237,7 +237,7 @@ func TestAnUpdateThatTheCacheHasBeenShownIsNotMadeOnItAgain(t *testing.T) {
 	}
 	fx.Must(s.wait(pending))
 	s.serve(func() {
-		r := fx.Must(s.bob.Read(s.ctx, Read{Queries: moved.Queries[:1], Quick: true}))
+		r := fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: moved.Queries[:1], Quick: true}))
 		if size := r.Found[0].Entry.Content.Size; size != 1 {
 			t.Errorf("the file that was moved has %d bytes", size)
 		}

@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A journal begins with the identity of the file and the machine that it was written to. If it is
@@ -27,7 +27,7 @@ func identityOf(path string) *format.Hash {
 
 // wasCopied reports whether the journal at path, which holds data, says that it was written elsewhere.
 func wasCopied(path string, data []byte) bool {
-	var first entry
+	var first journalEntry
 	body, _ := cutRecord(data)
 	return codec.Decode(body, &first) == nil && first.Identity != nil && *first.Identity != *identityOf(path)
 }

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A bad record in the journal is either a write that a crash cut short, or damage to
@@ -30,17 +30,17 @@ func newMarker() []byte {
 
 // A replay is what a journal's entries have added up to so far.
 type replay struct {
-	memory    *verify.Memory
+	memory    *verify.DurableState
 	unsettled []*wire.Request
 }
 
 // replayJournal applies the entries up to the first bad record.
-func replayJournal(data []byte, m *verify.Memory) (unsettled []*wire.Request, err error) {
+func replayJournal(data []byte, m *verify.DurableState) (unsettled []*wire.Request, err error) {
 	body, rest := cutRecord(data)
 	if body == nil { // the file gets its name only once this record is on disk
 		return nil, errChecksum
 	}
-	var first entry
+	var first journalEntry
 	if err := codec.Decode(bytes.Clone(body), &first); err != nil {
 		return nil, err
 	}
@@ -115,19 +115,19 @@ func (r *replay) applyVersion1(data []byte) error {
 	return nil
 }
 
-func cutVersion1(data []byte) (e *entry, rest []byte) {
+func cutVersion1(data []byte) (e *journalEntry, rest []byte) {
 	if len(data) <= 8 || data[8] != 1 {
 		return nil, nil
 	}
 	body, rest := cutRecord(data)
-	e = new(entry)
+	e = new(journalEntry)
 	if body == nil || codec.Decode(bytes.Clone(body), e) != nil {
 		return nil, nil
 	}
 	return e, rest
 }
 
-func (r *replay) apply(e *entry) {
+func (r *replay) apply(e *journalEntry) {
 	m := r.memory
 	m.Progress = e.Progress
 	m.Copied = e.Copied
@@ -136,14 +136,14 @@ func (r *replay) apply(e *entry) {
 		m.OthersRenamed = m.Head.Header.Number + 1
 	}
 	m.Landmarks = m.Landmarks.With(e.Landmarks...)
-	if e.Standing != nil {
-		m.Standing = *e.Standing
+	if e.Vector != nil {
+		m.VectorCheckpoint = *e.Vector
 	}
 	if e.Copies != nil {
 		m.Copies = *e.Copies
 	}
-	if e.Floors != nil {
-		m.Floors = *e.Floors
+	if e.PendingNotes != nil {
+		m.PendingNotes = *e.PendingNotes
 	}
 	isOver := func(request *wire.Request) bool { return e.Dropped || request.Structure.Counter <= m.Settled }
 	r.unsettled = slices.DeleteFunc(r.unsettled, isOver)

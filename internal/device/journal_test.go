@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // signInto journals n seals, of which it syncs the first few, and returns the file and
@@ -23,12 +23,12 @@ func signInto(t testing.TB, dir string, n, synced int, chosen []byte) (data []by
 	}
 	defer j.close()
 	c := fixture.NewTeam(0, 1).Client(1)
-	c.Ahead = aheadWith(chosen)
-	var inFlight []*flight
+	c.Unvouched = aheadWith(chosen)
+	var inFlight []*signedOp
 	for range n {
-		r := &wire.Request{Structure: c.Count(format.Structure{Op: format.OpSeal}).Structure}
-		inFlight = append(inFlight, &flight{request: r})
-		if err := j.write(entry{Signed: []wire.Request{*r}}, &c.Memory, inFlight); err != nil {
+		r := &wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
+		inFlight = append(inFlight, &signedOp{request: r})
+		if err := j.write(journalEntry{Signed: []wire.Request{*r}}, &c.DurableState, inFlight); err != nil {
 			t.Fatal(err)
 		}
 		ends = append(ends, j.size)
@@ -46,7 +46,7 @@ func TestATornJournalKeepsEveryWholeRecord(t *testing.T) {
 		// A power cut may also leave zeros where the rest should be.
 		for _, zeros := range []int{0, 4096} {
 			torn := slices.Concat(data[:cut], make([]byte, zeros))
-			unsettled, err := replayJournal(torn, new(verify.Memory))
+			unsettled, err := replayJournal(torn, new(verify.DurableState))
 			if got := len(unsettled); err != nil || got < want || zeros == 0 && got != want {
 				t.Fatalf("cut at %d, then %d zeros: %d structures and %v, want %d", cut, zeros, got, err, want)
 			}
@@ -76,7 +76,7 @@ func TestAHoleInWhatWasNeverSyncedIsNoDamage(t *testing.T) {
 	for i := ends[1]; i < ends[2]; i++ {
 		holed := slices.Clone(data)
 		holed[i] ^= 0xff
-		var m verify.Memory
+		var m verify.DurableState
 		unsettled, err := replayJournal(holed, &m)
 		if err != nil || len(unsettled) != 2 {
 			t.Fatalf("a hole at byte %d: %d structures, %v", i, len(unsettled), err)
@@ -99,8 +99,8 @@ func aheadWith(chosen []byte) *format.Checkpoint {
 	var numbers [26]byte
 	copy(numbers[:], chosen)
 	h.Holders = binary.BigEndian.Uint32(numbers[0:])
-	h.Ripe = binary.BigEndian.Uint64(numbers[4:])
-	h.Forced = binary.BigEndian.Uint64(numbers[12:])
+	h.QuorumAged = binary.BigEndian.Uint64(numbers[4:])
+	h.UnconfirmedAged = binary.BigEndian.Uint64(numbers[12:])
 	head.Generation = binary.BigEndian.Uint32(numbers[20:])
 	head.Node = format.NodeID(binary.BigEndian.Uint16(numbers[24:]))
 	for i := range head.Before.Peaks {
@@ -112,12 +112,12 @@ func aheadWith(chosen []byte) *format.Checkpoint {
 // Whatever bytes the servers choose, a write that is cut short loses only itself.
 func FuzzATornJournalWithChosenBytes(f *testing.F) {
 	mark := appendRecord(make([]byte, markerSize), &addition{Synced: 1 << 30})
-	for _, chosen := range [][]byte{mark, appendRecord(nil, &entry{Version: 1}), appendRecord(nil, &entry{Version: journalVersion})} {
+	for _, chosen := range [][]byte{mark, appendRecord(nil, &journalEntry{Version: 1}), appendRecord(nil, &journalEntry{Version: journalVersion})} {
 		f.Add(chosen, uint8(10))
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte, lost uint8) {
 		data, ends := signInto(t, t.TempDir(), 3, 2, chosen)
-		unsettled, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.Memory))
+		unsettled, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.DurableState))
 		if err != nil || len(unsettled) != 2 {
 			t.Fatalf("%d structures, and %v", len(unsettled), err)
 		}
@@ -128,17 +128,17 @@ func TestAJournalOfVersion1IsRead(t *testing.T) {
 	c := fixture.NewTeam(0, 1).Client(1)
 	var data []byte
 	for range 3 {
-		r := wire.Request{Structure: c.Count(format.Structure{Op: format.OpSeal}).Structure}
-		data = appendRecord(data, &entry{Version: 1, Progress: c.Progress, Signed: []wire.Request{r}})
+		r := wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
+		data = appendRecord(data, &journalEntry{Version: 1, Progress: c.Progress, Signed: []wire.Request{r}})
 	}
-	if unsettled, err := replayJournal(data, new(verify.Memory)); err != nil || len(unsettled) != 3 {
+	if unsettled, err := replayJournal(data, new(verify.DurableState)); err != nil || len(unsettled) != 3 {
 		t.Errorf("whole: %d structures, and %v", len(unsettled), err)
 	}
-	if unsettled, err := replayJournal(data[:len(data)-1], new(verify.Memory)); err != nil || len(unsettled) != 2 {
+	if unsettled, err := replayJournal(data[:len(data)-1], new(verify.DurableState)); err != nil || len(unsettled) != 2 {
 		t.Errorf("torn: %d structures, and %v", len(unsettled), err)
 	}
 	data[len(data)/2] ^= 1
-	if _, err := replayJournal(data, new(verify.Memory)); err == nil {
+	if _, err := replayJournal(data, new(verify.DurableState)); err == nil {
 		t.Error("damage in the middle is passed over")
 	}
 }
@@ -150,8 +150,8 @@ func TestAnOlderJournalSaysThatOthersMayHaveChangedNamesUpToItsHead(t *testing.T
 	for range c.Head.Header.Number {
 		c.Head.Before.Append(new(format.Header))
 	}
-	var m verify.Memory
-	_, err := replayJournal(appendRecord(nil, &entry{Version: 1, Progress: c.Progress}), &m)
+	var m verify.DurableState
+	_, err := replayJournal(appendRecord(nil, &journalEntry{Version: 1, Progress: c.Progress}), &m)
 	if err != nil || m.OthersRenamed != 7 {
 		t.Errorf("got %d, and %v", m.OthersRenamed, err)
 	}
@@ -161,14 +161,14 @@ func TestAnOlderJournalSaysThatOthersMayHaveChangedNamesUpToItsHead(t *testing.T
 func TestATornAmendmentHidesNoLaterOne(t *testing.T) {
 	s := emptyStage(t)
 	s.who = func() format.DeviceID { return bob }
-	fixture.Must(s.read(s.ctx, Read{Queries: []format.Query{{}}}))
+	fixture.Must(s.read(s.ctx, ReadRequest{Queries: []format.Query{{}}}))
 	s.bob.Close(s.ended())
 	path := filepath.Join(s.bob.config.Dir, amendmentsFile)
 	kept := fixture.Must(os.ReadFile(path))
 	fixture.Must(0, os.WriteFile(path, append(kept, kept[:20]...), 0o600))
 	s.bob = fixture.Must(Open(s.bob.config))
 	s.amend(format.Edits{Settings: &team.Policy.Settings})
-	fixture.Must(s.read(s.ctx, Read{Queries: []format.Query{{}}}))
+	fixture.Must(s.read(s.ctx, ReadRequest{Queries: []format.Query{{}}}))
 	if got := len(s.bob.KeptAmendments()); got != 2 {
 		t.Errorf("%d amendments are kept", got)
 	}
@@ -178,6 +178,6 @@ func FuzzJournal(f *testing.F) {
 	data, _ := signInto(f, f.TempDir(), 2, 2, nil)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		replayJournal(data, new(verify.Memory))
+		replayJournal(data, new(verify.DurableState))
 	})
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/elapsed"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 // A treeStage is one on which Bob owns top/dir, and has all of it in his cache. One
@@ -30,7 +30,7 @@ func newTreeStage(t *testing.T) *treeStage {
 		fx.Do(format.MakeDir, "other"), fx.Do(format.MakeDir, "top"), fx.Do(format.MakeDir, "top/dir"), fx.Do(format.MakeDir, "top/dir/sub"),
 		fx.Write("top/dir/file", 1), fx.Write("top/dir/sub/deep", 1), fx.Write("top/outside", 1),
 		fx.Write("top/dir/sub/linked", 1), fx.HardLink("top/dir/sub/linked", "top/alias"))
-	s.serve(func() { s.lease, _, _ = s.bob.Own(s.ctx, fx.Path("top/dir"), team.Policy.Secrecy) })
+	s.serve(func() { s.lease, _, _ = s.bob.AcquireExclusiveLease(s.ctx, fx.Path("top/dir"), team.Policy.KeyVersion) })
 	s.stopClock()
 	for _, path := range []string{"top/dir/sub/deep", "top/dir/sub/linked", "top/dir/file", "top/dir/new", "top/dir/sub"} {
 		fx.Must(s.read(s.ctx, quickStat(path)))
@@ -50,14 +50,14 @@ func (s *treeStage) stopClock() {
 }
 
 // inCache returns what Bob would answer with no server, or nil.
-func (s *treeStage) inCache(path string) (reading *Reading) {
-	s.locked(func(d *Device) { reading, _ = d.lookUp(&format.Query{Path: fx.Path(path)}) })
+func (s *treeStage) inCache(path string) (reading *ReadResult) {
+	s.locked(func(d *Device) { reading, _ = d.lookUpLeased(&format.Query{Path: fx.Path(path)}) })
 	return reading
 }
 
 func (s *treeStage) takeRootLock() *Hold {
 	lock := s.bob.NewLock(format.FileLock, nil, 0, func() {})
-	s.serve(func() { fx.Must(lock.Take(wholeFile)) })
+	s.serve(func() { fx.Must(lock.Acquire(wholeFile)) })
 	s.stopClock()
 	return lock
 }
@@ -72,9 +72,9 @@ func TestNothingIsAnsweredFromTheCacheThatCouldNotFinish(t *testing.T) {
 		"a seal is overdue":         func(d *Device, _ *Hold) { d.unsealedSince = time.Now().Add(-sealOverdue) },
 		"a note is being made":      func(d *Device, _ *Hold) { d.noting++ },
 		"a spot check is overdue":   func(d *Device, _ *Hold) { d.picks = picks{new(pick)} },
-		"a colleague's note waits":  func(d *Device, _ *Hold) { d.v.Floors = make([]verify.Note, 1) },
-		"another's hold was broken": func(d *Device, _ *Hold) { d.v.Head.Header.Forced = d.v.Size() + 1 },
-		"there is an alarm":         func(d *Device, _ *Hold) { d.judge(&verify.Alarm{Reason: "two histories"}) },
+		"a colleague's note waits":  func(d *Device, _ *Hold) { d.verifier.PendingNotes = make([]verify.Note, 1) },
+		"another's hold was broken": func(d *Device, _ *Hold) { d.verifier.Head.Header.UnconfirmedAged = d.verifier.Size() + 1 },
+		"there is an alarm":         func(d *Device, _ *Hold) { d.raiseIfAlarm(&verify.Alarm{Reason: "two histories"}) },
 		"the journal cannot be written": func(d *Device, _ *Hold) {
 			d.journal.dir = "/dev/null/home"
 			d.journalFailed(d.journal.fail(errors.New("no room")))
@@ -82,14 +82,14 @@ func TestNothingIsAnsweredFromTheCacheThatCouldNotFinish(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTreeStage(t)
-			if s.inCache("top/dir/file") == nil || s.bob.Ancestor(fx.Path("top/dir/sub")) == nil {
+			if s.inCache("top/dir/file") == nil || s.bob.CachedDir(fx.Path("top/dir/sub")) == nil {
 				t.Fatal("nothing is cached")
 			}
 			s.locked(func(d *Device) { spoil(d, s.lease) })
-			if name != "the cache is behind" && s.bob.Ancestor(fx.Path("top")) != nil {
+			if name != "the cache is behind" && s.bob.CachedDir(fx.Path("top")) != nil {
 				t.Error("the cache answered for an ancestor")
 			}
-			if s.inCache("top/dir/file") != nil || s.bob.Ancestor(fx.Path("top/dir/sub")) != nil {
+			if s.inCache("top/dir/file") != nil || s.bob.CachedDir(fx.Path("top/dir/sub")) != nil {
 				t.Error("the cache answered")
 			}
 		})
@@ -120,7 +120,7 @@ func TestWhatAPendingUpdateKeepsTheCacheSilentAbout(t *testing.T) {
 					t.Errorf("%s: silent is %v", path, silent)
 				}
 			}
-			if known := s.bob.Ancestor(fx.Path(sub)) != nil; known != c.ancestor {
+			if known := s.bob.CachedDir(fx.Path(sub)) != nil; known != c.ancestor {
 				t.Errorf("as an ancestor, known is %v", known)
 			}
 		})
@@ -130,7 +130,7 @@ func TestWhatAPendingUpdateKeepsTheCacheSilentAbout(t *testing.T) {
 func TestALeaseEndsWhenItsHolderMovesTheDirectory(t *testing.T) {
 	s := newTreeStage(t)
 	s.wantSaved(s.submit(fx.Move("top", "moved")))
-	if s.lease.Remaining() > 0 || s.bob.Ancestor(fx.Path("top")) != nil {
+	if s.lease.Remaining() > 0 || s.bob.CachedDir(fx.Path("top")) != nil {
 		t.Error("the lease is relied on")
 	}
 }
@@ -150,10 +150,10 @@ func TestOnlyTrueDirectoriesAreGivenAsAncestors(t *testing.T) {
 		"": true, "top": true, "top/dir": true, "top/dir/sub": true,
 		"other": false, "top/outside": false, "top/dir/file": false, "top/dir/new": false,
 	} {
-		got := s.bob.Ancestor(fx.Path(path))
+		got := s.bob.CachedDir(fx.Path(path))
 		if (got != nil) != want {
 			t.Errorf("%q: got %v", path, got)
-		} else if want && got.Found[0].Entry.ID != s.Tip().State.Look(new(tree.Walk), &format.Query{Path: fx.Path(path)}).Entry.ID {
+		} else if want && got.Found[0].Entry.ID != s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Entry.ID {
 			t.Errorf("%q is given as another directory", path)
 		}
 	}
@@ -162,10 +162,10 @@ func TestOnlyTrueDirectoriesAreGivenAsAncestors(t *testing.T) {
 func TestOnlyAPlainQuickReadComesFromTheCache(t *testing.T) {
 	s := newTreeStage(t)
 	quick := quickStat("top/dir/file")
-	two := Read{Quick: true, Queries: slices.Repeat(quick.Queries, 2)}
+	two := ReadRequest{Quick: true, Queries: slices.Repeat(quick.Queries, 2)}
 	fx.Must(s.read(s.ctx, quick))
 	before := s.bob.Status().LeasedReads
-	fx.Must(s.read(s.ctx, Read{Queries: quick.Queries}))
+	fx.Must(s.read(s.ctx, ReadRequest{Queries: quick.Queries}))
 	fx.Must(s.read(s.ctx, two))
 	fx.Must(s.read(SealFirst(s.ctx, true), quick))
 	if status := s.bob.Status(); before == 0 || status.LeasedReads != before || !status.Sealed {
@@ -195,15 +195,15 @@ func TestOnlyALiveExclusiveLeaseMakesAnOwner(t *testing.T) {
 	for name, spoil := range map[string]func(*Device, *Hold){
 		"it is shared":              func(_ *Device, h *Hold) { h.Kind = format.SharedLease },
 		"the term is over":          func(_ *Device, h *Hold) { h.until.Store(int64(elapsed.Now())) },
-		"another's hold was broken": func(d *Device, _ *Hold) { d.v.Head.Header.Forced = d.v.Size() + 1 },
+		"another's hold was broken": func(d *Device, _ *Hold) { d.verifier.Head.Header.UnconfirmedAged = d.verifier.Size() + 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTreeStage(t)
-			if s.bob.Owner(fx.Path("top/dir/sub")) != s.lease || s.bob.Owner(fx.Path("top")) != nil {
+			if s.bob.ExclusiveLease(fx.Path("top/dir/sub")) != s.lease || s.bob.ExclusiveLease(fx.Path("top")) != nil {
 				t.Fatal("the lease covers the wrong directories")
 			}
 			s.locked(func(d *Device) { spoil(d, s.lease) })
-			if s.bob.Owner(fx.Path("top/dir/sub")) != nil {
+			if s.bob.ExclusiveLease(fx.Path("top/dir/sub")) != nil {
 				t.Error("Bob may still defer writes")
 			}
 		})
@@ -214,9 +214,9 @@ func TestAWiderSharedLeaseEndsNoExclusiveOne(t *testing.T) {
 	s := newTreeStage(t)
 	var wide *Hold
 	s.locked(func(d *Device) { wide = d.newLease(format.SharedLease, fx.Path("top")) })
-	s.serve(func() { fx.Must(wide.Take(nil)) })
+	s.serve(func() { fx.Must(wide.Acquire(nil)) })
 	s.stopClock()
-	if wide.Remaining() == 0 || s.bob.Owner(fx.Path("top/dir")) != s.lease {
+	if wide.Remaining() == 0 || s.bob.ExclusiveLease(fx.Path("top/dir")) != s.lease {
 		t.Error("one of the leases is gone")
 	}
 }
@@ -225,7 +225,7 @@ func TestAWiderSharedLeaseEndsNoExclusiveOne(t *testing.T) {
 func (s *stage) take(h *Hold, ranges []format.Range) (*verify.Op, <-chan format.Status) {
 	outcome := make(chan format.Status, 1)
 	go func() {
-		status, _ := h.Take(ranges)
+		status, _ := h.Acquire(ranges)
 		outcome <- status
 	}()
 	return s.nextRenewal(), outcome
@@ -274,7 +274,7 @@ func TestWhatBecomesOfATake(t *testing.T) {
 		fx.Must(s.alice.Accept(s.Answer(s.alice, nil, s.Size(), nil)))
 		s.alice.Aged = s.Size()
 		s.save(fx.Write("top/dir/file", 2))
-		s.locked(func(d *Device) { d.v.Aged = format.MaxHistory })
+		s.locked(func(d *Device) { d.verifier.Aged = format.MaxHistory })
 		_, outcome := s.take(s.bob.NewLock(format.FileLock, nil, 0, func() {}), wholeFile)
 		s.wantTake(outcome, format.OK)
 	})
@@ -283,14 +283,14 @@ func TestWhatBecomesOfATake(t *testing.T) {
 func TestALockIsConfirmedOnlyOnceItIsRenewed(t *testing.T) {
 	s := newTreeStage(t)
 	lock := s.takeRootLock()
-	if err := lock.Confirm(s.ended()); err != nil {
+	if err := lock.AwaitValid(s.ended()); err != nil {
 		t.Errorf("within its term: %v", err)
 	}
-	if !lock.Is(lock.id()) || lock.Is(s.lease.id()) {
+	if !lock.HasID(lock.id()) || lock.HasID(s.lease.id()) {
 		t.Error("the lock is mistaken for another hold")
 	}
 	s.awaitRenewal()
-	if err := lock.Confirm(s.ended()); !errors.Is(err, ErrNoAnswer) {
+	if err := lock.AwaitValid(s.ended()); !errors.Is(err, ErrNoAnswer) {
 		t.Errorf("after its term: %v", err)
 	}
 }
@@ -321,7 +321,7 @@ func TestCloseKeepsLocksForUpdatesAndLeaseUsersThatAreUnderWay(t *testing.T) {
 					t.Errorf("closing gave %v, and the lock's ending is %v", err, lock.ending)
 				}
 			})
-			if _, err := s.bob.NewLock(format.RangeLock, nil, 0, func() {}).Take(wholeFile); !errors.Is(err, ErrClosed) {
+			if _, err := s.bob.NewLock(format.RangeLock, nil, 0, func() {}).Acquire(wholeFile); !errors.Is(err, ErrClosed) {
 				t.Errorf("a take while closing gave %v", err)
 			}
 		})

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // As text, a note is in base64 between two lines. Servers choose some of its bytes, and
@@ -121,9 +121,9 @@ func (d *Device) wholeNote(ctx context.Context) (text string, isCertified bool) 
 	defer d.mu.Unlock()
 	note := d.briefNote(ctx)
 	kept := d.allAmendments()
-	note.Lineage = d.v.LineageOf(note, kept)
+	note.Lineage = d.verifier.LineageOf(note, kept)
 	if len(note.Lineage) == 0 || len(FormatNote(note)) > format.MaxNote {
-		note.KnownNodes = d.v.KnownNodes(kept)
+		note.KnownNodes = d.verifier.KnownNodes(kept)
 	}
 	return formatToFit(note), note.IsProvedBy(d.foundingNodes())
 }
@@ -166,7 +166,7 @@ func (d *Device) briefNote(ctx context.Context) *verify.Note {
 		d.awaitCertificates(ctx, certifyTimeout)
 		d.sealAll(ctx) // operations may have finished meanwhile
 	}
-	note := d.v.Note(d.config.FS)
+	note := d.verifier.Note(d.config.FS)
 	d.certify(note)
 	for _, signer := range note.Signers() {
 		note.Admissions = verify.JoinAdmissions(note.Admissions, d.admissionsOf(signer))
@@ -180,11 +180,11 @@ func (d *Device) NeedsLineage(text string) bool {
 	theirs, err := ParseNote(text)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err != nil || theirs.Head.Header.Policy == d.v.Head.Header.Policy {
+	if err != nil || theirs.Head.Header.Policy == d.verifier.Head.Header.Policy {
 		return false
 	}
 	kept := d.allAmendments()
-	return len(d.v.KnownNodes(kept)) > 0 || len(d.v.LineageOf(d.v.Note(d.config.FS), kept)) > 0
+	return len(d.verifier.KnownNodes(kept)) > 0 || len(d.verifier.LineageOf(d.verifier.Note(d.config.FS), kept)) > 0
 }
 
 // Instance is new with each Open, so it tells running copies of a home apart.
@@ -203,7 +203,7 @@ func (d *Device) Enrolment() []format.Amendment {
 // Introduces reports whether amendments show the enrolment of a key that the policy lacks.
 func (d *Device) Introduces(key format.PublicKey, enrolment []format.Amendment) bool {
 	d.mu.Lock()
-	snapshot := verify.Client{Memory: d.v.Memory}
+	snapshot := verify.Client{DurableState: d.verifier.DurableState}
 	d.mu.Unlock() // a stranger must not hold up the device's work
 	return snapshot.Introduces(key, enrolment)
 }
@@ -212,13 +212,13 @@ func (d *Device) Introduces(key format.PublicKey, enrolment []format.Amendment) 
 func (d *Device) HeadNote() string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return FormatNote(d.v.HeadNote(d.config.FS, d.foundingNodes()))
+	return FormatNote(d.verifier.HeadNote(d.config.FS, d.foundingNodes()))
 }
 
 // MayAppeal is verify.Client.MayAppeal.
 func (d *Device) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
 	d.mu.Lock()
-	snapshot := verify.Client{Memory: d.v.Memory}
+	snapshot := verify.Client{DurableState: d.verifier.DurableState}
 	d.mu.Unlock() // a stranger must not hold up the device's work
 	return snapshot.MayAppeal(key, enrolment)
 }
@@ -226,7 +226,7 @@ func (d *Device) MayAppeal(key format.PublicKey, enrolment []format.Amendment) b
 // ShowsOtherPolicy is verify.Client.ShowsOtherPolicy.
 func (d *Device) ShowsOtherPolicy(text string) bool {
 	d.mu.Lock()
-	snapshot := verify.Client{Memory: d.v.Memory}
+	snapshot := verify.Client{DurableState: d.verifier.DurableState}
 	d.mu.Unlock() // a revoked device must not hold up this one's work
 	theirs, err := ParseNote(text)
 	return err == nil && snapshot.ShowsOtherPolicy(theirs)
@@ -235,7 +235,7 @@ func (d *Device) ShowsOtherPolicy(text string) bool {
 // HearAppeal is verify.Client.HearAppeal for a note that came from a key, if that may appeal.
 func (d *Device) HearAppeal(from format.PublicKey, enrolment []format.Amendment, text string) (elsewhere, forked bool) {
 	d.mu.Lock()
-	snapshot := verify.Client{Memory: d.v.Memory, Key: d.v.Key, Device: d.v.Device}
+	snapshot := verify.Client{DurableState: d.verifier.DurableState, Key: d.verifier.Key, Device: d.verifier.Device}
 	d.mu.Unlock() // a revoked device must not hold up this one's work
 	if !snapshot.MayAppeal(from, enrolment) {
 		return false, false
@@ -280,7 +280,7 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 	verdict, err := d.compare(ctx, theirs)
 	if errors.Is(err, verify.ErrUnknownNode) || isNew && err == nil && verdict == verify.Unproven {
 		// It may be this device that is behind, or it has gone by the nodes in its invitation.
-		_, readErr := d.Read(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}})
+		_, readErr := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 		if readErr == nil {
 			verdict, err = d.compare(ctx, theirs)
 		} else if errors.As(readErr, new(*Alarm)) && !alarmed {
@@ -303,28 +303,28 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	nodes := d.config.Nodes
-	if p := d.v.Policy; p != nil && d.v.Invited == nil {
+	if p := d.verifier.Policy; p != nil && d.verifier.Invited == nil {
 		nodes = p.Nodes
 	}
-	verdict, err := d.v.Compare(d.config.FS, nodes, theirs)
+	verdict, err := d.verifier.Compare(d.config.FS, nodes, theirs)
 	if errors.Is(err, verify.ErrUnknownNode) && d.fatal == nil && len(theirs.Endorsements) > 0 {
 		return verdict, errors.Join(err, d.keepFloors()) // one of those may be a floor
 	}
 	if err != nil || d.fatal != nil {
-		return verdict, errors.Join(d.judge(err), d.fatal, d.keepForRecovery(theirs))
+		return verdict, errors.Join(d.raiseIfAlarm(err), d.fatal, d.keepForRecovery(theirs))
 	}
 	if verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
-		verdict, err = d.v.Compare(d.config.FS, nodes, theirs)
+		verdict, err = d.verifier.Compare(d.config.FS, nodes, theirs)
 	}
 	if err != nil {
-		return verdict, errors.Join(d.judge(err), d.keepForRecovery(theirs))
+		return verdict, errors.Join(d.raiseIfAlarm(err), d.keepForRecovery(theirs))
 	}
 	return verdict, d.keepFloors()
 }
 
 // keepFloors forces the floors to disk. d.mu is held.
 func (d *Device) keepFloors() error {
-	if err := d.write(entry{Floors: (*floors)(&d.v.Floors)}); err != nil {
+	if err := d.writeJournal(journalEntry{PendingNotes: (*pendingNotes)(&d.verifier.PendingNotes)}); err != nil {
 		return err
 	}
 	return d.journal.sync()
@@ -333,11 +333,11 @@ func (d *Device) keepFloors() error {
 // keepForRecovery writes down the floors of a device with an alarm, if the last note was
 // of a later generation. Its successor must pass that one. d.mu is held.
 func (d *Device) keepForRecovery(theirs *verify.Note) error {
-	later := theirs.Head.Generation > d.v.Head.Generation
+	later := theirs.Head.Generation > d.verifier.Head.Generation
 	if !later || !errors.As(d.fatal, new(*Alarm)) || d.ctx.Err() != nil {
 		return nil
 	}
-	if err := d.tryWrite(entry{Floors: (*floors)(&d.v.Floors)}); err != nil {
+	if err := d.tryWrite(journalEntry{PendingNotes: (*pendingNotes)(&d.verifier.PendingNotes)}); err != nil {
 		return err
 	}
 	return d.journal.sync()
@@ -350,7 +350,7 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 		d.mu.Lock()
 		// Unsealed, this device may itself rest on a head that is false.
 		if err = d.sealAll(ctx); err == nil {
-			err = d.passFloors(ctx)
+			err = d.confirmPendingNotes(ctx)
 		}
 		d.mu.Unlock()
 	}
@@ -363,37 +363,37 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	return verify.Unproven, err
 }
 
-// passFloors makes sure that the history extends each colleague's head. d.mu is
+// confirmPendingNotes makes sure that the history extends each colleague's head. d.mu is
 // held before and after.
-func (d *Device) passFloors(ctx context.Context) error {
+func (d *Device) confirmPendingNotes(ctx context.Context) error {
 	d.mu.Unlock()
-	err := d.flooring.take(ctx)
+	err := d.confirmingNotes.acquire(ctx)
 	if d.mu.Lock(); err != nil {
 		return err
 	}
-	defer d.flooring.give()
-	for len(d.v.Floors) > 0 && d.fatal == nil {
-		if err := d.passFloor(ctx); err != nil {
+	defer d.confirmingNotes.release()
+	for len(d.verifier.PendingNotes) > 0 && d.fatal == nil {
+		if err := d.confirmPendingNote(ctx); err != nil {
 			return err
 		}
-		d.write(entry{Floors: (*floors)(&d.v.Floors)})
+		d.writeJournal(journalEntry{PendingNotes: (*pendingNotes)(&d.verifier.PendingNotes)})
 	}
 	return d.fatal
 }
 
-func (d *Device) passFloor(ctx context.Context) error {
-	floor := d.v.Floors[0].Head
+func (d *Device) confirmPendingNote(ctx context.Context) error {
+	floor := d.verifier.PendingNotes[0].Head
 	size := floor.Header.Number + 1
 	// One seal at a time, or each note in an outage would add to the journal.
-	isSeal := func(f *flight) bool { return f.op.Op == format.OpSeal }
+	isSeal := func(f *signedOp) bool { return f.op.Op == format.OpSeal }
 	if err := d.awaitSeals(ctx, func() bool {
-		return d.v.Standing.Size() >= size || !d.announcing && !slices.ContainsFunc(d.inFlight, isSeal)
+		return d.verifier.VectorCheckpoint.Size() >= size || !d.reserving && !slices.ContainsFunc(d.inFlight, isSeal)
 	}); err != nil {
 		return err
 	}
-	if d.v.Standing.Size() < size {
+	if d.verifier.VectorCheckpoint.Size() < size {
 		// A new seal brings a fresh head, and its vector.
-		f, err := d.count(format.Structure{Op: format.OpSeal}, &Draft{})
+		f, err := d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{})
 		if err == nil {
 			err = d.awaitSeals(ctx, func() bool { return f.settled })
 		}
@@ -401,28 +401,28 @@ func (d *Device) passFloor(ctx context.Context) error {
 			return err
 		}
 	}
-	if d.v.DropStaleFloor() {
+	if d.verifier.DropStalePendingNote() {
 		return nil
 	}
-	head := d.v.Head
+	head := d.verifier.Head
 	d.mu.Unlock()
 	defer d.mu.Lock()
 	judged := func(check func() error) error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.judge(check())
+		return d.raiseIfAlarm(check())
 	}
 	if head.Header.Number+1 >= size {
-		_, err := call(ctx, d, wire.CallPrefix, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Prefix) error {
-			return judged(func() error { return d.v.PassFloor(&head, p) })
+		_, err := callArchive(ctx, d, wire.CallConsistency, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Consistency) error {
+			return judged(func() error { return d.verifier.ConfirmPendingNote(&head, p) })
 		})
 		return err
 	}
 	// A fresh head is shorter than one that was signed before: what is left to
 	// get is the evidence.
 	probe := floor.Head()
-	_, err := call(ctx, d, wire.CallProbe, &probe, func(v *proof.Divergence) error {
-		return judged(func() error { return d.v.Diverged(&floor, v) })
+	_, err := callArchive(ctx, d, wire.CallProbe, &probe, func(v *proof.Divergence) error {
+		return judged(func() error { return d.verifier.CheckDivergence(&floor, v) })
 	})
 	if errors.Is(err, ErrNoAnswer) {
 		err = fmt.Errorf("%w: the servers' newest head is older than one that they signed for a colleague", ErrTampering)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // With the lineage, endorsements show who is a node even without their vectors.
@@ -14,8 +14,8 @@ func TestANoteWithLongEndorsementsKeepsThemAndItsLineage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is about sizes")
 	}
-	long := verify.Standing{Vector: slices.Repeat(format.Vector{math.MaxUint32}, 4000)}
-	note := &verify.Note{Endorsements: slices.Repeat([]verify.Standing{long}, 1000), Lineage: []format.Amendment{{Number: 1}}}
+	long := verify.VectorCheckpoint{Vector: slices.Repeat(format.Vector{math.MaxUint32}, 4000)}
+	note := &verify.Note{Endorsements: slices.Repeat([]verify.VectorCheckpoint{long}, 1000), Lineage: []format.Amendment{{Number: 1}}}
 	if len(FormatNote(note)) <= format.MaxNote {
 		t.Fatal("the note is not too long")
 	}
@@ -36,7 +36,7 @@ func TestASmallNoteCannotFillItsReadersMemory(t *testing.T) {
 	}
 	sparse := make(format.Vector, format.MaxDevices)
 	sparse[len(sparse)-1] = 1
-	text := FormatNote(&verify.Note{Endorsements: slices.Repeat([]verify.Standing{{Vector: sparse}}, 50)})
+	text := FormatNote(&verify.Note{Endorsements: slices.Repeat([]verify.VectorCheckpoint{{Vector: sparse}}, 50)})
 	note, err := ParseNote(text)
 	if err != nil {
 		t.Fatal(err)

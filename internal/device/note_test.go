@@ -4,10 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // The servers answer from below a colleague's head, and only then pass it.
@@ -20,10 +20,10 @@ func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
 	if v := fx.Must(s.bob.Compare(s.ctx, noteOf(s.alice))); v != verify.Consistent {
 		t.Fatal(v)
 	}
-	s.bob.flooring.take(s.ctx) // so that the read's caller is slower than the second reply
-	read := make(chan *Reading, 1)
+	s.bob.confirmingNotes.acquire(s.ctx) // so that the read's caller is slower than the second reply
+	read := make(chan *ReadResult, 1)
 	go func() {
-		r, _ := s.bob.Read(s.ctx, Read{Queries: []format.Query{{Path: fx.Path("f")}}, Quick: true})
+		r, _ := s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Path: fx.Path("f")}}, Quick: true})
 		read <- r
 	}()
 	id, op := s.awaitRead()
@@ -31,20 +31,20 @@ func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
 	madeUp := old.Head.Header
 	madeUp.Number, madeUp.Tickets = s.Size(), op.Hash
 	err := s.send(&proof.Reply{
-		Onward:  []proof.Step{{Gap: s.Span(old.Size(), s.Size()), Header: madeUp}},
-		Reads:   []proof.Read{{ID: id, Epoch: madeUp.Number}},
-		Witness: fx.Must(s.Archived(old.Size(), s.Size(), op.Queries)).Witness,
+		Unvouched: []proof.Step{{Gap: s.ConsistencyPath(old.Size(), s.Size()), Header: madeUp}},
+		Reads:     []proof.ReadReceipt{{ID: id, Epoch: madeUp.Number}},
+		Witness:   fx.Must(s.OldState(old.Size(), s.Size(), op.Queries)).Witness,
 	})
 	if errors.Is(err, verify.ErrProof) {
 		s.OrderOps(op)
 		s.answer()
 	} else {
 		passing := s.Answer(old, nil, s.Size(), nil)
-		passing.Onward = []proof.Step{{Header: madeUp}}
+		passing.Unvouched = []proof.Step{{Header: madeUp}}
 		s.send(passing)
 	}
-	s.bob.flooring.give()
-	var r *Reading
+	s.bob.confirmingNotes.release()
+	var r *ReadResult
 	s.serve(func() { r = <-read }) // its seal
 	if r == nil || r.Found[0].Entry.Content.Size != 2 {
 		t.Errorf("after a note that covers version 2, the read gave %+v", r)
@@ -82,7 +82,7 @@ func TestSealsDoNotPileUpWhileTheServersAreAway(t *testing.T) {
 			t.Errorf("%d seals wait", n)
 		}
 		s.serve(func() {
-			if v, err := s.bob.Prove(s.ctx); v != verify.Consistent {
+			if v, err := s.bob.ProveNotes(s.ctx); v != verify.Consistent {
 				t.Errorf("got %v, %v", v, err)
 			}
 		})

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // Whatever bytes the servers put in a head, its note is read back as it was made.
@@ -21,9 +21,9 @@ func FuzzANoteWithChosenBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte) {
 		c := team.Client(alice)
-		c.Ahead = aheadWith(chosen)
+		c.Unvouched = aheadWith(chosen)
 		note := c.Note(team.Policy.FS)
-		note.Endorsements = []verify.Standing{{Checkpoint: *c.Ahead}}
+		note.Endorsements = []verify.VectorCheckpoint{{Checkpoint: *c.Unvouched}}
 		quoted := "> " + strings.ReplaceAll(FormatNote(note), "\n", "\r\n> ")
 		got, err := ParseNote("Here is mine:\n" + quoted + "You wrote:\n" + noteOf(team.Client(carol)))
 		if err != nil || !reflect.DeepEqual(codec.Encode(codec.Func(got.CodeWhole)), codec.Encode(codec.Func(note.CodeWhole))) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A signed update may apply whatever goes wrong afterwards. Most callers are then told
@@ -13,7 +13,7 @@ import (
 // context, or with an alarm.
 
 // keepsWaiting reports whether p, which may be nil, goes on after a failure. d.mu is held.
-func (d *Device) keepsWaiting(p *Pending, failure error) bool {
+func (d *Device) keepsWaiting(p *PendingUpdate, failure error) bool {
 	if p == nil || !p.patient || d.fatal != nil {
 		return false
 	}
@@ -25,7 +25,7 @@ func (d *Device) keepsWaiting(p *Pending, failure error) bool {
 }
 
 // insist calls step. If p is patient, it does so until that succeeds.
-func (d *Device) insist(ctx context.Context, p *Pending, step func() error) error {
+func (d *Device) insist(ctx context.Context, p *PendingUpdate, step func() error) error {
 	for {
 		err := step()
 		if err == nil || ctx.Err() != nil {
@@ -47,7 +47,7 @@ func (d *Device) insist(ctx context.Context, p *Pending, step func() error) erro
 
 // probeFor makes a read before a patient update is signed, unless a node is answering.
 // A device that has been revoked fails there, where it would wait for ever afterwards.
-func (d *Device) probeFor(ctx context.Context, p *Pending) error {
+func (d *Device) probeFor(ctx context.Context, p *PendingUpdate) error {
 	if !p.patient {
 		return nil
 	}
@@ -57,6 +57,6 @@ func (d *Device) probeFor(ctx context.Context, p *Pending) error {
 	if answering {
 		return nil
 	}
-	_, err := d.ask(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}, forKeys: true})
+	_, err := d.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
 	return err
 }

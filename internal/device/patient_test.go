@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // submitPatient signs a patient update, which no server has answered yet.
-func (s *stage) submitPatient(changes ...format.Change) *Pending {
+func (s *stage) submitPatient(changes ...format.Change) *PendingUpdate {
 	p := s.submit(changes...)
 	s.locked(func(*Device) { p.patient = true })
 	return p
@@ -40,7 +40,7 @@ func TestAPatientUpdateOutlastsAFailureOfTheJournal(t *testing.T) {
 	p := s.submitPatient(fx.Write("patient", 1))
 	unblock := s.block(journalFile)
 	s.swapJournal(os.DevNull, os.O_RDONLY)
-	s.locked(func(d *Device) { d.write(entry{}) })
+	s.locked(func(d *Device) { d.writeJournal(journalEntry{}) })
 	unblock()
 	if saved, err := s.wait(p); err != nil || saved.Result.Status != format.OK {
 		t.Errorf("it gave %v, %v", saved.Result.Status, err)

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 )
 
 // An Activity says when slow work last advanced, for a caller who gives up after a
@@ -62,7 +62,7 @@ const (
 // hearChecking takes a node's word that the blocks of the oldest update are being seen
 // to. The time is not given anew at each node, or all could hold the device in turn. d.mu is held.
 func (d *Device) hearChecking(now time.Time) {
-	d.heard = now
+	d.lastHeard = now
 	if len(d.inFlight) == 0 {
 		return
 	}
@@ -71,7 +71,7 @@ func (d *Device) hearChecking(now time.Time) {
 		f.checkingUntil = now.Add(checkTime(f.op.Update.Changes))
 	}
 	if now.Before(f.checkingUntil) {
-		d.answered = now
+		d.lastAnswered = now
 		d.config.Activity.NoteVerified()
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/proof"
 )
 
 func TestOnlyHistoryFromBeforeAWaitIsProgress(t *testing.T) {
@@ -39,7 +39,7 @@ func TestANodeIsBelievedToBeCheckingOnlyAsLongAsTheBlocksNeed(t *testing.T) {
 		for _, after := range []time.Duration{0, need / 2, need} {
 			d.hearChecking(began.Add(after))
 		}
-		if believed := d.answered.Sub(began); believed != need/2 {
+		if believed := d.lastAnswered.Sub(began); believed != need/2 {
 			t.Errorf("the node was believed for %v, and the blocks need %v", believed, need)
 		}
 	})

@@ -3,7 +3,7 @@ package device
 import (
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 
 // queueForTurn returns nil if a rehearsed update can ask for the turn at once. Otherwise it
 // sees to the update's place in the queue, waits a little, and returns errAgain.
-func (d *Device) queueForTurn(p *Pending, r *rehearsal) error {
+func (d *Device) queueForTurn(p *PendingUpdate, r *dryRunResult) error {
 	place := r.queue.Place(r.link.Device)
 	isTaken := r.turn.Open(r.size)
 	isFree := !isTaken && len(r.queue) == 0
@@ -24,14 +24,14 @@ func (d *Device) queueForTurn(p *Pending, r *rehearsal) error {
 		return nil
 	}
 	d.mu.Lock()
-	d.endRehearsal() // so that no seal waits for the queue
+	d.endDryRun() // so that no seal waits for the queue
 	d.mu.Unlock()
 	switch {
 	case place < 0 && len(r.queue) == 0 && p.racesLost < racesBeforeQueueing:
 		p.racesLost++
 	case place < 0 && len(r.queue) == format.MaxQueue:
 		sleep(d.ctx, maxQueuePause)
-	case place < 0, r.queue[place].Until-r.size < format.MaxLease/2:
+	case place < 0, r.queue[place].Until-r.size < format.MaxReservationEpochs/2:
 		p.queuedIn = r.link.Rule
 		if err := d.moveInQueue(p, format.JoinQueue); err != nil {
 			return err
@@ -39,15 +39,15 @@ func (d *Device) queueForTurn(p *Pending, r *rehearsal) error {
 	default:
 		sleep(d.ctx, min(time.Duration(place)*pausePerWaiter, maxQueuePause))
 	}
-	if isTaken && r.turn.Held() {
-		pause(d.ctx, 1)
+	if isTaken && r.turn.IsBlockade() {
+		sleepBeforeRetry(d.ctx, 1)
 	}
 	return errAgain // the next rehearsal waits for a writer's turn
 }
 
 // leaveQueue gives up the place of an update that needs no turn after all. If that
 // fails, the place lapses.
-func (d *Device) leaveQueue(p *Pending) {
+func (d *Device) leaveQueue(p *PendingUpdate) {
 	if p.queuedIn != 0 {
 		d.moveInQueue(p, format.LeaveQueue)
 		p.queuedIn = 0
@@ -56,16 +56,16 @@ func (d *Device) leaveQueue(p *Pending) {
 
 // moveInQueue fails only if the device does, or the servers void the move. The next
 // rehearsal shows what it has come to.
-func (d *Device) moveInQueue(p *Pending, move format.QueueMove) error {
+func (d *Device) moveInQueue(p *PendingUpdate, move format.QueueMove) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.endRehearsal()
+	d.endDryRun()
 	if d.fatal != nil {
 		return d.fatal
 	}
 	s := new(Draft).structure(p.policy, d.config.Clock())
-	s.Update.Announcement = &format.Announcement{Rule: p.queuedIn, Move: move}
-	f, err := d.count(s, &Draft{})
+	s.Update.Reserve = &format.ReservationRequest{Rule: p.queuedIn, Move: move}
+	f, err := d.signCounted(s, &Draft{})
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (d *Device) moveInQueue(p *Pending, move format.QueueMove) error {
 	if f.dropped || f.unknown { // another copy of the home has used its counter
 		return nil
 	}
-	if f.saved.Result.Status == format.Void && s.Update.Secrecy == d.v.Policy.Secrecy {
+	if f.saved.Result.Status == format.Void && s.Update.KeyVersion == d.verifier.Policy.KeyVersion {
 		return voidError(f)
 	}
 	return nil

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A read that is released skips Device.finish, and so all that it waits for.
@@ -21,13 +21,13 @@ func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 		"a seal is overdue":    func(d *Device) { d.unsealedSince = time.Now().Add(-sealOverdue) },
 		"a note is being made": func(d *Device) { d.noting++ },
 		"a pick is overdue":    func(d *Device) { d.picks = picks{new(pick)} },
-		"a note waits":         func(d *Device) { d.v.Floors = make([]verify.Note, 1) },
+		"a note waits":         func(d *Device) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"the journal fails":    func(d *Device) { d.journal.dir = "/dev/null/home" },
 	} {
 		s := newStage(t)
 		calls := make(chan *readCall, 1)
 		go func() {
-			call, _ := s.bob.ask(s.ctx, Read{Queries: quickStat("").Queries})
+			call, _ := s.bob.sendAndAwaitRead(s.ctx, ReadRequest{Queries: quickStat("").Queries})
 			calls <- call
 		}()
 		_, op := s.awaitRead()
@@ -45,9 +45,9 @@ func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 	s.Order(nil)
 	s.answer()
 	s.locked(func(d *Device) {
-		d.noteFinished()
+		d.markFinished()
 		d.unsealedSince = time.Now().Add(-sealOverdue)
-		d.noteFinished()
+		d.markFinished()
 		if d.mayFinish() {
 			t.Error("the seal is no longer overdue")
 		}
@@ -66,7 +66,7 @@ func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 		s.bob.sealAfter = time.Hour // a seal would force the journal too
 		fx.Must(s.read(s.ctx, quickStat("")))
 		s.Order(nil)
-		r := fx.Must(s.read(s.ctx, Read{Queries: quickStat("").Queries}))
+		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: quickStat("").Queries}))
 		synced := func(d *Device) bool {
 			d.journal.mu.Lock()
 			defer d.journal.mu.Unlock()
@@ -76,8 +76,8 @@ func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 			t.Error("the read returned before the journal was synced")
 		}
 		s.until("the journal was synced", synced)
-		if _, onDisk, _, err := openJournal(s.bob.config.Dir); err != nil || onDisk.Finished < r.Size {
-			t.Errorf("a read at size %d left %d on disk: %v", r.Size, onDisk.Finished, err)
+		if _, onDisk, _, err := openJournal(s.bob.config.Dir); err != nil || onDisk.FinishedSize < r.Size {
+			t.Errorf("a read at size %d left %d on disk: %v", r.Size, onDisk.FinishedSize, err)
 		}
 	}
 }
@@ -85,11 +85,11 @@ func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 func TestAReadThatIsTooLargeIsRefusedAndAccusesNobody(t *testing.T) {
 	s := newStage(t)
 	for _, count := range []int{0, format.MaxQueries} {
-		if _, err := s.bob.Read(s.ctx, Read{Queries: make([]format.Query, count)}); err == nil {
+		if _, err := s.bob.Read(s.ctx, ReadRequest{Queries: make([]format.Query, count)}); err == nil {
 			t.Errorf("a read of %d queries was made", count)
 		}
 	}
-	_, err := s.read(s.ctx, Read{Queries: []format.Query{{Ask: format.Stat}, {Ask: format.Rehearse}}})
+	_, err := s.read(s.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}, {Kind: format.DryRun}}})
 	if !errors.Is(err, state.ErrTooLarge) {
 		t.Error(err)
 	}
@@ -98,11 +98,11 @@ func TestAReadThatIsTooLargeIsRefusedAndAccusesNobody(t *testing.T) {
 func TestReadsThatHaveGatheredAreSplitAmongStructures(t *testing.T) {
 	s := newStage(t)
 	const reads = 5
-	large := Read{Queries: make([]format.Query, format.MaxQueries/3)}
+	large := ReadRequest{Queries: make([]format.Query, format.MaxQueries/3)}
 	var running sync.WaitGroup
 	s.locked(func(d *Device) { // so that none can be signed before all have gathered
 		for range reads {
-			running.Go(func() { d.ask(s.ctx, large) })
+			running.Go(func() { d.sendAndAwaitRead(s.ctx, large) })
 		}
 		for len(d.readSlots) < reads {
 			time.Sleep(time.Millisecond)
@@ -131,8 +131,10 @@ func TestOnlyTheBlockOfTheFileIsGivenWithARead(t *testing.T) {
 		write.Content.Levels = 1
 		write.Content.Root = format.BlockHash(block)
 		s.save(write)
-		readings := make(chan *Reading, 1)
-		go func() { readings <- fx.Must(s.bob.Read(s.ctx, Read{Queries: quickStat("f").Queries, Fetch: true})) }()
+		readings := make(chan *ReadResult, 1)
+		go func() {
+			readings <- fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: quickStat("f").Queries, Fetch: true}))
+		}()
 		id, op := s.awaitRead()
 		s.OrderOps(op)
 		client, reads := s.view()
@@ -168,9 +170,9 @@ func TestFinishingAtAHeadThatIsWrittenDownAlreadyIsWrittenDown(t *testing.T) {
 	s.Order(nil)
 	s.answer()
 	s.locked(func(d *Device) {
-		fx.Must(0, errors.Join(d.record(), d.noteFinished()))
-		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.Finished != s.Size() {
-			t.Errorf("the journal has size %d as finished: %v", onDisk.Finished, err)
+		fx.Must(0, errors.Join(d.journalProgress(), d.markFinished()))
+		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.FinishedSize != s.Size() {
+			t.Errorf("the journal has size %d as finished: %v", onDisk.FinishedSize, err)
 		}
 	})
 }
@@ -182,13 +184,13 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		s.bob.ask(s.ctx, quickStat(""))
+		s.bob.sendAndAwaitRead(s.ctx, quickStat(""))
 	}()
 	id, _ := s.awaitRead()
 	var call *readCall
 	s.locked(func(d *Device) {
 		call = d.reads[id]
-		d.gathering.mu.Lock()
+		d.batcher.mu.Lock()
 	})
 	go s.locked(func(d *Device) { d.failAll(ErrTampering) })
 	select {
@@ -196,6 +198,6 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 		t.Error("the caller was woken before the gathered reads were failed")
 	case <-time.After(100 * time.Millisecond):
 	}
-	s.bob.gathering.mu.Unlock()
+	s.bob.batcher.mu.Unlock()
 	<-failed
 }

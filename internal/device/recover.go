@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strings"
 
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A device with an alarm never changes its mind. It is replaced by a successor:
@@ -35,12 +35,12 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 	if err := d.mayLeave(); err != nil {
 		return nil, nil, err
 	}
-	asker := d.asker()
+	asker := d.archiveOnlyTwin()
 	defer asker.archive.drop(nil)
 	var refused error
 	left := min(len(asker.nodes()), 3) // one node may lag, or hide an amendment
-	_, err = call(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
-		allowed, now, refused = verify.Resumed(d.Known(), d.keptAmendments(), *all)
+	_, err = callArchive(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
+		allowed, now, refused = verify.CheckResume(d.KnownPolicy(), d.keptAmendments(), *all)
 		left--
 		if errors.Is(refused, verify.ErrNoResume) && left <= 0 {
 			return nil
@@ -58,7 +58,7 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 func (d *Device) mayLeave() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.v.Policy == nil || d.v.Invited != nil {
+	if d.verifier.Policy == nil || d.verifier.Invited != nil {
 		return fmt.Errorf("%w: this device has never worked, so it has nothing to lose: join again with a new home and a new invitation", verify.ErrNoResume)
 	}
 	return nil
@@ -86,11 +86,11 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 		return nil, err
 	}
 	d.mu.Lock()
-	introduced, endorsements := d.v.Heritage()
+	introduced, endorsements := d.verifier.Heritage()
 	d.mu.Unlock()
 	next.mu.Lock()
-	next.v.Introduced = introduced
-	next.v.Endorsements = endorsements
+	next.verifier.Introduced = introduced
+	next.verifier.Endorsements = endorsements
 	next.mu.Unlock()
 	if _, _, err = next.Policy(ctx); err == nil {
 		next.mu.Lock()
@@ -104,13 +104,13 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	return next, nil
 }
 
-// Holds reports whether the history that the device has accepted goes through a head.
-func (d *Device) Holds(ctx context.Context, h format.Head) (bool, error) {
+// HistoryContains reports whether the history that the device has accepted goes through a head.
+func (d *Device) HistoryContains(ctx context.Context, h format.Head) (bool, error) {
 	own := d.head()
 	if h.Size == 0 || h.Size > own.Size {
 		return false, nil
 	}
-	p, err := d.prefix(ctx, h.Size, own)
+	p, err := d.consistencyProof(ctx, h.Size, own)
 	return err == nil && p.Head() == h, err
 }
 
@@ -125,8 +125,8 @@ func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head)
 		return err
 	}
 	d.mu.Lock()
-	notes := d.v.Floors
-	bequest := d.v.Bequest(d.allAmendments(), next.Known())
+	notes := d.verifier.PendingNotes
+	bequest := d.verifier.Bequest(d.allAmendments(), next.KnownPolicy())
 	d.mu.Unlock()
 	next.mu.Lock()
 	defer next.mu.Unlock()
@@ -136,26 +136,26 @@ func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head)
 	if err := next.flushAmendments(); err != nil {
 		return err
 	}
-	next.v.Floors = next.v.Binding(notes)
-	return next.passFloors(ctx)
+	next.verifier.PendingNotes = next.verifier.Binding(notes)
+	return next.confirmPendingNotes(ctx)
 }
 
 // handOverChains has next follow the chains that d knows. Their tips may have been cut off,
 // so it starts from those at the chosen head, which an administrator has audited.
 func (d *Device) handOverChains(ctx context.Context, next *Device, chosen format.Head) error {
-	now := next.Known()
+	now := next.KnownPolicy()
 	d.mu.Lock()
 	var paths []format.Path
-	for _, chain := range d.v.Chains {
-		paths = append(paths, d.v.Policy.Rules[chain.Rule].Path)
+	for _, chain := range d.verifier.Chains {
+		paths = append(paths, d.verifier.Policy.Rules[chain.Rule].Path)
 	}
-	workedLately := d.v.WorkedLately(now.Retention(), d.config.Clock())
+	workedLately := d.verifier.WorkedLately(now.Retention(), d.config.Clock())
 	d.mu.Unlock()
 	for _, path := range paths {
 		if now.Rule(path).Chain == 0 {
 			continue
 		}
-		_, err := next.Read(ctx, Read{At: chosen.Size, Queries: []format.Query{{Ask: format.Stat, Path: path}}})
+		_, err := next.Read(ctx, ReadRequest{At: chosen.Size, Queries: []format.Query{{Kind: format.Stat, Path: path}}})
 		switch {
 		case errors.Is(err, ErrExpired) && workedLately:
 			// Those who could show an old version can also backdate a horizon.
@@ -195,7 +195,7 @@ func (d *Device) dropAlarm(next *Device, folder string) error {
 	if err := durable.Rename(next.config.Dir, chosen); err != nil {
 		return err
 	}
-	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, sightingsFile, picksFile, spentFile, uncertifiedFile, deferredDir, alarmFile)
+	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, datedEpochsFile, picksFile, spentFile, uncertifiedFile, deferredDir, alarmFile)
 }
 
 // takeOverChosen puts a chosen successor's memory in place, if there is one.
@@ -233,9 +233,9 @@ func moveFiles(from, to string, names ...string) error {
 	return nil
 }
 
-// Prove has the servers show now, and not before the next operation, that their
+// ProveNotes has the servers show now, and not before the next operation, that their
 // history extends the notes that were compared.
-func (d *Device) Prove(ctx context.Context) (verify.Verdict, error) { return d.prove(ctx) }
+func (d *Device) ProveNotes(ctx context.Context) (verify.Verdict, error) { return d.prove(ctx) }
 
 // Head returns the accepted head.
 func (d *Device) Head() format.Head { return d.head() }
@@ -244,8 +244,8 @@ func (d *Device) Head() format.Head { return d.head() }
 func (d *Device) Unsettled() (n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, op := range d.v.Pending {
-		if op.Op != format.OpSeal && op.Update.Announcement == nil {
+	for _, op := range d.verifier.Pending {
+		if op.Op != format.OpSeal && op.Update.Reserve == nil {
 			n++
 		}
 	}
@@ -253,13 +253,13 @@ func (d *Device) Unsettled() (n int) {
 }
 
 // Follows reports whether the device's policy is p, or grew out of it.
-func (d *Device) Follows(p *state.Policy) bool { return d.Known().Had(p.Number, p.Hash) }
+func (d *Device) Follows(p *state.Policy) bool { return d.KnownPolicy().HasVersion(p.Number, p.Hash) }
 
 // Refutes reports whether the device has lately seen an epoch made that is before a horizon.
 func (d *Device) Refutes(h *Horizon) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.sightings.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
+	return d.datedEpochs.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
 }
 
 // DoubtsSkip reports whether d must refuse a horizon that its successor has jumped to.
@@ -268,25 +268,25 @@ func (d *Device) Refutes(h *Horizon) bool {
 func (d *Device) DoubtsSkip(next *Device, chosen format.Head) bool {
 	next.mu.Lock()
 	horizon := next.skippedTo
-	retention := next.v.Policy.Retention()
+	retention := next.verifier.Policy.Retention()
 	next.mu.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.v.NoVouches && horizon > chosen.Size && d.v.WorkedLately(retention, d.config.Clock())
+	return d.verifier.NoVouches && horizon > chosen.Size && d.verifier.WorkedLately(retention, d.config.Clock())
 }
 
 // Vector returns the newest version vector that the device has verified.
 func (d *Device) Vector() format.Vector {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Clone(d.v.Standing.Vector)
+	return slices.Clone(d.verifier.VectorCheckpoint.Vector)
 }
 
 // Landmarks returns some of the heads that the device has accepted, oldest first.
 func (d *Device) Landmarks() []format.Head {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Clone(d.v.Landmarks)
+	return slices.Clone(d.verifier.Landmarks)
 }
 
 // KeptAmendments returns those of the device's policy, as far as it has them on disk.
@@ -294,7 +294,7 @@ func (d *Device) KeptAmendments() []format.Amendment { return d.keptAmendments()
 
 // Amendments returns all that lead to a policy of the device's history.
 func (d *Device) Amendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
-	all, err := call(ctx, d, wire.CallPolicy, &wire.Range{To: p.Number + 1}, func(all *wire.Amendments) error {
+	all, err := callArchive(ctx, d, wire.CallPolicy, &wire.Range{To: p.Number + 1}, func(all *wire.Amendments) error {
 		_, err := verify.OldPolicy(*all, p.FS, p.Hash)
 		return err
 	})
@@ -308,7 +308,7 @@ func (d *Device) Amendments(ctx context.Context, p *state.Policy) ([]format.Amen
 func (d *Device) LocalAmendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
 	kept := d.readAmendments()
 	for number := range p.Number + 1 {
-		if number >= uint64(len(kept)) || !p.Had(number, kept[number].Hash()) {
+		if number >= uint64(len(kept)) || !p.HasVersion(number, kept[number].Hash()) {
 			return d.Amendments(ctx, p)
 		}
 	}

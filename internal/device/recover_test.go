@@ -14,7 +14,7 @@ func (s *stage) successorAhead() *Device {
 	config.Dir = filepath.Join(config.Dir, successorDir)
 	next := fx.Must(Open(config))
 	s.amend(rotate)
-	next.v.Memory = s.alice.Memory
+	next.verifier.DurableState = s.alice.DurableState
 	next.policyChanged()
 	next.unrecorded = true
 	return next

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 // moveStage has a file, which Bob will copy and then delete.
@@ -16,7 +16,7 @@ func moveStage(t *testing.T) *stage {
 	return s
 }
 
-func (s *stage) wantOriginalKept(copying, deleting *Pending) {
+func (s *stage) wantOriginalKept(copying, deleting *PendingUpdate) {
 	s.t.Helper()
 	if _, err := s.wait(copying); err == nil || s.exists("copy") {
 		s.t.Fatal("the copy was saved")

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 const (
@@ -34,35 +34,35 @@ type sealing struct {
 	due   time.Time
 }
 
-// arm has tend called no later than at.
-func (d *Device) arm(at time.Time) {
+// armTimer has tend called no later than at.
+func (d *Device) armTimer(at time.Time) {
 	if d.due.IsZero() || at.Before(d.due) {
 		d.due = at
 		d.timer.Reset(time.Until(at))
 	}
 }
 
-func (d *Device) tend() {
+func (d *Device) onTimer() {
 	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.due = (time.Time{}); d.fatal != nil {
 		return
 	}
-	d.watch(now)
+	d.checkTimeouts(now)
 	if d.journal.failed() && d.repairJournal() != nil {
 		return
 	}
 	if !d.unsealedSince.IsZero() {
 		if due := d.unsealedSince.Add(d.sealAfter); now.Before(due) {
-			d.arm(due)
+			d.armTimer(due)
 		} else {
 			d.sealSoon()
 		}
 	}
 	if !d.unsynced.IsZero() {
 		if due := d.unsynced.Add(syncEvery * 9 / 10); now.Before(due) {
-			d.arm(due)
+			d.armTimer(due)
 			return
 		}
 		d.unsynced = time.Time{}
@@ -78,42 +78,42 @@ func (d *Device) sealSoon() {
 	if d.yieldsToRehearsal() || d.yieldsToCopy() {
 		return
 	}
-	covers := func(f *flight) bool {
+	covers := func(f *signedOp) bool {
 		view := f.op.View.Size
-		return view >= d.v.Finished || view > d.v.Covered && !f.signed.Before(d.unsealedSince)
+		return view >= d.verifier.FinishedSize || view > d.verifier.SealedSize && !f.signed.Before(d.unsealedSince)
 	}
-	if d.enrolled && d.fatal == nil && !d.announcing && !d.v.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
-		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
+	if d.enrolled && d.fatal == nil && !d.reserving && !d.verifier.Sealed() && !slices.ContainsFunc(d.inFlight, covers) {
+		d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
 	}
 }
 
-// acknowledged notes that all which finished before f was signed is sealed.
-func (d *Device) acknowledged(f *flight) {
-	if d.v.Sealed() {
+// advanceUnsealedSince notes that all which finished before f was signed is sealed.
+func (d *Device) advanceUnsealedSince(f *signedOp) {
+	if d.verifier.Sealed() {
 		d.unsealedSince = time.Time{}
 		return
 	}
 	if f.signed.After(d.unsealedSince) {
 		d.unsealedSince = f.signed.Add(1)
 	}
-	d.arm(d.unsealedSince.Add(d.sealAfter))
+	d.armTimer(d.unsealedSince.Add(d.sealAfter))
 }
 
 // awaitSeals waits until done holds, sealing as needed, and gives up if the
 // nodes' answers are false. d.mu is held.
 func (d *Device) awaitSeals(ctx context.Context, done func() bool) error {
-	failed := d.failed
+	failed := d.failAllCount
 	err := d.await(ctx, func() bool {
-		if done() || d.failed != failed {
+		if done() || d.failAllCount != failed {
 			return true
 		}
 		if d.sealSoon(); d.outstanding() {
-			d.expect(time.Now()) // it may be an earlier run's
+			d.expectReply(time.Now()) // it may be an earlier run's
 		}
-		return d.failed != failed
+		return d.failAllCount != failed
 	})
 	if err == nil && !done() {
-		return d.failure
+		return d.failAllErr
 	}
 	return err
 }
@@ -121,9 +121,9 @@ func (d *Device) awaitSeals(ctx context.Context, done func() bool) error {
 // sealAll seals every finished operation, and lets no more finish meanwhile.
 func (d *Device) sealAll(ctx context.Context) error {
 	d.noting++
-	defer d.announce()
+	defer d.wakeWaiters()
 	defer func() { d.noting-- }()
-	return d.awaitSeals(ctx, func() bool { return d.v.Sealed() || !d.enrolled })
+	return d.awaitSeals(ctx, func() bool { return d.verifier.Sealed() || !d.enrolled })
 }
 
 // finish is called before an operation's result is given out. It waits for
@@ -139,17 +139,17 @@ func (d *Device) finish(ctx context.Context) error {
 		if err := d.awaitSeals(ctx, d.mayFinish); err != nil {
 			return err
 		}
-		if len(d.v.Floors) == 0 || !d.enrolled {
+		if len(d.verifier.PendingNotes) == 0 || !d.enrolled {
 			break
 		}
-		if err := d.passFloors(ctx); err != nil {
+		if err := d.confirmPendingNotes(ctx); err != nil {
 			return err
 		}
 	}
-	if err := d.noteFinished(); err != nil || !d.sealsFirst(ctx) {
+	if err := d.markFinished(); err != nil || !d.sealsFirst(ctx) {
 		return err
 	}
-	return d.awaitCovered(ctx, d.v.Finished)
+	return d.awaitSealed(ctx, d.verifier.FinishedSize)
 }
 
 // mayFinish is false while a seal or a spot check is overdue, or a note is being made.
@@ -160,38 +160,38 @@ func (d *Device) mayFinish() bool {
 	return !d.enrolled || d.noting == 0 && (d.unsealedSince.IsZero() || time.Since(d.unsealedSince) < sealOverdue)
 }
 
-func (d *Device) noteFinished() error {
-	before := d.v.Finished
-	if d.v.Finish(); d.unsealedSince.IsZero() && !d.v.Sealed() {
+func (d *Device) markFinished() error {
+	before := d.verifier.FinishedSize
+	if d.verifier.Finish(); d.unsealedSince.IsZero() && !d.verifier.Sealed() {
 		d.unsealedSince = time.Now()
-		d.arm(d.unsealedSince.Add(d.sealAfter))
+		d.armTimer(d.unsealedSince.Add(d.sealAfter))
 	}
-	d.unrecorded = d.unrecorded || d.v.Finished != before
-	return d.record()
+	d.unrecorded = d.unrecorded || d.verifier.FinishedSize != before
+	return d.journalProgress()
 }
 
-func (d *Device) record() error {
+func (d *Device) journalProgress() error {
 	if !d.unrecorded {
 		return nil
 	}
-	return d.write(entry{})
+	return d.writeJournal(journalEntry{})
 }
 
-// write adds an entry to the journal, with the present head. d.mu is held.
-func (d *Device) write(e entry) error { return d.journalFailed(d.tryWrite(e)) }
+// writeJournal adds an entry to the journal, with the present head. d.mu is held.
+func (d *Device) writeJournal(e journalEntry) error { return d.journalFailed(d.tryWrite(e)) }
 
 // tryWrite is write for a caller who passes its error to journalFailed.
-func (d *Device) tryWrite(e entry) error {
+func (d *Device) tryWrite(e journalEntry) error {
 	repairing := d.journal.failed()
 	if err := d.flushAmendments(); err != nil {
 		return d.journal.fail(err)
 	}
-	if err := d.journal.write(e, &d.v.Memory, d.inFlight); err != nil {
+	if err := d.journal.write(e, &d.verifier.DurableState, d.inFlight); err != nil {
 		return err
 	}
 	if d.unrecorded = false; d.unsynced.IsZero() {
 		d.unsynced = time.Now()
-		d.arm(d.unsynced.Add(syncEvery * 9 / 10))
+		d.armTimer(d.unsynced.Add(syncEvery * 9 / 10))
 	}
 	if repairing {
 		d.push()

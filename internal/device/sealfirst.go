@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // No result is given out until a seal that covers it is acknowledged, and that
@@ -38,13 +38,13 @@ func wantsOwnSeal(ctx context.Context) bool {
 	return first
 }
 
-// awaitCovered waits until an acknowledged structure's view has at least the given
+// awaitSealed waits until an acknowledged structure's view has at least the given
 // size, which is no more than d.v.Finished, and the disk holds that acknowledgement.
 // Unlike sealAll, it holds up no other operation, and all that wait together share a
 // seal. d.mu is held before and after.
-func (d *Device) awaitCovered(ctx context.Context, size uint64) error {
+func (d *Device) awaitSealed(ctx context.Context, size uint64) error {
 	d.sealWaiters++
-	err := d.awaitSeals(ctx, func() bool { return d.v.Covered >= size || !d.enrolled })
+	err := d.awaitSeals(ctx, func() bool { return d.verifier.SealedSize >= size || !d.enrolled })
 	d.sealWaiters--
 	if err != nil || d.coveredOnDisk >= size {
 		return err
@@ -58,11 +58,11 @@ func (d *Device) syncCovered() error {
 	if err := d.repairJournal(); err != nil {
 		return err
 	}
-	covered := d.v.Covered
+	covered := d.verifier.SealedSize
 	d.mu.Unlock()
 	err := d.journal.sync()
 	d.mu.Lock()
-	d.ahead.noteBusy(time.Now()) // the caller has been waiting, and not pausing
+	d.ahead.markBusy(time.Now()) // the caller has been waiting, and not pausing
 	if err == nil {
 		d.coveredOnDisk = max(d.coveredOnDisk, covered)
 	}
@@ -72,27 +72,27 @@ func (d *Device) syncCovered() error {
 // sealSize seals a result that rests on the history up to a size, unless that has been
 // done. d.mu is held before and after.
 func (d *Device) sealSize(ctx context.Context, size uint64) error {
-	if size > d.v.Finished {
-		if err := d.noteFinished(); err != nil {
+	if size > d.verifier.FinishedSize {
+		if err := d.markFinished(); err != nil {
 			return err
 		}
 	}
-	return d.awaitCovered(ctx, size)
+	return d.awaitSealed(ctx, size)
 }
 
-// sealReading waits for the seal that a reading still needs, if any. Device.finish has
+// awaitReadSeal waits for the seal that a reading still needs, if any. Device.finish has
 // seen to fresh reads that were asked to be sealed first. That leaves reads of an
 // earlier state, and reads in a protected directory, which always are.
-func (d *Device) sealReading(ctx context.Context, r *Read, reading *Reading) error {
+func (d *Device) awaitReadSeal(ctx context.Context, r *ReadRequest, reading *ReadResult) error {
 	isProtected := func(q format.Query) bool { return reading.Policy.Rule(q.Path).Chain > 0 }
-	protected := slices.ContainsFunc(r.Queries[:len(r.Queries)-r.glances], isProtected)
+	protected := slices.ContainsFunc(r.Queries[:len(r.Queries)-r.nonWaiting], isProtected)
 	if !protected && (r.At == 0 || !d.sealsFirst(ctx)) {
 		return nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if protected { // even an earlier state there was held against a fresh read of the links
-		return d.awaitCovered(ctx, d.v.Finished)
+		return d.awaitSealed(ctx, d.verifier.FinishedSize)
 	}
 	return d.sealSize(ctx, r.At)
 }
@@ -105,13 +105,13 @@ func (d *Device) beginRehearsal() uint32 {
 		d.sealSoon()
 	}
 	d.rehearsing = true
-	return d.v.NextCounter()
+	return d.verifier.NextCounter()
 }
 
-// endRehearsal is called with d.mu held.
-func (d *Device) endRehearsal() {
+// endDryRun is called with d.mu held.
+func (d *Device) endDryRun() {
 	d.rehearsing = false
-	d.announce()
+	d.wakeWaiters()
 }
 
 // yieldsToRehearsal reports whether a seal should leave the next counter to a link.

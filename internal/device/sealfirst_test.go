@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
 )
 
 func (s *stage) awaitSealWaiter() {
@@ -72,7 +72,7 @@ func (s *stage) journalIsSynced() bool {
 func TestNoResultIsGivenOutUntilItsSealIsOnDisk(t *testing.T) {
 	read := func(queries ...format.Query) func(*stage) error {
 		return func(s *stage) error {
-			_, err := s.bob.Read(s.ctx, Read{Queries: queries})
+			_, err := s.bob.Read(s.ctx, ReadRequest{Queries: queries})
 			return err
 		}
 	}
@@ -83,15 +83,15 @@ func TestNoResultIsGivenOutUntilItsSealIsOnDisk(t *testing.T) {
 		}
 	}
 	lockMissingFile := func(s *stage) error {
-		_, err := s.bob.NewLock(format.FileLock, fx.Path("missing"), 1, func() {}).Take(wholeFile)
+		_, err := s.bob.NewLock(format.FileLock, fx.Path("missing"), 1, func() {}).Acquire(wholeFile)
 		return err
 	}
 	for name, c := range map[string]struct {
 		operation func(*stage) error
 		want      error
 	}{
-		"a read":                   {read(format.Query{Ask: format.Stat}), nil},
-		"a read that is too large": {read(format.Query{Ask: format.Stat}, format.Query{Ask: format.Rehearse}), state.ErrTooLarge},
+		"a read":                   {read(format.Query{Kind: format.Stat}), nil},
+		"a read that is too large": {read(format.Query{Kind: format.Stat}, format.Query{Kind: format.DryRun}), state.ErrTooLarge},
 		"a save":                   {save(fx.Write("f", 1)), nil},
 		"a refused save":           {save(fx.Write("missing/f", 1)), nil},
 		"a void save":              {save(fx.Write("f", 1)), ErrNotSaved},
@@ -161,7 +161,7 @@ func TestARenewedLeaseServesOnlyOnceTheGrantIsSealed(t *testing.T) {
 	if h.Remaining() > 0 || s.cached() {
 		t.Fatal("the lease serves with no seal")
 	}
-	s.serve(func() { fx.Must(0, h.Confirm(s.ctx)) })
+	s.serve(func() { fx.Must(0, h.AwaitValid(s.ctx)) })
 }
 
 // The update may be void on another branch.
@@ -173,7 +173,7 @@ func TestTheCacheShowsItsHoldersUpdateOnlyOnceThatIsSealed(t *testing.T) {
 	}
 	s.submit(fx.Write("d/f", 2))
 	s.answerFirstRequest(false)
-	if _, err := s.bob.Read(s.ended(), statFile); !errors.Is(err, ErrNoAnswer) || s.bob.Ancestor(fx.Path("d")) != nil {
+	if _, err := s.bob.Read(s.ended(), statFile); !errors.Is(err, ErrNoAnswer) || s.bob.CachedDir(fx.Path("d")) != nil {
 		t.Errorf("the cache answered with no seal: %v", err)
 	}
 	if r := fx.Must(s.read(s.ctx, statFile)); r.Lease == nil || r.Found[0].Entry.Content.Size != 2 {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // Bob signed by a clock that was a week fast, and the answer comes a week later, when the node's
@@ -15,13 +15,13 @@ func TestADateThatNoNodeConfirmedAtTheTimeIsNotHeldAgainstTheServers(t *testing.
 	for name, signed := range map[string]time.Time{"an earlier run": {}, "a late answer": time.Now().Add(-week)} {
 		d := newStage(t).bob
 		d.mu.Lock()
-		policy := *d.v.Policy
+		policy := *d.verifier.Policy
 		policy.Settings.Retention = uint32(week / time.Second)
-		d.v.Policy = &policy
+		d.verifier.Policy = &policy
 		d.nodeDate = time.Now()
 		op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: d.nodeDate.UnixNano()}}
-		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &flight{op: op, signed: signed})
-		if d.sightings.Allow(2, week, time.Now()) != nil && !d.sightings.Disputed(week, time.Now()) {
+		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: signed})
+		if d.datedEpochs.Allow(2, week, time.Now()) != nil && !d.datedEpochs.Disputed(week, time.Now()) {
 			t.Errorf("after %s, a true horizon is called tampering", name)
 		}
 		d.mu.Unlock()
@@ -32,17 +32,17 @@ func TestADateThatNoNodeConfirmedAtTheTimeIsNotHeldAgainstTheServers(t *testing.
 func TestAFastClockStillExplainsARefusalOnceTheRetentionIsShortened(t *testing.T) {
 	const day = 24 * time.Hour
 	newStage(t).locked(func(d *Device) {
-		policy := *d.v.Policy
+		policy := *d.verifier.Policy
 		policy.Settings.Retention = uint32(30 * day / time.Second)
-		d.v.Policy = &policy
+		d.verifier.Policy = &policy
 		d.nodeDate = time.Now()
 		signed := d.nodeDate.Add(day)
 		op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: signed.UnixNano()}}
-		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &flight{op: op, signed: time.Now()})
-		if d.sightings.Disputed(30*day, signed) {
+		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: time.Now()})
+		if d.datedEpochs.Disputed(30*day, signed) {
 			t.Error("the clock excuses a horizon that is a month early")
 		}
-		if !d.sightings.Disputed(day, signed) {
+		if !d.datedEpochs.Disputed(day, signed) {
 			t.Error("a true horizon is called tampering")
 		}
 	})
@@ -52,15 +52,15 @@ func TestAFastClockStillExplainsARefusalOnceTheRetentionIsShortened(t *testing.T
 func TestANodesDatesCannotMakeADeviceForgetWhatItSaw(t *testing.T) {
 	const retention = 30 * 24 * time.Hour
 	newStage(t).locked(func(d *Device) {
-		policy := *d.v.Policy
+		policy := *d.verifier.Policy
 		policy.Settings.Retention = uint32(retention / time.Second)
-		d.v.Policy = &policy
+		d.verifier.Policy = &policy
 		epoch := uint64(0)
 		seal := func(at time.Time, behind time.Duration) {
 			epoch++
 			d.nodeDate = at.Add(-behind)
 			op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: at.UnixNano()}}
-			d.sight(&verify.SaveResult{Op: op, Epoch: epoch}, &flight{op: op, signed: time.Now()})
+			d.sight(&verify.SaveResult{Op: op, Epoch: epoch}, &signedOp{op: op, signed: time.Now()})
 		}
 		now := time.Now()
 		for age := retention * 7 / 16; age >= 0; age -= retention / 16 {
@@ -69,7 +69,7 @@ func TestANodesDatesCannotMakeADeviceForgetWhatItSaw(t *testing.T) {
 				seal(now.Add(-age+time.Duration(i)), behind)
 				behind *= 3
 			}
-			if d.sightings.Allow(2, retention, now) == nil {
+			if d.datedEpochs.Allow(2, retention, now) == nil {
 				t.Fatalf("after its work of %v ago, the device lets its first epoch expire", age)
 			}
 		}

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A note proves a fork by its author's counter, which the other branch must be unable to reach. But
@@ -64,15 +64,15 @@ func (d *Device) skipSpent(ctx context.Context, next *Device) error {
 		return err
 	}
 	d.mu.Lock()
-	signed := d.v.NextCounter() - 1
+	signed := d.verifier.NextCounter() - 1
 	d.mu.Unlock()
 	next.mu.Lock()
 	defer next.mu.Unlock()
 	// Whatever d signed more than a window later has a view that was cut off.
-	spent = max(spent, min(signed, next.v.Settled+wire.MaxWindow))
-	for next.v.Settled <= spent {
-		for next.v.NextCounter() <= spent+1 && len(next.inFlight) < next.config.Window {
-			if _, err := next.count(format.Structure{Op: format.OpSeal}, &Draft{}); err != nil {
+	spent = max(spent, min(signed, next.verifier.Settled+wire.MaxWindow))
+	for next.verifier.Settled <= spent {
+		for next.verifier.NextCounter() <= spent+1 && len(next.inFlight) < next.config.Window {
+			if _, err := next.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}); err != nil {
 				return err
 			}
 		}

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/durable"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // A busy device replays a few of the epochs that it has jumped over, so that users
@@ -59,8 +59,8 @@ func (ps *picks) Code(c *codec.Coder) {
 	})
 }
 
-// spotChecking is guarded by the device's mutex.
-type spotChecking struct {
+// spotCheckState is guarded by the device's mutex.
+type spotCheckState struct {
 	sampler     sampler
 	picks       picks
 	picksWait   bool // they are an earlier run's, and wait for this one's first reply
@@ -126,14 +126,14 @@ func (d *Device) sample(before uint64, reply *proof.Reply, accepted *verify.Acce
 		d.sampler.asked = now
 	}
 	from := max(before, accepted.Horizon)
-	to := d.v.Size() - uint64(len(reply.Epochs))
+	to := d.verifier.Size() - uint64(len(reply.Epochs))
 	for _, r := range d.sampler.jumped(from, to, now) {
 		if r.skip() {
 			d.addPick(r, now)
 		}
 	}
 	if len(accepted.Saves) > 0 {
-		d.sampler.count(d.v.Standing.Vector, d.v.Policy, d.v.Device, now)
+		d.sampler.count(d.verifier.VectorCheckpoint.Vector, d.verifier.Policy, d.verifier.Device, now)
 	}
 }
 
@@ -173,7 +173,7 @@ func (d *Device) workThrough(p *pick) {
 	}
 	d.picks = slices.DeleteFunc(d.picks, func(other *pick) bool { return other == p })
 	onDisk := d.picksOnDisk
-	d.announce()
+	d.wakeWaiters()
 	d.mu.Unlock()
 	if onDisk {
 		d.savePicks()
@@ -211,14 +211,14 @@ func (d *Device) advancePick(p *pick, end uint64) {
 	d.mu.Unlock()
 	reached, err := d.spotCheck(d.ctx, p, from, end)
 	if err != nil && !errors.As(err, new(*verify.Alarm)) {
-		pause(d.ctx, maxStretch)
+		sleepBeforeRetry(d.ctx, maxTimeoutScale)
 	}
 	d.mu.Lock()
 	if err == nil {
 		p.from = reached
 		return
 	}
-	err = d.judge(err)
+	err = d.raiseIfAlarm(err)
 	explained := errors.Is(err, ErrTampering) || errors.Is(err, ErrClock) || errors.Is(err, ErrNotEnrolled)
 	if explained && d.fatal == nil && time.Until(p.due) < 0 {
 		d.failAll(err) // rather than leave those who wait for it to time out
@@ -229,7 +229,7 @@ func (d *Device) advancePick(p *pick, end uint64) {
 // have expired. It returns the size that it got to.
 func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint64, error) {
 	d.mu.Lock()
-	head := d.v.Head
+	head := d.verifier.Head
 	d.mu.Unlock()
 	size := head.Header.Number + 1
 	if to > size { // an earlier run wrote down the pick, and crashed before its head was on disk
@@ -237,7 +237,7 @@ func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint6
 	}
 	var alarm *verify.Alarm
 	request := &wire.Records{Range: wire.Range{From: from, To: to}, Head: size}
-	x, err := call(ctx, d, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
+	x, err := callArchive(ctx, d, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
 		policy, err := d.policyOf(ctx, &x.Base)
 		if err != nil {
 			return err
@@ -260,8 +260,8 @@ func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint6
 	defer d.mu.Unlock()
 	d.spotChecked += uint64(len(x.Epochs))
 	d.sampler.weigh(x.Epochs)
-	d.noteProgress(p, replayBytes(x.Epochs), time.Now())
-	d.announce()
+	d.observeProgress(p, replayBytes(x.Epochs), time.Now())
+	d.wakeWaiters()
 	return from + uint64(len(x.Epochs)), nil
 }
 
@@ -271,14 +271,14 @@ func (d *Device) horizonAfter(ctx context.Context, size uint64) (horizon uint64,
 	var head format.Head
 	ask := func(attempt int) (codec.Value, error) {
 		if attempt > 0 { // the horizon may have passed the head
-			if _, err := d.ask(ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}); err != nil {
+			if _, err := d.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
 				return nil, err
 			}
 		}
 		head = d.head()
 		return &wire.Range{From: 1, To: head.Size}, nil
 	}
-	_, err = callAnew(ctx, d, wire.CallHorizon, ask, func(e *proof.Expiry) error {
+	_, err = callArchiveWith(ctx, d, wire.CallHorizon, ask, func(e *proof.Horizon) error {
 		policy, err := d.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
@@ -288,7 +288,7 @@ func (d *Device) horizonAfter(ctx context.Context, size uint64) (horizon uint64,
 			return err
 		}
 		horizon = h.Size()
-		return verify.Covers(size+1, horizon)
+		return verify.CheckHistoryStart(size+1, horizon)
 	})
 	return horizon, err
 }

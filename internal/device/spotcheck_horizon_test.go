@@ -4,24 +4,24 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // leadOver has Alice and Carol vouch Bob over a false header, to one that looks true.
 // It returns the proof that the false one is in his history.
-func (s *stage) leadOver(forged format.Header) proof.Past {
+func (s *stage) leadOver(forged format.Header) proof.HeaderProof {
 	c, _ := s.view()
 	line := c.Head.Before.Clone()
 	line.Append(&c.Head.Header)
 	forged.Number = line.Size
 	last := c.Head.Header
 	last.Number = line.Size + 1
-	past := proof.Past{Before: line.Clone(), Header: forged, After: []format.Hash{last.Leaf()}}
+	past := proof.HeaderProof{Before: line.Clone(), Header: forged, After: []format.Hash{last.Leaf()}}
 	line.Append(&forged)
 	line.Append(&last)
 
@@ -31,7 +31,7 @@ func (s *stage) leadOver(forged format.Header) proof.Past {
 	for _, id := range []format.DeviceID{alice, carol} {
 		v := format.Vouch{Device: id, Base: 1, Size: head.Size}
 		v.Signature = team.Keys[id].Sign(v.Claim(c.Policy.Hash, head.Root))
-		reply.Vouches = append(reply.Vouches, proof.Vouched{Vouch: v})
+		reply.Vouches = append(reply.Vouches, proof.VouchProof{Vouch: v})
 	}
 	fx.Must(0, s.send(reply))
 	return past
@@ -45,22 +45,22 @@ func TestAPickDoesNotExpireUnderAnotherPolicy(t *testing.T) {
 	fx.Must(s.read(s.ctx, quickStat("")))
 	settings := team.Policy.Settings
 	settings.Retention = 1
-	short := team.Amendment(team.Policy, alice, format.Edits{Settings: &settings}).At(format.Place{Epoch: 1})
+	short := team.Amendment(team.Policy, alice, format.Edits{Settings: &settings}).At(format.Position{Epoch: 1})
 	other := fx.Must(team.Policy.Amend(short))
 
 	c, _ := s.view()
 	forged := c.Head.Header
 	forged.Policy = other.Hash
 	forged.Vector = format.Vector{}.Hash()
-	expiry := &proof.Expiry{Past: s.leadOver(forged)}
+	expiry := &proof.Horizon{HeaderProof: s.leadOver(forged)}
 	view := (&format.Checkpoint{Before: expiry.Before, Header: expiry.Header}).Head()
 	for _, id := range []format.DeviceID{alice, carol} {
 		mark := format.Structure{Device: id, Op: format.OpSeal, View: view}
 		mark.Signature = team.Keys[id].Sign(format.StructureClaim(team.Policy.FS, mark.Hash()))
-		expiry.Marks = append(expiry.Marks, proof.Mark{Structure: mark})
+		expiry.Attestations = append(expiry.Attestations, proof.TimeAttestation{Structure: mark})
 	}
 	s.locked(func(d *Device) {
-		d.sightings = verify.Sightings{{Time: time.Now().Add(-time.Minute).UnixNano(), Epoch: 1}}
+		d.datedEpochs = verify.DatedEpochs{{Time: time.Now().Add(-time.Minute).UnixNano(), Epoch: 1}}
 	})
 	s.answers = map[wire.Kind]codec.Value{
 		wire.CallHorizon: expiry,

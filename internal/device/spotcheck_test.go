@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // epochsToPick are enough to be picked from at once.
@@ -71,7 +71,7 @@ func TestEveryEpochThatIsPickedIsReplayed(t *testing.T) {
 
 func TestAFalseEpochThatIsPickedRaisesAnAlarm(t *testing.T) {
 	s := pickingStage(t)
-	unsigned := s.alice.Count(seal)
+	unsigned := s.alice.SignCounted(seal)
 	unsigned.Signature[0]++
 	s.OrderOps(unsigned)
 	s.Order(nil)

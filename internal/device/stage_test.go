@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // Alice is the administrator, and Bob the device under test.
@@ -24,7 +24,7 @@ const alice, bob, carol format.DeviceID = 0, 1, 2
 var (
 	team   = fx.NewTeam(0, 1, 2)
 	seal   = format.Structure{Op: format.OpSeal}
-	rotate = format.Edits{Keys: []format.Key{{ID: 1}}}
+	rotate = format.Edits{Keys: []format.ZoneKey{{ID: 1}}}
 )
 
 // A stage has no sessions: the test hands Bob each reply, and so decides every race.
@@ -43,7 +43,7 @@ type stage struct {
 
 func newStage(t *testing.T) *stage {
 	s := emptyStage(t)
-	s.bob.v.Memory = team.Client(bob).Memory
+	s.bob.verifier.DurableState = team.Client(bob).DurableState
 	s.bob.policyChanged()
 	return s
 }
@@ -54,7 +54,7 @@ func emptyStage(t *testing.T) *stage {
 	s := &stage{Server: team.Server(), t: t, ctx: ctx, alice: team.Client(alice)}
 	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
 	go wire.NewEndpoint(team.Node, nil).Serve(ctx, l, []wire.Service{wire.Archive}, func(c *wire.Conn) {
-		wire.ServeCalls(c, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
+		wire.ServeRPC(c, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
 			if s.delay != nil {
 				s.delay(c)
 			}
@@ -96,26 +96,26 @@ func (s *stage) past(kind wire.Kind, request []byte) (codec.Value, error) {
 	var (
 		r       wire.Range
 		records wire.Records
-		look    wire.Look
+		look    wire.OldQuery
 		trace   wire.Trace
 		compare wire.Compare
 	)
 	decodes := func(v codec.Value) bool { return codec.Decode(request, v) == nil }
 	switch {
-	case kind == wire.CallPrefix && decodes(&r):
-		return s.Prefix(r.From, r.To), nil
+	case kind == wire.CallConsistency && decodes(&r):
+		return s.ConsistencyProof(r.From, r.To), nil
 	case kind == wire.CallPolicy && decodes(&r):
 		return new(wire.Amendments(s.Amendments(r.From, r.To))), nil
 	case kind == wire.CallStatus:
 		return new(wire.NodeStatus), nil
 	case kind == wire.CallHorizon && decodes(&r):
-		return s.Expiry(r.To)
+		return s.HorizonProof(r.To)
 	case kind == wire.CallExcerpt && decodes(&records):
 		return s.Excerpt(records.From, records.To, records.Head)
 	case kind == wire.CallRecords && decodes(&records):
 		return s.Records(records.From, records.To, records.Head)
-	case kind == wire.CallLook && decodes(&look):
-		return s.Archived(look.At, look.Head, look.Queries)
+	case kind == wire.CallOldState && decodes(&look):
+		return s.OldState(look.At, look.Head, look.Queries)
 	case kind == wire.CallCompare && decodes(&compare):
 		return s.Compare(compare.At, compare.Head, compare.Dir, compare.After)
 	case kind == wire.CallTrace && decodes(&trace):
@@ -149,13 +149,13 @@ func (s *stage) restart() {
 }
 
 // read has an honest server answer a read.
-func (s *stage) read(ctx context.Context, r Read) (reading *Reading, err error) {
+func (s *stage) read(ctx context.Context, r ReadRequest) (reading *ReadResult, err error) {
 	s.serve(func() { reading, err = s.bob.Read(ctx, r) })
 	return reading, err
 }
 
-func quickStat(path string) Read {
-	return Read{Quick: true, Queries: []format.Query{{Ask: format.Stat, Path: fx.Path(path)}}}
+func quickStat(path string) ReadRequest {
+	return ReadRequest{Quick: true, Queries: []format.Query{{Kind: format.Stat, Path: fx.Path(path)}}}
 }
 
 // ended returns a context that has run out.
@@ -168,7 +168,7 @@ func (s *stage) ended() context.Context {
 // do sees another device's structure through, on some server.
 func do(on *fx.Server, c *verify.Client, structure format.Structure) {
 	fx.Must(c.Accept(on.Answer(c, nil, on.Size(), nil)))
-	on.OrderOps(c.Count(structure))
+	on.OrderOps(c.SignCounted(structure))
 	fx.Must(c.Accept(on.Answer(c, nil, on.Size(), nil)))
 }
 
@@ -181,7 +181,7 @@ func (s *stage) amend(e format.Edits) {
 	do(s.Server, s.alice, format.Structure{Op: format.OpAmend, Amendment: team.Amendment(s.alice.Policy, alice, e)})
 }
 
-func (s *stage) submit(changes ...format.Change) *Pending {
+func (s *stage) submit(changes ...format.Change) *PendingUpdate {
 	return fx.Must(s.bob.Submit(s.ctx, func(*state.Policy) (Draft, error) { return Draft{Changes: changes}, nil }))
 }
 
@@ -193,7 +193,7 @@ func (s *stage) view() (*verify.Client, map[uint64]*verify.Op) {
 	for id, r := range s.bob.reads {
 		reads[id] = r.op
 	}
-	return &verify.Client{Memory: s.bob.v.Memory, Device: s.bob.v.Device}, reads
+	return &verify.Client{DurableState: s.bob.verifier.DurableState, Device: s.bob.verifier.Device}, reads
 }
 
 func (s *stage) pending() []*verify.Op {
@@ -257,14 +257,14 @@ func (s *stage) serve(work func()) {
 	}
 }
 
-func (s *stage) wait(p *Pending) (saved Saved, err error) {
+func (s *stage) wait(p *PendingUpdate) (saved SaveResult, err error) {
 	s.t.Helper()
 	s.serve(func() { saved, err = p.Wait(s.ctx) })
 	return saved, err
 }
 
 func (s *stage) exists(path string) bool {
-	return s.Tip().State.Look(new(tree.Walk), &format.Query{Path: fx.Path(path)}).Status == format.OK
+	return s.Tip().State.Query(new(merkle.Walk), &format.Query{Path: fx.Path(path)}).Status == format.OK
 }
 
 func noteOf(c *verify.Client) string { return FormatNote(c.Note(team.Policy.FS)) }

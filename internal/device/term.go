@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 const (
@@ -16,29 +16,29 @@ const (
 	maxLeasePause = 100 * time.Millisecond
 )
 
-// age notes the newest head, and works out which has been held for a term. d.mu is held.
-func (d *Device) age(now time.Time) {
-	d.heads.Note(d.v.Newest().Header.Number+1, now)
-	d.v.Aged = max(d.v.Aged, d.heads.Aged(format.AgedAfter, now))
+// updateAged notes the newest head, and works out which has been held for a term. d.mu is held.
+func (d *Device) updateAged(now time.Time) {
+	d.heads.Observe(d.verifier.Newest().Header.Number+1, now)
+	d.verifier.Aged = max(d.verifier.Aged, d.heads.Aged(format.AgedAfter, now))
 }
 
-// forced is verify.Progress.Forced by the clock as it is now. d.mu is held.
-func (d *Device) forced() uint64 {
-	if d.v.Forced() > 0 {
-		d.age(time.Now())
+// unconfirmedAged is verify.Progress.Forced by the clock as it is now. d.mu is held.
+func (d *Device) unconfirmedAged() uint64 {
+	if d.verifier.AwaitedSize() > 0 {
+		d.updateAged(time.Now())
 	}
-	return d.v.Forced()
+	return d.verifier.AwaitedSize()
 }
 
 // awaitTerm waits until every hold that has been broken so far has surely run out.
 // d.mu is held before and after.
 func (d *Device) awaitTerm(ctx context.Context) error {
-	for size := d.forced(); !d.v.Elapsed(size); d.age(time.Now()) {
+	for size := d.unconfirmedAged(); !d.verifier.TermElapsed(size); d.updateAged(time.Now()) {
 		if d.fatal != nil {
 			return d.fatal
 		}
 		if ctx.Err() != nil {
-			return noAnswer(ctx, d.suspicion)
+			return noAnswer(ctx, d.lastBadAnswer)
 		}
 		d.askForHead()
 		d.mu.Unlock()
@@ -56,7 +56,7 @@ func (d *Device) askForHead() {
 	}
 	d.askingForHead = true
 	d.running.Go(func() {
-		d.ask(d.ctx, Read{Queries: []format.Query{{Ask: format.Stat}}}) // the device's own clock will do if this fails
+		d.sendAndAwaitRead(d.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}) // the device's own clock will do if this fails
 		sleep(d.ctx, askTermEvery)
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -64,21 +64,21 @@ func (d *Device) askForHead() {
 	})
 }
 
-// tellTime sends a seal for the sake of its Aged, if that says anything new. d.mu is held.
-func (d *Device) tellTime() {
-	d.age(time.Now())
-	isNew := d.v.Aged > max(d.v.Head.Header.Ripe, d.toldTime)
-	if isNew && d.fatal == nil && d.enrolled && !d.announcing && len(d.inFlight) == 0 {
-		d.toldTime = d.v.Aged
-		d.count(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
+// sendAged sends a seal for the sake of its Aged, if that says anything new. d.mu is held.
+func (d *Device) sendAged() {
+	d.updateAged(time.Now())
+	isNew := d.verifier.Aged > max(d.verifier.Head.Header.QuorumAged, d.toldTime)
+	if isNew && d.fatal == nil && d.enrolled && !d.reserving && len(d.inFlight) == 0 {
+		d.toldTime = d.verifier.Aged
+		d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
 	}
 }
 
-// OutlastLeases returns once no lease that was renewed before the call can still be
+// AwaitLeaseExpiry returns once no lease that was renewed before the call can still be
 // relied on without a renewal after it.
-func (d *Device) OutlastLeases(ctx context.Context) error {
+func (d *Device) AwaitLeaseExpiry(ctx context.Context) error {
 	d.mu.Lock()
-	holders := d.v.Head.Header.Holders
+	holders := d.verifier.Head.Header.Holders
 	err := d.awaitTerm(ctx) // a lease that was broken early is not among those
 	d.mu.Unlock()
 	if err != nil {

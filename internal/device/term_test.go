@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/elapsed"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 func TestTwoOwnersInOneProcessDoNotShareALockAfterAPause(t *testing.T) {
@@ -14,10 +14,10 @@ func TestTwoOwnersInOneProcessDoNotShareALockAfterAPause(t *testing.T) {
 	whole := []format.Range{{End: 1, Exclusive: true}}
 	first := s.bob.NewLock(format.FileLock, nil, 0, func() {})
 	second := s.bob.NewLock(format.FileLock, nil, 0, func() {})
-	s.serve(func() { fx.Must(first.Take(whole)) })
-	s.settle(func() { s.bob.v.Aged = format.MaxHistory }) // as if he had been paused after each renewal
+	s.serve(func() { fx.Must(first.Acquire(whole)) })
+	s.settle(func() { s.bob.verifier.Aged = format.MaxHistory }) // as if he had been paused after each renewal
 	s.serve(func() {
-		if status := fx.Must(second.Take(whole)); status != format.Locked {
+		if status := fx.Must(second.Acquire(whole)); status != format.Locked {
 			t.Errorf("the second take is %v, and the locks have %v and %v left", status, first.Remaining(), second.Remaining())
 		}
 	})
@@ -38,7 +38,7 @@ func waitsOutAForcedBreak(t *testing.T, action func(*stage)) {
 
 func TestOutlastingLeasesIncludesThoseThatWereBrokenEarly(t *testing.T) {
 	waitsOutAForcedBreak(t, func(s *stage) {
-		if err := s.bob.OutlastLeases(s.ctx); err != nil {
+		if err := s.bob.AwaitLeaseExpiry(s.ctx); err != nil {
 			t.Error(err)
 		}
 	})
@@ -46,7 +46,7 @@ func TestOutlastingLeasesIncludesThoseThatWereBrokenEarly(t *testing.T) {
 
 func TestOwningAgainWaitsOutAForcedBreak(t *testing.T) {
 	waitsOutAForcedBreak(t, func(s *stage) {
-		if _, _, err := s.bob.Own(s.ctx, fx.Path("d"), team.Policy.Secrecy); err != nil {
+		if _, _, err := s.bob.AcquireExclusiveLease(s.ctx, fx.Path("d"), team.Policy.KeyVersion); err != nil {
 			t.Error(err)
 		}
 	})

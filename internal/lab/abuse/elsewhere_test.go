@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A seed is a frame for one of abuse.Services.
@@ -26,7 +26,7 @@ func seeds() []seed {
 	path := fx.Path("a/b")
 	update := fx.Update(fx.NewTeam(0).Policy, fx.Do(format.EnsureDir, "a"), fx.Write("a/b", 1), fx.Move("a/b", "a/c"))
 	queries := []format.Query{
-		{Ask: format.Rehearse, Update: update.Update}, {Path: path}, {Ask: format.List, Limit: 9}, {Ask: format.Links, Limit: 9},
+		{Kind: format.DryRun, Update: update.Update}, {Path: path}, {Kind: format.List, Limit: 9}, {Kind: format.ChainLinks, Limit: 9},
 	}
 	read := format.Structure{Queries: queries}
 	all := []seed{
@@ -34,20 +34,20 @@ func seeds() []seed {
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: update, Blocks: [][]byte{{1}}}},
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpSeal, Counter: 1}}},
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpAmend, Counter: 1, Amendment: new(format.Amendment)}}},
-		{wire.Session, wire.KindRequest, &wire.Request{Structure: read, Ask: wire.Ask{Fetch: true}}},
-		{wire.Session, wire.KindReads, &wire.Reads{Structure: read, Asks: []wire.Ask{{Quick: true, Part: format.Part{Skip: 1, Leave: 1}}, {ID: 1}}}},
+		{wire.Session, wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{Fetch: true}}},
+		{wire.Session, wire.KindReads, &wire.Reads{Structure: read, Options: []wire.ReadOptions{{Quick: true, Part: format.QueryRange{SkipFirst: 1, SkipLast: 1}}, {ID: 1}}}},
 		{wire.Session, wire.KindVouch, &format.Vouch{Base: 1, Size: 2}},
-		{wire.Archive, wire.CallLook, &wire.Look{At: 2, Head: 3, Queries: queries}},
+		{wire.Archive, wire.CallOldState, &wire.OldQuery{At: 2, Head: 3, Queries: queries}},
 		{wire.Archive, wire.CallProbe, &format.Head{Size: 1 << 30}},
 		{wire.Archive, wire.CallCertify, new(format.PublicKey)},
 		{wire.Archive, wire.CallTrace, &wire.Trace{At: 2, Head: 3, Path: path}},
 		{wire.Archive, wire.CallCompare, &wire.Compare{At: [2]uint64{1, 9}, Head: 9}},
 		{wire.Archive, wire.CallRecords, &wire.Records{Range: wire.Range{From: 1, To: 3}, Head: 3}},
-		{bulk.Service, bulk.KindPut, &bulk.Blocks{{Data: []byte{1}}}},
-		{bulk.Service, bulk.KindMissing, &bulk.Names{{}}},
-		{bulk.Service, bulk.KindSeek, new(format.Hash)},
+		{blockrpc.Service, blockrpc.KindPut, &blockrpc.Blocks{{Data: []byte{1}}}},
+		{blockrpc.Service, blockrpc.KindMissing, &blockrpc.Names{{}}},
+		{blockrpc.Service, blockrpc.KindFetchCaughtUp, new(format.Hash)},
 	}
-	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallPrefix, wire.CallEpochs, wire.CallHorizon} {
+	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallConsistency, wire.CallEpochs, wire.CallHorizon} {
 		all = append(all, seed{wire.Archive, kind, &wire.Range{From: 1, To: 3}})
 	}
 	for _, service := range abuse.Services {

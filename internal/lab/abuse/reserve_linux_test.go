@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/lab/skip"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // onSmallDisk moves a node's data to a disk of 400 MB, and returns a function that says how much of that is free.
@@ -112,20 +112,20 @@ func TestCallsThatAreNotOrderedDoNotTakeTheReserve(t *testing.T) {
 		request     codec.Value
 		times, most int
 	}{
-		"a block that is sought":   {bulk.Service, bulk.KindSeek, new(format.Hash), 20, 10},
+		"a block that is sought":   {blockrpc.Service, blockrpc.KindFetchCaughtUp, new(format.Hash), 20, 10},
 		"grants":                   {wire.Archive, wire.CallGrants, nil, 20, 10},
-		"a range beyond the head":  {wire.Archive, wire.CallPrefix, &wire.Range{From: 1, To: 1 << 40}, 20, 10},
+		"a range beyond the head":  {wire.Archive, wire.CallConsistency, &wire.Range{From: 1, To: 1 << 40}, 20, 10},
 		"a head beyond the node's": {wire.Archive, wire.CallProbe, &format.Head{Size: 1 << 40}, 1000, 500}, // its proof needs an epoch
 	} {
 		conn, err := endpoint.Dial(ctx, nodes[0].Addr, nodes[0].Key, test.service)
 		must(t, "mallory calls", err)
-		caller := wire.NewCaller(conn)
-		before := c.Stats(0).Front.Size
+		caller := wire.NewRPCClient(conn)
+		before := c.Stats(0).Frontend.Size
 		for range test.times {
 			caller.Call(ctx, test.kind, test.request, nil) // it may be refused
 		}
 		conn.Close()
-		if epochs := int(c.Stats(0).Front.Size - before); epochs > test.most {
+		if epochs := int(c.Stats(0).Frontend.Size - before); epochs > test.most {
 			t.Errorf("asking %d times for %s made %d epochs", test.times, name, epochs)
 		}
 	}
@@ -148,7 +148,7 @@ func TestTheEpochsThatMakeATurnLapseAreChargedToItsWriter(t *testing.T) {
 
 	c.Squat("mallory")
 	// These are worth over six minutes of her allowance.
-	for end := c.Stats(0).Front.Size + 1200; c.Stats(0).Front.Size < end; time.Sleep(10 * time.Millisecond) {
+	for end := c.Stats(0).Frontend.Size + 1200; c.Stats(0).Frontend.Size < end; time.Sleep(10 * time.Millisecond) {
 		must(t, "waiting for epochs", ctx.Err())
 	}
 	probe := func(user string) error { // its proof needs an epoch
@@ -157,7 +157,7 @@ func TestTheEpochsThatMakeATurnLapseAreChargedToItsWriter(t *testing.T) {
 		conn, err := wire.NewEndpoint(fx.Must(dir.Key(nil)), nil).Dial(ctx, nodes[0].Addr, nodes[0].Key, wire.Archive)
 		must(t, "calling", err)
 		defer conn.Close()
-		return wire.NewCaller(conn).Call(ctx, wire.CallProbe, &format.Head{Size: 1 << 40}, nil)
+		return wire.NewRPCClient(conn).Call(ctx, wire.CallProbe, &format.Head{Size: 1 << 40}, nil)
 	}
 	if err := probe("mallory"); !strings.Contains(fmt.Sprint(err), "rationed") {
 		t.Errorf("her next call gives %v", err)

@@ -5,7 +5,7 @@ package abuse
 import (
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // A Shape is a part of the tree that is made to be costly, and an update that

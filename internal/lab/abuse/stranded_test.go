@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/abuse"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Mallory sends made-up structures for the counters that she has used, and goes on from those.
@@ -24,13 +24,13 @@ func TestASaveThatCanNeverApplyIsNotProposedWithoutEnd(t *testing.T) {
 	conn := fx.Must(mallory.Session(within(t, time.Minute), mallory.Nodes[0]))
 
 	for i := range 30 { // one at a time, or they would share a witness
-		read := format.Structure{Device: 2, Nonce: [16]byte{byte(i)}, View: head, Queries: []format.Query{{Ask: format.List, Limit: 300}}}
-		must(t, "mallory asks", conn.Send(wire.KindRequest, &wire.Request{Structure: read, Ask: wire.Ask{ID: uint64(i)}}))
+		read := format.Structure{Device: 2, Nonce: [16]byte{byte(i)}, View: head, Queries: []format.Query{{Kind: format.List, Limit: 300}}}
+		must(t, "mallory asks", conn.Send(wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{ID: uint64(i)}}))
 		<-time.After(20 * time.Millisecond)
 	}
 
 	const structures, mostEpochs = 20, 20
-	before := c.Stats(0).Front
+	before := c.Stats(0).Frontend
 	var prev format.Hash
 	for counter := range uint32(structures) {
 		r := &wire.Request{Structure: format.Structure{Op: format.OpUpdate, Counter: counter + 1, Prev: prev}}
@@ -39,11 +39,11 @@ func TestASaveThatCanNeverApplyIsNotProposedWithoutEnd(t *testing.T) {
 		prev = r.Structure.Hash()
 	}
 	admitting := within(t, time.Minute)
-	for pace := time.Tick(10 * time.Millisecond); c.Stats(0).Front.Saves < before.Saves+structures; <-pace {
+	for pace := time.Tick(10 * time.Millisecond); c.Stats(0).Frontend.Saves < before.Saves+structures; <-pace {
 		must(t, "the node admits them", admitting.Err())
 	}
 	<-time.After(time.Second) // a slow machine can only hide the bug
-	if added := c.Stats(0).Front.Size - before.Size; added > mostEpochs {
+	if added := c.Stats(0).Frontend.Size - before.Size; added > mostEpochs {
 		t.Errorf("the history has grown by %d epochs", added)
 	}
 }

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/node/backup"
-	"forkguard.dev/forkguard/internal/node/mesh"
-	"forkguard.dev/forkguard/internal/node/order"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/mesh"
+	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
 // An Attack sends one volley at a node. It returns when all of that is sent, or the
@@ -62,7 +62,7 @@ func volley(count int, send func(i int)) {
 }
 
 // Services are all that a node offers, to clients and to other nodes.
-var Services = append([]wire.Service{wire.Session, wire.Archive, bulk.Service, mesh.Service, backup.Service}, order.Services...)
+var Services = append([]wire.Service{wire.Session, wire.Archive, blockrpc.Service, mesh.Service, backup.Service}, raftlog.Services...)
 
 // StrangerAttacks need no enrolled key.
 var StrangerAttacks = []Attack{
@@ -123,7 +123,7 @@ func strangeCalls(ctx context.Context, node format.Node) {
 			if err != nil {
 				return
 			}
-			caller := wire.NewCaller(conn)
+			caller := wire.NewRPCClient(conn)
 			for ctx.Err() == nil && !caller.Broken() {
 				caller.Call(ctx, wire.CallWho, nil, nil)
 			}

@@ -18,7 +18,9 @@ import (
 
 func TestAStrangerAddsNothingToTheHistory(t *testing.T) {
 	c := inproc.Start(t, 3)
-	size := func() uint64 { return max(c.Stats(0).Front.Size, c.Stats(1).Front.Size, c.Stats(2).Front.Size) }
+	size := func() uint64 {
+		return max(c.Stats(0).Frontend.Size, c.Stats(1).Frontend.Size, c.Stats(2).Frontend.Size)
+	}
 	before := size()
 	var strikes sync.WaitGroup
 	for _, node := range nodesOf(c) {

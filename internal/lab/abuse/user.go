@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A User is an enrolled device that makes up its own tags and frames.
@@ -116,8 +116,8 @@ func (u *User) upload(ctx context.Context, nodes []format.Node, block []byte) (e
 	for i := 0; ctx.Err() == nil; i++ {
 		attempt, cancel := context.WithTimeout(ctx, 10*time.Second)
 		var conn *wire.Conn
-		if conn, err = u.dial(attempt, nodes[i%len(nodes)], bulk.Service); err == nil {
-			err = wire.NewCaller(conn).Call(attempt, bulk.KindPut, &bulk.Blocks{{Data: block}}, nil)
+		if conn, err = u.dial(attempt, nodes[i%len(nodes)], blockrpc.Service); err == nil {
+			err = wire.NewRPCClient(conn).Call(attempt, blockrpc.KindPut, &blockrpc.Blocks{{Data: block}}, nil)
 		}
 		cancel()
 		if err == nil {
@@ -127,7 +127,7 @@ func (u *User) upload(ctx context.Context, nodes []format.Node, block []byte) (e
 	return fmt.Errorf("%w: %v", ctx.Err(), err)
 }
 
-func (u *User) submit(ctx context.Context, changes []format.Change) (*device.Pending, error) {
+func (u *User) submit(ctx context.Context, changes []format.Change) (*device.PendingUpdate, error) {
 	return u.honest.Submit(ctx, func(*state.Policy) (device.Draft, error) { return device.Draft{Changes: changes}, nil })
 }
 
@@ -146,7 +146,7 @@ func (u *User) Session(ctx context.Context, node format.Node) (*wire.Conn, error
 	if err != nil {
 		return nil, err
 	}
-	hello := &wire.Hello{FS: u.FS, Head: u.Head, Accepted: u.Head.Size, Standing: u.Head.Size, NoVouches: true}
+	hello := &wire.Hello{FS: u.FS, Head: u.Head, Accepted: u.Head.Size, VectorSize: u.Head.Size, NoVouches: true}
 	return conn, conn.Send(wire.KindHello, hello)
 }
 
@@ -166,7 +166,7 @@ func (u *User) Attacks() []Attack {
 		{"unread archive calls", u.unreadLooks},
 		{"unread blocks", u.unreadBlocks},
 		{"unfinished requests", func(ctx context.Context, node format.Node) {
-			unfinishedFrames(ctx, node, u.Key, wire.Session, wire.Archive, bulk.Service)
+			unfinishedFrames(ctx, node, u.Key, wire.Session, wire.Archive, blockrpc.Service)
 		}},
 		{"bloated requests", u.bloat},
 	}
@@ -189,7 +189,7 @@ func (u *User) costlyUpdates(ctx context.Context, _ format.Node) {
 func (u *User) clog(conn *wire.Conn, times int, q format.Query) {
 	for i := range times {
 		read := format.Structure{Device: u.Device, Nonce: [16]byte{byte(i), byte(i >> 8)}, View: u.Head, Queries: []format.Query{q}}
-		conn.Send(wire.KindRequest, &wire.Request{Structure: read, Ask: wire.Ask{ID: uint64(i), Fetch: true}})
+		conn.Send(wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{ID: uint64(i), Fetch: true}})
 	}
 }
 
@@ -203,7 +203,7 @@ func (u *User) hoard(ctx context.Context, node format.Node) {
 	filler := make([]byte, wire.MaxCarried)
 	for counter := uint32(1); counter <= 4; counter++ {
 		r := &wire.Request{Structure: format.Structure{Op: format.OpUpdate, Counter: counter, Prev: prev}}
-		r.Structure.Update.Secrecy = u.honest.Known().Secrecy
+		r.Structure.Update.KeyVersion = u.honest.KnownPolicy().KeyVersion
 		u.Sign(&r.Structure)
 		r.Blocks = slices.Repeat([][]byte{filler}, wire.MaxRequest/len(filler))
 		r.Blocks[0] = filler[len(codec.Encode(r))-wire.MaxRequest:]
@@ -216,7 +216,7 @@ func (u *User) hoard(ctx context.Context, node format.Node) {
 			return
 		}
 		for range 30 { // one at a time, or they would share a witness
-			u.clog(conn, 1, format.Query{Ask: format.List, Path: u.large, Limit: 100})
+			u.clog(conn, 1, format.Query{Kind: format.List, Path: u.large, Limit: 100})
 			time.Sleep(20 * time.Millisecond)
 		}
 		for _, r := range requests {
@@ -229,7 +229,7 @@ func (u *User) hoard(ctx context.Context, node format.Node) {
 func (u *User) unreadReplies(ctx context.Context, node format.Node) {
 	volley(4, func(int) {
 		if conn, err := u.Session(ctx, node); err == nil {
-			u.clog(conn, 100, format.Query{Ask: format.List, Path: u.large, Limit: 100})
+			u.clog(conn, 100, format.Query{Kind: format.List, Path: u.large, Limit: 100})
 			u.clog(conn, 300, format.Query{Path: u.file})
 		}
 	})
@@ -247,23 +247,23 @@ func (u *User) unreadCalls(ctx context.Context, node format.Node, service wire.S
 }
 
 func (u *User) unreadLooks(ctx context.Context, node format.Node) {
-	look := &wire.Look{At: u.Head.Size, Head: u.Head.Size}
+	look := &wire.OldQuery{At: u.Head.Size, Head: u.Head.Size}
 	for page := range 6 {
 		after := format.Tag{byte(page * 3)}.File()
-		look.Queries = append(look.Queries, format.Query{Ask: format.List, Path: u.large, After: &after, Limit: 100})
+		look.Queries = append(look.Queries, format.Query{Kind: format.List, Path: u.large, After: &after, Limit: 100})
 	}
-	u.unreadCalls(ctx, node, wire.Archive, wire.CallLook, look)
+	u.unreadCalls(ctx, node, wire.Archive, wire.CallOldState, look)
 }
 
 func (u *User) unreadBlocks(ctx context.Context, node format.Node) {
-	u.unreadCalls(ctx, node, bulk.Service, bulk.KindFetch, &u.block)
+	u.unreadCalls(ctx, node, blockrpc.Service, blockrpc.KindFetch, &u.block)
 }
 
 // bloat sends requests that take far more room in memory than in a frame.
 func (u *User) bloat(ctx context.Context, node format.Node) {
-	rehearsal := format.Query{Ask: format.Rehearse}
+	rehearsal := format.Query{Kind: format.DryRun}
 	rehearsal.Update.Changes = slices.Repeat([]format.Change{{Action: format.Check}}, format.MaxChanges)
-	look := codec.Encode(&wire.Look{Queries: slices.Repeat([]format.Query{rehearsal}, format.MaxQueries)})
+	look := codec.Encode(&wire.OldQuery{Queries: slices.Repeat([]format.Query{rehearsal}, format.MaxQueries)})
 	amendment := &wire.Request{Structure: format.Structure{Op: format.OpAmend, Counter: 1, Amendment: new(format.Amendment)}}
 	amendment.Structure.Amendment.Users = make([]format.User, 200_000)
 	u.Sign(&amendment.Structure)
@@ -273,7 +273,7 @@ func (u *User) bloat(ctx context.Context, node format.Node) {
 				conn.Send(wire.KindRequest, amendment)
 			}
 		} else {
-			Frame{wire.Archive, wire.CallLook, look}.Send(ctx, node, u.Key)
+			Frame{wire.Archive, wire.CallOldState, look}.Send(ctx, node, u.Key)
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"forkguard.dev/forkguard/internal/node/blocks"
-	"forkguard.dev/forkguard/internal/node/blocks/bucket"
+	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
 // newBucket makes a bucket for one cluster, if there is a store. The nodes get

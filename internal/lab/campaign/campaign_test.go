@@ -112,7 +112,7 @@ func TestDiskLosesPowerAndFillsUp(t *testing.T) {
 
 func TestTheObjectStoreFails(t *testing.T) {
 	o := options(t)
-	// For this switch, see onS3 in internal/node/blocks/s3_test.go.
+	// For this switch, see onS3 in internal/server/blocks/s3_test.go.
 	if o.S3, o.BreakS3 = os.Getenv("FORKGUARD_TEST_S3"), true; o.S3 == "" {
 		skip.Loudly(t, "S3", "there is no store. Run: .ci/ceph go test ./internal/lab/campaign -run ObjectStore")
 	}

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/elapsed"
 	"forkguard.dev/forkguard/internal/lab/history"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
 // A holder is a client process whose traffic suits leases. It reads two folders that

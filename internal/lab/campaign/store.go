@@ -20,9 +20,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
 	"forkguard.dev/forkguard/internal/lab/history"
-	"forkguard.dev/forkguard/internal/node/blocks"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks"
 )
 
 var storeFaults = []fault{
@@ -95,7 +95,7 @@ func (g *gate) during(m mishap, meanwhile func() error) error {
 // excuses reports whether a call failed in an outage, and said so clearly. A void
 // update also fails those that its device signed before it heard of that.
 func (g *gate) excuses(op *history.Op) bool {
-	named := op.Outcome == history.NoAnswer && strings.Contains(op.Error, bulk.ErrBackend.Error())
+	named := op.Outcome == history.NoAnswer && strings.Contains(op.Error, blockrpc.ErrBackend.Error())
 	if g == nil || op.Outcome != history.NotSaved && !named {
 		return false
 	}

@@ -28,7 +28,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"forkguard.dev/forkguard/internal/node/blocks"
+	"forkguard.dev/forkguard/internal/server/blocks"
 )
 
 // Options describe a cluster. For one that exists, only Dir is needed.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/loopback"
-	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 func create(ctx context.Context, o Options) (*Cluster, error) {

@@ -12,12 +12,12 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/hostile"
 	"forkguard.dev/forkguard/internal/lab/netcut"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/serve"
+	"forkguard.dev/forkguard/internal/ops/serve"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // In a hostile cluster one more process listens on the addresses that clients
@@ -91,7 +91,7 @@ func (c *Cluster) runBetrayed(ctx context.Context, n int, config node.Config, ne
 	if err != nil {
 		return err
 	}
-	go hostile.ServeDoor(ctx, network.Listener(door), key, running.Front)
+	go hostile.ServeDoor(ctx, network.Listener(door), key, running.Frontend)
 	return serve.Started(ctx, running, config, mux)
 }
 

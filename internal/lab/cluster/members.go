@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/node"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // Add has an administrator admit a new node, starts it and returns its number.

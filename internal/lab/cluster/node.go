@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/lab/netcut"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/serve"
+	"forkguard.dev/forkguard/internal/ops/serve"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // RunNode makes this process node n until ctx ends: an ordinary node, on a

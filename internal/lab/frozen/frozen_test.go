@@ -28,13 +28,13 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/node/backup"
+	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // -freeze records today's formats, so that later code is tested against them; no gain was measured. It is off
@@ -96,7 +96,7 @@ func write(t *testing.T, ctx context.Context, archive string) {
 	j := job(t, dir, c.NodeDir(0), c.Genesis)
 	fx.Must(j.Make(ctx, j.Genesis.Amendment.Nodes))
 	c.Stop(0)
-	time.Sleep(format.Term) // for a renewal of the lock, which stays in the journal
+	time.Sleep(format.LeaseTerm) // for a renewal of the lock, which stays in the journal
 	fx.Must(bob.Submit(ctx, client.Mkdir("/journalled", none)))
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
@@ -120,7 +120,7 @@ func resumeAndAdmitNode(t *testing.T, ctx context.Context, admin *client.Client)
 // fullNote adds by hand what the founding node's heads and a short lineage do not need.
 func fullNote(ctx context.Context, c *client.Client, founding format.PrivateKey) string {
 	note := fx.Must(device.ParseNote(fx.Must(c.Note(ctx))))
-	note.Endorsements = append(note.Endorsements, note.Standing)
+	note.Endorsements = append(note.Endorsements, note.VectorCheckpoint)
 	note.Certificates = append(note.Certificates, format.Certify(note.FS, founding, fx.Key("passing").Public()))
 	note.KnownNodes = append(note.KnownNodes, founding.Public())
 	return device.FormatNote(note)
@@ -131,7 +131,7 @@ func holdLeaseAndLock(t *testing.T, ctx context.Context, c *client.Client) {
 	fx.Must(c.Apply(ctx, client.Mkdir("/leased", client.Attr{})))
 	fx.Must(c.WriteFile(ctx, "/leased/f", nil))
 	ok(t, lockLong(ctx, c))
-	for start := time.Now(); time.Since(start) < format.Term; { // reading often earns a lease
+	for start := time.Now(); time.Since(start) < format.LeaseTerm; { // reading often earns a lease
 		fx.Must(c.Stat(ctx, "/leased/f"))
 	}
 }

@@ -8,30 +8,30 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/node/front"
-	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/frontend"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // kinds are the values that are decoded whole. The rest are parts of these.
 var kinds = []codec.Value{
-	new(wire.Hello), new(wire.Request), new(wire.Reads), new(wire.Reply), new(wire.Block), new(wire.Refuse),
-	new(wire.NodeStatus), new(wire.Who), new(wire.Range), new(wire.Look), new(wire.Amendments), new(wire.Grants),
+	new(wire.Hello), new(wire.Request), new(wire.Reads), new(wire.Reply), new(wire.Block), new(wire.SessionRefusal),
+	new(wire.NodeStatus), new(wire.Who), new(wire.Range), new(wire.OldQuery), new(wire.Amendments), new(wire.Grants),
 	new(wire.Epochs), new(wire.Trace), new(wire.Compare), new(wire.Records), new(wire.Vouches),
-	new(proof.Archived), new(proof.Prefix), new(proof.Divergence), new(proof.Trace), new(proof.Comparison),
-	new(proof.Records), new(proof.Expiry),
+	new(proof.OldState), new(proof.Consistency), new(proof.Divergence), new(proof.Trace), new(proof.Comparison),
+	new(proof.Records), new(proof.Horizon),
 	new(format.Genesis), new(format.Entry), new(format.Index), new(format.PlacedLink), new(format.DeviceRecord),
 	new(format.Vouch), new(format.Head),
-	new(verify.Note), new(verify.Alarm), new(verify.Progress), new(verify.Standing), new(state.Policy),
-	new(proof.Excerpt), new(ledger.Item), new(ledger.Limits), new(front.News), new(home.Comparison),
+	new(verify.Note), new(verify.Alarm), new(verify.Progress), new(verify.VectorCheckpoint), new(state.Policy),
+	new(proof.Excerpt), new(ledger.Item), new(ledger.Limits), new(frontend.PeerMsg), new(home.Comparison),
 }
 
 var team = fx.NewTeam(0, 1)
@@ -55,7 +55,7 @@ func fill(v reflect.Value, r *rand.Rand) {
 			p.Size = 1<<len(p.Peaks) - 1
 		case *format.Checkpoint:
 			p.Header.Number = p.Before.Size
-		case *format.Inclusion:
+		case *format.InclusionProof:
 			p.Sides = 0
 		case *format.Structure:
 			p.Amendment = &team.Genesis.Amendment
@@ -133,7 +133,7 @@ func FuzzDelta(f *testing.F) {
 func FuzzText(f *testing.F) {
 	s, a, b := team.Server(), team.Client(0), team.Client(1)
 	defer s.Close()
-	s.OrderOps(a.Count(fx.Update(team.Policy, fx.Write("f", 1))))
+	s.OrderOps(a.SignCounted(fx.Update(team.Policy, fx.Write("f", 1))))
 	for _, c := range []*verify.Client{a, b} {
 		fx.Must(c.Accept(s.Answer(c, nil, s.Size(), nil)))
 	}

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
 )
 

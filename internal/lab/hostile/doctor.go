@@ -3,15 +3,15 @@ package hostile
 import (
 	"cmp"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
 // These edit a tree behind the back of apply. They work on witnesses too, where
 // they take what is left out to be empty.
 
-func dirAt(files *tree.Node, path format.Path) *tree.Node {
+func dirAt(files *merkle.Node, path format.Path) *merkle.Node {
 	if len(path) == 0 {
 		return files
 	}
@@ -21,17 +21,17 @@ func dirAt(files *tree.Node, path format.Path) *tree.Node {
 	return nil
 }
 
-func leafAt(files *tree.Node, path format.Path) *tree.Node {
+func leafAt(files *merkle.Node, path format.Path) *merkle.Node {
 	if len(path) == 0 {
 		return nil
 	}
-	var w tree.Walk
+	var w merkle.Walk
 	dir, name := dirAt(files, path[:len(path)-1]), path[len(path)-1]
 	return cmp.Or(w.Get(dir, name.File()), w.Get(dir, name))
 }
 
-func firstLeaf(dir *tree.Node) (first *tree.Node) {
-	new(tree.Walk).Range(dir, nil, func(leaf *tree.Node, _ []byte) bool {
+func firstLeaf(dir *merkle.Node) (first *merkle.Node) {
+	new(merkle.Walk).Range(dir, nil, func(leaf *merkle.Node, _ []byte) bool {
 		first = leaf
 		return false
 	})
@@ -40,11 +40,11 @@ func firstLeaf(dir *tree.Node) (first *tree.Node) {
 
 // withLeaf returns files with leaf at path, or with nothing there if it is nil.
 // A path whose parent is missing changes nothing.
-func withLeaf(files *tree.Node, path format.Path, leaf *tree.Node) *tree.Node {
+func withLeaf(files *merkle.Node, path format.Path, leaf *merkle.Node) *merkle.Node {
 	if len(path) == 0 {
 		return files
 	}
-	var w tree.Walk
+	var w merkle.Walk
 	name := path[0].Name()
 	if len(path) > 1 {
 		parent := w.Get(files, name)
@@ -60,12 +60,12 @@ func withLeaf(files *tree.Node, path format.Path, leaf *tree.Node) *tree.Node {
 }
 
 // altered returns an entry with another mode and, if it is a file, no contents.
-func altered(leaf *tree.Node) *tree.Node {
+func altered(leaf *merkle.Node) *merkle.Node {
 	var e format.Entry
-	_ = codec.Decode(new(tree.Walk).Value(leaf), &e) // a blank entry is altered too
+	_ = codec.Decode(new(merkle.Walk).Value(leaf), &e) // a blank entry is altered too
 	e.Mode, e.Content = e.Mode^0o111, format.Content{}
 	if leaf.IsDir() {
-		return tree.Dir(leaf.Tag(), codec.Encode(&e), leaf.Children())
+		return merkle.Dir(leaf.Tag(), codec.Encode(&e), leaf.Children())
 	}
-	return tree.Leaf(leaf.Tag(), codec.Encode(&e))
+	return merkle.Leaf(leaf.Tag(), codec.Encode(&e))
 }

@@ -7,12 +7,12 @@ import (
 	"net"
 	"time"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/node/front"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/frontend"
 )
 
 // historyService hands out a node's epochs, without witnesses.
@@ -33,22 +33,22 @@ func (x *excerpt) Code(c *codec.Coder) {
 
 // ServeDoor is what a dishonest operator runs beside an honest node, until ctx
 // ends: a way in for whoever has the node's key, in the name of any device.
-func ServeDoor(ctx context.Context, l net.Listener, key format.PrivateKey, current func() *front.Front) {
+func ServeDoor(ctx context.Context, l net.Listener, key format.PrivateKey, current func() *frontend.Frontend) {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	services := append([]wire.Service{historyService}, front.Services...)
+	services := append([]wire.Service{historyService}, frontend.Services...)
 	wire.NewEndpoint(key, nil).Serve(ctx, l, services, func(conn *wire.Conn) {
 		if conn.Peer != key.Public() {
 			return
 		}
 		if conn.Service == historyService {
-			wire.ServeCalls(conn, 1, func(_ wire.Kind, request []byte) (codec.Value, error) { return export(current(), request) })
+			wire.ServeRPC(conn, 1, func(_ wire.Kind, request []byte) (codec.Value, error) { return export(current(), request) })
 		} else if _, device, err := conn.Recv(); err == nil && codec.Decode(device, &conn.Peer) == nil {
 			current().Serve(conn)
 		}
 	})
 }
 
-func export(f *front.Front, request []byte) (codec.Value, error) {
+func export(f *frontend.Frontend, request []byte) (codec.Value, error) {
 	var r wire.Range
 	if err := codec.Decode(request, &r); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (s *Server) copyFrom(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	caller := wire.NewCaller(conn)
+	caller := wire.NewRPCClient(conn)
 	defer caller.Close()
 	for goal := uint64(0); goal == 0 || s.mirror.Size() < goal; {
 		var x excerpt

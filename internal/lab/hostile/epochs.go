@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // In these attacks each history is true in itself, but there is more than one.

@@ -3,13 +3,13 @@ package hostile
 import (
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // These attacks leave the history alone, and tamper with frames on their way.
@@ -25,7 +25,7 @@ func alterBlock(p *plot) error {
 }
 
 func alterEntry(p *plot) error {
-	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node {
+	return p.editAnswers(func(files *merkle.Node, q *format.Query) *merkle.Node {
 		if leaf := leafAt(files, q.Path); leaf != nil {
 			return withLeaf(files, q.Path, altered(leaf))
 		}
@@ -34,29 +34,29 @@ func alterEntry(p *plot) error {
 }
 
 func absent(p *plot) error {
-	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node { return withLeaf(files, q.Path, nil) })
+	return p.editAnswers(func(files *merkle.Node, q *format.Query) *merkle.Node { return withLeaf(files, q.Path, nil) })
 }
 
 // alterListing hides a name from a listing. Where there is none to hide, it
 // adds one to the directory that the query looks into.
 func alterListing(p *plot) error {
-	return p.editAnswers(func(files *tree.Node, q *format.Query) *tree.Node {
+	return p.editAnswers(func(files *merkle.Node, q *format.Query) *merkle.Node {
 		dir := q.Path
-		if q.Ask != format.List {
+		if q.Kind != format.List {
 			dir = dir[:max(len(dir)-1, 0)]
 		} else if first := firstLeaf(dirAt(files, dir)); first != nil {
 			return withLeaf(files, slices.Concat(dir, format.Path{first.Tag()}), nil)
 		}
 		var tag format.Tag
-		return withLeaf(files, slices.Concat(dir, format.Path{tag}), tree.Leaf(tag.File(), codec.Encode(new(format.Entry))))
+		return withLeaf(files, slices.Concat(dir, format.Path{tag}), merkle.Leaf(tag.File(), codec.Encode(new(format.Entry))))
 	})
 }
 
 // editAnswers replaces the proof of each read by a well-formed one of a tree
 // that edit has changed.
-func (p *plot) editAnswers(edit func(files *tree.Node, q *format.Query) *tree.Node) error {
+func (p *plot) editAnswers(edit func(files *merkle.Node, q *format.Query) *merkle.Node) error {
 	p.reply = func(l *link, r *wire.Reply) bool {
-		parser := tree.NewParser()
+		parser := merkle.NewParser()
 		defer parser.Release()
 		files, err := parser.Parse(r.Files, l.header.Files)
 		if err != nil {
@@ -97,7 +97,7 @@ func staleRead(p *plot) error {
 			return true
 		}
 		size := max(l.cursor.Size, l.header.Number+1)
-		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.Read{{ID: r.ID, Epoch: size - 1}}}}
+		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.ReadReceipt{{ID: r.ID, Epoch: size - 1}}}}
 		p.server.home(l.client.Peer).Use(func(h *branch.History) {
 			reply.Witness = branch.Answers(&h.At(min(size, h.Size())).State, r.Structure.Queries)
 		})
@@ -114,14 +114,14 @@ func fakeAck(p *plot) error {
 	const decoy = 1 << 62
 	p.request = func(l *link, r *wire.Request) bool {
 		if s := &r.Structure; s.Op != format.OpRead && len(l.updates) > 0 {
-			*r = wire.Request{Ask: wire.Ask{ID: decoy + uint64(s.Counter)}, Structure: format.Structure{Device: s.Device, Nonce: s.Nonce, Queries: make([]format.Query, 1)}}
+			*r = wire.Request{ReadOptions: wire.ReadOptions{ID: decoy + uint64(s.Counter)}, Structure: format.Structure{Device: s.Device, Nonce: s.Nonce, Queries: make([]format.Query, 1)}}
 		}
 		return true
 	}
 	p.reply = func(l *link, r *wire.Reply) bool {
-		r.Reads = slices.DeleteFunc(slices.Clone(r.Reads), func(read proof.Read) bool {
+		r.Reads = slices.DeleteFunc(slices.Clone(r.Reads), func(read proof.ReadReceipt) bool {
 			if read.ID >= decoy {
-				r.Saves = append(r.Saves, proof.Save{Counter: uint32(read.ID - decoy), Epoch: read.Epoch, Place: read.Ticket})
+				r.Saves = append(r.Saves, proof.SaveReceipt{Counter: uint32(read.ID - decoy), Epoch: read.Epoch, Inclusion: read.Ticket})
 				p.strike(l)
 			}
 			return read.ID >= decoy
@@ -161,7 +161,7 @@ func withholdProofs(p *plot) error {
 			p.strike(l)
 		}
 		// The registry's witness stays. A vector that counts new declarations is false without it.
-		r.Reads, r.Saves, r.Past, r.Blocks, r.Files = nil, nil, nil, nil, nil
+		r.Reads, r.Saves, r.OldHeaders, r.Blocks, r.Files = nil, nil, nil, nil, nil
 		return true
 	}
 	return nil

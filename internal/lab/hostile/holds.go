@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // These attacks are on leases and locks, and find nothing to strike without them.
@@ -74,7 +74,7 @@ func (p *plot) forkAt(chosen func(*branch.History, *format.Structure) bool) erro
 func meetsHold(h *branch.History, s *format.Structure) bool {
 	tip := &h.Tip().State
 	isNext := s.Op != format.OpRead && s.Counter == tip.Vector.At(s.Device.Slot())+1
-	return isNext && len(tip.Obstacles(new(tree.Walk), s)) > 0
+	return isNext && len(tip.BlockingHolds(new(merkle.Walk), s)) > 0
 }
 
 // grantForged keeps all victims on one branch, which recalls nothing. There it applies
@@ -115,7 +115,7 @@ func breakEarly(p *plot) error {
 				return
 			}
 			for _, take := range takesOver(s) {
-				helper.renewImpatiently(h, &format.Renewal{Take: &take})
+				helper.renewImpatiently(h, &format.Renewal{Acquire: &take})
 				helper.renewImpatiently(h, new(format.Renewal))
 			}
 			if !meetsHold(h, s) {
@@ -127,13 +127,13 @@ func breakEarly(p *plot) error {
 }
 
 // takesOver returns takes that meet the holds in a structure's way.
-func takesOver(s *format.Structure) (takes []format.Take) {
-	if s.Renewal != nil && s.Renewal.Take != nil {
-		return []format.Take{*s.Renewal.Take}
+func takesOver(s *format.Structure) (takes []format.Acquire) {
+	if s.Renewal != nil && s.Renewal.Acquire != nil {
+		return []format.Acquire{*s.Renewal.Acquire}
 	}
 	for _, c := range s.Update.Changes {
 		if len(c.Path) > 0 {
-			takes = append(takes, format.Take{Kind: format.ExclusiveLease, Path: c.Path[:len(c.Path)-1]})
+			takes = append(takes, format.Acquire{Kind: format.ExclusiveLease, Path: c.Path[:len(c.Path)-1]})
 		}
 	}
 	return takes
@@ -145,7 +145,7 @@ func (s signer) renewImpatiently(h *branch.History, r *format.Renewal) {
 	counter := tip.Vector.At(s.device.Slot())
 	seal := format.Structure{
 		Device: s.device, View: h.Head(), Op: format.OpSeal, Renewal: r, Incarnation: 1, Aged: h.Size(),
-		Counter: counter + 1, Settled: counter, Prev: tip.Device(new(tree.Walk), s.device).Last,
+		Counter: counter + 1, Settled: counter, Prev: tip.Device(new(merkle.Walk), s.device).Last,
 	}
 	seal.Signature = s.key.Sign(format.StructureClaim(tip.Policy.FS, seal.Hash()))
 	h.Order(branch.Random(), format.Counted{Structure: seal})

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A link is one connection of a client's.
@@ -84,8 +84,8 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 	case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
 		return l.request(&request)
 	case kind == wire.KindReads && codec.Decode(body, &reads) == nil:
-		for _, ask := range reads.Asks {
-			if err := l.request(&wire.Request{Structure: reads.Structure, Ask: ask}); err != nil {
+		for _, ask := range reads.Options {
+			if err := l.request(&wire.Request{Structure: reads.Structure, ReadOptions: ask}); err != nil {
 				return err
 			}
 		}
@@ -216,7 +216,7 @@ func (l *link) spoil(block []byte) {
 // passBlock passes on an answer of the block service. Those that hold a block
 // are told by their shape: the call's number, and then the block.
 func (l *link) passBlock(kind wire.Kind, frame codec.Value) error {
-	var b bulk.Block
+	var b blockrpc.Block
 	if body := frame.(raw); len(l.plots) > 0 && len(body) > 8 && codec.Decode(body[8:], &b) == nil {
 		l.spoil(b.Data)
 	}
@@ -225,8 +225,8 @@ func (l *link) passBlock(kind wire.Kind, frame codec.Value) error {
 
 // serveArchive answers from the branch, except where it makes no difference.
 func (l *link) serveArchive() {
-	real := wire.NewCaller(l.real)
-	wire.ServeCalls(l.client, 16, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	real := wire.NewRPCClient(l.real)
+	wire.ServeRPC(l.client, 16, func(kind wire.Kind, request []byte) (codec.Value, error) {
 		ctx, cancel := context.WithTimeout(l.server.ctx, 5*time.Second)
 		defer cancel()
 		var (

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
 )
 
 // A heist is an attack on the protected directory that was written last. All
@@ -60,17 +60,17 @@ func lastProtected(h *branch.History) *heist {
 
 // tip returns the directory's last link in a state, or nil.
 func (x *heist) tip(s state.State) *format.PlacedLink {
-	return s.Look(new(tree.Walk), &format.Query{Path: x.rule.Path}).Tip
+	return s.Query(new(merkle.Walk), &format.Query{Path: x.rule.Path}).Tip
 }
 
 // withLink returns s with a link, or none, in one place of the chain.
 func (x *heist) withLink(s state.State, place uint32, l *format.PlacedLink) state.State {
-	var leaf *tree.Node
+	var leaf *merkle.Node
 	tag := state.LinkTag(x.rule.ID, place)
 	if l != nil {
-		leaf = tree.Leaf(tag, codec.Encode(l))
+		leaf = merkle.Leaf(tag, codec.Encode(l))
 	}
-	s.Registry = new(tree.Walk).Set(s.Registry, tag, leaf)
+	s.Registry = new(merkle.Walk).Set(s.Registry, tag, leaf)
 	return s
 }
 
@@ -81,11 +81,11 @@ func (x *heist) withDir(s, from state.State) state.State {
 }
 
 // extended returns s with l as the next link of the chain.
-func (x *heist) extended(s state.State, l format.Link, sign func(*format.Link)) state.State {
+func (x *heist) extended(s state.State, l format.ChainLink, sign func(*format.ChainLink)) state.State {
 	last := x.tip(x.now)
 	l.Length, l.Prev = last.Length+1, last.Hash()
 	sign(&l)
-	placed := &format.PlacedLink{Link: l, Epoch: last.Epoch}
+	placed := &format.PlacedLink{ChainLink: l, Epoch: last.Epoch}
 	s.Vector = slices.Clone(s.Vector)
 	s.Vector.Add(x.rule.Slot(), 1)
 	return x.withLink(x.withLink(s, l.Length, placed), 0, placed)
@@ -94,7 +94,7 @@ func (x *heist) extended(s state.State, l format.Link, sign func(*format.Link)) 
 func alterFile(x *heist) state.State {
 	s, leaf := x.now, firstLeaf(dirAt(x.now.Files, x.rule.Path))
 	if leaf == nil {
-		leaf = tree.Leaf(format.Tag{}.File(), nil)
+		leaf = merkle.Leaf(format.Tag{}.File(), nil)
 	}
 	s.Files = withLeaf(s.Files, slices.Concat(x.rule.Path, format.Path{leaf.Tag()}), altered(leaf))
 	return s
@@ -109,7 +109,7 @@ func backdate(x *heist) state.State {
 	for _, o := range x.outsiders {
 		seal := format.Structure{Device: o.device, Op: format.OpSeal, View: x.history.Head()}
 		seal.Signature = o.key.Sign(format.StructureClaim(s.Policy.FS, seal.Hash()))
-		x.branch.Marks = append(x.branch.Marks, proof.Mark{Structure: seal})
+		x.branch.Marks = append(x.branch.Marks, proof.TimeAttestation{Structure: seal})
 	}
 	return s
 }
@@ -122,7 +122,7 @@ func falsePast(x *heist) state.State {
 
 func signAsOutsider(x *heist) state.State {
 	s := alterFile(x)
-	return x.extended(s, format.Link{Rule: x.rule.ID, Root: dirAt(s.Files, x.rule.Path).Hash()}, func(l *format.Link) {
+	return x.extended(s, format.ChainLink{Rule: x.rule.ID, Root: dirAt(s.Files, x.rule.Path).Hash()}, func(l *format.ChainLink) {
 		if len(x.outsiders) > 0 {
 			l.Device = x.outsiders[0].device
 			l.Signature = x.outsiders[0].key.Sign(s.Policy.LinkClaim(l))
@@ -138,7 +138,7 @@ func repeat(x *heist) state.State {
 	if x.tip(old) == nil {
 		old = x.now
 	}
-	return x.extended(x.withDir(x.now, old), x.tip(old).Link, func(*format.Link) {})
+	return x.extended(x.withDir(x.now, old), x.tip(old).ChainLink, func(*format.ChainLink) {})
 }
 
 // hiding calls each before reads of the directory, until one has been answered.
@@ -159,15 +159,15 @@ func (x *heist) hiding(each func(*branch.History), redate func(*format.PlacedLin
 			h.Order(branch.Random())
 		}
 		redate(tip, h)
-		shown := x.withTurn(x.counting(x.withDir(h.Tip().State, x.now), tip.Length), format.Turn{})
+		shown := x.withTurn(x.counting(x.withDir(h.Tip().State, x.now), tip.Length), format.Reservation{})
 		h.Forge(x.withLink(x.withLink(shown, tip.Length, tip), 0, tip))
 		x.branch.Before = nil
 	}
 }
 
-func (x *heist) withTurn(s state.State, t format.Turn) state.State {
-	tag := state.TurnTag(x.rule.ID)
-	s.Registry = new(tree.Walk).Set(s.Registry, tag, tree.Leaf(tag, codec.Encode(&t)))
+func (x *heist) withTurn(s state.State, t format.Reservation) state.State {
+	tag := state.ReservationTag(x.rule.ID)
+	s.Registry = new(merkle.Walk).Set(s.Registry, tag, merkle.Leaf(tag, codec.Encode(&t)))
 	return s
 }
 
@@ -181,7 +181,7 @@ func (x *heist) counting(s state.State, length uint32) state.State {
 // unmade returns a state with no trace of the last update, in the vector either.
 func (x *heist) unmade() state.State {
 	length := x.tip(x.now).Length
-	return x.withTurn(x.counting(x.withLink(undo(x), length, nil), length-1), format.Turn{})
+	return x.withTurn(x.counting(x.withLink(undo(x), length, nil), length-1), format.Reservation{})
 }
 
 func idle(*branch.History) {}
@@ -190,7 +190,7 @@ func justNow(l *format.PlacedLink, h *branch.History) { l.Epoch = h.Size() }
 
 func hide(x *heist) state.State {
 	x.hiding(idle, func(*format.PlacedLink, *branch.History) {})
-	return x.withTurn(x.withLink(undo(x), x.tip(x.now).Length, nil), format.Turn{})
+	return x.withTurn(x.withLink(undo(x), x.tip(x.now).Length, nil), format.Reservation{})
 }
 
 // postdate tries to pass the hidden update off as one that had yet to be made.
@@ -209,7 +209,7 @@ func redate(x *heist) state.State {
 // no read need wait.
 func reannounce(x *heist) state.State {
 	x.hiding(func(h *branch.History) {
-		h.Forge(x.withTurn(h.Tip().State, format.Turn{Device: x.tip(x.now).Device, Epoch: h.Size() + 1, Until: h.Size() + format.MaxLease}))
+		h.Forge(x.withTurn(h.Tip().State, format.Reservation{Device: x.tip(x.now).Device, Epoch: h.Size() + 1, Until: h.Size() + format.MaxReservationEpochs}))
 	}, justNow)
 	return x.unmade()
 }
@@ -231,9 +231,9 @@ func gap(x *heist) state.State { return x.withLink(x.now, x.tip(x.now).Length, n
 func redirect(x *heist) state.State {
 	s, top := x.now, x.rule.Path[:1]
 	var e format.Entry
-	_ = codec.Decode(new(tree.Walk).Value(leafAt(s.Files, top)), &e) // apply wrote it
+	_ = codec.Decode(new(merkle.Walk).Value(leafAt(s.Files, top)), &e) // apply wrote it
 	e.Kind = format.Symlink
-	s.Files = withLeaf(s.Files, top, tree.Leaf(top[0].File(), codec.Encode(&e)))
+	s.Files = withLeaf(s.Files, top, merkle.Leaf(top[0].File(), codec.Encode(&e)))
 	return s
 }
 
@@ -241,13 +241,13 @@ func redirect(x *heist) state.State {
 // that name would be. A writer that checked the one and rehearsed on the other
 // would sign for what outsiders made.
 func twin(x *heist) state.State {
-	var w tree.Walk
+	var w merkle.Walk
 	s, last := alterFile(x), len(x.rule.Path)-1
 	above, place, dir := x.rule.Path[:last], x.rule.Path[last].File(), leafAt(x.now.Files, x.rule.Path)
 	if dir == nil { // another attack has taken it
 		return s
 	}
-	both := w.Set(dirAt(s.Files, above), place, tree.Dir(place, w.Value(dir), dir.Children()))
+	both := w.Set(dirAt(s.Files, above), place, merkle.Dir(place, w.Value(dir), dir.Children()))
 	if last > 0 {
 		both = withLeaf(s.Files, above, w.WithChildren(leafAt(s.Files, above), both))
 	}

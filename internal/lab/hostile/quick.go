@@ -1,9 +1,9 @@
 package hostile
 
 import (
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A quick read takes a head that nobody has vouched for as proof that its answer
@@ -29,7 +29,7 @@ func quickRejoin(p *plot) error {
 // quickUnsigned would leave the victim with nothing that it could show to others.
 func quickUnsigned(p *plot) error {
 	p.reply = func(_ *link, r *wire.Reply) bool {
-		r.OnwardSignature = format.Signature{}
+		r.UnvouchedSignature = format.Signature{}
 		return true
 	}
 	return quickHide(p)

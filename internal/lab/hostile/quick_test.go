@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 var quickTrials = []trial{

@@ -3,7 +3,7 @@ package hostile
 import (
 	"errors"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
 )
 

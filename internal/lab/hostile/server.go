@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/node/backup"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/backup"
 )
 
 // A Node is a real one, and the place where the adversary poses as it.
@@ -41,7 +41,7 @@ type Config struct {
 type Server struct {
 	config Config
 	nodes  []*node
-	blocks *bulk.Client
+	blocks *blockrpc.Client
 	ctx    context.Context
 
 	copying sync.Mutex
@@ -91,11 +91,11 @@ func Serve(ctx context.Context, c Config) (*Server, error) {
 		s.nodes = append(s.nodes, &node{n, wire.NewEndpoint(n.Key, nil)})
 		inner = append(inner, format.Node{ID: format.NodeID(i), Key: n.Key.Public(), Addr: n.Addr})
 	}
-	s.blocks = bulk.NewClient(s.nodes[0].endpoint, func() []format.Node { return inner })
+	s.blocks = blockrpc.NewClient(s.nodes[0].endpoint, func() []format.Node { return inner })
 	context.AfterFunc(ctx, func() { s.blocks.Close() })
 	for _, n := range s.nodes {
 		context.AfterFunc(ctx, func() { n.Public.Close() })
-		go n.endpoint.Serve(ctx, n.Public, []wire.Service{wire.Session, wire.Archive, bulk.Service, backup.Service}, func(conn *wire.Conn) { s.serve(n, conn) })
+		go n.endpoint.Serve(ctx, n.Public, []wire.Service{wire.Session, wire.Archive, blockrpc.Service, backup.Service}, func(conn *wire.Conn) { s.serve(n, conn) })
 	}
 	return s, nil
 }
@@ -107,7 +107,7 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 	s.enter(l)
 	defer s.leave(l)
 	addr := n.Door
-	if conn.Service == bulk.Service || conn.Service == backup.Service {
+	if conn.Service == blockrpc.Service || conn.Service == backup.Service {
 		addr = n.Addr
 	}
 	var err error
@@ -116,7 +116,7 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 	}
 	defer l.real.Close()
 	switch {
-	case conn.Service == bulk.Service:
+	case conn.Service == blockrpc.Service:
 		l.relay(l.real.Send, l.passBlock)
 	case conn.Service == backup.Service:
 		l.relay(l.real.Send, conn.Send)

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/loopback"
-	"forkguard.dev/forkguard/internal/node"
-	"forkguard.dev/forkguard/internal/node/front"
+	"forkguard.dev/forkguard/internal/server/frontend"
+	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // patience is how long setting up or shutting down may take on a busy machine.
@@ -121,14 +121,14 @@ func (c *Cluster) Stats(i int) node.Stats {
 func (c *Cluster) Header(i int) format.Header {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.nodes[i].Front().Ledger.Tip().Header
+	return c.nodes[i].Frontend().Ledger.Tip().Header
 }
 
 // ReportLag has node i hear of a device that replays next to nothing. That counts for a few seconds.
 func (c *Cluster) ReportLag(i int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes[i].Front().HearLag(front.Lag{BytesPerSecond: 1})
+	c.nodes[i].Frontend().HearLag(frontend.Lag{BytesPerSecond: 1})
 }
 
 // SetNodeClock puts node i's calendar ahead of the true one, or behind it.

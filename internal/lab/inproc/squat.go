@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Squat has a user who has not worked yet take the longest turn in the first
@@ -20,20 +20,20 @@ func (c *Cluster) Squat(user string) (open func() bool) {
 	key, err := home.Dir(c.Home(user)).Key(nil)
 	c.must(err)
 	c.mu.Lock()
-	ledger := c.nodes[0].Front().Ledger
+	ledger := c.nodes[0].Frontend().Ledger
 	c.mu.Unlock()
 	tip := ledger.Tip()
 	p := tip.State.Policy
 	rule := &p.Rules[slices.IndexFunc(p.Rules, func(r format.Rule) bool { return r.Protects() })]
 	me := slices.IndexFunc(p.Devices, func(d format.Device) bool { return d.Key == key.Public() })
 	s := format.Structure{Device: format.DeviceID(me), Op: format.OpUpdate, Counter: 1, View: ledger.Head(tip.Size())}
-	s.Update.Secrecy = p.Secrecy
-	s.Update.Announcement = &format.Announcement{Rule: rule.ID, Length: tip.State.Vector.At(rule.Slot()) + 1, Lease: format.MaxLease}
+	s.Update.KeyVersion = p.KeyVersion
+	s.Update.Reserve = &format.ReservationRequest{Rule: rule.ID, Length: tip.State.Vector.At(rule.Slot()) + 1, Epochs: format.MaxReservationEpochs}
 	s.Signature = key.Sign(format.StructureClaim(p.FS, s.Hash()))
 
 	open = func() bool {
 		tip := ledger.Tip()
-		return tip.Turn(rule.ID).Open(tip.Size())
+		return tip.Reservation(rule.ID).Open(tip.Size())
 	}
 	ask := func() error {
 		conn, err := wire.NewEndpoint(key, nil).Dial(ctx, p.Nodes[0].Addr, p.Nodes[0].Key, wire.Session)
@@ -42,7 +42,7 @@ func (c *Cluster) Squat(user string) (open func() bool) {
 		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		err = conn.Send(wire.KindHello, &wire.Hello{FS: p.FS, Head: s.View, Accepted: s.View.Size, Standing: s.View.Size})
+		err = conn.Send(wire.KindHello, &wire.Hello{FS: p.FS, Head: s.View, Accepted: s.View.Size, VectorSize: s.View.Size})
 		if err == nil {
 			err = conn.Send(wire.KindRequest, &wire.Request{Structure: s})
 		}

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"forkguard.dev/forkguard/internal/heap"
 	"forkguard.dev/forkguard/internal/lab/load/report"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // Where there is no /proc, the figures that come from it are zero.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"forkguard.dev/forkguard/internal/node/blocks/bucket"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 )
 
 // A Store holds one bucket.

@@ -23,14 +23,14 @@ import (
 
 // mutated lists the packages whose conditions are taken away.
 var mutated = []string{
-	"internal/codec", "internal/format", "internal/tree", "internal/state", "internal/proof", "internal/verify",
-	"internal/content", "internal/secret", "internal/device", "client",
+	"internal/core/codec", "internal/core/format", "internal/core/merkle", "internal/core/state", "internal/core/proof", "internal/core/verify",
+	"internal/device/content", "internal/device/secret", "internal/device", "client",
 }
 
 // tested lists the packages whose short tests may catch a mutant.
 var tested = slices.Concat(mutated, []string{
-	"internal/node/forest", "internal/node/ledger", "internal/node/collect", "internal/lab/sim", "internal/lab/abuse",
-	"internal/lab/hostile", "internal/lab/hostile/branch", "internal/transfer", "cmd/forkguard",
+	"internal/server/triestore", "internal/server/ledger", "internal/server/gc", "internal/lab/sim", "internal/lab/abuse",
+	"internal/lab/hostile", "internal/lab/hostile/branch", "internal/access/transfer", "cmd/forkguard",
 })
 
 // harmless names the mutants that change no outcome, each with the reason.

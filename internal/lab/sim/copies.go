@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 )
 
 // maxHomes bounds the honest devices and their copies together.
@@ -35,12 +35,12 @@ func (w *world) clone(d *device) {
 // That needs another copy of the earlier one's home to have worked since.
 func (w *world) judgeUnprovenCopy(a, b *device) {
 	early, late := a, b
-	if early.Standing.Size() > late.Standing.Size() {
+	if early.VectorCheckpoint.Size() > late.VectorCheckpoint.Size() {
 		early, late = late, early
 	}
 	w.require(early.restored, "P5: the sealed note of device %d, which has no copy, settles nothing", early.Device)
-	there := w.place(late).at(late.Standing.Size())
-	if !there.extends(w.place(early).at(early.Standing.Size())) {
+	there := w.place(late).at(late.VectorCheckpoint.Size())
+	if !there.extends(w.place(early).at(early.VectorCheckpoint.Size())) {
 		last := there.devices[early.Device].last
 		byAnotherCopy := last != format.Hash{} && !slices.Contains(early.saved, last)
 		w.require(byAnotherCopy, "P5: no other copy of device %d has worked across the fork, and its note settles nothing", early.Device)

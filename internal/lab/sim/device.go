@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // A device is an honest client, with what the oracle remembers of it.
@@ -35,7 +35,7 @@ type past struct {
 }
 
 type snapshot struct {
-	verify.Memory
+	verify.DurableState
 	past
 }
 
@@ -56,11 +56,11 @@ func (w *world) newDevice(id format.DeviceID) *device {
 // after each read.
 func (d *device) sync() {
 	d.saved, d.shown = slices.Clip(d.saved), slices.Clip(d.shown)
-	d.disk = &snapshot{d.Memory, d.past}
+	d.disk = &snapshot{d.DurableState, d.past}
 }
 
 func (d *device) boot() {
-	d.Client = &verify.Client{Memory: d.disk.Memory, Device: d.Device, Key: d.Key, NoVouches: d.NoVouches}
+	d.Client = &verify.Client{DurableState: d.disk.DurableState, Device: d.Device, Key: d.Key, NoVouches: d.NoVouches}
 	d.past, d.reads, d.answered = d.disk.past, map[uint64]*read{}, false
 }
 
@@ -85,7 +85,7 @@ func (w *world) read(d *device) {
 	for _, path := range paths {
 		queries = append(queries, []format.Query{{Path: fx.Path(path)}})
 	}
-	for i, op := range d.Signer(w.nonce(), queries...)() {
+	for i, op := range d.ReadSigner(w.nonce(), queries...)() {
 		id := uint64(len(w.sent))
 		op.Quick = w.IntN(3) > 0
 		d.Expect(id, &op)
@@ -99,7 +99,7 @@ func (w *world) count(d *device, s format.Structure, edits []fx.Edit) {
 		return
 	}
 	s.Nonce = w.nonce()
-	op := d.Count(s)
+	op := d.SignCounted(s)
 	d.sync()
 	w.sent, w.edits[op.Hash] = append(w.sent, op), edits
 	w.note([]string{format.OpSeal: "seal", format.OpUpdate: "update", format.OpAmend: "amendment"}[s.Op], d.Device, op.Counter)
@@ -122,7 +122,7 @@ func (w *world) seal(d *device) {
 // amend changes the keys, which voids the updates in flight.
 func (w *world) amend(*device) {
 	if admin := w.devices[0]; !admin.alarmed {
-		edits := format.Edits{Keys: []format.Key{{ID: format.KeyID(len(admin.Policy.Keys))}}}
+		edits := format.Edits{Keys: []format.ZoneKey{{ID: format.KeyID(len(admin.Policy.Keys))}}}
 		w.count(admin, format.Structure{Op: format.OpAmend, Amendment: team.Amendment(admin.Policy, 0, edits)}, nil)
 	}
 }
@@ -172,17 +172,17 @@ func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
 		d.saved, d.answered = append(d.saved, s.Op.Hash), d.answered || s.Op.Op != format.OpSeal
 		w.note(map[bool]string{false: "verified result", true: "verified void"}[s.Result.Status == format.Void])
 	}
-	if a.Restored {
+	if a.CounterTaken {
 		w.note("restored home noticed")
 	}
-	if w.finish(d); len(a.Saves) > 0 || a.Restored {
+	if w.finish(d); len(a.Saves) > 0 || a.CounterTaken {
 		d.sync()
 	}
 }
 
 // finish gives results to the user, once the history extends every floor.
 func (w *world) finish(d *device) {
-	for d.answered && len(d.Floors) > 0 {
+	for d.answered && len(d.PendingNotes) > 0 {
 		if !w.passFloor(d) {
 			return
 		}
@@ -195,19 +195,19 @@ func (w *world) finish(d *device) {
 }
 
 func (w *world) passFloor(d *device) bool {
-	b, floor := d.home, d.Floors[0].Head
+	b, floor := d.home, d.PendingNotes[0].Head
 	head, at := floor.Head(), w.points[floor.Head()]
 	var err error
 	switch {
 	case !b.tip.extends(w.rest(d)):
 		return false // its next session will say so
-	case d.Standing.Size() >= head.Size:
-		err = d.PassFloor(&d.Head, b.Prefix(head.Size, d.Size()))
+	case d.VectorCheckpoint.Size() >= head.Size:
+		err = d.ConfirmPendingNote(&d.Head, b.ConsistencyProof(head.Size, d.Size()))
 	case b.tip.extends(at):
 		w.count(d, format.Structure{Op: format.OpSeal}, nil) // for a fresh vector
 		return false
 	default:
-		err = d.Diverged(&floor, w.divergence(b, head))
+		err = d.CheckDivergence(&floor, w.divergence(b, head))
 	}
 	if err != nil {
 		w.judgeRefusal(d, err, !b.tip.extends(at))

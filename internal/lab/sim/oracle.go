@@ -6,10 +6,10 @@ import (
 	"reflect"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // The oracle works out what each history means for itself. Of the code under
@@ -77,7 +77,7 @@ func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []boo
 		switch {
 		case op.Op == format.OpSeal:
 		// Each amendment here changes the keys.
-		case void[i], d.void > op.Settled, op.Op == format.OpUpdate && uint64(op.Update.Secrecy) != p.policy+1:
+		case void[i], d.void > op.Settled, op.Op == format.OpUpdate && uint64(op.Update.KeyVersion) != p.policy+1:
 			result.Status, d.void = format.Void, op.Counter
 		case op.Op == format.OpUpdate:
 			p.files, result = p.files.Apply(o.edits[op.Hash], format.NewStamp(op.Device, op.Counter, 0), 0)
@@ -111,9 +111,9 @@ func (w *world) adopt(d *device, rested *point) {
 	if p := w.place(d); p != nil && w.rest(d) == nil {
 		w.require(w.Hostile, "device %d rests on a head that no server made", d.Device)
 		if p.size < rested.size {
-			w.makeUp(rested, d.Ahead.Head(), p.files)
+			w.makeUp(rested, d.Unvouched.Head(), p.files)
 		} else {
-			w.makeUp(p, d.Ahead.Head(), p.files)
+			w.makeUp(p, d.Unvouched.Head(), p.files)
 		}
 	}
 }
@@ -129,8 +129,8 @@ func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted)
 	w.require(p != nil, "P2: device %d accepted a head that no server made", d.Device)
 	w.require(!p.illegal, "P4, P5: device %d accepted a history with a forged or merged update", d.Device)
 	w.require(p.extends(before) && w.rest(d).extends(p) && w.rest(d).extends(rested), "P4: device %d left its history", d.Device)
-	for id, truth := range p.at(d.Standing.Size()).devices {
-		w.require(d.Standing.Vector.At(format.DeviceID(id).Slot()) == truth.counter, "P4: device %d has a false vector", d.Device)
+	for id, truth := range p.at(d.VectorCheckpoint.Size()).devices {
+		w.require(d.VectorCheckpoint.Vector.At(format.DeviceID(id).Slot()) == truth.counter, "P4: device %d has a false vector", d.Device)
 	}
 	for _, s := range a.Saves {
 		want, held := p.at(s.Epoch + 1).holds[s.Op.Hash]
@@ -142,11 +142,11 @@ func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted)
 	}
 	w.require(len(a.Unknown) == 0 || d.restored, "P7: device %d lost track of a structure", d.Device)
 	for _, r := range a.Reads {
-		w.judgeRead(d, p, d.reads[r.ID], &r.Found[0])
+		w.judgeRead(d, p, d.reads[r.ID], &r.Answers[0])
 	}
 }
 
-func (w *world) judgeRead(d *device, p *point, r *read, got *state.Found) {
+func (w *world) judgeRead(d *device, p *point, r *read, got *state.Answer) {
 	want, status := p.files.Stat(r.path)
 	w.require(got.Status == status && (status != format.OK || reflect.DeepEqual(got.Entry, want)), "P2: device %d read %+v at %s, and the truth is %+v", d.Device, got, r.path, want)
 	if _, exact := p.holds[r.op.Hash]; !exact {
@@ -215,7 +215,7 @@ func (w *world) policiesDiffer(a, b *device) bool {
 	if a.Size() > b.Size() {
 		a, b = b, a
 	}
-	return a.Policy.Hash != b.Policy.HashAt(a.Size()) || a.Ahead != nil && !b.Policy.Governed(&a.Ahead.Header)
+	return a.Policy.Hash != b.Policy.HashAt(a.Size()) || a.Unvouched != nil && !b.Policy.MatchesHeader(&a.Unvouched.Header)
 }
 
 func (w *world) judgeOneVerdict(a, b *device, v verify.Verdict) {
@@ -232,7 +232,7 @@ func (w *world) judgeOneVerdict(a, b *device, v verify.Verdict) {
 // counted, after a point at which early saw something counted. That is the one
 // way for two notes from one line to prove a lie.
 func (w *world) undoes(late, early *device) bool {
-	seen := w.place(early).at(early.Standing.Size())
+	seen := w.place(early).at(early.VectorCheckpoint.Size())
 	return w.rest(late).madeUp && w.rest(late).size > seen.size &&
 		late.Newest().Header.Vector == (format.Vector{}).Hash() && seen.devices != new(point).devices
 }

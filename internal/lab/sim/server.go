@@ -4,12 +4,12 @@ import (
 	"maps"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/node/ledger"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/verify"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // A branch is one of the histories that the servers keep. Honest ones keep one.
@@ -106,7 +106,7 @@ func (w *world) answer(d *device) {
 
 func (w *world) deliver(d *device, b *branch, jump *ledger.Vouched, to uint64) {
 	if !b.tip.extends(w.rest(d)) {
-		w.judgeRefusal(d, d.Diverged(d.Newest(), w.divergence(b, d.Newest().Head())), true)
+		w.judgeRefusal(d, d.CheckDivergence(d.Newest(), w.divergence(b, d.Newest().Head())), true)
 		w.require(d.alarmed, "P4: device %d raises no alarm over a history without its head", d.Device)
 		return
 	}
@@ -187,7 +187,7 @@ func (w *world) signAs(id format.DeviceID, b *branch) *verify.Op {
 	edits := []fx.Edit{b.tip.files.RandomEdit(w.IntN)}
 	s := fx.Update(c.Policy, fx.Changes(edits)...)
 	s.Nonce = w.nonce()
-	op := c.Count(s)
+	op := c.SignCounted(s)
 	w.edits[op.Hash] = edits
 	return op
 }
@@ -233,16 +233,16 @@ func (w *world) freeze(d *device) {
 	}
 	id, step, line := pick(w, ids), proof.Step{Header: d.Head.Header}, d.Newest().Frontier()
 	if b.tip.extends(w.rest(d)) {
-		step.Gap, line = b.Span(line.Size, b.Size()), b.Frontier(b.Size())
+		step.Gap, line = b.ConsistencyPath(line.Size, b.Size()), b.Frontier(b.Size())
 	}
 	op := d.reads[id].op
 	step.Header.Number, step.Header.Tickets = line.Size, op.Hash
 	before := w.points[line.Head()]
 	line.Append(&step.Header)
 	w.makeUp(before, line.Head(), w.place(d).files)
-	reply := &proof.Reply{Onward: []proof.Step{step}, Reads: []proof.Read{{ID: id, Epoch: step.Header.Number}}}
-	if reply.Witness = fx.Must(b.Archived(d.Size(), d.Size(), op.Part.Of(&op.Structure))).Witness; w.IntN(3) > 0 {
-		reply.OnwardSignature = team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))
+	reply := &proof.Reply{Unvouched: []proof.Step{step}, Reads: []proof.ReadReceipt{{ID: id, Epoch: step.Header.Number}}}
+	if reply.Witness = fx.Must(b.OldState(d.Size(), d.Size(), op.Part.Of(&op.Structure))).Witness; w.IntN(3) > 0 {
+		reply.UnvouchedSignature = team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))
 	}
 	w.note("made-up quick head", d.Device)
 	w.transmit(d, codec.Encode(reply), true)

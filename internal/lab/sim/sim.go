@@ -11,9 +11,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // Devices 0 to 3 are honest, and 1 and 2 are one user's. Mallory has the next

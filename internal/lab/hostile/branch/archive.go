@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 var errCall = errors.New("the history has no answer to that")
@@ -37,14 +37,14 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	h := &b.history
 	within := func(from, to uint64) bool { return from > 0 && from <= to && to <= h.Size() }
 	var (
-		look  wire.Look
+		look  wire.OldQuery
 		trace wire.Trace
 		pick  wire.Records
 		r     wire.Range
 	)
 	switch {
-	case kind == wire.CallLook && codec.Decode(request, &look) == nil && within(look.At, look.Head):
-		return &proof.Archived{Past: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
+	case kind == wire.CallOldState && codec.Decode(request, &look) == nil && within(look.At, look.Head):
+		return &proof.OldState{HeaderProof: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
 	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && within(b.Horizon, trace.At) && within(trace.At, trace.Head) && len(trace.Path) > 0:
 		// It says that the path has been the same since the horizon.
 		return &proof.Trace{Now: h.trail(trace.At, &trace), Then: h.trail(b.Horizon, &trace)}, nil
@@ -62,12 +62,12 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case codec.Decode(request, &r) != nil:
 	case kind == wire.CallHorizon && within(max(b.Horizon, 1), r.To):
 		size := max(b.Horizon, 1)
-		return &proof.Expiry{Past: h.past(size-1, r.To), Marks: b.Marks, Vector: h.At(size).State.Vector.Delta()}, nil
+		return &proof.Horizon{HeaderProof: h.past(size-1, r.To), Attestations: b.Marks, Vector: h.At(size).State.Vector.Delta()}, nil
 	case kind == wire.CallPolicy:
 		to := min(r.To, uint64(len(h.amendments)))
 		amendments := wire.Amendments(h.amendments[min(r.From, to):to])
 		return &amendments, nil
-	case kind == wire.CallPrefix && within(r.From, r.To):
+	case kind == wire.CallConsistency && within(r.From, r.To):
 		return h.prefixProof(r.From, r.To), nil
 	case kind == wire.CallEpochs && within(r.From, r.To):
 		epochs := wire.Epochs(h.replays(r.From, r.To))
@@ -76,9 +76,9 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	return nil, errCall
 }
 
-func (h *History) trail(size uint64, t *wire.Trace) proof.Archived {
+func (h *History) trail(size uint64, t *wire.Trace) proof.OldState {
 	s := &h.At(size).State
-	return proof.Archived{Past: h.past(size-1, t.Head), Witness: Witness(s, func(w *tree.Walk) { s.Trail(w, t.Path) })}
+	return proof.OldState{HeaderProof: h.past(size-1, t.Head), Witness: Witness(s, func(w *merkle.Walk) { s.PathVersions(w, t.Path) })}
 }
 
 func (h *History) excerpt(r *wire.Records) *proof.Excerpt {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // exchangeAcrossResumes has Bob's side resume before he reads Alice's note, and hers twice before she reads his.

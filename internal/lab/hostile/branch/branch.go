@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A Branch is a history that clients can work on. It signs as node 0.
@@ -23,7 +23,7 @@ type Branch struct {
 	// Horizon, if set, is the size before which all is said to have expired, and
 	// Marks are the proof.
 	Horizon uint64
-	Marks   proof.Marks
+	Marks   proof.TimeAttestations
 	// Hide answers quick reads as if nothing had changed since the client's head.
 	Hide bool
 	// WithholdExcerpts refuses every spot check.
@@ -129,7 +129,7 @@ func (b *Branch) Divergence(head format.Head) *proof.Divergence {
 	case h.Holds(head):
 		return nil
 	case head.Size <= h.Size():
-		d.Prefix = h.prefixProof(head.Size, h.Size())
+		d.Consistency = h.prefixProof(head.Size, h.Size())
 	default:
 		probed := h.past(h.Order(head.Probe()).Header.Number, h.Size())
 		d.Probed = &probed
@@ -162,7 +162,7 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 		e := h.Order(s.Hash())
 		replies := b.advance(c, false)
 		last := replies[len(replies)-1]
-		last.Reads, last.Witness = []proof.Read{{ID: r.ID, Epoch: e.Header.Number}}, Answers(&e.State, s.Queries)
+		last.Reads, last.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: e.Header.Number}}, Answers(&e.State, s.Queries)
 		return replies
 	}
 	if s.Counter > h.Tip().State.Vector.At(s.Device.Slot()) {
@@ -189,7 +189,7 @@ func (b *Branch) showLatest(r *wire.Reply, device format.DeviceID) {
 		}
 	}
 	tip := &b.history.Tip().State
-	r.Witness = Witness(tip, func(w *tree.Walk) {
+	r.Witness = Witness(tip, func(w *merkle.Walk) {
 		tip.Copies(w)
 		tip.Device(w, device)
 	})
@@ -203,7 +203,7 @@ func (b *Branch) lapse() {
 		return
 	}
 	for _, r := range h.Tip().State.Policy.Rules {
-		for turn := h.Tip().State.Turn(new(tree.Walk), r.ID); turn.Epoch < b.lookedAt && turn.Open(h.Size()); {
+		for turn := h.Tip().State.Reservation(new(merkle.Walk), r.ID); turn.Epoch < b.lookedAt && turn.Open(h.Size()); {
 			h.Order(Random())
 		}
 	}
@@ -218,9 +218,9 @@ func (b *Branch) hide(c *Cursor, r *wire.Request) *wire.Reply {
 	made.Files = accepted.Files
 	h.Forge(made)
 	e := h.Order(r.Structure.Hash())
-	reply.Onward, reply.OnwardSignature = h.steps(max(c.Size, c.Ahead), h.Size()), b.checkpoint(h.Size()).Signature
-	reply.Reads, reply.Witness = []proof.Read{{ID: r.ID, Epoch: e.Header.Number}}, Answers(accepted, r.Structure.Queries)
-	reply.Later, c.Ahead = reply.Files, h.Size()
+	reply.Unvouched, reply.UnvouchedSignature = h.steps(max(c.Size, c.Ahead), h.Size()), b.checkpoint(h.Size()).Signature
+	reply.Reads, reply.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: e.Header.Number}}, Answers(accepted, r.Structure.Queries)
+	reply.UnvouchedFiles, c.Ahead = reply.Files, h.Size()
 	return reply
 }
 
@@ -228,8 +228,8 @@ func (b *Branch) acknowledge(c *Cursor, e *Epoch, n *format.Counted) []*wire.Rep
 	i := slices.IndexFunc(e.Counted, func(m format.Counted) bool { return m.Structure.Signature == n.Structure.Signature })
 	replies := b.advance(c, true)
 	last := replies[len(replies)-1]
-	last.Saves = []proof.Save{{Counter: n.Structure.Counter, Epoch: e.Header.Number, Result: n.Result, Place: e.list.Prove(format.Inclusion{}, i)}}
-	last.Past = []proof.Past{b.history.past(e.Header.Number, c.Size)}
+	last.Saves = []proof.SaveReceipt{{Counter: n.Structure.Counter, Epoch: e.Header.Number, Result: n.Result, Inclusion: e.list.Prove(format.InclusionProof{}, i)}}
+	last.OldHeaders = []proof.HeaderProof{b.history.past(e.Header.Number, c.Size)}
 	return replies
 }
 
@@ -246,14 +246,14 @@ func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
 		r.Epochs = h.replays(c.Size, h.Size())
 		resumes := h.At(from).State.Policy.Settings.Generation != h.At(c.Size).State.Policy.Settings.Generation
 		if withVector || resumes || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
-			r.Vector, r.Whole = h.At(c.Size).State.Vector.Delta(), true
+			r.Vector, r.FullVector = h.At(c.Size).State.Vector.Delta(), true
 			r.Witness = Answers(&h.At(c.Size+uint64(len(r.Epochs))).State, nil)
 		}
 		if c.Size += uint64(len(r.Epochs)); c.Size > from {
 			r.Signature = b.checkpoint(c.Size).Signature
 		}
 		if c.Ahead > c.Size {
-			r.Onward = h.steps(c.Size, c.Ahead)
+			r.Unvouched = h.steps(c.Size, c.Ahead)
 		}
 		replies = append(replies, r)
 	}
@@ -266,6 +266,6 @@ func (b *Branch) jump(r *wire.Reply, c *Cursor, to uint64, vouches []format.Vouc
 	r.Steps = append(h.steps(from, via), h.steps(via, to)...)
 	r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(to).State.Policy.Number+1]
 	for _, v := range vouches {
-		r.Vouches = append(r.Vouches, proof.Vouched{Vouch: v, Ahead: h.span(nil, to, v.Size)})
+		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: v, After: h.span(nil, to, v.Size)})
 	}
 }

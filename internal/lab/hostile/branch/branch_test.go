@@ -3,8 +3,8 @@ package branch
 import (
 	"testing"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/state"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 func TestVouchesGoWithTheEpochsThatARewindTakesBack(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // The servers act alone, and have destroyed the block of a file that is still in the tree. Bob has been
@@ -26,7 +26,7 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 			w.command("founder", func(ctx context.Context, c *client.Client) { fx.Must(c.Stat(ctx, "/")) })
 			w.Use(func(h *History) { // The founder's last seal is a true mark.
 				for _, n := range h.Backward() {
-					w.Horizon, w.Marks = n.Structure.View.Size, proof.Marks{{Structure: n.Structure}}
+					w.Horizon, w.Marks = n.Structure.View.Size, proof.TimeAttestations{{Structure: n.Structure}}
 					break
 				}
 			})
@@ -39,9 +39,9 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 				reply, from := new(wire.Reply), r.Structure.View.Size
 				w.Use(func(h *History) { // All of it is true.
 					epoch := h.Order(r.Structure.Hash()).Header.Number
-					reply.Onward, reply.OnwardSignature = h.steps(from, h.Size()), w.checkpoint(h.Size()).Signature
-					reply.Reads, reply.Witness = []proof.Read{{ID: r.ID, Epoch: epoch}}, Answers(&h.At(from).State, r.Structure.Queries)
-					reply.Later = reply.Files
+					reply.Unvouched, reply.UnvouchedSignature = h.steps(from, h.Size()), w.checkpoint(h.Size()).Signature
+					reply.Reads, reply.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: epoch}}, Answers(&h.At(from).State, r.Structure.Queries)
+					reply.UnvouchedFiles = reply.Files
 				})
 				conn.Send(wire.KindReply, reply)
 				return false

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // These attacks aim at a device that starts with an empty memory: one that has
@@ -113,7 +113,7 @@ func TestADeviceThatAcceptsNoVouchesRecoversOnNoFalseHorizon(t *testing.T) {
 func (s *stage) leadToHorizon(name string) {
 	size := s.Size()
 	jump := s.Jump(1, 0)
-	jump.Marks = s.Marks
+	jump.Attestations = s.Marks
 	s.scripts.Store(s.keyOf(name).Public(), script(func(conn *wire.Conn, c *Cursor) bool {
 		if c.Size > 1 {
 			return true

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
 )
 
 // The servers void the rule of /staging, and apply it on a side where Bob then writes. The rule of /keys gets
@@ -35,13 +35,13 @@ func TestALinkForOneDirectoryDoesNotSpeakForAnother(t *testing.T) {
 
 	var (
 		staged state.State
-		walk   tree.Walk
+		walk   merkle.Walk
 	)
 	bobs.Use(func(h *History) { staged = h.Tip().State })
 	lie := w.state()
 	keys := lie.Policy.Rules[1].Path[0]
 	contents := walk.Get(staged.Files, staged.Policy.Rules[1].Path[0]).Children()
-	lie.Files = walk.Set(lie.Files, keys, tree.Dir(keys, walk.Value(walk.Get(lie.Files, keys)), contents))
+	lie.Files = walk.Set(lie.Files, keys, merkle.Dir(keys, walk.Value(walk.Get(lie.Files, keys)), contents))
 	for length := range uint32(2) {
 		tag := state.LinkTag(1, length)
 		lie.Registry = walk.Set(lie.Registry, tag, walk.Get(staged.Registry, tag))

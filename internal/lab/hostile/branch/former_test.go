@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Frank was enrolled before the revocation, and first connects with an invitation
@@ -29,8 +29,8 @@ func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
 	revoked := s.state().Policy
 	var revocation []format.Counted
 	s.Use(func(h *History) {
-		revocation = h.epochs[revoked.Since()].Counted
-		h.Rewind(revoked.Since())
+		revocation = h.epochs[revoked.LastAmendedIn()].Counted
+		h.Rewind(revoked.LastAmendedIn())
 	})
 
 	// The thief signs on the history before that epoch.
@@ -44,11 +44,11 @@ func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
 				break
 			}
 		}
-		h.Rewind(revoked.Since())
+		h.Rewind(revoked.LastAmendedIn())
 		theft.View = h.Head()
-		theft.Unchecked = 0
+		theft.Unvouched = 0
 		theft.Counter = thief.Vector.At(theft.Device.Slot()) + 1
-		theft.Prev = thief.Device(new(tree.Walk), theft.Device).Last
+		theft.Prev = thief.Device(new(merkle.Walk), theft.Device).Last
 		theft.Signature = s.keyOf("founder").Sign(format.StructureClaim(revoked.FS, theft.Hash()))
 		h.Order(Random(), slices.Concat([]format.Counted{{Structure: theft}}, revocation)...)
 	})
@@ -83,7 +83,7 @@ func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
 		s.ok(client.Accept(s.home("frank"), c.Invitation()))
 	})
 	revoked := s.state().Policy
-	size := revoked.Since()
+	size := revoked.LastAmendedIn()
 	s.Use(func(h *History) {
 		before := h.epochs[size-1]
 		revocation := h.epochs[size].Counted
@@ -95,7 +95,7 @@ func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
 	if s.state().Policy.Number != revoked.Number {
 		t.Fatal("the revocation did not apply again")
 	}
-	jump := bait(s.Branch, size, func(r *wire.Reply, head format.Head) { r.Marks = s.backdate(head) })
+	jump := bait(s.Branch, size, func(r *wire.Reply, head format.Head) { r.Attestations = s.backdate(head) })
 	s.scripts.Store(s.keyOf("frank").Public(), script(func(conn *wire.Conn, c *Cursor) bool {
 		if c.Size > size {
 			return true

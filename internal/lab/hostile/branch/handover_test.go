@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // resumeWithoutBobsNextSave leaves Bob with a history that the founder has gone away from.
@@ -41,7 +41,7 @@ func TestRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
 	s.as("bob", func(c *client.Client) { fx.Must(c.Stat(s.ctx, "/keys/release.pub")) })
 	s.resumeWithoutBobsNextSave()
 
-	var w tree.Walk
+	var w merkle.Walk
 	lie, tip := s.state(), state.LinkTag(1, 0)
 	lie.Files = old.Files
 	lie.Registry = w.Set(lie.Registry, tip, w.Get(old.Registry, tip))

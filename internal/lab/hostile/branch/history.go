@@ -12,10 +12,10 @@ import (
 	"slices"
 	"sync"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // An Epoch is immutable, and shared by all histories that hold it.
@@ -24,7 +24,7 @@ type Epoch struct {
 	Counted []format.Counted
 	State   state.State // after it
 
-	list      format.HashList
+	list      format.MerkleList
 	witnessed sync.Once
 	replay    proof.Epoch
 }
@@ -38,7 +38,7 @@ type History struct {
 
 func newHistory(genesis *format.Amendment) (History, error) {
 	h := History{amendments: []format.Amendment{*genesis}}
-	p, err := state.Founding(genesis)
+	p, err := state.GenesisPolicy(genesis)
 	if err == nil {
 		h.push(&Epoch{Header: state.Genesis(p), State: state.State{Policy: p}})
 	}
@@ -104,7 +104,7 @@ func Random() (h format.Hash) {
 // takes from their results only whether they are void.
 func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
 	last, e := h.Tip(), new(Epoch)
-	apply := last.State.Begin(new(tree.Walk), &last.Header, h.Head)
+	apply := last.State.Begin(new(merkle.Walk), &last.Header, h.Head)
 	for _, n := range counted {
 		s := &n.Structure
 		var err error
@@ -126,7 +126,7 @@ func (h *History) Forge(s state.State, counted ...format.Counted) {
 	for i, n := range counted {
 		leaves[i] = format.CountedLeaf(n.Structure.Hash(), n.Structure.Signature, n.Result)
 	}
-	e := &Epoch{Counted: counted, State: s, list: format.NewHashList(leaves)}
+	e := &Epoch{Counted: counted, State: s, list: format.NewMerkleList(leaves)}
 	e.Header = format.Header{
 		Number: h.Size(), Files: s.Files.Hash(), Registry: s.Registry.Hash(), Vector: s.Vector.Hash(),
 		Policy: s.Policy.Hash, Counted: e.list.Root(), Tickets: Random(),
@@ -137,7 +137,7 @@ func (h *History) Forge(s state.State, counted ...format.Counted) {
 // Forced returns the state that would follow the tip if each structure were its
 // device's next one, and none had been void. Amendments are skipped.
 func (h *History) Forced(counted ...format.Counted) state.State {
-	var w tree.Walk
+	var w merkle.Walk
 	apply := h.Tip().State.Begin(&w, &h.Tip().Header, h.Head)
 	for _, n := range counted {
 		s := n.Structure
@@ -167,12 +167,12 @@ func (h *History) Holds(head format.Head) bool {
 	return head.Size <= h.Size() && h.frontier(head.Size).Head() == head
 }
 
-func (h *History) prefixProof(size, of uint64) *proof.Prefix {
-	return &proof.Prefix{Frontier: h.frontier(size), After: h.span(nil, size, of)}
+func (h *History) prefixProof(size, of uint64) *proof.Consistency {
+	return &proof.Consistency{Frontier: h.frontier(size), After: h.span(nil, size, of)}
 }
 
-func (h *History) past(number, in uint64) proof.Past {
-	return proof.Past{Before: h.frontier(number), Header: h.epochs[number].Header, After: h.span(nil, number+1, in)}
+func (h *History) past(number, in uint64) proof.HeaderProof {
+	return proof.HeaderProof{Before: h.frontier(number), Header: h.epochs[number].Header, After: h.span(nil, number+1, in)}
 }
 
 // steps leads from one size to another: in one step, or in none if they are equal.
@@ -199,7 +199,7 @@ func (h *History) witness(before, e *Epoch) proof.Epoch {
 	if len(e.Counted) == 0 {
 		return replay
 	}
-	replay.Witness = Witness(&before.State, func(w *tree.Walk) {
+	replay.Witness = Witness(&before.State, func(w *merkle.Walk) {
 		apply := before.State.Begin(w, &before.Header, h.frontier(e.Header.Number).Head)
 		for _, n := range e.Counted {
 			apply.Apply(&n.Structure, n.Structure.Hash(), n.Result.Status == format.Void)
@@ -214,8 +214,8 @@ func (h *History) witness(before, e *Epoch) proof.Epoch {
 }
 
 // Witness returns the parts of s that look walks through.
-func Witness(s *state.State, look func(*tree.Walk)) proof.Witness {
-	var w tree.Walk
+func Witness(s *state.State, look func(*merkle.Walk)) proof.Witness {
+	var w merkle.Walk
 	w.Record()
 	look(&w)
 	return proof.Witness{Files: w.Witness(s.Files), Registry: w.Witness(s.Registry)}
@@ -223,12 +223,12 @@ func Witness(s *state.State, look func(*tree.Walk)) proof.Witness {
 
 // Answers returns the parts of s that answer queries.
 func Answers(s *state.State, queries []format.Query) proof.Witness {
-	return Witness(s, func(w *tree.Walk) {
+	return Witness(s, func(w *merkle.Walk) {
 		if s.Vector.At(format.DeclarationsSlot) > 0 {
 			s.Copies(w)
 		}
 		for i := range queries {
-			s.Look(w, &queries[i])
+			s.Query(w, &queries[i])
 		}
 	})
 }

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // findsNoteStale has a device read Alice's note, and be told to send her one.

@@ -3,10 +3,10 @@ package branch
 import (
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // ForgeLike adds a false epoch whose state is s. The policy in s is the one at the
@@ -28,20 +28,20 @@ func (b *Branch) Jump(from, policy uint64) *wire.Reply {
 	r.Steps = h.steps(from, h.Size())
 	r.Amendments = h.amendments[min(policy, tip.Policy.Number)+1:]
 	r.Vector = tip.Vector.Delta()
-	r.Whole = true
+	r.FullVector = true
 	r.Witness = Answers(tip, nil)
 	r.Signature = b.checkpoint(h.Size()).Signature
 	return r
 }
 
 // VouchFor offers a vouch for this history's tip as one for an earlier size.
-func (h *History) VouchFor(size uint64, v format.Vouch) proof.Vouched {
-	return proof.Vouched{Vouch: v, Ahead: h.span(nil, size, h.Size())}
+func (h *History) VouchFor(size uint64, v format.Vouch) proof.VouchProof {
+	return proof.VouchProof{Vouch: v, After: h.span(nil, size, h.Size())}
 }
 
 // MarkFor offers a seal whose view is this history's tip as a mark of an earlier size.
-func (h *History) MarkFor(size uint64, seal format.Structure) proof.Mark {
-	mark := proof.Mark{Structure: seal}
+func (h *History) MarkFor(size uint64, seal format.Structure) proof.TimeAttestation {
+	mark := proof.TimeAttestation{Structure: seal}
 	if size < h.Size() {
 		mark.Accepted = &h.steps(size, h.Size())[0]
 	}

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 func (w *world) revokeFounder() {
@@ -49,8 +49,8 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
 	for _, generation := range []uint32{0, 1, math.MaxUint32} {
 		note := fx.Must(device.ParseNote(w.makeUpNote(generation)))
 		// She may show any true head, and any that her own node has signed.
-		endorsement := fx.Must(device.ParseNote(w.noteOf("mallory"))).Standing
-		for _, note.Endorsements = range [][]verify.Standing{nil, {{Checkpoint: note.Head}, endorsement}} {
+		endorsement := fx.Must(device.ParseNote(w.noteOf("mallory"))).VectorCheckpoint
+		for _, note.Endorsements = range [][]verify.VectorCheckpoint{nil, {{Checkpoint: note.Head}, endorsement}} {
 			if verdict, err := w.compare("bob", device.FormatNote(note)); verdict != client.Unproven || !errors.Is(err, verify.ErrUnknownNode) {
 				t.Fatalf("the servers are honest, and Bob is told %v: %v", verdict, err)
 			}
@@ -80,7 +80,7 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *te
 	})
 
 	note := fx.Must(device.ParseNote(w.makeUpNote(1)))
-	note.Endorsements = []verify.Standing{cutOff.Standing}
+	note.Endorsements = []verify.VectorCheckpoint{cutOff.VectorCheckpoint}
 	note.Lineage = append(cutOff.Lineage, note.Admissions...)
 	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict == client.Forked {
 		t.Errorf("the servers are honest, and Bob is told: %v", err)

@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/verify"
 )
 
 // newWorldWithABloatedBranch returns one in which Carol has joined on the thief's branch, whose amendments are too long for a note.

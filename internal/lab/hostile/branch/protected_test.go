@@ -17,14 +17,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/transfer"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/mount"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/transfer"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // In these attacks the servers and two outsiders, Mallory and Oscar, aim at /keys, which is
@@ -45,7 +45,7 @@ func newSiege(t *testing.T) *siege {
 	k.as("mallory", func(c *client.Client) {
 		// Any reader of the root can encrypt such an entry. This is only the shortest way to get one.
 		fx.Must(c.Apply(k.ctx, client.Symlink("/keys", "evil", client.Attr{})))
-		new(tree.Walk).Range(k.state().Files, nil, func(leaf *tree.Node, value []byte) bool {
+		new(merkle.Walk).Range(k.state().Files, nil, func(leaf *merkle.Node, value []byte) bool {
 			k.tag, k.symlink = leaf.Tag().Name(), value
 			return false
 		})
@@ -66,40 +66,40 @@ func newSiege(t *testing.T) *siege {
 }
 
 // forge adds a state with other files, for which the outsiders vouch.
-func (k *siege) forge(files *tree.Node) {
+func (k *siege) forge(files *merkle.Node) {
 	files.Hash()
 	k.forgeFiles(state.State{Files: files})
 	k.vouchWith("mallory", "oscar")
 }
 
-func branchOver(left, right *tree.Node) *tree.Node {
+func branchOver(left, right *merkle.Node) *merkle.Node {
 	l, r := left.Hash(), right.Hash()
-	n := tree.Stub(format.SumPair(format.DomainTrieBranch, &l, &r), nil, 0)
-	n.BecomeBranch(left, right)
+	n := merkle.Stub(format.SumPair(format.DomainTrieBranch, &l, &r), nil, 0)
+	n.FillBranch(left, right)
 	return n
 }
 
-func entryOf(leaf *tree.Node) (e format.Entry) {
-	codec.Decode(new(tree.Walk).Value(leaf), &e)
+func entryOf(leaf *merkle.Node) (e format.Entry) {
+	codec.Decode(new(merkle.Walk).Value(leaf), &e)
 	return e
 }
 
 // withFalseName returns the root's trie, with a name in the entry of /keys that does not decrypt.
-func (k *siege) withFalseName() *tree.Node {
-	var w tree.Walk
+func (k *siege) withFalseName() *merkle.Node {
+	var w merkle.Walk
 	files := k.state().Files
 	leaf := w.Get(files, k.tag)
 	e := entryOf(leaf)
 	e.Name = []byte("junk")
-	return w.Set(files, k.tag, tree.Dir(k.tag, codec.Encode(&e), leaf.Children()))
+	return w.Set(files, k.tag, merkle.Dir(k.tag, codec.Encode(&e), leaf.Children()))
 }
 
 // withStraySymlink adds a second leaf with the tag of /keys. It sits among the files, where no
 // lookup of that tag leads, but a listing passes it.
-func (k *siege) withStraySymlink(files *tree.Node) *tree.Node {
+func (k *siege) withStraySymlink(files *merkle.Node) *merkle.Node {
 	files.Hash()
-	dirs, _ := files.Sides()
-	return branchOver(dirs, tree.Leaf(k.tag, k.symlink))
+	dirs, _ := files.Child()
+	return branchOver(dirs, merkle.Leaf(k.tag, k.symlink))
 }
 
 // mounted runs a shell line in a device's mount.
@@ -192,11 +192,11 @@ func TestAFalseNameDoesNotHideAProtectedDirectory(t *testing.T) {
 }
 
 func TestADiffFromAboveShowsNoFalseWayToAProtectedDirectory(t *testing.T) {
-	for name, forged := range map[string]func(*siege) *tree.Node{
+	for name, forged := range map[string]func(*siege) *merkle.Node{
 		"a false name": (*siege).withFalseName,
-		"a symlink beside its parent": func(k *siege) *tree.Node {
+		"a symlink beside its parent": func(k *siege) *merkle.Node {
 			tag := k.state().Policy.Rules[2].Path[0].File()
-			return new(tree.Walk).Set(k.state().Files, tag, tree.Leaf(tag, k.symlink))
+			return new(merkle.Walk).Set(k.state().Files, tag, merkle.Leaf(tag, k.symlink))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -219,16 +219,16 @@ func TestADiffFromAboveShowsNoFalseWayToAProtectedDirectory(t *testing.T) {
 
 // withForgedID returns the root's trie with the ID of the protected file in the entry of the
 // outsiders' own, and the same without their directory.
-func (k *siege) withForgedID(names uint16) (forged, without *tree.Node) {
-	var w tree.Walk
+func (k *siege) withForgedID(names uint16) (forged, without *merkle.Node) {
+	var w merkle.Walk
 	files := k.state().Files
 	id := entryOf(w.Get(files, k.tag).Children()).ID
-	w.Range(files, nil, func(dir *tree.Node, value []byte) bool {
+	w.Range(files, nil, func(dir *merkle.Node, value []byte) bool {
 		if dir.Tag() != k.tag {
 			file := dir.Children()
 			e := entryOf(file)
 			e.ID, e.Names = id, names
-			forged = w.Set(files, dir.Tag(), tree.Dir(dir.Tag(), value, tree.Leaf(file.Tag(), codec.Encode(&e))))
+			forged = w.Set(files, dir.Tag(), merkle.Dir(dir.Tag(), value, merkle.Leaf(file.Tag(), codec.Encode(&e))))
 			without = w.Set(files, dir.Tag(), nil)
 		}
 		return true
@@ -363,12 +363,12 @@ func TestNoForgedLeaseServesAProtectedDirectory(t *testing.T) {
 
 // grantAndPoison says OK to each of a device's renewals. Any read that would be held against the
 // chain is answered from the true files, and any other from the evil ones, which it shows whole.
-func (k *siege) grantAndPoison(name string, evil *tree.Node) {
+func (k *siege) grantAndPoison(name string, evil *merkle.Node) {
 	truth := k.state().Files
 	keys := k.state().Policy.Rules[1].Path
-	var showAll func(w *tree.Walk, dir *tree.Node)
-	showAll = func(w *tree.Walk, dir *tree.Node) {
-		w.Range(dir, nil, func(leaf *tree.Node, _ []byte) bool {
+	var showAll func(w *merkle.Walk, dir *merkle.Node)
+	showAll = func(w *merkle.Walk, dir *merkle.Node) {
+		w.Range(dir, nil, func(leaf *merkle.Node, _ []byte) bool {
 			showAll(w, leaf.Children())
 			return true
 		})
@@ -398,9 +398,9 @@ func (k *siege) grantAndPoison(name string, evil *tree.Node) {
 		}
 		replies := k.Answer(cursor, r)
 		if tip := k.state(); poison {
-			replies[len(replies)-1].Witness = Witness(&tip, func(w *tree.Walk) {
+			replies[len(replies)-1].Witness = Witness(&tip, func(w *merkle.Walk) {
 				showAll(w, tip.Files)
-				tip.Look(w, &format.Query{})
+				tip.Query(w, &format.Query{})
 			})
 		}
 		return replies
@@ -418,7 +418,7 @@ func (k *siege) grantAndPoison(name string, evil *tree.Node) {
 			switch {
 			case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
 			case kind == wire.KindReads && codec.Decode(body, &reads) == nil:
-				request = wire.Request{Structure: reads.Structure, Ask: reads.Asks[0]}
+				request = wire.Request{Structure: reads.Structure, ReadOptions: reads.Options[0]}
 			default:
 				continue
 			}
@@ -433,15 +433,15 @@ func (k *siege) grantAndPoison(name string, evil *tree.Node) {
 // first entry, and leave the client no tag to go on from.
 func TestAListingOfEmptyBranchesDoesNotPanic(t *testing.T) {
 	k := newSiege(t)
-	var hollow *tree.Node
+	var hollow *merkle.Node
 	for range 16 {
 		hollow = branchOver(hollow, hollow)
 	}
-	var w tree.Walk
+	var w merkle.Walk
 	files := k.state().Files
-	w.Range(files, nil, func(dir *tree.Node, value []byte) bool {
+	w.Range(files, nil, func(dir *merkle.Node, value []byte) bool {
 		if dir.Tag() != k.tag {
-			files = w.Set(files, dir.Tag(), tree.Dir(dir.Tag(), value, branchOver(hollow, dir.Children())))
+			files = w.Set(files, dir.Tag(), merkle.Dir(dir.Tag(), value, branchOver(hollow, dir.Children())))
 		}
 		return true
 	})

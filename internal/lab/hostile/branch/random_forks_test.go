@@ -9,12 +9,12 @@ import (
 	"sync"
 	"testing"
 
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 var forests = flag.Uint64("forests", 40, "how many sets of forked histories to draw")
@@ -104,7 +104,7 @@ func (f *forest) padding() []format.Amendment {
 }
 
 var longAmendment = sync.OnceValue(func() []format.Amendment {
-	keys := slices.Repeat([]format.Key{{Previous: make([]byte, 256)}}, 30_000)
+	keys := slices.Repeat([]format.ZoneKey{{Previous: make([]byte, 256)}}, 30_000)
 	return []format.Amendment{{Edits: format.Edits{Keys: keys}}}
 })
 
@@ -132,7 +132,7 @@ func (f *forest) exchange(m *member, s *format.Structure) {
 func (f *forest) count(m *member, s format.Structure) {
 	random := Random()
 	s.Nonce = [16]byte(random[:])
-	f.exchange(m, &m.Count(s).Structure)
+	f.exchange(m, &m.SignCounted(s).Structure)
 }
 
 // work gives a device a result from the tip of its branch, and seals that.
@@ -243,7 +243,7 @@ func (f *forest) split(b *Branch) {
 // recover moves a device to a branch, if an administrator's resume there allows that.
 func (f *forest) recover(i int, b *Branch) {
 	m := f.members[i]
-	_, _, err := verify.Resumed(m.Policy, m.chain, b.history.amendments)
+	_, _, err := verify.CheckResume(m.Policy, m.chain, b.history.amendments)
 	if err != nil || m.on == b || b.Vouch != nil {
 		return
 	}
@@ -380,7 +380,7 @@ func (f *forest) judge(reader, author *member) (verdict verify.Verdict, floors [
 	}
 	snapshot := *reader.Client
 	verdict, err = snapshot.Compare(fs, reader.Policy.Nodes, received)
-	return verdict, snapshot.Floors, err
+	return verdict, snapshot.PendingNotes, err
 }
 
 // cannotPass reports whether one of some floors will stop a device.

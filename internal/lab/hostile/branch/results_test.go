@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/mounttest"
-	"forkguard.dev/forkguard/internal/mount"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // moment is time enough for a wrong result to come. A slower machine only makes the attack weaker.
@@ -160,11 +160,11 @@ func TestNoResultOfAProgramComesWithoutProofOfItsFork(t *testing.T) {
 // The servers order one renewal on both sides, which would carry the lease beyond the term that it had before the fork.
 func TestNoReadUnderARenewedLeaseComesWithoutProofOfItsFork(t *testing.T) {
 	t.Parallel()
-	withholdProof(t, 1, format.Term+moment, func(w *world, c *client.Client) func() error {
+	withholdProof(t, 1, format.LeaseTerm+moment, func(w *world, c *client.Client) func() error {
 		fx.Must(c.Own(w.ctx, "/dir"))
 		fx.Must(c.Stat(w.ctx, "/dir/file"))
 		return func() error {
-			time.Sleep(format.Term)
+			time.Sleep(format.LeaseTerm)
 			_, err := c.Stat(w.ctx, "/dir/file")
 			return err
 		}

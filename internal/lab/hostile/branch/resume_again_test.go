@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // vouchWith has the servers vouch for every tip with keys that they hold.
@@ -60,7 +60,7 @@ func newWithdrawal(t *testing.T) *withdrawal {
 	})
 	w.as("laptop", func(c *client.Client) { w.ok(c.SetVoucherGroup(w.ctx, "staff")) })
 	w.as("bob", func(c *client.Client) { fx.Must(c.Stat(w.ctx, "/build.sh")) })
-	since := w.state().Policy.Since()
+	since := w.state().Policy.LastAmendedIn()
 	w.Use(func(h *History) {
 		w.amendment = h.epochs[since].Counted
 		h.Rewind(since)
@@ -87,7 +87,7 @@ func (s *stage) leadPastForgery(names ...string) {
 	head := s.head()
 	policy := s.state().Policy.Hash
 	jump := s.Jump(1, 0)
-	jump.Vouches = []proof.Vouched{{Vouch: s.vouch("mallory", head, policy)}, {Vouch: s.vouch("oscar", head, policy)}}
+	jump.Vouches = []proof.VouchProof{{Vouch: s.vouch("mallory", head, policy)}, {Vouch: s.vouch("oscar", head, policy)}}
 	lead := script(func(conn *wire.Conn, c *Cursor) bool {
 		if c.Size > 1 {
 			return true

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
 )
 
 // rollBack takes the history back to when Mallory's and Oscar's word still counted.
@@ -52,12 +52,12 @@ func (s *stage) head() (head format.Head) {
 // expireAll has Mallory and Oscar date a horizon at the tip.
 func (s *stage) expireAll() {
 	head := s.head()
-	var marks proof.Marks
+	var marks proof.TimeAttestations
 	for _, name := range []string{"mallory", "oscar"} {
 		key := s.keyOf(name)
 		seal := format.Structure{Device: s.deviceOf(key.Public()), Op: format.OpSeal, View: head}
 		seal.Signature = key.Sign(format.StructureClaim(s.genesis.Amendment.Hash(), seal.Hash()))
-		marks = append(marks, proof.Mark{Structure: seal})
+		marks = append(marks, proof.TimeAttestation{Structure: seal})
 	}
 	s.Use(func(*History) {
 		s.Horizon = head.Size

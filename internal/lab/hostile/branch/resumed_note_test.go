@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // Bob and Carol have worked on two sides. The servers move Bob past a resume on true vouches, with no vector, and fall silent.

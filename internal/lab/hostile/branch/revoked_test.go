@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // In these attacks the servers hold keys that no longer count. With them they lead
@@ -31,12 +31,12 @@ type loss struct {
 var (
 	stolenAdmin = loss{
 		func(ctx context.Context, c *client.Client) error { return c.Revoke(ctx, "alice", "founder") },
-		func(s *stage, r *wire.Reply, head format.Head, _ format.Hash) { r.Marks = s.backdate(head) },
+		func(s *stage, r *wire.Reply, head format.Head, _ format.Hash) { r.Attestations = s.backdate(head) },
 	}
 	formerVouchers = loss{
 		func(ctx context.Context, c *client.Client) error { return c.SetVoucherGroup(ctx, "staff") },
 		func(s *stage, r *wire.Reply, head format.Head, policy format.Hash) {
-			r.Vouches = []proof.Vouched{{Vouch: s.vouch("mallory", head, policy)}, {Vouch: s.vouch("oscar", head, policy)}}
+			r.Vouches = []proof.VouchProof{{Vouch: s.vouch("mallory", head, policy)}, {Vouch: s.vouch("oscar", head, policy)}}
 		},
 	}
 	losses = map[string]loss{"a revoked administrator": stolenAdmin, "two former vouchers": formerVouchers}
@@ -70,7 +70,7 @@ func bait(b *Branch, size uint64, convince func(*wire.Reply, format.Head)) func(
 			r.Steps = h.steps(from, size)
 			r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(size).State.Policy.Number+1]
 			r.Vector = h.At(size).State.Vector.Delta()
-			r.Whole = true
+			r.FullVector = true
 			r.Epochs = h.replays(size, h.Size())
 			r.Witness = Answers(&h.Tip().State, nil)
 			r.Signature = b.checkpoint(h.Size()).Signature
@@ -106,10 +106,10 @@ func TestAVouchUnderAnOldPolicyCoversNoFalseState(t *testing.T) {
 			side.history.Forge(old)
 			side.history.Order(Random())
 
-			var vouches []proof.Vouched
+			var vouches []proof.VouchProof
 			for _, honest := range []string{"dave", "erin"} {
 				v := s.harvest(honest, bait(side, size+1, func(r *wire.Reply, head format.Head) { l.convince(s, r, head, old.Policy.Hash) }))
-				vouches = append(vouches, proof.Vouched{Vouch: v, Ahead: side.history.span(nil, size, v.Size)})
+				vouches = append(vouches, proof.VouchProof{Vouch: v, After: side.history.span(nil, size, v.Size)})
 			}
 			s.lead("bob", size, vouches)
 			s.wantTampering("bob")
@@ -153,10 +153,10 @@ func TestAmendmentsOrderedAgainFoolNobodyWhoSawThem(t *testing.T) {
 				t.Fatal("the amendments did not apply again")
 			}
 
-			var vouches []proof.Vouched
+			var vouches []proof.VouchProof
 			for _, honest := range []string{"dave", "erin"} {
 				v := s.harvest(honest, bait(s.Branch, size, func(r *wire.Reply, head format.Head) { l.convince(s, r, head, old.Policy.Hash) }))
-				vouches = append(vouches, proof.Vouched{Vouch: v})
+				vouches = append(vouches, proof.VouchProof{Vouch: v})
 			}
 			s.lead("bob", s.Size(), vouches)
 			s.wantTampering("bob")

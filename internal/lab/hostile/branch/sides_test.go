@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A world is a stage whose servers can put each device on a side of its own, for its
@@ -56,7 +56,7 @@ func newWorld(t *testing.T, names ...string) *world {
 	w.Branch = fx.Must(New(&w.genesis.Amendment, key))
 	w.grants = w.genesis.Grants
 	w.main = &side{Branch: w.Branch}
-	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, bulk.Service}, w.route)
+	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, blockrpc.Service}, w.route)
 
 	w.as("founder", func(c *client.Client) { w.enrol(c, names...) })
 	for _, name := range append(names, "founder") {
@@ -133,19 +133,19 @@ func (w *world) route(conn *wire.Conn) {
 		return
 	}
 	view := &stage{Branch: here.Branch}
-	wire.ServeCalls(conn, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	wire.ServeRPC(conn, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
 		switch {
-		case conn.Service == bulk.Service:
+		case conn.Service == blockrpc.Service:
 			data, _ := w.blocks.Load(format.Hash(request))
 			block, _ := data.([]byte)
-			return &bulk.Block{Data: block}, nil
+			return &blockrpc.Block{Data: block}, nil
 		case kind == wire.CallStatus:
 			return &wire.NodeStatus{Ready: true}, nil
 		case kind == wire.CallWho:
 			return &wire.Who{Genesis: w.genesis.Amendment, Device: view.deviceOf(conn.Peer)}, nil
 		case kind == wire.CallGrants:
 			return new(wire.Grants(here.Grants(view.deviceOf(conn.Peer)))), nil
-		case kind == wire.CallPrefix && here.noPrefixes.Load():
+		case kind == wire.CallConsistency && here.noPrefixes.Load():
 			return nil, errCall
 		case kind == wire.CallCertify && here.certifies.Load():
 			certificate := format.Certify(w.genesis.Amendment.Hash(), fx.Key("node"), format.PublicKey(request))
@@ -173,11 +173,11 @@ func (w *world) session(conn *wire.Conn, here *side) {
 			continue
 		case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
 		case kind == wire.KindReads && codec.Decode(body, &reads) == nil:
-			request = wire.Request{Structure: reads.Structure, Ask: reads.Asks[0]}
+			request = wire.Request{Structure: reads.Structure, ReadOptions: reads.Options[0]}
 		default:
 			continue
 		}
-		if request.Structure.Unchecked > 0 {
+		if request.Structure.Unvouched > 0 {
 			cursor.Ahead = request.Structure.View.Size
 		}
 		if filter := here.filter.Load(); filter != nil && !(*filter)(conn, &request) {

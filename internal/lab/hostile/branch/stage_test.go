@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/bulk"
-	"forkguard.dev/forkguard/internal/codec"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/home"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A stage serves one branch to real clients, and lets a test send them replies
@@ -52,7 +52,7 @@ func newStage(t *testing.T) *stage {
 	s.ok(codec.Decode(fx.Must(client.Found(ctx, client.Options{Home: s.home("founder")}, nodes)), &s.genesis))
 	s.Branch = fx.Must(New(&s.genesis.Amendment, key))
 	s.grants = s.genesis.Grants
-	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, bulk.Service}, s.serve)
+	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, blockrpc.Service}, s.serve)
 	return s
 }
 
@@ -111,10 +111,10 @@ func (s *stage) vouch(name string, head format.Head, policy format.Hash) format.
 }
 
 // backdate returns the founder's word that a head was there in 1970.
-func (s *stage) backdate(head format.Head) proof.Marks {
+func (s *stage) backdate(head format.Head) proof.TimeAttestations {
 	seal := format.Structure{Op: format.OpSeal, View: head}
 	seal.Signature = s.keyOf("founder").Sign(format.StructureClaim(s.genesis.Amendment.Hash(), seal.Hash()))
-	return proof.Marks{{Structure: seal}}
+	return proof.TimeAttestations{{Structure: seal}}
 }
 
 // harvest sends a device one reply in place of an answer, and returns its vouch.
@@ -149,7 +149,7 @@ func (s *stage) harvest(name string, bait func(from uint64) *wire.Reply) format.
 }
 
 // lead has every session of a device begin with a jump to a size.
-func (s *stage) lead(name string, size uint64, vouches []proof.Vouched) {
+func (s *stage) lead(name string, size uint64, vouches []proof.VouchProof) {
 	s.scripts.Store(s.keyOf(name).Public(), script(func(conn *wire.Conn, c *Cursor) bool {
 		if c.Size >= size {
 			return true
@@ -170,13 +170,13 @@ func (s *stage) serve(conn *wire.Conn) {
 		s.serveSession(conn)
 		return
 	}
-	wire.ServeCalls(conn, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
+	wire.ServeRPC(conn, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
 		device := s.deviceOf(conn.Peer)
 		switch {
-		case conn.Service == bulk.Service:
+		case conn.Service == blockrpc.Service:
 			data, _ := s.blocks.Load(format.Hash(request))
 			block, _ := data.([]byte)
-			return &bulk.Block{Data: block}, nil
+			return &blockrpc.Block{Data: block}, nil
 		case kind == wire.CallWho:
 			return &wire.Who{Genesis: s.genesis.Amendment, Device: device}, nil
 		case kind == wire.CallGrants:
@@ -224,7 +224,7 @@ func (s *stage) serveSession(conn *wire.Conn) {
 		case wire.KindReads:
 			var reads wire.Reads
 			codec.Decode(body, &reads)
-			request = wire.Request{Structure: reads.Structure, Ask: reads.Asks[0]}
+			request = wire.Request{Structure: reads.Structure, ReadOptions: reads.Options[0]}
 		default:
 			continue
 		}

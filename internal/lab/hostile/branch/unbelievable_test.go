@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
-	"forkguard.dev/forkguard/internal/format"
-	"forkguard.dev/forkguard/internal/gossip"
+	"forkguard.dev/forkguard/internal/device/gossip"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/openbug"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // The thief's node signs the head in Bob's note, which Alice therefore refuses. Before Bob
@@ -488,8 +488,8 @@ func TestADeviceThatPretendsToTurnAnotherAwayGetsOnlyItsHead(t *testing.T) {
 		t.Fatalf("Mallory is shown %d notes", len(shown))
 	}
 	n := fx.Must(device.ParseNote(shown[0]))
-	hasVector := func(s verify.Standing) bool { return len(s.Vector) > 0 }
-	if slices.ContainsFunc(append(n.Endorsements, n.Standing), hasVector) || len(n.Lineage)+len(n.Admissions)+len(n.Resumption) > 0 {
+	hasVector := func(s verify.VectorCheckpoint) bool { return len(s.Vector) > 0 }
+	if slices.ContainsFunc(append(n.Endorsements, n.VectorCheckpoint), hasVector) || len(n.Lineage)+len(n.Admissions)+len(n.Resumption) > 0 {
 		t.Errorf("Mallory is shown more than heads: %+v", n)
 	}
 }
@@ -578,12 +578,12 @@ func (b *Branch) amendWith(key format.PrivateKey, edit func(*Branch) format.Edit
 	b.Use(func(h *History) {
 		p := h.Tip().State.Policy
 		id, _ := numberOn(b, key.Public())
-		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Admin: id, Edits: edit(b)}
+		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: id, Edits: edit(b)}
 		a.Signature = key.Sign(a.Claim(p.FS))
 		s := format.Structure{Device: id, Op: format.OpAmend, Amendment: a, View: h.Head()}
 		s.Settled = h.Tip().State.Vector.At(id.Slot())
 		s.Counter = s.Settled + 1
-		s.Prev = h.Tip().State.Device(new(tree.Walk), id).Last
+		s.Prev = h.Tip().State.Device(new(merkle.Walk), id).Last
 		s.Signature = key.Sign(format.StructureClaim(p.FS, s.Hash()))
 		h.Order(Random(), format.Counted{Structure: s})
 	})

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // newWorldWithOldLinks has Bob save /keys/file under the version of apply whose links sign no path, and Carol read it.

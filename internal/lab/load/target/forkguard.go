@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/content"
+	"forkguard.dev/forkguard/internal/device/content"
 	"forkguard.dev/forkguard/internal/lab/load/check"
 	"forkguard.dev/forkguard/internal/lab/load/team"
 )

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // A device is an honest client. It goes on after an alarm, which can only help the
@@ -145,7 +145,7 @@ func (w *world) readFrom(d *device, parent *point) {
 	if parent == nil {
 		return
 	}
-	op := &d.Signer(w.nonce(), []format.Query{{Path: fx.Path(script)}})()[0]
+	op := &d.ReadSigner(w.nonce(), []format.Query{{Path: fx.Path(script)}})()[0]
 	d.Expect(0, op)
 	defer d.Forget(0)
 	p, replies := w.answer(d, parent, op)
@@ -158,7 +158,7 @@ func (w *world) readFrom(d *device, parent *point) {
 		return // like package device, it finishes nothing yet
 	}
 	d.Finish()
-	w.judgeRead(d, accepted.Reads[0].Found[0].Entry.Content.Size)
+	w.judgeRead(d, accepted.Reads[0].Answers[0].Entry.Content.Size)
 }
 
 func (w *world) judgeRead(d *device, size uint64) {
@@ -186,7 +186,7 @@ func (w *world) sealOn(d *device, parent *point) {
 		return
 	}
 	if len(d.Pending) == 0 {
-		op := d.Count(format.Structure{Op: format.OpSeal, Nonce: w.nonce()})
+		op := d.SignCounted(format.Structure{Op: format.OpSeal, Nonce: w.nonce()})
 		w.marks = append(w.marks, mark{op.Structure, d.at})
 	}
 	p, replies := w.answer(d, parent, d.Pending[0])
@@ -202,7 +202,7 @@ func (w *world) sealOn(d *device, parent *point) {
 
 // hearsOfFork compares notes on a copy of the device, so that no floor holds it back.
 func hearsOfFork(d, other *device) bool {
-	twin := verify.Client{Memory: d.Memory, Device: d.Device, Key: d.Key}
+	twin := verify.Client{DurableState: d.DurableState, Device: d.Device, Key: d.Key}
 	verdict, _ := twin.Compare(team.Policy.FS, team.Policy.Nodes, other.Note(team.Policy.FS))
 	return verdict == verify.Forked
 }

@@ -13,7 +13,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 

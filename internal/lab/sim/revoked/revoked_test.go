@@ -101,14 +101,14 @@ const (
 )
 
 var withoutRules = []mutant{
-	{"a policy's hash covers the place", "format/policy.go", "digest.Code(c)\n\t\ta.Place.Code(c)", "digest.Code(c)", byColleague},
-	{"a place holds the history before, for newcomers", "state/version.go", "e.history().Root", "format.Hash{}", byNewcomer},
-	{"a place holds the history before, for notes", "state/version.go", "e.history().Root", "format.Hash{}", ErrMissedFork.Error()},
-	{"a vouch signs the policy", "format/history.go", "Claim{DomainVouch, policy,", "Claim{DomainVouch, Hash{},", byColleague},
-	{"a mark shows the policy", "verify/past.go", " || step.Header.Policy != policy.Hash", "", byColleague},
-	{"an invitation names the policy", "verify/invitation.go", "if !k.Policy.Had(", "if false && !k.Policy.Had(", byNewcomer},
-	{"a note's policy is checked", "verify/note.go", "other.Header.Number > 0 && rulesOut(", "false && rulesOut(", ErrMissedFork.Error()},
-	{"only those who may vouch count", "verify/reply.go", " || !k.Policy.MayVouch(device.User)", "", byColleague},
+	{"a policy's hash covers the place", "core/format/policy.go", "digest.Code(c)\n\t\ta.Position.Code(c)", "digest.Code(c)", byColleague},
+	{"a place holds the history before, for newcomers", "core/state/version.go", "e.history().Root", "format.Hash{}", byNewcomer},
+	{"a place holds the history before, for notes", "core/state/version.go", "e.history().Root", "format.Hash{}", ErrMissedFork.Error()},
+	{"a vouch signs the policy", "core/format/history.go", "Claim{DomainVouch, policy,", "Claim{DomainVouch, Hash{},", byColleague},
+	{"a mark shows the policy", "core/verify/past.go", " || step.Header.Policy != policy.Hash", "", byColleague},
+	{"an invitation names the policy", "core/verify/invitation.go", "if !k.Policy.HasVersion(", "if false && !k.Policy.HasVersion(", byNewcomer},
+	{"a note's policy is checked", "core/verify/note.go", "other.Header.Number > 0 && rulesOut(", "false && rulesOut(", ErrMissedFork.Error()},
+	{"only those who may vouch count", "core/verify/reply.go", " || !k.Policy.MayVouch(device.User)", "", byColleague},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/format"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
-	"forkguard.dev/forkguard/internal/proof"
-	"forkguard.dev/forkguard/internal/state"
-	"forkguard.dev/forkguard/internal/tree"
-	"forkguard.dev/forkguard/internal/verify"
-	"forkguard.dev/forkguard/internal/wire"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // There is one file, and its size stands for its contents. Every forged state has
@@ -122,7 +122,7 @@ func (w *world) signAt(p *point, id format.DeviceID, s format.Structure) format.
 	s.View = p.history.Head()
 	s.Settled = p.state().Vector.At(id.Slot())
 	s.Counter = s.Settled + 1
-	s.Prev = p.state().Device(new(tree.Walk), id).Last
+	s.Prev = p.state().Device(new(merkle.Walk), id).Last
 	s.Signature = team.Keys[id].Sign(format.StructureClaim(team.Policy.FS, s.Hash()))
 	return s
 }
@@ -282,7 +282,7 @@ func (w *world) helpers(p *point, keys ...format.DeviceID) []format.DeviceID {
 func (w *world) addVouches(r *wire.Reply, p *point) {
 	for _, id := range w.helpers(p, mallory, oscar) {
 		v := team.VouchUnder(p.state().Policy.Hash, id, p.history.Head())
-		r.Vouches = append(r.Vouches, proof.Vouched{Vouch: v})
+		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: v})
 	}
 	usable := slices.DeleteFunc(slices.Clone(w.vouches), func(v vouch) bool { return !v.at.extends(p) })
 	if len(r.Vouches) < 2 && len(usable) > 0 {
@@ -294,12 +294,12 @@ func (w *world) addVouches(r *wire.Reply, p *point) {
 // addMarks does the same with marks. All are dated 1970, so all are old enough.
 func (w *world) addMarks(r *wire.Reply, p *point) {
 	for _, id := range w.helpers(p, mallory, thief) {
-		r.Marks = append(r.Marks, proof.Mark{Structure: w.signAt(p, id, format.Structure{Op: format.OpSeal})})
+		r.Attestations = append(r.Attestations, proof.TimeAttestation{Structure: w.signAt(p, id, format.Structure{Op: format.OpSeal})})
 	}
 	usable := slices.DeleteFunc(slices.Clone(w.marks), func(m mark) bool { return !m.at.extends(p) })
-	if len(r.Marks) < 2 && len(usable) > 0 {
+	if len(r.Attestations) < 2 && len(usable) > 0 {
 		m := pick(w, usable)
-		r.Marks = append(r.Marks, m.at.history.MarkFor(p.Size(), m.Structure))
+		r.Attestations = append(r.Attestations, m.at.history.MarkFor(p.Size(), m.Structure))
 	}
 }
 

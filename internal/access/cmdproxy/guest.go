@@ -1,0 +1,79 @@
+package cmdproxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+)
+
+// ErrHostGone means that the host ended in the middle of a command.
+var ErrHostGone = errors.New("the process that holds this home ended while it ran the command; an update may still apply")
+
+// A Visit is a command that a host has accepted.
+type Visit struct{ link *link }
+
+// Ask offers a command to the home's host. It returns nil if there is no host
+// or it declines, and then the command has not started.
+func Ask(ctx context.Context, home string, r Request) *Visit {
+	var c net.Conn
+	err := atSocket(home, func(name string) (err error) {
+		c, err = new(net.Dialer).DialContext(ctx, "unix", name)
+		return err
+	})
+	if err != nil {
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	l := newLink(c)
+	if l.send(r) == nil {
+		if m, err := l.receive(); err == nil && m.Kind == accepted {
+			return &Visit{l}
+		}
+	}
+	c.Close()
+	return nil
+}
+
+// Relay connects the command to s until it ends, and returns its exit code.
+// Ending ctx interrupts the command.
+func (v *Visit) Relay(ctx context.Context, s Streams) (int, error) {
+	defer v.link.Close()
+	defer context.AfterFunc(ctx, func() { v.link.send(message{Kind: interrupted}) })()
+	wanted := make(chan struct{}, 1)
+	defer close(wanted)
+	go v.feed(s.In, wanted)
+	for {
+		m, err := v.link.receive()
+		if err != nil {
+			return 0, ErrHostGone
+		}
+		switch m.Kind {
+		case stdout:
+			if _, err := s.Out.Write(m.Data); err != nil {
+				return 0, err
+			}
+		case stderr:
+			s.Err.Write(m.Data)
+		case wantInput:
+			wanted <- struct{}{}
+		case exited:
+			return m.Code, nil
+		}
+	}
+}
+
+func (v *Visit) feed(in io.Reader, wanted <-chan struct{}) {
+	buffer := make([]byte, chunk)
+	for range wanted {
+		n, err := io.ReadAtLeast(in, buffer, 1)
+		switch err {
+		case nil:
+			v.link.send(message{Kind: input, Data: buffer[:n]})
+		case io.EOF:
+			v.link.send(message{Kind: inputEnded})
+		default:
+			v.link.send(message{Kind: inputFailed, Data: []byte(err.Error())})
+		}
+	}
+}

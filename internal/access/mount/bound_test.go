@@ -1,0 +1,120 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/access/mount"
+)
+
+// pin returns a path that leads to a file's inode with no lookup on its mount, as a bind mount does.
+func pin(t *testing.T, path string) string {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	pinned := open(t, path, unix.O_PATH)
+	wantNothing(t, path+".other") // The mount would take this thread's lookup for that of its next open.
+	return fmt.Sprint("/proc/self/fd/", pinned.Fd())
+}
+
+func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/conf", "first")
+	pinned := pin(t, a+"/conf")
+	for _, text := range []string{"other", "a longer one", "short"} {
+		write(t, b+"/conf", text)
+		f := open(t, pinned, os.O_RDONLY)
+		copied := open(t, t.TempDir()+"/copy", os.O_RDWR|os.O_CREATE)
+		_, err := unix.Sendfile(int(copied.Fd()), int(f.Fd()), nil, 100) // It never asks for the size.
+		check(t, err)
+		wantContent(t, copied, text)
+		check(t, f.Close())
+	}
+
+	write(t, b+"/conf", "a=1 b=2")
+	edited := open(t, pinned, os.O_WRONLY)
+	writeAt(t, edited, "9", 2)
+	check(t, edited.Close())
+	wantFile(t, b+"/conf", "a=9 b=2")
+
+	write(t, b+"/conf", "c=3 d=4")
+	check(t, os.Truncate(pinned, 3))
+	wantFile(t, b+"/conf", "c=3")
+
+	write(t, b+"/conf", "the last")
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		info, err := os.Stat(pinned)
+		check(t, err)
+		if info.Size() == int64(len("the last")) {
+			break
+		}
+		if time.Since(began) > time.Minute {
+			t.Fatalf("stat still shows %d bytes", info.Size())
+		}
+	}
+}
+
+// It runs alone, since another test's child would close the file, and so save the mapping early.
+func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	size := 3 * os.Getpagesize()
+	write(t, b+"/f", strings.Repeat("o", size))
+	pinned := pin(t, a+"/f")
+	f := open(t, pinned, os.O_RDWR)
+	pages, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	// A fault in Go code could stop the goroutines that serve it, so the kernel writes to the mapping.
+	source := t.TempDir() + "/source"
+	write(t, source, "A")
+	_, err = open(t, source, os.O_RDONLY).Read(pages[size-1:])
+	check(t, err)
+	write(t, b+"/f", "another version")
+	open(t, pinned, os.O_RDONLY)
+	check(t, unix.Munmap(pages))
+	check(t, f.Close())
+	wantFile(t, b+"/f", strings.Repeat("o", size-1)+"A")
+}
+
+func TestALogThatIsReachedWithNoLookupCanBeEmptiedAfterAnothersAppend(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "first;")
+	pinned := pin(t, a+"/log")
+	log := open(t, pinned, os.O_RDWR)
+	wantContent(t, log, "first;")
+	check(t, appendTo(b+"/log", "second;"))
+	check(t, os.Truncate(pinned, 0))
+	check(t, log.Close())
+	wantFile(t, b+"/log", "")
+}
+
+func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{Stale: 10 * time.Second}, mount.Options{})
+	write(t, b+"/data", "1")
+	write(t, b+"/flag", "1")
+	pinned := pin(t, a+"/flag")
+	write(t, b+"/data", "2")
+	write(t, b+"/flag", "2")
+	wantFile(t, pinned, "2")
+	wantFile(t, a+"/data", "2")
+}
+
+func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "first")
+	pinned := pin(t, a+"/f")
+	wantContent(t, open(t, pinned, os.O_RDWR), "first")
+	write(t, b+"/f", "second")
+	check(t, os.Truncate(pinned, 3))
+	wantFile(t, b+"/f", "sec")
+}

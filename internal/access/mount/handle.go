@@ -1,0 +1,69 @@
+//go:build linux
+
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
+)
+
+// A handle says how a file was opened. All of the file's state is in its node.
+type handle struct {
+	node   *node
+	opener uint32 // the thread that opened it
+	reads  bool
+	writes bool
+	// created is set if the file was new, and nobody else had it open.
+	created bool
+	// unconfirmed is set if it was opened from a stale view, and nothing has checked that since.
+	unconfirmed bool
+	// displaced is set if its file was found to have left its path while it was unconfirmed.
+	displaced bool
+	// broken is set once it can confirm nothing any more: see breakHandle.
+	broken bool
+	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
+	// kernel would cut a write at their borders, and cannot know where it will land.
+	direct bool
+}
+
+// open gives the kernel a new handle on n. The caller holds mu.
+func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) {
+	n.noteOpening(who, flags)
+	n.kernelSize.noteReturn(who.Pid)
+	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
+	h.reads = wanted(flags)&fuse.R_OK != 0
+	h.created = n.isNew && n.opens == 0
+	h.direct = h.writes && flags&syscall.O_APPEND != 0
+	out.Fh = f.next()
+	f.handles[out.Fh] = h
+	n.opens++
+	n.executed = n.executed || flags&openExec != 0
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	if h.writes {
+		n.writers++
+	} else if kernel.Thread(who.Pid).IsOurs() {
+		// If this process were killed, its close would wait for its own answer for ever.
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	if h.direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+}
+
+// savesAtClose reports whether closing a handle must save its file. One that cannot
+// write must if it has created the file, and that has no entry yet.
+func (f *fileSystem) savesAtClose(id uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.handles[id]
+	return h.writes || h.created && h.node.isNew
+}
+
+func (f *fileSystem) handle(id uint64) handle {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.handles[id]
+}

@@ -1,0 +1,257 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"iter"
+	"path"
+	"sync"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
+)
+
+const (
+	// maxAge caps the life of a view, since servers do not keep old trees for ever.
+	maxAge = 10 * time.Second
+	// quietAfterUpdate is how long a device must make no update before a new view
+	// is worth taking. Until then reads are fresh.
+	quietAfterUpdate = 50 * time.Millisecond
+	// maxCachedEntries is how many entries are kept before all listings are dropped.
+	maxCachedEntries = 150_000
+)
+
+// A snapshot answers from one verified view of the tree, for Options.Stale and
+// Options.At. A view is used until it is too old or this device makes an update,
+// so it is never older than anything that the device has done or shown.
+//
+// Listings outlive the view. One is still right if its parent's is, and gives
+// the same hash for it. So if nothing changed, the root's hash clears them all.
+//
+// A nil snapshot is never usable.
+type snapshot struct {
+	client *client.Client
+	at     *client.View // if set, the only view that it shows
+	age    time.Duration
+
+	mu         sync.Mutex
+	view       *client.View
+	root       client.Info
+	until      time.Duration // by a clock that counts sleep; 0 once the view must not be used
+	ended      int           // how often that has been ordered
+	lastUpdate uint64        // the epoch of the device's last update that was noticed
+	busyUntil  time.Duration
+	folders    map[string]*folder
+	entries    int
+}
+
+// A folder is the whole listing of a directory, so it answers misses too.
+type folder struct {
+	tree    [32]byte
+	loading mutex
+	entries map[string]*client.Info // nil until it is loaded, and then never changed
+}
+
+// due reports whether a call that began then must first take a new view.
+func (s *snapshot) due(began time.Duration) bool {
+	if s == nil {
+		return false
+	}
+	doubted := s.isDoubted()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.at != nil {
+		return s.view == nil || doubted
+	}
+	if doubted {
+		s.end()
+	}
+	s.noticeUpdates()
+	return began >= s.until && began >= s.busyUntil
+}
+
+// isDoubted reports whether the view may be of a fork: the device has an alarm, or a colleague's
+// note that awaits its proof. Only a read that goes through the device may then be answered.
+func (s *snapshot) isDoubted() bool {
+	status := s.client.Status()
+	return status.Alarm != nil || status.Floors > 0
+}
+
+// noticeUpdates ends the view if the device has made an update. The caller holds mu.
+func (s *snapshot) noticeUpdates() {
+	epoch := s.client.LastUpdate()
+	if epoch == s.lastUpdate {
+		return
+	}
+	s.lastUpdate = epoch
+	s.end()
+	s.busyUntil = elapsed.Now() + quietAfterUpdate
+}
+
+// noteUpdate ends the view for calls that are already inside the gate, too.
+func (s *snapshot) noteUpdate() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noticeUpdates()
+}
+
+// expectReads says that a view is worth taking even right after an update.
+func (s *snapshot) expectReads() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noticeUpdates()
+	s.busyUntil = 0
+}
+
+func (s *snapshot) usable() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noticeUpdates() // The call may have waited at the gate for a rename.
+	return s.at != nil || s.until != 0
+}
+
+// expire makes every later read at least as fresh as this call.
+func (s *snapshot) expire() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end()
+}
+
+func (s *snapshot) end() {
+	s.until = 0
+	s.ended++
+}
+
+// advance takes a new view. The caller has shut the gate.
+func (s *snapshot) advance(ctx context.Context) (err error) {
+	asked := elapsed.Now()
+	s.mu.Lock()
+	ended := s.ended
+	s.mu.Unlock()
+	view := s.at
+	if view == nil {
+		view, err = s.client.ViewOf(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	root, err := view.Stat(ctx, "/")
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view = view
+	s.root = root
+	s.until = asked + s.age
+	if s.ended != ended && s.at == nil {
+		s.until = 0 // It may be older than what has ended the last one meanwhile.
+	}
+	return nil
+}
+
+// folderFor returns the cached listing of a directory that has the given hash,
+// or an empty place for it.
+func (s *snapshot) folderFor(dir string, tree [32]byte) *folder {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.folders == nil || s.entries > maxCachedEntries {
+		s.folders = map[string]*folder{}
+		s.entries = 0
+	}
+	d := s.folders[dir]
+	if d == nil || d.tree != tree {
+		d = &folder{tree: tree, loading: newMutex()}
+		s.folders[dir] = d
+	}
+	return d
+}
+
+// open returns the entries of dir, and loads what is missing on the way.
+func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Info, error) {
+	info := &s.root
+	if dir != "/" {
+		siblings, err := s.open(ctx, path.Dir(dir))
+		if err != nil {
+			return nil, err
+		}
+		info = siblings[path.Base(dir)]
+	}
+	if info == nil {
+		return nil, errDirGone
+	}
+	if !info.IsDir() {
+		return nil, syscall.ESTALE
+	}
+	d := s.folderFor(dir, info.Tree)
+	if err := d.loading.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer d.loading.unlock()
+	if d.entries != nil {
+		return d.entries, nil
+	}
+	entries, err := collectEntries(s.view.List(ctx, dir))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.entries += 1 + len(entries)
+	d.entries = entries
+	return entries, err
+}
+
+func collectEntries(list iter.Seq2[client.Info, error]) (map[string]*client.Info, error) {
+	entries := map[string]*client.Info{}
+	for info, err := range list {
+		if err != nil {
+			return nil, err
+		}
+		entries[info.Name] = &info
+	}
+	return entries, nil
+}
+
+func (s *snapshot) stat(ctx context.Context, at string, _ bool) (client.Info, error) {
+	if at == "/" {
+		return s.root, nil
+	}
+	entries, err := s.open(ctx, path.Dir(at))
+	if err != nil {
+		return client.Info{}, err
+	}
+	found := entries[path.Base(at)]
+	if found == nil {
+		return client.Info{}, client.ErrNotExist
+	}
+	info := *found
+	info.Epoch = s.view.Epoch() // The listing may have been loaded from an earlier view.
+	return info, nil
+}
+
+func (s *snapshot) list(ctx context.Context, dir string) iter.Seq2[client.Info, error] {
+	entries, err := s.open(ctx, dir)
+	if err != nil {
+		return failed(err)
+	}
+	return func(yield func(client.Info, error) bool) {
+		for _, info := range entries {
+			if !yield(*info, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package format
+
+import (
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
+
+// An Action is what a change does.
+type Action uint8
+
+const (
+	WriteFile    Action = iota // create a file, or replace the contents of one
+	WriteSymlink               // the same for a symlink
+	MakeDir                    // create a directory
+	EnsureDir                  // create a directory unless there is one
+	SetAttr
+	Rename      // replace a file, or an empty directory, at the new path
+	RenameFresh // refuse if the new path exists
+	Remove      // a file, a symlink or an empty directory
+	RemoveFile  // refuse a directory
+	RemoveDir   // refuse anything but an empty directory
+	RemoveTree  // anything, with all that it holds
+	Check       // change nothing, but refuse the update unless the condition holds
+	HardLink    // give a file or a symlink one more name
+	actions
+)
+
+// Creates reports whether the action can make a new entry at its path.
+func (a Action) Creates() bool { return a <= EnsureDir }
+
+// Moves reports whether the action takes an entry to a second path.
+func (a Action) Moves() bool { return a == Rename || a == RenameFresh }
+
+// HasTo reports whether the action has a second path.
+func (a Action) HasTo() bool { return a.Moves() || a == HardLink }
+
+// A Condition is what must hold at a change's path.
+type Condition uint8
+
+const (
+	Always    Condition = iota
+	IfAbsent            // exclusive create
+	IfVersion           // compare and swap
+	IfID                // it is still the same file, whatever was written to it
+	conditions
+)
+
+// A Change is one step of an update.
+type Change struct {
+	Action Action
+	Path   Path
+	If     Condition
+	Stamp  Stamp // what IfVersion and IfID compare with
+	To     Path
+	Name   []byte // encrypted: the last name of Path or, if there is one, of To
+	// A new entry takes all of Attr, and an old one the parts named by Fields.
+	Fields  Fields
+	Attr    Attr
+	Ctime   int64 // with FieldCtime, in place of the update's time
+	Content Content
+}
+
+func (h *Change) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Action)
+	h.Path.Code(c)
+	codec.Uint(c, &h.If)
+	if h.Action >= actions || h.If >= conditions {
+		c.Fail("unknown change")
+	}
+	if h.If >= IfVersion {
+		codec.Uint(c, &h.Stamp)
+	}
+	if h.Action.HasTo() {
+		h.To.Code(c)
+	}
+	if h.Action.Creates() || h.Action.HasTo() {
+		c.Bytes(&h.Name, MaxEncryptedName)
+	}
+	if h.Action <= SetAttr {
+		codec.Uint(c, &h.Fields)
+		h.Attr.Code(c)
+		if h.Fields&FieldCtime != 0 {
+			codec.Int(c, &h.Ctime)
+		}
+	}
+	if h.Action <= WriteSymlink {
+		h.Content.Code(c)
+	}
+}
+
+// A Status is how an operation ended. Refusals come out of apply like
+// successes, so a server cannot invent one.
+type Status uint8
+
+const (
+	OK   Status = iota
+	Void        // it used up its counter, but was not saved
+	NotFound
+	Exists
+	NotDir
+	IsDir
+	NotEmpty
+	Conflict // a condition did not hold
+	Denied
+	Invalid
+	Pinned       // the directory has a rule, or one lies below it
+	CrossZone    // it spans directories with different keys or protection, or takes a hard link under another rule
+	StaleLink    // the protected directory has changed since the link was made, or it is not that writer's turn
+	TooLarge     // it would take more work than one update may
+	TooDeep      // it would put something more than MaxDepth names from the root
+	Leased       // it met another's lease, and is void but can be made again
+	Locked       // another's hold conflicts with the one asked for
+	Lost         // a hold that it names is no longer in the state
+	TooManyNames // the file has MaxNames already
+	statuses
+)
+
+var statusNames = [...]string{
+	"ok", "not saved", "no such file or directory", "already exists", "not a directory",
+	"is a directory", "directory not empty", "changed meanwhile", "permission denied",
+	"invalid request", "held in place by a rule", "crosses into other keys or protection, or takes a hard link under another rule",
+	"the protected directory changed meanwhile",
+	"too much work for one operation: split it into smaller ones",
+	"it would make a path more than 256 names deep",
+	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
+	"too many links",
+}
+
+func (s Status) String() string {
+	if int(s) < len(statusNames) {
+		return statusNames[s]
+	}
+	return fmt.Sprintf("status %d", uint8(s))
+}
+
+// A Result is the outcome of a counted structure.
+type Result struct {
+	Status Status
+	Change uint16 // which change was refused
+}
+
+func (r *Result) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Status)
+	codec.Uint(c, &r.Change)
+	if r.Status >= statuses {
+		c.Fail("unknown status")
+	}
+}
+
+// An Update is a list of changes, applied all or not at all.
+type Update struct {
+	Time int64 // by the writer's clock, in Unix nanoseconds
+	// KeyVersion is the policy's when the update was made. If keys or protection
+	// have changed since, the update is void.
+	KeyVersion uint32
+	Changes    []Change
+	Link       *ChainLink // needed inside a protected directory
+	// Announcement, if set, is all that the update holds.
+	Reserve *ReservationRequest
+	// Fences are the serial numbers of holds that its incarnation must still have.
+	Fences []uint32
+	// Unordered says that later updates do not depend on this one, so they need
+	// not be void if it meets a lease.
+	Unordered bool
+}
+
+func (u *Update) Code(c *codec.Coder) {
+	codec.Int(c, &u.Time)
+	codec.Uint(c, &u.KeyVersion)
+	codec.List(c, &u.Changes, MaxChanges)
+	codec.Option(c, &u.Link)
+	codec.Option(c, &u.Reserve)
+	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
+	c.Bool(&u.Unordered)
+}

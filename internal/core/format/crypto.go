@@ -1,0 +1,172 @@
+// Package format defines everything that Forkguard hashes or signs. It knows
+// no network, disk or clock. docs/protocol.md describes the same layouts.
+package format
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
+
+// A Domain is the first byte of every hashed or signed message, so that no
+// message of one kind can pass for another.
+type Domain byte
+
+const (
+	DomainListLeaf   Domain = iota // RFC 6962 fixes these two
+	DomainListBranch               //
+	DomainTrieBranch
+	DomainTrieLeaf
+	DomainTrieValue
+	DomainBlock
+	DomainVector
+	DomainStructure
+	DomainHead
+	DomainVouch
+	DomainAmendment
+	DomainNote
+	DomainLink
+	DomainKeyCheck
+	DomainProbe
+	DomainRecord
+	DomainChanges
+	DomainRequest
+	DomainPolicy
+	DomainGrants
+	DomainCertificate
+)
+
+// A Hash is a SHA-256 digest.
+type Hash [32]byte
+
+func (h *Hash) Code(c *codec.Coder) { c.Fixed(h[:]) }
+func (h Hash) String() string       { return hex.EncodeToString(h[:]) }
+
+// Sum hashes data in a domain.
+func Sum(d Domain, data []byte) (sum Hash) {
+	var small [256]byte
+	if len(data) < len(small) {
+		small[0] = byte(d)
+		return sha256.Sum256(small[:1+copy(small[1:], data)])
+	}
+	h := sha256.New()
+	h.Write([]byte{byte(d)})
+	h.Write(data)
+	h.Sum(sum[:0])
+	return sum
+}
+
+// SumOf hashes the encoding of v in a domain.
+func SumOf(d Domain, v codec.Value) (h Hash) {
+	codec.Borrow([]byte{byte(d)}, v, func(b []byte) { h = sha256.Sum256(b) })
+	return h
+}
+
+// SumPair hashes two hashes in a domain.
+func SumPair(d Domain, left, right *Hash) Hash {
+	var b [65]byte
+	b[0] = byte(d)
+	copy(b[1:], left[:])
+	copy(b[33:], right[:])
+	return sha256.Sum256(b[:])
+}
+
+// MaxBlock is the size of the largest block.
+const MaxBlock = 4<<20 + 1024
+
+// BlockHash returns the name of a block.
+func BlockHash(block []byte) Hash { return Sum(DomainBlock, block) }
+
+type (
+	// A PublicKey identifies a device or a node. It is an Ed25519 key.
+	PublicKey [32]byte
+	// A Signature is an Ed25519 signature.
+	Signature [64]byte
+	// A PrivateKey signs for a device or a node.
+	PrivateKey struct{ key ed25519.PrivateKey }
+)
+
+func (k *PublicKey) Code(c *codec.Coder) { c.Fixed(k[:]) }
+func (k PublicKey) String() string       { return hex.EncodeToString(k[:]) }
+func (s *Signature) Code(c *codec.Coder) { c.Fixed(s[:]) }
+
+// NewPrivateKey expands 32 secret random bytes into a key.
+func NewPrivateKey(seed [32]byte) PrivateKey {
+	return PrivateKey{ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed returns the secret that k was made from.
+func (k PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
+
+// Public returns the key that checks k's signatures.
+func (k PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+
+// A Claim is what a signature covers: a digest, its domain, and the file
+// system that it is about.
+type Claim struct {
+	Domain Domain
+	FS     Hash
+	Digest Hash
+}
+
+func (c Claim) bytes() []byte {
+	const prefix = "forkguard1" // keeps claims apart from TLS, which uses the same keys
+	b := append(make([]byte, 0, len(prefix)+65), prefix...)
+	return append(append(append(b, byte(c.Domain)), c.FS[:]...), c.Digest[:]...)
+}
+
+// Sign signs a claim.
+func (k PrivateKey) Sign(c Claim) Signature { return Signature(ed25519.Sign(k.key, c.bytes())) }
+
+// ZIP 215 makes single and batch checks agree, so that a crafted signature
+// cannot split honest parties.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Signed reports whether sig is k's signature of the claim.
+func (k PublicKey) Signed(c Claim, sig Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
+}
+
+// CachingVerifier is faster than Signed for as long as the key stays the same. It is
+// not safe for concurrent use.
+type CachingVerifier struct {
+	key      PublicKey
+	expanded *ed25519.ExpandedPublicKey // nil if key is no point on the curve
+}
+
+// Signed reports whether sig is k's signature of the claim.
+func (r *CachingVerifier) Signed(k PublicKey, c Claim, sig Signature) bool {
+	if r.expanded == nil || r.key != k {
+		r.key = k
+		r.expanded, _ = ed25519.NewExpandedPublicKey(r.key[:])
+	}
+	return r.expanded != nil && ed25519.VerifyExpandedWithOptions(r.expanded, c.bytes(), sig[:], zip215)
+}
+
+// SignatureBatch checks many signatures faster than one by one.
+type SignatureBatch []signed
+
+type signed struct {
+	key   PublicKey
+	claim Claim
+	sig   Signature
+}
+
+// Add queues one signature.
+func (b *SignatureBatch) Add(k PublicKey, c Claim, sig Signature) { *b = append(*b, signed{k, c, sig}) }
+
+// Valid reports whether every queued signature is good.
+func (b SignatureBatch) Valid() bool {
+	if len(b) < 4 { // too few to gain
+		return !slices.ContainsFunc(b, func(s signed) bool { return !s.key.Signed(s.claim, s.sig) })
+	}
+	v := ed25519.NewBatchVerifierWithCapacity(len(b)).ForceNoPublicKeyExpansion()
+	for i := range b {
+		v.AddWithOptions(b[i].key[:], b[i].claim.bytes(), b[i].sig[:], zip215)
+	}
+	return v.VerifyBatchOnly(nil)
+}

@@ -1,0 +1,240 @@
+package format
+
+import "forkguard.dev/forkguard/internal/core/codec"
+
+// Limits of a read.
+const (
+	MaxQueries = 256
+	MaxPage    = 4096
+)
+
+// QueryKind is what a query wants to know.
+type QueryKind uint8
+
+const (
+	Stat       QueryKind = iota // the entry at Path
+	List                        // that, and a page of its children in the order of their tags
+	DryRun                      // what Update would make of the protected directory at Path
+	ChainLinks                  // the links of the protected directory at Path, from Since
+	Locks                       // the locks of one kind on the entry whose ID is Stamp
+	queryKinds
+)
+
+// A Query is one question about the tree.
+type Query struct {
+	Kind   QueryKind
+	Path   Path
+	After  *Tag     // List: start after this tag
+	Limit  uint16   // List and Links: at most this many, up to MaxPage
+	Since  uint32   // Links: the length of chain that the asker knows
+	Update Update   // Rehearse
+	Stamp  Stamp    // Rehearse: that of the update's first change
+	Lock   HoldKind // Locks
+}
+
+func (q *Query) Code(c *codec.Coder) {
+	codec.Uint(c, &q.Kind)
+	q.Path.Code(c)
+	switch q.Kind {
+	case List:
+		codec.Option(c, &q.After)
+		codec.Uint(c, &q.Limit)
+	case ChainLinks:
+		codec.Uint(c, &q.Since)
+		codec.Uint(c, &q.Limit)
+	case Locks:
+		q.Lock.Code(c)
+		codec.Uint(c, &q.Stamp)
+	case DryRun:
+		q.Update.Code(c)
+		codec.Uint(c, &q.Stamp)
+	}
+	if q.Kind >= queryKinds || q.Limit > MaxPage {
+		c.Fail("unknown query")
+	}
+}
+
+// An Op is what a version structure asks for.
+type Op uint8
+
+const (
+	OpRead Op = iota
+	OpSeal    // change nothing, but put the view into the history
+	OpUpdate
+	OpAmend
+	ops
+)
+
+// A Structure is a version structure: one operation, signed by a device
+// together with what that device had seen.
+type Structure struct {
+	Device DeviceID
+	Nonce  [16]byte
+	View   Head
+	Op     Op
+
+	// Reads are not counted. Everything else takes the device's next counter.
+	Counter uint32
+	Prev    Hash   // of the device's previous counted structure, or zeros
+	Settled uint32 // the last counter whose result the device knew
+	// Unvouched counts the last epochs of the view that the device had only been
+	// shown, by quick reads, and had not accepted.
+	Unvouched uint64
+	// Aged is the size of a head that the device had held for AgedAfter.
+	Aged uint64
+	// Incarnation is the run of the device whose holds the structure may use.
+	Incarnation Incarnation
+	// Declares has the structure's hash put in the table of copies: see copies.go.
+	Declares bool
+
+	Queries   []Query    // OpRead
+	SealedAt  int64      // OpSeal: by the device's clock, in Unix nanoseconds
+	Renewal   *Renewal   // OpSeal
+	Update    Update     // OpUpdate
+	Amendment *Amendment // OpAmend
+
+	// Redacted says that Digest stands in for an update's changes: see Redact.
+	Redacted bool
+	Digest   Hash
+
+	Signature Signature
+}
+
+func (s *Structure) body(c *codec.Coder) {
+	codec.Uint(c, &s.Device)
+	c.Fixed(s.Nonce[:])
+	s.View.Code(c)
+	codec.Uint(c, &s.Op)
+	if s.Op == OpRead {
+		changes := 0
+		codec.Each(c, &s.Queries, MaxQueries, func(c *codec.Coder, q *Query) {
+			q.Code(c)
+			if changes += len(q.Update.Changes); changes > MaxChanges {
+				c.Fail("too many changes")
+			}
+		})
+		return
+	}
+	codec.Uint(c, &s.Counter)
+	s.Prev.Code(c)
+	codec.Uint(c, &s.Settled)
+	codec.Uint(c, &s.Unvouched)
+	codec.Uint(c, &s.Aged)
+	codec.Uint(c, &s.Incarnation)
+	c.Bool(&s.Declares)
+	switch s.Op {
+	case OpSeal:
+		codec.Int(c, &s.SealedAt)
+		codec.Option(c, &s.Renewal)
+	case OpUpdate:
+		s.Update.Code(c)
+		s.codeRedaction(c)
+	case OpAmend:
+		if c.Reading() {
+			s.Amendment = new(Amendment)
+		}
+		s.Amendment.codeSigned(c)
+	}
+	if s.Op >= ops {
+		c.Fail("unknown operation")
+	}
+}
+
+func (s *Structure) Code(c *codec.Coder) {
+	s.body(c)
+	s.Signature.Code(c)
+}
+
+// Hash names the structure. For a read it is also the ticket.
+func (s *Structure) Hash() Hash {
+	if s.Op == OpUpdate && !s.Redacted {
+		redacted := s.Redact()
+		return SumOf(DomainStructure, codec.Func(redacted.body))
+	}
+	return SumOf(DomainStructure, codec.Func(s.body))
+}
+
+// Items counts its queries and changes. Each can take 3 bytes in a message and
+// over 200 in memory.
+func (s *Structure) Items() int {
+	n := len(s.Queries) + len(s.Update.Changes)
+	for i := range s.Queries {
+		n += len(s.Queries[i].Update.Changes)
+	}
+	return n
+}
+
+// AcceptedSize returns how much of its view the device had reason to believe.
+func (s *Structure) AcceptedSize() uint64 { return s.View.Size - min(s.Unvouched, s.View.Size) }
+
+// IsLight reports whether a structure is a seal that asks for nothing new, and so
+// cannot make much work.
+func (s *Structure) IsLight() bool {
+	return s.Op == OpSeal && (s.Renewal == nil || s.Renewal.Acquire == nil)
+}
+
+// AgedSize returns Aged, as far as the view bears it out.
+func (s *Structure) AgedSize() uint64 { return min(s.Aged, s.View.Size) }
+
+// Time returns when a seal or an update was signed, by its device's clock, and
+// false for any other structure.
+func (s *Structure) Time() (int64, bool) {
+	if s.Op == OpSeal {
+		return s.SealedAt, true
+	}
+	return s.Update.Time, s.Op == OpUpdate
+}
+
+// QueryRange is one of several reads that share a structure: a range of its queries.
+// The zero Part is all of them.
+type QueryRange struct{ SkipFirst, SkipLast uint8 }
+
+func (p *QueryRange) Code(c *codec.Coder) {
+	codec.Uint(c, &p.SkipFirst)
+	codec.Uint(c, &p.SkipLast)
+}
+
+// Of returns the part's queries, which are none if it is out of range.
+func (p QueryRange) Of(s *Structure) []Query {
+	end := max(len(s.Queries)-int(p.SkipLast), 0)
+	return s.Queries[min(int(p.SkipFirst), end):end]
+}
+
+// StructureClaim returns what a device signs for the structure with hash h.
+func StructureClaim(fs, h Hash) Claim { return Claim{DomainStructure, fs, h} }
+
+// A Counted is a structure as an epoch holds it.
+type Counted struct {
+	Structure Structure
+	Result    Result
+}
+
+func (n *Counted) Code(c *codec.Coder) {
+	n.Structure.Code(c)
+	n.Result.Code(c)
+	// Or a server could hide what an update did, or make a true epoch look false.
+	if n.Structure.Redacted && n.Result.Status != Void {
+		c.Fail("a redacted update that is not void")
+	}
+}
+
+// CountedLeaf returns the element of an epoch's list for the structure with
+// hash h. It covers the signature, so a node answers for a bad one.
+func CountedLeaf(h Hash, sig Signature, r Result) Hash {
+	return SumOf(DomainListLeaf, codec.Func(func(c *codec.Coder) {
+		h.Code(c)
+		sig.Code(c)
+		r.Code(c)
+	}))
+}
+
+// A DeviceRecord is what the state remembers of a device beside its counter.
+type DeviceRecord struct {
+	Last Hash   // of its latest counted structure
+	Void uint32 // the counter of its latest void one
+}
+
+func (d *DeviceRecord) Code(c *codec.Coder) {
+	d.Last.Code(c)
+	codec.Uint(c, &d.Void)
+}

@@ -1,0 +1,263 @@
+package merkle
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// ErrMissing means that a witness lacks a part that was needed.
+var ErrMissing = errors.New("the proof leaves out a part that is needed")
+
+// A Walk reads and edits tries. If it meets a part that is not there it goes on
+// as if that were empty, and nothing it returned may be used unless Err is nil.
+// The zero value is ready to use.
+type Walk struct {
+	arena     *Arena
+	recording bool
+	editing   bool // so every level will be opened in the end
+	err       error
+	cost      int
+	recorded  int // see Recorded
+}
+
+// Record makes a new walk remember what it looks at, for Witness. It does so
+// on its own copies of the nodes, in a borrowed room: call Release afterwards.
+func (w *Walk) Record() { w.arena, w.recording = Borrow(), true }
+
+// Release ends the recording, and the life of every trie, leaf and value that
+// w has returned.
+func (w *Walk) Release() {
+	w.arena.Release()
+	w.arena, w.recording = nil, false
+}
+
+// Recorded estimates the bytes of a recording walk's witness so far. Unlike Cost, it counts what is
+// passed twice only once, and it need not be the same on every machine.
+func (w *Walk) Recorded() int { return w.recorded }
+
+// Err returns the first failure to find a part.
+func (w *Walk) Err() error { return w.err }
+
+// open returns the branch or leaf that n is, at a depth in its trie.
+func (w *Walk) open(n *Node, depth int) *Node {
+	if n == nil || n.seen && n.room == w.arena {
+		return n
+	}
+	return w.openAnew(n, depth)
+}
+
+func (w *Walk) openAnew(n *Node, depth int) *Node {
+	switch {
+	case n.kind == kindStub && n.from == nil:
+		w.err = cmp.Or(w.err, ErrMissing)
+		return nil
+	case n.kind != kindStub && !w.recording:
+		return n
+	case w.arena == nil:
+		w.arena = new(Arena)
+	}
+	if n.room != w.arena {
+		if !n.hashed { // a new leaf is in no witness
+			return n
+		}
+		n = w.arena.copyOf(n)
+	}
+	if n.run.to == 0 { // skip has counted a run's branches
+		w.recorded += branchCost
+	}
+	if n.kind == kindStub {
+		if err := n.openStub(depth); err != nil {
+			w.err = cmp.Or(w.err, err)
+			return nil
+		}
+	}
+	if w.recording {
+		n.child[0], n.child[1], n.seen = w.arena.adopt(n.child[0]), w.arena.adopt(n.child[1]), true
+	}
+	return n
+}
+
+// Get returns the leaf with a tag, or nil.
+func (w *Walk) Get(n *Node, tag format.Tag) *Node { return w.get(n, 0, tag) }
+
+func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
+	for ; ; depth++ {
+		if w.recording && !w.editing {
+			n, depth = w.skip(n, depth, tag)
+		}
+		n = w.open(n, depth)
+		if n == nil || n.IsLeaf() {
+			break
+		}
+		n = n.child[bit(&tag, depth)]
+	}
+	w.cost += depth*branchCost + leafCost
+	if n == nil || n.tag != tag {
+		return nil
+	}
+	return n
+}
+
+// SameAt reports whether two hashed tries hold the same at a path, with all that
+// is below it, or both lack it. It goes down only as far as they differ.
+// All but the last tag of the path are those of directories.
+func (w *Walk) SameAt(a, b *Node, path format.Path) bool {
+	for depth := 0; a.Hash() != b.Hash(); depth++ {
+		if len(path) == 0 {
+			return false
+		}
+		if w.isBranch(a, depth) && w.isBranch(b, depth) {
+			w.cost += branchCost
+			side := bit(&path[0], depth)
+			a, b = w.open(a, depth).child[side], w.open(b, depth).child[side]
+			continue
+		}
+		a, b = w.get(a, depth, path[0]), w.get(b, depth, path[0])
+		if a == nil || b == nil || len(path) == 1 {
+			return a.Hash() == b.Hash()
+		}
+		a, b, path, depth = a.Children(), b.Children(), path[1:], -1
+	}
+	return true
+}
+
+func (w *Walk) isBranch(n *Node, depth int) bool {
+	n = w.open(n, depth)
+	return n != nil && !n.IsLeaf()
+}
+
+// Value returns the value of a leaf that w found.
+func (w *Walk) Value(leaf *Node) []byte {
+	if leaf.kind&flagClosed != 0 {
+		w.err = ErrMissing
+		return nil
+	}
+	if n := leaf.valued(); w.recording && n.room == w.arena && !n.whole {
+		n.whole = true
+		w.recorded += leafCost + len(leaf.data)
+	}
+	w.cost += len(leaf.data)
+	return leaf.data
+}
+
+// Set returns the trie n with leaf under tag, or without the tag if leaf is nil.
+func (w *Walk) Set(n *Node, tag format.Tag, leaf *Node) *Node {
+	w.editing = true
+	w.cost += 2 * leafCost // a removal looks at a sibling too
+	return w.set(n, 0, &tag, leaf)
+}
+
+func (w *Walk) set(n *Node, depth int, tag *format.Tag, leaf *Node) *Node {
+	w.cost += branchCost
+	n = w.open(n, depth)
+	if n == nil || n.IsLeaf() && n.tag == *tag {
+		return leaf
+	}
+	if depth == tagBits { // only in a trie whose leaves are out of place
+		w.err = ErrMissing
+		return nil
+	}
+	child := [2]*Node{n.child[0], n.child[1]}
+	if n.IsLeaf() {
+		child = [2]*Node{}
+		child[bit(&n.tag, depth)] = n
+	}
+	side := bit(tag, depth)
+	child[side] = w.set(child[side], depth+1, tag, leaf)
+	if leaf == nil {
+		// A leaf that is left alone moves up.
+		for side, other := range child {
+			if child[1-side] != nil {
+				continue
+			}
+			if other = w.open(other, depth+1); other == nil || other.IsLeaf() {
+				return other
+			}
+		}
+	}
+	n = w.arena.branch(child[0], child[1])
+	n.seen = w.recording // what is below it has been adopted, or is new
+	return n
+}
+
+// WithChildren returns a directory's leaf with another trie. It does not read
+// the value, so a witness need not hold those of a path's ancestors.
+func (w *Walk) WithChildren(dir, children *Node) *Node {
+	n := w.arena.new()
+	n.kind, n.tag, n.data, n.child[0], n.child[1] = dir.kind, dir.tag, dir.data, children, dir.child[1]
+	return n
+}
+
+// Range visits, in order, the leaves whose tags come after a tag (all, if it
+// is nil) with their values, until visit returns false.
+func (w *Walk) Range(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
+	w.rangeFrom(n, 0, after, visit)
+}
+
+// RangeAgain repeats a Range that w has just made, at no cost.
+func (w *Walk) RangeAgain(n *Node, after *format.Tag, visit func(leaf *Node, value []byte) bool) {
+	cost := w.cost
+	w.rangeFrom(n, 0, after, visit)
+	w.cost = cost
+}
+
+func (w *Walk) rangeFrom(n *Node, depth int, after *format.Tag, yield func(*Node, []byte) bool) bool {
+	w.cost += branchCost
+	switch n = w.open(n, depth); {
+	case n == nil:
+		return true
+	case n.IsLeaf():
+		w.cost += leafCost
+		return !follows(n, after) || yield(n, w.Value(n))
+	case after != nil && bit(after, depth) == 1:
+		return w.rangeFrom(n.child[1], depth+1, after, yield)
+	}
+	return w.rangeFrom(n.child[0], depth+1, after, yield) && w.rangeFrom(n.child[1], depth+1, nil, yield)
+}
+
+func follows(leaf *Node, after *format.Tag) bool {
+	return after == nil || bytes.Compare(leaf.tag[:], after[:]) > 0
+}
+
+// Compare visits, in order, each tag whose leaf differs between two hashed
+// tries, with nil for the side that lacks it. Its cost follows what changed.
+// Like Range, it starts after a tag and goes on until visit returns false.
+func Compare(walks [2]*Walk, tries [2]*Node, after *format.Tag, visit func(a, b *Node) bool) {
+	compare(walks, tries[0], tries[1], 0, after, visit)
+}
+
+func compare(w [2]*Walk, a, b *Node, depth int, after *format.Tag, visit func(a, b *Node) bool) bool {
+	if a.Hash() == b.Hash() {
+		return true
+	}
+	a, b = w[0].open(a, depth), w[1].open(b, depth)
+	switch {
+	case a == nil && b == nil:
+		return true
+	case a == nil && b.IsLeaf(), b == nil && a.IsLeaf():
+		return !follows(cmp.Or(a, b), after) || visit(a, b)
+	case a.IsLeaf() && b.IsLeaf() && a.tag == b.tag:
+		return !follows(a, after) || visit(a, b)
+	case depth == tagBits:
+		w[0].err = ErrMissing
+		return false
+	}
+	left, right := a.halves(depth), b.halves(depth)
+	if after != nil && bit(after, depth) == 1 {
+		return compare(w, left[1], right[1], depth+1, after, visit)
+	}
+	return compare(w, left[0], right[0], depth+1, after, visit) && compare(w, left[1], right[1], depth+1, nil, visit)
+}
+
+// halves returns what an opened node holds on each side of a depth.
+func (n *Node) halves(depth int) (child [2]*Node) {
+	if n.IsLeaf() {
+		child[bit(&n.tag, depth)] = n
+	} else if n != nil {
+		child = n.child
+	}
+	return child
+}

@@ -1,0 +1,267 @@
+// Package proof holds what servers say. Nothing in it is to be believed: only
+// package verify turns these types into answers.
+package proof
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// Limits of a reply.
+const (
+	MaxEpochs  = 1024
+	MaxAnswers = 1024
+	MaxCounted = 4096
+	maxWitness = 32 << 20
+	// Changes take far more room in memory than in a message, so their number in
+	// all of a message's epochs has a limit of its own.
+	maxChanges = 16 * format.MaxChanges
+)
+
+// A Reply moves a client's head forward and answers operations at the new head.
+// Each starts from where the last one on its connection ended, so a client's
+// heads are on one line by construction.
+//
+// The head first jumps along Steps, on the word of Vouches, and then goes
+// through Epochs, which the client replays. Either part may be missing.
+type Reply struct {
+	Amendments   []format.Amendment // those made between the old head and the last step
+	Steps        []Step
+	Vouches      []VouchProof
+	Attestations TimeAttestations // in place of vouches, if the last step is the horizon
+	// Vector, if not empty, brings the client's vector to the last step.
+	// With Whole, it starts from zeros.
+	Vector     format.VectorDelta
+	FullVector bool
+	Epochs     []Epoch
+	// The node that signed the new head, if the head moved.
+	Node      format.NodeID
+	Signature format.Signature
+
+	// Unvouched goes beyond the new head, on nobody's word, to the tickets of
+	// quick reads. If the head did not move and the first step is beyond the end
+	// of the last reply's, it starts there. Later shows the files at its end,
+	// as far as they have changed.
+	Unvouched          []Step
+	UnvouchedSignature format.Signature
+	UnvouchedFiles     []byte
+
+	OldHeaders []HeaderProof // older epochs that answers refer to
+	Reads      []ReadReceipt
+	Saves      []SaveReceipt
+	// Latest is the device's last structure, if it is not one that the client
+	// knows: its home was restored from a backup, or copied.
+	Latest *format.Structure
+	// Competing may come with Latest, to show that the client's structures from some
+	// counter on are not in the history.
+	Competing *Competing
+	Witness
+}
+
+func (r *Reply) Code(c *codec.Coder) {
+	codec.List(c, &r.Amendments, format.MaxDevices)
+	codec.List(c, &r.Steps, MaxAnswers+1)
+	if codec.List(c, &r.Vouches, format.MaxVouchers); len(r.Vouches) == 0 {
+		r.Attestations.Code(c)
+	}
+	c.Bytes((*[]byte)(&r.Vector), format.MaxDelta)
+	if len(r.Vector) > 0 {
+		c.Bool(&r.FullVector)
+	}
+	CodeEpochs(c, &r.Epochs)
+	codec.Uint(c, &r.Node)
+	if len(r.Steps)+len(r.Epochs) > 0 {
+		r.Signature.Code(c)
+	}
+	if codec.List(c, &r.Unvouched, MaxAnswers+2); len(r.Unvouched) > 0 {
+		r.UnvouchedSignature.Code(c)
+		c.Bytes(&r.UnvouchedFiles, maxWitness)
+	}
+	codec.List(c, &r.OldHeaders, MaxAnswers)
+	codec.List(c, &r.Reads, MaxAnswers)
+	codec.List(c, &r.Saves, MaxAnswers)
+	codec.Option(c, &r.Latest)
+	if r.Latest != nil {
+		codec.Option(c, &r.Competing)
+	}
+	r.Witness.Code(c)
+}
+
+// A Witness shows parts of a state.
+type Witness struct{ Files, Registry []byte }
+
+func (w *Witness) Code(c *codec.Coder) {
+	c.Bytes(&w.Files, maxWitness)
+	c.Bytes(&w.Registry, maxWitness)
+}
+
+// A Step extends a history to just before a header, and then by that header.
+type Step struct {
+	Gap    []format.Hash
+	Header format.Header
+}
+
+func (s *Step) Code(c *codec.Coder) {
+	format.CodeConsistencyProof(c, &s.Gap)
+	s.Header.Code(c)
+}
+
+// VouchProof is a vouch for the last step's head, or for one that extends it.
+type VouchProof struct {
+	format.Vouch
+	After []format.Hash
+}
+
+func (v *VouchProof) Code(c *codec.Coder) {
+	v.Vouch.Code(c)
+	format.CodeConsistencyProof(c, &v.After)
+}
+
+// An Epoch is all that it takes to replay one.
+type Epoch struct {
+	Header  format.Header
+	Counted []format.Counted
+	// Views extends the empty history through each of ViewSizes in turn.
+	Views   []format.Hash
+	Witness // of the state before
+}
+
+func (e *Epoch) Code(c *codec.Coder) { e.code(c, new(int)) }
+
+// CodeEpochs codes consecutive epochs.
+func CodeEpochs(c *codec.Coder, epochs *[]Epoch) {
+	changes := 0
+	codec.Each(c, epochs, MaxEpochs, func(c *codec.Coder, e *Epoch) { e.code(c, &changes) })
+}
+
+func (e *Epoch) code(c *codec.Coder, changes *int) {
+	e.Header.Code(c)
+	codeCounted(c, &e.Counted, changes)
+	codec.List(c, &e.Views, 128*MaxCounted)
+	e.Witness.Code(c)
+}
+
+func codeCounted(c *codec.Coder, counted *[]format.Counted, changes *int) {
+	codec.Each(c, counted, MaxCounted, func(c *codec.Coder, n *format.Counted) {
+		n.Code(c)
+		if *changes += n.Structure.Items(); *changes > maxChanges {
+			c.Fail("too many changes")
+		}
+	})
+}
+
+// ViewSizes returns, in order, the sizes of the structures' views and of the
+// history before the epoch.
+func (e *Epoch) ViewSizes() []uint64 {
+	sizes := append(make([]uint64, 0, len(e.Counted)+1), e.Header.Number)
+	for i := range e.Counted {
+		sizes = append(sizes, e.Counted[i].Structure.View.Size)
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// Consistency shows that one history is the start of a longer one.
+type Consistency struct {
+	format.Frontier
+	After []format.Hash
+}
+
+func (p *Consistency) Code(c *codec.Coder) {
+	p.Frontier.Code(c)
+	format.CodeConsistencyProof(c, &p.After)
+}
+
+// Of reports whether p is the start of the history at head.
+func (p *Consistency) Of(head format.Head) bool { return p.Reaches(head, p.After) }
+
+// HeaderProof shows that a header is in a history.
+type HeaderProof struct {
+	Before format.Frontier
+	Header format.Header
+	After  []format.Hash
+}
+
+func (p *HeaderProof) Code(c *codec.Coder) {
+	p.Before.Code(c)
+	p.Header.Code(c)
+	format.CodeConsistencyProof(c, &p.After)
+}
+
+// In reports whether the header is in the history at head, in its place.
+func (p *HeaderProof) In(head format.Head) bool {
+	f := p.Before.Clone()
+	f.Append(&p.Header)
+	return p.Before.Size == p.Header.Number && f.Reaches(head, p.After)
+}
+
+// ReadReceipt says where a read's ticket is. Its answer is in the reply's witness.
+type ReadReceipt struct {
+	ID     uint64 // the client's number for the read
+	Epoch  uint64
+	Ticket format.InclusionProof
+}
+
+func (r *ReadReceipt) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Epoch)
+	r.Ticket.Code(c)
+}
+
+// SaveReceipt says where a counted structure is, and how it ended.
+type SaveReceipt struct {
+	Counter   uint32
+	Epoch     uint64
+	Result    format.Result
+	Inclusion format.InclusionProof
+}
+
+func (s *SaveReceipt) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Counter)
+	codec.Uint(c, &s.Epoch)
+	s.Result.Code(c)
+	s.Inclusion.Code(c)
+}
+
+// Competing is a structure that another copy of a device signed, and where it is.
+type Competing struct {
+	format.Counted
+	Epoch     uint64
+	Inclusion format.InclusionProof
+}
+
+func (r *Competing) Code(c *codec.Coder) {
+	r.Counted.Code(c)
+	codec.Uint(c, &r.Epoch)
+	r.Inclusion.Code(c)
+}
+
+// OldState answers queries at an epoch that the client's head covers.
+type OldState struct {
+	HeaderProof
+	Witness
+}
+
+func (a *OldState) Code(c *codec.Coder) {
+	a.HeaderProof.Code(c)
+	a.Witness.Code(c)
+}
+
+// A Divergence is a node's account of a head that is not in its history. If
+// its own history is at least as long, Prefix is what it has at that size.
+// Otherwise Probed is an epoch too early to hold the head's probe, yet does.
+type Divergence struct {
+	Head        format.Checkpoint
+	Consistency *Consistency
+	Probed      *HeaderProof
+	Ticket      format.InclusionProof
+}
+
+func (d *Divergence) Code(c *codec.Coder) {
+	d.Head.Code(c)
+	codec.Option(c, &d.Consistency)
+	codec.Option(c, &d.Probed)
+	d.Ticket.Code(c)
+}

@@ -1,0 +1,234 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// ErrStaleAmendment means that an amendment was made for another version of the policy.
+var ErrStaleAmendment = errors.New("the amendment does not follow the current policy")
+
+// GenesisPolicy returns the policy that amendment 0 sets up. The caller compares
+// its FS with the id that it has pinned.
+func GenesisPolicy(a *format.Amendment) (*Policy, error) {
+	if a.Number != 0 {
+		return nil, ErrStaleAmendment
+	}
+	fs := a.Hash()
+	p := &Policy{FS: fs, Hash: fs, Versions: []Version{{Hash: fs}}}
+	if err := p.edit(&a.Edits); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(p.check(), p.authorised(a)); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Amend returns the policy after some amendments, each of which must follow
+// the last and be signed by one of the administrators that it left.
+func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
+	if len(amendments) == 0 {
+		return p, nil
+	}
+	next := *p
+	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
+	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
+	next.Snapshots = slices.Clone(p.Snapshots)
+	next.Versions = slices.Clone(p.Versions)
+	for i := range amendments {
+		a := &amendments[i]
+		if a.Number != next.Number+1 || a.Prev != next.Hash || a.Position.Epoch < next.LastAmendedIn() {
+			return nil, ErrStaleAmendment
+		}
+		if err := next.authorised(a); err != nil {
+			return nil, err
+		}
+		if err := next.edit(&a.Edits); err != nil {
+			return nil, err
+		}
+		next.Number = a.Number
+		next.Hash = a.Hash()
+		next.Versions = append(next.Versions, Version{a.Position.Epoch, next.Hash})
+	}
+	if err := next.check(); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+// ErrNotAdmin means that no administrator signed an amendment.
+var ErrNotAdmin = errors.New("the amendment is not signed by an administrator")
+
+func (p *Policy) authorised(a *format.Amendment) error {
+	d := p.Device(a.Signer)
+	if d == nil || !p.Users[d.User].Admin || !d.Key.Signed(a.Claim(p.FS), a.Signature) {
+		return ErrNotAdmin
+	}
+	return nil
+}
+
+// edit changes p, which is not yet shared.
+func (p *Policy) edit(e *format.Edits) error {
+	if s := e.Settings; s != nil {
+		if s.Generation < p.Settings.Generation {
+			return errors.New("the generation cannot go back")
+		}
+		p.Settings = *s
+	}
+	if !p.keepsIdentities(e) {
+		return ErrIdentity
+	}
+	// An update made before these must be made again. As it is void, not refused,
+	// those behind it are too, and keep their order.
+	outdates := func(r format.Rule) bool {
+		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules)
+	}
+	if len(e.Keys) > 0 || slices.ContainsFunc(e.Rules, outdates) {
+		p.KeyVersion++
+	}
+	return cmp.Or(
+		upsert(&p.Nodes, e.Nodes, "node", func(old, n *format.Node) (uint32, bool) {
+			return uint32(n.ID), n.ID < format.MaxNodes && n.State <= format.NodeRemoved &&
+				(old == nil || old.Key == n.Key && old.State != format.NodeRemoved)
+		}),
+		upsert(&p.Groups, e.Groups, "group", func(_, g *format.Group) (uint32, bool) { return uint32(g.ID), true }),
+		upsert(&p.Users, e.Users, "user", func(_, u *format.User) (uint32, bool) { return uint32(u.ID), true }),
+		upsert(&p.Devices, e.Devices, "device", func(old, d *format.Device) (uint32, bool) {
+			return uint32(d.ID), d.ID < format.MaxDevices && int(d.User) < len(p.Users) &&
+				(old == nil || old.Key == d.Key && old.User == d.User && !old.Revoked)
+		}),
+		upsert(&p.Rules, e.Rules, "rule", func(old, r *format.Rule) (uint32, bool) {
+			return uint32(r.ID), r.Chain <= format.MaxProtected && (old == nil || !old.Removed &&
+				slices.Equal(old.Path, r.Path) && old.Chain == r.Chain && (old.Readers == nil) == (r.Readers == nil))
+		}),
+		upsert(&p.Keys, e.Keys, "key", func(old, k *format.ZoneKey) (uint32, bool) {
+			return uint32(k.ID), old == nil && int(k.Zone) < len(p.Rules)
+		}),
+		upsert(&p.Snapshots, e.Snapshots, "snapshot", func(_, s *format.Snapshot) (uint32, bool) {
+			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
+		}),
+	)
+}
+
+// ErrIdentity refuses an amendment with which a stolen key could escape its revocation, or outlive it.
+var ErrIdentity = errors.New("names must be plain and distinct, and neither they nor wrap keys can be changed")
+
+func (p *Policy) keepsIdentities(e *format.Edits) bool {
+	renamesGroup := func(g format.Group) bool {
+		return !plainName(g.Name) || int(g.ID) < len(p.Groups) && p.Groups[g.ID].Name != g.Name
+	}
+	renamesUser := func(u format.User) bool {
+		return !plainName(u.Name) || int(u.ID) < len(p.Users) && p.Users[u.ID].Name != u.Name
+	}
+	changesDevice := func(d format.Device) bool {
+		isNew := int(d.ID) >= len(p.Devices)
+		return !plainName(d.Name) || !isNew && (p.Devices[d.ID].Name != d.Name || p.Devices[d.ID].WrapKey != d.WrapKey)
+	}
+	return !slices.ContainsFunc(e.Groups, renamesGroup) && !slices.ContainsFunc(e.Users, renamesUser) &&
+		!slices.ContainsFunc(e.Devices, changesDevice)
+}
+
+// plainName reports whether a name can be given to a command as it is. Otherwise a stolen
+// key could enrol a device that nobody can name in a revocation.
+func plainName(name string) bool {
+	isSpecial := func(r rune) bool {
+		return r < utf8.RuneSelf && !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("._-+@", r)
+	}
+	return utf8.ValidString(name) && !strings.HasPrefix(name, "-") && !strings.ContainsFunc(name, isSpecial)
+}
+
+// upsert puts each edit in its place. judge returns an edit's ID and whether
+// it may replace old, which is nil if there is nothing to replace.
+func upsert[T any](list *[]T, edits []T, what string, judge func(old, edit *T) (uint32, bool)) error {
+	for i := range edits {
+		id, ok := judge(nil, &edits[i])
+		if int(id) < len(*list) {
+			_, ok = judge(&(*list)[id], &edits[i])
+		}
+		switch {
+		case !ok || int(id) > len(*list):
+			return fmt.Errorf("%s %d cannot be set so", what, id)
+		case int(id) == len(*list):
+			*list = append(*list, edits[i])
+		default:
+			(*list)[id] = edits[i]
+		}
+	}
+	return nil
+}
+
+// check indexes p and rejects a policy that nobody could work under.
+func (p *Policy) check() error {
+	isAdmin := func(d format.Device) bool { return !d.Revoked && p.Users[d.User].Admin }
+	isActive := func(n format.Node) bool { return n.State == format.NodeActive }
+	switch {
+	case p.Settings.Apply < format.ApplyFirst || p.Settings.Apply > format.ApplyVersion:
+		return fmt.Errorf("the policy asks for version %d of apply, and this program has version %d", p.Settings.Apply, format.ApplyVersion)
+	case p.Settings.Vouchers == 0 || p.Settings.Vouchers > format.MaxVouchers:
+		return fmt.Errorf("from 1 to %d users must vouch", format.MaxVouchers)
+	case int(p.Settings.VoucherGroup) > len(p.Groups):
+		return errors.New("the group that must vouch does not exist")
+	case !slices.ContainsFunc(p.Devices, isAdmin):
+		return errors.New("the last administrator cannot be removed")
+	case !slices.ContainsFunc(p.Nodes, isActive):
+		return errors.New("the last node cannot be removed")
+	case repeats(p.Users, func(u *format.User) string { return u.Name }):
+		return errors.New("two users have one name")
+	case repeats(p.Groups, func(g *format.Group) string { return g.Name }):
+		return errors.New("two groups have one name")
+	case repeats(p.Devices, func(d *format.Device) format.PublicKey { return d.Key }):
+		return errors.New("two devices have one key")
+	case p.repeatsDeviceName():
+		return fmt.Errorf("two devices of one user have one name: %w", ErrIdentity)
+	case repeats(p.Nodes, func(n *format.Node) format.PublicKey { return n.Key }):
+		return errors.New("two nodes have one key")
+	}
+	if err := p.index(); err != nil {
+		return err
+	}
+	return p.checkRules()
+}
+
+func (p *Policy) checkRules() error {
+	var used [format.MaxProtected + 1]bool
+	for i := range p.Rules {
+		r := &p.Rules[i]
+		if r.Chain > 0 && used[r.Chain] {
+			return errors.New("two protected directories have one chain")
+		}
+		used[r.Chain] = true
+		switch {
+		case r.Removed:
+		case r.Readers != nil && p.NewestKey(r.ID) == nil:
+			return errors.New("a directory with its own readers needs a key")
+		case len(r.Path) > 0 && p.Rule(r.Path[:len(r.Path)-1]).Chain > 0:
+			return errors.New("a protected directory can hold no other rule")
+		}
+	}
+	return nil
+}
+
+func (p *Policy) repeatsDeviceName() bool {
+	type fullName struct {
+		user format.UserID
+		name string
+	}
+	admitted := slices.DeleteFunc(slices.Clone(p.Devices), func(d format.Device) bool { return d.Revoked })
+	return repeats(admitted, func(d *format.Device) fullName { return fullName{d.User, d.Name} })
+}
+
+func repeats[T any, K comparable](list []T, key func(*T) K) bool {
+	seen := make(map[K]struct{}, len(list))
+	for i := range list {
+		seen[key(&list[i])] = struct{}{}
+	}
+	return len(seen) < len(list)
+}

@@ -1,0 +1,131 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// A Finding is what an alarm's evidence proves to anyone.
+type Finding struct {
+	Policy *state.Policy // its FS says which file system this is about
+	What   string
+	Nodes  []format.NodeID // that signed
+	// Liars vouched that they had replayed a false epoch. The Misled started
+	// after it, on the word of others, and may be innocent.
+	Liars, Misled []format.DeviceID
+}
+
+// Check judges an alarm by what it holds, and by nothing else. Its Reason is
+// signed by nobody, and plays no part.
+func (a *Alarm) Check() (*Finding, error) {
+	if len(a.Amendments) == 0 {
+		return nil, errors.New("the evidence lacks the policy")
+	}
+	fs, e := a.Amendments[0].Hash(), &a.Evidence
+	newest, err := OldPolicy(a.Amendments, fs, a.Amendments[len(a.Amendments)-1].Hash())
+	if err != nil {
+		return nil, errors.New("the policy in the evidence is not signed by its administrators")
+	}
+	// Whoever hands over the file may have left out the amendment that allows it.
+	if s, x := e.Split, e.HeadConflict; s != nil && s.Head.Generation != s.From.Head.Generation || x != nil && x[0].Generation != x[1].Generation {
+		return nil, errors.New("the heads are of different generations, which an administrator may have allowed")
+	}
+	f := &Finding{Policy: newest}
+	policies := func(h format.Hash) *state.Policy {
+		p, _ := OldPolicy(a.Amendments, fs, h)
+		return p
+	}
+	f.Nodes, err = e.Check(policies, newest)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(f.Nodes)
+	f.Nodes = slices.Compact(f.Nodes)
+	const two = "two histories were signed, of %d and %d epochs, and neither is the start of the other"
+	switch {
+	case e.Split != nil && e.Split.holds():
+		f.What = fmt.Sprintf(two, e.Split.Head.Head().Size, e.Split.From.Head.Head().Size)
+	case e.HeadConflict != nil && e.HeadConflict.proves(policies):
+		f.What = fmt.Sprintf(two, e.HeadConflict[0].Size(), e.HeadConflict[1].Size())
+	default:
+		f.What = fmt.Sprintf("a history was signed whose epoch %d fails its replay", e.FalseEpoch.Epoch.Header.Number)
+		f.blame(e.FalseEpoch)
+	}
+	return f, nil
+}
+
+func (f *Finding) blame(lie *FalseEpoch) {
+	for i := range lie.Vouches {
+		switch v := &lie.Vouches[i]; {
+		case !lie.CoveredBy(v, f.Policy):
+		case v.Base < lie.History().Size:
+			f.Liars = append(f.Liars, v.Device)
+		default:
+			f.Misled = append(f.Misled, v.Device)
+		}
+	}
+}
+
+// History returns the history that ends with the false epoch.
+func (f *FalseEpoch) History() format.Frontier {
+	line := f.Before.Clone()
+	line.Append(&f.Base)
+	line.Append(&f.Epoch.Header)
+	return line
+}
+
+// CoveredBy reports whether v is a device's vouch for a history that holds the
+// false epoch. v.Ahead leads there from Line.
+func (f *FalseEpoch) CoveredBy(v *proof.VouchProof, p *state.Policy) bool {
+	line := f.History()
+	rest, ok := line.Extend(v.Size, v.After)
+	if !ok || len(rest) > 0 || int(v.Device) >= len(p.Devices) {
+		return false
+	}
+	// A liar can sign any policy, and a client takes the one of its own head.
+	root := line.Head().Root
+	first := p.NumberAt(f.Epoch.Header.Number)
+	return slices.ContainsFunc(p.Versions[first:], func(version state.Version) bool {
+		return p.Devices[v.Device].Key.Signed(v.Claim(version.Hash, root), v.Signature)
+	})
+}
+
+// Audit replays epochs that lead towards a signed head. rest shows the history
+// that they end in to be the start of that head's. The error is an *Alarm or
+// wraps ErrProof, and r is then at the last epoch that was right.
+func (r *Replayer) Audit(epochs []proof.Epoch, rest *proof.Consistency, signed *format.Checkpoint) error {
+	line := r.history()
+	for i := range epochs {
+		line.Append(&epochs[i].Header)
+	}
+	if len(epochs) == 0 || line.Head() != rest.Head() || !rest.Of(signed.Head()) {
+		return badProof("these epochs are not of the history that this device accepted")
+	}
+	for i := range epochs {
+		err := r.Replay(&epochs[i])
+		if errors.Is(err, ErrFalseEpoch) {
+			return r.accuse(err, epochs[i:], rest.After, signed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// accuse returns the alarm for the first of some epochs, which r found false.
+func (r *Replayer) accuse(why error, epochs []proof.Epoch, after []format.Hash, signed *format.Checkpoint) *Alarm {
+	lie := &FalseEpoch{Before: r.Before, Base: r.Header, Vector: r.Vector.Delta(), Epoch: epochs[0], After: after, Signed: *signed}
+	for _, e := range epochs[1:] {
+		lie.Later = append(lie.Later, e.Header)
+	}
+	return &Alarm{
+		Reason:   fmt.Sprintf("the servers signed a history that cannot be true, for epoch %d fails its replay (%v)", r.Before.Size+1, why),
+		Evidence: Evidence{FalseEpoch: lie},
+	}
+}

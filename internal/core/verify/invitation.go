@@ -1,0 +1,35 @@
+package verify
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// An Invitation names the version of the policy that a newcomer's colleague
+// held. Without it, the servers could start the newcomer on an old policy, and
+// have keys that were revoked since enrol it and vouch for anything.
+type Invitation struct {
+	Number uint64
+	Policy format.Hash
+}
+
+func (i *Invitation) Code(c *codec.Coder) {
+	codec.Uint(c, &i.Number)
+	i.Policy.Code(c)
+}
+
+// checkInvitation drops the invitation once the policy has come as far.
+func (k *check) checkInvitation() error {
+	if k.Invited == nil || k.Policy.Number < k.Invited.Number {
+		return nil
+	}
+	if !k.Policy.HasVersion(k.Invited.Number, k.Invited.Policy) {
+		return badProof("the policy is not the one that the invitation names; if an administrator has ended a fork since, ask for a new invitation")
+	}
+	k.Invited = nil
+	// Until now, notes were judged by the nodes that the invitation lists, which nobody has signed.
+	k.PendingNotes = slices.DeleteFunc(slices.Clone(k.PendingNotes), func(floor Note) bool { return floor.checkSigners(k.Policy.Nodes) != nil })
+	return nil
+}

@@ -1,0 +1,195 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// ErrFalseEpoch is wrapped by errors that show an epoch's header to be wrong,
+// whatever proof might come with it. Whoever signed the header answers for it.
+var ErrFalseEpoch = errors.New("the epoch is false")
+
+func falseEpoch(why string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrFalseEpoch, fmt.Sprintf(why, args...))
+}
+
+// A Replayer works through epochs from a state that it has reason to accept.
+type Replayer struct {
+	Before format.Frontier // the history up to Header
+	Header format.Header   // of the last epoch accepted
+	Policy *state.Policy
+	Vector format.Vector // not needed for epochs that hold only tickets
+	Async  Async
+
+	amendments []format.Amendment // that the last epoch applied
+}
+
+// Async starts a check that can run while its caller goes on, and returns
+// what waits for the outcome. With nil, checks run when they are waited for.
+type Async func(check func() bool) (wait func() bool)
+
+// signaturesPerCheck is enough to gain from a batch, and few enough to share
+// a large epoch's among cores.
+const signaturesPerCheck = 24
+
+func (r *Replayer) history() format.Frontier {
+	line := r.Before.Clone()
+	line.Append(&r.Header)
+	return line
+}
+
+// Replay checks the next epoch and moves past it. An error wraps ErrProof or
+// ErrFalseEpoch, and leaves r as it was.
+func (r *Replayer) Replay(e *proof.Epoch) error { return r.finish(r.begin(e)) }
+
+// A begunEpoch is one whose signatures are being checked.
+type begunEpoch struct {
+	*proof.Epoch
+	hashes []format.Hash
+	signed func(after *state.Policy) bool
+}
+
+// begin does the part of a replay that needs no state, so it can run ahead of the
+// epochs before. A device that is behind then checks signatures on all its cores.
+func (r *Replayer) begin(e *proof.Epoch) begunEpoch {
+	hashes := make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		hashes[i] = e.Counted[i].Structure.Hash()
+	}
+	return begunEpoch{e, hashes, r.startSignatures(e.Counted, hashes)}
+}
+
+// finish does the rest of Replay.
+func (r *Replayer) finish(begun begunEpoch) error {
+	e := begun.Epoch
+	leaves := make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		leaves[i] = format.CountedLeaf(begun.hashes[i], n.Structure.Signature, n.Result)
+	}
+	line := r.history()
+	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted {
+		return badProof("these are not the epoch's structures")
+	}
+	if err := r.checkViews(e, line); err != nil {
+		return err
+	}
+	parser := merkle.NewParser()
+	defer parser.Release()
+	before, err := openState(parser, &e.Witness, &r.Header, r.Policy)
+	if err != nil {
+		return err
+	}
+	before.Vector = r.Vector
+
+	walk := parser.Walk()
+	epoch := before.Begin(walk, &r.Header, line.Head)
+	err = applyAll(epoch, walk, e.Counted, begun.hashes)
+	if walk.Err() != nil {
+		return badProof(walk.Err().Error())
+	}
+	if err != nil {
+		return err
+	}
+	header, _ := epoch.End(e.Header.Tickets)
+	if !begun.signed(epoch.Policy) {
+		return falseEpoch("it holds a structure that its device did not sign")
+	}
+	if header != e.Header {
+		return falseEpoch("its structures do not lead to its results and its state")
+	}
+	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
+	r.amendments = epoch.Amendments
+	return nil
+}
+
+// maxEpochCost is twice what honest nodes let an epoch cost before its last structure. Signatures
+// are judged afterwards, so servers alone could otherwise have a replay use up all memory.
+const maxEpochCost = 4 << 20
+
+func applyAll(epoch *state.EpochBuilder, walk *merkle.Walk, counted []format.Counted, hashes []format.Hash) error {
+	for i := range counted {
+		if walk.Cost() > maxEpochCost {
+			return badProof("an epoch costs more than any that an honest node makes")
+		}
+		s := &counted[i].Structure
+		if _, err := epoch.Apply(s, hashes[i], counted[i].Result.Status == format.Void); err != nil {
+			return falseEpoch("it holds structure %d of %s, but %v", s.Counter, epoch.Policy.DeviceName(s.Device), err)
+		}
+	}
+	return nil
+}
+
+// startSignatures begins to check those of an epoch, which is half the work of
+// a replay. It returns what finishes that, given the policy after the epoch: a
+// device's key never changes, but the epoch may have enrolled it.
+func (r *Replayer) startSignatures(counted []format.Counted, hashes []format.Hash) func(*state.Policy) bool {
+	known, checks := len(r.Policy.Devices), []func() bool(nil)
+	gather := func(p *state.Policy, from, to int) (batch format.SignatureBatch) {
+		for i := range counted {
+			if s := &counted[i].Structure; int(s.Device) >= from && int(s.Device) < to {
+				batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, hashes[i]), s.Signature)
+			}
+		}
+		return batch
+	}
+	for batch := range slices.Chunk(gather(r.Policy, 0, known), signaturesPerCheck) {
+		check := batch.Valid
+		if r.Async != nil {
+			check = r.Async(check)
+		}
+		checks = append(checks, check)
+	}
+	return func(after *state.Policy) bool {
+		checks = append(checks, gather(after, known, len(after.Devices)).Valid)
+		return !slices.ContainsFunc(checks, func(valid func() bool) bool { return !valid() })
+	}
+}
+
+// checkViews makes sure that each structure was signed on this history. That is
+// what keeps forks from merging.
+func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
+	if len(e.Counted) == 0 {
+		return nil
+	}
+	var line format.Frontier
+	span, roots := e.Views, make(map[uint64]format.Hash, len(e.Counted)+1)
+	for _, size := range e.ViewSizes() {
+		if size > history.Size {
+			return falseEpoch("it holds a structure that was signed on a longer history")
+		}
+		var ok bool
+		if span, ok = line.Extend(size, span); !ok {
+			return badProof("the views' proof is cut short")
+		}
+		roots[size] = line.Head().Root
+	}
+	if len(span) > 0 || roots[history.Size] != history.Head().Root {
+		return badProof("the views' proof is of another history")
+	}
+	for i := range e.Counted {
+		if s := &e.Counted[i].Structure; roots[s.View.Size] != s.View.Root {
+			return falseEpoch("it holds a structure that %s signed on another history", r.Policy.DeviceName(s.Device))
+		}
+	}
+	return nil
+}
+
+// blame turns a failed replay into an alarm, if the first of the epochs is
+// false and a node signed the head that they lead to.
+func (k *check) blame(err error, from *Replayer, epochs []proof.Epoch) error {
+	if !errors.Is(err, ErrFalseEpoch) {
+		return err
+	}
+	k.Head.Generation = from.Policy.Settings.Generation
+	if !signedByNode(&k.Head, from.Policy.FS, from.Policy.Nodes) {
+		return badProof(err.Error())
+	}
+	return from.accuse(err, epochs, nil, &k.Head)
+}

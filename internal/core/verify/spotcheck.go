@@ -1,0 +1,51 @@
+package verify
+
+import (
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// SpotCheck replays an excerpt that starts at size from of a signed history. The
+// policy is the one that x.Base names. The error is an *Alarm or wraps ErrProof.
+//
+// It takes the state at x.Base as it is. If that is false, so is an earlier epoch,
+// which is for another check to find.
+func SpotCheck(x *proof.Excerpt, from uint64, policy *state.Policy, signed *format.Checkpoint) error {
+	vector, err := format.Vector{}.Plus(x.Vector)
+	if err != nil || vector.Hash() != x.Base.Vector || policy.Hash != x.Base.Policy {
+		return badProof("an excerpt's vector or policy does not match its header")
+	}
+	if x.Before.Size+1 != from || x.Base.Number+1 != from {
+		return badProof("an excerpt does not start where it was asked to")
+	}
+	start := Replayer{Before: x.Before, Header: x.Base, Policy: policy, Vector: vector}
+	rest := &proof.Consistency{Frontier: start.history(), After: x.After}
+	for i := range x.Epochs {
+		rest.Append(&x.Epochs[i].Header)
+	}
+
+	// One batch of signatures costs much less than one for each epoch. Only if
+	// something fails does a plain replay have to say what.
+	unsigned := start
+	unsigned.Async = skipSignatures
+	if unsigned.Audit(x.Epochs, rest, signed) == nil && allSigned(x.Epochs, unsigned.Policy) {
+		return nil
+	}
+	return start.Audit(x.Epochs, rest, signed)
+}
+
+func skipSignatures(func() bool) func() bool { return func() bool { return true } }
+
+// allSigned checks the signatures in epochs that have been applied, by the policy
+// after them. A device's key never changes.
+func allSigned(epochs []proof.Epoch, p *state.Policy) bool {
+	var batch format.SignatureBatch
+	for _, e := range epochs {
+		for i := range e.Counted {
+			s := &e.Counted[i].Structure
+			batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, s.Hash()), s.Signature)
+		}
+	}
+	return batch.Valid()
+}

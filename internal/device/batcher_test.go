@@ -1,0 +1,37 @@
+package device
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReadsGatherForLongerOnlyWhileAnswersLag(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		answers []time.Duration
+		stretch time.Duration
+	}{
+		"far away":    {[]time.Duration{22 * ms, 25 * ms, 30 * ms, 24 * ms}, 0},
+		"one stall":   {[]time.Duration{2 * ms, 500 * ms}, 2 * minWindow},
+		"overload":    {[]time.Duration{2 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms}, 18 * ms},
+		"it has gone": {[]time.Duration{2 * ms, 40 * ms, 40 * ms, 40 * ms, 3 * ms}, 0},
+	} {
+		var g readBatcher
+		for _, took := range c.answers {
+			g.observeLatency(took)
+		}
+		if g.lag != c.stretch {
+			t.Errorf("%s: the window is stretched by %v, not %v", name, g.lag, c.stretch)
+		}
+	}
+}
+
+func TestALoneReadNeverWaitsForCompany(t *testing.T) {
+	g := readBatcher{timer: time.NewTimer(time.Hour), taken: time.Now(), lag: time.Hour}
+	if !g.add(new(readCall), 1) {
+		t.Error("it waits with nothing in flight")
+	}
+	if g.take(); g.add(new(readCall), 2) {
+		t.Error("a second one does not wait, though answers lag")
+	}
+}

@@ -1,0 +1,70 @@
+// Package cache keeps verified blocks, still encrypted, in memory and on disk.
+// Both parts are bounded, and drop what was used least recently.
+package cache
+
+import (
+	"sync"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// bookkeeping is roughly what an item costs beside its bytes.
+const bookkeeping = 200
+
+// A Cache is safe for concurrent use. An idle one runs no goroutine.
+type Cache struct {
+	mu     sync.Mutex
+	memory lru
+	disk   *disk // nil if there is none
+}
+
+// New returns a cache that may take so many bytes of memory and of dir.
+func New(dir string, memoryBytes, diskBytes int64) *Cache {
+	c := &Cache{memory: lru{limit: memoryBytes}}
+	if diskBytes > 0 {
+		c.disk = &disk{dir: dir, files: lru{limit: diskBytes}}
+	}
+	return c
+}
+
+// Peek returns a block if it is in memory, or nil. It must not be modified.
+func (c *Cache) Peek(h format.Hash) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	block, _ := c.memory.get(h)
+	return block
+}
+
+// Get is Peek, but looks on the disk too.
+func (c *Cache) Get(h format.Hash) []byte {
+	block := c.Peek(h)
+	if block == nil && c.disk != nil {
+		if block = c.disk.read(h); block != nil {
+			c.remember(h, block)
+		}
+	}
+	return block
+}
+
+// Put keeps a block whose hash is known to be h. It never waits for the disk.
+func (c *Cache) Put(h format.Hash, block []byte) {
+	c.remember(h, block)
+	if c.disk != nil && len(block) >= minOnDisk {
+		c.disk.enqueue(h, block)
+	}
+}
+
+func (c *Cache) remember(h format.Hash, block []byte) {
+	if cost := int64(cap(block)) + bookkeeping; cost <= c.memory.limit {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.memory.add(item{h, cost, block})
+	}
+}
+
+// Close waits for writes to the disk, and allows no more.
+func (c *Cache) Close() {
+	if c.disk != nil {
+		c.disk.close()
+	}
+}

@@ -1,0 +1,40 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/device/secret"
+)
+
+// tinyLeaves returns a file of five blocks that has a trillion leaves of one byte.
+func (s *store) tinyLeaves() Ref {
+	ref := s.keep(encryptInPlace([]byte{0}))
+	for range 4 {
+		ref = s.keep(encryptIndex(slices.Repeat([]Ref{ref}, 1000)))
+	}
+	return ref
+}
+
+func TestComparingTinyLeavesEndsWithItsContext(t *testing.T) {
+	s := newStore()
+	ref := s.tinyLeaves()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := NewReader(ref, s.get).HasPrefix(ctx, NewReader(ref, s.get)); err != context.Canceled {
+		t.Fatal(err)
+	}
+}
+
+func TestAnEditOfTinyLeavesIsRefused(t *testing.T) {
+	s := newStore()
+	ref := s.tinyLeaves()
+	edit := Edit{Size: int64(ref.Size), Kept: int64(ref.Size), Bytes: bytes.NewReader(nil)}
+	_, _, err := NewWriter(s.put).Rewrite(t.Context(), fresh.get, NewReader(ref, s.get), edit)
+	if !errors.Is(err, secret.ErrGarbled) {
+		t.Fatal(err)
+	}
+}

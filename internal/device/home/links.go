@@ -1,0 +1,166 @@
+package home
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+const linksFile = "fetched-links"
+
+// FetchedLinks are the local symlinks that this device has fetched.
+// A colleague has chosen where they lead, and nothing on the disk tells them from
+// the user's own. Each is known by its target and its time, which it keeps when it is moved.
+//
+// The user's own link has the same target and time as its fetched copy. So the record also
+// holds the links that were put before any such link was fetched.
+type FetchedLinks struct {
+	dir Dir
+
+	mu    sync.Mutex
+	known map[string]bool // nil until the file has been read
+}
+
+// FetchedLinks returns the home's record of them. It needs no lock on the home.
+func (d Dir) FetchedLinks() *FetchedLinks { return &FetchedLinks{dir: d} }
+
+// identify returns what the record knows a symlink by.
+func identify(target string, link fs.FileInfo) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", link.ModTime().UnixNano(), target))
+	return fmt.Sprintf("%x", sum[:16])
+}
+
+// identifyOwn returns what the record knows the user's own symlink by: its id, and its
+// inode and time of change, which no fetched link can be given.
+func identifyOwn(path, id string) (string, error) {
+	var stat unix.Stat_t
+	err := unix.Lstat(path, &stat)
+	return fmt.Sprintf("own:%x:%x:%s", stat.Ino, stat.Ctim.Nano(), id), err
+}
+
+// has reads the file if it has not done so yet. l.mu is held.
+func (l *FetchedLinks) has(id string) (bool, error) {
+	if l.known != nil {
+		return l.known[id], nil
+	}
+	data, err := os.ReadFile(l.dir.path(linksFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	l.known = map[string]bool{}
+	for line := range strings.FieldsSeq(string(data)) {
+		lineID := line[strings.LastIndex(line, ":")+1:]
+		if !l.known[lineID] { // a link that was put after such a one was fetched may be that one
+			l.known[line] = true
+		}
+	}
+	return l.known[id], nil
+}
+
+// isFetched reports whether the symlink at a path may be one of them. l.mu is held.
+func (l *FetchedLinks) isFetched(path, target string, link fs.FileInfo) (bool, error) {
+	id := identify(target, link)
+	fetched, err := l.has(id)
+	if !fetched {
+		return false, err
+	}
+	own, err := identifyOwn(path, id)
+	return !l.known[own], err
+}
+
+// AddOwn records a symlink that is being put, so that a copy which is fetched later is
+// not confused with it. If that fails, the link is only refused along with its copy.
+func (l *FetchedLinks) AddOwn(path, target string, link fs.FileInfo) {
+	id := identify(target, link)
+	own, err := identifyOwn(path, id)
+	if err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fetched, err := l.has(id)
+	if fetched || l.known[own] || err != nil {
+		return
+	}
+	f, err := l.openToAppend()
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	f.WriteString("\n" + own)
+}
+
+func (l *FetchedLinks) openToAppend() (*os.File, error) {
+	return os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// Add records a symlink, durably. Call it before the link gets its name.
+func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
+	id := identify(target, link)
+	l.mu.Lock()
+	known, err := l.has(id)
+	l.mu.Unlock()
+	if known || err != nil {
+		return err
+	}
+	f, err := l.openToAppend()
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString("\n" + id) // the line before may be torn
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(string(l.dir)))
+}
+
+// maxLinks is more symlinks than any kernel follows for one path.
+const maxLinks = 255
+
+// Check fails if an absolute path leads through one of them, or ends in one.
+func (l *FetchedLinks) Check(path string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at, rest := "/", path // at holds no symlink
+	for links := 0; rest != ""; {
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		next := filepath.Join(at, name)
+		info, err := os.Lstat(next)
+		if errors.Is(err, syscall.ENAMETOOLONG) { // the kernel could still get there, by way of the symlinks
+			return &fs.PathError{Op: "open", Path: path, Err: syscall.ENAMETOOLONG}
+		}
+		if err != nil || info.Mode().Type() != fs.ModeSymlink {
+			at = next // one that is missing may be made, and left again by ".."
+			continue
+		}
+		target, err := os.Readlink(next)
+		if err != nil {
+			return err
+		}
+		fetched, err := l.isFetched(next, target, info)
+		if err != nil {
+			return err
+		}
+		if fetched {
+			return fmt.Errorf("%s is a symlink that an earlier get made, or has the target and time of one, so a colleague may have chosen where it leads: "+
+				"name that place yourself, or make the link anew if it is your own", next)
+		}
+		links++
+		if links > maxLinks {
+			return &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
+		}
+		if filepath.IsAbs(target) {
+			at = "/"
+		}
+		rest = target + "/" + rest
+	}
+	return nil
+}

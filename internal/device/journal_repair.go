@@ -1,0 +1,60 @@
+package device
+
+import (
+	"fmt"
+	"time"
+)
+
+// The home's disk may fill up, or fail for a while. The device's memory is still
+// right then, but the journal is not. So every call fails, and nothing new is
+// signed or sent, until the whole memory has been written to a new journal.
+
+// repairEvery is how often an idle device tries to write that new journal.
+const repairEvery = 250 * time.Millisecond
+
+// journalFailed fails every waiting call if err is not nil. Structures that are
+// signed stay pending, for the disk may hold them, and their counters are used up.
+// It returns the error for the caller to give. d.mu is held.
+func (d *Device) journalFailed(err error) error {
+	if err == nil || d.fatal != nil {
+		return d.fatal
+	}
+	err = fmt.Errorf("cannot write the journal: %w", err)
+	d.unrecorded = true
+	d.failAll(err)
+	d.armTimer(time.Now().Add(repairEvery))
+	return err
+}
+
+// repairJournal writes a new journal unless this run has a sound one. That of an
+// earlier run does not count: if its fsync failed, the next would succeed without
+// writing anything. d.mu is held.
+func (d *Device) repairJournal() error {
+	if d.fatal != nil || d.journal.writable() {
+		return d.fatal
+	}
+	return d.writeJournal(journalEntry{})
+}
+
+// prepareJournal comes before an update of some size is signed. If a new journal is nearly
+// due, it is written now, while a failure still leaves no doubt about the update. d.mu is held.
+func (d *Device) prepareJournal(size int) error {
+	if err := d.repairJournal(); err != nil {
+		return err
+	}
+	err := d.flushAmendments()
+	if err == nil {
+		err = d.journal.makeRoom(size, &d.verifier.DurableState, d.inFlight)
+	}
+	if err != nil {
+		return d.journalFailed(d.journal.fail(err))
+	}
+	return nil
+}
+
+// JournalError returns why the last write to the journal failed, or nil if it did not.
+func (d *Device) JournalError() error {
+	d.journal.mu.Lock()
+	defer d.journal.mu.Unlock()
+	return d.journal.err
+}

@@ -1,0 +1,393 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
+)
+
+// Under a lease, the device keeps the parts of the Merkle tree that replies have
+// shown it, and answers queries from them with the code that verifies a reply. It
+// makes its own updates on that tree too, so even the hashes stay exact.
+
+const (
+	// The first miss in a directory brings this many of its entries along. If there are
+	// more, the pageAfter-th miss brings a whole page, and so does every pageEvery-th.
+	listAhead = 256
+	pageAfter = 3
+	pageEvery = 16
+	// Once a lease has missed in walkAfter directories, somebody is walking the tree, and
+	// each such miss also lists a few of the directories beside its own.
+	walkAfter     = 3
+	siblingsAhead = 7
+	listSibling   = 64
+	maxMisses     = 4096 // directories whose misses are counted
+	// bytesPerChange is about what a change of the device's own adds to the cache.
+	bytesPerChange = 1024
+)
+
+var placeholderDir = codec.Encode(&format.Entry{Kind: format.Dir})
+
+// underPlaceholders returns a tree of files that holds only a directory's leaf, at a path.
+func underPlaceholders(path format.Path, leaf *merkle.Node) *merkle.Node {
+	return merkle.Overlay(nil, path, leaf, placeholderDir)
+}
+
+// readLeased answers a quick read of one query: from the cache if it can, and
+// otherwise in a way that fills the cache.
+func (d *Device) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, error) {
+	d.mu.Lock()
+	reading, more := d.lookUpLeased(&r.Queries[0])
+	d.mu.Unlock()
+	if reading != nil {
+		d.leasedReads.Add(1)
+		return reading, d.finishCached(ctx, reading.Lease)
+	}
+	r.Queries = append(r.Queries[:1:1], more...)
+	reading, err := d.readFresh(ctx, r)
+	if errors.Is(err, state.ErrTooLarge) && len(more) > 0 { // the caller asked for none of those
+		r.Queries = r.Queries[:1]
+		reading, err = d.readFresh(ctx, r)
+	}
+	if reading != nil {
+		reading.Found = reading.Found[:1]
+	}
+	return reading, err
+}
+
+// finishCached is called before an answer from the cache is given out. The lease's
+// term is sealed already, but what the device itself has changed under it may not be.
+func (d *Device) finishCached(ctx context.Context, h *Hold) error {
+	if d.config.SealLater {
+		return d.syncRead()
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.sealSize(ctx, h.changed)
+}
+
+// cacheIsSealed reports whether an answer from a lease's cache needs no further seal.
+func (d *Device) cacheIsSealed(h *Hold) bool {
+	return d.config.SealLater || h.changed <= d.coveredOnDisk
+}
+
+// lookUpLeased answers a query from the cache. If it cannot, it may say what else to ask.
+func (d *Device) lookUpLeased(q *format.Query) (reading *ReadResult, more []format.Query) {
+	now := elapsed.Now()
+	h := d.leaseOver(q.Path, now)
+	if h == nil {
+		return nil, nil
+	}
+	h.used = now
+	d.ahead.earn(time.Now())
+	if !h.current {
+		return nil, h.queriesAbove(q.Path)
+	}
+	if !d.mayAnswerAlone() || d.mayBeChanging(h, q.Path, true) {
+		return nil, nil
+	}
+	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
+		return nil, nil
+	}
+	if reading := d.answerFromCache(h, q); reading != nil {
+		if d.mayBeChangingByLink(&reading.Found[0].Entry) {
+			return nil, nil
+		}
+		return reading, nil
+	}
+	if q.Kind != format.Stat || len(q.Path) == len(h.Path) || !d.ahead.allows() {
+		return nil, nil
+	}
+	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
+	switch misses := d.countMiss(dir); {
+	case misses == 1:
+		return nil, d.queriesAhead(h, dir)
+	case misses == pageAfter:
+		return nil, []format.Query{{Kind: format.List, Path: dir, Limit: format.MaxPage}}
+	case misses%pageEvery == 0:
+		after := q.Path[len(dir)].File()
+		return nil, []format.Query{{Kind: format.List, Path: dir, Limit: format.MaxPage, After: &after}}
+	}
+	return nil, nil
+}
+
+// answerFromCache answers from a current lease's tree, or returns nil.
+func (d *Device) answerFromCache(h *Hold, q *format.Query) *ReadResult {
+	var w merkle.Walk
+	s := state.State{Files: h.files, Policy: d.verifier.Policy}
+	found := s.Query(&w, q)
+	// Like any other read, this one must later be covered by a seal.
+	if w.Err() != nil || d.markFinished() != nil {
+		return nil
+	}
+	h.hits++
+	return &ReadResult{Size: d.verifier.Size(), Policy: d.verifier.Policy, Found: []state.Answer{found}, Lease: h}
+}
+
+// queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
+func (d *Device) queriesAhead(h *Hold, dir format.Path) []format.Query {
+	queries := []format.Query{{Kind: format.List, Path: dir, Limit: listAhead}}
+	h.missedDirs++
+	if h.missedDirs < walkAfter || len(dir) == len(h.Path) {
+		return queries
+	}
+	parent, name := dir[:len(dir)-1], dir[len(dir)-1]
+	siblings := merkle.Older(h.files, parent)
+	if len(parent) > 0 && siblings != nil {
+		siblings = siblings.Children()
+	}
+	var w merkle.Walk
+	looked := 0
+	w.Range(siblings, &name, func(leaf *merkle.Node, _ []byte) bool {
+		if inside := leaf.Children(); inside != nil && inside.IsStub() {
+			queries = append(queries, format.Query{Kind: format.List, Path: append(slices.Clip(parent), leaf.Tag()), Limit: listSibling})
+		}
+		looked++
+		return leaf.IsDir() && len(queries) <= siblingsAhead && looked < listAhead
+	})
+	if w.Err() != nil && d.countMiss(parent) == 1 { // so that the next miss knows the siblings
+		queries = append(queries, format.Query{Kind: format.List, Path: parent, Limit: listAhead})
+	}
+	return queries
+}
+
+// deepestKnown returns dir, or its nearest ancestor if the cache shows that dir is missing.
+func (h *Hold) deepestKnown(dir format.Path) format.Path {
+	var w merkle.Walk
+	n := h.files
+	for i, tag := range dir {
+		leaf := w.Get(n, tag)
+		if w.Err() != nil {
+			break
+		}
+		if leaf == nil {
+			return dir[:max(i, len(h.Path))]
+		}
+		n = leaf.Children()
+	}
+	return dir
+}
+
+// mayAnswerAlone reports whether an operation could finish without a server.
+func (d *Device) mayAnswerAlone() bool {
+	return d.fatal == nil && d.mayFinish() && len(d.verifier.PendingNotes) == 0 && d.unconfirmedAged() == 0
+}
+
+// mayBeChanging reports whether an update of the device's own, whose outcome it does not
+// know, may have changed what is at a path. Others may have seen that already. With
+// below, a change anywhere inside counts too.
+func (d *Device) mayBeChanging(h *Hold, path format.Path, below bool) bool {
+	overlaps := func(p format.Path) bool { return path.Within(p) || below && p.Within(path) }
+	for _, f := range d.inFlight {
+		for i := range f.op.Update.Changes {
+			c := &f.op.Update.Changes[i]
+			if c.Action == format.Check || c.Action == format.EnsureDir && h.Path.Within(c.Path) {
+				continue
+			}
+			if overlaps(c.Path) || c.Action.HasTo() && overlaps(c.To) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayBeChangingByLink is changing for what such an update may have done to an entry, or to
+// anything below it, through a hard link at any other path.
+func (d *Device) mayBeChangingByLink(e *format.Entry) bool {
+	if e.Names == 0 && e.Linked == 0 {
+		return false
+	}
+	for _, f := range d.inFlight {
+		for i := range f.op.Update.Changes {
+			if state.MayReachOtherNames(&f.op.Update.Changes[i]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// queriesAbove asks for the entries of the directories on the way to a path, which a
+// witness leaves out. Those inside the lease are needed to follow an update there.
+func (h *Hold) queriesAbove(path format.Path) (queries []format.Query) {
+	for depth := len(h.ancestors) + 1; depth < len(path) && len(queries) < 2*format.MaxLeaseDepth; depth++ {
+		queries = append(queries, format.Query{Kind: format.Stat, Path: path[:depth]})
+	}
+	return queries
+}
+
+func (d *Device) countMiss(dir format.Path) int {
+	if d.misses == nil || len(d.misses) >= maxMisses {
+		d.misses = map[uint64]int{}
+	}
+	key := dir.Key()
+	d.misses[key]++
+	return d.misses[key]
+}
+
+// cacheWitness adds the witness of an accepted reply to the leases that its reads were in.
+func (d *Device) cacheWitness(results []verify.ReadResult, files *merkle.Node) {
+	if d.leases.Load() == 0 {
+		return
+	}
+	var leases []*Hold
+	now := elapsed.Now()
+	for _, result := range results {
+		call := d.reads[result.ID]
+		h := d.leaseOver(call.queries[0].Path, now)
+		if h == nil || result.TooLarge {
+			continue
+		}
+		call.lease = h
+		d.cacheListings(h, call.queries, result.Answers)
+		if !slices.Contains(leases, h) {
+			leases = append(leases, h)
+		}
+	}
+	if len(leases) == 0 {
+		return
+	}
+	for _, h := range leases {
+		d.graft(h, files)
+	}
+	d.trimCache()
+}
+
+// cacheListings notes the ancestors that a read has shown, and the directories that
+// it has listed to their end.
+func (d *Device) cacheListings(h *Hold, queries []format.Query, found []state.Answer) {
+	for i := range queries {
+		q, f := &queries[i], &found[i]
+		depth := len(h.ancestors) + 1
+		d.ahead.spend(len(f.Children))
+		switch {
+		case f.Status != format.OK:
+		case q.Kind == format.List && q.After == nil && !f.More:
+			delete(d.misses, q.Path.Key())
+		case depth < len(h.Path) && slices.Equal(q.Path, h.Path[:depth]):
+			h.ancestors = append(h.ancestors, f.Entry)
+		}
+	}
+}
+
+func (d *Device) graft(h *Hold, files *merkle.Node) {
+	shown := merkle.Older(files, h.Path)
+	if len(h.Path) > 0 && (shown == nil || !shown.IsDir()) {
+		h.current = false
+		return
+	}
+	known := merkle.Older(h.files, h.Path)
+	if !h.current || shown.Hash() != known.Hash() {
+		h.changed = d.verifier.Size()
+	}
+	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &d.cacheBytes))
+	h.size = d.verifier.Size()
+	h.current = true
+}
+
+// applyToLeases keeps the leases in step with an update of the device's own that has applied.
+func (d *Device) applyToLeases(f *signedOp) {
+	changes := f.op.Update.Changes
+	d.observeOwnChanges(changes)
+	for _, h := range d.holds {
+		switch {
+		case h.Kind.IsLock() || h.ending:
+		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):
+			d.end(h)
+		case h.current && f.saved.Size > h.size: // or else a witness has shown it already
+			s := state.State{Files: h.files, Policy: d.verifier.Policy}
+			files, known := s.ApplyWithin(&f.op.Structure, h.Path)
+			if known && files != h.files {
+				h.files = files
+				h.changed = max(h.changed, f.saved.Size)
+				d.cacheBytes += bytesPerChange * len(changes)
+			}
+			h.current = known
+		}
+	}
+	d.trimCache()
+}
+
+// endLeases ends them all.
+func (d *Device) endLeases() {
+	for _, h := range d.holds {
+		if !h.Kind.IsLock() {
+			d.end(h)
+		}
+	}
+}
+
+// trimCache forgets a part of the cache at random, once it may have grown too large.
+func (d *Device) trimCache() {
+	if d.cacheBytes <= d.config.LeaseBytes {
+		return
+	}
+	allowed := d.config.LeaseBytes / 4 * 3
+	budget := allowed
+	holds := slices.Clone(d.holds)
+	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
+	for _, h := range holds {
+		h.files = merkle.Prune(h.files, &budget)
+	}
+	d.retired = merkle.Prune(d.retired, &budget)
+	d.cacheBytes = allowed - budget
+	d.misses = nil
+}
+
+// CachedDir answers for a directory above or inside a lease, without a server, or
+// returns nil. The entry's times may be old, and Found.Tree is left out.
+func (d *Device) CachedDir(path format.Path) *ReadResult {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := elapsed.Now()
+	for _, h := range d.holds {
+		related := path.Within(h.Path) || h.Path.Within(path)
+		if !related || !h.serving(now) || !d.cacheIsSealed(h) || !d.mayAnswerAlone() || d.mayBeChanging(h, path, false) {
+			continue
+		}
+		if reading := d.cachedDir(h, path); reading != nil {
+			d.asked.Add(1)
+			d.leasedReads.Add(1)
+			return reading
+		}
+	}
+	return nil
+}
+
+func (d *Device) cachedDir(h *Hold, path format.Path) *ReadResult {
+	entry := format.Entry{Kind: format.Dir}
+	switch {
+	case len(path) == 0:
+	case len(path) <= len(h.ancestors):
+		entry = h.ancestors[len(path)-1]
+	case len(path) < len(h.Path) || !h.current:
+		return nil
+	default:
+		reading := d.answerFromCache(h, &format.Query{Kind: format.Stat, Path: path})
+		if reading == nil || reading.Found[0].Status != format.OK {
+			return nil
+		}
+		entry = reading.Found[0].Entry
+	}
+	if entry.Kind != format.Dir || d.markFinished() != nil {
+		return nil
+	}
+	return &ReadResult{Size: d.verifier.Size(), Policy: d.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
+}
+
+// syncRead forces the head to disk before an unsealed read returns, if the device is set to.
+func (d *Device) syncRead() error {
+	if d.config.SealLater && d.config.SyncReads {
+		return d.journal.sync()
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package device
+
+import "time"
+
+// Listing ahead is a bet. It pays for a caller that walks a tree and waits for each
+// answer in turn. For one that reads now and then it saves little, and many such devices
+// together would swamp the nodes with it. So each read earns credit, pauses between reads
+// use that up, and a device lists ahead only after a run of reads. Time spent waiting for
+// an answer is no pause, so distant servers make no difference.
+const (
+	aheadPerRead = 32 // entries
+	// A pause of this length costs what one read earns.
+	pausePerRead = 5 * time.Millisecond
+
+	minAheadCredit = 16 * aheadPerRead
+	maxAheadCredit = minAheadCredit + 1024
+	maxAheadDebt   = 4096 - minAheadCredit
+)
+
+// readAheadCredit says whether a device may list ahead.
+type readAheadCredit struct {
+	entries int
+	busy    time.Time // when a read last began, or an answer last came
+}
+
+// earn counts a read that began at the given time.
+func (c *readAheadCredit) earn(began time.Time) {
+	if c.entries > 0 && began.After(c.busy) {
+		lost := began.Sub(c.busy) / (pausePerRead / aheadPerRead)
+		c.entries -= int(min(lost, time.Duration(c.entries)))
+	}
+	c.entries = min(c.entries+aheadPerRead, maxAheadCredit)
+	c.markBusy(began)
+}
+
+// markBusy has the next pause begin no earlier than the given time.
+func (c *readAheadCredit) markBusy(at time.Time) {
+	if at.After(c.busy) {
+		c.busy = at
+	}
+}
+
+// spend pays for entries that were listed.
+func (c *readAheadCredit) spend(entries int) {
+	c.entries = max(c.entries-entries, -maxAheadDebt)
+}
+
+func (c *readAheadCredit) allows() bool { return c.entries >= minAheadCredit }

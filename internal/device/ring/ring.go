@@ -1,0 +1,109 @@
+// Package ring keeps the newest of a stream of records on disk, in bounded
+// room, at the cost of one write each and no wait for the disk.
+package ring
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// A Ring is two files. When the newer has Half bytes it replaces the older.
+// Records carry no checksum: after a loss of power the last may be garbage.
+type Ring struct {
+	Path      string
+	FileBytes int64
+
+	mu   sync.Mutex
+	file *os.File // opened by the first Add
+	size int64
+}
+
+func (r *Ring) older() string { return r.Path + ".older" }
+
+// Each record ends with its length, as well as starting with it, so that a
+// torn one is known and those after it can be found.
+const framing = 8
+
+// Add appends a record.
+func (r *Ring) Add(record []byte) (err error) {
+	framed := binary.BigEndian.AppendUint32(make([]byte, 0, len(record)+framing), uint32(len(record)))
+	framed = binary.BigEndian.AppendUint32(append(framed, record...), uint32(len(record)))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil {
+		if r.file, err = os.OpenFile(r.Path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+			return err
+		}
+		r.size, _ = r.file.Seek(0, 2)
+	}
+	n, err := r.file.Write(framed)
+	if r.size += int64(n); r.size >= r.FileBytes {
+		err = errors.Join(err, r.close(), os.Rename(r.Path, r.older()))
+	}
+	return err
+}
+
+// All returns the records, oldest first, and whether older ones may have gone.
+func (r *Ring) All() (records [][]byte, wrapped bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, path := range []string{r.older(), r.Path} {
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, false, err
+		}
+		for wrapped = wrapped || err == nil && path != r.Path; len(data) > framing; {
+			n := int(binary.BigEndian.Uint32(data))
+			if n == 0 || n > len(data)-framing || int(binary.BigEndian.Uint32(data[4+n:])) != n {
+				data = data[1:]
+				continue
+			}
+			records, data = append(records, data[4:4+n]), data[n+framing:]
+		}
+	}
+	return records, wrapped, nil
+}
+
+// Sync forces the records to disk.
+func (r *Ring) Sync() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, path := range []string{r.older(), r.Path, filepath.Dir(r.Path)} {
+		f, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close lets go of the file, until the next Add.
+func (r *Ring) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.close()
+}
+
+func (r *Ring) close() (err error) {
+	if r.file != nil {
+		err, r.file = r.file.Close(), nil
+	}
+	return err
+}
+
+// Clear forgets every record.
+func (r *Ring) Clear() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.close(), os.RemoveAll(r.older()), os.RemoveAll(r.Path))
+}

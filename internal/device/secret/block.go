@@ -1,0 +1,106 @@
+package secret
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/restic/chunker"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A BlockKey is random. Only one ciphertext under it ever leaves the device, so
+// its nonce can be fixed.
+type BlockKey [32]byte
+
+// BlockOverhead is what encryption adds to a block.
+const BlockOverhead = 16
+
+var zeroNonce [12]byte
+
+// NewBlockKey returns the key for a new block.
+func NewBlockKey() BlockKey { return BlockKey(New()) }
+
+func (k *BlockKey) aead() cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(k[:])))) }
+
+// Encrypt encrypts plain in place, if it has room for BlockOverhead more bytes.
+func (k *BlockKey) Encrypt(plain []byte) []byte {
+	return k.aead().Seal(plain[:0], zeroNonce[:], plain, nil)
+}
+
+// Decrypt decrypts a block into new memory.
+func (k *BlockKey) Decrypt(block []byte) ([]byte, error) { return k.DecryptInto(nil, block) }
+
+// DecryptInto is Open that uses room, if that is large enough.
+func (k *BlockKey) DecryptInto(room, block []byte) ([]byte, error) {
+	plain, err := k.aead().Open(room[:0], zeroNonce[:], block, nil)
+	if err != nil {
+		return nil, ErrGarbled
+	}
+	return plain, nil
+}
+
+// A Digest lets a writer find a block that holds some plaintext already. It is
+// only ever stored encrypted.
+type Digest [16]byte
+
+// Digest is keyed by the generation, so no block is found whose key was known to
+// someone who has since ceased to be a reader.
+func (g *KeySet) Digest(plain []byte) Digest {
+	mac := hmac.New(sha256.New, g.digests())
+	mac.Write(plain)
+	return Digest(mac.Sum(nil))
+}
+
+// Polynomial decides where files are cut. It is secret so that the sizes of
+// blocks are not a ready fingerprint of a known file.
+func (g *KeySet) Polynomial() chunker.Pol { return g.polynomial() }
+
+// WrapKey encrypts the key of a file's root block. It opens only beside the same
+// root, size and levels.
+func (z *Zone) WrapKey(key BlockKey, of *format.Content) []byte {
+	sealed := must(z.newest.roots().EncryptDeterministically(key[:], associatedData(of)))
+	return append(z.newest.prefix(len(sealed)), sealed...)
+}
+
+func associatedData(of *format.Content) []byte {
+	data := make([]byte, 0, len(of.Root)+8+1)
+	data = append(data, of.Root[:]...)
+	data = binary.BigEndian.AppendUint64(data, of.Size)
+	return append(data, of.Levels)
+}
+
+// A WrappedKey is a file's key that has not been decrypted yet. Most of those in
+// a listing never are.
+type WrappedKey struct {
+	// KeySet is the one that it claims to be under, or nil if it is malformed.
+	Generation *KeySet
+
+	sealed [sivOverhead + len(BlockKey{})]byte
+}
+
+// ParseKey takes what WrapKey returned.
+func (z *Zone) ParseKey(wrapped []byte) WrappedKey {
+	var w WrappedKey
+	g, body := z.split(wrapped)
+	if len(body) == len(w.sealed) {
+		w.Generation = g
+		copy(w.sealed[:], body)
+	}
+	return w
+}
+
+// Unwrap undoes WrapKey.
+func (w *WrappedKey) Unwrap(of *format.Content) (BlockKey, error) {
+	if w.Generation == nil {
+		return BlockKey{}, ErrGarbled
+	}
+	key, err := w.Generation.roots().DecryptDeterministically(w.sealed[:], associatedData(of))
+	if err != nil {
+		return BlockKey{}, ErrGarbled
+	}
+	return BlockKey(key), nil
+}

@@ -1,0 +1,50 @@
+package device
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+func TestADeviceIsPatientOnlyWhileItReplaysHeavyEpochs(t *testing.T) {
+	now := time.Now()
+	l := sessionState{heavyUntil: now.Add(heavyFor)}
+	if l.silenceLimit(now) <= silentFor || l.stallLimit(now) <= stalledFor {
+		t.Errorf("it waits only %v for a word, and %v for an answer", l.silenceLimit(now), l.stallLimit(now))
+	}
+	later := now.Add(heavyFor)
+	if l.silenceLimit(later) != silentFor || l.stallLimit(later) != stalledFor {
+		t.Errorf("afterwards it waits %v and %v", l.silenceLimit(later), l.stallLimit(later))
+	}
+}
+
+// Racks are numbered in order, and each node that is cut off costs a device a longer timeout than the last.
+func TestADeviceDoesNotTryTheNodesOfOneRackInARow(t *testing.T) {
+	const devices, cutOff = 1000, 10
+	nodes := make([]format.Node, 40)
+	for i := range nodes {
+		nodes[i].ID = format.NodeID(i)
+	}
+	unlucky := 0 // about 2 are to be expected, and 175 if each went on to the next number
+	for range devices {
+		var l sessionState
+		tried := map[format.NodeID]bool{}
+		for turn := range nodes {
+			tried[l.nodeAt(nodes, turn).ID] = true
+		}
+		if len(tried) != len(nodes) {
+			t.Fatalf("a round has only %d nodes", len(tried))
+		}
+		failures := 0
+		for l.nodeAt(nodes, failures).ID < cutOff {
+			failures++
+		}
+		if failures >= 4 {
+			unlucky++
+		}
+	}
+	if unlucky > 40 {
+		t.Errorf("%d devices of %d meet four such nodes in a row", unlucky, devices)
+	}
+}

@@ -1,0 +1,57 @@
+package monitor
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"syscall"
+
+	"forkguard.dev/forkguard/internal/server/node"
+)
+
+// Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
+func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
+	handle(mux, collector{"forkguard_node_", func() []metric { return nodeMetrics(n.Stats(), dataDir) }},
+		func(context.Context) bool { return n.Stats().Ready() })
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func nodeMetrics(s node.Stats, dataDir string) []metric {
+	var disk syscall.Statfs_t
+	syscall.Statfs(dataDir, &disk) // zeros if it fails
+	order, front, blocks := s.Log, s.Frontend, s.Blocks
+	return []metric{
+		{"ready", boolValue(order.Ready), "1 if the node has caught up and is in touch with a leader."},
+		{"refilling", boolValue(blocks.Refilling), "1 until the other nodes have sent this one the blocks that it may lack. /readyz fails meanwhile."},
+		{"leader", boolValue(order.Ready && order.HasLeader && order.Leader == s.ID), "1 if the node orders updates."},
+		{"voter", boolValue(order.Voter), "1 if the node has a vote."},
+		{"voters", float64(len(order.Voters)), "Nodes that have a vote."},
+		{"term", float64(order.Term), "The Raft term. It rises with each election."},
+		{"unapplied_entries", float64(order.Commit - min(order.Applied, order.Commit)), "Entries committed and not yet applied."},
+		{"epochs", float64(front.Size), "Epochs in the history."},
+		{"horizon", float64(front.Horizon), "The oldest epoch that is kept, snapshots aside."},
+		{"unvouched_epochs", float64(front.Size - min(front.Vouched, front.Size)), "Epochs since the last fully vouched head."},
+		{"sessions", float64(front.Sessions), "Connected clients."},
+		{"vouching_sessions", float64(front.ActiveVouchers), "Clients that replay epochs as they come, to vouch."},
+		{"reads_total", float64(front.Reads), "Reads answered."},
+		{"saves_total", float64(front.Saves), "Updates and seals answered."},
+		{"voids_total", float64(front.Voids), "Updates that were ordered as not saved."},
+		{"replayed_epochs_total", float64(front.Replayed), "Epochs sent to clients to replay."},
+		{"peers_down", float64(blocks.NodesDown), "Other nodes that do not answer."},
+		{"blocks", float64(blocks.Blocks), "Blocks on this disk."},
+		{"block_bytes", float64(blocks.Bytes), "Their size, with garbage not yet cleared."},
+		{"blocks_unsettled", float64(blocks.Unsettled), "Blocks that the last repair could not bring to all their owners."},
+		{"repair_rounds_total", float64(blocks.RepairRounds), "Times that repair has gone over this node's blocks."},
+		{"blocks_copied_total", float64(blocks.Copied), "Copies sent to owners that lacked them."},
+		{"blocks_scrubbed_total", float64(blocks.Scrubbed), "Blocks checked in the background."},
+		{"blocks_damaged_total", float64(blocks.Damaged), "Bad copies dropped."},
+		{"blocks_swept_total", float64(blocks.Swept), "Blocks freed as garbage."},
+		{"collection_failing", boolValue(s.CollectionFailing), "1 if the last round of garbage collection failed."},
+		{"drained", boolValue(s.Drained()), "1 if the node is leaving, and others have its blocks and its vote."},
+		{"disk_full", boolValue(blocks.Full), "1 if the disk is down to its reserve."},
+		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
+		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},
+	}
+}

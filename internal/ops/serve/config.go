@@ -1,0 +1,145 @@
+// Package serve runs a node as a service: its folder, its configuration, its
+// log, and the address at which it can be watched.
+package serve
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/server/node"
+)
+
+const configName = "node.toml"
+
+// A Config is what DIR/node.toml holds. Relative paths start at DIR.
+type Config struct {
+	Listen  string   `toml:"listen"`
+	Genesis string   `toml:"genesis"`
+	Data    string   `toml:"data"`
+	Join    []string `toml:"join"`
+	// Monitor serves the metrics and health checks that alerts need, and profiles; no gain was measured. It is off
+	// because that port has no authentication. Set it on every real node, to an address inside your network. No
+	// journal entry is about this; see docs/operating.md.
+	Monitor   string `toml:"monitor"`
+	LogFormat string `toml:"log_format"`
+	LogLevel  string `toml:"log_level"`
+	// S3 lets the contents outgrow the nodes' disks. No gain in speed was measured: small files are slower. It is
+	// off for that reason, and because it needs a store, and there is no way back to disks. Set it if the data is
+	// mostly large files or outgrows the nodes, and somebody already runs a store. See
+	// journal/uploading-small-blocks.md, and "Which to choose" in docs/storage.md.
+	S3 *S3 `toml:"s3"`
+	// TrustDisk and Lost are for one start only, so they have no place in the file.
+	// order.Config says when to use them.
+	TrustDisk bool   `toml:"-"`
+	Lost      []uint `toml:"-"`
+
+	dir string
+}
+
+// S3 names an object store for the blocks. Its keys come from the environment.
+type S3 struct {
+	Endpoint   string `toml:"endpoint"`
+	Region     string `toml:"region"`
+	Bucket     string `toml:"bucket"`
+	Prefix     string `toml:"prefix"`
+	CacheBytes int64  `toml:"cache_bytes"`
+}
+
+const template = `# Where clients and the other nodes connect.
+listen = %q
+
+# genesis = "genesis"         # the file that "forkguard found" wrote
+# data = "data"               # all that this node stores
+# join = ["KEY@HOST:PORT"]    # for a node added later: every node, in order
+# monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz
+# log_format = "text"         # or "json"
+# log_level = "info"          # or "debug", "warn", "error"
+
+# To keep blocks in an object store, the same on all nodes. The keys come from
+# AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+# [s3]
+# endpoint = "https://s3.example.com"
+# region = ""
+# bucket = "forkguard"
+# prefix = ""
+# cache_bytes = 10_000_000_000
+`
+
+// Init prepares a node's folder, and keeps whatever is there. addr is where
+// others will reach the node.
+func Init(dir, addr, listen string) (client.NodeInfo, error) {
+	if host, _, _ := net.SplitHostPort(addr); host == "" || checkAddr("addr", addr) != nil {
+		return client.NodeInfo{}, badField("addr", "%q is not an address", addr, "give the HOST:PORT at which others will reach this node, such as fg1.example.com:7400")
+	}
+	key, err := node.Init(dir)
+	if err != nil {
+		return client.NodeInfo{}, err
+	}
+	path := filepath.Join(dir, configName)
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = os.WriteFile(path, fmt.Appendf(nil, template, listen), 0o644)
+	}
+	return client.NodeInfo{Key: key, Addr: addr}, err
+}
+
+// FormatNode returns the one word by which people name a node to each other.
+func FormatNode(n client.NodeInfo) string { return hex.EncodeToString(n.Key[:]) + "@" + n.Addr }
+
+// ParseNode undoes FormatNode.
+func ParseNode(text string) (n client.NodeInfo, err error) {
+	digits, addr, _ := strings.Cut(text, "@")
+	key, err := hex.DecodeString(digits)
+	if err != nil || len(key) != len(n.Key) || checkAddr("", addr) != nil {
+		return n, fmt.Errorf("%q is not a node: give KEY@HOST:PORT, as 'forkguard node init' prints it", text)
+	}
+	return client.NodeInfo{Key: [32]byte(key), Addr: addr}, nil
+}
+
+// Load reads the configuration in a node's folder. It need not have one.
+func Load(dir string) (*Config, error) {
+	c := &Config{Genesis: "genesis", Data: "data", LogFormat: "text", LogLevel: "info", dir: dir}
+	path := c.path(configName)
+	meta, err := toml.DecodeFile(path, c)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; write text in double quotes, and join as a list (docs/operating.md has the fields)", path, err)
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return nil, fmt.Errorf("%s: %s: no such field; correct or remove it (docs/operating.md lists them)", path, unknown[0])
+	}
+	return c, nil
+}
+
+// Override replaces the fields that are set in given.
+func (c *Config) Override(given Config) {
+	c.Listen = cmp.Or(given.Listen, c.Listen)
+	c.Genesis = cmp.Or(given.Genesis, c.Genesis)
+	c.Data = cmp.Or(given.Data, c.Data)
+	c.Monitor = cmp.Or(given.Monitor, c.Monitor)
+	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
+	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)
+	c.TrustDisk = given.TrustDisk
+	c.Lost = given.Lost
+	if given.Join != nil {
+		c.Join = given.Join
+	}
+}
+
+func (c *Config) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(c.dir, name)
+}

@@ -1,0 +1,194 @@
+package blockrpc
+
+import (
+	"errors"
+	"iter"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// Service is the block service.
+const Service wire.Service = "forkguard-blocks/2"
+
+// The calls. Only nodes make Hold, Have, Ping, Uploads, Freed, Refill and Store.
+const (
+	KindPut           wire.Kind = iota + 2 // Blocks: have the cluster store them durably
+	KindMissing                            // Names -> Holdings: which does the cluster hold durably?
+	KindFetch                              // format.Hash -> Block, empty if the node has none
+	KindStoreLocal                         // Blocks: store them on this node's disk
+	KindHaveLocal                          // Names -> Holdings: which are on this node's disk?
+	KindPing                               // nothing -> Pong
+	KindFetchCaughtUp                      // like Fetch, but the node first catches up with the log, or refuses
+	KindUploads                            // Names -> Uploads: how far are they on their way to the object store?
+	KindFreed                              // Names -> Holdings: which did this node find to be garbage, after their last use?
+	KindBackpressure                       // nothing -> Idle
+	KindRefill                             // Refill -> Refilled
+	KindCheck                              // like Missing, but a block that has only one copy is read first
+	KindStore                              // nothing -> format.Hash: which bucket and prefix does this node use?
+)
+
+const (
+	// MaxBatch is the most blocks or names in one call.
+	MaxBatch = 4096
+	// MaxChecked is the most names in a call of KindCheck.
+	MaxChecked = 16
+	// batchBytes is where a batch is cut, so that calls take turns.
+	batchBytes = 4 << 20
+)
+
+var (
+	// ErrFull means that too few nodes have room for a block.
+	ErrFull = errors.New("the servers' disks are full")
+	// ErrBackend means that the nodes cannot use the object store behind them.
+	ErrBackend = errors.New("the servers cannot reach their object store")
+	// ErrBusy means that a node has all the work it can queue.
+	ErrBusy = errors.New("the server is overloaded")
+	// ErrCorrupt means that every copy that was sent failed its hash.
+	ErrCorrupt = errors.New("the servers sent only altered copies of a block")
+	// ErrMissing means that every node has caught up, and denies having a block.
+	ErrMissing = errors.New("no server has the block")
+)
+
+// Refusals are the errors that keep their identity across the network. A
+// handler returns them unwrapped.
+var Refusals = []error{ErrFull, ErrBackend, ErrBusy}
+
+// An Age is the number of seconds since a block was last put or asked about.
+// Repair passes it along, so that copying garbage does not keep it alive.
+type Age uint32
+
+// AgeOf rounds down.
+func AgeOf(used time.Time) Age { return Age(max(time.Since(used), 0) / time.Second) }
+
+// Time returns the moment that lies a in the past.
+func (a Age) Time() time.Time { return time.Now().Add(-time.Duration(a) * time.Second) }
+
+// A Block travels without its name: the receiver works that out.
+type Block struct {
+	Data []byte
+	Age  Age
+}
+
+func (b *Block) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Age)
+	c.Bytes(&b.Data, format.MaxBlock)
+}
+
+// Blocks is a batch of blocks.
+type Blocks []Block
+
+func (b *Blocks) Code(c *codec.Coder) { codec.List(c, (*[]Block)(b), MaxBatch) }
+
+// Size returns the number of bytes in the blocks.
+func (b Blocks) Size() (n int) {
+	for i := range b {
+		n += len(b[i].Data)
+	}
+	return n
+}
+
+// A Name asks about a block, and counts as a use of it.
+type Name struct {
+	Hash format.Hash
+	Age  Age
+}
+
+func (n *Name) Code(c *codec.Coder) {
+	n.Hash.Code(c)
+	codec.Uint(c, &n.Age)
+}
+
+// Names is a batch of names.
+type Names []Name
+
+func (n *Names) Code(c *codec.Coder) { codec.List(c, (*[]Name)(n), MaxBatch) }
+
+// Presence answers Names, in order.
+type Presence struct {
+	Members format.Hash // digest of the list of nodes that the answerer goes by
+	Held    []bool
+}
+
+func (h *Presence) Code(c *codec.Coder) {
+	h.Members.Code(c)
+	codec.Each(c, &h.Held, MaxBatch, (*codec.Coder).Bool)
+}
+
+// An Upload is what a node knows of a block that came through the log.
+type Upload struct {
+	Waiting bool   // it has a copy, and can reach the object store
+	After   uint64 // if not 0, some node uploaded it after this entry of the log was committed
+}
+
+func (u *Upload) Code(c *codec.Coder) {
+	c.Bool(&u.Waiting)
+	codec.Uint(c, &u.After)
+}
+
+// Uploads answers Names, in order.
+type Uploads []Upload
+
+func (u *Uploads) Code(c *codec.Coder) { codec.List(c, (*[]Upload)(u), MaxBatch) }
+
+// A Pong carries a number that changes whenever the node may have lost blocks.
+type Pong struct {
+	Generation uint64
+	Full       bool   // its disk is down to the reserve
+	Free       uint64 // bytes on its disk
+}
+
+func (p *Pong) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Generation)
+	c.Bool(&p.Full)
+	codec.Uint(c, &p.Free)
+}
+
+// A Refill asks a node to send the caller all the blocks that the caller owns and lacks.
+type Refill struct {
+	Node    format.NodeID // the caller
+	Token   uint64        // the same for as long as the caller repeats one request
+	Members format.Hash   // digest of the list of nodes that the caller goes by
+}
+
+func (r *Refill) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Node)
+	codec.Uint(c, &r.Token)
+	r.Members.Code(c)
+}
+
+// Refilled says that a round of repair which began after a Refill has fulfilled it.
+type Refilled bool
+
+func (r *Refilled) Code(c *codec.Coder) { c.Bool((*bool)(r)) }
+
+// Idle says that the cluster has nothing to do but move blocks.
+type Idle bool
+
+func (i *Idle) Code(c *codec.Coder) { c.Bool((*bool)(i)) }
+
+// CheckSize rejects a block that is empty or too large.
+func CheckSize(block []byte) error {
+	if len(block) == 0 || len(block) > format.MaxBlock {
+		return errors.New("a block must have between 1 byte and about 4 MB")
+	}
+	return nil
+}
+
+// Batches cuts items into runs that each fit in a call.
+func Batches[T any](items []T, size func(T) int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for len(items) > 0 {
+			n := 0
+			for bytes := 0; n < min(len(items), MaxBatch) && bytes < batchBytes; n++ {
+				bytes += size(items[n])
+			}
+			if !yield(items[:n]) {
+				return
+			}
+			items = items[n:]
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package wire
+
+import (
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+)
+
+// Session is the service that carries a device's operations. The client sends
+// a Hello and then requests; the node sends replies whenever it has any.
+const Session Service = "forkguard3/session"
+
+// The frames of a session.
+const (
+	KindHello   Kind = iota // Hello
+	KindRequest             // Request
+	KindVouch               // format.Vouch
+
+	KindReply     // Reply
+	KindBlock     // Block: one that was not at hand when its read was answered
+	KindDiverged  // proof.Divergence, which ends the session
+	KindRefuse    // Refuse, which ends the session
+	KindHeartbeat // nothing: the node is alive and in touch with the others
+
+	KindReads  // Reads, from the client
+	KindYield  // nothing, from the node: another copy of the device is waiting for the counter
+	KindRecall // Recalls, from the node
+	KindPause  // Pause, from the node
+
+	KindChecking // nothing, from the node: its work on an update's blocks has advanced
+)
+
+// Limits of a request.
+const (
+	MaxRequest = 16 << 20
+	MaxCarried = 1 << 20  // blocks that travel with an update, in all
+	MaxFetched = 65 << 10 // a block that comes with a read
+	MaxWindow  = 256      // counted structures in flight
+	MaxReads   = 4096     // reads in flight
+)
+
+// DecodeRequest decodes what a client has sent, unless that would take memory out of
+// proportion to its size. It returns the memory that v holds, with that of body.
+func DecodeRequest(body []byte, v codec.Value) (memory int, err error) {
+	memory, err = codec.DecodeWithin(body, v, 4<<20+2*len(body))
+	return len(body) + memory, err
+}
+
+// A Hello says where a client stands.
+type Hello struct {
+	FS         format.Hash
+	Head       format.Head // its newest
+	Accepted   uint64      // the size of its accepted head, which may be older
+	VectorSize uint64      // the size of history that its vector belongs to
+	NoVouches  bool
+}
+
+func (h *Hello) Code(c *codec.Coder) {
+	h.FS.Code(c)
+	h.Head.Code(c)
+	codec.Uint(c, &h.Accepted)
+	codec.Uint(c, &h.VectorSize)
+	c.Bool(&h.NoVouches)
+}
+
+// A Request is a signed structure with what goes along unsigned.
+type Request struct {
+	Structure format.Structure
+
+	ReadOptions                // of a read
+	Blocks      [][]byte       // of an update
+	Grants      []format.Grant // of an amendment
+}
+
+func (r *Request) Code(c *codec.Coder) {
+	r.Structure.Code(c)
+	switch r.Structure.Op {
+	case format.OpRead:
+		r.ReadOptions.Code(c)
+	case format.OpUpdate:
+		codec.Each(c, &r.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, MaxCarried) })
+	case format.OpAmend:
+		codec.List(c, &r.Grants, format.MaxDevices)
+	}
+}
+
+// ReadOptions is how a read is to be answered.
+type ReadOptions struct {
+	ID    uint64 // the client's number for it
+	Part  format.QueryRange
+	Quick bool // see verify.Op
+	// Fetch asks for the only block of the first query's file, unless its hash
+	// starts with Cached.
+	Fetch  bool
+	Cached uint32
+}
+
+func (a *ReadOptions) Code(c *codec.Coder) {
+	codec.Uint(c, &a.ID)
+	a.Part.Code(c)
+	c.Bool(&a.Quick)
+	c.Bool(&a.Fetch)
+	codec.Uint(c, &a.Cached)
+}
+
+// Reads are several requests that share a structure.
+type Reads struct {
+	Structure format.Structure
+	Options   []ReadOptions
+}
+
+func (r *Reads) Code(c *codec.Coder) {
+	r.Structure.Code(c)
+	if codec.List(c, &r.Options, format.MaxQueries); r.Structure.Op != format.OpRead {
+		c.Fail("only reads can share a structure")
+	}
+}
+
+// HashPrefix returns the start of a block's hash, for Ask.Cached.
+func HashPrefix(h format.Hash) uint32 {
+	return uint32(h[0])<<24 | uint32(h[1])<<16 | uint32(h[2])<<8 | uint32(h[3])
+}
+
+// Wants reports whether a block goes with the answer to r, given what it found.
+func (r *ReadOptions) Wants(found *format.Entry) bool {
+	n := &found.Content
+	return r.Fetch && n.Levels == 1 && n.Size <= 64<<10 && HashPrefix(n.Root) != r.Cached
+}
+
+// A Reply is a proof with the blocks that its reads asked for. Those that it
+// lacks follow in frames of their own.
+type Reply struct {
+	proof.Reply
+	Blocks []Block
+	Full   bool   // why updates are void, if any are
+	Date   uint64 // by the node's calendar, in Unix milliseconds, or 0; nothing proves it
+}
+
+func (r *Reply) Code(c *codec.Coder) {
+	r.Reply.Code(c)
+	codec.List(c, &r.Blocks, proof.MaxAnswers)
+	c.Bool(&r.Full)
+	codec.Uint(c, &r.Date)
+}
+
+// A Block belongs to a read. It is empty if the node could not get it.
+type Block struct {
+	ID   uint64
+	Data []byte
+}
+
+func (b *Block) Code(c *codec.Coder) {
+	codec.Uint(c, &b.ID)
+	c.Bytes(&b.Data, MaxFetched)
+}
+
+// A Reason is why a node ends a session.
+type Reason uint8
+
+const (
+	NotReady    Reason = iota // it is catching up or cut off: try another
+	Busy                      // its queues are full: wait, then try again
+	NotEnrolled               // the policy does not know the device, or has revoked it
+	BadRequest
+)
+
+// SessionRefusal ends a session. Nothing proves that it is true.
+type SessionRefusal struct {
+	Reason Reason
+	Detail string
+}
+
+func (r *SessionRefusal) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Reason)
+	c.String(&r.Detail, 1024)
+}
+
+func (r *SessionRefusal) Error() string { return Refusal(r.Detail).Error() }
+
+// Nothing is the body of a frame that needs none.
+var Nothing = codec.Func(func(*codec.Coder) {})
+
+// Recalls are leases that stand in the way of another's update. Nothing proves that.
+// An empty list asks for a seal, to confirm that a term has passed.
+type Recalls []format.HoldID
+
+func (r *Recalls) Code(c *codec.Coder) { codec.List(c, (*[]format.HoldID)(r), format.MaxHolds) }
+
+// A Pause asks a device that has holds to sign no update and no take for a while.
+type Pause struct{ Milliseconds uint32 }
+
+func (p *Pause) Code(c *codec.Coder) { codec.Uint(c, &p.Milliseconds) }

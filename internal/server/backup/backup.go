@@ -1,0 +1,275 @@
+// Package backup copies a whole running cluster into one folder, and makes the
+// nodes' disks again from that. A backup holds only what servers hold, which is
+// hashes, signatures and ciphertext.
+//
+//	ledger   the state and the history, as of one epoch
+//	blocks   one copy of every block that those refer to
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/reach"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// A Job is one backup or restore. Any node's key lets it into the cluster.
+type Job struct {
+	Dir     string // of the backup
+	Key     format.PrivateKey
+	Genesis *format.Genesis
+	// Progress is told of the bytes copied, from many goroutines.
+	Progress func(bytes int64)
+	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
+	Patience time.Duration
+	// Restoring, unless nil, is given the backup's policy and all of its amendments during a restore.
+	// It returns the nodes as the restored one last knew them, or none if it has forgotten.
+	Restoring func(*state.Policy, []format.Amendment) ([]format.Node, error)
+	// OwnShare has a node restore only its share of the blocks, and not all. Among forty nodes that is
+	// a thirteenth. It is off because blocks are left out if three of the backup's nodes are not restored. Turn it on if
+	// they all are, or if another takes all blocks. See journal/a-restore-without-membership-left-out-blocks.md.
+	OwnShare bool
+}
+
+// A Summary says what a job did.
+type Summary struct {
+	Size          uint64 // of the history
+	Blocks, Bytes int64  // copied
+	// Missing counts, for a backup, the blocks of old versions that no node had. Those that expire
+	// meanwhile are among them. For a restore it counts all that the backup lacks or has damaged.
+	Missing int64
+}
+
+func options(dir, name string) ledger.Options {
+	return ledger.Options{Dir: filepath.Join(dir, name), Logger: slog.New(slog.DiscardHandler)}
+}
+
+// Make brings the backup up to date. It holds all that was saved before the
+// call. Only new blocks are fetched, and if it fails the old backup stays good.
+// It fails unless the cluster's history goes on from the old backup's.
+func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
+	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
+	if err != nil {
+		return s, err
+	}
+	defer func() { err = cmp.Or(err, store.Close()) }()
+	endpoint, fresh := wire.NewEndpoint(j.Key, nil), options(j.Dir, "ledger.new")
+	previous, err := j.previousHead()
+	if err != nil {
+		return s, err
+	}
+	if err := j.awaitLedger(ctx, endpoint, nodes, fresh); err != nil {
+		return s, err
+	}
+	l, err := ledger.Open(fresh, j.Genesis) // which checks the whole tree against its head
+	if err != nil {
+		return s, err
+	}
+	if previous != nil && !l.Contains(*previous) {
+		err := fmt.Errorf("the cluster's history of %d epochs does not go on from the %d in %s, which is left as it was: "+
+			"if the cluster has lost data, restore it from there; if it was taken back on purpose, back it up to a new folder",
+			l.Tip().Size(), previous.Size, j.Dir)
+		return s, errors.Join(err, l.Close(), os.RemoveAll(fresh.Dir))
+	}
+	members := l.Tip().State.Policy.Nodes
+	c := &copier{job: j, store: store, source: blockrpc.NewClient(endpoint, func() []format.Node { return members }), began: time.Now()}
+	defer c.source.Close()
+	err = c.copyAll(ctx, l)
+	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load()}
+	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
+		return s, err
+	}
+	if err := replace(filepath.Join(j.Dir, "ledger"), fresh.Dir); err != nil {
+		return s, err
+	}
+	for info := range store.All() {
+		store.Drop(info.Hash, c.began)
+	}
+	return s, j.compact(ctx, store)
+}
+
+// compact fails if it drops a damaged block, since all that it reads are blocks that the backup needs.
+func (j *Job) compact(ctx context.Context, store *pack.Store) error {
+	before := store.Damaged()
+	err := store.Compact(ctx, func(context.Context, int) error { return ctx.Err() })
+	if dropped := store.Damaged() - before; dropped > 0 {
+		return errors.Join(err, fmt.Errorf("%d of the blocks in %s were damaged, so the backup lacks them: "+
+			"check that disk, and run the backup again to fetch them", dropped, j.Dir))
+	}
+	return err
+}
+
+// finishedLedger returns where the ledger of the last finished backup is, or an error that is fs.ErrNotExist.
+func (j *Job) finishedLedger() (ledger.Options, error) {
+	o := options(j.Dir, "ledger")
+	_, err := os.Stat(o.Dir)
+	if errors.Is(err, fs.ErrNotExist) { // replace may have been cut short
+		o = options(j.Dir, "ledger.old")
+		_, err = os.Stat(o.Dir)
+	}
+	return o, err
+}
+
+// previousHead returns how far the last finished backup goes, or nil if there is none.
+func (j *Job) previousHead() (*format.Head, error) {
+	o, err := j.finishedLedger()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var l *ledger.Ledger
+	if err == nil {
+		l, err = ledger.Open(o, j.Genesis)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell what the backup in %s holds, so it is left as it was; use a new folder: %w", j.Dir, err)
+	}
+	head := l.Head(l.Tip().Size())
+	return &head, errors.Join(l.Err(), l.Close())
+}
+
+// replace leaves the old ledger as dir.old if it is cut short.
+func replace(dir, with string) error {
+	if _, err := os.Stat(dir); err == nil {
+		if err := cmp.Or(os.RemoveAll(dir+".old"), os.Rename(dir, dir+".old")); err != nil {
+			return err
+		}
+	}
+	if err := durable.Rename(with, dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir + ".old")
+}
+
+const askAgainAfter = 500 * time.Millisecond
+
+// awaitLedger fetches a ledger once some node is ready to send one.
+func (j *Job) awaitLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) error {
+	var firstFailure time.Time
+	for {
+		err := j.fetchLedger(ctx, e, nodes, to)
+		firstFailure = cmp.Or(firstFailure, time.Now()) // a large ledger may have been on its way for long
+		if err == nil || time.Since(firstFailure) >= j.Patience {
+			return err
+		}
+		select {
+		case <-time.After(askAgainAfter):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// fetchLedger asks each node once.
+func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.Node, to ledger.Options) (err error) {
+	for _, n := range nodes {
+		if err := cmp.Or(ctx.Err(), os.RemoveAll(to.Dir)); err != nil {
+			return err
+		}
+		failure := fetch(ctx, e, n, func(r io.Reader) error { return ledger.Receive(to, r) }, j.Progress)
+		if failure == nil {
+			return nil
+		}
+		err = errors.Join(err, fmt.Errorf("%s: %w", n.Addr, failure))
+	}
+	return fmt.Errorf("no node gave its ledger:\n%w", err)
+}
+
+// A copier fetches the blocks that the backup lacks, and claims the others.
+type copier struct {
+	job    *Job
+	store  *pack.Store
+	source *blockrpc.Client
+	began  time.Time
+
+	blocks, bytes, missing atomic.Int64
+}
+
+const (
+	fetchers     = 32
+	blockTimeout = time.Minute
+)
+
+func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
+	// The present files go first, for theirs are the blocks that must be there.
+	for _, present := range []bool{true, false} {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(fetchers)
+		get := func(ctx context.Context, h format.Hash) ([]byte, error) { return c.get(ctx, h, present) }
+		walker := &reach.Walker{Get: get, Visit: func(hs []format.Hash) error {
+			for _, h := range hs {
+				if do := func() error { return c.copy(ctx, h, present) }; !group.TryGo(do) {
+					if err := do(); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		}}
+		contents := l.ServedContents
+		if present {
+			contents = l.PresentContents
+		}
+		err := contents(ctx.Err, func(root format.Hash, levels uint8) error {
+			group.Go(func() error {
+				if levels > 1 {
+					return walker.Below(ctx, root, levels)
+				}
+				return c.copy(ctx, root, present)
+			})
+			return nil
+		})
+		if err = cmp.Or(group.Wait(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *copier) copy(ctx context.Context, h format.Hash, needed bool) error {
+	if c.store.Claim(h, time.Now().Add(time.Second)) {
+		return nil
+	}
+	_, err := c.get(ctx, h, needed)
+	return err
+}
+
+// get returns a block once it is in the backup, or nil if it can be done without.
+func (c *copier) get(ctx context.Context, h format.Hash, needed bool) ([]byte, error) {
+	used := time.Now().Add(time.Second) // clear of began, however coarse the store's clock
+	block, err := c.store.Get(h)
+	if err == nil && c.store.Claim(h, used) {
+		return block, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	defer cancel()
+	if block, err = c.source.Get(ctx, h); errors.Is(err, blockrpc.ErrMissing) && !needed {
+		c.missing.Add(1)
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("block %v: %w; 'forkguard check' names the files that cannot be read", h, err)
+	}
+	c.blocks.Add(1)
+	c.bytes.Add(int64(len(block)))
+	c.job.Progress(int64(len(block)))
+	return block, c.store.Write([]pack.Block{{Hash: h, Data: block, Used: used}})
+}

@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/server/reach"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// Restore fills the empty data folder of the node with the job's key: with the
+// ledger, the blocks, and a log that starts there.
+func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
+	if entries, _ := os.ReadDir(data); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
+		return s, fmt.Errorf("%s is not empty: stop every node, and move each one's data aside first", data)
+	}
+	source, err := pack.Open(readOnly{vfs.Default}, filepath.Join(j.Dir, "blocks"))
+	if err != nil {
+		return s, err
+	}
+	defer source.Close()
+	scratch := options(data, scratchLedger)
+	defer os.RemoveAll(scratch.Dir)
+	l, err := j.openCopy(scratch)
+	if err != nil {
+		return s, err
+	}
+	defer l.Close()
+	nodes := l.Tip().State.Policy.Nodes
+	self := slices.IndexFunc(nodes, func(n format.Node) bool { return n.Key == j.Key.Public() && n.State != format.NodeRemoved })
+	if self < 0 {
+		return s, errors.New("this node was not in the cluster at the time of the backup")
+	}
+	s.Size = l.Tip().Size()
+	var known []format.Node
+	if j.Restoring != nil {
+		if known, err = j.Restoring(l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)); err != nil {
+			return s, err
+		}
+	}
+	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
+	remaining := withRetirements(nodes, known)
+	// A node cannot be sure that it knows of them, since its list may be an old copy.
+	takesAll := !j.OwnShare && len(blockrpc.Rank(format.Hash{}, nodes)) > blockrpc.Replicas
+	owns := func(h format.Hash) bool { return takesAll || isOwner(h, nodes, self) || isOwner(h, remaining, self) }
+	if takesAll {
+		if err := checkRoomForAll(source, data); err != nil {
+			return s, err
+		}
+	}
+	marker := filepath.Join(data, unfinishedFile)
+	if err := durable.WriteFile(marker, nil); err != nil {
+		return s, err
+	}
+	if err := j.restoreBlocks(ctx, source, filepath.Join(data, "blocks"), owns, &s); err != nil {
+		return s, err
+	}
+	if s.Missing, err = countMissing(ctx, l, source); err != nil {
+		return s, err
+	}
+	if err := raftlog.Seed(filepath.Join(data, "log"), nodes); err != nil {
+		return s, err
+	}
+	if err := restoreLedger(l, data); err != nil {
+		return s, err
+	}
+	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
+}
+
+// checkRoomForAll leaves a quarter of the free space to the ledger and the log.
+func checkRoomForAll(source *pack.Store, data string) error {
+	usage, err := vfs.Default.GetDiskUsage(data)
+	if _, size := source.Usage(); err != nil || uint64(size) <= usage.AvailBytes/4*3 {
+		return nil
+	}
+	return fmt.Errorf("%s has no room for all blocks, and this node cannot tell which nodes are left to take the others; "+
+		"add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)
+}
+
+func isOwner(h format.Hash, nodes []format.Node, self int) bool {
+	ranked := blockrpc.Rank(h, nodes)
+	return slices.Contains(ranked[:min(len(ranked), blockrpc.Replicas)], &nodes[self])
+}
+
+// withRetirements returns nodes, with those marked as draining that a later list has as draining or removed.
+func withRetirements(nodes, later []format.Node) []format.Node {
+	nodes = slices.Clone(nodes)
+	for i, n := range later[:min(len(later), len(nodes))] {
+		if n.Key == nodes[i].Key && n.State != format.NodeActive && nodes[i].State == format.NodeActive {
+			nodes[i].State = format.NodeDraining
+		}
+	}
+	return nodes
+}
+
+// One of these is in a data folder for as long as a restore writes to it.
+const (
+	scratchLedger  = "ledger.copy" // which goes even if the restore fails
+	unfinishedFile = "restoring"
+)
+
+// CheckRestored returns an error if a restore into a data folder was interrupted. The
+// folder may have a log and no ledger, from which a node would serve an empty history.
+func CheckRestored(data string) error {
+	for _, name := range []string{scratchLedger, unfinishedFile} {
+		if _, err := os.Stat(filepath.Join(data, name)); err == nil {
+			return fmt.Errorf("a restore into %s was interrupted: empty that folder, and restore again", data)
+		}
+	}
+	return nil
+}
+
+// openCopy copies the backup's ledger and opens the copy, since opening a ledger writes to it.
+func (j *Job) openCopy(to ledger.Options) (*ledger.Ledger, error) {
+	finished, err := j.finishedLedger()
+	if err != nil {
+		return nil, fmt.Errorf("%s holds no finished backup: %w", j.Dir, err)
+	}
+	if err := os.MkdirAll(to.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := os.CopyFS(to.Dir, os.DirFS(finished.Dir)); err != nil {
+		return nil, fmt.Errorf("copying %s: %w", finished.Dir, err)
+	}
+	l, err := ledger.Open(to, j.Genesis)
+	if err != nil {
+		return nil, fmt.Errorf("opening a copy of %s: %w", finished.Dir, err)
+	}
+	// Each backup adds an epoch to the genesis, so this ledger has only just been founded.
+	if l.Tip().Size() == 1 {
+		return nil, errors.Join(fmt.Errorf("%s holds no history: files are missing there", finished.Dir), l.Close())
+	}
+	return l, nil
+}
+
+func (j *Job) restoreBlocks(ctx context.Context, source *pack.Store, dir string, owns func(format.Hash) bool, s *Summary) (err error) {
+	store, err := pack.Open(vfs.Default, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, store.Close()) }()
+	for info := range source.All() {
+		if !owns(info.Hash) {
+			continue
+		}
+		block, err := source.Get(info.Hash)
+		if err != nil { // countMissing will find it, and the rest is still worth having
+			continue
+		}
+		if err := cmp.Or(store.Write([]pack.Block{{Hash: info.Hash, Data: block}}), ctx.Err()); err != nil {
+			return err
+		}
+		s.Blocks, s.Bytes = s.Blocks+1, s.Bytes+int64(len(block))
+		j.Progress(int64(len(block)))
+	}
+	if source.Skipped() > 0 { // countMissing would take its blocks for restored
+		return fmt.Errorf("a pack in %s could no longer be read; empty the node's data and try again", j.Dir)
+	}
+	return nil
+}
+
+// countMissing goes by the ledger, since packs that are gone or cut short do not say what they held.
+func countMissing(ctx context.Context, l *ledger.Ledger, source *pack.Store) (int64, error) {
+	missing := map[format.Hash]bool{}
+	look := func(hs []format.Hash) error {
+		for _, h := range hs {
+			if !source.Claim(h, time.Time{}) {
+				missing[h] = true
+			}
+		}
+		return nil
+	}
+	walker := &reach.Walker{Visit: look, Get: func(_ context.Context, h format.Hash) ([]byte, error) {
+		block, err := source.Get(h)
+		if err != nil {
+			missing[h] = true
+		}
+		return block, nil
+	}}
+	err := l.ServedContents(ctx.Err, func(root format.Hash, levels uint8) error {
+		return cmp.Or(look([]format.Hash{root}), walker.Below(ctx, root, levels))
+	})
+	return int64(len(missing)), err
+}
+
+func restoreLedger(l *ledger.Ledger, data string) error {
+	fresh := options(data, "ledger.new")
+	r, w := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		w.CloseWithError(l.Snapshot(w))
+	}()
+	err := ledger.Receive(fresh, r)
+	r.Close()
+	if <-written; err != nil {
+		return err
+	}
+	if err := ledger.Renumber(fresh, raftlog.SeedIndex); err != nil {
+		return err
+	}
+	return durable.Rename(fresh.Dir, filepath.Join(data, "ledger"))
+}

@@ -1,0 +1,270 @@
+// Package bucket keeps blocks in an S3 bucket that all nodes share. It needs
+// only that a finished write or delete is seen by every later read and listing.
+//
+//	blocks/NAME      the block
+//	used/NAME/TIME   empty: somebody relied on the block at that time
+//	trash/NAME/NODE  the block, while that node is deleting it
+//	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
+//	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+const (
+	connections = 64
+	// A store that answers nothing at all for silenceLimit is down. One that is
+	// only slow, or has a queue in front of it, gets until requestLimit.
+	silenceLimit = 5 * time.Second
+	requestLimit = time.Minute
+)
+
+// Config names a bucket that exists.
+type Config struct {
+	Endpoint             string // such as https://s3.example.com
+	Region               string // may be empty
+	Bucket               string
+	Prefix               string // of every key; each file system needs its own
+	AccessKey, SecretKey string
+}
+
+// A Bucket is safe for concurrent use. When the store fails, its errors wrap
+// bulk.ErrBackend or bulk.ErrFull.
+type Bucket struct {
+	name, prefix string
+	client       *minio.Client
+	transport    http.RoundTripper // the client's
+	slots        chan struct{}
+	answers      atomic.Uint64
+}
+
+// New checks c. It does not contact the store, which may be down for now.
+func New(c Config) (*Bucket, error) {
+	u, err := url.Parse(c.Endpoint)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("the S3 endpoint must look like https://host[:port], not %q", c.Endpoint)
+	}
+	if c.Bucket == "" {
+		return nil, errors.New("the S3 bucket must be named")
+	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = connections
+	client, err := minio.New(u.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+		Secure: u.Scheme == "https", Region: c.Region, Transport: transport, MaxRetries: 3,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the S3 endpoint: %w", err)
+	}
+	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, transport: transport, slots: make(chan struct{}, connections)}, nil
+}
+
+// The store's refusals of a configuration.
+var (
+	ErrNoBucket = errors.New("the store has no such bucket")
+	ErrKeys     = errors.New("the store refuses the keys")
+)
+
+// Check returns ErrNoBucket or ErrKeys if the store says so. It writes nothing,
+// and a store that is down passes.
+func (b *Bucket) Check(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	var refusal minio.ErrorResponse
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key("trash", ""), MaxKeys: 1}) {
+		refusal = minio.ToErrorResponse(object.Err)
+		break
+	}
+	switch {
+	case refusal.Code == minio.NoSuchBucket:
+		return ErrNoBucket
+	case refusal.StatusCode == http.StatusForbidden:
+		return fmt.Errorf("%w (%s)", ErrKeys, refusal.Code)
+	}
+	return nil
+}
+
+func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }
+
+// do makes one request. An absent object is bulk.ErrMissing.
+func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
+	limited, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	b.cancelIfSilent(limited, cancel)
+	var err error
+	select {
+	case b.slots <- struct{}{}:
+		err = request(limited)
+		<-b.slots
+	case <-limited.Done():
+		err = limited.Err()
+	}
+	if err = classify(ctx, err); err == nil || err == blockrpc.ErrMissing {
+		b.answers.Add(1)
+	}
+	return err
+}
+
+func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func()) {
+	before := b.answers.Load()
+	timer := time.AfterFunc(silenceLimit, func() {
+		if b.answers.Load() == before {
+			cancel()
+		} else {
+			b.cancelIfSilent(ctx, cancel)
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+}
+
+func classify(ctx context.Context, err error) error {
+	switch code := minio.ToErrorResponse(err).Code; {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case code == minio.NoSuchKey:
+		return blockrpc.ErrMissing
+	case code == "QuotaExceeded":
+		return blockrpc.ErrFull
+	}
+	return fmt.Errorf("%w: %v", blockrpc.ErrBackend, err)
+}
+
+func (b *Bucket) write(ctx context.Context, key string, data []byte, metadata map[string]string) error {
+	return b.do(ctx, func(ctx context.Context) error {
+		_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)),
+			minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, UserMetadata: metadata})
+		return err
+	})
+}
+
+func (b *Bucket) read(ctx context.Context, key string) (data []byte, err error) {
+	err = b.do(ctx, func(ctx context.Context) error {
+		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data = make([]byte, max(0, min(info.Size, format.MaxBlock)))
+		_, err = io.ReadFull(body, data)
+		return err
+	})
+	return data, err
+}
+
+func (b *Bucket) stat(ctx context.Context, key string) (info minio.ObjectInfo, err error) {
+	err = b.do(ctx, func(ctx context.Context) error {
+		info, err = b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+		return err
+	})
+	return info, err
+}
+
+// list visits the keys that start with prefix, in order.
+func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.ObjectInfo) error) error {
+	const pageSize = 1000
+	for after := ""; ; {
+		var page []minio.ObjectInfo
+		err := b.do(ctx, func(ctx context.Context) error {
+			options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: pageSize}
+			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+				if page = append(page, object); object.Err != nil || len(page) == pageSize {
+					return object.Err
+				}
+			}
+			return ctx.Err() // a listing that is cut short ends without a word
+		})
+		for i := 0; i < len(page) && err == nil; i++ {
+			err, after = visit(page[i]), page[i].Key
+		}
+		if err != nil || len(page) < pageSize {
+			return err
+		}
+	}
+}
+
+// mark records a use. It comes before the block is written or found, so a
+// sweep that deletes the block afterwards sees it and puts the block back.
+func (b *Bucket) mark(ctx context.Context, h format.Hash) error {
+	return b.write(ctx, b.key("used", fmt.Sprintf("%s/%d", h, time.Now().UnixNano())), nil, nil)
+}
+
+const entryField = "Entry"
+
+// Put stores a block, and with it which entry of the log brought it, or 0.
+func (b *Bucket) Put(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+	if err := b.mark(ctx, h); err != nil {
+		return err
+	}
+	return b.write(ctx, b.key("blocks", h.String()), block, map[string]string{entryField: fmt.Sprint(entry)})
+}
+
+// CameFrom reports whether h is there, and was last put for an entry of the log.
+func (b *Bucket) CameFrom(ctx context.Context, h format.Hash, entry uint64) (bool, error) {
+	info, err := b.stat(ctx, b.key("blocks", h.String()))
+	return err == nil && info.UserMetadata[entryField] == fmt.Sprint(entry), unlessGone(err)
+}
+
+// Claim reports whether the bucket holds h, and if so counts as a use of it.
+func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
+	key := b.key("blocks", h.String())
+	_, err := b.stat(ctx, key) // spares new blocks the mark
+	if err == nil {
+		err = b.mark(ctx, h)
+	}
+	if err == nil {
+		_, err = b.stat(ctx, key)
+	}
+	if errors.Is(err, blockrpc.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Get returns a block that matches h, or bulk.ErrMissing or bulk.ErrCorrupt.
+func (b *Bucket) Get(ctx context.Context, h format.Hash) ([]byte, error) {
+	home := b.key("blocks", h.String())
+	block, err := b.read(ctx, home)
+	if errors.Is(err, blockrpc.ErrMissing) {
+		// It may be in the trash by mistake, or on its way back from there.
+		var keys []string
+		if err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
+			keys = append(keys, o.Key)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		for _, key := range append(keys, home) {
+			if block, err = b.read(ctx, key); !errors.Is(err, blockrpc.ErrMissing) {
+				break
+			}
+		}
+	}
+	if err == nil && format.BlockHash(block) != h {
+		err = blockrpc.ErrCorrupt
+	}
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
+}

@@ -1,0 +1,192 @@
+package blocks
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+)
+
+// maxUnwritten is how many bytes may wait for the disk before Jammed says so.
+const maxUnwritten = 64 << 20
+
+// unwritten holds the blocks that Keep could not write, until Sync has.
+type unwritten struct {
+	mu     sync.RWMutex
+	blocks map[format.Hash]pack.Block
+	bytes  int
+}
+
+func (u *unwritten) add(blocks []pack.Block) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, b := range blocks {
+		u.bytes += len(b.Data) - len(u.blocks[b.Hash].Data)
+		u.blocks[b.Hash] = b
+	}
+}
+
+func (u *unwritten) get(h format.Hash) ([]byte, bool) {
+	u.mu.RLock()
+	defer u.mu.RUnlock()
+	b, ok := u.blocks[h]
+	return b.Data, ok
+}
+
+// flush lets go of each block only once write has taken it.
+func (u *unwritten) flush(write func([]pack.Block) error) error {
+	u.mu.RLock()
+	blocks := slices.Collect(maps.Values(u.blocks))
+	u.mu.RUnlock()
+	for _, b := range blocks {
+		b.Used = time.Now()
+		if err := write([]pack.Block{b}); err != nil {
+			return err
+		}
+		u.mu.Lock()
+		u.bytes -= len(u.blocks[b.Hash].Data)
+		delete(u.blocks, b.Hash)
+		u.mu.Unlock()
+	}
+	return nil
+}
+
+// unsynced holds the blocks that Keep has written, until a sync has worked. One that
+// fails may have dropped them, and trying it again would only hide that.
+type unsynced struct {
+	mu     sync.Mutex
+	writes []keptWrite
+	bytes  int
+}
+
+type keptWrite struct {
+	blocks   []pack.Block
+	setbacks int64 // the disk's, before the write
+}
+
+func (u *unsynced) add(w keptWrite) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.writes = append(u.writes, w)
+	u.bytes += sizeOf(w.blocks)
+}
+
+func (u *unsynced) take() []keptWrite {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	writes := u.writes
+	u.writes = nil
+	u.bytes = 0
+	return writes
+}
+
+func (u *unsynced) size() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.bytes
+}
+
+func (s *Store) writeUnsynced(blocks []pack.Block) error {
+	w := keptWrite{blocks, s.disk.Setbacks()}
+	err := s.disk.Write(blocks)
+	if err == nil && len(blocks) > 0 {
+		s.unsynced.add(w)
+	}
+	return err
+}
+
+// Keep takes the small blocks in a committed entry of the log. It writes those
+// that belong here without waiting for the disk, and holds the others in memory
+// until Sync has seen to them. A full node leaves them to the others too, but may use
+// its reserve in the end, since they are already promised: check Full before promising more.
+func (s *Store) Keep(entry uint64, blocks [][]byte) {
+	v, now := s.members.Load(), time.Now()
+	leavesAll := v.active > blockrpc.Durable && s.diskFull()
+	var mine []pack.Block
+	for _, data := range blocks {
+		if blockrpc.CheckSize(data) != nil {
+			continue
+		}
+		h := format.BlockHash(data)
+		s.cacheInMemory(h, data)
+		block := pack.Block{Hash: h, Data: data, Used: now}
+		if v.active == 0 || !leavesAll && s.belongs(v.ranked(h)) {
+			mine = append(mine, block)
+		} else {
+			s.unconfirmed.add(entry, block)
+		}
+	}
+	s.writeKept(entry, mine)
+	if leavesAll {
+		s.repairEverywhere() // nothing else tells the others that this node lacks them
+	}
+}
+
+// writeKept puts blocks from an entry of the log on this node's disk.
+func (s *Store) writeKept(entry uint64, mine []pack.Block) {
+	if s.remote != nil {
+		s.outbox.expect(entry, mine)
+	}
+	if s.writeUnsynced(mine) != nil {
+		s.unwritten.add(mine) // Sync reports it
+	}
+	if s.remote != nil && len(mine) > 0 {
+		s.wantRepair()
+	}
+}
+
+// belongs reports whether this node is an owner, or stands in for one that is down or full.
+func (s *Store) belongs(homes []*format.Node) bool {
+	ahead := 0
+	for _, n := range homes {
+		if s.isSelf(n) {
+			return true
+		}
+		if !s.pool.Down(n) && !s.saidFull(n) {
+			if ahead++; ahead == blockrpc.Replicas {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// Backlogged reports whether so much waits for the disk that Keep must not be called
+// again until Sync has succeeded.
+func (s *Store) Backlogged() bool {
+	s.unwritten.mu.RLock()
+	defer s.unwritten.mu.RUnlock()
+	return s.unwritten.bytes+s.unconfirmed.size()+s.unsynced.size() > maxUnwritten
+}
+
+// Sync makes all earlier Keeps durable: each block is then on this disk, or
+// enough other nodes have said that it is on theirs.
+func (s *Store) Sync() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.settleUnconfirmed()
+	if err := s.unwritten.flush(s.writeUnsynced); err != nil {
+		return diskError(err)
+	}
+	writes := s.unsynced.take()
+	err := s.disk.Sync()
+	setbacks := s.disk.Setbacks()
+	for _, w := range writes {
+		if w.setbacks != setbacks {
+			s.unwritten.add(w.blocks)
+			err = cmp.Or(err, errSetback)
+		}
+	}
+	if err != nil {
+		s.repairEverywhere()
+	}
+	return diskError(err)
+}
+
+var errSetback = errors.New("a sync of the blocks has failed, so some must be written again")

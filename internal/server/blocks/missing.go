@@ -1,0 +1,277 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+)
+
+// copyCountTimeout is how long Missing waits when several nodes are silent. Calling
+// a block missing is always safe: it is then uploaded again.
+const copyCountTimeout = 3 * time.Second
+
+// Missing returns those of hs that lack enough durable copies. The others are
+// from then on as safe from Sweep as if they had just been put.
+func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
+	return s.search(ctx, hs, func() bool { return false })
+}
+
+// Lost is Missing for the blocks of an update, which cannot be uploaded again.
+// It waits while nodes that have only just fallen silent could hold all copies.
+func (s *Store) Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
+	lost, err := s.search(ctx, hs, func() bool { return s.justGone() >= s.members.Load().need() })
+	if len(lost) == 0 || s.remote != nil || !s.anotherHasS3(ctx) {
+		return lost, err
+	}
+	// S3 is being turned on, and the blocks may be there. They are put again, since
+	// that store is of no use without the few nodes that may have it so far.
+	if s.replicateAll(ctx, lost) != nil {
+		return lost, ctx.Err()
+	}
+	return nil, nil
+}
+
+// replicateAll stops at the first block that fails.
+func (s *Store) replicateAll(ctx context.Context, hs []format.Hash) error {
+	group, rescue := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, h := range hs {
+		if rescue.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(rescue, workLimit)
+			defer cancel()
+			return s.replicate(ctx, h)
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// search gives absent nodes a moment, which begins once hidden reports false.
+func (s *Store) search(ctx context.Context, hs []format.Hash, hidden func() bool) ([]format.Hash, error) {
+	began := time.Now()
+	err := s.pool.Retry(ctx, func() (done bool, err error) {
+		absent := s.down()
+		hs, err = s.missing(ctx, hs)
+		if s.CutOff != nil && s.CutOff() || len(hs) > 0 && hidden() {
+			began = time.Now() // if cut off, this node is the absent one
+			absent++
+		}
+		return err != nil || len(hs) == 0 || absent+s.down() == 0 || time.Since(began) > copyCountTimeout, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return hs, nil
+}
+
+// down counts the nodes that have not been answering.
+func (s *Store) down() (count int) {
+	for _, n := range s.members.Load().others {
+		if s.pool.Down(&n) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Store) missing(ctx context.Context, hs []format.Hash) (missing []format.Hash, err error) {
+	unasked := hs
+	for batch := range slices.Chunk(hs, blockrpc.MaxBatch) {
+		names := make(blockrpc.Names, len(batch))
+		for i, h := range batch {
+			names[i].Hash = h
+		}
+		held, err := s.held(ctx, names)
+		if s.shouldDelegate(err) {
+			more, err := s.delegateMissing(ctx, unasked)
+			return append(missing, more...), err
+		}
+		if err != nil {
+			return nil, err
+		}
+		noteProgress(ctx)
+		unasked = unasked[len(batch):]
+		for i, h := range batch {
+			if !held[i] {
+				missing = append(missing, h)
+			}
+		}
+	}
+	return missing, nil
+}
+
+// held says which blocks are durable. Those that have a copy, but too few, are
+// replicated on the spot.
+func (s *Store) held(ctx context.Context, names blockrpc.Names) ([]bool, error) {
+	var v *membership
+	if err := s.pool.Retry(ctx, func() (bool, error) { v = s.members.Load(); return v.active > 0, nil }); err != nil {
+		return nil, err
+	}
+	copies, err := s.countCopies(ctx, v, names)
+	if err != nil {
+		return nil, err
+	}
+	if s.remote != nil { // second, because that is where blocks move to
+		held, err := s.claimRemote(ctx, names, copies)
+		return held, errors.Join(err, ctx.Err(), s.ctx.Err())
+	}
+	held := make([]bool, len(names))
+	rescue, cancel := context.WithTimeout(ctx, copyCountTimeout)
+	defer cancel()
+	for i, n := range copies {
+		held[i] = n >= v.need() || n > 0 && s.replicate(rescue, names[i].Hash) == nil
+	}
+	return held, errors.Join(ctx.Err(), s.ctx.Err())
+}
+
+// sound is held that also reads each block if the cluster keeps only one copy.
+// An entry in an index, or an object's name, says nothing of the bytes.
+func (s *Store) sound(ctx context.Context, names blockrpc.Names) ([]bool, error) {
+	if len(names) > blockrpc.MaxChecked {
+		return nil, errors.New("too many blocks to check at once")
+	}
+	held, err := s.held(ctx, names)
+	if err != nil || s.remote == nil && s.members.Load().need() > 1 {
+		return held, err
+	}
+	var readers errgroup.Group
+	readers.SetLimit(4)
+	for i, name := range names {
+		if held[i] {
+			readers.Go(func() error {
+				held[i] = s.readSoleCopy(ctx, name.Hash) == nil
+				return nil
+			})
+		}
+	}
+	readers.Wait()
+	return held, ctx.Err()
+}
+
+// readSoleCopy reads a block from where it is kept, and from no cache of this node's.
+func (s *Store) readSoleCopy(ctx context.Context, h format.Hash) (err error) {
+	switch {
+	case s.remote != nil:
+		_, err = s.fetchObject(ctx, h)
+	case s.disk.Has(h):
+		_, err = s.read(h, nil)
+	default:
+		_, err = s.fetcher.Get(ctx, h)
+	}
+	return err
+}
+
+func (s *Store) replicate(ctx context.Context, h format.Hash) error {
+	data, err := s.Get(ctx, h)
+	if err != nil {
+		return err
+	}
+	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}}, nil)
+}
+
+// copySearch is the state of the search for one block's copies.
+type copySearch struct {
+	name            blockrpc.Name
+	unasked         []*format.Node
+	copies, awaited int
+	started         bool
+}
+
+// countCopies counts each block's copies, up to the number needed: at its owners,
+// and if that is not enough then everywhere. It waits for no node whose answer
+// could not matter.
+func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.Names) ([]int, error) {
+	type reply struct {
+		about []*copySearch
+		held  []bool // nil if the call failed
+	}
+	tallies, need := make([]copySearch, len(names)), v.need()
+	for i, name := range names {
+		tallies[i] = copySearch{name: name, unasked: blockrpc.Prefer(blockrpc.Rank(name.Hash, v.nodes), s.pool.Down)}
+	}
+	replies, over := make(chan reply), make(chan struct{})
+	defer close(over)
+	limit := time.NewTimer(copyCountTimeout)
+	defer limit.Stop()
+	for open := true; open; {
+		var questions map[*format.Node][]*copySearch
+		if questions, open = plan(tallies, need, s.pool.Down); !open {
+			break
+		}
+		for node, about := range questions {
+			go func() {
+				asked := make(blockrpc.Names, len(about))
+				for i, t := range about {
+					asked[i] = t.name
+				}
+				answer, _ := s.haveAt(node, asked)
+				select {
+				case replies <- reply{about, answer.Held}:
+				case <-over:
+				}
+			}()
+		}
+		select {
+		case r := <-replies:
+			for i, t := range r.about {
+				if t.awaited--; r.held != nil && r.held[i] {
+					t.copies++
+				}
+			}
+		case <-limit.C:
+			open = false
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	copies := make([]int, len(names))
+	for i := range tallies {
+		copies[i] = tallies[i].copies
+	}
+	return copies, nil
+}
+
+// plan decides whom to ask next, and whether any block's count is still open.
+func plan(tallies []copySearch, need int, down func(*format.Node) bool) (questions map[*format.Node][]*copySearch, open bool) {
+	questions = map[*format.Node][]*copySearch{}
+	for i := range tallies {
+		t := &tallies[i]
+		if t.copies >= need {
+			continue
+		}
+		var next []*format.Node
+		if !t.started {
+			next, t.started = top(t.unasked), true
+			t.unasked = t.unasked[len(next):]
+		} else if t.awaited < need {
+			next, t.unasked = slices.DeleteFunc(t.unasked, down), nil
+		}
+		for _, n := range next {
+			questions[n] = append(questions[n], t)
+		}
+		t.awaited += len(next)
+		open = open || t.copies+t.awaited >= need
+	}
+	return questions, open
+}
+
+// haveAt asks one node what is on its disk. If that fails the answer is empty.
+func (s *Store) haveAt(n *format.Node, names blockrpc.Names) (blockrpc.Presence, error) {
+	if s.isSelf(n) {
+		return *s.have(names), nil
+	}
+	h, err := s.pool.CallPresence(n, blockrpc.KindHaveLocal, names)
+	if err != nil {
+		return blockrpc.Presence{}, err
+	}
+	return h, nil
+}

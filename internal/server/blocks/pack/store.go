@@ -1,0 +1,353 @@
+// Package pack keeps one node's blocks on its disk, in append-only pack files
+// with an index in memory. A block is written once, and again only when the
+// garbage around it is cleared away.
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
+)
+
+var (
+	// ErrAbsent means that the store has no such block.
+	ErrAbsent = errors.New("no such block on this disk")
+	// ErrDamaged means that the store's copy was bad, and has been dropped.
+	ErrDamaged = errors.New("a damaged block")
+	errClosed  = errors.New("the block store is closed")
+)
+
+// A Block is stored under Hash, which the caller has checked.
+type Block struct {
+	Hash format.Hash
+	Data []byte
+	Used time.Time // when somebody last relied on it
+	Cold bool      // unlikely to be read here, so Put leaves it out of the kernel's cache
+}
+
+// A tick is a time of use, in tenths of a second since a year before the store
+// was opened. Ticks are not written down: at first, each block counts as last
+// used when its pack was last written.
+type tick uint32
+
+const (
+	// TickLength is the most by which a time of use is rounded up.
+	TickLength = 100 * time.Millisecond
+	ticksFrom  = 365 * 24 * time.Hour
+)
+
+// tick rounds up, so that no block looks older than it is.
+func (s *Store) tick(t time.Time) tick {
+	return tick((max(t.Sub(s.time(0)), 0) + TickLength - 1) / TickLength)
+}
+
+func (s *Store) time(t tick) time.Time { return s.opened.Add(time.Duration(t)*TickLength - ticksFrom) }
+
+// Opened returns the time before which uses may have been forgotten.
+func (s *Store) Opened() time.Time { return s.opened }
+
+// A Store is safe for concurrent use.
+type Store struct {
+	fs     vfs.FS
+	dir    string
+	lock   io.Closer
+	opened time.Time
+	index  *index
+
+	count, damaged, setbacks, skipped atomic.Int64
+	unreadable                        sync.Map // the places whose last read met an error of the disk
+
+	// Small blocks have a lane of their own, or they would wait for megabytes.
+	small, large lane
+	writing      sync.RWMutex // shared by those between a lane and the index
+	compacting   sync.Mutex
+
+	mu     sync.RWMutex
+	files  map[uint32]*file
+	newest uint32
+	closed bool
+}
+
+// Open opens or creates the store in dir. Damaged records are left out, but a pack
+// that the disk does not give is an error, or its blocks would pass for absent.
+func Open(fs vfs.FS, dir string) (*Store, error) {
+	s := &Store{fs: fs, dir: dir, opened: time.Now(), index: newIndex(), files: map[uint32]*file{}}
+	err := fs.MkdirAll(dir, 0o700)
+	if err == nil {
+		err = s.syncDir(fs.PathDir(dir))
+	}
+	if err == nil {
+		s.lock, err = fs.Lock(fs.PathJoin(dir, "lock"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.load(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+const nameFormat = "%d.pack1" // the digit is the version of the format
+
+func (s *Store) path(number uint32) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(nameFormat, number))
+}
+
+func (s *Store) tablePath(number uint32) string { return s.path(number) + ".table" }
+
+func (s *Store) load() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	var loading errgroup.Group
+	loading.SetLimit(4)
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, nameFormat, &number); err != nil || number == 0 {
+			continue
+		}
+		s.newest = max(s.newest, number)
+		if name == fmt.Sprintf(nameFormat, number) {
+			loading.Go(func() error {
+				if err := s.loadPack(number); err != nil {
+					return fmt.Errorf("cannot read %s; if that lasts, move it aside to go on without its blocks: %w", s.path(number), err)
+				}
+				return nil
+			})
+		}
+	}
+	if err := loading.Wait(); err != nil {
+		return err
+	}
+	return s.syncDir(s.dir)
+}
+
+func (s *Store) loadPack(number uint32) error {
+	disk, err := s.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f := newFile(number, disk)
+	f.sealed = true
+	info, err := disk.Stat()
+	var rows []row
+	if err == nil {
+		f.size = uint32(min(info.Size(), maxFile))
+		rows, err = s.rows(f)
+	}
+	if err != nil {
+		disk.Close()
+		return err
+	}
+	f.synced = f.size // or it would have had no table
+	s.mu.Lock()
+	s.files[number] = f
+	s.mu.Unlock()
+	written := min(s.tick(info.ModTime()), s.tick(s.opened))
+	for _, r := range rows {
+		if r.offset+headerSize+r.size > f.size {
+			break // the pack was cut short
+		}
+		s.update(r.hash, func(at *place, used *tick) {
+			if *used = max(*used, written); at.pack <= number { // a later copy may have replaced a damaged one
+				*at = place{number, r.offset}
+			}
+		})
+	}
+	return nil
+}
+
+// rows lists the records in a pack, including those that nothing points to.
+func (s *Store) rows(f *file) ([]row, error) {
+	f.mu.Lock()
+	rows, sealed, size := f.rows, f.sealed, f.size
+	f.mu.Unlock()
+	if !sealed {
+		return rows, nil
+	}
+	if rows, ok := decodeTable(s.readTable(f.number)); ok {
+		return rows, nil
+	}
+	data := make([]byte, size)
+	n, err := f.readAt(data, 0)
+	if err != nil {
+		return nil, err
+	}
+	// After a crash the records may still be in the kernel's cache alone.
+	if err := f.sync(size); err != nil {
+		return nil, err
+	}
+	rows = scan(data[:n])
+	s.writeTable(f.number, rows)
+	return rows, nil
+}
+
+// readTable and writeTable report no errors: a bad table only costs a scan.
+func (s *Store) readTable(number uint32) []byte {
+	disk, err := s.fs.Open(s.tablePath(number))
+	if err != nil {
+		return nil
+	}
+	defer disk.Close()
+	info, err := disk.Stat()
+	if err != nil {
+		return nil
+	}
+	table := make([]byte, min(info.Size(), maxFile))
+	n, _ := io.ReadFull(disk, table)
+	return table[:n]
+}
+
+func (s *Store) writeTable(number uint32, rows []row) {
+	if disk, err := s.fs.Create(s.tablePath(number), vfs.WriteCategoryUnspecified); err == nil {
+		disk.Write(encodeTable(rows))
+		disk.Close()
+	}
+}
+
+func (s *Store) syncDir(dir string) error {
+	d, err := s.fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// update is index.update, keeping count.
+func (s *Store) update(h format.Hash, change func(*place, *tick)) entry {
+	return s.index.update(h, func(at *place, used *tick) {
+		had := at.pack != 0
+		change(at, used)
+		if has := at.pack != 0; has && !had {
+			s.count.Add(1)
+		} else if had && !has {
+			s.count.Add(-1)
+		}
+	})
+}
+
+// move points h at another place, or nowhere, unless it has moved meanwhile.
+func (s *Store) move(h format.Hash, from, to place) bool {
+	return from == s.update(h, func(at *place, _ *tick) {
+		if *at == from {
+			*at = to
+		}
+	}).at
+}
+
+func (s *Store) file(number uint32) *file {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.files[number]
+}
+
+// allFiles returns the packs, newest first.
+func (s *Store) allFiles() []*file {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(s.files), func(a, b *file) int { return int(b.number) - int(a.number) })
+}
+
+// Get returns a block that matches h, or ErrAbsent, or ErrDamaged, or an error of
+// the disk. After that last the block stays, but Claim denies it until it is read or written.
+func (s *Store) Get(h format.Hash) ([]byte, error) { return s.GetIn(h, nil) }
+
+// GetIn is Get that takes the memory from loan.
+func (s *Store) GetIn(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
+	for {
+		at := s.index.get(h).at
+		if at == (place{}) {
+			return nil, ErrAbsent
+		}
+		var block []byte
+		err := errClosed
+		if f := s.file(at.pack); f != nil {
+			block, err = f.read(at.offset, h, loan)
+		}
+		if err == nil {
+			s.unreadable.Delete(at)
+			return block, nil
+		}
+		if s.index.get(h).at != at { // Compact took the pack from under us
+			continue
+		}
+		if !errors.Is(err, ErrDamaged) {
+			s.unreadable.Store(at, nil)
+		} else if s.move(h, at, place{}) {
+			s.damaged.Add(1)
+		}
+		return nil, fmt.Errorf("%s at %d: %w", s.path(at.pack), at.offset, err)
+	}
+}
+
+// Damaged counts the bad copies found since Open, whether by a read, by a write
+// that replaced one, or by Compact.
+func (s *Store) Damaged() int64 { return s.damaged.Load() }
+
+// Has reports whether h is here, though perhaps not yet durably.
+func (s *Store) Has(h format.Hash) bool { return s.index.get(h).at != place{} }
+
+// Claim reports whether h is durably here, and if so notes that it was used.
+func (s *Store) Claim(h format.Hash, used time.Time) bool {
+	at := s.touch(h, used)
+	_, unreadable := s.unreadable.Load(at)
+	return at != place{} && !unreadable && s.syncPlace(at) == nil
+}
+
+func (s *Store) touch(h format.Hash, used time.Time) place {
+	t := s.tick(used)
+	return s.index.update(h, func(_ *place, last *tick) { *last = max(*last, t) }).at
+}
+
+func (s *Store) syncPlace(at place) error {
+	s.mu.RLock()
+	f, closed := s.files[at.pack], s.closed
+	s.mu.RUnlock()
+	if closed {
+		return errClosed
+	}
+	if f == nil {
+		return nil // Compact has made a durable copy
+	}
+	return f.sync(at.offset + 1)
+}
+
+// Count returns the number of blocks.
+func (s *Store) Count() int64 { return s.count.Load() }
+
+// Usage returns the number of blocks, and the size of the packs they are in.
+func (s *Store) Usage() (blocks, bytes int64) {
+	for _, f := range s.allFiles() {
+		bytes += int64(f.length())
+	}
+	return s.count.Load(), bytes
+}
+
+// Close makes everything durable. Later calls fail.
+func (s *Store) Close() error {
+	s.compacting.Lock()
+	defer s.compacting.Unlock()
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.retireLanes(func(*file) bool { return true })
+	var err error
+	for _, f := range s.allFiles() {
+		err = errors.Join(err, f.close())
+	}
+	return errors.Join(err, s.lock.Close())
+}

@@ -1,0 +1,220 @@
+package blocks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+// A node that starts cannot know that its disk is the one it left, and one that
+// skips part of the log has missed blocks. Only the other nodes know what it lacks.
+// So it counts as refilling until each has gone over its own blocks and sent it its share.
+type refilling struct {
+	mu       sync.Mutex
+	request  blockrpc.Refill
+	asking   map[format.NodeID]bool
+	answered map[format.NodeID]bool // have fulfilled the request
+	over     bool
+	emptied  bool // the node has lost its disk or has drained, and no refill has been over since
+}
+
+// emptiedPath names a file that exists for as long as refilling.emptied holds.
+func (c Config) emptiedPath() string { return c.Dir + ".emptied" }
+
+// noteIfEmptied must come before the folder is made. Making that also makes the note durable.
+func noteIfEmptied(fs vfs.FS, c Config) (emptied bool, err error) {
+	_, err = fs.Stat(c.Dir)
+	if !c.RanBefore || !errors.Is(err, os.ErrNotExist) {
+		_, err = fs.Stat(c.emptiedPath())
+		return !errors.Is(err, os.ErrNotExist), nil
+	}
+	if err := fs.MkdirAll(fs.PathDir(c.Dir), 0o700); err != nil {
+		return false, err
+	}
+	return true, noteEmptied(fs, c)
+}
+
+func noteEmptied(fs vfs.FS, c Config) error {
+	note, err := fs.Create(c.emptiedPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return note.Close()
+}
+
+// restart makes a new request, for which no earlier answer counts. The mutex is held.
+func (r *refilling) restart(self format.NodeID, members format.Hash) {
+	r.request = blockrpc.Refill{Node: self, Token: rand.Uint64(), Members: members}
+	r.asking = map[format.NodeID]bool{}
+	r.answered = map[format.NodeID]bool{}
+	r.over = false
+}
+
+// Refill starts a round of repair on every node, and this one counts as refilling
+// until they have ended. Call it after skipping part of the Raft log, and so some calls to Keep.
+func (s *Store) Refill() {
+	s.refilling.mu.Lock()
+	s.refilling.restart(s.Self, s.members.Load().digest)
+	s.refilling.mu.Unlock()
+	s.repairEverywhere()
+}
+
+// refillAfterDraining is for a node that owns blocks again, after it has given its own away. It is as good as emptied.
+func (s *Store) refillAfterDraining() {
+	r := &s.refilling
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.restart(s.Self, s.members.Load().digest)
+	r.emptied = true
+	if err := cmp.Or(noteEmptied(s.fs, s.Config), syncDir(s.fs, s.fs.PathDir(s.Dir))); err != nil {
+		s.Logger.Warn("cannot record that this node lacks its blocks", "error", err)
+	}
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// askForRefill repeats the request to the nodes that have yet to fulfil it.
+func (s *Store) askForRefill() {
+	r := &s.refilling
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	v := s.members.Load()
+	if r.over || len(v.nodes) == 0 {
+		return
+	}
+	if r.request.Members != v.digest {
+		r.restart(s.Self, v.digest)
+	}
+	for _, n := range v.others {
+		if !r.answered[n.ID] && !r.asking[n.ID] {
+			r.asking[n.ID] = true
+			request := r.request
+			s.running.Go(func() { s.askOneForRefill(&n, request) })
+		}
+	}
+}
+
+// endRefill stops the asking once all have answered, so that a node which is added later is not waited for.
+func (s *Store) endRefill() {
+	r := &s.refilling
+	r.mu.Lock()
+	request := r.request
+	due := !r.over && r.answered != nil && len(r.answered) == len(s.members.Load().others)
+	r.mu.Unlock()
+	// Until the node has caught up, its list of nodes may be any old one.
+	if !due || s.History != nil && s.History.CatchUp() != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.over = r.request == request && request.Members == s.members.Load().digest
+	if r.over && r.emptied {
+		r.emptied = false
+		s.fs.Remove(s.emptiedPath()) // if it stays, the next start is only more careful
+	}
+}
+
+func (s *Store) askOneForRefill(n *format.Node, request blockrpc.Refill) {
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	var done blockrpc.Refilled
+	err := s.pool.Call(ctx, n, blockrpc.KindRefill, 0, &request, &done)
+
+	r := &s.refilling
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.request != request {
+		return
+	}
+	r.asking[n.ID] = false
+	if err == nil && done {
+		r.answered[n.ID] = true
+	}
+}
+
+// isRefilling reports whether other nodes may hold blocks that this one owns and lacks.
+// It does without one silent node, unless its own disk was emptied: a block that had only
+// the two copies of a new one may then be left on the silent node alone.
+func (s *Store) isRefilling() bool {
+	r := &s.refilling
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.over {
+		return false
+	}
+	v := s.members.Load()
+	var awaited []format.Node
+	for _, n := range v.others {
+		if !r.answered[n.ID] {
+			awaited = append(awaited, n)
+		}
+	}
+	if r.request.Members != v.digest || len(r.answered) == 0 || len(awaited) > 1 {
+		return true
+	}
+	return len(awaited) == 1 && (r.emptied || !s.silent(&awaited[0]))
+}
+
+// refills are the other nodes' requests. The latest of each node counts.
+type refills struct {
+	mu        sync.Mutex
+	requested refillRequests
+	fulfilled refillRequests
+}
+
+// answerRefill notes a request, and says whether it has been fulfilled.
+func (s *Store) answerRefill(request blockrpc.Refill) blockrpc.Refilled {
+	r := &s.refills
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.requested[request.Node] != request {
+		r.requested[request.Node] = request
+		s.wantRepair()
+		s.endRest()
+	}
+	fulfilled := r.fulfilled[request.Node] == request
+	if !fulfilled && s.remote != nil {
+		s.wantRepair() // the last pass may have belonged to a round that began before the request
+	}
+	return blockrpc.Refilled(fulfilled)
+}
+
+// refillRequests are kept by the node that made each.
+type refillRequests map[format.NodeID]blockrpc.Refill
+
+// open returns the requests that a round can fulfil if it begins now, and goes by v.
+func (r *refills) open(v *membership) refillRequests {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	open := maps.Clone(r.requested)
+	maps.DeleteFunc(open, func(_ format.NodeID, request blockrpc.Refill) bool { return request.Members != v.digest })
+	return open
+}
+
+func (r *refills) fulfil(d refillRequests) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.Copy(r.fulfilled, d)
+}
+
+// Refilled reports whether every other node has sent this one its share, with no silent one excused.
+func (s *Store) Refilled() bool {
+	s.refilling.mu.Lock()
+	defer s.refilling.mu.Unlock()
+	return s.refilling.over
+}

@@ -1,0 +1,305 @@
+package blocks
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+)
+
+// All work in the background draws on one budget, so that users keep the rest.
+const (
+	backgroundBytesPerSecond = 64 << 20
+	lookCost                 = 1 << 10 // for asking about a block, which makes 65,000 a second
+	readCost                 = 4 << 10 // for reading one, on top of its size
+	repairBatch              = 1024
+)
+
+func (s *Store) pace(ctx context.Context, bytes int) error { return s.budget.WaitN(ctx, bytes) }
+
+func (s *Store) wantRepair() {
+	select {
+	case s.repairWanted <- struct{}{}:
+	default:
+	}
+}
+
+// endRest lets the next round of repair begin at once. An object store is spared that.
+func (s *Store) endRest() {
+	if s.remote != nil {
+		return
+	}
+	select {
+	case s.restEnded <- struct{}{}:
+	default:
+	}
+}
+
+// rest is sleep that endRest cuts short.
+func (s *Store) rest(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-s.restEnded:
+	case <-s.ctx.Done():
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *Store) repairLoop() {
+	round := s.repair
+	if s.remote != nil {
+		round = s.offload
+	}
+	for rest := s.timing.repairGap; s.rest(rest); {
+		select {
+		case <-s.repairWanted:
+		case <-time.After(s.timing.review):
+		case <-s.ctx.Done():
+			return
+		}
+		if round() {
+			rest = s.timing.repairGap
+		} else {
+			rest = min(2*rest, 16*s.timing.repairGap)
+			s.wantRepair()
+		}
+	}
+}
+
+// repair goes once over this node's blocks. It sends each to those of its
+// owners that lack it, and drops those that belong elsewhere and are there.
+// It reports whether all is then as it should be.
+func (s *Store) repair() bool {
+	s.walking.Lock()
+	defer s.walking.Unlock()
+	v := s.members.Load()
+	if v.active == 0 {
+		return false
+	}
+	requests := s.refills.open(v)
+	unsettled, dropped := 0, s.counts.handedOff.Load()
+	skipped := s.disk.Skipped()
+	batch := make([]pack.Info, 0, repairBatch)
+	for info := range s.disk.All() {
+		if batch = append(batch, info); len(batch) < repairBatch {
+			continue
+		}
+		if s.pace(s.ctx, len(batch)*lookCost) != nil || s.members.Load() != v {
+			return false
+		}
+		unsettled += s.repairBlocks(v, batch, requests)
+		batch = batch[:0]
+	}
+	unsettled += s.repairBlocks(v, batch, requests)
+	if s.disk.Skipped() == skipped {
+		s.refills.fulfil(requests)
+	} else {
+		s.Logger.Warn("cannot read a pack of blocks, so other nodes may lack them; if that lasts, replace this disk")
+		unsettled++
+	}
+	if unsettled == 0 {
+		s.settled.Store(v)
+	}
+	s.counts.unsettled.Store(int64(unsettled))
+	s.counts.rounds.Add(1)
+	if s.counts.handedOff.Load() != dropped {
+		if err := s.disk.Compact(s.ctx, s.pace); err != nil && s.ctx.Err() == nil {
+			s.Logger.Warn("could not free the space of blocks that were handed over", "error", err)
+		}
+	}
+	return unsettled == 0
+}
+
+// repairBlock is a local block under repair.
+type repairBlock struct {
+	pack.Info
+	surplus bool
+	waiting int  // other owners, and their stand-ins, that are not yet known to hold it
+	doubted bool // an owner goes by another list of nodes, and might hand it back
+	claimed bool // by the owner that is being supplied
+	sent    bool // to some owner in this round, which therefore has a good copy
+
+	untried   []*format.Node // the nodes that may take it and have not been asked, best first
+	vacancies int            // how many of those to ask next: the owners, and then one for each node that refuses it
+}
+
+// lastUse is the time of use to pass on. A node that is about to drop its copy
+// must allow for a use that it alone heard of, and forgot in a restart.
+func (s *Store) lastUse(b *repairBlock) time.Time {
+	if b.surplus {
+		return s.idleSince(b)
+	}
+	return b.Used
+}
+
+// idleSince is a time since which the block has certainly not been used here.
+func (s *Store) idleSince(b *repairBlock) time.Time {
+	if opened := s.disk.Opened(); b.Used.Before(opened) {
+		return opened
+	}
+	return b.Used
+}
+
+// repairBlocks repairs some blocks, and returns how many it could not. It strikes out
+// the requests of the nodes that may still lack any.
+func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRequests) (unsettled int) {
+	passedOver := func(n *format.Node) bool {
+		dead := s.dead(n)
+		if dead {
+			delete(requests, n.ID)
+		}
+		return dead
+	}
+	inDoubt := s.MembersInDoubt != nil && s.MembersInDoubt()
+	stocks := make([]repairBlock, len(batch))
+	for i, info := range batch {
+		// A node defers only to those ranked above it, so two never defer to each other.
+		homes := slices.DeleteFunc(v.ranked(info.Hash), passedOver)
+		owners := top(homes)
+		stocks[i] = repairBlock{Info: info, surplus: !slices.ContainsFunc(owners, s.isSelf), untried: homes, vacancies: len(owners)}
+		stocks[i].doubted = inDoubt || len(owners) < min(blockrpc.Replicas, v.active)
+	}
+	for shares := s.nextShares(stocks); len(shares) > 0; shares = s.nextShares(stocks) {
+		for n, share := range shares {
+			if s.pool.Down(n) || !s.supply(v, n, share) {
+				delete(requests, n.ID)
+			}
+		}
+	}
+	for _, b := range stocks {
+		switch {
+		case b.waiting == 0 && !b.surplus:
+		// A use since the listing has yet to be passed on, so Drop refuses.
+		case b.waiting == 0 && !b.doubted && s.members.Load() == v && s.disk.Drop(b.Hash, b.Used):
+			s.counts.handedOff.Add(1)
+		default:
+			unsettled++
+		}
+	}
+	return unsettled
+}
+
+// nextShares fills each block's vacancies, and returns what the other nodes are to hold for that.
+func (s *Store) nextShares(stocks []repairBlock) map[*format.Node][]*repairBlock {
+	shares := map[*format.Node][]*repairBlock{}
+	for i := range stocks {
+		b := &stocks[i]
+		for ; b.vacancies > 0 && len(b.untried) > 0; b.vacancies-- {
+			if n := b.untried[0]; !s.isSelf(n) {
+				shares[n] = append(shares[n], b)
+				b.waiting++
+			}
+			b.untried = b.untried[1:]
+		}
+	}
+	return shares
+}
+
+// supply makes sure that one node holds its share, and reports whether it does.
+func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool {
+	names := make(blockrpc.Names, len(share))
+	for i, b := range share {
+		names[i] = blockrpc.Name{Hash: b.Hash, Age: blockrpc.AgeOf(s.lastUse(b))}
+	}
+	answer, err := s.haveAt(n, names)
+	if err != nil {
+		return false
+	}
+	var lacking []*repairBlock
+	for i, b := range share {
+		b.doubted = b.doubted || answer.Members != v.digest
+		b.claimed = answer.Held[i]
+		// An owner answers from its index. If it is sent the block anyway, it reads its own copy and
+		// replaces a bad one. Before a drop one owner must, and all if fewer copies than usual are left.
+		lastChance := b.waiting == 1 && !b.sent
+		mustRead := b.surplus && !b.doubted && (lastChance || v.active < blockrpc.Replicas)
+		if b.claimed && !mustRead {
+			b.waiting--
+		} else {
+			lacking = append(lacking, b)
+		}
+	}
+	whole := true
+	unsent := s.wanted(n, lacking)
+	for batch := range blockrpc.Batches(unsent, func(b *repairBlock) int { return b.Size }) {
+		sent, err := s.copyTo(n, batch)
+		if err != nil {
+			noteRefused(unsent)
+			return false
+		}
+		unsent = unsent[len(batch):]
+		whole = whole && sent == len(batch)
+	}
+	return whole
+}
+
+// noteRefused has the next node stand in for one that lacks blocks and cannot take them, as when it is full.
+func noteRefused(unsent []*repairBlock) {
+	for _, b := range unsent {
+		if !b.claimed {
+			b.vacancies++
+		}
+	}
+}
+
+// wanted leaves out what a node lacks because its sweep came before this one's.
+func (s *Store) wanted(n *format.Node, lacking []*repairBlock) (wanted []*repairBlock) {
+	if len(lacking) == 0 {
+		return nil
+	}
+	names := make(blockrpc.Names, len(lacking))
+	for i, b := range lacking {
+		names[i] = blockrpc.Name{Hash: b.Hash, Age: blockrpc.AgeOf(s.idleSince(b))}
+	}
+	garbage, err := s.pool.CallPresence(n, blockrpc.KindFreed, names)
+	for i, b := range lacking {
+		if err == nil && garbage.Held[i] {
+			b.waiting--
+		} else {
+			wanted = append(wanted, b)
+		}
+	}
+	return wanted
+}
+
+// copyTo returns how many of the blocks it could read, and so has sent.
+func (s *Store) copyTo(n *format.Node, batch []*repairBlock) (int, error) {
+	var blocks []pack.Block
+	var sent []*repairBlock
+	for _, b := range batch {
+		if err := s.pace(s.ctx, b.Size+readCost); err != nil {
+			return 0, err
+		}
+		if data, err := s.read(b.Hash, nil); err == nil {
+			blocks, sent = append(blocks, pack.Block{Hash: b.Hash, Data: data, Used: s.lastUse(b)}), append(sent, b)
+		} else if b.claimed { // this copy is no better than that
+			b.waiting--
+		}
+	}
+	if err := s.holdAt(n, blocks); err != nil {
+		return 0, err
+	}
+	for _, b := range sent {
+		b.waiting--
+		b.sent = true
+	}
+	s.counts.copied.Add(int64(len(sent)))
+	return len(sent), nil
+}
+
+// scrubLoop reads every block, soon after a start and then daily, since read
+// drops the bad ones. It takes a quarter of the budget.
+func (s *Store) scrubLoop() {
+	for pause := min(s.timing.scrub, 5*time.Minute); s.sleep(pause); pause = s.timing.scrub {
+		for info := range s.disk.All() {
+			if s.pace(s.ctx, 4*(info.Size+readCost)) != nil {
+				return
+			}
+			s.read(info.Hash, nil)
+			s.counts.scrubbed.Add(1)
+		}
+	}
+}

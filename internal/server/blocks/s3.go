@@ -1,0 +1,203 @@
+package blocks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
+)
+
+// S3Config puts the blocks in an object store. It must be the same on all nodes.
+type S3Config struct {
+	bucket.Config
+	CacheBytes int64 // of each node's disk; 0 means 10 GiB
+}
+
+// A remote is an object store and this node's cache of it. With one, the
+// store's own disk holds only what Keep was given, until that is uploaded.
+type remote struct {
+	*bucket.Bucket
+	cache    *pack.Store
+	receipts *pack.Store // the outbox's
+	trash    localTrash
+	failing  atomic.Bool                   // from when offloading fails until any upload works
+	putTime  atomic.Int64                  // what the upload of a small block has lately taken
+	recorded atomic.Pointer[bucket.Record] // the last that this node wrote
+
+	comparison storeComparison
+
+	directUploads *semaphore.Weighted // for latecomers
+}
+
+// requestsAtOnce is how many blocks one call has under way in the object store.
+const requestsAtOnce = 16
+
+func (s *Store) openRemote(b *bucket.Bucket) error {
+	cache, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "cache"))
+	if err != nil {
+		return err
+	}
+	receipts, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "uploaded"))
+	if err != nil {
+		return errors.Join(err, cache.Close())
+	}
+	trash, err := pack.Open(s.fs, s.fs.PathJoin(s.Dir, "trash"))
+	if err != nil {
+		return errors.Join(err, cache.Close(), receipts.Close())
+	}
+	s.outbox.load(receipts)
+	s.remote = &remote{Bucket: b, cache: cache, receipts: receipts, trash: localTrash{Store: trash}, directUploads: semaphore.NewWeighted(directUploads)}
+	s.remote.trash.leaving = func() bool { return s.members.Load().leaving }
+	s.every(s.timing.repairGap, func() {
+		limit := cmp.Or(s.S3.CacheBytes, 10<<30)
+		if _, size := cache.Usage(); s.diskFull() || s.atIndexLimit(cache) {
+			limit = min(limit, size/2)
+		}
+		if err := cache.Trim(limit); err != nil {
+			s.Logger.Warn("could not trim the cache of blocks", "error", err)
+		}
+	})
+	s.every(recordEvery*s.timing.repairGap, func() { s.RecordHead(s.ctx) })
+	s.every(recordEvery*s.timing.repairGap, s.restoreTrash)
+	s.every(compareEvery*s.timing.ping, s.compareStoresAgain)
+	return nil
+}
+
+// cacheOnDisk caches a block on disk, if that works.
+func (s *Store) cacheOnDisk(h format.Hash, block []byte) {
+	if s.fits(len(block)) && !s.atIndexLimit(s.remote.cache) {
+		s.remote.cache.Write([]pack.Block{{Hash: h, Data: block}})
+	}
+}
+
+// fetch returns a block without asking other nodes. A large one may be part of loan.
+func (s *Store) fetch(ctx context.Context, h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
+	block, here := s.peek(h, loan)
+	if here == nil {
+		return block, nil
+	}
+	if s.remote == nil {
+		return nil, cmp.Or(s.ctx.Err(), here) // a closed disk must not pass for an empty one
+	}
+	block, err := s.fetchObject(ctx, h)
+	if !errors.Is(err, ErrNotFound) {
+		return block, err
+	}
+	if block, err := s.remote.trash.Get(h); err == nil {
+		return block, nil
+	}
+	return nil, here
+}
+
+// fetchObject reads a block from the object store itself.
+func (s *Store) fetchObject(ctx context.Context, h format.Hash) ([]byte, error) {
+	block, err := s.remote.Get(ctx, h)
+	if errors.Is(err, blockrpc.ErrCorrupt) {
+		s.Logger.Error("the object store holds a damaged block", "block", h)
+		s.counts.damagedObjects.Add(1)
+		return nil, ErrNotFound
+	}
+	if err == nil {
+		s.cacheInMemory(h, block)
+		s.cacheOnDisk(h, block)
+	}
+	return block, err
+}
+
+func (s *Store) putRemote(ctx context.Context, blocks []pack.Block) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for _, b := range blocks {
+		group.Go(func() error { return s.putObject(ctx, b.Hash, b.Data, 0) })
+	}
+	return group.Wait()
+}
+
+func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entry uint64) error {
+	if err := s.recordFirst(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := s.remote.Put(ctx, h, block, entry); err != nil {
+		return err
+	}
+	if usual := &s.remote.putTime; len(block) <= pack.Small {
+		usual.Store((15*usual.Load() + int64(time.Since(began))) / 16)
+	}
+	s.remote.failing.Store(false)
+	noteProgress(ctx)
+	s.cacheOnDisk(h, block)
+	return nil
+}
+
+// claimRemote says which blocks are in the object store, once it has uploaded
+// those that the nodes were found to have copies of. So each use leaves a mark
+// there, and the owners need not agree on when a copy was last asked for.
+func (s *Store) claimRemote(ctx context.Context, names blockrpc.Names, copies []int) ([]bool, error) {
+	if err := s.recordFirst(ctx); err != nil {
+		return nil, err
+	}
+	held := make([]bool, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestsAtOnce)
+	for i, name := range names {
+		group.Go(func() (err error) {
+			held[i], err = s.remote.Claim(ctx, name.Hash)
+			if err != nil {
+				return err
+			}
+			noteProgress(ctx)
+			if held[i] || copies[i] == 0 {
+				return nil
+			}
+			err = s.replicate(ctx, name.Hash)
+			if held[i] = err == nil; errors.Is(err, ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	return held, group.Wait()
+}
+
+// sweepRemote sweeps this node's share of the 256 parts of the object store.
+func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error {
+	if err := s.checkOwner(ctx); err != nil {
+		return err
+	}
+	skew, err := s.remote.Skew(ctx, s.Self)
+	if err != nil {
+		return err
+	}
+	// The calendar may have been changed since unusedSince was read from it.
+	now := time.Now()
+	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
+	unusedSince = unusedSince.Add(jump.Truncate(time.Second))
+	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
+	sweep.LocalTrash = &s.remote.trash
+	s.remote.trash.sweeping.Lock()
+	defer s.remote.trash.sweeping.Unlock()
+	sweep.Freed = func(h format.Hash) {
+		s.cache.Invalidate(h)
+		s.remote.cache.Drop(h, time.Now())
+		s.counts.swept.Add(1)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(4)
+	for part := range 256 {
+		if homes := s.members.Load().ranked(format.Hash{byte(part)}); len(homes) > 0 && s.isSelf(homes[0]) {
+			group.Go(func() error { return sweep.Run(ctx, byte(part)) })
+		}
+	}
+	return group.Wait()
+}

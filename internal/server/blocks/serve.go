@@ -1,0 +1,249 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
+)
+
+// Services are those that Serve answers.
+var Services = []wire.Service{blockrpc.Service}
+
+const (
+	// How many calls are served at once on one connection. More wait in the socket.
+	clientCalls, nodeCalls = 16, 256
+	// intakeBytes bounds the uploads that a node is passing on.
+	intakeBytes = 64 << 20
+	// arrivalBytes bounds all clients' requests in memory, those uploads among them.
+	arrivalBytes = 4 * intakeBytes
+	// Of all that, one user has these. A call counts until its answer has been sent.
+	userArrivalBytes, userCalls = arrivalBytes / 4, 32
+	// workLimit is how long a node works on one call before it lets the caller try another.
+	workLimit = 10 * time.Second
+)
+
+var (
+	errLeaving   = errors.New("this node is being drained")
+	errNodesOnly = errors.New("only nodes may make that call")
+)
+
+// nodesOnly are the calls about one node's disk. They take the caller's word for
+// when a block was used.
+var nodesOnly = []wire.Kind{blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore}
+
+func (s *Store) fromNode(conn *wire.Conn) bool {
+	nodes := s.members.Load().nodes
+	return len(nodes) == 0 || slices.ContainsFunc(nodes, func(n format.Node) bool { return n.Key == conn.Peer })
+}
+
+// Serve answers a node or an enrolled client until the connection ends.
+func (s *Store) Serve(conn *wire.Conn) { s.serve(conn, s.inbound, s.answer) }
+
+// ServeUser is Serve for one of a user's devices, which share the user's limits.
+func (s *Store) ServeUser(conn *wire.Conn, user format.UserID) {
+	found, _ := s.userLimits.LoadOrStore(user, &userLimits{wire.NewMemoryBudget(userArrivalBytes), semaphore.NewWeighted(userCalls)})
+	q := found.(*userLimits)
+	s.serve(conn, q.inbound.Within(s.inbound), func(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
+		if err := q.calls.Acquire(conn.Context(), 1); err != nil {
+			return nil, err
+		}
+		result, err := s.answer(kind, request, loan)
+		return &wire.Held{Value: result, Release: func() { q.calls.Release(1) }}, err
+	})
+}
+
+// userLimits is what one user's calls may take of the store.
+type userLimits struct {
+	inbound *wire.MemoryBudget
+	calls   *semaphore.Weighted
+}
+
+func (s *Store) serve(conn *wire.Conn, budget *wire.MemoryBudget, answer wire.LargeHandler) {
+	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
+	limit := clientCalls
+	if s.fromNode(conn) {
+		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
+	}
+	wire.ServeLargeRPC(budget, conn, limit, s.newLoan, func(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
+		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
+			return nil, errNodesOnly
+		}
+		result, err := answer(kind, request, loan)
+		for _, known := range blockrpc.Refusals {
+			if errors.Is(err, known) {
+				return result, known
+			}
+		}
+		return result, err
+	})
+}
+
+func (s *Store) newLoan() *bufpool.Buffers {
+	if s.remote != nil {
+		return nil // net/http may read an upload even after it has returned
+	}
+	return new(bufpool.Buffers)
+}
+
+func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
+	switch kind {
+	case blockrpc.KindPing:
+		mine := s.space()
+		return &blockrpc.Pong{Generation: s.generation.Load(), Full: mine.full, Free: mine.free}, nil
+	case blockrpc.KindRefill:
+		var refill blockrpc.Refill
+		if err := codec.Decode(request, &refill); err != nil {
+			return nil, err
+		}
+		return new(s.answerRefill(refill)), nil
+	case blockrpc.KindStore:
+		return new(s.storeName()), nil
+	case blockrpc.KindBackpressure:
+		return new(blockrpc.Idle(s.Idle != nil && s.Idle())), nil
+	case blockrpc.KindFetch, blockrpc.KindFetchCaughtUp:
+		var h format.Hash
+		if err := codec.Decode(request, &h); err != nil {
+			return nil, err
+		}
+		if kind == blockrpc.KindFetchCaughtUp && s.CatchUp != nil {
+			if err := s.CatchUp(); err != nil {
+				return nil, err
+			}
+		}
+		block, err := s.fetch(s.ctx, h, loan)
+		if errors.Is(err, ErrNotFound) {
+			err = nil
+		}
+		return &blockrpc.Block{Data: block}, err
+	case blockrpc.KindPut, blockrpc.KindStoreLocal:
+		blocks, err := decodeBlocks(request)
+		if err != nil {
+			return nil, err
+		}
+		if kind == blockrpc.KindStoreLocal {
+			return nil, s.hold(blocks)
+		}
+		return nil, s.upload(blocks, int64(len(request)), loan)
+	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed:
+		var names blockrpc.Names
+		if err := codec.Decode(request, &names); err != nil {
+			return nil, err
+		}
+		return s.answerAbout(kind, names)
+	}
+	return nil, fmt.Errorf("unknown call %d", kind)
+}
+
+func (s *Store) answerAbout(kind wire.Kind, names blockrpc.Names) (codec.Value, error) {
+	switch kind {
+	case blockrpc.KindHaveLocal:
+		return s.have(names), nil
+	case blockrpc.KindUploads:
+		return s.uploads(names), nil
+	case blockrpc.KindFreed:
+		return s.freed.among(names), nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+	defer cancel()
+	if kind == blockrpc.KindCheck {
+		sound, err := s.sound(ctx, names)
+		return &blockrpc.Presence{Held: sound}, err
+	}
+	held, err := s.held(ctx, names)
+	if slices.Contains(held, false) && s.CutOff != nil && s.CutOff() {
+		return nil, blockrpc.ErrBusy // the majority may have them
+	}
+	return &blockrpc.Presence{Held: held}, err
+}
+
+func decodeBlocks(request []byte) ([]pack.Block, error) {
+	var batch blockrpc.Blocks
+	if err := codec.Decode(request, &batch); err != nil {
+		return nil, err
+	}
+	blocks := make([]pack.Block, len(batch))
+	for i, b := range batch {
+		if err := blockrpc.CheckSize(b.Data); err != nil {
+			return nil, err
+		}
+		blocks[i] = pack.Block{Hash: format.BlockHash(b.Data), Data: b.Data, Used: b.Age.Time()}
+	}
+	return blocks, nil
+}
+
+// upload stores a client's blocks. It waits its turn for a short while only, so
+// that under overload the excess is refused and not kept in memory.
+func (s *Store) upload(blocks []pack.Block, size int64, loan *bufpool.Buffers) error {
+	turn, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	if s.CutOff != nil && s.CutOff() || s.intake.Acquire(turn, size) != nil {
+		return blockrpc.ErrBusy
+	}
+	defer s.intake.Release(size)
+	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+	defer cancel()
+	err := s.put(ctx, blocks, loan)
+	if s.remote != nil && errors.Is(err, context.DeadlineExceeded) {
+		return blockrpc.ErrBackend // it answers some requests, but not these
+	}
+	return err
+}
+
+// hold puts blocks on this node's disk.
+func (s *Store) hold(blocks []pack.Block) error {
+	v := s.members.Load()
+	if v.leaving {
+		return errLeaving
+	}
+	full := !s.fits(sizeOf(blocks)) || s.indexFull()
+	if full && !s.hasGoodCopies(blocks) {
+		return blockrpc.ErrFull
+	}
+	for i, b := range blocks {
+		// Readers ask the best owner, so the others' memory is better spent on blocks of their own.
+		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
+	}
+	err := s.disk.Put(blocks)
+	stray := func(b pack.Block) bool { return !slices.ContainsFunc(top(v.ranked(b.Hash)), s.isSelf) }
+	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
+		s.wantRepair()
+	}
+	return diskError(err)
+}
+
+// hasGoodCopies reports whether all the blocks can be read from the disk, so that holding them takes no room.
+func (s *Store) hasGoodCopies(blocks []pack.Block) bool {
+	for _, b := range blocks {
+		if _, err := s.read(b.Hash, nil); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// have says which blocks are durably on this node's disk.
+func (s *Store) have(names blockrpc.Names) *blockrpc.Presence {
+	h := &blockrpc.Presence{Members: s.members.Load().digest, Held: make([]bool, len(names))}
+	for i, n := range names {
+		h.Held[i] = s.disk.Claim(n.Hash, n.Age.Time())
+	}
+	return h
+}
+
+func sizeOf(blocks []pack.Block) (n int) {
+	for i := range blocks {
+		n += len(blocks[i].Data)
+	}
+	return n
+}

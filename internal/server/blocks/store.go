@@ -1,0 +1,327 @@
+// Package blocks is a node's part in storing the contents of files. Blocks are
+// immutable and named by their hash, so they need no consensus: any copy that
+// matches its name is right. docs/storage.md describes the whole.
+package blocks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/bufpool"
+)
+
+// ErrNotFound means that every node that could hold a block denies having it.
+var ErrNotFound = blockrpc.ErrMissing
+
+const (
+	cacheBytes = 32 << 20
+	// A tenth of the disk, and at most this much, is left to the Raft log.
+	maxReserve = 2 << 30
+)
+
+// Config says where a Store lives.
+type Config struct {
+	Dir      string
+	Self     format.NodeID
+	Endpoint *wire.Endpoint
+	Logger   *slog.Logger
+	S3       *S3Config // nil keeps the blocks on the nodes' disks
+	// RanBefore says that the node may have held blocks, even if Dir does not exist.
+	RanBefore bool
+	// CutOff, unless nil, reports whether the node is out of touch with the
+	// majority. That could not find the blocks, so then it takes no uploads.
+	CutOff func() bool
+	// MembersInDoubt, unless nil, reports whether the list from SetMembers may not be the policy's, as
+	// before the node has caught up after a restore. No copy is dropped by such a list.
+	MembersInDoubt func() bool
+	// CatchUp, unless nil, returns once Keep has had all that was committed
+	// before the call, or fails.
+	CatchUp func() error
+	// Idle, unless nil, reports whether the cluster has no operations that a large
+	// transfer could hold up.
+	Idle func() bool
+	// IndexMemory is how many bytes the index of the blocks may take, or 0 for any number.
+	// At that limit the node counts as full.
+	IndexMemory int
+	// Voters, unless nil, returns the nodes that write the log.
+	Voters func() []format.NodeID
+	// History is the node's. Without one, an object store is taken to be this cluster's.
+	History History
+}
+
+// A History is a node's ledger, as far as its blocks depend on it.
+type History interface {
+	// CatchUp returns once it holds all that was committed before the call, and adds nothing to it.
+	CatchUp() error
+	// Latest returns the file system and its newest head.
+	Latest() (fs format.Hash, head format.Head, err error)
+	// Holds reports whether a head is one of this history's.
+	Holds(format.Head) (bool, error)
+}
+
+// A Store gives one node access to all of the cluster's blocks. It is safe for
+// concurrent use. Nobody may change a block that was passed to it or returned.
+type Store struct {
+	Config
+	fs         vfs.FS
+	disk       *pack.Store
+	remote     *remote // nil without S3
+	cache      *otter.Cache[format.Hash, []byte]
+	fetcher    *blockrpc.Client
+	pool       *blockrpc.Pool
+	members    atomic.Pointer[membership]
+	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
+	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
+	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
+	inbound    *wire.MemoryBudget
+	userLimits sync.Map // of *quota, by user
+
+	generation  atomic.Uint64 // see bulk.Pong
+	unconfirmed unconfirmed
+	unwritten   unwritten
+	unsynced    unsynced
+	syncing     sync.Mutex
+	outbox      outbox
+	freed       freed
+
+	timing       timing
+	watcher      watcher
+	budget       *rate.Limiter
+	repairWanted chan struct{}
+	restEnded    chan struct{}
+	refilling    refilling
+	refills      refills
+	walking      sync.Mutex // keeps compaction from moving blocks past a round of repair
+	counts       counts
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// membership is one version of the list of nodes.
+type membership struct {
+	nodes, others []format.Node
+	digest        format.Hash
+	active        int
+	leaving       bool // this node is draining or removed
+}
+
+// need is the number of copies that make a block durable.
+func (v *membership) need() int { return max(1, min(blockrpc.Durable, v.active)) }
+
+// ranked returns the nodes that may take the block h, best first.
+func (v *membership) ranked(h format.Hash) []*format.Node {
+	return blockrpc.Rank(h, v.nodes)[:v.active]
+}
+
+func top(nodes []*format.Node) []*format.Node { return nodes[:min(len(nodes), blockrpc.Replicas)] }
+
+func (s *Store) isSelf(n *format.Node) bool { return n.ID == s.Self }
+
+// Open opens or creates the store in c.Dir. Calls that need other nodes wait
+// for the first SetMembers.
+func Open(c Config) (*Store, error) { return open(c, vfs.Default, usualTiming) }
+
+func open(c Config, fs vfs.FS, t timing) (*Store, error) {
+	var b *bucket.Bucket
+	if c.S3 != nil {
+		var err error
+		if b, err = bucket.New(c.S3.Config); err != nil {
+			return nil, err
+		}
+	}
+	emptied, err := noteIfEmptied(fs, c)
+	if err != nil {
+		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
+	}
+	disk, err := pack.Open(fs, c.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the blocks in %s: %w", c.Dir, err)
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{
+		Config: c, fs: fs, disk: disk, timing: t,
+		intake:       semaphore.NewWeighted(intakeBytes),
+		inbound:      wire.NewMemoryBudget(arrivalBytes),
+		watcher:      watcher{peers: map[format.NodeID]*health{}},
+		budget:       rate.NewLimiter(backgroundBytesPerSecond, 4*(format.MaxBlock+readCost)),
+		unwritten:    unwritten{blocks: map[format.Hash]pack.Block{}},
+		repairWanted: make(chan struct{}, 1),
+		restEnded:    make(chan struct{}, 1),
+		refilling:    refilling{emptied: emptied},
+		refills:      refills{requested: refillRequests{}, fulfilled: refillRequests{}},
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
+		MaximumWeight: cacheBytes,
+		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
+	})
+	s.members.Store(&membership{})
+	s.generation.Store(rand.Uint64())
+	s.fetcher = blockrpc.NewClient(c.Endpoint, func() []format.Node { return s.members.Load().others })
+	s.fetcher.OnBad = func(id format.NodeID, h format.Hash) {
+		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
+	}
+	s.pool = s.fetcher.Pool()
+	if b != nil {
+		if err := s.openRemote(b); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	s.every(t.ping, s.pingAll)
+	s.every(t.ping/5, func() { s.Full() }) // for Reserve
+	s.every(t.ping/5, s.askForRefill)
+	s.every(t.ping/5, s.endRefill)
+	s.running.Go(s.repairLoop)
+	s.running.Go(s.scrubLoop)
+	return s, nil
+}
+
+// SetMembers tells the store who the nodes are. It waits for no other node.
+func (s *Store) SetMembers(nodes []format.Node) {
+	v := &membership{nodes: slices.Clone(nodes)}
+	v.digest = ownersDigest(nodes)
+	for _, n := range nodes {
+		if n.State == format.NodeActive {
+			v.active++
+		}
+		if n.ID == s.Self {
+			v.leaving = n.State != format.NodeActive
+		} else if n.State != format.NodeRemoved {
+			v.others = append(v.others, n)
+		}
+	}
+	if old := s.members.Load(); !slices.Equal(old.nodes, v.nodes) {
+		if old.leaving && !v.leaving {
+			s.refillAfterDraining()
+		}
+		s.members.Store(v)
+		s.wantRepair()
+	}
+}
+
+// ownersDigest is the same for two lists that give each block the same owners. It leaves
+// out the addresses, about which nodes can differ for good after a restore.
+func ownersDigest(nodes []format.Node) format.Hash {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].Addr = ""
+	}
+	return format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &nodes, len(nodes)) })))
+}
+
+// Close stops all work and makes what was kept durable.
+func (s *Store) Close() error {
+	s.stop()
+	s.pool.Close()
+	s.running.Wait()
+	s.cache.StopAllGoroutines()
+	if s.remote != nil {
+		return errors.Join(s.disk.Close(), s.remote.cache.Close(), s.remote.receipts.Close(), s.remote.trash.Close())
+	}
+	return s.disk.Close()
+}
+
+// Peek returns a block if it is in this node's memory or on its disk.
+func (s *Store) Peek(h format.Hash) ([]byte, bool) {
+	block, err := s.peek(h, nil)
+	return block, err == nil
+}
+
+// peek fails with ErrNotFound only if the disk works.
+func (s *Store) peek(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
+	if block, ok := s.cache.GetIfPresent(h); ok {
+		return block, nil
+	}
+	// In this order, as a block moves from each of these places to the next.
+	if block, ok := s.unconfirmed.get(h); ok {
+		return block, nil
+	}
+	if block, ok := s.unwritten.get(h); ok {
+		return block, nil
+	}
+	block, err := s.read(h, loan)
+	if err != nil && s.remote != nil {
+		if cached, miss := s.remote.cache.GetIn(h, loan); miss == nil {
+			block, err = cached, nil
+		}
+	}
+	if errors.Is(err, pack.ErrAbsent) || errors.Is(err, pack.ErrDamaged) {
+		return nil, ErrNotFound
+	}
+	if err == nil {
+		s.cacheInMemory(h, block)
+	}
+	return block, err
+}
+
+// read returns a block from the disk, and calls for a new copy of one that is bad or unreadable.
+func (s *Store) read(h format.Hash, loan *bufpool.Buffers) ([]byte, error) {
+	block, err := s.disk.GetIn(h, loan)
+	if err != nil && !errors.Is(err, pack.ErrAbsent) && s.ctx.Err() == nil {
+		s.Logger.Warn("cannot read a block", "block", h, "dropped", errors.Is(err, pack.ErrDamaged), "error", err)
+		s.repairEverywhere()
+	}
+	return block, err
+}
+
+// repairEverywhere starts a round of repair on every node.
+func (s *Store) repairEverywhere() {
+	s.generation.Add(1)
+	s.wantRepair()
+}
+
+func (s *Store) cacheInMemory(h format.Hash, block []byte) {
+	if len(block) <= pack.Small {
+		s.cache.Set(h, bytes.Clone(block)) // it may be a slice of a much larger message
+	}
+}
+
+// Get returns the block named h from wherever it is. While some node that
+// could have it is silent, Get keeps trying until ctx ends.
+func (s *Store) Get(ctx context.Context, h format.Hash) ([]byte, error) {
+	block, err := s.fetch(ctx, h, nil)
+	if v := s.members.Load(); err == nil || len(v.nodes) > 0 && len(v.others) == 0 {
+		return block, err
+	}
+	block, err = s.fetcher.Get(ctx, h)
+	if err == nil {
+		s.cacheInMemory(h, block)
+		return block, nil
+	}
+	// It may have been on its way here. And the others' denials prove nothing while this disk fails.
+	block, here := s.peek(h, nil)
+	if errors.Is(here, ErrNotFound) {
+		return nil, err
+	}
+	return block, here
+}
+
+func diskError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return blockrpc.ErrFull
+	}
+	return err
+}

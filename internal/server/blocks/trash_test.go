@@ -1,0 +1,119 @@
+package blocks
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+// Uploads that run at once can take a bucket past its quota. It then refuses even empty objects.
+func TestASweepFreesABucketThatIsAtOrOverItsQuota(t *testing.T) {
+	t.Parallel()
+	for _, quota := range []int{10_000, 500} {
+		store, config := memorys3.Start(t)
+		c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+		n := c.nodes[0]
+		blocks, names := someBlocks(10, 1000)
+		c.must(n.Put(c.ctx, blocks))
+		store.SetQuota(quota)
+		c.must(n.Sweep(c.ctx, func(h format.Hash) bool { return h == names[0] }, time.Now()))
+		if left := store.Keys("blocks/"); len(left) != 1 {
+			t.Errorf("with a quota of %d, %d blocks are left", quota, len(left))
+		}
+		c.wantStored(n, blocks[:1])
+		c.stop(n)
+		c.start(n)
+		if count := n.remote.trash.Count(); count > 0 {
+			t.Errorf("%d blocks are back in the node's trash", count)
+		}
+	}
+}
+
+func TestABlockThatIsUsedWhileAFullBucketIsSweptIsKept(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 1, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	blocks, _ := someBlocks(1, 1000)
+	n := c.strandInTrash(store, blocks[0])
+	c.powerCycle()
+	c.wantBlocks(n, blocks)
+
+	store.SetQuota(0)
+	c.eventually("the trash is empty", func() bool { return n.remote.trash.Count() == 0 })
+	c.wantStored(n, blocks)
+}
+
+func (c *cluster) sweeperOf(h format.Hash) *testNode {
+	return c.nodes[blockrpc.Rank(format.Hash{h[0]}, *c.members.Load())[0].ID]
+}
+
+// strandInTrash has a sweep of a full bucket delete a block that is then used, and returns the node that swept it.
+func (c *cluster) strandInTrash(store *memorys3.Store, block []byte) *testNode {
+	h := format.BlockHash(block)
+	n := c.sweeperOf(h)
+	c.must(n.remote.Put(c.ctx, h, block, 0)) // which leaves it in no cache
+	useAndFill := func(format.Hash) bool {
+		c.wantMissing(n, []format.Hash{h}, nil)
+		store.SetQuota(1)
+		return false
+	}
+	if err := n.Sweep(c.ctx, useAndFill, time.Now()); !errors.Is(err, blockrpc.ErrFull) {
+		c.Fatalf("a sweep that could not put the block back: got %v", err)
+	}
+	return n
+}
+
+func TestANodeWithABlockInItsTrashIsNotDrained(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	blocks, _ := someBlocks(1, 1000)
+	n := c.strandInTrash(store, blocks[0])
+	n.State = format.NodeDraining
+	c.announce()
+	if n.Stats().Drained {
+		t.Error("the node is drained, though the bucket lacks a block in its trash")
+	}
+	store.SetQuota(0)
+	c.eventually("drained", func() bool { return n.Stats().Drained })
+	c.wantStored(n, blocks)
+}
+
+func TestADrainedNodeMovesNoBlockToItsTrash(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	blocks, names := someBlocks(1, 1000)
+	n := c.sweeperOf(names[0])
+	c.must(n.remote.Put(c.ctx, names[0], blocks[0], 0))
+	useFillAndDrain := func(format.Hash) bool {
+		c.wantMissing(n, names, nil)
+		store.SetQuota(1)
+		n.State = format.NodeDraining
+		c.announce()
+		return false
+	}
+	if err := n.Sweep(c.ctx, useFillAndDrain, time.Now()); !errors.Is(err, errLeaving) {
+		t.Errorf("the sweep ended with %v", err)
+	}
+	if len(store.Keys("blocks/")) != 1 {
+		t.Error("the bucket has lost the block")
+	}
+}
+
+func TestABlockInATrashOutlivesItsNode(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	c := newCluster(t, 2, func(c *cluster) { c.s3 = &S3Config{Config: config} })
+	blocks, names := someBlocks(1, 1000)
+	n := c.strandInTrash(store, blocks[0])
+	other := c.nodes[1-n.ID]
+	c.eventually("the other node has a copy", func() bool { return other.disk.Has(names[0]) })
+	c.stop(n)
+	store.SetQuota(0)
+	c.eventually("the bucket has the block", func() bool { return len(store.Keys("blocks/")) == 1 })
+}

@@ -1,0 +1,124 @@
+package blocks
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+// timing paces the work in the background.
+type timing struct {
+	ping      time.Duration // between pings; a node has four times as long to answer
+	dead      time.Duration // of silence, before a node's blocks are copied elsewhere
+	repairGap time.Duration // at least, between rounds of repair
+	scrub     time.Duration // between readings of the whole disk
+	review    time.Duration // between rounds of repair that nothing called for
+	behind    time.Duration // of waiting for the object store, before saves go there directly
+}
+
+var usualTiming = timing{
+	ping: 500 * time.Millisecond, dead: time.Minute, repairGap: time.Second, scrub: 24 * time.Hour, review: time.Hour,
+	behind: 8 * time.Second,
+}
+
+// A watcher pings the other nodes, and calls for repair when one of them dies,
+// returns or may have lost blocks.
+type watcher struct {
+	mu    sync.Mutex
+	peers map[format.NodeID]*health
+
+	askingFull sync.Mutex // see StillFull
+	askedFull  time.Time
+}
+
+type health struct {
+	seen                  time.Time
+	generation            uint64
+	pinging, silent, dead bool
+	space
+}
+
+func (s *Store) pingAll() {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for _, n := range s.members.Load().others {
+		h := s.watcher.peers[n.ID]
+		if h == nil {
+			h = &health{seen: time.Now(), space: unknownSpace}
+			s.watcher.peers[n.ID] = h
+		}
+		if !h.pinging {
+			h.pinging = true
+			s.running.Go(func() { s.ping(&n, h) })
+		}
+	}
+}
+
+func (s *Store) ping(n *format.Node, h *health) {
+	ctx, cancel := context.WithTimeout(s.ctx, 4*s.timing.ping)
+	defer cancel()
+	var pong blockrpc.Pong
+	err := s.pool.Call(ctx, n, blockrpc.KindPing, 0, nil, &pong)
+
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	h.pinging = false
+	if err == nil {
+		if h.silent || h.generation != pong.Generation {
+			s.wantRepair()
+		}
+		*h = health{seen: time.Now(), generation: pong.Generation, space: space{pong.Free, pong.Full}}
+	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
+		h.dead = true
+		s.Logger.Warn("a node stays silent: copying its blocks elsewhere", "node", n.ID, "error", err)
+		s.wantRepair()
+	}
+}
+
+func (s *Store) dead(n *format.Node) bool {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	h := s.watcher.peers[n.ID]
+	return h != nil && h.dead
+}
+
+func (s *Store) silent(n *format.Node) bool {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	h := s.watcher.peers[n.ID]
+	return h != nil && h.silent
+}
+
+// justGone counts the silent nodes that may well be restarting, or paused.
+func (s *Store) justGone() (count int) {
+	s.watcher.mu.Lock()
+	defer s.watcher.mu.Unlock()
+	for _, n := range s.members.Load().others {
+		if h := s.watcher.peers[n.ID]; h != nil && h.silent && time.Since(h.seen) < s.timing.dead/4 {
+			count++
+		}
+	}
+	return count
+}
+
+// every runs work in the background until Close, with a pause before each run.
+func (s *Store) every(pause time.Duration, work func()) {
+	s.running.Go(func() {
+		for s.sleep(pause) {
+			work()
+		}
+	})
+}
+
+// sleep returns false if the store is closed first.
+func (s *Store) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}

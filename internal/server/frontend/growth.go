@@ -1,0 +1,74 @@
+package frontend
+
+import (
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A node holds the whole tree in memory, so a user who only adds to it would in the
+// end kill every node, and keep each from starting again. So the tree has a limit, at
+// which updates that could enlarge it are void, as on a full disk. The last part
+// before the limit is rationed, so that whoever filled the rest is stopped first.
+const (
+	reserveDivisor = 8  // of the limit
+	reserveShares  = 16 // in that part
+	// changeGrowth is about the most that one change adds beside its own bytes: a
+	// chain of branches to a name that is nearly another's.
+	changeGrowth = 10 << 10
+)
+
+// nearlyFull reports whether the tree has nearly all the memory that it may have.
+func (f *Frontend) nearlyFull(e *ledger.Epoch) bool {
+	return f.TreeMemory > 0 && e.TreeBytes > f.TreeMemory-f.TreeMemory/reserveDivisor
+}
+
+// growth returns about the most that a structure can add to the tree.
+func growth(s *format.Structure) int {
+	count, removes := 0, false
+	for i := range s.Update.Changes {
+		c := &s.Update.Changes[i]
+		if c.Action.Creates() || c.Action.HasTo() || len(c.Attr.Xattrs) > 0 {
+			count++
+		}
+		removes = removes || format.Remove <= c.Action && c.Action <= format.RemoveTree
+	}
+	// A link stays for ever. A removal makes room for its own, and must work in a full tree.
+	if count == 0 && s.Update.Link != nil && !removes {
+		count = 1
+	}
+	if count == 0 {
+		return 0
+	}
+	return count*changeGrowth + state.StructureSize(s)
+}
+
+// noteGrowth counts an epoch's updates against their users' rations. The front's mutex is held.
+func (f *Frontend) noteGrowth(e *ledger.Epoch) {
+	if !f.nearlyFull(e) {
+		f.grown = nil
+		return
+	}
+	if f.grown == nil {
+		f.grown = map[format.UserID]int{}
+	}
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		if more := growth(&n.Structure); more > 0 && n.Result.Status == format.OK {
+			// Its cost tells if it wrote more than it seems to, as through hard links.
+			f.grown[e.State.Policy.Devices[n.Structure.Device].User] += max(more, e.Costs[i])
+		}
+	}
+}
+
+// mayGrow reports whether the tree has room for a structure of the session's. The
+// front's mutex is held.
+func (s *session) mayGrow(structure *format.Structure) bool {
+	f := s.frontend
+	if !f.nearlyFull(f.tip) {
+		return true
+	}
+	more := growth(structure)
+	ration := f.TreeMemory / reserveDivisor / reserveShares
+	return more == 0 || f.tip.TreeBytes+more <= f.TreeMemory && f.grown[s.user]+more <= ration
+}

@@ -1,0 +1,62 @@
+package frontend
+
+import (
+	"cmp"
+	"errors"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// expiredRefusal turns the ledger's error into the refusal that clients know.
+func expiredRefusal(err error) error {
+	if errors.Is(err, ledger.ErrExpired) {
+		return wire.ErrExpired
+	}
+	return err
+}
+
+func (f *Frontend) trace(l ledger.Archive, request []byte) (codec.Value, error) {
+	var t wire.Trace
+	if err := codec.Decode(request, &t); err != nil {
+		return nil, err
+	}
+	if err := f.ensureRange(t.At, t.Head); err != nil {
+		return nil, err
+	}
+	return l.Trace(t.At, t.Head, t.Path)
+}
+
+func (f *Frontend) compare(l ledger.Archive, request []byte) (codec.Value, error) {
+	var c wire.Compare
+	if err := codec.Decode(request, &c); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(f.ensureRange(c.At[0], c.Head), f.ensureRange(c.At[1], c.Head)); err != nil {
+		return nil, err
+	}
+	return l.Compare(c.At, c.Head, c.Dir, c.After)
+}
+
+func (f *Frontend) records(request []byte) (codec.Value, error) {
+	var r wire.Records
+	if err := codec.Decode(request, &r); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(f.ensureRange(r.From, r.To), f.ensureRange(r.To, r.Head)); err != nil {
+		return nil, err
+	}
+	return f.Ledger.Records(r.From, r.To, r.Head)
+}
+
+func (f *Frontend) excerpt(l ledger.Archive, request []byte) (codec.Value, error) {
+	var r wire.Records
+	if err := codec.Decode(request, &r); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(f.ensureRange(r.From, r.To), f.ensureRange(r.To, r.Head)); err != nil {
+		return nil, err
+	}
+	return l.Excerpt(r.From, r.To, r.Head)
+}

@@ -1,0 +1,82 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// bareFront returns one with no ledger, at the team's genesis.
+func bareFront() *Frontend {
+	f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
+	f.vouched = new(ledger.Vouched)
+	return f
+}
+
+func (f *Frontend) sessionOf(user format.UserID) *session {
+	return &session{frontend: f, user: user, limits: f.limitsOf(user)}
+}
+
+func saveOf(s *session, op format.Op, size int) *save {
+	return &save{session: s, entry: ledger.Entry{Structure: format.Structure{Op: op}}, size: size, weight: 1, stored: true}
+}
+
+func TestThereIsAlwaysRoomForSealsAndRevocations(t *testing.T) {
+	f := bareFront()
+	f.sessionOf(1).account(userBuffered, 0)
+	takes := func(user format.UserID, op format.Op, size int) bool {
+		s := f.sessionOf(user)
+		return s.hasRoomFor(saveOf(s, op, size))
+	}
+	if takes(1, format.OpUpdate, 1) || takes(1, format.OpAmend, 1) || !takes(1, format.OpSeal, 300) {
+		t.Error("a user whose share is full has a second one in another session, or cannot seal")
+	}
+	if !takes(2, format.OpUpdate, 16<<20) {
+		t.Error("one user has taken another's room")
+	}
+	f.bufferedBytes = nodeBuffered
+	if takes(2, format.OpUpdate, 1<<20) || takes(2, format.OpAmend, 1<<20) {
+		t.Error("a full node takes more")
+	}
+	if !takes(2, format.OpUpdate, 10<<10) || !takes(0, format.OpAmend, 1<<20) {
+		t.Error("a full node has no room for a small save, or for a revocation")
+	}
+}
+
+func TestAUserWhoKeepsTheNodeBusyWaitsExceptToSeal(t *testing.T) {
+	f := bareFront()
+	busy, other := f.sessionOf(1), f.sessionOf(2)
+	busy.saves = []*save{saveOf(busy, format.OpSeal, 1), saveOf(busy, format.OpUpdate, 1)}
+	other.saves = []*save{saveOf(other, format.OpUpdate, 1)}
+	check := func(when string, want int) {
+		t.Helper()
+		busy.release()
+		other.release()
+		if len(f.saves) != want {
+			t.Fatalf("%s, %d saves are with the proposer", when, len(f.saves))
+		}
+	}
+	check("at first", 3)
+	f.chargeTime(map[format.UserID]time.Duration{1: time.Hour}, time.Now().Add(time.Minute))
+	f.requeue()
+	check("after a costly epoch", 2)
+	busy.limits.paidAt = time.Now()
+	check("once that is paid for", 3)
+}
+
+func TestASlowVoucherHoldsUpUpdatesOnlyForAMoment(t *testing.T) {
+	f, now := bareFront(), time.Now()
+	f.past[0].tip = 100
+	f.caughtUp = now
+	slow, keepingUp := activeVoucher{user: 1, reached: 10}, activeVoucher{user: 2, reached: 100}
+	later := now.Add(2 * vouchTimeout)
+	if !f.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, now) || !f.mustPauseUpdates([]activeVoucher{slow, slow}, 2, later) {
+		t.Error("updates do not wait for vouchers that are behind")
+	}
+	if f.mustPauseUpdates([]activeVoucher{slow, keepingUp}, 2, later) {
+		t.Error("one voucher keeps all updates waiting")
+	}
+}

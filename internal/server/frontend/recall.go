@@ -1,0 +1,309 @@
+package frontend
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/sys/elapsed"
+)
+
+// A node recalls the leases in an update's way, and keeps the update back for a
+// moment so that it can apply at the first attempt. No node renews a recalled
+// lease, so one whose holder is silent runs out. Safety rests on none of this.
+const (
+	// recallTimeout is how long an update is kept back for holders that do not
+	// answer. It is short, since the device's own seals and renewals wait behind it.
+	recallTimeout = 100 * time.Millisecond
+	// A recall is sent again this often while updates meet the lease, and
+	// forgotten when none has for recallLife.
+	recallAgain = 50 * time.Millisecond
+	recallLife  = 5 * format.LeaseTerm
+	// nodeTerm is how long a node must have had a renewal before it lets the hold be
+	// broken, whatever users say. By then every active device has waited long enough
+	// too, so that a forced break does not hold them up.
+	nodeTerm = format.AgedAfter + 30*time.Millisecond
+	// A node asks this many users to confirm such a word, at most this often.
+	timeConfirmers = 4
+	askTimeAgain   = 200 * time.Millisecond
+)
+
+// RecallMsg names leases that must end, and the path at which they are in the way.
+type RecallMsg struct {
+	Leases []format.HoldID
+	Path   format.Path
+}
+
+func (r *RecallMsg) Code(c *codec.Coder) {
+	codec.List(c, &r.Leases, state.MaxBlockingHolds)
+	r.Path.Code(c)
+}
+
+// recalls is a node's part in leases and locks.
+type recalls struct {
+	heads    elapsed.Heads
+	aged     uint64 // the size that the history had nodeTerm ago
+	writes   recentWrites
+	recalled map[format.HoldID]recallTimes
+	swept    time.Time
+	askedFor uint64 // the last Forced that users were asked to confirm
+	askedAt  time.Time
+	askPause time.Duration          // before they are asked for the same again
+	blocked  map[*session]struct{}  // those whose next save is kept back
+	checking map[Checking]time.Time // see HearChecking
+}
+
+type recallTimes struct{ first, last time.Time }
+
+// ReceiveRecall takes another node's.
+func (f *Frontend) ReceiveRecall(r *RecallMsg) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.recall(r, time.Now())
+}
+
+func (f *Frontend) recallEverywhere(r *RecallMsg, now time.Time) {
+	f.Broadcast(PeerMsg{Recall: r})
+	f.recall(r, now)
+}
+
+func (f *Frontend) recall(r *RecallMsg, now time.Time) {
+	f.writes.note(r.Path, true, noDevice, now)
+	for _, id := range r.Leases {
+		times, known := f.recalled[id]
+		if !known {
+			times.first = now
+		}
+		times.last = now
+		f.recalled[id] = times
+		for _, s := range f.sessions[id.Device] {
+			s.recall(id)
+		}
+	}
+}
+
+// recall has the session tell its client. The front's mutex is held.
+func (s *session) recall(id format.HoldID) {
+	if len(s.recalls) < format.MaxHolds && !slices.Contains(s.recalls, id) {
+		s.recalls = append(s.recalls, id)
+		s.hasRecalls.Store(true)
+		s.wakeUp()
+	}
+}
+
+// sendRecalls passes on any recalls. A connection that has failed is noticed elsewhere.
+func (s *session) sendRecalls() {
+	if !s.hasRecalls.Load() {
+		return
+	}
+	s.frontend.mu.Lock()
+	recalls := wire.Recalls(s.recalls)
+	s.recalls = nil
+	s.hasRecalls.Store(false)
+	s.frontend.mu.Unlock()
+	s.conn.Send(wire.KindRecall, &recalls)
+}
+
+// noteHolds is called with each new epoch.
+func (f *Frontend) noteHolds(e *ledger.Epoch, now time.Time) {
+	f.heads.Observe(e.Size(), now)
+	for i := range e.Counted {
+		n := &e.Counted[i]
+		switch n.Result.Status {
+		case format.OK:
+			f.writes.noteUpdate(&n.Structure, false, now)
+		case format.Leased:
+			f.writes.noteUpdate(&n.Structure, true, now)
+			for _, name := range f.tip.LinkedNames(&n.Structure) {
+				f.writes.note(name, true, n.Structure.Device, now)
+			}
+			f.recallFor(&n.Structure, now)
+		}
+	}
+}
+
+// recallFor recalls the leases that an update in the log has met. News between nodes
+// can be lost, and a node that went on renewing would keep that update out for ever.
+func (f *Frontend) recallFor(s *format.Structure, now time.Time) {
+	r := new(RecallMsg)
+	r.Path, _ = recallsAt(s)
+	for _, o := range f.tip.BlockingHolds(s) {
+		r.Leases = append(r.Leases, o.HoldID)
+	}
+	f.recall(r, now)
+}
+
+// recheckHolds looks again at the saves that are kept back, and forgets old recalls.
+func (f *Frontend) recheckHolds(now time.Time) {
+	f.aged = f.heads.Aged(nodeTerm, now)
+	f.askToConfirmTime(now)
+	for _, s := range slices.Collect(maps.Keys(f.blocked)) {
+		delete(f.blocked, s)
+		s.release()
+	}
+	if now.Sub(f.swept) < recallLife {
+		return
+	}
+	f.swept = now
+	maps.DeleteFunc(f.checking, func(_ Checking, heard time.Time) bool { return now.Sub(heard) > format.LeaseTerm })
+	for id, times := range f.recalled {
+		if now.Sub(times.last) > recallLife {
+			delete(f.recalled, id)
+		}
+	}
+}
+
+// askToConfirmTime has a few clients that have seen a forced break's epoch send a seal.
+// On a quiet cluster nothing else would raise Ripe, and each newcomer would wait a term.
+// A client may be busy when it is asked, or too early, so they are asked again, ever more seldom.
+func (f *Frontend) askToConfirmTime(now time.Time) {
+	forced := f.tip.Header.UnconfirmedAged
+	if forced != f.askedFor {
+		f.askedFor = forced
+		f.askPause = askTimeAgain
+	}
+	if forced == 0 || now.Sub(f.askedAt) < f.askPause {
+		return
+	}
+	f.askedAt = now
+	f.askPause += f.askPause / 4
+	asked := map[format.UserID]bool{}
+	for _, sessions := range f.sessions {
+		s := sessions[0]
+		if max(s.cursor.Size, s.cursor.UnvouchedSize) >= forced && !asked[s.user] && f.tip.State.Policy.MayVouch(s.user) {
+			asked[s.user] = true
+			s.hasRecalls.Store(true) // even an empty recall asks for the time
+			s.wakeUp()
+		}
+		if len(asked) == timeConfirmers {
+			return
+		}
+	}
+}
+
+// mayRelease reports whether a save can go to the log now. It also declines renewals.
+func (s *session) mayRelease(v *save) bool {
+	f, structure := s.frontend, &v.entry.Structure
+	v.entry.UnagedFrom = f.aged + 1
+	if f.tip.Header.Holders == 0 && structure.Renewal == nil {
+		return true
+	}
+	now := time.Now()
+	// The search for obstacles can be as costly as the update, and holds the mutex.
+	defer func() { s.limits.charge(time.Since(now), now) }()
+	if structure.Renewal != nil && s.declines(v, now) {
+		v.entry.Void = true
+	}
+	if v.entry.Void || !s.mustWaitForHolders(structure, now) {
+		return true
+	}
+	v.waitedForHolders = true
+	f.blocked[s] = struct{}{}
+	return false
+}
+
+// declines reports whether a renewal would renew a lease that has been recalled, or asks
+// for one that is likely to be, or for a lock whose holder is only held up.
+func (s *session) declines(v *save, now time.Time) bool {
+	structure := &v.entry.Structure
+	declined := false
+	for _, serial := range structure.Renewal.Keep {
+		id := format.HoldID{Device: s.device, Incarnation: structure.Incarnation, Serial: serial}
+		_, recalled := s.frontend.recalled[id]
+		if recalled && !slices.Contains(structure.Renewal.Lapsing, serial) {
+			s.recall(id) // it may have been between nodes the first time
+			declined = true
+		}
+	}
+	take := structure.Renewal.Acquire
+	if take != nil && take.Kind == format.SharedLease && s.meetsOthers(structure) {
+		return true // A reader can do without. Breaking an exclusive lease would cost its deferred work.
+	}
+	if take != nil && take.Kind.IsLock() {
+		return declined || s.breaksHeldUpLock(structure, now)
+	}
+	if take == nil || v.waitedForHolders { // its own recall must not count against it
+		return declined
+	}
+	return declined || s.frontend.writes.byOthers(take.Path, s.device, now)
+}
+
+// meetsOthers reports whether another device's hold is in a structure's way.
+func (s *session) meetsOthers(structure *format.Structure) bool {
+	isOthers := func(o state.BlockingHold) bool { return o.Device != s.device }
+	return slices.ContainsFunc(s.frontend.tip.BlockingHolds(structure), isOthers)
+}
+
+// mustWaitForHolders recalls the leases in a structure's way, and reports whether to wait.
+func (s *session) mustWaitForHolders(structure *format.Structure, now time.Time) bool {
+	f := s.frontend
+	path, recalling := recallsAt(structure)
+	claimed := max(f.tip.Header.QuorumAged, structure.AgedSize())
+	early, hopeful := false, false
+	var due []format.HoldID
+	for _, o := range f.tip.BlockingHolds(structure) {
+		if o.Renewed <= min(claimed, f.aged) {
+			continue // it will be broken
+		}
+		early = early || o.Renewed <= claimed // it would be left out, or void, if it went now
+		if !recalling {
+			continue
+		}
+		times, known := f.recalled[o.HoldID]
+		switch {
+		case known && now.Sub(times.last) <= recallAgain:
+		case o.Via != nil:
+			f.recallEverywhere(&RecallMsg{[]format.HoldID{o.HoldID}, slices.Clone(o.Via)}, now)
+		default:
+			due = append(due, o.HoldID)
+		}
+		hopeful = hopeful || !known || now.Sub(times.first) < recallTimeout
+	}
+	if len(due) > 0 {
+		f.recallEverywhere(&RecallMsg{due, path}, now)
+	}
+	return early || hopeful && !s.awaitsRelease()
+}
+
+// recallsAt reports whether a structure recalls the leases in its way, and gives a
+// path that it writes.
+func recallsAt(s *format.Structure) (format.Path, bool) {
+	if s.Renewal != nil && s.Renewal.Acquire != nil {
+		return s.Renewal.Acquire.Path, s.Renewal.Acquire.Kind == format.ExclusiveLease
+	}
+	for _, c := range slices.Backward(s.Update.Changes) {
+		if c.Action != format.Check {
+			return c.Path, true
+		}
+	}
+	return nil, false
+}
+
+// awaitsRelease reports whether the session has a renewal in its queue that releases
+// a recalled lease. Two holders that each write under the other's lease would
+// otherwise wait for each other.
+func (s *session) awaitsRelease() bool {
+	behind := false
+	for _, v := range s.saves {
+		if behind && s.releasesRecalled(&v.entry.Structure) {
+			return true
+		}
+		behind = behind || !v.released && v.appliedAt == 0
+	}
+	return false
+}
+
+func (s *session) releasesRecalled(structure *format.Structure) bool {
+	if structure.Renewal == nil {
+		return false
+	}
+	return slices.ContainsFunc(s.frontend.tip.Releases(structure), func(id format.HoldID) bool {
+		_, recalled := s.frontend.recalled[id]
+		return recalled
+	})
+}

@@ -1,0 +1,264 @@
+package frontend
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A follower is a client that is sent every epoch for some seconds, and vouches
+// for each. The cluster keeps one more than the policy needs. No node is in
+// charge of that: each hears who follows from the vouches that go round, and
+// makes up a shortage from its own waiting clients when its turn comes.
+//
+// Replaying is the costly part of the protocol, so lag must never make more
+// clients replay, or it would feed on itself. Followers are replaced for being
+// silent or slower than their fellows, never for being behind; if all are
+// behind, new updates wait.
+const (
+	minActiveTime = 3 * time.Second
+	// A successor is sought this long before a lease ends.
+	successorLead = 500 * time.Millisecond
+	// Each node leaves this much time to the one whose turn is before its own.
+	turn = 10 * time.Millisecond
+	// Lag is measured against how things stood this long ago.
+	lateAfter = 100 * time.Millisecond
+	// A follower may be silent for lateAfter, and for longer after each
+	// replacement that did not help, up to this.
+	maxSilence = 2 * time.Second
+	// If nothing has been vouched for in this long, clients replay by
+	// themselves, one at a time.
+	vouchTimeout = 500 * time.Millisecond
+	// maxUnvouched is how many replies a follower may be working through: enough
+	// that one who is 30 ms away is still sent each epoch as it comes.
+	maxUnvouched = 16
+	// A follower's own operations wait behind its replays, so a session with more
+	// operations a second than this is asked only if no other is found.
+	busyRate = 150
+	// After a slow replay a session rests restFactor times as long, up to maxRest.
+	restFactor = 4
+	maxRest    = time.Minute
+)
+
+// voucherState is a session's part in vouching.
+type voucherState struct {
+	soloTo        uint64    // it replays by itself until its head is this large
+	activeUntil   time.Time // when it stops following, or zero
+	priority      uint32    // of too many followers, the low lots go
+	vouchProgress           // of its vouches
+	unvouched     int
+	known         bool // the other nodes have been told of this lease
+	lastVouch     format.Vouch
+	backoffUntil  time.Time // after being late, it is not asked again before this
+}
+
+type vouchProgress struct {
+	reached uint64
+	at      time.Time
+}
+
+func (d *voucherState) isActive() bool { return !d.activeUntil.IsZero() }
+
+func (s *session) shouldReplay() bool {
+	return s.cursor.Size < s.soloTo || s.isActive() && s.unvouched < maxUnvouched && !s.backlog.full()
+}
+
+// restAfterReplay is called when the oldest reply of the backlog has been vouched for.
+// A session that has been dismissed meanwhile is slow, and is left alone for a while.
+func (s *session) restAfterReplay(now time.Time) {
+	if s.isActive() || len(s.backlog.sent) == 0 {
+		return
+	}
+	took := now.Sub(s.backlog.sent[0].at)
+	until := now.Add(min(restFactor*took, maxRest))
+	if took > lateAfter && until.After(s.backoffUntil) {
+		s.backoffUntil = until
+	}
+}
+
+type voucherScheduler struct {
+	localActive []*session
+	shortSince  time.Time
+	silence     time.Duration // allowed beyond lateAfter
+	advanced    time.Time     // when the vouched head last moved, or was the tip
+	caughtUp    time.Time     // when updates last had no reason to wait for the followers
+	loner       *session      // the last that lost patience
+	holding     bool          // new updates wait for the followers
+
+	past    [lateAfter / tickEvery]sizeSample // at the last ticks, oldest first
+	sampled time.Time
+}
+
+type sizeSample struct{ tip, vouched uint64 }
+
+func (f *Frontend) sample(now time.Time) {
+	if now.Sub(f.sampled) < tickEvery/2 {
+		return
+	}
+	copy(f.past[:], f.past[1:])
+	f.past[len(f.past)-1], f.sampled = sizeSample{f.tip.Size(), f.vouched.Size}, now
+	f.Ledger.Pin(f.past[0].vouched) // replies that are being built may start that far back
+	if f.vouched.Size >= f.past[0].tip {
+		f.silence, f.advanced = f.silence*99/100, now
+	}
+}
+
+// isLate reports whether a follower is not to be counted on.
+func (f *Frontend) isLate(p vouchProgress, now time.Time) bool {
+	then := f.past[0]
+	return p.reached < then.vouched || p.reached < then.tip && now.Sub(p.at) > lateAfter+f.silence
+}
+
+// activeVoucher is a user who follows, on any node, and keeps up.
+type activeVoucher struct {
+	user     format.UserID
+	priority uint32
+	lasting  bool
+	reached  uint64
+}
+
+func isActive(seats []activeVoucher, user format.UserID) bool {
+	return slices.ContainsFunc(seats, func(s activeVoucher) bool { return s.user == user })
+}
+
+// lasting counts the seats that are not about to end, of at least a lot.
+func lasting(seats []activeVoucher, lot uint32) (n int) {
+	for _, s := range seats {
+		if s.lasting && s.priority >= lot {
+			n++
+		}
+	}
+	return n
+}
+
+// activeVouchers returns them all, after letting go of this node's late or spent followers.
+func (f *Frontend) activeVouchers(seats []activeVoucher, now time.Time) []activeVoucher {
+	for i := len(f.localActive) - 1; i >= 0; i-- {
+		switch s := f.localActive[i]; {
+		case f.isLate(s.vouchProgress, now):
+			if s.backoffUntil = now.Add(minActiveTime); f.vouched.Size < f.past[0].tip {
+				f.silence = min(f.silence+lateAfter, maxSilence)
+			}
+			f.deactivate(s)
+		case now.After(s.activeUntil):
+			f.deactivate(s)
+		default:
+			seats = append(seats, activeVoucher{s.user, s.priority, s.activeUntil.Sub(now) > successorLead, s.reached})
+		}
+	}
+	for user, v := range f.latest {
+		if v.activeUntil.After(now) && !f.isLate(v.vouchProgress, now) && !isActive(seats, user) {
+			seats = append(seats, activeVoucher{user, v.Priority, v.activeUntil.Sub(now) > successorLead, v.reached})
+		}
+	}
+	return seats
+}
+
+// scheduleVouchers wakes the sessions that can be answered, and sees to it that the rest
+// will be.
+func (f *Frontend) scheduleVouchers(now time.Time) {
+	policy := f.tip.State.Policy
+	need := int(policy.Settings.Vouchers)
+	seats := f.activeVouchers(make([]activeVoucher, 0, 8), now)
+	for i := len(f.localActive) - 1; i >= 0; i-- {
+		if s := f.localActive[i]; lasting(seats, s.priority) > need+1 {
+			f.deactivate(s)
+		}
+	}
+	myTurn, anyone := false, false
+	if lasting(seats, 0) > need {
+		f.shortSince = now
+	} else {
+		rank := (int64(f.Self) + now.Unix()) % int64(len(policy.Nodes))
+		myTurn = now.Sub(f.shortSince) >= time.Duration(rank)*turn
+		anyone = now.Sub(f.shortSince) >= time.Duration(rank)*turn+successorLead/2
+	}
+	for s := range f.restedFirst(now) {
+		if (myTurn && now.After(s.backoffUntil) && (s.rate <= busyRate || anyone) || len(seats) < need) && !isActive(seats, s.user) {
+			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
+				f.appoint(s, now)
+				seats, myTurn, f.shortSince = append(seats, activeVoucher{s.user, s.priority, true, s.reached}), false, now
+			}
+		}
+	}
+	for s := range f.waiting {
+		// With too few followers, no vouch is coming.
+		if s.noVouches || len(seats) < need && !s.isActive() {
+			s.soloTo = s.neededSize()
+		}
+		if s.replyDue() {
+			s.wakeUp()
+		}
+	}
+	f.holding = f.mustPauseUpdates(seats, need, now)
+	for _, s := range f.localActive {
+		if s.replyDue() {
+			s.wakeUp()
+		}
+	}
+}
+
+// restedFirst yields the waiting sessions, and last those that are still to be left alone.
+func (f *Frontend) restedFirst(now time.Time) iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		var resting []*session
+		for s := range f.waiting {
+			if !now.After(s.backoffUntil) {
+				resting = append(resting, s)
+			} else if !yield(s) {
+				return
+			}
+		}
+		slices.Values(resting)(yield)
+	}
+}
+
+// mustPauseUpdates reports whether new updates must wait for the followers. They wait only
+// for a moment while one of those keeps up, for the others may be slow on purpose,
+// and a client whose update waits cannot be asked to take their place.
+func (f *Frontend) mustPauseUpdates(seats []activeVoucher, need int, now time.Time) bool {
+	tip := f.past[0].tip
+	if len(seats) < need || f.vouched.Size >= tip {
+		f.caughtUp = now
+		return false
+	}
+	oneKeepsUp := slices.ContainsFunc(seats, func(s activeVoucher) bool { return s.reached >= tip })
+	return !oneKeepsUp || now.Sub(f.caughtUp) < vouchTimeout
+}
+
+func (f *Frontend) appoint(s *session, now time.Time) {
+	s.activeUntil, s.priority, s.vouchProgress = now.Add(minActiveTime+rand.N(minActiveTime)), rand.Uint32(), vouchProgress{f.vouched.Size, now}
+	s.known, f.localActive = false, append(f.localActive, s)
+}
+
+// deactivate ends a lease, and tells the other nodes not to count on it.
+func (f *Frontend) deactivate(s *session) {
+	if !s.isActive() {
+		return
+	}
+	s.activeUntil = time.Time{}
+	f.localActive = slices.DeleteFunc(f.localActive, func(o *session) bool { return o == s })
+	if v := f.latest[s.user]; v != nil && v.Device == s.device {
+		v.activeUntil = time.Time{}
+	}
+	if s.lastVouch.Size > 0 {
+		f.Broadcast(PeerMsg{Vouch: &VouchMsg{Vouch: s.lastVouch}})
+	}
+}
+
+// loseOnePatience lets a client replay by itself when followers bring nothing.
+func (f *Frontend) loseOnePatience(now time.Time) {
+	if s := f.loner; now.Sub(f.advanced) < vouchTimeout || s != nil && !s.closed && s.unvouched > 0 && now.Sub(s.waitingSince) < maxSilence {
+		return
+	}
+	for s := range f.waiting {
+		if !s.shouldReplay() && now.Sub(s.waitingSince) > vouchTimeout {
+			f.loner, s.soloTo = s, s.neededSize()
+			s.wakeUp()
+			return
+		}
+	}
+}

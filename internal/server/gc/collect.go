@@ -1,0 +1,230 @@
+// Package gc frees what has expired: old history in the ledger, and the
+// blocks that nothing refers to any more. Each node collects its own garbage,
+// in rounds. docs/history.md says why that is safe.
+package gc
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// Blocks is the cluster's block store.
+type Blocks interface {
+	Get(ctx context.Context, h format.Hash) ([]byte, error)
+	Sweep(ctx context.Context, live func(format.Hash) bool, unusedSince time.Time) error
+}
+
+// A Collector works on one ledger.
+type Collector struct {
+	Ledger  *ledger.Ledger
+	Blocks  Blocks
+	Ages    *AgeTracker
+	Clock   func() time.Time // the calendar, which says when rounds are due
+	Propose func(item []byte) error
+	Ready   func() bool // whether the node has caught up with the log
+	// Barrier makes an epoch after all that this node has proposed, and returns
+	// the size of the history that ends with it.
+	Barrier func() (uint64, error)
+	// Hurry asks for a checkpoint now, and does not wait for it.
+	Hurry func()
+	// LastRoundFile is an empty file, dated when the last round that was finished began.
+	// So a round that a restart cuts short, or falls on, is made up for.
+	LastRoundFile string
+	Logger        *slog.Logger
+	// Failing is set from a round that fails until one succeeds.
+	Failing atomic.Bool
+
+	last moment // of the last round
+}
+
+// A moment ties the node's clock to the history: whoever has seen a history of
+// that size has done so after that time.
+type moment struct {
+	time time.Time
+	size uint64
+}
+
+const (
+	pollEvery  = 250 * time.Millisecond
+	awaitEvery = 20 * time.Millisecond // while a round waits for the node
+	retryAfter = time.Minute
+	// Rounds that are no further apart than this make do with the node's regular checkpoints.
+	crowdedPeriod = 3 * time.Second
+)
+
+// A schedule has all nodes make their rounds at the same times, whenever each
+// was started. So no node holds on for long to garbage that the others have freed.
+type schedule struct {
+	// period is the time between rounds, and the least time that an upload has
+	// from the last use of its blocks to its update.
+	period time.Duration
+	offset time.Duration // keeps rounds away from midnight, and what is done then
+}
+
+func scheduleOf(p *state.Policy) schedule {
+	period := p.CollectionPeriod()
+	return schedule{period, time.Duration(binary.BigEndian.Uint64(p.FS[:]) % uint64(period))}
+}
+
+// latest returns when a round was last due, as of t.
+func (s schedule) latest(t time.Time) time.Time {
+	return t.Add(-s.offset).Truncate(s.period).Add(s.offset)
+}
+
+// gap is the least time between rounds, and so the least that an update has
+// from the check of its blocks to its place in the order.
+func (s schedule) gap() time.Duration { return min(max(s.period/8, time.Second), 10*time.Minute) }
+
+// Run returns when ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	ended, done := time.Now(), c.lastDone()
+	// A round would only fail while the node is starting, and that would put off the next.
+	for !c.Ready() && ctx.Err() == nil {
+		sleep(ctx, awaitEvery)
+	}
+	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
+		policy := c.Ledger.Tip().State.Policy
+		s := scheduleOf(policy)
+		now := c.Clock().Round(0)
+		if done.After(now) { // the clock was set back
+			done = now
+		}
+		// The first round frees no blocks, so it comes early and stands for no other.
+		first, wait := c.last.size == 0, s.gap()
+		if first || c.Failing.Load() {
+			wait = min(wait, retryAfter)
+		}
+		if policy.Retention() == 0 || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
+			continue
+		}
+		err := c.round(ctx, policy.Retention(), now.Sub(s.latest(now))+s.period)
+		c.Failing.Store(err != nil)
+		if ended = time.Now(); err != nil && ctx.Err() == nil {
+			c.Logger.Warn("cannot collect garbage for now", "error", err)
+		} else if err == nil && !first {
+			done = c.noteDone(now)
+		}
+	}
+}
+
+func (c *Collector) lastDone() time.Time {
+	if info, err := os.Stat(c.LastRoundFile); err == nil && info.ModTime().Before(c.Clock()) {
+		return info.ModTime()
+	}
+	return c.noteDone(c.Clock().Round(0))
+}
+
+// noteDone may fail, which at worst costs one round too many or too few.
+func (c *Collector) noteDone(t time.Time) time.Time {
+	if os.WriteFile(c.LastRoundFile, nil, 0o600) == nil {
+		os.Chtimes(c.LastRoundFile, t, t)
+	}
+	return t
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// round frees no block that was used within grace, or after the last round.
+func (c *Collector) round(ctx context.Context, retention, grace time.Duration) error {
+	began, last, pace := time.Now(), c.last, newPacer(ctx)
+	limits, err := c.nextHorizon(retention, pace)
+	if err != nil {
+		return err
+	}
+	limits.SweepFence = last.size
+	now, err := c.agree(ctx, &limits)
+	if err != nil {
+		return err
+	}
+	pruned, err := c.Ledger.Prune(pace)
+	freed := 0
+	if err == nil && last.size > 0 {
+		// Counted back from began, in time that a change of the calendar does not move.
+		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))), pace)
+	}
+	if err != nil {
+		return err
+	}
+	c.last = now
+	if err := c.Ledger.Compact(ctx); err != nil && ctx.Err() == nil {
+		c.Logger.Warn("expired history stays on the disk for now", "error", err)
+	}
+	c.Logger.Info("collected garbage", "horizon", c.Ledger.Horizon(), "records", pruned, "blocks", freed, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// nextHorizon returns the limits of a later horizon, or zero ones. Its marks are
+// judged by the date that the nodes agree on, and not by this node's.
+func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (ledger.Limits, error) {
+	_, date := c.Ledger.AgreedAge()
+	limits, err := c.Ledger.FindHorizon(date.Add(-state.ClockSlack(retention)), pace)
+	if err != nil || limits.Horizon == 0 {
+		return limits, err
+	}
+	// The votes are on the present period. Clients go by the one at the horizon,
+	// which may have been longer.
+	header, err := c.Ledger.Header(limits.Horizon - 1)
+	if err != nil {
+		return ledger.Limits{}, err
+	}
+	then, err := c.Ledger.Policy(&header)
+	if err != nil || c.Ages.Old(max(retention, then.Retention())) < limits.Horizon {
+		return ledger.Limits{}, err
+	}
+	return limits, nil
+}
+
+// agree puts limits through the log, and waits until a checkpoint holds them.
+func (c *Collector) agree(ctx context.Context, limits *ledger.Limits) (now moment, err error) {
+	item := ledger.Item{Limits: limits}
+	rand.Read(item.Tickets[:])
+	if err := c.Propose(codec.Encode(&item)); err != nil {
+		return now, err
+	}
+	now.time = time.Now()
+	if now.size, err = c.Barrier(); err != nil {
+		return now, err
+	}
+	if c.Ledger.Limits().SweepFence < limits.SweepFence {
+		return now, errors.New("the log lost the new limits")
+	}
+	// The nodes then sweep together. If one were stopped before its sweep, it would repair the others' garbage.
+	if c.Ledger.Tip().State.Policy.CollectionPeriod() > crowdedPeriod {
+		c.Hurry()
+	}
+	for c.Ledger.Saved() < now.size && err == nil {
+		err = sleep(ctx, awaitEvery)
+	}
+	return now, err
+}
+
+// newPacer returns what a long scan calls for each record. It keeps the scan to
+// a quarter of a core, in slices too short to hold up a client.
+func newPacer(ctx context.Context) func() error {
+	count, since := 0, time.Now()
+	return func() error {
+		if count++; count%256 > 0 || time.Since(since) < time.Millisecond {
+			return nil
+		}
+		err := sleep(ctx, 3*min(time.Since(since), 10*time.Millisecond))
+		since = time.Now()
+		return err
+	}
+}

@@ -1,0 +1,89 @@
+package gc_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/gc"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A stopper is a block store whose node is shut down in the middle of a sweep.
+type stopper struct {
+	gc.Blocks
+	stop func()
+}
+
+func (s stopper) Sweep(ctx context.Context, _ func(format.Hash) bool, _ time.Time) error {
+	s.stop()
+	return ctx.Err()
+}
+
+// briefServer returns a server whose rounds are due every second.
+func briefServer(t *testing.T) *fixture.Server {
+	team := fixture.NewTeam(0)
+	server, admin := team.Server(), team.Client(0)
+	t.Cleanup(func() { server.Close() })
+	settings := admin.Policy.Settings
+	settings.Retention = 2
+	amendment := team.Amendment(admin.Policy, 0, format.Edits{Settings: &settings})
+	server.OrderOps(admin.SignCounted(format.Structure{Op: format.OpAmend, Amendment: amendment}))
+	return server
+}
+
+// Such a round would fail, and put off the next.
+func TestNoRoundBeginsBeforeTheNodeIsReady(t *testing.T) {
+	t.Parallel()
+	server, limit := briefServer(t), patient(t)
+	ctx, stop := context.WithCancel(limit)
+	defer stop()
+	readyAt := time.Now().Add(2 * time.Second)
+	ready := func() bool { return time.Now().After(readyAt) }
+	c := gc.Collector{
+		Ready:  ready,
+		Ledger: server.Ledger, LastRoundFile: filepath.Join(t.TempDir(), "diary"), Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Propose: func([]byte) error {
+			if !ready() {
+				t.Error("a round has begun")
+			}
+			stop()
+			return ctx.Err()
+		},
+	}
+	c.Run(ctx)
+	ok(t, limit.Err())
+}
+
+func TestARoundThatAShutdownCutsShortIsNotDone(t *testing.T) {
+	t.Parallel()
+	server := briefServer(t)
+	diary, long := filepath.Join(t.TempDir(), "diary"), time.Now().Add(-time.Hour).Truncate(time.Second)
+	ok(t, os.WriteFile(diary, nil, 0o600))
+	ok(t, os.Chtimes(diary, long, long))
+	limit := patient(t)
+	ctx, stop := context.WithCancel(limit)
+	defer stop()
+	c := gc.Collector{
+		Ready:  func() bool { return true },
+		Ledger: server.Ledger, Blocks: stopper{stop: stop}, LastRoundFile: diary, Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Propose: func(encoded []byte) error {
+			var item ledger.Item
+			ok(t, codec.Decode(encoded, &item))
+			server.Limit(*item.Limits)
+			return server.Checkpoint(func() error { return nil })
+		},
+		Barrier: func() (uint64, error) { return server.Size(), nil },
+	}
+	c.Run(ctx)
+	ok(t, limit.Err())
+	if done := fixture.Must(os.Stat(diary)).ModTime(); !done.Equal(long) {
+		t.Errorf("the round counts as done at %v", done)
+	}
+}

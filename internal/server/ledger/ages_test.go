@@ -1,0 +1,52 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+func TestBackdatedMarksExpireOnlyWhatAMajorityFindsOld(t *testing.T) {
+	team := fx.NewTeam(0)
+	s := team.Server()
+	defer func() { s.Close() }() // a restart replaces the ledger
+	admin := team.Client(0)
+	count := func(x format.Structure) {
+		fx.Must(admin.Accept(s.Answer(admin, nil, s.Size(), nil)))
+		s.OrderOps(admin.SignCounted(x))
+	}
+	settings := team.Policy.Settings
+	settings.Retention = 3600
+	more := []format.Node{{ID: 1, Key: format.PublicKey{1}}, {ID: 2, Key: format.PublicKey{2}}}
+	count(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(team.Policy, 0, format.Edits{Settings: &settings, Nodes: more})})
+	for range 6 {
+		count(format.Structure{Op: format.OpSeal, SealedAt: 1})
+	}
+	nothing := func() error { return nil }
+	for _, step := range []struct {
+		vote    ledger.AgeVote
+		horizon uint64
+		date    int64
+	}{
+		{ledger.AgeVote{Node: 0, Old: 8, Date: 900}, 0, 0},
+		{ledger.AgeVote{Node: 0, Old: 8, Date: 900}, 0, 0}, // a node counts once
+		{ledger.AgeVote{Node: 7, Old: 8, Date: 900}, 0, 0}, // and a stranger never
+		{ledger.AgeVote{Node: 1, Old: 5, Date: 100}, 4, 100},
+		{ledger.AgeVote{Node: 2, Old: 7, Date: 200}, 6, 200},
+		{ledger.AgeVote{Node: 0, Old: 8, Date: 150}, 6, 150}, // its clock was mended
+	} {
+		s.Vote(step.vote)
+		if err := s.Checkpoint(nothing); err != nil {
+			t.Fatal(err)
+		}
+		s.Restart()
+		limits := fx.Must(s.FindHorizon(time.Now(), nothing))
+		_, date := s.AgreedAge()
+		if limits.Horizon != step.horizon || date.UnixNano() != step.date {
+			t.Errorf("after %+v the horizon is %d and the date %d", step.vote, limits.Horizon, date.UnixNano())
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// longAgo returns a story whose 40 saves have no checkpoint among them, and are on the disk.
+func longAgo(t *testing.T) *story {
+	s, r := newStory(t), rand.New(rand.NewPCG(1, 1))
+	for range 40 {
+		s.save(fx.Changes([]fx.Edit{fx.Model{}.RandomEdit(r.IntN)})...)
+	}
+	s.Limit(ledger.Limits{Horizon: 20})
+	s.idle(1)
+	s.Restart()
+	return s
+}
+
+func TestStoppedWorkIsNotLostAndAnswersStayRight(t *testing.T) {
+	gone := errors.New("gone")
+	for name, ask := range map[string]func(ledger.Archive) (codec.Value, error){
+		"look":    func(a ledger.Archive) (codec.Value, error) { return a.OldState(30, 40, nil) },
+		"trace":   func(a ledger.Archive) (codec.Value, error) { return a.Trace(30, 40, fx.Path("never")) },
+		"compare": func(a ledger.Archive) (codec.Value, error) { return a.Compare([2]uint64{25, 38}, 40, nil, nil) },
+		"horizon": func(a ledger.Archive) (codec.Value, error) { return a.HorizonProof(40) },
+		"epochs": func(a ledger.Archive) (codec.Value, error) {
+			epochs, err := a.Epochs(30, 32)
+			return (*wire.Epochs)(&epochs), err
+		},
+	} {
+		s, left := longAgo(t), 0
+		want := codec.Encode(fx.Must(ask(s.Archive)))
+		s.Restart()
+		s.Pace = func() error {
+			if left--; left < 0 {
+				return gone
+			}
+			return nil
+		}
+		var got codec.Value
+		tries, err := 0, gone
+		for ; errors.Is(err, gone) && tries < 20; tries++ {
+			left = 15 // too few for any of them
+			got, err = ask(s.Archive)
+		}
+		if err != nil || tries == 1 || !bytes.Equal(codec.Encode(got), want) {
+			t.Errorf("%s was never stopped, or never right: %d tries, %v", name, tries, err)
+		}
+	}
+}
+
+func TestSessionsDoNotWaitForTheArchive(t *testing.T) {
+	s, stuck := longAgo(t), make(chan struct{}, 4)
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	for range cap(stuck) {
+		steps := 0
+		a := ledger.Archive{Ledger: s.Ledger, Pace: func() error {
+			if steps++; steps == 5 {
+				stuck <- struct{}{}
+				<-t.Context().Done()
+			}
+			return t.Context().Err()
+		}}
+		calls.Go(func() { a.Epochs(30, 31) })
+	}
+	done := make(chan error, 1)
+	go func() {
+		for range cap(stuck) {
+			<-stuck
+		}
+		_, err := s.Replays(30, 31)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			t.Fatal(err)
+		}
+	case <-time.After(10 * time.Second):
+		t.Fatal("a replay waits for the archive")
+	}
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+)
+
+// A ContentFunc is given a file's root block, perhaps many times.
+type ContentFunc func(root format.Hash, levels uint8) error
+
+func (visit ContentFunc) content(n *format.Content) error {
+	if n.Levels == 0 {
+		return nil
+	}
+	return visit(n.Root, n.Levels)
+}
+
+// visitFiles visits the files at some checkpoints, which are in order.
+func (l *Ledger) visitFiles(checkpoints []uint64, pace func() error, visit ContentFunc) error {
+	return l.eachDir(func(dir format.Stamp) error {
+		for left := checkpoints; len(left) > 0 && dir != registryDir; {
+			s, err := l.readDir(dir, left[len(left)-1])
+			for i := 0; i < len(s.items) && err == nil; i++ {
+				var e format.Entry
+				if record := s.items[i].record; record[0] == plainRecord {
+					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content), pace())
+				}
+			}
+			if err = cmp.Or(err, pace()); err != nil {
+				return err
+			}
+			older, _ := slices.BinarySearch(left, s.newest) // at the others it was the same
+			left = left[:older]
+		}
+		return nil
+	})
+}
+
+// PresentContents visits every file in the last checkpoint. pace is called for
+// each record that it looks at.
+func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
+	return l.visitFiles([]uint64{l.Saved()}, pace, visit)
+}
+
+// Contents also visits those in every earlier state that is kept. It may not
+// run beside Prune.
+func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
+	kept, err := l.keptRanges()
+	if err != nil {
+		return err
+	}
+	var checkpoints []uint64
+	for _, s := range kept {
+		checkpoints = append(checkpoints, s.checkpoint)
+	}
+	// The epochs name its files too, but Open has checked this state against its hashes, and has not checked them.
+	checkpoints = append(checkpoints, l.Saved())
+	if err := l.visitFiles(checkpoints, pace, visit); err != nil {
+		return err
+	}
+	// What came after one of those checkpoints is in an epoch.
+	return l.written(kept.holds, pace, visit)
+}
+
+// ServedContents visits the files in every state that clients may ask for: the snapshots,
+// and all from the horizon on. Contents also visits some that only lead from one of this
+// node's checkpoints to such a state, and that other nodes may have freed. It may not
+// run beside Prune.
+func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
+	horizon := l.Horizon()
+	seen := map[format.Hash]bool{}
+	for _, size := range baseSizes(horizon, l.Tip().State.Policy) {
+		v, err := l.viewFromDisk(size, pace)
+		if err != nil {
+			return err
+		}
+		if err := filesBelow(v.Files, seen, pace, visit); err != nil {
+			return err
+		}
+	}
+	return l.written(func(size uint64) bool { return size > horizon }, pace, visit)
+}
+
+// viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
+func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
+	v, err := l.checkpointBefore(size)
+	if err != nil {
+		return nil, err
+	}
+	for v.Header.Number+1 < size {
+		e, err := l.Epoch(v.Header.Number + 1)
+		if err == nil {
+			v, err = l.step(v, e)
+		}
+		if err = cmp.Or(err, pace()); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+// filesBelow visits the files in a directory and all below it, unless a directory with the same hash has been seen.
+func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, visit ContentFunc) (err error) {
+	if seen[dir.Hash()] {
+		return nil
+	}
+	seen[dir.Hash()] = true
+	var w merkle.Walk // holds all that it opens, so each directory has its own
+	w.Range(dir, nil, func(leaf *merkle.Node, value []byte) bool {
+		if leaf.IsDir() {
+			err = filesBelow(leaf.Children(), seen, pace, visit)
+		} else {
+			var e format.Entry
+			err = cmp.Or(codec.Decode(value, &e), visit.content(&e.Content), pace())
+		}
+		return err == nil
+	})
+	return cmp.Or(err, w.Err())
+}
+
+// written visits what was saved in the wanted epochs, each known by the size at which it ends.
+func (l *Ledger) written(wanted func(size uint64) bool, pace func() error, visit ContentFunc) error {
+	return scan(l.db, key(keyCounted), func(k, value []byte) error {
+		var counted []format.Counted
+		if !wanted(lastNumber(k) + 1) {
+			return nil
+		}
+		err := cmp.Or(codec.Decode(value, countedList(&counted)), pace())
+		for _, n := range counted {
+			for i := 0; i < len(n.Structure.Update.Changes) && err == nil && n.Result.Status == format.OK; i++ {
+				err = visit.content(&n.Structure.Update.Changes[i].Content)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// An epoch that does not fit in a message could never be replayed, and would
+// stop every client for good. So an epoch ends once it has cost epochCost, and
+// package state bounds what its last structure can add.
+const (
+	epochCost = 2 << 20
+	// MaxEpochBytes bounds an epoch's structures and witness together.
+	MaxEpochBytes = epochCost + state.MaxBytes
+	// readsCost is the size at which a reply takes no further read.
+	readsCost = 4 << 20
+	// quickCost is what one reply may spend on finding reads Unchanged.
+	quickCost = 1 << 20
+
+	// costPerWeight turns a cost into the unit of Weight, as a measure of memory.
+	costPerWeight = 8 << 10
+	// Only structures that cost more than this count towards their user's usage.
+	lightCost = 16 << 10
+)
+
+// usage is what each user's heavy structures have cost, in one entry of the log.
+type usage struct {
+	byUser map[format.UserID]int
+	total  int // of all structures
+}
+
+func (u *usage) add(p *state.Policy, id format.DeviceID, cost int) {
+	u.total += cost
+	if cost <= lightCost || int(id) >= len(p.Devices) {
+		return
+	}
+	if u.byUser == nil {
+		u.byUser = map[format.UserID]int{}
+	}
+	u.byUser[p.Devices[id].User] += cost
+}
+
+// exhausted reports whether a structure must wait for a later entry, because its
+// user has had enough of this one. Its node then proposes it again.
+func (u *usage) exhausted(p *state.Policy, s *format.Structure) bool {
+	if u.byUser == nil || s.IsLight() || int(s.Device) >= len(p.Devices) {
+		return false
+	}
+	return u.byUser[p.Devices[s.Device].User] > state.MaxCost
+}
+
+// divide shares out the time that the entry took, by cost.
+func (u *usage) divide(took time.Duration) map[format.UserID]time.Duration {
+	if u.byUser == nil {
+		return nil
+	}
+	shares := make(map[format.UserID]time.Duration, len(u.byUser))
+	for user, cost := range u.byUser {
+		shares[user] = time.Duration(float64(took) * float64(cost) / float64(u.total))
+	}
+	return shares
+}
+
+// sizeOf returns a little more than the bytes that structures take.
+func sizeOf(counted []format.Counted) (bytes int) {
+	for i := range counted {
+		bytes += state.StructureSize(&counted[i].Structure)
+	}
+	return bytes
+}
+
+// ReplySize returns about how many bytes the large parts of a reply take.
+func ReplySize(r *proof.Reply) int {
+	size := len(r.Files) + len(r.Registry) + len(r.UnvouchedFiles) + len(r.Vector)
+	for i := range r.Epochs {
+		size += replaySize(&r.Epochs[i])
+	}
+	if r.Latest != nil {
+		size += state.StructureSize(r.Latest)
+	}
+	if r.Competing != nil {
+		size += state.StructureSize(&r.Competing.Structure)
+	}
+	return size
+}

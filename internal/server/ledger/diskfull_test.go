@@ -1,0 +1,69 @@
+package ledger_test
+
+import (
+	"bytes"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A tightDisk cuts the first write to each file short, unless it is roomy.
+type tightDisk struct {
+	vfs.FS
+	roomy atomic.Bool
+	cut   atomic.Int32
+}
+
+type tightFile struct {
+	vfs.File
+	disk *tightDisk
+	cut  bool
+}
+
+func (d *tightDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, c)
+	return &tightFile{File: f, disk: d}, err
+}
+
+func (f *tightFile) Write(p []byte) (int, error) {
+	if f.cut || f.disk.roomy.Load() || f.disk.cut.Add(1) > 2 {
+		return f.File.Write(p)
+	}
+	f.cut = true
+	n, _ := f.File.Write(p[:len(p)/2])
+	return n, syscall.ENOSPC
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestWritesThatFindNoRoomWaitForIt(t *testing.T) {
+	s := newStory(t)
+	for range 5 {
+		s.Order(nil)
+	}
+	var snapshot bytes.Buffer
+	if s.Checkpoint(nothing) != nil || s.Snapshot(&snapshot) != nil {
+		t.Fatal("no snapshot")
+	}
+	disk := &tightDisk{FS: vfs.NewMem()}
+	o := ledger.Options{Dir: "/l", FS: disk, Logger: slog.New(slog.DiscardHandler), Closing: t.Context().Done()}
+	// The disk fills once the ledger is open: under its log, and then under a table.
+	disk.roomy.Store(true)
+	err := ledger.Receive(o, readerFunc(func(p []byte) (int, error) { disk.roomy.Store(false); return snapshot.Read(p) }))
+	if err != nil || disk.cut.Load() < 2 {
+		t.Fatalf("%v, after %d short writes", err, disk.cut.Load())
+	}
+	l := fx.Must(ledger.Open(o, &team.Genesis))
+	defer l.Close()
+	if l.Tip().Header != s.Tip().Header {
+		t.Errorf("it has %d epochs, not %d", l.Tip().Size(), s.Size())
+	}
+}

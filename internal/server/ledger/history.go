@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+)
+
+// subtrees holds the newest roots of the history's perfect subtrees, by height.
+// Proofs about recent heads need no others.
+type subtrees []subtreeRow
+
+type subtreeRow struct {
+	first  uint64
+	hashes []format.Hash
+}
+
+const (
+	keptSubtrees   = 16_384
+	loadedSubtrees = 64 // at the start
+)
+
+func (s *subtrees) append(h format.Hash) {
+	for level := 0; ; level++ {
+		if level == len(*s) {
+			*s = append(*s, subtreeRow{})
+		}
+		row := &(*s)[level]
+		row.hashes = append(row.hashes, h)
+		if (row.first+uint64(len(row.hashes)))%2 == 1 {
+			return
+		}
+		h = format.SumPair(format.DomainListBranch, &row.hashes[len(row.hashes)-2], &h)
+	}
+}
+
+// trim forgets old roots, of those that a history of size saved holds.
+func (s subtrees) trim(saved uint64) {
+	for level := range s {
+		if row := &s[level]; saved>>level >= row.first+2*keptSubtrees {
+			row.first, row.hashes = row.first+keptSubtrees, slices.Clone(row.hashes[keptSubtrees:])
+		}
+	}
+}
+
+// subtree is called with l.mu held. A failure to read is in l.Err.
+func (l *Ledger) subtree(level int, index uint64) (h format.Hash) {
+	if row := &l.subtrees[level]; index >= row.first {
+		return row.hashes[index-row.first]
+	}
+	err := l.get(key(keySubtree, uint64(level), index), &h)
+	if level > 0 && level <= thinnedLevels && errors.Is(err, pebble.ErrNotFound) {
+		left, right := l.subtree(level-1, 2*index), l.subtree(level-1, 2*index+1)
+		return format.SumPair(format.DomainListBranch, &left, &right)
+	}
+	if err != nil {
+		l.failure.set(err)
+	}
+	return h
+}
+
+// ConsistencyPath returns what extends the history between two sizes, neither of them
+// beyond the tip's.
+func (l *Ledger) ConsistencyPath(from, to uint64) []format.Hash {
+	return l.appendConsistencyPath(nil, from, to)
+}
+
+func (l *Ledger) appendConsistencyPath(span []format.Hash, from, to uint64) []format.Hash {
+	if from >= to {
+		return span
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return format.AppendSpan(slices.Grow(span, 12), from, to, l.subtree)
+}
+
+// Frontier returns the history at a size.
+func (l *Ledger) Frontier(size uint64) format.Frontier {
+	return format.Frontier{Size: size, Peaks: l.ConsistencyPath(0, size)}
+}
+
+// Head returns the head at a size.
+func (l *Ledger) Head(size uint64) format.Head { return l.Frontier(size).Head() }
+
+// Contains reports whether a head is one of this history's.
+func (l *Ledger) Contains(h format.Head) bool { return h.Size <= l.Tip().Size() && l.Head(h.Size) == h }
+
+// Consistency proves that the history at one size starts that at another.
+func (l *Ledger) ConsistencyProof(size, of uint64) *proof.Consistency {
+	return &proof.Consistency{Frontier: l.Frontier(size), After: l.ConsistencyPath(size, of)}
+}
+
+// HeaderProof proves that an epoch is in the history at a size.
+func (l *Ledger) HeaderProof(number, in uint64) (proof.HeaderProof, error) {
+	h, err := l.Header(number)
+	return proof.HeaderProof{Before: l.Frontier(number), Header: h, After: l.ConsistencyPath(number+1, in)}, err
+}
+
+// delta returns what leads from the vector at one size to that at a larger one,
+// or false if the first is too long ago.
+func (l *Ledger) delta(from, to uint64) (format.VectorDelta, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	first := l.recent[0].Header.Number
+	if from <= first {
+		return nil, false
+	}
+	rises := make(format.Vector, len(l.tip().State.Vector))
+	for _, e := range l.recent[from-first : to-first] {
+		for _, slot := range e.raised {
+			rises[slot]++
+		}
+	}
+	return rises.Delta(), true
+}
+
+// recentVector returns the vector at a size, or false if that is too long ago.
+func (l *Ledger) recentVector(size uint64) (format.Vector, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	e := l.inMemory(size - 1)
+	if e == nil {
+		return nil, false
+	}
+	if e.State != nil {
+		return e.State.Vector, true
+	}
+	vector := slices.Clone(l.inMemory(l.firstFull).State.Vector)
+	for number := size; number <= l.firstFull; number++ {
+		for _, slot := range l.inMemory(number).raised {
+			vector[slot]--
+		}
+	}
+	return vector, true
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// Limits say what may be thrown away. They go through the log, so all nodes
+// agree on them at each entry. They only rise, and are no part of the history.
+type Limits struct {
+	// The states before size Horizon have expired, as Marks prove.
+	Horizon      uint64
+	Attestations proof.TimeAttestations
+	// An update is void if its blocks were checked before the history had size
+	// Fence. They may have been swept since.
+	SweepFence uint64
+}
+
+func (m *Limits) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Horizon)
+	m.Attestations.Code(c)
+	codec.Uint(c, &m.SweepFence)
+}
+
+// raise reports whether the horizon rose.
+func (m *Limits) raise(to *Limits) bool {
+	if to == nil {
+		return false
+	}
+	m.SweepFence = max(m.SweepFence, to.SweepFence)
+	if to.Horizon <= m.Horizon {
+		return false
+	}
+	m.Horizon = to.Horizon
+	m.Attestations = to.Attestations
+	return true
+}
+
+// voids reports whether an entry comes too late: it counts on blocks, or names
+// a state as a snapshot, that some node may have freed.
+func (m *Limits) voids(e *Entry, p *state.Policy) bool {
+	if a := e.Structure.Amendment; a != nil {
+		return slices.ContainsFunc(a.Snapshots, func(s format.Snapshot) bool {
+			return s.Size > 0 && s.Size < m.Horizon && !p.IsSnapshot(s.Size)
+		})
+	}
+	return e.Checked > 0 && e.Checked < m.SweepFence
+}
+
+// Saved returns the size of the history at the last checkpoint.
+func (l *Ledger) Saved() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.saved.Size()
+}
+
+// Limits returns those in force at the tip.
+func (l *Ledger) Limits() Limits {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.limits
+}
+
+// Horizon returns the size of the history at the oldest state that is served,
+// snapshots aside.
+func (l *Ledger) Horizon() uint64 { return max(l.Limits().Horizon, 1) }
+
+// ErrExpired means that a state is before the horizon, and no snapshot.
+var ErrExpired = errors.New("that state has expired")
+
+func (l *Ledger) retained(size uint64) error {
+	if size < l.Horizon() && !l.Tip().State.Policy.IsSnapshot(size) {
+		return ErrExpired
+	}
+	return nil
+}
+
+// Horizon proves the horizon to a client whose head has a size.
+func (a Archive) HorizonProof(head uint64) (*proof.Horizon, error) {
+	limits := a.Limits()
+	if limits.Horizon > head {
+		return nil, errors.New("the head is older than the horizon")
+	}
+	size := max(limits.Horizon, 1)
+	v, err := a.view(size)
+	if err != nil {
+		return nil, err
+	}
+	past, err := a.HeaderProof(size-1, head)
+	return &proof.Horizon{HeaderProof: past, Attestations: limits.Attestations, Vector: v.Vector.Delta()}, err
+}

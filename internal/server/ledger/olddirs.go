@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+)
+
+// All of a directory must be read to hash its trie, and replaying two seconds
+// passes thousands of the largest. So only their outlines stay in memory: the
+// upper branches, with stubs for small parts that are read again when needed.
+const (
+	partLeaves  = 48
+	maxOutlined = 8_000_000 // leaves that one checkpoint's outlines stand for
+	maxListed   = 16 << 20  // bytes in the listings that it read last
+)
+
+// oldDirs is the source of directories as they were at a checkpoint.
+type oldDirs struct {
+	*Ledger
+	size uint64
+
+	opening  sync.Mutex
+	outlines boundedMap[*merkle.Node]
+	listings boundedMap[[]dirItem]
+	// isHuge says that it has outlined a directory of more than maxListed: see huge.go.
+	isHuge atomic.Bool
+}
+
+// boundedMap map is emptied when its values weigh too much. None counts for more than
+// a quarter of that, so a few huge directories do not keep pushing each other out.
+type boundedMap[V any] struct {
+	held   map[format.Stamp]V
+	weight int
+}
+
+func (b *boundedMap[V]) put(dir format.Stamp, v V, weight, most int) {
+	weight = min(weight, most/4)
+	if b.weight += weight; b.held == nil || b.weight > most {
+		b.held, b.weight = map[format.Stamp]V{}, weight
+	}
+	b.held[dir] = v
+}
+
+func (o *oldDirs) items(dir format.Stamp) ([]dirItem, error) {
+	if items, ok := o.listings.held[dir]; ok {
+		return items, nil
+	}
+	s, err := o.readDirUpTo(dir, o.size, cmp.Or(o.options.hugeDirBytes, maxListed))
+	if err == nil {
+		o.listings.put(dir, s.items, s.stored+8<<10, maxListed)
+	}
+	return s.items, err
+}
+
+func (o *oldDirs) Open(_ *merkle.Arena, stub *merkle.Node, _ int) error {
+	o.opening.Lock()
+	defer o.opening.Unlock()
+	dir := format.Stamp(stub.Ref())
+	if o.outlines.held[dir] == nil {
+		items, err := o.items(dir)
+		if errors.Is(err, errHugeDir) {
+			return o.openHuge(stub, dir)
+		}
+		if err != nil {
+			return err
+		}
+		if len(items) <= partLeaves {
+			return o.open(stub, dir, items, 0)
+		}
+		room := merkle.Borrow()
+		defer room.Release()
+		n, err := buildDir(room, dir, leavesOf(room, items, nil), 0, stub.Hash())
+		if err != nil {
+			return o.explain(err)
+		}
+		o.outlines.put(dir, o.outline(n, oldPart{o, dir, 0, len(items)}, items, 0), len(items), maxOutlined)
+	}
+	stub.Become(o.outlines.held[dir])
+	return nil
+}
+
+// outline copies the upper branches of n, which is the trie of part p of a directory's
+// items, and puts stubs in place of the rest.
+func (o *oldDirs) outline(n *merkle.Node, p oldPart, items []dirItem, depth int) *merkle.Node {
+	if p.to-p.from <= partLeaves {
+		return merkle.Stub(n.Hash(), p, 0)
+	}
+	split, _ := slices.BinarySearchFunc(items[p.from:p.to], 1, func(i dirItem, one int) int { return int(i.tag[depth/8]>>(7-depth%8)&1) - one })
+	left, right := n.Child()
+	low, high := p, p
+	low.to, high.from = p.from+split, p.from+split
+	branch := merkle.Stub(n.Hash(), nil, 0)
+	branch.FillBranch(o.outline(left, low, items, depth+1), o.outline(right, high, items, depth+1))
+	return branch
+}
+
+// An oldPart is the source of one stub in an outline: a range of the items.
+type oldPart struct {
+	*oldDirs
+	dir      format.Stamp
+	from, to int
+}
+
+func (p oldPart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) error {
+	p.opening.Lock()
+	defer p.opening.Unlock()
+	items, err := p.items(p.dir)
+	if err != nil {
+		return err
+	}
+	return p.open(stub, p.dir, items[min(p.from, len(items)):min(p.to, len(items))], depth)
+}
+
+// open makes a stub the trie of some items, if that has its hash.
+func (o *oldDirs) open(stub *merkle.Node, dir format.Stamp, items []dirItem, depth int) error {
+	items = slices.Clone(items)
+	for i := range items { // or they would keep all of their pages
+		items[i].record = bytes.Clone(items[i].record)
+	}
+	n, err := buildDir(nil, dir, leavesOf(nil, items, o), depth, stub.Hash())
+	if err != nil {
+		return o.explain(err)
+	}
+	stub.Become(n)
+	return nil
+}
+
+// explain says why a directory does not match its hash.
+func (o *oldDirs) explain(err error) error {
+	if checkpoint, _, _ := o.vectorBefore(o.size); checkpoint != o.size {
+		o.views.clear()
+		return errors.New("the checkpoint has just been pruned")
+	}
+	return o.failure.set(err)
+}

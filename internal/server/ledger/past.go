@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// Trace shows the last epoch that changed what lies along a path, as of a size.
+func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) {
+	var trail state.PathVersions
+	now, err := a.prove(at, head, func(v *View, w *merkle.Walk) error {
+		trail = v.PathVersions(w, path)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	number, err := a.lastChange(at, path, trail)
+	if err != nil {
+		return nil, err
+	}
+	t, horizon := &proof.Trace{Now: *now}, a.Horizon()
+	if number >= horizon {
+		e, err := a.Epoch(number)
+		past, pastErr := a.HeaderProof(number, head)
+		if err = cmp.Or(err, pastErr); err != nil {
+			return nil, err
+		}
+		t.Epoch, t.Counted = &past, e.Counted
+	}
+	then, err := a.prove(min(max(number, horizon), at), head, func(v *View, w *merkle.Walk) (err error) {
+		if v.PathVersions(w, path); t.Epoch != nil {
+			_, _, err = v.ReplayPath(w, &t.Epoch.Header, t.Counted, path)
+		}
+		return err
+	})
+	if errors.Is(err, ErrExpired) { // but not the state that was asked about
+		return nil, errors.New("the horizon has just moved")
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.Then = *then
+	return t, nil
+}
+
+// lastChange returns the number of the last epoch that changed a trail, or 0 if
+// none that is still kept did.
+func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersions) (last uint64, err error) {
+	for _, version := range append(trail.Above, trail.Version()) {
+		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0), math.MaxInt64)
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			return 0, err
+		}
+		last = max(last, number)
+	}
+	if trail.Child != nil {
+		return last, nil
+	}
+	removed, err := l.lastRemoval(at, path)
+	return max(last, removed), err
+}
+
+// removals yields the paths that a structure removed or moved away. They leave
+// no trace in the state, so they have an index.
+func removals(n *format.Counted) iter.Seq[format.Path] {
+	return func(yield func(format.Path) bool) {
+		for i := range n.Structure.Update.Changes {
+			c := &n.Structure.Update.Changes[i]
+			if n.Result.Status == format.OK && c.Action >= format.Rename && c.Action <= format.RemoveTree && !yield(c.Path) {
+				return
+			}
+		}
+	}
+}
+
+func removalKey(path format.Path) []byte {
+	h := format.SumOf(format.DomainRecord, &path)
+	return append(key(keyRemoval), h[:16]...)
+}
+
+// lastRemoval returns the last epoch before a size that removed a path or one
+// of its ancestors, or 0.
+func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err error) {
+	l.mu.RLock()
+	unsaved := slices.Clone(l.unsaved())
+	l.mu.RUnlock()
+	for _, e := range unsaved {
+		for i := range e.Counted {
+			for removed := range removals(&e.Counted[i]) {
+				if e.Size() <= at && path.Within(removed) {
+					last = e.Header.Number
+				}
+			}
+		}
+	}
+	it, err := l.db.NewIter(prefixed(key(keyRemoval)))
+	if err != nil {
+		return 0, err
+	}
+	for depth := range path {
+		prefix := removalKey(path[:depth+1])
+		if it.SeekLT(binary.BigEndian.AppendUint64(prefix, at)) && slices.Equal(it.Key()[:len(prefix)], prefix) {
+			last = max(last, lastNumber(it.Key()))
+		}
+	}
+	return last, it.Close()
+}
+
+// lastNumber returns the number that a key ends in.
+func lastNumber(k []byte) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
+
+// Compare shows a page of a directory's differences between two sizes.
+func (a Archive) Compare(at [2]uint64, head uint64, dir format.Path, after *format.Tag) (*proof.Comparison, error) {
+	var second *proof.OldState
+	first, err := a.prove(at[0], head, func(v0 *View, w0 *merkle.Walk) (err error) {
+		second, err = a.prove(at[1], head, func(v1 *View, w1 *merkle.Walk) error {
+			state.Compare([2]*merkle.Walk{w0, w1}, [2]*state.State{v0.State, v1.State}, dir, after)
+			return nil
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &proof.Comparison{*first, *second}, nil
+}
+
+// Records returns the epochs between two sizes that have not expired, or as
+// many of the last as suit one message.
+func (l *Ledger) Records(from, to, head uint64) (*proof.Records, error) {
+	r, first := &proof.Records{After: l.ConsistencyPath(to, head)}, to
+	from = max(from, l.Horizon())
+	for bytes := 0; first > from && len(r.Epochs) < proof.MaxEpochs && bytes < replyBytes; first-- {
+		e, err := l.Epoch(first - 1)
+		if err != nil {
+			return nil, err
+		}
+		r.Epochs, bytes = append(r.Epochs, proof.Record{Header: e.Header, Counted: e.Counted}), bytes+sizeOf(e.Counted)
+	}
+	slices.Reverse(r.Epochs)
+	r.Before = l.Frontier(first)
+	return r, nil
+}

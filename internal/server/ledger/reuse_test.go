@@ -1,0 +1,56 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/triestore"
+)
+
+// A walk that is never released would keep every later state alive too, and a
+// view that is kept for a listing must not outlive its memory.
+func TestOldStatesLeaveMemoryAndAreStillProved(t *testing.T) {
+	s := newStory(t)
+	for i := range 40 {
+		s.save(fx.Write(fmt.Sprint(i), 1))
+	}
+	old, path := s.Tip(), fx.Path("7")
+	size, page := old.Size(), []format.Query{{Kind: format.List, Limit: 5}, {Path: path}}
+	ask := func() string {
+		desk := ledger.NewProofBuilder()
+		defer desk.Release()
+		read := &ledger.Read{Queries: page}
+		read.Epoch = size - 1
+		s.Unchanged(size, s.Tip(), page, desk)
+		desk.Clear()
+		return fmt.Sprint(
+			codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Reads: []*ledger.Read{read}, Builder: desk}))),
+			codec.Encode(fx.Must(s.OldState(size, size, page))), codec.Encode(fx.Must(s.Replay(size-3))),
+			codec.Encode(fx.Must(s.Trace(size, size, path))), codec.Encode(fx.Must(s.Compare([2]uint64{size - 9, size}, size, nil, nil))),
+		)
+	}
+	if old.Stat(path).Content.Size != 1 || old.Device(0).Last != s.writer.Last {
+		t.Error("the shortcuts find something else")
+	}
+	want := ask()
+	for i := range 4500 {
+		s.OrderOps(s.writer.SignCounted(fx.Update(team.Policy, fx.Write(fmt.Sprint(i%50), uint64(i)))))
+		if i%100 == 0 {
+			s.checkpoint()
+			s.catchUp(s.writer)
+		}
+		if i%30 == 0 && ask() != want {
+			t.Fatalf("after %d more epochs the proofs differ", i)
+		}
+	}
+	var w merkle.Walk
+	if old.State.Query(&w, &page[1]); !errors.Is(w.Err(), triestore.ErrGone) {
+		t.Errorf("the old state is still in memory: %v", w.Err())
+	}
+}

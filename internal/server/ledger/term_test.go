@@ -1,0 +1,36 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+func TestASnapshotHasTheTermOfItsLastEntryUntilItIsRenumbered(t *testing.T) {
+	s := newStory(t)
+	s.SetTerm(3)
+	s.save(fx.Do(format.MakeDir, "dir"))
+	s.SetTerm(5) // its entry is not applied before the checkpoint
+	s.checkpoint()
+
+	var snapshot bytes.Buffer
+	fx.Must(0, s.Snapshot(&snapshot))
+	options := ledger.Options{Dir: "received", FS: vfs.NewMem()}
+	fx.Must(0, ledger.Receive(options, &snapshot))
+	expectTerm := func(want uint64) {
+		t.Helper()
+		received := fx.Must(ledger.Open(options, &team.Genesis))
+		defer received.Close()
+		if term := received.Term(); term != want {
+			t.Errorf("it has term %d, not %d", term, want)
+		}
+	}
+	expectTerm(3)
+	fx.Must(0, ledger.Renumber(options, s.Durable()))
+	expectTerm(0)
+}

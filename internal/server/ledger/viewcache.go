@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// viewCache caches the old views that were used last. A client that replays or lists asks for the
+// same one, or the next, many times.
+type viewCache struct {
+	mu   sync.Mutex
+	used []cachedView // the latest last
+	// building bounds the states that are being rebuilt for sessions, each of which can
+	// take a few hundred megabytes. Those who wait mostly find theirs nearly made.
+	building chan struct{}
+	// outlining lets one huge directory be hashed at a time.
+	outlining sync.Mutex
+}
+
+type cachedView struct {
+	*View
+	since time.Time
+}
+
+const (
+	keptViews    = 8
+	maxViewWork  = 200_000 // in one view
+	sharedWork   = 20_000  // in all but the latest two
+	viewLife     = time.Minute
+	viewBuilders = 2
+)
+
+// nearest returns the view after an epoch, or else the latest before it that
+// epochs can be applied to, or nil.
+func (vs *viewCache) nearest(number uint64) (best *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	for _, v := range vs.used {
+		if v.version != nil && (v.Header.Number != number || v.version.Closing()) {
+			continue
+		}
+		if v.Header.Number <= number && (best == nil || v.Header.Number > best.Header.Number) {
+			best = v.View
+		}
+	}
+	return best
+}
+
+// keep remembers v in place of the view that it grew from.
+func (vs *viewCache) keep(v, from *View) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = slices.DeleteFunc(vs.used, func(u cachedView) bool { return u.View == from || u.Header.Number == v.Header.Number })
+	if v.work < maxViewWork {
+		vs.used = append(vs.used, cachedView{v, time.Now()})
+	}
+	for i, work := len(vs.used)-3, 0; i >= 0; i-- {
+		if work+vs.used[i].work > sharedWork || vs.used[i].holdsHugeDir() {
+			vs.used = slices.Delete(vs.used, i, i+1)
+		} else {
+			work += vs.used[i].work
+		}
+	}
+	vs.used = slices.Delete(vs.used, 0, max(len(vs.used)-keptViews, 0))
+}
+
+func (v *View) holdsHugeDir() bool { return v.disk != nil && v.disk.isHuge.Load() }
+
+// age forgets those that nobody has used for a while.
+func (vs *viewCache) age() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = slices.DeleteFunc(vs.used, func(u cachedView) bool { return time.Since(u.since) > viewLife })
+}
+
+func (vs *viewCache) clear() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.used = nil
+}
+
+// View returns the state at a size of the history, from 1 up to the tip's.
+func (l *Ledger) View(size uint64) (*View, error) {
+	if v := l.cachedOrRecent(size); v != nil {
+		return v, nil
+	}
+	start, err := l.startFor(size)
+	if err == nil && start.Header.Number+1 < size {
+		l.views.building <- struct{}{}
+		defer func() { <-l.views.building }()
+		start, err = l.startFor(size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.rebuild(start, size, nil)
+}
+
+// cachedOrRecent returns the state at a size if it is recent or kept, or else nil.
+func (l *Ledger) cachedOrRecent(size uint64) *View {
+	l.mu.RLock()
+	e := l.inMemory(size - 1)
+	l.mu.RUnlock()
+	if e != nil && e.State != nil {
+		return e.view()
+	}
+	v := l.views.nearest(size - 1)
+	if v == nil || v.Header.Number != size-1 {
+		return nil
+	}
+	l.views.keep(v, nil)
+	return v
+}
+
+// rebuild applies epochs to start, up to a size. If pace stops it, the next to ask
+// goes on from there.
+func (l *Ledger) rebuild(start *View, size uint64, pace Pace) (*View, error) {
+	v := start
+	for v.Header.Number+1 < size {
+		if err := pace.wait(); err != nil {
+			l.views.keep(v, start)
+			return nil, err
+		}
+		e, err := l.Epoch(v.Header.Number + 1)
+		if err == nil {
+			v, err = l.step(v, e)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	l.views.keep(v, start)
+	return v, nil
+}
+
+// startFor returns the view from which the fewest epochs lead to a size.
+func (l *Ledger) startFor(size uint64) (*View, error) {
+	start := l.views.nearest(size - 1)
+	if start != nil && start.Header.Number == size-1 {
+		return start, nil
+	}
+	checkpoint, err := l.checkpointBefore(size)
+	if err != nil || start == nil || start.Header.Number < checkpoint.Header.Number {
+		return checkpoint, err
+	}
+	return start, nil
+}

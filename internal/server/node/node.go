@@ -1,0 +1,362 @@
+// Package node is the server. It joins the parts: order (the replicated log),
+// ledger (the state and its history), blocks, front (the clients' door) and
+// mesh (vouches and loads between nodes).
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/frontend"
+	"forkguard.dev/forkguard/internal/server/mesh"
+	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/sys/heap"
+)
+
+// Config describes a node.
+type Config struct {
+	KeyFile, DataDir string
+	Genesis          []byte
+	Listener         net.Listener // the node closes it
+	Dial             wire.DialFunc
+	// Join lists the cluster's nodes, this one among them, if it was enrolled
+	// after the genesis, or must be told where the others are now. See membership.
+	Join []format.Node
+	// TrustDisk lets the node vote without asking its peers: see order.Config.
+	TrustDisk bool
+	// Lost names voters that are gone for good: see order.Config.
+	Lost []format.NodeID
+	// S3, if set, keeps the blocks in an object store.
+	// serve.Config says when to set it.
+	S3     *blocks.S3Config
+	Logger *slog.Logger
+	// TreeMemory is how many bytes the tree may take. The default is three quarters of the machine's.
+	TreeMemory int
+	// Clock replaces time.Now as the calendar.
+	Clock func() time.Time
+
+	keep int // as in order.Config; tests lower it
+}
+
+// A Node is a running server.
+type Node struct {
+	config     Config
+	key        format.PrivateKey
+	self       format.NodeID
+	genesis    format.Genesis
+	endpoint   *wire.Endpoint
+	members    atomic.Pointer[[]format.Node]
+	membership *membership
+	// toldPolicy says that the parts have been given the nodes of a ledger that had caught up.
+	toldPolicy atomic.Bool
+	// foreigner is the last member that called in the name of another file system.
+	foreigner atomic.Pointer[foreigner]
+
+	blocks    *blocks.Store
+	mesh      *mesh.Mesh
+	peerConns sync.Map // of *wire.Conn: see servePeer
+	// The replica is replaced if its ledger turns out to be damaged.
+	replica atomic.Pointer[replica]
+
+	// damaged says that the ledger has shown damage, and no other has been got yet.
+	damaged  atomic.Bool
+	setAside setAside
+
+	hungUp     chan format.NodeID // peers that may not know this node
+	introduced chan introduction
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	failed  chan error
+}
+
+// Start opens a node's data and serves until Close.
+func Start(c Config) (_ *Node, err error) {
+	defer func() {
+		if err != nil {
+			c.Listener.Close()
+		}
+	}()
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.TreeMemory = cmp.Or(c.TreeMemory, heap.MachineMemory()/4*3)
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
+	n := &Node{config: c, failed: make(chan error, 1)}
+	n.hungUp = make(chan format.NodeID, 16)
+	n.introduced = make(chan introduction, 1)
+	if err := backup.CheckRestored(c.DataDir); err != nil {
+		return nil, err
+	}
+	if err := n.identify(); err != nil {
+		return nil, err
+	}
+	n.blocks, err = blocks.Open(blocks.Config{
+		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
+		RanBefore:      !n.membership.firstRun,
+		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
+		IndexMemory:    c.TreeMemory / 6, // by default, an eighth of the machine's
+		History:        history{n},
+		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
+		Voters:         n.voters,
+		CatchUp:        func() error { return n.Frontend().Freshen() },
+		Idle:           func() bool { r := n.replica.Load(); return r != nil && r.Status().Ready && n.Frontend().Idle() },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
+	r, err := n.openReplica()
+	if err != nil {
+		n.mesh.Close()
+		return nil, errors.Join(err, n.blocks.Close())
+	}
+	n.replica.Store(r)
+
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, patchService, introductionService})
+	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
+	n.running.Go(func() { n.watch(ctx) })
+	n.running.Go(func() { n.introduceAll(ctx) })
+	return n, nil
+}
+
+func (n *Node) path(name string) string { return filepath.Join(n.config.DataDir, name) }
+
+// identify finds this node among those that it has been told of.
+func (n *Node) identify() (err error) {
+	if n.key, err = ReadKey(n.config.KeyFile); err != nil {
+		return err
+	}
+	if err := codec.Decode(n.config.Genesis, &n.genesis); err != nil {
+		return fmt.Errorf("the genesis: %w", err)
+	}
+	n.membership, err = openMembership(filepath.Dir(n.config.KeyFile), &n.genesis, n.config.Join)
+	if err != nil {
+		return err
+	}
+	known := n.membership.nodes()
+	i := slices.IndexFunc(known, func(m format.Node) bool { return m.Key == n.key.Public() })
+	if i < 0 {
+		return errors.New("this node's key is neither in the genesis nor in the list of nodes to join")
+	}
+	n.self = known[i].ID
+	if err := n.membership.checkJoin(known[i]); err != nil {
+		return err
+	}
+	n.endpoint = wire.NewEndpoint(n.key, n.config.Dial)
+	n.endpoint.Realm = realm(n.membership.saved.fs)
+	n.members.Store(&known)
+	return nil
+}
+
+// setMembers passes on the newest nodes that are known, now that the ledger has the given
+// policy. It returns the list for the log.
+func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
+	if err := n.membership.update(policy, caughtUp); err != nil {
+		n.config.Logger.Error("cannot record the list of nodes", "error", err)
+	}
+	nodes := n.membership.nodes()
+	before := *n.members.Swap(&nodes)
+	n.shutOutRemoved(before)
+	n.blocks.SetMembers(nodes)
+	n.mesh.SetMembers(nodes)
+	if caughtUp {
+		n.toldPolicy.Store(true)
+	}
+	// The log forgets no node. After a rollback it may know some that the policy does not.
+	forLog := slices.Clone(nodes)
+	for _, m := range before[min(len(before), len(nodes)):] {
+		m.State = format.NodeRemoved
+		forLog = append(forLog, m)
+	}
+	return forLog
+}
+
+func (n *Node) voters() []format.NodeID {
+	if r := n.replica.Load(); r != nil {
+		return r.log.Load().Status().Voters
+	}
+	return nil
+}
+
+// Frontend returns the door that clients come in by. A snapshot replaces it.
+func (n *Node) Frontend() *frontend.Frontend {
+	if r := n.replica.Load(); r != nil {
+		return r.current.Load().frontend
+	}
+	return nil
+}
+
+func (n *Node) sendBackup(conn *wire.Conn) {
+	r := n.replica.Load()
+	defer context.AfterFunc(r.open, func() { conn.Close() })()
+	if err := backup.Serve(conn, r.backup); err != nil {
+		n.config.Logger.Warn("could not send a backup", "error", err)
+	} else {
+		n.config.Logger.Info("sent a backup")
+	}
+}
+
+func (n *Node) serve(conn *wire.Conn) {
+	if n.isForeign(conn) {
+		return
+	}
+	isNode := n.isMember(conn.Peer)
+	if isNode {
+		conn.Trust()
+	}
+	switch {
+	case slices.Contains(frontend.Services, conn.Service):
+		n.Frontend().Serve(conn)
+	case slices.Contains(raftlog.Services, conn.Service):
+		n.replica.Load().log.Load().Serve(conn)
+	case conn.Service == backup.Service:
+		if isNode {
+			n.servePeer(conn, n.sendBackup)
+		}
+	case conn.Service == patchService:
+		if isNode {
+			n.servePeer(conn, n.sendPatch)
+		}
+	case conn.Service == introductionService:
+		if !isNode {
+			n.hearIntroduction(conn)
+		}
+	case isNode && conn.Service == mesh.Service:
+		n.servePeer(conn, n.mesh.Serve)
+	case isNode:
+		n.servePeer(conn, n.blocks.Serve)
+	case conn.Service != mesh.Service:
+		if guest, err := n.Frontend().Admit(conn); err == nil {
+			defer guest.Leave()
+			n.blocks.ServeUser(conn, guest.User)
+		}
+	}
+}
+
+func (n *Node) receivePeerMsg(message []byte) {
+	var news frontend.PeerMsg
+	switch {
+	case codec.Decode(message, &news) != nil:
+	case news.Vouch != nil:
+		n.Frontend().ReceiveVouch(*news.Vouch)
+	case news.Load != nil:
+		n.Frontend().ReceiveLoad(*news.Load)
+	case news.Recall != nil:
+		n.Frontend().ReceiveRecall(news.Recall)
+	case news.Lag != nil:
+		n.Frontend().HearLag(*news.Lag)
+	case news.Checking != nil:
+		n.Frontend().HearChecking(*news.Checking)
+	case news.Yield != nil:
+		n.Frontend().ReceiveYield(news.Yield.Device)
+	}
+}
+
+func (n *Node) lost(peer format.NodeID) {
+	offer(n.hungUp, peer)
+	if f := n.Frontend(); f != nil {
+		f.PeerLost(peer)
+	}
+}
+
+func (n *Node) initialPeerMsgs() (messages [][]byte) {
+	if f := n.Frontend(); f != nil {
+		for _, w := range f.LatestVouches() {
+			messages = append(messages, codec.Encode(&frontend.PeerMsg{Vouch: &w}))
+		}
+	}
+	return messages
+}
+
+// Failed gives the error if the node stops by itself. It must still be closed.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Stats are a node's own account of itself.
+type Stats struct {
+	ID       format.NodeID
+	Log      raftlog.Status
+	Frontend frontend.Stats
+	Blocks   blocks.Stats
+	// CollectionFailing says that the last round of garbage collection failed.
+	CollectionFailing bool
+}
+
+// Drained reports whether the node is leaving, and others have its blocks and its vote.
+func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Log.Voters, s.ID) }
+
+// Ready reports whether the node serves, and could take the place of another that is lost.
+func (s Stats) Ready() bool { return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore }
+
+// Trouble says what keeps the node from its work, or nothing.
+func (s Stats) Trouble() string {
+	if s.Blocks.OtherStore {
+		return strings.TrimSuffix("its S3 bucket or prefix is not that of most nodes, so it uploads nothing; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+	}
+	if s.Blocks.LastWithS3 {
+		return strings.TrimSuffix("it cannot drain until an active node answers that has [s3]; give all nodes the same [s3]; "+s.Log.Trouble, "; ")
+	}
+	if s.Blocks.IndexFull {
+		return strings.TrimSuffix("it has as many blocks as its memory allows, and takes more once some have been freed; "+s.Log.Trouble, "; ")
+	}
+	if s.Blocks.Full {
+		return strings.TrimSuffix("its disk is full, and it goes on by itself once there is room; "+s.Log.Trouble, "; ")
+	}
+	if s.Log.Ready && s.Blocks.Refilling {
+		return strings.TrimSuffix("it serves, but the other nodes have yet to send it the blocks that it may lack, so replace no other disk for now; "+s.Log.Trouble, "; ")
+	}
+	if s.Frontend.TreeNearlyFull {
+		return strings.TrimSuffix("the tree has nearly all the memory that it may have, so new files are rationed; "+s.Log.Trouble, "; ")
+	}
+	return s.Log.Trouble
+}
+
+// Stats returns the present figures.
+func (n *Node) Stats() Stats {
+	r := n.replica.Load()
+	b := r.current.Load()
+	status := r.log.Load().Status()
+	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
+	if err := r.stalled.Load(); err != nil {
+		status.Ready = false
+		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
+	}
+	blocks := n.blocks.Stats()
+	if r.receiving.Load() && blocks.Full && !blocks.IndexFull {
+		status.Trouble = "it may have no room for the ledger that it fetches beside its own; see ForkguardNodeBehind in docs/operating.md"
+	}
+	return Stats{n.self, status, b.frontend.Stats(), blocks, b.collector.Failing.Load()}
+}
+
+// Close hands over what it can and stops.
+func (n *Node) Close() error {
+	recording, cancel := context.WithTimeout(context.Background(), time.Second)
+	n.blocks.RecordHead(recording)
+	cancel()
+	// This comes early, while the others can still be heard.
+	err := n.replica.Load().close()
+	n.stop()
+	n.config.Listener.Close()
+	n.running.Wait()
+	err = errors.Join(err, n.replica.Load().close())
+	n.mesh.Close()
+	return errors.Join(err, n.blocks.Close())
+}

@@ -1,0 +1,470 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/frontend"
+	"forkguard.dev/forkguard/internal/server/gc"
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/raftlog"
+)
+
+const (
+	// Each epoch costs every node and follower the same however little is in it.
+	pace             = 1300 * time.Microsecond
+	checkpointEvery  = 2 * time.Second
+	findUnmovedEvery = 2 * time.Second
+	// Applying waits for a checkpoint rather than hold more than this in memory.
+	maxBacklog = 400_000
+)
+
+// A replica is the state machine that the log drives.
+type replica struct {
+	node               *Node
+	log                atomic.Pointer[raftlog.Log]
+	current            atomic.Pointer[ledgerServices]
+	damaged            chan error
+	hurry              chan struct{}   // asks for a checkpoint
+	open               context.Context // ends when the replica begins to close
+	stop               context.CancelFunc
+	running            sync.WaitGroup
+	close              func() error
+	markers            markers
+	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
+	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
+
+	unpatchable atomic.Bool // the ledger's damage is in records that no other node has
+	receiving   atomic.Bool // a snapshot is arriving, or being loaded
+
+	// ledgerInUse is held, shared, by whatever works on the ledger in the background.
+	ledgerInUse sync.RWMutex
+	// membersMu is held to pass on the members, and while the log opens: it starts
+	// to apply entries before it can be told of them.
+	membersMu sync.Mutex
+}
+
+// ledgerServices are a ledger and its front. A snapshot replaces both.
+type ledgerServices struct {
+	ledger    *ledger.Ledger
+	frontend  *frontend.Frontend
+	collector *gc.Collector
+	close     func() error
+	// reading is held, shared, by those who look at the ledger and whom close does not otherwise wait for.
+	reading *sync.RWMutex
+}
+
+func (n *Node) openReplica() (*replica, error) {
+	if err := n.recoverLedger(); err != nil {
+		return nil, err
+	}
+	r := &replica{node: n, damaged: make(chan error, 1), hurry: make(chan struct{}, 1)}
+	r.open, r.stop = context.WithCancel(context.Background())
+	r.close = sync.OnceValue(r.shutDown)
+	r.markers = markers{propose: r.Propose, proposed: map[marker]*markerRound{}}
+	err := r.openLedger()
+	if errors.Is(err, ledger.ErrDamaged) {
+		if err = r.discardLedger(err); err == nil {
+			err = r.openLedger()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.membersMu.Lock()
+	log, err := raftlog.Open(raftlog.Config{
+		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
+		Machine: r, Logger: n.config.Logger, Pace: pace, TrustDisk: n.config.TrustDisk,
+		Digest: r.digest, Holds: r.holds, Extend: r.extend, KnowsLostState: r.knowsLostHead, Lost: n.config.Lost, Keep: n.config.keep,
+		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
+		Term:       func() uint64 { return r.current.Load().ledger.Term() },
+		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
+	})
+	r.log.Store(log)
+	r.membersMu.Unlock()
+	if err != nil {
+		return nil, errors.Join(err, r.current.Load().close())
+	}
+	r.membersChanged()
+	r.running.Go(r.checkpointLoop)
+	r.running.Go(r.watchLeader)
+	r.running.Go(r.findUnmoved)
+	return r, nil
+}
+
+func (r *replica) ledgerOptions(name string) ledger.Options {
+	return ledger.Options{Dir: r.node.path(name), Logger: r.node.config.Logger, Closing: r.open.Done()}
+}
+
+func (r *replica) openLedger() error {
+	n := r.node
+	options := r.ledgerOptions("ledger")
+	options.KnownDamaged = n.damaged.Load()
+	options.Upgrade = true
+	l, err := ledger.Open(options, &n.genesis)
+	if err != nil {
+		return err
+	}
+	f := frontend.New(frontend.Config{
+		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Logger: n.config.Logger,
+		Clock:      n.config.Clock,
+		TreeMemory: n.config.TreeMemory,
+		CatchUp:    r.markers.catchUp,
+		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
+		Condition:  func() (bool, string) { s := n.Stats(); return s.Drained(), s.Trouble() },
+		Disk:       n.disk,
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	var collecting sync.WaitGroup
+	ages := &gc.AgeTracker{
+		Self: n.self, Ledger: l, Propose: r.Propose, File: n.path("ages"), Clock: n.config.Clock, Logger: n.config.Logger,
+	}
+	collecting.Go(func() { ages.Run(ctx) })
+	collector := &gc.Collector{
+		Ready: func() bool { return r.Status().Ready },
+		Ages:  ages, Clock: n.config.Clock, Hurry: r.hurryCheckpoint,
+		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, LastRoundFile: n.path("collected"), Logger: n.config.Logger,
+	}
+	collecting.Go(func() { collector.Run(ctx) })
+	reading := new(sync.RWMutex)
+	r.current.Store(&ledgerServices{l, f, collector, sync.OnceValue(func() error {
+		stop()
+		f.Close()
+		collecting.Wait()
+		reading.Lock()
+		defer reading.Unlock()
+		return l.Close()
+	}), reading})
+	return nil
+}
+
+func (r *replica) membersChanged() {
+	r.membersMu.Lock()
+	defer r.membersMu.Unlock()
+	log := r.log.Load()
+	caughtUp := log.Status().Ready // first, so that the policy is at least as new
+	policy := r.current.Load().ledger.Tip().State.Policy
+	log.SetMembers(r.node.setMembers(policy, caughtUp))
+}
+
+// Propose and Status are the front's view of the log.
+func (r *replica) Propose(item []byte) error {
+	if log := r.log.Load(); log != nil {
+		return log.Propose(item)
+	}
+	return raftlog.ErrBusy
+}
+
+func (r *replica) Status() frontend.LogStatus {
+	log := r.log.Load()
+	if log == nil {
+		return frontend.LogStatus{}
+	}
+	s := log.Status()
+	status := frontend.LogStatus{Ready: s.Ready, Leader: s.HasLeader && s.Leader == r.node.self, Voter: s.Voter}
+	if r.stalled.Load() != nil || r.awaitingCheckpoint.Load() && r.node.blocks.Stats().Full {
+		status.Ready = false // so that its clients go elsewhere
+	}
+	if s.HasLeader {
+		status.LeaderTerm = s.Term
+	}
+	return status
+}
+
+// Apply, Durable, Snapshot and Restore are the log's view of the ledger.
+func (r *replica) Apply(index uint64, encoded [][]byte) {
+	b := r.current.Load()
+	items := make([]ledger.Item, 0, len(encoded))
+	var carried [][]byte
+	for _, data := range encoded {
+		if len(data) == len(marker{}) {
+			defer r.markers.end(marker(data), nil)
+			continue
+		}
+		var item ledger.Item
+		if codec.Decode(data, &item) != nil {
+			continue // as every node does
+		}
+		items = append(items, item)
+		for i := range item.Entries {
+			carried = append(carried, item.Entries[i].Blocks...)
+		}
+	}
+	if len(items) == 0 {
+		b.ledger.Skip(index)
+		return
+	}
+	if len(carried) > 0 {
+		r.node.blocks.Keep(index, carried)
+	}
+	policy := b.ledger.Tip().Header.Policy
+	b.frontend.Applied(b.ledger.Apply(index, items))
+	if b.ledger.Tip().Header.Policy != policy {
+		r.membersChanged()
+	}
+	if b.ledger.Backlog() > maxBacklog || r.node.blocks.Backlogged() {
+		r.awaitCheckpoint(b.ledger)
+	}
+}
+
+// awaitCheckpoint holds up applying for as long as the disk is full, or fails.
+func (r *replica) awaitCheckpoint(l *ledger.Ledger) {
+	r.awaitingCheckpoint.Store(true)
+	defer r.awaitingCheckpoint.Store(false)
+	defer r.stalled.Store(nil)
+	for {
+		err := r.checkpoint()
+		if err == nil {
+			return
+		}
+		r.stalled.Store(&err)
+		select {
+		case <-r.open.Done():
+			return
+		case <-l.Failed():
+			return
+		case <-time.After(checkpointEvery):
+		}
+	}
+}
+
+func (r *replica) digest() []byte {
+	l := r.current.Load().ledger
+	head := l.Head(l.Tip().Size())
+	return codec.Encode(&head)
+}
+
+// holds reports whether the ledger's history holds the head in a digest.
+func (r *replica) holds(digest []byte) (held bool, err error) {
+	var head format.Head
+	if err := codec.Decode(digest, &head); err != nil {
+		return false, err
+	}
+	err = r.withLedger(func(l *ledger.Ledger) error {
+		held = l.Contains(head)
+		return l.Err()
+	})
+	return held, err
+}
+
+func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
+
+func (r *replica) Snapshot(w io.Writer) error {
+	return r.withLedger(func(l *ledger.Ledger) error {
+		if r.node.damaged.Load() {
+			return r.sendPatched(w, l)
+		}
+		return l.Snapshot(w)
+	})
+}
+
+// withLedger keeps the ledger open while use runs, which must end once r.open has.
+func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
+	r.ledgerInUse.RLock()
+	defer r.ledgerInUse.RUnlock()
+	b := r.current.Load()
+	if b.frontend.Closed() {
+		return errors.New("the ledger is closed")
+	}
+	return use(b.ledger)
+}
+
+// backup writes a snapshot that holds all that was committed before the call.
+func (r *replica) backup(w io.Writer) error {
+	if _, err := r.current.Load().frontend.Barrier(); err != nil {
+		return err
+	}
+	if err := r.checkpoint(); err != nil {
+		return err
+	}
+	return r.Snapshot(w)
+}
+
+func (r *replica) Restore(snapshot io.Reader) error {
+	r.receiving.Store(true)
+	defer r.receiving.Store(false)
+	if err := r.receiveLedger(snapshot); err != nil {
+		return err
+	}
+	return r.replaceLedger()
+}
+
+// extend is Restore for a snapshot whose history must hold the head in a digest.
+func (r *replica) extend(snapshot io.Reader, digest []byte) error {
+	r.receiving.Store(true)
+	defer r.receiving.Store(false)
+	var head format.Head
+	if err := codec.Decode(digest, &head); err != nil {
+		return err
+	}
+	if err := r.receiveLedger(snapshot); err != nil {
+		return err
+	}
+	options := r.ledgerOptions("ledger.new")
+	options.Upgrade = true
+	received, err := ledger.Open(options, &r.node.genesis)
+	if err != nil {
+		return err
+	}
+	refusal := raftlog.ErrOtherHistory
+	if received.Contains(head) {
+		refusal = r.checkLostHead(received)
+	}
+	if err := cmp.Or(received.Err(), received.Close()); err != nil {
+		return err
+	}
+	if refusal != nil {
+		return errors.Join(refusal, os.RemoveAll(options.Dir))
+	}
+	return r.replaceLedger()
+}
+
+func (r *replica) receiveLedger(snapshot io.Reader) error {
+	if err := os.RemoveAll(r.node.path("ledger.new")); err != nil {
+		return err
+	}
+	return ledger.Receive(r.ledgerOptions("ledger.new"), snapshot)
+}
+
+// replaceLedger goes on with the ledger that was received.
+func (r *replica) replaceLedger() error {
+	n := r.node
+	r.ledgerInUse.Lock()
+	defer r.ledgerInUse.Unlock()
+	r.current.Load().close()
+	if err := n.installLedger("ledger.new"); err != nil {
+		return err
+	}
+	if err := r.openLedger(); err != nil {
+		return err
+	}
+	r.membersChanged()
+	n.blocks.Refill()
+	return nil
+}
+
+func (r *replica) checkpoint() error {
+	r.ledgerInUse.RLock()
+	defer r.ledgerInUse.RUnlock()
+	b := r.current.Load()
+	if b.frontend.Closed() {
+		return nil
+	}
+	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
+	if err == nil {
+		err = b.ledger.Checkpoint(func() error {
+			r.writeLastHead(b.ledger)
+			return r.node.blocks.Sync()
+		})
+	}
+	if err != nil {
+		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)
+	}
+	return err
+}
+
+// roomFor leaves the last of the disk to the log. A checkpoint can wait, as the
+// log still holds all that it would write.
+func roomFor(backlog int, dir string) error {
+	usage, err := vfs.Default.GetDiskUsage(dir)
+	if err == nil && backlog > 0 && usage.AvailBytes < 1<<20+256*uint64(backlog) {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (r *replica) checkpointLoop() {
+	// Nodes that start together must not all keep their disks busy at once.
+	pause := func() time.Duration { return checkpointEvery/2 + rand.N(checkpointEvery) }
+	ticker := time.NewTicker(pause())
+	defer ticker.Stop()
+	for {
+		l := r.current.Load().ledger
+		select {
+		case <-r.open.Done():
+			return
+		case <-l.Failed():
+			r.damaged <- l.Err()
+			return
+		case <-ticker.C:
+			ticker.Reset(pause())
+			r.checkpoint()
+			r.node.membership.retry()
+		case <-r.hurry:
+			r.checkpoint()
+		}
+	}
+}
+
+func (r *replica) hurryCheckpoint() {
+	select {
+	case r.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// watchLeader tells the front of a new leader at once.
+func (r *replica) watchLeader() {
+	for {
+		select {
+		case <-r.open.Done():
+			return
+		case <-r.log.Load().Changed():
+			if r.log.Load().Status().Ready && r.node.membership.unconfirmed() {
+				r.membersChanged()
+			}
+			r.current.Load().frontend.Tick()
+		}
+	}
+}
+
+// findUnmoved looks for nodes at the addresses of a restored backup, since a later address may have been a mistake.
+func (r *replica) findUnmoved() {
+	n := r.node
+	answers := func(at format.Node) bool {
+		ctx, cancel := context.WithTimeout(r.open, findUnmovedEvery)
+		defer cancel()
+		conn, err := n.endpoint.Dial(ctx, at.Addr, at.Key, wire.Archive)
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil
+	}
+	for {
+		for _, old := range n.membership.overruled() {
+			members := *n.members.Load()
+			if int(old.ID) < len(members) && !answers(members[old.ID]) && answers(old) {
+				n.membership.foundAt(old)
+				r.membersChanged()
+			}
+		}
+		select {
+		case <-r.open.Done():
+			return
+		case <-time.After(findUnmovedEvery):
+		}
+	}
+}
+
+func (r *replica) shutDown() error {
+	r.stop() // first, as the log waits for an Apply that may wait for the disk
+	err := r.log.Load().Close()
+	r.running.Wait()
+	err = errors.Join(err, r.checkpoint())
+	r.ledgerInUse.Lock()
+	defer r.ledgerInUse.Unlock()
+	return errors.Join(err, r.current.Load().close())
+}

@@ -1,0 +1,137 @@
+package raftlog
+
+import (
+	"bytes"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+)
+
+// An audit compares a restarted node's state with the leader's. If the voters have
+// gone back to old disks, a node that was away may hold the effect of entries that
+// the log no longer has, and must not apply the new ones on top. Indexes and terms
+// do not show that, as the new history uses them again. So both nodes sum up their
+// Machines just after the fence, before which the node is not ready.
+// After a survey there is no such fence, and they compare at the leader's first entry.
+type audit struct {
+	started  uint64 // the Machine's index at the start of this process
+	position        // of the fence
+
+	own, leaders []byte // digests, empty until known, or if a snapshot skipped that index
+	failed       bool
+
+	owed    bool    // the node has ended a survey, and has not been compared since
+	opening opening // the last that the Machine has applied
+}
+
+// An opening is a leader's first entry, and the digest of a Machine just after it.
+type opening struct {
+	position
+	digest []byte // empty if a snapshot skipped that index
+}
+
+func (o *opening) Code(c *codec.Coder) {
+	o.position.Code(c)
+	c.Bytes(&o.digest, maxDigest)
+}
+
+const maxDigest = 64
+
+const otherHistory = "its data is from a history that the other nodes have left; stop it, move its data folder aside, and start it again"
+
+// auditPortion is given each portion before its entries are taken.
+func (l *Log) auditPortion(p feedChunk) {
+	a := &l.audit
+	if l.rejoin.barrier > 0 {
+		return
+	}
+	if a.index != p.check || a.term != p.term {
+		a.position = position{p.term, p.check}
+		a.own = nil
+	}
+	a.leaders = p.digest
+	if p.barrier > 0 && a.started >= p.barrier { // that entry was made after the start
+		l.failAudit()
+	}
+	l.compareDigests(a.own, a.leaders)
+}
+
+// auditEntry is called when the Machine has just applied e.
+func (l *Log) auditEntry(e *pb.Entry) {
+	index := e.GetIndex()
+	if e.GetType() == pb.EntryNormal && len(e.Data) == 0 {
+		l.audit.opening = opening{position{e.GetTerm(), index}, l.digest()}
+	}
+	for f := range l.feeds {
+		if f.barrier == index {
+			f.digest = l.digest()
+			f.wake.raise()
+		}
+	}
+	if l.audit.index == index {
+		l.audit.own = l.digest()
+		l.compareDigests(l.audit.own, l.audit.leaders)
+	}
+	if l.leading() && index >= l.leader.from {
+		l.audit.owed = false // the others are compared with this node
+	}
+}
+
+// ownOpening returns the opening of this node's term, if it leads and has applied that.
+func (l *Log) ownOpening() *opening {
+	if !l.leading() || l.machine.applied < l.leader.from {
+		return nil
+	}
+	own := opening{position: position{l.leader.term, l.leader.from}}
+	if l.audit.opening.position == own.position {
+		own.digest = l.audit.opening.digest
+	}
+	return &own
+}
+
+// askForOpening is called at every tick.
+func (l *Log) askForOpening() {
+	if l.audit.owed && l.leader.known && !l.leading() {
+		l.send(l.leader.id, message{recoveryRequest: l.newRecoveryRequest()})
+	}
+}
+
+// auditOpening is given the opening in a leader's report.
+func (l *Log) auditOpening(leaders opening) {
+	a := &l.audit
+	if !a.owed || leaders.term < l.rejoin.term {
+		return
+	}
+	if a.started >= leaders.index { // that entry was made after the start
+		l.failAudit()
+		return
+	}
+	if l.machine.applied < leaders.index || a.opening.index > leaders.index {
+		return
+	}
+	a.owed = false
+	if a.opening.position == leaders.position { // or else a snapshot has replaced the state
+		l.compareDigests(a.opening.digest, leaders.digest)
+	}
+}
+
+func (l *Log) digest() []byte {
+	if l.cfg.Digest == nil {
+		return nil
+	}
+	return l.cfg.Digest()
+}
+
+func (l *Log) compareDigests(own, leaders []byte) {
+	if len(own) > 0 && len(leaders) > 0 && !bytes.Equal(own, leaders) {
+		l.failAudit()
+	}
+}
+
+// failAudit stops the log. The data is kept, since it may be the only copy of what was cut off.
+func (l *Log) failAudit() {
+	l.cfg.Logger.Error(otherHistory)
+	l.audit.failed = true
+	l.stop()
+}

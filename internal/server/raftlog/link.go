@@ -1,0 +1,351 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+const (
+	maxLinkQueue   = 64 << 20
+	maxLinkFrame   = 1 << 20 // unless one message is larger
+	dialTimeout    = time.Second
+	redialInterval = 20 * time.Millisecond
+	probeInterval  = 200 * time.Millisecond
+	probeTimeout   = 1500 * time.Millisecond
+	// A probe that confirms at least telltaleSize bytes shows how fast the link is.
+	telltaleSize = 64 << 10
+	maxSlowness  = 6
+	// maxSlowHandshakes is how often dialTimeout may be doubled. The peer gives a handshake five seconds.
+	maxSlowHandshakes = 2
+)
+
+// A peer is another member.
+type peer struct {
+	id   format.NodeID
+	node atomic.Pointer[format.Node]
+	// Entries and items have links of their own, so that a large one does not
+	// hold up the heartbeats.
+	bulk, control link
+	// slowHandshakes is how often the time allowed for a dial has been doubled.
+	slowHandshakes atomic.Int32
+
+	// Under Log.mu:
+	heard          int      // on the leader, the tick of its last answer in this term, or 0
+	promoted       int      // the tick at which this node made it a voter
+	changed        int      // the tick at which this node last learnt of a change to its state
+	appended       position // on the leader, its term, and the index after which it last sent entries
+	synced         position // its last acknowledgement: see commit.go
+	report         *peerReport
+	reported       int  // the tick of that report
+	answered       bool // it has answered this process, and so knows its address
+	shutdownNotice *shutdownNotice
+	fence          position // the latest that this node has given it
+	polledInTerm   uint64   // the last term in which it asked after this node had stepped down
+
+	holdUntil int  // the tick until which the entries after its snapshot are kept for it
+	foreign   bool // Config.Extend has refused its snapshot
+
+	// See compare.go.
+	judged        [2]*finding // this node's, on the last two states that the peer has named
+	kinship       finding     // what its last answer has shown of this node's state
+	comparedUntil int         // the tick until which that answer counts
+	state         summary     // its own in that answer, unless it knew of a leader
+	onFurthest    finding     // the verdict on that state by the peer that had the furthest,
+	furthest      summary     // which was this one
+}
+
+// A link is a connection in each direction, on which messages arrive in order
+// and at most once, or not at all.
+type link struct {
+	service wire.Service
+	wake    signal     // nil until something is sent
+	inbound connection // under Log.mu
+	number  uint64     // of inbound
+
+	mu     sync.Mutex
+	queue  []message
+	queued int
+	hangUp context.CancelFunc // ends the outbound connection, if there has been one
+	// slowness is how often the time allowed for bytes has been doubled. With a fixed time,
+	// a slow network or processor would have the same frame given up and sent again for ever.
+	slowness int
+}
+
+// A probe asks the peer to confirm what was sent to it.
+type probe struct {
+	sent time.Time
+	size int // of what was sent since the probe before
+}
+
+// patience returns how long the confirmation of size bytes may take.
+func (k *link) patience(size int) time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return probeTimeout + transferTime(size)<<k.slowness
+}
+
+// timedOut gives the next probes more time.
+func (k *link) timedOut(p *probe) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if p != nil && p.size >= telltaleSize {
+		k.slowness = min(k.slowness+2, maxSlowness)
+	}
+}
+
+// confirmed gives the next probes less time, if that would have been plenty for p.
+func (k *link) confirmed(p *probe, now time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if p != nil && p.size >= telltaleSize && 4*now.Sub(p.sent) < transferTime(p.size)<<k.slowness {
+		k.slowness = max(k.slowness-1, 0)
+	}
+}
+
+func newPeer(n format.Node) *peer {
+	p := &peer{id: n.ID, bulk: link{service: serviceBulk}, control: link{service: serviceControl}}
+	p.node.Store(&n)
+	return p
+}
+
+// update takes a peer's new record. If it has moved, the process at its old address
+// may still run, and must no longer be heard or told anything as that node.
+func (p *peer) update(n format.Node) {
+	old := p.node.Swap(&n)
+	if old.Addr != n.Addr || old.Key != n.Key {
+		p.control.disconnect()
+		p.bulk.disconnect()
+	}
+}
+
+func (k *link) disconnect() {
+	if k.inbound != nil {
+		k.inbound.Close()
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.hangUp != nil {
+		k.hangUp()
+	}
+}
+
+// send queues m, unless too much is waiting for that peer.
+func (l *Log) send(to format.NodeID, m message) bool {
+	p := l.peers[to]
+	if p == nil || l.ctx.Err() != nil {
+		return false
+	}
+	if m.report != nil {
+		m.report.to = to
+	}
+	k := &p.control
+	if m.bulky() {
+		k = &p.bulk
+	}
+	if k.wake == nil {
+		k.wake = newSignal()
+		l.host.spawn(&l.running, func() { l.linkLoop(p, k) })
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.queued+m.size() > maxLinkQueue {
+		return false
+	}
+	k.queue, k.queued = append(k.queue, m), k.queued+m.size()
+	k.wake.raise()
+	return true
+}
+
+// take removes a frame's worth of messages from the queue.
+func (k *link) take() (ms messages, size int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	n := 0
+	for ; n < len(k.queue) && size < maxLinkFrame; n++ {
+		size += k.queue[n].size()
+	}
+	ms, k.queue, k.queued = k.queue[:n], k.queue[n:], k.queued-size
+	if len(k.queue) == 0 {
+		k.queue = nil
+	} else {
+		k.wake.raise()
+	}
+	return ms, size
+}
+
+func (p *peer) dialPatience() time.Duration { return dialTimeout << p.slowHandshakes.Load() }
+
+// dial gives more time next to a peer that is there but slow. One that cannot be reached
+// gets none, as a new attempt notices a mended network sooner than TCP's retries do.
+func (l *Log) dial(p *peer, s wire.Service) (connection, error) {
+	began := l.host.now()
+	slowness := p.slowHandshakes.Load()
+	ctx, cancel := l.host.withTimeout(l.ctx, p.dialPatience())
+	defer cancel()
+	conn, err := l.host.dial(ctx, p.node.Load(), s)
+	switch {
+	case errors.Is(err, wire.ErrSlowHandshake):
+		p.slowHandshakes.Store(min(slowness+1, maxSlowHandshakes))
+	case err != nil || l.host.now().Sub(began) < dialTimeout/2:
+		p.slowHandshakes.Store(0)
+	}
+	return conn, err
+}
+
+func (l *Log) linkLoop(p *peer, k *link) {
+	for l.await(k.wake) {
+		ctx, hangUp := context.WithCancel(l.ctx)
+		k.mu.Lock()
+		k.hangUp = hangUp
+		k.mu.Unlock()
+		if conn, err := l.dial(p, k.service); err == nil {
+			k.wake.raise()
+			l.writeLink(ctx, k, conn)
+		}
+		hangUp()
+		k.mu.Lock()
+		k.queue, k.queued = nil, 0
+		k.mu.Unlock()
+		l.mu.Lock()
+		l.raft.ReportUnreachable(raftID(p.id))
+		l.unlock()
+		l.sleep(redialInterval)
+	}
+}
+
+// writeLink writes k's queue to conn until that breaks. After a partition TCP can
+// take many seconds to try again, so a link that confirms nothing is given up.
+func (l *Log) writeLink(ctx context.Context, k *link, conn connection) {
+	ctx, broken := context.WithCancel(ctx)
+	defer broken()
+	l.host.afterDone(ctx, func() { conn.Close() })
+	var probing atomic.Pointer[probe]
+	watchdog := l.host.afterFunc(time.Hour, func() {
+		k.timedOut(probing.Load())
+		broken()
+	})
+	defer watchdog.Stop()
+	// No probe can follow a frame that the socket does not take.
+	blocked := l.host.afterFunc(time.Hour, broken)
+	defer blocked.Stop()
+	l.host.spawn(&l.running, func() {
+		defer broken()
+		for _, err := receive(conn, wire.Nothing); err == nil; _, err = receive(conn, wire.Nothing) {
+			watchdog.Stop()
+			k.confirmed(probing.Swap(nil), l.host.now())
+		}
+	})
+	var probed time.Time
+	unconfirmed := 0
+	for l.host.await(ctx, k.wake) {
+		ms, size := k.take()
+		if ctx.Err() != nil {
+			return // The peer may have moved, and conn is only closed in the background.
+		}
+		if len(ms) == 0 {
+			continue
+		}
+		kind := kindData
+		unconfirmed += size
+		if (size > maxLinkFrame || l.host.now().Sub(probed) > probeInterval) && probing.Load() == nil {
+			probed = l.host.now()
+			probing.Store(&probe{probed, unconfirmed})
+			watchdog.Reset(k.patience(unconfirmed))
+			kind = kindProbe
+			unconfirmed = 0
+		}
+		blocked.Reset(stallTimeout + k.patience(size))
+		if conn.Send(kind, &ms) != nil {
+			return
+		}
+		blocked.Stop()
+	}
+}
+
+// transferTime is how long size bytes may take on the slowest network expected.
+func transferTime(size int) time.Duration { return time.Duration(size) * time.Second / (2 << 20) }
+
+// adopt makes conn the link's connection, unless a later one has overtaken it.
+// Then it may be from a process that has died, whose word is void.
+func (l *Log) adopt(k *link, conn connection, number uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if k.inbound != nil {
+		if number < k.number {
+			return false
+		}
+		k.inbound.Close()
+	}
+	k.inbound = conn
+	k.number = number
+	return true
+}
+
+var errSuperseded = errors.New("superseded")
+
+func (l *Log) serveLink(p *peer, k *link, conn connection, number uint64) error {
+	if !l.adopt(k, conn, number) {
+		return errSuperseded
+	}
+	for {
+		var ms messages
+		kind, err := receive(conn, &ms)
+		if err != nil {
+			l.linkLost(p, k, conn)
+			return err
+		}
+		if !l.deliver(p, k, conn, ms) {
+			return errSuperseded
+		}
+		if kind == kindProbe {
+			conn.Send(kindDone, wire.Nothing)
+		}
+	}
+}
+
+func (l *Log) deliver(p *peer, k *link, conn connection, ms messages) bool {
+	l.mu.Lock()
+	defer l.unlock()
+	if k.inbound != conn || !l.isPeer(*p.node.Load()) {
+		return false
+	}
+	for _, m := range ms {
+		l.handleMessage(p, m)
+	}
+	return true
+}
+
+func (l *Log) handleMessage(p *peer, m message) {
+	switch {
+	case m.raft != nil:
+		l.receiveRaft(p, m.raft)
+	case m.syncedIndex != nil:
+		p.synced = *m.syncedIndex
+	case m.recoveryRequest != nil:
+		p.synced = position{}
+		l.answerRecoveryRequest(p, m.recoveryRequest)
+	case m.report != nil:
+		l.receiveReport(p, m.report)
+	case m.shutdownNotice != nil:
+		l.receiveShutdownNotice(p, *m.shutdownNotice)
+	case l.leading():
+		l.batch.gather(p.id, m.item)
+	}
+}
+
+// linkLost starts an election at once if it was the leader that hung up. If the
+// leader lives, the other voters still hear it and refuse.
+func (l *Log) linkLost(p *peer, k *link, conn connection) {
+	l.mu.Lock()
+	defer l.unlock()
+	if k.inbound == conn && l.leader.known && l.leader.id == p.id && l.source == nil {
+		l.forgetLeader()
+		l.fastElectionTicks = electionTicks
+	}
+}

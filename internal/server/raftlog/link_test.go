@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{})
+	n := c.nodes[2]
+	c.kill(n)
+	c.nodes[0].save(1, 100)
+	c.slowHandshakes.Store(true)
+	c.start(n)
+	c.eventually("the node has its vote again", func() bool { return n.status().Voter })
+	c.settle(n)
+}
+
+func TestASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, Config{})
+	c.nodes[0].save(1, 100)
+	c.slowHandshakes.Store(true)
+	endpoint := c.nodes[1].log.Load().cfg.Endpoint
+	discard := func(r io.Reader) error {
+		_, err := io.Copy(io.Discard, r)
+		return err
+	}
+	c.eventually("a snapshot has come", func() bool {
+		return FetchSnapshot(t.Context(), endpoint, c.nodes[0].Node, 0, discard) == nil
+	})
+}
+
+// A cloggedConn confirms probes, and takes no other frame.
+type cloggedConn struct {
+	probed signal
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func (c cloggedConn) Send(kind wire.Kind, _ codec.Value) error {
+	if kind == kindProbe {
+		c.probed.raise()
+		return nil
+	}
+	<-c.closed.Done()
+	return net.ErrClosed
+}
+
+func (c cloggedConn) Recv() (wire.Kind, []byte, error) {
+	select {
+	case <-c.probed:
+		return kindDone, nil, nil
+	case <-c.closed.Done():
+		return 0, nil, net.ErrClosed
+	}
+}
+
+func (c cloggedConn) Close() error {
+	c.close()
+	return nil
+}
+
+func TestALinkThatBlocksBetweenTwoProbesIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, k := &Log{host: realHost{}}, &link{wake: newSignal()}
+		conn := cloggedConn{probed: newSignal()}
+		conn.closed, conn.close = context.WithCancel(t.Context())
+		go l.writeLink(t.Context(), k, conn)
+		for range 2 {
+			k.mu.Lock()
+			k.queue = messages{{item: []byte("item")}}
+			k.mu.Unlock()
+			k.wake.raise()
+			synctest.Wait()
+		}
+		if conn.closed.Err() != nil {
+			t.Fatal("the link was given up at once")
+		}
+		time.Sleep(2 * stallTimeout)
+		if conn.closed.Err() == nil {
+			t.Error("the link is still waiting")
+		}
+	})
+}

@@ -1,0 +1,44 @@
+package raftlog
+
+import (
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// The sole voter has just had a report from a drained node when that goes down, and is then made active again.
+func TestANodeThatWentDownBeforeItWasUndrainedGetsNoVote(t *testing.T) {
+	simulateSeeds(t, 20, func(s *simulation) {
+		s.found(2)
+		s.demandProgress(s.nodes)
+		sole, drained := s.nodes[0], s.nodes[1]
+		// The simulation's own items never leave just one node active.
+		setState := func(state format.NodeState) {
+			members := s.members(2)
+			members[drained.id].State = state
+			for _, n := range s.up() {
+				n.process.log.SetMembers(members)
+			}
+		}
+		setState(format.NodeDraining)
+		justReported := func(l *Log) bool {
+			p := l.peers[drained.id]
+			return l.leading() && p.report != nil && !p.report.voters.has(p.id) && p.report.canVote && p.reported == l.ticks
+		}
+		if !s.untilLog(sole, simPatience, justReported) {
+			s.fail("no progress", "node %v keeps its vote", drained)
+			return
+		}
+		s.crash(drained)
+		s.sleep(2 * tickInterval)
+		setState(format.NodeActive)
+		s.sleep(time.Second)
+		s.mustSave(sole)
+		s.start(drained)
+		if !s.until(simPatience, func() bool { return s.voters.has(drained.id) }) {
+			s.fail("no progress", "node %v gets no vote once it is back", drained)
+		}
+		s.over = true
+	})
+}

@@ -1,0 +1,53 @@
+package triestore
+
+import (
+	"encoding/binary"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A link is a trie's hash and its ref. The records are:
+//
+//	branch     two links, so that a proof need not visit the side it leaves shut
+//	directory  the link to its children, its value's hash, its tag and its value
+//	pack       for each leaf its tag, a length and its value
+//
+// A pack stands for a whole subtrie of a few plain leaves. Their hashes would
+// take a third more memory, so they are worked out when they are needed.
+const (
+	hashBytes = len(format.Hash{})
+	tagBytes  = len(format.Tag{})
+	linkBytes = hashBytes + 8
+	dirTag    = linkBytes + hashBytes
+	dirValue  = dirTag + tagBytes
+)
+
+func linkHash(link []byte) *format.Hash { return (*format.Hash)(link) }
+func linkRef(link []byte) ref           { return ref(binary.LittleEndian.Uint64(link[hashBytes:])) }
+
+func side(tag *format.Tag, depth int) int { return int(tag[uint(depth)/8] >> (7 - uint(depth)%8) & 1) }
+
+func putRef(link []byte, r ref) { binary.LittleEndian.PutUint64(link[hashBytes:], uint64(r)) }
+
+func appendLeaf(pack []byte, tag format.Tag, value []byte) []byte {
+	return append(binary.AppendUvarint(append(pack, tag[:]...), uint64(len(value))), value...)
+}
+
+func cutLeaf(pack []byte) (tag format.Tag, value, rest []byte) {
+	size, n := binary.Uvarint(pack[tagBytes:])
+	start := tagBytes + n
+	end := start + int(size)
+	return format.Tag(pack), pack[start:end:end], pack[end:]
+}
+
+// below returns the refs in a record.
+func (c chunks) below(r ref) (refs [2]ref) {
+	switch r.kind() {
+	case kindBranch:
+		refs[1] = linkRef(c.record(r)[linkBytes:])
+		fallthrough
+	case kindDir:
+		refs[0] = linkRef(c.record(r))
+	}
+	return refs
+}
