@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base64"
 	"net"
 	"slices"
 	"strings"
@@ -18,28 +16,22 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
-const checksumSize = 8
-
-func checksum(kind string, body []byte) []byte {
-	sum := sha256.Sum256(append([]byte(kind), body...))
-	return sum[:checksumSize]
-}
-
 func armor(kind string, layout codec.Func) string {
-	body := codec.Encode(layout)
-	return "forkguard-" + kind + "-1:" + base64.RawURLEncoding.EncodeToString(append(body, checksum(kind, body)...))
+	return pasted.Word{Kind: kind, Version: 1, Body: codec.Encode(layout)}.String()
 }
 
+// unarmor decodes the word of a kind in text, whatever mail has done to it.
 func unarmor(kind, text string, layout codec.Func) error {
-	text, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), "forkguard-"+kind+"-1:")
-	if !ok {
-		return because(ErrInvalid, `it does not start with "forkguard-%s-1:"`, kind)
-	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	end := len(data) - checksumSize
-	if err != nil || end < 0 || !bytes.Equal(data[end:], checksum(kind, data[:end])) || codec.Decode(data[:end], layout) != nil {
+	word, err := pasted.FindOne(text, kind)
+	switch {
+	case err != nil:
+		return because(ErrInvalid, "%v", err)
+	case word.Version != 1:
+		return because(ErrInvalid, "the %s is of a version that this Forkguard does not know", kind)
+	case codec.Decode(word.Body, layout) != nil:
 		return because(ErrInvalid, "the %s was altered or cut short; ask for it again", kind)
 	}
 	return nil
@@ -124,7 +116,7 @@ func (c *Client) Invitation() string {
 	return armor("invitation", invite.code)
 }
 
-// ParseInvitation checks an invitation without acting on it.
+// ParseInvitation checks an invitation without acting on it. Mail may have wrapped or quoted it.
 func ParseInvitation(text string) (i Invite, err error) {
 	err = unarmor("invitation", text, i.code)
 	return i, fail("read", "invitation", err)

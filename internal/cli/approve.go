@@ -7,16 +7,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
-
-const maxRequestsFile = 16 << 20
 
 // An approval is the requests that one command enrols, and what its flags say.
 type approval struct {
@@ -33,8 +34,8 @@ func newApprove(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "approve REQUEST|FILE|-...",
 		Short: "Enrol the devices that asked to join",
-		Long: `Enrol devices, and their users if they are new. A file holds one request a line;
-thousands are enrolled in one step.
+		Long: `Enrol devices, and their users if they are new. A file may be a mail, wrapped or
+quoted, or hold one request a line; thousands are enrolled in one step.
 
 Anyone can make a request in any name, so no key is granted until you confirm its
 fingerprint. Get that from the sender by another way than the request came, such
@@ -68,40 +69,41 @@ A request in the name of an existing user needs --add-device.`,
 
 func (a *app) readRequests(ctx context.Context, b *approval, args []string) error {
 	for _, arg := range args {
-		text := []byte(arg)
-		source := "argument"
-		if !strings.HasPrefix(arg, "forkguard-request-") {
-			var err error
-			text, err = a.readInput(ctx, arg, maxRequestsFile)
-			if err != nil {
-				return err
-			}
-			source = arg
+		source, text, err := a.readPasted(ctx, arg, "request")
+		if err != nil {
+			return err
 		}
 		if err := b.parse(source, text); err != nil {
 			return err
 		}
 	}
 	if len(b.requests) == 0 {
-		return errors.New("there is no request to approve")
+		return errors.New(`there is no request to approve: nothing starts with "forkguard-request-"`)
 	}
 	return nil
 }
 
-func (b *approval) parse(source string, text []byte) error {
-	for i, line := range strings.Split(string(text), "\n") {
-		words := strings.Fields(line)
-		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
-			continue
-		}
-		r, err := client.ParseRequest(words[0])
+// commentLine is a line that an administrator has struck from a file of requests.
+var commentLine = regexp.MustCompile(`(?m)^[ \t]*#.*`)
+
+func (b *approval) parse(source, text string) error {
+	words, err := pasted.Find(commentLine.ReplaceAllString(text, ""), "request")
+	if err != nil {
+		return fmt.Errorf("%s: %w", source, err)
+	}
+	seen := map[client.Request]bool{} // a reply quotes the mail before it
+	for _, word := range words {
+		r, err := client.ParseRequest(word.String())
 		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", source, i+1, err)
+			return fmt.Errorf("%s, line %d: %w", source, word.Line, err)
 		}
-		if len(words) > 1 {
-			return fmt.Errorf("%s, line %d: nothing may follow a request; only --group puts its user in a group", source, i+1)
+		if strings.ContainsFunc(word.After, unicode.IsLetter) {
+			return fmt.Errorf("%s, line %d: nothing may follow a request on its line; only --group puts its user in a group", source, word.Line)
 		}
-		b.requests = append(b.requests, r)
+		if !seen[r] {
+			b.requests = append(b.requests, r)
+		}
+		seen[r] = true
 	}
 	return nil
 }
@@ -121,7 +123,7 @@ func (a *app) confirmRequests(ctx context.Context, b *approval) error {
 		if err != nil {
 			return err
 		}
-		b.fingerprints = append(b.fingerprints, strings.Fields(string(text))...)
+		b.fingerprints = append(b.fingerprints, strings.Fields(pasted.Text(text))...)
 	} else if len(b.fingerprints) == 0 && a.hosted == nil && term.IsTerminal(int(os.Stderr.Fd())) {
 		if err := a.askAtTerminal(ctx, b); err != nil {
 			return err
@@ -129,7 +131,7 @@ func (a *app) confirmRequests(ctx context.Context, b *approval) error {
 	}
 	confirmed := map[string]bool{}
 	for _, fingerprint := range b.fingerprints {
-		confirmed[strings.ToLower(fingerprint)] = true
+		confirmed[strings.ToLower(strings.TrimFunc(fingerprint, isPunctuation))] = true
 	}
 	for _, r := range b.requests {
 		if !confirmed[r.Fingerprint()] {
@@ -139,6 +141,8 @@ func (a *app) confirmRequests(ctx context.Context, b *approval) error {
 	}
 	return nil
 }
+
+func isPunctuation(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
 // askAtTerminal does not read standard input, which may be carrying the requests.
 func (a *app) askAtTerminal(ctx context.Context, b *approval) error {

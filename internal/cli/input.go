@@ -8,14 +8,17 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
 // local returns the absolute form of a local path.
@@ -124,6 +127,21 @@ func (a *app) readInput(ctx context.Context, name string, limit int64) ([]byte, 
 	}
 	a.stdin = bytes.NewReader(data) // for a host to read again
 	return data, err
+}
+
+const maxPasted = 16 << 20
+
+// readPasted returns the text of an argument that holds a word of some kind, or else that of the file that it names.
+// It also returns what to call that text in an error.
+func (a *app) readPasted(ctx context.Context, arg, kind string) (source, text string, err error) {
+	if pasted.Holds(arg, kind) {
+		return "argument", arg, nil
+	}
+	data, err := a.readInput(ctx, arg, maxPasted)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) {
+		err = fmt.Errorf(`%.60q is no file, and nothing in it starts with "forkguard-%s-"`, arg, kind)
+	}
+	return arg, pasted.Text(data), err
 }
 
 // A spool is an input that can be drained to disk while its reader waits for

@@ -98,14 +98,20 @@ Print a new one after revoking an administrator's device, and after ending a for
 func newJoin(a *app) *cobra.Command {
 	var n newcomer
 	cmd := &cobra.Command{
-		Use:   "join INVITATION",
+		Use:   "join INVITATION|FILE|-",
 		Short: "Join a file system, and print the request for its administrator",
 		Long: `Make this device's keys unless it has some, pin the invitation's file system, and
 print a request. The device works once an administrator has given that to
 'forkguard approve'. Running this again prints the same request.`,
 		Example: "  forkguard join --user bob forkguard-invitation-1:...",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return a.join(args[0], n) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, invitation, err := a.readPasted(cmd.Context(), args[0], "invitation")
+			if err != nil {
+				return err
+			}
+			return a.join(invitation, n)
+		},
 	}
 	n.addFlags(cmd)
 	return cmd

@@ -11,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
 func init() { register(groupTrust, newNote, newCompare) }
@@ -81,7 +82,7 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			}
 			a.swapsNotes = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
-				verdict, err := c.Compare(ctx, string(note))
+				verdict, err := c.Compare(ctx, pasted.Text(note))
 				return a.pronounce(c, verdict, err)
 			})
 		},

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
 // As text, a note is in base64 between two lines. Servers choose some of its bytes, and
@@ -50,7 +51,7 @@ func FormatNote(n *verify.Note) string {
 // ParseNote finds the first note in text, however it was wrapped, indented or quoted on
 // the way. It does not verify it.
 func ParseNote(text string) (*verify.Note, error) {
-	_, text, begins := strings.Cut(onlyBase64(text), onlyBase64(noteBegin))
+	_, text, begins := strings.Cut(pasted.Base64(text), pasted.Base64(noteBegin))
 	if !begins {
 		return nil, errNoteDamaged
 	}
@@ -65,7 +66,7 @@ func ParseNote(text string) (*verify.Note, error) {
 
 // parseVersion1 reads a note that has no length, so no other may follow it.
 func parseVersion1(text string) (*verify.Note, error) {
-	end := strings.LastIndex(text, onlyBase64(noteEnd))
+	end := strings.LastIndex(text, pasted.Base64(noteEnd))
 	if end < 0 {
 		return nil, errNoteDamaged
 	}
@@ -89,7 +90,7 @@ func parseNote(text string) (*verify.Note, error) {
 	}
 	end := noteEncoding.EncodedLen(int(size))
 	data, err := noteEncoding.DecodeString(text[:end])
-	if err != nil || !strings.HasPrefix(text[end:], onlyBase64(noteEnd)) {
+	if err != nil || !strings.HasPrefix(text[end:], pasted.Base64(noteEnd)) {
 		return nil, errNoteDamaged
 	}
 	n := new(verify.Note)
@@ -97,16 +98,6 @@ func parseNote(text string) (*verify.Note, error) {
 		return nil, errNoteDamaged
 	}
 	return n, nil
-}
-
-func onlyBase64(text string) string {
-	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
-	return strings.Map(func(r rune) rune {
-		if strings.ContainsRune(alphabet, r) {
-			return r
-		}
-		return -1
-	}, text)
 }
 
 // Note returns the device's note. It seals first, if the servers answer in time.

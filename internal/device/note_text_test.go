@@ -9,12 +9,13 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
 // Whatever bytes the servers put in a head, its note is read back as it was made.
 func FuzzANoteWithChosenBytes(f *testing.F) {
 	for _, line := range []string{noteEnd, noteBegin + noteVersion + "A", noteBegin + "1A"} {
-		text := onlyBase64(line)
+		text := pasted.Base64(line)
 		for shift := range 3 {
 			f.Add(append(make([]byte, shift), fx.Must(noteEncoding.DecodeString(text))...))
 		}
