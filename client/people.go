@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -18,6 +19,7 @@ type Policy struct {
 	Users        []User
 	Groups       []string
 	Nodes        []Node
+	Retention    time.Duration // see [Retention.Period]
 }
 
 // A User is a person or a build account.
@@ -46,7 +48,7 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 }
 
 func publicPolicy(p *state.Policy) *Policy {
-	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers)}
+	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers), Retention: p.Retention()}
 	for _, g := range p.Groups {
 		policy.Groups = append(policy.Groups, g.Name)
 	}

@@ -36,7 +36,8 @@ type Rule struct {
 
 // SetRule gives a directory a rule, or replaces the one it has. Only an empty
 // directory can become a zone or protected, or cease to be a zone. If someone is
-// no longer a reader, the zone gets a new key. For administrators.
+// no longer a reader, the zone gets a new key, and they are no longer a writer
+// anywhere in it. For administrators.
 func (c *Client) SetRule(ctx context.Context, rule Rule) error {
 	return c.ChangeRule(ctx, rule.Path, func(r *Rule, _ bool) error {
 		*r = rule
@@ -76,8 +77,46 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 				return err
 			}
 		}
-		return d.putRule(next, rule.Protected)
+		if err := d.putRule(next, rule.Protected); err != nil {
+			return err
+		}
+		if old != nil && !old.Removed && old.Readers != nil {
+			d.dropLostReaders(old)
+		}
+		return nil
 	})
+}
+
+// dropLostReaders takes whoever no longer reads a zone out of the writers of every rule in it.
+// Without the keys they could still destroy entries, and sign for a protected directory.
+func (d *draft) dropLostReaders(zone *format.Rule) {
+	p := d.before
+	reads := func(u format.User) bool { return u.Admin || p.Contains(zone.Readers, u.ID) }
+	lost := slices.DeleteFunc(slices.Clone(p.Users), func(u format.User) bool {
+		return reads(u) || !p.Contains(p.Rules[zone.ID].Readers, u.ID)
+	})
+	for i := range d.Rules {
+		r := &d.Rules[i]
+		stillWrites := func(u format.User) bool { return p.Contains(&r.Writers, u.ID) }
+		if r.Removed || p.Zone(r.Path).ID != zone.ID || !slices.ContainsFunc(lost, stillWrites) {
+			continue
+		}
+		if r.Writers.Everyone {
+			r.Writers = *zone.Readers
+			continue
+		}
+		// A group with a lost member gives way to the names of its other members.
+		kept := format.UserSet{Groups: slices.DeleteFunc(slices.Clone(r.Writers.Groups), func(g format.GroupID) bool {
+			return slices.ContainsFunc(lost, func(u format.User) bool { return slices.Contains(u.Groups, g) })
+		})}
+		for _, u := range p.Users {
+			needsName := slices.Contains(r.Writers.Users, u.ID) || !p.Contains(&kept, u.ID)
+			if stillWrites(u) && reads(u) && needsName {
+				kept.Users = append(kept.Users, u.ID)
+			}
+		}
+		r.Writers = kept
+	}
 }
 
 func (d *draft) putRule(next format.Rule, protected bool) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	_ "embed"
 	"fmt"
 	"io"
 	"os"
@@ -99,6 +100,11 @@ type completionScript struct {
 	edits    map[string]string
 }
 
+// powerShellScript is our own, since cobra's works on the line as text throughout.
+//
+//go:embed complete.ps1
+var powerShellScript string
+
 var completionScripts = map[string]completionScript{
 	"bash": {
 		generate: func(root *cobra.Command, out io.Writer) error { return root.GenBashCompletionV2(out, true) },
@@ -123,6 +129,12 @@ var completionScripts = map[string]completionScript{
 			`(eval $requestComp 2> /dev/null)`: `(FORKGUARD_ACTIVE_HELP=0 $args[1] __complete $args[2..-1] (commandline -ct | string collect --allow-empty) 2> /dev/null)`,
 		},
 	},
+	"powershell": {
+		generate: func(_ *cobra.Command, out io.Writer) error {
+			_, err := io.WriteString(out, powerShellScript)
+			return err
+		},
+	},
 }
 
 func (s completionScript) write(root *cobra.Command, out io.Writer) error {
@@ -143,20 +155,20 @@ func (s completionScript) write(root *cobra.Command, out io.Writer) error {
 
 func newCompletion(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "completion bash|zsh|fish",
+		Use:   "completion bash|zsh|fish|powershell",
 		Short: "Print the script that completes commands and paths in a shell",
 		Long: `Print the script that completes commands and paths in a shell. Names that would
-need quotes are not offered, and nothing on the line is evaluated, not even variables.
-There is none for PowerShell, whose script would evaluate the line.`,
+need quotes are not offered, and nothing on the line is evaluated, not even variables.`,
 		Example: `  source <(forkguard completion bash)     # needs the bash-completion package
   source <(forkguard completion zsh)      # after compinit
-  forkguard completion fish | source`,
-		ValidArgs: []string{"bash", "zsh", "fish"},
+  forkguard completion fish | source
+  forkguard completion powershell | Out-String | Invoke-Expression     # 7.3 or later`,
+		ValidArgs: []string{"bash", "zsh", "fish", "powershell"},
 		Args:      cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			script, ok := completionScripts[args[0]]
 			if !ok {
-				return usagef("there is no script for %q: only those for bash, zsh and fish are known never to run a file's name", args[0])
+				return usagef("there is no script for %q: give bash, zsh, fish or powershell", args[0])
 			}
 			return script.write(cmd.Root(), a.stdout)
 		},

@@ -29,6 +29,8 @@ func (e exitCode) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 type usageError struct{ error }
 
+func (e usageError) Unwrap() error { return e.error }
+
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
 func unanswered(err error) bool {
@@ -86,7 +88,7 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 // which is of no interest to the reader.
 func (a *app) silence(err error) string {
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, errSilence) {
-		return err.Error()
+		return oneLine(err)
 	}
 	text := fmt.Sprintf("%v within %v", errSilence, a.timeout)
 	if e, ok := errors.AsType[*client.Error](err); ok {

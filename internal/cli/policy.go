@@ -245,7 +245,8 @@ func newRuleSet(a *app) *cobra.Command {
 		})
 	cmd.Long = `Set the rule for all that is inside a directory, down to the next rule. Lists hold
 users, @groups and "everyone". What is left out stays as it was; in a new rule the
-writers are the readers, unless given.
+writers are the readers, unless given. Whoever is taken out of the readers is taken
+out of the writers too, here and in the rules inside.
 
 A directory must be empty to get its own readers or to become protected. It then
 cannot be moved or removed while it has the rule, nor can those above it.`

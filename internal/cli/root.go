@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -116,7 +117,7 @@ func (a *app) run(ctx context.Context) int {
 	}
 	cmd, err := root.ExecuteContextC(ctx)
 	if err != nil && !started { // cobra refused the flags or the arguments
-		err = usageError{err}
+		err = usageError{withSuggestions(err)}
 	}
 	return a.report(ctx, cmd, err)
 }
@@ -179,12 +180,45 @@ func requireSubcommand(cmd *cobra.Command) {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) > 0 {
-			return usagef("unknown command %q", args[0])
+			cmd.SuggestionsMinimumDistance = 2
+			return usagef("unknown command %q%s", args[0], didYouMean(cmd.SuggestionsFor(args[0])))
 		}
 		cmd.SetOut(cmd.ErrOrStderr())
 		cmd.Help()
 		return exitCode(exitUsage)
 	}
+}
+
+// withSuggestions puts the commands that cobra suggests for an unknown one on the error's line.
+func withSuggestions(err error) error {
+	if unknown, names, ok := strings.Cut(err.Error(), "\n\nDid you mean this?"); ok {
+		return errors.New(unknown + didYouMean(strings.Fields(names)))
+	}
+	return err
+}
+
+func didYouMean(names []string) string {
+	return when(len(names) > 0, "; did you mean "+strings.Join(names, " or ")+"?")
+}
+
+// oneLine is an error's text, with semicolons between errors that were joined.
+// Any line break that is left came with a name.
+func oneLine(err error) string {
+	text := err.Error()
+	switch err := err.(type) {
+	case interface{ Unwrap() error }:
+		if inner := err.Unwrap(); inner != nil {
+			return strings.Replace(text, inner.Error(), oneLine(inner), 1)
+		}
+	case interface{ Unwrap() []error }:
+		for _, inner := range err.Unwrap() {
+			if inner != nil {
+				text = strings.Replace(text, inner.Error()+"\n", inner.Error()+"; ", 1)
+				text = strings.Replace(text, inner.Error(), oneLine(inner), 1)
+			}
+		}
+	}
+	return text
 }
 
 // say prints a line for the person at the terminal. Data goes to a.stdout.
@@ -194,7 +228,7 @@ func requireSubcommand(cmd *cobra.Command) {
 func (a *app) say(format string, args ...any) {
 	for i, arg := range args {
 		if err, ok := arg.(error); ok {
-			args[i] = escapeControls(err.Error())
+			args[i] = escapeControls(oneLine(err))
 		}
 	}
 	fmt.Fprintf(a.stderr, format+"\n", args...)

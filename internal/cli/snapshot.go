@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-func init() { register(groupHistory, newSnapshot, newRetention) }
+func init() { register(groupHistory, newSnapshot) }
 
 func newSnapshot(a *app) *cobra.Command {
 	add := a.policyCommand("add NAME", "Keep the tree as it is now, or as it was; prints the epoch", "snapshot add release-1.4", cobra.ExactArgs(1),
@@ -47,52 +45,4 @@ func newSnapshot(a *app) *cobra.Command {
 	}
 	cmd.AddCommand(add, list, remove)
 	return cmd
-}
-
-func newRetention(a *app) *cobra.Command {
-	return a.policyCommand("retention [PERIOD|forever]", "Show or set how long old versions are kept", "retention 30d", cobra.MaximumNArgs(1),
-		func(ctx context.Context, c *client.Client, args []string) error {
-			if len(args) == 1 {
-				period, err := parsePeriod(args[0])
-				if err != nil {
-					return err
-				}
-				return c.SetRetention(ctx, period)
-			}
-			r, err := c.Retention(ctx)
-			if err != nil {
-				return err
-			}
-			return printFields(a.stdout, false, []field{
-				{"period", formatPeriod(r.Period)}, {"horizon", r.Horizon}, {"signed_by", strings.Join(r.SignedBy, ", ")},
-			})
-		})
-}
-
-const day = 24 * time.Hour
-
-func parsePeriod(text string) (time.Duration, error) {
-	if text == "forever" {
-		return 0, nil
-	}
-	period, err := time.ParseDuration(text)
-	if days, inDays := strings.CutSuffix(text, "d"); inDays {
-		var n uint64
-		n, err = strconv.ParseUint(days, 10, 15)
-		period = time.Duration(n) * day
-	}
-	if err != nil || period <= 0 {
-		return 0, usagef("%q is no period: give one such as 30d or 12h, or forever", text)
-	}
-	return period, nil
-}
-
-func formatPeriod(period time.Duration) string {
-	switch {
-	case period == 0:
-		return "forever"
-	case period%day == 0:
-		return fmt.Sprintf("%dd", period/day)
-	}
-	return period.String()
 }
