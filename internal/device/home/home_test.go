@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 )
 
 var key = format.NewPrivateKey([32]byte{1, 2, 3})
@@ -57,7 +58,7 @@ func TestPassphrase(t *testing.T) {
 
 func TestDamage(t *testing.T) {
 	for _, c := range []struct{ file, text string }{
-		{keyFile, ""}, {keyFile, keyPrefix + "0102"}, {keyFile, agePrefix + "v1\n"},
+		{keyFile, ""}, {keyFile, string(keyfile.Device) + "0102"}, {keyFile, "age-encryption.org/" + "v1\n"},
 		{settingsFile, ""}, {settingsFile, "{}"}, {settingsFile, `{"Identity":"AQ==","Nodes":[{"Key":"AQ=="}]}`},
 	} {
 		d := create(t, "")

@@ -1,29 +1,21 @@
 package home
 
 import (
-	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"syscall"
 
-	"filippo.io/age"
-
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-const (
-	keyFile   = "key"
-	keyPrefix = "forkguard-private-key-1:"
-	agePrefix = "age-encryption.org/"
-)
+const keyFile = "key"
 
 // Create makes a home for a new device. It never replaces a key.
 func (d Dir) Create(key format.PrivateKey, passphrase []byte, s *Settings) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := durable.MkdirAll(string(d), 0o700); err != nil {
 		return err
 	}
 	unlock, _ := d.lockFolder(syscall.LOCK_EX)
@@ -82,75 +74,21 @@ func (d Dir) SetKey(key format.PrivateKey, passphrase []byte) error {
 }
 
 func (d Dir) writeKey(key format.PrivateKey, passphrase []byte) error {
-	text := fmt.Appendf(nil, "%s%x\n", keyPrefix, key.Seed())
-	if len(passphrase) == 0 {
-		return durable.WriteFile(d.path(keyFile), text)
-	}
-	recipient, err := age.NewScryptRecipient(string(passphrase))
+	text, err := keyfile.Device.Encode(key, passphrase)
 	if err != nil {
 		return err
 	}
-	recipient.SetWorkFactor(16) // 64 MiB; every command pays it
-	var sealed bytes.Buffer
-	w, err := age.Encrypt(&sealed, recipient)
-	if err != nil {
-		return err
-	}
-	_, err = w.Write(text)
-	if err := errors.Join(err, w.Close()); err != nil {
-		return err
-	}
-	return durable.WriteFile(d.path(keyFile), sealed.Bytes())
+	return durable.WriteFile(d.path(keyFile), text)
 }
 
 // Key reads the key. It calls passphrase, which may be nil, only if it must.
 func (d Dir) Key(passphrase func() ([]byte, error)) (format.PrivateKey, error) {
-	var none format.PrivateKey
-	info, err := os.Stat(d.path(keyFile))
-	if err != nil {
-		return none, d.broken(keyFile, errors.Unwrap(err))
+	if _, err := os.Stat(d.path(keyFile)); err != nil {
+		return format.PrivateKey{}, d.broken(keyFile, errors.Unwrap(err))
 	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return none, d.broken(keyFile, "others may read it; chmod it to 600")
+	key, err := keyfile.Device.Read(d.path(keyFile), passphrase)
+	if errors.Is(err, keyfile.ErrNoKey) || errors.Is(err, keyfile.ErrExposed) {
+		err = d.broken(keyFile, err)
 	}
-	text, err := os.ReadFile(d.path(keyFile))
-	if err == nil && bytes.HasPrefix(text, []byte(agePrefix)) {
-		text, err = d.decrypt(text, passphrase)
-	}
-	if err != nil {
-		return none, err
-	}
-	digits, ok := bytes.CutPrefix(bytes.TrimSpace(text), []byte(keyPrefix))
-	seed, err := hex.DecodeString(string(digits))
-	if !ok || err != nil || len(seed) != 32 {
-		return none, d.broken(keyFile, "it is not a key")
-	}
-	return format.NewPrivateKey([32]byte(seed)), nil
-}
-
-func (d Dir) decrypt(sealed []byte, passphrase func() ([]byte, error)) ([]byte, error) {
-	var phrase []byte
-	if passphrase != nil {
-		var err error
-		if phrase, err = passphrase(); err != nil {
-			return nil, err
-		}
-	}
-	identity, err := age.NewScryptIdentity(string(phrase))
-	if err != nil {
-		return nil, fmt.Errorf("%w: the key has one, and none was given", ErrPassphrase)
-	}
-	identity.SetMaxWorkFactor(20)
-	r, err := age.Decrypt(bytes.NewReader(sealed), identity)
-	if errors.Is(err, age.ErrIncorrectIdentity) {
-		return nil, ErrPassphrase
-	}
-	var text []byte
-	if err == nil {
-		text, err = io.ReadAll(r)
-	}
-	if err != nil {
-		return nil, d.broken(keyFile, err)
-	}
-	return text, nil
+	return key, err
 }

@@ -1,0 +1,122 @@
+// Package keyfile reads and writes a private key as one line of text. Under a passphrase,
+// that line is inside an age file.
+package keyfile
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"filippo.io/age"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A Kind starts the line, so that no key passes for one with another job.
+type Kind string
+
+const (
+	Device Kind = "forkguard-private-key-1:"
+	Root   Kind = "forkguard-root-key-1:"
+)
+
+const (
+	agePrefix = "age-encryption.org/"
+	maxSize   = 64 << 10
+)
+
+// What can be wrong with a key's file.
+var (
+	ErrPassphrase = errors.New("wrong passphrase")
+	ErrNoKey      = errors.New("it is not a key")
+	ErrExposed    = errors.New("others may read it; chmod it to 600")
+)
+
+// Encode returns the contents of a key's file. An empty passphrase is none.
+func (k Kind) Encode(key format.PrivateKey, passphrase []byte) ([]byte, error) {
+	text := fmt.Appendf(nil, "%s%x\n", k, key.Seed())
+	if len(passphrase) == 0 {
+		return text, nil
+	}
+	recipient, err := age.NewScryptRecipient(string(passphrase))
+	if err != nil {
+		return nil, err
+	}
+	var sealed bytes.Buffer
+	w, err := age.Encrypt(&sealed, recipient)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Write(text)
+	err = errors.Join(err, w.Close())
+	return sealed.Bytes(), err
+}
+
+// Read returns the key in a file. It calls passphrase, which may be nil, only if it must.
+func (k Kind) Read(path string, passphrase func() ([]byte, error)) (format.PrivateKey, error) {
+	text, err := readPrivate(path)
+	if err == nil && bytes.HasPrefix(text, []byte(agePrefix)) {
+		text, err = decrypt(text, passphrase)
+	}
+	if err != nil {
+		return format.PrivateKey{}, err
+	}
+	// A key that was kept on paper or in a password manager comes back with spaces, and with words around it.
+	_, digits, _ := strings.Cut(strings.Join(strings.Fields(string(text)), ""), string(k))
+	var seed [32]byte
+	length := hex.EncodedLen(len(seed))
+	if len(digits) < length {
+		return format.PrivateKey{}, ErrNoKey
+	}
+	if _, err := hex.Decode(seed[:], []byte(digits[:length])); err != nil {
+		return format.PrivateKey{}, ErrNoKey
+	}
+	return format.NewPrivateKey(seed), nil
+}
+
+func readPrivate(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
+		return nil, ErrExposed
+	}
+	return io.ReadAll(io.LimitReader(f, maxSize))
+}
+
+func decrypt(sealed []byte, passphrase func() ([]byte, error)) ([]byte, error) {
+	var phrase []byte
+	if passphrase != nil {
+		var err error
+		if phrase, err = passphrase(); err != nil {
+			return nil, err
+		}
+	}
+	identity, err := age.NewScryptIdentity(string(phrase))
+	if err != nil {
+		return nil, fmt.Errorf("%w: the key has one, and none was given", ErrPassphrase)
+	}
+	identity.SetMaxWorkFactor(20)
+	r, err := age.Decrypt(bytes.NewReader(sealed), identity)
+	if errors.Is(err, age.ErrIncorrectIdentity) {
+		return nil, ErrPassphrase
+	}
+	var text []byte
+	if err == nil {
+		text, err = io.ReadAll(r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrNoKey, err)
+	}
+	return text, nil
+}
