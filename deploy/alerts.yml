@@ -64,6 +64,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot bring some blocks to all their owners"
+      - alert: ForkguardBlocksAtRisk
+        expr: max by (job) (max_over_time(forkguard_node_blocks_short[10m])) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} blocks have too few copies"
+      - alert: ForkguardBlocksLost
+        expr: max by (job) (forkguard_node_blocks_lost) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No node that answers has {{ $value }} blocks, so some files cannot be read"
+      - alert: ForkguardNotCounting
+        expr: time() - max by (job) (forkguard_node_blocks_counted_timestamp_seconds) > 3 * 86400 or max by (job) (forkguard_node_blocks_counted_timestamp_seconds) == 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: The blocks are not being counted, so a loss would go unnoticed
       - alert: ForkguardDiskCorrupting
         expr: increase(forkguard_node_blocks_damaged_total[1h]) > 0
         labels: {severity: ticket}

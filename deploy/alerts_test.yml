@@ -19,6 +19,8 @@ tests:
       - {series: 'forkguard_node_blocks_unsettled{job="forkguard-node",instance="a"}', values: 0x29 7x90}
       - {series: 'forkguard_node_blocks_damaged_total{job="forkguard-node",instance="a"}', values: 0x29 0+1x90}
       - {series: 'forkguard_node_collection_failing{job="forkguard-node",instance="a"}', values: 0x29 1x90}
+      - {series: 'forkguard_node_blocks_short{job="forkguard-node",instance="a"}', values: 0x29 7x90}
+      - {series: 'forkguard_node_blocks_lost{job="forkguard-node",instance="a"}', values: 0x29 2x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 29m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -36,3 +38,16 @@ tests:
           - {labels: '{alertname="ForkguardBlocksShortOfCopies"}', value: 1}
           - {labels: '{alertname="ForkguardDiskCorrupting"}', value: 1}
           - {labels: '{alertname="ForkguardNotCollecting"}', value: 1}
+          - {labels: '{alertname="ForkguardBlocksAtRisk"}', value: 1}
+          - {labels: '{alertname="ForkguardBlocksLost"}', value: 1}
+  # The leader counts for an hour, and its successor never does.
+  - interval: 1m
+    input_series:
+      - {series: 'forkguard_node_blocks_counted_timestamp_seconds{job="forkguard-node",instance="a"}', values: 1+60x60 0x400}
+      - {series: 'forkguard_node_blocks_counted_timestamp_seconds{job="forkguard-node",instance="b"}', values: 0x460}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 59m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 450m
+        exp_samples:
+          - {labels: '{alertname="ForkguardNotCounting"}', value: 1}

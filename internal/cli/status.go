@@ -68,6 +68,12 @@ type nodeRow struct {
 	Trouble string `json:"trouble,omitempty"`
 }
 
+// A statusRow is a nodeRow with the node's count of the blocks, if it has one.
+type statusRow struct {
+	nodeRow
+	Blocks *countRow `json:"blocks,omitempty"`
+}
+
 func describeNode(s client.NodeStatus) nodeRow {
 	row := nodeRow{ID: int(s.ID), Addr: s.Addr, State: "ready", Role: "learner", Size: s.Size, Trouble: s.Trouble}
 	switch {
@@ -99,10 +105,11 @@ func newClusterStatus(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
-				var rows []nodeRow
+				var rows []statusRow
 				ready := false
 				for _, s := range c.Nodes(ctx) {
-					rows, ready = append(rows, describeNode(s)), ready || s.Ready
+					rows = append(rows, statusRow{describeNode(s), newCountRow(s.Blocks)})
+					ready = ready || s.Ready
 				}
 				if err := a.printNodes(rows, asJSON); err != nil || ready {
 					return err
@@ -115,7 +122,7 @@ func newClusterStatus(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
+func (a *app) printNodes(rows []statusRow, asJSON bool) error {
 	if asJSON {
 		return printJSON(a.stdout, rows)
 	}
@@ -129,5 +136,6 @@ func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
 			fmt.Fprintf(out, "node %d: %s\n", r.ID, printable(r.Trouble))
 		}
 	}
+	fmt.Fprintln(out, describeLatestCount(rows))
 	return out.Flush()
 }

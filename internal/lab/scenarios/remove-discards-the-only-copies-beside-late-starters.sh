@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # Nodes 1 and 2 are added but not started, so files go to nodes 0 and 3. Node 4 is added and node 0 gets a new disk, and
 # each is sent its own share only. Node 3 crashes, and then 1 and 2 start. `node remove 3`, with no --force, must wait for it.
 # CONTROL=disk restarts node 0 on its old disk. CONTROL=order gives the late nodes higher numbers than the one that crashes.

@@ -5,13 +5,17 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"syscall"
+	"time"
 
+	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
 // Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
 func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
-	handle(mux, collector{"forkguard_node_", func() []metric { return nodeMetrics(n.Stats(), dataDir) }},
+	handle(mux, collector{"forkguard_node_", func() []metric {
+		return append(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest())...)
+	}},
 		func(context.Context) bool { return n.Stats().Ready() })
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -53,5 +57,20 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"disk_full", boolValue(blocks.Full), "1 if the disk is down to its reserve."},
 		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
 		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},
+	}
+}
+
+// countMetrics are zero but on the leader, once it has counted.
+func countMetrics(latest *wire.BlockCount) []metric {
+	var count wire.BlockCount
+	var ended int64
+	if latest != nil {
+		count = *latest
+		ended = time.Now().Unix() - int64(count.Age)
+	}
+	return []metric{
+		{"blocks_short", float64(count.Short), "Live blocks with too few copies on the active nodes that answer. Only the leader counts."},
+		{"blocks_lost", float64(count.Lost), "Live blocks that no node that answers can give. Only the leader counts."},
+		{"blocks_counted_timestamp_seconds", float64(ended), "When that count ended, or 0 if this node has none."},
 	}
 }

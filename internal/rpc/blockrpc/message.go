@@ -13,21 +13,22 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/2"
 
-// The calls. Only nodes make Hold, Have, Ping, Uploads, Freed, Refill and Store.
+// The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Ping, Uploads, Freed, Refill and Store.
 const (
 	KindPut           wire.Kind = iota + 2 // Blocks: have the cluster store them durably
-	KindMissing                            // Names -> Holdings: which does the cluster hold durably?
+	KindMissing                            // Names -> Presence: which does the cluster hold durably?
 	KindFetch                              // format.Hash -> Block, empty if the node has none
 	KindStoreLocal                         // Blocks: store them on this node's disk
-	KindHaveLocal                          // Names -> Holdings: which are on this node's disk?
+	KindHaveLocal                          // Names -> Presence: which are on this node's disk?
 	KindPing                               // nothing -> Pong
 	KindFetchCaughtUp                      // like Fetch, but the node first catches up with the log, or refuses
 	KindUploads                            // Names -> Uploads: how far are they on their way to the object store?
-	KindFreed                              // Names -> Holdings: which did this node find to be garbage, after their last use?
+	KindFreed                              // Names -> Presence: which did this node find to be garbage, after their last use?
 	KindBackpressure                       // nothing -> Idle
 	KindRefill                             // Refill -> Refilled
 	KindCheck                              // like Missing, but a block that has only one copy is read first
 	KindStore                              // nothing -> format.Hash: which bucket and prefix does this node use?
+	KindHaveRemote                         // Names -> Presence: which are in this node's object store? It is no use of them.
 )
 
 const (

@@ -38,9 +38,8 @@ type NodeStatus struct {
 	Drained              bool   // it is leaving, and others have its blocks and its vote
 	Trouble              string // what an operator should know, if anything
 	DiskTotal, DiskFree  uint64 // in bytes, of the disk that holds its data
-	Refilled             bool   // since its start, every other node has sent it its share of the blocks
-	// MadeUpFor lists draining nodes, once each of this one's blocks has all its copies without them.
-	MadeUpFor []format.NodeID
+	// Blocks is the last count of the live blocks, if this node leads and has made one.
+	Blocks *BlockCount
 }
 
 func (s *NodeStatus) Code(c *codec.Coder) {
@@ -55,8 +54,7 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.String(&s.Trouble, 1024)
 	codec.Uint(c, &s.DiskTotal)
 	codec.Uint(c, &s.DiskFree)
-	c.Bool(&s.Refilled)
-	codec.Each(c, &s.MadeUpFor, format.MaxNodes, codec.Uint[format.NodeID])
+	codec.Option(c, &s.Blocks)
 }
 
 // Who is what a new device needs before its first operation.

@@ -8,7 +8,6 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/memorys3"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 )
 
@@ -152,25 +151,25 @@ func TestTheLastNodeWithS3IsNotDrainedUntilAnotherHasIt(t *testing.T) {
 	}
 }
 
-// The others' word is what lets a node that is down be removed without --force.
+// The others' count is what lets a node that is down be removed without --force.
 func TestNobodyMakesUpForTheLastNodeWithS3WhileItIsDown(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	c, only, blocks := clusterWithOneS3Node(t)
-	for _, n := range c.nodes {
-		c.eventually("it has been refilled", n.Refilled)
-	}
-	c.stop(only)
+	names := []format.Hash{format.BlockHash(blocks[0])}
+	c.wantHealth(c.nodes[0], names, Whole)
 	only.State = format.NodeDraining
 	c.announce()
+	for _, n := range c.nodes {
+		c.wantHealth(n, names, Short)
+	}
+	c.stop(only)
 	for _, n := range c.nodes[:3] {
 		n.repair()
-		if !slices.Contains(n.MadeUpFor(), only.ID) {
-			return
-		}
+		c.wantHealth(n, names, Lost)
 	}
-	only.State = format.NodeRemoved
-	c.announce()
-	if _, err := c.nodes[0].Get(c.ctx, format.BlockHash(blocks[0])); err != nil {
-		openbug.Shown(t, "all say that they have made up for the node, and a saved block cannot be read: %v", err)
-	}
+	heir := c.nodes[0]
+	c.stop(heir)
+	c.start(heir) // with S3
+	c.wantHealth(heir, names, Whole)
+	c.wantBlocks(heir, blocks)
 }

@@ -127,8 +127,8 @@ func (s *Store) held(ctx context.Context, names blockrpc.Names) ([]bool, error) 
 	held := make([]bool, len(names))
 	rescue, cancel := context.WithTimeout(ctx, copyCountTimeout)
 	defer cancel()
-	for i, n := range copies {
-		held[i] = n >= v.need() || n > 0 && s.replicate(rescue, names[i].Hash) == nil
+	for i, found := range copies {
+		held[i] = found.suffice(v.need()) || found.all > 0 && s.replicate(rescue, names[i].Hash) == nil
 	}
 	return held, errors.Join(ctx.Err(), s.ctx.Err())
 }
@@ -178,19 +178,27 @@ func (s *Store) replicate(ctx context.Context, h format.Hash) error {
 	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}}, nil)
 }
 
+// foundCopies are those of one block.
+type foundCopies struct{ all, staying int }
+
+// suffice requires a copy on an active node, since draining ones may be removed on a count that is older than the update.
+func (c foundCopies) suffice(need int) bool { return c.all >= need && c.staying > 0 }
+
 // copySearch is the state of the search for one block's copies.
 type copySearch struct {
-	name            blockrpc.Name
-	unasked         []*format.Node
-	copies, awaited int
-	started         bool
+	name    blockrpc.Name
+	unasked []*format.Node
+	copies  foundCopies
+	awaited int
+	started bool
 }
 
 // countCopies counts each block's copies, up to the number needed: at its owners,
 // and if that is not enough then everywhere. It waits for no node whose answer
 // could not matter.
-func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.Names) ([]int, error) {
+func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.Names) ([]foundCopies, error) {
 	type reply struct {
+		node  *format.Node
 		about []*copySearch
 		held  []bool // nil if the call failed
 	}
@@ -215,7 +223,7 @@ func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.N
 				}
 				answer, _ := s.haveAt(node, asked)
 				select {
-				case replies <- reply{about, answer.Held}:
+				case replies <- reply{node, about, answer.Held}:
 				case <-over:
 				}
 			}()
@@ -223,8 +231,13 @@ func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.N
 		select {
 		case r := <-replies:
 			for i, t := range r.about {
-				if t.awaited--; r.held != nil && r.held[i] {
-					t.copies++
+				t.awaited--
+				if r.held == nil || !r.held[i] {
+					continue
+				}
+				t.copies.all++
+				if r.node.State == format.NodeActive {
+					t.copies.staying++
 				}
 			}
 		case <-limit.C:
@@ -233,7 +246,7 @@ func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.N
 			return nil, ctx.Err()
 		}
 	}
-	copies := make([]int, len(names))
+	copies := make([]foundCopies, len(names))
 	for i := range tallies {
 		copies[i] = tallies[i].copies
 	}
@@ -245,7 +258,7 @@ func plan(tallies []copySearch, need int, down func(*format.Node) bool) (questio
 	questions = map[*format.Node][]*copySearch{}
 	for i := range tallies {
 		t := &tallies[i]
-		if t.copies >= need {
+		if t.copies.suffice(need) {
 			continue
 		}
 		var next []*format.Node
@@ -259,7 +272,7 @@ func plan(tallies []copySearch, need int, down func(*format.Node) bool) (questio
 			questions[n] = append(questions[n], t)
 		}
 		t.awaited += len(next)
-		open = open || t.copies+t.awaited >= need
+		open = open || t.awaited > 0 && t.copies.all+t.awaited >= need
 	}
 	return questions, open
 }

@@ -72,7 +72,6 @@ func (s *Store) offload() bool {
 	if err != nil || oldest == nil || oldest.After(o.round) {
 		if err == nil { // all that waited here is in the object store
 			s.refills.fulfil(o.requests)
-			s.settled.Store(o.view)
 		}
 		if o.view != s.members.Load() {
 			s.wantRepair() // the call for that may have been spent on a pass of this round

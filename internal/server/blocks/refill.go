@@ -211,10 +211,3 @@ func (r *refills) fulfil(d refillRequests) {
 	defer r.mu.Unlock()
 	maps.Copy(r.fulfilled, d)
 }
-
-// Refilled reports whether every other node has sent this one its share, with no silent one excused.
-func (s *Store) Refilled() bool {
-	s.refilling.mu.Lock()
-	defer s.refilling.mu.Unlock()
-	return s.refilling.over
-}

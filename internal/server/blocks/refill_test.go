@@ -51,33 +51,11 @@ func TestARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
 	c.refilled(n)
 }
 
-func TestADeadNodeIsMadeUpForOnlyOnceItsBlocksHaveAllTheirCopies(t *testing.T) {
-	c, _, names := filled(t, 5)
-	dead := c.nodes[4]
-	c.stop(dead)
-	dead.State = format.NodeDraining
-	c.announce()
-	for _, n := range c.nodes[:4] {
-		c.eventually("a node has made up for it", func() bool { return slices.Contains(n.MadeUpFor(), dead.ID) })
-	}
-	if slices.ContainsFunc(names, func(h format.Hash) bool { return len(c.holders(h)) < 3 }) {
-		t.Fatal("a block lacks a copy")
-	}
-}
-
-func TestNewNodesAreNotRefilledWithoutTheOneThatHasTheBlocks(t *testing.T) {
-	c, _, _ := filled(t, 1)
-	founder := c.nodes[0]
-	c.stop(founder)
-	founder.State = format.NodeDraining
-	for _, n := range []*testNode{c.add(), c.add(), c.add()} {
-		c.eventually("a node has done what it can", func() bool { return len(n.MadeUpFor()) == 1 })
-		if n.Refilled() {
-			t.Fatal("a node that has none of the blocks is said to be refilled")
-		}
-	}
-	c.start(founder)
-	c.eventually("a new node is refilled", c.nodes[1].Refilled)
+// Refilled reports whether every other node has sent this one its share, with no silent one excused.
+func (s *Store) Refilled() bool {
+	s.refilling.mu.Lock()
+	defer s.refilling.mu.Unlock()
+	return s.refilling.over
 }
 
 // A save is acknowledged at two copies, so the silent node may have the only other one. An

@@ -40,7 +40,7 @@ var (
 
 // nodesOnly are the calls about one node's disk. They take the caller's word for
 // when a block was used.
-var nodesOnly = []wire.Kind{blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore}
+var nodesOnly = []wire.Kind{blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindHaveRemote}
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
 	nodes := s.members.Load().nodes
@@ -135,7 +135,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, s.hold(blocks)
 		}
 		return nil, s.upload(blocks, int64(len(request)), loan)
-	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed:
+	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindUploads, blockrpc.KindFreed:
 		var names blockrpc.Names
 		if err := codec.Decode(request, &names); err != nil {
 			return nil, err
@@ -156,6 +156,10 @@ func (s *Store) answerAbout(kind wire.Kind, names blockrpc.Names) (codec.Value, 
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
 	defer cancel()
+	if kind == blockrpc.KindHaveRemote {
+		held, err := s.inObjectStore(ctx, names)
+		return &blockrpc.Presence{Held: held}, err
+	}
 	if kind == blockrpc.KindCheck {
 		sound, err := s.sound(ctx, names)
 		return &blockrpc.Presence{Held: sound}, err

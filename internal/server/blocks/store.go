@@ -89,13 +89,12 @@ type Store struct {
 	fetcher    *blockrpc.Client
 	pool       *blockrpc.Pool
 	members    atomic.Pointer[membership]
-	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
-	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
-	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
+	reserve    atomic.Pointer[uint64] // what is left of it while the cluster is full, or nil
+	intake     *semaphore.Weighted    // bytes of clients' uploads in progress
 	inbound    *wire.MemoryBudget
 	userLimits sync.Map // of *quota, by user
 
-	generation  atomic.Uint64 // see bulk.Pong
+	generation  atomic.Uint64 // see blockrpc.Pong
 	unconfirmed unconfirmed
 	unwritten   unwritten
 	unsynced    unsynced
@@ -218,6 +217,7 @@ func (s *Store) SetMembers(nodes []format.Node) {
 			s.refillAfterDraining()
 		}
 		s.members.Store(v)
+		s.watcher.upsets.Add(1)
 		s.wantRepair()
 	}
 }

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -27,8 +28,9 @@ var usualTiming = timing{
 // A watcher pings the other nodes, and calls for repair when one of them dies,
 // returns or may have lost blocks.
 type watcher struct {
-	mu    sync.Mutex
-	peers map[format.NodeID]*health
+	mu     sync.Mutex
+	peers  map[format.NodeID]*health
+	upsets atomic.Uint64 // see Store.Upsets
 
 	askingFull sync.Mutex // see StillFull
 	askedFull  time.Time
@@ -66,6 +68,9 @@ func (s *Store) ping(n *format.Node, h *health) {
 	s.watcher.mu.Lock()
 	defer s.watcher.mu.Unlock()
 	h.pinging = false
+	if h.silent != (err != nil) || err == nil && h.generation != pong.Generation {
+		s.watcher.upsets.Add(1)
+	}
 	if err == nil {
 		if h.silent || h.generation != pong.Generation {
 			s.wantRepair()

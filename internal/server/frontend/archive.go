@@ -89,12 +89,15 @@ func (f *Frontend) status() *wire.NodeStatus {
 	order, stats := f.Log.Status(), f.Stats()
 	drained, trouble := f.Condition()
 	total, free := f.Disk()
-	return &wire.NodeStatus{
+	status := &wire.NodeStatus{
 		ID: f.Self, Ready: order.Ready, Leader: order.Leader, Voter: order.Voter,
 		Size: stats.Size, Vouched: stats.Vouched, Sessions: uint32(stats.Sessions),
 		Drained: drained, Trouble: trouble, DiskTotal: total, DiskFree: free,
-		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
+	if f.Census != nil {
+		status.Blocks = f.Census.Latest()
+	}
+	return status
 }
 
 // ensureRange makes sure that a range is within the history, catching up if need be.
@@ -136,6 +139,8 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 		return f.excerpt(l, request)
 	case wire.CallCertify:
 		return f.certify(request)
+	case wire.CallCount:
+		return f.countBlocks(guest, request)
 	case wire.CallProbe:
 		return f.probe(guest.User, request)
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/reach"
 )
 
 // Blocks is the cluster's block store.
@@ -45,7 +47,9 @@ type Collector struct {
 	// Failing is set from a round that fails until one succeeds.
 	Failing atomic.Bool
 
-	last moment // of the last round
+	last         moment      // of the last round
+	pruning      sync.Mutex  // keeps a count's walk and Prune apart
+	fencedPolicy format.Hash // see Fence
 }
 
 // A moment ties the node's clock to the history: whoever has seen a history of
@@ -59,6 +63,7 @@ const (
 	pollEvery  = 250 * time.Millisecond
 	awaitEvery = 20 * time.Millisecond // while a round waits for the node
 	retryAfter = time.Minute
+	leastGap   = time.Second // see schedule.gap
 	// Rounds that are no further apart than this make do with the node's regular checkpoints.
 	crowdedPeriod = 3 * time.Second
 )
@@ -84,7 +89,7 @@ func (s schedule) latest(t time.Time) time.Time {
 
 // gap is the least time between rounds, and so the least that an update has
 // from the check of its blocks to its place in the order.
-func (s schedule) gap() time.Duration { return min(max(s.period/8, time.Second), 10*time.Minute) }
+func (s schedule) gap() time.Duration { return min(max(s.period/8, leastGap), 10*time.Minute) }
 
 // Run returns when ctx ends.
 func (c *Collector) Run(ctx context.Context) {
@@ -143,7 +148,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 
 // round frees no block that was used within grace, or after the last round.
 func (c *Collector) round(ctx context.Context, retention, grace time.Duration) error {
-	began, last, pace := time.Now(), c.last, newPacer(ctx)
+	began, last, pace := time.Now(), c.last, reach.NewPacer(ctx)
 	limits, err := c.nextHorizon(retention, pace)
 	if err != nil {
 		return err
@@ -153,11 +158,13 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	if err != nil {
 		return err
 	}
+	c.pruning.Lock()
 	pruned, err := c.Ledger.Prune(pace)
+	c.pruning.Unlock()
 	freed := 0
 	if err == nil && last.size > 0 {
 		// Counted back from began, in time that a change of the calendar does not move.
-		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))), pace)
+		freed, err = c.sweep(ctx, began.Add(-max(grace, began.Sub(last.time))))
 	}
 	if err != nil {
 		return err
@@ -209,22 +216,12 @@ func (c *Collector) agree(ctx context.Context, limits *ledger.Limits) (now momen
 	if c.Ledger.Tip().State.Policy.CollectionPeriod() > crowdedPeriod {
 		c.Hurry()
 	}
-	for c.Ledger.Saved() < now.size && err == nil {
-		err = sleep(ctx, awaitEvery)
-	}
-	return now, err
+	return now, c.awaitSaved(ctx, now.size)
 }
 
-// newPacer returns what a long scan calls for each record. It keeps the scan to
-// a quarter of a core, in slices too short to hold up a client.
-func newPacer(ctx context.Context) func() error {
-	count, since := 0, time.Now()
-	return func() error {
-		if count++; count%256 > 0 || time.Since(since) < time.Millisecond {
-			return nil
-		}
-		err := sleep(ctx, 3*min(time.Since(since), 10*time.Millisecond))
-		since = time.Now()
-		return err
+func (c *Collector) awaitSaved(ctx context.Context, size uint64) (err error) {
+	for c.Ledger.Saved() < size && err == nil {
+		err = sleep(ctx, awaitEvery)
 	}
+	return err
 }

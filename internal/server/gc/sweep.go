@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,18 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
 // sweep frees the blocks that the last checkpoint and its history do not refer
 // to, and that were last used before a time. That checkpoint's fence voids any
 // later update whose blocks were not checked, and so used, after that time.
-func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, pace func() error) (freed int, err error) {
+func (c *Collector) sweep(ctx context.Context, unusedSince time.Time) (freed int, err error) {
 	s := new(candidates)
 	var listing sync.Mutex
 	err = c.Blocks.Sweep(ctx, func(h format.Hash) bool {
@@ -32,18 +28,15 @@ func (c *Collector) sweep(ctx context.Context, unusedSince time.Time, pace func(
 	if s.close(); err != nil || s.count == 0 {
 		return 0, err
 	}
-	if err := c.markLive(ctx, s, pace); err != nil {
+	if err := c.markLive(ctx, s); err != nil {
 		return 0, err
 	}
 	return s.unmarked(), c.Blocks.Sweep(ctx, s.isLive, unusedSince)
 }
 
-const (
-	indexReaders = 32
-	indexTimeout = 30 * time.Second
-)
+const indexTimeout = 30 * time.Second
 
-func (c *Collector) markLive(ctx context.Context, s *candidates, pace func() error) error {
+func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 	// An old version's index is gone if another node has swept up to a later horizon.
 	var anyGone atomic.Bool
 	unlessGone := func(ctx context.Context, h format.Hash) ([]byte, error) {
@@ -54,33 +47,22 @@ func (c *Collector) markLive(ctx context.Context, s *candidates, pace func() err
 		}
 		return block, err
 	}
-	err := walk(ctx, c.Ledger.Contents, pace, &reach.Walker{Get: unlessGone, Visit: s.mark})
+	walker := &reach.Walker{Get: unlessGone, Visit: s.mark}
+	err := reach.Walk(ctx, c.Ledger.Contents, walker.ForAll)
 	if err != nil || !anyGone.Load() {
 		return err
 	}
 	// That of a version that is still served may come back, with a pack or from a backup, and then needs its blocks.
-	err = walk(ctx, c.Ledger.ServedContents, pace, &reach.Walker{Get: c.index, Visit: s.mark})
+	walker = &reach.Walker{Get: c.index, Visit: s.mark}
+	err = reach.Walk(ctx, c.Ledger.ServedContents, walker.ForAll)
 	if errors.Is(err, blockrpc.ErrMissing) {
 		return fmt.Errorf("no node has the index of a file, so nothing is freed until it is back, or that version has expired "+
-			"and is in no snapshot; 'forkguard check' names the file if it is a present one: %w", err)
+			"and is in no snapshot; 'forkguard cluster lost' names the file if it is a present one: %w", err)
 	}
 	return err
 }
 
-// walk has a walker visit every block of some files.
-func walk(ctx context.Context, files func(func() error, ledger.ContentFunc) error, pace func() error, walker *reach.Walker) error {
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(indexReaders)
-	err := files(pace, func(root format.Hash, levels uint8) error {
-		if levels > 1 {
-			readers.Go(func() error { return walker.Below(ctx, root, levels) })
-		}
-		return cmp.Or(walker.Visit([]format.Hash{root}), ctx.Err())
-	})
-	return cmp.Or(readers.Wait(), err)
-}
-
-// index fails with bulk.ErrMissing only if every node denies having the block.
+// index fails with blockrpc.ErrMissing only if every node denies having the block.
 func (c *Collector) index(ctx context.Context, h format.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()

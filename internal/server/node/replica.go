@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/census"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -118,8 +119,12 @@ func (r *replica) openLedger() error {
 	if err != nil {
 		return err
 	}
+	counting := census.New(census.Config{
+		Blocks: n.blocks, CatchUp: r.markers.catchUp, Logger: n.config.Logger,
+		Leads: func() bool { s := r.Status(); return s.Ready && s.Leader },
+	})
 	f := frontend.New(frontend.Config{
-		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Logger: n.config.Logger,
+		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Census: counting, Logger: n.config.Logger,
 		Clock:      n.config.Clock,
 		TreeMemory: n.config.TreeMemory,
 		CatchUp:    r.markers.catchUp,
@@ -139,6 +144,7 @@ func (r *replica) openLedger() error {
 		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, LastRoundFile: n.path("collected"), Logger: n.config.Logger,
 	}
 	collecting.Go(func() { collector.Run(ctx) })
+	collecting.Go(func() { counting.Run(ctx, collector) })
 	reading := new(sync.RWMutex)
 	r.current.Store(&ledgerServices{l, f, collector, sync.OnceValue(func() error {
 		stop()

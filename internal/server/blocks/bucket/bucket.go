@@ -11,6 +11,7 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -241,25 +242,12 @@ func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	return err == nil, err
 }
 
-// Get returns a block that matches h, or bulk.ErrMissing or bulk.ErrCorrupt.
-func (b *Bucket) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	home := b.key("blocks", h.String())
-	block, err := b.read(ctx, home)
-	if errors.Is(err, blockrpc.ErrMissing) {
-		// It may be in the trash by mistake, or on its way back from there.
-		var keys []string
-		if err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
-			keys = append(keys, o.Key)
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-		for _, key := range append(keys, home) {
-			if block, err = b.read(ctx, key); !errors.Is(err, blockrpc.ErrMissing) {
-				break
-			}
-		}
-	}
+// Get returns a block that matches h, or blockrpc.ErrMissing or blockrpc.ErrCorrupt.
+func (b *Bucket) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
+	err = b.find(ctx, h, func(key string) (err error) {
+		block, err = b.read(ctx, key)
+		return err
+	})
 	if err == nil && format.BlockHash(block) != h {
 		err = blockrpc.ErrCorrupt
 	}
@@ -267,4 +255,55 @@ func (b *Bucket) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 		return nil, err
 	}
 	return block, nil
+}
+
+// Has reports whether Get would find an object for h. It is no use of the block.
+func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
+	err := b.find(ctx, h, func(key string) error {
+		_, err := b.stat(ctx, key)
+		return err
+	})
+	return err == nil, unlessGone(err)
+}
+
+// find tries each key that a block may be under, for as long as it is missing there.
+func (b *Bucket) find(ctx context.Context, h format.Hash, try func(key string) error) error {
+	home := b.key("blocks", h.String())
+	if err := try(home); !errors.Is(err, blockrpc.ErrMissing) {
+		return err
+	}
+	// It may be in the trash by mistake, or on its way back from there.
+	var keys []string
+	err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
+		keys = append(keys, o.Key)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, key := range append(keys, home) {
+		if err = try(key); !errors.Is(err, blockrpc.ErrMissing) {
+			break
+		}
+	}
+	return err
+}
+
+// Blocks visits the name of every block.
+func (b *Bucket) Blocks(ctx context.Context, visit func(format.Hash)) error {
+	return b.listBlocks(ctx, "", func(h format.Hash) error {
+		visit(h)
+		return nil
+	})
+}
+
+// listBlocks visits the blocks whose names start with part.
+func (b *Bucket) listBlocks(ctx context.Context, part string, visit func(format.Hash) error) error {
+	return b.list(ctx, b.key("blocks", part), func(o minio.ObjectInfo) error {
+		h, err := hex.DecodeString(path.Base(o.Key))
+		if err != nil || len(h) != len(format.Hash{}) {
+			return nil
+		}
+		return visit(format.Hash(h))
+	})
 }

@@ -1,0 +1,45 @@
+package gc
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// These methods make a Collector the census.History of its ledger. Only one goroutine may call them.
+
+// ServedContents is the ledger's, and keeps rounds from pruning meanwhile.
+func (c *Collector) ServedContents(pace func() error, visit ledger.ContentFunc) error {
+	c.pruning.Lock()
+	defer c.pruning.Unlock()
+	return c.Ledger.ServedContents(pace, visit)
+}
+
+// AwaitCheckpoint returns once a checkpoint holds all that has been applied.
+func (c *Collector) AwaitCheckpoint(ctx context.Context) error {
+	size := c.Ledger.Tip().Size()
+	if c.Ledger.Saved() < size {
+		c.Hurry()
+	}
+	return c.awaitSaved(ctx, size)
+}
+
+// Fence voids the updates whose blocks were checked under an earlier policy than the present one.
+// It first gives them a moment to be ordered.
+func (c *Collector) Fence(ctx context.Context) error {
+	policy := c.Ledger.Tip().Header.Policy
+	if policy == c.fencedPolicy {
+		return nil
+	}
+	size, err := c.Barrier()
+	if err == nil {
+		err = sleep(ctx, leastGap)
+	}
+	if err == nil {
+		_, err = c.agree(ctx, &ledger.Limits{SweepFence: size})
+	}
+	if err == nil {
+		c.fencedPolicy = policy
+	}
+	return err
+}
