@@ -181,28 +181,3 @@ func (l *Ledger) replayWith(witness proof.Witness, e *Epoch) *proof.Epoch {
 func (v *View) Witness(w *merkle.Walk) proof.Witness {
 	return proof.Witness{Files: w.Witness(v.Files), Registry: w.Witness(v.Registry)}
 }
-
-// policyNumber returns the number of the amendment with a hash.
-func (l *Ledger) policyNumber(h format.Hash) uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	n := len(l.amendments) - 1
-	for n > 0 && h != l.tip().Header.Policy {
-		if n--; l.amendments[n+1].Prev == h {
-			break
-		}
-	}
-	return uint64(n)
-}
-
-// Policy returns the policy in force after an epoch.
-func (l *Ledger) Policy(h *format.Header) (*state.Policy, error) {
-	if tip := l.Tip(); tip.Header.Policy == h.Policy {
-		return tip.State.Policy, nil
-	}
-	p, err := state.GenesisPolicy(&l.genesis)
-	if err != nil {
-		return nil, err
-	}
-	return p.Amend(l.Amendments(1, l.policyNumber(h.Policy)+1)...)
-}
