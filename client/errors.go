@@ -141,7 +141,7 @@ var kinds = []error{
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
-	ErrTooManyLinks, ErrUnaudited, ErrLostRule,
+	ErrTooManyLinks, ErrUnaudited, ErrLostRule, ErrUntraced,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

@@ -28,14 +28,16 @@ func (c *Client) Lookup(ctx context.Context, path string) (info Info, trees [][3
 // root among them. With fetch, the same round trip brings a small file's bytes
 // into the cache, for a caller that is likely to read them next.
 func (c *Client) Probe(ctx context.Context, path string, fetch bool) (info Info, dirs int, err error) {
-	var a answer
-	if fetch {
-		a, err = c.fresh().fetch(ctx, path)
-	} else {
-		a, err = c.fresh().query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
-	}
+	a, err := c.fresh().probe(ctx, path, fetch)
 	info, trees, _, err := a.lookup(path, err)
 	return info, len(trees), err
+}
+
+func (v *View) probe(ctx context.Context, path string, fetch bool) (answer, error) {
+	if fetch {
+		return v.fetch(ctx, path)
+	}
+	return v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
 }
 
 // ReadFile returns all of a file of up to [MaxReadFile] bytes. A small one
@@ -67,6 +69,7 @@ type answer struct {
 	name  string
 	tags  format.Path
 	block []byte
+	dir   *answer // set by a view withDir
 }
 
 func (a *answer) refusal() error { return refusals[a.Status] }
@@ -89,6 +92,9 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 			}
 			q.Path = at.tags
 			r.Queries, r.At = []format.Query{q}, v.epoch
+			if v.withDir && len(at.tags) > 0 {
+				r.Queries = append(r.Queries, format.Query{Kind: format.Stat, Path: at.tags[:len(at.tags)-1]})
+			}
 			reading, err := c.device.Read(ctx, r)
 			if err != nil {
 				return err
@@ -97,7 +103,10 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 				if err := v.admit(reading, at.tags); err != nil {
 					return err
 				}
-				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block}
+				a = answer{&reading.Found[0], decoder{c, reading.Policy, at.zone, reading.Size, leaseOf(reading.Lease)}, at.name, at.tags, reading.Block, nil}
+				if len(r.Queries) > 1 {
+					a.dir = c.dirOf(path, &at, reading)
+				}
 				return nil
 			}
 			policy = reading.Policy // the keys have changed, and perhaps the tags

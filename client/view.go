@@ -17,6 +17,7 @@ type View struct {
 	epoch     uint64          // 0 makes every read fresh
 	unawaited []format.RuleID // protected directories whose writers it did not wait for
 	standIns  bool            // its listings hold the entries with false names too, under stand-ins
+	withDir   bool            // each query also asks for the directory that holds its path
 }
 
 // ErrOutdated means that a view from [Client.ViewOf] was led into a protected

@@ -124,6 +124,8 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 	case wire.CallVouches:
 		vouches := wire.Vouches(l.Vouches())
 		return &vouches, nil
+	case wire.CallFind:
+		return f.find(l, request)
 	case wire.CallOldState:
 		return f.look(l, request)
 	case wire.CallTrace:

@@ -72,13 +72,19 @@ func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersion
 	return max(last, removed), err
 }
 
-// removals yields the paths that a structure removed or moved away. They leave
-// no trace in the state, so they have an index.
+// removals yields the paths that a structure removed, moved away, moved something onto or gave
+// a further name. What was there may leave no trace in the state, so they have an index.
 func removals(n *format.Counted) iter.Seq[format.Path] {
 	return func(yield func(format.Path) bool) {
+		if n.Result.Status != format.OK {
+			return
+		}
 		for i := range n.Structure.Update.Changes {
 			c := &n.Structure.Update.Changes[i]
-			if n.Result.Status == format.OK && c.Action >= format.Rename && c.Action <= format.RemoveTree && !yield(c.Path) {
+			if c.Action < format.Rename || c.Action == format.Check {
+				continue
+			}
+			if !yield(c.Path) || c.Action.Moves() && !yield(c.To) {
 				return
 			}
 		}

@@ -56,6 +56,8 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case kind == wire.CallRecords && codec.Decode(request, &pick) == nil && within(pick.From, pick.To) && within(pick.To, pick.Head):
 		pick.From = min(max(pick.From, b.Horizon), pick.To)
 		return h.records(&pick), nil
+	case kind == wire.CallFind:
+		return new(b.Found), nil
 	case kind == wire.CallVouches:
 		_, vouches := b.vouched()
 		return (*wire.Vouches)(&vouches), nil

@@ -31,6 +31,8 @@ type Branch struct {
 	// ShowLatest tells a device whose counter is used what its last structure is, as
 	// honest nodes do. A device needs that to start again with an empty memory.
 	ShowLatest bool
+	// Found is what it says of any entry that has moved.
+	Found wire.Found
 
 	key format.PrivateKey
 

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// ErrUntraced means that an entry has left its path, and that nothing proves where it is or that it was removed.
+var ErrUntraced = errors.New("it has been moved or removed, and could not be found")
+
+// A Sighting says where an entry was once. Its other fields are those of the [Info] that was read there.
+type Sighting struct {
+	Path        string
+	Epoch       uint64 // 0 if the entry was made at Path, and has not been read since
+	ID          uint64
+	Chain, Zone uint32
+	Linked      bool
+}
+
+// SightingAt returns the sighting of an entry that was read at path.
+func (i Info) SightingAt(path string) Sighting {
+	return Sighting{Path: path, Epoch: i.Epoch, ID: i.ID, Chain: i.Chain, Zone: i.Zone, Linked: i.IsLinked()}
+}
+
+// Find returns a path that an entry has now, whatever renames and links have come since it was seen.
+// It fails with ErrNotExist if the history proves that the entry was removed, and otherwise with
+// ErrUntraced. A node names the path and the tree proves it, so a lie can only make the call fail.
+func (c *Client) Find(ctx context.Context, seen Sighting) (string, Info, error) {
+	from, err := c.locate(ctx, seen.Path)
+	if err != nil {
+		return "", Info{}, fail("find", seen.Path, err)
+	}
+	question := wire.Find{ID: format.Stamp(seen.ID), Path: from.tags, At: seen.Epoch, Linked: seen.Linked}
+	const maxTries = 16 // The entry can move again between an answer and its proof.
+	for range maxTries {
+		claim, err := c.device.Find(ctx, question)
+		if err != nil {
+			return "", Info{}, fail("find", seen.Path, err)
+		}
+		if len(claim.Path) == 0 {
+			break
+		}
+		if claim.RemovedBy != 0 {
+			return "", Info{}, fail("find", seen.Path, c.confirmRemoval(ctx, seen, from.tags, claim))
+		}
+		at, info, err := c.statByTags(ctx, claim.Path)
+		if err == nil && isSighted(c.device.KnownPolicy(), seen, from.tags, claim.Path, &info) {
+			return at, info, nil
+		}
+		if err != nil && !errors.Is(err, ErrNotExist) && !errors.Is(err, ErrNotDir) {
+			return "", Info{}, fail("find", seen.Path, err)
+		}
+	}
+	return "", Info{}, fail("find", seen.Path, ErrUntraced)
+}
+
+// isSighted reports whether the entry at to is the one that was seen at from. Colluding users can give any ID to an
+// entry of their own, so one counts only within a zone and a protected directory, out of which nothing moves.
+// A directory's own entry is outside of its rule, so its ID says nothing of what encloses its files.
+func isSighted(p *state.Policy, seen Sighting, from, to format.Path, info *Info) bool {
+	sameChain := info.Chain == seen.Chain || info.Chain == chainAt(p, from) // It may have lost its protection.
+	sameInside := p.Zone(from).ID == p.Zone(to).ID && p.Rule(from).Chain == p.Rule(to).Chain
+	return info.ID == seen.ID && info.Zone == seen.Zone && sameChain && (sameInside || !info.IsDir())
+}
+
+// confirmRemoval returns ErrNotExist if a claim of a removal is true. Records of epochs rest on
+// vouches, which count for nothing in a protected directory, so none is proved there.
+func (c *Client) confirmRemoval(ctx context.Context, seen Sighting, from format.Path, claim *wire.Found) error {
+	policy := c.device.KnownPolicy()
+	if chainAt(policy, from) != 0 || zoneAt(policy, claim.Path) != seen.Zone {
+		return ErrUntraced
+	}
+	removed, err := c.device.ConfirmRemoval(ctx, format.Stamp(seen.ID), claim.Path, claim.RemovedBy)
+	switch {
+	case removed:
+		return ErrNotExist
+	case err == nil, errors.Is(err, ErrExpired), errors.Is(err, ErrUnprotected):
+		return ErrUntraced
+	}
+	return err
+}
+
+// statByTags reads each entry along a path, which gives its names, and then the entry under those names.
+func (c *Client) statByTags(ctx context.Context, tags format.Path) (string, Info, error) {
+	const namesPerRead = 32
+	var queries []format.Query
+	for depth := range tags {
+		queries = append(queries, format.Query{Kind: format.Stat, Path: tags[:depth+1]})
+	}
+	at := "/"
+	for page := range slices.Chunk(queries, namesPerRead) {
+		reading, err := c.device.Read(ctx, device.ReadRequest{Queries: page, Quick: true})
+		if err != nil {
+			return "", Info{}, err
+		}
+		for i, q := range page {
+			name, err := c.nameOf(ctx, reading.Policy, q.Path, &reading.Found[i])
+			if err != nil {
+				return "", Info{}, err
+			}
+			at = path.Join(at, name)
+		}
+	}
+	located, err := c.locate(ctx, at)
+	if err != nil {
+		return "", Info{}, err
+	}
+	if !slices.Equal(located.tags, tags) {
+		return "", Info{}, ErrUntraced
+	}
+	info, err := c.Stat(ctx, at)
+	return at, info, err
+}
+
+// nameOf decrypts the name of the entry that a query has found at a path.
+func (c *Client) nameOf(ctx context.Context, p *state.Policy, tags format.Path, found *state.Answer) (string, error) {
+	if err := refusals[found.Status]; err != nil {
+		return "", err
+	}
+	last := len(tags) - 1
+	zone, err := c.keys.zone(ctx, p, p.Zone(tags[:last]))
+	if err != nil {
+		return "", err
+	}
+	name, err := zone.DecryptName(found.Entry.Name, tags[last])
+	if err != nil {
+		return "", ErrUntraced
+	}
+	return name, nil
+}
+
+// ProbeIn is [Client.Probe] that also describes the directory that holds path, as it was at the same moment.
+// That takes no further round trip. dir is set even with ErrNotExist, unless the directory is missing too.
+// Its Tree and its times may be unknown or old.
+func (c *Client) ProbeIn(ctx context.Context, at string, fetch bool) (dir, info Info, err error) {
+	parent := path.Dir(path.Clean(at))
+	if before, leased := c.Ancestor(parent); leased {
+		info, _, err = c.Probe(ctx, at, fetch)
+		after, leased := c.Ancestor(parent)
+		if leased && after.Lease == before.Lease && after.Version == before.Version {
+			return after, info, err
+		}
+	}
+	a, err := (&View{client: c, withDir: true}).probe(ctx, at, fetch)
+	if err == nil && a.dir != nil && a.dir.refusal() == nil {
+		dir = a.dir.entry()
+	}
+	info, _, _, err = a.lookup(at, err)
+	return dir, info, err
+}
+
+// dirOf makes an answer of what a reading's second query has found: the directory that holds the first one's path.
+func (c *Client) dirOf(at string, located *place, reading *device.ReadResult) *answer {
+	tags := located.tags[:len(located.tags)-1]
+	zone := located.zone
+	if located.depth > 0 && located.depth == len(tags) {
+		zone = located.outer[len(located.outer)-1] // A directory's own entry is outside of its rule.
+	}
+	d := decoder{c, reading.Policy, zone, reading.Size, nil}
+	return &answer{Answer: &reading.Found[1], decoder: d, name: path.Base(path.Dir(at)), tags: tags}
+}
+
+// ListWithDir is [Client.List] that calls each until it returns false, and also describes the directory that was listed.
+func (c *Client) ListWithDir(ctx context.Context, at string, each func(Info) bool) (dir Info, err error) {
+	dir, err = c.fresh().list(ctx, at, each)
+	return dir, fail("list", at, err)
+}

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+const (
+	// maxFindSteps bounds the epochs through which one call follows an entry.
+	maxFindSteps = 4096
+	// unpacedFindSteps is how many of them wait for no turn.
+	unpacedFindSteps = 16
+)
+
+// A Sighting says that an entry was at a path.
+type Sighting struct {
+	ID     format.Stamp
+	Path   format.Path
+	At     uint64 // a size of the history, or 0 if it was made there
+	Linked bool   // it had other names then
+}
+
+// Find follows an entry through the index of removals. It returns a path that the entry has now, or
+// its last one with the epoch that removed it, or nil if the history that is kept does not tell.
+func (a Archive) Find(s Sighting) (path format.Path, removedBy uint64, err error) {
+	trail, size, err := a.startTrail(s)
+	for step := 0; err == nil && len(trail) > 0 && step < maxFindSteps; step++ {
+		if step >= unpacedFindSteps {
+			if err := a.Pace.wait(); err != nil {
+				return nil, 0, err
+			}
+		}
+		tip := a.Tip()
+		for _, path := range trail {
+			if tip.Stat(path).ID == s.ID {
+				return path, 0, nil
+			}
+		}
+		e, err := a.nextRemoval(size, trail)
+		if e == nil || err != nil {
+			return nil, 0, err
+		}
+		last := trail[0]
+		trail = trail.After(e.Counted, 0)
+		if len(trail) == 0 {
+			return last, e.Header.Number, nil
+		}
+		size = e.Size()
+	}
+	return nil, 0, err
+}
+
+// startTrail returns the paths that an entry had at a size. If its sighting has
+// expired, that is the horizon, and the entry is taken not to have moved before.
+func (a Archive) startTrail(s Sighting) (trail state.Trail, size uint64, err error) {
+	trail = state.Trail{s.Path}
+	horizon := a.Horizon()
+	if s.At == 0 {
+		number, err := a.epochOf(format.NewStamp(s.ID.Device(), s.ID.Counter(), 0), math.MaxInt64)
+		if errors.Is(err, pebble.ErrNotFound) || err == nil && number < horizon {
+			return trail, horizon, nil
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		e, err := a.Epoch(number)
+		if err != nil {
+			return nil, 0, err
+		}
+		return trail.After(e.Counted, s.ID), e.Size(), nil
+	}
+	size = max(s.At, horizon)
+	if !s.Linked {
+		return trail, size, nil
+	}
+	v, err := a.view(size)
+	if err != nil {
+		return nil, 0, err
+	}
+	var w merkle.Walk
+	w.Record()
+	defer w.Release()
+	if names := v.TrailOf(&w, s.ID); len(names) > 0 {
+		trail = names
+	}
+	return trail, size, w.Err()
+}
+
+// nextRemoval returns the first epoch after a size that the index has for one
+// of some paths or for their ancestors, or nil.
+func (l *Ledger) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
+	l.mu.RLock()
+	unsaved := slices.Clone(l.unsaved())
+	l.mu.RUnlock()
+	it, err := l.db.NewIter(prefixed(key(keyRemoval)))
+	if err != nil {
+		return nil, err
+	}
+	const none = math.MaxUint64
+	first := uint64(none)
+	for _, path := range paths {
+		for depth := range path {
+			prefix := removalKey(path[:depth+1])
+			if it.SeekGE(binary.BigEndian.AppendUint64(prefix, size)) && slices.Equal(it.Key()[:len(prefix)], prefix) {
+				first = min(first, lastNumber(it.Key()))
+			}
+		}
+	}
+	if err := cmp.Or(it.Close(), l.Err()); err != nil {
+		return nil, err
+	}
+	if first != none {
+		return l.Epoch(first)
+	}
+	for _, e := range unsaved {
+		if e.Size() > size && removesAny(e, paths) {
+			return e, nil
+		}
+	}
+	return nil, nil
+}
+
+func removesAny(e *Epoch, paths []format.Path) bool {
+	for i := range e.Counted {
+		for removed := range removals(&e.Counted[i]) {
+			if slices.ContainsFunc(paths, func(p format.Path) bool { return p.Within(removed) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
