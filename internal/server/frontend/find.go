@@ -14,6 +14,6 @@ func (f *Frontend) find(l ledger.Archive, request []byte) (codec.Value, error) {
 	if err := f.ensureRange(max(q.At, 1), q.Head); err != nil {
 		return nil, err
 	}
-	path, removedBy, err := l.Find(ledger.Sighting{ID: q.ID, Path: q.Path, At: q.At, Linked: q.Linked})
+	path, removedBy, err := l.Locate(ledger.Sighting{ID: q.ID, Path: q.Path, At: q.At, Linked: q.Linked})
 	return &wire.Found{Path: path, RemovedBy: removedBy}, err
 }

@@ -29,9 +29,9 @@ type Sighting struct {
 	Linked bool   // it had other names then
 }
 
-// Find follows an entry through the index of removals. It returns a path that the entry has now, or
+// Locate follows an entry through the index of removals. It returns a path that the entry has now, or
 // its last one with the epoch that removed it, or nil if the history that is kept does not tell.
-func (a Archive) Find(s Sighting) (path format.Path, removedBy uint64, err error) {
+func (a Archive) Locate(s Sighting) (path format.Path, removedBy uint64, err error) {
 	trail, size, err := a.startTrail(s)
 	for step := 0; err == nil && len(trail) > 0 && step < maxFindSteps; step++ {
 		if step >= unpacedFindSteps {
