@@ -25,6 +25,7 @@ import (
 var kinds = []codec.Value{
 	new(wire.Hello), new(wire.Request), new(wire.Reads), new(wire.Reply), new(wire.Block), new(wire.SessionRefusal),
 	new(wire.NodeStatus), new(wire.Who), new(wire.Range), new(wire.OldQuery), new(wire.Amendments), new(wire.Grants),
+	new(wire.CountRequest), new(wire.CountAnswer),
 	new(wire.Epochs), new(wire.Trace), new(wire.Compare), new(wire.Records), new(wire.Vouches),
 	new(proof.OldState), new(proof.Consistency), new(proof.Divergence), new(proof.Trace), new(proof.Comparison),
 	new(proof.Records), new(proof.Horizon),
