@@ -1,11 +1,13 @@
 // Package cache keeps verified blocks, still encrypted, in memory and on disk.
-// Both parts are bounded, and drop what was used least recently.
+// Both parts are bounded, and drop what was used least recently. The part on disk also
+// gives way to all else there, since its blocks can be fetched again.
 package cache
 
 import (
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 )
 
 // bookkeeping is roughly what an item costs beside its bytes.
@@ -22,7 +24,8 @@ type Cache struct {
 func New(dir string, memoryBytes, diskBytes int64) *Cache {
 	c := &Cache{memory: lru{limit: memoryBytes}}
 	if diskBytes > 0 {
-		c.disk = &disk{dir: dir, files: lru{limit: diskBytes}}
+		c.disk = &disk{dir: dir, space: diskspace.Of, files: lru{limit: diskBytes}}
+		c.MakeRoom(0)
 	}
 	return c
 }
@@ -61,6 +64,10 @@ func (c *Cache) remember(h format.Hash, block []byte) {
 		c.memory.add(item{h, cost, block})
 	}
 }
+
+// MakeRoom deletes blocks until the disk would still have its reserve after so many more bytes,
+// or none is left. It reports whether it deleted any.
+func (c *Cache) MakeRoom(bytes int64) bool { return c.disk != nil && c.disk.makeRoom(bytes) }
 
 // Close waits for writes to the disk, and allows no more.
 func (c *Cache) Close() {

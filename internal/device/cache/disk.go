@@ -17,12 +17,15 @@ const (
 	minOnDisk = 65 << 10
 	// Blocks that would make the queue longer than this are not kept.
 	maxQueued = 16 << 20
+	// The cache gives way while less than this is free on its disk, or less than half of a small one.
+	leaveFree = 2 << 30
 )
 
 // A disk is a folder with a file for each block. Nothing is synced and errors
 // are ignored: every read is checked, and a bad file is only a miss.
 type disk struct {
 	dir     string
+	space   func(path string) (free, size int64)
 	scan    sync.Once
 	writing sync.WaitGroup
 
@@ -77,18 +80,50 @@ func (d *disk) drain() {
 		d.queue = slices.Delete(d.queue, 0, 1)
 		d.mu.Unlock()
 
-		d.admit(it.hash, it.cost)
-		if os.WriteFile(d.path(it.hash), it.block, 0o600) != nil {
-			os.Remove(d.path(it.hash))
+		d.makeRoom(it.cost)
+		if d.shortfall(it.cost) <= 0 {
+			d.write(it)
 		}
-		// The next process orders the files by their times, and the kernel's own move only once in a tick.
-		os.Chtimes(d.path(it.hash), time.Time{}, time.Now())
 
 		d.mu.Lock()
 		d.queued -= it.cost
 		more = d.queued > 0
 		d.mu.Unlock()
 	}
+}
+
+func (d *disk) write(it item) {
+	d.admit(it.hash, it.cost)
+	if os.WriteFile(d.path(it.hash), it.block, 0o600) != nil {
+		os.Remove(d.path(it.hash))
+	}
+	// The next process orders the files by their times, and the kernel's own move only once in a tick.
+	os.Chtimes(d.path(it.hash), time.Time{}, time.Now())
+}
+
+// shortfall returns how many bytes must be freed so that wanted more can be written, and enough stays free.
+func (d *disk) shortfall(wanted int64) int64 {
+	free, size := d.space(d.dir)
+	if size == 0 {
+		return 0
+	}
+	return min(wanted, size) + min(leaveFree, size/2) - free
+}
+
+// makeRoom deletes the oldest files until there is no shortfall, and reports whether it deleted any.
+func (d *disk) makeRoom(wanted int64) (deleted bool) {
+	for missing := d.shortfall(wanted); missing > 0; deleted = true {
+		d.scan.Do(d.adoptFiles)
+		d.mu.Lock()
+		oldest, ok := d.files.removeOldest()
+		d.mu.Unlock()
+		if !ok {
+			break
+		}
+		os.Remove(d.path(oldest.hash))
+		missing -= oldest.cost
+	}
+	return deleted
 }
 
 // admit counts a file, and deletes others to make room.

@@ -59,11 +59,19 @@ func (l *lru) add(it item) (dropped []format.Hash) {
 	l.free, l.ring[i].item, l.indexes[it.hash] = l.free[:len(l.free)-1], it, i
 	l.linkNewest(i)
 	for l.used += it.cost; l.used > l.limit; {
-		oldest := l.ring[l.ring[0].newer].hash
-		l.remove(oldest)
-		dropped = append(dropped, oldest)
+		oldest, _ := l.removeOldest()
+		dropped = append(dropped, oldest.hash)
 	}
 	return dropped
+}
+
+func (l *lru) removeOldest() (oldest item, ok bool) {
+	if len(l.indexes) == 0 {
+		return item{}, false
+	}
+	oldest = l.ring[l.ring[0].newer].item
+	l.remove(oldest.hash)
+	return oldest, true
 }
 
 func (l *lru) remove(h format.Hash) {
