@@ -46,11 +46,28 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	if _, err := ledger.Open(s.Options, &team.Genesis); !errors.Is(err, ledger.ErrDamaged) {
 		t.Fatalf("opening it: got %v", err)
 	}
+	// Its remains give the rest, and what they have lost does not pass for empty epochs.
 	remains := fx.Must(ledger.OpenRemains(s.Options))
 	defer remains.Close()
-	epochs := &ledger.Gap{From: []byte("e"), To: []byte("f"), Head: fx.Must(remains.Head(1))}
-	if err := remains.Fill(io.Discard, epochs); err == nil || errors.Is(err, ledger.ErrNoPatch) {
-		t.Errorf("asking it for a patch: got %v", err)
+	whole := s.Fork(fx.Must(remains.Target()).Head.Size)
+	defer whole.Close()
+	fx.Must(0, whole.Checkpoint(nothing))
+	hashes := giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if r.AsksForRun() {
+			return ledger.GiveNothing(w)
+		}
+		return whole.Give(w, r)
+	})
+	s.Options.FS = vfs.NewMem()
+	fx.Must(0, ledger.Succeed(s.Options, &team.Genesis, fx.Must(remains.Target()), from(remains, hashes)))
+	l := fx.Must(ledger.Open(s.Options, &team.Genesis))
+	defer l.Close()
+	backfill(l, remains)
+	if lack := l.Lack(); !slices.Equal(lack.Epochs, ledger.Spans{{From: 2, To: 3}}) {
+		t.Errorf("its successor lacks %v", lack)
+	}
+	if err := l.Contents(unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
+		t.Errorf("a sweep would get %v", err)
 	}
 }
 

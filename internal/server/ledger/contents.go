@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -47,8 +49,11 @@ func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
 }
 
 // Contents also visits those in every earlier state that is kept. It may not
-// run beside Prune.
+// run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
 func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
+	if err := l.checkNamesAllFiles(); err != nil {
+		return err
+	}
 	kept, err := l.keptRanges()
 	if err != nil {
 		return err
@@ -66,15 +71,34 @@ func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 	return l.written(kept.holds, pace, visit)
 }
 
+// checkNamesAllFiles fails while a retained state may have a file that no record here names.
+func (l *Ledger) checkNamesAllFiles() error {
+	if lack := l.Lack(); lack.NeedsOthers() {
+		return fmt.Errorf("%w: %v", l.errWanted(), lack)
+	}
+	return nil
+}
+
 // ServedContents visits the files in every state that clients may ask for: the snapshots,
 // and all from the horizon on. Contents also visits some that only lead from one of this
 // node's checkpoints to such a state, and that other nodes may have freed. It may not
-// run beside Prune.
+// run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
+	incomplete := l.checkNamesAllFiles()
 	horizon := l.Horizon()
+	sizes := baseSizes(horizon, l.Tip().State.Policy)
+	if incomplete != nil { // the files of a lost epoch are in the states after it
+		for _, s := range l.Lack().Unreplayed {
+			sizes = append(sizes, s.To)
+		}
+	}
 	seen := map[format.Hash]bool{}
-	for _, size := range baseSizes(horizon, l.Tip().State.Policy) {
+	for _, size := range sizes {
 		v, err := l.viewFromDisk(size, pace)
+		if errors.Is(err, ErrWanted) {
+			incomplete = cmp.Or(incomplete, err)
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -82,7 +106,7 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 			return err
 		}
 	}
-	return l.written(func(size uint64) bool { return size > horizon }, pace, visit)
+	return cmp.Or(l.written(func(size uint64) bool { return size > horizon }, pace, visit), incomplete)
 }
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.

@@ -32,6 +32,15 @@ type Sighting struct {
 // Locate follows an entry through the index of removals. It returns a path that the entry has now, or
 // its last one with the epoch that removed it, or nil if the history that is kept does not tell.
 func (a Archive) Locate(s Sighting) (path format.Path, removedBy uint64, err error) {
+	path, removedBy, err = a.locate(s)
+	if errors.Is(err, ErrLost) {
+		return nil, 0, nil
+	}
+	return path, removedBy, err
+}
+
+func (a Archive) locate(s Sighting) (path format.Path, removedBy uint64, err error) {
+	unreplayed := a.Lack().Unreplayed
 	trail, size, err := a.startTrail(s)
 	for step := 0; err == nil && len(trail) > 0 && step < maxFindSteps; step++ {
 		if step >= unpacedFindSteps {
@@ -46,8 +55,18 @@ func (a Archive) Locate(s Sighting) (path format.Path, removedBy uint64, err err
 			}
 		}
 		e, err := a.nextRemoval(size, trail)
-		if e == nil || err != nil {
+		if err != nil {
 			return nil, 0, err
+		}
+		searched := Span{size, tip.Size()}
+		if e != nil {
+			searched.To = e.Header.Number
+		}
+		if unreplayed.overlap(searched) { // the entry may have moved there
+			return nil, 0, a.errWanted()
+		}
+		if e == nil {
+			return nil, 0, nil
 		}
 		last := trail[0]
 		trail = trail.After(e.Counted, 0)

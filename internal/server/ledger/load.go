@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -28,9 +27,10 @@ func buildDir(room *merkle.Arena, dir format.Stamp, leaves []*merkle.Node, depth
 	return n, nil
 }
 
-// A loader plants the whole current tree, on every core.
+// A loader plants the whole tree of a checkpoint, on every core.
 type loader struct {
 	ledger *Ledger
+	size   uint64
 	busy   chan struct{} // a place for each goroutine
 	mu     sync.Mutex    // for the ledger's tallies
 	// failure is a directory that could not be read, after which no more are tried. Pebble searches
@@ -38,15 +38,15 @@ type loader struct {
 	failure atomic.Pointer[error]
 }
 
-func newLoader(l *Ledger) *loader {
-	return &loader{ledger: l, busy: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
+func newLoader(l *Ledger, size uint64) *loader {
+	return &loader{ledger: l, size: size, busy: make(chan struct{}, 2*runtime.GOMAXPROCS(0))} // some only wait for their children
 }
 
 func (ld *loader) dir(dir format.Stamp, want format.Hash) (*merkle.Node, error) {
 	if failure := ld.failure.Load(); failure != nil {
 		return nil, *failure
 	}
-	s, err := ld.ledger.readDir(dir, math.MaxUint64)
+	s, err := ld.ledger.readDir(dir, ld.size)
 	if err != nil {
 		ld.failure.Store(new(err))
 		return nil, err

@@ -58,18 +58,28 @@ func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 // lastChange returns the number of the last epoch that changed a trail, or 0 if
 // none that is still kept did.
 func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersions) (last uint64, err error) {
+	unreplayed := l.Lack().Unreplayed // first, as the indexes may be filled meanwhile
+	isSure := trail.Child != nil
 	for _, version := range append(trail.Above, trail.Version()) {
 		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0), math.MaxInt64)
-		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		if errors.Is(err, pebble.ErrNotFound) {
+			isSure = false
+		} else if err != nil {
 			return 0, err
 		}
 		last = max(last, number)
 	}
-	if trail.Child != nil {
-		return last, nil
+	if trail.Child == nil {
+		removed, err := l.lastRemoval(at, path)
+		if err != nil {
+			return 0, err
+		}
+		last = max(last, removed)
 	}
-	removed, err := l.lastRemoval(at, path)
-	return max(last, removed), err
+	if !isSure && unreplayed.overlap(Span{last + 1, at}) {
+		return 0, l.errWanted()
+	}
+	return last, nil
 }
 
 // removals yields the paths that a structure removed, moved away, moved something onto or gave

@@ -1,74 +1,76 @@
 package ledger
 
 import (
-	"cmp"
+	"errors"
 	"io"
 
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 )
 
-// Remains are a ledger that is too damaged to load. They can still give snapshots and patches.
-type Remains struct{ stored *Ledger }
+// Remains are a ledger that is no longer in use, and may be too damaged to load. They give whatever
+// can still be read, and are never written to.
+type Remains struct {
+	stored *Ledger
+	target *Target // nil if it cannot be read
+}
 
 // OpenRemains opens the ledger in a folder without its tree.
 func OpenRemains(o Options) (_ *Remains, err error) {
-	if _, err := o.disk().Stat(o.Dir); err != nil {
-		return nil, err
-	}
 	o.KnownDamaged = true
-	l := &Ledger{options: o, subtrees: subtreesOnDisk(), failure: failure{done: make(chan struct{})}}
-	l.db, err = openDB(o, l.failure.set)
+	o.readOnly = true
+	l := newLedger(o)
+	l.isRemains = true
+	l.db, err = openDB(o, func(err error) error { return err })
 	if err != nil {
 		return nil, err
 	}
-	o.disk().RemoveAll(o.clonesDir()) // a crash may have left one
-	if err := l.loadHead(); err != nil {
-		return nil, cmp.Or(err, l.Close())
-	}
-	return &Remains{l}, nil
-}
-
-// loadHead is load without the tree and the vector.
-func (l *Ledger) loadHead() error {
+	l.saved = &Epoch{State: new(state.State)}
+	l.recent = []*Epoch{l.saved}
+	l.loadWanted() // if that fails, the hashes tell what is not there
+	r := &Remains{stored: l}
 	var m meta
-	if err := l.get(key(keyMeta), &m); err != nil {
-		return err
+	if l.get(key(keyMeta), &m) != nil || m.Size == 0 {
+		return r, nil
 	}
-	tip, err := l.readEpoch(m.Size - 1)
+	if err := checkVersion(o, &m); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	l.saved.Header.Number = m.Size - 1
+	if header, err := l.readHeader(m.Size - 1); err == nil {
+		l.saved.Header = header
+		l.saved.State.Policy, _ = l.storedPolicy()
+	}
+	if t, err := readTarget(l.db); err == nil {
+		var known bool
+		if t.Head, known = l.newGiver(io.Discard).headAt(m.Size); known {
+			r.target = t
+		}
+	}
+	return r, nil
+}
+
+// storedPolicy returns the last policy of a ledger that has not been loaded.
+func (l *Ledger) storedPolicy() (*state.Policy, error) {
+	if err := l.loadAmendments(); err != nil {
+		return nil, err
+	}
+	founding, err := state.GenesisPolicy(&l.amendments[0])
 	if err != nil {
-		return err
+		return nil, err
 	}
-	policy, err := l.storedPolicy(&tip.Header)
-	if err != nil {
-		return err
+	return founding.Amend(l.amendments[1:]...)
+}
+
+// Target returns the last checkpoint.
+func (r *Remains) Target() (*Target, error) {
+	if r.target == nil {
+		return nil, errors.New("its last checkpoint cannot be read")
 	}
-	tip.State = &state.State{Policy: policy}
-	l.genesis = l.amendments[0]
-	l.recent = []*Epoch{tip}
-	l.savedIndex = m.Index
-	return nil
+	return r.target, nil
 }
 
-// Durable is that of a Ledger.
-func (r *Remains) Durable() uint64 { return r.stored.Durable() }
-
-// Size returns the number of epochs.
-func (r *Remains) Size() uint64 { return r.stored.Tip().Size() }
-
-// Head returns the head at a size, or an error if any damage has been met.
-func (r *Remains) Head(size uint64) (format.Head, error) {
-	head := r.stored.Head(size)
-	return head, r.stored.Err()
-}
-
-// PatchedSnapshot is that of a Ledger. It always has the checkpoints made again, as no checksum may show what is wrong with them.
-func (r *Remains) PatchedSnapshot(w io.Writer, fill FillFunc) error {
-	return r.stored.patchedSnapshot(w, fill, true)
-}
-
-// Fill is that of a Ledger.
-func (r *Remains) Fill(w io.Writer, g *Gap) error { return r.stored.Fill(w, g) }
+// Give is that of a Ledger.
+func (r *Remains) Give(w io.Writer, request *Request) error { return r.stored.Give(w, request) }
 
 // Close releases the disk.
 func (r *Remains) Close() error { return r.stored.Close() }

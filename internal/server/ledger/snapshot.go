@@ -24,7 +24,7 @@ type recordFunc func(k, value []byte) error
 // A recordWriter writes each key and value after its length, and at the end an empty key.
 type recordWriter struct{ out *bufio.Writer }
 
-func newRecordWriter(w io.Writer) recordWriter { return recordWriter{bufio.NewWriterSize(w, 1<<20)} }
+func newRecordWriter(w io.Writer) recordWriter { return recordWriter{bufio.NewWriterSize(w, 256<<10)} }
 
 func (w recordWriter) field(b []byte) error {
 	w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(b))))
@@ -34,9 +34,11 @@ func (w recordWriter) field(b []byte) error {
 
 func (w recordWriter) put(k, value []byte) error { return cmp.Or(w.field(k), w.field(value)) }
 
+func (w recordWriter) flush() error { return w.out.Flush() }
+
 func (w recordWriter) end() error { return cmp.Or(w.field(nil), w.out.Flush()) }
 
-// Snapshot writes the last checkpoint and all history.
+// Snapshot writes every record, for a backup: the last checkpoint, and all the history that is here.
 func (l *Ledger) Snapshot(w io.Writer) error {
 	out := newRecordWriter(w)
 	disk := l.db.NewSnapshot()
@@ -66,15 +68,12 @@ func Receive(o Options, r io.Reader) (err error) {
 	if err := cmp.Or(err, b.Commit(pebble.Sync)); err != nil {
 		return err
 	}
-	if err := rebuild(db, o); err != nil {
-		return err
-	}
 	return db.Flush()
 }
 
 // readRecords visits what a recordWriter has written, and fails unless it reaches the end.
 func readRecords(r io.Reader, visit recordFunc) (err error) {
-	in := bufio.NewReaderSize(r, 1<<20)
+	in := bufio.NewReaderSize(r, 256<<10)
 	var k, value []byte
 	for {
 		k, err = readField(in, k)
@@ -104,7 +103,7 @@ func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
 // Renumber sets the index of the log that a received snapshot stands at, for a
 // log that starts anew.
 func Renumber(o Options, index uint64) (err error) {
-	l := &Ledger{failure: failure{done: make(chan struct{})}}
+	l := newLedger(o)
 	if l.db, err = openDB(o, l.failure.set); err != nil {
 		return err
 	}

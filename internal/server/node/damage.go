@@ -2,35 +2,44 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
 	"time"
 
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/ledger"
-	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
-// mendEvery is how often a node that serves from a damaged ledger asks for a whole one.
-const mendEvery = time.Minute
+// A damaged ledger is set aside, and gets a successor at its own last checkpoint: a new ledger with only that
+// state, made of whatever the damaged one and the other nodes can give. So the node needs no leader for that, and
+// takes no other history. It then serves, and fetches the rest like any new node.
 
-// watch replaces the ledger if it proves damaged, but only once another has arrived whole.
-// The other nodes' may be damaged too. So if none arrives, the node opens its own again,
-// which checks the present state against its hashes, and goes on with that for the time being.
-// It also heeds introductions, since only one goroutine may replace the replica.
+const (
+	ledgerFolder    = "ledger"
+	successorFolder = "ledger.new"
+)
+
+const (
+	// firstResumeAfter gives a leader time to bring a node up to date that has no ledger.
+	firstResumeAfter = 2 * time.Second
+	maxResumePause   = time.Minute
+	// A node that serves from a damaged ledger stops for each further attempt, so those become rare.
+	firstMendAfter = 5 * time.Second
+	maxMendPause   = time.Hour
+)
+
+// watch replaces the ledger if it proves damaged. It also heeds introductions, since only one goroutine may replace the replica.
 func (n *Node) watch(ctx context.Context) {
-	salvagePause := firstSalvageAfter
-	salvageDue := time.After(salvagePause)
-	retirementDue := time.Tick(mendEvery)
-	var retry <-chan time.Time
+	resumePause, mendPause := firstResumeAfter, firstMendAfter
+	resumeDue := time.After(resumePause)
+	var mendDue <-chan time.Time
 	for {
 		if !n.damaged.Load() {
-			retry = nil
-		} else if retry == nil {
-			retry = time.After(mendEvery)
+			mendDue = nil
+			mendPause = firstMendAfter
+		} else if mendDue == nil {
+			mendDue = time.After(mendPause)
 		}
 		r := n.replica.Load()
 		var err error
@@ -39,39 +48,44 @@ func (n *Node) watch(ctx context.Context) {
 			return
 		case cause := <-r.damaged:
 			err = n.mend(ctx, r, cause)
+		case <-mendDue:
+			mendDue = nil
+			mendPause = min(2*mendPause, maxMendPause)
+			if n.damaged.Load() {
+				err = n.mend(ctx, r, ledger.ErrDamaged)
+			}
 		case news := <-n.introduced:
 			err = n.heed(r, news)
-		case <-salvageDue:
-			salvagePause = min(2*salvagePause, mendEvery)
-			if !r.isStranded() {
-				salvagePause = firstSalvageAfter
+		case <-resumeDue:
+			resumePause = min(2*resumePause, maxResumePause)
+			if target := r.strandedBehind(); target != nil {
+				err = n.resume(ctx, r, target)
+			} else {
+				resumePause = firstResumeAfter
 			}
-			err = n.salvage(ctx, r)
-			salvageDue = time.After(salvagePause)
-		case <-retirementDue:
-			r.retireSetAside()
-		case <-retry:
-			retry = nil
-			if n.fetchLedger(ctx, r.oldestSuccessor(r.hasLeader())) {
-				err = n.takeFetched(ctx, r)
-			}
+			resumeDue = time.After(resumePause)
 		}
 		if err != nil {
-			n.failed <- err
+			offer(n.failed, err)
 			return
 		}
 	}
 }
 
+// mend replaces r, whose ledger has shown damage. If no successor can be made, the node opens that ledger
+// again, which checks the present state against its hashes, and goes on with it for the time being.
 func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
-	oldest := r.closeForSuccessor()
-	if len(n.others()) == 0 {
-		return n.errAlone(cause)
+	r.close()
+	n.config.Logger.Error("making a new ledger in place of the damaged one", "error", cause)
+	mended, err := n.replaceDamaged(ctx, n.shelfFirst)
+	if err != nil || ctx.Err() != nil {
+		return err
 	}
-	n.config.Logger.Error("fetching a new ledger from the other nodes", "error", cause)
-	n.damaged.Store(true)
-	fetched := n.fetchLedger(ctx, oldest)
-	if !fetched {
+	n.damaged.Store(!mended)
+	if !mended {
+		if len(n.others()) == 0 {
+			return n.errAlone(cause)
+		}
 		n.config.Logger.Error(n.damageTrouble())
 		select { // the damage may show again at once
 		case <-ctx.Done():
@@ -79,126 +93,53 @@ func (n *Node) mend(ctx context.Context, r *replica, cause error) error {
 		case <-time.After(time.Second):
 		}
 	}
-	return n.reopen(r, fetched)
+	return n.reopen(r)
 }
 
-func (r *replica) hasLeader() bool { return r.log.Load().Status().HasLeader }
-
-// oldestSuccessor returns the index that a ledger must have reached to replace r's without loss.
-// The log must go on from it. And unless some node leads, r's ledger may hold updates that no log does.
-func (r *replica) oldestSuccessor(hasLeader bool) uint64 {
-	log := r.log.Load()
-	if hasLeader {
-		return log.Base()
-	}
-	return max(log.Base(), r.Durable())
+// shelfFirst is for a ledger whose present state is whole. peersFirst is for one in which many
+// directories may be in a bad block, on each of which Pebble spends long.
+func (n *Node) shelfFirst(ctx context.Context) ledger.Fetch {
+	return n.fetch(ctx, roomToCatchUp, n.shelfSources(), n.peerSources(ctx))
 }
 
-// closeForSuccessor closes r, and returns its final oldestSuccessor.
-func (r *replica) closeForSuccessor() uint64 {
-	hadLeader := r.hasLeader()
-	r.close() // which writes a last checkpoint
-	return r.oldestSuccessor(hadLeader)
+func (n *Node) peersFirst(ctx context.Context) ledger.Fetch {
+	return n.fetch(ctx, roomToCatchUp, n.peerSources(ctx), n.shelfSources())
 }
 
-// takeFetched replaces r, which has run while a ledger was fetched. If the log has left
-// that ledger behind, it fetches another while the log stands still, or else keeps its own.
-func (n *Node) takeFetched(ctx context.Context, r *replica) error {
-	oldest := r.closeForSuccessor()
-	index, known := indexOf(n.spare(ctx))
-	return n.reopen(r, known && index >= oldest || n.fetchLedger(ctx, oldest))
-}
-
-// spare is where a ledger is made that may replace a damaged one.
-func (n *Node) spare(ctx context.Context) ledger.Options {
-	return ledger.Options{Dir: n.path("ledger.spare"), Logger: n.config.Logger, Closing: ctx.Done()}
-}
-
-// indexOf returns the index that a closed ledger has reached, and whether that can be read.
-func indexOf(o ledger.Options) (index uint64, known bool) {
-	remains, err := ledger.OpenRemains(o) // which loads no tree
+// replaceDamaged reports whether the ledger, which is closed, has been replaced by a successor. If not, it is left in its place.
+func (n *Node) replaceDamaged(ctx context.Context, from func(context.Context) ledger.Fetch) (bool, error) {
+	name, err := n.shelf.put(ledgerFolder, ownDamaged)
 	if err != nil {
-		return 0, false
+		return false, err
 	}
-	defer remains.Close()
-	return remains.Durable(), true
-}
-
-// fetchLedger reports whether some other node's ledger, of at least an index, has arrived in ledger.spare.
-// It passes over those of another history.
-func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
-	spare := n.spare(ctx)
-	receive := func(snapshot io.Reader) error { return ledger.Receive(spare, snapshot) }
-	for _, other := range n.others() {
-		err := os.RemoveAll(spare.Dir)
-		if err == nil {
-			err = raftlog.FetchSnapshot(ctx, n.endpoint, other, oldest, receive)
-		}
-		if err == nil {
-			err = n.replica.Load().checkSameHistory(spare)
-		}
-		if err == nil {
-			return true
-		}
-		n.config.Logger.Warn("cannot get a ledger", "node", other.ID, "error", err)
-	}
-	os.RemoveAll(spare.Dir)
-	return false
-}
-
-// checkSameHistory returns an error if a closed ledger may be of another history than r's, which is open or closed.
-// If r's is too damaged to show its head, the last head that was written down stands in for it.
-func (r *replica) checkSameHistory(o ledger.Options) error {
-	other, err := ledger.OpenRemains(o)
+	target, err := n.shelf.target(name)
 	if err != nil {
-		return nil
+		n.config.Logger.Warn("the damaged ledger does not say where it stood", "error", err)
 	}
-	defer other.Close()
-	own, err := r.headUpTo(other.Size())
-	known := err == nil
-	if !known {
-		own, known = r.node.lastHead()
+	if err != nil || !n.makeSuccessor(ctx, target, from(ctx)) {
+		return false, n.shelf.takeBack(name)
 	}
-	switch {
-	case !known:
-		return nil
-	case own.Size > other.Size() && r.node.config.TrustDisk:
-		return nil
-	case own.Size > other.Size():
-		return errTooShort
-	}
-	if others, err := other.Head(own.Size); err == nil && others != own {
-		return raftlog.ErrOtherHistory
-	}
-	return nil
+	return true, durable.Rename(n.path(successorFolder), n.path(ledgerFolder))
 }
 
-// headUpTo returns the head of r's ledger at a size, or its last if it is shorter.
-func (r *replica) headUpTo(size uint64) (head format.Head, err error) {
-	if r.open.Err() == nil {
-		err = r.withLedger(func(l *ledger.Ledger) error {
-			head = l.Head(min(size, l.Tip().Size()))
-			return l.Err()
-		})
-		return head, err
+// makeSuccessor reports whether there now is one in successorFolder.
+func (n *Node) makeSuccessor(ctx context.Context, target *ledger.Target, from ledger.Fetch) bool {
+	o := ledger.Options{Dir: n.path(successorFolder), Logger: n.config.Logger, Closing: ctx.Done()}
+	err := os.RemoveAll(o.Dir)
+	if err == nil {
+		err = ledger.Succeed(o, &n.genesis, target, from)
 	}
-	own, err := ledger.OpenRemains(r.ledgerOptions("ledger"))
 	if err != nil {
-		return head, err
+		n.config.Logger.Warn("cannot make a ledger in place of the damaged one", "error", errors.Join(err, os.RemoveAll(o.Dir)))
+		return false
 	}
-	defer own.Close()
-	return own.Head(min(size, own.Size()))
+	n.config.Logger.Info("made a ledger in place of the damaged one", "index", target.Index())
+	return true
 }
 
-// reopen replaces r, and also its ledger if another has been fetched.
-func (n *Node) reopen(r *replica, fetched bool) error {
+// reopen replaces r.
+func (n *Node) reopen(r *replica) error {
 	r.close()
-	if fetched {
-		if err := n.installLedger("ledger.spare"); err != nil {
-			return err
-		}
-		n.blocks.Refill()
-	}
 	next, err := n.openReplica()
 	if err == nil {
 		n.replica.Store(next)
@@ -206,76 +147,72 @@ func (n *Node) reopen(r *replica, fetched bool) error {
 	return err
 }
 
-// installLedger puts a whole ledger in the place of the present one, which must be closed.
-func (n *Node) installLedger(name string) error {
-	os.RemoveAll(n.path("ledger.old"))
-	os.Rename(n.path("ledger"), n.path("ledger.old"))
-	if err := durable.Rename(n.path(name), n.path("ledger")); err != nil {
-		return err
-	}
-	os.RemoveAll(n.path("ledger.old"))
-	n.damaged.Store(false)
-	return nil
-}
-
-// recoverLedger puts the ledger back if a crash came between the renames of installLedger.
-func (n *Node) recoverLedger() error {
-	if n.has("ledger.old") && !n.has("ledger") {
-		return durable.Rename(n.path("ledger.old"), n.path("ledger"))
-	}
-	return nil
-}
-
-func (n *Node) has(name string) bool {
-	_, err := os.Stat(n.path(name))
-	return err == nil
-}
-
-// markUnused renames a closed ledger so that it is never salvaged, and returns its new name.
-// It replaces no other, since any may hold the only copy of some saves.
-func (n *Node) markUnused(name string) (string, error) {
-	unused := "ledger.unused"
-	for i := 2; n.has(unused); i++ {
-		unused = fmt.Sprintf("ledger.unused.%d", i)
-	}
-	return unused, durable.Rename(n.path(name), n.path(unused))
-}
-
-// discardLedger sets aside a ledger that is too damaged to open, if other nodes can replace it.
-// It does not take the place of a newer one that has yet to be salvaged.
-func (r *replica) discardLedger(cause error) error {
+// setAsideUnopened makes way for an empty ledger, if the node's own is too damaged to open. A leader
+// can fill that, or else resume replaces it. A node that is alone must do without both.
+func (r *replica) setAsideUnopened(cause error) error {
 	n := r.node
-	if len(n.others()) == 0 {
-		return n.errAlone(cause)
-	}
-	n.config.Logger.Error("starting afresh from the other nodes", "error", cause)
 	n.damaged.Store(false)
-	if r.setAsideIsNewer() {
-		_, err := n.markUnused("ledger")
+	if len(n.others()) > 0 {
+		n.config.Logger.Error("starting afresh from the other nodes", "error", cause)
+		_, err := n.shelf.put(ledgerFolder, ownDamaged)
 		return err
 	}
-	if n.has("ledger.damaged") {
-		if _, err := n.markUnused("ledger.damaged"); err != nil {
+	n.config.Logger.Error("making a new ledger in place of the damaged one", "error", cause)
+	if mended, err := n.replaceDamaged(r.open, n.shelfFirst); mended || err != nil {
+		return err
+	}
+	return n.errAlone(cause)
+}
+
+// strandedBehind returns the last checkpoint of a damaged ledger, if the node has none in its place and its log goes on from there.
+// That may be so of every node, and then none can lead.
+func (r *replica) strandedBehind() *ledger.Target {
+	index, base := r.Durable(), r.log.Load().Base()
+	hasLedger := index > 0 && index >= base
+	if hasLedger || r.catchingUp.Load() || r.Status().Ready {
+		return nil
+	}
+	if t := r.node.shelf.newestOwn(); t != nil && t.Index() > index && t.Index() >= base {
+		return t
+	}
+	return nil
+}
+
+// resume replaces r if a successor at a target can be made, and is still needed by then.
+func (n *Node) resume(ctx context.Context, r *replica, target *ledger.Target) error {
+	defer os.RemoveAll(n.path(successorFolder))
+	if !n.makeSuccessor(ctx, target, n.peersFirst(ctx)) || r.strandedBehind() == nil {
+		return nil
+	}
+	r.close()
+	if target.Index() > r.Durable() { // or else it has caught up at the last moment
+		if _, err := n.shelf.put(ledgerFolder, ownDamaged); err != nil {
+			return err
+		}
+		if err := durable.Rename(n.path(successorFolder), n.path(ledgerFolder)); err != nil {
 			return err
 		}
 	}
-	return durable.Rename(n.path("ledger"), n.path("ledger.damaged"))
+	return n.reopen(r)
+}
+
+// tidyLedgers finishes what a crash has left of a change of ledgers. Earlier versions made those in the other folders.
+func (n *Node) tidyLedgers() error {
+	if n.shelf.has("ledger.old") && !n.shelf.has(ledgerFolder) {
+		if err := n.shelf.takeBack("ledger.old"); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(n.path(successorFolder)), os.RemoveAll(n.path("ledger.spare")), os.RemoveAll(n.path("ledger.old")))
 }
 
 func (n *Node) errAlone(cause error) error {
 	return fmt.Errorf("%w; there is no other node to get it from, so restore %s from a backup", cause, n.config.DataDir)
 }
 
-// others returns the other nodes that have not been removed.
-func (n *Node) others() []format.Node {
-	return slices.DeleteFunc(slices.Clone(*n.members.Load()), func(m format.Node) bool {
-		return m.ID == n.self || m.State == format.NodeRemoved
-	})
-}
-
 func (n *Node) damageTrouble() string {
 	if !n.damaged.Load() {
 		return ""
 	}
-	return "its ledger is damaged, and no other node has given it a whole one; do not empty any node's data"
+	return "its ledger is damaged, and the nodes together cannot give what a new one needs; do not empty any node's data"
 }

@@ -1,0 +1,79 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// ErrLostHistory means that the servers say they have all lost a part of the history that they should keep.
+// Nothing can prove that, so a false state may be hidden there.
+var ErrLostHistory = errors.New("the servers say that they have lost a part of the history")
+
+// A Gap is a run of epochs that an audit has had to pass over.
+type Gap struct{ First, Last uint64 }
+
+func (g Gap) String() string {
+	if g.First == g.Last {
+		return fmt.Sprint(g.First)
+	}
+	return fmt.Sprintf("%d to %d", g.First, g.Last)
+}
+
+// passLoss goes on from the first later state that a node shows. That state lies on the history, but is taken on trust.
+func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
+	ask := a.askRenewing(asker, a.Head.Size, goal, renew)
+	_, err := callArchiveWith(ctx, asker, wire.CallPastLoss, ask, func(e *proof.Horizon) error {
+		policy, err := asker.policyOf(ctx, &e.Header)
+		if err != nil {
+			return err
+		}
+		vector, err := verify.Start(e, goal.Head(), policy)
+		if err != nil {
+			return err
+		}
+		if e.Header.Number < a.Head.Size { // the epochs have turned up meanwhile
+			return nil
+		}
+		gap := Gap{a.Head.Size, e.Header.Number}
+		if last := len(a.Gaps) - 1; last >= 0 && a.Gaps[last].Last+1 == gap.First {
+			a.Gaps[last].Last = gap.Last
+		} else {
+			a.Gaps = append(a.Gaps, gap)
+		}
+		a.goOnFrom(e, policy, vector)
+		return nil
+	})
+	return err
+}
+
+// askRenewing returns what makes the request for a state to start from. If a node
+// does not show one, that may lie beyond the goal, so renew moves that on.
+func (a *Audit) askRenewing(asker *Device, from uint64, goal *format.Checkpoint, renew func() error) func(attempt int) (codec.Value, error) {
+	return func(attempt int) (_ codec.Value, err error) {
+		if attempt > 0 {
+			err = renew()
+			asker.knownPolicy.Store(a.device.KnownPolicy())
+		}
+		return &wire.Range{From: from, To: goal.Head().Size}, err
+	}
+}
+
+// errGaps returns nil if the audit has passed over nothing.
+func (a *Audit) errGaps() error {
+	if len(a.Gaps) == 0 {
+		return nil
+	}
+	var names []string
+	for _, g := range a.Gaps {
+		names = append(names, g.String())
+	}
+	return fmt.Errorf("%w, so epochs %s are not audited", ErrLostHistory, strings.Join(names, ", "))
+}

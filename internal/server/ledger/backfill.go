@@ -1,0 +1,302 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// Backfill asks the sources once for all that is wanted, and keeps whatever they give. It runs beside everything
+// but CatchUp and itself. It calls fetched once it has stored what they gave, before the long work of replaying that.
+// What nobody gives is no error: it stays in the ledger's Lack.
+func (l *Ledger) Backfill(from Fetch, fetched func()) error {
+	f := l.newFetcher(from)
+	for _, size := range l.Lack().Bases {
+		if err := f.fetchOldState(size); err != nil && !errors.Is(err, errNotGiven) {
+			return err
+		}
+	}
+	for _, s := range l.wanted.Load().epochs {
+		if err := f.fetchEpochs(s); err != nil {
+			return err
+		}
+	}
+	fetched()
+	if err := cmp.Or(f.replayAll(), f.forgetExpired()); err != nil {
+		return err
+	}
+	l.sought.Store(!f.unanswered)
+	return nil
+}
+
+// Wants reports whether Backfill has anything to do.
+func (l *Ledger) Wants() bool {
+	w := l.wanted.Load()
+	return len(w.epochs)+len(w.unreplayed) > 0
+}
+
+// fetchOldState makes a checkpoint of a state that an unreplayed span passes through.
+func (f *fetcher) fetchOldState(size uint64) error {
+	f.reshaping.Lock()
+	defer f.reshaping.Unlock()
+	head := f.Head(size)
+	header, err := f.fetchHeader(head)
+	if err != nil {
+		return err
+	}
+	return f.fetchState(head, &header, func(b *batch, vector format.Vector) error {
+		w := *f.wanted.Load()
+		before, _ := w.unreplayed.from(size)
+		if err := f.indexStored(b, Span{before.From, size}, vector); err != nil {
+			return err
+		}
+		w.unreplayed = w.unreplayed.without(Span{size, size})
+		return f.commitWanted(b, w)
+	})
+}
+
+// putOwed gives a record of its own to the place of each structure that its device may still ask about,
+// at a checkpoint with a vector. No list has those, unless the epoch is replayed before it expires.
+func (b *batch) putOwed(number uint64, counted []format.Counted, vector format.Vector) {
+	for i := range counted {
+		s := &counted[i].Structure
+		if vector.At(s.Device.Slot())-s.Counter <= wire.MaxWindow {
+			b.put(key(keyUnconfirmed, uint64(stampOf(s))), integer(&number))
+		}
+	}
+}
+
+// indexStored is putOwed for those epochs of a span that have been fetched.
+func (f *fetcher) indexStored(b *batch, s Span, vector format.Vector) error {
+	it, err := newScanIterator(f.db, &pebble.IterOptions{LowerBound: key(keyCounted, s.From), UpperBound: key(keyCounted, s.To)})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		var counted []format.Counted
+		err = codec.Decode(bytes.Clone(it.Value()), countedList(&counted))
+		b.putOwed(lastNumber(it.Key()), counted, vector)
+	}
+	return cmp.Or(err, it.Close())
+}
+
+// fetchEpochs stores those of a wanted span that any source gives.
+func (f *fetcher) fetchEpochs(s Span) error {
+	head := f.Head(s.To)
+	for s.From < s.To {
+		horizon, _ := f.savedHorizon()
+		r, err := f.fetchRun(s, head, horizon)
+		if err == nil {
+			err = f.store(r, horizon)
+		}
+		if err != nil {
+			return err
+		}
+		s.From = r.To
+	}
+	return nil
+}
+
+func (f *fetcher) store(r *run, horizon uint64) error {
+	if err := f.Pace.wait(); err != nil {
+		return err
+	}
+	f.reshaping.Lock()
+	defer f.reshaping.Unlock()
+	b := f.newBatch()
+	defer b.Close()
+	var (
+		stored     Spans
+		checkpoint uint64 // the first after the epoch
+		vector     format.Vector
+		err        error
+	)
+	for _, e := range r.inOrder() {
+		if checkpoint < e.Size() {
+			if checkpoint, vector, err = f.vectorFrom(e.Size()); err != nil {
+				return err
+			}
+		}
+		b.putEpoch(e)
+		b.putOwed(e.Header.Number, e.Counted, vector)
+		if last := len(stored) - 1; last >= 0 && stored[last].To == e.Header.Number {
+			stored[last].To++
+		} else {
+			stored = append(stored, Span{e.Header.Number, e.Size()})
+		}
+	}
+	if r.settled && r.From < horizon {
+		stored = append(stored, Span{r.From, min(r.To, horizon)})
+	}
+	w := *f.wanted.Load()
+	for _, s := range stored {
+		w.epochs = w.epochs.without(s)
+	}
+	return f.commitWanted(b, w)
+}
+
+// vectorFrom returns the first checkpoint of at least a size, and its vector.
+func (l *Ledger) vectorFrom(size uint64) (uint64, format.Vector, error) {
+	size, err := l.checkpointFrom(size)
+	if err != nil {
+		return 0, nil, err
+	}
+	return l.vectorBefore(size)
+}
+
+// replayAll makes checkpoints wherever retained epochs go on from a state. Beyond one that is lacking,
+// it fetches the first state that a source can give, and goes on from there.
+func (f *fetcher) replayAll() error {
+	for at := uint64(0); ; {
+		horizon, _ := f.savedHorizon()
+		w := f.wanted.Load()
+		s, found := w.unreplayed.from(max(at, horizon))
+		if !found {
+			return nil
+		}
+		// A horizon inside the span is a state that nobody has given, or it has risen since.
+		stuck := Span{horizon, horizon}
+		if s.From >= horizon {
+			stuck, found = w.epochs.from(s.From)
+			if !found {
+				stuck.From = math.MaxUint64
+			}
+		}
+		var err error
+		if s.From >= horizon && s.From < stuck.From {
+			err = f.replay(Span{s.From, min(s.To, stuck.From)}, s.To)
+		} else {
+			at, err = f.fetchStateAfter(stuck.To, s.To)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// fetchStateAfter makes a checkpoint of at least a size, as early as it can, and returns that size.
+// If there is none before the next checkpoint, it returns that one's.
+func (f *fetcher) fetchStateAfter(size, next uint64) (uint64, error) {
+	for step := uint64(1); size < next; step *= 4 { // what spoils one state often spoils those just after it
+		err := f.fetchOldState(size)
+		if !errors.Is(err, errNotGiven) {
+			return size, err
+		}
+		size, err = f.firstCheckpointGiven(Span{size + step, next})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return next, nil
+}
+
+// firstCheckpointGiven returns the least size in a span at which a source has a checkpoint, or the span's end.
+func (f *fetcher) firstCheckpointGiven(sizes Span) (uint64, error) {
+	request := &Request{piece: pieceCheckpoint, span: sizes}
+	err := f.ask(request, func(k, value []byte) error {
+		var size uint64
+		if k[0] == answerValue && codec.Decode(value, integer(&size)) == nil && (Spans{request.span}).has(size) {
+			request.span.To = size
+		}
+		return nil
+	}, func() bool { return request.span.To <= sizes.From })
+	if errors.Is(err, errNotGiven) {
+		err = nil
+	}
+	return request.span.To, err
+}
+
+// replay applies stored epochs to the checkpoint before them, in a second tree, and makes
+// more checkpoints on the way and at the end. next is the size of the one that is there already.
+func (f *fetcher) replay(s Span, next uint64) error {
+	past := f.diskOnly()
+	header, err := f.Header(s.From - 1)
+	if err != nil {
+		return err
+	}
+	saved := &Epoch{Header: header}
+	policy, err := f.Policy(&header)
+	if err == nil {
+		err = past.loadState(saved, policy)
+	}
+	if err != nil {
+		return fmt.Errorf("loading the state at epoch %d: %w", s.From, err)
+	}
+	var epochs []*Epoch
+	var unsaved tally
+	for tip := saved; tip.Size() < s.To; {
+		e, err := f.readEpoch(tip.Size())
+		if err == nil {
+			err = past.applyAgain(tip, e)
+		}
+		if err != nil {
+			return err
+		}
+		past.tries.Reclaim(saved.version)
+		tip = e
+		epochs = append(epochs, e)
+		if !unsaved.add(e) && tip.Size() < s.To {
+			continue
+		}
+		if err := f.saveReplayed(past, saved, epochs, next); err != nil {
+			return err
+		}
+		saved = tip
+		epochs = nil
+	}
+	return nil
+}
+
+// saveReplayed makes a checkpoint of the epochs that past has applied since its last.
+func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next uint64) error {
+	if err := f.Pace.wait(); err != nil {
+		return err
+	}
+	f.reshaping.Lock()
+	defer f.reshaping.Unlock()
+	if horizon, _ := f.savedHorizon(); horizon >= next { // so Prune may have taken the layers below
+		return errors.New("the epochs have expired while they were replayed")
+	}
+	b := f.newBatch()
+	defer b.Close()
+	to := epochs[len(epochs)-1]
+	b.putPlaces(epochs, to.Size())
+	if to.Size() < next {
+		b.Set(key(keyCheckpoint, to.Size()), to.State.Vector.Delta(), nil)
+		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
+		for dir := range changed {
+			err = cmp.Or(err, f.pin(b, dir, next))
+		}
+		if err != nil {
+			return err
+		}
+		past.dirUsages.update(changed)
+	}
+	w := *f.wanted.Load()
+	w.unreplayed = w.unreplayed.without(Span{from.Size(), to.Size()})
+	return f.commitWanted(b, w)
+}
+
+// forgetExpired drops the unreplayed spans in which no state is retained.
+func (f *fetcher) forgetExpired() error {
+	f.reshaping.Lock()
+	defer f.reshaping.Unlock()
+	horizon, _ := f.savedHorizon()
+	bases := f.Lack().Bases
+	w := *f.wanted.Load()
+	w.unreplayed = slices.DeleteFunc(slices.Clone(w.unreplayed), func(s Span) bool {
+		return s.To <= horizon && !slices.ContainsFunc(bases, Spans{s}.passThrough)
+	})
+	b := f.newBatch()
+	defer b.Close()
+	return f.commitWanted(b, w)
+}

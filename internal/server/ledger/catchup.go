@@ -1,0 +1,334 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// A ledger catches up in its own folder, in one of two ways. It follows: it replays the epochs that it has missed.
+// Or it leaps: it takes the state at the target as its next checkpoint, and the epochs in between are then wanted.
+
+// ErrOtherHistory means that a ledger's history is proved not to lead to a target.
+var ErrOtherHistory = errors.New("this ledger is from another history")
+
+// maxFollowed is how many epochs a node replays before it serves: about an hour and a half of a busy cluster.
+const maxFollowed = 1 << 22
+
+// CatchUp brings the ledger to a target. Nothing else may use it meanwhile. If it has leapt, it can only
+// be closed, and is at the target once it has been opened again. After an error it may be Partial.
+func (l *Ledger) CatchUp(t *Target, from Fetch) (leapt bool, err error) {
+	f := l.newFetcher(from)
+	size := l.Tip().Size()
+	if size > t.Head.Size {
+		return false, l.checkAhead(t)
+	}
+	if err := f.checkpoint(); err != nil {
+		return false, err
+	}
+	if err := f.fetchSpine(t.Head); err != nil {
+		return false, err
+	}
+	// A new ledger leaps, so that its node serves soon. So does one whose next epochs have expired.
+	isNear := size > 1 && size >= t.limits.Horizon && t.Head.Size-size <= maxFollowed
+	if isNear || size == t.Head.Size {
+		if err := f.follow(t); !errors.Is(err, errNotGiven) {
+			return false, err
+		}
+	}
+	err = f.leap(t)
+	return err == nil, err
+}
+
+// checkAhead is CatchUp for a target that has fewer epochs than the ledger.
+func (l *Ledger) checkAhead(t *Target) error {
+	holds := l.Contains(t.Head)
+	switch {
+	case l.Err() != nil:
+		return l.Err()
+	case !holds:
+		return ErrOtherHistory
+	case l.Partial():
+		return errors.New("this ledger is beyond that checkpoint, and needs a later one")
+	case l.Durable() < t.Index(): // with more entries, its history would be no shorter
+		return ErrOtherHistory
+	}
+	return nil
+}
+
+// Succeed makes a ledger in a new folder that stands where a damaged one stood. If no source can give that
+// state, it is made again from the horizon's.
+func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
+	use := func(do func(*fetcher) error) error {
+		l, err := Open(o, genesis)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(do(l.newFetcher(from)), l.Close())
+	}
+	arrived := false
+	err := use(func(f *fetcher) error {
+		if err := f.fetchSpine(t.Head); err != nil || t.Head.Size == 1 {
+			return err
+		}
+		err := f.leap(t)
+		arrived = err == nil
+		if !errors.Is(err, errNotGiven) {
+			return err
+		}
+		if t.limits.Horizon <= 1 {
+			return nil
+		}
+		return f.leap(&Target{Head: f.diskOnly().Head(t.limits.Horizon), limits: t.limits, partial: true})
+	})
+	if err != nil || arrived {
+		return err
+	}
+	return use(func(f *fetcher) error { return f.follow(t) })
+}
+
+func (f *fetcher) checkpoint() error { return f.Checkpoint(f.Pace.wait) }
+
+// fetchSpine stores what every ledger must have of the epochs up to a head, amendments aside: their hashes and
+// their grants. Those are true of the history whether or not the ledger gets there.
+func (f *fetcher) fetchSpine(head format.Head) error {
+	line := f.Frontier(f.Tip().Size())
+	if err := cmp.Or(f.Err(), f.checkPrefix(line, head)); err != nil || line.Size == head.Size {
+		return err
+	}
+	missed := Span{line.Size, head.Size}
+	for line.Size < head.Size {
+		if err := f.fetchLeaves(&line, head); err != nil {
+			return fmt.Errorf("the hash of epoch %d: %w", line.Size, err)
+		}
+	}
+	last, err := f.fetchHeader(head)
+	if err != nil || last.Policy == f.Tip().Header.Policy {
+		return err
+	}
+	if err := f.fetchGrants(missed, head); err != nil {
+		return fmt.Errorf("the grants of keys: %w", err)
+	}
+	return nil
+}
+
+// checkPrefix fails with ErrOtherHistory if a head's history does not begin with a line.
+func (f *fetcher) checkPrefix(line format.Frontier, head format.Head) error {
+	then := head
+	if line.Size < head.Size {
+		err := f.askValue(&Request{piece: piecePrefix, head: head, span: Span{line.Size, head.Size}}, func(value []byte) bool {
+			var p proof.Consistency
+			valid := codec.Decode(value, &p) == nil && p.Size == line.Size && p.Of(head)
+			then = p.Head()
+			return valid
+		})
+		if err != nil {
+			return fmt.Errorf("proof of the head at size %d: %w", head.Size, err)
+		}
+	}
+	if then != line.Head() {
+		return ErrOtherHistory
+	}
+	return nil
+}
+
+// fetchLeaves extends a line by some epochs towards a head, and stores the subtrees that they complete.
+func (f *fetcher) fetchLeaves(line *format.Frontier, head format.Head) error {
+	b := f.newBatch()
+	defer b.Close()
+	var after []format.Hash
+	from := line.Size
+	visit := func(k, value []byte) error {
+		switch k[0] {
+		case answerProof:
+			return codec.Decode(value, hashList(&after))
+		case answerValue:
+			longer := b.putLeaves(*line, value)
+			if !longer.Reaches(head, after) {
+				b.Reset()
+				return errForeign
+			}
+			*line = longer
+		}
+		return nil
+	}
+	err := f.ask(&Request{piece: pieceLeaves, head: head, span: Span{from, head.Size}}, visit, func() bool { return line.Size > from })
+	if err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// putLeaves returns a line with more leaves, and adds the root of each subtree that they complete.
+func (b *batch) putLeaves(line format.Frontier, leaves []byte) format.Frontier {
+	line = line.Clone()
+	for ; len(leaves) >= len(format.Hash{}); leaves = leaves[len(format.Hash{}):] {
+		h := format.Hash(leaves)
+		b.put(key(keySubtree, 0, line.Size), &h)
+		for level := uint64(1); line.Size>>(level-1)&1 == 1; level++ {
+			last := len(line.Peaks) - 1
+			h = format.SumPair(format.DomainListBranch, &line.Peaks[last], &h)
+			line.Peaks = line.Peaks[:last]
+			b.put(key(keySubtree, level, line.Size>>level), &h)
+		}
+		line.Peaks = append(line.Peaks, h)
+		line.Size++
+	}
+	return line
+}
+
+func (f *fetcher) fetchGrants(missed Span, head format.Head) error {
+	b := f.newBatch()
+	defer b.Close()
+	request := &Request{piece: pieceGrants, head: head, span: missed}
+	whole := false
+	visit := func(k, value []byte) error {
+		whole = k[0] == answerWhole
+		if k[0] != keyGrant {
+			return nil
+		}
+		request.after = bytes.Clone(k)
+		b.Set(k, value, nil)
+		return f.commitIfFull(b)
+	}
+	for { // each source gives them up to its next damage
+		before := request.after
+		err := f.ask(request, visit, func() bool { return whole })
+		if err == nil {
+			return b.Commit(pebble.NoSync)
+		}
+		if !errors.Is(err, errNotGiven) || bytes.Equal(before, request.after) {
+			return err
+		}
+	}
+}
+
+func (f *fetcher) commitIfFull(b *batch) error {
+	if b.Len() <= runBytes {
+		return nil
+	}
+	if err := f.Pace.wait(); err != nil {
+		return err
+	}
+	defer b.Reset()
+	return b.Commit(pebble.NoSync)
+}
+
+// follow replays the epochs up to a target, whose spine has been fetched. It keeps what it has done if it fails.
+func (f *fetcher) follow(t *Target) error {
+	var unsaved tally
+	for f.Tip().Size() < t.Head.Size {
+		r, err := f.fetchRun(Span{f.Tip().Size(), t.Head.Size}, t.Head, 0)
+		if err != nil {
+			return err
+		}
+		for number := r.From; number < r.To; number++ {
+			e := r.epochs[number]
+			if e == nil {
+				return cmp.Or(f.saveFollowed(), fmt.Errorf("epoch %d: %w", number, errNotGiven))
+			}
+			if err := f.append(e); err != nil {
+				return err
+			}
+			if !unsaved.add(e) {
+				continue
+			}
+			if err := f.saveFollowed(); err != nil {
+				return err
+			}
+		}
+	}
+	f.adopt(t)
+	return f.saveFollowed()
+}
+
+// append makes the next epoch of another ledger this one's tip.
+func (l *Ledger) append(e *Epoch) error {
+	if err := l.applyAgain(l.Tip(), e); err != nil {
+		return l.failure.set(err)
+	}
+	e.TreeBytes = l.tries.Used()
+	l.mu.Lock()
+	l.publish(e)
+	l.partial = true
+	oldest := l.inMemory(l.firstFull).version
+	l.mu.Unlock()
+	l.tries.Reclaim(oldest)
+	return nil
+}
+
+// saveFollowed makes a checkpoint, and keeps only the tip in memory, as after Open. Epochs that
+// were not made from the log lack what sessions expect of recent ones.
+func (f *fetcher) saveFollowed() error {
+	if err := f.checkpoint(); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	tip := f.tip()
+	f.recent = []*Epoch{tip}
+	f.firstFull = tip.Header.Number
+	f.weight = tip.weight
+	clear(f.epochByStamp)
+	return nil
+}
+
+// leap makes the state at a target, whose spine has been fetched, the next checkpoint on disk.
+func (f *fetcher) leap(t *Target) error {
+	f.reshaping.Lock()
+	defer f.reshaping.Unlock()
+	header, err := f.fetchHeader(t.Head)
+	if err != nil {
+		return err
+	}
+	policy := f.Tip().State.Policy
+	amendments, err := f.fetchAmendments(policy, header.Policy, t.Head)
+	if err != nil {
+		return fmt.Errorf("the amendments: %w", err)
+	}
+	return f.fetchState(t.Head, &header, func(b *batch, _ format.Vector) error {
+		for i := range amendments {
+			b.put(key(keyAmendment, amendments[i].Number), &amendments[i])
+		}
+		missed := Span{f.Saved(), t.Head.Size}
+		w := f.wanted.Load()
+		b.put(key(keyWanted), &wanted{epochs: w.epochs.plus(missed), unreplayed: w.unreplayed.plus(missed)})
+		return b.commitTarget(t, policy.FS, f.bookmark)
+	})
+}
+
+// fetchAmendments returns those that lead from a policy to the one with a hash.
+func (f *fetcher) fetchAmendments(from *state.Policy, to format.Hash, head format.Head) (amendments []format.Amendment, err error) {
+	last := from.Hash
+	request := &Request{piece: pieceAmendments, head: head, span: Span{from.Number + 1, math.MaxUint64}}
+	visit := func(k, value []byte) error {
+		if k[0] != keyAmendment || last == to {
+			return nil
+		}
+		var a format.Amendment
+		if codec.Decode(bytes.Clone(value), &a) != nil || a.Prev != last {
+			return errForeign
+		}
+		amendments = append(amendments, a)
+		last = a.Hash()
+		request.span.From++
+		return nil
+	}
+	for last != to {
+		before := last
+		err := f.ask(request, visit, func() bool { return last == to })
+		if err != nil && (!errors.Is(err, errNotGiven) || last == before) {
+			return nil, err
+		}
+	}
+	return amendments, nil
+}

@@ -1,0 +1,467 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A giver is a ledger, or its remains.
+type giver interface {
+	Give(io.Writer, *ledger.Request) error
+}
+
+type giverFunc ledger.GiveFunc
+
+func (f giverFunc) Give(w io.Writer, r *ledger.Request) error { return f(w, r) }
+
+// from asks each of some ledgers in turn, as a node does. The requests are encoded on the way.
+func from(givers ...giver) (f ledger.Fetch) {
+	for _, g := range givers {
+		f.Sources = append(f.Sources, ledger.Local(func(w io.Writer, sent *ledger.Request) error {
+			var r ledger.Request
+			fx.Must(0, codec.Decode(codec.Encode(sent), &r))
+			return g.Give(w, &r)
+		}))
+	}
+	return f
+}
+
+func backfill(l *ledger.Ledger, givers ...giver) { fx.Must(0, l.Backfill(from(givers...), func() {})) }
+
+// catchUp brings a closed ledger to a target, and returns it open.
+func catchUp(o ledger.Options, genesis *format.Genesis, t *ledger.Target, f ledger.Fetch) (l *ledger.Ledger, leapt bool, err error) {
+	l = fx.Must(ledger.Open(o, genesis))
+	if leapt, err = l.CatchUp(t, f); leapt {
+		fx.Must(0, l.Close())
+		l = fx.Must(ledger.Open(o, genesis))
+	}
+	return l, leapt, err
+}
+
+// goOnWith replaces the server's ledger with a new one at a target, and returns the old one, which stays open.
+func (a *aging) goOnWith(t *ledger.Target, givers ...giver) *ledger.Ledger {
+	old := a.Ledger
+	a.t.Cleanup(func() { old.Close() })
+	a.Options.FS = vfs.NewMem()
+	l, _, err := catchUp(a.Options, &a.team.Genesis, t, from(givers...))
+	fx.Must(0, err)
+	a.Ledger = l
+	return old
+}
+
+func (a *aging) presentContents() map[format.Hash]bool {
+	present := map[format.Hash]bool{}
+	fx.Must(0, a.PresentContents(unpaced, func(h format.Hash, _ uint8) error {
+		present[h] = true
+		return nil
+	}))
+	return present
+}
+
+// replace goes on with a new ledger, which fetches its history after meanwhile. It checks that the
+// present files stay as they were, and that every structure that is retained or owed keeps its place.
+func (a *aging) replace(meanwhile func()) {
+	fx.Must(0, a.Checkpoint(unpaced))
+	present := a.presentContents()
+	atHorizon := fx.Must(a.View(a.Horizon())).Vector.At(a.client.Device.Slot())
+	epochs := map[uint32]uint64{}
+	for counter := max(atHorizon, 1); counter <= a.Tip().State.Vector.At(a.client.Device.Slot()); counter++ {
+		e, _, err := a.Find(a.client.Device, counter)
+		fx.Must(0, err)
+		epochs[counter] = e.Header.Number
+	}
+	old := a.goOnWith(fx.Must(a.Target()), a.Ledger)
+	if !maps.Equal(a.presentContents(), present) {
+		a.t.Fatal("the present files have changed")
+	}
+	meanwhile()
+	fx.Must(0, a.Checkpoint(unpaced))
+	present = a.presentContents()
+	backfill(a.Ledger, old)
+	a.Restart()
+	if a.Wants() || !maps.Equal(a.presentContents(), present) {
+		a.t.Fatalf("the present files have changed, or it lacks %+v", a.Lack())
+	}
+	for counter, want := range epochs {
+		if e, _, err := a.Find(a.client.Device, counter); err != nil || e.Header.Number != want {
+			a.t.Fatalf("structure %d is no longer found in epoch %d: %v", counter, want, err)
+		}
+	}
+}
+
+// A wanderer does random things to an aging server, and remembers its states.
+type wanderer struct {
+	*aging
+	rand  *rand.Rand
+	was   map[uint64]map[format.Hash]bool
+	heads map[uint64]format.Head
+}
+
+func newWanderer(t *testing.T, seed uint64) *wanderer {
+	return &wanderer{newAging(t), rand.New(rand.NewPCG(seed, 1)), map[uint64]map[format.Hash]bool{}, map[uint64]format.Head{}}
+}
+
+func (w *wanderer) wander(steps int, mayExpire bool) {
+	for range steps {
+		served := w.Horizon() + w.rand.Uint64N(w.Size()-w.Horizon()+1)
+		switch n := w.rand.IntN(28); {
+		case n < 3:
+			w.EndLoan()
+			w.prune()
+		case n < 5 && mayExpire:
+			w.snapshot(uint32(w.rand.IntN(min(len(w.client.Policy.Snapshots)+1, 3))), uint64(min(w.rand.IntN(4), 1))*served)
+		case n < 7 && mayExpire:
+			w.limit(ledger.Limits{Horizon: served})
+		default:
+			w.save(fx.Update(w.client.Policy, w.randomChange(w.rand)), 0)
+		}
+		w.was[w.Size()] = w.files(w.Size())
+		w.heads[w.Size()] = w.Head(w.Size())
+	}
+}
+
+func seeds(t *testing.T, count uint64, test func(*wanderer)) {
+	if testing.Short() {
+		count = 2
+	}
+	for seed := range count {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(newWanderer(t, seed))
+		})
+	}
+}
+
+// Again and again, the server goes on with a new ledger, and works and prunes before that has its history.
+func TestANewLedgerKeepsWhatIsRetained(t *testing.T) {
+	seeds(t, 12, func(w *wanderer) {
+		for range 12 {
+			w.wander(1+w.rand.IntN(30), true)
+			w.replace(func() { w.wander(w.rand.IntN(8), false) })
+			w.checkKept(w.was, w.heads)
+			w.checkServed(w.was)
+		}
+	})
+}
+
+// Another ledger is away for random times, so that it follows or leaps, and often has yet to fetch what its last leap
+// left out. Its sources fail now and then, and it prunes whatever it has.
+func TestALedgerThatKeepsFallingBehindKeepsWhatIsRetained(t *testing.T) {
+	seeds(t, 24, func(w *wanderer) {
+		away := ledger.Options{Dir: "away", FS: vfs.NewMem()}
+		unreliable := giverFunc(func(out io.Writer, r *ledger.Request) error {
+			if w.rand.IntN(6) == 0 {
+				return io.ErrUnexpectedEOF
+			}
+			return w.Give(out, r)
+		})
+		for range 20 {
+			w.wander(1+w.rand.IntN(20), true)
+			fx.Must(0, w.Checkpoint(unpaced))
+			target := fx.Must(w.Target())
+			l, _, _ := catchUp(away, &w.team.Genesis, target, from(unreliable))
+			backfill(l, unreliable)
+			fx.Must(l.Prune(unpaced))
+			fx.Must(0, l.Close())
+			if w.rand.IntN(3) > 0 {
+				continue
+			}
+			l, _, err := catchUp(away, &w.team.Genesis, target, from(w.Ledger))
+			fx.Must(0, err)
+			backfill(l, w.Ledger)
+			fx.Must(l.Prune(unpaced))
+			fx.Must(0, l.Close())
+			l = fx.Must(ledger.Open(away, &w.team.Genesis))
+			if l.Wants() || l.Partial() || !reflect.DeepEqual(codec.Encode(fx.Must(l.Target())), codec.Encode(target)) {
+				w.t.Fatalf("it is at entry %d of %d, and lacks %+v", l.Durable(), w.Durable(), l.Lack())
+			}
+			own := w.Ledger
+			w.Ledger = l
+			w.checkKept(w.was, w.heads)
+			w.checkServed(w.was)
+			w.Ledger = own
+			fx.Must(0, l.Close())
+		}
+	})
+}
+
+func TestANewLedgerProvesEveryOldState(t *testing.T) {
+	s := newStory(t)
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 2 {
+		s.wander(r, 50)
+		vouches := []format.Vouch{team.Vouch(0, s.Head(5))}
+		s.KeepVouches(vouches)
+		s.checkpoint()
+		old := s.Ledger
+		defer old.Close()
+		s.Options.FS = vfs.NewMem()
+		l, leapt, err := catchUp(s.Options, &team.Genesis, fx.Must(old.Target()), from(old))
+		if err != nil || !leapt || !reflect.DeepEqual(l.Vouches(), vouches) {
+			t.Fatalf("it has leapt: %v, and has the vouches %v: %v", leapt, l.Vouches(), err)
+		}
+		s.Ledger = l
+		if _, err := l.View(s.Size() - 1); !errors.Is(err, ledger.ErrWanted) {
+			t.Errorf("a state that it has leapt over gave %v", err)
+		}
+		backfill(l, old)
+		s.review(r)
+	}
+}
+
+type countingWriter struct {
+	io.Writer
+	bytes *int
+}
+
+func (w countingWriter) Write(b []byte) (int, error) {
+	*w.bytes += len(b)
+	return w.Writer.Write(b)
+}
+
+// behind returns a closed ledger with the server's first epochs.
+func (a *aging) behind(size uint64) ledger.Options {
+	s := a.Fork(size)
+	fx.Must(0, errors.Join(s.Checkpoint(unpaced), s.Close()))
+	return s.Options
+}
+
+func TestALedgerThatWasAwayFetchesOnlyWhatItMissed(t *testing.T) {
+	a := newAging(t)
+	a.makeManyFiles("old")
+	away := a.behind(a.Size())
+	a.save(fx.Update(a.client.Policy, a.write("old/new")), 0)
+	amendment := a.team.Amendment(a.client.Policy, 0, format.Edits{})
+	signed := a.client.SignCounted(format.Structure{Op: format.OpAmend, Amendment: amendment})
+	a.Order([]ledger.Entry{{Structure: signed.Structure, Grants: []format.Grant{{Device: 0, Key: 0}}}})
+	a.Vote(ledger.AgeVote{Old: 2, Date: 3})
+	a.Limit(ledger.Limits{SweepFence: 4})
+	fx.Must(0, a.Checkpoint(unpaced))
+
+	sent := 0
+	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+		return a.Give(countingWriter{w, &sent}, r)
+	})))
+	defer l.Close()
+	if err != nil || leapt || sent > 4<<10 {
+		t.Fatalf("it has leapt: %v, and was sent %d bytes: %v", leapt, sent, err)
+	}
+	a.wantWhole(l, a.Ledger)
+	if l.Limits().SweepFence != 4 || l.AgeVoteOf(0) != a.AgeVoteOf(0) || len(fx.Must(l.Grants(0))) != 1 {
+		t.Errorf("it has the limits %+v, the vote %+v and the grants %v", l.Limits(), l.AgeVoteOf(0), fx.Must(l.Grants(0)))
+	}
+	for _, each := range []*ledger.Ledger{l, a.Ledger} {
+		each.Apply(a.Durable()+1, []ledger.Item{{}})
+	}
+	if !a.Contains(l.Head(l.Tip().Size())) {
+		t.Error("the next entry has made another epoch")
+	}
+}
+
+// Its checkpoint has epochs that later entries of the log have made. Applying those would make them twice.
+func TestALedgerThatStopsHalfwaySaysSoUntilItHasCaughtUp(t *testing.T) {
+	a := newAging(t)
+	a.save(fx.Update(a.client.Policy, a.write("first")), 0)
+	away := a.behind(a.Size())
+	a.makeManyFiles("missed")
+	fx.Must(0, a.Checkpoint(unpaced))
+	runs := 0
+	dying := giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if runs++; runs > 5 {
+			return io.ErrUnexpectedEOF
+		}
+		return miser{a.Ledger}.Give(w, r)
+	})
+	l, _, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(dying))
+	fx.Must(0, l.Close())
+	l = fx.Must(ledger.Open(away, &a.team.Genesis))
+	if size := l.Tip().Size(); err == nil || !l.Partial() || size <= 2 || size >= a.Size() || l.Durable() != 1 {
+		t.Errorf("it has %d epochs at entry %d, and is partial: %v: %v", size, l.Durable(), l.Partial(), err)
+	}
+	fx.Must(0, l.Close())
+
+	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
+	defer l.Close()
+	if err != nil || leapt || l.Partial() {
+		t.Fatalf("it has leapt: %v, and is partial: %v: %v", leapt, l.Partial(), err)
+	}
+	a.wantWhole(l, a.Ledger)
+}
+
+// The node stops with a part of a state on disk, and then gets past that size by the log. A file in that state is gone by its next checkpoint.
+func TestAStateThatCameOnlyInPartLeavesNoTrace(t *testing.T) {
+	a := newAging(t)
+	a.save(fx.Update(a.client.Policy, a.write("kept"), a.write("gone"), fx.Do(format.MakeDir, "d"), a.write("d/f")), 0)
+	for i := range 3 { // more than one batch
+		ballast := make([]format.Change, 500)
+		for j := range ballast {
+			ballast[j] = a.write(fmt.Sprint("ballast", i, "-", j))
+			ballast[j].Attr.Xattrs = bytes.Repeat([]byte{1}, 7000)
+		}
+		a.save(fx.Update(a.client.Policy, ballast...), 0)
+	}
+	fx.Must(0, a.Checkpoint(unpaced))
+	disk := vfs.NewMem()
+	o := ledger.Options{Dir: "new", FS: disk}
+	crashed := ledger.Options{Dir: o.Dir, FS: vfs.NewMem()}
+	l := fx.Must(ledger.Open(o, &a.team.Genesis))
+	levels := 0
+	_, err := l.CatchUp(fx.Must(a.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if r.AsksForDirs() {
+			levels++
+		}
+		if levels < 2 {
+			return a.Give(w, r)
+		}
+		if len(l.StoredRecords("l")) == 0 {
+			t.Error("no layer has been written yet")
+		}
+		l.Sync()
+		fx.Must(vfs.Clone(disk, crashed.FS, o.Dir, o.Dir))
+		return io.ErrUnexpectedEOF
+	})))
+	if !errors.Is(err, ledger.ErrNotGiven) {
+		t.Fatalf("got %v", err)
+	}
+	fx.Must(0, l.Close())
+
+	a.save(fx.Update(a.client.Policy, fx.Do(format.Remove, "gone")), 0)
+	for _, a.Options = range []ledger.Options{o, crashed} {
+		a.Restart()
+		fx.Must(0, a.Checkpoint(unpaced))
+		a.Restart() // which checks the tree against its hashes
+	}
+}
+
+func TestALedgerOfAnotherHistoryIsToldSoAndLeftAsItIs(t *testing.T) {
+	a := newAging(t)
+	for range 3 {
+		a.save(fx.Update(a.client.Policy, a.write("file")), 0)
+	}
+	fx.Must(0, a.Checkpoint(unpaced))
+	for _, size := range []uint64{a.Size() - 1, a.Size(), a.Size() + 1} {
+		forked := a.Fork(2)
+		for forked.Size() < size {
+			forked.Order(nil)
+		}
+		fx.Must(0, forked.Checkpoint(unpaced))
+		before := forked.StoredRecords(sharedKinds + "klm")
+		_, err := forked.CatchUp(fx.Must(a.Target()), from(forked.Ledger, a.Ledger))
+		if !errors.Is(err, ledger.ErrOtherHistory) || !maps.Equal(forked.StoredRecords(sharedKinds+"klm"), before) {
+			t.Errorf("with %d epochs of %d: %v", size, a.Size(), err)
+		}
+		forked.Close()
+	}
+}
+
+// The first source is of another history with as many epochs and amendments, or garbles each answer.
+func TestNothingIsTakenThatDoesNotMatchTheHead(t *testing.T) {
+	a, other := newAging(t), newAging(t)
+	for _, each := range []*aging{a, other, a, other} {
+		each.save(fx.Update(each.client.Policy, fx.Do(format.MakeDir, fmt.Sprint(each.Size())), each.write(fmt.Sprint(each.Size(), "/f"))), 0)
+		each.snapshot(0, each.Size())
+		fx.Must(0, each.Checkpoint(unpaced))
+	}
+	garbler := func(at int) giver {
+		return giverFunc(func(w io.Writer, r *ledger.Request) error {
+			var answer bytes.Buffer
+			fx.Must(0, a.Give(&answer, r))
+			if r.IsCheckedByHashes() {
+				answer.Bytes()[at%answer.Len()] ^= 1
+			}
+			_, err := answer.WriteTo(w)
+			return err
+		})
+	}
+	liars := []giver{other.Ledger}
+	for at := range 300 {
+		liars = append(liars, garbler(at))
+	}
+	for _, liar := range liars {
+		o := ledger.Options{Dir: "new", FS: vfs.NewMem()}
+		// The two take turns, so that the liar is asked first for each piece.
+		both := ledger.Fetch{Sources: []ledger.Source{func(r *ledger.Request, read func(io.Reader) bool) error {
+			enough := false
+			for _, source := range from(liar, a.Ledger).Sources {
+				if !enough {
+					source(r, func(in io.Reader) bool { enough = read(in); return enough })
+				}
+			}
+			return nil
+		}}}
+		l, _, err := catchUp(o, &a.team.Genesis, fx.Must(a.Target()), both)
+		fx.Must(0, errors.Join(err, l.Backfill(both, func() {})))
+		a.wantWhole(l, a.Ledger)
+		l.Close()
+	}
+}
+
+// A device that is away may be waiting for its last results, which have expired.
+func TestANewLedgerFetchesTheResultsThatADeviceIsOwed(t *testing.T) {
+	s := newStory(t)
+	away := team.Client(1)
+	for i := range 3 {
+		s.OrderOps(away.SignCounted(fx.Update(team.Policy, fx.Write(fmt.Sprint(i), 1))))
+	}
+	for range 2 {
+		s.save(fx.Write("later", 1))
+		s.checkpoint()
+	}
+	s.Limit(ledger.Limits{Horizon: s.Size()})
+	s.checkpoint()
+	fx.Must(s.Prune(unpaced))
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &team.Genesis, fx.Must(s.Target()), from(s.Ledger))
+	fx.Must(0, err)
+	defer l.Close()
+	remains := s.AsRemains()
+	backfill(l, giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if !r.AsksForRun() {
+			return s.Give(w, r)
+		}
+		return remains.Give(w, r.StartingAt(s.Horizon()-1))
+	}))
+	fx.Must(l.Prune(unpaced))
+	if _, _, err := l.Find(away.Device, 1); !errors.Is(err, ledger.ErrWanted) || !l.Lack().IsZero() {
+		t.Errorf("before they have come, it lacks %q, and a result gave %v", l.Lack(), err)
+	}
+	backfill(l, s.Ledger)
+	fx.Must(l.Prune(unpaced))
+	for counter := uint32(1); counter <= 3; counter++ {
+		if e, _, err := l.Find(away.Device, counter); err != nil || e.Header.Number != uint64(counter) || l.Wants() {
+			t.Errorf("structure %d: %v", counter, err)
+		}
+	}
+}
+
+func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
+	a := newAging(t)
+	a.save(fx.Update(a.client.Policy, fx.Do(format.MakeDir, "d"), a.write("d/f")), 0)
+	fx.Must(0, a.Checkpoint(unpaced))
+	target := fx.Must(a.Target())
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, target, from(giverFunc(func(w io.Writer, r *ledger.Request) error {
+		if r.AsksForDirs() {
+			a.save(fx.Update(a.client.Policy, fx.Do(format.RemoveTree, "d")), 0)
+			a.prune()
+			a.limit(ledger.Limits{Horizon: a.Size()})
+			a.prune()
+		}
+		return a.Give(w, r)
+	})))
+	defer l.Close()
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,272 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+const (
+	leavesPerAnswer = 1 << 17
+	runBytes        = 8 << 20
+	aliveEvery      = time.Second
+)
+
+// A giver answers one request from what a ledger has on disk. It goes on past whatever it cannot read.
+// Only a failure to write the answer is an error.
+type giver struct {
+	*Ledger         // see diskOnly
+	of      *Ledger // the ledger itself
+	size    uint64  // of its last checkpoint
+	out     recordWriter
+	flushed time.Time
+}
+
+// diskOnly returns a ledger on the same database that can show the checkpoints, and has no tree of its own yet.
+// What it fails to find or to decode does not end l's use.
+func (l *Ledger) diskOnly() *Ledger {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	d := newLedger(l.options)
+	d.db = l.db
+	d.policies = l.policies
+	d.amendments = slices.Clip(l.amendments)
+	d.saved = &Epoch{Header: l.saved.Header, State: &state.State{Policy: l.saved.State.Policy}}
+	d.recent = []*Epoch{d.saved}
+	d.subtrees = subtreesOnDisk()
+	d.wanted.Store(l.wanted.Load())
+	return d
+}
+
+// subtreesOnDisk are those of a ledger that has none in memory.
+func subtreesOnDisk() subtrees { return slices.Repeat(subtrees{{first: math.MaxUint64}}, 64) }
+
+// Give answers another ledger's request.
+func (l *Ledger) Give(w io.Writer, r *Request) error {
+	g := l.newGiver(w)
+	var err error
+	switch r.piece {
+	case piecePrefix:
+		err = g.prefix(r.span.From, r.head)
+	case pieceLeaves:
+		err = g.leaves(r.span.From, r.head)
+	case pieceAmendments:
+		err = g.storedAmendments(r.span, r.head)
+	case pieceGrants:
+		err = g.grants(r)
+	case pieceRun:
+		err = g.run(r.span, r.head)
+	case pieceCheckpoint:
+		if size, _ := g.checkpointFrom(r.span.From); size > 0 && size < r.span.To {
+			err = g.value(integer(&size))
+		}
+	case pieceVector:
+		err = g.vector(r.head.Size)
+	case pieceDirs:
+		err = g.dirs(r.dirs, r.head.Size)
+	case pieceLack:
+		if !l.isRemains {
+			err = g.value(new(l.Lack()))
+		}
+	}
+	return cmp.Or(err, g.out.end())
+}
+
+func (l *Ledger) newGiver(w io.Writer) *giver {
+	disk := l.diskOnly()
+	return &giver{Ledger: disk, of: l, size: disk.saved.Size(), out: newRecordWriter(w), flushed: time.Now()}
+}
+
+func (g *giver) value(v codec.Value) error { return g.out.put(key(answerValue), codec.Encode(v)) }
+
+// alive is called between steps, so that slow work is not taken for silence.
+func (g *giver) alive() error {
+	if time.Since(g.flushed) < aliveEvery {
+		return nil
+	}
+	g.flushed = time.Now()
+	return cmp.Or(g.out.put(key(answerAlive), nil), g.out.flush())
+}
+
+// hash returns the root of a subtree of the history. One that cannot be read is worked out again.
+func (g *giver) hash(level int, index uint64) (h format.Hash, err error) {
+	if err := g.alive(); err != nil {
+		return h, err
+	}
+	if g.get(key(keySubtree, uint64(level), index), &h) == nil {
+		return h, nil
+	}
+	if level == 0 {
+		var header format.Header
+		err = g.get(key(keyHeader, index), &header)
+		return header.Leaf(), err
+	}
+	left, err := g.hash(level-1, 2*index)
+	if err != nil {
+		return h, err
+	}
+	right, err := g.hash(level-1, 2*index+1)
+	return format.SumPair(format.DomainListBranch, &left, &right), err
+}
+
+// path is ConsistencyPath that reports whether it could be read.
+func (g *giver) path(from, to uint64) (path []format.Hash, ok bool) {
+	if from > to || to > g.size {
+		return nil, false
+	}
+	var err error
+	path = format.AppendSpan(nil, from, to, func(level int, index uint64) (h format.Hash) {
+		if err == nil {
+			h, err = g.hash(level, index)
+		}
+		return h
+	})
+	return path, err == nil
+}
+
+// headAt returns the head at a size, and whether it could be read.
+func (g *giver) headAt(size uint64) (format.Head, bool) {
+	peaks, ok := g.path(0, size)
+	return format.Frontier{Size: size, Peaks: peaks}.Head(), ok
+}
+
+// vouchesFor reports whether a record that this ledger does not have was never part of a head's history, or has expired.
+func (g *giver) vouchesFor(head format.Head) bool {
+	own, ok := g.headAt(head.Size)
+	return ok && own == head && g.loadBookmark() == nil
+}
+
+func (g *giver) prefix(size uint64, head format.Head) error {
+	peaks, hasPeaks := g.path(0, size)
+	after, hasRest := g.path(size, head.Size)
+	if !hasPeaks || !hasRest {
+		return nil
+	}
+	return g.value(&proof.Consistency{Frontier: format.Frontier{Size: size, Peaks: peaks}, After: after})
+}
+
+func (g *giver) leaves(from uint64, head format.Head) error {
+	if head.Size > g.size {
+		return nil
+	}
+	var leaves []byte
+	n := from
+	for ; n < head.Size && n-from < leavesPerAnswer; n++ {
+		leaf, err := g.hash(0, n)
+		if err != nil {
+			break
+		}
+		leaves = append(leaves, leaf[:]...)
+	}
+	// The proof may need the leaf that failed. Within a larger subtree, it does not.
+	for ; n > from; n &= n - 1 {
+		if after, ok := g.path(n, head.Size); ok {
+			given := leaves[:int(n-from)*len(format.Hash{})]
+			return cmp.Or(g.out.put(key(answerProof), codec.Encode(hashList(&after))), g.out.put(key(answerValue), given))
+		}
+	}
+	return nil
+}
+
+func hashList(hashes *[]format.Hash) codec.Value {
+	return codec.Func(func(c *codec.Coder) { format.CodeConsistencyProof(c, hashes) })
+}
+
+// record passes on the one with a key. It returns the size of that, and why it could not be read.
+func (g *giver) record(k []byte) (size int, unread, err error) {
+	value, closer, unread := g.db.Get(k)
+	if unread != nil {
+		return 0, unread, g.alive()
+	}
+	defer closer.Close()
+	return len(value), nil, g.out.put(k, value)
+}
+
+// storedAmendments gives them up to the first that cannot be read. The taker can tell that one is from
+// another history only at the end, so such a ledger gives none.
+func (g *giver) storedAmendments(numbers Span, head format.Head) error {
+	if own, ok := g.headAt(head.Size); !ok || own != head {
+		return nil
+	}
+	for n := numbers.From; n < numbers.To; n++ {
+		if _, unread, err := g.record(key(keyAmendment, n)); unread != nil || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// grants gives them in the order of their keys, up to the first that cannot be read. No hash covers the
+// stored ones, so only a ledger of the same history gives any.
+func (g *giver) grants(r *Request) error {
+	if !g.vouchesFor(r.head) {
+		return nil
+	}
+	from := key(keyGrant)
+	if bytes.HasPrefix(r.after, from) {
+		from = append(slices.Clip(r.after), 0)
+	}
+	it, err := g.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: key(keyGrant + 1)})
+	if err != nil {
+		return nil
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		hasEpoch := len(it.Key()) > len(key(keyGrant, 0, 0))
+		if !hasEpoch || (Spans{r.span}).has(lastNumber(it.Key())) {
+			err = g.out.put(it.Key(), it.Value())
+		}
+		err = cmp.Or(err, g.alive())
+	}
+	if unread := it.Close(); unread != nil || err != nil {
+		return err
+	}
+	return g.out.put(key(answerWhole), nil)
+}
+
+// run looks each epoch up. That is slower than a scan, but also reaches those that lie between bad blocks or next to one.
+// It does not stop at the ledger's size, which may not be known: the taker checks every record.
+func (g *giver) run(s Span, head format.Head) error {
+	whole := !g.of.isRemains && g.vouchesFor(head)
+	n, sent := s.From, 0
+	for n < s.To && sent < runBytes {
+		headerBytes, noHeader, err := g.record(key(keyHeader, n))
+		if errors.Is(noHeader, pebble.ErrNotFound) && err == nil {
+			n = min(g.nextHeader(n+1), s.To)
+			continue
+		}
+		countedBytes, noCounted, countedErr := g.record(key(keyCounted, n))
+		if err = cmp.Or(err, countedErr); err != nil {
+			return err
+		}
+		whole = whole && noHeader == nil && (noCounted == nil || errors.Is(noCounted, pebble.ErrNotFound))
+		sent += headerBytes + countedBytes
+		n++
+	}
+	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.wanted.Load().epochs.overlap(Span{s.From, n}) {
+		return err
+	}
+	return g.out.put(key(answerWhole), nil)
+}
+
+// nextHeader returns the first number, of at least a given one, whose header is there or cannot be read.
+func (g *giver) nextHeader(number uint64) uint64 {
+	next, err := g.firstFrom(keyHeader, number)
+	switch {
+	case err != nil:
+		return number
+	case next == 0:
+		return math.MaxUint64
+	}
+	return next
+}

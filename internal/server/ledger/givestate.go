@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"forkguard.dev/forkguard/internal/core/merkle"
+)
+
+// view returns the state at a size, or nil if this ledger cannot make it.
+// It is kept for a while, since a state is asked for level by level.
+func (g *giver) view(size uint64) *View {
+	if size == 0 || size > g.size || g.saved.State.Policy == nil {
+		return nil
+	}
+	v := g.of.givenViews.nearest(size - 1)
+	if v == nil || v.Header.Number != size-1 {
+		var err error
+		if v, err = g.viewFromDisk(size, g.alive); err != nil {
+			return nil
+		}
+	}
+	g.of.givenViews.keep(v, nil)
+	return v
+}
+
+func (g *giver) vector(size uint64) error {
+	g.of.lend(size)
+	checkpoint, vector, err := g.vectorBefore(size)
+	if err != nil || checkpoint != size {
+		v := g.view(size)
+		if v == nil {
+			return nil
+		}
+		vector = v.Vector
+	}
+	return g.out.put(key(answerValue), vector.Delta())
+}
+
+// dirs gives those that it has, as they were at a size. Most are the same at a checkpoint
+// near that, and can then be given whatever else is damaged or wanted.
+func (g *giver) dirs(dirs []dirRef, size uint64) error {
+	g.of.lend(size)
+	next, _ := g.checkpointFrom(size + 1)
+	checkpoints := []uint64{size, cmp.Or(next, math.MaxUint64)}
+	var unmatched []int
+	for i := range dirs {
+		items, found := g.storedDir(&dirs[i], checkpoints...)
+		if !found {
+			unmatched = append(unmatched, i)
+		}
+		if err := cmp.Or(g.listing(i, items), g.alive()); err != nil {
+			return err
+		}
+	}
+	if len(unmatched) == 0 {
+		return nil
+	}
+	v := g.view(size)
+	if v == nil {
+		return nil
+	}
+	for _, i := range unmatched {
+		if err := cmp.Or(g.listing(i, v.items(&dirs[i])), g.alive()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storedDir returns a directory, if it has its hash at the last checkpoint of at most one of some sizes.
+func (l *Ledger) storedDir(d *dirRef, sizes ...uint64) ([]dirItem, bool) {
+	for _, size := range sizes {
+		if s, err := l.readDir(d.id, size); err == nil && d.check(s.items) == nil {
+			return s.items, true
+		}
+	}
+	return nil, false
+}
+
+// check fails unless some items are those of the directory.
+func (d *dirRef) check(items []dirItem) error {
+	for i, item := range items {
+		if len(item.record) == 0 || i > 0 && items[i-1].compare(item) >= 0 {
+			return errLayer
+		}
+	}
+	if len(items) == 0 {
+		return errors.New("the directory is not there")
+	}
+	room := merkle.Borrow()
+	defer room.Release()
+	_, err := buildDir(room, d.id, leavesOf(room, items, nil), 0, d.hash)
+	return err
+}
+
+// items returns those of a directory, or none if they cannot be read.
+func (v *View) items(d *dirRef) (items []dirItem) {
+	var w merkle.Walk
+	dir := v.Files
+	if d.root == registryDir {
+		dir = v.Registry
+	}
+	for _, tag := range d.path {
+		leaf := w.Get(dir, tag)
+		if leaf == nil || !leaf.IsDir() {
+			return nil
+		}
+		dir = leaf.Children()
+	}
+	if dir.Hash() != d.hash {
+		return nil
+	}
+	w.Range(dir, nil, func(leaf *merkle.Node, value []byte) bool {
+		record := []byte{plainRecord}
+		if leaf.IsDir() {
+			children := leaf.Children().Hash()
+			record = append([]byte{dirRecord}, children[:]...)
+		}
+		items = append(items, dirItem{leaf.Tag(), append(record, value...)})
+		return true
+	})
+	if w.Err() != nil {
+		return nil
+	}
+	return items
+}
+
+// listing writes the items of the directory at a place in the request, if there are any.
+func (g *giver) listing(place int, items []dirItem) error {
+	var page []byte
+	for i, item := range items {
+		page = appendItem(page, item.tag, item.record)
+		var isLast uint64
+		if i == len(items)-1 {
+			isLast = 1
+		} else if len(page) < pageBytes {
+			continue
+		}
+		if err := g.out.put(key(answerListing, uint64(place), isLast), page); err != nil {
+			return err
+		}
+		page = page[:0]
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A Request asks a ledger for a piece of a history. The answer is records, as a recordWriter writes them,
+// with as much of that piece as the ledger can read.
+type Request struct {
+	piece piece
+	head  format.Head // of the history in question
+	span  Span
+	after []byte // the last grant that has come
+	dirs  []dirRef
+}
+
+type piece uint8
+
+const (
+	piecePrefix     piece = iota // proof of what the head's history was at size span.From
+	pieceLeaves                  // the hashes of some first epochs of the span, and proof that they lead to the head
+	pieceAmendments              // those with the span's numbers
+	pieceGrants                  // those that were made in the span
+	pieceRun                     // the records of some first epochs of the span
+	pieceCheckpoint              // the size of the first checkpoint in the span
+	pieceVector                  // that of the state at the head
+	pieceDirs                    // some directories of that state
+	pieceLack                    // the ledger's Lack
+)
+
+// Besides the keys of a ledger, an answer has these.
+const (
+	answerValue   = '=' // -> what was asked for
+	answerProof   = '?' // -> hashes that lead to the head
+	answerListing = 'D' // place in the request, 1 for the last page and else 0 -> items
+	answerCut     = '>' // the first epoch for which there was no room
+	answerWhole   = '!' // nothing is left out that was asked for and should be there
+	answerAlive   = '.' // the ledger is still at work
+)
+
+const maxDirsAsked = 1024
+
+// A dirRef names a directory of some state.
+type dirRef struct {
+	id   format.Stamp
+	hash format.Hash // of its children
+	// The tags in path lead to it from root.
+	root format.Stamp
+	path []format.Tag
+}
+
+func (d *dirRef) Code(c *codec.Coder) {
+	codec.Uint(c, &d.id)
+	d.hash.Code(c)
+	codec.Uint(c, &d.root)
+	codec.Each(c, &d.path, 1<<20, func(c *codec.Coder, tag *format.Tag) { c.Fixed(tag[:]) })
+}
+
+func (r *Request) Code(c *codec.Coder) {
+	const maxKey = 64
+	codec.Uint(c, &r.piece)
+	r.head.Code(c)
+	r.span.Code(c)
+	c.Bytes(&r.after, maxKey)
+	codec.List(c, &r.dirs, maxDirsAsked)
+}
+
+// AsksForLack reports whether the request is that of Source.Lack.
+func (r *Request) AsksForLack() bool { return r.piece == pieceLack }
+
+// A Source is a node, or a shelf of ledgers. It has read take the answer of each of its ledgers in turn,
+// until read says that it has enough. read may narrow the request in between.
+type Source func(r *Request, read func(io.Reader) (enough bool)) error
+
+// A GiveFunc answers a request, as Ledger.Give does.
+type GiveFunc func(io.Writer, *Request) error
+
+// GiveNothing answers for a ledger that cannot be read at all.
+func GiveNothing(w io.Writer) error { return newRecordWriter(w).end() }
+
+// Local returns a source for a ledger in this process.
+func Local(give GiveFunc) Source {
+	return func(r *Request, read func(io.Reader) bool) error {
+		asked := *r
+		in, out := io.Pipe()
+		var giving sync.WaitGroup
+		defer giving.Wait()
+		defer in.Close()
+		giving.Go(func() { out.CloseWithError(give(out, &asked)) })
+		read(in)
+		return nil
+	}
+}
+
+// Lack returns what the source's first ledger lacks.
+func (s Source) Lack() (lack Lack, err error) {
+	failure := errors.New("it has no ledger in use")
+	err = s(&Request{piece: pieceLack}, func(in io.Reader) bool {
+		readRecords(in, func(k, value []byte) error {
+			if k[0] == answerValue {
+				failure = codec.Decode(value, &lack)
+			}
+			return nil
+		})
+		return true
+	})
+	if err != nil {
+		return lack, err
+	}
+	return lack, failure
+}
+
+// A Fetch says where a ledger gets what it lacks.
+type Fetch struct {
+	Sources []Source
+	// Pace is called before each step, and before each write. Its error ends the work.
+	Pace Pace
+}
+
+// A fetcher fills a ledger from sources.
+type fetcher struct {
+	*Ledger
+	Fetch
+	unanswered bool // some source has failed, and might have had more
+}
+
+func (l *Ledger) newFetcher(f Fetch) *fetcher {
+	f.Sources = slices.Clone(f.Sources)
+	return &fetcher{Ledger: l, Fetch: f}
+}
+
+// errNotGiven means that the sources together have not given all of a piece.
+var errNotGiven = errors.New("no node has given it")
+
+// errForeign ends an answer that does not match the history's hashes.
+var errForeign = errors.New("its answer is from another history")
+
+// ask has visit take the records from one ledger after another, until enough is true after an answer.
+// The source that completed the piece is asked first for the next.
+func (f *fetcher) ask(r *Request, visit recordFunc, enough func() bool) error {
+	var failure error
+	note := func(err error) {
+		if err != nil {
+			failure = err
+			f.unanswered = f.unanswered || !errors.Is(err, errForeign)
+		}
+	}
+	for i, source := range f.Sources {
+		if err := f.Pace.wait(); err != nil {
+			return err
+		}
+		done := false
+		note(source(r, func(in io.Reader) bool {
+			note(readRecords(in, visit))
+			done = enough()
+			return done
+		}))
+		if done {
+			copy(f.Sources[1:], f.Sources[:i])
+			f.Sources[0] = source
+			return nil
+		}
+	}
+	if failure != nil {
+		return fmt.Errorf("%w; one has failed: %v", errNotGiven, failure)
+	}
+	return errNotGiven
+}
+
+// askValue has take check the one value that answers a request.
+func (f *fetcher) askValue(r *Request, take func(value []byte) (valid bool)) error {
+	taken := false
+	return f.ask(r, func(k, value []byte) error {
+		if k[0] != answerValue {
+			return nil
+		}
+		if taken = take(slices.Clone(value)); !taken {
+			return errForeign
+		}
+		return nil
+	}, func() bool { return taken })
+}
+
+// numberIn returns the i-th number of a key from another node, or 0 if it has none.
+func numberIn(k []byte, i int) uint64 {
+	if end := 1 + 8*(i+1); len(k) >= end {
+		return lastNumber(k[:end])
+	}
+	return 0
+}

@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// A ledger always has its present state, every amendment and grant, and the hash of every epoch.
+// The rest of its history may be wanted: it has leapt over that, and has yet to fetch it (backfill.go).
+// What is wanted never passes for empty or expired. Every answer that needs it fails.
+
+var (
+	// ErrWanted means that an answer needs a part of the history which this ledger lacks.
+	ErrWanted = errors.New("this node lacks that part of the history")
+	// ErrLost is ErrWanted once every other node has answered, and none gave it. It is still asked for.
+	ErrLost = fmt.Errorf("%w, and no other has given it", ErrWanted)
+)
+
+// wanted is the record of what a ledger lacks. It is replaced, never changed in place.
+type wanted struct {
+	// epochs have no records here. Expired ones stay listed while a device may be owed the results in them.
+	epochs Spans
+	// unreplayed each led from one checkpoint to the next. The states inside them cannot be shown,
+	// and most of their structures cannot be found by their places. They include every retained one of epochs.
+	unreplayed Spans
+}
+
+func (w *wanted) Code(c *codec.Coder) {
+	w.epochs.Code(c)
+	w.unreplayed.Code(c)
+}
+
+func (l *Ledger) loadWanted() error {
+	w := new(wanted)
+	l.wanted.Store(w)
+	return l.getIfAny(key(keyWanted), w)
+}
+
+// commitWanted commits a batch that changes what is wanted. The caller holds l.reshaping.
+func (l *Ledger) commitWanted(b *batch, w wanted) error {
+	defer b.Reset()
+	b.put(key(keyWanted), &w)
+	if err := b.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	l.wanted.Store(&w)
+	return nil
+}
+
+// errWanted says how sure it is that no other node has it either.
+func (l *Ledger) errWanted() error {
+	if l.sought.Load() {
+		return ErrLost
+	}
+	return ErrWanted
+}
+
+// Sought reports whether every other node has been asked for what is wanted, and has answered.
+func (l *Ledger) Sought() bool { return l.sought.Load() }
+
+// A Lack is what a ledger cannot show of the history that is retained.
+type Lack struct {
+	Epochs Spans // whose records it does not have
+	// Unreplayed are those and others, which it cannot prove until it has replayed them from a state before.
+	Unreplayed Spans
+	// Bases are the sizes of the states that it needs whole: those of snapshots before the horizon, and the horizon's.
+	Bases []uint64
+	// Owed says that it lacks expired epochs, in which a device that is away may have its last results.
+	Owed bool
+}
+
+func (k *Lack) Code(c *codec.Coder) {
+	k.Epochs.Code(c)
+	k.Unreplayed.Code(c)
+	codec.Each(c, &k.Bases, 1<<20, codec.Uint[uint64])
+	c.Bool(&k.Owed)
+}
+
+// Lack returns that as of the last checkpoint.
+func (l *Ledger) Lack() Lack {
+	w := l.wanted.Load()
+	if len(w.epochs)+len(w.unreplayed) == 0 {
+		return Lack{}
+	}
+	horizon, policy := l.savedHorizon()
+	expired := Span{0, horizon}
+	isHeld := func(size uint64) bool { return !w.unreplayed.passThrough(size) }
+	return Lack{
+		Epochs:     w.epochs.without(expired),
+		Unreplayed: w.unreplayed.without(expired),
+		Bases:      slices.DeleteFunc(baseSizes(horizon, policy), isHeld),
+		Owed:       w.epochs.overlap(expired),
+	}
+}
+
+// IsZero reports whether every retained state can be shown.
+func (k Lack) IsZero() bool { return len(k.Unreplayed)+len(k.Bases) == 0 }
+
+// NeedsOthers reports whether replaying alone cannot make up for the lack.
+func (k Lack) NeedsOthers() bool { return len(k.Epochs)+len(k.Bases) > 0 }
+
+// Covers reports whether a ledger that lacks k has nothing to give to one that lacks other.
+func (k Lack) Covers(other Lack) bool {
+	isHeld := func(size uint64) bool { return !k.Unreplayed.passThrough(size) && !slices.Contains(k.Bases, size) }
+	return k.Epochs.covers(other.Epochs) && !slices.ContainsFunc(other.Bases, isHeld) && (k.Owed || !other.Owed)
+}
+
+func (k Lack) String() string {
+	var parts []string
+	if len(k.Epochs) > 0 {
+		parts = append(parts, "epochs "+k.Epochs.String())
+	}
+	if !k.Epochs.covers(k.Unreplayed) {
+		parts = append(parts, "the states within epochs "+k.Unreplayed.String())
+	}
+	if len(k.Bases) > 0 {
+		parts = append(parts, fmt.Sprint("the states of snapshots or of the horizon at epochs ", k.Bases))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// savedHorizon returns the horizon and the policy of the last checkpoint. A crash cannot take those back.
+func (l *Ledger) savedHorizon() (uint64, *state.Policy) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return max(l.savedLimits.Horizon, 1), l.saved.State.Policy
+}
+
+// baseSizes returns, in order, those of the states from which all that are retained follow.
+func baseSizes(horizon uint64, policy *state.Policy) []uint64 {
+	sizes := []uint64{horizon}
+	for _, s := range policy.Snapshots {
+		if s.Size > 0 && s.Size < horizon {
+			sizes = append(sizes, s.Size)
+		}
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// ReplayableFrom returns the first size, of at least a given one, at which no wanted run goes on.
+// It fails with ErrWanted unless the run that it passes over is lost.
+func (l *Ledger) ReplayableFrom(size uint64) (uint64, error) {
+	for unreplayed := l.wanted.Load().unreplayed; unreplayed.has(size); {
+		if !l.Sought() {
+			return 0, ErrWanted
+		}
+		s, _ := unreplayed.from(size)
+		size = s.To
+	}
+	return size, nil
+}

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+const (
+	// A ledger that still wants something asks again after a pause that doubles from one of these to the other.
+	firstBackfillPause = 250 * time.Millisecond
+	maxBackfillPause   = time.Minute
+	// Old history leaves a twentieth of the disk, and at most this, to the work of the present.
+	maxBackfillReserve = 8 << 30
+)
+
+// backfill fetches what a ledger wants, and deletes the damaged ledgers that it then makes needless.
+func (r *replica) backfill(ctx context.Context, l *ledger.Ledger) {
+	n := r.node
+	for pause := firstBackfillPause; l.Wants() || len(n.shelf.names(ownDamaged)) > 0; pause = min(2*pause, maxBackfillPause) {
+		began := time.Now()
+		if l.Wants() {
+			r.backfillOnce(ctx, l)
+		}
+		if !l.Wants() || l.Sought() {
+			r.retireDamaged(l)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(pause, min(time.Since(began), 10*maxBackfillPause))): // a state that fails may have been much work
+		}
+	}
+}
+
+func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
+	n := r.node
+	total, _ := n.disk()
+	from := n.fetch(ctx, min(total/20, maxBackfillReserve), n.shelfSources(), n.peerSources(ctx))
+	lackedAny := !l.Lack().IsZero()
+	err := l.Backfill(from, func() { r.retireDamaged(l) })
+	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
+	switch lack := l.Lack(); {
+	case ctx.Err() != nil:
+	case err != nil:
+		n.config.Logger.Warn("cannot fetch the rest of the history for now", "error", err)
+	case !lack.IsZero():
+		n.config.Logger.Warn("no node has given a part of the history", "lacking", lack.String(), "all_answered", l.Sought())
+	case lackedAny:
+		n.config.Logger.Info("fetched all of the history")
+	}
+}
+
+// retireDamaged deletes each of the node's damaged ledgers once l has all that it could give. One that
+// l does not go on from is kept, but the node will no longer go on from it.
+func (r *replica) retireDamaged(l *ledger.Ledger) {
+	n := r.node
+	if !r.Status().Ready || n.damaged.Load() || l.Lack().NeedsOthers() {
+		return
+	}
+	for _, name := range n.shelf.names(ownDamaged) {
+		t, err := n.shelf.target(name)
+		switch isSuperseded := err == nil && l.Contains(t.Head); {
+		case l.Err() != nil:
+			return
+		case !isSuperseded:
+			name, err = n.shelf.put(name, unused)
+			n.config.Logger.Warn("a damaged ledger may have saves that the present one lacks, so it is kept", "folder", name)
+		case l.Saved() >= t.Head.Size:
+			err = n.shelf.remove(name)
+		}
+		if err != nil {
+			n.config.Logger.Warn("cannot put a damaged ledger away", "error", err)
+		}
+	}
+}
+
+// HistoryStats say what a node lacks of the history that is retained.
+type HistoryStats struct {
+	Lack ledger.Lack
+	// Lost says that every other node has been asked for that in vain.
+	Lost bool
+	// Needed says that the node is leaving, and those that stay may still want history that it has.
+	Needed bool
+}
+
+// Fetching reports whether the node lacks history that it may yet get.
+func (s HistoryStats) Fetching() bool { return !s.Lack.IsZero() && !s.Lost }
+
+func (s HistoryStats) trouble() string {
+	switch {
+	case s.Fetching():
+		return fmt.Sprintf("it serves, but has yet to fetch old history (%v), so replace no other disk for now", s.Lack)
+	case !s.Lack.IsZero():
+		return fmt.Sprintf("no node has a part of the history (%v); see \"Lost history\" in docs/history.md", s.Lack)
+	}
+	return ""
+}
+
+func (n *Node) historyStats(l *ledger.Ledger) HistoryStats {
+	return HistoryStats{Lack: l.Lack(), Lost: l.Sought(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
+}
+
+func (n *Node) isLeaving() bool {
+	members := *n.members.Load()
+	return int(n.self) < len(members) && members[n.self].State == format.NodeDraining
+}
+
+const handOverEvery = 250 * time.Millisecond
+
+// watchHandOver keeps a node that is leaving from being called drained while those that stay are fetching history.
+func (n *Node) watchHandOver(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(handOverEvery):
+		}
+		n.historyHandedOver.Store(n.isLeaving() && n.othersHaveHistory(ctx))
+	}
+}
+
+// othersHaveHistory reports whether some active node is ready, and none that is lacks what this one could give.
+func (n *Node) othersHaveHistory(ctx context.Context) bool {
+	own := n.replica.Load().current.Load().ledger.Lack()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lacks := make(chan *ledger.Lack, format.MaxNodes)
+	asked := 0
+	for _, other := range n.others() {
+		if other.State != format.NodeActive {
+			continue
+		}
+		asked++
+		go func() {
+			if lack, err := n.supply.Source(ctx, other).Lack(); err == nil {
+				lacks <- &lack
+			} else {
+				lacks <- nil
+			}
+		}()
+	}
+	anyHas := false
+	for range asked {
+		lack := <-lacks
+		if lack != nil && !own.Covers(*lack) {
+			return false
+		}
+		anyHas = anyHas || lack != nil
+	}
+	return anyHas
+}
