@@ -210,9 +210,6 @@ Nor does get or put follow one that this device has fetched.`,
 				return err
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, progress *progress) error {
-				if mount := a.mounted.Load(); mount != nil {
-					defer (*mount).ActFor(a.guest.process)()
-				}
 				dir, err := a.homeDir()
 				if err != nil {
 					return err

@@ -57,8 +57,7 @@ func (a *app) homeDir() (string, error) {
 // A guest is what a host knows of another process whose command it runs.
 type guest struct {
 	home    string // as the host names it
-	process int
-	foreign bool // local paths mean other files there
+	foreign bool   // local paths mean other files there
 }
 
 var localZone = sync.OnceValue(func() cmdproxy.TimeZone { return cmdproxy.ZoneOf(time.Local) })
@@ -122,13 +121,15 @@ type hostMount interface {
 	Drain(context.Context) error
 	// CheckEarlier fails if one of those was not saved, and no fsync has reported that.
 	CheckEarlier(context.Context) error
-	// ActFor has another process's locks fence what this one writes there, until done is called.
-	ActFor(process int) (done func())
-	// FenceFor returns a context whose updates are fenced by another process's locks.
-	FenceFor(ctx context.Context, process int) context.Context
+	// Fenced returns a context whose updates are fenced by the mount's locks.
+	Fenced(context.Context) context.Context
+	// ConfirmLocks fails if one of those is lost.
+	ConfirmLocks(context.Context) error
+	// LostLocks describes the ones that are known to be.
+	LostLocks() []string
 }
 
-// afterDeferred makes a guest's job come after what the host's mount has deferred, and under the guest's locks there.
+// afterDeferred makes a guest's job come after what the host's mount has deferred, and under the mount's locks.
 func (a *app) afterDeferred(do job) job {
 	mount := a.mounted.Load()
 	if mount == nil || a.offline {
@@ -142,7 +143,7 @@ func (a *app) afterDeferred(do job) job {
 		if err != nil {
 			return fmt.Errorf("%w: the mount has changes to save first", err)
 		}
-		return do((*mount).FenceFor(ctx, a.guest.process), c)
+		return do((*mount).Fenced(ctx), c)
 	}
 }
 
@@ -224,7 +225,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 			return nil
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
-			Args: a.args, Process: os.Getpid(), Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
+			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
 			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), SwapsNotes: a.swapsNotes,
 		})
 	}
@@ -304,7 +305,7 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run := &app{
 			args: r.Args, dir: r.Dir, umask: fs.FileMode(r.Umask), zone: r.Zone, columns: r.Columns, stdin: s.In, stdout: s.Out, stderr: s.Err,
-			home: a.home, hosted: c, guest: &guest{home: a.home, process: r.Process, foreign: r.Files != cmdproxy.FilesID()},
+			home: a.home, hosted: c, guest: &guest{home: a.home, foreign: r.Files != cmdproxy.FilesID()},
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)

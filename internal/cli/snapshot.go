@@ -17,6 +17,9 @@ func newSnapshot(a *app) *cobra.Command {
 		func(ctx context.Context, c *client.Client, args []string) error {
 			v, err := view(ctx, c, a.at, "/")
 			if err == nil {
+				err = a.confirmLocks(ctx)
+			}
+			if err == nil {
 				err = c.AddSnapshot(ctx, args[0], v)
 			}
 			if err == nil {
@@ -36,6 +39,9 @@ func newSnapshot(a *app) *cobra.Command {
 		})
 	remove := a.policyCommand("remove NAME", "Let a snapshot's state expire", "snapshot remove release-1.4", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
+			if err := a.confirmLocks(ctx); err != nil {
+				return err
+			}
 			return c.RemoveSnapshot(ctx, args[0])
 		})
 	cmd := &cobra.Command{
@@ -45,4 +51,12 @@ func newSnapshot(a *app) *cobra.Command {
 	}
 	cmd.AddCommand(add, list, remove)
 	return cmd
+}
+
+// confirmLocks fails while a mount on this home has lost a lock.
+func (a *app) confirmLocks(ctx context.Context) error {
+	if mount := a.mounted.Load(); mount != nil {
+		return (*mount).ConfirmLocks(ctx)
+	}
+	return nil
 }

@@ -42,6 +42,11 @@ func newStatus(a *app) *cobra.Command {
 				if kept := mount.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
+				if host := a.mounted.Load(); host != nil {
+					if lost := (*host).LostLocks(); len(lost) > 0 {
+						fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})
+					}
+				}
 				if s.Alarm == nil {
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
 				}

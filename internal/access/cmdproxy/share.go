@@ -25,7 +25,6 @@ const (
 // A Request is a command to run.
 type Request struct {
 	Args    []string
-	Process int    // the guest's
 	Dir     string // the guest's working directory
 	Files   string // see FilesID
 	Umask   uint32

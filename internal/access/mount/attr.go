@@ -116,7 +116,7 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Rdev:    uint32(numberIn(info, specialXattr)),
 		Blksize: ioSize,
 	}
-	n.kernelSize.include(info.Size)
+	n.kernelSize.noteAnswer(info.Size)
 	used := uint64(n.usedBytes())
 	if info.IsDir() {
 		out.Size = blockSize
@@ -185,18 +185,14 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		} else {
 			f.followUnopened(ctx, n)
 			followed := f.followAppends(ctx, n)
-			// A reader must not learn of bytes at a place from which they may yet move.
-			if err := f.awaitWholeAppend(ctx, n); err != nil {
-				return err
-			}
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
-				if err := f.settleEnd(ctx, n, in.Pid, followed); err != nil {
+				if err := f.settleEnd(ctx, n, followed); err != nil {
 					return err
 				}
 			} else if followed {
 				// The kernel hands on an answer during which pages were dropped, but keeps its old size.
-				if err := f.showSize(ctx, n, in.Pid); err != nil {
+				if err := f.showSize(ctx, n); err != nil {
 					return err
 				}
 			}
@@ -270,7 +266,11 @@ func (f *fileSystem) setRequested(ctx context.Context, n *node, in *fuse.SetAttr
 		return nil
 	}
 	if size, resize := in.GetSize(); resize {
-		if err := f.truncate(ctx, n, size, nil); err != nil {
+		newest, err := f.newestForCut(ctx, n)
+		if err != nil {
+			return err
+		}
+		if err := f.truncate(ctx, n, size, newest, nil); err != nil {
 			return err
 		}
 	}
@@ -287,7 +287,7 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 		return err
 	}
 	request := *in // The save may outlive the kernel's request.
-	lasting := withFences(f.life, fencesOf(ctx))
+	lasting := withAuthor(f.life, authorOf(ctx))
 	if err := f.admit(ctx, n, atOffset); err != nil {
 		return err
 	}

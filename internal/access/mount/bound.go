@@ -76,7 +76,7 @@ func (f *fileSystem) catchUpForPath(ctx context.Context, n *node, thread uint32,
 	truncating := cutAt != nil
 	f.mu.Lock()
 	lookedUp := f.lastLookups.use(thread, n)
-	resized := n.resizes > max(n.resizesShown, n.resizesProbed) // The kernel may have ignored the size in a lookup's answer.
+	resized := n.resizes > n.resizesShown // The kernel may have ignored the size in a lookup's answer.
 	f.mu.Unlock()
 	if !lookedUp.IsZero() && time.Since(lookedUp) < lookupLife {
 		return f.followUnopened(ctx, n) || resized, nil // That lookup may have been for an earlier call.

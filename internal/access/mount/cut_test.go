@@ -3,7 +3,9 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -122,4 +124,106 @@ func TestARewriteThatTakesNoLockReplacesTheWholeFile(t *testing.T) {
 		check(t, alice.Close())
 		wantFile(t, b+"/f", text)
 	}
+}
+
+func TestACutWithNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "..")
+	alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, setRange(bob, unix.F_WRLCK, 2, 2))
+	writeAt(t, bob, "BB", 2)
+	check(t, bob.Close())
+	check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+	check(t, alice.Close())
+	got, err := os.ReadFile(b + "/f")
+	check(t, err)
+	if !strings.HasSuffix(string(got), "BB") {
+		t.Errorf("the file holds %q", got)
+	}
+}
+
+func TestACutWithWritesAndNoLockKeepsWhatAHolderWritesBeforeTheNextLock(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, size := range map[string]int64{"/shortened": 0, "/extended": 4} {
+		write(t, a+name, ".")
+		alice := open(t, a+name, os.O_RDWR)
+		check(t, alice.Truncate(size))
+		writeAt(t, alice, "A", 0)
+		bob := open(t, b+name, os.O_RDWR)
+		check(t, setRange(bob, unix.F_WRLCK, 4, 2))
+		writeAt(t, bob, "BB", 4)
+		check(t, bob.Close())
+		check(t, setRange(alice, unix.F_WRLCK, 0, 2))
+		check(t, alice.Close())
+		got, err := os.ReadFile(b + name)
+		check(t, err)
+		if !strings.HasSuffix(string(got), "BB") {
+			t.Errorf("%s holds %q", name, got)
+		}
+	}
+}
+
+// underOtherLock has a mount do something while it holds a lock on another file.
+func underOtherLock(t *testing.T, root string, do func()) {
+	lock := open(t, root+"/lock", os.O_RDWR|os.O_CREATE)
+	check(t, flock(lock, unix.LOCK_EX))
+	do()
+	check(t, flock(lock, unix.LOCK_UN))
+}
+
+func TestACutErasesNothingThatIsSavedUnderALockAfterIt(t *testing.T) {
+	for mode, options := range modes {
+		a, b := twoMounts(t, options, mount.Options{})
+		check(t, os.Mkdir(a+"/d", 0o755))
+		rewrite := func(name string) { write(t, name, "Bob's text") }
+		add := func(name string) { check(t, appendTo(name, "Bob;")) }
+		patch := func(name string) {
+			f := open(t, name, os.O_WRONLY)
+			writeAt(t, f, "B", 1)
+			check(t, f.Close())
+		}
+		for name, c := range map[string]struct {
+			bob          func(string)
+			alice, later string // what she writes before her first sync, and after it
+			want         string
+			wantErr      error
+		}{
+			"rewritten":              {bob: rewrite, want: "Bob's text"},
+			"appended":               {bob: add, want: "Bob;"},
+			"patched":                {bob: patch, want: "oBd;"},
+			"both rewrite":           {bob: rewrite, alice: "Alice;", want: "Alice;"},
+			"both rewrite, she late": {bob: rewrite, later: "Alice;", want: "Alice;"},
+			"appended to a rewrite":  {bob: add, alice: "Alice;", want: "Alice;Bob;"},
+			"patched in a rewrite":   {bob: patch, alice: "Alice;", want: "oBd;", wantErr: unix.EIO},
+			"patched, she late":      {bob: patch, later: "Alice;", want: "oBd;", wantErr: unix.EIO},
+		} {
+			t.Run(mode+" "+name, func(t *testing.T) {
+				at := "/d/" + name
+				write(t, a+at, "old;")
+				check(t, fsync(a))
+				alice := open(t, a+at, os.O_WRONLY|os.O_TRUNC)
+				writeAt(t, alice, c.alice, 0)
+				underOtherLock(t, b, func() { c.bob(b + at) })
+				err := alice.Sync()
+				writeAt(t, alice, c.later, 0)
+				wantErr(t, errors.Join(err, alice.Close(), fsync(a)), c.wantErr)
+				wantFile(t, b+at, c.want)
+			})
+		}
+	}
+}
+
+func TestACutErasesWhatWasSavedUnderALockBeforeIt(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "old")
+	alice := open(t, a+"/f", os.O_WRONLY)
+	bob := open(t, b+"/f", os.O_WRONLY)
+	check(t, flock(bob, unix.LOCK_EX))
+	writeAt(t, bob, "Bob's", 0)
+	check(t, bob.Close())
+	check(t, alice.Truncate(0))
+	writeAt(t, alice, "A", 0)
+	check(t, alice.Close())
+	wantFile(t, b+"/f", "A")
 }

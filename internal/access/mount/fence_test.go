@@ -44,7 +44,7 @@ func startJob(t *testing.T, dir, script string) (finish func() error) {
 	}
 }
 
-func TestALostLockTakesNoOtherProgramsWrites(t *testing.T) {
+func TestOtherProgramsHearThatALostLockHasTakenTheirWrites(t *testing.T) {
 	needTools(t, "flock", "dd")
 	c := startProcesses(t, 1)
 	paused := startMount(t, c.Home("alice"))
@@ -55,12 +55,14 @@ func TestALostLockTakesNoOtherProgramsWrites(t *testing.T) {
 	bystander := open(t, a+"/data", os.O_RDWR)
 	writeAt(t, bystander, "one", 0)
 	takeFromPaused(t, paused, b+"/data", func() {})
-	writeAt(t, bystander, "two", 3)
+	_, _ = bystander.WriteAt([]byte("two"), 3) // It fails if the mount knows of its loss by now.
 	if finish() == nil {
 		t.Error("the job has written without its lock")
 	}
-	check(t, bystander.Close())
-	wantFile(t, b+"/data", "onetwo")
+	wantErr(t, bystander.Close(), unix.EIO)
+	wantFile(t, b+"/data", "......")
+	await(t, "the mount to save again", func() bool { return os.WriteFile(a+"/data", []byte("again"), 0) == nil })
+	wantFile(t, b+"/data", "again")
 }
 
 func TestPagesThatWereWrittenUnderALostLockAreNotSavedAfterTheUnlock(t *testing.T) {

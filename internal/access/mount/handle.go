@@ -22,8 +22,6 @@ type handle struct {
 	unconfirmed bool
 	// displaced is set if its file was found to have left its path while it was unconfirmed.
 	displaced bool
-	// broken is set once it can confirm nothing any more: see breakHandle.
-	broken bool
 	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool

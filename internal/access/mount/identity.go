@@ -5,7 +5,6 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -179,7 +178,7 @@ func (f *fileSystem) saveSiblings(ctx context.Context, n *node) error {
 		}
 		err := settle(ctx, sibling)
 		go f.dropStalePages(sibling) // The kernel may have locked a page for this request.
-		if err != nil && !errors.Is(err, client.ErrLockLost) {
+		if err != nil && !wasDropped(err) {
 			return err
 		}
 	}
@@ -228,7 +227,7 @@ func (f *fileSystem) openSiblings(n *node) []*node {
 // showSaved lets the file's other descriptors see what was saved through n. The caller
 // holds no lock, and is not serving a read or a write that goes through pages.
 func (f *fileSystem) showSaved(ctx context.Context, n *node) {
-	_ = f.freshPages(ctx, n) // It fails only if the caller is told to stop, and then goes on alone.
+	_ = cmp.Or(f.freshPages(ctx, n), f.showSize(ctx, n)) // If the caller is told to stop, they go on alone.
 	for _, sibling := range f.openSiblings(n) {
 		if !f.isBehind(sibling) {
 			continue

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // This file serves flock and fcntl. Each owner's lock on a file is a verified lock
@@ -47,17 +46,12 @@ type fileLock struct {
 
 	forfeited atomic.Bool // it counts as lost, though shared is not: see forfeitDatabase
 
-	ranges    []client.Range // they stay when the lock is lost, until its owner lets go
-	local     bool           // the file was removed before this was taken, so shared holds nothing
-	node      *node
-	unlocks   int      // that are under way
-	pid       uint32   // that took it
-	processes []uint32 // that took it, or opened the handle
-	calls     int      // that are taking it now
-	// founders are those processes, as the genealogy names them.
-	founders []kernel.Process
-	// marks are what their later descendants inherit from them.
-	marks []kernel.Marks
+	ranges  []client.Range // they stay when the lock is lost, until its owner lets go
+	local   bool           // the file was removed before this was taken, so shared holds nothing
+	node    *node
+	unlocks int    // that are under way
+	pid     uint32 // the process that took it, or 0 if that cannot be seen
+	calls   int    // that are taking it now
 	// through has the ranges by the handle that each was last taken through. The kernel may
 	// give a closed file's number as an owner to another before it reports that close.
 	through map[uint64][]client.Range
@@ -233,7 +227,13 @@ func (f *fileSystem) setLock(ctx context.Context, n *node, in *fuse.LkIn, waitin
 		f.mu.Lock()
 		l := f.locks[keyFor(n, in)]
 		f.mu.Unlock()
-		return f.unlock(ctx, l, rangeOf(&in.Lk))
+		err := f.unlock(ctx, l, rangeOf(&in.Lk))
+		if errors.As(err, new(unsavedAtUnlock)) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			n.noteTold(in.Fh)
+		}
+		return err
 	}
 	if err := f.confirmOpening(ctx, n, in.Fh); err != nil {
 		return err
@@ -273,13 +273,12 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	if err != nil {
 		return err
 	}
-	f.noteHolder(l, in)
 	for _, open := range append(f.openSiblings(n), n) {
-		if l.key.kind == client.RangeLock || !f.isStrangersDraft(open, in, false) {
+		if l.key.kind == client.RangeLock || f.isAskersDraft(open, in) {
 			f.shareDraft(ctx, open)
 		}
 	}
-	err = cmp.Or(f.showNewestToAll(ctx, n, in.Pid), f.showNewestWAL(ctx, l, r))
+	err = cmp.Or(f.showNewestToAll(ctx, n), f.showNewestWAL(ctx, l, r))
 	if err != nil && !wasHeld {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -300,7 +299,7 @@ func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 			d.locked = true
 			f.underLocks[n] = struct{}{}
 			cut = d.truncated
-			cutAt = d.cutAt
+			cutAt = d.cut.size
 		}
 		return nil
 	})
@@ -350,19 +349,26 @@ func (f *fileSystem) identify(ctx context.Context, n *node) error {
 
 // showNewestToAll is showNewest for every descriptor of n's file, but for those that keep
 // the version which the holder of a lost lock may still be reading.
-func (f *fileSystem) showNewestToAll(ctx context.Context, n *node, thread uint32) error {
+func (f *fileSystem) showNewestToAll(ctx context.Context, n *node) error {
 	hasLostLock := func(sibling *node) bool { return len(f.lostOn(sibling)) > 0 }
 	for _, open := range append(slices.DeleteFunc(f.openSiblings(n), hasLostLock), n) {
 		if err := f.showNewest(ctx, open); err != nil {
 			return err
 		}
+		f.forgetOvertaking(open)
 	}
-	return f.showSize(ctx, n, thread) // Its opener may have handed it on, and ended.
+	return nil
 }
 
 // showNewest brings an open file up to date for a program that has locked it.
 func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
 	f.snapshot.expire()
+	f.mu.Lock()
+	rewrites := n.draft != nil && n.draft.truncated
+	f.mu.Unlock()
+	if rewrites {
+		f.collectPages(ctx, n) // What becomes of the truncation depends on what was written after it.
+	}
 	err := n.with(ctx, func() error {
 		f.mu.Lock()
 		gone := n.gone
@@ -391,6 +397,7 @@ func (f *fileSystem) useLock(n *node, in *fuse.LkIn) *fileLock {
 	}
 	l.calls++
 	l.node = n
+	l.pid = cmp.Or(l.pid, in.Lk.Pid)
 	return l
 }
 
@@ -454,7 +461,7 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 	f.mu.Unlock()
 	released, err := f.take(ctx, l, r, handle, l.shared.TryLock)
 	if err == syscall.EAGAIN {
-		if err := f.saveBeforeWaiting(ctx, l, in, waiting != nil); err != nil {
+		if err := f.saveBeforeWaiting(ctx, l, in); err != nil {
 			return err
 		}
 	}
@@ -487,13 +494,12 @@ func (f *fileSystem) acquire(ctx context.Context, l *fileLock, in *fuse.LkIn, wa
 
 // saveBeforeWaiting saves what the asker has done to l's file under no lock, once another owner
 // is found to be in the way. Saved later, it would undo what that owner has yet to write.
-// One that waits may be doing so for an ancestor, whose changes are then saved too.
-func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fuse.LkIn, waits bool) error {
+func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fuse.LkIn) error {
 	f.mu.Lock()
 	asked := l.node
 	f.mu.Unlock()
 	for _, n := range append(f.openSiblings(asked), asked) {
-		if f.isStrangersDraft(n, in, waits) {
+		if !f.isAskersDraft(n, in) {
 			continue
 		}
 		var early bool
@@ -517,35 +523,38 @@ func (f *fileSystem) saveBeforeWaiting(ctx context.Context, l *fileLock, in *fus
 	return nil
 }
 
-// isStrangersDraft reports whether n has a draft that is known to be the work of other programs
-// than the one that asks for a lock, or that opened its descriptor. With orAncestors, the
-// asker's ancestors are no strangers either. The caller holds no lock.
-func (f *fileSystem) isStrangersDraft(n *node, in *fuse.LkIn, orAncestors bool) bool {
-	var writers []uint32
+// isAskersDraft reports whether n has a draft that is known to be the work of the process
+// that asks for a lock, or to have come through its descriptor.
+func (f *fileSystem) isAskersDraft(n *node, in *fuse.LkIn) bool {
 	f.mu.Lock()
-	if d := n.draft; d != nil && !slices.Contains(d.handles, in.Fh) {
-		writers = slices.Clone(d.threads)
-		for _, id := range d.handles {
-			writers = append(writers, f.handles[id].opener)
+	defer f.mu.Unlock()
+	d := n.draft
+	return d != nil && (slices.Contains(d.handles, in.Fh) || d.wasWrittenBy(in.Lk.Pid))
+}
+
+// isLocked reports whether a program on this mount has a lock on n's file that holds
+// between machines. The caller holds mu.
+func (f *fileSystem) isLocked(n *node) bool {
+	for _, l := range f.locks {
+		if l.key.file == n.lockedAs() && len(l.ranges) > 0 && !l.local {
+			return true
 		}
 	}
-	f.mu.Unlock()
-	if len(writers) == 0 {
-		return false
-	}
-	askers := []uint32{f.processOf(in.Pid), f.processOf(f.handle(in.Fh).opener)}
-	if orAncestors {
-		askers = append(askers, f.lineageOf(in.Pid).processes...)
-	}
-	seen := false
-	for _, thread := range writers {
-		process := f.processOf(thread)
-		if process != 0 && slices.Contains(askers, process) {
-			return false
+	return false
+}
+
+// isLockedInPart reports whether programs on this mount have range locks on n's file that
+// leave other machines free to lock some byte from an offset on.
+func (f *fileSystem) isLockedInPart(n *node, from uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var held []client.Range
+	for _, l := range f.locks {
+		if l.key.file == n.lockedAs() && l.key.kind == client.RangeLock && !l.local {
+			held = append(held, l.ranges...)
 		}
-		seen = seen || process != 0
 	}
-	return seen
+	return len(held) > 0 && len(uncovered(client.Range{Start: from, End: endOfLocks}, held)) > 0
 }
 
 // isBlocked reports whether what is held on this mount keeps l from having r. The caller holds mu.
@@ -694,14 +703,22 @@ func (f *fileSystem) startUnlock(l *fileLock, ranges ...client.Range) <-chan err
 	done := make(chan error, 1)
 	go func() {
 		saved := f.saveUnder(f.life, l)
-		if saved != nil {
+		if saved != nil || l.lost() {
 			f.dropUnsaved(l)
 		}
 		f.forfeitDatabase(l)
+		if saved != nil {
+			saved = unsavedAtUnlock{saved}
+		}
 		done <- cmp.Or(saved, f.release(l, ranges))
 	}()
 	return done
 }
+
+// An unsavedAtUnlock says why an unlock has dropped writes. Their descriptors report that too.
+type unsavedAtUnlock struct{ error }
+
+func (e unsavedAtUnlock) Unwrap() error { return e.error }
 
 // release gives up ranges, and so ends an unlock that has been counted in l.unlocks.
 func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
@@ -741,8 +758,9 @@ func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, owner uint64) e
 	l := f.locks[lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: owner}]
 	f.mu.Unlock()
 	err := f.unlock(ctx, l, client.WholeFile(false))
-	if errors.Is(err, errOthersAppends) {
-		return nil // All that it wrote is saved, and an error would have it write that again.
+	lost := l != nil && l.lost()
+	if errors.As(err, new(unsavedAtUnlock)) && !lost {
+		return nil // Those writes were not this descriptor's, and an error would have it repeat its own.
 	}
 	return err
 }

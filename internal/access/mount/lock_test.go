@@ -438,7 +438,6 @@ func TestAnOrphanThatLostItsLockChangesNothing(t *testing.T) {
 	defer paused.Process.Signal(syscall.SIGCONT)
 	check(t, flock(open(t, b+"/lock", os.O_RDONLY), unix.LOCK_EX))
 	check(t, paused.Process.Signal(syscall.SIGCONT))
-	write(t, a+"/bystander", "is not fenced")
 	_, err := pipe.WriteString("\n")
 	check(t, err)
 	await(t, "the orphan to try", func() bool {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 
 	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
@@ -138,4 +139,10 @@ func (f *fileSystem) syncDeferred(ctx context.Context, n *node, thread uint32) e
 		n.ticket = nil
 	}
 	return cmp.Or(err, last.err)
+}
+
+// processOf returns a thread's process, or 0 if that cannot be seen.
+func (f *fileSystem) processOf(thread uint32) uint32 {
+	process, _ := strconv.ParseUint(kernel.Thread(thread).Status()["Tgid"], 10, 32)
+	return uint32(process)
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -77,10 +76,8 @@ type node struct {
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool
-	// failedCloses has the handles whose last close has failed to save the draft.
-	failedCloses []uint64
-	// closers have had their appends dropped by such a close, and have not written since.
-	closers []closer
+	// yielded is the last truncation, if another machine has made it void and no lock was taken since.
+	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
 	grew      bool   // it has followed them
@@ -89,7 +86,7 @@ type node struct {
 
 	kernelSize  sizeBounds
 	failedWrite failedWrite // the last, until the file is next changed
-	partial     *partialAppend
+	formerEnds  []formerEnd // since it was last locked
 
 	hasPages                  bool // the kernel may have cached some of the content
 	wasRead                   bool // it has asked for some
@@ -97,7 +94,6 @@ type node struct {
 	pagesMarked, pagesDropped int  // how often those became stale, and were dropped
 	attrsMarked, attrsDropped int  // the same for its attributes alone
 	resizes, resizesShown     int  // how often another version has changed the size, and the kernel has learnt that
-	resizesProbed             int  // like resizesShown, but nobody has checked what the kernel kept; see probeSize
 	// needsAnswer says that the kernel must not ignore the next lookup's attributes. See dropStaleAttributes.
 	needsAnswer bool
 	// pagesFrom has the versions that stale pages may show, if a mapping may still write those.
@@ -260,9 +256,6 @@ func (f *fileSystem) enterOnce(ctx context.Context, weight int64, do func() erro
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		if number, secret := strings.CutPrefix(name, f.secretPrefix); secret {
-			return f.lookupSecret(ctx, h.Pid, number, out)
-		}
 		if err := f.permit(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
 			return err
 		}

@@ -98,8 +98,7 @@ func TestAnAsynchronousAppendThatFailsCutsNothingOff(t *testing.T) {
 }
 
 // The kernel's request for this write is, byte for byte, that for an append.
-func TestAnAsynchronousWriteWithNoAppendAtAFormerEndGoesThere(t *testing.T) {
-	needTracing(t)
+func TestAnAsynchronousWriteWithNoAppendAtAFormerEndReplacesNothing(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, a+"/file", "first;")
 	file := open(t, a+"/file", os.O_WRONLY|os.O_APPEND)
@@ -107,7 +106,7 @@ func TestAnAsynchronousWriteWithNoAppendAtAFormerEndGoesThere(t *testing.T) {
 	check(t, submitWrite(t, file, "second;", uint64(len("first;")), unix.RWF_NOAPPEND))
 	check(t, file.Close())
 
-	wantFile(t, a+"/file", "first;second;")
+	wantFile(t, a+"/file", "first;theirs;second;")
 }
 
 // The kernel takes the size for 0 only when open returns, which may be after further appends.
@@ -133,8 +132,8 @@ func TestAppendsOverwriteNothingAfterTheyHaveRacedWithATruncatingOpen(t *testing
 	}
 }
 
+// It runs alone, since another test's child would close the file, and so move its end between two calls.
 func TestAWriteWithTheFlagToAppendFollowsThoseOfAnotherMachine(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for name, appendOwn := range map[string]func(*os.File) error{
 		"pwritev2": func(f *os.File) error {
@@ -151,4 +150,52 @@ func TestAWriteWithTheFlagToAppendFollowsThoseOfAnotherMachine(t *testing.T) {
 		check(t, log.Close())
 		wantFile(t, b+"/"+name, "first;bob;alice;alice;")
 	}
+}
+
+func TestAWriteThatMayBeAnAppendFailsRatherThanReplaceAnothersBytes(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	for name, c := range map[string]struct{ old, theirs string }{
+		"empty":     {"", "theirs;"},
+		"rewritten": {"first;", "other;theirs;"},
+	} {
+		write(t, a+"/"+name, c.old)
+		log := open(t, a+"/"+name, os.O_WRONLY)
+		write(t, b+"/"+name, c.theirs)
+		check(t, appendByFlag(log, "ours;"))
+		wantErr(t, log.Close(), syscall.EIO)
+		wantFile(t, a+"/"+name, c.theirs)
+	}
+
+	created := open(t, a+"/new", os.O_WRONLY|os.O_CREATE)
+	check(t, appendTo(b+"/new", "theirs;"))
+	check(t, appendByFlag(created, "ours;"))
+	wantErr(t, created.Close(), syscall.EIO)
+	wantFile(t, a+"/new", "theirs;")
+}
+
+func TestAWriteAtTheEndThatItsDescriptorKnowsReplacesNoAppendOfAnotherMachine(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/log", "first;")
+	log := open(t, a+"/log", os.O_WRONLY)
+	check(t, appendTo(b+"/log", "theirs;"))
+	await(t, "the log to grow", func() bool {
+		info, err := log.Stat()
+		return err == nil && info.Size() > int64(len("first;"))
+	})
+	_, err := log.WriteAt([]byte("ours;"), int64(len("first;")))
+	wantErr(t, err, syscall.ESTALE)
+	check(t, appendByFlag(log, "ours;"))
+	check(t, log.Close())
+	wantFile(t, b+"/log", "first;theirs;ours;")
+}
+
+func TestAnAppendByFlagUnderALockKeepsAnAppendWithNoLock(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/log", "first;")
+	log := open(t, a+"/log", os.O_WRONLY)
+	check(t, flock(log, unix.LOCK_EX))
+	check(t, appendTo(b+"/log", "theirs;"))
+	check(t, appendByFlag(log, "ours;"))
+	check(t, log.Close())
+	wantFile(t, b+"/log", "first;theirs;ours;")
 }

@@ -4,31 +4,24 @@ package mount_test
 
 import (
 	"testing"
-
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
-	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 func TestAnOrphanThatHasClosedTheLocksDescriptorIsFenced(t *testing.T) {
-	if kernel.WatchForks(t.Context()) == nil {
-		skip.Loudly(t, "the fencing of orphans", "Linux does not tell this process of forks")
-	}
 	needTools(t, "flock", "dd")
 	c := startProcesses(t, 1)
 	paused := startMount(t, c.Home("alice"))
 	a, b := paused.dir, startMount(t, c.Home("bob")).dir
 	run(t, b, `touch lock data`)
-	// The worker sheds the holder's mark, so that only the record of forks can fence it.
 	finish := startJob(t, a, `exec 9<lock; flock 9
 		cd `+t.TempDir()+`; mkfifo go done
-		( (ulimit -Sx hard; read -r _ <go; printf late | dd of=`+a+`/data status=none || true; echo >done) 9<&- & )
+		( (read -r _ <go; printf late | dd of=`+a+`/data status=none || true; echo >done) 9<&- & )
 		pause; echo >go; read -r _ <done`)
 	takeFromPaused(t, paused, b+"/lock", func() { write(t, b+"/data", "Bob's") })
 	check(t, finish())
 	wantFile(t, b+"/data", "Bob's")
 }
 
-func TestAnOrphanOfTheScriptThatHasStartedAHolderIsNotFenced(t *testing.T) {
+func TestAStrangerSavesNothingUntilALostLockIsReleased(t *testing.T) {
 	needTools(t, "flock", "dd")
 	c := startProcesses(t, 1)
 	paused := startMount(t, c.Home("alice"))
@@ -37,8 +30,9 @@ func TestAnOrphanOfTheScriptThatHasStartedAHolderIsNotFenced(t *testing.T) {
 	finish := startJob(t, t.TempDir(), `mkfifo held release go done
 		flock `+a+`/lock sh -c 'echo >held; read -r _ <release' &
 		read -r _ <held
-		( (read -r _ <go; printf bystander | dd of=`+a+`/data status=none || true; echo >done) & )
-		pause; echo >go; read -r _ <done; echo >release; wait`)
+		( (read -r _ <go; printf early | dd of=`+a+`/data status=none || true; echo >done) & )
+		pause; echo >go; read -r _ <done; test ! -s `+a+`/data
+		echo >release; wait; until printf bystander | dd of=`+a+`/data status=none; do sleep .1; done`)
 	takeFromPaused(t, paused, b+"/lock", func() {})
 	check(t, finish())
 	wantFile(t, b+"/data", "bystander")

@@ -4,7 +4,9 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,20 +16,14 @@ import (
 	"forkguard.dev/forkguard/internal/access/mount"
 )
 
-// While a file has a reader, or with O_SYNC, every append is saved at once. Another
-// machine's append could come between any two versions, so none may end within a call.
-func TestNoVersionHoldsAPartOfAnAppend(t *testing.T) {
+// The kernel sends each of these calls in several requests, and does not say which is the last.
+func TestAppendsThatComeInPartsReplaceNoBytesOfAnotherMachine(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
-	root := mountAs(t, cluster, "alice", mount.Options{})
-	record := strings.Repeat("r", 3000)
-	inOneBuffer := func(fd int) (int, error) { return unix.Write(fd, []byte(record)) }
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	const records, size = 10, 3000
+	inOneBuffer := func(fd int) (int, error) { return unix.Write(fd, bytes.Repeat([]byte("r"), size)) }
 	inManyBuffers := func(fd int) (int, error) {
-		var buffers [][]byte
-		for range len(record) / 10 {
-			buffers = append(buffers, bytes.Repeat([]byte("r"), 10))
-		}
-		return unix.Writev(fd, buffers)
+		return unix.Writev(fd, slices.Repeat([][]byte{bytes.Repeat([]byte("r"), 10)}, size/10))
 	}
 	for name, c := range map[string]struct {
 		flags int
@@ -39,26 +35,52 @@ func TestNoVersionHoldsAPartOfAnAppend(t *testing.T) {
 		"sync writev": {os.O_APPEND | os.O_SYNC, inManyBuffers},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const records = 3
-			write(t, root+"/"+name, "")
-			open(t, root+"/"+name, os.O_RDONLY)
-			log := open(t, root+"/"+name, os.O_WRONLY|c.flags)
+			write(t, a+"/"+name, "")
+			open(t, a+"/"+name, os.O_RDONLY) // While a file has a reader, every append is saved at once.
+			log := open(t, a+"/"+name, os.O_WRONLY|c.flags)
 			_, err := unix.FcntlInt(log.Fd(), unix.F_SETFL, unix.O_APPEND)
 			check(t, err)
+			theirs := make(chan error, records)
+			go func() {
+				for range records {
+					theirs <- appendTo(b+"/"+name, "theirs;")
+				}
+			}()
 			for range records {
 				_, err := c.write(int(log.Fd()))
-				check(t, err)
+				check(t, errors.Join(err, <-theirs))
 			}
 			check(t, log.Close())
-			wantFile(t, root+"/"+name, strings.Repeat(record, records))
-			check(t, cluster.Client("bob").Log("/"+name).Each(t.Context(), func(v client.Version) bool {
-				if v.Info != nil && v.Info.Size%int64(len(record)) != 0 {
-					t.Errorf("a version has %d bytes", v.Info.Size)
-				}
-				return true
-			}))
+			got, err := os.ReadFile(b + "/" + name)
+			check(t, err)
+			if rest := strings.ReplaceAll(string(got), "theirs;", ""); rest != strings.Repeat("r", records*size) || len(got)-len(rest) != records*len("theirs;") {
+				t.Errorf("the log has %d bytes of theirs, and %d others", len(got)-len(rest), len(rest))
+			}
 		})
 	}
+}
+
+func TestNoVersionEndsWhereAPageCutsAnAppend(t *testing.T) {
+	cluster := startCluster(t)
+	name := mountAs(t, cluster, "alice", mount.Options{}) + "/log"
+	record := strings.Repeat("r", 3000)
+	write(t, name, "")
+	open(t, name, os.O_RDONLY)
+	log := open(t, name, os.O_WRONLY)
+	_, err := unix.FcntlInt(log.Fd(), unix.F_SETFL, unix.O_APPEND)
+	check(t, err)
+	for range 2 {
+		_, err := log.WriteString(record)
+		check(t, err)
+	}
+	check(t, log.Close())
+	wantFile(t, name, record+record)
+	check(t, cluster.Client("bob").Log("/log").Each(t.Context(), func(v client.Version) bool {
+		if v.Info != nil && v.Info.Size%int64(len(record)) != 0 {
+			t.Errorf("a version has %d bytes", v.Info.Size)
+		}
+		return true
+	}))
 }
 
 func TestASynchronousAppendThatTheKernelShortensIsSaved(t *testing.T) {
@@ -102,8 +124,8 @@ func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
 	}
 }
 
+// It runs alone, since another test's child would close the file, and so save it early.
 func TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	name := mountAs(t, cluster, "alice", mount.Options{}) + "/log"
 	record := strings.Repeat("r", 3000)
@@ -121,4 +143,18 @@ func TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone(t *testing.T) {
 		}
 		return true
 	}))
+}
+
+func TestASynchronousAppendOfManyBuffersThatFailsCountsNoBytes(t *testing.T) {
+	cluster := startCluster(t)
+	setWriters := restrictedDir(t, cluster, "/logs")
+	log := open(t, mountAs(t, cluster, "bob", mount.Options{})+"/logs/log", os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND|os.O_SYNC)
+	setWriters("alice")
+	var buffers [][]byte
+	for range 257 {
+		buffers = append(buffers, make([]byte, 16))
+	}
+	if written, _ := unix.Writev(int(log.Fd()), buffers); written > 0 {
+		t.Errorf("the call counted %d bytes, and none can be saved", written)
+	}
 }

@@ -8,21 +8,12 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/access/mount"
-	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // In these tests a close fails while another descriptor keeps its handle open.
 
-// needTracing is for what a mount learns from a program's system call.
-func needTracing(t *testing.T) {
-	if os.Geteuid() != 0 {
-		skip.Loudly(t, "what a mount learns by tracing", "only root may trace every program")
-	}
-}
-
-func TestACommandThatIsRunAgainOnAnInheritedDescriptorAppendsOnce(t *testing.T) {
+func TestAnInheritedDescriptorConfirmsNothingOnceItsAppendsWereDropped(t *testing.T) {
 	needTools(t, "dd")
-	needTracing(t)
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/logs")
 	dir := mountAs(t, cluster, "bob", mount.Options{}) + "/logs"
@@ -35,19 +26,21 @@ func TestACommandThatIsRunAgainOnAnInheritedDescriptorAppendsOnce(t *testing.T) 
 	}
 	const job = `printf 'job;' | dd status=none >&3`
 	setWriters("alice")
-	// A shell closes its copy with dup2, and never hears that this has failed. So its line must stay.
+	// A shell closes its copy with dup2, and never hears that this has failed. So the last close must.
 	if runOnLog(`printf 'shell;' >&3; `+job) == nil {
 		t.Fatal("a line was saved without the right to write")
 	}
 
 	setWriters("alice", "bob")
-	check(t, runOnLog(job))
-	check(t, log.Close())
-	wantStored(t, cluster, "/logs/log", "first;shell;job;")
+	if runOnLog(job) == nil {
+		t.Fatal("the second try has succeeded, as if the shell's line were there")
+	}
+	wantErr(t, log.Close(), syscall.EIO)
+	check(t, appendTo(dir+"/log", "job;"))
+	wantStored(t, cluster, "/logs/log", "first;job;")
 }
 
 func TestAnFsyncFailsForAppendsThatTheCloseOfADuplicateHasDropped(t *testing.T) {
-	needTracing(t)
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/logs")
 	name := mountAs(t, cluster, "bob", mount.Options{}) + "/logs/log"
@@ -68,7 +61,6 @@ func TestAnFsyncFailsForAppendsThatTheCloseOfADuplicateHasDropped(t *testing.T) 
 	wantStored(t, cluster, "/logs/log", "first;line;")
 }
 
-// On many versions of Linux, /proc says nothing of the program until this close has ended.
 func TestAnExecEndsThoughItsAppendsCannotBeSaved(t *testing.T) {
 	needTools(t, "perl")
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})

@@ -37,10 +37,10 @@ func (n *node) noteOpening(who caller, flags uint32) {
 }
 
 // yieldName prepares the draft of a new file for being moved onto the file that
-// has taken its name. What was written replaces that file, but a touch must not empty it.
+// has taken its name. What was written replaces that file, unless it may be appends, and a touch must not empty it.
 func (d *draft) yieldName() {
 	switch {
-	case d.merges() || d.truncated:
+	case d.merges() || d.truncated || d.mayBeAppends():
 	case d.size == 0:
 		d.positioned = false
 	default:

@@ -240,7 +240,8 @@ func TestAPrivateFileIsSavedNowhereOnceItsRuleIsGone(t *testing.T) {
 	b.check(err)
 	private.info.ID = forged.Version(0)
 	b.fs.learnEnclosure(ctx, private, "/ruled/file") // as if the answer to its first save had been held back
-	private.draft = &draft{positioned: true}
+	private.draft = b.fs.newDraft(private)
+	private.draft.replaces = &client.Info{Version: forged.Version(0)}
 	if _, err := b.fs.commit(ctx, private, nil, client.Attr{}); !errors.Is(err, client.ErrPermission) {
 		t.Errorf("its save gave %v", err)
 	}

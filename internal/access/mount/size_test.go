@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -11,36 +12,78 @@ import (
 	"forkguard.dev/forkguard/internal/access/mount"
 )
 
-// wantKernelSize checks the size by which the kernel ends reads, without having it ask the mount.
-func wantKernelSize(t *testing.T, f *os.File, want int) {
-	t.Helper()
-	var cached unix.Statx_t
-	check(t, unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
-	if cached.Size != uint64(want) {
-		t.Fatalf("the kernel takes the size for %d, want %d", cached.Size, want)
-	}
+// A reader gets a file's bytes by the size that the kernel has, and never asks the mount for that.
+type reader func(*testing.T, *os.File, int) string
+
+var readers = map[string]reader{
+	"sendfile": func(t *testing.T, f *os.File, _ int) string {
+		copied := open(t, t.TempDir()+"/copy", os.O_RDWR|os.O_CREATE)
+		_, err := unix.Sendfile(int(copied.Fd()), int(f.Fd()), new(int64), 1<<20)
+		check(t, err)
+		text, err := os.ReadFile(copied.Name())
+		check(t, err)
+		return string(text)
+	},
+	"pread within the old size": func(t *testing.T, f *os.File, most int) string {
+		text := make([]byte, most)
+		size, err := unix.Pread(int(f.Fd()), text, 0)
+		check(t, err)
+		return string(text[:size])
+	},
 }
 
-func TestTheKernelKnowsTheNewestSizeWhenALockIsGranted(t *testing.T) {
+func TestAFileThatGrowsOrShrinksIsReadWholeOnceALockIsGranted(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, b+"/f", "first")
-	holder := open(t, a+"/f", os.O_RDWR)
-	check(t, os.Rename(b+"/f", b+"/moved"))
-	for _, text := range []string{"a longer one", "short"} {
-		write(t, b+"/moved", text)
-		check(t, flock(holder, unix.LOCK_EX))
-		wantKernelSize(t, holder, len(text))
-		check(t, flock(holder, unix.LOCK_UN))
+	page := os.Getpagesize()
+	for name, read := range readers {
+		write(t, b+"/f", "first")
+		holder := open(t, a+"/f", os.O_RDWR)
+		check(t, os.Rename(b+"/f", b+"/"+name))
+		last := 0
+		for i, size := range []int{12, 5, 40*page + 1, 2 * page, page + 7, 0, page, 1} {
+			text := strings.Repeat(string(rune('a'+i)), size)
+			write(t, b+"/"+name, text)
+			check(t, flock(holder, unix.LOCK_EX))
+			if got := read(t, holder, max(last, size)); got != text {
+				t.Fatalf("%s gives %d bytes of a file that has gone from %d to %d", name, len(got), last, size)
+			}
+			check(t, flock(holder, unix.LOCK_UN))
+			last = size
+		}
 	}
 }
 
-func TestTheKernelKnowsTheSizeThatWasSavedThroughAnotherDescriptor(t *testing.T) {
+func TestAnAppendByFlagLeavesNoHoleInAFileThatHasShrunk(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "the first version;")
+	holder := open(t, a+"/f", os.O_RDWR)
+	write(t, b+"/f", "short;")
+	check(t, flock(holder, unix.LOCK_EX))
+	if err := appendByFlag(holder, "ours;"); err != nil {
+		wantErr(t, err, unix.ESTALE)
+		_, err := holder.Stat()
+		check(t, err)
+		check(t, appendByFlag(holder, "ours;"))
+	}
+	check(t, holder.Close())
+	wantFile(t, b+"/f", "short;ours;")
+}
+
+func appendByFlag(f *os.File, text string) error {
+	_, err := unix.Pwritev2(int(f.Fd()), [][]byte{[]byte(text)}, 0, unix.RWF_APPEND)
+	return err
+}
+
+func TestADescriptorIsReadToTheSizeThatWasSavedThroughAnother(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "the first version")
 	older := open(t, a+"/f", os.O_RDONLY)
 	write(t, b+"/f", "the other version")
 	write(t, a+"/f", "short")
-	wantKernelSize(t, older, len("short"))
+	if got := readers["sendfile"](t, older, 0); got != "short" {
+		t.Errorf("sendfile gives %q", got)
+	}
 }

@@ -73,7 +73,7 @@ func TestALargeDraftReadsAsItWasWritten(t *testing.T) {
 			at = min(d.size, most)
 		}
 		if random.IntN(10) == 0 {
-			d.truncate(at)
+			d.truncate(cut{size: at})
 			clear(want[at:])
 		}
 		part := want[at:][:1+random.IntN(1<<random.IntN(18))]

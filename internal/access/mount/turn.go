@@ -10,7 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-// This file keeps a slow save from starving. A draft that merges is saved only if its file
+// This file keeps a slow save from starving. A draft is saved only if its file
 // has not changed meanwhile, so a machine that saves without a pause would always win. After
 // a few lost races a save takes the file's turn: a lock on a byte that no program can lock.
 // Other such saves wait while that is held. Only progress rests on it, and no byte does.
@@ -64,7 +64,7 @@ func (c *contest) lockIfDue() *client.Lock {
 	f := c.fs
 	n := c.node
 	f.mu.Lock()
-	races := n.draft != nil && n.draft.merges() && n.info.ID != 0 && !n.gone
+	races := n.draft != nil && (n.draft.merges() || c.lost > 0) && n.info.ID != 0 && !n.gone
 	// A first try at a file can cost the turn's holder only one race, so it needs no look.
 	due := races && (c.lost > 0 || n.family.hasRaced && time.Since(n.family.turnWasFree) >= turnInterval)
 	n.family.hasRaced = n.family.hasRaced || races

@@ -3,8 +3,10 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -35,7 +37,7 @@ type plan func() []effect
 // deferChange queues t if that is allowed, and reports whether it did. The caller
 // is inside the gate.
 func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) bool {
-	if f.queue == nil || len(fencesOf(ctx)) > 0 {
+	if f.queue == nil || len(f.heldLocks()) > 0 {
 		return false
 	}
 	failures, err := f.queue.awaitRoom(ctx)
@@ -101,7 +103,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	f.mu.Lock()
 	at := n.path()
 	isNew := n.isNew
-	base := n.draft.base.Info()
+	base := n.onto()
 	t := newTicket(actionWrite, at, client.Write(at, content, attr).FromZone(n.info.Zone))
 	t.content = content
 	t.file = f.client.OpenContent(n.info, content)
@@ -123,7 +125,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	}
 	return f.deferFor(ctx, n, t, func() []effect {
 		found := f.entryOf(ctx, n, at)
-		if found == nil || n.draft.merges() && found.Tree != base.Tree {
+		if found == nil || found.Tree != base.Tree || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) && n.unsaved.Xattrs == nil {
 			return nil
 		}
 		info := found.WithContent(content)

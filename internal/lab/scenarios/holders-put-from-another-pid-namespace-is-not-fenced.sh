@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A holder loses its lock on a mount in a pause, and then runs put on the same home, in a new PID namespace. That must change nothing.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && unshare -pf true || exit 2
 mount_as alice; ALICE=${PIDS##* }; mount_as bob

@@ -3,8 +3,11 @@
 package kernel
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,4 +61,36 @@ func (t Thread) opensToWrite() bool {
 		return runtime.GOARCH == "amd64"
 	}
 	return false
+}
+
+// longestLook bounds a look at a thread.
+const longestLook = 10 * time.Second
+
+// askWithin returns the answer to a question, which is unknown if it takes longer than limit.
+func askWithin(limit time.Duration, ask func() (yes, known bool)) (yes, known bool) {
+	type answer struct{ yes, known bool }
+	answered := make(chan answer, 1)
+	go func() {
+		yes, known := ask()
+		answered <- answer{yes, known}
+	}()
+	select {
+	case a := <-answered:
+		return a.yes, a.known
+	case <-time.After(limit):
+		return false, false
+	}
+}
+
+// systemCall returns the fields of /proc/PID/syscall, once the thread has gone to sleep.
+func (t Thread) systemCall() []string {
+	const longestPause = time.Second
+	for pause := 10 * time.Microsecond; pause < longestPause; pause *= 2 {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t))
+		if !strings.HasPrefix(string(text), "running") {
+			return strings.Fields(string(text))
+		}
+		time.Sleep(pause)
+	}
+	return nil
 }

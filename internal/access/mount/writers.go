@@ -8,18 +8,21 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"forkguard.dev/forkguard/client"
 )
 
-// This file keeps track of who has written a draft, and under which locks. A draft is
-// saved whole, under all of those, or dropped whole. So it never holds the writes of two
-// programs with different locks: the first one's are saved before the second one's begin.
+// All descriptors of a node share its draft, which is saved whole or dropped whole. This file
+// records who has written to a draft, so that each of them hears of it if the draft is dropped.
 
-// An author is where a change comes from.
+// An author is what a request says of where a change comes from.
 type author struct {
 	thread uint32
-	handle uint64 // 0 for a change by path, or one that creates a file
-	mapped bool   // the kernel is writing out pages of a mapping, and knows neither
+	handle uint64      // 0 for a change by path, or one that creates a file
+	owner  uint64      // the kernel's number for the process, or 0 if it gave none
+	mapped bool        // the kernel is writing out pages of a mapping, and knows none of those
+	locks  []*fileLock // that the mount held when the request came
 }
 
 type authorKey struct{}
@@ -37,9 +40,10 @@ func authorOf(ctx context.Context) author {
 // under the node's lock and fileSystem.mu.
 type authorship struct {
 	threads []uint32    // that have changed it
+	owners  []uint64    // their processes, as author has them
 	handles []uint64    // through which they have
-	pieces  []piece     // its appends, in order
-	fences  []*fileLock // the locks under which they have
+	givenUp []uint64    // the handles whose last close has failed to save it
+	fences  []*fileLock // the locks that the mount held meanwhile
 	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
 	byPath  bool        // attributes were set with no handle, as even fchmod sets them
 	mapped  bool        // some of it came from a mapping
@@ -63,14 +67,15 @@ func deleteItem[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
 }
 
-// noteAuthor records that a request has changed n's draft, whose save then depends on
-// that request's locks. The caller holds n's lock and mu.
+// noteAuthor records that a request has changed n's draft. The caller holds n's lock and mu.
 func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d := n.draft
 	by := authorOf(ctx)
 	d.threads = appendNew(d.threads, by.thread)
+	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
-	for _, l := range fencesOf(ctx) {
+	d.fences = slices.DeleteFunc(d.fences, func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() })
+	for _, l := range by.locks {
 		d.fences = appendNew(d.fences, l)
 	}
 	d.locked = d.locked || f.isLocked(n)
@@ -79,7 +84,7 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	}
 	for _, id := range f.handlesOf(n, by) {
 		d.handles = appendNew(d.handles, id)
-		n.failedCloses = deleteItem(n.failedCloses, id)
+		d.givenUp = deleteItem(d.givenUp, id)
 		if n.dropped[id] {
 			delete(n.dropped, id) // It has heard of its loss, and is starting again.
 		}
@@ -99,31 +104,6 @@ func (f *fileSystem) handlesOf(n *node, by author) (ids []uint64) {
 	return ids
 }
 
-// isLocked reports whether a program on this mount has a lock on n's file that holds
-// between machines. The caller holds mu.
-func (f *fileSystem) isLocked(n *node) bool {
-	for _, l := range f.locks {
-		if l.key.file == n.lockedAs() && len(l.ranges) > 0 && !l.local {
-			return true
-		}
-	}
-	return false
-}
-
-// isLockedInPart reports whether programs on this mount have range locks on n's file that
-// leave other machines free to lock some byte from an offset on.
-func (f *fileSystem) isLockedInPart(n *node, from uint64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var held []client.Range
-	for _, l := range f.locks {
-		if l.key.file == n.lockedAs() && l.key.kind == client.RangeLock && !l.local {
-			held = append(held, l.ranges...)
-		}
-	}
-	return len(held) > 0 && len(uncovered(client.Range{Start: from, End: endOfLocks}, held)) > 0
-}
-
 // A changeKind says what a request does to a file.
 type changeKind int
 
@@ -134,12 +114,9 @@ const (
 )
 
 // admit takes n's lock for a request's change, once any draft that the change must not
-// share has been saved. It is no failure if that draft has lost somebody else's lock.
+// share has been saved or dropped.
 func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
-	// The rest of an append must not wait for a sibling's, which may be waiting for this one.
-	p := f.partialOf(n)
-	continues := kind == atEnd && p != nil && p.by == authorOf(ctx)
-	if kind != ofAttributes && !continues {
+	if kind != ofAttributes {
 		if err := f.saveSiblings(ctx, n); err != nil {
 			return err
 		}
@@ -149,15 +126,15 @@ func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error 
 			return err
 		}
 		f.restartIfDoomed(n)
-		if f.mayJoin(ctx, n, kind) {
+		if f.mayJoin(n, kind) {
 			return nil
 		}
 		err := f.finish(ctx, n, func() error { return f.save(f.life, n) })
 		go f.dropStalePages(n) // The kernel may have locked a page for this request.
-		if slices.ContainsFunc(fencesOf(ctx), (*fileLock).lost) {
-			return client.ErrLockLost
+		if err != nil && !wasDropped(err) {
+			return err
 		}
-		if err != nil && !errors.Is(err, client.ErrLockLost) {
+		if err := f.checkLocks(authorOf(ctx).locks); err != nil {
 			return err
 		}
 	}
@@ -181,44 +158,39 @@ func (f *fileSystem) restartIfDoomed(n *node) {
 		return
 	}
 	n.draft.discard()
-	n.draft = &draft{base: n.draft.base, tempDir: f.TempDir}
+	n.draft = n.draft.blank(n.draft.base)
 	n.info.Size = 0
 	n.markPagesStale()
 	go f.dropStalePages(n)
 }
 
-// mayJoin reports whether a request's change may go into n's draft. The caller holds n's lock.
-func (f *fileSystem) mayJoin(ctx context.Context, n *node, kind changeKind) bool {
-	d := n.draft
+// mayJoin reports whether a change may go into n's draft. The caller holds n's lock.
+func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
 	f.mu.Lock()
-	nothingToSave := d == nil || n.gone
-	locked := f.isLocked(n)
-	f.mu.Unlock()
-	if nothingToSave {
+	defer f.mu.Unlock()
+	d := n.draft
+	if d == nil || n.gone {
 		return true
 	}
 	// A draft that is merged with a newer version moves all of its bytes to the end, or none.
 	mixes := kind == atEnd && d.positioned || kind == atOffset && !d.positioned && len(d.written) > 0
-	if d.lostItsLock() || mixes && (locked || d.locked) && !d.truncated {
-		return false
-	}
-	fences := fencesOf(ctx)
-	isOther := func(l *fileLock) bool { return !slices.Contains(d.fences, l) }
-	if len(fences) == len(d.fences) && !slices.ContainsFunc(fences, isOther) {
-		return true
-	}
-	process := f.processOf(authorOf(ctx).thread)
-	isStranger := func(thread uint32) bool { return process == 0 || f.processOf(thread) != process }
-	return !slices.ContainsFunc(d.threads, isStranger)
+	mustNotMix := (d.locked || f.isLocked(n)) && !d.truncated
+	return !d.lostItsLock() && !(mixes && mustNotMix)
 }
 
-// dropFenced is dropWrites that also has the unlocks of the draft's fences fail.
+// errDropped says that a handle's writes will never be saved. Programs get EIO.
+var errDropped = errors.New("unsaved writes were dropped, as a lock was lost, a close failed, or another machine saved first")
+
+// wasDropped reports whether a save has failed by dropping its draft.
+func wasDropped(err error) bool { return errors.Is(err, client.ErrLockLost) || err == errDropped }
+
+// dropFenced is dropWrites that also fails the unlocks which would have saved the draft.
 func (n *node) dropFenced() {
 	if n.draft.doomed {
 		return
 	}
 	for _, l := range n.draft.fences {
-		l.droppedWrites = true
+		l.droppedWrites = l.droppedWrites || n.endsWith(l)
 	}
 	n.dropWrites()
 }
@@ -247,43 +219,81 @@ func (n *node) dropWrites() {
 	n.markPagesStale()
 }
 
-// dropUnsaved gives up the drafts that are still under l when it is about to be released.
-// A later save would have no fence, and could replace the next holder's.
-func (f *fileSystem) dropUnsaved(l *fileLock) {
-	for _, n := range f.draftsUnder(l) {
-		_ = n.with(f.life, func() error { // fails only if the mount has ended
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			if n.draft != nil && slices.Contains(n.draft.fences, l) {
-				n.dropFenced()
-			}
-			return nil
-		})
-		f.dropStalePages(n)
+// dropRefused gives up a refused draft that would undo a later change to its file.
+// Appends undo nothing. The caller holds no lock.
+func (f *fileSystem) dropRefused(ctx context.Context, n *node) error {
+	return n.with(ctx, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if n.refused && n.draft != nil && n.draft.positioned {
+			n.dropFenced()
+		}
+		return nil
+	})
+}
+
+// saveAtClose saves n's draft for a close. A failure is noted before anybody else can try.
+func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn) error {
+	defer f.showSaved(ctx, n)
+	if err := n.lock.lock(ctx); err != nil {
+		return err
 	}
-	// The unlock reports this to the holder.
+	d := n.draft
+	bystander := d != nil && !n.isNew && !d.byPath && !slices.Contains(d.handles, in.Fh)
+	if d == nil || bystander && len(d.givenUp) > 0 {
+		n.lock.unlock()
+		return nil
+	}
+	handle, owner := in.Fh, in.LockOwner // The save may outlive the kernel's request.
+	return f.finish(ctx, n, func() error {
+		err := f.save(f.life, n)
+		if bystander {
+			return nil // All that it wrote is saved, and an error would have it write that again.
+		}
+		if wasDropped(err) {
+			return nil // checkDropped tells those whose writes it has cost.
+		}
+		if err != nil && ctx.Err() == nil {
+			f.noteFailedClose(n, handle, owner)
+		}
+		return err
+	})
+}
+
+// noteFailedClose keeps a draft from being saved behind the back of a program that takes it for lost, and may
+// write it again. Appends would then be there twice, so they are dropped now. Other writes stay
+// until the handle ends, as this may be only a child's copy of the descriptor. The caller holds n's lock.
+func (f *fileSystem) noteFailedClose(n *node, handle, owner uint64) {
+	d := n.draft
+	if d == nil || n.inDoubt != nil {
+		return
+	}
+	if d.positioned {
+		f.refuse(n)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l.droppedWrites = false
-	for id := range l.through {
-		if h, open := f.handles[id]; open {
-			h.node.noteTold(id)
-		}
+	if d.positioned {
+		d.givenUp = appendNew(d.givenUp, handle)
+	} else if d.mayBeFrom(owner) {
+		n.dropWrites()
 	}
+}
+
+// mayBeFrom reports whether a process may have written to the draft. One that has only
+// inherited a descriptor closes it too, when it ends.
+func (a *authorship) mayBeFrom(owner uint64) bool {
+	return slices.Contains(a.owners, owner) || slices.Contains(a.owners, 0)
 }
 
 // flushOwn is flush for a caller who learns from checkDropped or from its lock whether
 // its own writes were dropped.
 func (f *fileSystem) flushOwn(ctx context.Context, n *node) error {
-	err := f.flush(ctx, n)
-	if errors.Is(err, client.ErrLockLost) {
-		return nil
+	if err := f.flush(ctx, n); !wasDropped(err) {
+		return err
 	}
-	return err
+	return nil
 }
-
-// errDropped says that a handle's writes will never be saved. Programs get EIO.
-var errDropped = errors.New("unsaved writes were dropped, after a lock was lost or a close had failed")
 
 // checkDropped fails if writes through a handle have been dropped.
 func (f *fileSystem) checkDropped(n *node, handle uint64) error {
@@ -296,16 +306,29 @@ func (f *fileSystem) checkDropped(n *node, handle uint64) error {
 	return nil
 }
 
-// reportDropped is checkDropped for an fsync, which also covers what a holder has written
+// continuesDropped reports whether a change would go on with writes that were dropped, unknown
+// to their program. The rest of them must not be saved alone. The caller holds mu.
+func (f *fileSystem) continuesDropped(n *node, by author) bool {
+	if len(n.dropped) == 0 || by.handle == 0 && !by.mapped {
+		return false
+	}
+	return slices.ContainsFunc(f.handlesOf(n, by), func(id uint64) bool {
+		told, dropped := n.dropped[id]
+		return dropped && !told
+	})
+}
+
+// reportDropped is checkDropped for an fsync, which also covers what a lock's holder has written
 // through other handles. A close does not count as a report, as it may be a child's.
-func (f *fileSystem) reportDropped(n *node, by author) error {
-	err := f.checkDropped(n, by.handle)
-	locks := f.locksOver(n, by)
+func (f *fileSystem) reportDropped(n *node, handle uint64) error {
+	err := f.checkDropped(n, handle)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n.noteTold(by.handle)
-	if slices.ContainsFunc(locks, func(l *fileLock) bool { return l.droppedWrites }) {
-		return client.ErrLockLost
+	n.noteTold(handle)
+	for _, l := range f.locks {
+		if l.droppedWrites && (l.lost() || l.key.file == n.lockedAs()) {
+			return errDropped
+		}
 	}
 	return err
 }

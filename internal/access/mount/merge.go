@@ -1,0 +1,268 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// A draft is saved only onto the version that the mount knows to be the newest. This file decides
+// what becomes of it if another machine has saved first. Mostly the draft replaces that version, or
+// under a lock is laid over it. But a truncation must not erase what was saved under a lock after it
+// was called, and a write at the end may have been an append. See journal/a-late-truncation-yields.md.
+
+// errOvertakenDraft says that a draft can neither replace a newer version nor be merged with it.
+var errOvertakenDraft = errors.New("another machine has saved the file first, and these writes would undo that")
+
+// lockedSavesXattr holds a file's lockedSaves.
+const lockedSavesXattr = "forkguard.locked"
+
+// lockedSaves counts the saves of a file by mounts that held a lock.
+type lockedSaves struct {
+	Appends  uint32
+	Rewrites uint32 // of the whole file, while only other files were locked
+	Edits    uint32 // all others
+}
+
+func lockedSavesOf(info *client.Info) (saves lockedSaves) {
+	_, _ = binary.Decode(info.Xattrs[lockedSavesXattr], binary.BigEndian, &saves) // Most files have none.
+	return saves
+}
+
+// adding returns the attribute's value once a draft has been saved under a lock.
+func (s lockedSaves) adding(d *draft) []byte {
+	switch {
+	case !d.positioned:
+		s.Appends++
+	case d.truncated && d.cut.size == 0 && !d.locked:
+		s.Rewrites++
+	default:
+		s.Edits++
+	}
+	value, _ := binary.Append(nil, binary.BigEndian, s) // It has a fixed size.
+	return value
+}
+
+// A cut is a truncation that has yet to be saved.
+type cut struct {
+	size int64
+	of   client.Info // the file's newest version when it was called
+}
+
+// A yieldedCut is one that a later save has made void, before anything was written after it.
+type yieldedCut struct {
+	cut
+	handles []uint64
+}
+
+// newestForCut returns the version that a truncation of n applies to. If that cannot be
+// found, it is the one that n shows, so that no later save is taken for an earlier one. The caller holds n's lock.
+func (f *fileSystem) newestForCut(ctx context.Context, n *node) (client.Info, error) {
+	f.mu.Lock()
+	known := f.baseOf(n).Info()
+	onlyHere := n.isNew || n.gone
+	f.mu.Unlock()
+	if onlyHere {
+		return known, nil
+	}
+	newest, err := f.planned().stat(ctx, f.pathOf(n), false)
+	if isMissing(err) || err == nil && inode(&newest) != inode(&known) {
+		newest, err = f.newest(ctx, n)
+	}
+	if isMissing(err) {
+		return known, nil
+	}
+	return newest, err
+}
+
+// resumeCut comes before a write at an offset. If that goes on with a rewrite whose truncation
+// has yielded, it must not land in another machine's version. The caller holds n's lock.
+func (f *fileSystem) resumeCut(n *node, handle uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	y := n.yielded
+	if y == nil || !slices.Contains(y.handles, handle) {
+		return nil
+	}
+	if n.draft != nil {
+		return errOvertakenDraft
+	}
+	n.yielded = nil
+	n.draft = f.newDraft(n)
+	n.draft.truncate(y.cut)
+	n.markPagesStale()
+	return nil
+}
+
+// merges reports whether the draft is laid over whatever other machines have saved since it was begun.
+func (d *draft) merges() bool { return !d.positioned || d.locked }
+
+// mayBeAppends reports whether the draft has only writes at the end of its file that did not come
+// with O_APPEND. FUSE does not say whether they had RWF_APPEND.
+func (d *draft) mayBeAppends() bool {
+	return d.positioned && !d.inPlace && !d.truncated && d.atLeast == 0 && len(d.written) > 0
+}
+
+// isCutOvertaken reports whether a newer version has something that the draft's truncation must not erase.
+// A draft that has bytes of its own still replaces a rewrite, as any later writer's does.
+func (d *draft) isCutOvertaken(newer *client.Info) bool {
+	then, now := lockedSavesOf(&d.cut.of), lockedSavesOf(newer)
+	if len(d.written) > 0 {
+		now.Rewrites = then.Rewrites
+	}
+	return d.truncated && now != then
+}
+
+// reconsider prepares n's draft for another attempt, after its file was found to have a newer
+// version. It fails if the draft had to be dropped. The caller holds n's lock.
+func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
+	if d := n.draft; d != nil && !n.isNew && !d.merges() && !d.mayBeAppends() {
+		newest, err := f.newest(ctx, n)
+		if isMissing(err) {
+			return nil // It is gone, and nothing is saved.
+		}
+		if err != nil {
+			return err
+		}
+		if !d.isCutOvertaken(&newest) {
+			d.replaces = &newest
+			return nil
+		}
+	}
+	d := n.draft
+	if err := f.catchUp(ctx, n); err != nil {
+		return err
+	}
+	if d != nil && d.doomed {
+		return errDropped
+	}
+	return nil
+}
+
+// rebase returns n's draft on top of a newer version, or nil if nothing is left to save. The caller holds n's lock.
+func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*draft, error) {
+	d := n.draft
+	info := newer.Info()
+	switch {
+	case d.isCutOvertaken(&info):
+		return f.rebaseOvertakenCut(ctx, n, newer)
+	case !d.positioned:
+		return d.layOver(ctx, newer, info.Size-d.kept)
+	case d.mayBeAppends() && info.Tree != d.base.Info().Tree && !f.isBehind(n):
+		return d.rebaseEnd(ctx, newer)
+	}
+	return d.layOver(ctx, newer, 0)
+}
+
+// layOver returns a draft with the same changes to another version. Its writes are moved by shift.
+func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*draft, error) {
+	rebased := d.blank(base)
+	rebased.authorship = d.authorship
+	rebased.positioned = d.positioned
+	if d.truncated {
+		rebased.truncate(d.cut)
+		rebased.resize(d.size)
+	} else if d.atLeast > 0 {
+		rebased.extend(d.atLeast)
+	}
+	for _, e := range d.written {
+		if err := rebased.copyFrom(ctx, d, e, e.Start+shift); err != nil {
+			rebased.discard()
+			return nil, err
+		}
+	}
+	rebased.inPlace = rebased.inPlace || d.inPlace
+	return rebased, nil
+}
+
+// rebaseOvertakenCut keeps what other machines have saved under a lock since the draft's truncation.
+func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
+	d := n.draft
+	info := newer.Info()
+	then, now := lockedSavesOf(&d.cut.of), lockedSavesOf(&info)
+	if now.Edits == then.Edits && now.Rewrites == then.Rewrites {
+		appended, err := newer.HasPrefix(ctx, f.client.OpenInfo(d.cut.of))
+		if err != nil {
+			return nil, err
+		}
+		if appended {
+			return d.keepAppends(ctx, newer)
+		}
+	}
+	// Only programs that lock ranges expect their bytes to be mixed with those of others.
+	if len(d.written) > 0 && !f.isLockedInPart(n, 0) {
+		return nil, errOvertakenDraft
+	}
+	uncut := *d
+	uncut.truncated = false
+	uncut.atLeast = d.size
+	f.mu.Lock()
+	if !d.locked {
+		n.yielded = &yieldedCut{d.cut, d.handles}
+	}
+	nothingLeft := len(d.written) == 0 && d.size <= info.Size && !d.byPath
+	f.mu.Unlock()
+	if nothingLeft {
+		return nil, nil
+	}
+	return uncut.layOver(ctx, newer, 0)
+}
+
+// keepAppends returns the draft followed by what was appended since its truncation, as on a local disk.
+func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, error) {
+	rebased, err := d.layOver(ctx, newer, 0)
+	if err != nil {
+		return nil, err
+	}
+	rebased.cut.of = newer.Info()
+	appended := client.Extent{Start: d.cut.of.Size, End: newer.Info().Size}
+	if err := rebased.copyFrom(ctx, newer, appended, rebased.size); err != nil {
+		rebased.discard()
+		return nil, err
+	}
+	return rebased, nil
+}
+
+// rebaseEnd keeps both a newer version and writes that may be appends, or fails.
+func (d *draft) rebaseEnd(ctx context.Context, newer *client.File) (*draft, error) {
+	if d.locked {
+		free, err := isZero(ctx, newer, client.Extent{Start: d.kept, End: d.size})
+		if err != nil {
+			return nil, err
+		}
+		if free { // Others have written only their own ranges.
+			return d.layOver(ctx, newer, 0)
+		}
+	}
+	appended, err := newer.HasPrefix(ctx, d.base)
+	if err != nil {
+		return nil, err
+	}
+	// Two programs that each fill an empty file would not want both texts in it.
+	if !appended || d.kept == 0 {
+		return nil, errOvertakenDraft
+	}
+	return d.layOver(ctx, newer, newer.Info().Size-d.kept)
+}
+
+// isZero reports whether a file has nothing but zeros in an extent, as far as it reaches.
+func isZero(ctx context.Context, file *client.File, e client.Extent) (bool, error) {
+	buffer := make([]byte, min(e.End-e.Start, draftMemory))
+	for at := e.Start; at < min(e.End, file.Info().Size); at += int64(len(buffer)) {
+		size, err := file.ReadAt(ctx, buffer[:min(e.End-at, int64(len(buffer)))], at)
+		if err != nil && err != io.EOF {
+			return false, err
+		}
+		if bytes.Count(buffer[:size], []byte{0}) < size {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,228 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The kernel keeps a size for each node, which is old if another machine has appended. This
+// file tells it the new one, and keeps the old one from misplacing a write or cutting the file.
+
+// A sizeBounds holds every size that the kernel may have for a node. It cannot be exact,
+// as the kernel ignores some answers. It is guarded by fileSystem.mu.
+type sizeBounds struct {
+	least, most int64
+	known       bool
+	// emptiers has the handles that were opened with O_TRUNC. The kernel takes the size for 0
+	// when such an open returns, whatever was written meanwhile, and does not say when that is.
+	emptiers []uint64
+	// tooLarge is the size that the kernel may still have of a file that has shrunk, or 0. No notice lowers it.
+	tooLarge int64
+	// lookedUp has the least size among the lookups that the kernel may not have taken in yet.
+	lookedUp lookupAnswer
+}
+
+// A lookupAnswer is a size that was sent to a thread.
+type lookupAnswer struct {
+	pending bool
+	thread  uint32 // 0 if there are several, or it cannot be seen
+	size    int64
+}
+
+// noteLookup records the answer to a lookup. A thread has taken in its own earlier ones.
+func (b *sizeBounds) noteLookup(thread uint32, size int64) {
+	b.noteReturn(thread)
+	if b.lookedUp.pending {
+		b.lookedUp = lookupAnswer{pending: true, size: min(size, b.lookedUp.size)}
+		return
+	}
+	b.lookedUp = lookupAnswer{pending: true, thread: thread, size: size}
+}
+
+// noteReturn records that a thread has made a further request.
+func (b *sizeBounds) noteReturn(thread uint32) {
+	if thread != 0 && thread == b.lookedUp.thread {
+		b.lookedUp = lookupAnswer{}
+	}
+}
+
+// noteEvictable records that no handle holds the kernel's inode any more. The kernel may
+// make a new one from an answer that it would have ignored for the old.
+func (b *sizeBounds) noteEvictable() {
+	if b.lookedUp.pending {
+		b.include(b.lookedUp.size)
+	}
+}
+
+// include records that the kernel may take a size for the file's.
+func (b *sizeBounds) include(size int64) {
+	if !b.known {
+		b.least = size
+		b.known = true
+	}
+	b.least = min(b.least, size)
+	b.most = max(b.most, size)
+}
+
+// noteAnswer records that the kernel is told a file's size.
+func (b *sizeBounds) noteAnswer(size int64) {
+	b.include(size)
+	b.tooLarge = 0
+}
+
+// allow reports whether the kernel may have a size.
+func (b *sizeBounds) allow(size int64) bool { return !b.known || b.least <= size && size <= b.most }
+
+// raise records a write that ends at an offset. The kernel's size is then at least
+// that, and it ignores the answers that were asked for before.
+func (b *sizeBounds) raise(end int64) {
+	b.include(end)
+	if len(b.emptiers) == 0 {
+		b.least = max(b.least, end)
+	}
+}
+
+// noteResize records a size that the kernel may set without being told.
+func (f *fileSystem) noteResize(n *node, size int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.kernelSize.include(size)
+}
+
+// isAppend reports whether a write belongs at the end of its file. The request has the descriptor's flags, and
+// not the call's. But the kernel gives an append its own size as the offset, so any other shows RWF_NOAPPEND.
+func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
+	offset := int64(in.Offset)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return in.Flags&syscall.O_APPEND != 0 && (offset == n.info.Size || n.kernelSize.allow(offset))
+}
+
+// maxFormerEnds bounds how many a node remembers.
+const maxFormerEnds = 8
+
+// A formerEnd is where a file ended before another machine's bytes came to follow. A write
+// there, through a descriptor that was open by then, may be meant for the end.
+type formerEnd struct {
+	offset int64
+	serial uint64 // the last number that had been given to a handle
+}
+
+// noteGrowth records that n has grown from a size by another machine's append. The caller holds mu.
+func (f *fileSystem) noteGrowth(n *node, from int64) {
+	if n.writers == 0 || n.info.Size <= from || f.isLocked(n) {
+		return
+	}
+	if len(n.formerEnds) == maxFormerEnds {
+		n.formerEnds = slices.Delete(n.formerEnds, 1, 2) // The first is where an idle descriptor stands.
+	}
+	n.formerEnds = append(n.formerEnds, formerEnd{from, f.serial})
+}
+
+// isAtFormerEnd reports whether a write at an offset may be meant for the end. The caller holds mu.
+func (n *node) isAtFormerEnd(in *fuse.WriteIn) bool {
+	offset := int64(in.Offset)
+	isThere := func(e formerEnd) bool { return e.offset == offset && in.Fh <= e.serial }
+	if offset > n.info.Size {
+		return offset == n.kernelSize.tooLarge
+	}
+	return offset < n.info.Size && slices.ContainsFunc(n.formerEnds, isThere)
+}
+
+// A failedWrite is a write with O_DIRECT, which the kernel may follow with a truncation.
+type failedWrite struct {
+	thread uint32
+	handle uint64
+	offset uint64
+}
+
+// noteWrite records how a write that did not come from a mapping has ended.
+func (f *fileSystem) noteWrite(in *fuse.WriteIn, status fuse.Status) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n := f.nodes[in.NodeId]
+	switch {
+	case n == nil:
+	case status.Ok():
+		n.kernelSize.emptiers = deleteItem(n.kernelSize.emptiers, in.Fh) // Its open has returned.
+		n.kernelSize.raise(int64(in.Offset) + int64(in.Size))
+	case in.Flags&syscall.O_DIRECT != 0:
+		n.failedWrite = failedWrite{in.Pid, in.Fh, in.Offset}
+	}
+}
+
+// undoesFailedWrite reports whether a request is the truncation to its own size that the
+// kernel sends after an asynchronous write has failed. There is nothing to undo, and
+// it would cut off what other machines have added. A program's own call for that size looks the same.
+func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
+	size, resize := in.GetSize()
+	if !resize {
+		return false
+	}
+	handle, _ := in.GetFh()
+	f.mu.Lock()
+	failed := n.failedWrite
+	n.failedWrite = failedWrite{}
+	toOldEnd := size == failed.offset && n.kernelSize.allow(int64(size)) || int64(size) == n.info.Size
+	f.mu.Unlock()
+	return handle != 0 && failed.handle == handle && failed.thread == in.Pid && toOldEnd
+}
+
+// showSize has the kernel learn n's size if that has changed behind its back. Until then it would end
+// reads early. It takes a larger size from a notice with the file's last byte, and a smaller one from
+// the first read that comes back short. The caller holds no lock, and is not serving a request that goes through pages.
+func (f *fileSystem) showSize(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	resizes := n.resizes
+	shown := n.resizesShown == resizes
+	f.mu.Unlock()
+	if shown {
+		return nil
+	}
+	done := make(chan error, 1)
+	go func() { done <- f.storeLastByte(n, resizes) }() // The kernel may wait for a read of that page.
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *fileSystem) storeLastByte(n *node, resizes int) error {
+	f.dropStalePages(n) // The old last page is padded with zeros.
+	var size int64
+	last := make([]byte, 1)
+	err := n.with(f.life, func() (err error) {
+		f.mu.Lock()
+		size = n.info.Size
+		n.kernelSize.include(size)
+		var shown contentReader = f.baseOf(n)
+		if n.draft != nil {
+			shown = n.draft
+		}
+		f.mu.Unlock()
+		if size > 0 {
+			_, err = shown.ReadAt(f.life, last, size-1)
+		}
+		return err
+	})
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if size > 0 {
+		_ = f.conn.Store(n.id, size-1, last) // It fails if the kernel has no such inode.
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.markPagesStale() // That byte may have been overwritten meanwhile.
+	f.awaitFreshPages(n)
+	n.resizesShown = max(n.resizesShown, resizes)
+	return nil
+}
