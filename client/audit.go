@@ -26,6 +26,13 @@ type Auditor struct {
 // the policy has servers keep.
 func (c *Client) Auditor() *Auditor { return &Auditor{c.device, c.device.Audit()} }
 
+// ErrLostHistory means that the servers say they have all lost a part of the history that they
+// should keep. Nothing can prove that, so a false state may be hidden there.
+var ErrLostHistory = device.ErrLostHistory
+
+// A Gap is a run of epochs, from First to Last, that an audit could not replay.
+type Gap = device.Gap
+
 // Audited is a stretch of history that was replayed and found true.
 type Audited struct {
 	From       uint64 // the size of history that it starts at: 1 is the genesis
@@ -37,14 +44,17 @@ type Audited struct {
 	// shortly before it.
 	Daters     []string
 	AdminDated bool
+	// Gaps are the epochs since From that the servers say they have lost. The state after each is taken on trust.
+	Gaps []Gap
 }
 
 // Advance goes on to a fresh head of the device's own, and calls progress on
 // the way. A false epoch raises the alarm: [CheckEvidence] then names who signed
 // and who vouched. Under an earlier alarm it audits the head in question.
+// It goes on past epochs that the servers have lost, and then fails with [ErrLostHistory].
 func (a *Auditor) Advance(ctx context.Context, progress func()) (Audited, error) {
 	err := a.audit.Advance(ctx, progress)
-	audited := Audited{Head: Head(a.audit.Head), Structures: a.audit.Structures}
+	audited := Audited{Head: Head(a.audit.Head), Structures: a.audit.Structures, Gaps: slices.Clone(a.audit.Gaps)}
 	if h := a.audit.From; h != nil {
 		audited.From = h.Size()
 		audited.Daters, audited.AdminDated = h.Attesters(a.device.KnownPolicy())

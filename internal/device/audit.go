@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -24,6 +25,7 @@ type Audit struct {
 	From       *Horizon    // where it last started, which may be the genesis
 	Head       format.Head // how far it has come
 	Structures uint64      // replayed so far
+	Gaps       []Gap       // that it could not replay
 
 	device   *Device
 	replayer *verify.Replayer
@@ -42,6 +44,7 @@ func (d *Device) archiveOnlyTwin() *Device {
 
 // Advance replays up to a fresh head, calling progress on the way. A device with
 // an alarm has none: it audits the head in question, and still returns an *Alarm.
+// If it reaches the head but has any Gaps, the error is ErrLostHistory.
 func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	d := a.device
 	var goal format.Checkpoint
@@ -76,13 +79,13 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
 		return d.raiseAuditAlarm(lie)
 	case earlier != nil:
-		return errors.Join(earlier, err)
+		return errors.Join(earlier, err, a.errGaps())
 	}
-	return err
+	return cmp.Or(err, a.errGaps())
 }
 
 func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error, progress func()) (lie *verify.Alarm, err error) {
-	if a.replayer == nil {
+	for a.replayer == nil && err == nil {
 		err = a.start(ctx, asker, goal, renew)
 	}
 	refusals := 0
@@ -106,6 +109,9 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 			return nil
 		})
 		switch {
+		case errors.Is(err, ErrLostHistory):
+			err = a.passLoss(ctx, asker, goal, renew)
+			continue // the epochs after the gap are progress, and claims of a loss are not
 		case !errors.Is(err, wire.ErrExpired):
 			refusals = 0
 		case refusals+1 < len(asker.nodes()): // that is only one node's word
@@ -132,16 +138,9 @@ func (d *Device) askNextNode() {
 	d.node = last + 1
 }
 
-// start goes to the horizon, which must lie ahead. If a node does not show it, it
-// may have passed the goal too, so renew moves that on.
+// start goes to the horizon, which must lie ahead.
 func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
-	ask := func(attempt int) (_ codec.Value, err error) {
-		if attempt > 0 {
-			err = renew()
-			asker.knownPolicy.Store(a.device.KnownPolicy())
-		}
-		return &wire.Range{From: 1, To: goal.Head().Size}, err
-	}
+	ask := a.askRenewing(asker, 1, goal, renew)
 	_, err := callArchiveWith(ctx, asker, wire.CallHorizon, ask, func(e *proof.Horizon) error {
 		policy, err := asker.policyOf(ctx, &e.Header)
 		if err != nil {
@@ -155,10 +154,20 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 		if err := verify.CheckHistoryStart(a.Head.Size+1, at.Size); err != nil {
 			return err
 		}
-		a.From, a.Head, a.replayer = h, at, &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector}
+		a.From = h
+		a.goOnFrom(e, policy, h.Vector)
 		return nil
 	})
+	if errors.Is(err, ErrLostHistory) { // the state at the horizon itself
+		a.Head.Size = max(a.Head.Size, 1)
+		return a.passLoss(ctx, asker, goal, renew)
+	}
 	return err
+}
+
+func (a *Audit) goOnFrom(e *proof.Horizon, policy *state.Policy, vector format.Vector) {
+	a.Head = (&format.Checkpoint{Before: e.Before, Header: e.Header}).Head()
+	a.replayer = &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: vector}
 }
 
 // consistencyProof returns what the history at a head was at a size that it covers.

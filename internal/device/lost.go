@@ -39,7 +39,8 @@ func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkp
 		if err != nil {
 			return err
 		}
-		if e.Header.Number < a.Head.Size { // the epochs have turned up meanwhile
+		if e.Header.Number < a.Head.Size { // this node has the epochs, or has got them meanwhile
+			sleepBeforeRetry(ctx, 1)
 			return nil
 		}
 		gap := Gap{a.Head.Size, e.Header.Number}

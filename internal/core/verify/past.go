@@ -140,15 +140,24 @@ func Compare(c *proof.Comparison, head format.Head, sizes [2]uint64, policies [2
 // that time, its users' signatures and this device's clock. It returns the
 // vector there.
 func Horizon(e *proof.Horizon, head format.Head, policy *state.Policy, now time.Time) (format.Vector, error) {
-	vector, err := format.Vector{}.Plus(e.Vector)
-	if err != nil || !e.In(head) || e.Header.Policy != policy.Hash || vector.Hash() != e.Header.Vector {
-		return nil, badProof("the horizon is not in the history")
+	vector, err := Start(e, head, policy)
+	if err != nil {
+		return nil, err
 	}
 	line := e.Before.Clone()
 	if line.Append(&e.Header); line.Size == 1 {
 		return vector, nil
 	}
 	return vector, checkAttestations(e.Attestations, line, policy, now)
+}
+
+// Start checks that a state to replay from lies on a head's history, and returns its vector. It does not show that the state is true.
+func Start(e *proof.Horizon, head format.Head, policy *state.Policy) (format.Vector, error) {
+	vector, err := format.Vector{}.Plus(e.Vector)
+	if err != nil || !e.In(head) || e.Header.Policy != policy.Hash || vector.Hash() != e.Header.Vector {
+		return nil, badProof("the horizon is not in the history")
+	}
+	return vector, nil
 }
 
 func checkAttestations(marks proof.TimeAttestations, line format.Frontier, policy *state.Policy, now time.Time) error {

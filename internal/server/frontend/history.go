@@ -9,10 +9,13 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// expiredRefusal turns the ledger's error into the refusal that clients know.
+// expiredRefusal turns the ledger's error into a refusal that clients know.
 func expiredRefusal(err error) error {
 	if errors.Is(err, ledger.ErrExpired) {
 		return wire.ErrExpired
+	}
+	if errors.Is(err, ledger.ErrLost) {
+		return wire.ErrLost
 	}
 	return err
 }

@@ -83,14 +83,22 @@ func (l *Ledger) retained(size uint64) error {
 // Horizon proves the horizon to a client whose head has a size.
 func (a Archive) HorizonProof(head uint64) (*proof.Horizon, error) {
 	limits := a.Limits()
-	if limits.Horizon > head {
-		return nil, errors.New("the head is older than the horizon")
+	horizon, err := a.startProof(max(limits.Horizon, 1), head)
+	if err == nil {
+		horizon.Attestations = limits.Attestations
 	}
-	size := max(limits.Horizon, 1)
+	return horizon, err
+}
+
+// startProof shows a state for a replay to start from.
+func (a Archive) startProof(size, head uint64) (*proof.Horizon, error) {
+	if size > head {
+		return nil, errors.New("the head is older than the first state that can be shown")
+	}
 	v, err := a.view(size)
 	if err != nil {
 		return nil, err
 	}
 	past, err := a.HeaderProof(size-1, head)
-	return &proof.Horizon{HeaderProof: past, Attestations: limits.Attestations, Vector: v.Vector.Delta()}, err
+	return &proof.Horizon{HeaderProof: past, Vector: v.Vector.Delta()}, err
 }

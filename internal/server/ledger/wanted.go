@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 )
 
@@ -145,15 +146,16 @@ func baseSizes(horizon uint64, policy *state.Policy) []uint64 {
 	return slices.Compact(sizes)
 }
 
-// ReplayableFrom returns the first size, of at least a given one, at which no wanted run goes on.
-// It fails with ErrWanted unless the run that it passes over is lost.
-func (l *Ledger) ReplayableFrom(size uint64) (uint64, error) {
-	for unreplayed := l.wanted.Load().unreplayed; unreplayed.has(size); {
-		if !l.Sought() {
-			return 0, ErrWanted
+// PastLoss shows the first state, of at least a size and the horizon, from which no wanted run goes on.
+// It fails with ErrWanted unless what it passes over is lost.
+func (a Archive) PastLoss(size, head uint64) (*proof.Horizon, error) {
+	size = max(size, a.Horizon())
+	for unreplayed := a.wanted.Load().unreplayed; unreplayed.has(size); {
+		if !a.Sought() {
+			return nil, ErrWanted
 		}
 		s, _ := unreplayed.from(size)
 		size = s.To
 	}
-	return size, nil
+	return a.startProof(size, head)
 }
