@@ -175,6 +175,9 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	if err := s.checkOwner(ctx); err != nil {
 		return err
 	}
+	if s.remote.KeepsDeleted(ctx) {
+		s.Logger.Warn("the bucket has versioning and no rule that expires old versions, so it will only grow; see docs/storage.md")
+	}
 	skew, err := s.remote.Skew(ctx, s.Self)
 	if err != nil {
 		return err
@@ -184,6 +187,7 @@ func (s *Store) sweepRemote(ctx context.Context, live func(format.Hash) bool, un
 	jump := now.Round(0).Sub(unusedSince.Round(0)) - now.Sub(unusedSince)
 	unusedSince = unusedSince.Add(jump.Truncate(time.Second))
 	sweep := bucket.Sweep{Bucket: s.remote.Bucket, Node: s.Self, Live: live, UnusedSince: unusedSince, Skew: skew}
+	sweep.DeleteLife = s.timing.deleteLife
 	sweep.LocalTrash = &s.remote.trash
 	s.remote.trash.sweeping.Lock()
 	defer s.remote.trash.sweeping.Unlock()

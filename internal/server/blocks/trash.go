@@ -60,7 +60,10 @@ func (s *Store) restoreTrash() {
 // putBack uploads a block from the trash. If that fails it gives the other owners copies,
 // which they upload in their turn, so that the block does not depend on this disk.
 func (s *Store) putBack(b pack.Block) error {
-	err := s.putObject(s.ctx, b.Hash, b.Data, 0)
+	err := s.recordFirst(s.ctx)
+	if err == nil {
+		err = s.remote.PutBack(s.ctx, b.Hash, b.Data, s.Self)
+	}
 	if err == nil || s.ctx.Err() != nil {
 		return err
 	}

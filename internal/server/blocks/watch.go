@@ -2,27 +2,30 @@ package blocks
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // timing paces the work in the background.
 type timing struct {
-	ping      time.Duration // between pings; a node has four times as long to answer
-	dead      time.Duration // of silence, before a node's blocks are copied elsewhere
-	repairGap time.Duration // at least, between rounds of repair
-	scrub     time.Duration // between readings of the whole disk
-	review    time.Duration // between rounds of repair that nothing called for
-	behind    time.Duration // of waiting for the object store, before saves go there directly
+	ping       time.Duration // between pings; a node has four times as long to answer
+	dead       time.Duration // of silence, before a node's blocks are copied elsewhere
+	repairGap  time.Duration // at least, between rounds of repair
+	scrub      time.Duration // between readings of the whole disk
+	review     time.Duration // between rounds of repair that nothing called for
+	behind     time.Duration // of waiting for the object store, before saves go there directly
+	deleteLife time.Duration // see bucket.Sweep
 }
 
 var usualTiming = timing{
 	ping: 500 * time.Millisecond, dead: time.Minute, repairGap: time.Second, scrub: 24 * time.Hour, review: time.Hour,
-	behind: 8 * time.Second,
+	behind: 8 * time.Second, deleteLife: 24 * time.Hour,
 }
 
 // A watcher pings the other nodes, and calls for repair when one of them dies,
@@ -40,6 +43,7 @@ type health struct {
 	seen                  time.Time
 	generation            uint64
 	pinging, silent, dead bool
+	nameless              bool // the log has said that DNS gives no address for it
 	space
 }
 
@@ -70,6 +74,10 @@ func (s *Store) ping(n *format.Node, h *health) {
 	h.pinging = false
 	if h.silent != (err != nil) || err == nil && h.generation != pong.Generation {
 		s.watcher.upsets.Add(1)
+	}
+	if lookup, ok := errors.AsType[*dial.LookupError](err); ok && !h.nameless {
+		h.nameless = true
+		s.Logger.Warn("cannot reach a node", "node", n.ID, "error", lookup)
 	}
 	if err == nil {
 		if h.silent || h.generation != pong.Generation {

@@ -3,7 +3,7 @@
 //
 //	blocks/NAME      the block
 //	used/NAME/TIME   empty: somebody relied on the block at that time
-//	trash/NAME/NODE  the block, while that node is deleting it
+//	trash/NAME/NODE-RANDOM  the block, while a delete by that node may be under way
 //	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
 //	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
@@ -15,9 +15,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,14 +29,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-)
-
-const (
-	connections = 64
-	// A store that answers nothing at all for silenceLimit is down. One that is
-	// only slow, or has a queue in front of it, gets until requestLimit.
-	silenceLimit = 5 * time.Second
-	requestLimit = time.Minute
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // Config names a bucket that exists.
@@ -43,13 +39,16 @@ type Config struct {
 	Bucket               string
 	Prefix               string // of every key; each file system needs its own
 	AccessKey, SecretKey string
+	SessionToken         string // goes with temporary keys
 }
 
 // A Bucket is safe for concurrent use. When the store fails, its errors wrap
-// bulk.ErrBackend or bulk.ErrFull.
+// blockrpc.ErrBackend, blockrpc.ErrBusy or blockrpc.ErrFull.
 type Bucket struct {
 	name, prefix string
 	client       *minio.Client
+	once         *minio.Client // repeats no request
+	probing      sync.Mutex
 	transport    http.RoundTripper // the client's
 	slots        chan struct{}
 	answers      atomic.Uint64
@@ -61,6 +60,9 @@ func New(c Config) (*Bucket, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("the S3 endpoint must look like https://host[:port], not %q", c.Endpoint)
 	}
+	if u.User != nil || strings.Trim(u.Path, "/") != "" || u.RawQuery != "" {
+		return nil, fmt.Errorf("the S3 endpoint can have nothing but a host and a port, as in %s://%s", u.Scheme, u.Host)
+	}
 	if c.Bucket == "" {
 		return nil, errors.New("the S3 bucket must be named")
 	}
@@ -69,87 +71,25 @@ func New(c Config) (*Bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = connections
-	client, err := minio.New(u.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+	transport.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit) // net/http lets a dial outlive its request
+		defer cancel()
+		return dial.TCP(ctx, addr)
+	}
+	b := &Bucket{name: c.Bucket, prefix: c.Prefix, transport: transport, slots: make(chan struct{}, connections)}
+	options := minio.Options{
+		Creds:  credentials.NewStaticV4(c.AccessKey, c.SecretKey, c.SessionToken),
 		Secure: u.Scheme == "https", Region: c.Region, Transport: transport, MaxRetries: 3,
-	})
-	if err != nil {
+	}
+	if b.client, err = minio.New(u.Host, &options); err != nil {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
-	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, transport: transport, slots: make(chan struct{}, connections)}, nil
-}
-
-// The store's refusals of a configuration.
-var (
-	ErrNoBucket = errors.New("the store has no such bucket")
-	ErrKeys     = errors.New("the store refuses the keys")
-)
-
-// Check returns ErrNoBucket or ErrKeys if the store says so. It writes nothing,
-// and a store that is down passes.
-func (b *Bucket) Check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
-	var refusal minio.ErrorResponse
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key("trash", ""), MaxKeys: 1}) {
-		refusal = minio.ToErrorResponse(object.Err)
-		break
-	}
-	switch {
-	case refusal.Code == minio.NoSuchBucket:
-		return ErrNoBucket
-	case refusal.StatusCode == http.StatusForbidden:
-		return fmt.Errorf("%w (%s)", ErrKeys, refusal.Code)
-	}
-	return nil
+	options.MaxRetries = 1
+	b.once, err = minio.New(u.Host, &options)
+	return b, err
 }
 
 func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }
-
-// do makes one request. An absent object is bulk.ErrMissing.
-func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
-	limited, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	b.cancelIfSilent(limited, cancel)
-	var err error
-	select {
-	case b.slots <- struct{}{}:
-		err = request(limited)
-		<-b.slots
-	case <-limited.Done():
-		err = limited.Err()
-	}
-	if err = classify(ctx, err); err == nil || err == blockrpc.ErrMissing {
-		b.answers.Add(1)
-	}
-	return err
-}
-
-func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func()) {
-	before := b.answers.Load()
-	timer := time.AfterFunc(silenceLimit, func() {
-		if b.answers.Load() == before {
-			cancel()
-		} else {
-			b.cancelIfSilent(ctx, cancel)
-		}
-	})
-	context.AfterFunc(ctx, func() { timer.Stop() })
-}
-
-func classify(ctx context.Context, err error) error {
-	switch code := minio.ToErrorResponse(err).Code; {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case code == minio.NoSuchKey:
-		return blockrpc.ErrMissing
-	case code == "QuotaExceeded":
-		return blockrpc.ErrFull
-	}
-	return fmt.Errorf("%w: %v", blockrpc.ErrBackend, err)
-}
 
 func (b *Bucket) write(ctx context.Context, key string, data []byte, metadata map[string]string) error {
 	return b.do(ctx, func(ctx context.Context) error {
@@ -187,6 +127,7 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 	for after := ""; ; {
 		var page []minio.ObjectInfo
 		err := b.do(ctx, func(ctx context.Context) error {
+			page = nil // of a try that was refused
 			options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: pageSize}
 			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 				if page = append(page, object); object.Err != nil || len(page) == pageSize {

@@ -12,35 +12,29 @@ import (
 // A node has found a block to be garbage, and is then paused. Another takes over its part of the store.
 // The block is used again, and the other node finds it live and in time clears away the mark of that use.
 func TestAPausedSweepSparesABlockThatWasUsedMeanwhile(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	store, config := memorys3.Start(t)
 	b, err := bucket.New(config)
-	must(err)
+	must(t, err)
 	ctx, block := t.Context(), []byte("garbage, and then saved again")
 	h := format.BlockHash(block)
-	must(b.Put(ctx, h, block, 0))
+	must(t, b.Put(ctx, h, block, 0))
 	sweep := func(id format.NodeID, live func(format.Hash) bool) error {
 		return bucket.Sweep{Bucket: b, Node: id, Live: live, UnusedSince: time.Now(), Freed: func(format.Hash) {}}.Run(ctx, h[0])
 	}
-	must(sweep(0, func(format.Hash) bool { // this is the pause
+	must(t, sweep(0, func(format.Hash) bool { // this is the pause
 		held, err := b.Claim(ctx, h)
-		must(err)
+		must(t, err)
 		if !held {
 			t.Fatal("the block is gone too early")
 		}
-		must(sweep(1, func(format.Hash) bool { return true }))
+		must(t, sweep(1, func(format.Hash) bool { return true }))
 		return false
 	}))
 	if _, err := b.Get(ctx, h); err != nil {
 		t.Fatal("a block that the store had promised to an update:", err)
 	}
 
-	must(sweep(0, func(format.Hash) bool { return false }))
+	must(t, sweep(0, func(format.Hash) bool { return false }))
 	if left := store.Keys(""); len(left) != 1 {
 		t.Errorf("a later sweep left %q, where one notice of cleared marks would do", left)
 	}

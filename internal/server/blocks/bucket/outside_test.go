@@ -1,0 +1,252 @@
+package bucket_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/memorys3"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/blocks/bucket"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// behind puts a gateway before a store in memory. It reports whether it has answered a request itself.
+func behind(t *testing.T, gateway func(http.ResponseWriter, *http.Request) bool) (*memorys3.Store, *bucket.Bucket) {
+	store, config := memorys3.Start(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !gateway(w, r) {
+			store.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	config.Endpoint = server.URL
+	config.SessionToken = "token"
+	b, err := bucket.New(config)
+	must(t, err)
+	return store, b
+}
+
+func refuse(w http.ResponseWriter, status int, code string) bool {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	return true
+}
+
+func someBlock(size int) (format.Hash, []byte) {
+	data := make([]byte, size)
+	rand.Read(data)
+	return format.BlockHash(data), data
+}
+
+type localTrash map[format.Hash][]byte
+
+func (t localTrash) Has(h format.Hash) bool { return t[h] != nil }
+
+func (t localTrash) Add(h format.Hash, block []byte) error {
+	t[h] = block
+	return nil
+}
+
+func (t localTrash) Remove(_ context.Context, h format.Hash) error {
+	delete(t, h)
+	return nil
+}
+
+func sweepAll(b *bucket.Bucket, trash localTrash) bucket.Sweep {
+	return bucket.Sweep{
+		Bucket: b, Live: func(format.Hash) bool { return false }, Freed: func(format.Hash) {},
+		UnusedSince: time.Now(), DeleteLife: time.Hour, LocalTrash: trash,
+	}
+}
+
+// A gateway gives up on a delete, which the store carries out after more sweeps, and after the block has been saved again.
+func TestALateDeleteRemovesNoLiveBlock(t *testing.T) {
+	t.Parallel()
+	for _, isFull := range []bool{false, true} {
+		for _, status := range []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable, 0} {
+			var heldBack atomic.Bool
+			store, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
+				if r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/blocks/") || heldBack.Swap(true) {
+					return false
+				}
+				if status == 0 {
+					panic(http.ErrAbortHandler)
+				}
+				w.WriteHeader(status)
+				return true
+			})
+			ctx, trash := t.Context(), localTrash{}
+			h, block := someBlock(10)
+			must(t, b.Put(ctx, h, block, 0))
+			if isFull {
+				store.SetQuota(1)
+			}
+			sweepAll(b, trash).Run(ctx, h[0])
+			must(t, sweepAll(b, trash).Run(ctx, h[0]))
+			store.SetQuota(0)
+			if trash.Has(h) {
+				must(t, b.PutBack(ctx, h, block, 0))
+			}
+			must(t, b.Put(ctx, h, block, 0))
+			store.Delete("blocks/" + h.String())
+			if _, err := b.Get(ctx, h); err != nil {
+				t.Fatalf("after status %d, with a bucket that is full (%v): %v", status, isFull, err)
+			}
+
+			dayLater := sweepAll(b, trash)
+			dayLater.Live = func(format.Hash) bool { return true }
+			dayLater.DeleteLife = 0
+			must(t, dayLater.Run(ctx, h[0]))
+			if blocks, left := store.Keys("blocks/"), store.Keys("trash/"); len(blocks) != 1 || len(left) > 0 {
+				t.Errorf("in the end the bucket has %q and %q", blocks, left)
+			}
+		}
+	}
+}
+
+func TestEveryKindOfFullStoreIsSwept(t *testing.T) {
+	t.Parallel()
+	for code, status := range map[string]int{"QuotaExceeded": 403, "XMinioAdminBucketQuotaExceeded": 400, "XMinioStorageFull": 507, "Other": 507} {
+		var isFull atomic.Bool
+		store, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
+			return isFull.Load() && r.Method == http.MethodPut && refuse(w, status, code)
+		})
+		h, block := someBlock(10)
+		must(t, b.Put(t.Context(), h, block, 0))
+		isFull.Store(true)
+		if err := b.Put(t.Context(), h, block, 0); !errors.Is(err, blockrpc.ErrFull) {
+			t.Errorf("%s: a put gives %v", code, err)
+		}
+		if err := sweepAll(b, localTrash{}).Run(t.Context(), h[0]); err != nil || len(store.Keys("blocks/")) > 0 {
+			t.Errorf("%s: the sweep has freed nothing: %v", code, err)
+		}
+	}
+}
+
+// No upload ends within the time after which a silent store is down.
+func TestASlowLinkIsNoOutage(t *testing.T) {
+	t.Parallel()
+	link := rate.NewLimiter(40e6/8, 64<<10)
+	_, b := behind(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		var body bytes.Buffer
+		for {
+			n, err := io.CopyN(&body, r.Body, 32<<10)
+			if link.WaitN(r.Context(), int(n)) != nil || err != nil {
+				r.Body = io.NopCloser(&body)
+				return err != io.EOF
+			}
+		}
+	})
+	var uploads errgroup.Group
+	for range 16 {
+		h, block := someBlock(4 << 20)
+		uploads.Go(func() error { return b.Put(t.Context(), h, block, 0) })
+	}
+	must(t, uploads.Wait())
+}
+
+func TestThrottlingIsNoOutage(t *testing.T) {
+	t.Parallel()
+	var refusals atomic.Int64
+	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool {
+		return refusals.Add(-1) >= 0 && refuse(w, http.StatusServiceUnavailable, "SlowDown")
+	})
+	h, block := someBlock(10)
+	refusals.Store(10)
+	must(t, b.Put(t.Context(), h, block, 0))
+	refusals.Store(5)
+	if held, err := b.Claim(t.Context(), h); !held {
+		t.Error("a question about the block:", err)
+	}
+	refusals.Store(1 << 30)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if err := b.Put(ctx, h, block, 0); !errors.Is(err, blockrpc.ErrBusy) {
+		t.Error("when the store goes on refusing:", err)
+	}
+}
+
+func TestAGatewayWithNoStoreBehindItIsAnOutage(t *testing.T) {
+	t.Parallel()
+	_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, 503, "ServiceUnavailable") })
+	h, block := someBlock(10)
+	if err := b.Put(t.Context(), h, block, 0); !errors.Is(err, blockrpc.ErrBackend) {
+		t.Error(err)
+	}
+}
+
+func TestTheCheckFailsUnlessWaitingCouldHelp(t *testing.T) {
+	t.Parallel()
+	for code, test := range map[string]struct {
+		status int
+		want   error
+	}{
+		"AuthorizationHeaderMalformed": {400, bucket.ErrRefused},
+		"PermanentRedirect":            {301, bucket.ErrRefused},
+		"InvalidAccessKeyId":           {403, bucket.ErrKeys},
+		"ExpiredToken":                 {400, bucket.ErrKeys},
+		"NoSuchBucket":                 {404, bucket.ErrNoBucket},
+		"RequestTimeout":               {400, nil},
+		"TooManyRequests":              {429, nil},
+		"SlowDown":                     {503, nil},
+	} {
+		_, b := behind(t, func(w http.ResponseWriter, _ *http.Request) bool { return refuse(w, test.status, code) })
+		if err := b.Check(t.Context()); !errors.Is(err, test.want) {
+			t.Errorf("%s: got %v, want %v", code, err, test.want)
+		}
+	}
+
+	unknown := httptest.NewUnstartedServer(http.NotFoundHandler())
+	unknown.Config.ErrorLog = log.New(io.Discard, "", 0)
+	unknown.StartTLS()
+	defer unknown.Close()
+	_, config := memorys3.Start(t)
+	for endpoint, want := range map[string]error{
+		unknown.URL: bucket.ErrCertificate,
+		strings.Replace(config.Endpoint, "http", "https", 1): bucket.ErrRefused,
+		config.Endpoint + "/":                                nil,
+	} {
+		config.Endpoint = endpoint
+		b, err := bucket.New(config)
+		must(t, err)
+		if err := b.Check(t.Context()); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", endpoint, err, want)
+		}
+	}
+}
+
+func TestAnEndpointWithAPathIsRefused(t *testing.T) {
+	if _, err := bucket.New(bucket.Config{Endpoint: "http://127.0.0.1:1/s3", Bucket: "bucket"}); err == nil {
+		t.Error("the path would be dropped")
+	}
+}
+
+func TestTemporaryKeysComeWithTheirToken(t *testing.T) {
+	_, b := behind(t, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Header.Get("X-Amz-Security-Token") != "token" && refuse(w, http.StatusForbidden, "InvalidAccessKeyId")
+	})
+	h, block := someBlock(10)
+	must(t, b.Put(t.Context(), h, block, 0))
+	must(t, sweepAll(b, nil).Run(t.Context(), h[0]))
+}

@@ -1,0 +1,150 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/sys/dial"
+)
+
+const (
+	connections = 64
+	// A store that answers nothing at all for silenceLimit is down. One that is only slow,
+	// is behind a slow link or asks for patience gets until requestLimit.
+	silenceLimit = 5 * time.Second
+	requestLimit = time.Minute
+	// After each probeAfter of silence it is asked something small, which tells the two apart.
+	probeAfter = time.Second
+
+	firstBackoff, longestBackoff = 100 * time.Millisecond, 2 * time.Second
+)
+
+// The codes with which Amazon S3, Ceph and MinIO refuse a request, and do nothing of it.
+var (
+	fullCodes      = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"}
+	throttledCodes = []string{
+		"SlowDown", "SlowDownRead", "SlowDownWrite", "TooManyRequests",
+		"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+	}
+)
+
+func responseOf(err error) minio.ErrorResponse {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response
+}
+
+func isFull(err error) bool {
+	r := responseOf(err)
+	return r.StatusCode == http.StatusInsufficientStorage || slices.Contains(fullCodes, r.Code)
+}
+
+func isThrottled(err error) bool {
+	r := responseOf(err)
+	return r.StatusCode == http.StatusTooManyRequests || slices.Contains(throttledCodes, r.Code)
+}
+
+// mayBeThrottled also holds for a bare 503. That is all that a HEAD can be told, but a gateway says it too if the store is down.
+func mayBeThrottled(err error) bool {
+	return isThrottled(err) || responseOf(err).StatusCode == http.StatusServiceUnavailable
+}
+
+// do makes a request that does no harm if it is carried out twice, or late. An absent object is blockrpc.ErrMissing.
+func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
+	return b.repeatWhile(ctx, mayBeThrottled, request)
+}
+
+// repeatWhile makes a request, and backs off and repeats it for as long as it fails in a certain way.
+func (b *Bucket) repeatWhile(ctx context.Context, repeats func(error) bool, request func(context.Context) error) error {
+	limited, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	b.cancelIfSilent(limited, cancel, 0)
+	var throttled error
+	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+		err := b.inSlot(limited, request)
+		b.noteAnswer(err)
+		if isThrottled(err) {
+			throttled = err
+		}
+		if err != nil && limited.Err() != nil && throttled != nil {
+			return fmt.Errorf("%w: its object store asks it to slow down (%v)", blockrpc.ErrBusy, throttled)
+		}
+		if !repeats(err) || limited.Err() != nil {
+			return classify(ctx, err)
+		}
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-limited.Done():
+		}
+	}
+}
+
+func (b *Bucket) inSlot(ctx context.Context, request func(context.Context) error) error {
+	select {
+	case b.slots <- struct{}{}:
+		defer func() { <-b.slots }()
+		return request(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// noteAnswer counts the outcomes that only a working store gives.
+func (b *Bucket) noteAnswer(err error) {
+	if err == nil || responseOf(err).Code == minio.NoSuchKey || isThrottled(err) || isFull(err) {
+		b.answers.Add(1)
+	}
+}
+
+// cancelIfSilent counts ticks and reads no clock, so a pause of this process is no silence.
+func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func(), silence time.Duration) {
+	before := b.answers.Load()
+	timer := time.AfterFunc(probeAfter, func() {
+		switch {
+		case b.answers.Load() != before:
+			b.cancelIfSilent(ctx, cancel, 0)
+		case silence+probeAfter >= silenceLimit:
+			cancel()
+		default:
+			b.cancelIfSilent(ctx, cancel, silence+probeAfter)
+			b.probe()
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+}
+
+// probe takes no slot, since large transfers may hold them all.
+func (b *Bucket) probe() {
+	if !b.probing.TryLock() {
+		return
+	}
+	defer b.probing.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+	defer cancel()
+	_, err := b.once.StatObject(ctx, b.name, b.key("clock", "probe"), minio.StatObjectOptions{})
+	b.noteAnswer(err)
+}
+
+func classify(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case responseOf(err).Code == minio.NoSuchKey:
+		return blockrpc.ErrMissing
+	case isFull(err):
+		return blockrpc.ErrFull
+	}
+	if lookup, ok := errors.AsType[*dial.LookupError](err); ok {
+		err = lookup
+	}
+	return fmt.Errorf("%w: %v", blockrpc.ErrBackend, err)
+}
