@@ -148,6 +148,15 @@ func (f *file) sync(n uint32) error {
 	return nil
 }
 
+// rewrite makes durable what an earlier process has left in the file. That may be in the kernel's cache alone, and
+// if its sync has failed, Linux takes those pages for clean: another sync would succeed without writing them.
+func (f *file) rewrite(data []byte) error {
+	if _, err := f.disk.WriteAt(data, 0); err != nil {
+		return err
+	}
+	return f.sync(f.length())
+}
+
 func (f *file) readAt(b []byte, offset int64) (int, error) {
 	f.reading.RLock()
 	defer f.reading.RUnlock()

@@ -147,7 +147,7 @@ func (s *Store) loadPack(number uint32) error {
 	var rows []row
 	if err == nil {
 		f.size = uint32(min(info.Size(), maxFile))
-		rows, err = s.rows(f)
+		rows, err = s.readRows(f, f.size, f.rewrite)
 	}
 	if err != nil {
 		disk.Close()
@@ -179,6 +179,11 @@ func (s *Store) rows(f *file) ([]row, error) {
 	if !sealed {
 		return rows, nil
 	}
+	return s.readRows(f, size, func([]byte) error { return nil })
+}
+
+// readRows reads a pack's table. If that is missing or bad it scans the pack, and makes the table once secure has succeeded.
+func (s *Store) readRows(f *file, size uint32, secure func(data []byte) error) ([]row, error) {
 	if rows, ok := decodeTable(s.readTable(f.number)); ok {
 		return rows, nil
 	}
@@ -187,11 +192,10 @@ func (s *Store) rows(f *file) ([]row, error) {
 	if err != nil {
 		return nil, err
 	}
-	// After a crash the records may still be in the kernel's cache alone.
-	if err := f.sync(size); err != nil {
+	if err := secure(data[:n]); err != nil {
 		return nil, err
 	}
-	rows = scan(data[:n])
+	rows := scan(data[:n])
 	s.writeTable(f.number, rows)
 	return rows, nil
 }
