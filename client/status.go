@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // Status is what a device knows of itself.
@@ -52,13 +53,12 @@ func (m *trafficCounters) countListing(children []state.DirEntry) {
 	m.listings.Add(int64(size))
 }
 
-func (m *trafficCounters) dialer(dial wire.DialFunc) wire.DialFunc {
-	return func(ctx context.Context, addr string) (conn net.Conn, err error) {
-		if dial != nil {
-			conn, err = dial(ctx, addr)
-		} else {
-			conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+func (m *trafficCounters) dialer(open wire.DialFunc) wire.DialFunc {
+	if open == nil {
+		open = dial.TCP
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := open(ctx, addr)
 		if err != nil {
 			return nil, err
 		}

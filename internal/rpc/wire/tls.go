@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // A Service is what a connection is for. It is agreed in the handshake, and
@@ -43,12 +44,10 @@ type Endpoint struct {
 	dial DialFunc
 }
 
-// NewEndpoint returns an endpoint for key. A nil dial means plain TCP.
-func NewEndpoint(key format.PrivateKey, dial DialFunc) *Endpoint {
-	if dial == nil {
-		dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+// NewEndpoint returns an endpoint for key. A nil open means dial.TCP.
+func NewEndpoint(key format.PrivateKey, open DialFunc) *Endpoint {
+	if open == nil {
+		open = dial.TCP
 	}
 	// The certificate only carries the key: nobody reads its names or dates.
 	seed := key.Seed()
@@ -58,7 +57,7 @@ func NewEndpoint(key format.PrivateKey, dial DialFunc) *Endpoint {
 	if err != nil {
 		panic(err)
 	}
-	return &Endpoint{cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, dial: dial}
+	return &Endpoint{cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, dial: open}
 }
 
 func (e *Endpoint) config(services ...Service) *tls.Config {
@@ -70,7 +69,7 @@ func (e *Endpoint) config(services ...Service) *tls.Config {
 		InsecureSkipVerify:          true, // keys are pinned instead of certified
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // see journal/the-outside-world.md
 	}
 	for _, s := range services {
 		config.NextProtos = append(config.NextProtos, string(s))
@@ -84,6 +83,29 @@ func (e *Endpoint) Dial(ctx context.Context, addr string, peer format.PublicKey,
 	if err == nil && c.Peer != peer {
 		c.Close()
 		return nil, fmt.Errorf("%s: %w", addr, ErrWrongKey)
+	}
+	return c, err
+}
+
+// lookupPatience is time for two silent name servers, and a third that answers.
+const lookupPatience = 12 * time.Second
+
+// DialWithin is Dial with a limit, against which a slow name server does not count. It is for
+// a caller who would otherwise give up on the peer. One who dials again finds the name looked up.
+func (e *Endpoint) DialWithin(ctx context.Context, limit time.Duration, addr string, peer format.PublicKey, s Service) (*Conn, error) {
+	try := func() (*Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return e.Dial(ctx, addr, peer, s)
+	}
+	c, err := try()
+	if slow, ok := errors.AsType[*dial.LookupError](err); ok && slow.Ended != nil {
+		select {
+		case <-slow.Ended:
+			return try()
+		case <-time.After(lookupPatience - limit):
+		case <-ctx.Done():
+		}
 	}
 	return c, err
 }

@@ -26,9 +26,7 @@ func Serve(conn *wire.Conn, write func(io.Writer) error) error {
 }
 
 func fetch(ctx context.Context, e *wire.Endpoint, n format.Node, read func(io.Reader) error, progress func(int64)) error {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := e.Dial(dialing, n.Addr, n.Key, Service)
+	conn, err := e.DialWithin(ctx, dialTimeout, n.Addr, n.Key, Service)
 	if err != nil {
 		return err
 	}
