@@ -350,7 +350,7 @@ func TestUploadsOfManyClientsShareOneBound(t *testing.T) {
 	c.stop(n)
 	n.cutOff = func() bool { arrived.Add(1); <-resume; return false }
 	c.start(n)
-	const fit = arrivalBytes/(4<<20) - 1
+	fit := arrivalBytes/(4<<20) - 1
 	var callers sync.WaitGroup
 	for range 10 {
 		pool := c.client().Pool()

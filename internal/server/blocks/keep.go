@@ -11,10 +11,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
-// maxUnwritten is how many bytes may wait for the disk before Jammed says so.
-const maxUnwritten = 64 << 20
+// maxUnwritten is how many bytes may wait for the disk before Backlogged says so.
+var maxUnwritten = heap.Buffer(64<<20, 8<<20)
 
 // unwritten holds the blocks that Keep could not write, until Sync has.
 type unwritten struct {

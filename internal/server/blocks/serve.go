@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // Services are those that Serve answers.
@@ -23,14 +24,20 @@ var Services = []wire.Service{blockrpc.Service}
 const (
 	// How many calls are served at once on one connection. More wait in the socket.
 	clientCalls, nodeCalls = 16, 256
-	// intakeBytes bounds the uploads that a node is passing on.
-	intakeBytes = 64 << 20
-	// arrivalBytes bounds all clients' requests in memory, those uploads among them.
-	arrivalBytes = 4 * intakeBytes
-	// Of all that, one user has these. A call counts until its answer has been sent.
-	userArrivalBytes, userCalls = arrivalBytes / 4, 32
+	// userCalls is for all of one user's connections. A call counts until its answer has been sent.
+	userCalls = 32
 	// workLimit is how long a node works on one call before it lets the caller try another.
 	workLimit = 10 * time.Second
+	// slowestBlock is how much longer it may take to bring one of the largest blocks to an object store.
+	slowestBlock = 50 * time.Second
+)
+
+var (
+	// intakeBytes bounds the uploads that a node is passing on.
+	intakeBytes = int64(heap.Buffer(64<<20, 12<<20))
+	// arrivalBytes bounds all clients' requests in memory, those uploads among them, and userArrivalBytes one user's.
+	arrivalBytes     = int64(heap.Buffer(256<<20, 2*wire.MaxFrame))
+	userArrivalBytes = int64(heap.Buffer(64<<20, wire.MaxFrame))
 )
 
 var (
@@ -195,7 +202,11 @@ func (s *Store) upload(blocks []pack.Block, size int64, loan *bufpool.Buffers) e
 		return blockrpc.ErrBusy
 	}
 	defer s.intake.Release(size)
-	ctx, cancel := context.WithTimeout(s.ctx, workLimit)
+	limit := workLimit
+	if s.remote != nil { // the whole intake may share a slow link, and the bucket notices a silent store itself
+		limit += time.Duration(min(size, format.MaxBlock)) * slowestBlock / format.MaxBlock
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
 	err := s.put(ctx, blocks, loan)
 	if s.remote != nil && errors.Is(err, context.DeadlineExceeded) {

@@ -27,6 +27,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // ErrNotFound means that every node that could hold a block denies having it.
@@ -174,7 +175,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
-		MaximumWeight: cacheBytes,
+		MaximumWeight: uint64(heap.Buffer(cacheBytes, 1<<20)),
 		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
 	})
 	s.members.Store(&membership{})

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // These limit what one user can take of a node, over all of the user's devices
@@ -190,7 +191,9 @@ func lingerOf(conn *wire.Conn) time.Duration {
 // hasRoom reports whether the session may hold size bytes more. The front's mutex is held.
 func (s *session) hasRoom(size int) bool {
 	held := s.limits.bufferedBytes + size
-	return held <= reservedBuffered || held <= userBuffered && s.frontend.bufferedBytes+size <= nodeBuffered
+	userHasRoom := held <= heap.Buffer(userBuffered, wire.MaxFrame)
+	nodeHasRoom := s.frontend.bufferedBytes+size <= heap.Buffer(nodeBuffered, 2*wire.MaxFrame)
+	return held <= reservedBuffered || userHasRoom && nodeHasRoom
 }
 
 // hasRoomFor is hasRoom for a save. There is always room for a seal, without which

@@ -3,6 +3,8 @@ package ledger
 import (
 	"sync"
 	"time"
+
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // sharedCache holds what was last made for some epochs from the disk. After a stall many
@@ -20,7 +22,7 @@ type sharedValue[V any] struct {
 	bytes int
 }
 
-const sharedCacheBytes = 64 << 20
+var sharedCacheBytes = heap.Buffer(64<<20, 4<<20)
 
 // get returns the value for an epoch. Callers who overlap share one call of build,
 // which also gives its size.

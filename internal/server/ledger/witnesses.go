@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // Under a bulk load a state leaves memory within seconds, before the spot checks have asked
@@ -59,7 +60,7 @@ func (c *witnessCache) add(epoch uint64, w proof.Witness) {
 	defer c.mu.Unlock()
 	c.kept = append(c.kept, k)
 	c.bytes += k.size()
-	for c.bytes > maxWitnessBytes {
+	for c.bytes > heap.Buffer(maxWitnessBytes, 32<<20) {
 		c.dropOldest()
 	}
 }

@@ -25,12 +25,17 @@ func Headroom(least, percent uint64) (stop func()) {
 
 // ForNode is Headroom for a node, whose collections cost the same however large
 // its tree is. One that is nearing 4 GB collects more often, to stay under that.
-// It also keeps to a ceiling: see limitOvershoot.
+// It also keeps to a ceiling, see limitOvershoot, and to its NodeBudget.
 func ForNode() (stop func()) {
 	given := debug.SetMemoryLimit(-1)
+	budget, ceiling := NodeBudget(), given
+	if budget.Whole > 0 {
+		ceiling = min(given, int64(budget.forGo()))
+	}
+	debug.SetMemoryLimit(ceiling) // even if GOGC is set
 	stopCollecting := collect(func(live uint64) uint64 {
-		limitOvershoot(live, given)
-		return nodeRoom(live)
+		limitOvershoot(live, ceiling)
+		return budget.room(live)
 	})
 	return func() {
 		stopCollecting()
@@ -38,12 +43,19 @@ func ForNode() (stop func()) {
 	}
 }
 
-func nodeRoom(live uint64) uint64 {
+// room is how much garbage a node lets build up.
+func (b Budget) room(live uint64) uint64 {
 	const (
-		least, most = 160 << 20, 512 << 20 // of headroom
-		budget      = 3 << 30              // for what is live and the headroom together
+		least, most = 160 << 20, 512 << 20 // where memory is ample
+		aim         = 3 << 30              // for what is live and the garbage together
+		scarce      = 16 << 20             // with less, it would do little but collect
 	)
-	return min(max(budget-min(live, budget), least), most)
+	room := min(max(aim-min(live, aim), least), most)
+	if b.Whole == 0 {
+		return room
+	}
+	left := b.forGo() - min(live, b.forGo())
+	return min(room, max(left/3, scarce))
 }
 
 // collect starts a collection whenever the heap has used up its room.

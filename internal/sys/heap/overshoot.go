@@ -10,7 +10,7 @@ import (
 const mostGarbage = 768 << 20
 
 // limitOvershoot has Go keep the process within mostGarbage of what it needs, and
-// within a limit that the operator has given. Go's other backstop is a percentage of
+// within a limit that is given. Go's other backstop is a percentage of
 // what is live. Under attack that can treble in one collection, and the goal with it.
 func limitOvershoot(live uint64, given int64) {
 	sizes := []metrics.Sample{

@@ -54,7 +54,7 @@ func reach(objects, unused, live uint64) uint64 {
 		return (objects + unused) * 5 / 4
 	}
 	const stacksAndGaps = 64 << 20
-	return max(objects, live+nodeRoom(live)) + unused + stacksAndGaps
+	return max(objects, live+NodeBudget().room(live)) + unused + uint64(Buffer(stacksAndGaps, 0))
 }
 
 // Warm is HugePages that has the kernel back all of them now, and the gaps in the
@@ -97,11 +97,7 @@ func holdGarbage() (release func()) {
 // reserve grows the heap, touching nothing, and returns the new pages in the order
 // in which Go will use them.
 func reserve(bytes int) (pages []uintptr) {
-	var machine syscall.Sysinfo_t
-	if syscall.Sysinfo(&machine) != nil {
-		return nil
-	}
-	for range min(uint64(bytes), uint64(machine.Totalram)*uint64(machine.Unit)/3) / part {
+	for range min(bytes, NodeBudget().Whole/3) / part {
 		room := make([]byte, part)
 		syscall.Madvise(room, syscall.MADV_HUGEPAGE) // without them it is only slower
 		for i := 0; i < part; i += hugePage {
