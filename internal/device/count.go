@@ -13,9 +13,7 @@ const countCallTimeout = 10 * time.Second
 
 // CountBlocks has one node count the copies of every live block, and waits for that. Nothing verifies the answer.
 func (d *Device) CountBlocks(ctx context.Context, node format.Node, fence bool) (*wire.CountAnswer, error) {
-	dialling, cancel := context.WithTimeout(ctx, countCallTimeout)
-	conn, err := d.dialNode(dialling, node, wire.Archive)
-	cancel()
+	conn, err := d.dialNode(ctx, node, wire.Archive)
 	if err != nil {
 		return nil, err
 	}

@@ -75,6 +75,8 @@ type Device struct {
 
 	warnOfVersion sync.Once
 
+	warnOfLookup sync.Once
+
 	journal     *journal
 	archive     archive
 	knownPolicy atomic.Pointer[state.Policy]
