@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/ring"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -45,10 +47,14 @@ const (
 )
 
 func newRecentWrites(dir string, key format.PrivateKey, keepBlocks bool, log *slog.Logger) *recentWrites {
-	d := &recentWrites{box: secret.DeviceAEAD(key), log: log, saves: ring.Ring{Path: filepath.Join(dir, "saves"), FileBytes: recentSavesBytes}}
+	share := int64(math.MaxInt64) // so that the rings cannot fill a small disk
+	if _, size := diskspace.Of(filepath.Dir(dir)); size > 0 {
+		share = size / 16
+	}
+	d := &recentWrites{box: secret.DeviceAEAD(key), log: log, saves: ring.Ring{Path: filepath.Join(dir, "saves"), FileBytes: min(recentSavesBytes, share)}}
 	d.marker = filepath.Join(dir, "saving")
 	if keepBlocks {
-		d.blocks = &ring.Ring{Path: filepath.Join(dir, "saved-blocks"), FileBytes: recentBlocksBytes}
+		d.blocks = &ring.Ring{Path: filepath.Join(dir, "saved-blocks"), FileBytes: min(recentBlocksBytes, share)}
 	}
 	return d
 }

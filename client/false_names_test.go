@@ -71,12 +71,6 @@ func TestAStandInIsNobodysTrueName(t *testing.T) {
 	alice.lists("/") // it is left out with a warning, as any false name is
 }
 
-type quietTransfer struct{}
-
-func (quietTransfer) Found(int64)    {}
-func (quietTransfer) Advanced(int64) {}
-func (quietTransfer) Skipped(error)  {}
-
 func TestSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
 	_, alice, bob := start(t, 1)
 	const files = 200
@@ -91,7 +85,7 @@ func TestSymlinksThatNoDiskCanHoldDoNotEndAFetch(t *testing.T) {
 		}))
 	}
 	out := t.TempDir()
-	err := transfer.GetTree(alice.ctx, alice.Client, alice.view(), "/", out, quietTransfer{})
+	err := transfer.GetTree(alice.ctx, alice.Client, alice.view(), "/", out, transfer.Options{})
 	if got := len(fixture.Must(os.ReadDir(out))); got != files || !strings.Contains(fmt.Sprint(err), "left out 3") {
 		t.Errorf("%d of %d files were fetched: %v", got, files, err)
 	}

@@ -187,12 +187,6 @@ func (u user) checkCopy(what string, source, target, got describedTree, err erro
 	u.wantTree(what, got, want)
 }
 
-type unobserved struct{}
-
-func (unobserved) Found(int64)    {}
-func (unobserved) Advanced(int64) {}
-func (unobserved) Skipped(error)  {}
-
 func TestPutAndGetAgreeWithRandomHistories(t *testing.T) {
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		alice, folder := startWithRandomRule(t, r), t.TempDir()
@@ -203,10 +197,10 @@ func TestPutAndGetAgreeWithRandomHistories(t *testing.T) {
 			}
 			local, remote := describeFolder(folder), alice.describeTree()
 			if round > 0 && r.IntN(2) == 0 {
-				err := transfer.PutTree(alice.ctx, alice.Client, folder, "/docs", unobserved{})
+				err := transfer.PutTree(alice.ctx, alice.Client, folder, "/docs", transfer.Options{})
 				alice.checkCopy("put", local, remote, alice.describeTree(), err)
 			} else {
-				err := transfer.GetTree(alice.ctx, alice.Client, must(alice.View(alice.ctx)), "/docs", folder, unobserved{})
+				err := transfer.GetTree(alice.ctx, alice.Client, must(alice.View(alice.ctx)), "/docs", folder, transfer.Options{})
 				alice.checkCopy("get", remote, local, describeFolder(folder), err)
 			}
 		}

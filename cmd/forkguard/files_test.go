@@ -55,8 +55,9 @@ echo run >src/deep/er/still/tool; chmod 750 src/deep/er/still/tool; touch -d 199
 ln -s ../nowhere src/deep/dangling; ln -s deep src/link; echo kept >src/locked/in; chmod 555 src/locked
 `
 
+// sameTrees compares symlinks' times to the microsecond, since a fetched one is told from its original by the rest.
 const sameTrees = `
-describe() { (cd $1; find . -printf '%p %y %m %T@ %l\n' | sort); }
+describe() { (cd $1; find . -printf '%p %y %m %T@ %l\n' | sed -E '/ l 777 /s/(\.[0-9]{6})[0-9]{4} /\1 /' | sort); }
 diff <(describe src) <(describe out); diff -r --no-dereference src out
 `
 

@@ -93,7 +93,7 @@ func TestGuestsOfAProcessThatStays(t *testing.T) {
 	s.prints("alice put <(echo x) /x; printf '1\n2\n' | while read n; do alice cat /x; done", "x\nx\n")
 	s.exits(1, "alice cat /none", "no such file")
 	_, page := s.get(s.web("alice", ""))
-	s.holds(page, "All is well")
+	s.holds(page, "A fork would not have been seen", "passed every check")
 
 	// A guest that dies has not reached the end of its input.
 	s.ok("mkfifo pipe; forkguard --home c/users/alice put - /half <pipe & exec 3>pipe; head -c 1000000 /dev/zero >&3; kill -9 $!")

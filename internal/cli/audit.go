@@ -59,7 +59,8 @@ func (a *app) followAudit(ctx context.Context, c *client.Client) error {
 	for {
 		step, dog := newWatchdog(ctx, a.timeout)
 		audited, err := auditor.Advance(step, dog.feed)
-		switch dog.hold(1); {
+		dog.stop()
+		switch {
 		case errors.As(err, new(*client.Alarm)) && (a.monitor != "" || a.peering.listen != ""):
 			a.reportAudit(audited, err)
 			a.reportTampering(c.Status().Alarm)

@@ -101,8 +101,7 @@ keys to.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.piped = true
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
-				top := remote(append(args, "/")[0])
-				v, err := view(ctx, c, a.at, top)
+				v, top, err := a.viewOf(ctx, c, append(args, "/")[0])
 				if err != nil {
 					return err
 				}

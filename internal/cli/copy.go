@@ -35,7 +35,12 @@ func newPut(a *app) *cobra.Command {
 whose PATH ends in a slash goes into that directory under its own name.
 
 With -r, PATH comes to hold all that LOCAL holds. Nothing is removed, and what
-has not changed is not sent. Each file appears whole or not at all.
+has not changed is not sent. Each file appears whole or not at all. An entry that
+cannot be saved is named, the others are saved, and the exit code is 1.
+
+A file that changes while it is read is read again, and left out if it keeps
+changing. Private keys, devices' homes and nodes' folders are never saved. Nor is
+a mount of Forkguard below LOCAL.
 
 A file keeps its mode. A new one from standard input gets 644, less your umask and
 less what a file that is redirected there lacks; where not everyone is a reader, 600.`,
@@ -74,6 +79,9 @@ func (a *app) putStream(cmd *cobra.Command, source, name string, f putFlags) err
 			return err
 		}
 		f.umask = uint32(a.streamUmask())
+		if err := a.guardInput(); err != nil {
+			return err
+		}
 		a.args = slices.Insert(a.args, 0, fmt.Sprint("--umask=", f.umask))
 		in, release := watchPipe(cmd.Context(), a.stdin)
 		defer release()
@@ -81,8 +89,25 @@ func (a *app) putStream(cmd *cobra.Command, source, name string, f putFlags) err
 		a.stdin, a.piped = a.spool, true
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
-		return putFile(ctx, c, a.stdin, name, client.Attr{Umask: fs.FileMode(f.umask)}, f, p)
+		content, err := transfer.Upload(ctx, c, name, "the input", a.stdin, p)
+		if err != nil {
+			return err
+		}
+		return saveContent(ctx, c, content, name, client.Attr{Umask: fs.FileMode(f.umask)}, f, p)
 	})
+}
+
+// guardInput treats a regular file that is redirected to standard input like one that is named.
+func (a *app) guardInput() error {
+	file, ok := a.stdin.(*os.File)
+	if !ok {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	a.stdin = transfer.Steady(file)
+	return transfer.CheckSource(fmt.Sprint("/dev/fd/", file.Fd()))
 }
 
 // streamUmask returns the permissions that a file made from standard input must not have.
@@ -111,30 +136,21 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 		if info.IsDir() {
-			dir, err := a.homeDir()
-			if err != nil {
-				return err
-			}
-			return transfer.PutTree(ctx, c, local, remote(target), linkRecorder{p, home.Dir(dir).FetchedLinks()})
+			return transfer.PutTree(ctx, c, local, remote(target), transfer.Options{Observer: p})
 		}
 		if namesDirectory(target) {
 			target += "/" + info.Name()
 		}
-		file, err := os.Open(local)
+		p.Found(info.Size())
+		content, version, err := transfer.UploadFile(ctx, c, local, remote(target), p)
 		if err != nil {
 			return err
 		}
-		defer file.Close()
-		p.Found(info.Size())
-		return putFile(ctx, c, file, remote(target), transfer.AttrOf(info), f, p)
+		return saveContent(ctx, c, content, remote(target), transfer.AttrOf(version), f, p)
 	})
 }
 
-func putFile(ctx context.Context, c *client.Client, r io.Reader, name string, attr client.Attr, f putFlags, p *progress) error {
-	content, err := transfer.Upload(ctx, c, name, r, p)
-	if err != nil {
-		return err
-	}
+func saveContent(ctx context.Context, c *client.Client, content *client.Content, name string, attr client.Attr, f putFlags, p *progress) error {
 	p.Advanced(0)
 	if content.Size() == 0 { // Only an empty file can go on being a FIFO.
 		old, err := c.Stat(ctx, name)
@@ -165,20 +181,6 @@ func (a *app) withTransfer(cmd *cobra.Command, do func(context.Context, *client.
 	})
 }
 
-// A linkRecorder follows a transfer, and records the symlinks that it makes or saves.
-type linkRecorder struct {
-	*progress
-	links *home.FetchedLinks
-}
-
-func (r linkRecorder) Linking(target string, link fs.FileInfo) error {
-	return r.links.Add(target, link)
-}
-
-func (r linkRecorder) SavingLink(local, target string, link fs.FileInfo) {
-	r.links.AddOwn(local, target, link)
-}
-
 func newGet(a *app) *cobra.Command {
 	var recursive bool
 	cmd := &cobra.Command{
@@ -189,7 +191,12 @@ name only once all of it has been verified.
 
 With -r, LOCAL comes to hold all that PATH held at one moment. Nothing is written
 outside LOCAL. Modes and times are kept, except the set-id bits of files. A folder
-that is there already gains no permission.
+that is there already gains no permission. An entry that cannot be fetched is
+named, the others are fetched, and the exit code is 1. Zeros become holes.
+
+A PATH that ends in a slash follows symlinks, as in "get -r /www/latest/ site".
+Nothing is written in a device's home, a node's folder or a mount of Forkguard
+below LOCAL, nor over a private key.
 
 An earlier get may have fetched a symlink that leads anywhere. So none is followed
 in the part of LOCAL that repeats the end of PATH, nor at its end without a slash.
@@ -198,56 +205,63 @@ Nor does get or put follow one that this device has fetched.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.complete(remoteArg, localArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name := remote(args[0])
 			if a.isStream(args[1]) {
 				if err := a.redirectOutput(args[1]); err != nil {
 					return err
 				}
-				return a.cat(cmd, []string{name}, 0, -1)
+				return a.cat(cmd, args[:1], 0, -1)
 			}
 			local, err := a.local(args[1])
 			if err != nil {
 				return err
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, progress *progress) error {
-				if mount := a.mounted.Load(); mount != nil {
-					defer (*mount).ActFor(a.guest.process)()
-				}
-				dir, err := a.homeDir()
-				if err != nil {
-					return err
-				}
-				p := linkRecorder{progress, home.Dir(dir).FetchedLinks()}
-				folder, _ := filepath.Split(local) // a symlink at the very end is never followed
-				if err := p.links.Check(folder); err != nil {
-					return err
-				}
-				if recursive {
-					v, err := view(ctx, c, a.at, name)
-					if err != nil {
-						return err
-					}
-					return transfer.GetTreeWithUmask(ctx, c, v, name, local, a.umask, p)
-				}
-				tree, err := a.tree(ctx, c)
-				if err != nil {
-					return err
-				}
-				info, err := tree.Stat(ctx, name)
-				if err != nil {
-					return err
-				}
-				if info.Mode.IsDir() {
-					return fmt.Errorf("%s is a directory: use get -r", name)
-				}
-				p.Advanced(0)
-				return transfer.GetFile(ctx, c.OpenInfo(info), name, local, p)
+				return a.get(ctx, c, args[0], local, recursive, progress)
 			})
 		},
 	}
 	a.atFlag(cmd)
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "fetch a directory and all below it")
 	return cmd
+}
+
+func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recursive bool, p *progress) error {
+	if mount := a.mounted.Load(); mount != nil {
+		defer (*mount).ActFor(a.guest.process)()
+	}
+	dir, err := a.homeDir()
+	if err != nil {
+		return err
+	}
+	links := home.Dir(dir).FetchedLinks()
+	folder, _ := filepath.Split(local) // a symlink at the very end is never followed
+	p.Local(1)
+	err = links.Check(folder)
+	p.Local(-1)
+	if err != nil {
+		return err
+	}
+	options := transfer.Options{Observer: p, Umask: a.umask, Home: dir, Linking: links.Add}
+	if recursive {
+		v, name, err := a.viewOf(ctx, c, arg)
+		if err != nil {
+			return err
+		}
+		return transfer.GetTree(ctx, c, v, name, local, options)
+	}
+	tree, name, err := a.treeOf(ctx, c, arg)
+	if err != nil {
+		return err
+	}
+	info, err := tree.Stat(ctx, name)
+	if err != nil {
+		return err
+	}
+	if info.Mode.IsDir() {
+		return fmt.Errorf("%s is a directory: use get -r", name)
+	}
+	p.Advanced(0)
+	return transfer.GetFile(ctx, c, c.OpenInfo(info), name, local, options)
 }
 
 func newCat(a *app) *cobra.Command {
@@ -283,8 +297,12 @@ func (a *app) cat(cmd *cobra.Command, names []string, offset, length int64) erro
 		if err != nil {
 			return err
 		}
-		for _, name := range names {
-			file, err := tree.OpenFile(ctx, remote(name))
+		for _, arg := range names {
+			name, err := a.resolve(ctx, c, tree, arg)
+			if err != nil {
+				return err
+			}
+			file, err := tree.OpenFile(ctx, name)
 			if err != nil {
 				return err
 			}

@@ -35,10 +35,10 @@ func newLs(a *app) *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name := remote(append(args, "/")[0])
+			arg := append(args, "/")[0]
 			a.piped = true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-				lines, err := a.list(ctx, c, name, long)
+				lines, err := a.list(ctx, c, arg, long)
 				if err != nil {
 					return err
 				}
@@ -58,8 +58,8 @@ func newLs(a *app) *cobra.Command {
 // A listLine is far smaller than an Info, which matters for a million entries.
 type listLine struct{ before, name, after string }
 
-func (a *app) list(ctx context.Context, c *client.Client, name string, long bool) (lines []listLine, err error) {
-	tree, err := a.tree(ctx, c)
+func (a *app) list(ctx context.Context, c *client.Client, arg string, long bool) (lines []listLine, err error) {
+	tree, name, err := a.treeOf(ctx, c, arg)
 	if err != nil {
 		return nil, err
 	}
@@ -161,16 +161,16 @@ func newStat(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-				tree, err := a.tree(ctx, c)
+				tree, name, err := a.treeOf(ctx, c, args[0])
 				if err != nil {
 					return err
 				}
-				info, err := tree.Stat(ctx, remote(args[0]))
+				info, err := tree.Stat(ctx, name)
 				if err != nil {
 					return err
 				}
 				return printFields(a.stdout, asJSON, []field{
-					{"path", remote(args[0])},
+					{"path", name},
 					{"type", typeNames[info.Mode.Type()]},
 					{"target", info.Target},
 					{"size", info.Size},
@@ -224,9 +224,9 @@ func newMv(a *app) *cobra.Command {
 				to = remote(to + "/" + path.Base(from))
 			}
 			if keep {
-				return a.applyRemoval(cmd, client.RenameNoReplace(from, to))
+				return a.applyRemoval(cmd, args[:1], client.RenameNoReplace(from, to))
 			}
-			return a.applyRemoval(cmd, client.Rename(from, to))
+			return a.applyRemoval(cmd, args[:1], client.Rename(from, to))
 		},
 	}
 	cmd.Flags().BoolVarP(&keep, "no-clobber", "n", false, "fail if TO exists")
@@ -251,7 +251,7 @@ func newRm(a *app) *cobra.Command {
 					changes = append(changes, client.Remove(name))
 				}
 			}
-			return a.applyRemoval(cmd, changes...)
+			return a.applyRemoval(cmd, args, changes...)
 		},
 	}
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove directories with all that they hold")
@@ -265,8 +265,11 @@ func (a *app) apply(cmd *cobra.Command, changes ...client.Change) error {
 }
 
 // applyRemoval is apply for changes that take a name away. They may rest on copies that a mount has deferred.
-func (a *app) applyRemoval(cmd *cobra.Command, changes ...client.Change) error {
+func (a *app) applyRemoval(cmd *cobra.Command, removed []string, changes ...client.Change) error {
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		if err := checkSlashes(ctx, c, removed...); err != nil {
+			return err
+		}
 		if mount := a.mounted.Load(); mount != nil {
 			if err := (*mount).CheckEarlier(ctx); err != nil {
 				return fmt.Errorf("nothing is removed or moved, as the mount could not save earlier changes (%v): "+

@@ -70,6 +70,9 @@ thousands of epochs. Each such stretch is named on standard error, and
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.piped = true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				if err := checkSlashes(ctx, c, args...); err != nil {
+					return err
+				}
 				log := c.Log(remote(args[0]))
 				log.Exhaustive, log.Progress = exhaustive, a.dog.feed
 				return a.printLog(ctx, log, remote(args[0]), limit, asJSON)
@@ -137,6 +140,9 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.piped = true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				if err := checkSlashes(ctx, c, args...); err != nil {
+					return err
+				}
 				return a.diff(ctx, c, from, to, remote(append(args, "/")[0]))
 			})
 		},
@@ -191,6 +197,9 @@ anything to people who could not read it then.`,
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				if err := checkSlashes(ctx, c, args...); err != nil {
+					return err
+				}
 				if a.at == "" {
 					return a.restoreVersion(ctx, c, remote(args[0]), version)
 				}

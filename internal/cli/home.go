@@ -345,7 +345,7 @@ func (a *app) watch(ctx context.Context, c *client.Client, do job) error {
 	stdin, stdout := a.stdin, a.stdout
 	defer func() { a.stdin, a.stdout = stdin, stdout }()
 	ctx, a.dog = newWatchdog(ctx, a.timeout)
-	a.dog.follow(c.LastProgress)
+	a.dog.follow(c.LastProgress, a.awaitHome)
 	defer a.dog.hold(1)
 	a.stdin = &heldStream{ctx: ctx, dog: a.dog, in: stdin}
 	a.stdout = &heldStream{ctx: ctx, dog: a.dog, out: stdout}
@@ -360,8 +360,9 @@ func (a *app) release(ctx context.Context, c *client.Client, result error) error
 	if a.offline || ctx.Err() != nil || unanswered(result) {
 		limit = min(limit, lastTry)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
-	defer cancel()
+	ctx, dog := newWatchdog(context.WithoutCancel(ctx), limit)
+	defer dog.stop()
+	dog.follow(nil, a.awaitHome)
 	err := c.Close(ctx)
 	switch {
 	case err == nil || unanswered(err) || errors.Is(result, client.ErrTampering):

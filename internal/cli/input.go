@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
 	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
@@ -121,6 +122,7 @@ func (a *app) readInput(ctx context.Context, name string, limit int64) ([]byte, 
 		return nil, err
 	}
 	_, idle := newWatchdog(ctx, a.timeout)
+	defer idle.stop()
 	data, err := io.ReadAll(io.LimitReader(&heldStream{ctx: ctx, dog: idle, in: a.stdin}, limit+1))
 	if int64(len(data)) > limit {
 		return nil, fmt.Errorf("%s is longer than %d bytes", name, limit)
@@ -157,6 +159,9 @@ type spool struct {
 	rest io.Reader  // what was drained, then what was not
 }
 
+// spoolLeaves is the room that a spool leaves to the holder of the home, if that is under an eighth of the disk.
+const spoolLeaves = 64 << 20
+
 func (s *spool) start() {
 	s.starting.Do(func() {
 		s.mu.Lock()
@@ -179,6 +184,9 @@ func (s *spool) drain() io.Reader {
 		n, err := s.in.Read(buffer)
 		if _, err := f.Write(buffer[:n]); err != nil {
 			return s.abandon(err)
+		}
+		if free, total := diskspace.Of(s.dir); free < min(total/8, spoolLeaves) {
+			return s.abandon(syscall.ENOSPC)
 		}
 		size += int64(n)
 		written.Write(buffer[:n])

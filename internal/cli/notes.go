@@ -16,7 +16,7 @@ import (
 
 func init() { register(groupTrust, newNote, newCompare) }
 
-// briefTry is how long notes wait for servers, which help but are not needed.
+// briefTry is how long notes wait for silent servers, which help but are not needed.
 const briefTry = 2 * time.Second
 
 // withoutServers is withClient for work that goes on if the servers are silent.
@@ -24,8 +24,11 @@ func (a *app) withoutServers(cmd *cobra.Command, do job) error {
 	a.offline = true
 	return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
 		a.dog.hold(1)
-		ctx, cancel := context.WithTimeout(ctx, min(a.timeout, briefTry))
-		defer cancel()
+		ctx, brief := newWatchdog(ctx, min(a.timeout, briefTry))
+		defer brief.stop()
+		if cmd.Name() == "compare" { // it may have to catch up first, while a note is good as it is
+			brief.follow(c.LastProgress, a.awaitHome)
+		}
 		return do(ctx, c)
 	})
 }
@@ -109,4 +112,27 @@ func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) err
 	fmt.Fprintln(a.stdout, "unproven")
 	a.say("Nothing contradicts, but one of you has work that is not sealed yet, or a home that\nwas copied or has worked since. Swap new notes once the servers answer. If they never\ndo, they may be hiding a fork.")
 	return exitCode(exitUnproven)
+}
+
+// lastAgreement returns the newest comparison that found no fork, or nil. Nothing else rules one out.
+func lastAgreement(c *client.Client) *client.Comparison {
+	for _, r := range c.Comparisons() {
+		if r.Verdict == client.Consistent {
+			return &r
+		}
+	}
+	return nil
+}
+
+// forkCheck says, for status, what the lack of an alarm is worth.
+func (a *app) forkCheck(c *client.Client) []field {
+	last := lastAgreement(c)
+	if last == nil {
+		const warning = "no colleague's note has been found consistent, so a fork would not have been seen: see 'forkguard compare'"
+		return []field{{"notes_compared", nil}, {"fork_check", warning}}
+	}
+	return []field{
+		{"notes_compared", a.zone.Local(last.When).Format(time.RFC3339)},
+		{"fork_check", "consistent with " + last.With + " as of that note; a later fork would not have been seen"},
+	}
 }

@@ -41,14 +41,18 @@ func (p *progress) Advanced(bytes int64) {
 	p.app.dog.feed()
 }
 
+func (p *progress) Local(n int) { p.app.dog.hold(n) }
+
 func (p *progress) Skipped(reason error) {
+	p.Local(1) // the reader of messages may be slow
+	defer p.Local(-1)
 	p.speaking.Lock()
 	defer p.speaking.Unlock()
 	out := p.app.stderr
 	if p.bars != nil {
 		out = p.bars
 	}
-	fmt.Fprintf(out, "forkguard: skipped: %s\n", escapeControls(reason.Error()))
+	fmt.Fprintf(out, "forkguard: skipped: %s\n", escapeControls(oneLine(reason)))
 }
 
 func (p *progress) draw(label string, ended <-chan struct{}) {

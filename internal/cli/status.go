@@ -43,6 +43,7 @@ func newStatus(a *app) *cobra.Command {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
 				if s.Alarm == nil {
+					fields = append(fields, a.forkCheck(c)...)
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
 				}
 				printFields(a.stdout, asJSON, append(fields, field{"alarm", s.Alarm.Reason}, field{"evidence", s.Alarm.Path}))

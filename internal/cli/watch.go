@@ -26,7 +26,7 @@ two paths. Each change is verified, as a read is. Other commands keep working.`,
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
-				err := a.printChanges(ctx, c, remote(args[0]))
+				err := a.printChanges(ctx, c, args[0])
 				if ctx.Err() != nil {
 					return nil // A signal is the usual way to end.
 				}
@@ -36,9 +36,13 @@ two paths. Each change is verified, as a read is. Other commands keep working.`,
 	}
 }
 
-func (a *app) printChanges(ctx context.Context, c *client.Client, path string) error {
+func (a *app) printChanges(ctx context.Context, c *client.Client, arg string) error {
+	path := remote(arg)
 	starting, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
+	if err := checkSlashes(starting, c, arg); err != nil {
+		return err
+	}
 	watcher, err := c.Watch(starting, path)
 	if err != nil {
 		return err

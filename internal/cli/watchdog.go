@@ -4,66 +4,102 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"forkguard.dev/forkguard/internal/device/home"
 )
 
 var errSilence = errors.New("no answer from the servers")
 
-// A watchdog turns --timeout into a bound on silence, so that a long transfer
-// runs for as long as it advances. Time spent on a pipe does not count.
+// A watchdog turns --timeout into a bound on the servers' silence, so that a long transfer
+// runs for as long as it advances.
+//
+// It adds that silence up in short steps, and leaves out the time that is not theirs. Waits for a
+// pipe or a transfer's disk hold it. A step counts for little more than it should have lasted,
+// however long the process was stopped in it, or the home's disk was stalled.
 type watchdog struct {
+	ctx   context.Context
+	bark  context.CancelCauseFunc
 	limit time.Duration
-	timer *time.Timer
 
-	mu   sync.Mutex
-	held int
-	fed  time.Time
+	mu         sync.Mutex
+	held       int
+	fed        time.Time
+	quiet      time.Duration // counted since any progress
+	unverified time.Duration // counted since any that was not just apparent
 	// lastProgress, unless nil, is that of a client: see client.Client.LastProgress.
 	lastProgress func() (verified, apparent time.Time)
+	// awaitDisk, unless nil, returns once the disk answers that the client may be waiting for.
+	awaitDisk func()
 }
 
 // apparentLimits is for how many limits progress may be only apparent.
 const apparentLimits = 20
 
-// newWatchdog returns a context that ends with errSilence when the dog barks.
+// newWatchdog returns a context that ends with errSilence when the dog barks. The dog lives until ctx ends, or stop is called.
 func newWatchdog(ctx context.Context, limit time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	d := &watchdog{limit: limit, fed: time.Now()}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.timer = time.AfterFunc(limit, func() {
-		if !d.postpone() {
-			cancel(errSilence)
-		}
-	})
+	d := &watchdog{ctx: ctx, bark: cancel, limit: limit}
+	go d.run(time.Now())
 	return ctx, d
 }
 
-// follow has the dog count a client's progress too.
-func (d *watchdog) follow(lastProgress func() (verified, apparent time.Time)) {
+func (d *watchdog) stop() { d.bark(context.Canceled) }
+
+// follow has the dog count a client's progress too, and excuse the waits for its home.
+func (d *watchdog) follow(lastProgress func() (verified, apparent time.Time), awaitDisk func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.lastProgress = lastProgress
+	d.awaitDisk = awaitDisk
 }
 
-// postpone sets the timer again if the client has made progress, and reports whether it has.
-func (d *watchdog) postpone() bool {
+func (d *watchdog) run(began time.Time) {
+	step := min(max(d.limit/8, time.Millisecond), time.Second)
+	for left := d.limit; left > 0; {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-time.After(min(step, left)):
+		}
+		d.mu.Lock()
+		awaitDisk, isQuiet := d.awaitDisk, d.quiet >= step
+		d.mu.Unlock()
+		if awaitDisk != nil && isQuiet {
+			awaitDisk()
+		}
+		now := time.Now()
+		left = d.count(began, now, min(now.Sub(began), 2*step))
+		began = now
+	}
+	d.bark(errSilence)
+}
+
+// count adds a step that counts for length, and returns how much more silence is allowed.
+func (d *watchdog) count(began, now time.Time, length time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.lastProgress == nil {
-		return false
+	var verified, apparent time.Time
+	if d.lastProgress != nil {
+		verified, apparent = d.lastProgress()
 	}
-	verified, apparent := d.lastProgress()
-	sinceVerified := min(time.Since(verified), time.Since(d.fed))
-	left := d.limit - sinceVerified
-	if sinceVerified/apparentLimits < d.limit {
-		left = max(left, d.limit-time.Since(apparent))
+	if d.held > 0 {
+		d.fed = now
 	}
-	if left > 0 && d.held == 0 {
-		d.timer.Reset(left)
+	since := func(counted time.Duration, events ...time.Time) time.Duration {
+		if last := slices.MaxFunc(events, time.Time.Compare); last.After(began) {
+			return min(max(now.Sub(last), 0), length)
+		}
+		return counted + length
 	}
-	return left > 0
+	d.unverified = since(d.unverified, d.fed, verified)
+	d.quiet = since(d.quiet, d.fed, verified, apparent)
+	if d.unverified/apparentLimits >= d.limit {
+		return 0
+	}
+	return d.limit - d.quiet
 }
 
 // feed reports progress.
@@ -74,10 +110,13 @@ func (d *watchdog) hold(n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fed = time.Now()
-	if d.held += n; d.held > 0 {
-		d.timer.Stop()
-	} else {
-		d.timer.Reset(d.limit)
+	d.held += n
+}
+
+// awaitHome returns once the home's disk has taken a write, or refused it.
+func (a *app) awaitHome() {
+	if dir, err := a.homeDir(); err == nil {
+		home.Dir(dir).Touch()
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,10 +27,35 @@ func TestOnlyVerifiedProgressPutsOffATimeoutWithoutEnd(t *testing.T) {
 				return began.Add(min(time.Since(began), work))
 			}
 			ctx, dog := newWatchdog(t.Context(), time.Second)
-			dog.follow(func() (time.Time, time.Time) { return last(test.verified), last(test.apparent) })
+			dog.follow(func() (time.Time, time.Time) { return last(test.verified), last(test.apparent) }, nil)
 			<-ctx.Done()
 			if took := time.Since(began); took != test.want {
 				t.Errorf("progress %s: the command ended after %v", test.name, took)
+			}
+		})
+	}
+}
+
+func TestOnlyTheServersSilenceCounts(t *testing.T) {
+	const limit, wait = 8 * time.Second, time.Hour
+	for name, delay := range map[string]func(*watchdog){
+		"a transfer's disk": func(dog *watchdog) {
+			dog.hold(1)
+			time.Sleep(wait)
+			dog.hold(-1)
+		},
+		"the home's disk, or a stop": func(dog *watchdog) {
+			end := time.Now().Add(wait)
+			dog.follow(nil, func() { time.Sleep(time.Until(end)) })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			ctx, dog := newWatchdog(t.Context(), limit)
+			delay(dog)
+			<-ctx.Done()
+			if after := time.Since(began) - wait; after < limit/2 || after > limit || context.Cause(ctx) != errSilence {
+				t.Errorf("%s: the command ended %v after the wait, with %v", name, after, context.Cause(ctx))
 			}
 		})
 	}

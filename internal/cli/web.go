@@ -101,6 +101,9 @@ func gatherPage(ctx context.Context, c *client.Client, limit time.Duration) *web
 	for _, r := range c.Comparisons() {
 		page.Peers = append(page.Peers, web.Peer{Name: r.With, Verdict: r.Verdict.String(), When: r.When})
 	}
+	if last := lastAgreement(c); last != nil {
+		page.Agreed = &web.Peer{Name: last.With, When: last.When}
+	}
 	if s.Alarm != nil {
 		page.Alarm = &web.Alarm{Reason: s.Alarm.Reason, Evidence: s.Alarm.Path}
 		for _, b := range c.Fork() {

@@ -41,7 +41,7 @@ func Check(ctx context.Context, c *client.Client, view *client.View, name string
 	switch err = k.result(); {
 	case k.tampered:
 		err = fmt.Errorf("%w: the servers have no good copy of some blocks", client.ErrTampering)
-	case k.tally.Bad > 0 && (err == nil || errors.Is(err, client.ErrPermission)):
+	case k.tally.Bad > 0 && (k.err == nil && ctx.Err() == nil):
 		err = fmt.Errorf("%d of the files cannot be read", k.tally.Bad)
 	}
 	return k.tally, err
@@ -55,7 +55,7 @@ func (k *checker) entry(name string, info client.Info) error {
 		return nil
 	}
 	for child, err := range k.view.List(k.ctx, name) {
-		if err := cmp.Or(err, k.ctx.Err()); err != nil {
+		if err := cmp.Or(err, context.Cause(k.ctx)); err != nil {
 			return err
 		}
 		if step := func() error { return k.entry(path.Join(name, child.Name), child) }; child.IsDir() {

@@ -3,7 +3,6 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,32 +12,41 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/client"
 )
 
 // GetFile copies f, the file or symlink at name, to the path local, or into it if
 // it is a directory. A symlink at local is replaced, and never followed.
-func GetFile(ctx context.Context, f *client.File, name, local string, o Observer) error {
-	if info, err := os.Lstat(local); err == nil && info.IsDir() {
-		local += "/" + f.Info().Name
-	} else if isDir(local) && f.Info().Mode.IsRegular() {
-		return linkInTheWay(local) // the user hardly means to lose that link
+func GetFile(ctx context.Context, c *client.Client, f *client.File, name, local string, options Options) error {
+	options = options.withDefaults()
+	info := f.Info()
+	if IsSpecial(&info) {
+		return notPlain(name)
 	}
-	if err := checkParents(name, local); err != nil {
-		return err
-	}
-	dir, base := filepath.Split(local)
-	root, err := os.OpenRoot(cmp.Or(dir, "."))
+	var base string
+	root, err := fromDisk(options.Observer, func() (*os.Root, error) {
+		if old, err := os.Lstat(local); err == nil && old.IsDir() {
+			local += "/" + info.Name
+		} else if isDir(local) && info.Mode.IsRegular() {
+			return nil, linkInTheWay(local) // the user hardly means to lose that link
+		}
+		var dir string
+		dir, base = filepath.Split(local)
+		dir = cmp.Or(dir, ".")
+		if err := cmp.Or(checkParents(name, local), CheckTarget(dir)); err != nil {
+			return nil, err
+		}
+		return os.OpenRoot(dir)
+	})
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	o.Found(f.Info().Size)
-	return place(ctx, root, base, f, o)
+	options.Observer.Found(info.Size)
+	return (&target{Options: options, client: c, root: root}).place(ctx, base, f)
 }
 
 func isDir(local string) bool {
@@ -72,90 +80,12 @@ func checkParents(name, local string) error {
 	return nil
 }
 
-const partialPrefix = ".forkguard-partial-"
-
-// place writes f under a temporary name, and gives it its own only when it is
-// whole. Renaming also replaces a symlink at that name instead of following it.
-// If f is a symlink, a [LinkObserver] is told first.
-func place(ctx context.Context, root *os.Root, name string, f *client.File, o Observer) (err error) {
-	temp := filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
-	info := f.Info()
-	isLink := info.Mode.Type() == fs.ModeSymlink
-	if isLink && (info.Target == "" || len(info.Target) > client.MaxTarget || strings.Contains(info.Target, "\x00")) {
-		return &fs.PathError{Op: "symlink", Path: filepath.Join(root.Name(), name), Err: errImpossible}
-	}
-	if isLink {
-		err = root.Symlink(info.Target, temp)
-	} else {
-		err = write(ctx, root, temp, f, o)
-	}
-	if err == nil {
-		err = setModTime(root, temp, info.ModTime)
-	}
-	if err == nil && isLink {
-		err = reportLink(root, temp, info.Target, o)
-	}
-	if err == nil {
-		err = root.Rename(temp, name)
-	}
-	if err == nil {
-		return nil
-	}
-	root.Remove(temp)
-	if errors.Is(err, client.ErrGarbled) {
-		return fmt.Errorf("%s: %w: %w", filepath.Join(root.Name(), name), errImpossible, err)
-	}
-	if failed, ok := errors.AsType[*fs.PathError](err); ok && strings.HasSuffix(failed.Path, temp) {
-		return &fs.PathError{Op: "write", Path: filepath.Join(root.Name(), name), Err: failed.Err}
-	}
-	return err
-}
-
-func reportLink(root *os.Root, name, target string, o Observer) error {
-	observer, ok := o.(LinkObserver)
-	if !ok {
-		return nil
-	}
-	link, err := root.Lstat(name) // the disk may have rounded its time
-	if err != nil {
-		return err
-	}
-	return observer.Linking(target, link)
-}
-
-func write(ctx context.Context, root *os.Root, name string, f *client.File, o Observer) error {
-	out, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	if err = Copy(ctx, out, f, o); err == nil {
-		// The copy belongs to whoever fetched it, so set-id bits would lend
-		// that user's rights to somebody else's program.
-		err = out.Chmod(f.Info().Mode & modeBits &^ (fs.ModeSetuid | fs.ModeSetgid))
-	}
-	if err == nil {
-		err = out.Sync() // or a loss of power could leave its name on an empty file
-	}
-	return cmp.Or(err, out.Close())
-}
-
-// setModTime differs from Chtimes in that it does not follow a symlink.
-func setModTime(root *os.Root, name string, t time.Time) error {
-	dir, err := root.Open(filepath.Dir(name))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	stamp := unix.NsecToTimespec(t.UnixNano())
-	return unix.UtimesNanoAt(int(dir.Fd()), filepath.Base(name), []unix.Timespec{stamp, stamp}, unix.AT_SYMLINK_NOFOLLOW)
-}
-
 type getter struct {
 	*walk
-	client   *client.Client
+	*target
 	view     *client.View
-	root     *os.Root // nothing is written but through it
-	madeRoot bool     // the root was not there before
+	boundary *boundary
+	madeRoot bool // the root was not there before
 
 	mu   sync.Mutex
 	dirs []madeDir // each after its parent
@@ -170,42 +100,46 @@ type madeDir struct {
 // GetTree copies the directory name, as the view shows it, into the local
 // directory. It removes nothing that is only there, and gives no directory that is
 // there already a permission that it lacked.
-func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, o Observer) error {
-	return GetTreeWithUmask(ctx, c, view, name, local, 0, o)
-}
-
-// GetTreeWithUmask is GetTree on behalf of another process. Its umask applies, with
-// this one's, to the folders that are made on the way to local.
-func GetTreeWithUmask(ctx context.Context, c *client.Client, view *client.View, name, local string, umask fs.FileMode, o Observer) error {
+func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, options Options) error {
+	options = options.withDefaults()
 	info, err := view.Stat(ctx, name)
 	if err != nil {
 		return err
 	}
 	if !info.Mode.IsDir() {
-		return GetFile(ctx, c.OpenInfo(info), name, local, o)
+		return GetFile(ctx, c, c.OpenInfo(info), name, local, options)
 	}
-	if err := checkFolder(name, local); err != nil {
+	g := &getter{target: &target{Options: options, client: c}, view: view}
+	if err := onDisk(options.Observer, func() error { return g.open(name, local) }); err != nil {
 		return err
 	}
-	_, err = os.Stat(local)
-	madeRoot := errors.Is(err, fs.ErrNotExist)
-	if err := os.MkdirAll(local, 0o777&^umask); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(local)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	g := &getter{walk: newWalk(ctx, o), client: c, view: view, root: root, madeRoot: madeRoot}
+	defer g.root.Close()
+	g.walk = newWalk(ctx, options.Observer)
 	g.directory(func() error { return g.getDir(name, ".", info) })
 	g.wait()
 	// Filling a directory changes its time, and needs the right to write to it.
 	for _, dir := range slices.Backward(g.dirs) {
-		err := cmp.Or(root.Chtimes(dir.local, time.Time{}, dir.modTime), root.Chmod(dir.local, dir.mode)) // even after a failure
+		err := onDisk(g.observer, func() error { return g.finishDir(dir) }) // even after a failure
 		g.do(func() error { return err })
 	}
 	return g.result()
+}
+
+// open makes the folder that a tree goes into, if it may be written.
+func (g *getter) open(name, local string) (err error) {
+	if err := cmp.Or(checkFolder(name, local), CheckTarget(local)); err != nil {
+		return err
+	}
+	if g.boundary, err = newBoundary(local); err != nil {
+		return err
+	}
+	_, err = os.Stat(local)
+	g.madeRoot = errors.Is(err, fs.ErrNotExist)
+	if err := os.MkdirAll(local, 0o777&^g.Umask); err != nil {
+		return err
+	}
+	g.root, err = os.OpenRoot(local)
+	return err
 }
 
 // checkFolder refuses to fill a folder through a symlink that an earlier get may have
@@ -221,22 +155,39 @@ func checkFolder(name, local string) error {
 
 func (g *getter) getDir(name, local string, info client.Info) error {
 	if name != "/" { // the root has no attributes of its own to keep
-		if err := g.makeDir(local, info); err != nil {
+		if err := onDisk(g.observer, func() error { return g.makeDir(local, info) }); err != nil {
 			return err
 		}
 	}
+	siblings := &siblings{root: g.root, dir: local, observer: g.observer}
+	defer siblings.close()
 	for child, err := range g.view.List(g.ctx, name) {
-		if err := cmp.Or(err, checkName(name, child.Name), g.ctx.Err()); err != nil {
+		if err := cmp.Or(err, context.Cause(g.ctx)); err != nil {
 			return err
 		}
-		name, local := path.Join(name, child.Name), filepath.Join(local, child.Name)
-		if child.Mode.IsDir() {
-			g.directory(func() error { return g.getDir(name, local, child) })
-		} else {
-			g.file(child.Size, func() error {
-				return place(g.ctx, g.root, local, g.client.OpenInfo(child), g.observer)
-			})
-		}
+		g.do(func() error { return g.getEntry(name, siblings, child) })
+	}
+	return nil
+}
+
+// getEntry decides what becomes of each entry below the top.
+func (g *getter) getEntry(dir string, siblings *siblings, info client.Info) error {
+	if err := checkName(dir, info.Name); err != nil {
+		return err
+	}
+	name := path.Join(dir, info.Name)
+	local := filepath.Join(siblings.dir, info.Name)
+	if IsSpecial(&info) {
+		g.observer.Skipped(notPlain(name))
+		return nil
+	}
+	if err := cmp.Or(g.boundary.check(local), siblings.add(info.Name)); err != nil {
+		return err
+	}
+	if info.Mode.IsDir() {
+		g.directory(func() error { return g.getDir(name, local, info) })
+	} else {
+		g.file(info.Size, func() error { return g.place(g.ctx, local, g.client.OpenInfo(info)) })
 	}
 	return nil
 }
@@ -254,19 +205,29 @@ func (g *getter) makeDir(local string, info client.Info) error {
 	mode := info.Mode & modeBits
 	old, err := g.root.Lstat(local)
 	if err == nil && old.IsDir() {
-		if local != "." || !g.madeRoot {
+		if err := checkFolderIsNotPrivate(g.path(local)); err != nil {
+			return err
+		}
+		isNew := local == "." && g.madeRoot
+		if !isNew {
 			mode = narrowest(mode, old.Mode())
 		}
 		err = g.root.Chmod(local, old.Mode()|0o700)
-		isForAll := info.Mode&0o005 == 0o005 // Anything less could be shown to a folder's other owner, or its group.
-		if errors.Is(err, fs.ErrPermission) && isForAll {
-			return nil // It is another user's, and keeps its mode and time.
+		if !isNew && errors.Is(err, fs.ErrPermission) && isAnothers(old) {
+			if info.Mode&0o005 != 0o005 { // Anything less could be shown to the folder's owner, or its group.
+				return err
+			}
+			return nil // It keeps its mode and time.
 		}
+		err = g.ifKept("mode", local, err)
 	} else {
 		if err == nil {
+			if err := checkReplaceable(g.path(local), g.Home); err != nil {
+				return err
+			}
 			g.root.Remove(local) // above all a symlink, which would lead elsewhere
 		}
-		err = g.root.Mkdir(local, 0o700)
+		err = g.root.Mkdir(local, whileWriting(mode)|0o100)
 	}
 	if err != nil {
 		return err
@@ -275,6 +236,17 @@ func (g *getter) makeDir(local string, info client.Info) error {
 	defer g.mu.Unlock()
 	g.dirs = append(g.dirs, madeDir{local, mode, info.ModTime})
 	return nil
+}
+
+func isAnothers(info fs.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return !ok || int(stat.Uid) != os.Geteuid()
+}
+
+func (g *getter) finishDir(dir madeDir) error {
+	return cmp.Or(
+		g.ifKept("time", dir.local, g.root.Chtimes(dir.local, time.Time{}, dir.modTime)),
+		g.ifKept("mode", dir.local, g.root.Chmod(dir.local, dir.mode)))
 }
 
 // narrowest returns the mode that allows only what both do. The sticky bit is the

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"forkguard.dev/forkguard/client"
 )
@@ -18,45 +20,13 @@ import (
 // maxBatch is how many entries go into one update. Each takes up to two changes.
 const maxBatch = 1024
 
-// AttrOf returns what is kept of a local file's attributes.
-func AttrOf(info fs.FileInfo) client.Attr {
-	return client.Attr{Mode: new(info.Mode() & modeBits), ModTime: new(info.ModTime())}
-}
-
-// IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device.
-func IsSpecial(info *client.Info) bool {
-	_, special := info.Xattrs[client.SpecialXattr]
-	return special
-}
-
-// Upload stores what r holds, for the file at name.
-func Upload(ctx context.Context, c *client.Client, name string, r io.Reader, o Observer) (*client.Content, error) {
-	return c.Upload(ctx, name, io.TeeReader(r, meter{o}))
-}
-
-// ApplyWithParents makes a change at name, after making whichever directories
-// above it are missing. Those that exist are left alone: they may be under
-// rules that do not let this user write.
-func ApplyWithParents(ctx context.Context, c *client.Client, name string, change client.Change, o Observer) error {
-	_, err := c.Apply(ctx, change)
-	o.Advanced(0)
-	parent := path.Dir(name)
-	if !errors.Is(err, client.ErrNotExist) || parent == "/" {
-		return err
-	}
-	if err := ApplyWithParents(ctx, c, parent, client.EnsureDir(parent, client.Attr{}), o); err != nil {
-		return err
-	}
-	_, err = c.Apply(ctx, change)
-	o.Advanced(0)
-	return err
-}
-
 type putter struct {
 	*walk
-	client *client.Client
-	top    string               // see setTop
-	queue  chan []client.Change // each entry's changes; a directory's precede its children's
+	client     *client.Client
+	boundary   *boundary
+	local, top string          // the tree's two paths
+	queue      chan edit       // a directory's precedes its children's
+	refused    map[string]bool // the entries that could not be made; only save uses it
 
 	// Adding an entry moves its directory's time, so directories get theirs last.
 	mu    sync.Mutex
@@ -64,14 +34,30 @@ type putter struct {
 	stale map[string]bool // the directories that need it
 }
 
+// An edit is the changes for one entry. Nothing is saved but through one.
+type edit struct {
+	name    string
+	changes []client.Change
+	creates bool
+}
+
 // PutTree makes the directory name hold all that the local directory does. It
 // removes nothing, and sends nothing for entries that are already the same.
-func PutTree(ctx context.Context, c *client.Client, local, name string, o Observer) error {
+func PutTree(ctx context.Context, c *client.Client, local, name string, options Options) error {
+	o := options.withDefaults().Observer
 	name = path.Clean(name)
-	info, err := os.Stat(local)
+	var info fs.FileInfo
+	bounds, err := fromDisk(o, func() (_ *boundary, err error) {
+		info, err = os.Stat(local)
+		if err := cmp.Or(err, CheckSource(local)); err != nil {
+			return nil, err
+		}
+		return newBoundary(local)
+	})
 	if err != nil {
 		return err
 	}
+	bounds.savingAs(name)
 	old, err := c.Stat(ctx, name)
 	if errors.Is(err, client.ErrNotExist) {
 		old = client.Info{Mode: fs.ModeDir}
@@ -84,29 +70,28 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, o Observ
 		return &fs.PathError{Op: "put", Path: name, Err: client.ErrNotDir}
 	}
 	p := &putter{
-		walk: newWalk(ctx, o), client: c, top: name, queue: make(chan []client.Change, maxBatch),
+		walk: newWalk(ctx, o), client: c, boundary: bounds, local: strings.TrimRight(local, "/"), top: name,
+		queue: make(chan edit, maxBatch), refused: map[string]bool{},
 		dirs: map[string]client.Attr{}, stale: map[string]bool{},
 	}
 	go func() {
-		p.directory(func() error { return p.putDir(local, name, info, &old) })
+		p.directory(func() error { return p.putDir(".", info, &old) })
 		p.wait()
 		for dir := range p.stale {
 			if dir != name {
-				p.queue <- []client.Change{client.SetAttr(dir, p.dirs[dir])}
+				p.queue <- edit{name: dir, changes: []client.Change{client.SetAttr(dir, p.dirs[dir])}}
 			}
 		}
 		close(p.queue)
 	}()
 	// Whatever has gathered while one update was being saved makes up the next.
 	for first := range p.queue {
-		batch := [][]client.Change{first}
+		batch := []edit{first}
 		for len(batch) < maxBatch && len(p.queue) > 0 {
 			batch = append(batch, <-p.queue)
 		}
 		if p.ctx.Err() == nil {
-			if err := p.save(batch); err != nil {
-				p.fail(err)
-			}
+			p.save(batch)
 		}
 	}
 	if p.stale[name] && p.ctx.Err() == nil {
@@ -129,20 +114,39 @@ func (p *putter) setTop(name string, info fs.FileInfo) error {
 	return err
 }
 
-func (p *putter) save(batch [][]client.Change) error {
+// save applies a batch. An update is refused as a whole, so it halves one until it has found the entries at fault.
+func (p *putter) save(batch []edit) {
 	var changes []client.Change
-	for _, entry := range batch {
-		changes = append(changes, entry...)
+	batch = slices.DeleteFunc(slices.Clone(batch), func(e edit) bool { return p.isInRefused(e.name) })
+	for _, e := range batch {
+		changes = append(changes, e.changes...)
+	}
+	if len(changes) == 0 || p.ctx.Err() != nil {
+		return
 	}
 	_, err := p.client.Apply(p.ctx, changes...)
 	p.observer.Advanced(0)
-	if half := len(batch) / 2; half > 0 && (errors.Is(err, client.ErrCrossZone) || errors.Is(err, client.ErrTooLarge)) {
-		if err := p.save(batch[:half]); err != nil {
-			return err
-		}
-		return p.save(batch[half:])
+	switch half := len(batch) / 2; {
+	case err == nil:
+	case !concernsOneEntry(err):
+		p.fail(err)
+	case half > 0:
+		p.save(batch[:half])
+		p.save(batch[half:])
+	default:
+		p.refused[batch[0].name] = batch[0].creates
+		p.leaveOut(err)
 	}
-	return err
+}
+
+// isInRefused reports whether an entry, or a directory above it, has been left out already.
+func (p *putter) isInRefused(name string) bool {
+	for ; len(p.refused) > 0 && name != "/"; name = path.Dir(name) {
+		if p.refused[name] {
+			return true
+		}
+	}
+	return false
 }
 
 // enqueue adds a change that creates an entry, in place of old if there is one. Any
@@ -151,16 +155,20 @@ func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change
 	p.mu.Lock()
 	p.stale[path.Dir(name)] = true
 	p.mu.Unlock()
+	changes := []client.Change{change}
 	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked() || IsSpecial(old)) {
-		p.queue <- []client.Change{client.Unlink(name), change} // refused if old is a directory
-		return
+		changes = []client.Change{client.Unlink(name), change} // refused if old is a directory
 	}
-	p.queue <- []client.Change{change}
+	p.queue <- edit{name: name, changes: changes, creates: true}
 }
 
 // keep brings the attributes of an entry that is otherwise the same up to date.
 func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
-	if old.Mode&modeBits == info.Mode()&modeBits && old.ModTime.Equal(info.ModTime()) {
+	sameTime := old.ModTime.Equal(info.ModTime())
+	if old.Mode.Type() == fs.ModeSymlink { // see fetchedLinkTimes
+		sameTime = old.ModTime.UnixMicro() == info.ModTime().UnixMicro()
+	}
+	if old.Mode&modeBits == info.Mode()&modeBits && sameTime {
 		return
 	}
 	if name == p.top {
@@ -176,11 +184,23 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 		p.enqueue(name, info, old, client.Recreate(name, own))
 		return
 	}
-	p.queue <- []client.Change{client.SetAttr(name, AttrOf(info))}
+	p.queue <- edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}}
 }
 
-func (p *putter) putDir(local, name string, info fs.FileInfo, old *client.Info) error {
-	entries, err := os.ReadDir(local)
+// paths returns the two paths of an entry, given its path from the top.
+// The local one is not cleaned: ".." after a symlink is the kernel's business.
+func (p *putter) paths(relative string) (local, name string) {
+	return p.local + "/" + relative, path.Join(p.top, relative)
+}
+
+func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) error {
+	local, name := p.paths(relative)
+	entries, err := fromDisk(p.observer, func() ([]fs.DirEntry, error) {
+		if err := checkFolderIsNotPrivate(local); err != nil {
+			return nil, err
+		}
+		return os.ReadDir(local)
+	})
 	if err != nil {
 		return err
 	}
@@ -198,34 +218,40 @@ func (p *putter) putDir(local, name string, info fs.FileInfo, old *client.Info) 
 			p.observer.Advanced(0)
 		}
 	} else {
+		if err := p.client.MayWrite(p.ctx, name); err != nil {
+			return err
+		}
 		p.enqueue(name, info, old, client.EnsureDir(name, AttrOf(info)))
 	}
 	for _, e := range entries {
-		p.do(func() error {
-			return p.putEntry(filepath.Join(local, e.Name()), path.Join(name, e.Name()), present[e.Name()])
-		})
+		p.do(func() error { return p.putEntry(path.Join(relative, e.Name()), present[e.Name()]) })
 	}
 	return nil
 }
 
-func (p *putter) putEntry(local, name string, old *client.Info) error {
-	info, err := os.Lstat(local)
+// putEntry decides what becomes of each entry below the top. old is what is saved there now, if anything.
+func (p *putter) putEntry(relative string, old *client.Info) error {
+	if err := p.boundary.check(relative); err != nil {
+		return err
+	}
+	local, name := p.paths(relative)
+	if strings.HasPrefix(path.Base(relative), partialPrefix) {
+		p.observer.Skipped(fmt.Errorf("%s is what a get has not finished", local))
+		return nil
+	}
+	info, err := fromDisk(p.observer, func() (fs.FileInfo, error) { return os.Lstat(local) })
 	if err != nil {
 		return err
 	}
 	switch info.Mode().Type() {
 	case fs.ModeDir:
-		p.directory(func() error { return p.putDir(local, name, info, old) })
+		p.directory(func() error { return p.putDir(relative, info, old) })
 	case 0:
-		p.file(info.Size(), func() error { return p.putFile(local, name, info, old) })
+		p.file(info.Size(), func() error { return p.putFile(local, name, old) })
 	case fs.ModeSymlink:
-		target, err := os.Readlink(local)
+		target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
 		if err != nil {
 			return err
-		}
-		observer, ok := p.observer.(SavedLinkObserver)
-		if ok && !strings.HasPrefix(info.Name(), partialPrefix) { // a get may not have reported that one yet
-			observer.SavingLink(local, target, info)
 		}
 		if old != nil && old.Target == target {
 			p.keep(name, info, old)
@@ -233,44 +259,60 @@ func (p *putter) putEntry(local, name string, old *client.Info) error {
 			p.enqueue(name, info, old, client.Symlink(name, target, AttrOf(info)))
 		}
 	default:
-		p.observer.Skipped(fmt.Errorf("%s is not a file, a directory or a symlink", local))
+		p.observer.Skipped(notPlain(local))
 	}
 	return nil
 }
 
-func (p *putter) putFile(local, name string, info fs.FileInfo, old *client.Info) error {
-	f, err := os.Open(local)
-	if err != nil {
+func notPlain(name string) error {
+	return fmt.Errorf("%s is not a file, a directory or a symlink", name)
+}
+
+func (p *putter) putFile(local, name string, old *client.Info) error {
+	if old != nil && old.Mode.IsRegular() && !IsSpecial(old) {
+		var same bool
+		info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
+			same, err = p.unchanged(r, info, old)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if same {
+			p.keep(name, info, old)
+			return nil
+		}
+	}
+	if err := p.client.MayWrite(p.ctx, name); err != nil { // or it would be uploaded for nothing
 		return err
 	}
-	defer f.Close()
-	if same, err := p.unchanged(f, info, old); err != nil {
+	var content *client.Content
+	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
+		content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
 		return err
-	} else if same {
-		p.keep(name, info, old)
-		return nil
-	}
-	content, err := Upload(p.ctx, p.client, name, f, p.observer)
+	})
 	if err == nil {
 		p.enqueue(name, info, old, client.Write(name, content, AttrOf(info)))
 	}
 	return err
 }
 
-// unchanged reports whether old holds f's bytes, which it always reads. No time is
+// unchanged reports whether old holds r's bytes, which it always reads. No time is
 // proof: reproducible builds give every output the same mtime, and old may have been
 // saved from another folder or by somebody else.
-func (p *putter) unchanged(f *os.File, info fs.FileInfo, old *client.Info) (bool, error) {
-	if old == nil || !old.Mode.IsRegular() || IsSpecial(old) || old.Size != info.Size() {
+func (p *putter) unchanged(r io.Reader, info fs.FileInfo, old *client.Info) (bool, error) {
+	if old.Size != info.Size() {
 		return false, nil
 	}
 	saved := p.client.OpenInfo(*old)
-	same, err := saved.Matches(p.ctx, io.TeeReader(io.NewSectionReader(f, 0, old.Size), meter{p.observer}))
+	// Bytes that match are a whole version, so they need no second pass.
+	in := &localReader{in: io.LimitReader(r, old.Size), observer: p.observer}
+	same, err := saved.Matches(p.ctx, io.TeeReader(in, meter{p.observer}))
 	if same { // saving it again mends a file whose blocks are lost
 		same, err = saved.Stored(p.ctx)
 	}
 	if !same {
 		p.observer.Found(old.Size) // it is read once more
 	}
-	return same, err
+	return same, cmp.Or(in.err, err)
 }

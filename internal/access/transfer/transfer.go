@@ -1,32 +1,18 @@
 // Package transfer copies files and trees between a local disk and Forkguard,
 // with their modes, modification times, symlinks and empty directories.
+//
+// A local disk is not taken on trust. It holds keys and mounts that a transfer must
+// keep out of (private.go, mounts.go), its files change while they are read (steady.go),
+// and it may lack modes, holes or the difference between "a" and "A" (place.go, names.go).
+// Whatever goes wrong with one entry costs only that entry (walk.go).
 package transfer
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
-
-	"forkguard.dev/forkguard/client"
 )
 
-const (
-	// Small files wait for round trips, so many go at once. Large ones are
-	// parallel by themselves and hold several blocks each, so few do.
-	maxFiles      = 64
-	maxLargeFiles = 2
-	largeFile     = 1 << 20
-	maxListers    = 16
-
-	modeBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
-)
+const modeBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
 
 // An Observer follows a transfer. It is called from many goroutines.
 type Observer interface {
@@ -34,125 +20,52 @@ type Observer interface {
 	Found(bytes int64)
 	// Advanced reports any progress at all, and the bytes that it copied.
 	Advanced(bytes int64)
-	// Skipped reports an entry of a tree that was left out.
+	// Skipped reports an entry or an attribute that was left out.
 	Skipped(reason error)
+	// Local adds n to the number of calls that wait for the local disk, and so not for the servers.
+	Local(n int)
 }
 
-// A LinkObserver is an Observer that is also told of each fetched symlink.
-// The link gets its name only if Linking succeeds.
-type LinkObserver interface {
-	Linking(target string, link fs.FileInfo) error
+// Options are what a transfer needs beside its two paths. The zero value will do.
+type Options struct {
+	Observer Observer
+	// Umask applies, with this process's, to the folders that get makes on the way to its target.
+	Umask fs.FileMode
+	// Home is the absolute path by which this device finds its home. get replaces no symlink on it.
+	Home string
+	// Linking is told of each fetched symlink, which gets its name only if that succeeds.
+	Linking func(target string, link fs.FileInfo) error
 }
 
-// A SavedLinkObserver is an Observer that is also told of each local symlink that is put.
-type SavedLinkObserver interface {
-	SavingLink(local, target string, link fs.FileInfo)
-}
-
-// errImpossible is why an entry is left out that a colleague has made so that no disk can hold it.
-var errImpossible = errors.New("no local file can be like it")
-
-// A walk copies one tree, many entries at a time.
-type walk struct {
-	ctx      context.Context
-	cancel   context.CancelFunc
-	observer Observer
-
-	listers, files errgroup.Group
-	large          chan struct{}
-	denied         atomic.Int64
-	impossible     atomic.Int64
-
-	failing sync.Mutex
-	err     error
-}
-
-func newWalk(ctx context.Context, o Observer) *walk {
-	w := &walk{observer: o, large: make(chan struct{}, maxLargeFiles)}
-	w.ctx, w.cancel = context.WithCancel(ctx)
-	w.listers.SetLimit(maxListers)
-	w.files.SetLimit(maxFiles)
-	return w
-}
-
-// do runs one step. An entry that this user may not touch is skipped, and so is
-// an impossible one. Any other failure ends the walk.
-func (w *walk) do(step func() error) error {
-	if w.ctx.Err() != nil {
-		return nil
+func (o Options) withDefaults() Options {
+	if o.Observer == nil {
+		o.Observer = unobserved{}
 	}
-	err := step()
-	switch {
-	case errors.Is(err, fs.ErrPermission):
-		w.denied.Add(1)
-		w.observer.Skipped(err)
-	case errors.Is(err, errImpossible):
-		w.impossible.Add(1)
-		w.observer.Skipped(err)
-	case err != nil:
-		w.fail(err)
+	if o.Linking == nil {
+		o.Linking = func(string, fs.FileInfo) error { return nil }
 	}
-	w.observer.Advanced(0)
-	return nil
+	return o
 }
 
-// fail ends the walk. The first error stands, unless a later one tells of
-// tampering, or of an update that may still apply.
-func (w *walk) fail(err error) {
-	w.failing.Lock()
-	defer w.failing.Unlock()
-	switch {
-	case errors.Is(w.err, client.ErrTampering):
-	case w.err == nil || errors.Is(err, client.ErrTampering):
-		w.err = err
-	case errors.Is(err, client.ErrMayApply):
-		w.err = mayApply{w.err}
-	}
-	w.cancel()
+type unobserved struct{}
+
+func (unobserved) Found(int64)    {}
+func (unobserved) Advanced(int64) {}
+func (unobserved) Skipped(error)  {}
+func (unobserved) Local(int)      {}
+
+// onDisk runs work that asks no server.
+func onDisk(o Observer, work func() error) error {
+	o.Local(1)
+	defer o.Local(-1)
+	return work()
 }
 
-type mayApply struct{ error }
-
-func (e mayApply) Unwrap() []error { return []error{e.error, client.ErrMayApply} }
-
-// directory runs step beside the caller if there is room, and else in its place.
-func (w *walk) directory(step func() error) {
-	if !w.listers.TryGo(func() error { return w.do(step) }) {
-		w.do(step)
-	}
-}
-
-// file waits for room, and runs step beside the caller.
-func (w *walk) file(size int64, step func() error) {
-	w.observer.Found(size)
-	w.files.Go(func() error {
-		if size > largeFile {
-			w.large <- struct{}{}
-			defer func() { <-w.large }()
-		}
-		return w.do(step)
-	})
-}
-
-func (w *walk) wait() {
-	w.listers.Wait()
-	w.files.Wait()
-}
-
-// result ends the walk and says how it went.
-func (w *walk) result() error {
-	defer w.cancel()
-	if err := cmp.Or(w.err, context.Cause(w.ctx)); err != nil {
-		return err
-	}
-	leftOut := w.denied.Load() + w.impossible.Load()
-	if w.denied.Load() > 0 {
-		return fmt.Errorf("left out %d of the entries: %w", leftOut, client.ErrPermission)
-	}
-	if leftOut > 0 {
-		return fmt.Errorf("left out %d of the entries", leftOut)
-	}
-	return nil
+// fromDisk is onDisk for work with a result.
+func fromDisk[T any](o Observer, work func() (T, error)) (T, error) {
+	o.Local(1)
+	defer o.Local(-1)
+	return work()
 }
 
 // A meter is a writer that reports how much it is given.
@@ -163,8 +76,18 @@ func (m meter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Copy writes all of a file to w.
-func Copy(ctx context.Context, w io.Writer, f *client.File, o Observer) error {
-	_, err := f.WriteTo(ctx, io.MultiWriter(w, meter{o}))
-	return err
+// A localReader reads a local file for the client. It keeps the file's error, which the client
+// would return as one of its own.
+type localReader struct {
+	in       io.Reader
+	observer Observer
+	err      error
+}
+
+func (r *localReader) Read(p []byte) (int, error) {
+	n, err := fromDisk(r.observer, func() (int, error) { return r.in.Read(p) })
+	if err != nil && err != io.EOF {
+		r.err = err
+	}
+	return n, err
 }

@@ -13,12 +13,6 @@ import (
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
-type unobserved struct{}
-
-func (unobserved) Found(int64)    {}
-func (unobserved) Advanced(int64) {}
-func (unobserved) Skipped(error)  {}
-
 // When time runs out, every step under way fails at once.
 func TestTheGravestErrorStands(t *testing.T) {
 	for _, grave := range []error{client.ErrTampering, client.ErrMayApply} {
@@ -48,7 +42,7 @@ func TestTreesUnderRules(t *testing.T) {
 	for _, dir := range []string{"open", "protected", "secret"} {
 		must(t, os.Mkdir(filepath.Join(src, dir), 0o755))
 	}
-	must(t, PutTree(ctx, alice, src, "/", unobserved{}))
+	must(t, PutTree(ctx, alice, src, "/", Options{}))
 	only := []string{"alice"}
 	must(t, alice.SetRule(ctx, client.Rule{Path: "/protected", Writers: only, Protected: true}))
 	must(t, alice.SetRule(ctx, client.Rule{Path: "/secret", Writers: only, Readers: only}))
@@ -58,11 +52,11 @@ func TestTreesUnderRules(t *testing.T) {
 		dir := []string{"open", "protected", "secret"}[i%3]
 		must(t, os.WriteFile(filepath.Join(src, dir, fmt.Sprint(i)), []byte(dir), 0o644))
 	}
-	must(t, PutTree(ctx, alice, src, "/", unobserved{}))
+	must(t, PutTree(ctx, alice, src, "/", Options{}))
 
 	view, err := bob.View(ctx)
 	must(t, err)
-	if err := GetTree(ctx, bob, view, "/", out, unobserved{}); !errors.Is(err, client.ErrPermission) {
+	if err := GetTree(ctx, bob, view, "/", out, Options{}); !errors.Is(err, client.ErrPermission) {
 		t.Fatalf("a tree with a part left out gave %v", err)
 	}
 	for dir, want := range map[string]int{"open": 50, "protected": 50, "secret": 0} {
@@ -77,9 +71,9 @@ func TestAnUnchangedTreeIsNotSent(t *testing.T) {
 	for i := range 500 {
 		must(t, os.WriteFile(filepath.Join(src, fmt.Sprint(i)), fmt.Appendf(nil, "%2000d", i), 0o644))
 	}
-	must(t, PutTree(t.Context(), alice, src, "/tree", unobserved{}))
+	must(t, PutTree(t.Context(), alice, src, "/tree", Options{}))
 	first, _, firstUpdates := alice.Traffic()
-	must(t, PutTree(t.Context(), alice, src, "/tree", unobserved{}))
+	must(t, PutTree(t.Context(), alice, src, "/tree", Options{}))
 	both, _, bothUpdates := alice.Traffic()
 	if bothUpdates != firstUpdates { // files this small travel with their updates
 		t.Errorf("updates took %d bytes the second time", bothUpdates-firstUpdates)
@@ -103,8 +97,8 @@ func TestGettingATreeOpensNoFolderThatWasThere(t *testing.T) {
 		must(t, os.MkdirAll(dir, 0o700))
 		must(t, os.Chmod(dir, mode))
 	}
-	must(t, GetTree(t.Context(), alice, view, "/d", "old", unobserved{}))
-	must(t, GetTree(t.Context(), alice, view, "/d", "fresh", unobserved{}))
+	must(t, GetTree(t.Context(), alice, view, "/d", "old", Options{}))
+	must(t, GetTree(t.Context(), alice, view, "/d", "fresh", Options{}))
 	for dir, want := range map[string]fs.FileMode{
 		"old": 0o700, "old/shared": 0o770 | fs.ModeSticky, "old/closed": 0o700, "old/new": *open.Mode, "fresh": *open.Mode,
 	} {

@@ -28,6 +28,7 @@ type Page struct {
 	Changes []Change
 	Nodes   []Node
 	Peers   []Peer
+	Agreed  *Peer // the last whose note was consistent, if any was
 	At      time.Time
 }
 
@@ -64,6 +65,12 @@ type Peer struct {
 	Name, Verdict string
 	When          time.Time
 }
+
+// staleAfter is how long a comparison of notes lets the page say that all is well.
+const staleAfter = 24 * time.Hour
+
+// AgreedLately reports whether a fork has been ruled out recently.
+func (p *Page) AgreedLately() bool { return p.Agreed != nil && p.At.Sub(p.Agreed.When) < staleAfter }
 
 // Ready counts the nodes that can answer.
 func (p *Page) Ready() (ready int) {

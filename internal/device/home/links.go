@@ -22,8 +22,8 @@ const linksFile = "fetched-links"
 // A colleague has chosen where they lead, and nothing on the disk tells them from
 // the user's own. Each is known by its target and its time, which it keeps when it is moved.
 //
-// The user's own link has the same target and time as its fetched copy. So the record also
-// holds the links that were put before any such link was fetched.
+// A fetched link gets a slightly other time than the link that it is a copy of. An older
+// record also has "own" lines, for the user's links whose copies were given the same time.
 type FetchedLinks struct {
 	dir Dir
 
@@ -78,32 +78,6 @@ func (l *FetchedLinks) isFetched(path, target string, link fs.FileInfo) (bool, e
 	return !l.known[own], err
 }
 
-// AddOwn records a symlink that is being put, so that a copy which is fetched later is
-// not confused with it. If that fails, the link is only refused along with its copy.
-func (l *FetchedLinks) AddOwn(path, target string, link fs.FileInfo) {
-	id := identify(target, link)
-	own, err := identifyOwn(path, id)
-	if err != nil {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	fetched, err := l.has(id)
-	if fetched || l.known[own] || err != nil {
-		return
-	}
-	f, err := l.openToAppend()
-	if err != nil {
-		return
-	}
-	defer f.Close()
-	f.WriteString("\n" + own)
-}
-
-func (l *FetchedLinks) openToAppend() (*os.File, error) {
-	return os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-}
-
 // Add records a symlink, durably. Call it before the link gets its name.
 func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
 	id := identify(target, link)
@@ -113,7 +87,7 @@ func (l *FetchedLinks) Add(target string, link fs.FileInfo) error {
 	if known || err != nil {
 		return err
 	}
-	f, err := l.openToAppend()
+	f, err := os.OpenFile(l.dir.path(linksFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

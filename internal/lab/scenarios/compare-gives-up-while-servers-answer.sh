@@ -1,7 +1,6 @@
 #!/bin/bash
 # Bob accepts no vouches, and must replay Alice's save of 2,000 files over a link of 1 Mbit/s. Exit 0 if he finds her note consistent.
 # The control reads a file over the same link, and compares the same note again. Needs root (a network namespace of its own, and tc).
-# Open bug: expected to fail.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 sent() { tc -s qdisc show dev lo | awk '/Sent/ {print int($2/1e3)}'; }

@@ -118,19 +118,13 @@ func (k *siege) mounted(name string, o mount.Options, line string) (out string, 
 	return out, alarmed
 }
 
-type noProgress struct{}
-
-func (noProgress) Found(int64)    {}
-func (noProgress) Advanced(int64) {}
-func (noProgress) Skipped(error)  {}
-
 // fetchAll is "get -r /".
 func (k *siege) fetchAll(name string) (local string, err error) {
 	local = k.t.TempDir()
 	k.as(name, func(c *client.Client) {
 		var view *client.View
 		if view, err = c.ViewOf(k.ctx, "/"); err == nil {
-			err = transfer.GetTree(k.ctx, c, view, "/", local, noProgress{})
+			err = transfer.GetTree(k.ctx, c, view, "/", local, transfer.Options{})
 		}
 	})
 	return local, err

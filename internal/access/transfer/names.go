@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// siblings are the names that a get has given to one folder. On many sticks, shares and Macs two
+// names such as "Makefile" and "makefile" are one, and the second file would replace the first.
+//
+// Only the disk knows which names those are. So the few that could be are tried in a scratch folder.
+type siblings struct {
+	root     *os.Root
+	dir      string
+	observer Observer
+	first    map[string]string // by folded name; "" once it is in the scratch folder
+	scratch  string
+}
+
+// fold gives the same result for any names that some disk takes for one.
+func fold(name string) string {
+	return norm.NFC.String(cases.Fold().String(strings.ToUpper(strings.TrimRight(name, ". "))))
+}
+
+// add fails if the disk takes name for one that was added before.
+func (s *siblings) add(name string) error {
+	if s.first == nil {
+		s.first = map[string]string{}
+	}
+	folded := fold(name)
+	first, isAlike := s.first[folded]
+	if !isAlike {
+		s.first[folded] = name
+		return nil
+	}
+	return onDisk(s.observer, func() error {
+		if first != "" {
+			if err := s.try(first); err != nil {
+				return err
+			}
+			s.first[folded] = ""
+		}
+		err := s.try(name)
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s: this disk cannot tell its name from that of another entry", filepath.Join(s.root.Name(), s.dir, name))
+		}
+		return err
+	})
+}
+
+func (s *siblings) try(name string) error {
+	if s.scratch == "" {
+		s.scratch = filepath.Join(s.dir, partialPrefix+rand.Text())
+		s.root.Mkdir(s.scratch, 0o700) // if that fails, so does the next
+	}
+	return s.root.Mkdir(filepath.Join(s.scratch, name), 0o700)
+}
+
+func (s *siblings) close() {
+	if s.scratch != "" {
+		onDisk(s.observer, func() error { return s.root.RemoveAll(s.scratch) })
+	}
+}

@@ -1,0 +1,224 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+)
+
+const partialPrefix = ".forkguard-partial-"
+
+// A target is the local folder that a get writes in.
+type target struct {
+	Options
+	client  *client.Client
+	root    *os.Root // nothing is written but through it
+	lacking sync.Map // the attributes that its disk has refused
+}
+
+func (t *target) path(name string) string { return strings.TrimSuffix(t.root.Name(), "/") + "/" + name }
+
+// place writes f under a temporary name, and gives it its own only when it is
+// whole. Renaming also replaces a symlink at that name instead of following it.
+func (t *target) place(ctx context.Context, name string, f *client.File) error {
+	err := t.tryToPlace(ctx, name, f)
+	if errors.Is(err, syscall.ENOSPC) && t.client.MakeRoom(f.Info().Size) {
+		t.Observer.Found(f.Info().Size)
+		err = t.tryToPlace(ctx, name, f)
+	}
+	return err
+}
+
+func (t *target) tryToPlace(ctx context.Context, name string, f *client.File) error {
+	if err := onDisk(t.Observer, func() error { return checkReplaceable(t.path(name), t.Home) }); err != nil {
+		return err
+	}
+	temp := filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())
+	var err error
+	if f.Info().Mode.Type() == fs.ModeSymlink {
+		err = onDisk(t.Observer, func() error { return t.link(temp, name, f.Info()) })
+	} else {
+		err = t.write(ctx, temp, name, f)
+	}
+	err = onDisk(t.Observer, func() error {
+		if err == nil {
+			err = t.root.Rename(temp, name)
+		}
+		if err != nil {
+			t.root.Remove(temp)
+		}
+		return err
+	})
+	return t.explain(err, temp, name)
+}
+
+// explain puts a file's name in its error, in place of the temporary one.
+func (t *target) explain(err error, temp, name string) error {
+	if failed, ok := err.(*fs.PathError); ok && strings.HasSuffix(failed.Path, temp) {
+		return &fs.PathError{Op: "write", Path: t.path(name), Err: failed.Err}
+	}
+	if failed, ok := err.(*os.LinkError); ok {
+		return &fs.PathError{Op: strings.TrimSuffix(failed.Op, "at"), Path: t.path(name), Err: failed.Err}
+	}
+	if errors.Is(err, client.ErrTampering) {
+		return lostBlock{fmt.Errorf("%s: %w", t.path(name), err)}
+	}
+	if errors.Is(err, client.ErrGarbled) {
+		return fmt.Errorf("%s: %w", t.path(name), err)
+	}
+	return err
+}
+
+// isUnsupported reports whether a disk has refused a call on our own file as one that it does not offer.
+func isUnsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL)
+}
+
+// ifKept returns the error of setting an attribute, unless the disk keeps none such, as many sticks and
+// shares do not. The file is worth having without it, so that is only said, once.
+func (t *target) ifKept(attribute, name string, err error) error {
+	if !isUnsupported(err) {
+		return err
+	}
+	if _, said := t.lacking.LoadOrStore(attribute, true); !said {
+		t.Observer.Skipped(fmt.Errorf("the %s of %s, and of any other entry for which the disk refuses one", attribute, t.path(name)))
+	}
+	return nil
+}
+
+// whileWriting returns the mode to make an entry with. It stays if the disk allows no other.
+func whileWriting(mode fs.FileMode) fs.FileMode { return mode.Perm()&^0o022 | 0o600 }
+
+func (t *target) write(ctx context.Context, temp, name string, f *client.File) error {
+	info := f.Info()
+	file, err := fromDisk(t.Observer, func() (*os.File, error) {
+		return t.root.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, whileWriting(info.Mode))
+	})
+	if err != nil {
+		return err
+	}
+	out := &sparseWriter{file: file, size: info.Size, observer: t.Observer}
+	_, err = f.WriteTo(ctx, io.MultiWriter(out, meter{t.Observer}))
+	err = cmp.Or(out.err, err)
+	return onDisk(t.Observer, func() error {
+		if err == nil {
+			// The copy belongs to whoever fetched it, so set-id bits would lend
+			// that user's rights to somebody else's program.
+			err = t.ifKept("mode", name, file.Chmod(info.Mode&modeBits&^(fs.ModeSetuid|fs.ModeSetgid)))
+		}
+		if err == nil {
+			err = file.Sync() // or a loss of power could leave its name on an empty file
+			if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
+				err = nil
+			}
+		}
+		if err := cmp.Or(err, file.Close()); err != nil {
+			return err
+		}
+		return t.ifKept("time", name, t.setModTime(temp, info.ModTime))
+	})
+}
+
+// holeSize is the block of most disks, and so the least that a hole saves.
+const holeSize = 4096
+
+var zeros [holeSize]byte
+
+// A sparseWriter writes a new file from its start, and leaves a hole for each block of zeros.
+// It keeps the file's error, which the client would return as one of its own.
+type sparseWriter struct {
+	file     *os.File
+	size     int64
+	observer Observer
+	offset   int64
+	err      error
+}
+
+func (w *sparseWriter) Write(p []byte) (int, error) {
+	if w.err = onDisk(w.observer, func() error { return w.write(p) }); w.err != nil {
+		return 0, w.err
+	}
+	w.offset += int64(len(p))
+	return len(p), nil
+}
+
+func (w *sparseWriter) write(p []byte) error {
+	unwritten := 0
+	for at := 0; at < len(p); {
+		end := min(len(p), at+holeSize-int((w.offset+int64(at))%holeSize))
+		isLast := w.offset+int64(end) == w.size // writing that sets the size, on any disk
+		if !isLast && bytes.Equal(p[at:end], zeros[:end-at]) {
+			if _, err := w.file.WriteAt(p[unwritten:at], w.offset+int64(unwritten)); err != nil {
+				return err
+			}
+			unwritten = end
+		}
+		at = end
+	}
+	_, err := w.file.WriteAt(p[unwritten:], w.offset+int64(unwritten))
+	return err
+}
+
+func (t *target) link(temp, name string, info client.Info) error {
+	if info.Target == "" || len(info.Target) > client.MaxTarget || strings.Contains(info.Target, "\x00") {
+		return &fs.PathError{Op: "symlink", Path: t.path(name), Err: errors.New("no local file can be like it")}
+	}
+	if err := t.root.Symlink(info.Target, temp); err != nil {
+		return err
+	}
+	var link fs.FileInfo
+	for _, modTime := range fetchedLinkTimes(info.ModTime) {
+		err := t.ifKept("time", name, t.setModTime(temp, modTime))
+		if err == nil {
+			link, err = t.root.Lstat(temp)
+		}
+		if err != nil {
+			return err
+		}
+		if link.ModTime().Equal(modTime) { // or else the disk has rounded it, perhaps to the original's
+			break
+		}
+	}
+	return t.Linking(info.Target, link)
+}
+
+// fetchedLinkTimes returns the times to try for a fetched symlink, from fine to coarse. A fetched link is
+// known by its target and time, so it must not have the time of the user's own link that it is a copy of.
+func fetchedLinkTimes(saved time.Time) []time.Time {
+	micro := saved.Truncate(time.Microsecond)
+	return []time.Time{
+		micro.Add((saved.Sub(micro) + 1) % time.Microsecond),
+		micro.Add(time.Microsecond),
+		saved.Truncate(time.Second).Add(2 * time.Second),
+	}
+}
+
+// setModTime differs from Chtimes in that it does not follow a symlink.
+func (t *target) setModTime(name string, modTime time.Time) error {
+	dir, err := t.root.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	stamp := unix.NsecToTimespec(modTime.UnixNano())
+	err = unix.UtimesNanoAt(int(dir.Fd()), filepath.Base(name), []unix.Timespec{stamp, stamp}, unix.AT_SYMLINK_NOFOLLOW)
+	if err != nil {
+		return &fs.PathError{Op: "utimes", Path: name, Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package transfer
+
+import (
+	"errors"
+	"hash/maphash"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+)
+
+// ErrChanged is why a file is not saved that did not hold still while it was read.
+var ErrChanged = errors.New("it changed while it was being read, so it was not saved")
+
+// A steadyReader reads a regular file, and ends well only if the file once held just those bytes.
+//
+// Its size and time cannot show that: they miss writes through a mapping, in the same tick of the
+// clock, and by a call that had begun earlier. So it reads the file a second time. If both passes
+// agree, the file held their bytes at the moment between them.
+type steadyReader struct {
+	file   *os.File
+	before fs.FileInfo
+	start  int64
+	read   int64
+	sum    maphash.Hash
+	end    error // io.EOF, or why the file is not to be believed
+}
+
+// Steady returns a reader of the rest of f. If f is a regular file that changes, it fails with ErrChanged instead of ending.
+func Steady(f *os.File) io.Reader {
+	info, err := f.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return f
+	}
+	return steadySince(f, info)
+}
+
+func steadySince(f *os.File, before fs.FileInfo) io.Reader {
+	start, err := f.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return f // it is a stream by another name
+	}
+	return &steadyReader{file: f, before: before, start: start}
+}
+
+func (r *steadyReader) Read(p []byte) (int, error) {
+	if r.end != nil {
+		return 0, r.end
+	}
+	n, err := r.file.Read(p)
+	r.sum.Write(p[:n])
+	r.read += int64(n)
+	if r.start+r.read > r.before.Size() && n > 0 {
+		r.end = r.checkStat() // or a file that grows fast would never end
+	}
+	if err == io.EOF {
+		r.end = r.check()
+		err = r.end
+	}
+	return n, err
+}
+
+func (r *steadyReader) changed() error {
+	return &fs.PathError{Op: "read", Path: r.file.Name(), Err: ErrChanged}
+}
+
+func (r *steadyReader) checkStat() error {
+	now, err := r.file.Stat()
+	if err == nil && (now.Size() != r.before.Size() || !now.ModTime().Equal(r.before.ModTime())) {
+		return r.changed()
+	}
+	return err
+}
+
+// check returns io.EOF if all is well.
+func (r *steadyReader) check() error {
+	if err := r.checkStat(); err != nil {
+		return err
+	}
+	if r.read != max(r.before.Size()-r.start, 0) {
+		if isMadeOnReading(r.before) {
+			return io.EOF
+		}
+		return r.changed()
+	}
+	var again maphash.Hash
+	again.SetSeed(r.sum.Seed())
+	buffer := make([]byte, min(r.read+1, 256<<10))
+	if _, err := io.CopyBuffer(&again, io.NewSectionReader(r.file, r.start, r.read), buffer); err != nil {
+		return err
+	}
+	if again.Sum64() != r.sum.Sum64() {
+		return r.changed()
+	}
+	if err := r.checkStat(); err != nil {
+		return err
+	}
+	return io.EOF
+}
+
+// isMadeOnReading reports whether a file whose size is wrong looks like those of /proc and /sys.
+func isMadeOnReading(info fs.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Blocks == 0 && (info.Size() == 0 || info.Size() == int64(os.Getpagesize()))
+}

@@ -1,0 +1,124 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"syscall"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// AttrOf returns what is kept of a local file's attributes.
+func AttrOf(info fs.FileInfo) client.Attr {
+	return client.Attr{Mode: new(info.Mode() & modeBits), ModTime: new(info.ModTime())}
+}
+
+// IsSpecial reports whether a mount has made an entry as a FIFO, a socket or a device.
+func IsSpecial(info *client.Info) bool {
+	_, special := info.Xattrs[client.SpecialXattr]
+	return special
+}
+
+// Upload stores what r holds, for the file at name, unless that is a private key. It calls r source.
+func Upload(ctx context.Context, c *client.Client, name, source string, r io.Reader, o Observer) (*client.Content, error) {
+	in := &localReader{in: r, observer: o}
+	var head keyBuffer
+	content, err := c.Upload(ctx, name, io.TeeReader(in, io.MultiWriter(&head, meter{o})))
+	if holdsKey(head) { // a file this small leaves the device only with its update
+		return nil, keyError(source)
+	}
+	return content, cmp.Or(in.err, err)
+}
+
+// A keyBuffer keeps enough of what it is given for holdsKey.
+type keyBuffer []byte
+
+func (b *keyBuffer) Write(p []byte) (int, error) {
+	*b = append(*b, p[:min(len(p), maxKeyFile+1-len(*b))]...)
+	return len(p), nil
+}
+
+// UploadFile stores one whole version of a local file, for the file at name, and describes that version.
+func UploadFile(ctx context.Context, c *client.Client, local, name string, o Observer) (*client.Content, fs.FileInfo, error) {
+	if err := onDisk(o, func() error { return CheckSource(local) }); err != nil {
+		return nil, nil, err
+	}
+	var content *client.Content
+	info, err := readVersion(local, 0, o, func(r io.Reader, _ fs.FileInfo) (err error) {
+		content, err = Upload(ctx, c, name, local, r, o)
+		return err
+	})
+	return content, info, err
+}
+
+// A file that changes is read maxReads times, with a pause for its writer to finish.
+const (
+	maxReads    = 3
+	rereadPause = 50 * time.Millisecond
+)
+
+// readVersion opens a regular file and gives it to use, again and again if that fails with ErrChanged.
+// The reader is one of [Steady].
+func readVersion(local string, flag int, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+	for reads := 1; ; reads++ {
+		var info fs.FileInfo
+		f, err := fromDisk(o, func() (f *os.File, err error) {
+			f, info, err = openRegular(local, flag)
+			return f, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if reads > 1 {
+			o.Found(info.Size())
+		}
+		err = use(steadySince(f, info), info)
+		onDisk(o, f.Close)
+		if !errors.Is(err, ErrChanged) || reads == maxReads {
+			return info, err
+		}
+		time.Sleep(rereadPause)
+	}
+}
+
+// openRegular does not wait for a FIFO that has taken a file's place.
+func openRegular(local string, flag int) (*os.File, fs.FileInfo, error) {
+	f, err := os.OpenFile(local, os.O_RDONLY|syscall.O_NONBLOCK|flag, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is no longer a file", local)
+	}
+	if err != nil {
+		f.Close()
+		return nil, nil, err
+	}
+	return f, info, nil
+}
+
+// ApplyWithParents makes a change at name, after making whichever directories
+// above it are missing. Those that exist are left alone: they may be under
+// rules that do not let this user write.
+func ApplyWithParents(ctx context.Context, c *client.Client, name string, change client.Change, o Observer) error {
+	_, err := c.Apply(ctx, change)
+	o.Advanced(0)
+	parent := path.Dir(name)
+	if !errors.Is(err, client.ErrNotExist) || parent == "/" {
+		return err
+	}
+	if err := ApplyWithParents(ctx, c, parent, client.EnsureDir(parent, client.Attr{}), o); err != nil {
+		return err
+	}
+	_, err = c.Apply(ctx, change)
+	o.Advanced(0)
+	return err
+}
