@@ -272,7 +272,7 @@ func (p *putter) putFile(local, name string, old *client.Info) error {
 	if old != nil && old.Mode.IsRegular() && !IsSpecial(old) {
 		var same bool
 		info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
-			same, err = p.unchanged(r, info, old)
+			same, err = p.unchanged(local, r, info, old)
 			return err
 		})
 		if err != nil {
@@ -300,14 +300,18 @@ func (p *putter) putFile(local, name string, old *client.Info) error {
 // unchanged reports whether old holds r's bytes, which it always reads. No time is
 // proof: reproducible builds give every output the same mtime, and old may have been
 // saved from another folder or by somebody else.
-func (p *putter) unchanged(r io.Reader, info fs.FileInfo, old *client.Info) (bool, error) {
+func (p *putter) unchanged(local string, r io.Reader, info fs.FileInfo, old *client.Info) (bool, error) {
 	if old.Size != info.Size() {
 		return false, nil
 	}
 	saved := p.client.OpenInfo(*old)
 	// Bytes that match are a whole version, so they need no second pass.
 	in := &localReader{in: io.LimitReader(r, old.Size), observer: p.observer}
-	same, err := saved.Matches(p.ctx, io.TeeReader(in, meter{p.observer}))
+	var head keyBuffer
+	same, err := saved.Matches(p.ctx, io.TeeReader(in, io.MultiWriter(&head, meter{p.observer})))
+	if same && holdsKey(head) {
+		return false, fmt.Errorf("%w, but it has been saved before: replace that key", keyError(local))
+	}
 	if same { // saving it again mends a file whose blocks are lost
 		same, err = saved.Stored(p.ctx)
 	}

@@ -91,6 +91,7 @@ func TestPutSavesOneWholeVersionOrNone(t *testing.T) {
 	saved := contents()
 	isSaved(saved)
 
+	rewrite()
 	restless := &meddler{act: rewrite}
 	err := PutTree(t.Context(), alice, src, "/d", Options{Observer: restless})
 	if err == nil || len(restless.skipped) != 1 || !strings.Contains(restless.skipped[0], "image: it changed") {
