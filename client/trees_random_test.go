@@ -29,6 +29,9 @@ func describeEntry(text string, mode fs.FileMode, modTime time.Time) described {
 	if mode.IsDir() {
 		return described{Mode: mode}
 	}
+	if mode.Type() == fs.ModeSymlink { // a fetched one is told from its original by the nanoseconds
+		modTime = modTime.Truncate(time.Microsecond)
+	}
 	return described{text, mode, modTime.UnixNano()}
 }
 
