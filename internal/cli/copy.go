@@ -226,9 +226,6 @@ Nor does get or put follow one that this device has fetched.`,
 }
 
 func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recursive bool, p *progress) error {
-	if mount := a.mounted.Load(); mount != nil {
-		defer (*mount).ActFor(a.guest.process)()
-	}
 	dir, err := a.homeDir()
 	if err != nil {
 		return err
