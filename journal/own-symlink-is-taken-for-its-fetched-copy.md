@@ -1,6 +1,6 @@
 # A user's own symlink was taken for its fetched copy
 
-Date: 2027-01-05. Status: fixed for links that the device has saved itself.
+Date: 2027-01-05. Status: replaced by [another time for the copy](transfers-distrust-the-local-disk.md#a-fetched-symlink-gets-another-time), which also fixes what was left.
 
 **How it showed.** Alice saved a folder with her symlink `latest`, and fetched it to another place. `put own/latest/f /f` was then refused. Nothing was lost.
 A [reviewer of the fixes for commands](reviewing-doubts-about-commands.md) found this bug.

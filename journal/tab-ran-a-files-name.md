@@ -19,3 +19,5 @@ which nothing here can test, is no longer offered. Every error is printed with i
 
 **The cost.** Names with spaces or other signs must be typed. A variable in `--home $DIR` is not expanded for completion; `~/` and
 `FORKGUARD_HOME` work. An error of several lines is printed as one.
+
+**Later.** PowerShell has a script again. Cobra's works on the line as text throughout, so it is our own, and passes on the words as PowerShell has parsed them. `TestPowerShellCompletesAndEvaluatesNothing` runs it.
