@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 // damagedName is a file that remembers damage after the log was cut at it.
@@ -17,20 +19,23 @@ const damagedName = "damaged"
 // Open passes every record to replay, which may keep it and returns its mark,
 // up to the first one that is not whole. It discards the rest.
 func Open(dir string, replay func(body []byte) (mark uint64, err error)) (*Log, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	return (&Log{dir: dir, write: (*os.File).WriteAt, sync: syncData}).open(replay)
+}
+
+func (l *Log) open(replay func([]byte) (uint64, error)) (*Log, error) {
+	if err := durable.MkdirAll(l.dir, 0o700); err != nil {
 		return nil, err
 	}
-	segments, err := listSegments(dir)
+	segments, err := listSegments(l.dir)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, sync: syncData}
 	for _, s := range segments {
 		if err := l.load(s, replay); err != nil {
 			return nil, fmt.Errorf("%s: %w", l.path(s), err)
 		}
 	}
-	return l, errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)))
+	return l, errors.Join(syncPath(l.dir), syncPath(filepath.Dir(l.dir)))
 }
 
 // listSegments returns the segments in dir, the oldest first.
@@ -56,6 +61,7 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 	}
 	start := min(s.start, len(data))
 	rest := data[start:]
+	synced := start // all before it is known to have reached the disk
 	for {
 		r, ok := parse(rest, s.salt)
 		if !ok || l.serial > 0 && r.serial != l.serial+1 {
@@ -64,6 +70,9 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 		mark, err := replay(bytes.Clone(r.body))
 		if err != nil {
 			return err
+		}
+		if r.afterSync {
+			synced = len(data) - len(rest)
 		}
 		s.mark, l.serial = max(s.mark, mark), r.serial
 		rest = rest[headerSize+len(r.body):]
@@ -77,8 +86,18 @@ func (l *Log) load(s segment, replay func([]byte) (uint64, error)) error {
 		return os.Remove(l.path(s))
 	}
 	l.segments = append(l.segments, s)
-	// What was read may so far be only in the system's cache.
-	return errors.Join(os.Truncate(l.path(s), int64(len(data)-len(rest))), syncPath(l.path(s)))
+	return l.keep(s, data[:len(data)-len(rest)], synced)
+}
+
+// keep cuts a segment to its whole records, and puts them on the disk. Those from an offset on may be only
+// in the system's cache, where a failed sync has left them marked as written. So they are written again.
+func (l *Log) keep(s segment, records []byte, from int) error {
+	f, err := os.OpenFile(l.path(s), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = l.write(f, records[from:], int64(from))
+	return errors.Join(err, f.Truncate(int64(len(records))), l.sync(f), f.Close())
 }
 
 type record struct {

@@ -54,7 +54,9 @@ type Log struct {
 	// next time. So the records since the last sync are kept, to be written again.
 	unsynced   []byte
 	syncFailed bool
-	sync       func(*os.File) error // tests replace it
+	// Tests replace these.
+	write func(*os.File, []byte, int64) (int, error)
+	sync  func(*os.File) error
 
 	undeleted []string // dropped segments, the oldest first
 
@@ -71,7 +73,8 @@ func (l *Log) path(s segment) string {
 // Append writes a record, which Drop will keep until it is given mark or more.
 // After an error the same record may be tried again.
 func (l *Log) Append(body []byte, mark uint64, sync bool) error {
-	spareMade := len(l.spare) > 0
+	// A record whose sync has failed is overwritten in its place, or it would be there twice.
+	spareMade := len(l.spare) > 0 && !l.syncFailed
 	if l.file == nil || l.offset >= segmentSize || spareMade && !l.zeroed {
 		if err := l.nextSegment(); err != nil {
 			return err
@@ -80,7 +83,7 @@ func (l *Log) Append(body []byte, mark uint64, sync bool) error {
 	current := &l.segments[len(l.segments)-1]
 	current.mark = max(current.mark, mark)
 	record := l.frame(body, current.salt)
-	if _, err := l.file.WriteAt(record, l.offset); err != nil {
+	if _, err := l.write(l.file, record, l.offset); err != nil {
 		return err
 	}
 	if sync {
@@ -99,7 +102,7 @@ func (l *Log) Append(body []byte, mark uint64, sync bool) error {
 
 func (l *Log) syncFile() error {
 	if l.syncFailed {
-		if _, err := l.file.WriteAt(l.unsynced, l.offset-int64(len(l.unsynced))); err != nil {
+		if _, err := l.write(l.file, l.unsynced, l.offset-int64(len(l.unsynced))); err != nil {
 			return err
 		}
 	}
