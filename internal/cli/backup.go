@@ -40,8 +40,9 @@ func newNodeRestore(a *app) *cobra.Command {
 		Use:   "restore DIR BACKUP",
 		Short: "Make a node's data from a backup, to restore a whole cluster",
 		Long: `Fill the empty data folder of the node in DIR from BACKUP. Stop all nodes, restore
-every one from the same backup, and start them. A single lost node needs no
-backup: start it empty, and it catches up.
+every one from the same backup, and start them. If some will not come back, use
+'forkguard node rebuild'. A single lost node needs no backup: start it empty, and
+it catches up.
 
 Devices that worked after the backup was made will see a rollback, and raise an
 alarm, until an administrator goes on from the backup: see docs/history.md.`,
@@ -54,9 +55,9 @@ alarm, until an administrator goes on from the backup: see docs/history.md.`,
 func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func(int64)) (backup.Summary, error), cmd *cobra.Command) *cobra.Command {
 	var given serve.Config
 	cmd.Args = cobra.ExactArgs(2)
-	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
+	folderFlags(cmd, &given)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		nodeDir, err := a.local(args[0])
+		config, err := a.nodeConfig(args[0], given)
 		if err != nil {
 			return err
 		}
@@ -64,27 +65,21 @@ func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func
 		if err != nil {
 			return err
 		}
-		config, err := serve.Load(nodeDir)
-		if err != nil {
-			return err
-		}
-		if given.Genesis != "" {
-			if given.Genesis, err = a.local(given.Genesis); err != nil {
-				return err
-			}
-		}
-		config.Override(given)
 		p := a.newProgress(cmd.Name())
 		s, err := do(config, cmd.Context(), backupDir, func(bytes int64) { p.done.Add(bytes) })
 		if p.stop(); err != nil {
 			return err
 		}
-		if s.Missing > 0 {
-			a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))
-		}
+		a.warnOfMissingBlocks(s)
 		return printFields(a.stdout, false, []field{{"epoch", s.Size}, {"blocks_copied", s.Blocks}, {"bytes_copied", s.Bytes}})
 	}
 	return cmd
+}
+
+func (a *app) warnOfMissingBlocks(s backup.Summary) {
+	if s.Missing > 0 {
+		a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))
+	}
 }
 
 func newCheck(a *app) *cobra.Command {

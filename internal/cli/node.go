@@ -50,33 +50,54 @@ func newNodeRun(a *app) *cobra.Command {
 		Example: "  forkguard node run /var/lib/forkguard --monitor :7401 --log-format json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			config, err := serve.Load(args[0])
+			if cmd.Flags().Changed("trust-disk") || cmd.Flags().Changed("lost") {
+				return usagef("--lost and --trust-disk are gone: start the nodes that are left without them, " +
+					"and run 'forkguard node rebuild' (see ForkguardNoLeader in docs/operating.md)")
+			}
+			config, err := a.nodeConfig(args[0], given)
 			if err != nil {
 				return err
 			}
-			for _, path := range []*string{&given.Genesis, &given.Data} {
-				if *path == "" {
-					continue
-				}
-				if *path, err = a.local(*path); err != nil {
-					return err
-				}
-			}
-			config.Override(given)
 			return config.Run(cmd.Context(), a.stderr)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&given.Listen, "listen", "", "the `address` for clients and other nodes")
-	flags.StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
-	flags.StringVar(&given.Data, "data", "", "the `folder` for all that the node stores (default DIR/data)")
+	folderFlags(cmd, &given)
 	flags.StringSliceVar(&given.Join, "join", nil, "for a node added later: all the `nodes`, in order")
-	// For the gains of --trust-disk and --lost, and why they are off, see order.Config. For --monitor, see
-	// serve.Config.
-	flags.BoolVar(&given.TrustDisk, "trust-disk", false, "vote without asking the others; this can lose updates, see docs/operating.md")
-	flags.UintSliceVar(&given.Lost, "lost", nil, "go on without the nodes with these `numbers`, which must never start again; see docs/operating.md")
+	flags.Bool("trust-disk", false, "")
+	flags.String("lost", "", "")
+	flags.MarkHidden("trust-disk")
+	flags.MarkHidden("lost")
+	// For why --monitor is off, see serve.Config.
 	flags.StringVar(&given.Monitor, "monitor", "", "the `address` for /metrics, /healthz and /readyz")
 	flags.StringVar(&given.LogFormat, "log-format", "", "text or json")
 	flags.StringVar(&given.LogLevel, "log-level", "", "debug, info, warn or error")
 	return cmd
+}
+
+// folderFlags adds the flags that say where a node's files are.
+func folderFlags(cmd *cobra.Command, given *serve.Config) {
+	cmd.Flags().StringVar(&given.Genesis, "genesis", "", "the `file` that 'forkguard found' wrote (default DIR/genesis)")
+	cmd.Flags().StringVar(&given.Data, "data", "", "the `folder` for all that the node stores (default DIR/data)")
+}
+
+// nodeConfig reads the configuration in a node's folder, and overrides the fields that flags have given.
+func (a *app) nodeConfig(dir string, given serve.Config) (*serve.Config, error) {
+	for _, path := range []*string{&dir, &given.Genesis, &given.Data} {
+		if *path == "" {
+			continue
+		}
+		local, err := a.local(*path)
+		if err != nil {
+			return nil, err
+		}
+		*path = local
+	}
+	config, err := serve.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	config.Override(given)
+	return config, nil
 }

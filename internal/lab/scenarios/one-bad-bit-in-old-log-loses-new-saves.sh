@@ -1,7 +1,7 @@
 #!/bin/bash
 # On a single node, one bit flips in an old record of the log, whose effect has long been in a checkpoint.
 # Later the node crashes. Saves that were acknowledged just before, whose own records are whole, must survive
-# (P1), if need be with --trust-disk. The control has the crash alone.
+# (P1), if need be after a rebuild. The control has the crash alone.
 . "$(dirname "$0")/lib.bash"
 # Real nodes, set up as docs/operating.md says, on loopback addresses of their own.
 NET=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)); declare -A PID IP
@@ -37,7 +37,7 @@ trial() {
   start 0
   if ! within 8 isready 0; then
     echo "it does not serve: $(tail -1 $T/log0 | cut -d' ' -f3-)"
-    stop 0; run 0 --trust-disk; within 15 isready 0 || echo "nor with --trust-disk"
+    "$FG" node rebuild $T/n0 0 --yes; within 15 isready 0 || echo "nor after a rebuild"
   fi
   as ada --timeout 10s cat /new >$T/out 2>&1; code=$?
   crash 0; [ $code = 0 ]

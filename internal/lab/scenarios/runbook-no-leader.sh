@@ -1,7 +1,8 @@
 #!/bin/bash
 # The runbooks for ForkguardNoLeader, ForkguardNodeBehind and ForkguardSavesStuck. One of three nodes is down and
-# another crashes. First the third is started on an empty disk, and the next time the other two trust their disks.
-. "$(dirname "$0")/runbook.bash"
+# another crashes. First the third is started on an empty disk, and the next time the other two are rebuilt.
+# The third then comes back, and rejoins.
+. "$(dirname "$0")/rebuild.bash"
 found 0 1 2; start 0 1 2; ready 0 1 2; save first
 
 lose_the_leader() {
@@ -24,5 +25,13 @@ ready 0 1 2; all_is_there
 
 : >$T/log0
 lose_the_leader third
-stop 0 1; run 0 --trust-disk; run 1 --trust-disk
-ready 0 1; save trusted; all_is_there
+from_page 'node rebuild DIR 0 1$' 0 || bug "the plan cannot be shown"
+from_page 'node rebuild DIR 0 1 --yes' 0 || bug "the rebuild fails"
+ready 0 1; save rebuilt; all_is_there
+
+start 2; is_left_behind 2
+save beside; all_is_there
+from_page 'node rejoin' 2 || bug "node 2 cannot rejoin"
+stop 2; start 2; ready 2
+await "node 2 votes" has 2 node_voter -eq 1
+crash 0; save rejoined; all_is_there

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -11,11 +12,13 @@ import (
 // Client adds a client's /metrics, /healthz and /readyz to mux. A client is
 // ready if a fresh read passes every check.
 func Client(mux *http.ServeMux, c *client.Client) {
-	handle(mux, collector{"forkguard_client_", func() []metric { return clientFigures(c) }}, func(ctx context.Context) bool {
+	handle(mux, collector{"forkguard_client_", func() []metric { return clientFigures(c) }}, func() bool { return true }, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
-		_, err := c.Stat(ctx, "/")
-		return err == nil
+		if _, err := c.Stat(ctx, "/"); err != nil {
+			return errors.New("a read fails")
+		}
+		return nil
 	})
 }
 

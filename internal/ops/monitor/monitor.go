@@ -47,16 +47,22 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func handle(mux *http.ServeMux, c collector, ready func(context.Context) bool) {
+func handle(mux *http.ServeMux, c collector, alive func() bool, ready func(context.Context) error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if alive() {
+			fmt.Fprintln(w, "alive")
+		} else {
+			http.Error(w, "stopped", http.StatusServiceUnavailable)
+		}
+	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if ready(r.Context()) {
+		if err := ready(r.Context()); err == nil {
 			fmt.Fprintln(w, "ready")
 		} else {
-			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			http.Error(w, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/http/pprof"
 	"syscall"
@@ -16,7 +18,13 @@ func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 	handle(mux, collector{"forkguard_node_", func() []metric {
 		return append(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest())...)
 	}},
-		func(context.Context) bool { return n.Stats().Ready() })
+		func() bool { return !n.Stats().Log.Stopped },
+		func(context.Context) error {
+			if s := n.Stats(); !s.Ready() {
+				return errors.New(cmp.Or(s.Trouble(), "it is catching up"))
+			}
+			return nil
+		})
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -2,49 +2,80 @@ package serve
 
 import (
 	"context"
-	"path/filepath"
+	"fmt"
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/server/rebuild"
 )
+
+// A task is what a backup, a restore and a rebuild need of one node's folder.
+type task struct {
+	backup.Job
+	folder *node.Folder
+	data   string
+}
+
+func (c *Config) task(backupDir string, progress func(int64)) (*task, error) {
+	n := node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data)}
+	if err := c.checkMembership(&n); err != nil {
+		return nil, err
+	}
+	key, err := node.ReadKey(n.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	genesis := new(format.Genesis)
+	if err := codec.Decode(n.Genesis, genesis); err != nil {
+		return nil, err
+	}
+	folder, err := node.OpenFolder(n, genesis)
+	return &task{backup.Job{Dir: backupDir, Key: key, Genesis: genesis, Progress: progress, Patience: time.Minute}, folder, n.DataDir}, err
+}
+
+func withoutRemoved(nodes []format.Node) []format.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n format.Node) bool { return n.State == format.NodeRemoved })
+}
 
 // Backup copies the running cluster that this node belongs to into dir.
 func (c *Config) Backup(ctx context.Context, dir string, progress func(int64)) (backup.Summary, error) {
-	job, nodes, err := c.job(dir, progress)
+	t, err := c.task(dir, progress)
 	if err != nil {
 		return backup.Summary{}, err
 	}
-	return job.Make(ctx, nodes)
+	return t.Make(ctx, withoutRemoved(t.folder.Nodes()))
 }
 
-// Restore makes this node's data from the backup in dir. For ownShare, see backup.Job.
+// Restore makes this node's data from the backup in dir, for a cluster whose other nodes do the same.
+// For ownShare, see backup.Job.
 func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progress func(int64)) (backup.Summary, error) {
-	job, _, err := c.job(dir, progress)
+	t, err := c.task(dir, progress)
 	if err != nil {
 		return backup.Summary{}, err
 	}
-	job.OwnShare = ownShare
-	return job.Restore(ctx, c.path(c.Data))
+	t.OwnShare = ownShare
+	t.Restoring = func(b backup.Contents) (backup.Seeding, error) {
+		restored := t.folder.Restored(b)
+		plan := rebuild.PlanAlone(restored)
+		seeding := backup.Seeding{Voters: plan.Voters, Known: restored.Known, Finish: func() error { return t.folder.Enter(plan) }}
+		return seeding, t.checkNoOtherWorks(ctx, plan.Cluster.ID, restored.Known)
+	}
+	return t.Restore(ctx, t.data)
 }
 
-func (c *Config) job(dir string, progress func(int64)) (job *backup.Job, nodes []format.Node, err error) {
-	n := node.Config{KeyFile: c.path("key")}
-	if err := c.checkMembership(&n); err != nil {
-		return nil, nil, err
+func (t *task) checkNoOtherWorks(ctx context.Context, own rebuild.ID, nodes []format.Node) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	for _, site := range rebuild.Answering(ctx, wire.NewEndpoint(t.Key, nil), withoutRemoved(nodes)) {
+		if site.Ready && site.Cluster.ID != own {
+			return fmt.Errorf("node %d is in a cluster that works: start this node empty, and it catches up; "+
+				"to go back to the backup, stop every node first", site.Node.ID)
+		}
 	}
-	job = &backup.Job{Dir: dir, Genesis: new(format.Genesis), Progress: progress, Patience: time.Minute}
-	job.Restoring = func(policy *state.Policy, amendments []format.Amendment) ([]format.Node, error) {
-		return node.NoteRestore(filepath.Dir(n.KeyFile), job.Genesis, n.Join, policy, amendments)
-	}
-	if job.Key, err = node.ReadKey(n.KeyFile); err == nil {
-		err = codec.Decode(n.Genesis, job.Genesis)
-	}
-	if err == nil {
-		nodes, err = node.KnownNodes(filepath.Dir(n.KeyFile), job.Genesis, n.Join)
-	}
-	return job, nodes, err
+	return nil
 }

@@ -45,10 +45,7 @@ func writable(dir string) error {
 
 // check returns what a node needs, or all that is wrong. It writes nothing.
 func (c *Config) check() (n node.Config, level slog.Level, err error) {
-	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data), TrustDisk: c.TrustDisk}
-	for _, id := range c.Lost {
-		n.Lost = append(n.Lost, format.NodeID(id))
-	}
+	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data)}
 	problems := []error{checkAddr("listen", c.Listen), c.checkMembership(&n), c.checkS3(&n)}
 	if info, err := os.Stat(n.DataDir); c.Data == "" || err == nil && !info.IsDir() {
 		problems = append(problems, badField("data", "%q is not a folder", c.Data, "name one, or leave the field out"))

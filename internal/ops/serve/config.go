@@ -17,6 +17,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
 const configName = "node.toml"
@@ -38,10 +39,6 @@ type Config struct {
 	// mostly large files or outgrows the nodes, and somebody already runs a store. See
 	// journal/uploading-small-blocks.md, and "Which to choose" in docs/storage.md.
 	S3 *S3 `toml:"s3"`
-	// TrustDisk and Lost are for one start only, so they have no place in the file.
-	// order.Config says when to use them.
-	TrustDisk bool   `toml:"-"`
-	Lost      []uint `toml:"-"`
 
 	dir string
 }
@@ -87,7 +84,7 @@ func Init(dir, addr, listen string) (client.NodeInfo, error) {
 	}
 	path := filepath.Join(dir, configName)
 	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		err = os.WriteFile(path, fmt.Appendf(nil, template, listen), 0o644)
+		err = durable.WriteFile(path, fmt.Appendf(nil, template, listen))
 	}
 	return client.NodeInfo{Key: key, Addr: addr}, err
 }
@@ -130,8 +127,6 @@ func (c *Config) Override(given Config) {
 	c.Monitor = cmp.Or(given.Monitor, c.Monitor)
 	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
 	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)
-	c.TrustDisk = given.TrustDisk
-	c.Lost = given.Lost
 	if given.Join != nil {
 		c.Join = given.Join
 	}

@@ -15,6 +15,20 @@ import (
 
 // Run checks the configuration, and then is a node until ctx ends.
 func (c *Config) Run(ctx context.Context, logTo io.Writer) error {
+	for {
+		err := c.runOnce(ctx, logTo)
+		if !errors.Is(err, node.ErrRestart) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+func (c *Config) runOnce(ctx context.Context, logTo io.Writer) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	config, level, err := c.check()
 	if err != nil {
 		return err

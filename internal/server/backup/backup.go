@@ -23,7 +23,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
@@ -41,9 +40,8 @@ type Job struct {
 	Progress func(bytes int64)
 	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
 	Patience time.Duration
-	// Restoring, unless nil, is given the backup's policy and all of its amendments during a restore.
-	// It returns the nodes as the restored one last knew them, or none if it has forgotten.
-	Restoring func(*state.Policy, []format.Amendment) ([]format.Node, error)
+	// Restoring, unless nil, is shown the backup before a restore writes anything, and says what cluster to make of it.
+	Restoring func(Contents) (Seeding, error)
 	// OwnShare has a node restore only its share of the blocks, and not all. Among forty nodes that is
 	// a thirteenth. It is off because blocks are left out if three of the backup's nodes are not restored. Turn it on if
 	// they all are, or if another takes all blocks. See journal/a-restore-without-membership-left-out-blocks.md.

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
@@ -22,6 +23,22 @@ import (
 	"forkguard.dev/forkguard/internal/server/reach"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
+
+// Contents describe the history in a backup.
+type Contents struct {
+	Head       format.Head
+	Policy     *state.Policy
+	Amendments []format.Amendment // all that led to it
+}
+
+// A Seeding says what cluster a restore makes.
+type Seeding struct {
+	Voters []format.NodeID
+	// Known are the nodes as the restored one last knew them. It takes a share of the blocks of those that are not active.
+	Known []format.Node
+	// Finish, unless nil, is called last. Until it has succeeded, the restore counts as interrupted.
+	Finish func() error
+}
 
 // Restore fills the empty data folder of the node with the job's key: with the
 // ledger, the blocks, and a log that starts there.
@@ -47,14 +64,15 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		return s, errors.New("this node was not in the cluster at the time of the backup")
 	}
 	s.Size = l.Tip().Size()
-	var known []format.Node
+	seeding := Seeding{Voters: raftlog.FirstVoters(nodes)}
 	if j.Restoring != nil {
-		if known, err = j.Restoring(l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)); err != nil {
+		seeding, err = j.Restoring(Contents{l.Head(s.Size), l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)})
+		if err != nil {
 			return s, err
 		}
 	}
 	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
-	remaining := withRetirements(nodes, known)
+	remaining := withRetirements(nodes, seeding.Known)
 	// A node cannot be sure that it knows of them, since its list may be an old copy.
 	takesAll := !j.OwnShare && len(blockrpc.Rank(format.Hash{}, nodes)) > blockrpc.Replicas
 	owns := func(h format.Hash) bool { return takesAll || isOwner(h, nodes, self) || isOwner(h, remaining, self) }
@@ -73,11 +91,16 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	if s.Missing, err = countMissing(ctx, l, source); err != nil {
 		return s, err
 	}
-	if err := raftlog.Seed(filepath.Join(data, "log"), nodes); err != nil {
+	if err := raftlog.Seed(filepath.Join(data, "log"), seeding.Voters, nil); err != nil {
 		return s, err
 	}
 	if err := restoreLedger(l, data); err != nil {
 		return s, err
+	}
+	if seeding.Finish != nil {
+		if err := seeding.Finish(); err != nil {
+			return s, err
+		}
 	}
 	return s, cmp.Or(os.Remove(marker), durable.SyncDir(data))
 }

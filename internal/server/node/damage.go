@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -147,7 +148,6 @@ func (n *Node) fetchLedger(ctx context.Context, oldest uint64) bool {
 }
 
 // checkSameHistory returns an error if a closed ledger may be of another history than r's, which is open or closed.
-// If r's is too damaged to show its head, the last head that was written down stands in for it.
 func (r *replica) checkSameHistory(o ledger.Options) error {
 	other, err := ledger.OpenRemains(o)
 	if err != nil {
@@ -155,20 +155,11 @@ func (r *replica) checkSameHistory(o ledger.Options) error {
 	}
 	defer other.Close()
 	own, err := r.headUpTo(other.Size())
-	known := err == nil
-	if !known {
-		own, known = r.node.lastHead()
-	}
-	switch {
-	case !known:
+	if err != nil {
 		return nil
-	case own.Size > other.Size() && r.node.config.TrustDisk:
-		return nil
-	case own.Size > other.Size():
-		return errTooShort
 	}
 	if others, err := other.Head(own.Size); err == nil && others != own {
-		return raftlog.ErrOtherHistory
+		return errors.New("that ledger is from another history")
 	}
 	return nil
 }

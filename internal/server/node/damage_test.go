@@ -86,7 +86,7 @@ func damageEveryLedger(ctx context.Context, t *testing.T) (*inproc.Cluster, *for
 	fx.Must(0, os.CopyFS(data(1, "ledger"), os.DirFS(data(0, "ledger"))))
 	for n := range 2 {
 		fx.Must(0, os.RemoveAll(data(n, "log")))
-		fx.Must(0, raftlog.Seed(data(n, "log"), genesis.Amendment.Nodes))
+		fx.Must(0, raftlog.Seed(data(n, "log"), raftlog.FirstVoters(genesis.Amendment.Nodes), nil))
 		table := filepath.Join(data(n, "ledger"), tables[n])
 		content := fx.Must(os.ReadFile(table))
 		content[5] ^= 1

@@ -78,9 +78,7 @@ func (n *Node) introduce(ctx context.Context, to format.Node) {
 func (n *Node) hearIntroduction(conn *wire.Conn) {
 	r := n.replica.Load()
 	policy := r.current.Load().ledger.Tip().State.Policy
-	hasOtherVoter := slices.ContainsFunc(r.log.Load().Status().Voters, func(id format.NodeID) bool {
-		return id != n.self && !slices.Contains(n.config.Lost, id)
-	})
+	hasOtherVoter := slices.ContainsFunc(r.log.Load().Status().Voters, func(id format.NodeID) bool { return id != n.self })
 	// An old policy may have administrators who have been revoked since.
 	isBehind := len(policy.Nodes) < len(*n.members.Load())
 	if conn.Realm == "" || hasOtherVoter || isBehind {

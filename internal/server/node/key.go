@@ -22,7 +22,7 @@ func Init(dir string) (format.PublicKey, error) {
 		var seed [32]byte
 		rand.Read(seed[:])
 		key = format.NewPrivateKey(seed)
-		if err = os.MkdirAll(dir, 0o700); err == nil {
+		if err = durable.MkdirAll(dir, 0o700); err == nil {
 			err = durable.WriteFile(path, fmt.Appendf(nil, "%x\n", seed))
 		}
 	}

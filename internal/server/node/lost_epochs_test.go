@@ -36,7 +36,7 @@ func loseOldestEpochs(ctx context.Context, t *testing.T, c *inproc.Cluster, gene
 	fx.Must(0, os.WriteFile(table, content, 0o600))
 	fx.Must(0, errors.Join(os.RemoveAll(data(1, "ledger")), os.CopyFS(data(1, "ledger"), os.DirFS(data(0, "ledger")))))
 	for n := range 2 {
-		fx.Must(0, errors.Join(os.RemoveAll(data(n, "log")), raftlog.Seed(data(n, "log"), genesis.Amendment.Nodes)))
+		fx.Must(0, errors.Join(os.RemoveAll(data(n, "log")), raftlog.Seed(data(n, "log"), raftlog.FirstVoters(genesis.Amendment.Nodes), nil)))
 	}
 	fx.Must(0, os.RemoveAll(data(2, "")))
 	for n := range 3 {

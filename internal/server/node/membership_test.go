@@ -11,6 +11,8 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	backups "forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/rebuild"
 )
 
 // nodesAt returns one node for each address.
@@ -88,8 +90,8 @@ func TestTheNewestListOfNodesOutlivesTheData(t *testing.T) {
 	if _, err := openMembership(dir, other, nil); err == nil {
 		t.Error("another genesis was accepted")
 	}
-	for at := range m.saved.seal() {
-		data := m.saved.seal()
+	for at := range seal(&m.saved) {
+		data := seal(&m.saved)
 		data[at] ^= 1
 		if err := os.WriteFile(filepath.Join(dir, membershipName), data, 0o600); err != nil {
 			t.Fatal(err)
@@ -146,9 +148,9 @@ func TestAMembershipThatCouldNotBeWrittenIsWrittenLater(t *testing.T) {
 }
 
 func TestAMembershipFileThatIsCutShortIsRefused(t *testing.T) {
-	whole := new(membershipRecord).seal()
+	whole := seal(new(membershipRecord))
 	for size := range whole {
-		if new(membershipRecord).unseal(whole[:size:size]) == nil {
+		if unseal(whole[:size:size], new(membershipRecord)) == nil {
 			t.Errorf("its first %d bytes were accepted", size)
 		}
 	}
@@ -235,9 +237,8 @@ func TestARestoreMovesNoNode(t *testing.T) {
 				start(backup, nil)
 				start(c.file, nil)
 			}
-			if _, err := NoteRestore(dir, genesis, c.joinBefore, backup, amendments); err != nil {
-				t.Fatal(err)
-			}
+			folder := fx.Must(OpenFolder(Config{KeyFile: filepath.Join(dir, "key"), DataDir: dir, Join: c.joinBefore}, genesis))
+			fx.Must(0, folder.Enter(rebuild.PlanAlone(folder.Restored(backups.Contents{Policy: backup, Amendments: amendments}))))
 			for _, policy := range []*state.Policy{backup, backup, {Number: 3, Nodes: backup.Nodes}} {
 				if got := start(policy, c.joinAfter); !slices.Equal(got, c.want) {
 					t.Fatalf("under policy %d the nodes are %v, want %v", policy.Number, got, c.want)
@@ -249,51 +250,6 @@ func TestARestoreMovesNoNode(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-func TestARetirementIsKnownAtASecondRestore(t *testing.T) {
-	dir := t.TempDir()
-	genesis := new(format.Genesis)
-	genesis.Amendment.Nodes = nodesAt("a", "b")
-	backup := &state.Policy{Nodes: genesis.Amendment.Nodes}
-	later := &state.Policy{Number: 1, Nodes: nodesAt("a", "b")}
-	later.Nodes[1].State = format.NodeRemoved
-	for i, ranUnder := range []*state.Policy{later, backup} {
-		m, err := openMembership(dir, genesis, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := m.update(ranUnder, true); err != nil {
-			t.Fatal(err)
-		}
-		known, err := NoteRestore(dir, genesis, nil, backup, []format.Amendment{genesis.Amendment})
-		if err != nil || known[1].State != format.NodeRemoved {
-			t.Fatalf("at restore %d the nodes are %v: %v", i+1, known, err)
-		}
-	}
-}
-
-func TestARehearsedRestoreDoesNotLookForTheLiveNodes(t *testing.T) {
-	dir := t.TempDir()
-	genesis := new(format.Genesis)
-	genesis.Amendment.Nodes = nodesAt("live a", "live b")
-	backup := &state.Policy{Nodes: genesis.Amendment.Nodes}
-	join := nodesAt("copy a", "copy b")
-	if _, err := NoteRestore(dir, genesis, join, backup, []format.Amendment{genesis.Amendment}); err != nil {
-		t.Fatal(err)
-	}
-	m, err := openMembership(dir, genesis, join)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, caughtUp := range []bool{false, true} {
-		if err := m.update(backup, caughtUp); err != nil {
-			t.Fatal(err)
-		}
-		if sought := m.overruled(); len(sought) > 0 {
-			t.Fatalf("it would call %v", sought)
-		}
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package node is the server. It joins the parts: order (the replicated log),
-// ledger (the state and its history), blocks, front (the clients' door) and
+// Package node is the server. It joins the parts: raftlog (the replicated log),
+// ledger (the state and its history), blocks, frontend (the clients' door) and
 // mesh (vouches and loads between nodes).
 package node
 
@@ -26,6 +26,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/mesh"
 	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -38,10 +39,6 @@ type Config struct {
 	// Join lists the cluster's nodes, this one among them, if it was enrolled
 	// after the genesis, or must be told where the others are now. See membership.
 	Join []format.Node
-	// TrustDisk lets the node vote without asking its peers: see order.Config.
-	TrustDisk bool
-	// Lost names voters that are gone for good: see order.Config.
-	Lost []format.NodeID
 	// S3, if set, keeps the blocks in an object store.
 	// serve.Config says when to set it.
 	S3     *blocks.S3Config
@@ -51,7 +48,7 @@ type Config struct {
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
-	keep int // as in order.Config; tests lower it
+	keep int // as in raftlog.Config; tests lower it
 }
 
 // A Node is a running server.
@@ -63,9 +60,11 @@ type Node struct {
 	endpoint   *wire.Endpoint
 	members    atomic.Pointer[[]format.Node]
 	membership *membership
+	cluster    rebuild.Cluster // that its data is from
+	frozen     atomic.Bool     // its log is stopped until it starts again
 	// toldPolicy says that the parts have been given the nodes of a ledger that had caught up.
 	toldPolicy atomic.Bool
-	// foreigner is the last member that called in the name of another file system.
+	// foreigner is the last member that called in the name of another file system or cluster.
 	foreigner atomic.Pointer[foreigner]
 
 	blocks    *blocks.Store
@@ -79,11 +78,13 @@ type Node struct {
 	setAside setAside
 
 	hungUp     chan format.NodeID // peers that may not know this node
+	strays     chan format.NodeID // peers that may be in another cluster
 	introduced chan introduction
 
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	failed  chan error
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	failed   chan error // with room for watch and for fail
+	failOnce sync.Once
 }
 
 // Start opens a node's data and serves until Close.
@@ -98,8 +99,9 @@ func Start(c Config) (_ *Node, err error) {
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
-	n := &Node{config: c, failed: make(chan error, 1)}
+	n := &Node{config: c, failed: make(chan error, 2)}
 	n.hungUp = make(chan format.NodeID, 16)
+	n.strays = make(chan format.NodeID, 64)
 	n.introduced = make(chan introduction, 1)
 	if err := backup.CheckRestored(c.DataDir); err != nil {
 		return nil, err
@@ -131,10 +133,16 @@ func Start(c Config) (_ *Node, err error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
-	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, patchService, introductionService})
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, patchService, introductionService, announceService, rebuild.Service})
 	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
 	n.running.Go(func() { n.introduceAll(ctx) })
+	if n.cluster.ID != 0 {
+		n.running.Go(func() { n.announceAll(ctx) })
+	}
+	if n.isLeftBehind() {
+		c.Logger.Error(n.refusal())
+	}
 	return n, nil
 }
 
@@ -152,6 +160,12 @@ func (n *Node) identify() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.reseed(); err != nil {
+		return err
+	}
+	if err := n.readCluster(); err != nil {
+		return err
+	}
 	known := n.membership.nodes()
 	i := slices.IndexFunc(known, func(m format.Node) bool { return m.Key == n.key.Public() })
 	if i < 0 {
@@ -162,7 +176,7 @@ func (n *Node) identify() (err error) {
 		return err
 	}
 	n.endpoint = wire.NewEndpoint(n.key, n.config.Dial)
-	n.endpoint.Realm = realm(n.membership.saved.fs)
+	n.endpoint.Realm = realm(n.membership.fs(), n.cluster.ID)
 	n.members.Store(&known)
 	return nil
 }
@@ -170,7 +184,11 @@ func (n *Node) identify() (err error) {
 // setMembers passes on the newest nodes that are known, now that the ledger has the given
 // policy. It returns the list for the log.
 func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
-	if err := n.membership.update(policy, caughtUp); err != nil {
+	err := n.membership.update(policy, caughtUp)
+	if caughtUp {
+		err = errors.Join(err, n.membership.noteWorking(n.cluster))
+	}
+	if err != nil {
 		n.config.Logger.Error("cannot record the list of nodes", "error", err)
 	}
 	nodes := n.membership.nodes()
@@ -240,6 +258,15 @@ func (n *Node) serve(conn *wire.Conn) {
 		if !isNode {
 			n.hearIntroduction(conn)
 		}
+	case conn.Service == announceService:
+		if isNode {
+			n.hearAnnouncement(conn)
+		}
+	case conn.Service == rebuild.Service:
+		if isNode {
+			n.serveRebuild(conn)
+		}
+	case n.isLeftBehind(): // a block that it took would count as a copy
 	case isNode && conn.Service == mesh.Service:
 		n.servePeer(conn, n.mesh.Serve)
 	case isNode:
@@ -273,6 +300,7 @@ func (n *Node) receivePeerMsg(message []byte) {
 
 func (n *Node) lost(peer format.NodeID) {
 	offer(n.hungUp, peer)
+	offer(n.strays, peer)
 	if f := n.Frontend(); f != nil {
 		f.PeerLost(peer)
 	}
@@ -289,6 +317,9 @@ func (n *Node) initialPeerMsgs() (messages [][]byte) {
 
 // Failed gives the error if the node stops by itself. It must still be closed.
 func (n *Node) Failed() <-chan error { return n.failed }
+
+// fail has Failed give err, unless this has been called before.
+func (n *Node) fail(err error) { n.failOnce.Do(func() { n.failed <- err }) }
 
 // Stats are a node's own account of itself.
 type Stats struct {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/codec"
-	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/census"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
@@ -26,9 +23,8 @@ import (
 
 const (
 	// Each epoch costs every node and follower the same however little is in it.
-	pace             = 1300 * time.Microsecond
-	checkpointEvery  = 2 * time.Second
-	findUnmovedEvery = 2 * time.Second
+	pace            = 1300 * time.Microsecond
+	checkpointEvery = 2 * time.Second
 	// Applying waits for a checkpoint rather than hold more than this in memory.
 	maxBacklog = 400_000
 )
@@ -88,8 +84,8 @@ func (n *Node) openReplica() (*replica, error) {
 	r.membersMu.Lock()
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
-		Machine: r, Logger: n.config.Logger, Pace: pace, TrustDisk: n.config.TrustDisk,
-		Digest: r.digest, Holds: r.holds, Extend: r.extend, KnowsLostState: r.knowsLostHead, Lost: n.config.Lost, Keep: n.config.keep,
+		Machine: r, Logger: n.config.Logger, Pace: pace,
+		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail,
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
@@ -102,7 +98,6 @@ func (n *Node) openReplica() (*replica, error) {
 	r.membersChanged()
 	r.running.Go(r.checkpointLoop)
 	r.running.Go(r.watchLeader)
-	r.running.Go(r.findUnmoved)
 	return r, nil
 }
 
@@ -253,19 +248,6 @@ func (r *replica) digest() []byte {
 	return codec.Encode(&head)
 }
 
-// holds reports whether the ledger's history holds the head in a digest.
-func (r *replica) holds(digest []byte) (held bool, err error) {
-	var head format.Head
-	if err := codec.Decode(digest, &head); err != nil {
-		return false, err
-	}
-	err = r.withLedger(func(l *ledger.Ledger) error {
-		held = l.Contains(head)
-		return l.Err()
-	})
-	return held, err
-}
-
 func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
 
 func (r *replica) Snapshot(w io.Writer) error {
@@ -308,36 +290,6 @@ func (r *replica) Restore(snapshot io.Reader) error {
 	return r.replaceLedger()
 }
 
-// extend is Restore for a snapshot whose history must hold the head in a digest.
-func (r *replica) extend(snapshot io.Reader, digest []byte) error {
-	r.receiving.Store(true)
-	defer r.receiving.Store(false)
-	var head format.Head
-	if err := codec.Decode(digest, &head); err != nil {
-		return err
-	}
-	if err := r.receiveLedger(snapshot); err != nil {
-		return err
-	}
-	options := r.ledgerOptions("ledger.new")
-	options.Upgrade = true
-	received, err := ledger.Open(options, &r.node.genesis)
-	if err != nil {
-		return err
-	}
-	refusal := raftlog.ErrOtherHistory
-	if received.Contains(head) {
-		refusal = r.checkLostHead(received)
-	}
-	if err := cmp.Or(received.Err(), received.Close()); err != nil {
-		return err
-	}
-	if refusal != nil {
-		return errors.Join(refusal, os.RemoveAll(options.Dir))
-	}
-	return r.replaceLedger()
-}
-
 func (r *replica) receiveLedger(snapshot io.Reader) error {
 	if err := os.RemoveAll(r.node.path("ledger.new")); err != nil {
 		return err
@@ -371,10 +323,7 @@ func (r *replica) checkpoint() error {
 	}
 	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
 	if err == nil {
-		err = b.ledger.Checkpoint(func() error {
-			r.writeLastHead(b.ledger)
-			return r.node.blocks.Sync()
-		})
+		err = b.ledger.Checkpoint(r.node.blocks.Sync)
 	}
 	if err != nil {
 		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)
@@ -433,34 +382,6 @@ func (r *replica) watchLeader() {
 				r.membersChanged()
 			}
 			r.current.Load().frontend.Tick()
-		}
-	}
-}
-
-// findUnmoved looks for nodes at the addresses of a restored backup, since a later address may have been a mistake.
-func (r *replica) findUnmoved() {
-	n := r.node
-	answers := func(at format.Node) bool {
-		ctx, cancel := context.WithTimeout(r.open, findUnmovedEvery)
-		defer cancel()
-		conn, err := n.endpoint.Dial(ctx, at.Addr, at.Key, wire.Archive)
-		if err == nil {
-			conn.Close()
-		}
-		return err == nil
-	}
-	for {
-		for _, old := range n.membership.overruled() {
-			members := *n.members.Load()
-			if int(old.ID) < len(members) && !answers(members[old.ID]) && answers(old) {
-				n.membership.foundAt(old)
-				r.membersChanged()
-			}
-		}
-		select {
-		case <-r.open.Done():
-			return
-		case <-time.After(findUnmovedEvery):
 		}
 	}
 }

@@ -71,38 +71,6 @@ func (r *replica) setAsideIsNewer() (newer bool) {
 	return newer
 }
 
-// setAsideHasHead reports whether setAsideContradicts has a head to compare.
-func (r *replica) setAsideHasHead() bool {
-	log := r.log.Load()
-	if log == nil || !r.isStranded() { // a log that is being opened may ask already
-		return false
-	}
-	err := r.withSetAside(func(remains *ledger.Remains) error {
-		if remains.Durable() < log.Base() {
-			return errOutdated
-		}
-		_, err := remains.Head(remains.Size())
-		return err
-	})
-	return err == nil
-}
-
-// setAsideContradicts reports whether the node is stranded, and l is of another history than its own ledger was.
-func (r *replica) setAsideContradicts(l *ledger.Ledger) (contradicts bool) {
-	if !r.isStranded() {
-		return false
-	}
-	r.withSetAside(func(remains *ledger.Remains) error {
-		if remains.Durable() < r.log.Load().Base() { // it may be from long ago
-			return errOutdated
-		}
-		head, err := remains.Head(min(remains.Size(), l.Tip().Size()))
-		contradicts = err == nil && !l.Contains(head)
-		return err
-	})
-	return contradicts
-}
-
 // retireSetAside keeps the ledger that was set aside from being salvaged, once the node is well again.
 // It is deleted only if the present one has all of its updates.
 func (r *replica) retireSetAside() {

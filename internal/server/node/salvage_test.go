@@ -62,7 +62,7 @@ func TestLedgersThatDoNotOpenAreMadeWholeFromEachOther(t *testing.T) {
 	fx.Must(0, os.CopyFS(data(1, "ledger"), os.DirFS(data(0, "ledger"))))
 	for n, eighths := range []int{3, 7} {
 		fx.Must(0, os.RemoveAll(data(n, "log")))
-		fx.Must(0, raftlog.Seed(data(n, "log"), genesis.Amendment.Nodes))
+		fx.Must(0, raftlog.Seed(data(n, "log"), raftlog.FirstVoters(genesis.Amendment.Nodes), nil))
 		path := filepath.Join(data(n, "ledger"), table)
 		content := fx.Must(os.ReadFile(path))
 		content[len(content)*eighths/8] ^= 1

@@ -252,40 +252,6 @@ func (p *pair) fork() {
 	fx.Must(0, os.Rename(kept, p.path(0, "")))
 }
 
-// snapshotOf returns that of a stopped node.
-func (p *pair) snapshotOf(node int) *bytes.Buffer {
-	p.start(node)
-	defer p.stop(node)
-	var snapshot bytes.Buffer
-	fx.Must(0, p.replica(node).Snapshot(&snapshot))
-	return &snapshot
-}
-
-func TestASurvivorJudgesALedgerByTheOneThatItHasSetAside(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.fork()
-	own, foreign := p.snapshotOf(0), p.snapshotOf(1)
-	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
-	fx.Must(0, os.Remove(p.path(0, lastHeadFile)))
-	p.start(0)
-	n, r := p.nodes[0], p.replica(0)
-	n.stop() // so that no salvage begins
-	n.config.Listener.Close()
-	n.running.Wait()
-	if r.setAsideHasHead() {
-		t.Error("it has a head to compare before it has set a ledger aside")
-	}
-	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
-	if !r.setAsideHasHead() {
-		t.Error("it has no head to compare")
-	}
-	if err := r.extend(foreign, r.digest()); !errors.Is(err, raftlog.ErrOtherHistory) {
-		t.Fatalf("a ledger of another history: %v", err)
-	}
-	fx.Must(0, r.extend(own, r.digest()))
-}
-
 func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
@@ -347,62 +313,6 @@ func TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother(t *testing.T) {
 	wantKept("fourth")
 }
 
-// startWithoutLedger starts node 0, whose ledger is gone.
-func (p *pair) startWithoutLedger() *replica {
-	fx.Must(0, os.RemoveAll(p.path(0, "ledger")))
-	p.start(0)
-	p.stop(0) // which must not write the empty ledger's head down
-	p.start(0)
-	return p.replica(0)
-}
-
-func TestANodeThatHasLostItsLedgerJudgesAnotherByItsLastHead(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.fork()
-	own, foreign := p.snapshotOf(0), p.snapshotOf(1)
-	r := p.startWithoutLedger()
-	if err := r.extend(foreign, r.digest()); !errors.Is(err, raftlog.ErrOtherHistory) && !errors.Is(err, errTooShort) {
-		t.Fatalf("a ledger of another history: %v", err)
-	}
-	fx.Must(0, r.extend(own, r.digest()))
-}
-
-func TestALedgerThatEndsBeforeTheLostOneIsTakenOnlyOnTheOperatorsWord(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.save("/first")
-	var short bytes.Buffer
-	fx.Must(0, p.replica(1).Snapshot(&short))
-	p.save("/second")
-	p.stop(0, 1)
-	r := p.startWithoutLedger()
-	if err := r.extend(bytes.NewReader(short.Bytes()), r.digest()); !errors.Is(err, errTooShort) {
-		t.Fatalf("a ledger that cannot be compared: %v", err)
-	}
-	p.stop(0)
-	p.configs[0].TrustDisk = true
-	r = p.startWithoutLedger()
-	fx.Must(0, r.extend(&short, r.digest()))
-}
-
-func TestADamagedLastHeadCountsAsUnknown(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.save("/file")
-	p.stop(0, 1)
-	r := p.startWithoutLedger()
-	if !r.knowsLostHead() {
-		t.Fatal("the node does not know its last head")
-	}
-	content := fx.Must(os.ReadFile(p.path(0, lastHeadFile)))
-	content[len(content)/4] ^= 1
-	fx.Must(0, os.WriteFile(p.path(0, lastHeadFile), content, 0o600))
-	if r.knowsLostHead() {
-		t.Error("the node believes a damaged head")
-	}
-}
-
 func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
@@ -424,29 +334,6 @@ func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 	r.close()
 	if n.fetchLedger(p.ctx, 0) {
 		t.Error("it is fetched while the node's own is closed")
-	}
-}
-
-// The node has its last head beside its ledger, so it can tell.
-func TestALedgerWhoseHeadCannotBeReadIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.fork()
-	for i := range p.nodes { // so that no leader is elected
-		fx.Must(0, os.RemoveAll(p.path(i, "log")))
-	}
-	p.start(0, 1)
-	n := p.nodes[0]
-	p.waitFor("node 1 gives its ledger", func() bool {
-		return raftlog.FetchSnapshot(p.ctx, n.endpoint, n.others()[0], 0, func(in io.Reader) error {
-			_, err := io.Copy(io.Discard, in)
-			return err
-		}) == nil
-	})
-	p.replica(0).close()
-	p.spoil(0, "ledger")
-	if n.fetchLedger(p.ctx, 0) {
-		t.Error("the other history's ledger is fetched")
 	}
 }
 

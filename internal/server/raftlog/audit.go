@@ -19,7 +19,6 @@ type audit struct {
 	position        // of the fence
 
 	own, leaders []byte // digests, empty until known, or if a snapshot skipped that index
-	failed       bool
 
 	owed    bool    // the node has ended a survey, and has not been compared since
 	opening opening // the last that the Machine has applied
@@ -38,7 +37,7 @@ func (o *opening) Code(c *codec.Coder) {
 
 const maxDigest = 64
 
-const otherHistory = "its data is from a history that the other nodes have left; stop it, move its data folder aside, and start it again"
+const otherHistory = "its data is from a history that the other nodes have left; run 'forkguard node rejoin' on its folder, and restart it"
 
 // auditPortion is given each portion before its entries are taken.
 func (l *Log) auditPortion(p feedChunk) {
@@ -132,6 +131,5 @@ func (l *Log) compareDigests(own, leaders []byte) {
 // failAudit stops the log. The data is kept, since it may be the only copy of what was cut off.
 func (l *Log) failAudit() {
 	l.cfg.Logger.Error(otherHistory)
-	l.audit.failed = true
-	l.stop()
+	l.refuse(otherHistory)
 }

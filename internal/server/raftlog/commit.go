@@ -57,7 +57,7 @@ func (l *Log) countCommit() bool {
 	if !l.leader.known || l.leading() || l.leader.term != l.hard.term || !l.rejoin.trusted || l.source != nil {
 		return false
 	}
-	reached := make([]uint64, 0, maxVoters)
+	reached := make([]uint64, 0, MaxVoters)
 	for _, id := range l.voters.ids {
 		reached = append(reached, l.syncedBy(id))
 	}

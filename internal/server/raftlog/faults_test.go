@@ -300,3 +300,20 @@ func TestALeaderThatCannotApplyHandsOver(t *testing.T) {
 	free()
 	c.settle(c.nodes...)
 }
+
+// A leader tells a node of a commit beyond the end of its log.
+func TestALogThatRaftHasGivenUpSaysSo(t *testing.T) {
+	t.Parallel()
+	failed := make(chan error, 1)
+	c := newCluster(t, 1, Config{Failed: func(err error) { failed <- err }})
+	l := c.nodes[0].log.Swap(nil)
+	defer l.halt()
+	l.mu.Lock()
+	m := l.feedMessage(pb.MsgHeartbeat, l.hard.term+1)
+	m.Commit = new(l.hard.commit + 1000)
+	l.step(m)
+	l.unlock()
+	if s := l.Status(); len(failed) != 1 || !s.Stopped || s.Ready {
+		t.Errorf("it has failed %d times, and its status is %+v", len(failed), s)
+	}
+}

@@ -37,7 +37,6 @@ func TestASoleNodeThatHasRunBeforeFoundsNoNewHistory(t *testing.T) {
 	c.kill(n)
 	n.putBack(image{})
 	c.config.LastVoters = []format.NodeID{n.ID}
-	c.config.TrustDisk = true
 	c.start(n)
 	l := n.log.Load()
 	c.eventually("the survey has had its time", func() bool {

@@ -48,16 +48,7 @@ type peer struct {
 	fence          position // the latest that this node has given it
 	polledInTerm   uint64   // the last term in which it asked after this node had stepped down
 
-	holdUntil int  // the tick until which the entries after its snapshot are kept for it
-	foreign   bool // Config.Extend has refused its snapshot
-
-	// See compare.go.
-	judged        [2]*finding // this node's, on the last two states that the peer has named
-	kinship       finding     // what its last answer has shown of this node's state
-	comparedUntil int         // the tick until which that answer counts
-	state         summary     // its own in that answer, unless it knew of a leader
-	onFurthest    finding     // the verdict on that state by the peer that had the furthest,
-	furthest      summary     // which was this one
+	holdUntil int // the tick until which the entries after its snapshot are kept for it
 }
 
 // A link is a connection in each direction, on which messages arrive in order

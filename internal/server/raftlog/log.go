@@ -5,6 +5,8 @@
 // leader (feed.go) or another voter (relay.go). No node can tell that its disk is
 // old, so each starts as a learner and takes part only once that is safe (rejoin.go).
 //
+// A log that cannot go on is never mended in place. A new one is seeded (seed.go).
+//
 // One mutex guards all state. Whichever goroutine brings an event also runs Raft
 // on it, and nothing under the mutex waits for a disk, a peer or the Machine.
 // All that is not deterministic comes from a host (host.go), so that the tests can
@@ -62,19 +64,12 @@ type Config struct {
 	// ReplaceAfter is how long a voter may be silent before a learner takes
 	// its place. The default is ten seconds.
 	ReplaceAfter time.Duration
-	// TrustDisk is an operator's word that the voters which answer have all that
-	// was committed, so that the node does not wait for the rest for more than a
-	// few seconds. If it is wrong, committed entries are lost.
-	// That is why it is off. It ends a wait that could last for ever, so there is no gain to measure. Turn it on
-	// for one start, and only if a voter that the others wait for cannot be started at all, if no voter is left, or for
-	// KnowsLostState's case. See journal/rejoining-with-an-old-disk.md.
-	TrustDisk bool
-	// Lost is an operator's word that these nodes will never run again. If they leave no quorum,
-	// the other voters go on without them, once all other nodes answer. If it is wrong, there may be two histories.
-	// That is why it is empty by default; also, what only those nodes held is gone. It revives a cluster that
-	// would never serve again, so there is no gain to measure. Set it for one start, and only if most voters are
-	// lost with their keys. See journal/a-dead-voter-was-not-replaced.md.
-	Lost []format.NodeID
+	// Partial says that the Machine was stopped during a Restore, and must be given another before any Apply.
+	Partial bool
+	// Refusal, unless empty, is why this node must take no part in the log. The log is then read, and stays stopped.
+	Refusal string
+	// Failed is called if Raft gives up, after which only a restart helps. It must not wait or call the Log.
+	Failed func(error)
 
 	// LastVoters are those that SaveVoters was last given, or none if the node has
 	// never passed a fence. They must be kept outside Dir, so that they tell of a past
@@ -86,19 +81,9 @@ type Config struct {
 	// Digest sums up the Machine's state in up to 64 bytes. It is called between two
 	// Applies, and must not wait or call the Log. Without it, states are not compared.
 	Digest func() []byte
-	// Holds reports whether the Machine's history passes through the state that had the given Digest.
-	// It is called between two Applies. Without it, a node that outlives lost ones heeds a node of any history.
-	Holds func(digest []byte) (bool, error)
-	// Extend is Machine.Restore for a snapshot from any node but the leader, as that may have a history which was
-	// given up. Unless the snapshot's history passes through the state that had the given Digest, it changes
-	// nothing and returns ErrOtherHistory. Without it, a node takes any snapshot.
-	Extend func(snapshot io.Reader, digest []byte) error
-	// KnowsLostState reports whether Extend can still tell the history of a state that the Machine has lost.
-	// If not, and the log cannot make that state again, a node that outlives lost ones takes a snapshot only under TrustDisk.
-	KnowsLostState func() bool
 	// SetTerm is called before each Apply with the term of its entry. The Machine stores that with the
 	// effect of that Apply, also in snapshots, and Term returns it, or 0 if it is not known.
-	// Without them, a node that outlives lost ones may put its uncommitted entries in place of a learner's state.
+	// A rebuild needs that to tell which log goes on from a state: see Tail.
 	SetTerm func(term uint64)
 	Term    func() uint64
 
@@ -112,6 +97,7 @@ type Status struct {
 	HasLeader bool
 	Voter     bool
 	Ready     bool // caught up since its start, and in touch with a leader
+	Stopped   bool // for good: only a restart brings it back
 	Term      uint64
 	Commit    uint64
 	Applied   uint64
@@ -120,7 +106,7 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/7"
+	serviceControl  wire.Service = "forkguard-order-control/8"
 	serviceBulk     wire.Service = "forkguard-order-bulk/3"
 	serviceFeed     wire.Service = "forkguard-order-feed/4"
 	serviceRelay    wire.Service = "forkguard-order-relay/3"
@@ -149,6 +135,7 @@ type Log struct {
 	joint   *jointConfig // the change after that, if any
 	ticks   int          // the clock of timeouts, which stands while the process does
 	closing bool
+	refusal string // why it has stopped by itself, if it has
 
 	members    []format.Node
 	membersSet bool // SetMembers has been called
@@ -197,11 +184,9 @@ func Open(cfg Config) (*Log, error) {
 		peers:   map[format.NodeID]*peer{},
 		feeds:   map[*feed]bool{},
 		rejoin:  rejoin{bootID: cfg.host.random() | 1},
-		machine: machineProgress{applied: durable, durable: durable, storable: durable, wake: newSignal()},
+		machine: machineProgress{applied: durable, durable: durable, storable: durable, broken: cfg.Partial, wake: newSignal()},
 		audit:   audit{started: durable},
 	}
-	l.machine.appliedTerm = l.stateTerm()
-	l.machine.digest = l.digest()
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.status.Store(&Status{})
 	if err := l.load(); err != nil {
@@ -211,6 +196,9 @@ func Open(cfg Config) (*Log, error) {
 	defer l.unlock()
 	l.learnMembers(cfg.Founders)
 	l.startRaft()
+	if cfg.Refusal != "" {
+		l.refuse(cfg.Refusal)
+	}
 	l.pacer = l.host.newPacer(func() {
 		l.mu.Lock()
 		defer l.unlock() // which makes the entry
@@ -287,6 +275,7 @@ func (l *Log) publishStatus() {
 		HasLeader: l.leader.known,
 		Voter:     l.rejoin.trusted && l.voters.has(l.cfg.Self),
 		Ready:     l.leader.known && l.caughtUp() && l.rejoin.level && !l.audit.owed && !l.disk.failing && l.ctx.Err() == nil,
+		Stopped:   l.refusal != "",
 		Term:      l.leader.term,
 		Commit:    l.hard.commit,
 		Applied:   l.machine.applied,
@@ -295,7 +284,7 @@ func (l *Log) publishStatus() {
 	}
 	old := l.status.Load()
 	news := s.Leader != old.Leader || s.HasLeader != old.HasLeader || s.Term != old.Term || s.Ready != old.Ready
-	if news || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
+	if news || s.Stopped != old.Stopped || s.Commit != old.Commit || s.Applied != old.Applied || s.Voter != old.Voter || s.Trouble != old.Trouble || !slices.Equal(s.Voters, old.Voters) {
 		l.status.Store(new(s))
 	}
 	if news {
@@ -305,16 +294,25 @@ func (l *Log) publishStatus() {
 
 func (l *Log) trouble() string {
 	switch {
-	case l.audit.failed:
-		return otherHistory
+	case l.refusal != "":
+		return l.refusal
 	case l.disk.failing:
 		return "it cannot write to its disk: see its log"
 	case l.leader.known:
 		return ""
-	case l.rejoin.barrier == 0 && l.rejoin.foreignDonor != "":
-		return l.rejoin.foreignDonor
 	}
-	return cmp.Or(l.rejoin.wrongID, l.rejoin.waiting, "it knows of no leader: most of the voters must be up, and reach each other")
+	why := "it knows of no leader: most of the voters must be up, and reach each other"
+	if l.lacksState() {
+		why = "it has no ledger that its log goes on from, and takes one only from a leader (see ForkguardNoLeader in docs/operating.md)"
+	}
+	return cmp.Or(l.rejoin.wrongID, l.rejoin.waiting, why)
+}
+
+// refuse stops the log for good, and has its Status say why.
+func (l *Log) refuse(why string) {
+	l.refusal = cmp.Or(l.refusal, why)
+	l.leader.known = false
+	l.stop()
 }
 
 // Close hands the leadership over, if this node has it, and stops. The Machine

@@ -124,7 +124,7 @@ func TestGrowFromOneAndDrain(t *testing.T) {
 	for range 6 {
 		c.start(c.add())
 		c.settle(c.nodes...)
-		want := min(len(c.nodes), maxVoters)
+		want := min(len(c.nodes), MaxVoters)
 		c.eventually("it votes", func() bool { return len(c.nodes[0].status().Voters) == want })
 	}
 	c.awaitVoters(c.nodes[6], 0, 1, 2, 3, 4)

@@ -5,7 +5,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
@@ -29,8 +28,6 @@ const (
 type machineProgress struct {
 	applied, durable uint64
 	storable         uint64 // where durable will get to: it does not count entries without items
-	appliedTerm      uint64 // of the entry at applied, or 0 if that is not known
-	digest           []byte // of the state at applied
 	wake             signal
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
@@ -38,8 +35,6 @@ type machineProgress struct {
 	offered        position      // the base that a leader has in place of the entries needed
 	snapshotSource format.NodeID // that leader
 	broken         bool          // a Restore has failed
-
-	mustJudge bool // some peer's state awaits a verdict
 
 	sending int // snapshots on their way out
 }
@@ -103,16 +98,12 @@ func (l *Log) ownSnapshot(b snapshotMeta) *pb.Snapshot {
 func (l *Log) applyLoop() {
 	for l.ctx.Err() == nil {
 		l.mu.Lock()
-		restore := l.needsSnapshot() && !l.mustApplyFirst()
+		restore := l.needsSnapshot()
 		var list []*pb.Entry
 		if !restore && l.machine.applied < l.hard.commit {
 			list = l.entries.after(l.machine.applied, l.hard.commit, maxAppend)
 		}
-		mustJudge := l.machine.mustJudge
 		l.mu.Unlock()
-		if mustJudge {
-			l.judgeStates()
-		}
 		switch {
 		case restore:
 			l.restore()
@@ -126,8 +117,8 @@ func (l *Log) applyLoop() {
 
 func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
-		var it items
-		hasItems := e.GetType() == pb.EntryNormal && len(e.Data) > 0 && codec.Decode(e.Data, &it) == nil && len(it) > 0
+		it := itemsOf(e)
+		hasItems := len(it) > 0
 		if hasItems {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())
@@ -136,8 +127,6 @@ func (l *Log) apply(list []*pb.Entry) {
 		}
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
-		l.machine.appliedTerm = e.GetTerm()
-		l.machine.digest = l.digest()
 		if hasItems {
 			l.machine.storable = e.GetIndex()
 		}
@@ -146,14 +135,6 @@ func (l *Log) apply(list []*pb.Entry) {
 			return
 		}
 	}
-}
-
-// stateTerm returns the term of the last entry in a state that was just loaded or restored, or 0.
-func (l *Log) stateTerm() uint64 {
-	if l.cfg.Term == nil {
-		return 0
-	}
-	return l.cfg.Term()
 }
 
 // compact drops the entries that neither the Machine nor a peer should need.

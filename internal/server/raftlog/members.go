@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxVoters  = 5
+	// MaxVoters is how many nodes vote, if there are that many.
+	MaxVoters  = 5
 	maxMembers = 4096
 	// maxSpareLag is how many entries a learner may have been behind at its last
 	// report and still be made a voter. A node that is further behind does not become ready.
@@ -27,7 +28,7 @@ type voterSet struct {
 }
 
 func (v *voterSet) Code(c *codec.Coder) {
-	codec.Each(c, &v.ids, maxVoters, codec.Uint)
+	codec.Each(c, &v.ids, MaxVoters, codec.Uint)
 	codec.Uint(c, &v.since)
 	if len(v.ids) == 0 {
 		c.Fail("no voters")
@@ -41,7 +42,7 @@ func foundingVoters(founders []format.Node) (v voterSet) {
 		}
 	}
 	slices.Sort(v.ids)
-	v.ids = v.ids[:min(len(v.ids), maxVoters)]
+	v.ids = v.ids[:min(len(v.ids), MaxVoters)]
 	return v
 }
 
@@ -75,7 +76,7 @@ func (v voterSet) after(e *pb.Entry) (voterSet, *pb.ConfChange) {
 	}
 	id, ids := nodeID(change.GetNodeId()), slices.Clone(v.ids)
 	switch at, found := slices.BinarySearch(ids, id); {
-	case change.GetType() == pb.ConfChangeAddNode && !found && len(ids) < maxVoters:
+	case change.GetType() == pb.ConfChangeAddNode && !found && len(ids) < MaxVoters:
 		ids = slices.Insert(ids, at, id)
 	case change.GetType() == pb.ConfChangeRemoveNode && found && len(ids) > 1:
 		ids = slices.Delete(ids, at, at+1)
@@ -186,7 +187,7 @@ func (l *Log) reconcile() {
 		return
 	}
 	spare := l.promotableLearner()
-	if spare != nil && len(l.voters.ids) < maxVoters {
+	if spare != nil && len(l.voters.ids) < MaxVoters {
 		spare.promoted = l.ticks
 		l.proposeChange(pb.ConfChangeAddNode, spare.id)
 		return

@@ -112,17 +112,6 @@ func codeEntries(c *codec.Coder, list *[]*pb.Entry) {
 	})
 }
 
-// codeIf is codec.Option for a value whose flag is coded elsewhere.
-func codeIf[T any, P codec.Pointer[T]](c *codec.Coder, set bool, v **T) {
-	if !set {
-		return
-	}
-	if c.Reading() {
-		*v = new(T)
-	}
-	P(*v).Code(c)
-}
-
 // items is the content of an ordinary entry.
 type items [][]byte
 

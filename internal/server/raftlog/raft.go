@@ -77,12 +77,18 @@ func (l *Log) unlock() {
 	}
 }
 
-// recoverRaftPanic stops the log, not the process, if Raft panics. It does that when a
-// peer contradicts it, after which nothing that it says can be relied on.
+// recoverRaftPanic stops the log if Raft panics. It does that when a peer
+// contradicts it, after which nothing that it says can be relied on.
 func (l *Log) recoverRaftPanic() {
-	if why := recover(); why != nil {
-		l.cfg.Logger.Error("the log has stopped until the node is restarted", "why", fmt.Sprint(why))
-		l.stop()
+	why := recover()
+	if why == nil {
+		return
+	}
+	err := fmt.Errorf("the log has stopped until the node is restarted: %v", why)
+	l.cfg.Logger.Error(err.Error())
+	l.refuse(err.Error())
+	if l.cfg.Failed != nil {
+		l.cfg.Failed(err)
 	}
 }
 
@@ -213,9 +219,6 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 	if !l.rejoin.trusted || l.disk.failing && !l.leading() || m.GetTerm() == 0 {
 		return
 	}
-	if l.comparing() && p.kinship.verdict == differentHistories {
-		return
-	}
 	m.From, m.To = new(raftID(p.id)), new(raftID(l.cfg.Self))
 	if m.GetTerm() == l.hard.term && slices.Contains(followerMessages, m.GetType()) {
 		p.heard = l.ticks
@@ -243,7 +246,7 @@ func (l *Log) receiveRaft(p *peer, r *raftMessage) {
 			return
 		}
 	case pb.MsgTimeoutNow:
-		if !l.mayLead() || l.stuck() || l.lagging() {
+		if !l.mayLead() || l.lacksState() || l.stuck() || l.lagging() {
 			return
 		}
 	case pb.MsgHeartbeatResp:
@@ -326,7 +329,31 @@ func (l *Log) mayLead() bool {
 	return l.rejoin.trusted && !l.closing && !l.disk.failing && !l.belowVoteFloor()
 }
 
-func (l *Log) mayCampaign() bool { return l.mayLead() && l.ticks >= l.restUntil }
+func (l *Log) mayCampaign() bool {
+	return l.mayLead() && l.ticks >= l.restUntil && (!l.lacksState() || l.mustPassLogOn())
+}
+
+// lacksState reports whether the Machine has no state from which the log goes on. Such a node
+// cannot tell one history from another, so it does not lead, and takes a state only on a leader's word.
+func (l *Log) lacksState() bool { return l.machine.broken || l.machine.applied < l.entries.base.index }
+
+// mustPassLogOn reports whether a voter that has its state lacks entries which this node has, and so cannot
+// get this node's vote. This node then leads just until that one has them: see reconcile and holdsOfficeInVain.
+func (l *Log) mustPassLogOn() bool {
+	t := l.tally()
+	for id, r := range t.reports {
+		if t.includes(id) && !r.lacksState && r.last.before(l.entries.last()) {
+			return true
+		}
+	}
+	return false
+}
+
+// holdsOfficeInVain reports whether a leader without a state has found nobody to take over.
+// It can give no fence, so a voter that has restarted meanwhile needs a survey.
+func (l *Log) holdsOfficeInVain() bool {
+	return l.lacksState() && l.ticks-l.leader.heard > stallTicks<<min(l.resigned, 4)
+}
 
 // electionStretch is the factor by which election timeouts are longer than usual. A vote
 // waits for a sync, so on slow disks no election would end in the usual time.
@@ -358,6 +385,7 @@ func (l *Log) tick() {
 	l.ticks++
 	l.timeMachine()
 	l.watchDisk()
+	l.anchorIdleLog()
 	l.askForOpening()
 	if l.leading() || l.mayCampaign() && l.ticks%l.electionStretch() == 0 {
 		l.raft.Tick()
@@ -369,7 +397,7 @@ func (l *Log) tick() {
 		l.leader.moved = l.ticks
 	}
 	switch {
-	case l.leading() && l.stalled():
+	case l.leading() && (l.stalled() || l.holdsOfficeInVain()):
 		l.resign()
 	case l.leading():
 		if l.ticks%heartbeatTicks == 0 {

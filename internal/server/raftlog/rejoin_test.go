@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // spoil applies change to the newest or the oldest segment of a node's log.
@@ -171,12 +169,30 @@ func TestFourOfFiveRestart(t *testing.T) {
 	c.settle(c.nodes[:4]...)
 }
 
-func TestOperatorVouchesForAMajority(t *testing.T) {
+// reseed gives stopped nodes the log of a new cluster, which goes on from the newest state.
+func (c *cluster) reseed(nodes ...*testNode) {
+	kept := c.oracle.newest()
+	kept.Index = SeedIndex
+	clear(c.oracle.next)
+	c.oracle.tip = kept
+	var voters []format.NodeID
+	for _, n := range nodes {
+		voters = append(voters, n.ID)
+	}
+	for _, n := range nodes {
+		n.putBack(image{durable: kept})
+		if err := Seed(n.dir, voters, nil); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func TestSeededNodesGoOnWithoutTheRest(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, Config{})
 	c.nodes[0].save(5, 100)
 	c.kill(c.nodes...)
-	c.config.TrustDisk = true
+	c.reseed(c.nodes[:2]...)
 	c.start(c.nodes[:2]...)
 	c.nodes[0].save(5, 100)
 }
@@ -245,29 +261,23 @@ func TestVotersGoOnThoughEachHasLostItsLastRecordButOne(t *testing.T) {
 	c.wantThreeVoters()
 }
 
-// A record without entries, as a compaction writes, does not say where the log ends.
+// No later entry says where the log ends, so an idle log writes that down.
 func TestVotersGoOnThoughEachHasLostItsLastEntry(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	c := newCluster(t, 3, Config{})
 	const text = "the contents of the last entry"
 	c.nodes[0].save(5, 100)
 	c.writeEverywhere(text)
 	for _, n := range c.nodes {
 		l := n.log.Load()
-		l.mu.Lock()
-		l.disk.force()
-		l.mu.Unlock()
-	}
-	c.restartWithDamageTo(text)
-	for _, n := range c.nodes {
-		c.eventually("it is ready, or says why not", func() bool {
-			s := n.status()
-			if strings.Contains(s.Trouble, "damaged logs") {
-				openbug.Shown(t, "node %d: %s", n.ID, s.Trouble)
-			}
-			return s.Ready
+		c.eventually("the log has been idle for a while", func() bool {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return l.ticks-l.disk.lastWrite > 2*idleTicks
 		})
 	}
+	c.restartWithDamageTo(text)
+	c.wantThreeVoters()
 }
 
 // writeEverywhere has every node write and apply an entry with a text, after all earlier ones.
@@ -326,7 +336,7 @@ func TestLoneNodeDoesNotContradictItself(t *testing.T) {
 			c.stuck(n)
 
 			c.kill(n)
-			n.durable, c.config.TrustDisk = c.oracle.newest(), true
+			c.reseed(n)
 			c.start(n)
 			n.save(5, 100)
 		})

@@ -11,12 +11,9 @@ type history struct {
 	committed []commitment // by index, from 1
 	leaders   map[uint64]*process
 	next      map[simState]simState
-	forks     map[simState]simState // for a state of another history, the last that it shares with this one
-	// comparesNothing leaves out Config.Holds.
-	comparesNothing bool
-	tip             simState
-	ordered         map[uint64]bool // the items' serial numbers
-	voters          voterSet
+	tip       simState
+	ordered   map[uint64]bool // the items' serial numbers
+	voters    voterSet
 	// seemedUp has, for each change of voters, the nodes from which its leader had
 	// received a frame just before.
 	seemedUp map[position][]*simNode
@@ -49,9 +46,6 @@ func (s *simulation) check(p *process) {
 		if !p.leaving {
 			s.fail("stopped", "%v has stopped by itself", p)
 		}
-		return
-	}
-	if p.node.abandoned {
 		return
 	}
 	s.checkCommitted(p)
@@ -180,9 +174,6 @@ func (s *simulation) checkSent(from, to *process, ms messages) {
 
 // checkApplied demands that all Machines follow one history, with no item twice.
 func (s *simulation) checkApplied(p *process, from, to simState, items [][]byte) {
-	if p.node.abandoned {
-		return
-	}
 	if known, ok := s.next[from]; ok {
 		if known != to {
 			s.fail("two orders", "after entry %d %v applied %+v, but another applied %+v", from.Index, p, to, known)

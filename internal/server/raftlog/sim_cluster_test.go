@@ -70,6 +70,7 @@ type simNode struct {
 	process    *process // nil while it is down
 	disk       *simDisk
 	lastVoters []format.NodeID // kept beside its key, so no harm to the disk reaches them
+	planned    int             // how many members a rebuild has told it of, which is kept there too
 	copies     []simDisk       // earlier states of the disk
 	lastTerm   uint64          // the highest in which a process of it has died
 
@@ -82,7 +83,6 @@ type simNode struct {
 	machineStuck bool
 	restoreFails bool
 	hasBegun     bool // its disk has had entries
-	abandoned    bool // its disk is from a history that the checks have forgotten
 }
 
 func scramble(hash, word uint64) uint64 {
@@ -239,11 +239,6 @@ func (s *simulation) boot(n *simNode) {
 	config.Logger = slog.New(simLogger{p})
 	config.host = p
 	config.Digest = func() []byte { return binary.BigEndian.AppendUint64(nil, p.machine.state.Chain) }
-	config.Holds = func(digest []byte) (bool, error) { return s.passesThrough(p.machine.state, digest), nil }
-	if s.comparesNothing {
-		config.Holds = nil
-	}
-	config.Extend = p.machine.extend
 	config.SetTerm = func(term uint64) { p.machine.term = term }
 	config.Term = func() uint64 { return p.machine.state.Term }
 	config.LastVoters = n.lastVoters

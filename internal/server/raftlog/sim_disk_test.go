@@ -179,7 +179,7 @@ func (m *simMachine) Apply(index uint64, items [][]byte) {
 }
 
 func (m *simMachine) announce() {
-	members := m.sim.members(max(m.sim.founders, int(m.state.Members), int(m.node.id)+1))
+	members := m.sim.members(max(m.sim.founders, int(m.state.Members), int(m.node.id)+1, m.node.planned))
 	for i := range members {
 		members[i].State = m.state.States[i]
 	}
@@ -220,33 +220,4 @@ func (m *simMachine) Restore(r io.Reader) error {
 	m.sim.counts[countSnapshots]++
 	m.announce()
 	return nil
-}
-
-func (m *simMachine) extend(r io.Reader, digest []byte) error {
-	data, err := io.ReadAll(r)
-	if err != nil {
-		return err
-	}
-	var target simState
-	if _, err := binary.Decode(data, binary.BigEndian, &target); err != nil {
-		return err
-	}
-	if !m.sim.passesThrough(target, digest) {
-		return ErrOtherHistory
-	}
-	return m.Restore(bytes.NewReader(data))
-}
-
-// passesThrough reports whether the history that ends in target has a state with a digest.
-func (s *simulation) passesThrough(target simState, digest []byte) bool {
-	chain := binary.BigEndian.Uint64(digest)
-	shared, isFork := s.forks[target]
-	passed := false
-	for state, known := (simState{}), true; known; state, known = s.next[state] {
-		passed = passed || state.Chain == chain
-		if passed && (state == target || isFork && state == shared) {
-			return true
-		}
-	}
-	return target.Chain == chain
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A service manager starts the survivor as always, before the operator has named the lost nodes.
@@ -19,7 +18,6 @@ func TestAVoterWithNoStateTakesNoneFromAnotherHistoryWhileNobodyLeads(t *testing
 		s.cutPower(s.nodes...)
 		survivor.disk.state = simState{}
 		foreign := simState{Index: s.tip.Index + 100, Chain: 1}
-		s.forks = map[simState]simState{foreign: {}}
 		learner.disk.state = foreign
 		s.start(survivor, learner)
 		if s.until(simPatience, func() bool { return survivor.disk.state == foreign }) {
@@ -29,7 +27,7 @@ func TestAVoterWithNoStateTakesNoneFromAnotherHistoryWhileNobodyLeads(t *testing
 	})
 }
 
-// The leader has no snapshot to give, so a voter that is far behind asks other nodes.
+// A voter that is far behind can get no snapshot from the leader, but could from a learner.
 func TestAVoterTakesAnotherHistoryFromNobodyButTheLeader(t *testing.T) {
 	simulateSeeds(t, 3, func(s *simulation) {
 		s.config.Keep = 500
@@ -41,7 +39,6 @@ func TestAVoterTakesAnotherHistoryFromNobodyButTheLeader(t *testing.T) {
 			s.mustSave(leader)
 		}
 		foreign := simState{Index: s.tip.Index + 100, Chain: 1}
-		s.forks = map[simState]simState{foreign: {}}
 		learner.disk.state = foreign
 		for _, n := range s.except(behind, learner) {
 			s.cut([]*simNode{learner}, []*simNode{n})
@@ -58,7 +55,7 @@ func TestAVoterTakesAnotherHistoryFromNobodyButTheLeader(t *testing.T) {
 	})
 }
 
-// No operator is needed, since the voters can elect a leader without their states.
+// They cannot tell the learner's history from another, so that takes a rebuild.
 func TestVotersThatHaveAllLostTheirStatesGoOnFromALearners(t *testing.T) {
 	simulateSeeds(t, 10, func(s *simulation) {
 		s.config.Keep = 500
@@ -71,9 +68,7 @@ func TestVotersThatHaveAllLostTheirStatesGoOnFromALearners(t *testing.T) {
 		for _, n := range s.except(learner) {
 			n.disk.state = simState{}
 		}
-		s.start(s.nodes...)
-		s.demandProgress(s.nodes)
-		s.over = true
+		s.loseForGood()
 	})
 }
 
@@ -90,7 +85,6 @@ func TestRestartedVotersTakeNoOtherHistoryThatALearnerOffers(t *testing.T) {
 		ahead := snapshotMeta{position{leader.status().Term + 1, s.tip.Index + 100}, s.voters}
 		s.cutPower(voters...)
 		foreign := simState{Index: ahead.index, Chain: 1}
-		s.forks = map[simState]simState{foreign: {}}
 		log := record{hard: hardState{term: ahead.term, commit: ahead.index}, changes: []logChange{{base: &ahead, reset: true}}}
 		*learner.disk = simDisk{records: []simRecord{{codec.Encode(&log), log.lastIndex()}}, state: foreign}
 		s.start(learner)
@@ -120,7 +114,6 @@ func (s *simulation) offerAnotherHistory(beyond uint64, prepare func(learner *si
 		n.disk.state = simState{}
 	}
 	foreign := simState{Index: s.tip.Index + beyond, Chain: 1}
-	s.forks = map[simState]simState{foreign: {}}
 	learner.disk.state = foreign
 	s.start(s.except(learner)...)
 	s.sleep(surveyTime)
@@ -147,10 +140,11 @@ func TestALeaderThatKnowsNothingOfItsLostStateTakesNoneFromAnotherHistory(t *tes
 
 // The learner's state ends within the leader's log, and the leader has no state to compare it with.
 func TestALeaderWithNoStateTakesNoneFromAnotherHistoryThatFitsItsLog(t *testing.T) {
-	openbug.Expect(t)
-	taken := false
-	simulateScript(0, func(s *simulation) { taken = s.offerAnotherHistory(0, func(*simNode) {}) })
-	if taken {
-		openbug.Shown(t, "a voter has taken the other history")
+	for seed := range uint64(5) {
+		taken := false
+		o := simulateScript(seed, func(s *simulation) { taken = s.offerAnotherHistory(0, func(*simNode) {}) })
+		if taken || o.kind != "" {
+			t.Errorf("seed %d: a voter has taken the other history (%v): %s", seed, taken, o.failure)
+		}
 	}
 }

@@ -53,6 +53,10 @@ func (s *simulation) strikeAll(name string) {
 		s.settle()
 	}
 	s.strike(3 + s.rand.IntN(14))
+	if s.oneIn(20) {
+		s.recover()
+		s.rebuildAfterFaults()
+	}
 }
 
 // strike brings random faults, which overlap. It leaves out some kinds, as the
@@ -287,7 +291,7 @@ func (s *simulation) restartSpoilt(n *simNode) {
 // time, and not that of a sole voter. A founder's disk that has yet to get its
 // first entry is a bad one too.
 func (s *simulation) maySpoil(n *simNode) bool {
-	for _, founder := range s.nodes[:min(s.founders, maxVoters)] {
+	for _, founder := range s.nodes[:min(s.founders, MaxVoters)] {
 		if !founder.hasBegun {
 			return false
 		}

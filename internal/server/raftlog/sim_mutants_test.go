@@ -54,8 +54,10 @@ var oldBugs = []struct {
 		{"rejoin.go", "l.othersActive()", "OLD && !BUG"}}},
 	{"a node without a vote keeps its entries to itself", "learner-holds", []edit{
 		{"rejoin.go", "l.addLacking(r, *from)", "if !BUG { OLD }"}}},
-	{"a node without a vote offers no snapshot", "learner-holds", []edit{
-		{"rejoin.go", "r.base = new(l.entries.base)", "if !BUG { OLD }"}}},
+	{"a rebuild keeps only what is known to be committed", "rebuild", []edit{
+		{"seed.go", "t.Fits && len(itemsOf(e)) > 0", "OLD && !(BUG && e.GetIndex() > l.hard.commit)"}}},
+	{"a node without its state keeps its log to itself", "lost-state", []edit{
+		{"raft.go", "l.mustPassLogOn()", "OLD && !BUG"}}},
 	{"the giver of entries is taken for a leader", "learner-holds", []edit{
 		{"rejoin.go", "l.raft.ForgetLeader()", "if !BUG { OLD }"}}},
 	{"followers count the word of any quorum", "dead-leader", []edit{
@@ -79,6 +81,7 @@ var oldBugs = []struct {
 		{"rejoin.go", "t.next.since <= t.voters.since", "OLD || BUG"}}},
 	{"a node that holds the base's entry waits for a snapshot", "lost-state", []edit{
 		{"raft.go", "l.stalled()", "OLD && !BUG"}, // or a new election ends the wait
+		{"raft.go", "l.holdsOfficeInVain()", "OLD && !BUG"},
 		{"machine.go", "!l.entries.has(b.position)", "(OLD || BUG)"}}},
 	{"a voter counts as working however long ago it answered", "dead-follower", []edit{
 		{"members.go", "l.ticks-p.heard < electionTicks/2", "(OLD || BUG)"}}},

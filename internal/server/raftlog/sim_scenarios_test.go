@@ -54,6 +54,7 @@ var simScenarios = map[string]func(*simulation){
 	"long-snapshot":  (*simulation).outlastTheLeadersLog,
 	"cut-leader":     (*simulation).cutOffTheLeader,
 	"long-replay":    (*simulation).replayWhileOthersSave,
+	"rebuild":        (*simulation).beginAndRebuild,
 	"at-changes":     (*simulation).strikeAtChanges,
 }
 
@@ -536,6 +537,14 @@ func (s *simulation) leaveTheEntriesToALearner() {
 	}
 	s.start(voters...)
 	s.sleep(time.Second)
+	// A state is taken only from a leader, so entries that the learner has compacted need an operator.
+	isTooFarBack := func(n *simNode) bool { return n.status().Commit < learner.process.log.entries.base.index }
+	if !s.over && slices.ContainsFunc(voters, isTooFarBack) {
+		s.heal()
+		if !s.save(leader, 2*surveyTime) {
+			s.rebuild(s.nodes...)
+		}
+	}
 	s.recover()
 }
 

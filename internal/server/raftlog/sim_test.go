@@ -41,11 +41,12 @@ const (
 	countRelays
 	countEntries
 	countByFollowers
+	countRebuilds
 )
 
 var countNames = [...]string{
 	"simulated seconds", "starts", "bad disks", "elections", "surveys", "farewells used", "changes of voters",
-	"snapshots", "relays", "entries", "entries that a follower committed first",
+	"snapshots", "relays", "entries", "entries that a follower committed first", "rebuilds",
 }
 
 // Raft draws each election timeout as one byte from crypto/rand.Reader, and has no

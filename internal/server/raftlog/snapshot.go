@@ -11,8 +11,8 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// restore fetches a snapshot: from the leader, which holds the entries after it
-// for a while, or failing that from anyone.
+// restore fetches a snapshot: from the leader, whose history is the cluster's,
+// and which holds the entries after it for a while.
 func (l *Log) restore() {
 	l.mu.Lock()
 	m := &l.machine
@@ -22,7 +22,7 @@ func (l *Log) restore() {
 	if l.leader.known {
 		m.snapshotSource = l.leader.id
 	}
-	donors := []*peer{l.peers[m.snapshotSource], l.peers[l.members[l.pick(len(l.members))].ID]}
+	leader := l.peers[m.snapshotSource]
 	l.mu.Unlock()
 	var meanwhile *spool
 	if needsSpool {
@@ -31,11 +31,9 @@ func (l *Log) restore() {
 	if meanwhile != nil {
 		defer meanwhile.close()
 	}
-	err := errors.New("there is no other node")
-	for _, p := range donors {
-		if p != nil && err != nil {
-			err = l.fetchSnapshot(p, need)
-		}
+	err := errors.New("no other node leads")
+	if leader != nil {
+		err = l.fetchSnapshot(leader, need)
 	}
 	if err != nil {
 		l.cfg.Logger.Warn("cannot get a snapshot", "index", need, "error", err)
@@ -47,13 +45,9 @@ func (l *Log) restore() {
 	}
 	durable := l.cfg.Machine.Durable()
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
-	term := l.stateTerm()
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
 	m.storable = durable
-	m.appliedTerm = term
-	m.digest = l.digest()
-	l.forgetVerdicts()
 	l.unlock()
 	if meanwhile == nil {
 		return
@@ -73,31 +67,6 @@ func (l *Log) trySpool(from position) *spool {
 }
 
 func (l *Log) fetchSnapshot(p *peer, need uint64) error {
-	// A survivor that lacks its state had none to compare, so its leader may be from any history.
-	doubtsLeader := len(l.cfg.Lost) > 0 && !l.cfg.TrustDisk && l.cfg.KnowsLostState != nil && l.cfg.KnowsLostState()
-	l.mu.Lock()
-	doubtsLeader = doubtsLeader && l.lacksState() && l.outlivesLost()
-	mustExtend := l.cfg.Extend != nil && (doubtsLeader || !l.takesForLeader(p))
-	refused := mustExtend && p.foreign
-	survivesWithoutState := l.lacksState() && l.outlivesLost() && !l.leader.known
-	awaitsLeader := l.awaitsLeader()
-	if mustExtend { // an older state of this node's own history would look foreign
-		need = max(need, l.machine.applied)
-	}
-	request := position{index: need}
-	if !l.takesForLeader(p) && !l.cfg.TrustDisk {
-		request.term = l.leadersTerm()
-	}
-	l.mu.Unlock()
-	if refused {
-		return ErrOtherHistory
-	}
-	if mustExtend && awaitsLeader {
-		return errors.New("this node has lost its ledger, and takes no other until there is a leader")
-	}
-	if mustExtend && survivesWithoutState && !l.mayReplaceLostState() {
-		return errNothingToCompare
-	}
 	conn, err := l.dial(p, serviceSnapshot)
 	if err != nil {
 		return err
@@ -105,7 +74,7 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
 	defer l.host.afterDone(l.ctx, s.Close)()
-	if err := conn.Send(kindData, &request); err != nil {
+	if err := conn.Send(kindData, &position{term: 1, index: need}); err != nil {
 		return err
 	}
 	// The Machine is left alone unless something does come.
@@ -115,53 +84,9 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	}
 	l.mu.Lock()
 	m := &l.machine
-	wasBroken := m.broken
 	m.broken, m.durable = true, 0
 	l.unlock()
-	if !mustExtend {
-		return l.cfg.Machine.Restore(in)
-	}
-	err = l.cfg.Extend(in, m.digest)
-	if errors.Is(err, ErrOtherHistory) {
-		l.mu.Lock()
-		m.broken = wasBroken
-		l.noteForeignDonor(p)
-		l.unlock()
-	}
-	return err
-}
-
-// takesForLeader reports whether p's history is the right one because p leads.
-// A node that a feed has told to fetch a snapshot knows of that only from p's report.
-func (l *Log) takesForLeader(p *peer) bool {
-	if l.leader.known {
-		return l.leader.id == p.id
-	}
-	return p.report != nil && p.report.leading && !l.outlivesLost()
-}
-
-// leadersTerm returns the term of the leader whose entries a snapshot must lead up to, or 0 if there is none.
-func (l *Log) leadersTerm() uint64 {
-	if l.leader.known {
-		return l.leader.term
-	}
-	if p := l.peers[l.machine.snapshotSource]; p != nil && l.takesForLeader(p) && l.ticks-p.reported < staleTicks {
-		return p.report.term
-	}
-	return 0
-}
-
-// followsLeader reports whether a leader of at least a term has accepted this node's log, and that log reaches its state.
-// A node that was away while the others went back to old disks mostly fails one of the two.
-func (l *Log) followsLeader(term uint64) bool {
-	return l.leader.known && l.leader.term >= term && l.machine.applied <= l.hard.commit
-}
-
-// awaitsLeader reports whether a node that lacks its state puts off getting another.
-// It can vote and be elected without one, unless its log needs a snapshot too.
-func (l *Log) awaitsLeader() bool {
-	overruled := l.outlivesLost() || l.cfg.TrustDisk
-	return l.lacksState() && !l.leader.known && !l.awaitingSnapshot() && !overruled
+	return l.cfg.Machine.Restore(in)
 }
 
 // FetchSnapshot has receive read the snapshot of a node, if that is at least as new
@@ -189,7 +114,7 @@ func (l *Log) Base() uint64 {
 	return l.entries.base.index
 }
 
-// serveSnapshot is sent the least index that will do. A term with it asks for the history of that term's leader.
+// serveSnapshot is sent the least index that will do. A term with it asks for the snapshot of a leader.
 func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
@@ -199,8 +124,8 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	}
 	l.mu.Lock()
 	l.machine.sending++
-	broken := l.machine.broken
-	unproven := need.term > 0 && !l.followsLeader(need.term)
+	broken := l.lacksState()
+	unproven := need.term > 0 && !l.leading()
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
@@ -212,7 +137,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 		return errors.New("there is no snapshot that new here")
 	}
 	if unproven {
-		return errors.New("this node does not follow the leader yet, so its state may be from another history")
+		return errors.New("this node does not lead, so its state may be from another history")
 	}
 	out := bufio.NewWriterSize(s, wire.StreamChunk)
 	if err := l.cfg.Machine.Snapshot(out); err != nil {

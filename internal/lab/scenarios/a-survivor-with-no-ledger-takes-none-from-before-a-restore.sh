@@ -1,9 +1,7 @@
 #!/bin/bash
 # Node 5 has a vote, and later terms, in a history that a restore gives up. Then four voters are lost,
-# and node 0 loses its ledger but not data/head. It must not take node 5's ledger, even if node 5 leads.
-. "$(dirname "$0")/runbook.bash"
-make_dirs() { local i; for i in $(seq $2); do ada mkdir /$1$i || exit 2; done; }
-crash_together() { local n; for n; do kill -9 ${PID[$n]}; done; for n; do wait ${PID[$n]}; done; } 2>/dev/null
+# and node 0 loses its ledger. It must not take node 5's, even if node 5 is made to lead.
+. "$(dirname "$0")/rebuild.bash"
 
 found 0 1 2 3 4 5; start 0 1 2 3 4 5; ready 0 1 2 3 4 5
 make_dirs first 1
@@ -24,9 +22,11 @@ make_dirs kept 1
 catch_up 0 1 2 3 4
 crash_together 0 1 2 3 4
 
-rm -rf $T/n0/data/ledger; : >$T/log0
-run 0 --lost 1,2,3,4; run 5 --lost 1,2,3,4
-await "node 0 decides" grep -q "restored a snapshot\|node 5 are from different histories" $T/log0
-sleep 15 # a refusal may come before node 5 leads, and must hold afterwards too
-! grep -q "restored a snapshot" $T/log0 || bug "node 0 has taken the history that was given up"
-echo "ok: it refused the other history"
+rm -rf $T/n0/data/ledger
+start_and_listen 0 5
+await "node 0 says that node 5 is a stranger" grep -q "node 5 is in another cluster" $T/log0
+refuses "choose with --from" 0 0 5
+stop 0; must_rebuild 5 5
+await "node 5 leads" has 5 node_leader -eq 1
+start_and_listen 0; sleep 15
+has 0 node_epochs -le 1 || bug "node 0 has taken the history that was given up"

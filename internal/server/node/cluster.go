@@ -1,0 +1,194 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/rebuild"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// A node's data belongs to one cluster, whose id is in the data folder and in every handshake. Its membership
+// has the newest cluster that it knows to have worked. If that has replaced the data's, the node is left behind.
+//
+// Only a cluster that works leaves others behind, so a restore that was a mistake stops nobody.
+
+// clusterFile is absent from the data of a file system's first cluster.
+const clusterFile = "cluster"
+
+// announceService carries the rebuild.Cluster of a node that is ready, to a member that has hung up on it.
+const announceService wire.Service = "forkguard1/cluster"
+
+const (
+	announceEvery   = time.Second
+	announceTimeout = 2 * time.Second
+	// foreignerTime is how long after its last call a foreigner is reported.
+	foreignerTime = 5 * time.Second
+)
+
+// ErrRestart is what Failed gives if the node has changed its cluster, or its log was stopped for a rebuild.
+var ErrRestart = errors.New("the node must be started again, as its cluster is being rebuilt or has been")
+
+// readCluster finds out which cluster the data is from. Empty data is of the last that worked.
+func (n *Node) readCluster() error {
+	path := n.path(clusterFile)
+	data, err := os.ReadFile(path)
+	switch {
+	case err == nil:
+		if err := unseal(data, &n.cluster); err != nil {
+			return fmt.Errorf("%s cannot be read: %w; if the other nodes work, run 'forkguard node rejoin' on this node's folder", path, err)
+		}
+		return nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case n.has("log") || n.has("ledger"):
+		return nil
+	}
+	n.cluster = n.membership.lastWorking()
+	if n.cluster.ID == 0 {
+		return nil
+	}
+	if err := durable.MkdirAll(n.config.DataDir, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, seal(&n.cluster))
+}
+
+func (n *Node) isLeftBehind() bool { return n.membership.lastWorking().Replaces(n.cluster.ID) }
+
+// refusal says why the node takes no part in its log, or nothing.
+func (n *Node) refusal() string {
+	switch {
+	case n.isLeftBehind():
+		return fmt.Sprintf("it was left behind when the cluster was rebuilt: its data is from cluster %v, and the others are in %v; "+
+			"run 'forkguard node rejoin' on its folder, and restart it", n.cluster.ID, n.membership.lastWorking().ID)
+	case n.frozen.Load():
+		return frozenTrouble
+	}
+	return ""
+}
+
+// announceAll tells the peers that hang up on this node which cluster works.
+func (n *Node) announceAll(ctx context.Context) {
+	told := map[format.NodeID]time.Time{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-n.strays:
+			members := *n.members.Load()
+			if n.replica.Load().Status().Ready && int(id) < len(members) && time.Since(told[id]) > announceEvery {
+				told[id] = time.Now()
+				n.announce(ctx, members[id])
+			}
+		}
+	}
+}
+
+// announce gives up at any error. It is called again for as long as the peer hangs up.
+func (n *Node) announce(ctx context.Context, to format.Node) {
+	ctx, hangUp := context.WithTimeout(ctx, announceTimeout)
+	defer hangUp()
+	conn, err := n.endpoint.Dial(ctx, to.Addr, to.Key, announceService)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if conn.Send(0, &n.cluster) == nil {
+		conn.Recv() // until the peer has read it
+	}
+}
+
+// hearAnnouncement joins the caller's cluster if this node has nothing to lose, and otherwise notes if it is left behind.
+func (n *Node) hearAnnouncement(conn *wire.Conn) {
+	var working rebuild.Cluster
+	_, body, err := conn.Recv()
+	if err != nil || codec.Decode(body, &working) != nil {
+		return
+	}
+	last := n.membership.lastWorking()
+	if working.ID == n.cluster.ID || last.Replaces(working.ID) {
+		return
+	}
+	joins := n.isEmpty()
+	isNews := working.Replaces(n.cluster.ID) && working.ID != last.ID
+	if !joins && !isNews {
+		return
+	}
+	if !n.freeze() {
+		return
+	}
+	err = n.membership.noteWorking(working)
+	if err == nil && n.isEmpty() {
+		n.config.Logger.Info("joining the cluster that the other nodes are in", "cluster", working.ID)
+		err = durable.WriteFile(n.path(clusterFile), seal(&working))
+	}
+	n.fail(cmp.Or(err, ErrRestart))
+}
+
+// isEmpty reports whether the node has never had an entry of any log.
+func (n *Node) isEmpty() bool {
+	r := n.replica.Load()
+	return r.log.Load().Tail(0, 0).LastIndex == 0 && r.Durable() == 0 && r.current.Load().ledger.Tip().Size() == 1
+}
+
+// realm is the name by which nodes tell each other their file system and their cluster. The first is
+// a part of a hash of the file system's id, since the handshake shows it to anyone who listens.
+func realm(fs format.Hash, cluster rebuild.ID) string {
+	sum := format.BlockHash(fs[:])
+	if cluster == 0 {
+		return fmt.Sprintf("fs-%x", sum[:16])
+	}
+	return fmt.Sprintf("fs-%x-%v", sum[:16], cluster)
+}
+
+// A foreigner is a member that has been given another genesis, or is in another cluster.
+type foreigner struct {
+	id     format.NodeID
+	seen   time.Time
+	sameFS bool
+}
+
+// isForeign reports whether conn is from a node of another file system or cluster, and so must not be served.
+func (n *Node) isForeign(conn *wire.Conn) bool {
+	sameFS := strings.HasPrefix(conn.Realm, realm(n.membership.fs(), 0))
+	if conn.Realm == "" || conn.Realm == n.endpoint.Realm || sameFS && conn.Service == announceService {
+		return false
+	}
+	for _, m := range *n.members.Load() {
+		if m.Key != conn.Peer || m.State == format.NodeRemoved {
+			continue
+		}
+		before := n.foreigner.Swap(&foreigner{m.ID, time.Now(), sameFS})
+		isNews := before == nil || time.Since(before.seen) > foreignerTime
+		if trouble := n.foreignerTrouble(); isNews && trouble != "" {
+			n.config.Logger.Error(trouble)
+		}
+	}
+	return true
+}
+
+func (n *Node) foreignerTrouble() string {
+	f := n.foreigner.Load()
+	switch {
+	case f == nil || time.Since(f.seen) > foreignerTime:
+		return ""
+	case !f.sameFS:
+		return fmt.Sprintf("node %d has another genesis than this node; give all nodes the same one", f.id)
+	}
+	// A node with a leader has no trouble, and one that is left behind knows more.
+	if status := n.replica.Load().log.Load().Status(); status.HasLeader || status.Stopped {
+		return ""
+	}
+	return fmt.Sprintf("node %d is in another cluster than this node, since one of them has missed a restore or a rebuild; "+
+		"if no cluster comes up, run 'forkguard node rebuild'", f.id)
+}

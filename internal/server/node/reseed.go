@@ -1,0 +1,129 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/server/rebuild"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// A change of cluster is first written down in the data folder, and carried out by the next start before
+// anything is opened. Each step can be repeated, so a crash leaves the node in one cluster or the other.
+const (
+	orderFile  = "rebuild" // a rebuild.Order
+	seededLog  = "log.new" // the log that goes with that
+	rejoinFile = "rejoin"  // empty
+)
+
+func storeOrder(data string, order rebuild.Order, tail [][]byte) error {
+	log := filepath.Join(data, seededLog)
+	if err := os.RemoveAll(log); err != nil {
+		return err
+	}
+	if err := raftlog.Seed(log, order.Voters, tail); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(data, orderFile), seal(&order))
+}
+
+// Rejoin has the node with the given data set its ledger and its log aside at its next start.
+// It keeps its blocks, and joins whichever cluster works.
+func Rejoin(data string) error { return durable.WriteFile(filepath.Join(data, rejoinFile), nil) }
+
+// reseed carries out what storeOrder and Rejoin have left.
+func (n *Node) reseed() error {
+	if err := n.carryOut(orderFile, n.followOrder); err != nil {
+		return fmt.Errorf("finishing a rebuild: %w", err)
+	}
+	return n.carryOut(rejoinFile, func([]byte) error {
+		if err := errors.Join(n.setDataAside("ledger"), n.retireOtherLedgers(), n.setDataAside("log")); err != nil {
+			return err
+		}
+		return errors.Join(os.RemoveAll(n.path(clusterFile)), durable.SyncDir(n.config.DataDir))
+	})
+}
+
+// carryOut gives do the contents of a file, if that exists, and then removes it.
+func (n *Node) carryOut(name string, do func([]byte) error) error {
+	data, err := os.ReadFile(n.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := do(data); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(n.path(name)), durable.SyncDir(n.config.DataDir))
+}
+
+func (n *Node) followOrder(sealed []byte) error {
+	var order rebuild.Order
+	if err := unseal(sealed, &order); err != nil {
+		return err
+	}
+	if err := errors.Join(n.reseedLedger(order.Fate), n.retireOtherLedgers()); err != nil {
+		return err
+	}
+	if n.has(seededLog) {
+		if err := n.setDataAside("log"); err != nil {
+			return err
+		}
+		if err := durable.Rename(n.path(seededLog), n.path("log")); err != nil {
+			return err
+		}
+	}
+	return enterCluster(n.config.DataDir, n.membership, order.Plan)
+}
+
+func (n *Node) reseedLedger(fate rebuild.Fate) error {
+	options := ledger.Options{Dir: n.path("ledger"), Logger: n.config.Logger}
+	switch {
+	case fate == rebuild.SetAside:
+		return n.setDataAside("ledger")
+	case fate == rebuild.Kept:
+		return ledger.Renumber(options, raftlog.SeedIndex)
+	case n.has("ledger"):
+		return ledger.Renumber(options, 0)
+	}
+	return nil
+}
+
+func enterCluster(data string, m *membership, plan rebuild.Plan) error {
+	if err := m.adopt(plan); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(data, clusterFile), seal(&plan.Cluster))
+}
+
+// retireOtherLedgers keeps the node from going back to a ledger whose index is one of the old cluster's log.
+func (n *Node) retireOtherLedgers() error {
+	files, err := os.ReadDir(n.config.DataDir)
+	for _, file := range files {
+		if name := file.Name(); strings.HasPrefix(name, "ledger.damaged") || name == "ledger.old" {
+			err = errors.Join(err, n.setDataAside(name))
+		}
+	}
+	return err
+}
+
+// setDataAside renames a ledger or a log, if there is one. It replaces no other, since any may hold the only copy of some saves.
+func (n *Node) setDataAside(name string) error {
+	if !n.has(name) {
+		return nil
+	}
+	kind, _, _ := strings.Cut(name, ".")
+	unused := kind + ".unused"
+	for i := 2; n.has(unused); i++ {
+		unused = fmt.Sprintf("%s.unused.%d", kind, i)
+	}
+	return durable.Rename(n.path(name), n.path(unused))
+}

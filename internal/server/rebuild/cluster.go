@@ -1,0 +1,71 @@
+// Package rebuild makes a new cluster from what is left of another, or from a backup.
+//
+// A Raft log that has lost a quorum cannot be mended without risking two histories under
+// one name. So every break in the log makes a cluster with a new id (cluster.go), and nodes
+// with different ids do not talk. The operator names the nodes that are left. A Survey
+// (survey.go) stops their logs and finds the furthest history, and gives each node one Plan (plan.go).
+package rebuild
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// An ID names one unbroken log. That of a file system's first cluster is 0.
+type ID uint64
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// maxFormer bounds a Cluster's memory. A node from a forgotten one is still kept out, but not told why.
+const maxFormer = 256
+
+// A Cluster is an id, and those of the clusters that it has replaced.
+type Cluster struct {
+	ID     ID
+	Former []ID // the oldest first, and without 0
+}
+
+func (c *Cluster) Code(coder *codec.Coder) {
+	codec.Uint(coder, &c.ID)
+	codec.Each(coder, &c.Former, maxFormer, codec.Uint)
+}
+
+// Replaces reports whether a node of the other cluster has been left behind by c.
+func (c Cluster) Replaces(other ID) bool {
+	return other != c.ID && (other == 0 || slices.Contains(c.Former, other))
+}
+
+// NewCluster returns one with a random id, which replaces the given ones.
+func NewCluster(replaced ...Cluster) Cluster {
+	var random [8]byte
+	rand.Read(random[:])
+	return Cluster{ID(binary.BigEndian.Uint64(random[:]) | 1), lineage(replaced)}
+}
+
+// RestoredCluster returns the cluster of nodes that each restore a backup with the given head, and cannot
+// agree on a random id. Its id is the first for that head under which no cluster is known to have worked.
+func RestoredCluster(head format.Head, lastWorking Cluster) Cluster {
+	former := lineage([]Cluster{lastWorking})
+	for sum := format.BlockHash(codec.Encode(&head)); ; sum = format.BlockHash(sum[:]) {
+		id := ID(binary.BigEndian.Uint64(sum[:]) | 1)
+		if !slices.Contains(former, id) {
+			return Cluster{id, former}
+		}
+	}
+}
+
+func lineage(clusters []Cluster) (ids []ID) {
+	for _, c := range clusters {
+		for _, id := range append(slices.Clone(c.Former), c.ID) {
+			if id != 0 && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids[max(0, len(ids)-maxFormer):]
+}
