@@ -23,12 +23,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
+	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -41,9 +41,8 @@ type Job struct {
 	Progress func(bytes int64)
 	// Patience is how long a backup asks again while no node gives its ledger, as during an election.
 	Patience time.Duration
-	// Restoring, unless nil, is given the backup's policy and all of its amendments during a restore.
-	// It returns the nodes as the restored one last knew them, or none if it has forgotten.
-	Restoring func(*state.Policy, []format.Amendment) ([]format.Node, error)
+	// Restoring, unless nil, is shown the backup before a restore writes anything, and says what cluster to make of it.
+	Restoring func(Contents) (Seeding, error)
 	// OwnShare has a node restore only its share of the blocks, and not all. Among forty nodes that is
 	// a thirteenth. It is off because blocks are left out if three of the backup's nodes are not restored. Turn it on if
 	// they all are, or if another takes all blocks. See journal/a-restore-without-membership-left-out-blocks.md.
@@ -57,6 +56,8 @@ type Summary struct {
 	// Missing counts, for a backup, the blocks of old versions that no node had. Those that expire
 	// meanwhile are among them. For a restore it counts all that the backup lacks or has damaged.
 	Missing int64
+	// Lacks names the part of the retained history that the backup does not have, if any.
+	Lacks string
 }
 
 func options(dir, name string) ledger.Options {
@@ -65,7 +66,7 @@ func options(dir, name string) ledger.Options {
 
 // Make brings the backup up to date. It holds all that was saved before the
 // call. Only new blocks are fetched, and if it fails the old backup stays good.
-// It fails unless the cluster's history goes on from the old backup's.
+// It fails unless the cluster's history goes on from the old backup's. With ErrIncomplete it has finished.
 func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
 	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
 	if err != nil {
@@ -77,7 +78,8 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 	if err != nil {
 		return s, err
 	}
-	if err := j.awaitLedger(ctx, endpoint, nodes, fresh); err != nil {
+	client := &supply.Client{Endpoint: endpoint}
+	if err := j.awaitLedger(ctx, endpoint, wholeFirst(ctx, client, nodes), fresh); err != nil {
 		return s, err
 	}
 	l, err := ledger.Open(fresh, j.Genesis) // which checks the whole tree against its head
@@ -90,16 +92,22 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 			l.Tip().Size(), previous.Size, j.Dir)
 		return s, errors.Join(err, l.Close(), os.RemoveAll(fresh.Dir))
 	}
+	if err := j.completeLedger(ctx, l, client, nodes); err != nil {
+		return s, errors.Join(err, l.Close())
+	}
 	members := l.Tip().State.Policy.Nodes
 	c := &copier{job: j, store: store, source: blockrpc.NewClient(endpoint, func() []format.Node { return members }), began: time.Now()}
 	defer c.source.Close()
 	err = c.copyAll(ctx, l)
-	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load()}
+	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load(), l.Lack().String()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err
 	}
 	if err := replace(filepath.Join(j.Dir, "ledger"), fresh.Dir); err != nil {
 		return s, err
+	}
+	if s.Lacks != "" { // nothing says which blocks that part needs
+		return s, fmt.Errorf("%w that no node gave: %s", ErrIncomplete, s.Lacks)
 	}
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)
@@ -237,7 +245,7 @@ func (c *copier) copyAll(ctx context.Context, l *ledger.Ledger) error {
 			})
 			return nil
 		})
-		if err = cmp.Or(group.Wait(), err); err != nil {
+		if err = cmp.Or(group.Wait(), unlessWanted(err)); err != nil {
 			return err
 		}
 	}

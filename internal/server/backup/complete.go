@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -55,14 +54,6 @@ func wholeFirst(ctx context.Context, client *supply.Client, nodes []format.Node)
 		}
 	}
 	return nodes
-}
-
-// errLack returns nil if a backup's ledger lacks nothing.
-func errLack(lack ledger.Lack) error {
-	if lack.IsZero() {
-		return nil
-	}
-	return fmt.Errorf("%w that no node gave: %v", ErrIncomplete, lack)
 }
 
 // unlessWanted passes on the error of a walk over the files, unless it only says that the ledger has a lack.

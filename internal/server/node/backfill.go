@@ -41,7 +41,7 @@ func (r *replica) backfill(ctx context.Context, l *ledger.Ledger) {
 func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	n := r.node
 	total, _ := n.disk()
-	from := n.fetch(ctx, min(total/20, maxBackfillReserve), n.shelfSources(), n.peerSources(ctx))
+	from := n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
 	lackedAny := !l.Lack().IsZero()
 	err := l.Backfill(from, func() { r.retireDamaged(l) })
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))

@@ -66,7 +66,7 @@ func (n *Node) watch(ctx context.Context) {
 			resumeDue = time.After(resumePause)
 		}
 		if err != nil {
-			offer(n.failed, err)
+			n.fail(err)
 			return
 		}
 	}

@@ -1,5 +1,5 @@
-// Package node is the server. It joins the parts: order (the replicated log),
-// ledger (the state and its history), blocks, front (the clients' door) and
+// Package node is the server. It joins the parts: raftlog (the replicated log),
+// ledger (the state and its history), blocks, frontend (the clients' door) and
 // mesh (vouches and loads between nodes).
 package node
 
@@ -26,6 +26,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/mesh"
 	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/server/rebuild"
+	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -38,10 +40,6 @@ type Config struct {
 	// Join lists the cluster's nodes, this one among them, if it was enrolled
 	// after the genesis, or must be told where the others are now. See membership.
 	Join []format.Node
-	// TrustDisk lets the node vote without asking its peers: see order.Config.
-	TrustDisk bool
-	// Lost names voters that are gone for good: see order.Config.
-	Lost []format.NodeID
 	// S3, if set, keeps the blocks in an object store.
 	// serve.Config says when to set it.
 	S3     *blocks.S3Config
@@ -51,7 +49,8 @@ type Config struct {
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
-	keep int // as in order.Config; tests lower it
+	keep            int    // as in raftlog.Config; tests lower it
+	backfillReserve uint64 // tests raise it
 }
 
 // A Node is a running server.
@@ -63,9 +62,11 @@ type Node struct {
 	endpoint   *wire.Endpoint
 	members    atomic.Pointer[[]format.Node]
 	membership *membership
+	cluster    rebuild.Cluster // that its data is from
+	frozen     atomic.Bool     // its log is stopped until it starts again
 	// toldPolicy says that the parts have been given the nodes of a ledger that had caught up.
 	toldPolicy atomic.Bool
-	// foreigner is the last member that called in the name of another file system.
+	// foreigner is the last member that called in the name of another file system or cluster.
 	foreigner atomic.Pointer[foreigner]
 
 	blocks    *blocks.Store
@@ -74,16 +75,21 @@ type Node struct {
 	// The replica is replaced if its ledger turns out to be damaged.
 	replica atomic.Pointer[replica]
 
-	// damaged says that the ledger has shown damage, and no other has been got yet.
-	damaged  atomic.Bool
-	setAside setAside
+	// damaged says that the ledger has shown damage, and no successor could be made yet.
+	damaged           atomic.Bool
+	shelf             shelf
+	supply            supply.Client
+	historyHandedOver atomic.Bool // see watchHandOver
 
 	hungUp     chan format.NodeID // peers that may not know this node
+	strays     chan format.NodeID // peers that may be in another cluster
 	introduced chan introduction
 
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	failed  chan error
+	open     context.Context // ends when the node closes
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	failed   chan error // with room for watch and for fail
+	failOnce sync.Once
 }
 
 // Start opens a node's data and serves until Close.
@@ -98,8 +104,10 @@ func Start(c Config) (_ *Node, err error) {
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
-	n := &Node{config: c, failed: make(chan error, 1)}
+	n := &Node{config: c, failed: make(chan error, 2)}
+	n.shelf = shelf{dir: c.DataDir, logger: c.Logger}
 	n.hungUp = make(chan format.NodeID, 16)
+	n.strays = make(chan format.NodeID, 64)
 	n.introduced = make(chan introduction, 1)
 	if err := backup.CheckRestored(c.DataDir); err != nil {
 		return nil, err
@@ -124,21 +132,32 @@ func Start(c Config) (_ *Node, err error) {
 	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
 	r, err := n.openReplica()
 	if err != nil {
+		n.shelf.close()
 		n.mesh.Close()
 		return nil, errors.Join(err, n.blocks.Close())
 	}
 	n.replica.Store(r)
 
 	ctx, stop := context.WithCancel(context.Background())
+	n.open = ctx
 	n.stop = stop
-	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, patchService, introductionService})
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
 	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
+	n.running.Go(func() { n.watchHandOver(ctx) })
 	n.running.Go(func() { n.introduceAll(ctx) })
+	if n.cluster.ID != 0 {
+		n.running.Go(func() { n.announceAll(ctx) })
+	}
+	if n.isLeftBehind() {
+		c.Logger.Error(n.refusal())
+	}
 	return n, nil
 }
 
 func (n *Node) path(name string) string { return filepath.Join(n.config.DataDir, name) }
+
+func (n *Node) has(name string) bool { return n.shelf.has(name) }
 
 // identify finds this node among those that it has been told of.
 func (n *Node) identify() (err error) {
@@ -152,6 +171,12 @@ func (n *Node) identify() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.reseed(); err != nil {
+		return err
+	}
+	if err := n.readCluster(); err != nil {
+		return err
+	}
 	known := n.membership.nodes()
 	i := slices.IndexFunc(known, func(m format.Node) bool { return m.Key == n.key.Public() })
 	if i < 0 {
@@ -162,7 +187,8 @@ func (n *Node) identify() (err error) {
 		return err
 	}
 	n.endpoint = wire.NewEndpoint(n.key, n.config.Dial)
-	n.endpoint.Realm = realm(n.membership.saved.fs)
+	n.endpoint.Realm = realm(n.membership.fs(), n.cluster.ID)
+	n.supply.Endpoint = n.endpoint
 	n.members.Store(&known)
 	return nil
 }
@@ -170,7 +196,11 @@ func (n *Node) identify() (err error) {
 // setMembers passes on the newest nodes that are known, now that the ledger has the given
 // policy. It returns the list for the log.
 func (n *Node) setMembers(policy *state.Policy, caughtUp bool) []format.Node {
-	if err := n.membership.update(policy, caughtUp); err != nil {
+	err := n.membership.update(policy, caughtUp)
+	if caughtUp {
+		err = errors.Join(err, n.membership.noteWorking(n.cluster))
+	}
+	if err != nil {
 		n.config.Logger.Error("cannot record the list of nodes", "error", err)
 	}
 	nodes := n.membership.nodes()
@@ -232,14 +262,23 @@ func (n *Node) serve(conn *wire.Conn) {
 		if isNode {
 			n.servePeer(conn, n.sendBackup)
 		}
-	case conn.Service == patchService:
+	case conn.Service == supply.Service:
 		if isNode {
-			n.servePeer(conn, n.sendPatch)
+			n.servePeer(conn, n.serveSupply)
 		}
 	case conn.Service == introductionService:
 		if !isNode {
 			n.hearIntroduction(conn)
 		}
+	case conn.Service == announceService:
+		if isNode {
+			n.hearAnnouncement(conn)
+		}
+	case conn.Service == rebuild.Service:
+		if isNode {
+			n.serveRebuild(conn)
+		}
+	case n.isLeftBehind(): // a block that it took would count as a copy
 	case isNode && conn.Service == mesh.Service:
 		n.servePeer(conn, n.mesh.Serve)
 	case isNode:
@@ -273,6 +312,7 @@ func (n *Node) receivePeerMsg(message []byte) {
 
 func (n *Node) lost(peer format.NodeID) {
 	offer(n.hungUp, peer)
+	offer(n.strays, peer)
 	if f := n.Frontend(); f != nil {
 		f.PeerLost(peer)
 	}
@@ -290,21 +330,29 @@ func (n *Node) initialPeerMsgs() (messages [][]byte) {
 // Failed gives the error if the node stops by itself. It must still be closed.
 func (n *Node) Failed() <-chan error { return n.failed }
 
+// fail has Failed give err, unless this has been called before.
+func (n *Node) fail(err error) { n.failOnce.Do(func() { n.failed <- err }) }
+
 // Stats are a node's own account of itself.
 type Stats struct {
 	ID       format.NodeID
 	Log      raftlog.Status
 	Frontend frontend.Stats
 	Blocks   blocks.Stats
+	History  HistoryStats
 	// CollectionFailing says that the last round of garbage collection failed.
 	CollectionFailing bool
 }
 
-// Drained reports whether the node is leaving, and others have its blocks and its vote.
-func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Log.Voters, s.ID) }
+// Drained reports whether the node is leaving, and others have its blocks, its history and its vote.
+func (s Stats) Drained() bool {
+	return s.Blocks.Drained && !s.History.Needed && !slices.Contains(s.Log.Voters, s.ID)
+}
 
 // Ready reports whether the node serves, and could take the place of another that is lost.
-func (s Stats) Ready() bool { return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore }
+func (s Stats) Ready() bool {
+	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching()
+}
 
 // Trouble says what keeps the node from its work, or nothing.
 func (s Stats) Trouble() string {
@@ -335,15 +383,20 @@ func (n *Node) Stats() Stats {
 	b := r.current.Load()
 	status := r.log.Load().Status()
 	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
+	history := n.historyStats(b.ledger)
 	if err := r.stalled.Load(); err != nil {
 		status.Ready = false
 		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
 	}
-	blocks := n.blocks.Stats()
-	if r.receiving.Load() && blocks.Full && !blocks.IndexFull {
-		status.Trouble = "it may have no room for the ledger that it fetches beside its own; see ForkguardNodeBehind in docs/operating.md"
+	switch {
+	case r.lacksRoom.Load() && (!status.Ready || b.ledger.Wants()):
+		status.Trouble = "it has no room for the history that it lacks, and goes on by itself once there is; see ForkguardNodeBehind in docs/operating.md"
+	case r.catchingUp.Load():
+		status.Trouble = "it is catching up with the leader's ledger"
+	case status.Ready:
+		status.Trouble = cmp.Or(status.Trouble, history.trouble())
 	}
-	return Stats{n.self, status, b.frontend.Stats(), blocks, b.collector.Failing.Load()}
+	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load()}
 }
 
 // Close hands over what it can and stops.
@@ -357,6 +410,7 @@ func (n *Node) Close() error {
 	n.config.Listener.Close()
 	n.running.Wait()
 	err = errors.Join(err, n.replica.Load().close())
+	n.shelf.close()
 	n.mesh.Close()
 	return errors.Join(err, n.blocks.Close())
 }

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/codec"
-	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/census"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/gc"
@@ -26,9 +22,8 @@ import (
 
 const (
 	// Each epoch costs every node and follower the same however little is in it.
-	pace             = 1300 * time.Microsecond
-	checkpointEvery  = 2 * time.Second
-	findUnmovedEvery = 2 * time.Second
+	pace            = 1300 * time.Microsecond
+	checkpointEvery = 2 * time.Second
 	// Applying waits for a checkpoint rather than hold more than this in memory.
 	maxBacklog = 400_000
 )
@@ -48,8 +43,8 @@ type replica struct {
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
-	unpatchable atomic.Bool // the ledger's damage is in records that no other node has
-	receiving   atomic.Bool // a snapshot is arriving, or being loaded
+	catchingUp atomic.Bool // the ledger is on its way to a target
+	lacksRoom  atomic.Bool // the last attempt to fetch anything has found the disk too full
 
 	// ledgerInUse is held, shared, by whatever works on the ledger in the background.
 	ledgerInUse sync.RWMutex
@@ -58,38 +53,33 @@ type replica struct {
 	membersMu sync.Mutex
 }
 
-// ledgerServices are a ledger and its front. A snapshot replaces both.
+// ledgerServices are a ledger and all that works on it. They stop while it catches up, and are then replaced.
 type ledgerServices struct {
 	ledger    *ledger.Ledger
 	frontend  *frontend.Frontend
 	collector *gc.Collector
+	stop      func() // leaves the ledger open
 	close     func() error
 	// reading is held, shared, by those who look at the ledger and whom close does not otherwise wait for.
 	reading *sync.RWMutex
 }
 
 func (n *Node) openReplica() (*replica, error) {
-	if err := n.recoverLedger(); err != nil {
+	if err := n.tidyLedgers(); err != nil {
 		return nil, err
 	}
 	r := &replica{node: n, damaged: make(chan error, 1), hurry: make(chan struct{}, 1)}
 	r.open, r.stop = context.WithCancel(context.Background())
 	r.close = sync.OnceValue(r.shutDown)
 	r.markers = markers{propose: r.Propose, proposed: map[marker]*markerRound{}}
-	err := r.openLedger()
-	if errors.Is(err, ledger.ErrDamaged) {
-		if err = r.discardLedger(err); err == nil {
-			err = r.openLedger()
-		}
-	}
-	if err != nil {
+	if err := r.openLedger(); err != nil {
 		return nil, err
 	}
 	r.membersMu.Lock()
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
-		Machine: r, Logger: n.config.Logger, Pace: pace, TrustDisk: n.config.TrustDisk,
-		Digest: r.digest, Holds: r.holds, Extend: r.extend, KnowsLostState: r.knowsLostHead, Lost: n.config.Lost, Keep: n.config.keep,
+		Machine: r, Logger: n.config.Logger, Pace: pace,
+		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.Partial(),
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
@@ -102,23 +92,31 @@ func (n *Node) openReplica() (*replica, error) {
 	r.membersChanged()
 	r.running.Go(r.checkpointLoop)
 	r.running.Go(r.watchLeader)
-	r.running.Go(r.findUnmoved)
 	return r, nil
 }
 
-func (r *replica) ledgerOptions(name string) ledger.Options {
-	return ledger.Options{Dir: r.node.path(name), Logger: r.node.config.Logger, Closing: r.open.Done()}
-}
-
+// openLedger opens the node's ledger, or one in its place if it is too damaged, and serves from that.
 func (r *replica) openLedger() error {
 	n := r.node
-	options := r.ledgerOptions("ledger")
-	options.KnownDamaged = n.damaged.Load()
-	options.Upgrade = true
-	l, err := ledger.Open(options, &n.genesis)
-	if err != nil {
-		return err
+	open := func() (*ledger.Ledger, error) {
+		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true}
+		return ledger.Open(o, &n.genesis)
 	}
+	l, err := open()
+	if errors.Is(err, ledger.ErrDamaged) {
+		if err = r.setAsideUnopened(err); err == nil {
+			l, err = open()
+		}
+	}
+	if err == nil {
+		r.serve(l)
+	}
+	return err
+}
+
+// serve starts the services of a ledger.
+func (r *replica) serve(l *ledger.Ledger) {
+	n := r.node
 	counting := census.New(census.Config{
 		Blocks: n.blocks, CatchUp: r.markers.catchUp, Logger: n.config.Logger,
 		Leads: func() bool { s := r.Status(); return s.Ready && s.Leader },
@@ -145,16 +143,20 @@ func (r *replica) openLedger() error {
 	}
 	collecting.Go(func() { collector.Run(ctx) })
 	collecting.Go(func() { counting.Run(ctx, collector) })
-	reading := new(sync.RWMutex)
-	r.current.Store(&ledgerServices{l, f, collector, sync.OnceValue(func() error {
+	collecting.Go(func() { r.backfill(ctx, l) })
+	s := &ledgerServices{ledger: l, frontend: f, collector: collector, reading: new(sync.RWMutex)}
+	s.stop = sync.OnceFunc(func() {
 		stop()
 		f.Close()
 		collecting.Wait()
-		reading.Lock()
-		defer reading.Unlock()
+		s.reading.Lock()
+		defer s.reading.Unlock() // those who come later find the frontend closed
+	})
+	s.close = sync.OnceValue(func() error {
+		s.stop()
 		return l.Close()
-	}), reading})
-	return nil
+	})
+	r.current.Store(s)
 }
 
 func (r *replica) membersChanged() {
@@ -253,29 +255,7 @@ func (r *replica) digest() []byte {
 	return codec.Encode(&head)
 }
 
-// holds reports whether the ledger's history holds the head in a digest.
-func (r *replica) holds(digest []byte) (held bool, err error) {
-	var head format.Head
-	if err := codec.Decode(digest, &head); err != nil {
-		return false, err
-	}
-	err = r.withLedger(func(l *ledger.Ledger) error {
-		held = l.Contains(head)
-		return l.Err()
-	})
-	return held, err
-}
-
 func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
-
-func (r *replica) Snapshot(w io.Writer) error {
-	return r.withLedger(func(l *ledger.Ledger) error {
-		if r.node.damaged.Load() {
-			return r.sendPatched(w, l)
-		}
-		return l.Snapshot(w)
-	})
-}
 
 // withLedger keeps the ledger open while use runs, which must end once r.open has.
 func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
@@ -288,7 +268,7 @@ func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
 	return use(b.ledger)
 }
 
-// backup writes a snapshot that holds all that was committed before the call.
+// backup writes all of the ledger, which holds all that was committed before the call.
 func (r *replica) backup(w io.Writer) error {
 	if _, err := r.current.Load().frontend.Barrier(); err != nil {
 		return err
@@ -296,70 +276,7 @@ func (r *replica) backup(w io.Writer) error {
 	if err := r.checkpoint(); err != nil {
 		return err
 	}
-	return r.Snapshot(w)
-}
-
-func (r *replica) Restore(snapshot io.Reader) error {
-	r.receiving.Store(true)
-	defer r.receiving.Store(false)
-	if err := r.receiveLedger(snapshot); err != nil {
-		return err
-	}
-	return r.replaceLedger()
-}
-
-// extend is Restore for a snapshot whose history must hold the head in a digest.
-func (r *replica) extend(snapshot io.Reader, digest []byte) error {
-	r.receiving.Store(true)
-	defer r.receiving.Store(false)
-	var head format.Head
-	if err := codec.Decode(digest, &head); err != nil {
-		return err
-	}
-	if err := r.receiveLedger(snapshot); err != nil {
-		return err
-	}
-	options := r.ledgerOptions("ledger.new")
-	options.Upgrade = true
-	received, err := ledger.Open(options, &r.node.genesis)
-	if err != nil {
-		return err
-	}
-	refusal := raftlog.ErrOtherHistory
-	if received.Contains(head) {
-		refusal = r.checkLostHead(received)
-	}
-	if err := cmp.Or(received.Err(), received.Close()); err != nil {
-		return err
-	}
-	if refusal != nil {
-		return errors.Join(refusal, os.RemoveAll(options.Dir))
-	}
-	return r.replaceLedger()
-}
-
-func (r *replica) receiveLedger(snapshot io.Reader) error {
-	if err := os.RemoveAll(r.node.path("ledger.new")); err != nil {
-		return err
-	}
-	return ledger.Receive(r.ledgerOptions("ledger.new"), snapshot)
-}
-
-// replaceLedger goes on with the ledger that was received.
-func (r *replica) replaceLedger() error {
-	n := r.node
-	r.ledgerInUse.Lock()
-	defer r.ledgerInUse.Unlock()
-	r.current.Load().close()
-	if err := n.installLedger("ledger.new"); err != nil {
-		return err
-	}
-	if err := r.openLedger(); err != nil {
-		return err
-	}
-	r.membersChanged()
-	n.blocks.Refill()
-	return nil
+	return r.withLedger(func(l *ledger.Ledger) error { return l.Snapshot(w) })
 }
 
 func (r *replica) checkpoint() error {
@@ -371,10 +288,7 @@ func (r *replica) checkpoint() error {
 	}
 	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
 	if err == nil {
-		err = b.ledger.Checkpoint(func() error {
-			r.writeLastHead(b.ledger)
-			return r.node.blocks.Sync()
-		})
+		err = b.ledger.Checkpoint(r.node.blocks.Sync)
 	}
 	if err != nil {
 		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)
@@ -433,34 +347,6 @@ func (r *replica) watchLeader() {
 				r.membersChanged()
 			}
 			r.current.Load().frontend.Tick()
-		}
-	}
-}
-
-// findUnmoved looks for nodes at the addresses of a restored backup, since a later address may have been a mistake.
-func (r *replica) findUnmoved() {
-	n := r.node
-	answers := func(at format.Node) bool {
-		ctx, cancel := context.WithTimeout(r.open, findUnmovedEvery)
-		defer cancel()
-		conn, err := n.endpoint.Dial(ctx, at.Addr, at.Key, wire.Archive)
-		if err == nil {
-			conn.Close()
-		}
-		return err == nil
-	}
-	for {
-		for _, old := range n.membership.overruled() {
-			members := *n.members.Load()
-			if int(old.ID) < len(members) && !answers(members[old.ID]) && answers(old) {
-				n.membership.foundAt(old)
-				r.membersChanged()
-			}
-		}
-		select {
-		case <-r.open.Done():
-			return
-		case <-time.After(findUnmovedEvery):
 		}
 	}
 }

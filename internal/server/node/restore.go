@@ -1,90 +1,49 @@
 package node
 
 import (
-	"errors"
-	"io"
-	"syscall"
+	"path/filepath"
+	"slices"
 
-	"forkguard.dev/forkguard/internal/core/codec"
-	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/server/rebuild"
 )
 
-// What the log calls a snapshot is only a ledger.Target. The log sees to it that this is the leader's.
-// The node then brings its own ledger there, with what any node gives.
-
-const (
-	maxTargetBytes = 32 << 20
-	// roomToCatchUp is for one more checkpoint, and for the log.
-	roomToCatchUp = 24 << 20
-)
-
-// Snapshot writes the last checkpoint's target.
-func (r *replica) Snapshot(w io.Writer) error {
-	var target *ledger.Target
-	err := r.withLedger(func(l *ledger.Ledger) (err error) {
-		target, err = l.Target()
-		return err
-	})
-	if err == nil {
-		_, err = w.Write(codec.Encode(target))
-	}
-	return err
+// A Folder is what a node knows of its cluster, for the commands that work beside it or while it is stopped.
+type Folder struct {
+	data       string
+	membership *membership
 }
 
-// Restore catches up with a target. What it has fetched stays if it fails, or if the log has moved on meanwhile.
-func (r *replica) Restore(snapshot io.Reader) error {
-	var target ledger.Target
-	encoded, err := io.ReadAll(io.LimitReader(snapshot, maxTargetBytes))
-	if err == nil {
-		err = codec.Decode(encoded, &target)
-	}
-	if err != nil {
-		return err
-	}
-	r.catchingUp.Store(true)
-	defer r.catchingUp.Store(false)
-	// Only this checkpoint makes the blocks durable that came with the entries in it.
-	if err := r.checkpoint(); err != nil {
-		return err
-	}
-	n, old := r.node, r.current.Load()
-	r.exclusively(old.stop)
-	leapt, err := old.ledger.CatchUp(&target, n.fetch(r.open, roomToCatchUp, n.peerSources(r.open), n.shelfSources()))
-	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))
-	if failure := r.serveAgain(old, leapt, errors.Is(err, ledger.ErrOtherHistory)); failure != nil {
-		offer(n.failed, failure)
-		return failure
-	}
-	r.membersChanged()
-	if err == nil {
-		n.blocks.Refill()
-	}
-	return err
+// OpenFolder reads the folder of the node with the given KeyFile, DataDir and Join.
+func OpenFolder(c Config, genesis *format.Genesis) (*Folder, error) {
+	m, err := openMembership(filepath.Dir(c.KeyFile), genesis, c.Join)
+	return &Folder{c.DataDir, m}, err
 }
 
-// exclusively calls do while nothing works on the ledger in the background.
-func (r *replica) exclusively(do func()) {
-	r.ledgerInUse.Lock()
-	defer r.ledgerInUse.Unlock()
-	do()
-}
+// Nodes returns the newest list that is known, by id.
+func (f *Folder) Nodes() []format.Node { return f.membership.nodes() }
 
-// serveAgain replaces services that have been stopped.
-func (r *replica) serveAgain(old *ledgerServices, leapt, isForeign bool) error {
-	if !leapt && !isForeign {
-		r.serve(old.ledger)
-		return nil
-	}
-	if err := old.close(); err != nil {
-		return err
-	}
-	if isForeign {
-		name, err := r.node.shelf.put(ledgerFolder, unused)
-		if err != nil {
-			return err
+// Restored returns what the node would have once a backup is restored onto it.
+// A restore takes back the policy, but moves no machine.
+func (f *Folder) Restored(b backup.Contents) rebuild.Report {
+	known := f.Nodes()
+	fileIsNewer := f.membership.saved.policy > b.Policy.Number
+	for i, n := range known[:min(len(known), len(b.Policy.Nodes))] {
+		// The file or the join line may be older than the backup, which then shows that the node has left that address.
+		hasMovedOn := slices.ContainsFunc(b.Amendments, func(a format.Amendment) bool {
+			return slices.ContainsFunc(a.Nodes, func(then format.Node) bool { return samePlace(then, n) })
+		})
+		if hasMovedOn && !fileIsNewer {
+			known[i].Addr = b.Policy.Nodes[i].Addr
 		}
-		r.node.damaged.Store(false)
-		r.node.config.Logger.Error("the ledger is from a history that the leader has left, and is set aside; it may hold the only copy of some saves", "folder", name)
 	}
-	return r.openLedger()
+	return rebuild.Report{
+		LastWorking: f.membership.lastWorking(), Head: b.Head, Index: raftlog.SeedIndex,
+		Policy: b.Policy.Number, Listed: b.Policy.Nodes, Known: known,
+	}
 }
+
+// Enter makes the restored data that of the plan's cluster.
+func (f *Folder) Enter(plan rebuild.Plan) error { return enterCluster(f.data, f.membership, plan) }

@@ -54,22 +54,6 @@ func (p *process) openWAL(_ string, replay func([]byte) (uint64, error)) (writeA
 
 func (p *process) skipDamage(string, func([][]byte) bool) error { return nil }
 
-func (p *process) scratchFile(string) (scratchFile, error) { return new(simScratch), nil }
-
-// A simScratch is only ever written at its end.
-type simScratch struct{ data []byte }
-
-func (f *simScratch) Close() error { return nil }
-
-func (f *simScratch) ReadAt(b []byte, offset int64) (int, error) {
-	return bytes.NewReader(f.data).ReadAt(b, offset)
-}
-
-func (f *simScratch) WriteAt(b []byte, offset int64) (int, error) {
-	f.data = append(f.data[:offset], b...)
-	return len(b), nil
-}
-
 func (w simWAL) Append(body []byte, mark uint64, sync bool) error {
 	if w.node.diskFull {
 		return errors.New("no space left")
@@ -179,7 +163,7 @@ func (m *simMachine) Apply(index uint64, items [][]byte) {
 }
 
 func (m *simMachine) announce() {
-	members := m.sim.members(max(m.sim.founders, int(m.state.Members), int(m.node.id)+1))
+	members := m.sim.members(max(m.sim.founders, int(m.state.Members), int(m.node.id)+1, m.node.planned))
 	for i := range members {
 		members[i].State = m.state.States[i]
 	}
@@ -209,6 +193,7 @@ func (m *simMachine) Restore(r io.Reader) error {
 	}
 	if m.node.restoreTime > 0 {
 		m.delay(m.node.restoreTime)
+		m.node.restoreTime /= 2 // the next has only what was committed meanwhile, which replays twice as fast
 	}
 	if m.dead {
 		return io.ErrClosedPipe
@@ -220,33 +205,4 @@ func (m *simMachine) Restore(r io.Reader) error {
 	m.sim.counts[countSnapshots]++
 	m.announce()
 	return nil
-}
-
-func (m *simMachine) extend(r io.Reader, digest []byte) error {
-	data, err := io.ReadAll(r)
-	if err != nil {
-		return err
-	}
-	var target simState
-	if _, err := binary.Decode(data, binary.BigEndian, &target); err != nil {
-		return err
-	}
-	if !m.sim.passesThrough(target, digest) {
-		return ErrOtherHistory
-	}
-	return m.Restore(bytes.NewReader(data))
-}
-
-// passesThrough reports whether the history that ends in target has a state with a digest.
-func (s *simulation) passesThrough(target simState, digest []byte) bool {
-	chain := binary.BigEndian.Uint64(digest)
-	shared, isFork := s.forks[target]
-	passed := false
-	for state, known := (simState{}), true; known; state, known = s.next[state] {
-		passed = passed || state.Chain == chain
-		if passed && (state == target || isFork && state == shared) {
-			return true
-		}
-	}
-	return target.Chain == chain
 }
