@@ -30,7 +30,7 @@ The third was chosen. A program follows every version of apply, so a cluster of 
 | version of apply | 3 | 4 | | 5 | 5 | 5 | 5 |
 | bit in an amendment's `parts` | 1, 2 | 4 | | | 8 | 16 | 32 |
 | hash domains | 0 to 20 | 21, 22 | | 23 header, 24 ticket, 25 pages of a list | | | 26 token, 27 job |
-| registry letters | `/ a c d l n p q r t`, and those of holds | | | | | `u` | `e j o v` |
+| registry letters | `/ a c d h i k l n p q r s t x` | | | | | `u` | `e j o v` |
 | archive calls | 0 to 14 | 15, 16 | 20 | 21 | | 22 | 23 |
 | ledger | 4 | | 5 | 6 | | 6 | 6 |
 | device's journal | 5 | 6 | | 7 | | | 7 |
