@@ -54,6 +54,8 @@ var oldBugs = []struct {
 		{"rejoin.go", "l.othersActive()", "OLD && !BUG"}}},
 	{"a node without a vote keeps its entries to itself", "learner-holds", []edit{
 		{"rejoin.go", "l.addLacking(r, *from)", "if !BUG { OLD }"}}},
+	{"a node without a vote does not say what it has compacted", "leaver-tells", []edit{
+		{"rejoin.go", "r.base = new(l.entries.base)", "if !BUG { OLD }"}}},
 	{"a rebuild keeps only what is known to be committed", "rebuild", []edit{
 		{"seed.go", "t.Fits && len(itemsOf(e)) > 0", "OLD && !(BUG && e.GetIndex() > l.hard.commit)"}}},
 	{"a node without its state keeps its log to itself", "lost-state", []edit{

@@ -539,11 +539,9 @@ func (s *simulation) leaveTheEntriesToALearner() {
 	s.sleep(time.Second)
 	// A state is taken only from a leader, so entries that the learner has compacted need an operator.
 	isTooFarBack := func(n *simNode) bool { return n.status().Commit < learner.process.log.entries.base.index }
-	if !s.over && slices.ContainsFunc(voters, isTooFarBack) {
-		s.heal()
-		if !s.save(leader, 2*surveyTime) {
-			s.rebuild(s.nodes...)
-		}
+	s.heal()
+	if !s.save(leader, 2*surveyTime) && !s.over && slices.ContainsFunc(voters, isTooFarBack) {
+		s.rebuild(s.nodes...)
 	}
 	s.recover()
 }
