@@ -706,6 +706,9 @@ func (f *fileSystem) startUnlock(l *fileLock, ranges ...client.Range) <-chan err
 		if saved != nil || l.lost() {
 			f.dropUnsaved(l)
 		}
+		if l.lost() {
+			f.Logger.Warn("a lost lock is being released", "lock", f.describe(l))
+		}
 		f.forfeitDatabase(l)
 		if saved != nil {
 			saved = unsavedAtUnlock{saved}

@@ -158,7 +158,7 @@ func TestATruncationAfterAFailedWriteIsNotIgnored(t *testing.T) {
 	b := newLockBench(t)
 	in := b.openToWrite(b.file)
 	b.write(in, "old")
-	b.fs.TempDir = "/dev/null" // as if the home were full
+	b.fs.scratch.home = "/dev/null" // as if the home were full
 	b.wantSaved(in, "/lock", "old")
 	if _, status := b.fs.Write(nil, in, make([]byte, 2*draftMemory)); status.Ok() {
 		t.Fatal("the write has succeeded")
@@ -203,7 +203,7 @@ func TestAWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
 	in := b.openToWrite(b.file)
 	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/lock", []byte("theirs"))
 	b.check(err)
-	b.fs.TempDir = "/dev/null" // as if the home were full
+	b.fs.scratch.home = "/dev/null" // as if the home were full
 	if _, status := b.fs.Write(nil, in, make([]byte, 2*draftMemory)); status.Ok() {
 		t.Fatal("the write has succeeded")
 	}
@@ -218,7 +218,7 @@ func TestAMappedWriteThatHasFailedUndoesNoSaveOfAnotherMachine(t *testing.T) {
 	b.file.pagesFrom = []pageSource{{version: b.fs.saved(b.file)}} // as after another descriptor's save
 	_, err := b.cluster.Client("bob").WriteFile(t.Context(), "/lock", []byte("theirs"))
 	b.check(err)
-	b.fs.TempDir = "/dev/null" // as if the home were full
+	b.fs.scratch.home = "/dev/null" // as if the home were full
 	if _, status := b.fs.Write(nil, in, []byte("ours")); status.Ok() {
 		t.Fatal("the write has succeeded")
 	}
@@ -231,7 +231,8 @@ func TestAWriteThatFailsHalfwayLeavesEarlierWritesAlone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := &draft{spill: newSpillFile(os.NewFile(uintptr(fd), "draft"))}
+	d := &draft{scratch: newScratch(t.TempDir())}
+	d.scratch.file = os.NewFile(uintptr(fd), "draft")
 	defer d.discard()
 	earlier := bytes.Repeat([]byte("a"), size)
 	if err := d.write(earlier, 0); err != nil {

@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"io"
+	"os"
 	"slices"
 	"syscall"
 
@@ -193,6 +194,14 @@ func (f *fileSystem) showSize(ctx context.Context, n *node) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// overshoots reports whether the kernel is reading ahead, past the end of a file that has shrunk. Of several short
+// answers it heeds only the first, and would pad the file with zeros up to that. If such a read fails, no program
+// hears of it: the kernel asks again for one page at a time.
+func (f *fileSystem) overshoots(n *node, r read) bool {
+	page := int64(os.Getpagesize())
+	return r.forPages && r.End-r.Start > page && r.End-page >= f.infoOf(n).Size
 }
 
 func (f *fileSystem) storeLastByte(n *node, resizes int) error {

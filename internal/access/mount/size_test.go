@@ -54,6 +54,31 @@ func TestAFileThatGrowsOrShrinksIsReadWholeOnceALockIsGranted(t *testing.T) {
 	}
 }
 
+// The kernel has several reads under way by the time that it comes to the new end.
+func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	const large = 3 << 20
+	write(t, b+"/f", "")
+	holder := open(t, a+"/f", os.O_RDWR)
+	for i := range 20 {
+		for _, size := range []int{large, large/2 + 10_001*i} {
+			check(t, os.Truncate(b+"/f", int64(size)))
+			check(t, flock(holder, unix.LOCK_EX))
+			got := 0
+			for piece, n := make([]byte, 64<<10), 1; n > 0; got += n {
+				var err error
+				n, err = unix.Pread(int(holder.Fd()), piece, int64(got))
+				check(t, err)
+			}
+			if got != size {
+				t.Fatalf("a file of %d bytes reads as %d", size, got)
+			}
+			check(t, flock(holder, unix.LOCK_UN))
+		}
+	}
+}
+
 func TestAnAppendByFlagLeavesNoHoleInAFileThatHasShrunk(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})

@@ -116,6 +116,9 @@ func TestARangeFetchesOnlyItsBlocks(t *testing.T) {
 }
 
 func TestAStreamIsReadAheadAndFetchedOnce(t *testing.T) {
+	recent.mu.Lock()
+	recent.leaves, recent.bytes = nil, 0 // Earlier tests' streams would take their share.
+	recent.mu.Unlock()
 	s, p := newStore(), make([]byte, 128<<10)
 	r := NewReader(s.write(t, fresh, fanout, noise(48<<20)), s.get)
 	for off := uint64(0); off < 48<<20; off += uint64(len(p)) {

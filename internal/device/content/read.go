@@ -109,7 +109,7 @@ func (r *Reader) readAheadFor(off, end uint64) uint64 {
 	if ahead < minLeaf {
 		return 0
 	}
-	return ahead
+	return min(ahead, recent.share())
 }
 
 // each calls use with the bytes from off to end, in order.
@@ -185,6 +185,9 @@ func (r *Reader) piece(ctx context.Context, off, reading uint64) (*piece, error)
 
 func (r *Reader) fetch(ctx context.Context, p *piece) {
 	defer close(p.done)
+	if !r.once {
+		recent.add(r, p)
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	block, err := r.get(ctx, p.Root, int(p.Size))
@@ -194,9 +197,7 @@ func (r *Reader) fetch(ctx context.Context, p *piece) {
 	if err != nil {
 		p.err = err
 		p.expired = errors.Is(err, ctx.Err())
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.pieces = slices.DeleteFunc(r.pieces, func(other *piece) bool { return other == p })
+		r.forget(p)
 	}
 }
 

@@ -77,11 +77,30 @@ func (j *judge) judgeProgress(c *crew, stuck []string) {
 // The failures of commands are for their own workloads to judge.
 func (j *judge) judgeFailures(record []event) {
 	r := j.rule("patience: a call fails only for a dead mount, a lost race, lock or lease")
+	fenced := map[string][]moment{}
+	for _, m := range machines {
+		fenced[m.Name] = j.timesOfLostLocks(m)
+	}
 	for _, e := range record {
-		lostLock := e.Errno == syscall.EIO && e.Granted != 0
+		const slack = moment(20 * time.Millisecond) // The log's clock is another.
+		isDuring := func(at moment) bool { return e.Start-slack <= at && at <= e.End+slack }
+		lostLock := e.Errno == syscall.EIO && (e.Granted != 0 || slices.ContainsFunc(fenced[e.Machine], isDuring))
 		lostLease := e.Errno == syscall.EIO && slices.ContainsFunc(j.kept[e.Machine], func(k keptChanges) bool { return k.at < e.End })
 		r.check(e.Errno == 0 || e.mountDied() || lostRace(e) || lostLock || lostLease, "%v", e)
 	}
+}
+
+// timesOfLostLocks returns when a mount has logged that it has a lost lock, which fences all of its programs.
+func (j *judge) timesOfLostLocks(m machine) (times []moment) {
+	log, _ := os.ReadFile(j.log(m.Name + ".log"))
+	for line := range strings.Lines(string(log)) {
+		stamp, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
+		at, err := time.Parse(time.RFC3339, stamp)
+		if err == nil && (strings.Contains(line, "the lock or lease was lost") || strings.Contains(line, "a lost lock is being released")) {
+			times = append(times, now()-moment(time.Since(at)))
+		}
+	}
+	return times
 }
 
 func lostRace(e event) bool {
