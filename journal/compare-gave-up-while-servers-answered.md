@@ -1,6 +1,6 @@
 # `compare` gave up while the servers were answering
 
-Date: 2027-01-06. Status: current. The bug is open. The checker of the promises found it. No fix was tried, as it was found in the last check.
+Date: 2027-01-06. Status: [fixed](a-timeout-counts-only-the-servers.md) since. The checker of the promises found it.
 
 **How it showed.** In the shared recorder's profile `crowd` (seed 3050755, at e1a6f26, on an overloaded machine), one of 30 comparisons of honest notes said "unproven". All five nodes were ready, and had had no fault for three minutes.
 One user had just made 10,400 epochs alone, which the next device had to replay. No log says that it was replaying, but a device that was as far behind, on a copy of those disks, was told the same by the program of 9962793.

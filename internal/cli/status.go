@@ -48,6 +48,7 @@ func newStatus(a *app) *cobra.Command {
 					}
 				}
 				if s.Alarm == nil {
+					fields = append(fields, a.forkCheck(c)...)
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
 				}
 				printFields(a.stdout, asJSON, append(fields, field{"alarm", s.Alarm.Reason}, field{"evidence", s.Alarm.Path}))
