@@ -2,11 +2,6 @@ package client
 
 import (
 	"bytes"
-	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base64"
-	"net"
 	"slices"
 	"strings"
 	"unicode"
@@ -14,32 +9,25 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
-const checksumSize = 8
-
-func checksum(kind string, body []byte) []byte {
-	sum := sha256.Sum256(append([]byte(kind), body...))
-	return sum[:checksumSize]
-}
-
 func armor(kind string, layout codec.Func) string {
-	body := codec.Encode(layout)
-	return "forkguard-" + kind + "-1:" + base64.RawURLEncoding.EncodeToString(append(body, checksum(kind, body)...))
+	return pasted.Word{Kind: kind, Version: 1, Body: codec.Encode(layout)}.String()
 }
 
+// unarmor decodes the word of a kind in text, whatever mail has done to it.
 func unarmor(kind, text string, layout codec.Func) error {
-	text, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), "forkguard-"+kind+"-1:")
-	if !ok {
-		return because(ErrInvalid, `it does not start with "forkguard-%s-1:"`, kind)
-	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	end := len(data) - checksumSize
-	if err != nil || end < 0 || !bytes.Equal(data[end:], checksum(kind, data[:end])) || codec.Decode(data[:end], layout) != nil {
+	word, err := pasted.FindOne(text, kind)
+	switch {
+	case err != nil:
+		return because(ErrInvalid, "%v", err)
+	case word.Version != 1:
+		return because(ErrInvalid, "the %s is of a version that this Forkguard does not know", kind)
+	case codec.Decode(word.Body, layout) != nil:
 		return because(ErrInvalid, "the %s was altered or cut short; ask for it again", kind)
 	}
 	return nil
@@ -124,7 +112,7 @@ func (c *Client) Invitation() string {
 	return armor("invitation", invite.code)
 }
 
-// ParseInvitation checks an invitation without acting on it.
+// ParseInvitation checks an invitation without acting on it. Mail may have wrapped or quoted it.
 func ParseInvitation(text string) (i Invite, err error) {
 	err = unarmor("invitation", text, i.code)
 	return i, fail("read", "invitation", err)
@@ -183,92 +171,4 @@ func inherited[T any, P codec.Pointer[T]](list [][]byte) ([]T, error) {
 		}
 	}
 	return all, nil
-}
-
-// NodeInfo is how to find a server and know it.
-type NodeInfo struct {
-	Key  [32]byte
-	Addr string // host:port
-}
-
-func (n NodeInfo) node(id int) (format.Node, error) {
-	if _, _, err := net.SplitHostPort(n.Addr); err != nil || len(n.Addr) > 255 {
-		return format.Node{}, because(ErrInvalid, "%q is not a host:port", n.Addr)
-	}
-	return format.Node{ID: format.NodeID(id), Key: n.Key, Addr: n.Addr}, nil
-}
-
-// Found starts a new file system, with the device in o.Home as its
-// administrator. It asks no server: each of nodes is then started from the
-// genesis, which holds nothing secret.
-func Found(ctx context.Context, o Options, nodes []NodeInfo) (genesis []byte, err error) {
-	err = FoundKeeping(ctx, o, nodes, func(encoded []byte) error {
-		genesis = encoded
-		return nil
-	})
-	return genesis, err
-}
-
-// FoundKeeping is Found that gives the genesis to keep before the device belongs to the file
-// system. If keep fails, the device can found again.
-func FoundKeeping(ctx context.Context, o Options, nodes []NodeInfo, keep func(genesis []byte) error) error {
-	return fail("found", "a file system", found(ctx, o, nodes, keep))
-}
-
-func found(ctx context.Context, o Options, nodes []NodeInfo, keep func([]byte) error) error {
-	_, key, err := unlock(o)
-	if err != nil {
-		return err
-	}
-	dir := home.Dir(o.Home)
-	lock, err := dir.Lock(ctx)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	return dir.ChangeSettings(func(settings *home.Settings) error {
-		founder, err := requestOf(settings)
-		if err != nil {
-			return err
-		}
-		if founder.fs != (format.Hash{}) {
-			return because(ErrExist, "this device already belongs to one")
-		}
-		genesis, err := newGenesis(&founder, key, nodes)
-		if err != nil {
-			return err
-		}
-		settings.Pin(genesis.Amendment.Hash(), genesis.Amendment.Nodes)
-		return keep(codec.Encode(genesis))
-	})
-}
-
-func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*format.Genesis, error) {
-	everyone, first := format.UserSet{Everyone: true}, secret.New()
-	a := format.Amendment{Edits: format.Edits{
-		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2, Retention: defaultRetention},
-		Users:    []format.User{{Name: founder.User, Admin: true}},
-		Devices:  []format.Device{{Name: founder.Device, Key: founder.key, WrapKey: founder.wrapKey}},
-		Rules:    []format.Rule{{Writers: everyone, Readers: &everyone}},
-		Keys:     []format.ZoneKey{first.PolicyRecord(0, 0, nil)},
-	}}
-	grant, err := first.Grant(0, &a.Devices[0])
-	if err != nil {
-		return nil, err
-	}
-	grants := []format.Grant{grant}
-	a.Delivery = &format.Delivery{Grants: format.HashGrants(grants)}
-	rand.Read(a.Prev[:])
-	for id, info := range nodes {
-		n, err := info.node(id)
-		if err != nil {
-			return nil, err
-		}
-		a.Nodes = append(a.Nodes, n)
-	}
-	a.Signature = key.Sign(a.Claim(a.Hash()))
-	if _, err := state.GenesisPolicy(&a); err != nil {
-		return nil, because(ErrInvalid, "%v", err)
-	}
-	return &format.Genesis{Amendment: a, Grants: grants}, nil
 }

@@ -8,14 +8,18 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/sys/diskspace"
+	"forkguard.dev/forkguard/internal/sys/pasted"
 )
 
 // local returns the absolute form of a local path.
@@ -118,12 +122,28 @@ func (a *app) readInput(ctx context.Context, name string, limit int64) ([]byte, 
 		return nil, err
 	}
 	_, idle := newWatchdog(ctx, a.timeout)
+	defer idle.stop()
 	data, err := io.ReadAll(io.LimitReader(&heldStream{ctx: ctx, dog: idle, in: a.stdin}, limit+1))
 	if int64(len(data)) > limit {
 		return nil, fmt.Errorf("%s is longer than %d bytes", name, limit)
 	}
 	a.stdin = bytes.NewReader(data) // for a host to read again
 	return data, err
+}
+
+const maxPasted = 16 << 20
+
+// readPasted returns the text of an argument that holds a word of some kind, or else that of the file that it names.
+// It also returns what to call that text in an error.
+func (a *app) readPasted(ctx context.Context, arg, kind string) (source, text string, err error) {
+	if pasted.Holds(arg, kind) {
+		return "argument", arg, nil
+	}
+	data, err := a.readInput(ctx, arg, maxPasted)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) {
+		err = fmt.Errorf(`%.60q is no file, and nothing in it starts with "forkguard-%s-"`, arg, kind)
+	}
+	return arg, pasted.Text(data), err
 }
 
 // A spool is an input that can be drained to disk while its reader waits for
@@ -138,6 +158,9 @@ type spool struct {
 	mu   sync.Mutex // held while draining
 	rest io.Reader  // what was drained, then what was not
 }
+
+// spoolLeaves is the room that a spool leaves to the holder of the home, if that is under an eighth of the disk.
+const spoolLeaves = 64 << 20
 
 func (s *spool) start() {
 	s.starting.Do(func() {
@@ -161,6 +184,9 @@ func (s *spool) drain() io.Reader {
 		n, err := s.in.Read(buffer)
 		if _, err := f.Write(buffer[:n]); err != nil {
 			return s.abandon(err)
+		}
+		if free, total := diskspace.Of(s.dir); free < min(total/8, spoolLeaves) {
+			return s.abandon(syscall.ENOSPC)
 		}
 		size += int64(n)
 		written.Write(buffer[:n])

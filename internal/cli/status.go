@@ -42,7 +42,13 @@ func newStatus(a *app) *cobra.Command {
 				if kept := mount.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
+				if host := a.mounted.Load(); host != nil {
+					if lost := (*host).LostLocks(); len(lost) > 0 {
+						fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})
+					}
+				}
 				if s.Alarm == nil {
+					fields = append(fields, a.forkCheck(c)...)
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
 				}
 				printFields(a.stdout, asJSON, append(fields, field{"alarm", s.Alarm.Reason}, field{"evidence", s.Alarm.Path}))
@@ -66,6 +72,12 @@ type nodeRow struct {
 	Role    string `json:"role"`
 	Size    uint64 `json:"epochs"`
 	Trouble string `json:"trouble,omitempty"`
+}
+
+// A statusRow is a nodeRow with the node's count of the blocks, if it has one.
+type statusRow struct {
+	nodeRow
+	Blocks *countRow `json:"blocks,omitempty"`
 }
 
 func describeNode(s client.NodeStatus) nodeRow {
@@ -99,10 +111,11 @@ func newClusterStatus(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
-				var rows []nodeRow
+				var rows []statusRow
 				ready := false
 				for _, s := range c.Nodes(ctx) {
-					rows, ready = append(rows, describeNode(s)), ready || s.Ready
+					rows = append(rows, statusRow{describeNode(s), newCountRow(s.Blocks)})
+					ready = ready || s.Ready
 				}
 				if err := a.printNodes(rows, asJSON); err != nil || ready {
 					return err
@@ -115,7 +128,7 @@ func newClusterStatus(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
+func (a *app) printNodes(rows []statusRow, asJSON bool) error {
 	if asJSON {
 		return printJSON(a.stdout, rows)
 	}
@@ -129,5 +142,6 @@ func (a *app) printNodes(rows []nodeRow, asJSON bool) error {
 			fmt.Fprintf(out, "node %d: %s\n", r.ID, printable(r.Trouble))
 		}
 	}
+	fmt.Fprintln(out, describeLatestCount(rows))
 	return out.Flush()
 }

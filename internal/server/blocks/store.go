@@ -27,6 +27,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/blocks/bucket"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 	"forkguard.dev/forkguard/internal/sys/bufpool"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // ErrNotFound means that every node that could hold a block denies having it.
@@ -89,13 +90,12 @@ type Store struct {
 	fetcher    *blockrpc.Client
 	pool       *blockrpc.Pool
 	members    atomic.Pointer[membership]
-	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
-	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
-	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
+	reserve    atomic.Pointer[uint64] // what is left of it while the cluster is full, or nil
+	intake     *semaphore.Weighted    // bytes of clients' uploads in progress
 	inbound    *wire.MemoryBudget
 	userLimits sync.Map // of *quota, by user
 
-	generation  atomic.Uint64 // see bulk.Pong
+	generation  atomic.Uint64 // see blockrpc.Pong
 	unconfirmed unconfirmed
 	unwritten   unwritten
 	unsynced    unsynced
@@ -175,7 +175,7 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = otter.Must(&otter.Options[format.Hash, []byte]{
-		MaximumWeight: cacheBytes,
+		MaximumWeight: uint64(heap.Buffer(cacheBytes, 1<<20)),
 		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
 	})
 	s.members.Store(&membership{})
@@ -218,6 +218,7 @@ func (s *Store) SetMembers(nodes []format.Node) {
 			s.refillAfterDraining()
 		}
 		s.members.Store(v)
+		s.watcher.upsets.Add(1)
 		s.wantRepair()
 	}
 }

@@ -3,7 +3,7 @@
 //
 //	blocks/NAME      the block
 //	used/NAME/TIME   empty: somebody relied on the block at that time
-//	trash/NAME/NODE  the block, while that node is deleting it
+//	trash/NAME/NODE-RANDOM  the block, while a delete by that node may be under way
 //	cleared/XX/TIME  empty: marks up to that time may be gone, for the names that start with XX
 //	history/FS/HEAD  empty: that file system keeps blocks here, and had come that far
 package bucket
@@ -11,12 +11,16 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,14 +29,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
-)
-
-const (
-	connections = 64
-	// A store that answers nothing at all for silenceLimit is down. One that is
-	// only slow, or has a queue in front of it, gets until requestLimit.
-	silenceLimit = 5 * time.Second
-	requestLimit = time.Minute
+	"forkguard.dev/forkguard/internal/sys/dial"
 )
 
 // Config names a bucket that exists.
@@ -42,13 +39,16 @@ type Config struct {
 	Bucket               string
 	Prefix               string // of every key; each file system needs its own
 	AccessKey, SecretKey string
+	SessionToken         string // goes with temporary keys
 }
 
 // A Bucket is safe for concurrent use. When the store fails, its errors wrap
-// bulk.ErrBackend or bulk.ErrFull.
+// blockrpc.ErrBackend, blockrpc.ErrBusy or blockrpc.ErrFull.
 type Bucket struct {
 	name, prefix string
 	client       *minio.Client
+	once         *minio.Client // repeats no request
+	probing      sync.Mutex
 	transport    http.RoundTripper // the client's
 	slots        chan struct{}
 	answers      atomic.Uint64
@@ -60,6 +60,9 @@ func New(c Config) (*Bucket, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("the S3 endpoint must look like https://host[:port], not %q", c.Endpoint)
 	}
+	if u.User != nil || strings.Trim(u.Path, "/") != "" || u.RawQuery != "" {
+		return nil, fmt.Errorf("the S3 endpoint can have nothing but a host and a port, as in %s://%s", u.Scheme, u.Host)
+	}
 	if c.Bucket == "" {
 		return nil, errors.New("the S3 bucket must be named")
 	}
@@ -68,87 +71,25 @@ func New(c Config) (*Bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = connections
-	client, err := minio.New(u.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(c.AccessKey, c.SecretKey, ""),
+	transport.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit) // net/http lets a dial outlive its request
+		defer cancel()
+		return dial.TCP(ctx, addr)
+	}
+	b := &Bucket{name: c.Bucket, prefix: c.Prefix, transport: transport, slots: make(chan struct{}, connections)}
+	options := minio.Options{
+		Creds:  credentials.NewStaticV4(c.AccessKey, c.SecretKey, c.SessionToken),
 		Secure: u.Scheme == "https", Region: c.Region, Transport: transport, MaxRetries: 3,
-	})
-	if err != nil {
+	}
+	if b.client, err = minio.New(u.Host, &options); err != nil {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
-	return &Bucket{name: c.Bucket, prefix: c.Prefix, client: client, transport: transport, slots: make(chan struct{}, connections)}, nil
-}
-
-// The store's refusals of a configuration.
-var (
-	ErrNoBucket = errors.New("the store has no such bucket")
-	ErrKeys     = errors.New("the store refuses the keys")
-)
-
-// Check returns ErrNoBucket or ErrKeys if the store says so. It writes nothing,
-// and a store that is down passes.
-func (b *Bucket) Check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
-	var refusal minio.ErrorResponse
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key("trash", ""), MaxKeys: 1}) {
-		refusal = minio.ToErrorResponse(object.Err)
-		break
-	}
-	switch {
-	case refusal.Code == minio.NoSuchBucket:
-		return ErrNoBucket
-	case refusal.StatusCode == http.StatusForbidden:
-		return fmt.Errorf("%w (%s)", ErrKeys, refusal.Code)
-	}
-	return nil
+	options.MaxRetries = 1
+	b.once, err = minio.New(u.Host, &options)
+	return b, err
 }
 
 func (b *Bucket) key(folder, rest string) string { return path.Join(b.prefix, folder) + "/" + rest }
-
-// do makes one request. An absent object is bulk.ErrMissing.
-func (b *Bucket) do(ctx context.Context, request func(context.Context) error) error {
-	limited, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	b.cancelIfSilent(limited, cancel)
-	var err error
-	select {
-	case b.slots <- struct{}{}:
-		err = request(limited)
-		<-b.slots
-	case <-limited.Done():
-		err = limited.Err()
-	}
-	if err = classify(ctx, err); err == nil || err == blockrpc.ErrMissing {
-		b.answers.Add(1)
-	}
-	return err
-}
-
-func (b *Bucket) cancelIfSilent(ctx context.Context, cancel func()) {
-	before := b.answers.Load()
-	timer := time.AfterFunc(silenceLimit, func() {
-		if b.answers.Load() == before {
-			cancel()
-		} else {
-			b.cancelIfSilent(ctx, cancel)
-		}
-	})
-	context.AfterFunc(ctx, func() { timer.Stop() })
-}
-
-func classify(ctx context.Context, err error) error {
-	switch code := minio.ToErrorResponse(err).Code; {
-	case err == nil:
-		return nil
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case code == minio.NoSuchKey:
-		return blockrpc.ErrMissing
-	case code == "QuotaExceeded":
-		return blockrpc.ErrFull
-	}
-	return fmt.Errorf("%w: %v", blockrpc.ErrBackend, err)
-}
 
 func (b *Bucket) write(ctx context.Context, key string, data []byte, metadata map[string]string) error {
 	return b.do(ctx, func(ctx context.Context) error {
@@ -186,6 +127,7 @@ func (b *Bucket) list(ctx context.Context, prefix string, visit func(minio.Objec
 	for after := ""; ; {
 		var page []minio.ObjectInfo
 		err := b.do(ctx, func(ctx context.Context) error {
+			page = nil // of a try that was refused
 			options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: pageSize}
 			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 				if page = append(page, object); object.Err != nil || len(page) == pageSize {
@@ -241,25 +183,12 @@ func (b *Bucket) Claim(ctx context.Context, h format.Hash) (bool, error) {
 	return err == nil, err
 }
 
-// Get returns a block that matches h, or bulk.ErrMissing or bulk.ErrCorrupt.
-func (b *Bucket) Get(ctx context.Context, h format.Hash) ([]byte, error) {
-	home := b.key("blocks", h.String())
-	block, err := b.read(ctx, home)
-	if errors.Is(err, blockrpc.ErrMissing) {
-		// It may be in the trash by mistake, or on its way back from there.
-		var keys []string
-		if err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
-			keys = append(keys, o.Key)
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-		for _, key := range append(keys, home) {
-			if block, err = b.read(ctx, key); !errors.Is(err, blockrpc.ErrMissing) {
-				break
-			}
-		}
-	}
+// Get returns a block that matches h, or blockrpc.ErrMissing or blockrpc.ErrCorrupt.
+func (b *Bucket) Get(ctx context.Context, h format.Hash) (block []byte, err error) {
+	err = b.find(ctx, h, func(key string) (err error) {
+		block, err = b.read(ctx, key)
+		return err
+	})
 	if err == nil && format.BlockHash(block) != h {
 		err = blockrpc.ErrCorrupt
 	}
@@ -267,4 +196,55 @@ func (b *Bucket) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 		return nil, err
 	}
 	return block, nil
+}
+
+// Has reports whether Get would find an object for h. It is no use of the block.
+func (b *Bucket) Has(ctx context.Context, h format.Hash) (bool, error) {
+	err := b.find(ctx, h, func(key string) error {
+		_, err := b.stat(ctx, key)
+		return err
+	})
+	return err == nil, unlessGone(err)
+}
+
+// find tries each key that a block may be under, for as long as it is missing there.
+func (b *Bucket) find(ctx context.Context, h format.Hash, try func(key string) error) error {
+	home := b.key("blocks", h.String())
+	if err := try(home); !errors.Is(err, blockrpc.ErrMissing) {
+		return err
+	}
+	// It may be in the trash by mistake, or on its way back from there.
+	var keys []string
+	err := b.list(ctx, b.key("trash", h.String()), func(o minio.ObjectInfo) error {
+		keys = append(keys, o.Key)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, key := range append(keys, home) {
+		if err = try(key); !errors.Is(err, blockrpc.ErrMissing) {
+			break
+		}
+	}
+	return err
+}
+
+// Blocks visits the name of every block.
+func (b *Bucket) Blocks(ctx context.Context, visit func(format.Hash)) error {
+	return b.listBlocks(ctx, "", func(h format.Hash) error {
+		visit(h)
+		return nil
+	})
+}
+
+// listBlocks visits the blocks whose names start with part.
+func (b *Bucket) listBlocks(ctx context.Context, part string, visit func(format.Hash) error) error {
+	return b.list(ctx, b.key("blocks", part), func(o minio.ObjectInfo) error {
+		h, err := hex.DecodeString(path.Base(o.Key))
+		if err != nil || len(h) != len(format.Hash{}) {
+			return nil
+		}
+		return visit(format.Hash(h))
+	})
 }

@@ -1,0 +1,342 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// All descriptors of a node share its draft, which is saved whole or dropped whole. This file
+// records who has written to a draft, so that each of them hears of it if the draft is dropped.
+
+// An author is what a request says of where a change comes from.
+type author struct {
+	thread uint32
+	handle uint64      // 0 for a change by path, or one that creates a file
+	owner  uint64      // the kernel's number for the process, or 0 if it gave none
+	mapped bool        // the kernel is writing out pages of a mapping, and knows none of those
+	locks  []*fileLock // that the mount held when the request came
+}
+
+type authorKey struct{}
+
+func withAuthor(ctx context.Context, by author) context.Context {
+	return context.WithValue(ctx, authorKey{}, by)
+}
+
+func authorOf(ctx context.Context) author {
+	by, _ := ctx.Value(authorKey{}).(author)
+	return by
+}
+
+// An authorship is the part of a draft that says who has written it. It is written
+// under the node's lock and fileSystem.mu.
+type authorship struct {
+	threads []uint32    // that have changed it
+	owners  []uint64    // their processes, as author has them
+	handles []uint64    // through which they have
+	givenUp []uint64    // the handles whose last close has failed to save it
+	fences  []*fileLock // the locks that the mount held meanwhile
+	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
+	byPath  bool        // attributes were set with no handle, as even fchmod sets them
+	mapped  bool        // some of it came from a mapping
+	doomed  bool        // it was given up, and is never saved
+}
+
+// lostItsLock reports whether the draft can never be saved.
+func (a *authorship) lostItsLock() bool {
+	return a.doomed || slices.ContainsFunc(a.fences, (*fileLock).lost)
+}
+
+func appendNew[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+// deleteItem returns a copy of list without item.
+func deleteItem[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(other T) bool { return other == item })
+}
+
+// noteAuthor records that a request has changed n's draft. The caller holds n's lock and mu.
+func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
+	d := n.draft
+	by := authorOf(ctx)
+	d.threads = appendNew(d.threads, by.thread)
+	d.owners = appendNew(d.owners, by.owner)
+	d.mapped = d.mapped || by.mapped
+	d.fences = slices.DeleteFunc(d.fences, func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() })
+	for _, l := range by.locks {
+		d.fences = appendNew(d.fences, l)
+	}
+	d.locked = d.locked || f.isLocked(n)
+	if d.locked || len(d.fences) > 0 {
+		f.underLocks[n] = struct{}{}
+	}
+	for _, id := range f.handlesOf(n, by) {
+		d.handles = appendNew(d.handles, id)
+		d.givenUp = deleteItem(d.givenUp, id)
+		if n.dropped[id] {
+			delete(n.dropped, id) // It has heard of its loss, and is starting again.
+		}
+	}
+}
+
+// handlesOf returns the handles of n through which a change may have come. The caller holds mu.
+func (f *fileSystem) handlesOf(n *node, by author) (ids []uint64) {
+	if by.handle != 0 {
+		return []uint64{by.handle}
+	}
+	for id, h := range f.handles {
+		if h.node == n && h.writes && (by.mapped || h.opener == by.thread) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// A changeKind says what a request does to a file.
+type changeKind int
+
+const (
+	ofAttributes changeKind = iota
+	atOffset                // it writes at an offset, or sets the size
+	atEnd                   // it appends
+)
+
+// admit takes n's lock for a request's change, once any draft that the change must not
+// share has been saved or dropped.
+func (f *fileSystem) admit(ctx context.Context, n *node, kind changeKind) error {
+	if kind != ofAttributes {
+		if err := f.saveSiblings(ctx, n); err != nil {
+			return err
+		}
+	}
+	for {
+		if err := n.lock.lock(ctx); err != nil {
+			return err
+		}
+		f.restartIfDoomed(n)
+		if f.mayJoin(n, kind) {
+			return nil
+		}
+		err := f.finish(ctx, n, func() error { return f.save(f.life, n) })
+		go f.dropStalePages(n) // The kernel may have locked a page for this request.
+		if err != nil && !wasDropped(err) {
+			return err
+		}
+		if err := f.checkLocks(authorOf(ctx).locks); err != nil {
+			return err
+		}
+	}
+}
+
+// admitted calls do while holding n's lock as admit takes it.
+func (f *fileSystem) admitted(ctx context.Context, n *node, kind changeKind, do func() error) error {
+	if err := f.admit(ctx, n, kind); err != nil {
+		return err
+	}
+	defer n.lock.unlock()
+	return do()
+}
+
+// restartIfDoomed empties a new file whose writes were dropped, so that the next change
+// creates it. The caller holds n's lock.
+func (f *fileSystem) restartIfDoomed(n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.draft == nil || !n.draft.doomed {
+		return
+	}
+	n.draft.discard()
+	n.draft = n.draft.blank(n.draft.base)
+	n.info.Size = 0
+	n.markPagesStale()
+	go f.dropStalePages(n)
+}
+
+// mayJoin reports whether a change may go into n's draft. The caller holds n's lock.
+func (f *fileSystem) mayJoin(n *node, kind changeKind) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d := n.draft
+	if d == nil || n.gone {
+		return true
+	}
+	// A draft that is merged with a newer version moves all of its bytes to the end, or none.
+	mixes := kind == atEnd && d.positioned || kind == atOffset && !d.positioned && len(d.written) > 0
+	mustNotMix := (d.locked || f.isLocked(n)) && !d.truncated
+	return !d.lostItsLock() && !(mixes && mustNotMix)
+}
+
+// errDropped says that a handle's writes will never be saved. Programs get EIO.
+var errDropped = errors.New("unsaved writes were dropped, as a lock was lost, a close failed, or another machine saved first")
+
+// wasDropped reports whether a save has failed by dropping its draft.
+func wasDropped(err error) bool { return errors.Is(err, client.ErrLockLost) || err == errDropped }
+
+// dropFenced is dropWrites that also fails the unlocks which would have saved the draft.
+func (n *node) dropFenced() {
+	if n.draft.doomed {
+		return
+	}
+	for _, l := range n.draft.fences {
+		l.droppedWrites = l.droppedWrites || n.endsWith(l)
+	}
+	n.dropWrites()
+}
+
+// dropWrites gives up n's draft, which could not be saved, and leaves word for those who
+// wrote it. A new file has no other version to show, so it keeps a draft that is never
+// saved. The caller holds n's lock and mu, and calls dropStalePages once it has let go.
+func (n *node) dropWrites() {
+	d := n.draft
+	d.doomed = true
+	if n.dropped == nil {
+		n.dropped = map[uint64]bool{}
+	}
+	for _, id := range d.handles {
+		n.dropped[id] = false
+	}
+	if n.isNew {
+		n.refused = true
+		n.detach()
+		return
+	}
+	id := n.info.ID
+	n.dropDraft()
+	n.moveTo(d.base, nil)
+	n.info.ID = cmp.Or(n.info.ID, id) // The base may be from before a deferred creation was saved.
+	n.markPagesStale()
+}
+
+// dropRefused gives up a refused draft that would undo a later change to its file.
+// Appends undo nothing. The caller holds no lock.
+func (f *fileSystem) dropRefused(ctx context.Context, n *node) error {
+	return n.with(ctx, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if n.refused && n.draft != nil && n.draft.positioned {
+			n.dropFenced()
+		}
+		return nil
+	})
+}
+
+// saveAtClose saves n's draft for a close. A failure is noted before anybody else can try.
+func (f *fileSystem) saveAtClose(ctx context.Context, n *node, in *fuse.FlushIn) error {
+	defer f.showSaved(ctx, n)
+	if err := n.lock.lock(ctx); err != nil {
+		return err
+	}
+	d := n.draft
+	bystander := d != nil && !n.isNew && !d.byPath && !slices.Contains(d.handles, in.Fh)
+	if d == nil || bystander && len(d.givenUp) > 0 {
+		n.lock.unlock()
+		return nil
+	}
+	handle, owner := in.Fh, in.LockOwner // The save may outlive the kernel's request.
+	return f.finish(ctx, n, func() error {
+		err := f.save(f.life, n)
+		if bystander {
+			return nil // All that it wrote is saved, and an error would have it write that again.
+		}
+		if wasDropped(err) {
+			return nil // checkDropped tells those whose writes it has cost.
+		}
+		if err != nil && ctx.Err() == nil {
+			f.noteFailedClose(n, handle, owner)
+		}
+		return err
+	})
+}
+
+// noteFailedClose keeps a draft from being saved behind the back of a program that takes it for lost, and may
+// write it again. Appends would then be there twice, so they are dropped now. Other writes stay
+// until the handle ends, as this may be only a child's copy of the descriptor. The caller holds n's lock.
+func (f *fileSystem) noteFailedClose(n *node, handle, owner uint64) {
+	d := n.draft
+	if d == nil || n.inDoubt != nil {
+		return
+	}
+	if d.positioned {
+		f.refuse(n)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if d.positioned {
+		d.givenUp = appendNew(d.givenUp, handle)
+	} else if d.mayBeFrom(owner) {
+		n.dropWrites()
+	}
+}
+
+// mayBeFrom reports whether a process may have written to the draft. One that has only
+// inherited a descriptor closes it too, when it ends.
+func (a *authorship) mayBeFrom(owner uint64) bool {
+	return slices.Contains(a.owners, owner) || slices.Contains(a.owners, 0)
+}
+
+// flushOwn is flush for a caller who learns from checkDropped or from its lock whether
+// its own writes were dropped.
+func (f *fileSystem) flushOwn(ctx context.Context, n *node) error {
+	if err := f.flush(ctx, n); !wasDropped(err) {
+		return err
+	}
+	return nil
+}
+
+// checkDropped fails if writes through a handle have been dropped.
+func (f *fileSystem) checkDropped(n *node, handle uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, dropped := n.dropped[handle]
+	if dropped || n.draft != nil && n.draft.doomed {
+		return errDropped
+	}
+	return nil
+}
+
+// continuesDropped reports whether a change would go on with writes that were dropped, unknown
+// to their program. The rest of them must not be saved alone. The caller holds mu.
+func (f *fileSystem) continuesDropped(n *node, by author) bool {
+	if len(n.dropped) == 0 || by.handle == 0 && !by.mapped {
+		return false
+	}
+	return slices.ContainsFunc(f.handlesOf(n, by), func(id uint64) bool {
+		told, dropped := n.dropped[id]
+		return dropped && !told
+	})
+}
+
+// reportDropped is checkDropped for an fsync, which also covers what a lock's holder has written
+// through other handles. A close does not count as a report, as it may be a child's.
+func (f *fileSystem) reportDropped(n *node, handle uint64) error {
+	err := f.checkDropped(n, handle)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.noteTold(handle)
+	for _, l := range f.locks {
+		if l.droppedWrites && (l.lost() || l.key.file == n.lockedAs()) {
+			return errDropped
+		}
+	}
+	return err
+}
+
+// noteTold records that a handle's user has heard of its dropped writes, if it has any.
+// The caller holds mu.
+func (n *node) noteTold(handle uint64) {
+	if _, dropped := n.dropped[handle]; dropped {
+		n.dropped[handle] = true
+	}
+}
