@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -38,7 +37,6 @@ type host interface {
 	newStream(conn connection, patience time.Duration) byteStream
 	openWAL(dir string, replay func(body []byte) (mark uint64, err error)) (writeAheadLog, error)
 	skipDamage(dir string, suffice func(bodies [][]byte) bool) error
-	scratchFile(dir string) (scratchFile, error)
 }
 
 // A timer is a *time.Timer.
@@ -130,18 +128,6 @@ func (realHost) openWAL(dir string, replay func([]byte) (uint64, error)) (writeA
 
 func (realHost) skipDamage(dir string, suffice func([][]byte) bool) error {
 	return wal.SkipDamage(dir, suffice)
-}
-
-func (realHost) scratchFile(dir string) (scratchFile, error) {
-	f, err := os.CreateTemp(dir, "scratch")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
 }
 
 // pick returns a random number below n.

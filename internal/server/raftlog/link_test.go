@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"context"
-	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -26,17 +25,18 @@ func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
 
 func TestASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 2, Config{})
+	c := newCluster(t, 3, Config{Keep: 1})
 	c.nodes[0].save(1, 100)
-	c.slowHandshakes.Store(true)
-	endpoint := c.nodes[1].log.Load().cfg.Endpoint
-	discard := func(r io.Reader) error {
-		_, err := io.Copy(io.Discard, r)
-		return err
-	}
-	c.eventually("a snapshot has come", func() bool {
-		return FetchSnapshot(t.Context(), endpoint, c.nodes[0].Node, 0, discard) == nil
+	n := c.except(c.leader())[0]
+	c.kill(n)
+	c.eventually("the logs are compacted", func() bool {
+		c.leader().save(1, 100)
+		return c.leader().log.Load().Base() > 0
 	})
+	n.putBack(image{})
+	c.slowHandshakes.Store(true)
+	c.start(n)
+	c.settle(n)
 }
 
 // A cloggedConn confirms probes, and takes no other frame.

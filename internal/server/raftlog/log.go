@@ -184,7 +184,7 @@ func Open(cfg Config) (*Log, error) {
 		peers:   map[format.NodeID]*peer{},
 		feeds:   map[*feed]bool{},
 		rejoin:  rejoin{bootID: cfg.host.random() | 1},
-		machine: machineProgress{applied: durable, durable: durable, storable: durable, broken: cfg.Partial, wake: newSignal()},
+		machine: machineProgress{applied: durable, durable: durable, broken: cfg.Partial, wake: newSignal()},
 		audit:   audit{started: durable},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())

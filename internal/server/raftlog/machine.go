@@ -27,7 +27,6 @@ const (
 // ahead, it skips entries; behind the base, it is restored from a peer.
 type machineProgress struct {
 	applied, durable uint64
-	storable         uint64 // where durable will get to: it does not count entries without items
 	wake             signal
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
@@ -63,7 +62,7 @@ func (l *Log) replaying() bool { return l.hard.commit > l.machine.applied+2*maxU
 
 // awaitingSnapshot reports whether the log cannot go on before the Machine has.
 func (l *Log) awaitingSnapshot() bool {
-	return l.machine.offered.index > max(l.hard.commit, l.machine.storable)
+	return l.machine.offered.index > max(l.hard.commit, l.machine.durable)
 }
 
 func (l *Log) needsSnapshot() bool {
@@ -117,9 +116,7 @@ func (l *Log) applyLoop() {
 
 func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
-		it := itemsOf(e)
-		hasItems := len(it) > 0
-		if hasItems {
+		if it := itemsOf(e); len(it) > 0 {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())
 			}
@@ -127,9 +124,6 @@ func (l *Log) apply(list []*pb.Entry) {
 		}
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
-		if hasItems {
-			l.machine.storable = e.GetIndex()
-		}
 		l.auditEntry(e)
 		if l.unlock(); l.ctx.Err() != nil {
 			return

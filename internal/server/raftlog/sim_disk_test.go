@@ -54,22 +54,6 @@ func (p *process) openWAL(_ string, replay func([]byte) (uint64, error)) (writeA
 
 func (p *process) skipDamage(string, func([][]byte) bool) error { return nil }
 
-func (p *process) scratchFile(string) (scratchFile, error) { return new(simScratch), nil }
-
-// A simScratch is only ever written at its end.
-type simScratch struct{ data []byte }
-
-func (f *simScratch) Close() error { return nil }
-
-func (f *simScratch) ReadAt(b []byte, offset int64) (int, error) {
-	return bytes.NewReader(f.data).ReadAt(b, offset)
-}
-
-func (f *simScratch) WriteAt(b []byte, offset int64) (int, error) {
-	f.data = append(f.data[:offset], b...)
-	return len(b), nil
-}
-
 func (w simWAL) Append(body []byte, mark uint64, sync bool) error {
 	if w.node.diskFull {
 		return errors.New("no space left")
@@ -209,6 +193,7 @@ func (m *simMachine) Restore(r io.Reader) error {
 	}
 	if m.node.restoreTime > 0 {
 		m.delay(m.node.restoreTime)
+		m.node.restoreTime /= 2 // the next fetches only what came meanwhile, at twice the pace at which it came
 	}
 	if m.dead {
 		return io.ErrClosedPipe

@@ -133,8 +133,6 @@ var oldBugs = []struct {
 		{"shutdown.go", "&& sameVoters", "OLD && !(BUG && l.hard.commit > f.last.index)"}}},
 	{"a dead voter stays beside the node that was added", "dead-voter", []edit{
 		{"members.go", "len(l.voters.ids) == 4", "OLD && !BUG"}}},
-	{"entries that come during a long snapshot are not kept", "long-snapshot", []edit{
-		{"snapshot.go", "if needsSpool", "OLD && !BUG"}}},
 	{"a leader whose Machine is stuck keeps leading", "stuck-machine", []edit{
 		{"members.go", "l.stuck()", "OLD && !BUG"}}},
 }

@@ -2,35 +2,25 @@ package raftlog
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"io"
 	"time"
 
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // restore fetches a snapshot: from the leader, whose history is the cluster's,
-// and which holds the entries after it for a while.
+// and which holds the entries after it for a while. If the Machine takes longer than
+// that, it is given another, and then has only the time between the two to make up for.
 func (l *Log) restore() {
 	l.mu.Lock()
 	m := &l.machine
 	need := max(l.entries.base.index, m.offered.index)
-	offered := m.offered
-	needsSpool := l.awaitingSnapshot() // or else the log itself takes the entries
 	if l.leader.known {
 		m.snapshotSource = l.leader.id
 	}
 	leader := l.peers[m.snapshotSource]
 	l.mu.Unlock()
-	var meanwhile *spool
-	if needsSpool {
-		meanwhile = l.trySpool(offered)
-	}
-	if meanwhile != nil {
-		defer meanwhile.close()
-	}
 	err := errors.New("no other node leads")
 	if leader != nil {
 		err = l.fetchSnapshot(leader, need)
@@ -47,23 +37,7 @@ func (l *Log) restore() {
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
-	m.storable = durable
 	l.unlock()
-	if meanwhile == nil {
-		return
-	}
-	if err := l.applySpool(meanwhile); err != nil {
-		l.cfg.Logger.Warn("cannot use the entries that came during the snapshot", "error", err)
-	}
-}
-
-// trySpool returns nil if there can be no spool. A short snapshot succeeds without.
-func (l *Log) trySpool(from position) *spool {
-	s, err := l.startSpool(from)
-	if err != nil {
-		l.cfg.Logger.Warn("cannot keep the entries that come during a snapshot", "error", err)
-	}
-	return s
 }
 
 func (l *Log) fetchSnapshot(p *peer, need uint64) error {
@@ -74,7 +48,7 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
 	defer l.host.afterDone(l.ctx, s.Close)()
-	if err := conn.Send(kindData, &position{term: 1, index: need}); err != nil {
+	if err := conn.Send(kindData, &position{index: need}); err != nil {
 		return err
 	}
 	// The Machine is left alone unless something does come.
@@ -89,24 +63,6 @@ func (l *Log) fetchSnapshot(p *peer, need uint64) error {
 	return l.cfg.Machine.Restore(in)
 }
 
-// FetchSnapshot has receive read the snapshot of a node, if that is at least as new
-// as index. It is for replacing a Machine's state while no Log drives it.
-func FetchSnapshot(ctx context.Context, e *wire.Endpoint, from format.Node, index uint64, receive func(io.Reader) error) error {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout<<maxSlowHandshakes)
-	defer cancel()
-	conn, err := e.Dial(dialing, from.Addr, from.Key, serviceSnapshot)
-	if err != nil {
-		return err
-	}
-	s := wire.NewStream(conn, stallTimeout)
-	defer s.Close()
-	defer context.AfterFunc(ctx, s.Close)()
-	if err := conn.Send(kindData, &position{index: index}); err != nil {
-		return err
-	}
-	return receive(s)
-}
-
 // Base returns the index of the oldest state from which this log can go on.
 func (l *Log) Base() uint64 {
 	l.mu.Lock()
@@ -114,7 +70,7 @@ func (l *Log) Base() uint64 {
 	return l.entries.base.index
 }
 
-// serveSnapshot is sent the least index that will do. A term with it asks for the snapshot of a leader.
+// serveSnapshot is sent the least index that will do. Only a leader gives a snapshot.
 func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
@@ -125,7 +81,7 @@ func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	l.mu.Lock()
 	l.machine.sending++
 	broken := l.lacksState()
-	unproven := need.term > 0 && !l.leading()
+	unproven := !l.leading()
 	l.mu.Unlock()
 	defer func() {
 		l.mu.Lock()
