@@ -23,6 +23,22 @@ func TestANodeRejoinsThoughEveryHandshakeIsSlow(t *testing.T) {
 	c.settle(n)
 }
 
+func TestASnapshotIsFetchedThoughEveryHandshakeIsSlow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, Config{Keep: 1})
+	c.nodes[0].save(1, 100)
+	n := c.except(c.leader())[0]
+	c.kill(n)
+	c.eventually("the logs are compacted", func() bool {
+		c.leader().save(1, 100)
+		return c.leader().log.Load().Base() > 0
+	})
+	n.putBack(image{})
+	c.slowHandshakes.Store(true)
+	c.start(n)
+	c.settle(n)
+}
+
 // A cloggedConn confirms probes, and takes no other frame.
 type cloggedConn struct {
 	probed signal

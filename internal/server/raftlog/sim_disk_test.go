@@ -193,7 +193,7 @@ func (m *simMachine) Restore(r io.Reader) error {
 	}
 	if m.node.restoreTime > 0 {
 		m.delay(m.node.restoreTime)
-		m.node.restoreTime /= 2 // the next has only what was committed meanwhile, which replays twice as fast
+		m.node.restoreTime /= 2 // the next fetches only what came meanwhile, at twice the pace at which it came
 	}
 	if m.dead {
 		return io.ErrClosedPipe

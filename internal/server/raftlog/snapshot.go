@@ -10,8 +10,8 @@ import (
 )
 
 // restore fetches a snapshot: from the leader, whose history is the cluster's,
-// and which holds the entries after it for a while. If that is too short, the next snapshot
-// is fetched in the same way, so a Machine must be quicker to restore the less it has missed.
+// and which holds the entries after it for a while. If the Machine takes longer than
+// that, it is given another, and then has only the time between the two to make up for.
 func (l *Log) restore() {
 	l.mu.Lock()
 	m := &l.machine
@@ -37,7 +37,6 @@ func (l *Log) restore() {
 	l.cfg.Logger.Info("restored a snapshot", "index", durable)
 	l.mu.Lock()
 	m.applied, m.durable, m.broken = durable, durable, false
-	m.storable = durable
 	l.unlock()
 }
 
@@ -71,7 +70,7 @@ func (l *Log) Base() uint64 {
 	return l.entries.base.index
 }
 
-// serveSnapshot is sent the least index that will do.
+// serveSnapshot is sent the least index that will do. Only a leader gives a snapshot.
 func (l *Log) serveSnapshot(p *peer, conn connection) error {
 	s := l.host.newStream(conn, stallTimeout)
 	defer s.Close()
