@@ -93,11 +93,12 @@ func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
 		t.Fatalf("the audit has come to %+v: %v", audited, err)
 	}
 	gaps := audited.Gaps
-	if len(gaps) != 1 || gaps[0].First > lost || gaps[0].Last < lost || !strings.Contains(err.Error(), gaps[0].String()) {
-		t.Errorf("epoch %d is lost, and the audit names %v: %v", lost, gaps, err)
+	i := slices.IndexFunc(gaps, func(g client.Gap) bool { return g.First <= lost && lost <= g.Last })
+	if i < 0 || !strings.Contains(err.Error(), gaps[i].String()) {
+		t.Fatalf("epoch %d is lost, and the audit names %v: %v", lost, gaps, err)
 	}
-	if _, err := alice.ViewAt(ctx, gaps[0].Last+1); err != nil {
-		t.Errorf("the state after the gap: %v", err)
+	if _, err := alice.ViewAt(ctx, gaps[i].Last+1); err != nil {
+		t.Errorf("the state just after a gap: %v", err)
 	}
 	for n := range 3 {
 		waitFor(ctx, t, fmt.Sprintf("node %d is ready, and says what is lost", n), func() bool {

@@ -41,7 +41,7 @@ func TestNoConnectionForBlocksOutlivesTheFrontThatAdmittedIt(t *testing.T) {
 	}
 	r := n.replica.Load()
 	snapshot := new(bytes.Buffer)
-	fx.Must(0, r.backup(snapshot))
+	fx.Must(0, r.Snapshot(snapshot))
 	fx.Must(0, r.Restore(snapshot))
 	for put() == nil {
 		time.Sleep(10 * time.Millisecond)

@@ -178,7 +178,7 @@ func TestALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
 	fx.Must(0, os.Rename(p.path(1, ledgerFolder), p.path(0, "foreign")))
 	fx.Must(0, os.RemoveAll(p.path(1, "")))
 	p.start(0, 1)
-	p.save("/later")
+	p.waitFor("node 1 is ready", func() bool { return p.nodes[1].Stats().Ready() })
 	p.stop(1)
 	fx.Must(0, errors.Join(os.RemoveAll(p.path(1, ledgerFolder)), os.Rename(p.path(0, "foreign"), p.path(1, ledgerFolder))))
 	fx.Must(0, ledger.Renumber(ledger.Options{Dir: p.path(1, ledgerFolder)}, 0))
