@@ -5,15 +5,15 @@ package mount
 import (
 	"context"
 	"io/fs"
+	"os"
+	"os/user"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // This file checks modes and owners on a private mount. The kernel could, but it
@@ -21,8 +21,8 @@ import (
 // requests look just like a stat, which must be fresh. Only the user who mounted
 // gets this far, so these checks prevent accidents and protect nobody.
 //
-// With AllowOther the kernel does check, at that price, and nothing is checked
-// here. What a device may do is up to the policy, which every client enforces.
+// With AllowOther the kernel does check, at that price. The mount then checks only where the
+// kernel may have old attributes: see noteRights. What a device may do is up to the policy, which every client enforces.
 
 // A caller is the thread that made a request.
 type caller fuse.Caller
@@ -31,8 +31,22 @@ func (c caller) isRoot() bool { return c.Uid == 0 }
 
 func (c caller) owns(info *client.Info) bool { return c.isRoot() || c.Uid == info.UID }
 
+// inGroup reports whether the caller is in a group. A request names only its first. Its others are taken
+// to be those of this process if it is the same user's, and otherwise those in the user database.
 func (c caller) inGroup(gid uint32) bool {
-	return c.Gid == gid || slices.Contains(strings.Fields(kernel.Thread(c.Pid).Status()["Groups"]), strconv.FormatUint(uint64(gid), 10))
+	if c.Gid == gid {
+		return true
+	}
+	if int(c.Uid) == os.Getuid() {
+		groups, _ := os.Getgroups()
+		return slices.Contains(groups, int(gid))
+	}
+	account, err := user.LookupId(strconv.FormatUint(uint64(c.Uid), 10))
+	if err != nil {
+		return false
+	}
+	groups, _ := account.GroupIds()
+	return slices.Contains(groups, strconv.FormatUint(uint64(gid), 10))
 }
 
 // may reports whether the mode grants want, a set of R_OK, W_OK and X_OK.
@@ -62,75 +76,57 @@ func wanted(flags uint32) uint32 {
 	return want
 }
 
-// allow checks the mode of one node.
+// allow checks the mode of one node. The lookups on the way to it have checked each directory's.
 func (f *fileSystem) allow(ctx context.Context, who caller, n *node, want uint32) error {
-	if f.AllowOther {
+	if !f.checksRights(n) {
 		return nil
 	}
-	info := f.infoOf(n)
-	if !who.may(&info, want) && info.IsDir() {
-		// What we know of a directory may be old. Never refuse on that.
-		if err := f.recheck(ctx, n); err != nil {
-			return err
-		}
-		info = f.infoOf(n)
+	may := func() bool {
+		info := f.infoOf(n)
+		// The kernel has let it pass, and knows its groups better.
+		member := caller{Owner: fuse.Owner{Uid: who.Uid, Gid: info.GID}}
+		return who.may(&info, want) || f.AllowOther && member.may(&info, want)
 	}
-	if !who.may(&info, want) {
-		return syscall.EACCES
-	}
-	return nil
-}
-
-// reach checks that every directory above n may be searched. The kernel walks
-// through those that it has cached without asking.
-func (f *fileSystem) reach(ctx context.Context, who caller, n *node) error {
-	for dir := n; !who.isRoot() && !f.AllowOther; {
-		f.mu.Lock()
-		dir = dir.parent
-		f.mu.Unlock()
-		if dir == nil {
-			break
-		}
-		if err := f.allow(ctx, who, dir, fuse.X_OK); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// reachUnlessOpen is reach for the requests that a call with a descriptor can
-// make too. Only a directory needs it, as the lookup of a file has checked the way.
-func (f *fileSystem) reachUnlessOpen(ctx context.Context, who caller, n *node) error {
-	f.mu.Lock()
-	skip := n.opens > 0 || !n.info.IsDir()
-	f.mu.Unlock()
-	if skip {
+	if may() {
 		return nil
 	}
-	return f.reach(ctx, who, n)
-}
-
-// permit checks both the way to n and its mode.
-func (f *fileSystem) permit(ctx context.Context, who caller, n *node, want uint32) error {
-	if err := f.reach(ctx, who, n); err != nil {
+	// What we know may be old. Never refuse on that.
+	if err := f.recheck(ctx, n); err != nil || may() {
 		return err
 	}
-	return f.allow(ctx, who, n, want)
+	return syscall.EACCES
+}
+
+// checksRights reports whether the mount must check n's mode and owner itself.
+func (f *fileSystem) checksRights(n *node) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.AllowOther || n.rightsChanged
+}
+
+// allowSet checks a chmod, chown, utimes or truncate.
+func (f *fileSystem) allowSet(who caller, n *node, in *fuse.SetAttrIn) error {
+	info := f.infoOf(n)
+	needsOwner := in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MTIME_NOW) == 0 && !who.owns(&info)
+	if !f.checksRights(n) || f.AllowOther && !needsOwner {
+		return nil
+	}
+	return who.maySet(&info, in)
 }
 
 // permitRemove checks that n may be taken out of dir.
 func (f *fileSystem) permitRemove(ctx context.Context, who caller, dir, n *node) error {
-	if err := f.permit(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
+	if err := f.allow(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
 		return err
 	}
 	parent, info := f.infoOf(dir), f.infoOf(n)
-	if !f.AllowOther && parent.Mode&fs.ModeSticky != 0 && !who.owns(&parent) && !who.owns(&info) {
+	protected := parent.Mode&fs.ModeSticky != 0 && !who.owns(&parent) && !who.owns(&info)
+	if protected && (f.checksRights(dir) || f.checksRights(n)) {
 		return syscall.EPERM
 	}
 	return nil
 }
 
-// maySet checks a chmod, chown, utimes or truncate.
 func (c caller) maySet(info *client.Info, in *fuse.SetAttrIn) error {
 	has := func(bits uint32) bool { return in.Valid&bits != 0 }
 	const bothNow = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
@@ -168,6 +164,6 @@ func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.S
 		if err := f.recheck(ctx, n); err != nil {
 			return err
 		}
-		return f.permit(ctx, caller(in.Caller), n, in.Mask)
+		return f.allow(ctx, caller(in.Caller), n, in.Mask)
 	})
 }

@@ -108,7 +108,7 @@ func validID(id uint32) uint32 {
 func fillAttr(n *node, out *fuse.Attr) {
 	info := &n.info
 	*out = fuse.Attr{
-		Ino:     inode(info),
+		Ino:     n.inode(),
 		Size:    uint64(info.Size),
 		Mode:    unixMode(info),
 		Nlink:   uint32(linkCount(info)),
@@ -134,56 +134,30 @@ func fillAttr(n *node, out *fuse.Attr) {
 	}
 }
 
-// describe answers a request for attributes. The caller holds mu.
-func (n *node) describe(out *fuse.AttrOut) {
-	fillAttr(n, &out.Attr)
-	out.SetTimeout(n.attrTimeout())
-}
-
-// noteAttributes comes before n takes the attributes that a read has found. The caller holds mu.
-func (n *node) noteAttributes(found *client.Info) {
-	known := &n.info
-	sameOwner := known.UID == found.UID && known.GID == found.GID
-	sameLinks := linkCount(known) == linkCount(found)
-	if !sameOwner || !sameLinks || (known.Mode^found.Mode)&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
-		n.needsAnswer = true
-	}
-	sameTimes := known.ModTime.Equal(found.ModTime) && known.AccessTime.Equal(found.AccessTime) && known.ChangeTime.Equal(found.ChangeTime)
-	same := sameOwner && known.Mode == found.Mode && sameTimes && sameLinks
-	if !same && !known.IsDir() { // The kernel keeps no attributes of a directory.
-		n.attrsMarked++
+// noteRights comes before n takes the attributes that a read has found. The kernel may ignore the
+// answer that has them, and check a call against the old ones. So the mount checks too. The caller holds mu.
+func (n *node) noteRights(found *client.Info) {
+	if n.info.UID != found.UID || n.info.GID != found.GID || n.info.Mode != found.Mode {
+		n.rightsChanged = true
 	}
 }
 
-// dropStaleAttributes comes before a lookup is answered. Of two answers that are under way the kernel keeps
-// the one that it gets first, which may be the older. After this it keeps neither, and asks again.
-// But it acts on a file's owner, setuid bits and link count without asking, so some answers must get through.
-func (f *fileSystem) dropStaleAttributes(n *node) {
-	f.mu.Lock()
-	marked := n.attrsMarked
-	if n.needsAnswer {
-		n.needsAnswer = false
-		n.attrsDropped = marked
+// inode returns n's number. That stays while the kernel knows n, even if its entry's changes. The caller holds mu.
+func (n *node) inode() uint64 {
+	if n.number == 0 && n.info.ID != 0 {
+		n.number = inode(&n.info)
 	}
-	stale := n.attrsDropped < marked
-	f.mu.Unlock()
-	if !stale {
-		return
-	}
-	_ = f.conn.DropAttributes(n.id) // It fails if the kernel has none.
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	n.attrsDropped = max(n.attrsDropped, marked)
+	return cmp.Or(n.number, inode(&n.info))
 }
+
+func fileType(info *client.Info) uint32 { return unixMode(info) & syscall.S_IFMT }
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		if info := f.infoOf(n); info.IsDir() {
-			if err := cmp.Or(f.reachUnlessOpen(ctx, caller(in.Caller), n), f.refresh(ctx, n)); err != nil {
-				return err
-			}
-		} else {
-			f.followUnopened(ctx, n)
+		if err := f.refresh(ctx, n); err != nil {
+			return err
+		}
+		if f.isOpen(n) {
 			followed := f.followAppends(ctx, n)
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
@@ -197,7 +171,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 				}
 			}
 		}
-		return f.withFreshPages(ctx, n, func() { n.describe(out) })
+		return f.withFreshPages(ctx, n, func() { fillAttr(n, &out.Attr) })
 	})
 }
 
@@ -213,15 +187,15 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	handle, _ := in.GetFh()
 	return f.serveChangeBy(interrupt, &in.InHeader, author{thread: in.Pid, handle: handle}, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)
-		if info := f.infoOf(n); info.IsDir() && !who.isRoot() {
-			if err := cmp.Or(f.reachUnlessOpen(ctx, who, n), f.refresh(ctx, n)); err != nil {
+		if !who.isRoot() {
+			if err := f.recheck(ctx, n); err != nil {
 				return err
 			}
 		}
 		defer func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			n.describe(out)
+			fillAttr(n, &out.Attr)
 		}()
 		if f.undoesFailedWrite(n, in) {
 			return nil
@@ -231,6 +205,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			err := f.truncateByPath(ctx, n, in)
 			go f.showSaved(f.life, n) // The kernel holds the file's pages meanwhile.
 			return err
+		}
+		if in.Valid&fuse.FATTR_MTIME != 0 && !resize {
+			f.collectPages(ctx, n) // Were a mapping's earlier writes handed over later, they would move the time.
 		}
 		kind := ofAttributes
 		if resize {
@@ -253,7 +230,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 func (f *fileSystem) setRequested(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
 	who := caller(in.Caller)
 	info := f.infoOf(n)
-	if err := who.maySet(&info, in); err != nil && !f.AllowOther {
+	if err := f.allowSet(who, n, in); err != nil {
 		return err
 	}
 	attr := requested(who, &info, in)
@@ -280,10 +257,11 @@ func (f *fileSystem) setRequested(ctx context.Context, n *node, in *fuse.SetAttr
 // truncateByPath saves at once, since no close will follow. What others have written is
 // saved first, so that a truncation which fails can be dropped, and does not appear later.
 func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
-	if _, err := f.catchUpForPath(ctx, n, in.Pid, &in.Size); err != nil {
+	newest, err := f.readAnew(ctx, f.planned, n, nil)
+	if err != nil {
 		return err
 	}
-	if err := f.prepareWriting(ctx, n, in.Pid); err != nil {
+	if err := f.prepareWriting(ctx, n); err != nil {
 		return err
 	}
 	request := *in // The save may outlive the kernel's request.
@@ -294,6 +272,12 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 	return f.finish(ctx, n, func() error {
 		if err := f.save(f.life, n); err != nil {
 			return err
+		}
+		// Descriptors that have an older version would move once this is saved, so they may now.
+		if newest != nil && newest.Tree != f.infoOf(n).Tree {
+			if err := f.catchUp(f.life, n); err != nil {
+				return err
+			}
 		}
 		before := f.infoOf(n)
 		err := f.setRequested(lasting, n, &request)
@@ -375,7 +359,7 @@ func (n *node) setLater(attr client.Attr) {
 // The caller holds n's lock.
 func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) error {
 	f.mu.Lock()
-	local := n.draft != nil || n.gone || n.id == fuse.FUSE_ROOT_ID
+	local := n.draft != nil || n.gone || n.isRoot()
 	if local {
 		n.setLater(attr)
 	}
@@ -390,20 +374,21 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, attr client.Attr) err
 	now := time.Now()
 	attr.ChangeTime = &now
 	return f.enter(ctx, 1, func() error {
-		var saved client.Saved
+		var saved outcome
 		at := f.pathOf(n)
-		change := func(at string) client.Change { return client.SetAttr(at, attr) }
-		if !f.deferFor(ctx, n, newTicket(actionSetAttr, at, change(at)), f.planSetAttr(ctx, n, at, attr)) {
+		changes := func(paths []string) []client.Change { return []client.Change{client.SetAttr(paths[0], attr)} }
+		t := newTicket(actionSetAttr, at, changes([]string{at})...)
+		if !f.deferFor(ctx, n, t, f.planSetAttr(ctx, t, n, attr)) {
 			var err error
-			_, saved, err = f.update(ctx, n, change)
-			if err != nil {
+			saved, err = f.change(ctx, update{on: []*node{n}, changes: changes})
+			if err != nil && !isMissing(err) { // One that was removed takes them all the same.
 				return err
 			}
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		apply(&n.info, attr, now)
-		n.info.Epoch = max(n.info.Epoch, saved.Epoch)
+		n.info.Epoch = max(n.info.Epoch, saved.epoch)
 		n.changed = f.next()
 		return nil
 	})

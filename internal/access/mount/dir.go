@@ -5,7 +5,6 @@ package mount
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,7 +25,7 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 		if f.queue.isEmpty() {
 			f.snapshot.expectReads() // Whoever lists a directory mostly looks at its entries next.
 		}
-		if err := cmp.Or(f.recheck(ctx, dir), f.recheckAbove(ctx, dir), f.permit(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
+		if err := cmp.Or(f.recheck(ctx, dir), f.allow(ctx, caller(in.Caller), dir, fuse.R_OK)); err != nil {
 			return err
 		}
 		f.mu.Lock()
@@ -48,9 +47,6 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 				l.entries, err = f.list(ctx, dir)
 				return err
 			})
-			if errors.Is(err, client.ErrNotExist) || errors.Is(err, errDirGone) {
-				return syscall.ESTALE // It may have been moved, and the C library takes ENOENT for "empty".
-			}
 			if err != nil {
 				return err
 			}
@@ -61,38 +57,71 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	})
 }
 
-// list returns what a directory holds, with the files being created in it here.
+// list returns what a directory holds, with the files being created in it here. It fails
+// with ErrNotExist only for one that is proved to be removed, as the C library takes that for "empty".
 func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, error) {
-	entry := func(name string, info *client.Info) fuse.DirEntry {
-		return fuse.DirEntry{Name: name, Ino: inode(info), Mode: unixMode(info)}
+	entry := func(name string, n *node) fuse.DirEntry {
+		return fuse.DirEntry{Name: name, Ino: n.inode(), Mode: unixMode(&n.info)}
 	}
-	f.mu.Lock()
-	at := dir.path()
-	entries := []fuse.DirEntry{entry(".", &dir.info), entry("..", &cmp.Or(dir.parent, dir).info)}
-	for name, n := range dir.children {
-		if n.isNew {
-			entries = append(entries, entry(name, &n.info))
+	for {
+		f.mu.Lock()
+		at := dir.path()
+		entries := []fuse.DirEntry{entry(".", dir), entry("..", cmp.Or(dir.parent, dir))}
+		for _, n := range f.newFilesIn(dir) {
+			entries = append(entries, entry(n.name, n))
 		}
-	}
-	f.mu.Unlock()
-	for info, err := range f.source().list(ctx, at) {
-		if err != nil {
+		f.mu.Unlock()
+		listed, err := f.source().list(ctx, at, func(info client.Info) bool {
+			entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: f.numberOf(&info), Mode: unixMode(&info)})
+			return true
+		})
+		if err != nil && !isMissing(err) {
 			return nil, err
 		}
-		entries = append(entries, entry(info.Name, &info))
+		if err == nil && f.recognize(dir, at, &listed) {
+			slices.SortFunc(entries[2:], func(a, b fuse.DirEntry) int { return strings.Compare(a.Name, b.Name) })
+			return slices.CompactFunc(entries, func(a, b fuse.DirEntry) bool { return a.Name == b.Name }), nil
+		}
+		if err := f.relocateByPath(ctx, dir, at); err != nil {
+			return nil, err
+		}
 	}
-	slices.SortFunc(entries[2:], func(a, b fuse.DirEntry) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(entries, func(a, b fuse.DirEntry) bool { return a.Name == b.Name }), nil
+}
+
+// numberOf returns the inode number that stat gives for an entry.
+func (f *fileSystem) numberOf(info *client.Info) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if nodes := f.nodesOf(info); len(nodes) > 0 {
+		return nodes[0].inode()
+	}
+	return inode(info)
+}
+
+// nodesOfDir returns dir, and any other node that it has: see findRenamedDir. The caller holds mu.
+func (f *fileSystem) nodesOfDir(dir *node) []*node {
+	isElsewhere := func(n *node) bool { return n == dir || n.path() != dir.path() }
+	return append(slices.DeleteFunc(f.nodesOf(&dir.info), isElsewhere), dir)
+}
+
+// newFilesIn returns the files in dir that have no entry yet. The caller holds mu.
+func (f *fileSystem) newFilesIn(dir *node) (files []*node) {
+	for _, twin := range f.nodesOfDir(dir) {
+		for _, n := range twin.children {
+			if n.isNew {
+				files = append(files, n)
+			}
+		}
+	}
+	return files
 }
 
 // checkEmpty finds what the servers cannot: entries that are not saved yet.
 func (f *fileSystem) checkEmpty(dir *node) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, n := range dir.children {
-		if n.isNew {
-			return syscall.ENOTEMPTY
-		}
+	if len(f.newFilesIn(dir)) > 0 {
+		return syscall.ENOTEMPTY
 	}
 	return nil
 }

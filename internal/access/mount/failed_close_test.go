@@ -23,7 +23,7 @@ func TestAFailedCloseFailsEveryHandleThatWroteToItsDraft(t *testing.T) {
 	daemon := openLog(2)
 	retry := openLog(3)
 	flush := &fuse.FlushIn{InHeader: job.InHeader, Fh: job.Fh, LockOwner: job.LockOwner}
-	b.fs.searchLimit = 0 // so that a save fails while the file is away
+	restore := b.loseTrail(b.file) // so that a save fails while the file is away
 	b.applyAsBob(client.Mkdir("/dir", client.Attr{}), client.Rename("/lock", "/dir/log"))
 	b.write(daemon, "daemon;")
 	job.Offset = uint64(daemon.Size)
@@ -33,10 +33,7 @@ func TestAFailedCloseFailsEveryHandleThatWroteToItsDraft(t *testing.T) {
 	}
 
 	// The job may not have heard of that, so nothing through its handle may succeed any more.
-	b.check(b.file.with(t.Context(), func() error {
-		b.fs.searchLimit = searchLimit
-		return nil
-	}))
+	restore()
 	job.Offset += uint64(job.Size)
 	_, written := b.fs.Write(nil, job, []byte("line;"))
 	synced := b.fs.Fsync(nil, &fuse.FsyncIn{InHeader: job.InHeader, Fh: job.Fh})

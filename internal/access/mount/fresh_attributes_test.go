@@ -8,12 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // keepStatting has three threads stat a file until the test ends.
@@ -48,15 +46,14 @@ func TestAStatShowsAnotherMachinesChmodWhileOthersStatTheFile(t *testing.T) {
 }
 
 func TestAStatShowsAnotherMachinesChownWhileOthersStatTheFile(t *testing.T) {
-	openbug.Expect(t)
 	needRoot(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/stamp", "")
 	keepStatting(t, a+"/stamp")
-	for owner, began := 1000, time.Now(); time.Since(began) < time.Minute; owner++ {
+	for owner := 1000; owner < 1500; owner++ {
 		check(t, os.Chown(b+"/stamp", owner, owner))
 		if got := lstat(t, a+"/stamp").Uid; int(got) != owner {
-			openbug.Shown(t, "after chown %d, stat shows %d", owner, got)
+			t.Fatalf("after chown %d, stat shows %d", owner, got)
 		}
 	}
 }

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,6 +23,8 @@ type handle struct {
 	unconfirmed bool
 	// displaced is set if its file was found to have left its path while it was unconfirmed.
 	displaced bool
+	// flushed is when a descriptor of it was last closed.
+	flushed time.Time
 	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
@@ -64,4 +67,14 @@ func (f *fileSystem) handle(id uint64) handle {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.handles[id]
+}
+
+// editHandle changes a handle, if it is still open.
+func (f *fileSystem) editHandle(id uint64, edit func(*handle)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h, open := f.handles[id]; open {
+		edit(&h)
+		f.handles[id] = h
+	}
 }

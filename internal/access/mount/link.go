@@ -5,6 +5,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path"
 	"slices"
@@ -39,22 +40,6 @@ func (n *node) addName(dir *node, name string) {
 	n.attach(dir, name)
 }
 
-// goBy has changes to a file sent by a name that was just found to lead to it. Another
-// machine may have removed the one that it went by. The caller holds mu.
-func (n *node) goBy(dir *node, name string) {
-	if n.parent != dir || n.name != name {
-		n.addName(dir, name)
-	}
-}
-
-// otherPaths returns the further names under which n was found. The caller holds mu.
-func (n *node) otherPaths() (paths []string) {
-	for _, a := range n.aliases {
-		paths = append(paths, path.Join(a.dir.path(), a.name))
-	}
-	return paths
-}
-
 // dropName keeps lookups of one name from finding n, which goes by another from then
 // on if one is known. The caller holds mu.
 func (n *node) dropName(dir *node, name string) {
@@ -79,49 +64,38 @@ func (n *node) dropAliases() {
 	n.aliases = nil
 }
 
-// unlinked records that this mount has removed or replaced one of the names of n. They were
-// counted before: a lookup of another may have seen the change since. The caller holds n's
-// lock and mu.
-func (f *fileSystem) unlinked(n, dir *node, name string, names int) {
-	if n.escaped {
-		n.escaped = false
-		n.dropName(dir, name)
-		return
-	}
-	if names == 1 {
-		for _, sibling := range f.siblings(n) {
-			sibling.bury()
-		}
-		n.bury()
-		return
-	}
-	n.dropName(dir, name)
-	n.info.Links = names - 1
-	n.info.ChangeTime = time.Now()
+// unlinked records that this mount has removed or replaced a name, which the last lookup had found to be one
+// of n's, among so many. If n is open, its writes must go nowhere only if it is proved to have none left: another
+// machine may have given it one, or this one to another file. The caller holds n's lock, and is inside the gate.
+func (f *fileSystem) unlinked(ctx context.Context, n *node, name alias, names int, proved bool) {
+	f.mu.Lock()
+	n.dropName(name.dir, name.name)
 	n.changed = f.next()
+	isOpen := func(n *node) bool { return n.opens > 0 }
+	needsProof := !proved && !n.info.IsDir() && slices.ContainsFunc(append(f.siblings(n), n), isOpen)
+	at := n.path()
+	f.mu.Unlock()
+	wasLast := names == 1
+	if needsProof {
+		err := f.relocate(ctx, n, at) // If it fails, the file's next save tries again.
+		unprovable := errors.Is(err, client.ErrUntraced) && f.infoOf(n).Chain != 0
+		wasLast = wasLast && unprovable
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if wasLast {
+		f.buryAll(n)
+	}
+	n.info.Links = max(names-1, 1)
+	n.info.ChangeTime = time.Now()
 }
 
-// countNames returns how many names n has, before the one at a path goes. A lookup
-// does not ask about a file with a draft, which must still be saved if another machine
-// has given it a name. The draft may have been saved since the lookup, and a stale view
-// may not show the name, so any open file is asked about. The caller holds n's lock, and is inside the gate.
-func (f *fileSystem) countNames(ctx context.Context, n *node, at string) (int, error) {
-	info := f.infoOf(n)
-	if f.isOpenFile(n) {
-		newest, err := f.planned().stat(ctx, at, false)
-		if err != nil && !isMissing(err) {
-			return 0, err
-		}
-		if isSameFile(newest, info) {
-			info = newest
-		}
+// countNames returns how many names n had at its last lookup.
+func (f *fileSystem) countNames(n *node) int {
+	if info := f.infoOf(n); info.IsLinked() {
+		return info.Links
 	}
-	n.countedAt = 0
-	if !info.IsLinked() {
-		n.countedAt = info.Epoch
-		return 1, nil
-	}
-	return info.Links, nil
+	return 1
 }
 
 // Link is never deferred, and neither is any change to a file with several names.
@@ -136,15 +110,14 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		if err := f.permitLink(ctx, caller(in.Caller), n); err != nil {
 			return err
 		}
-		if err := f.permit(ctx, caller(in.Caller), dir, fuse.W_OK|fuse.X_OK); err != nil {
+		if err := f.allow(ctx, caller(in.Caller), dir, fuse.W_OK|fuse.X_OK); err != nil {
 			return err
 		}
 		// Whoever finds the new name must find what was written under the old.
 		if err := f.flush(ctx, n); err != nil {
 			return err
 		}
-		// A file that was created lately has no ID until the queue has been saved. And a
-		// link puts a file into place as a rename does.
+		// A link puts a file into place as a rename does.
 		if err := f.queue.checkEarlier(ctx); err != nil {
 			return err
 		}
@@ -175,25 +148,10 @@ func (f *fileSystem) permitLink(ctx context.Context, who caller, n *node) error 
 }
 
 func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *fuse.EntryOut) error {
-	if err := f.learnID(ctx, n); err != nil {
-		return err
-	}
-	f.mu.Lock()
-	change := client.Link(n.path(), path.Join(dir.path(), name))
-	id := n.info.ID
-	names := linkCount(&n.info)
-	gone := n.gone
-	f.mu.Unlock()
-	if gone {
-		return syscall.ENOENT
-	}
-	if id != 0 {
-		change = change.IfID(id)
-	}
-	_, err := f.apply(ctx, change)
-	if isElsewhere(err) {
-		return syscall.ESTALE // The kernel looks both names up again.
-	}
+	names := f.countNames(n)
+	_, err := f.change(ctx, update{on: []*node{n, dir}, changes: func(paths []string) []client.Change {
+		return []client.Change{client.Link(paths[0], path.Join(paths[1], name))}
+	}})
 	if err != nil {
 		return err
 	}
@@ -213,9 +171,4 @@ func linkCount(info *client.Info) int {
 		return max(info.Links, 2)
 	}
 	return max(info.Links, 1)
-}
-
-// isSameFile reports whether two entries are names of one file.
-func isSameFile(a, b client.Info) bool {
-	return a.ID != 0 && a.ID == b.ID && a.Chain == b.Chain && a.Zone == b.Zone
 }

@@ -656,17 +656,8 @@ func (f *fileSystem) takeShared(ctx context.Context, l *fileLock, r client.Range
 		if err := ask(ctx, r); !isElsewhere(err) {
 			return false, err
 		}
-		err := n.with(ctx, func() error {
-			f.mu.Lock()
-			changedHere := n.gone || n.path() != at
-			f.mu.Unlock()
-			if changedHere {
-				return f.queue.drain(ctx)
-			}
-			_, err := f.relocate(ctx, n)
-			return err
-		})
-		if err != nil {
+		err := n.with(ctx, func() error { return f.relocate(ctx, n, at) })
+		if err != nil && !isMissing(err) {
 			return false, err
 		}
 	}

@@ -81,16 +81,15 @@ func (q *queue) report(at string, process uint32) error {
 	return q.losses.report(at, process)
 }
 
-// explainMiss comes after a lookup has found nothing at a path. If that is because a mkdir
-// was not saved, a program that wants to write there hears of the loss, and not "no such file".
-func (q *queue) explainMiss(at string, thread uint32) error {
+// explainMiss comes after a lookup has found nothing at a path. If that is because a mkdir was not
+// saved, programs hear of the loss, and not "no such file", until an fsync has reported it.
+func (q *queue) explainMiss(at string) error {
 	if q == nil {
 		return nil
 	}
 	q.mu.Lock()
-	lost := q.losses.byPath[at]
-	q.mu.Unlock()
-	if lost.madeDir && kernel.Thread(thread).OpensToWrite() {
+	defer q.mu.Unlock()
+	if lost := q.losses.byPath[at]; lost.madeDir {
 		return lost.err
 	}
 	return nil

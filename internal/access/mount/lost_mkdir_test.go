@@ -10,8 +10,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // mountWithLostMkdir returns the folder of a mount that has lost a deferred mkdir of /new.
@@ -29,25 +31,41 @@ func mountWithLostMkdir(t *testing.T) string {
 	return dir
 }
 
-func TestWritingBelowALostMkdirReportsTheLoss(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the mount may not be able to trace this process")
-	}
+func TestCallsBelowALostMkdirReportTheLoss(t *testing.T) {
 	dir := mountWithLostMkdir(t)
-	if err := os.WriteFile(dir+"/new/file", nil, 0o644); !errors.Is(err, syscall.EIO) {
-		t.Errorf("creating a file gave %v, want EIO", err)
+	for call, err := range map[string]error{
+		"create": os.WriteFile(dir+"/new/file", nil, 0o644),
+		"mkdir":  os.Mkdir(dir+"/new/sub", 0o755),
+		"chmod":  os.Chmod(dir+"/new/file", 0o644),
+	} {
+		if !errors.Is(err, syscall.EIO) {
+			t.Errorf("%s gave %v, want EIO", call, err)
+		}
 	}
-	if err := os.MkdirAll(dir+"/new", 0o755); err != nil {
+	root, err := os.Open(dir)
+	if err != nil {
 		t.Fatal(err)
 	}
-	if err := os.WriteFile(dir+"/new/file", nil, 0o644); err != nil {
+	defer root.Close()
+	if err := root.Sync(); !errors.Is(err, syscall.EIO) {
+		t.Errorf("fsync gave %v, want EIO", err)
+	}
+	if err := errors.Join(os.Mkdir(dir+"/new", 0o755), os.WriteFile(dir+"/new/file", nil, 0o644)); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func TestMakingADirectoryBelowALostMkdirReportsTheLoss(t *testing.T) {
-	openbug.Expect(t)
-	if err := os.Mkdir(mountWithLostMkdir(t)+"/new/sub", 0o755); errors.Is(err, syscall.ENOENT) {
-		openbug.Shown(t, "%v", err)
+// The node is a working directory's. Another machine has made a directory of that name.
+func TestADirectoryWhoseMkdirWasLostIsNotTheOneThatHasItsName(t *testing.T) {
+	b := newLockBench(t)
+	info := client.Info{Mode: rootMode}
+	chooseInode(&info)
+	lost := b.fs.add(b.fs.nodes[fuse.FUSE_ROOT_ID], "new", info)
+	b.applyAsBob(client.Mkdir("/new", client.Attr{}))
+	header := fuse.InHeader{NodeId: lost.id}
+	lookup := b.fs.Lookup(nil, &header, "sub", new(fuse.EntryOut))
+	mkdir := b.fs.Mkdir(nil, &fuse.MkdirIn{InHeader: header}, "sub", new(fuse.EntryOut))
+	if lookup != fuse.EIO || mkdir != fuse.EIO {
+		t.Errorf("a lookup and a mkdir have ended with %v and %v", lookup, mkdir)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
-	"slices"
 	"syscall"
 	"time"
 
@@ -23,7 +22,7 @@ import (
 
 // newInfo checks that who may add to dir, and describes the new entry.
 func (f *fileSystem) newInfo(ctx context.Context, who caller, dir *node, name string, mode fs.FileMode) (client.Info, error) {
-	if err := f.permit(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
+	if err := f.allow(ctx, who, dir, fuse.W_OK|fuse.X_OK); err != nil {
 		return client.Info{}, err
 	}
 	now, parent := time.Now(), f.infoOf(dir)
@@ -35,12 +34,12 @@ func (f *fileSystem) newInfo(ctx context.Context, who caller, dir *node, name st
 		}
 	}
 	at := path.Join(f.pathOf(dir), name)
-	place, err := f.enclosureOf(ctx, at)
-	if err != nil {
+	var chainErr, zoneErr error
+	info.Chain, chainErr = f.client.ChainOf(ctx, at)
+	info.Zone, zoneErr = f.client.ZoneOf(ctx, at)
+	if err := cmp.Or(chainErr, zoneErr); err != nil {
 		return info, err
 	}
-	info.Chain = place.chain
-	info.Zone = place.zone
 	// Refuse now what the policy will: many programs do not check close.
 	return info, f.client.MayWrite(ctx, at)
 }
@@ -65,9 +64,9 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		n := newNode(0, info)
 		t := creation(at, info)
 		t.made = n
-		if f.deferChange(ctx, t, f.planCreate(ctx, at, info)) {
+		if f.deferChange(ctx, t, f.planIn(ctx, t, f.planCreate(ctx, at, info), dir)) {
 			n.ticket = t
-		} else if err := f.makeNow(ctx, n, at, t.changes); err != nil {
+		} else if err := f.makeNow(ctx, n, dir); err != nil {
 			return err
 		}
 		f.mu.Lock()
@@ -90,15 +89,19 @@ func creation(at string, info client.Info) *ticket {
 }
 
 // makeNow saves the entry of a node that nobody else knows yet.
-func (f *fileSystem) makeNow(ctx context.Context, n *node, at string, changes []client.Change) error {
-	saved, err := f.apply(ctx, changes...)
+func (f *fileSystem) makeNow(ctx context.Context, n, dir *node) error {
+	var at string
+	saved, err := f.change(ctx, update{on: []*node{dir}, changes: func(paths []string) []client.Change {
+		at = path.Join(paths[0], n.info.Name)
+		return creation(at, n.info).changes
+	}})
 	if err != nil {
 		return err
 	}
 	f.learnEnclosure(ctx, n, at)
-	n.info.ID = saved.Version(0)
-	n.info.Version = n.info.ID
-	n.info.Epoch = saved.Epoch
+	n.info.ID = saved.version
+	n.info.Version = saved.version
+	n.info.Epoch = saved.epoch
 	if n.info.IsDir() {
 		f.leaser.want(at) // Whoever makes a directory mostly fills it next.
 	}
@@ -156,20 +159,11 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			return nil
 		}
 		replaces := in.Flags&(syscall.O_TRUNC|syscall.O_APPEND) == syscall.O_TRUNC
-		if !replaces {
-			if err := f.confirmAbsent(ctx, dir, name, in.Pid); err != nil {
-				return err
-			}
-		}
-		madeIn, err := f.identifyDir(ctx, dir)
-		if err != nil {
-			return err
-		}
 		chooseInode(&info)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if dir.vanished {
-			return errDirGone
+		if dir.gone { // The lookup just before has found out.
+			return syscall.ENOENT
 		}
 		n := f.add(dir, name, info)
 		dir.beforeCreate = dir.info.ChangeTime
@@ -178,7 +172,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		n.draft.positioned = replaces
 		n.draft.truncated = replaces
 		n.isNew = true
-		n.madeIn = madeIn
 		f.open(n, caller(in.Caller), in.Flags, &out.OpenOut)
 		f.noteAuthor(ctx, n)
 		n.introduce(&out.EntryOut)
@@ -191,12 +184,6 @@ func (f *fileSystem) child(dir *node, name string) *node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return dir.children[name]
-}
-
-// bury marks a node whose name has been removed or taken. The caller holds mu.
-func (n *node) bury() {
-	n.detach()
-	n.gone, n.info.ChangeTime = true, time.Now()
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, h *fuse.InHeader, name string) fuse.Status {
@@ -216,37 +203,45 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if err := f.permitRemove(ctx, caller(h.Caller), dir, n); err != nil {
 			return err
 		}
-		anchors, err := f.anchorsOf(ctx, dir)
+		return n.with(ctx, func() error {
+			return f.enter(ctx, 1, func() error { return f.removeName(ctx, n, alias{dir, name}, change) })
+		})
+	})
+}
+
+// removeName removes what has a name, which was n at the lookup. The caller holds n's lock, and is inside the gate.
+func (f *fileSystem) removeName(ctx context.Context, n *node, name alias, change func(string) client.Change) error {
+	if err := f.checkEmpty(n); err != nil {
+		return err
+	}
+	names := f.countNames(n)
+	at := path.Join(f.pathOf(name.dir), name.name)
+	t := newTicket(actionRemove, at, change(at))
+	settled := n.isNew || f.deferChange(ctx, t, f.planIn(ctx, t, f.planRemove(ctx, n, at), name.dir))
+	if !settled {
+		_, err := f.conclude(ctx, update{on: []*node{name.dir}, changes: func(paths []string) []client.Change {
+			return []client.Change{change(path.Join(paths[0], name.name))}
+		}})
+		if errors.Is(err, client.ErrTooLarge) {
+			err = f.removeAlone(ctx, name)
+		}
 		if err != nil {
 			return err
 		}
-		return n.with(ctx, func() error {
-			return f.enter(ctx, 1, func() error {
-				f.mu.Lock()
-				at, isNew, isDir := path.Join(dir.path(), name), n.isNew, n.info.IsDir()
-				f.mu.Unlock()
-				if isDir {
-					if err := f.checkEmpty(n); err != nil {
-						return err
-					}
-				}
-				names, err := f.countNames(ctx, n, at)
-				if err != nil {
-					return err
-				}
-				t := newTicket(actionRemove, at, change(at))
-				if !isNew && !f.deferChange(ctx, t, f.planAnchored(ctx, anchors, f.planRemove(ctx, n, at))) {
-					if _, err := f.displaceAnchored(ctx, anchors, n, alias{dir, name}, change(at)); err != nil {
-						return err
-					}
-				}
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				f.unlinked(n, dir, name, names)
-				return nil
-			})
-		})
-	})
+	}
+	f.unlinked(ctx, n, name, names, settled)
+	return nil
+}
+
+// removeAlone removes a name of a file whose others are too costly to reach. Only an update with a single
+// change can. So its condition is the version that the name has in its directory.
+func (f *fileSystem) removeAlone(ctx context.Context, name alias) error {
+	found, at, err := f.readIn(ctx, f.planned, name.dir, name.name, false)
+	if found == nil {
+		return cmp.Or(err, client.ErrNotExist)
+	}
+	_, err = f.apply(ctx, client.Unlink(at).IfVersion(found.Version))
+	return err
 }
 
 func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -267,7 +262,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if r.node == r.replaced {
 			return nil // the file changed between the kernel's two lookups of one name
 		}
-		if r.replaced != nil && isSameFile(f.infoOf(r.node), f.infoOf(r.replaced)) {
+		if r.replaced != nil && isSameEntry(new(f.infoOf(r.node)), new(f.infoOf(r.replaced))) {
 			return syscall.ESTALE // Once the kernel has looked again, it knows that there is nothing to do.
 		}
 		if err := f.permitRename(ctx, caller(in.Caller), &r); err != nil {
@@ -277,11 +272,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		if err := f.flush(ctx, r.node); err != nil {
 			return err
 		}
-		anchors, err := f.anchorsOf(ctx, r.from, r.to)
-		if err != nil {
-			return err
-		}
-		r.anchors = anchors
 		return r.node.with(ctx, func() error {
 			if r.replaced == nil {
 				return f.rename(ctx, &r)
@@ -297,11 +287,10 @@ type renaming struct {
 	oldName, name  string
 	replaced       *node // may be nil
 	noReplace      bool
-	anchors        []anchor
 }
 
 func (f *fileSystem) permitRename(ctx context.Context, who caller, r *renaming) error {
-	err := cmp.Or(f.permitRemove(ctx, who, r.from, r.node), f.permit(ctx, who, r.to, fuse.W_OK|fuse.X_OK))
+	err := cmp.Or(f.permitRemove(ctx, who, r.from, r.node), f.allow(ctx, who, r.to, fuse.W_OK|fuse.X_OK))
 	if err == nil && r.replaced != nil {
 		err = f.permitRemove(ctx, who, r.to, r.replaced)
 	}
@@ -317,33 +306,24 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		weight = wholeGate // every path below it changes
 	}
 	return f.enter(ctx, weight, func() error {
-		f.mu.Lock()
-		from, to := path.Join(r.from.path(), r.oldName), path.Join(r.to.path(), r.name)
-		f.mu.Unlock()
-		if r.replaced != nil && weight == wholeGate {
-			if err := f.checkEmpty(r.replaced); err != nil {
-				return err
-			}
-		}
 		var replacedNames int
 		if r.replaced != nil {
-			var err error
-			replacedNames, err = f.countNames(ctx, r.replaced, to)
-			if err != nil {
+			replacedNames = f.countNames(r.replaced)
+			if err := f.checkEmpty(r.replaced); err != nil {
 				return err
 			}
 		}
 		// The ctime that programs are shown now is the one that must be saved.
 		now := time.Now()
-		epoch, err := f.move(ctx, r, from, to, now)
+		epoch, err := f.move(ctx, r, now)
 		if err != nil {
 			return err
 		}
+		if r.replaced != nil {
+			f.unlinked(ctx, r.replaced, alias{r.to, r.name}, replacedNames, epoch == 0 || r.replaced.isNew)
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if r.replaced != nil {
-			f.unlinked(r.replaced, r.to, r.name, replacedNames)
-		}
 		n.dropName(r.from, r.oldName)
 		n.addName(r.to, r.name)
 		n.info.ChangeTime = now
@@ -354,68 +334,32 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 }
 
 // move saves a rename or defers it, in which case the epoch is 0.
-func (f *fileSystem) move(ctx context.Context, r *renaming, from, to string, now time.Time) (epoch uint64, err error) {
+func (f *fileSystem) move(ctx context.Context, r *renaming, now time.Time) (epoch uint64, err error) {
 	rename := client.Rename
 	if r.noReplace {
 		rename = client.RenameNoReplace
 	}
-	changes := []client.Change{rename(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now})}
-	if f.infoOf(r.node).IsLinked() {
-		changes = changes[:1] // Setting attributes would need the right to write at every name.
+	changes := func(dirs []string) []client.Change {
+		from, to := path.Join(dirs[0], r.oldName), path.Join(dirs[1], r.name)
+		if f.infoOf(r.node).IsLinked() {
+			return []client.Change{rename(from, to)} // Setting attributes would need the right to write at every name.
+		}
+		return []client.Change{rename(from, to), client.SetAttr(to, client.Attr{ChangeTime: &now})}
 	}
-	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes}
-	if f.deferFor(ctx, r.node, t, f.planAnchored(ctx, r.anchors, f.planRename(ctx, r, from, to, now))) {
+	dirs := []string{f.pathOf(r.from), f.pathOf(r.to)}
+	from, to := path.Join(dirs[0], r.oldName), path.Join(dirs[1], r.name)
+	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes(dirs)}
+	if f.deferFor(ctx, r.node, t, f.planIn(ctx, t, f.planRename(ctx, r, from, to, now), r.from, r.to)) {
 		return 0, nil
 	}
-	saved, err := f.displaceAnchored(ctx, r.anchors, r.replaced, alias{r.to, r.name}, changes...)
-	return saved.Epoch, err
-}
-
-// displace concludes changes that remove or replace what has a name, which was n at the
-// lookup, or nothing if that is nil. If n is open and another machine has given the name to
-// another file since, or n a further name, n is marked as having escaped, or its writes would go nowhere.
-func (f *fileSystem) displace(ctx context.Context, n *node, name alias, changes ...client.Change) (client.Saved, error) {
-	if n == nil || !f.isOpenFile(n) {
-		return f.conclude(ctx, changes...)
-	}
-	if err := f.queue.drain(ctx); err != nil { // which gives an ID to a new file
-		return client.Saved{}, err
-	}
-	info := f.infoOf(n)
-	at := path.Join(f.pathOf(name.dir), name.name)
-	check := client.Check(at).IfID(info.ID)
-	saved, err := f.conclude(ctx, append([]client.Change{check}, changes...)...)
-	if err == nil && n.countedAt != 0 && f.hasWriter(n) {
-		n.escaped = f.mayHaveGainedName(ctx, trail{id: info.ID, enclosure: enclosing(&info), path: at, epoch: n.countedAt})
-	}
-	refusal, _ := errors.AsType[*client.Error](err)
-	if !isElsewhere(err) || refusal == nil || refusal.Change != 0 {
-		return saved, err
-	}
-	saved, err = f.conclude(ctx, changes...)
-	n.escaped = err == nil
-	return saved, err
-}
-
-// isOpenFile reports whether n is a file with an entry, of which any node is open.
-func (f *fileSystem) isOpenFile(n *node) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	isOpen := func(n *node) bool { return n.opens > 0 }
-	return !n.info.IsDir() && !n.isNew && (isOpen(n) || slices.ContainsFunc(f.siblings(n), isOpen))
-}
-
-// hasWriter reports whether any node of n's file is open for writing.
-func (f *fileSystem) hasWriter(n *node) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return n.writers > 0 || slices.ContainsFunc(f.siblings(n), func(s *node) bool { return s.writers > 0 })
+	saved, err := f.conclude(ctx, update{on: []*node{r.from, r.to}, changes: changes})
+	return saved.epoch, err
 }
 
 // conclude saves a removal or a rename, unless deferred work before it has failed.
-func (f *fileSystem) conclude(ctx context.Context, changes ...client.Change) (client.Saved, error) {
+func (f *fileSystem) conclude(ctx context.Context, u update) (outcome, error) {
 	if err := f.queue.checkEarlier(ctx); err != nil {
-		return client.Saved{}, err
+		return outcome{}, err
 	}
-	return f.apply(ctx, changes...)
+	return f.change(ctx, u)
 }

@@ -4,7 +4,6 @@ package mount
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"path"
 
@@ -85,7 +84,7 @@ func (o *overlay) find(at string) (info client.Info, known bool, err error) {
 	}
 	parent, parentKnown := o.entries[path.Dir(dir)][path.Base(dir)]
 	if parentKnown && (parent.info == nil || !parent.info.IsDir()) {
-		return info, true, errDirGone
+		return info, true, client.ErrNotDir
 	}
 	return info, known || o.newDirs[dir] != nil, client.ErrNotExist
 }
@@ -146,7 +145,18 @@ func (s withOverlay) stat(ctx context.Context, at string, fetch bool) (client.In
 	return s.saved().stat(ctx, at, fetch)
 }
 
-func (s withOverlay) list(ctx context.Context, dir string) iter.Seq2[client.Info, error] {
+func (s withOverlay) statIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {
+	var known bool
+	if err := s.look(ctx, func(o *overlay) { _, known, _ = o.find(at) }); err != nil {
+		return dir, info, err
+	}
+	if known || s.queue.client.Owned(at) != nil {
+		return statApart(ctx, s, at, fetch) // The lease keeps the directory in place.
+	}
+	return s.saved().statIn(ctx, at, fetch)
+}
+
+func (s withOverlay) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	var queued map[string]overlaid
 	var isNew bool
 	err := s.look(ctx, func(o *overlay) {
@@ -154,22 +164,17 @@ func (s withOverlay) list(ctx context.Context, dir string) iter.Seq2[client.Info
 		isNew = o.newDirs[dir] != nil
 	})
 	if err != nil {
-		return failed(err)
+		return client.Info{}, err
 	}
-	return func(yield func(client.Info, error) bool) {
-		for _, entry := range queued {
-			if entry.info != nil && !yield(*entry.info, nil) {
-				return
-			}
-		}
-		if isNew {
-			return
-		}
-		for info, err := range s.saved().list(ctx, dir) {
-			_, replaced := queued[info.Name]
-			if !replaced && !yield(info, err) {
-				return
-			}
-		}
+	more := true
+	for _, entry := range queued {
+		more = more && (entry.info == nil || each(*entry.info))
 	}
+	if isNew || !more {
+		return s.stat(ctx, dir, false)
+	}
+	return s.saved().list(ctx, dir, func(info client.Info) bool {
+		_, replaced := queued[info.Name]
+		return replaced || each(info)
+	})
 }

@@ -48,15 +48,14 @@ func (f *fileSystem) prefetch(dir *node) {
 	var files []*client.File
 	_ = f.enter(ctx, 1, func() error {
 		room := int64(prefetchBytes)
-		for info, err := range f.source().list(ctx, f.pathOf(dir)) {
-			if err != nil || room <= 0 {
-				return err
-			}
+		_, err := f.source().list(ctx, f.pathOf(dir), func(info client.Info) bool {
 			if info.Mode.IsRegular() && info.Size <= prefetchFile {
-				files, room = append(files, f.client.OpenInfo(info)), room-max(info.Size, 1<<10)
+				files = append(files, f.client.OpenInfo(info))
+				room -= max(info.Size, 1<<10)
 			}
-		}
-		return nil
+			return room > 0
+		})
+		return err
 	})
 	var group errgroup.Group
 	group.SetLimit(prefetchWidth)

@@ -92,9 +92,8 @@ func TestARemovedFileStillTakesWritesIfTheSearchFails(t *testing.T) {
 // removeWithoutSearch removes a name from the root, and has the search for other names fail.
 func (b lockBench) removeWithoutSearch(name string) {
 	b.Helper()
-	b.fs.searchLimit = 0
+	defer b.loseTrail(b.file)()
 	b.wantOK(b.fs.Unlink(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, name))
-	b.fs.searchLimit = searchLimit
 }
 
 // catchUpUnderAMapping returns a request that writes a mapping's page. Its file has just gone

@@ -18,9 +18,6 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
-// maxThreads bounds what is remembered of threads, which may end at any time.
-const maxThreads = 4096
-
 // A call is a request that is being served.
 type call struct {
 	ctx       context.Context
@@ -73,9 +70,6 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	if ctx.Err() != nil && (err == syscall.EINTR || errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return f.interrupted()
 	}
-	if err != nil {
-		err = f.walkOnceMore(h.Pid, err)
-	}
 	return f.status(err)
 }
 
@@ -86,27 +80,6 @@ func (f *fileSystem) interrupted() fuse.Status {
 		return fuse.Status(syscall.ENOTCONN)
 	}
 	return fuse.EINTR
-}
-
-// walkOnceMore settles what a thread is told of a directory that is gone. The
-// kernel answers ESTALE by walking the path again, but only once. If another
-// machine wins the race a second time, the program must hear "no such file".
-func (f *fileSystem) walkOnceMore(thread uint32, err error) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	again := f.rewalking[thread]
-	delete(f.rewalking, thread)
-	switch gone := errors.Is(err, errDirGone); {
-	case gone && again:
-		return syscall.ENOENT
-	case gone || err == syscall.ESTALE:
-		if f.rewalking == nil || len(f.rewalking) > maxThreads {
-			f.rewalking = map[uint32]bool{}
-		}
-		f.rewalking[thread] = true
-		return syscall.ESTALE
-	}
-	return err
 }
 
 // awaitStop returns when ctx ends or the calling thread is told to stop.
@@ -161,7 +134,7 @@ var errnos = []struct {
 	{client.ErrIsDir, syscall.EISDIR},
 	{client.ErrNotEmpty, syscall.ENOTEMPTY},
 	{client.ErrConflict, syscall.ESTALE},
-	{errUntraced, syscall.ESTALE},
+	{client.ErrUntraced, syscall.ESTALE},
 	{client.ErrPinned, syscall.EBUSY},
 	{client.ErrCrossZone, syscall.EXDEV},
 	{client.ErrTooManyLinks, syscall.EMLINK},

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"path"
 	"sync"
-	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -37,15 +36,16 @@ type snapshot struct {
 	at     *client.View // if set, the only view that it shows
 	age    time.Duration
 
-	mu         sync.Mutex
-	view       *client.View
-	root       client.Info
-	until      time.Duration // by a clock that counts sleep; 0 once the view must not be used
-	ended      int           // how often that has been ordered
-	lastUpdate uint64        // the epoch of the device's last update that was noticed
-	busyUntil  time.Duration
-	folders    map[string]*folder
-	entries    int
+	mu              sync.Mutex
+	view            *client.View
+	root            client.Info
+	until           time.Duration // by a clock that counts sleep; 0 once the view must not be used
+	ended           int           // how often that has been ordered
+	lastUpdate      uint64        // the epoch of the device's last update that was noticed
+	busyUntil       time.Duration
+	distrustedUntil time.Duration
+	folders         map[string]*folder
+	entries         int
 }
 
 // A folder is the whole listing of a directory, so it answers misses too.
@@ -70,7 +70,7 @@ func (s *snapshot) due(began time.Duration) bool {
 		s.end()
 	}
 	s.noticeUpdates()
-	return began >= s.until && began >= s.busyUntil
+	return began >= max(s.until, s.busyUntil, s.distrustedUntil)
 }
 
 // isDoubted reports whether the view may be of a fork: the device has an alarm, or a colleague's
@@ -130,6 +130,14 @@ func (s *snapshot) expire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end()
+}
+
+// distrust is expire that takes no new view until the kernel has tried a call again.
+func (s *snapshot) distrust() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end()
+	s.distrustedUntil = elapsed.Now() + secondTry
 }
 
 func (s *snapshot) end() {
@@ -193,10 +201,10 @@ func (s *snapshot) open(ctx context.Context, dir string) (map[string]*client.Inf
 		info = siblings[path.Base(dir)]
 	}
 	if info == nil {
-		return nil, errDirGone
+		return nil, client.ErrNotExist
 	}
 	if !info.IsDir() {
-		return nil, syscall.ESTALE
+		return nil, client.ErrNotDir
 	}
 	d := s.folderFor(dir, info.Tree)
 	if err := d.loading.lock(ctx); err != nil {
@@ -242,16 +250,19 @@ func (s *snapshot) stat(ctx context.Context, at string, _ bool) (client.Info, er
 	return info, nil
 }
 
-func (s *snapshot) list(ctx context.Context, dir string) iter.Seq2[client.Info, error] {
+func (s *snapshot) statIn(ctx context.Context, at string, _ bool) (dir, info client.Info, err error) {
+	return statApart(ctx, s, at, false)
+}
+
+func (s *snapshot) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
 	entries, err := s.open(ctx, dir)
 	if err != nil {
-		return failed(err)
+		return client.Info{}, err
 	}
-	return func(yield func(client.Info, error) bool) {
-		for _, info := range entries {
-			if !yield(*info, nil) {
-				return
-			}
+	for _, info := range entries {
+		if !each(*info) {
+			break
 		}
 	}
+	return s.stat(ctx, dir, false)
 }

@@ -4,25 +4,21 @@ package mount
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"iter"
-	"strings"
-	"syscall"
+	"path"
 
 	"forkguard.dev/forkguard/client"
 )
 
 // A source is where the mount reads the tree. Its methods are called inside the gate.
 type source interface {
-	// stat fails with ESTALE if it is the directory that is missing. With
-	// fetch, a small file's bytes are put in the client's cache on the way.
+	// With fetch, a small file's bytes are put in the client's cache on the way.
 	stat(ctx context.Context, path string, fetch bool) (client.Info, error)
-	list(ctx context.Context, dir string) iter.Seq2[client.Info, error]
+	// statIn also returns what was in the place of the path's directory at the same moment, even if
+	// it fails. Of that, only the ID, the enclosure and the type need be right.
+	statIn(ctx context.Context, path string, fetch bool) (dir, info client.Info, err error)
+	// list calls each until that returns false, and returns the directory that it has listed.
+	list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error)
 }
-
-// errDirGone is ESTALE for a path on which nothing is in the place of a directory.
-var errDirGone = fmt.Errorf("a directory is gone: %w", syscall.ESTALE)
 
 // source returns where to read from now. The caller is inside the gate.
 func (f *fileSystem) source() source {
@@ -43,20 +39,27 @@ func (f *fileSystem) savedTree() source {
 type fresh struct{ client *client.Client }
 
 func (s fresh) stat(ctx context.Context, at string, fetch bool) (client.Info, error) {
-	info, dirs, err := s.client.Probe(ctx, at, fetch)
-	switch {
-	case errors.Is(err, client.ErrNotDir):
-		err = syscall.ESTALE
-	case errors.Is(err, client.ErrNotExist) && dirs < strings.Count(at, "/"):
-		err = errDirGone
-	}
+	info, _, err := s.client.Probe(ctx, at, fetch)
 	return info, err
 }
 
-func (s fresh) list(ctx context.Context, dir string) iter.Seq2[client.Info, error] {
-	return s.client.List(ctx, dir)
+func (s fresh) statIn(ctx context.Context, at string, fetch bool) (dir, info client.Info, err error) {
+	if path.Dir(at) != "/" {
+		return s.client.ProbeIn(ctx, at, fetch)
+	}
+	info, err = s.stat(ctx, at, fetch)
+	return client.Info{Mode: rootMode}, info, err
 }
 
-func failed(err error) iter.Seq2[client.Info, error] {
-	return func(yield func(client.Info, error) bool) { yield(client.Info{}, err) }
+func (s fresh) list(ctx context.Context, dir string, each func(client.Info) bool) (client.Info, error) {
+	return s.client.ListWithDir(ctx, dir, each)
+}
+
+// statApart is statIn for a source that nothing changes between two reads.
+func statApart(ctx context.Context, s source, at string, fetch bool) (dir, info client.Info, err error) {
+	dir, err = s.stat(ctx, path.Dir(at), false)
+	if err == nil {
+		info, err = s.stat(ctx, at, fetch)
+	}
+	return dir, info, err
 }

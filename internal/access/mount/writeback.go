@@ -102,7 +102,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	}
 	f.mu.Lock()
 	at := n.path()
-	isNew := n.isNew
+	isNew, dir := n.isNew, n.parent
 	base := n.onto()
 	t := newTicket(actionWrite, at, client.Write(at, content, attr).FromZone(n.info.Zone))
 	t.content = content
@@ -116,18 +116,14 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 		t.changes[0] = t.changes[0].IfAbsent()
 		info := t.file.Info()
 		info.Name = path.Base(at)
-		return f.deferFor(ctx, n, t, func() []effect {
-			if moved, err := f.dirHasMoved(ctx, n); moved || err != nil {
-				return nil
-			}
-			return f.planCreate(ctx, at, info)()
-		})
+		return f.deferFor(ctx, n, t, f.planIn(ctx, t, f.planCreate(ctx, at, info), dir))
 	}
 	return f.deferFor(ctx, n, t, func() []effect {
 		found := f.entryOf(ctx, n, at)
 		if found == nil || found.Tree != base.Tree || !maps.EqualFunc(found.Xattrs, base.Xattrs, bytes.Equal) && n.unsaved.Xattrs == nil {
 			return nil
 		}
+		t.changes = append(t.changes, f.conditionsOn(n, at)...)
 		info := found.WithContent(content)
 		apply(&info, attr, *attr.ChangeTime)
 		return []effect{{path: at, info: &info}}
@@ -140,6 +136,20 @@ func (f *fileSystem) planned() source {
 		return fresh{f.client}
 	}
 	return withOverlay{queue: f.queue, saved: func() source { return fresh{f.client} }}
+}
+
+// planIn is a plan that holds only if the directories of t's paths are dirs. It makes t conditional on that too.
+func (f *fileSystem) planIn(ctx context.Context, t *ticket, check plan, dirs ...*node) plan {
+	return func() []effect {
+		for i, dir := range dirs {
+			at := path.Dir(t.paths[i])
+			if !dir.isRoot() && f.entryOf(ctx, dir, at) == nil {
+				return nil
+			}
+			t.changes = append(t.changes, f.conditionsOn(dir, at)...)
+		}
+		return check()
+	}
 }
 
 // touching adds to effects that the directories of their paths change their times,
@@ -179,15 +189,17 @@ func (f *fileSystem) planCreate(ctx context.Context, at string, info client.Info
 func (f *fileSystem) entryOf(ctx context.Context, n *node, at string) *client.Info {
 	known := f.infoOf(n)
 	found, err := f.planned().stat(ctx, at, false)
-	if err != nil || found.IsLinked() || found.IsDir() != known.IsDir() || !found.IsDir() && inode(&found) != inode(&known) {
+	if err != nil || found.IsLinked() || !isSameEntry(&found, &known) {
 		return nil
 	}
 	found.Epoch = max(found.Epoch, known.Epoch)
 	return &found
 }
 
-func (f *fileSystem) planSetAttr(ctx context.Context, n *node, at string, attr client.Attr) plan {
+func (f *fileSystem) planSetAttr(ctx context.Context, t *ticket, n *node, attr client.Attr) plan {
 	return func() []effect {
+		at := t.paths[0]
+		t.changes = append(t.changes, f.conditionsOn(n, at)...)
 		info := f.entryOf(ctx, n, at)
 		if info == nil {
 			return nil
@@ -206,7 +218,12 @@ func (f *fileSystem) planRemove(ctx context.Context, n *node, at string) plan {
 		if !info.IsDir() {
 			return f.touching(ctx, 0, effect{path: at})
 		}
-		for range f.planned().list(ctx, at) {
+		empty := true
+		_, err := f.planned().list(ctx, at, func(client.Info) bool {
+			empty = false
+			return false
+		})
+		if err != nil || !empty {
 			return nil
 		}
 		return f.touching(ctx, -1, effect{path: at})
@@ -239,7 +256,7 @@ func (f *fileSystem) noteSaved(batch []*ticket) {
 	f.snapshot.noteUpdate()
 	for _, t := range batch {
 		if t.made != nil {
-			f.learnZone(f.life, t.made, t.paths[0])
+			f.learnEnclosure(f.life, t.made, t.paths[0])
 		}
 	}
 	f.mu.Lock()
@@ -247,7 +264,7 @@ func (f *fileSystem) noteSaved(batch []*ticket) {
 	for _, t := range batch {
 		if t.made != nil && t.made.info.ID == 0 {
 			t.made.info.ID = t.id
-			t.made.createdAt = t.epoch
+			f.enrol(t.made)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func visibleXattr(name string) bool {
 func (f *fileSystem) readXattrs(interrupt <-chan struct{}, h *fuse.InHeader, want uint32, dest []byte,
 	pick func(map[string][]byte) ([]byte, error)) (size uint32, status fuse.Status) {
 	status = f.serve(interrupt, h, func(ctx context.Context, n *node) error {
-		if err := cmp.Or(f.refresh(ctx, n), f.reachUnlessOpen(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, want)); err != nil {
+		if err := cmp.Or(f.refresh(ctx, n), f.allow(ctx, caller(h.Caller), n, want)); err != nil {
 			return err
 		}
 		value, err := pick(f.infoOf(n).Xattrs)
@@ -85,7 +85,7 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 		return fuse.ENOTSUP
 	}
 	return f.serveChange(interrupt, h, func(ctx context.Context, n *node) error {
-		if err := cmp.Or(f.refresh(ctx, n), f.reachUnlessOpen(ctx, caller(h.Caller), n), f.allow(ctx, caller(h.Caller), n, fuse.W_OK)); err != nil {
+		if err := cmp.Or(f.refresh(ctx, n), f.allow(ctx, caller(h.Caller), n, fuse.W_OK)); err != nil {
 			return err
 		}
 		if info := f.infoOf(n); info.IsDir() && info.Mode&fs.ModeSticky != 0 && !caller(h.Caller).owns(&info) {
@@ -150,4 +150,21 @@ func (n *node) hiddenEdits(content *client.Content) xattrEdits {
 		edits[specialXattr] = nil // or it would be again once it is empty
 	}
 	return edits
+}
+
+// newestXattrs returns the attributes that a change to one of them must keep, since they
+// are saved as one set. The caller holds n's lock.
+func (f *fileSystem) newestXattrs(ctx context.Context, n *node) (map[string][]byte, error) {
+	f.mu.Lock()
+	known := n.info.Xattrs
+	onlyHere := n.isRoot() || n.draft != nil && n.unsaved.Xattrs != nil
+	f.mu.Unlock()
+	if onlyHere {
+		return known, nil
+	}
+	newest, err := f.readAnew(ctx, f.planned, n, nil)
+	if newest == nil {
+		return known, err
+	}
+	return newest.Xattrs, nil
 }

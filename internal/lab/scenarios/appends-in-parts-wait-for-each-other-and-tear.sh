@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two programs on one mount have opened a log at different versions, and append at once with more buffers
 # than one request holds. No record may be torn. CONTROL=1 has them open the same version.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2

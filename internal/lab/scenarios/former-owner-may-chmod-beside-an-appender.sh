@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A program on Alice's --allow-other mount appends to an open log. Bob gives the log from user 1000 to user 2000.
 # A chmod by user 1000 must then fail. With CONTROL=1 the program keeps the log open and writes nothing.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 chmod 755 $T; mount_as alice --allow-other; mount_as bob

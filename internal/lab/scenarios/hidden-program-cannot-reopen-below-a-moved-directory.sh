@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A mount is in a PID namespace, and cannot see its programs. One has a directory open, and its output goes to a file in it.
 # Another machine moves the directory. Appending to /dev/stdout must still work.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 && as bob mkdir /run || exit 2
 mkdir $T/alice; MOUNTS=$T/alice

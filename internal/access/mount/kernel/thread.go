@@ -14,7 +14,7 @@ import (
 type Thread uint32
 
 // Status returns the fields of /proc/PID/status, which anyone may read, or nil. A request
-// says neither which signal has interrupted it, nor which further groups its thread is in.
+// does not say which signal has interrupted it.
 func (t Thread) Status() map[string]string {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t))
 	if err != nil {

@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 	"forkguard.dev/forkguard/client"
 )
 
-func TestAFileIsTracedByWhatHasChangedInATreeThatIsTooLargeToSearch(t *testing.T) {
+func TestAFileIsTracedWhereverItIsMoved(t *testing.T) {
 	mkdir := func(at string) client.Change { return client.Mkdir(at, client.Attr{}) }
 	for name, c := range map[string]struct {
 		changes []client.Change
@@ -28,7 +29,6 @@ func TestAFileIsTracedByWhatHasChangedInATreeThatIsTooLargeToSearch(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newLockBench(t)
-			b.fs.searchLimit = 20
 			tree := []client.Change{mkdir("/far"), client.Write("/far/twin", nil, client.Attr{ModTime: &b.file.info.ModTime})}
 			for i := range 100 {
 				tree = append(tree, mkdir(fmt.Sprint("/far/", i)))
@@ -36,7 +36,7 @@ func TestAFileIsTracedByWhatHasChangedInATreeThatIsTooLargeToSearch(t *testing.T
 			b.applyAsBob(tree...)
 			b.check(b.fs.showNewest(t.Context(), b.file))
 			b.applyAsBob(c.changes...)
-			at, err := b.fs.relocate(t.Context(), b.file)
+			at, err := b.relocate(b.file)
 			if at != c.want || err != nil {
 				t.Fatalf("the file is at %q, %v; want %q", at, err, c.want)
 			}
@@ -49,16 +49,16 @@ func TestAFileIsTracedToANameThatItHadBefore(t *testing.T) {
 	b.applyAsBob(client.Mkdir("/dir", client.Attr{}), client.Link("/lock", "/dir/link"))
 	b.check(b.fs.showNewest(t.Context(), b.file))
 	b.applyAsBob(client.Unlink("/lock"))
-	if at, err := b.fs.relocate(t.Context(), b.file); at != "/dir/link" {
+	if at, err := b.relocate(b.file); at != "/dir/link" {
 		t.Fatalf("the file is at %q, %v", at, err)
 	}
 }
 
 func TestAnAppendToAFileThatCannotBeTracedFails(t *testing.T) {
 	b := newLockBench(t)
-	b.fs.searchLimit = 0
 	request := fuse.InHeader{NodeId: b.file.id}
 	handle := b.open()
+	b.loseTrail(b.file)
 	b.applyAsBob(client.Mkdir("/dir", client.Attr{}), client.Rename("/lock", "/dir/log"))
 	_, status := b.fs.Write(nil, &fuse.WriteIn{InHeader: request, Fh: handle, Flags: syscall.O_APPEND}, []byte("line"))
 	if status.Ok() {
@@ -66,6 +66,32 @@ func TestAnAppendToAFileThatCannotBeTracedFails(t *testing.T) {
 	}
 	if status != fuse.Status(syscall.ESTALE) {
 		t.Fatalf("the append ended with %v", status)
+	}
+}
+
+// relocate returns the path that n has now, which is empty if it is proved to be removed.
+func (b lockBench) relocate(n *node) (string, error) {
+	err := b.fs.relocate(b.Context(), n, b.fs.pathOf(n))
+	if err == nil {
+		return b.fs.pathOf(n), nil
+	}
+	if isMissing(err) {
+		return "", nil
+	}
+	return "", err
+}
+
+// loseTrail has the servers find no trace of n, as if they had dropped that history.
+func (b lockBench) loseTrail(n *node) (restore func()) {
+	b.fs.mu.Lock()
+	defer b.fs.mu.Unlock()
+	seen := n.seen
+	n.seen.Path = "/nowhere"
+	n.seen.Epoch = math.MaxUint64
+	return func() {
+		b.fs.mu.Lock()
+		defer b.fs.mu.Unlock()
+		n.seen = seen
 	}
 }
 
@@ -82,7 +108,7 @@ func TestAFileIsTracedOutOfADirectoryThatWasThenProtected(t *testing.T) {
 	b.check(b.fs.showNewest(t.Context(), b.file))
 	b.applyAsBob(client.Rename("/dir/log", "/log"))
 	b.check(b.cluster.Client("alice").SetRule(t.Context(), client.Rule{Path: "/dir", Writers: []string{"alice"}, Protected: true}))
-	if at, err := b.fs.relocate(t.Context(), b.file); at != "/log" {
+	if at, err := b.relocate(b.file); at != "/log" {
 		t.Fatalf("the file is at %q, %v", at, err)
 	}
 }
@@ -115,21 +141,28 @@ func (b lockBench) walk(names ...string) *node {
 	return n
 }
 
-// The servers and two users can give their own entry any ID. These tests give the mount's node theirs, which comes to the same.
+// The servers and two users can give their own entry any ID, and say that the mount's has moved there.
+// impersonate gives the mount's node their entry's ID and trail, which comes to the same.
+func (b lockBench) impersonate(n *node, id uint64, at string) {
+	b.fs.dismiss(n)
+	n.info.ID = id
+	n.seen.Path = at
+	b.fs.enrol(n)
+}
+
 func TestAPrivateFileIsNotTakenForAPublicOneWithItsID(t *testing.T) {
 	twin := func(t *testing.T) (lockBench, *node) {
 		b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
 		private := b.walk("ruled", "file")
 		public, err := b.cluster.Client("bob").Stat(t.Context(), "/open/file")
 		b.check(err)
-		private.info.ID = public.ID
 		private.info.Version = public.Version
-		b.fs.enrol(private)
+		b.impersonate(private, public.ID, "/open/file")
 		return b, private
 	}
 	t.Run("by a search", func(t *testing.T) {
 		b, private := twin(t)
-		if at, _ := b.fs.relocate(t.Context(), private); at != "" {
+		if at, _ := b.relocate(private); at != "" {
 			t.Errorf("it would be saved as %s", at)
 		}
 	})
@@ -143,35 +176,10 @@ func TestAPrivateFileIsNotTakenForAPublicOneWithItsID(t *testing.T) {
 
 func TestAPrivateFileIsTracedWithinItsZone(t *testing.T) {
 	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
-	b.fs.searchLimit = 3 // so that only the search among the changes can find it
 	private := b.walk("ruled", "file")
 	b.applyAsBob(client.Rename("/ruled/file", "/ruled/moved"))
-	if at, err := b.fs.relocate(t.Context(), private); at != "/ruled/moved" {
+	if at, err := b.relocate(private); at != "/ruled/moved" {
 		t.Errorf("the file is at %q, %v", at, err)
-	}
-}
-
-func TestANewFileFollowsNoDirectoryIntoOrOutOfAnEnclosure(t *testing.T) {
-	for name, rule := range map[string]client.Rule{"private": {Readers: []string{"alice", "bob"}}, "protected": {Protected: true}} {
-		t.Run(name, func(t *testing.T) {
-			b := newEnclosedBench(t, rule)
-			for _, c := range []struct {
-				from, to string
-				follows  bool
-			}{{"ruled", "open", false}, {"open", "ruled", false}, {"open", "other", true}} {
-				dir := b.walk(c.from)
-				info, err := b.fs.newInfo(t.Context(), caller{}, dir, "new", 0o644)
-				b.check(err)
-				n := newNode(0, info)
-				n.isNew = true
-				b.fs.register(n, dir, "new")
-				n.madeIn = directory{id: b.walk(c.to).info.ID}
-				err = b.fs.followDir(t.Context(), n)
-				if followed := n.path() == "/"+c.to+"/new"; followed != c.follows {
-					t.Errorf("a file made in /%s would be saved as %s: %v", c.from, n.path(), err)
-				}
-			}
-		})
 	}
 }
 
@@ -210,10 +218,9 @@ func TestANewFileFollowsADirectoryThatHasLostItsReaders(t *testing.T) {
 	n := newNode(0, info)
 	n.isNew = true
 	b.fs.register(n, dir, "new")
-	n.madeIn = directory{id: dir.info.ID}
 	b.check(b.cluster.Client("alice").RemoveRule(ctx, "/ruled"))
 	b.applyAsBob(client.Rename("/ruled", "/old"), client.Mkdir("/ruled", client.Attr{}))
-	if err := b.fs.followDir(ctx, n); n.path() != "/old/new" {
+	if _, err := b.relocate(dir); n.path() != "/old/new" {
 		t.Errorf("it would be saved as %s: %v", n.path(), err)
 	}
 }
@@ -221,10 +228,10 @@ func TestANewFileFollowsADirectoryThatHasLostItsReaders(t *testing.T) {
 func TestARemovedPrivateFileIsNotTakenForAPublicOneOnceItsRuleIsGone(t *testing.T) {
 	b := newEnclosedBench(t, client.Rule{Readers: []string{"alice", "bob"}})
 	private := b.walk("ruled", "file")
-	private.info.ID = b.walk("open", "file").info.ID
+	b.impersonate(private, b.walk("open", "file").info.ID, "/open/file")
 	b.applyAsBob(client.Remove("/ruled/file"))
 	b.check(b.cluster.Client("alice").RemoveRule(t.Context(), "/ruled"))
-	if at, _ := b.fs.relocate(t.Context(), private); at != "" {
+	if at, _ := b.relocate(private); at != "" {
 		t.Errorf("it would be saved as %s", at)
 	}
 }

@@ -5,7 +5,6 @@ package mount_test
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,11 +16,7 @@ import (
 
 // pin returns a path that leads to a file's inode with no lookup on its mount, as a bind mount does.
 func pin(t *testing.T, path string) string {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	pinned := open(t, path, unix.O_PATH)
-	wantNothing(t, path+".other") // The mount would take this thread's lookup for that of its next open.
-	return fmt.Sprint("/proc/self/fd/", pinned.Fd())
+	return fmt.Sprint("/proc/self/fd/", open(t, path, unix.O_PATH).Fd())
 }
 
 func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
@@ -50,15 +45,10 @@ func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
 	wantFile(t, b+"/conf", "c=3")
 
 	write(t, b+"/conf", "the last")
-	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		info, err := os.Stat(pinned)
-		check(t, err)
-		if info.Size() == int64(len("the last")) {
-			break
-		}
-		if time.Since(began) > time.Minute {
-			t.Fatalf("stat still shows %d bytes", info.Size())
-		}
+	info, err := os.Stat(pinned)
+	check(t, err)
+	if info.Size() != int64(len("the last")) {
+		t.Fatalf("stat shows %d bytes", info.Size())
 	}
 }
 
@@ -77,7 +67,8 @@ func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
 	_, err = open(t, source, os.O_RDONLY).Read(pages[size-1:])
 	check(t, err)
 	write(t, b+"/f", "another version")
-	open(t, pinned, os.O_RDONLY)
+	_, err = os.ReadFile(pinned)
+	wantErr(t, err, unix.ESTALE)
 	check(t, unix.Munmap(pages))
 	check(t, f.Close())
 	wantFile(t, b+"/f", strings.Repeat("o", size-1)+"A")
@@ -104,7 +95,7 @@ func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
 	pinned := pin(t, a+"/flag")
 	write(t, b+"/data", "2")
 	write(t, b+"/flag", "2")
-	wantFile(t, pinned, "2")
+	wantContent(t, open(t, pinned, os.O_RDWR), "2")
 	wantFile(t, a+"/data", "2")
 }
 
@@ -117,4 +108,52 @@ func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
 	write(t, b+"/f", "second")
 	check(t, os.Truncate(pinned, 3))
 	wantFile(t, b+"/f", "sec")
+}
+
+// It runs alone, since another test's child would keep the descriptor open for a moment.
+func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "old old")
+	pinned := pin(t, a+"/f")
+	earlier := open(t, pinned, os.O_RDONLY)
+	write(t, b+"/f", "new new")
+	_, err := os.ReadFile(pinned)
+	wantErr(t, err, unix.ESTALE)
+	wantFile(t, a+"/f", "new new")
+	wantContent(t, earlier, "old old")
+	check(t, earlier.Close())
+	wantFile(t, pinned, "new new")
+}
+
+func TestALogThatIsOpenCanBeReadWithNoLookup(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/log", "first;")
+	pinned := pin(t, a+"/log")
+	open(t, pinned, os.O_WRONLY|os.O_APPEND)
+	write(t, b+"/log", "anew;")
+	wantContent(t, open(t, pinned, os.O_RDONLY), "anew;")
+	check(t, appendTo(b+"/log", "more;"))
+	wantFile(t, pinned, "anew;more;")
+}
+
+// The kernel tells a watcher of no change through another inode, and detaches what is mounted on the old one.
+// It runs alone, since another test's child would keep the descriptors open for a moment.
+func TestAFileKeepsItsInodeWhenAnotherMachineEditsIt(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "first")
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	check(t, err)
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, a+"/f", unix.IN_ACCESS)
+	check(t, err)
+	for i := range 20 {
+		reader := open(t, a+"/f", os.O_RDONLY)
+		text := strings.Repeat(fmt.Sprint(i), 1+i%3*3000)
+		write(t, b+"/f", text)
+		check(t, reader.Close())
+		wantFile(t, a+"/f", text)
+		_, err := unix.Read(events, make([]byte, 4096))
+		check(t, err)
+	}
 }

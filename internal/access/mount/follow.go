@@ -1,0 +1,248 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"path"
+	"syscall"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// A node is an entry's ID, and its path is only a hint. This file has the reads and the changes
+// that go by that hint. Each checks the ID in the same request, and follows the entry if another
+// machine has moved it. So none reaches whatever has taken the name. All are called inside the gate.
+
+// errNotCreated says that an entry's deferred creation was not saved.
+var errNotCreated = errors.New("its creation was not saved")
+
+// isSameEntry reports whether a and b describe one file or directory. One whose creation
+// is deferred has no ID yet, but an inode number of the mount's choice.
+func isSameEntry(a, b *client.Info) bool {
+	if a.ID == 0 || b.ID == 0 {
+		return inode(a) == inode(b)
+	}
+	return a.ID == b.ID && a.Zone == b.Zone
+}
+
+// isMissing reports whether err is a verified answer that nothing is at a path.
+func isMissing(err error) bool {
+	return errors.Is(err, client.ErrNotExist) || errors.Is(err, client.ErrNotDir)
+}
+
+// isElsewhere reports whether err says that a path does not hold what a change expected.
+func isElsewhere(err error) bool {
+	return isMissing(err) || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrIsDir)
+}
+
+// recognize reports whether what was read at a path is n's entry, and if so notes that it was there.
+func (f *fileSystem) recognize(n *node, at string, found *client.Info) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n.isRoot() {
+		return true
+	}
+	if n.gone || !isSameEntry(&n.info, found) {
+		return false
+	}
+	f.noteSeen(n, at, found)
+	return true
+}
+
+// noteSeen records that n's entry was read at a path. The caller holds mu.
+func (f *fileSystem) noteSeen(n *node, at string, found *client.Info) {
+	if found.ID == 0 {
+		return
+	}
+	n.info.ID = found.ID
+	n.info.Chain = found.Chain // Its directory may have lost its protection.
+	f.enrol(n)
+	// What the overlay shows at a path need not have been there at its epoch.
+	if n.seen.Path == "" || found.Epoch > n.seen.Epoch && f.queue.isEmpty() {
+		n.seen = found.SightingAt(at)
+	}
+}
+
+// read returns n's entry, wherever it is by now. It fails with ErrNotExist if that was removed.
+func (f *fileSystem) read(ctx context.Context, tree func() source, n *node, fetch bool) (client.Info, error) {
+	for {
+		at := f.pathOf(n)
+		info, err := tree().stat(ctx, at, fetch)
+		if err != nil && !isMissing(err) {
+			return client.Info{}, err
+		}
+		if err == nil && f.recognize(n, at, &info) {
+			f.adopt(&info)
+			return info, nil
+		}
+		if err := f.relocateByPath(ctx, n, at); err != nil {
+			return client.Info{}, err
+		}
+	}
+}
+
+// readIn returns what has a name in dir, or nil, and the path at which it was read.
+func (f *fileSystem) readIn(ctx context.Context, tree func() source, dir *node, name string, fetch bool) (*client.Info, string, error) {
+	for {
+		dirPath := f.pathOf(dir)
+		at := path.Join(dirPath, name)
+		parent, info, err := tree().statIn(ctx, at, fetch)
+		if err != nil && !isMissing(err) {
+			return nil, "", err
+		}
+		if parent.IsDir() && f.recognize(dir, dirPath, &parent) {
+			if err != nil {
+				return nil, at, nil
+			}
+			f.adopt(&info)
+			return &info, at, nil
+		}
+		if err := f.relocateByPath(ctx, dir, dirPath); isMissing(err) {
+			return nil, at, nil
+		} else if err != nil {
+			return nil, "", err
+		}
+	}
+}
+
+// An update is some changes, with the entries that they were meant for.
+type update struct {
+	// on has the directories whose names it changes, and any entry that it changes or links.
+	on []*node
+	// changes is given their paths. It may be called several times.
+	changes func(paths []string) []client.Change
+	// byDescriptor says that the call took no path: see relocateByPath.
+	byDescriptor bool
+	// send is nil for an update that shares nothing with others. It returns the version that the last change made.
+	send func(context.Context, []client.Change) (version, epoch uint64, err error)
+}
+
+// change saves an update on condition that its entries are at the paths that it uses. It fails with
+// ErrNotExist if one of them was removed. The outcome is that of the last change.
+func (f *fileSystem) change(ctx context.Context, u update) (outcome, error) {
+	send, relocate := u.send, f.relocateByPath
+	if send == nil {
+		send = f.sendAlone
+	}
+	if u.byDescriptor {
+		relocate = f.relocate
+	}
+	for {
+		var paths []string
+		var checks []client.Change
+		var checked []int
+		for i, n := range u.on {
+			if err := f.learnID(ctx, n); err != nil {
+				return outcome{}, err
+			}
+			paths = append(paths, f.pathOf(n))
+			for _, check := range f.conditionsOn(n, paths[i]) {
+				checks = append(checks, check)
+				checked = append(checked, i)
+			}
+		}
+		version, epoch, err := send(ctx, append(checks, u.changes(paths)...))
+		refusal, _ := errors.AsType[*client.Error](err)
+		if !isElsewhere(err) || refusal == nil || refusal.Change >= len(checks) {
+			return outcome{version: version, epoch: epoch}, err
+		}
+		moved := checked[refusal.Change]
+		if err := relocate(ctx, u.on[moved], paths[moved]); err != nil {
+			return outcome{}, err
+		}
+	}
+}
+
+// conditionsOn returns what refuses an update unless n is at a path. The root needs nothing. Nor does
+// an entry whose creation is still deferred, as the lease that guards it fences all that is deferred after it.
+func (f *fileSystem) conditionsOn(n *node, at string) []client.Change {
+	id := f.infoOf(n).ID
+	if n.isRoot() || id == 0 {
+		return nil
+	}
+	return []client.Change{client.Check(at).IfID(id)}
+}
+
+func (f *fileSystem) sendAlone(ctx context.Context, changes []client.Change) (version, epoch uint64, err error) {
+	saved, err := f.apply(ctx, changes...)
+	return saved.Version(len(changes) - 1), saved.Epoch, err
+}
+
+// learnID gives an ID to an entry whose creation was deferred. If that was not saved, its name may be another
+// machine's by now, and nothing may be done by that name. It fails with ErrNotExist if n was removed.
+func (f *fileSystem) learnID(ctx context.Context, n *node) error {
+	f.mu.Lock()
+	gone, known := n.gone, n.info.ID != 0 || n.isNew
+	f.mu.Unlock()
+	if gone {
+		return client.ErrNotExist
+	}
+	if known {
+		return nil
+	}
+	if err := f.queue.drain(ctx); err != nil || f.infoOf(n).ID != 0 {
+		return err
+	}
+	at := f.pathOf(n)
+	found, _, err := f.client.Probe(ctx, at, false)
+	if err != nil && !isMissing(err) {
+		return err
+	}
+	if err != nil || !f.recognize(n, at, &found) {
+		return errNotCreated
+	}
+	f.learnEnclosure(ctx, n, at)
+	return nil
+}
+
+// relocateByPath is relocate for a call that may have taken a path. If a stale view has led that to n, the
+// move may have come before the call. ESTALE then has the kernel walk the path again, with no view.
+func (f *fileSystem) relocateByPath(ctx context.Context, n *node, left string) error {
+	f.mu.Lock()
+	misled := n.fromView && !n.gone && (n.info.IsDir() || n.opens == 0) // see needsConfirming
+	f.mu.Unlock()
+	if misled {
+		f.snapshot.distrust()
+		return syscall.ESTALE
+	}
+	return f.relocate(ctx, n, left)
+}
+
+// relocate finds an entry that has left a path. It fails with ErrNotExist
+// if the entry is proved to be removed, and with ErrUntraced if nothing is proved.
+func (f *fileSystem) relocate(ctx context.Context, n *node, left string) error {
+	if err := f.queue.drain(ctx); err != nil {
+		return err
+	}
+	if err := f.learnID(ctx, n); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	seen := n.seen
+	seen.ID, seen.Chain, seen.Zone = n.info.ID, n.info.Chain, n.info.Zone
+	foundMeanwhile := n.path() != left
+	f.mu.Unlock()
+	if foundMeanwhile {
+		return nil
+	}
+	at, found, err := f.client.Find(ctx, seen)
+	f.snapshot.expire() // Nothing that is read afterwards may be older.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if errors.Is(err, client.ErrNotExist) {
+		f.noteDisplaced(n)
+		f.buryAll(n)
+	}
+	if err != nil || n.path() != left {
+		return err
+	}
+	f.noteSeen(n, at, &found)
+	if at != left {
+		n.dropName(n.parent, n.name)
+		n.movedTo = at
+		f.noteDisplaced(n)
+	}
+	return nil
+}

@@ -1,0 +1,252 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// This file finds the node for a name. The kernel detaches whatever is mounted on a name that comes
+// to mean another node, so an entry keeps its node unless a descriptor needs the version that this shows.
+
+var (
+	// errOvertaken says that this mount changed an entry while it was being read.
+	errOvertaken = errors.New("overtaken")
+	// errClosing says that a file can keep its node if a descriptor that seems closed is released.
+	errClosing = errors.New("closing")
+)
+
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
+		if err := f.allow(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
+			return err
+		}
+		if len(name) > client.MaxName {
+			return syscall.ENAMETOOLONG
+		}
+		n, err := f.lookup(ctx, dir, name)
+		if n == nil && err == nil {
+			err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
+		}
+		if n == nil {
+			return err // An answer with no node is a miss.
+		}
+		// An append that came meanwhile has kept n at its old version.
+		err = f.saveAppends(ctx, dir, name)
+		if err == nil {
+			err = f.withFreshPages(ctx, n, func() {
+				n.fillEntry(out)
+				n.kernelSize.noteLookup(h.Pid, n.info.Size)
+			})
+		}
+		if err != nil {
+			f.Forget(n.id, 1) // The kernel does not get its reference.
+		}
+		return err
+	})
+}
+
+// lookup returns the node for a name, with a new reference of the kernel's, or nil.
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (n *node, err error) {
+	for awaitsClose := true; ; {
+		if n, err := f.lookupNew(ctx, dir, name); n != nil || err != nil {
+			return n, err
+		}
+		if err := f.saveAppends(ctx, dir, name); err != nil {
+			return nil, err
+		}
+		err = f.enter(ctx, 1, func() (err error) {
+			n, err = f.lookupSaved(ctx, dir, name, awaitsClose)
+			return err
+		})
+		if err == errClosing {
+			f.awaitRelease(ctx, f.child(dir, name), 0)
+			awaitsClose = false
+		} else if err != errOvertaken {
+			return n, err
+		}
+	}
+}
+
+// A finding is what a read has found under a name.
+type finding struct {
+	alias
+	path     string
+	info     *client.Info // nil for nothing
+	began    uint64       // the last serial before the read
+	fromView bool
+}
+
+func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, awaitsClose bool) (*node, error) {
+	known := f.child(dir, name)
+	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
+	f.mu.Lock()
+	found := finding{alias: alias{dir, name}, began: f.serial}
+	if confirmed && dir.children[name] == known {
+		defer f.mu.Unlock()
+		known.lookups++
+		return known, nil
+	}
+	f.mu.Unlock()
+	if err := f.readName(ctx, &found); err != nil {
+		return nil, err
+	}
+	moved := f.findRenamedDir(ctx, &found)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	named := dir.children[name]
+	same := named != nil && found.info != nil && isSameEntry(&named.info, found.info)
+	if named != nil && named.isNew {
+		return nil, errOvertaken
+	}
+	if named != nil && named.changed > found.began && (!same || named.draft == nil) {
+		return nil, errOvertaken
+	}
+	if found.info == nil {
+		if named != nil {
+			named.dropName(dir, name)
+		}
+		return nil, nil
+	}
+	var n *node
+	var err error
+	switch {
+	case same && (found.info.IsDir() || named.draft != nil):
+		n = named
+	case !found.info.IsDir():
+		n, err = f.nodeForFile(&found, named)
+	case moved != nil && !moved.gone && moved.path() == found.path && moved.parent == dir:
+		n = moved
+	}
+	if err != nil {
+		return nil, err
+	}
+	if same && n != named && awaitsClose && f.seemsClosed(named, 0) {
+		return nil, errClosing
+	}
+	return f.giveName(n, &found), nil
+}
+
+// readName fills in what has a name. Whatever a stale view must not decide is read afresh.
+func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
+	// Most lookups come before an open, so a small file's bytes come along,
+	// unless the last few were made by something like ls -l or git status.
+	fetch := f.unopened.Load() < 8
+	found.fromView = f.At == nil && f.snapshot.usable()
+	found.info, found.path, err = f.readIn(ctx, f.source, found.dir, found.name, fetch)
+	if err == nil && found.fromView && f.needsConfirming(found.info) {
+		shown := found.info
+		found.fromView = false
+		found.info, found.path, err = f.readIn(ctx, f.planned, found.dir, found.name, false)
+		f.expireIfChanged(shown, found.info)
+	}
+	if found.info != nil && found.info.Mode.IsRegular() {
+		f.unopened.Add(1)
+	}
+	return err
+}
+
+// giveName has a name lead to n, or to a new node if that is nil. The caller holds mu.
+func (f *fileSystem) giveName(n *node, found *finding) *node {
+	if n == nil {
+		n = f.add(found.dir, found.name, *found.info)
+	} else {
+		f.learn(n, found.info, found.began)
+	}
+	isItsName := n.parent == found.dir && n.name == found.name && n.movedTo == ""
+	if !isItsName && !found.info.IsLinked() {
+		n.detach()
+	}
+	n.addName(found.dir, found.name)
+	n.fromView = found.fromView
+	f.noteSeen(n, found.path, found.info)
+	n.lookups++
+	return n
+}
+
+// nodeForFile returns the node that can best stand for a version of a file, or nil. The caller holds mu.
+func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err error) {
+	nodes := f.nodesOf(found.info)
+	if named != nil && isSameEntry(&named.info, found.info) {
+		nodes = slices.Insert(nodes, 0, named) // so that it wins a tie
+	}
+	var bestRank int
+	for _, n := range nodes {
+		if n.changed > found.began && n.draft == nil {
+			return nil, errOvertaken
+		}
+		if rank := f.rank(n, found.info); rank > bestRank {
+			best = n
+			bestRank = rank
+		}
+	}
+	if best != nil && best.appended {
+		best.addName(found.dir, found.name)
+		return nil, errOvertaken // Its appends must be saved before it can show those of others.
+	}
+	return best, nil
+}
+
+// rank says how well n can stand for a version of its file, and is 0 if it cannot. The caller holds mu.
+func (f *fileSystem) rank(n *node, info *client.Info) int {
+	switch {
+	case n.refused || n.isFollowedLog() || fileType(&n.info) != fileType(info):
+		return 0
+	case n.draft != nil:
+		return 3
+	case time.Now().Before(n.family.contestedUntil): // see refuseOutdated
+		return 0
+	case n.opens == 0:
+		return 1
+	case n.info.Tree == info.Tree || n.isNewerThan(info) || !f.keepsVersion(n, 0):
+		return 2
+	}
+	return 0
+}
+
+// findRenamedDir returns the node of a directory that another machine has renamed within its parent, once that is proved, or nil.
+//
+// To move a node to another parent, the kernel needs locks for which a lookup may not wait, and it fails the call if any
+// program has one. So such a directory gets a second node, and the first goes on following it for whoever has that.
+func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) *node {
+	if found.info == nil || !found.info.IsDir() {
+		return nil
+	}
+	f.mu.Lock()
+	nodes := f.nodesOf(found.info)
+	isNamed := slices.Contains(nodes, found.dir.children[found.name])
+	i := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir })
+	f.mu.Unlock()
+	if isNamed || i < 0 {
+		return nil
+	}
+	if at := f.pathOf(nodes[i]); at != found.path && f.relocate(ctx, nodes[i], at) != nil {
+		return nil
+	}
+	return nodes[i]
+}
+
+// leaseConfirms reports whether a lease shows that n, which may be nil, is a directory
+// that still has its name and mode. It says nothing of the times, which is enough
+// for a walk, as the kernel keeps no attributes. The caller is inside the gate.
+func (f *fileSystem) leaseConfirms(n *node) bool {
+	if n == nil || f.snapshot != nil || !f.queue.isEmpty() {
+		return false
+	}
+	known := f.infoOf(n)
+	if !known.IsDir() {
+		return false
+	}
+	found, ok := f.client.Ancestor(f.pathOf(n))
+	return ok && found.ID == known.ID && found.Version == known.Version
+}
