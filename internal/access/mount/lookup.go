@@ -125,7 +125,8 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 		n = named
 	case !found.info.IsDir():
 		n, err = f.nodeForFile(&found, named)
-	case moved != nil && !moved.gone && moved.path() == found.path && moved.parent == dir:
+	case slices.Contains(f.nodesOf(found.info), moved) && moved.parent == dir && moved.path() == found.path:
+		// The kernel may have forgotten it meanwhile, and it is then no longer among those.
 		n = moved
 	}
 	if err != nil {

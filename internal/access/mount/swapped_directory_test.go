@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -165,4 +166,20 @@ func TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved(t *testing.T) {
 	check(t, os.Rename(b+"/run", b+"/moved"))
 	run(t, "/", fmt.Sprintf("echo line >>/proc/%d/fd/%d", os.Getpid(), log.Fd()))
 	wantFile(t, b+"/moved/log", "line\n")
+}
+
+// The kernel forgets the node under the old name while the lookup of the new one is under way.
+func TestADirectoryThatKeepsBeingRenamedIsNeverStale(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, b, "mkdir 0")
+	for i := range 50 {
+		from, to := fmt.Sprint("/", i), fmt.Sprint("/", i+1)
+		check(t, os.Rename(b+from, b+to))
+		var old sync.WaitGroup
+		old.Go(func() { os.Stat(a + from) })
+		_, err := os.ReadDir(a + to)
+		old.Wait()
+		check(t, err)
+	}
 }
