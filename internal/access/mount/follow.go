@@ -57,7 +57,11 @@ func (f *fileSystem) noteSeen(n *node, at string, found *client.Info) {
 		return
 	}
 	n.info.ID = found.ID
-	n.info.Chain = found.Chain // Its directory may have lost its protection.
+	if n.info.Chain != found.Chain { // Its directory has lost its protection.
+		for _, member := range append(f.siblings(n), n) {
+			member.info.Chain = found.Chain
+		}
+	}
 	f.enrol(n)
 	// What the overlay shows at a path need not have been there at its epoch.
 	if n.seen.Path == "" || found.Epoch > n.seen.Epoch && f.queue.isEmpty() {

@@ -118,6 +118,9 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 		}
 		return nil, nil
 	}
+	if same {
+		f.noteSeen(named, found.path, found.info)
+	}
 	var n *node
 	var err error
 	switch {
