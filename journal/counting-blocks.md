@@ -38,5 +38,6 @@ fails if more are lost by then, and still waits until all the rest have their co
 ## Cost
 
 A removal takes one checkpoint and one walk more. In the background the walk is held to a quarter of a core and to repair's 65,000 blocks a second,
-which makes at least three minutes for 12 million blocks. That figure is computed: the largest tree that was counted had about 900 blocks.
+and that budget is what bounds it: five nodes on one busy machine counted 297,000 blocks in 4.4 s, and removed a node that held 178,000 in 20 s.
+By that rate 12 million blocks take three minutes, and old versions add to it. Nothing that large was counted.
 The walk holds up the pruning of that node's history, since the two may not run side by side.

@@ -1,0 +1,10 @@
+package inproc
+
+import "forkguard.dev/forkguard/internal/server/ledger"
+
+// Limits returns those in force at node i, which must be running.
+func (c *Cluster) Limits(i int) ledger.Limits {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i].Frontend().Ledger.Limits()
+}
