@@ -110,7 +110,9 @@ func newClusterStatus(a *app) *cobra.Command {
 		Long:  "Ask every node how it is. Nothing verifies what they say. It exits 3 if none is ready.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
+			return a.withoutServers(cmd, func(_ context.Context, c *client.Client) error {
+				ctx, cancel := context.WithTimeout(cmd.Context(), a.timeout) // a name server may take longer than a brief try
+				defer cancel()
 				var rows []statusRow
 				ready := false
 				for _, s := range c.Nodes(ctx) {
