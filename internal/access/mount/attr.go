@@ -257,7 +257,7 @@ func (f *fileSystem) setRequested(ctx context.Context, n *node, in *fuse.SetAttr
 // truncateByPath saves at once, since no close will follow. What others have written is
 // saved first, so that a truncation which fails can be dropped, and does not appear later.
 func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
-	newest, err := f.readAnew(ctx, f.planned, n, nil)
+	outdated, err := f.prepareCut(ctx, n, in.Size)
 	if err != nil {
 		return err
 	}
@@ -274,7 +274,7 @@ func (f *fileSystem) truncateByPath(ctx context.Context, n *node, in *fuse.SetAt
 			return err
 		}
 		// Descriptors that have an older version would move once this is saved, so they may now.
-		if newest != nil && newest.Tree != f.infoOf(n).Tree {
+		if outdated {
 			if err := f.catchUp(f.life, n); err != nil {
 				return err
 			}

@@ -238,6 +238,26 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 	})
 }
 
+// prepareCut comes before a truncation by path, and reports whether n shows an old version. What a mapping
+// has written to that must first become a draft. But the kernel hands over no page while it truncates.
+// So if one is dirty, ESTALE lets it do that before it tries again.
+func (f *fileSystem) prepareCut(ctx context.Context, n *node, size uint64) (outdated bool, err error) {
+	newest, err := f.readAnew(ctx, f.planned, n, nil)
+	f.mu.Lock()
+	outdated = newest != nil && n.draft == nil && newest.Tree != n.info.Tree
+	f.mu.Unlock()
+	if !outdated || size == 0 {
+		return outdated, err
+	}
+	brief, cancel := context.WithTimeout(ctx, briefWait)
+	defer cancel()
+	f.collectPages(brief, n)
+	if brief.Err() != nil {
+		return false, cmp.Or(ctx.Err(), error(syscall.ESTALE))
+	}
+	return true, nil
+}
+
 // refuseOutdated has the kernel try an open again. If that took a name, it looks the name up, and
 // gets another node. It tries only twice, so for a while no lookup gets a node that
 // others could open first. The caller holds mu.
