@@ -17,9 +17,10 @@ func TestKeysAreKnownAsTheyAreWritten(t *testing.T) {
 	for text, want := range map[string]bool{
 		string(fixture.Must(keyfile.Device.Encode(key, nil))): true,
 		root: true,
-		"From the safe:\r\n" + root[:40] + "\r\n  " + root[40:]:  true,
-		"A root key starts with " + string(keyfile.Root) + "...": false,
-		strings.Repeat("ab", 32):                                 false,
+		string(keyfile.Root) + "age\nage-encryption.org/v1\n-> scrypt": true,
+		"From the safe:\r\n" + root[:40] + "\r\n  " + root[40:]:        true,
+		"A root key starts with " + string(keyfile.Root) + "...":       false,
+		strings.Repeat("ab", 32):                                       false,
 	} {
 		if holdsKey([]byte(text)) != want {
 			t.Errorf("%q holds a key: not %v", text, want)
