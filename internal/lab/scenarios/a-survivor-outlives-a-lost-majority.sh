@@ -26,3 +26,7 @@ add 3; add 4; start 3 4; ready 3 4
 await "the new nodes vote" has 0 node_voters -eq 3
 stop 3; empty 3; start 3; ready 3
 crash 0; save three; all_is_there
+
+# The two wait for the third, which has nothing left but its key, and so does not know the cluster's id.
+crash 3 4; empty 0; rm $T/n0/membership; grep '^join' $T/n4/node.toml >>$T/n0/node.toml
+start 0 3 4; ready 0 3 4; all_is_there

@@ -35,5 +35,6 @@ from_page() {
   local line=$(sed -n 's,/var/lib/forkguard,DIR,; s/^ \{4,\}sudo -u forkguard forkguard //p' "$(dirname "$0")/../../../docs/operating.md" | grep -e "$1")
   [ -n "$line" ] && [ $(wc -l <<<"$line") = 1 ] || bug "the page has no one command like \"$1\""
   line=${line/DIR/$T/n$2}
-  "$FG" ${line/\/mnt\/backup\/fg/$T/backup}
+  line=${line/fg1.example.com:7400/$ADDR}
+  $EXEC "$FG" ${line/\/mnt\/backup\/fg/$T/backup}
 }

@@ -25,8 +25,14 @@ import (
 // clusterFile is absent from the data of a file system's first cluster.
 const clusterFile = "cluster"
 
-// announceService carries the rebuild.Cluster of a node that is ready, to a member that has hung up on it.
+// announceService carries a rebuild.Cluster that has worked, to a member that has hung up on one of its nodes.
 const announceService wire.Service = "forkguard1/cluster"
+
+// The kind of the frame says whether that cluster works now.
+const (
+	kindHasWorked wire.Kind = iota
+	kindWorks
+)
 
 const (
 	announceEvery   = time.Second
@@ -77,7 +83,7 @@ func (n *Node) refusal() string {
 	return ""
 }
 
-// announceAll tells the peers that hang up on this node which cluster works.
+// announceAll tells the peers that hang up on this node which cluster it is in, once that has worked.
 func (n *Node) announceAll(ctx context.Context) {
 	told := map[format.NodeID]time.Time{}
 	for {
@@ -86,7 +92,8 @@ func (n *Node) announceAll(ctx context.Context) {
 			return
 		case id := <-n.strays:
 			members := *n.members.Load()
-			if n.replica.Load().Status().Ready && int(id) < len(members) && time.Since(told[id]) > announceEvery {
+			hasWorked := n.membership.lastWorking().ID == n.cluster.ID
+			if hasWorked && int(id) < len(members) && time.Since(told[id]) > announceEvery {
 				told[id] = time.Now()
 				n.announce(ctx, members[id])
 			}
@@ -103,7 +110,11 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if conn.Send(0, &n.cluster) == nil {
+	kind := kindHasWorked
+	if n.replica.Load().Status().Ready {
+		kind = kindWorks
+	}
+	if conn.Send(kind, &n.cluster) == nil {
 		conn.Recv() // until the peer has read it
 	}
 }
@@ -111,7 +122,7 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 // hearAnnouncement joins the caller's cluster if this node has nothing to lose, and otherwise notes if it is left behind.
 func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	var working rebuild.Cluster
-	_, body, err := conn.Recv()
+	kind, body, err := conn.Recv()
 	if err != nil || codec.Decode(body, &working) != nil {
 		return
 	}
@@ -119,18 +130,19 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	if working.ID == n.cluster.ID || last.Replaces(working.ID) {
 		return
 	}
-	joins := n.isEmpty()
-	isNews := working.Replaces(n.cluster.ID) && working.ID != last.ID
-	if !joins && !isNews {
+	leavesBehind := kind == kindWorks && working.Replaces(n.cluster.ID) && working.ID != last.ID
+	if !n.isEmpty() && !leavesBehind {
 		return
 	}
 	if !n.freeze() {
 		return
 	}
-	err = n.membership.noteWorking(working)
-	if err == nil && n.isEmpty() {
+	switch {
+	case n.isEmpty(): // which can no longer change
 		n.config.Logger.Info("joining the cluster that the other nodes are in", "cluster", working.ID)
-		err = durable.WriteFile(n.path(clusterFile), seal(&working))
+		err = errors.Join(n.membership.noteWorking(working), durable.WriteFile(n.path(clusterFile), seal(&working)))
+	case leavesBehind:
+		err = n.membership.noteWorking(working)
 	}
 	n.fail(cmp.Or(err, ErrRestart))
 }

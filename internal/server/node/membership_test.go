@@ -275,3 +275,27 @@ func TestANodeThatIsAddedAgainUnderAnotherIDIsToldToDropItsMembership(t *testing
 	fx.Must(0, os.Remove(m.path))
 	fx.Must(0, identify(after))
 }
+
+// Version 2 could end in a list of retired nodes.
+func TestAMembershipFileOfVersion2IsOfTheFirstCluster(t *testing.T) {
+	nodes := nodesAt("a", "b")
+	for _, retired := range [][]format.NodeID{nil, {1}} {
+		file := seal(codec.Func(func(c *codec.Coder) {
+			codec.Uint(c, new(uint8(2)))
+			new(format.Hash).Code(c)
+			codec.Uint(c, new(uint64(7)))
+			codec.List(c, &nodes, format.MaxNodes)
+			codec.Each(c, &[]format.NodeID{0}, format.MaxNodes, codec.Uint)
+			codec.List(c, new([]format.Node), format.MaxNodes)
+			codec.List(c, &nodes, format.MaxNodes)
+			if c.More(retired != nil) {
+				codec.Each(c, &retired, format.MaxNodes, codec.Uint)
+			}
+		}))
+		var r membershipRecord
+		err := unseal(file, &r)
+		if err != nil || r.policy != 7 || !slices.Equal(r.nodes, nodes) || !slices.Equal(r.listed, nodes) || r.lastWorking.ID != 0 {
+			t.Errorf("with retired nodes %v it is read as %+v: %v", retired, r, err)
+		}
+	}
+}
