@@ -255,7 +255,7 @@ func TestALedgerThatWasAwayFetchesOnlyWhatItMissed(t *testing.T) {
 	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(giverFunc(func(w io.Writer, r *ledger.Request) error {
 		return a.Give(countingWriter{w, &sent}, r)
 	})))
-	defer l.Close()
+	t.Cleanup(func() { l.Close() })
 	if err != nil || leapt || sent > 4<<10 {
 		t.Fatalf("it has leapt: %v, and was sent %d bytes: %v", leapt, sent, err)
 	}
@@ -294,7 +294,7 @@ func TestALedgerThatStopsHalfwaySaysSoUntilItHasCaughtUp(t *testing.T) {
 	fx.Must(0, l.Close())
 
 	l, leapt, err := catchUp(away, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
-	defer l.Close()
+	t.Cleanup(func() { l.Close() })
 	if err != nil || leapt || l.Partial() {
 		t.Fatalf("it has leapt: %v, and is partial: %v: %v", leapt, l.Partial(), err)
 	}
@@ -460,7 +460,7 @@ func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 		}
 		return a.Give(w, r)
 	})))
-	defer l.Close()
+	t.Cleanup(func() { l.Close() })
 	if err != nil {
 		t.Error(err)
 	}
