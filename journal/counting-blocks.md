@@ -28,6 +28,8 @@ every node said "ready" after three disks had taken files with them. Only the le
 - **Uploads in flight are in no state yet.** A node that is up hands them over with everything else. For one that is down, the count is preceded by the fence that sweeps use,
   which voids updates whose blocks were looked for earlier. A later look does not accept copies on draining nodes alone. The fence can fail a save that would have been fine,
   so it is put up only for a node that is down, and once for each policy.
+- **A cache may have the last copy.** At first the count looked only at disks, and its scenario failed now and then: it named a file that `check` could read,
+  because the index block was still in the memory of the node that had checked the update. Now each node keeps the lost blocks that it has cached, and repair spreads them.
 - **Servers know no names.** They give the first 8 bytes of each lost version's root, and the client matches those against a listing.
 
 ## Giving up

@@ -7,6 +7,7 @@ found 0 1 2 3 4 5 6; start 0 1 2 3 4 5 6; ready 0 1 2 3 4 5 6
 mkdir $T/files $T/old
 for i in $(seq 400); do head -c 70K /dev/urandom >$T/files/$i; head -c 70K /dev/urandom >$T/old/$i; done
 for i in $(seq 6); do head -c 20M /dev/urandom >$T/files/large$i; done
+for i in $(seq 100); do head -c 1500K /dev/urandom >$T/files/indexed$i; done # whose index blocks may outlive their disks in a cache
 ada put -r $T/old /old && ada snapshot add before && ada rm -r /old && ada put -r $T/files /files || exit 2
 ada cluster lost || bug "blocks are said to be lost while all is well"
 await "all blocks are counted" status_says 'blocks: 0 short of copies, 0 lost'

@@ -101,6 +101,7 @@ func (c *Config) checkS3(n *node.Config) error {
 	n.S3 = &blocks.S3Config{CacheBytes: c.S3.CacheBytes, Config: bucket.Config{
 		Endpoint: c.S3.Endpoint, Region: c.S3.Region, Bucket: c.S3.Bucket, Prefix: c.S3.Prefix,
 		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+		SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	}}
 	if c.S3.CacheBytes < 0 {
 		return badField("s3.cache_bytes", "%d is negative", c.S3.CacheBytes, "leave it out for 10 GiB")
@@ -113,8 +114,13 @@ func (c *Config) checkS3(n *node.Config) error {
 	switch err := b.Check(context.Background()); {
 	case errors.Is(err, bucket.ErrNoBucket):
 		return badField("s3.bucket", "%v", err, "make it there first, or correct the name")
+	case errors.Is(err, bucket.ErrCertificate):
+		return badField("s3.endpoint", "%v", err, "correct the host's name, or name the file of its authority in SSL_CERT_FILE")
+	case errors.Is(err, bucket.ErrKeys):
+		return badField("s3", "%v", err, "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may list, read, write and delete in the bucket, "+
+			"and AWS_SESSION_TOKEN if they are temporary")
 	case err != nil:
-		return badField("s3", "%v", err, "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may list, read, write and delete in the bucket")
+		return badField("s3", "%v", err, "correct the region or the endpoint")
 	}
 	return nil
 }

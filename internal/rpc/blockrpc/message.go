@@ -13,7 +13,7 @@ import (
 // Service is the block service.
 const Service wire.Service = "forkguard-blocks/2"
 
-// The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Ping, Uploads, Freed, Refill and Store.
+// The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Ping, Uploads, Freed, Refill and Store.
 const (
 	KindPut           wire.Kind = iota + 2 // Blocks: have the cluster store them durably
 	KindMissing                            // Names -> Presence: which does the cluster hold durably?
@@ -29,6 +29,7 @@ const (
 	KindCheck                              // like Missing, but a block that has only one copy is read first
 	KindStore                              // nothing -> format.Hash: which bucket and prefix does this node use?
 	KindHaveRemote                         // Names -> Presence: which are in this node's object store? It is no use of them.
+	KindRescue                             // Names: put on this node's disk those that are in its caches
 )
 
 const (

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
 // Health is how well a block is kept.
@@ -32,7 +34,7 @@ var ErrNoCopy = errors.New("no node that answers has the block")
 // noUse is the age that makes a question about a block count as no use of it.
 const noUse = blockrpc.Age(math.MaxUint32)
 
-// A Counter counts copies by one list of nodes. It changes nothing, and keeps no block
+// A Counter counts copies by one list of nodes. Counting keeps no block
 // from a sweep. It is safe for concurrent use.
 type Counter struct {
 	store   *Store
@@ -293,6 +295,33 @@ func (c *Counter) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 		return nil, err
 	}
 	return block, c.store.pace(ctx, len(block)+readCost)
+}
+
+// Rescue has every node keep those of some lost blocks that are still in its caches. Readers
+// would get them from there for a while, and then lose them for good.
+func (c *Counter) Rescue(ctx context.Context, hs []format.Hash) {
+	for batch := range slices.Chunk(hs, delegatedAtOnce) {
+		names := make(blockrpc.Names, len(batch))
+		for i, h := range batch {
+			names[i].Hash = h
+		}
+		var asking sync.WaitGroup
+		for _, n := range c.members.others {
+			asking.Go(func() { c.call(ctx, &n, blockrpc.KindRescue, &names, nil) })
+		}
+		c.store.rescue(names)
+		asking.Wait()
+	}
+}
+
+// rescue leaves it to repair to make the other copies. The next count shows whether it has worked.
+func (s *Store) rescue(names blockrpc.Names) {
+	for _, name := range names {
+		block, cached := s.Peek(name.Hash)
+		if cached && s.hold([]pack.Block{{Hash: name.Hash, Data: block, Used: time.Now()}}) == nil {
+			s.wantRepair()
+		}
+	}
 }
 
 // Upsets returns a number that changes whenever copies may have been lost, or have come back.

@@ -109,3 +109,21 @@ func TestAnUpdateDoesNotRelyOnDrainingNodesAlone(t *testing.T) {
 		t.Errorf("the block is said to be held, and is on nodes %v", holders)
 	}
 }
+
+func TestABlockThatIsLeftOnlyInACacheIsRescued(t *testing.T) {
+	t.Parallel()
+	store, config := memorys3.Start(t)
+	for _, s3 := range []*S3Config{nil, {Config: config}} {
+		c := newCluster(t, 4, func(c *cluster) { c.s3 = s3 })
+		blocks, names := someBlocks(1, 100)
+		c.nodes[1].cacheInMemory(names[0], blocks[0])
+		c.wantHealth(c.nodes[0], names, Lost)
+		counter, err := c.nodes[0].NewCounter(c.ctx)
+		c.must(err)
+		counter.Rescue(c.ctx, names)
+		c.eventually("it is whole", func() bool { return c.health(c.nodes[0], names)[0] == Whole })
+	}
+	if len(store.Keys("blocks/")) != 1 {
+		t.Error("the block is not back in the bucket")
+	}
+}

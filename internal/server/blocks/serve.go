@@ -47,7 +47,10 @@ var (
 
 // nodesOnly are the calls about one node's disk. They take the caller's word for
 // when a block was used.
-var nodesOnly = []wire.Kind{blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore, blockrpc.KindHaveRemote}
+var nodesOnly = []wire.Kind{
+	blockrpc.KindStoreLocal, blockrpc.KindHaveLocal, blockrpc.KindUploads, blockrpc.KindFreed, blockrpc.KindRefill, blockrpc.KindStore,
+	blockrpc.KindHaveRemote, blockrpc.KindRescue,
+}
 
 func (s *Store) fromNode(conn *wire.Conn) bool {
 	nodes := s.members.Load().nodes
@@ -142,7 +145,7 @@ func (s *Store) answer(kind wire.Kind, request []byte, loan *bufpool.Buffers) (c
 			return nil, s.hold(blocks)
 		}
 		return nil, s.upload(blocks, int64(len(request)), loan)
-	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindUploads, blockrpc.KindFreed:
+	case blockrpc.KindMissing, blockrpc.KindCheck, blockrpc.KindHaveLocal, blockrpc.KindHaveRemote, blockrpc.KindRescue, blockrpc.KindUploads, blockrpc.KindFreed:
 		var names blockrpc.Names
 		if err := codec.Decode(request, &names); err != nil {
 			return nil, err
@@ -156,6 +159,9 @@ func (s *Store) answerAbout(kind wire.Kind, names blockrpc.Names) (codec.Value, 
 	switch kind {
 	case blockrpc.KindHaveLocal:
 		return s.have(names), nil
+	case blockrpc.KindRescue:
+		s.rescue(names)
+		return nil, nil
 	case blockrpc.KindUploads:
 		return s.uploads(names), nil
 	case blockrpc.KindFreed:

@@ -152,6 +152,7 @@ func (t *tally) readIndex(ctx context.Context, h format.Hash) ([]byte, error) {
 func (t *tally) lookAgain(ctx context.Context) error {
 	again := slices.Collect(maps.Keys(t.lost.known))
 	clear(t.lost.known)
+	t.counter.Rescue(ctx, again)
 	if t.short.size() <= maxStragglers {
 		again = slices.AppendSeq(again, maps.Keys(t.short.known))
 		clear(t.short.known)

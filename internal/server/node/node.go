@@ -43,7 +43,7 @@ type Config struct {
 	// serve.Config says when to set it.
 	S3     *blocks.S3Config
 	Logger *slog.Logger
-	// TreeMemory is how many bytes the tree may take. The default is three quarters of the machine's.
+	// TreeMemory is how many bytes the tree may take. The default is that of heap.NodeBudget.
 	TreeMemory int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
@@ -95,7 +95,7 @@ func Start(c Config) (_ *Node, err error) {
 		}
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.TreeMemory = cmp.Or(c.TreeMemory, heap.MachineMemory()/4*3)
+	c.TreeMemory = cmp.Or(c.TreeMemory, heap.NodeBudget().Tree)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
@@ -113,7 +113,7 @@ func Start(c Config) (_ *Node, err error) {
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
 		RanBefore:      !n.membership.firstRun,
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
-		IndexMemory:    c.TreeMemory / 6, // by default, an eighth of the machine's
+		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
