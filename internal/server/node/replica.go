@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 const (
@@ -216,7 +217,7 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if b.ledger.Tip().Header.Policy != policy {
 		r.membersChanged()
 	}
-	if b.ledger.Backlog() > maxBacklog || r.node.blocks.Backlogged() {
+	if b.ledger.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
 		r.awaitCheckpoint(b.ledger)
 	}
 }

@@ -28,6 +28,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // A Machine is the state that the log drives.
@@ -165,7 +166,7 @@ type Log struct {
 // been called.
 func Open(cfg Config) (*Log, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.Keep = cmp.Or(cfg.Keep, 128<<20)
+	cfg.Keep = cmp.Or(cfg.Keep, heap.Buffer(128<<20, 16<<20))
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
 	cfg.relayFrom = cmp.Or(cfg.relayFrom, relayFrom)
 	if cfg.host == nil {

@@ -6,13 +6,15 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
+
+// maxHeld is how much more than Keep the log may hold: for a Machine that
+// lags, or, half of it, for a peer that is being sent a snapshot.
+var maxHeld = heap.Buffer(1<<30, 64<<20)
 
 const (
 	compactInterval = 200 * time.Millisecond
-	// maxHeld is how much more than Keep the log may hold: for a Machine that
-	// lags, or, half of it, for a peer that is being sent a snapshot.
-	maxHeld = 1 << 30
 	// holdTicks is the time that such a peer has to ask for the entries after it.
 	holdTicks = int(30 * time.Second / tickInterval)
 	// stallTimeout ends a feed or a snapshot that does not move.

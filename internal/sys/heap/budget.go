@@ -18,7 +18,7 @@ const (
 )
 
 // NodeBudget divides the memory of the machine, or of the process's container.
-var NodeBudget = sync.OnceValue(func() Budget { return divide(MachineMemory()) })
+var NodeBudget = sync.OnceValue(func() Budget { return divide(machineMemory()) })
 
 func divide(whole int) Budget {
 	working := min(whole/16*7, mostWorking)

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MachineMemory returns the bytes that the machine has, or the limit of the
+// machineMemory returns the bytes that the machine has, or the limit of the
 // process's control group if that is less. It is 0 if the first is not known.
-func MachineMemory() int {
+func machineMemory() int {
 	var info unix.Sysinfo_t
 	if unix.Sysinfo(&info) != nil {
 		return 0

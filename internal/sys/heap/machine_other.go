@@ -2,5 +2,5 @@
 
 package heap
 
-// MachineMemory returns 0, for it is not known here.
-func MachineMemory() int { return 0 }
+// machineMemory returns 0, for it is not known here.
+func machineMemory() int { return 0 }
