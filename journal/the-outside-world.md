@@ -45,14 +45,18 @@ A pack without a table is now written again before the sync: normally two files 
 
 Only `/sys/fs/cgroup/memory.max` was read, the tree and the index could take seven eighths of it, and garbage had 512 to 768 MB besides.
 
-| cap | most held by a node, with 20,000 files under load | |
-| --- | ---: | --- |
-| 512 MiB | 923 MiB | before |
-| 512 MiB | 234 MiB | one budget |
-| 256 MiB | 167 MiB | one budget |
+| cap | load | most held by a node | |
+| --- | --- | ---: | --- |
+| 512 MiB | 20,000 files | 923 MiB | before |
+| 512 MiB | 20,000 files | 234 MiB | one budget, with 7/16 for buffers and garbage |
+| 256 MiB | until the tree is full | 307 MiB | the same |
+| 256 MiB | until the tree is full | 201 MiB | 160 MiB and 3/8 for those |
+| 512 MiB | until the tree is full | 432 MiB | the same |
+| 1,024 MiB | until the tree is full | 810 MiB | the same |
 
-The cap was a file in a private mount namespace, so no kernel enforced it, and the tree was far from its limit. The parts were not measured one by one.
-The tree's share falls below 24 GiB, from three quarters to about a half, since buffers and garbage had had no share at all.
+Plain proportions were a wrong guess, since buffers cannot shrink below their largest message. Only filling the tree showed that.
+The cap was a file in a private mount namespace, so no kernel enforced it. The parts were not measured one by one.
+The tree's share falls below 24 GiB, from three quarters to about a half, and to less under 2 GiB, since buffers and garbage had had no share at all.
 
 ## The key exchange
 

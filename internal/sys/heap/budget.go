@@ -9,8 +9,8 @@ type Budget struct {
 }
 
 const (
-	// Buffers, caches, garbage and the runtime have seven sixteenths of the whole, and at most this.
-	mostWorking = 3 << 30
+	// Buffers, caches, garbage and the runtime have leastWorking and three eighths of the whole, and at most mostWorking.
+	leastWorking, mostWorking = 160 << 20, 3 << 30
 	// fullBuffersFrom is the whole from which buffers and caches have their usual sizes, about 2.5 GiB together.
 	fullBuffersFrom = 8 << 30
 	// TreePerIndex is how many times as much the tree has as the index of the blocks.
@@ -21,7 +21,7 @@ const (
 var NodeBudget = sync.OnceValue(func() Budget { return divide(machineMemory()) })
 
 func divide(whole int) Budget {
-	working := min(whole/16*7, mostWorking)
+	working := min(leastWorking+whole/8*3, mostWorking, whole/8*7)
 	index := min((whole-working)/(TreePerIndex+1), whole/8)
 	return Budget{Whole: whole, Tree: TreePerIndex * index}
 }
