@@ -31,6 +31,9 @@ func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 		}
 	}
 	fetched()
+	if err := f.replayToBases(); err != nil {
+		return err
+	}
 	if err := cmp.Or(f.replayAll(), f.forgetExpired()); err != nil {
 		return err
 	}
@@ -137,6 +140,9 @@ func (f *fetcher) store(r *run, horizon uint64) error {
 	if r.settled && r.From < horizon {
 		stored = append(stored, Span{r.From, min(r.To, horizon)})
 	}
+	if len(r.epochs) > 0 { // what was called lost may follow from these
+		f.sought.Store(false)
+	}
 	w := *f.wanted.Load()
 	for _, s := range stored {
 		w.epochs = w.epochs.without(s)
@@ -151,6 +157,38 @@ func (l *Ledger) vectorFrom(size uint64) (uint64, format.Vector, error) {
 		return 0, nil, err
 	}
 	return l.vectorBefore(size)
+}
+
+// replayToBases makes those that no source gave from the epochs before them, if those are here.
+// That is so if the horizon has risen since they were fetched.
+func (f *fetcher) replayToBases() error {
+	for _, size := range f.Lack().Bases {
+		s, _ := f.wanted.Load().unreplayed.from(size)
+		stored, err := f.canReplay(Span{s.From, size})
+		if err == nil && stored {
+			err = f.replay(Span{s.From, size}, s.To)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// canReplay reports whether the ledger has all of a span that may have expired, and the checkpoint before it.
+func (l *Ledger) canReplay(s Span) (bool, error) {
+	checkpoint, err := l.checkpointFrom(s.From)
+	if err != nil || checkpoint != s.From || l.wanted.Load().epochs.overlap(s) {
+		return false, err
+	}
+	for number := s.From; number < s.To; number++ {
+		if _, err := l.readHeader(number); errors.Is(err, pebble.ErrNotFound) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // replayAll makes checkpoints wherever retained epochs go on from a state. Beyond one that is lacking,
@@ -215,9 +253,15 @@ func (f *fetcher) firstCheckpointGiven(sizes Span) (uint64, error) {
 	return request.span.To, err
 }
 
+// ErrNoMemory means that the ledger has the epochs, but no memory for the tree to replay them in.
+var ErrNoMemory = errors.New("there is no memory for a second tree")
+
 // replay applies stored epochs to the checkpoint before them, in a second tree, and makes
 // more checkpoints on the way and at the end. next is the size of the one that is there already.
 func (f *fetcher) replay(s Span, next uint64) error {
+	if f.TreeMemory > 0 && 2*f.Tip().TreeBytes > f.TreeMemory {
+		return ErrNoMemory
+	}
 	past := f.diskOnly()
 	header, err := f.Header(s.From - 1)
 	if err != nil {
@@ -263,8 +307,10 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 	}
 	f.reshaping.Lock()
 	defer f.reshaping.Unlock()
-	if horizon, _ := f.savedHorizon(); horizon >= next { // so Prune may have taken the layers below
-		return errors.New("the epochs have expired while they were replayed")
+	below, belowErr := f.checkpointFrom(from.Size())
+	above, aboveErr := f.checkpointFrom(next) // which may have expired itself
+	if err := cmp.Or(belowErr, aboveErr); err != nil || below != from.Size() {
+		return cmp.Or(err, errors.New("the epochs have expired while they were replayed"))
 	}
 	b := f.newBatch()
 	defer b.Close()
@@ -274,7 +320,7 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 		b.Set(key(keyCheckpoint, to.Size()), to.State.Vector.Delta(), nil)
 		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
 		for dir := range changed {
-			err = cmp.Or(err, f.pin(b, dir, next))
+			err = cmp.Or(err, f.pin(b, dir, above))
 		}
 		if err != nil {
 			return err

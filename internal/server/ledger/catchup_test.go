@@ -465,3 +465,23 @@ func TestAStateIsNotPrunedWhileItIsBeingFetched(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// It has fetched every epoch and its source is gone, when the horizon passes a snapshot that it has yet to replay up to.
+func TestEpochsAreReplayedLaterThoughTheHorizonHasRisenIntoThem(t *testing.T) {
+	seeds(t, 6, func(w *wanderer) {
+		w.wander(40, false)
+		w.snapshot(0, w.Size()/3)
+		fx.Must(0, w.Checkpoint(unpaced))
+		cramped := from(w.goOnWith(fx.Must(w.Target()), w.Ledger))
+		cramped.TreeMemory = 1
+		if err := w.Backfill(cramped, func() {}); !errors.Is(err, ledger.ErrNoMemory) || w.Lack().NeedsOthers() || w.Sought() {
+			w.t.Fatalf("it lacks %q: %v", w.Lack(), err)
+		}
+		w.limit(ledger.Limits{Horizon: w.Size() * 2 / 3})
+		w.prune()
+		backfill(w.Ledger)
+		w.prune()
+		w.Restart()
+		w.checkKept(w.was, w.heads)
+	})
+}

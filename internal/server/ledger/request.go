@@ -122,6 +122,8 @@ type Fetch struct {
 	Sources []Source
 	// Pace is called before each step, and before each write. Its error ends the work.
 	Pace Pace
+	// TreeMemory, unless 0, bounds the bytes of the present tree and of the one that old epochs are replayed in.
+	TreeMemory int
 }
 
 // A fetcher fills a ledger from sources.

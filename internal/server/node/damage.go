@@ -33,6 +33,7 @@ const (
 func (n *Node) watch(ctx context.Context) {
 	resumePause, mendPause := firstResumeAfter, firstMendAfter
 	resumeDue := time.After(resumePause)
+	idleShelf := time.Tick(time.Minute) // an operator may have changed or deleted what is on it
 	var mendDue <-chan time.Time
 	for {
 		if !n.damaged.Load() {
@@ -54,6 +55,8 @@ func (n *Node) watch(ctx context.Context) {
 			if n.damaged.Load() {
 				err = n.mend(ctx, r, ledger.ErrDamaged)
 			}
+		case <-idleShelf:
+			n.shelf.close()
 		case news := <-n.introduced:
 			err = n.heed(r, news)
 		case <-resumeDue:

@@ -383,7 +383,7 @@ func (n *Node) Stats() Stats {
 	b := r.current.Load()
 	status := r.log.Load().Status()
 	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
-	history := n.historyStats(b.ledger)
+	history := r.historyStats(b.ledger)
 	if err := r.stalled.Load(); err != nil {
 		status.Ready = false
 		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
