@@ -38,6 +38,6 @@ The source gets the plan first. If another node went first and the command were 
 | A ledger only from a leader | `TestALeaderWithNoStateTakesNoneFromAnotherHistoryThatFitsItsLog` | If all voters lose their ledgers, or go back beyond what a learner's log holds, the operator must rebuild. They used to take the learner's state. |
 | The plan's addresses | Nodes no longer probe a backup's addresses. | An address that was wrong before a restore stays wrong until a `join` line or the command corrects it. |
 
-The guesses took 562 lines in three files of their own, and about 400 in others. The command, its protocol and its checks are longer than that. The gain is that none of it runs unless an operator asks.
+The guesses took 562 lines in three files of their own, and more in others. The command, its protocol and its checks are about twice as long. The gain is that none of it runs unless an operator asks.
 
 The survey and the audit stay, for disks that go back unannounced.
