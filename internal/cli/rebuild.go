@@ -61,7 +61,7 @@ which must be stopped and have an empty data folder. The others catch up from it
 			if err != nil {
 				return err
 			}
-			a.warnOfMissingBlocks(summary)
+			a.warnOfWhatIsMissing(summary)
 			a.say("%s", afterRebuild(r))
 			return nil
 		},
