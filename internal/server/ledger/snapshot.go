@@ -101,7 +101,7 @@ func readField(in *bufio.Reader, buf []byte) ([]byte, error) {
 }
 
 // Renumber sets the index of the log that a received snapshot stands at, for a
-// log that starts anew.
+// log that starts anew. A Partial ledger stays so only at 0, which is no entry.
 func Renumber(o Options, index uint64) (err error) {
 	l := newLedger(o)
 	if l.db, err = openDB(o, l.failure.set); err != nil {
@@ -112,6 +112,9 @@ func Renumber(o Options, index uint64) (err error) {
 		m.Index = index
 		b := l.newBatch()
 		b.Delete(key(keyLastEntry), nil)
+		if index > 0 {
+			b.Delete(key(keyPartial), nil)
+		}
 		err = b.commit(&m)
 	}
 	return cmp.Or(err, l.db.Close())

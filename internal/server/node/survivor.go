@@ -60,6 +60,7 @@ func (s *survivor) Report() (rebuild.Report, error) {
 	err := history{n}.read(func(l *ledger.Ledger) {
 		tip := l.Tip()
 		report.Head = l.Head(tip.Size())
+		report.Partial = l.Partial()
 		report.Index = l.Durable()
 		report.Term = l.Term()
 		report.Policy = tip.State.Policy.Number

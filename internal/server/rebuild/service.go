@@ -28,6 +28,8 @@ type Report struct {
 	LastWorking Cluster // the newest that it knows to have worked
 	Ready       bool    // it is in a cluster that works
 	Head        format.Head
+	// Partial says that its ledger has stopped while catching up, and so stands at no entry of the log.
+	Partial bool
 	// Index and Term are those of the last entry in its ledger. Term is 0 if it is not known.
 	Index, Term uint64
 	Policy      uint64
@@ -38,7 +40,7 @@ type Report struct {
 func (r *Report) Code(c *codec.Coder) {
 	r.Cluster.Code(c)
 	r.LastWorking.Code(c)
-	c.Bool(&r.Ready)
+	c.Flags(&r.Ready, &r.Partial)
 	r.Head.Code(c)
 	for _, n := range []*uint64{&r.Index, &r.Term, &r.Policy} {
 		codec.Uint(c, n)

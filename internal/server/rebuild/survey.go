@@ -106,6 +106,8 @@ func (s *Survey) PlanFromSurvivors(from *format.NodeID) error {
 		}
 		switch source := s.Source.Node.ID; {
 		case from != nil:
+		case s.Source.Partial:
+			return fmt.Errorf("node %d has the longest history, but stopped while it was catching up, so no log can be added to that: choose with --from", source)
 		case site.Fate == SetAside:
 			return fmt.Errorf("the histories of nodes %d and %d have parted, and only one can go on: choose with --from", source, site.Node.ID)
 		case site.LastWorking.Replaces(s.Source.Cluster.ID):
@@ -131,6 +133,10 @@ func compareProgress(a, b *Site) int {
 	switch {
 	case a.Head.Size != b.Head.Size:
 		return cmp.Compare(a.Head.Size, b.Head.Size)
+	case a.Partial && !b.Partial:
+		return -1
+	case b.Partial && !a.Partial:
+		return 1
 	case a.Cluster.Replaces(b.Cluster.ID):
 		return 1
 	case b.Cluster.Replaces(a.Cluster.ID):
@@ -141,11 +147,11 @@ func compareProgress(a, b *Site) int {
 
 func (s *Survey) judge(site *Site) error {
 	held, err := s.Source.holds(site.Head)
-	sameEntry := site.Cluster.ID == s.Source.Cluster.ID && site.Index == s.Source.Index
+	sameEntry := site.Cluster.ID == s.Source.Cluster.ID && site.Index == s.Source.Index && !site.Partial && !s.Source.Partial
 	switch {
 	case !held:
 		site.Fate = SetAside
-	case sameEntry && site.Head == s.Source.Head:
+	case site == s.Source || sameEntry && site.Head == s.Source.Head:
 		site.Fate = Kept
 	default:
 		site.Fate = Behind
@@ -157,7 +163,7 @@ func (s *Survey) judge(site *Site) error {
 func (s *Survey) findTail() error {
 	var best raftlog.Tail
 	for _, site := range s.Sites {
-		if site.Fate == SetAside || site.Cluster.ID != s.Source.Cluster.ID {
+		if s.Source.Partial || site.Fate == SetAside || site.Cluster.ID != s.Source.Cluster.ID {
 			continue
 		}
 		tail, err := site.tail(s.Source.Index, s.Source.Term)
