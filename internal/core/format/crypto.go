@@ -38,6 +38,7 @@ const (
 	DomainPolicy
 	DomainGrants
 	DomainCertificate
+	DomainCharter
 )
 
 // A Hash is a SHA-256 digest.

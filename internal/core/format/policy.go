@@ -194,7 +194,8 @@ const (
 	ApplyFirst         = 1
 	ApplyConfinedLinks = 2 // no rename takes a hard link under another rule
 	ApplySignedPaths   = 3 // a protected directory's link signs its path
-	ApplyVersion       = ApplySignedPaths
+	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
+	ApplyVersion       = ApplyCharter
 )
 
 // Settings are the policy's single values.
@@ -258,12 +259,16 @@ type Edits struct {
 
 	// Delivery is nil in the amendments of versions that did not sign their grants.
 	Delivery *Delivery
+
+	// Charter, if not nil, replaces the policy's.
+	Charter *Charter
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {
 	hasSettings := e.Settings != nil
 	hasDelivery := e.Delivery != nil
-	c.Flags(&hasSettings, &hasDelivery)
+	hasCharter := e.Charter != nil
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -275,6 +280,12 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Delivery = new(Delivery)
 		}
 		e.Delivery.Code(c)
+	}
+	if hasCharter {
+		if c.Reading() {
+			e.Charter = new(Charter)
+		}
+		e.Charter.Code(c)
 	}
 }
 
@@ -341,7 +352,16 @@ func (a *Amendment) Code(c *codec.Coder) {
 	}
 }
 
-func (a *Amendment) digest() Hash { return SumOf(DomainAmendment, codec.Func(a.body)) }
+func (a *Amendment) digest() Hash {
+	if a.Number > 0 || a.Charter == nil {
+		return SumOf(DomainAmendment, codec.Func(a.body))
+	}
+	// The first charter's signatures name the file system, so its id cannot cover them.
+	unsigned, charter := *a, *a.Charter
+	charter.Signatures = nil
+	unsigned.Charter = &charter
+	return SumOf(DomainAmendment, codec.Func(unsigned.body))
+}
 
 // Hash names the policy as it stands after a.
 func (a *Amendment) Hash() Hash {

@@ -23,7 +23,7 @@ func GenesisPolicy(a *format.Amendment) (*Policy, error) {
 	}
 	fs := a.Hash()
 	p := &Policy{FS: fs, Hash: fs, Versions: []Version{{Hash: fs}}}
-	if err := p.edit(&a.Edits); err != nil {
+	if err := p.editUnderCharter(a); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(p.check(), p.authorised(a)); err != nil {
@@ -33,7 +33,7 @@ func GenesisPolicy(a *format.Amendment) (*Policy, error) {
 }
 
 // Amend returns the policy after some amendments, each of which must follow
-// the last and be signed by one of the administrators that it left.
+// the last and be signed by one of the administrators that it left, or by the bearer of its charter.
 func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	if len(amendments) == 0 {
 		return p, nil
@@ -51,7 +51,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 		if err := next.authorised(a); err != nil {
 			return nil, err
 		}
-		if err := next.edit(&a.Edits); err != nil {
+		if err := next.editUnderCharter(a); err != nil {
 			return nil, err
 		}
 		next.Number = a.Number
@@ -68,8 +68,11 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 var ErrNotAdmin = errors.New("the amendment is not signed by an administrator")
 
 func (p *Policy) authorised(a *format.Amendment) error {
-	d := p.Device(a.Signer)
-	if d == nil || !p.Users[d.User].Admin || !d.Key.Signed(a.Claim(p.FS), a.Signature) {
+	d := p.Bearer(a)
+	if p.Administers(a.Signer) {
+		d = p.Device(a.Signer)
+	}
+	if d == nil || !d.Key.Signed(a.Claim(p.FS), a.Signature) {
 		return ErrNotAdmin
 	}
 	return nil
@@ -167,7 +170,7 @@ func upsert[T any](list *[]T, edits []T, what string, judge func(old, edit *T) (
 
 // check indexes p and rejects a policy that nobody could work under.
 func (p *Policy) check() error {
-	isAdmin := func(d format.Device) bool { return !d.Revoked && p.Users[d.User].Admin }
+	isAdmin := func(d format.Device) bool { return p.Administers(d.ID) }
 	isActive := func(n format.Node) bool { return n.State == format.NodeActive }
 	switch {
 	case p.Settings.Apply < format.ApplyFirst || p.Settings.Apply > format.ApplyVersion:

@@ -41,7 +41,7 @@ func (e *EpochBuilder) announce(s *format.Structure) format.Status {
 	switch {
 	case !r.Protects():
 		return format.Invalid
-	case a.Move == 0 && a.Length == 0 && e.Policy.Users[e.Policy.Devices[s.Device].User].Admin:
+	case a.Move == 0 && a.Length == 0 && e.Policy.Administers(s.Device):
 		turn.Epoch = turn.Until
 	case !e.Policy.MayWrite(s.Device, r):
 		return format.Denied

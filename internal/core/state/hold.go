@@ -294,7 +294,7 @@ func (s *State) newHold(w *merkle.Walk, device format.DeviceID, t *format.Acquir
 // mayReadInside reports whether a device is given the keys for what is inside dir.
 func (p *Policy) mayReadInside(id format.DeviceID, dir format.Path) bool {
 	d := p.Device(id)
-	return d != nil && (p.Users[d.User].Admin || p.Contains(p.Zone(dir).Readers, d.User))
+	return d != nil && (p.Administers(d.ID) || p.Contains(p.Zone(dir).Readers, d.User))
 }
 
 // holdsToEvict returns the holds that must go before a device has room for a new one:

@@ -31,7 +31,7 @@ func (p *Policy) AttestsAge(s *format.Structure, now time.Time) bool {
 	signed, dated := s.Time()
 	d := p.Device(s.Device)
 	return dated && p.Retention() > 0 && signed <= now.Add(-p.Retention()).UnixNano() &&
-		d != nil && (p.Users[d.User].Admin || p.MayVouch(d.User))
+		d != nil && (p.Administers(d.ID) || p.MayVouch(d.User))
 }
 
 // ProvesExpiry reports whether marks, which the caller has found signed by devices
@@ -45,7 +45,7 @@ func (p *Policy) ProvesExpiry(marks []*format.Structure, now time.Time) bool {
 			return false
 		}
 		user := p.Devices[s.Device].User
-		users[user], admin = true, admin || p.Users[user].Admin
+		users[user], admin = true, admin || p.Administers(s.Device)
 	}
 	return admin || len(users) >= max(int(p.Settings.Vouchers), 2)
 }

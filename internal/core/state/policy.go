@@ -30,6 +30,8 @@ type Policy struct {
 
 	Snapshots []format.Snapshot
 
+	Charter *format.Charter // nil before version 4 of apply
+
 	// Versions has one element for each amendment, the first included.
 	Versions []Version
 
@@ -58,6 +60,9 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.List(c, &p.Keys, math.MaxInt)
 	codec.List(c, &p.Snapshots, format.MaxSnapshots)
 	codec.List(c, &p.Versions, math.MaxInt)
+	if p.Settings.Apply >= format.ApplyCharter {
+		codec.Option(c, &p.Charter)
+	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
 	}
@@ -71,10 +76,10 @@ func (p *Policy) Device(id format.DeviceID) *format.Device {
 	return &p.Devices[id]
 }
 
-// Administers reports whether a device is enrolled, and an administrator's.
+// Administers reports whether a device is enrolled, an administrator's, and in the charter if there is one.
 func (p *Policy) Administers(id format.DeviceID) bool {
 	d := p.Device(id)
-	return d != nil && p.Users[d.User].Admin
+	return d != nil && p.Users[d.User].Admin && (p.Charter == nil || slices.Contains(p.Charter.Admins, d.Key))
 }
 
 // DeviceName returns "user/device", for people to read.
