@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"iter"
 	"slices"
 	"strings"
 
@@ -20,8 +20,8 @@ import (
 // thief: appointees of the keys that lost their rights still have theirs. Take those away,
 // or call again under [KeepAppointees] or [RevokeAppointees].
 //
-// That leaves out what the calling device did itself, and the ordinary users' devices that a key
-// enrolled before it gave that device its own rights. [Client.Appointees] lists those too.
+// Each is named with the number of the change of policy that gave those rights: see [Client.RevokeStolen].
+// The calling device is left out, and so is what it did itself. [Client.Appointees] lists those too.
 var ErrAppointees = errors.New("that is done, but those whom it had enrolled or appointed still get the new keys")
 
 type appointeesKey struct{}
@@ -48,11 +48,25 @@ func RevokeAppointees(ctx context.Context) context.Context {
 	return context.WithValue(ctx, appointeesKey{}, appointeesRevoked)
 }
 
-// dismiss is amend for an edit that takes rights from some devices of a user, or from all if none is named.
-func (c *Client) dismiss(ctx context.Context, op, user string, devices []string, edit func(*draft) error) error {
+// A dismissal names some devices of a user, or all if it names none.
+type dismissal struct {
+	user    string
+	devices []string
+	since   uint64 // the first amendment that may be a thief's
+}
+
+func (x dismissal) names(p *state.Policy, d *format.Device) bool {
+	return p.Users[d.User].Name == x.user && (len(x.devices) == 0 || slices.Contains(x.devices, d.Name))
+}
+
+// dismiss is editAsAdmin for an edit that takes rights from devices.
+func (c *Client) dismiss(ctx context.Context, op string, x dismissal, edit func(*draft) error) error {
 	fate, _ := ctx.Value(appointeesKey{}).(appointeesFate)
 	var left []string
 	whole := func(d *draft) error {
+		if x.since > d.Number+1 {
+			return because(ErrInvalid, "there is no change %d: the policy has had %d", x.since, d.Number)
+		}
 		if err := edit(d); err != nil || fate == appointeesKept {
 			return err
 		}
@@ -60,25 +74,24 @@ func (c *Client) dismiss(ctx context.Context, op, user string, devices []string,
 		if err != nil {
 			return err
 		}
-		isMe := func(device format.Device) bool { return device.Key == c.key.Public() }
-		me := &d.Devices[slices.IndexFunc(d.Devices, isMe)]
-		trusted := trustedUpTo(d.before, amendments, me.ID)
-		if isAmong(&d.Policy, me, user, devices) {
-			trusted[me.ID] = 0
-		}
-		doubtful := appointedBy(&d.Policy, amendments, user, devices, trusted)
+		me := deviceWithKey(d.before, c.key.Public())
+		doubtful := x.appointees(d.before, amendments, me)
+		delete(doubtful.enrolled, me.ID)
 		delete(doubtful.promoted, me.User)
 		if fate == appointeesRevoked {
 			doubtful.revoke(d)
 		}
-		left = doubtful.names(&d.Policy)
+		left = nil
+		for name, number := range doubtful.inOffice(&d.Policy) {
+			left = append(left, fmt.Sprintf("%s (change %d)", name, number))
+		}
 		return nil
 	}
-	err := c.amendOrSplit(ctx, op, user, whole)
+	err := c.amendOrSplit(ctx, op, x.user, whole)
 	if err != nil || len(left) == 0 {
 		return err
 	}
-	return fail(op, user, fmt.Errorf("%w: %s", ErrAppointees, strings.Join(left, ", ")))
+	return fail(op, x.user, fmt.Errorf("%w: %s", ErrAppointees, strings.Join(left, ", ")))
 }
 
 // Appointees lists the devices that some devices of a user have enrolled and the administrators
@@ -93,130 +106,77 @@ func (c *Client) Appointees(ctx context.Context, user string, devices ...string)
 	if err != nil {
 		return nil, fail("read", "policy", err)
 	}
-	return appointedBy(p, amendments, user, devices, nil).names(p), nil
-}
-
-type appointees struct {
-	enrolled map[format.DeviceID]bool
-	promoted map[format.UserID]bool
-}
-
-// isAmong reports whether d is one of some devices of a user, or of all if none is named.
-func isAmong(p *state.Policy, d *format.Device, user string, devices []string) bool {
-	return p.Users[d.User].Name == user && (len(devices) == 0 || slices.Contains(devices, d.Name))
-}
-
-func newAppointees() appointees {
-	return appointees{map[format.DeviceID]bool{}, map[format.UserID]bool{}}
-}
-
-func (all appointees) include(d *format.Device) bool {
-	return all.enrolled[d.ID] || all.promoted[d.User]
-}
-
-// appointedBy returns the appointees of some devices of a user. Of those that go back only to amendments
-// up to the number that trusted has for their signers, it counts just the administrators and their devices.
-// They are few, and a thief who is among them has lost nothing. A device that is trusted for ever is the caller.
-func appointedBy(p *state.Policy, amendments []format.Amendment, user string, devices []string, trusted map[format.DeviceID]uint64) appointees {
-	isCaller := func(id format.DeviceID) bool { return trusted[id] == math.MaxUint64 }
-	isCallersUser := map[format.UserID]bool{}
-	for id := range trusted {
-		if isCaller(id) {
-			isCallersUser[p.Devices[id].User] = true
-		}
+	var names []string
+	for name := range (dismissal{user: user, devices: devices}).appointees(p, amendments, nil).inOffice(p) {
+		names = append(names, name)
 	}
-	all, counted := newAppointees(), newAppointees()
+	return names, nil
+}
+
+// appointees have the number of the amendment that gave each its rights.
+type appointees struct {
+	enrolled map[format.DeviceID]uint64
+	promoted map[format.UserID]uint64
+}
+
+// appointees leaves out what the caller did, unless that is nil or is dismissed too.
+func (x dismissal) appointees(p *state.Policy, amendments []format.Amendment, caller *format.Device) appointees {
+	all := appointees{map[format.DeviceID]uint64{}, map[format.UserID]uint64{}}
+	isEnrolled := map[format.DeviceID]bool{}
 	isAdmin := map[format.UserID]bool{}
 	for _, a := range amendments {
 		signer := &p.Devices[a.Signer]
-		isNamed := isAmong(p, signer, user, devices)
-		goesBack := a.Number > 0 && !isCaller(signer.ID) && (isNamed || all.include(signer))
-		isDoubted := a.Number > trusted[signer.ID] && (isNamed || counted.include(signer))
+		isAppointee := all.enrolled[signer.ID] > 0 || all.promoted[signer.User] > 0
+		isDoubted := a.Number >= max(x.since, 1) && (x.names(p, signer) || isAppointee && signer != caller)
 		for _, d := range a.Devices {
-			if _, isKnown := all.enrolled[d.ID]; !isKnown {
-				all.enrolled[d.ID] = goesBack
-				counted.enrolled[d.ID] = isDoubted || goesBack && p.Users[d.User].Admin && !isCaller(d.ID)
+			if isDoubted && !isEnrolled[d.ID] {
+				all.enrolled[d.ID] = a.Number
 			}
+			isEnrolled[d.ID] = true
 		}
 		for _, u := range a.Users {
 			if u.Admin && !isAdmin[u.ID] {
-				all.promoted[u.ID] = goesBack
-				counted.promoted[u.ID] = isDoubted || goesBack && p.Users[u.ID].Admin && !isCallersUser[u.ID]
+				delete(all.promoted, u.ID)
+				if isDoubted {
+					all.promoted[u.ID] = a.Number
+				}
 			}
 			isAdmin[u.ID] = u.Admin
 		}
 	}
-	return counted
-}
-
-// trustedUpTo returns, for an administrator's device and each that it owes its rights to, the last
-// amendment of theirs that it takes as their owner's: the one that passed those rights on.
-func trustedUpTo(p *state.Policy, amendments []format.Amendment, me format.DeviceID) map[format.DeviceID]uint64 {
-	enrolment := map[format.DeviceID]uint64{}
-	for _, a := range slices.Backward(amendments) {
-		for _, d := range a.Devices {
-			enrolment[d.ID] = a.Number
-		}
-	}
-	appointment := undisputedAppointments(amendments)
-	trusted := map[format.DeviceID]uint64{}
-	var trust func(format.DeviceID, uint64)
-	trust = func(id format.DeviceID, upTo uint64) {
-		if upTo <= trusted[id] {
-			return
-		}
-		trusted[id] = upTo
-		for _, number := range []uint64{enrolment[id], appointment[p.Devices[id].User]} {
-			trust(amendments[number].Signer, number)
-		}
-	}
-	trust(me, math.MaxUint64)
-	return trusted
-}
-
-// undisputedAppointments returns the amendment that first made each user an administrator, or 0 if
-// another device has appointed that user too. A thief can make the first appointment, or the last.
-func undisputedAppointments(amendments []format.Amendment) map[format.UserID]uint64 {
-	first := map[format.UserID]uint64{}
-	isAdmin := map[format.UserID]bool{}
-	for _, a := range amendments {
-		for _, u := range a.Users {
-			earlier, wasAppointed := first[u.ID]
-			switch {
-			case !u.Admin || isAdmin[u.ID]:
-			case !wasAppointed:
-				first[u.ID] = a.Number
-			case amendments[earlier].Signer != a.Signer:
-				first[u.ID] = 0
-			}
-			isAdmin[u.ID] = u.Admin
-		}
-	}
-	return first
+	return all
 }
 
 func (all appointees) revoke(d *draft) {
-	for i := range d.Devices {
-		device := &d.Devices[i]
-		device.Revoked = device.Revoked || all.enrolled[device.ID]
+	for id := range all.enrolled {
+		d.Devices[id].Revoked = true
 	}
-	for i := range d.Users {
-		u := &d.Users[i]
-		u.Admin = u.Admin && !all.promoted[u.ID]
+	for id := range all.promoted {
+		d.Users[id].Admin = false
 	}
 }
 
-// names lists those that have their rights in p.
-func (all appointees) names(p *state.Policy) (names []string) {
-	for _, d := range p.Devices {
-		if all.enrolled[d.ID] && !d.Revoked {
-			names = append(names, "device "+p.DeviceName(d.ID))
+// inOffice yields the name and the number of each that has its rights in p.
+func (all appointees) inOffice(p *state.Policy) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for _, d := range p.Devices {
+			if number := all.enrolled[d.ID]; number > 0 && !d.Revoked && !yield("device "+p.DeviceName(d.ID), number) {
+				return
+			}
+		}
+		for _, u := range p.Users {
+			if number := all.promoted[u.ID]; number > 0 && u.Admin && !yield("administrator "+u.Name, number) {
+				return
+			}
 		}
 	}
-	for _, u := range p.Users {
-		if all.promoted[u.ID] && u.Admin {
-			names = append(names, "administrator "+u.Name)
-		}
+}
+
+// deviceWithKey returns a device of a policy, revoked or not, or nil.
+func deviceWithKey(p *state.Policy, key format.PublicKey) *format.Device {
+	i := slices.IndexFunc(p.Devices, func(d format.Device) bool { return d.Key == key })
+	if i < 0 {
+		return nil
 	}
-	return names
+	return &p.Devices[i]
 }

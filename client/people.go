@@ -171,7 +171,14 @@ func without[T comparable](list []T, unwanted T) []T {
 // on. Every zone does if one of them has ever amended the policy, or if all were
 // revoked already. It can fail with [ErrAppointees]. For administrators.
 func (c *Client) Revoke(ctx context.Context, user string, devices ...string) error {
-	return c.dismiss(ctx, "revoke", user, devices, func(d *draft) error {
+	return c.RevokeStolen(ctx, 0, user, devices...)
+}
+
+// RevokeStolen is [Client.Revoke] for keys that were safe until the policy's change of some number,
+// as [ErrAppointees] and [Policy] count them. Whom they enrolled or appointed before that is not doubted.
+// Only a person can know that number, since a signature does not show who held the key.
+func (c *Client) RevokeStolen(ctx context.Context, since uint64, user string, devices ...string) error {
+	return c.dismiss(ctx, "revoke", dismissal{user, devices, since}, func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {
 			return err
@@ -224,7 +231,7 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 	}
 	const op = "change user"
 	if !admin {
-		return c.dismiss(ctx, op, user, nil, edit)
+		return c.dismiss(ctx, op, dismissal{user: user}, edit)
 	}
 	if c.mayAppointAgain(user) {
 		return c.appointAgain(ctx, op, user)

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,8 +13,16 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
+
+// appointeesIn returns whom an ErrAppointees names, without the numbers of the changes.
+func appointeesIn(err error) string {
+	if !errors.Is(err, client.ErrAppointees) {
+		return ""
+	}
+	_, names, _ := strings.Cut(err.Error(), client.ErrAppointees.Error()+": ")
+	return regexp.MustCompile(` \(change \d+\)`).ReplaceAllString(names, "")
+}
 
 // No listing shows a place in a group or a rule whose ID has yet to be given out.
 func TestANewGroupOrUserInheritsNothingThatAThiefPlanted(t *testing.T) {
@@ -79,7 +89,7 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 			s.thief.ok(s.thief.SetAdmin(s.thief.ctx, "alice", true))
 
 			err := dismiss(alice.ctx, alice)
-			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted, administrator dave") {
+			if appointeesIn(err) != "device carol/planted, administrator dave" {
 				t.Errorf("with appointees in the way, it gives %v", err)
 			}
 			if must(alice.FreshPolicy(alice.ctx)).Administers(1) {
@@ -97,54 +107,60 @@ func TestADeviceThatAThiefEnrolledOpensNothingAfterHisRevocation(t *testing.T) {
 	}
 }
 
-func TestANewLaptopDoubtsNoColleagueWhomTheOldOneEnrolledBeforeIt(t *testing.T) {
+func TestARevocationDoubtsNoColleagueWhoWasEnrolledBeforeTheTheft(t *testing.T) {
 	cluster, old, _ := start(t, 1)
 	laptop := enrolDevice(cluster, old, "alice", "laptop")
+	since := must(laptop.Policy(laptop.ctx)).Number
 	enrolDevice(cluster, laptop, "dave", "dave")
 	enrolDevice(cluster, old, "carol", "planted")
-	err := laptop.Revoke(laptop.ctx, "alice", "test")
-	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted") {
+	err := laptop.RevokeStolen(laptop.ctx, since, "alice", "test")
+	if appointeesIn(err) != "device carol/planted" {
 		t.Errorf("the revocation gives %v", err)
 	}
 	laptop.ok(laptop.Revoke(laptop.ctx, "carol", "planted"))
-	laptop.ok(laptop.Revoke(laptop.ctx, "alice", "test"))
+	laptop.ok(laptop.RevokeStolen(laptop.ctx, since, "alice", "test"))
+	laptop.is(laptop.RevokeStolen(laptop.ctx, 1000, "alice", "test"), client.ErrInvalid)
 }
 
 // The thief has a copy of the key, and its owner still uses it to enrol her new laptop.
 func TestADeviceThatAThiefEnrolledBeforeTheRevokingOneOpensNothing(t *testing.T) {
-	openbug.Expect(t)
-	cluster, old, _ := start(t, 1)
+	cluster, old, bob := start(t, 1)
 	planted := enrolDevice(cluster, old, "carol", "planted")
+	since := must(old.Policy(old.ctx)).Number
 	laptop := enrolDevice(cluster, old, "alice", "laptop")
-	if laptop.Revoke(laptop.ctx, "alice", "test") != nil {
-		return
+	err := laptop.Revoke(laptop.ctx, "alice", "test")
+	if !errors.Is(err, client.ErrAppointees) || !strings.Contains(err.Error(), fmt.Sprintf("device carol/planted (change %d)", since)) {
+		t.Fatalf("the revocation gives %v", err)
 	}
+	laptop.ok(laptop.RevokeStolen(client.RevokeAppointees(laptop.ctx), since, "alice", "test"))
 	laptop.apply(laptop.file("/new", "the new release key"))
 	if data, _, err := planted.ReadFile(planted.ctx, "/new"); err == nil {
-		openbug.Shown(t, "the thief reads %q", data)
+		t.Errorf("the thief reads %q", data)
 	}
+	bob.reads("/new", "the new release key")
 }
 
 // As above, but the thief has kept an administrator's rights for himself.
 func TestAnAdministratorThatAThiefLeftBeforeTheRevokingOneOpensNothing(t *testing.T) {
 	t.Parallel()
 	for owner, named := range map[string]string{
-		"alice": ": device alice/planted, device bob/extra",
-		"carol": ": device carol/planted, device bob/extra, administrator carol",
+		"alice": "device bob/test, device alice/planted, device bob/extra",
+		"carol": "device bob/test, device carol/planted, device bob/extra, administrator carol",
 	} {
 		t.Run(owner, func(t *testing.T) {
 			cluster, old, bob := start(t, 1)
 			old.ok(old.Revoke(old.ctx, "carol"))
 			planted := enrolDevice(cluster, old, owner, "planted")
+			since := must(old.Policy(old.ctx)).Number
 			old.ok(old.SetAdmin(old.ctx, owner, true))
 			extra := enrolDevice(cluster, planted, "bob", "extra")
 			laptop := enrolDevice(cluster, old, "alice", "laptop")
 			err := laptop.Revoke(laptop.ctx, "alice", "test")
-			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), named) {
+			if appointeesIn(err) != named {
 				t.Errorf("the revocation gives %v", err)
 			}
 
-			laptop.ok(laptop.Revoke(client.RevokeAppointees(laptop.ctx), "alice", "test"))
+			laptop.ok(laptop.RevokeStolen(client.RevokeAppointees(laptop.ctx), since, "alice", "test"))
 			laptop.apply(laptop.file("/new", "the new release key"))
 			for _, thief := range []user{planted, extra} {
 				if data, _, err := thief.ReadFile(thief.ctx, "/new"); err == nil {
@@ -163,7 +179,7 @@ func TestAKeyThatGivesUpItsOwnRightsNamesItsAppointees(t *testing.T) {
 	bob := s.thief
 	enrolDevice(s.Cluster, bob, "carol", "planted")
 	err := bob.SetAdmin(bob.ctx, "bob", false)
-	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted") {
+	if appointeesIn(err) != "device carol/planted" {
 		t.Errorf("the demotion gives %v", err)
 	}
 }
@@ -178,7 +194,7 @@ func TestAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
 	}
 	s.alice.ok(s.alice.SetAdmin(s.alice.ctx, "dave", true))
 	err := dave.Revoke(dave.ctx, "bob")
-	if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device carol/planted") {
+	if appointeesIn(err) != "device carol/planted" {
 		t.Errorf("the revocation gives %v", err)
 	}
 }
@@ -205,7 +221,7 @@ func TestAThiefHidesNoAdministratorsDeviceBehindAnotherDevice(t *testing.T) {
 			cluster, old, bob := start(t, 1)
 			planted := plant(cluster, old)
 			err := bob.Revoke(bob.ctx, "alice", "test")
-			if !errors.Is(err, client.ErrAppointees) || !strings.HasSuffix(err.Error(), ": device alice/planted") {
+			if !strings.HasSuffix(appointeesIn(err), "device alice/planted") {
 				t.Errorf("the revocation gives %v", err)
 			}
 			bob.ok(bob.Revoke(client.RevokeAppointees(bob.ctx), "alice", "test"))

@@ -118,18 +118,20 @@ func (f *appointeesFlag) run(ctx context.Context, dismiss func(context.Context) 
 	}
 	err := dismiss(ctx)
 	if errors.Is(err, client.ErrAppointees) {
-		return fmt.Errorf("%w. Shut out any that you do not know, and run this again with --appointees keep. Or shut out all with --appointees revoke", err)
+		return fmt.Errorf("%w. Shut out any that you do not know, and run this again with --appointees keep. "+
+			"Or shut out all with --appointees revoke; 'forkguard revoke --stolen-since NUMBER' spares those of earlier changes", err)
 	}
 	return err
 }
 
 func newRevoke(a *app) *cobra.Command {
 	var appointees appointeesFlag
+	var since uint64
 	cmd := a.policyCommand("revoke USER[/DEVICE]", "Shut out a device, or all of a user's, and change the keys",
 		"revoke bob/laptop", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
 			names := strings.SplitN(args[0], "/", 2)
-			err := appointees.run(ctx, func(ctx context.Context) error { return c.Revoke(ctx, names[0], names[1:]...) })
+			err := appointees.run(ctx, func(ctx context.Context) error { return c.RevokeStolen(ctx, since, names[0], names[1:]...) })
 			if err != nil {
 				return err
 			}
@@ -142,7 +144,12 @@ what was written before, if it gets hold of it: change any secrets that it could
 here or on a device that has made such a read since.
 
 If it has enrolled devices or appointed administrators, they may be a thief's. It is
-then revoked all the same, but the command fails and names them.`
+then revoked all the same, but the command fails and names them, each with the number of
+the change that gave its rights. If you know that the key was safe before one of those
+changes, give its number to --stolen-since.`
+	// --stolen-since spares the colleagues whom the key's owner enrolled; no gain was measured. It is off because only
+	// a person can know when a key was stolen. Give it once you do. See journal/when-a-key-was-stolen.md.
+	cmd.Flags().Uint64Var(&since, "stolen-since", 0, "doubt only whom it enrolled or appointed in the change of this `number`, or later")
 	appointees.addTo(cmd)
 	return cmd
 }
