@@ -27,6 +27,8 @@ const (
 const (
 	agePrefix = "age-encryption.org/"
 	maxSize   = 64 << 10
+	// sealedRoot comes before a root key's age file, so that the file is known for one wherever it is kept.
+	sealedRoot = string(Root) + "age\n"
 )
 
 // What can be wrong with a key's file.
@@ -47,6 +49,9 @@ func (k Kind) Encode(key format.PrivateKey, passphrase []byte) ([]byte, error) {
 		return nil, err
 	}
 	var sealed bytes.Buffer
+	if k == Root {
+		sealed.WriteString(sealedRoot)
+	}
 	w, err := age.Encrypt(&sealed, recipient)
 	if err != nil {
 		return nil, err
@@ -59,6 +64,7 @@ func (k Kind) Encode(key format.PrivateKey, passphrase []byte) ([]byte, error) {
 // Read returns the key in a file. It calls passphrase, which may be nil, only if it must.
 func (k Kind) Read(path string, passphrase func() ([]byte, error)) (format.PrivateKey, error) {
 	text, err := readPrivate(path)
+	text = bytes.TrimPrefix(text, []byte(sealedRoot))
 	if err == nil && bytes.HasPrefix(text, []byte(agePrefix)) {
 		text, err = decrypt(text, passphrase)
 	}

@@ -27,7 +27,7 @@ func TestAPassphraseCostsWhatAgeAsks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if stanza := bytes.Split(sealed, []byte("\n"))[1]; !bytes.HasSuffix(stanza, []byte(" 18")) {
+	if stanza := bytes.Split(sealed, []byte("\n"))[2]; !bytes.HasSuffix(stanza, []byte(" 18")) {
 		t.Errorf("the work factor is that of %q", stanza)
 	}
 	if got, err := read(t, keyfile.Root, sealed, "open sesame"); err != nil || got.Public() != key.Public() {
