@@ -233,19 +233,15 @@ func (r *Root) recoverKeys(ctx context.Context, on *Client) error {
 	request := newRootRequest(p, p.Charter, nil)
 	request.body.Recipient = rootkey.Holder{User: p.Users[me.User].Name, Device: *me}
 	request.body.Escrows = missingEscrows(amendments, known)
-	isAnswered := len(request.body.Escrows) == 0
+	isAnswered := false
 	for _, back := range r.keys.Signed {
-		isAnswered = isAnswered || len(back.body.Grants) > 0 && back.body.Recipient.Device.Key == me.Key
+		isAnswered = isAnswered || back.body.IsTried && back.body.Recipient.Device.Key == me.Key
 	}
-	hasKey := false
-	err = r.ring.Use(p.Charter, request.body.HasOpenedAll, func(key format.PrivateKey) {
-		hasKey = true
-		request.body.Sign(key)
-	})
-	if err != nil {
+	if _, err := request.signWith(r.ring); err != nil {
 		return err
 	}
-	if !isAnswered && !hasKey {
+	if !isAnswered && !request.IsComplete() {
+		request.body.Escrows = request.body.Escrows[:min(len(request.body.Escrows), rootkey.MaxEscrows)]
 		return r.require(request, false)
 	}
 	for _, zone := range zonesOf(p) {

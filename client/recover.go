@@ -35,8 +35,8 @@ type Recovery struct {
 	Unacknowledged int
 }
 
-// Recover ends an alarm, if an administrator has since chosen a head to go on
-// from with [Client.Resume]. It returns nil if there is no alarm. No other call
+// Recover ends an alarm, if the root keys have since signed a head to go on
+// from, in [Client.Resume]. It returns nil if there is no alarm. No other call
 // may be under way, and Views, Files and Infos from before are of no more use.
 func (c *Client) Recover(ctx context.Context) (*Recovery, error) {
 	alarmed, err := c.alarmed(ctx)
@@ -88,7 +88,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	allowed, _, err := verify.CheckResume(c.device.KnownPolicy(), c.device.KeptAmendments(), amendments)
+	allowed, _, err := verify.CheckResume(c.device.KnownPolicy(), c.device.Charter(), c.device.KeptAmendments(), amendments)
 	if err != nil {
 		return nil, err
 	}

@@ -80,7 +80,11 @@ const fingerprintSize = 16
 // Fingerprint is short enough to read aloud, to check whose request this is. It
 // covers the names, both keys and the file system that the device has pinned.
 func (r Request) Fingerprint() string {
-	sum := format.SumOf(format.DomainRequest, codec.Func(r.enrolment))
+	return readable(format.SumOf(format.DomainRequest, codec.Func(r.enrolment)))
+}
+
+// readable makes a fingerprint of a hash.
+func readable(sum format.Hash) string {
 	var groups []string
 	for pair := range slices.Chunk(sum[:fingerprintSize], 2) {
 		groups = append(groups, hex.EncodeToString(pair))
@@ -177,7 +181,16 @@ func (c *Client) checkInvitations(ctx context.Context, now *state.Policy, reques
 // amend from some device, or 0 if none did.
 func lastDemotion(amendments []format.Amendment) (number uint64) {
 	admins := map[format.UserID]bool{}
+	var listed []format.PublicKey
 	for _, a := range amendments {
+		if a.Charter != nil {
+			isDropped := func(key format.PublicKey) bool { return !slices.Contains(a.Charter.Admins, key) }
+			// Only a bearer's charter takes rights with no other edit.
+			if a.Charter.Bearer != (format.PublicKey{}) && slices.ContainsFunc(listed, isDropped) {
+				number = a.Number
+			}
+			listed = a.Charter.Admins
+		}
 		for _, device := range a.Devices {
 			if device.Revoked && admins[device.User] {
 				number = a.Number

@@ -57,20 +57,11 @@ func ParseRootRequest(text string) (*RootRequest, error) {
 // IsComplete reports whether the request needs no more root keys.
 func (r *RootRequest) IsComplete() bool { return r.body.IsComplete() }
 
-// Sign has the keys in some files do what the request asks. It needs no home and no server.
-func (r *RootRequest) Sign(keys RootKeys) error {
-	ring := keys.ring("")
-	hasHelped, err := r.signWith(ring)
-	if err == nil && !hasHelped {
-		err = because(ErrInvalid, "it needs nothing of that key, which has signed already or has been replaced")
-	}
-	return fail("sign", "", err)
-}
-
-// SignAtHand is [RootRequest.Sign] with the files that a home remembers, if keys names none. Those may be gone.
-func (r *RootRequest) SignAtHand(home string, keys RootKeys) error {
-	_, err := r.signWith(keys.ring(home))
-	return fail("sign", "", err)
+// Sign has the root keys at hand do what the request asks, and reports whether any of them was needed.
+// It asks no server. The home, which may be empty, only says where to look if keys names no file.
+func (r *RootRequest) Sign(home string, keys RootKeys) (hasSigned bool, err error) {
+	hasSigned, err = r.signWith(keys.ring(home))
+	return hasSigned, fail("sign", "", err)
 }
 
 func (r *RootRequest) signWith(ring *rootkey.Ring) (hasHelped bool, err error) {

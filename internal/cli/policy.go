@@ -63,34 +63,36 @@ func when(condition bool, word string) string {
 
 func newUser(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "user", Short: "List users and their devices, or change a user's standing"}
-	setting := func(name, short string, set func(*client.Client, context.Context, string, bool) error) *cobra.Command {
-		return a.policyCommand(name+" USER yes|no", short, "user "+name+" bob yes", cobra.ExactArgs(2),
-			func(ctx context.Context, c *client.Client, args []string) error {
-				if args[1] != "yes" && args[1] != "no" {
-					return usagef("say yes or no, not %q", args[1])
-				}
-				return set(c, ctx, args[0], args[1] == "yes")
-			})
-	}
 	var appointees appointeesFlag
-	admin := setting("admin", "Say whether a user is an administrator, who can also read everything",
-		func(c *client.Client, ctx context.Context, user string, isAdmin bool) error {
-			return appointees.run(ctx, func(ctx context.Context) error { return c.SetAdmin(ctx, user, isAdmin) })
+	admin := a.rootCommand("admin USER yes|no", "Say whether a user is an administrator, who can also read everything",
+		"user admin bob yes", checkYesOrNo,
+		func(ctx context.Context, _ *client.Client, root *client.Root, args []string) error {
+			return appointees.run(ctx, func(ctx context.Context) error { return root.SetAdmin(ctx, args[0], args[1] == "yes") })
 		})
 	appointees.addTo(admin)
 	cmd.AddCommand(
 		a.listCommand("user", "List every user's devices", userRows),
 		admin,
-		setting("vouch", "Say whether a user's vouches count", (*client.Client).SetVouching),
+		a.policyCommand("vouch USER yes|no", "Say whether a user's vouches count", "user vouch bob yes", checkYesOrNo,
+			func(ctx context.Context, c *client.Client, args []string) error {
+				return c.SetVouching(ctx, args[0], args[1] == "yes")
+			}),
 	)
 	return cmd
+}
+
+func checkYesOrNo(cmd *cobra.Command, args []string) error {
+	if len(args) == 2 && args[1] != "yes" && args[1] != "no" {
+		return usagef("say yes or no, not %q", args[1])
+	}
+	return cobra.ExactArgs(2)(cmd, args)
 }
 
 func userRows(policy *client.Policy) [][]string {
 	rows := [][]string{{"USER", "DEVICE", "FINGERPRINT", "STANDING", "GROUPS"}}
 	for _, u := range policy.Users {
 		for _, d := range u.Devices {
-			standing := strings.Trim(when(u.Admin, "admin")+when(!u.Vouches, ",no-vouch"), ",")
+			standing := strings.Trim(when(d.Administers, "admin")+when(!u.Vouches, ",no-vouch"), ",")
 			rows = append(rows, []string{u.Name, d.Name, d.Fingerprint, cmp.Or(when(d.Revoked, "revoked"), standing), strings.Join(u.Groups, ",")})
 		}
 	}

@@ -25,6 +25,8 @@ type Request struct {
 	Escrows   []Escrow
 	Recipient Holder
 	Grants    []format.Grant
+	// IsTried is set once a root key has opened what it can. A thief's escrow may hold nothing.
+	IsTried bool
 }
 
 // MaxEscrows keeps a request small enough for mail.
@@ -40,6 +42,7 @@ func (r *Request) Code(c *codec.Coder) {
 	if len(r.Escrows) > 0 {
 		r.Recipient.Code(c)
 		codec.List(c, &r.Grants, MaxEscrows)
+		c.Bool(&r.IsTried)
 	}
 }
 
@@ -82,12 +85,16 @@ func (r *Request) Check() error {
 
 // IsComplete reports whether the request needs no more root keys.
 func (r *Request) IsComplete() bool {
-	return r.Charter.Verify(r.FS) == nil && (len(r.Escrows) == 0 || len(r.Grants) > 0)
+	return r.Charter.Verify(r.FS) == nil && (len(r.Escrows) == 0 || r.IsTried)
 }
 
 // Sign does what a key can for the request, and reports whether that was anything.
 func (r *Request) Sign(key format.PrivateKey) bool {
 	hasHelped := r.Charter.Sign(r.FS, key)
+	if len(r.Escrows) > 0 && !r.IsTried {
+		r.IsTried = true
+		hasHelped = true
+	}
 	identity := secret.NewIdentity(key)
 	for _, e := range r.Escrows {
 		if r.isGranted(e) {
