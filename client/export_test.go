@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -295,9 +294,6 @@ func XattrsOfSize(size int) []byte {
 	return encodeXattrs(map[string][]byte{"a": make([]byte, size-overhead)})
 }
 
-// WaitForAppointments sets how long a save waits for the second step of an appointment.
-func (c *Client) WaitForAppointments(wait time.Duration) { c.keys.appointmentWait = wait }
-
 // UnrecordLastSave leaves a gap in place of the last save in the record.
 func (c *Client) UnrecordLastSave() error {
 	saves, err := c.recent.all()
@@ -340,3 +336,6 @@ func (c *Client) ForgetPositions() error {
 	}
 	return c.recent.replace(saves)
 }
+
+// EscrowToRoots wraps a secret to a charter's root keys.
+var EscrowToRoots = escrowToRoots

@@ -27,7 +27,7 @@ func (n NodeInfo) node(id int) (format.Node, error) {
 
 // Found starts a new file system, with the device in o.Home as its
 // administrator. It asks no server: each of nodes is then started from the
-// genesis, which holds nothing secret.
+// genesis, which holds nothing secret. It makes the root keys, as o.RootKeys.First says.
 func Found(ctx context.Context, o Options, nodes []NodeInfo) (genesis []byte, err error) {
 	err = FoundKeeping(ctx, o, nodes, func(encoded []byte) error {
 		genesis = encoded
@@ -53,7 +53,9 @@ func found(ctx context.Context, o Options, nodes []NodeInfo, keep func([]byte) e
 		return err
 	}
 	defer lock.Close()
-	return dir.ChangeSettings(func(settings *home.Settings) error {
+	var made *firstKeys
+	isKept := false
+	err = dir.ChangeSettings(func(settings *home.Settings) error {
 		founder, err := requestOf(settings)
 		if err != nil {
 			return err
@@ -61,16 +63,28 @@ func found(ctx context.Context, o Options, nodes []NodeInfo, keep func([]byte) e
 		if founder.fs != (format.Hash{}) {
 			return because(ErrExist, "this device already belongs to one")
 		}
-		genesis, err := newGenesis(&founder, key, nodes)
+		if made, err = o.RootKeys.First.make(dir); err != nil {
+			return err
+		}
+		genesis, err := newGenesis(&founder, key, nodes, made)
 		if err != nil {
 			return err
 		}
 		settings.Pin(genesis.Amendment.Hash(), genesis.Amendment.Nodes)
-		return keep(codec.Encode(genesis))
+		settings.RootKeys = []string{made.file}
+		err = keep(codec.Encode(genesis))
+		isKept = err == nil
+		return err
 	})
+	if err == nil {
+		o.RootKeys.First.announce(made)
+	} else if made != nil && !isKept {
+		made.discard()
+	}
+	return err
 }
 
-func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*format.Genesis, error) {
+func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo, roots *firstKeys) (*format.Genesis, error) {
 	everyone, first := format.UserSet{Everyone: true}, secret.New()
 	a := format.Amendment{Edits: format.Edits{
 		Settings: &format.Settings{Apply: format.ApplyVersion, Vouchers: 2, Retention: defaultRetention},
@@ -78,13 +92,14 @@ func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*for
 		Devices:  []format.Device{{Name: founder.Device, Key: founder.key, WrapKey: founder.wrapKey}},
 		Rules:    []format.Rule{{Writers: everyone, Readers: &everyone}},
 		Keys:     []format.ZoneKey{first.PolicyRecord(0, 0, nil)},
+		Charter:  &format.Charter{Number: 1, Roots: []format.RootSet{roots.set}, Admins: []format.PublicKey{founder.key}},
 	}}
 	grant, err := first.Grant(0, &a.Devices[0])
 	if err != nil {
 		return nil, err
 	}
 	grants := []format.Grant{grant}
-	a.Delivery = &format.Delivery{Grants: format.HashGrants(grants)}
+	a.Delivery = &format.Delivery{Grants: format.HashGrants(grants), Escrow: escrowToRoots(first, 0, a.Charter)}
 	rand.Read(a.Prev[:])
 	for id, info := range nodes {
 		n, err := info.node(id)
@@ -92,7 +107,9 @@ func newGenesis(founder *Request, key format.PrivateKey, nodes []NodeInfo) (*for
 			return nil, err
 		}
 		a.Nodes = append(a.Nodes, n)
+		a.Charter.Nodes = append(a.Charter.Nodes, n.Key)
 	}
+	a.Charter.Sign(a.Hash(), roots.key)
 	a.Signature = key.Sign(a.Claim(a.Hash()))
 	if _, err := state.GenesisPolicy(&a); err != nil {
 		return nil, because(ErrInvalid, "%v", err)

@@ -26,7 +26,6 @@ type keyring struct {
 	fetching         chan struct{}
 	grantsPerRequest int
 	editsPerPart     int
-	appointmentWait  time.Duration
 
 	mu           sync.Mutex
 	zones        map[format.RuleID]*secret.Zone
@@ -37,13 +36,13 @@ var errNotReader = because(ErrPermission, "permission denied: not a reader of th
 
 // mayRead reports whether a device is owed the keys of a zone.
 func mayRead(p *state.Policy, zone *format.Rule, d *format.Device) bool {
-	return !d.Revoked && (p.Users[d.User].Admin || p.Contains(zone.Readers, d.User))
+	return !d.Revoked && (p.Administers(d.ID) || p.Contains(zone.Readers, d.User))
 }
 
 func newKeyring(dir home.Dir, d *device.Device, key format.PrivateKey) *keyring {
 	return &keyring{
 		home: dir, device: d, identity: secret.NewIdentity(key), grantsPerRequest: grantsPerRequest, editsPerPart: editsPerPart,
-		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{}, appointmentWait: appointmentWait,
+		fetching: make(chan struct{}, 1), zones: map[format.RuleID]*secret.Zone{},
 	}
 }
 
@@ -275,25 +274,13 @@ func (c *Client) withPolicy(ctx context.Context, try func(*state.Policy) error) 
 	return c.withFreshPolicy(ctx, try)
 }
 
-// withFreshPolicy calls try with the policy as it is now, and again while an appointment may be under way.
+// withFreshPolicy calls try with the policy as it is now.
 func (c *Client) withFreshPolicy(ctx context.Context, try func(*state.Policy) error) error {
-	const pause = 200 * time.Millisecond
-	giveUp := time.Now().Add(c.keys.appointmentWait)
-	for {
-		policy, err := c.freshPolicy(ctx)
-		if err != nil {
-			return err
-		}
-		err = try(policy)
-		if !errors.Is(err, errReappointed) || time.Now().After(giveUp) {
-			return err
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return err
-		}
+	policy, err := c.freshPolicy(ctx)
+	if err != nil {
+		return err
 	}
+	return try(policy)
 }
 
 func (c *Client) freshPolicy(ctx context.Context) (*state.Policy, error) {

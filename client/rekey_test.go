@@ -47,7 +47,7 @@ func (s *stolenKey) amend(edits format.Edits, grants ...format.Grant) {
 }
 
 // plant announces a key that holds some earlier ones. It grants it to some devices, and
-// puts it in escrow for those and the thief's own.
+// puts it in escrow for those, the thief's own and the root keys.
 func (s *stolenKey) plant(zone format.RuleID, earlier []secret.Secret, to ...format.DeviceID) {
 	planted := secret.New()
 	id := format.KeyID(len(must(s.thief.FreshPolicy(s.thief.ctx)).Keys))
@@ -60,7 +60,7 @@ func (s *stolenKey) plant(zone format.RuleID, earlier []secret.Secret, to ...for
 }
 
 func (s *stolenKey) escrow(planted secret.Secret, id format.KeyID, to ...format.DeviceID) *format.Delivery {
-	delivery := new(format.Delivery)
+	delivery := &format.Delivery{Escrow: client.EscrowToRoots(planted, id, s.policy.Charter)}
 	for _, device := range to {
 		wrapped, _ := planted.Escrow(id, &s.policy.Devices[device])
 		delivery.Escrow = append(delivery.Escrow, wrapped)
@@ -108,7 +108,7 @@ func unusedDevice(id int, owner format.UserID, name string) format.Device {
 
 func TestAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 	s := stealKey(t)
-	planted := unusedDevice(len(s.policy.Devices), 0, "planted")
+	planted := unusedDevice(len(s.policy.Devices), 2, "planted")
 	planted.WrapKey = [32]byte{}
 	s.amend(format.Edits{Devices: []format.Device{planted}})
 	s.alice.ok(s.alice.Revoke(client.KeepAppointees(s.alice.ctx), "bob"))

@@ -42,10 +42,17 @@ type Survey struct {
 	Differences []string
 }
 
-// Survey is what an administrator looks at before [Client.Resume]. It works
-// under an alarm, and changes no file and no policy. progress is called now and then.
-func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) (err error) {
+// Survey is what an administrator looks at before [Client.Resume]. It works under an alarm, and changes no
+// file. It changes the policy only if the servers' history lacks this device, which must then be enrolled
+// there, with the root keys. progress is called now and then.
+func (c *Client) Survey(ctx context.Context, progress func()) (*Survey, error) {
+	return c.root().Survey(ctx, progress)
+}
+
+// Survey is [Client.Survey].
+func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err error) {
+	c := r.client
+	err = r.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) (err error) {
 		s = &Survey{Audited: audited}
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
@@ -63,19 +70,19 @@ func (c *Client) Survey(ctx context.Context, progress func()) (s *Survey, err er
 
 // onServersHistory audits what the servers show, and calls do with a client
 // that is on it: c itself, or its successor if c has an alarm.
-func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(*Client, *Auditor, Audited) error) error {
-	alarmed, err := c.alarmed(ctx)
-	if err != nil && !alarmed {
+func (r *Root) onServersHistory(ctx context.Context, progress func(), do func(*Client, *Auditor, Audited) error) error {
+	c := r.client
+	if alarmed, err := c.alarmed(ctx); err != nil && !alarmed && !errors.Is(err, ErrNotEnrolled) {
 		return err
 	}
-	on := c
-	if !isAdministrator(c.device.KnownPolicy(), c.key.Public()) {
-		return because(ErrPermission, "only an administrator can do that")
+	if !r.isInOffice() {
+		return errNotAdministrator
 	}
-	if alarmed {
-		if on, err = c.successor(ctx); err != nil {
-			return err
-		}
+	on, err := r.reachServers(ctx, r.mayStay)
+	if err != nil {
+		return err
+	}
+	if on != c {
 		defer on.device.Close(ctx)
 	}
 	auditor := on.Auditor()
@@ -86,7 +93,14 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 	return do(on, auditor, audited)
 }
 
-// Resume signs a head of the servers' history as the one to go on from, after
+// mayStay reports whether a device of the servers' history has not lost an administrator's rights, as far as this one knows.
+func (r *Root) mayStay(d *format.Device) bool {
+	had := r.client.device.KnownPolicy()
+	known := deviceWithKey(had, d.Key)
+	return known == nil || had.Administers(known.ID)
+}
+
+// Resume has the root keys sign a head of the servers' history as the one to go on from, after
 // an audit. That starts a generation, and lets devices with an alarm
 // [Client.Recover]. If this device had one, it recovers too, under the same
 // conditions of use; otherwise the Recovery is nil.
@@ -102,7 +116,7 @@ func (c *Client) onServersHistory(ctx context.Context, progress func(), do func(
 // It fails with [ErrUnaudited] if the audit had to start at a horizon that may be forged, and
 // with [ErrLostRule] if a directory would cease to be private or protected.
 func (c *Client) Resume(ctx context.Context, head Head, progress func()) (*Recovery, error) {
-	return c.resume(ctx, head, progress, c.checkHorizon)
+	return c.root().Resume(ctx, Resumption{Head: head, AcceptLostRules: acceptsLostRules(ctx)}, progress)
 }
 
 // ErrLostRule means that a history lacks the rule of a private or protected directory, and that
@@ -122,6 +136,8 @@ func AcceptLostRules(ctx context.Context) context.Context {
 	return context.WithValue(ctx, acceptLostRulesKey{}, true)
 }
 
+func acceptsLostRules(ctx context.Context) bool { return ctx.Value(acceptLostRulesKey{}) != nil }
+
 // ErrUnaudited means that the servers say the early history has expired, and that this
 // device has reason to doubt those who dated it. The files may be forged.
 var ErrUnaudited = errors.New("the history may be forged where it cannot be audited")
@@ -132,35 +148,100 @@ var ErrUnaudited = errors.New("the history may be forged where it cannot be audi
 // their rights may have forged the part that has expired, and all who recover would accept that. See "Resuming and
 // recovering" in journal/attacking-the-changes.md.
 func (c *Client) ResumeUnaudited(ctx context.Context, head Head, progress func()) (*Recovery, error) {
-	return c.resume(ctx, head, progress, func(context.Context, *Client, *device.Horizon) error { return nil })
+	return c.root().Resume(ctx, Resumption{Head: head, AcceptUnaudited: true, AcceptLostRules: acceptsLostRules(ctx)}, progress)
 }
 
-func (c *Client) resume(ctx context.Context, head Head, progress func(), checkHorizon func(context.Context, *Client, *device.Horizon) error) (r *Recovery, err error) {
-	err = c.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
-		if on != c && !isAdministrator(on.device.KnownPolicy(), c.key.Public()) {
-			return because(ErrPermission, "only an administrator can do that, and on the servers' history this device is not one's: "+
-				`somebody who was one then must first run "forkguard user admin USER yes", which a former administrator can do under an alarm`)
-		}
-		holds, err := on.device.HistoryContains(ctx, format.Head(head))
+// A Resumption is an administrator's choice of a history.
+type Resumption struct {
+	Head            Head
+	AcceptUnaudited bool // see [Client.ResumeUnaudited]
+	AcceptLostRules bool // see [AcceptLostRules]
+}
+
+// Resume is [Client.Resume]. If the root keys are elsewhere, it takes rights away at once, and
+// asks them for the generation. Their signature holds until the policy is next amended.
+func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (recovery *Recovery, err error) {
+	c := r.client
+	err = r.onServersHistory(ctx, progress, func(on *Client, auditor *Auditor, audited Audited) error {
+		holds, err := on.device.HistoryContains(ctx, format.Head(choice.Head))
 		if err != nil {
 			return err
 		}
 		if !holds {
 			return because(ErrInvalid, "the history that the servers show does not go through that head")
 		}
-		if audited.From > head.Size {
+		if audited.From > choice.Head.Size {
 			return errExpiredAfterHead
 		}
-		if err := checkHorizon(ctx, on, auditor.audit.From); err != nil {
-			return err
+		if !choice.AcceptUnaudited {
+			if err := c.checkHorizon(ctx, on, auditor.audit.From); err != nil {
+				return err
+			}
 		}
-		err = c.startGeneration(ctx, on, head, auditor, progress)
+		if !r.isPrepared(on.device.KnownPolicy(), choice.Head) {
+			if err := r.prepareGeneration(ctx, on, choice); err != nil {
+				return err
+			}
+		}
+		err = r.startGeneration(ctx, on, choice.Head, auditor, progress)
 		if err == nil && on != c {
-			r, err = c.succeed(ctx, on)
+			recovery, err = c.succeed(ctx, on)
 		}
 		return err
 	})
-	return r, fail("resume", "", err)
+	return recovery, fail("resume", "", err)
+}
+
+// isPrepared reports whether a charter that begins a generation on this very policy has come back, or has been signed here.
+func (r *Root) isPrepared(p *state.Policy, head Head) bool {
+	begins := func(h *format.Charter) bool { return h != nil && h.Base == p.Hash && h.Start == format.Head(head) }
+	isBack := slices.ContainsFunc(r.keys.Signed, func(back *RootRequest) bool { return begins(&back.body.Charter) })
+	return isBack || begins(r.client.device.Charter())
+}
+
+// prepareGeneration gets the device its office and its keys on the servers' history, and takes rights back there.
+// It always ends with a new amendment, whose place pins the history that the generation's charter then names.
+func (r *Root) prepareGeneration(ctx context.Context, on *Client, choice Resumption) error {
+	c := r.client
+	if on != c {
+		if err := r.takeOffice(ctx, on); err != nil {
+			return err
+		}
+	}
+	if on.device.KnownPolicy().Charter != nil {
+		if err := r.recoverKeys(ctx, on); err != nil {
+			return err
+		}
+	}
+	// The servers can apply a failed amendment until this device has amended the policy, so each attempt looks for one.
+	err := on.editAsAdmin(ctx, "resume", "", func(d *draft) error {
+		d.evenIfSame = true
+		if on == c {
+			return nil
+		}
+		return c.takeBack(ctx, on, d, choice.AcceptLostRules)
+	})
+	if err != nil {
+		return err
+	}
+	return r.firstCharter(ctx, on)
+}
+
+// takeOffice is for a history from before the device was an administrator's.
+func (r *Root) takeOffice(ctx context.Context, on *Client) error {
+	return on.amend(ctx, "resume", "", func(d *draft) error {
+		if isAdministrator(d.before, on.key.Public()) {
+			return nil
+		}
+		branch, err := r.client.branchOf(ctx, on, d.before)
+		if err != nil {
+			return err
+		}
+		if err := checkResumable(branch); err != nil {
+			return err
+		}
+		return r.bear(d, r.mayStay)
+	})
 }
 
 var (
@@ -172,9 +253,7 @@ var (
 // amendment applied, keys that it shut out could forge a state. The new one signs the
 // place of that one, so whoever recovers is on a state that has been replayed. It replaces
 // the keys even if takeBack has, since a thief whom c does not know may have left in between.
-func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func()) error {
-	had := c.device.KnownPolicy()
-	tookBack := false
+func (r *Root) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func()) error {
 	for {
 		audited, err := auditor.Advance(ctx, progress)
 		if err != nil {
@@ -183,22 +262,11 @@ func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, aud
 		if audited.From > head.Size {
 			return errExpiredAfterHead
 		}
-		// The servers can apply a failed amendment until this device has amended the policy.
-		if !tookBack {
-			tookBack, err = c.takeBack(ctx, on)
-			if err != nil {
-				return err
-			}
-			if tookBack {
-				continue
-			}
-		}
 		err = on.editAsAdmin(ctx, "resume", "", func(d *draft) error {
 			if d.before.LastAmendedIn() >= audited.Head.Size {
 				return errAmendedSince
 			}
-			d.Settings.Generation = max(had.Settings.Generation, d.Settings.Generation) + 1
-			d.Settings.Resume = format.Head(head)
+			r.beginGeneration(d, head)
 			d.rotate = true
 			d.repeatable = true
 			return nil
@@ -209,39 +277,43 @@ func (c *Client) startGeneration(ctx context.Context, on *Client, head Head, aud
 	}
 }
 
+// beginGeneration drafts the charter of a generation later than any that the device knows.
+func (r *Root) beginGeneration(d *draft, head Head) {
+	h := r.charter(d)
+	h.Generation = max(h.Generation, r.client.device.KnownPolicy().Settings.Generation)
+	if known := r.client.device.Charter(); known != nil {
+		h.Generation = max(h.Generation, known.Generation)
+	}
+	h.Generation++
+	h.Start = format.Head(head)
+	h.Base = d.before.Hash
+	h.Nodes = nil
+	for _, n := range d.Nodes {
+		if n.State != format.NodeRemoved {
+			h.Nodes = append(h.Nodes, n.Key)
+		}
+	}
+}
+
 // lostAmendments reports whether next's history lacks an amendment that c knows.
 func (c *Client) lostAmendments(next *Client) bool {
 	return next != c && !next.device.Follows(c.device.KnownPolicy())
 }
 
-// takeBack takes away on next's history what c knows to be taken away, or never to have been given.
-// It reports whether there was reason to.
-func (c *Client) takeBack(ctx context.Context, next *Client) (bool, error) {
-	if next == c {
-		return false, nil
-	}
-	branch, err := c.branchOf(ctx, next, next.device.KnownPolicy())
+// takeBack edits a policy of next's history, to take away what c knows to be taken away, or never to have been given.
+func (c *Client) takeBack(ctx context.Context, next *Client, d *draft, acceptLostRules bool) error {
+	branch, err := c.branchOf(ctx, next, d.before)
 	if err != nil {
-		return false, err
+		return err
 	}
 	failed, err := c.failedAmendment(ctx, next, branch)
 	if err != nil || failed == nil && !c.lostAmendments(next) {
-		return false, err
+		return err
 	}
-	return true, next.editAsAdmin(ctx, "resume", "", func(d *draft) error {
-		d.rotate = true
-		d.repeatable = true
-		d.interim = true
-		branch, err := c.branchOf(ctx, next, d.before)
-		if err != nil {
-			return err
-		}
-		failed, err := c.failedAmendment(ctx, next, branch)
-		if err != nil {
-			return err
-		}
-		return next.carryOver(ctx, d, branch, failed)
-	})
+	d.rotate = true
+	d.repeatable = true
+	d.interim = true
+	return next.carryOver(ctx, d, branch, failed, acceptLostRules)
 }
 
 // failedAmendment returns the first amendment of next's branch, if it may have failed on c's history.
@@ -364,6 +436,7 @@ func facts(p *state.Policy) map[string]bool {
 	say(true, "history is kept for %v (0s is for ever)", p.Retention())
 	for _, d := range p.Devices {
 		say(!d.Revoked, "device %s (%s) is admitted", p.DeviceName(d.ID), fingerprint(p.FS, p.Users[d.User].Name, &d))
+		say(!d.Revoked && p.Users[d.User].Admin && !p.Administers(d.ID), "device %s is left out of the charter", p.DeviceName(d.ID))
 	}
 	for _, u := range p.Users {
 		say(u.Admin, "%s is an administrator", u.Name)

@@ -40,7 +40,7 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 	var refused error
 	left := min(len(asker.nodes()), 3) // one node may lag, or hide an amendment
 	_, err = callArchive(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
-		allowed, now, refused = verify.CheckResume(d.KnownPolicy(), d.keptAmendments(), *all)
+		allowed, now, refused = verify.CheckResume(d.KnownPolicy(), d.Charter(), d.keptAmendments(), *all)
 		left--
 		if errors.Is(refused, verify.ErrNoResume) && left <= 0 {
 			return nil

@@ -243,7 +243,7 @@ func (f *forest) split(b *Branch) {
 // recover moves a device to a branch, if an administrator's resume there allows that.
 func (f *forest) recover(i int, b *Branch) {
 	m := f.members[i]
-	_, _, err := verify.CheckResume(m.Policy, m.chain, b.history.amendments)
+	_, _, err := verify.CheckResume(m.Policy, m.Policy.Charter, m.chain, b.history.amendments)
 	if err != nil || m.on == b || b.Vouch != nil {
 		return
 	}
