@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -21,13 +19,18 @@ func armor(kind string, layout codec.Func) string {
 
 // unarmor decodes the word of a kind in text, whatever mail has done to it.
 func unarmor(kind, text string, layout codec.Func) error {
+	return unarmorUpTo(1, kind, text, func(int) codec.Func { return layout })
+}
+
+// unarmorUpTo is unarmor for a kind that has several versions.
+func unarmorUpTo(newest int, kind, text string, layout func(version int) codec.Func) error {
 	word, err := pasted.FindOne(text, kind)
 	switch {
 	case err != nil:
 		return because(ErrInvalid, "%v", err)
-	case word.Version != 1:
+	case word.Version < 1 || word.Version > newest:
 		return because(ErrInvalid, "the %s is of a version that this Forkguard does not know", kind)
-	case codec.Decode(word.Body, layout) != nil:
+	case codec.Decode(word.Body, layout(word.Version)) != nil:
 		return because(ErrInvalid, "the %s was altered or cut short; ask for it again", kind)
 	}
 	return nil
@@ -75,25 +78,30 @@ type Invite struct {
 	nodes []format.Node
 	// The newcomer works only under this version of the policy, or a later one.
 	policy verify.Invitation
-	// The newcomer's notes carry these, for colleagues who do not know its nodes.
-	endorsements []verify.Endorsement
-	certificates []format.Certificate
+	// charter, unless nil, pins the root keys even before the newcomer has reached a server.
+	charter *format.Charter
 }
 
 // An invitation names only a few servers, to stay short.
 const maxInvited = 8
 
-func (i *Invite) code(c *codec.Coder) {
-	c.Fixed(i.FS[:])
-	i.policy.Code(c)
-	if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
-		c.Fail("empty invitation")
-	}
-	if c.More(len(i.endorsements)+len(i.certificates) > 0) {
-		codec.List(c, &i.endorsements, format.MaxNodes)
-	}
-	if c.More(len(i.certificates) > 0) {
-		codec.List(c, &i.certificates, format.MaxNodes)
+const invitationVersion = 2
+
+func (i *Invite) layout(version int) codec.Func {
+	return func(c *codec.Coder) {
+		c.Fixed(i.FS[:])
+		i.policy.Code(c)
+		if codec.List(c, &i.nodes, maxInvited); len(i.nodes) == 0 || i.FS == [32]byte{} {
+			c.Fail("empty invitation")
+		}
+		if version == 1 {
+			c.SkipRest() // two lists that stood in for a charter
+			return
+		}
+		codec.Option(c, &i.charter)
+		if c.Reading() && i.charter != nil && i.charter.Verify(i.FS) != nil {
+			c.Fail("bad charter")
+		}
 	}
 }
 
@@ -107,14 +115,13 @@ func (c *Client) Invitation() string {
 			invite.nodes = append(invite.nodes, n)
 		}
 	}
-	invite.endorsements = c.device.EndorsementsFor(invite.nodes)
-	invite.certificates = c.device.CertificatesToInherit(invite.nodes)
-	return armor("invitation", invite.code)
+	invite.charter = c.device.Charter()
+	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
 }
 
 // ParseInvitation checks an invitation without acting on it. Mail may have wrapped or quoted it.
 func ParseInvitation(text string) (i Invite, err error) {
-	err = unarmor("invitation", text, i.code)
+	err = unarmorUpTo(invitationVersion, "invitation", text, i.layout)
 	return i, fail("read", "invitation", err)
 }
 
@@ -131,22 +138,12 @@ func Accept(dir, invitation string) error {
 		}
 		settings.Pin(invite.FS, invite.nodes)
 		settings.Invited = codec.Encode(&invite.policy)
-		settings.Endorsements = appendEncoded(settings.Endorsements, invite.endorsements)
-		settings.Certificates = appendEncoded(settings.Certificates, invite.certificates)
+		if invite.charter != nil {
+			settings.Charter = codec.Encode(invite.charter)
+		}
 		return nil
 	})
 	return fail("accept", "invitation", err)
-}
-
-// appendEncoded adds those of some values that a list in a home's settings lacks.
-func appendEncoded[T any, P codec.Pointer[T]](list [][]byte, values []T) [][]byte {
-	for i := range values {
-		encoded := codec.Encode(P(&values[i]))
-		if !slices.ContainsFunc(list, func(kept []byte) bool { return bytes.Equal(kept, encoded) }) {
-			list = append(list, encoded)
-		}
-	}
-	return list
 }
 
 // invited returns the version of the policy that a home's invitation named. A
@@ -162,13 +159,14 @@ func invited(s *home.Settings) (*verify.Invitation, error) {
 	return i, nil
 }
 
-// inherited decodes the endorsements or the certificates that came with a home's invitations.
-func inherited[T any, P codec.Pointer[T]](list [][]byte) ([]T, error) {
-	all := make([]T, len(list))
-	for i, encoded := range list {
-		if codec.Decode(encoded, P(&all[i])) != nil {
-			return nil, ErrBrokenHome
-		}
+// invitedCharter returns the charter that came with a home's invitation, or nil.
+func invitedCharter(s *home.Settings) (*format.Charter, error) {
+	if len(s.Charter) == 0 {
+		return nil, nil
 	}
-	return all, nil
+	h := new(format.Charter)
+	if codec.Decode(s.Charter, h) != nil {
+		return nil, ErrBrokenHome
+	}
+	return h, nil
 }

@@ -34,15 +34,13 @@ func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ct
 
 // Note returns this device's signed statement of what it has seen, as text. It
 // first seals the device's operations, if the servers answer before ctx ends.
-//
-// If colleagues may be unable to believe it, the device judges again the notes that [Client.Compare]
-// could not use. That can raise the alarm, which [Client.Status] then shows.
-func (c *Client) Note(ctx context.Context) (string, error) { return c.device.NoteByHand(ctx), nil }
+func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Note(ctx), nil }
 
 // Compare checks another device's note against this one's history. It needs no
 // server. A fork raises the alarm, which is then returned beside every verdict.
+// If a resume has cut off the author's history, the verdict is Forked with an error that is no alarm.
 func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
-	verdict, err := c.device.CompareByHand(ctx, note)
+	verdict, err := c.device.Compare(ctx, note)
 	return c.compared(note, verdict, err)
 }
 

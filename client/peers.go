@@ -20,22 +20,31 @@ import (
 func (c *Client) CompareWith(ctx context.Context, addr string, patience time.Duration) (Verdict, error) {
 	sealing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	from, note, err := c.gossip().Ask(ctx, addr, c.device.Note(sealing))
+	got, err := c.gossip().Ask(ctx, addr, c.device.Note(sealing))
 	if err != nil { // not ErrNoAnswer, which is about servers
 		return Unproven, &Error{Op: "compare", Err: errors.New(err.Error())}
 	}
 	ctx, cancel = context.WithTimeout(ctx, patience)
 	defer cancel()
-	return c.compareFrom(ctx, from, note)
+	return c.compareReceived(ctx, got)
 }
 
-// compareFrom takes only the sender's own note, or "consistent" would not be about it.
-func (c *Client) compareFrom(ctx context.Context, from format.PublicKey, note string) (Verdict, error) {
-	if n, err := device.ParseNote(note); err == nil && n.Author != from {
+// compareReceived takes only the sender's own note, or "consistent" would not be about it.
+func (c *Client) compareReceived(ctx context.Context, got gossip.Received) (Verdict, error) {
+	if n, err := device.ParseNote(got.Note); err == nil && n.Author != got.From {
 		return Unproven, fail("compare", "", because(ErrInvalid, "the note cannot be used: it is not its sender's own"))
 	}
-	verdict, err := c.device.Compare(ctx, note)
-	return c.compared(note, verdict, err)
+	if got.Unacquainted == nil {
+		return c.Compare(ctx, got.Note)
+	}
+	// Anybody can pass a true head on. So it makes work only if it is news, and no other waits for the servers' proof.
+	verdict, isNews := c.device.Inspect(got.Note)
+	if verdict == Forked || isNews && c.Status().Floors == 0 {
+		if verdict, err := c.device.Compare(ctx, got.Note); verdict == Forked {
+			return c.compared(got.Note, verdict, err)
+		}
+	}
+	return Unproven, &Error{Op: "compare", Err: got.Unacquainted}
 }
 
 // Peering says how a client swaps notes by itself.
@@ -69,25 +78,11 @@ type gossiper struct {
 func (g *gossiper) Note(ctx context.Context) string { return g.client.device.Note(ctx) }
 func (g *gossiper) Alarmed() bool                   { return g.client.Status().Alarm != nil }
 
-func (g *gossiper) BriefNote(ctx context.Context) string { return g.client.device.BriefNote(ctx) }
-func (g *gossiper) NeedsLineage(note string) bool        { return g.client.device.NeedsLineage(note) }
-
-func (g *gossiper) Enrolment() []format.Amendment { return g.client.device.Enrolment() }
-
-func (g *gossiper) Introduces(key format.PublicKey, enrolment []format.Amendment) bool {
-	return g.client.device.Introduces(key, enrolment)
-}
-
 func (g *gossiper) HeadNote() string { return g.client.device.HeadNote() }
 
-func (g *gossiper) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
-	return g.client.device.MayAppeal(key, enrolment)
-}
-
-func (g *gossiper) ShowsOtherPolicy(note string) bool { return g.client.device.ShowsOtherPolicy(note) }
-
-func (g *gossiper) HearAppeal(from format.PublicKey, enrolment []format.Amendment, note string) (elsewhere, forked bool) {
-	return g.client.device.HearAppeal(from, enrolment, note)
+func (g *gossiper) ShowsFork(note string) bool {
+	verdict, _ := g.client.device.Inspect(note)
+	return verdict == Forked
 }
 
 // Enrolled asks the servers about a stranger, but at most once a second.
@@ -107,13 +102,13 @@ func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {
 	return known()
 }
 
-func (g *gossiper) Judge(ctx context.Context, from format.PublicKey, note string) {
+func (g *gossiper) Judge(ctx context.Context, got gossip.Received) {
 	c := g.client
-	verdict, err := c.compareFrom(ctx, from, note)
+	verdict, err := c.compareReceived(ctx, got)
 	if err == nil && verdict == Consistent {
 		_, err = c.device.ProveNotes(ctx) // or the user's next operation would have to
 	}
-	if err != nil && !g.Alarmed() {
+	if err != nil && !g.Alarmed() && got.Unacquainted == nil {
 		c.log.Warn("a colleague's note proved nothing", "error", err)
 	}
 }

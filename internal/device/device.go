@@ -38,14 +38,12 @@ var (
 
 // Config describes a device.
 type Config struct {
-	Dir       string
-	Key       format.PrivateKey
-	FS        format.Hash
-	Nodes     []format.Node        // to start from: the policy's take over
-	Invited   *verify.Invitation   // that a new device must meet, if any
-	Inherited []verify.Endorsement // of those nodes, from its invitations
-	// Certificates came with those too.
-	Certificates []format.Certificate
+	Dir     string
+	Key     format.PrivateKey
+	FS      format.Hash
+	Nodes   []format.Node      // to start from: the policy's take over
+	Invited *verify.Invitation // that a new device must meet, if any
+	Charter *format.Charter    // of that invitation, if it had one
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
@@ -100,10 +98,6 @@ type Device struct {
 	unsavedAmendments []byte // records of amendments that the disk has yet to take
 	keptSize          int64  // of the whole records in their file, or 0 until that has been read
 
-	admissions  map[format.NodeID][]format.Amendment // those that notes have needed
-	resumptions map[uint32][]format.Amendment        // the same, by generation
-	enrolment   []format.Amendment                   // the device's own, once an introduction has needed them
-
 	readState
 	pipeline
 	sealing
@@ -113,7 +107,6 @@ type Device struct {
 	sessionState
 	clocks
 	spotCheckState
-	certifying
 }
 
 // semaphore is a lock, or a few, that can be waited for with a context.
@@ -152,13 +145,10 @@ func Open(c Config) (*Device, error) {
 	}
 	d.verifier = verify.Client{
 		Key: c.Key, NoVouches: c.NoVouches, Async: runInBackground,
-		Amendments: d.acceptedAmendments, Kept: d.allAmendments, Introduced: c.Nodes, Inherited: c.Inherited,
+		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter),
 	}
 	d.instance = nonce()
-	d.admissions = map[format.NodeID][]format.Amendment{}
-	d.resumptions = map[uint32][]format.Amendment{}
 	d.datedEpochs = readSightings(c.Dir)
-	d.readCertificates()
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
 		return nil, err
@@ -235,13 +225,6 @@ func (d *Device) Invitation() verify.Invitation {
 	return verify.Invitation{Policy: d.config.FS}
 }
 
-// EndorsementsFor returns those that go with an invitation to some nodes.
-func (d *Device) EndorsementsFor(nodes []format.Node) []verify.Endorsement {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.verifier.EndorsementsFor(nodes)
-}
-
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
 func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
@@ -288,7 +271,6 @@ func (d *Device) start(ctx context.Context) error {
 	}
 	if d.verifier.Policy == nil {
 		memory.PendingNotes = d.verifier.PendingNotes
-		memory.Endorsements = d.verifier.Endorsements
 		memory.MustDeclare = d.verifier.MustDeclare
 		memory.Invited = d.config.Invited
 		d.verifier.DurableState = memory
@@ -411,7 +393,6 @@ func (d *Device) Close(ctx context.Context) error {
 			err = d.sealAll(ctx)
 		}
 		d.awaitPicks(ctx)
-		d.awaitCertificates(ctx, certifyAtClose)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.journalProgress())
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,26 +90,17 @@ func wholeRecords(data []byte) (size int) {
 }
 
 // allAmendments returns what the file holds. After a recovery, that can include some of the history that was left.
-func (d *Device) allAmendments() []format.Amendment { return slices.Collect(d.amendmentsOnDisk()) }
-
-// amendmentsOnDisk is allAmendments for a caller that may need only the first few.
-func (d *Device) amendmentsOnDisk() iter.Seq[format.Amendment] {
-	return func(yield func(format.Amendment) bool) {
-		data, _ := os.ReadFile(filepath.Join(d.config.Dir, amendmentsFile))
-		for len(data) > 0 {
-			var body []byte
-			var some wire.Amendments
-			body, data = cutRecord(data)
-			if codec.Decode(body, &some) != nil {
-				continue
-			}
-			for _, a := range some {
-				if !yield(a) {
-					return
-				}
-			}
+func (d *Device) allAmendments() (all []format.Amendment) {
+	data, _ := os.ReadFile(filepath.Join(d.config.Dir, amendmentsFile))
+	for len(data) > 0 {
+		var body []byte
+		var some wire.Amendments
+		body, data = cutRecord(data)
+		if codec.Decode(body, &some) == nil {
+			all = append(all, some...)
 		}
 	}
+	return all
 }
 
 // readAmendments returns the longest chain from the genesis on that the file holds.
@@ -123,15 +113,6 @@ func (d *Device) readAmendments() (chain []format.Amendment) {
 		}
 	}
 	return chain
-}
-
-// acceptedAmendments returns those of the present policy, as far as they are on disk. d.mu is held.
-func (d *Device) acceptedAmendments() []format.Amendment {
-	p := d.verifier.Policy
-	if p == nil {
-		return nil
-	}
-	return slices.DeleteFunc(d.readAmendments(), func(a format.Amendment) bool { return !p.HasVersion(a.Number, a.Hash()) })
 }
 
 // keptAmendments returns the longest good chain from the genesis on.

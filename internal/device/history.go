@@ -91,7 +91,7 @@ func (h *Horizon) Attesters(now *state.Policy) (users []string, admin bool) {
 		id := h.Attestations[i].Structure.Device
 		user := &h.Policy.Users[h.Policy.Devices[id].User]
 		users = append(users, user.Name)
-		if user.Admin && now.Device(id) != nil && now.Users[user.ID].Admin {
+		if h.Policy.Administers(id) && now.Administers(id) {
 			admin = true
 		}
 	}

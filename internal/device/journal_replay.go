@@ -46,7 +46,6 @@ func replayJournal(data []byte, m *verify.DurableState) (unsettled []*wire.Reque
 	}
 	r := replay{memory: m}
 	r.apply(&first)
-	m.Endorsements = first.Endorsements
 	if first.Version == 1 {
 		err = r.applyVersion1(rest)
 	} else {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -23,7 +22,7 @@ import (
 // length at the start of the note says where the last one must be.
 const (
 	noteBegin   = "BEGIN FORKGUARD NOTE "
-	noteVersion = "2"
+	noteVersion = "3"
 	noteEnd     = "END FORKGUARD NOTE"
 	lengthSize  = 4
 )
@@ -56,7 +55,13 @@ func ParseNote(text string) (*verify.Note, error) {
 		return nil, errNoteDamaged
 	}
 	if text, ok := strings.CutPrefix(text, noteVersion); ok {
-		return parseNote(text)
+		return parseNote(text, (*verify.Note).CodeWhole)
+	}
+	if text, ok := strings.CutPrefix(text, "2"); ok {
+		return parseNote(text, func(n *verify.Note, c *codec.Coder) {
+			n.Code(c)
+			c.SkipRest() // six lists that stood in for a charter
+		})
 	}
 	if text, ok := strings.CutPrefix(text, "1"); ok {
 		return parseVersion1(text)
@@ -79,7 +84,7 @@ func parseVersion1(text string) (*verify.Note, error) {
 }
 
 // parseNote is given all that follows a note's first line.
-func parseNote(text string) (*verify.Note, error) {
+func parseNote(text string, layout func(*verify.Note, *codec.Coder)) (*verify.Note, error) {
 	start, err := noteEncoding.DecodeString(text[:min(len(text), 8)])
 	if err != nil || len(start) < lengthSize {
 		return nil, errNoteDamaged
@@ -94,7 +99,7 @@ func parseNote(text string) (*verify.Note, error) {
 		return nil, errNoteDamaged
 	}
 	n := new(verify.Note)
-	if codec.Decode(data[lengthSize:], codec.Func(n.CodeWhole)) != nil {
+	if codec.Decode(data[lengthSize:], codec.Func(func(c *codec.Coder) { layout(n, c) })) != nil {
 		return nil, errNoteDamaged
 	}
 	return n, nil
@@ -102,160 +107,32 @@ func parseNote(text string) (*verify.Note, error) {
 
 // Note returns the device's note. It seals first, if the servers answer in time.
 func (d *Device) Note(ctx context.Context) string {
-	text, _ := d.wholeNote(ctx)
-	return text
-}
-
-// wholeNote also reports whether the note has the certificates of its signers, with which every colleague believes it.
-func (d *Device) wholeNote(ctx context.Context) (text string, isCertified bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	note := d.briefNote(ctx)
-	kept := d.allAmendments()
-	note.Lineage = d.verifier.LineageOf(note, kept)
-	if len(note.Lineage) == 0 || len(FormatNote(note)) > format.MaxNote {
-		note.KnownNodes = d.verifier.KnownNodes(kept)
-	}
-	return formatToFit(note), note.IsProvedBy(d.foundingNodes())
-}
-
-// formatToFit leaves out parts of a note until it is short enough to be read. A stolen key can make any
-// of them long on its own branch, and the rest may still show the fork. The author's signature covers none of them.
-func formatToFit(n *verify.Note) string {
-	text := FormatNote(n)
-	for _, shorten := range []func(){
-		func() { n.Admissions = nil },
-		func() { n.Resumption = nil },
-		func() {
-			for i := range n.Endorsements {
-				n.Endorsements[i].Vector = nil
-			}
-		},
-		func() { n.Lineage = nil },
-	} {
-		if len(text) <= format.MaxNote {
-			break
-		}
-		shorten()
-		text = FormatNote(n)
-	}
-	return text
-}
-
-// BriefNote is Note without the lineage, which can be large. It is enough unless NeedsLineage says otherwise.
-func (d *Device) BriefNote(ctx context.Context) string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return formatToFit(d.briefNote(ctx))
-}
-
-// briefNote is called with d.mu held.
-func (d *Device) briefNote(ctx context.Context) *verify.Note {
 	d.sealAll(ctx) // if that fails, the note says so
-	d.seekCertificates(time.Now())
-	if d.isFetching {
-		d.awaitCertificates(ctx, certifyTimeout)
-		d.sealAll(ctx) // operations may have finished meanwhile
-	}
-	note := d.verifier.Note(d.config.FS)
-	d.certify(note)
-	for _, signer := range note.Signers() {
-		note.Admissions = verify.JoinAdmissions(note.Admissions, d.admissionsOf(signer))
-	}
-	note.Resumption = d.resumptionOf(note.Head.Generation)
-	return note
-}
-
-// NeedsLineage reports whether this device's note has a lineage or what stands in for it, and the author of another note may lack some of it.
-func (d *Device) NeedsLineage(text string) bool {
-	theirs, err := ParseNote(text)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if err != nil || theirs.Head.Header.Policy == d.verifier.Head.Header.Policy {
-		return false
-	}
-	kept := d.allAmendments()
-	return len(d.verifier.KnownNodes(kept)) > 0 || len(d.verifier.LineageOf(d.verifier.Note(d.config.FS), kept)) > 0
-}
-
-// Instance is new with each Open, so it tells running copies of a home apart.
-func (d *Device) Instance() [16]byte { return d.instance }
-
-// Enrolment returns the amendments that show this device to be enrolled.
-func (d *Device) Enrolment() []format.Amendment {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.enrolment == nil && d.enrolled {
-		d.enrolment = verify.AdmissionsOfDevice(d.acceptedAmendments(), d.me)
-	}
-	return d.enrolment
-}
-
-// Introduces reports whether amendments show the enrolment of a key that the policy lacks.
-func (d *Device) Introduces(key format.PublicKey, enrolment []format.Amendment) bool {
-	d.mu.Lock()
-	snapshot := verify.Client{DurableState: d.verifier.DurableState}
-	d.mu.Unlock() // a stranger must not hold up the device's work
-	return snapshot.Introduces(key, enrolment)
+	return FormatNote(d.verifier.Note(d.config.FS))
 }
 
 // HeadNote is verify.Client.HeadNote, as text.
 func (d *Device) HeadNote() string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return FormatNote(d.verifier.HeadNote(d.config.FS, d.foundingNodes()))
+	return FormatNote(d.verifier.HeadNote(d.config.FS))
 }
 
-// MayAppeal is verify.Client.MayAppeal.
-func (d *Device) MayAppeal(key format.PublicKey, enrolment []format.Amendment) bool {
+// Instance is new with each Open, so it tells running copies of a home apart.
+func (d *Device) Instance() [16]byte { return d.instance }
+
+// Inspect is verify.Client.Inspect for a note as text.
+func (d *Device) Inspect(text string) (verdict verify.Verdict, isNews bool) {
 	d.mu.Lock()
-	snapshot := verify.Client{DurableState: d.verifier.DurableState}
+	snapshot := d.verifier
 	d.mu.Unlock() // a stranger must not hold up the device's work
-	return snapshot.MayAppeal(key, enrolment)
-}
-
-// ShowsOtherPolicy is verify.Client.ShowsOtherPolicy.
-func (d *Device) ShowsOtherPolicy(text string) bool {
-	d.mu.Lock()
-	snapshot := verify.Client{DurableState: d.verifier.DurableState}
-	d.mu.Unlock() // a revoked device must not hold up this one's work
 	theirs, err := ParseNote(text)
-	return err == nil && snapshot.ShowsOtherPolicy(theirs)
-}
-
-// HearAppeal is verify.Client.HearAppeal for a note that came from a key, if that may appeal.
-func (d *Device) HearAppeal(from format.PublicKey, enrolment []format.Amendment, text string) (elsewhere, forked bool) {
-	d.mu.Lock()
-	snapshot := verify.Client{DurableState: d.verifier.DurableState, Key: d.verifier.Key, Device: d.verifier.Device}
-	d.mu.Unlock() // a revoked device must not hold up this one's work
-	if !snapshot.MayAppeal(from, enrolment) {
-		return false, false
+	if err != nil {
+		return verify.Unproven, false
 	}
-	theirs, err := ParseNote(text)
-	if err != nil || theirs.Author != from {
-		return false, false
-	}
-	return snapshot.HearAppeal(theirs)
-}
-
-// admissionsOf returns the amendments that show a node to be one. d.mu is held.
-func (d *Device) admissionsOf(node format.NodeID) []format.Amendment {
-	admissions, found := d.admissions[node]
-	if !found {
-		admissions, found = verify.AdmissionsOfNode(d.acceptedAmendments(), node)
-	}
-	if found {
-		d.admissions[node] = admissions
-	}
-	return admissions
-}
-
-// resumptionOf returns the amendments that show an administrator to have begun a generation. d.mu is held.
-func (d *Device) resumptionOf(generation uint32) []format.Amendment {
-	if generation > 0 && d.resumptions[generation] == nil {
-		d.resumptions[generation] = verify.AdmissionsOfGeneration(d.acceptedAmendments(), generation)
-	}
-	return d.resumptions[generation]
+	return snapshot.Inspect(d.config.FS, theirs)
 }
 
 // Compare judges a colleague's note. Forked comes with the *Alarm. Servers are
@@ -293,22 +170,18 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdict, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	nodes := d.config.Nodes
-	if p := d.verifier.Policy; p != nil && d.verifier.Invited == nil {
-		nodes = p.Nodes
+	verdict, err := d.verifier.Compare(d.config.FS, theirs)
+	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
+		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
-	verdict, err := d.verifier.Compare(d.config.FS, nodes, theirs)
-	if errors.Is(err, verify.ErrUnknownNode) && d.fatal == nil && len(theirs.Endorsements) > 0 {
-		return verdict, errors.Join(err, d.keepFloors()) // one of those may be a floor
+	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {
+		return verdict, errors.Join(err, d.keepFloors()) // its head may count all the same
 	}
 	if err != nil || d.fatal != nil {
 		return verdict, errors.Join(d.raiseIfAlarm(err), d.fatal, d.keepForRecovery(theirs))
 	}
-	if verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
-		verdict, err = d.verifier.Compare(d.config.FS, nodes, theirs)
-	}
-	if err != nil {
-		return verdict, errors.Join(d.raiseIfAlarm(err), d.keepForRecovery(theirs))
+	if theirs.Charter != nil {
+		d.learnCharter(theirs.Charter) // if that fails, the history will bring it
 	}
 	return verdict, d.keepFloors()
 }

@@ -73,6 +73,7 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	c := d.config
 	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
 	c.Invited = nil // it may name the branch that is being left
+	c.Charter = d.Charter()
 	if err := keepSpent(d.config.Dir); err != nil {
 		return nil, err
 	}
@@ -85,13 +86,6 @@ func (d *Device) Successor(ctx context.Context) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.mu.Lock()
-	introduced, endorsements := d.verifier.Heritage()
-	d.mu.Unlock()
-	next.mu.Lock()
-	next.verifier.Introduced = introduced
-	next.verifier.Endorsements = endorsements
-	next.mu.Unlock()
 	if _, _, err = next.Policy(ctx); err == nil {
 		next.mu.Lock()
 		err = next.sealAll(ctx)
@@ -115,8 +109,7 @@ func (d *Device) HistoryContains(ctx context.Context, h format.Head) (bool, erro
 }
 
 // HandOver has a successor check its history against what d knows beyond its own:
-// which protected directories it has looked at, and colleagues' notes. It also sees to what
-// the successor's own notes will need.
+// which protected directories it has looked at, and colleagues' notes.
 func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head) error {
 	if err := d.handOverChains(ctx, next, chosen); err != nil {
 		return err
@@ -126,13 +119,9 @@ func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head)
 	}
 	d.mu.Lock()
 	notes := d.verifier.PendingNotes
-	bequest := d.verifier.Bequest(d.allAmendments(), next.KnownPolicy())
 	d.mu.Unlock()
 	next.mu.Lock()
 	defer next.mu.Unlock()
-	if len(bequest) > 0 {
-		next.keepAmendments(bequest...)
-	}
 	if err := next.flushAmendments(); err != nil {
 		return err
 	}
@@ -195,7 +184,7 @@ func (d *Device) dropAlarm(next *Device, folder string) error {
 	if err := durable.Rename(next.config.Dir, chosen); err != nil {
 		return err
 	}
-	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, datedEpochsFile, picksFile, spentFile, uncertifiedFile, deferredDir, alarmFile)
+	return moveFiles(d.config.Dir, folder, auditFile, vouchesFile, datedEpochsFile, picksFile, spentFile, alarmFile)
 }
 
 // takeOverChosen puts a chosen successor's memory in place, if there is one.

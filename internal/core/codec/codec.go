@@ -102,6 +102,13 @@ func (c *Coder) More(present bool) bool {
 	return present
 }
 
+// SkipRest ignores whatever is left to read, for an old layout whose last parts are of no more use.
+func (c *Coder) SkipRest() {
+	if c.reading {
+		c.buf = nil
+	}
+}
+
 // Flags codes a few booleans in one byte, the first in its lowest bit. So a
 // layout that had one can get more, and its old data is still read.
 func (c *Coder) Flags(flags ...*bool) {

@@ -239,10 +239,15 @@ func (h *Charter) checkForm() error {
 	return nil
 }
 
+// SharesRoots reports whether one charter's sets of root keys are the first of the other's.
+func (h *Charter) SharesRoots(other *Charter) bool {
+	shared := min(len(h.Roots), len(other.Roots))
+	return h.RootsHash(shared) == other.RootsHash(shared)
+}
+
 // Follows checks that the charter is signed by the root keys of one that is believed, or by their successors.
 func (h *Charter) Follows(fs Hash, believed *Charter) error {
-	shared := min(len(h.Roots), len(believed.Roots))
-	if h.RootsHash(shared) != believed.RootsHash(shared) {
+	if !h.SharesRoots(believed) {
 		return ErrRivalRoots
 	}
 	if err := h.Verify(fs); err != nil {

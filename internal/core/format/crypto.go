@@ -37,7 +37,7 @@ const (
 	DomainRequest
 	DomainPolicy
 	DomainGrants
-	DomainCertificate
+	_ // was that of nodes' certificates
 	DomainCharter
 )
 

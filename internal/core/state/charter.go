@@ -64,13 +64,18 @@ func (p *Policy) Bearer(a *format.Amendment) *format.Device {
 
 // Author returns the device whose key must have signed a counted structure, or nil if it has no place.
 func (p *Policy) Author(s *format.Structure) *format.Device {
-	if d := p.Device(s.Device); d != nil {
+	d := p.Device(s.Device)
+	if s.Op != format.OpAmend || s.Amendment.Charter == nil || s.Amendment.Signer != s.Device {
 		return d
 	}
-	if s.Op != format.OpAmend || s.Amendment.Signer != s.Device {
+	if d == nil {
+		return p.Bearer(s.Amendment)
+	}
+	// A node checks a bearer's signature before another device may take the number that it meant to have.
+	if slices.ContainsFunc(s.Amendment.Devices, func(e format.Device) bool { return e.ID == d.ID && e.Key != d.Key }) {
 		return nil
 	}
-	return p.Bearer(s.Amendment)
+	return d
 }
 
 // checkCharter judges the charter of an amendment that is about to be made.
@@ -102,29 +107,13 @@ func (p *Policy) checkCharter(a *format.Amendment) error {
 	return nil
 }
 
-// appointees returns the devices that some edits would add to those of users who are administrators.
-func (p *Policy) appointees(e *format.Edits) (keys []format.PublicKey) {
+// appoints reports whether some edits make a user an administrator, or enrol a device for one.
+func (p *Policy) appoints(e *format.Edits) bool {
 	wasAdmin := func(id format.UserID) bool { return int(id) < len(p.Users) && p.Users[id].Admin }
-	isAdmin := map[format.UserID]bool{}
-	for _, u := range e.Users {
-		isAdmin[u.ID] = u.Admin
-	}
-	isRevoked := map[format.PublicKey]bool{}
-	for _, d := range e.Devices {
-		isRevoked[d.Key] = d.Revoked
-		admin, edited := isAdmin[d.User]
-		if int(d.ID) >= len(p.Devices) && (admin || !edited && wasAdmin(d.User)) {
-			keys = append(keys, d.Key)
-		}
-	}
 	if slices.ContainsFunc(e.Users, func(u format.User) bool { return u.Admin && !wasAdmin(u.ID) }) {
-		for _, d := range p.Devices {
-			if !d.Revoked && isAdmin[d.User] && !wasAdmin(d.User) {
-				keys = append(keys, d.Key)
-			}
-		}
+		return true
 	}
-	return slices.DeleteFunc(keys, func(key format.PublicKey) bool { return isRevoked[key] })
+	return slices.ContainsFunc(e.Devices, func(d format.Device) bool { return int(d.ID) >= len(p.Devices) && wasAdmin(d.User) })
 }
 
 // editUnderCharter is edit that also takes the amendment's charter, and holds the policy to its own.
@@ -134,12 +123,8 @@ func (p *Policy) editUnderCharter(a *format.Amendment) error {
 			return err
 		}
 		p.Charter = a.Charter
-	}
-	if p.Charter != nil {
-		isUnlisted := func(key format.PublicKey) bool { return a.Charter == nil || !slices.Contains(a.Charter.Admins, key) }
-		if slices.ContainsFunc(p.appointees(&a.Edits), isUnlisted) {
-			return ErrNeedsCharter
-		}
+	} else if p.Charter != nil && p.appoints(&a.Edits) {
+		return ErrNeedsCharter
 	}
 	knownNodes := len(p.Nodes)
 	if err := p.edit(&a.Edits); err != nil {

@@ -127,7 +127,7 @@ func TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord(t *testing.T) {
 			if !endorsed {
 				note.Endorsements = nil
 			}
-			verdict, err := reader.Compare(fs, reader.Policy.Nodes, note)
+			verdict, err := reader.Compare(fs, note)
 			if verdict != verify.Unproven || (isUsed || endorsed) != (len(reader.PendingNotes) == 1) || isUsed == errors.Is(err, verify.ErrBadNote) {
 				t.Errorf("%s: %v (%v), and %d floors", name, verdict, err, len(reader.PendingNotes))
 			}
@@ -146,7 +146,7 @@ func TestANodeThatTheReaderLacksCountsOnlyOnAnAdministratorsWord(t *testing.T) {
 			note := c.theirs.noteOfGeneration(s, c.author, 1)
 			note.Lineage = lineage
 			isNamed := lineage != nil && c.theirs.policy.Nodes[1].Key == newNodeKey.Public()
-			verdict, err := reader.Compare(fs, reader.Policy.Nodes, note)
+			verdict, err := reader.Compare(fs, note)
 			isJudged := verdict == verify.Forked || len(reader.PendingNotes) > 0
 			if !isUsed && (isNamed != isJudged || isNamed && c.binds && verdict != verify.Forked) {
 				t.Errorf("%s, after a resume: %v (%v), and %d floors", name, verdict, err, len(reader.PendingNotes))
@@ -164,7 +164,7 @@ func TestAnEndorsementCountsUnderAnyNumberOfItsSigner(t *testing.T) {
 	reader.Policy = twoAdmins.without(alice, mallory).policy
 	note := twoAdmins.withNode(mallory, newNodeKey).note(s, oscar)
 	note.Endorsements[0].Node = 7
-	if _, err := reader.Compare(fs, reader.Policy.Nodes, note); len(reader.PendingNotes) != 1 || reader.PendingNotes[0].Head.Node != 0 {
+	if _, err := reader.Compare(fs, note); len(reader.PendingNotes) != 1 || reader.PendingNotes[0].Head.Node != 0 {
 		t.Errorf("the floors are %+v: %v", reader.PendingNotes, err)
 	}
 }
@@ -257,7 +257,7 @@ func TestAnAdministratorWhoWasAppointedAgainIsBelieved(t *testing.T) {
 	reader.Amendments = func() []format.Amendment { return demoted.chain }
 	note := demoted.withOffice(alice, mallory, true).withNode(mallory, newNodeKey).note(s, mallory)
 	note.Endorsements = nil
-	if _, err := reader.Compare(fs, reader.Policy.Nodes, note); err != nil || len(reader.PendingNotes) != 1 {
+	if _, err := reader.Compare(fs, note); err != nil || len(reader.PendingNotes) != 1 {
 		t.Errorf("%d floors: %v", len(reader.PendingNotes), err)
 	}
 }

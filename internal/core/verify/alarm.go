@@ -66,7 +66,7 @@ func (s *Split) holds() bool {
 }
 
 // HeadConflict is two signed heads that cannot be on one history: they are of one
-// size and differ, a counter or undeclared is higher in the earlier, or the policy of the first
+// size and differ, the generation, a counter or undeclared is higher in the earlier, or the policy of the first
 // rules out that of the second. A vector may be left out where it is not needed.
 type HeadConflict [2]VectorCheckpoint
 
@@ -82,6 +82,9 @@ func (x *HeadConflict) holds() bool {
 	}
 	if early.Size() == late.Size() {
 		return early.Head() != late.Head()
+	}
+	if early.Generation > late.Generation {
+		return true
 	}
 	fell := !late.Vector.Covers(early.Vector) || undeclared(late.Vector) < undeclared(early.Vector)
 	return fell && early.Vector.Hash() == early.Header.Vector && late.Vector.Hash() == late.Header.Vector
@@ -151,7 +154,7 @@ func (c *Client) falseState(reason string) error {
 // not in its history. It returns an *Alarm or an error that wraps ErrProof.
 func (c *Client) CheckDivergence(lost *format.Checkpoint, d *proof.Divergence) error {
 	split := &Split{*lost, *d}
-	if !split.holds() || !signedByNode(&d.Head, c.Policy.FS, c.Policy.Nodes) {
+	if !split.holds() || !c.signedByChartered(&d.Head) {
 		return badProof("a node denies a head that was signed earlier, and proves nothing")
 	}
 	had, has := lost.Header.Number+1, d.Head.Header.Number+1

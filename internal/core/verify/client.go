@@ -103,8 +103,7 @@ type DurableState struct {
 	// Copied says that the home has been found on another disk or machine, and has signed nothing since.
 	Copied bool
 
-	Endorsements []Endorsement // oldest first
-	Landmarks    Landmarks     // the device adds those that Accept returns
+	Landmarks Landmarks // the device adds those that Accept returns
 
 	// OthersRenamed is the size of the last head at which another device, or another copy
 	// of this home, may have renamed, linked or removed something. See renames.go.
@@ -145,18 +144,10 @@ type Client struct {
 	Key       format.PrivateKey
 	NoVouches bool // accept only what it has replayed itself
 	Async     Async
-	// Amendments, if not nil, returns those that led to Policy. They tell who was once an administrator.
-	Amendments func() []format.Amendment
-	// Kept, if not nil, returns those and any that were bequeathed to the device: see Bequest.
-	Kept func() []format.Amendment
-	// Introduced are the nodes that the device knows from elsewhere than this history, and of which it keeps no endorsement.
-	Introduced []format.Node
-	// Inherited are the endorsements that came with its invitations: see EndorsementsFor.
-	Inherited []Endorsement
-	// Certificates prove added nodes, each after that of its signer: see certificate.go.
-	Certificates []format.Certificate
-	// GaveUncertifiedNote says that a colleague may hold a note of this device that lacks them.
-	GaveUncertifiedNote bool
+	// InvitedNodes judge notes until the device has met its invitation.
+	InvitedNodes []format.Node
+	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.
+	LearnedCharter *format.Charter
 	// Now is the device's clock, set before each Accept. Only a jump to the
 	// horizon depends on it.
 	Now time.Time

@@ -32,7 +32,7 @@ func (s scene) work(c *verify.Client, times int) {
 func wantVerdict(t *testing.T, a, b *verify.Client, want verify.Verdict) {
 	t.Helper()
 	for _, pair := range [][2]verify.Client{{*a, *b}, {*b, *a}} {
-		if got, err := pair[0].Compare(fs, team.Policy.Nodes, sent(pair[1].Note(fs))); got != want {
+		if got, err := pair[0].Compare(fs, sent(pair[1].Note(fs))); got != want {
 			t.Errorf("device %d says %v (%v), want %v", pair[0].Device, got, err, want)
 		}
 	}
@@ -202,7 +202,7 @@ func TestOneDevicesDeclarationsDoNotSwellOthersReplies(t *testing.T) {
 	original := crowd.Client(3)
 	original.VectorCheckpoint = verify.VectorCheckpoint{Checkpoint: s.Signed(2), Vector: s.state(2).Vector}
 	original.Head = original.VectorCheckpoint.Checkpoint
-	if got, err := late.Compare(crowd.Policy.FS, crowd.Policy.Nodes, original.Note(crowd.Policy.FS)); got != verify.Unproven || err != nil {
+	if got, err := late.Compare(crowd.Policy.FS, original.Note(crowd.Policy.FS)); got != verify.Unproven || err != nil {
 		t.Errorf("a note of a device that the table leaves out is %v: %v", got, err)
 	}
 }
@@ -279,7 +279,7 @@ func TestAProcessThatIsRolledBackIsNeverConsistentAcrossAFork(t *testing.T) {
 			s.work(a, 1)
 			for _, pair := range [][2]verify.Client{{*a, *b}, {*b, *a}} {
 				note := sent(pair[1].Note(crowd.Policy.FS))
-				if verdict, err := pair[0].Compare(crowd.Policy.FS, crowd.Policy.Nodes, note); verdict != verify.Unproven || err != nil {
+				if verdict, err := pair[0].Compare(crowd.Policy.FS, note); verdict != verify.Unproven || err != nil {
 					t.Errorf("of %d devices, number %d calls a note from the other branch %v (%v)", devices, pair[0].Device, verdict, err)
 				}
 			}

@@ -47,7 +47,7 @@ func TestOnlyADeviceThatLacksAnEndorsementJudgesStaleNotes(t *testing.T) {
 		s.fork(s.Size()).work(elsewhere, 1)
 		b := s.hearOfNode(lacks)
 		b.Head.Generation = 1
-		verdict, err := b.Compare(fs, b.Policy.Nodes, elsewhere.Note(fs))
+		verdict, err := b.Compare(fs, elsewhere.Note(fs))
 		if lacks != (verdict == verify.Forked) || lacks == errors.Is(err, verify.ErrStaleNote) {
 			t.Errorf("with the endorsement lacking (%v), the verdict is %v: %v", lacks, verdict, err)
 		}
@@ -80,7 +80,7 @@ func TestAnEndorsementOfAnEarlierGenerationShowsAForkOnlyUnderAnotherPolicy(t *t
 	note.Lineage = slices.Concat(usurped.chain[1:], revoked.chain[1:])
 	for want, signed := range map[verify.Verdict]line{verify.Forked: usurped, verify.Unproven: revoked} {
 		note.Endorsements = []verify.VectorCheckpoint{signed.endorsement(s)}
-		if verdict, err := reader.Compare(fs, reader.Policy.Nodes, note); verdict != want {
+		if verdict, err := reader.Compare(fs, note); verdict != want {
 			t.Errorf("the verdict is %v, not %v: %v", verdict, want, err)
 		}
 	}
@@ -97,7 +97,7 @@ func TestOnlyADeviceThatLacksAnEndorsementUsesANoteThatRestsOnARevokedKey(t *tes
 		reader := team.Client(bob)
 		reader.Policy = revoked.policy
 		reader.Endorsements = newScene(t).hearOfNode(lacks).Endorsements
-		_, err := reader.Compare(fs, reader.Policy.Nodes, note)
+		_, err := reader.Compare(fs, note)
 		if lacks != (len(reader.PendingNotes) == 1) {
 			t.Errorf("with the endorsement lacking (%v), there are %d floors: %v", lacks, len(reader.PendingNotes), err)
 		}
@@ -113,7 +113,7 @@ func TestALineageThatNoNodeSignedRaisesNoAlarm(t *testing.T) {
 	author.Unvouched = &format.Checkpoint{Header: format.Header{Policy: madeUp.Hash()}}
 	note := author.Note(fs)
 	note.Lineage = []format.Amendment{madeUp}
-	if verdict, err := b.Compare(fs, b.Policy.Nodes, note); verdict == verify.Forked {
+	if verdict, err := b.Compare(fs, note); verdict == verify.Forked {
 		t.Errorf("the servers are honest, and Bob is told: %v", err)
 	}
 }

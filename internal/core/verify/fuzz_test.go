@@ -179,7 +179,7 @@ func FuzzNote(f *testing.F) {
 		body = body[:len(body)-len(n.Signature)]
 		n.Signature = author.Key.Sign(format.Claim{Domain: format.DomainNote, FS: n.FS, Digest: format.Sum(format.DomainNote, body)})
 		c := *reader
-		if verdict, err := c.Compare(fs, team.Policy.Nodes, &n); verdict == verify.Forked {
+		if verdict, err := c.Compare(fs, &n); verdict == verify.Forked {
 			t.Fatal(err)
 		}
 		for _, floor := range c.PendingNotes {

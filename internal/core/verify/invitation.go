@@ -30,6 +30,9 @@ func (k *check) checkInvitation() error {
 	}
 	k.Invited = nil
 	// Until now, notes were judged by the nodes that the invitation lists, which nobody has signed.
-	k.PendingNotes = slices.DeleteFunc(slices.Clone(k.PendingNotes), func(floor Note) bool { return floor.checkSigners(k.Policy.Nodes) != nil })
+	k.PendingNotes = slices.DeleteFunc(slices.Clone(k.PendingNotes), func(floor Note) bool {
+		_, _, err := k.admit(&floor)
+		return err != nil
+	})
 	return nil
 }

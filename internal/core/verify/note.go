@@ -8,7 +8,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A Note is a device's signed statement of where it stands.
@@ -29,20 +29,8 @@ type Note struct {
 
 	Signature format.Signature
 
-	// Admissions let a reader on another branch tell that nodes signed the heads: see
-	// admission.go. Each has its own signature.
-	Admissions []format.Amendment
-	// Resumption does the same for the amendment that began the head's generation. A floor
-	// of a later generation keeps both here, for a device that recovers: see Binding.
-	Resumption []format.Amendment
-	// Endorsements are earlier heads, newest first, for a reader who does not believe the admissions: see endorsement.go.
-	Endorsements []VectorCheckpoint
-	// Lineage, if not empty, leads to the policies of the head and the endorsements: see lineage.go.
-	Lineage []format.Amendment
-	// Certificates lead from a founding node to the signers of the heads: see certificate.go.
-	Certificates []format.Certificate
-	// KnownNodes stands in for a lineage that is too long to send: see Client.KnownNodes.
-	KnownNodes []format.PublicKey
+	// Charter is that of the head's policy, if it has one. Only its root keys sign it.
+	Charter *format.Charter
 }
 
 func (n *Note) body(c *codec.Coder) {
@@ -61,44 +49,10 @@ func (n *Note) Code(c *codec.Coder) {
 	n.Signature.Code(c)
 }
 
-// CodeWhole is Code with the admissions, for a note that is given to a colleague.
+// CodeWhole is Code with the charter, for a note that is given to a colleague.
 func (n *Note) CodeWhole(c *codec.Coder) {
 	n.Code(c)
-	codec.List(c, &n.Admissions, format.MaxDevices)
-	lengths := []int{len(n.Resumption), len(n.Endorsements), len(n.Lineage), len(n.Certificates), len(n.KnownNodes)}
-	goesOnTo := func(list int) bool { return c.More(slices.Max(lengths[list:]) > 0) }
-	if goesOnTo(0) {
-		codec.List(c, &n.Resumption, format.MaxDevices)
-	}
-	if goesOnTo(1) {
-		n.codeEndorsements(c)
-	}
-	if goesOnTo(2) {
-		codec.List(c, &n.Lineage, format.MaxDevices)
-	}
-	if goesOnTo(3) {
-		codec.List(c, &n.Certificates, format.MaxNodes)
-	}
-	if goesOnTo(4) {
-		codec.List(c, &n.KnownNodes, format.MaxNodes)
-	}
-}
-
-// maxCounters is how many the vectors of a note's endorsements can have before a reader skips the rest.
-// A few bytes can stand for a million zeros. All of a team of 4,000 devices and 1,024 nodes fit.
-const maxCounters = 8 << 20
-
-func (n *Note) codeEndorsements(c *codec.Coder) {
-	counters := 0
-	codec.Each(c, &n.Endorsements, format.MaxNodes, func(c *codec.Coder, s *VectorCheckpoint) {
-		if c.Reading() && counters > maxCounters {
-			s.Checkpoint.Code(c)
-			c.Bytes(new([]byte), format.MaxDelta)
-			return
-		}
-		s.Code(c)
-		counters += len(s.Vector)
-	})
+	codec.Option(c, &n.Charter)
 }
 
 func (n *Note) claim() format.Claim {
@@ -122,7 +76,17 @@ func (c *Client) Note(fs format.Hash) *Note {
 		n.VectorCheckpoint = c.VectorCheckpoint
 	}
 	n.Signature = c.Key.Sign(n.claim())
-	n.Endorsements = c.endorsementsOf(n)
+	if c.Policy != nil {
+		n.Charter = c.Policy.Charter
+	}
+	return n
+}
+
+// HeadNote returns a note with only the head and the charter, which says nothing of who has done what.
+func (c *Client) HeadNote(fs format.Hash) *Note {
+	whole := c.Note(fs)
+	n := &Note{FS: fs, Author: whole.Author, Head: whole.Head, Charter: whole.Charter}
+	n.Signature = c.Key.Sign(n.claim())
 	return n
 }
 
@@ -140,8 +104,9 @@ func (v Verdict) String() string { return [...]string{"unproven", "consistent", 
 // The reasons why a note cannot be used. None of them is an alarm.
 var (
 	ErrBadNote     = errors.New("the note cannot be used")
-	ErrUnknownNode = fmt.Errorf("%w: it names a node that this device has not heard of, and no administrator whom it knows has admitted that node", ErrBadNote)
+	ErrUnknownNode = fmt.Errorf("%w: it holds a head that no node of this device's signed", ErrBadNote)
 	ErrStaleNote   = fmt.Errorf("%w: it is of another generation of the history, an earlier one, so its author must compare with a note of this device", ErrBadNote)
+	ErrCutOff      = fmt.Errorf("%w; its head is not on this device's history", ErrStaleNote)
 )
 
 // check makes sure that all of a note hashes to its heads. If nodes signed those,
@@ -158,42 +123,6 @@ func (n *Note) check(fs format.Hash) error {
 		return fmt.Errorf("%w: its vector does not belong to its head", ErrBadNote)
 	}
 	return nil
-}
-
-// checkSigners makes sure that some of the given nodes signed a note's heads. Two
-// branches may have given one number to different nodes.
-func (n *Note) checkSigners(nodes []format.Node) error {
-	for _, p := range []*format.Checkpoint{&n.Head, &n.VectorCheckpoint.Checkpoint} {
-		named := func(node format.Node) bool { return node.ID == p.Node }
-		signed := func(node format.Node) bool {
-			return named(node) && node.Key.Signed(p.Head().Claim(n.FS, p.Generation), p.Signature)
-		}
-		switch {
-		case p.Header.Number == 0:
-		case !slices.ContainsFunc(nodes, named):
-			return ErrUnknownNode
-		case !slices.ContainsFunc(nodes, signed):
-			return fmt.Errorf("%w: it holds a head that no node signed", ErrBadNote)
-		}
-	}
-	return nil
-}
-
-// renumbered returns the note with the numbers that its signers have among some nodes. Another
-// branch may have given a node another number, and no node's signature covers that.
-func (n *Note) renumbered(nodes []format.Node) *Note {
-	if n.checkSigners(nodes) == nil {
-		return n
-	}
-	renumbered := *n
-	for _, p := range []*format.Checkpoint{&renumbered.Head, &renumbered.VectorCheckpoint.Checkpoint} {
-		claim := p.Head().Claim(n.FS, p.Generation)
-		signer := slices.IndexFunc(nodes, func(node format.Node) bool { return node.Key.Signed(claim, p.Signature) })
-		if signer >= 0 {
-			p.Node = nodes[signer].ID
-		}
-	}
-	return &renumbered
 }
 
 // findConflict returns what shows two notes to be of different histories, or nil. What
@@ -224,108 +153,59 @@ func (c *Client) findPolicyConflict(theirs *Note) *HeadConflict {
 	return nil
 }
 
-// Compare judges another device's note with no help from a server, and makes
-// it a floor. Forked comes with an *Alarm. Both sides reach the same verdict, unless
-// only the amendments that one of them holds show the fork.
-func (c *Client) Compare(fs format.Hash, nodes []format.Node, theirs *Note) (Verdict, error) {
-	if err := theirs.check(fs); err != nil {
+// Compare judges another device's note with no help from a server, and makes it a floor. Both
+// sides reach the same verdict, unless only the policy of one of them shows the fork.
+//
+// Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's
+// history over the author's. An honest restore looks the same, so it is for the author alone to stop.
+func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
+	if err := note.check(fs); err != nil {
+		return Unproven, err
+	}
+	theirs, isOwn, err := c.admit(note)
+	if err != nil {
 		return Unproven, err
 	}
 	mine := c.Note(fs)
-	theirs = theirs.renumbered(nodes)
-	l := newLineage(theirs.Lineage)
-	knownSigners := theirs.checkSigners(nodes) == nil
-	if !knownSigners && !c.isRefusedInTurn(theirs, nodes, l) {
-		believed := slices.Concat(nodes, c.admitted(nobody, theirs.Admissions).nodes)
-		err := theirs.checkSigners(slices.Concat(nodes, c.admitted(theirs.Author, theirs.Admissions).nodes))
-		certified := theirs.isCertified(believed)
-		if err != nil && (len(theirs.Endorsements) == 0 && !certified || c.Policy == nil || c.Invited != nil) {
-			return Unproven, err
+	conflict := cmp.Or(findConflict(mine, theirs), c.findPolicyConflict(theirs))
+	if c.isStale(theirs) {
+		if conflict != nil {
+			return Forked, ErrCutOff
 		}
-		if err != nil || theirs.checkSigners(believed) != nil && !c.believesFormerKeys() {
-			verdict, err := c.compareEndorsements(mine, theirs, believed, l)
-			if verdict == Forked || !certified && !theirs.isEndorsed(believed, l) {
-				return verdict, err
-			}
-		}
-	}
-	bothWorked := mine.Head.Header.Number > 0 && theirs.Head.Header.Number > 0
-	stale := bothWorked && theirs.Head.Generation < mine.Head.Generation
-	if stale && !c.lacksEndorsement() && !c.wouldBeRefused(theirs, l) {
 		return Unproven, ErrStaleNote
 	}
-	if bothWorked && theirs.Head.Generation > mine.Head.Generation {
-		c.addFloor(theirs) // even if it raises an alarm, for it binds the device that recovers from that
+	isLater := mine.Head.Header.Number > 0 && theirs.Head.Generation > mine.Head.Generation
+	if conflict == nil || isLater { // a later one binds even the device that recovers from this alarm
+		c.addFloor(theirs, isOwn)
 	}
-	if x := cmp.Or(findConflict(mine, theirs), c.findPolicyConflict(theirs), c.lineageClash(&theirs.Head, l)); x != nil {
-		return Forked, forkAlarm(x)
+	if conflict != nil {
+		return Forked, forkAlarm(conflict)
 	}
-	if stale && !c.hadPolicy(theirs.Head.Header.Policy) {
-		// This history has had all its policies of that generation. No floor can wait for proof, and a vector can be made up.
-		return Forked, forkAlarm(&HeadConflict{{Checkpoint: c.Head}, {Checkpoint: theirs.Head}})
-	}
-	if stale {
-		return Unproven, ErrStaleNote
-	}
-	c.addFloor(theirs)
-	if !knownSigners || bothWorked && theirs.Head.Generation > mine.Head.Generation {
-		return Unproven, nil // its policy is not this device's, so only the floor can tell
+	if believed := c.Charter(); note.Charter != nil && believed != nil && !note.Charter.SharesRoots(believed) {
+		return Unproven, fmt.Errorf("%w: %w", ErrBadNote, format.ErrRivalRoots)
 	}
 	// The later history holds the other device's seal, and that was ordered only
 	// after a check that all its device had finished lies on the same history.
-	if mine.Sealed && theirs.Sealed && holdsSeals(mine, theirs) {
+	if !isLater && mine.Sealed && theirs.Sealed && holdsSeals(mine, theirs) {
 		return Consistent, nil
 	}
 	return Unproven, nil
 }
 
-// manyFloors is how many notes can wait for a server's proof before any makes room for another.
-const manyFloors = 256
-
-// addFloor never refuses a note. But once many wait, each run of a home keeps only two: its
-// first, and the one with the longest history, which extends those between. An author can name
-// any run, so those of one who alone has that many count as a single run.
-func (c *Client) addFloor(theirs *Note) {
-	floor := *theirs
-	floor.Copies = nil
-	floor.Admissions = nil
-	floor.Endorsements = nil
-	floor.Lineage = nil
-	floor.Certificates = nil
-	floor.KnownNodes = nil
-	floor.Resumption = nil
-	if floor.Head.Generation > c.Head.Generation {
-		floor.Resumption = c.believedResumption(theirs)
-	}
-	if floor.VectorCheckpoint.Size() == 1 {
-		floor.VectorCheckpoint = VectorCheckpoint{} // nobody signed it, and its vector can be huge
-	}
-	sameAuthor := func(f Note) bool { return f.Author == floor.Author && f.Head.Generation == floor.Head.Generation }
-	authored := 0
-	for _, f := range c.PendingNotes {
-		if sameAuthor(f) {
-			authored++
+// Inspect is Compare for a note from anybody, and changes nothing. isNews says that its head counts,
+// and has a policy that the client has not had: its author may be a colleague whom only that one knows.
+func (c *Client) Inspect(fs format.Hash, note *Note) (verdict Verdict, isNews bool) {
+	trial := *c
+	trial.PendingNotes = nil
+	verdict, _ = trial.Compare(fs, note)
+	if verdict == Forked && c.isStale(note) {
+		// Or a key that a resume has dropped could show a fork for ever.
+		if _, isOwn, _ := c.admit(note); !isOwn {
+			return Unproven, false
 		}
 	}
-	same := func(f Note) bool { return sameAuthor(f) && (f.Copy == floor.Copy || authored >= manyFloors) }
-	repeats := func(f Note) bool { return f.Signature == floor.Signature && len(f.Resumption) >= len(floor.Resumption) }
-	if floor.Head.Header.Number == 0 || slices.ContainsFunc(c.PendingNotes, repeats) {
-		return
-	}
-	first := slices.IndexFunc(c.PendingNotes, same)
-	if len(c.PendingNotes) < manyFloors || first < 0 {
-		c.PendingNotes = append(slices.Clip(c.PendingNotes), floor)
-		return
-	}
-	kept := slices.Clone(c.PendingNotes[:first+1])
-	for _, f := range c.PendingNotes[first+1:] {
-		if !same(f) {
-			kept = append(kept, f)
-		} else if f.Head.Header.Number > floor.Head.Header.Number {
-			floor = f
-		}
-	}
-	c.PendingNotes = append(kept, floor)
+	isItsPolicy := func(v state.Version) bool { return v.Hash == note.Head.Header.Policy }
+	return verdict, len(trial.PendingNotes) > 0 && c.Policy != nil && !slices.ContainsFunc(c.Policy.Versions, isItsPolicy)
 }
 
 func forkAlarm(x *HeadConflict) *Alarm {
@@ -333,57 +213,4 @@ func forkAlarm(x *HeadConflict) *Alarm {
 		return &Alarm{Reason: "a colleague's note shows that an administrator has gone on from another branch of the history than this device's", Evidence: Evidence{HeadConflict: x}}
 	}
 	return &Alarm{Reason: "the servers have shown this device and another one different histories: they have forked the file system", Evidence: Evidence{HeadConflict: x}}
-}
-
-// believedResumption returns as much of a note's resumption and admissions as is believed and needed.
-func (c *Client) believedResumption(n *Note) []format.Amendment {
-	believed := n.Resumption[:c.admitted(n.Author, n.Resumption).followed]
-	admissions := n.Admissions[:c.admitted(n.Author, n.Admissions).followed]
-	genesis := make([]format.Amendment, 1) // only its place matters
-	ofGeneration := AdmissionsOfGeneration(slices.Concat(genesis, believed), n.Head.Generation)
-	ofSigners := AdmissionsOfNote(slices.Concat(genesis, admissions), &Note{Head: n.Head, VectorCheckpoint: n.VectorCheckpoint})
-	return JoinAdmissions(ofGeneration, ofSigners)
-}
-
-// Binding returns those of its predecessor's floors that a recovered device must pass. A node
-// can sign a head of any generation, so each must show that an administrator has begun its own, and admitted its signers.
-// That is judged by the new policy, so a note that rests on a revoked key lapses once its author is revoked.
-func (c *Client) Binding(floors []Note) []Note {
-	return slices.DeleteFunc(slices.Clone(floors), func(n Note) bool {
-		shown := c.admitted(n.Author, n.Resumption)
-		nodes := slices.Concat(c.Policy.Nodes, shown.nodes)
-		isBegun := n.Head.Generation <= shown.generation
-		return n.Head.Generation < c.Head.Generation || !isBegun || n.renumbered(nodes).checkSigners(nodes) != nil
-	})
-}
-
-// DropStalePendingNote removes the first floor if an administrator has since chosen
-// a head to go on from, and reports whether it did.
-func (c *Client) DropStalePendingNote() bool {
-	stale := c.PendingNotes[0].Head.Generation < c.Head.Generation
-	if stale {
-		c.PendingNotes = c.PendingNotes[1:]
-	}
-	return stale
-}
-
-// ConfirmPendingNote removes the first floor, given proof of what this client's history
-// was at the floor's size. The client's vector must be at least that new.
-// The proof is against head, which the client has accepted.
-func (c *Client) ConfirmPendingNote(head *format.Checkpoint, p *proof.Consistency) error {
-	floor := &c.PendingNotes[0]
-	if p.Size > c.VectorCheckpoint.Size() || !p.Of(head.Head()) {
-		return badProof("a colleague's head is not shown to be in the history")
-	}
-	if p.Head() != floor.Head.Head() {
-		return c.CheckDivergence(&floor.Head, &proof.Divergence{Head: *head, Consistency: p})
-	}
-	if x := (&HeadConflict{floor.VectorCheckpoint, c.VectorCheckpoint}); x.holds() {
-		return forkAlarm(x)
-	}
-	if x := c.findPolicyConflict(floor); x != nil {
-		return forkAlarm(x)
-	}
-	c.PendingNotes = c.PendingNotes[1:]
-	return nil
 }

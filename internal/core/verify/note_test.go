@@ -15,7 +15,7 @@ import (
 )
 
 func compare(c *verify.Client, n *verify.Note) (verify.Verdict, error) {
-	return c.Compare(fs, team.Policy.Nodes, sent(n))
+	return c.Compare(fs, sent(n))
 }
 
 // exchange makes sure that both sides reach a verdict.
@@ -343,8 +343,8 @@ func TestANoteThatCameWithoutItsResumptionIsTakenAgainWithIt(t *testing.T) {
 	bare.Resumption = nil
 	whole := *bare
 	whole.Resumption = founded().amended(alice, format.Edits{Settings: &settings}).chain[1:]
-	fx.Must(b.Compare(fs, b.Policy.Nodes, bare))
-	fx.Must(b.Compare(fs, b.Policy.Nodes, &whole))
+	fx.Must(b.Compare(fs, bare))
+	fx.Must(b.Compare(fs, &whole))
 	if len(b.Binding(b.PendingNotes)) != 1 {
 		t.Errorf("%d floors bind", len(b.Binding(b.PendingNotes)))
 	}

@@ -141,7 +141,7 @@ func TestNotesShowAPolicyThatWasKeptBack(t *testing.T) {
 		for b.Size() < size {
 			s.accept(b, forge(b, made, nil))
 		}
-		verdict, err := a.Compare(fs, team.Policy.Nodes, b.Note(fs))
+		verdict, err := a.Compare(fs, b.Note(fs))
 		if verdict != verify.Forked {
 			t.Fatalf("a note of size %d with the old policy is %v", size, verdict)
 		}
@@ -153,7 +153,7 @@ func TestNotesShowAPolicyThatWasKeptBack(t *testing.T) {
 func TestAFloorShowsAnAmendmentInAnotherPlace(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.amend(a, format.Edits{})
-	fx.Must(b.Compare(fs, team.Policy.Nodes, a.Note(fs)))
+	fx.Must(b.Compare(fs, a.Note(fs)))
 
 	again := s.Amendments(1, 2)[0].At(format.Position{Epoch: 2})
 	vector := a.VectorCheckpoint.Vector

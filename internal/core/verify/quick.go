@@ -44,7 +44,7 @@ func (k *check) followUnvouched(from uint64) error {
 		return badProof("the new head does not extend one that a read rested on")
 	}
 	// Without the node's signature, no colleague could be shown this side of a fork.
-	if ahead != k.Unvouched && !signedByNodeWith(&k.verifier, ahead, k.Policy.FS, k.Policy.Nodes) {
+	if ahead != k.Unvouched && !k.signedByChartered(ahead) {
 		return badProof("no node signed the head that a read rests on")
 	}
 	if k.Unvouched = ahead; ahead != nil && ahead.Header.Number < k.Size() {

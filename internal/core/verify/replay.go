@@ -188,7 +188,7 @@ func (k *check) blame(err error, from *Replayer, epochs []proof.Epoch) error {
 		return err
 	}
 	k.Head.Generation = from.Policy.Settings.Generation
-	if !signedByNode(&k.Head, from.Policy.FS, from.Policy.Nodes) {
+	if !signedByNode(&k.Head, from.Policy.FS, from.Policy.Nodes) || !from.Policy.IsChartered(from.Policy.Nodes[k.Head.Node].Key) {
 		return badProof(err.Error())
 	}
 	return from.accuse(err, epochs, nil, &k.Head)

@@ -106,7 +106,6 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 			return Accepted{Amendments: k.out.Amendments}, err
 		}
 	}
-	k.endorse(len(c.Policy.Nodes), &c.VectorCheckpoint)
 	for _, read := range k.out.Reads {
 		delete(c.reads, read.ID)
 	}
@@ -155,7 +154,7 @@ func (k *check) advance() error {
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
-		if !signedByNodeWith(&k.verifier, &k.Head, k.Policy.FS, k.Policy.Nodes) {
+		if !k.signedByChartered(&k.Head) {
 			return badProof("no node signed the head")
 		}
 	}

@@ -145,7 +145,7 @@ func FuzzText(f *testing.F) {
 		client.ParseInvitation(text)
 		if note, err := device.ParseNote(text); err == nil {
 			c := *b
-			if verdict, _ := c.Compare(team.Policy.FS, team.Policy.Nodes, note); verdict == verify.Forked {
+			if verdict, _ := c.Compare(team.Policy.FS, note); verdict == verify.Forked {
 				t.Fatal("a note framed the servers")
 			}
 		}

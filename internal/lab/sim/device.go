@@ -229,7 +229,7 @@ func (w *world) compare(a, b *device) {
 	pair, notes := [2]*device{a, b}, [2]*verify.Note{b.Note(team.Policy.FS), a.Note(team.Policy.FS)}
 	for i, d := range pair {
 		var err error
-		if verdicts[i], err = d.Compare(team.Policy.FS, team.Policy.Nodes, notes[i]); err != nil {
+		if verdicts[i], err = d.Compare(team.Policy.FS, notes[i]); err != nil {
 			w.judgeRefusal(d, err, w.Hostile)
 		}
 		if shown := w.points[notes[i].Head.Head()]; shown != nil {

@@ -7,9 +7,9 @@ import (
 )
 
 // Archive is the service for questions that need no place in the order.
-const Archive Service = "forkguard3/archive"
+const Archive Service = "forkguard4/archive"
 
-// Its calls. Only the first is open to a key that is not enrolled.
+// Its calls. Only the first is open to a key that is not enrolled, but see CallShowCharter. 14 is retired.
 const (
 	CallStatus      Kind = iota // nothing -> NodeStatus
 	CallWho                     // nothing -> Who
@@ -25,7 +25,6 @@ const (
 	CallHorizon                 // the size of the caller's head, as Range.To -> proof.Expiry
 	CallVouches                 // nothing -> Vouches
 	CallExcerpt                 // Records -> proof.Excerpt
-	CallCertify                 // a node's format.PublicKey -> the format.Signature of its certificate
 )
 
 // NodeStatus is a node's own, unverified, account of itself.

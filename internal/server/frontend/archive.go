@@ -3,7 +3,6 @@ package frontend
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -43,6 +42,10 @@ func (f *Frontend) awaitAdmission(conn *wire.Conn) *Caller {
 		if !enrolled {
 			kind, _, err := conn.Peek()
 			if err != nil {
+				return nil
+			}
+			if kind == wire.CallShowCharter {
+				f.serveBearer(conn)
 				return nil
 			}
 			wantsMore = kind != wire.CallStatus
@@ -139,8 +142,10 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 		return f.records(request)
 	case wire.CallExcerpt:
 		return f.excerpt(l, request)
-	case wire.CallCertify:
-		return f.certify(request)
+	case wire.CallShowCharter: // this and the next come from a bearer that is enrolled by now
+		return wire.Nothing, nil
+	case wire.CallEnrol:
+		return new(wire.Enrolment), nil
 	case wire.CallCount:
 		return f.countBlocks(guest, request)
 	case wire.CallProbe:
@@ -176,27 +181,6 @@ func (f *Frontend) amendments(r wire.Range) (codec.Value, error) {
 	}
 	amendments := wire.Amendments(f.Ledger.Amendments(r.From, r.To)).FirstPage()
 	return &amendments, nil
-}
-
-// certify signs that a key is a node's, if the policy says so. A removed node counts, since its heads still do.
-func (f *Frontend) certify(request []byte) (codec.Value, error) {
-	var key format.PublicKey
-	if err := codec.Decode(request, &key); err != nil {
-		return nil, err
-	}
-	isNode := func() bool {
-		return slices.ContainsFunc(f.Ledger.Tip().State.Policy.Nodes, func(n format.Node) bool { return n.Key == key })
-	}
-	if !isNode() {
-		if err := f.CatchUp(); err != nil {
-			return nil, err
-		}
-	}
-	if !isNode() {
-		return nil, errors.New("no node has that key")
-	}
-	certificate := format.Certify(f.Ledger.Tip().State.Policy.FS, f.Key, key)
-	return &certificate.Signature, nil
 }
 
 func (f *Frontend) look(l ledger.Archive, request []byte) (codec.Value, error) {

@@ -379,7 +379,7 @@ func (f *forest) judge(reader, author *member) (verdict verify.Verdict, floors [
 		f.t.Fatal(err)
 	}
 	snapshot := *reader.Client
-	verdict, err = snapshot.Compare(fs, reader.Policy.Nodes, received)
+	verdict, err = snapshot.Compare(fs, received)
 	return verdict, snapshot.PendingNotes, err
 }
 

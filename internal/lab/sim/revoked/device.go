@@ -203,7 +203,7 @@ func (w *world) sealOn(d *device, parent *point) {
 // hearsOfFork compares notes on a copy of the device, so that no floor holds it back.
 func hearsOfFork(d, other *device) bool {
 	twin := verify.Client{DurableState: d.DurableState, Device: d.Device, Key: d.Key}
-	verdict, _ := twin.Compare(team.Policy.FS, team.Policy.Nodes, other.Note(team.Policy.FS))
+	verdict, _ := twin.Compare(team.Policy.FS, other.Note(team.Policy.FS))
 	return verdict == verify.Forked
 }
 

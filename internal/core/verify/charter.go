@@ -1,0 +1,123 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A note's reader may never hear of the node that signed its heads, if that was added on the other
+// side of a fork. To drop such a note would hide the fork, and to take it on its author's word would
+// let anybody stop a colleague. So a note carries its charter, which needs no history to be checked.
+
+// Charter returns the newest that the client believes, or nil if it knows no root keys.
+func (c *Client) Charter() *format.Charter {
+	if c.Policy == nil || c.Policy.Charter == nil || c.Invited != nil {
+		return c.LearnedCharter // nothing pins a policy from before the invitation
+	}
+	own, learned := c.Policy.Charter, c.LearnedCharter
+	if learned != nil && learned.SharesRoots(own) && learned.Supersedes(own) {
+		return learned
+	}
+	return own
+}
+
+// Learn takes a charter that is later than the client's, and reports whether it did. It may
+// never apply, so it stops no work. It only ends the word of root keys that it has replaced.
+func (c *Client) Learn(fs format.Hash, h *format.Charter) (bool, error) {
+	believed := c.Charter()
+	if believed == nil || !h.Supersedes(believed) {
+		return false, nil
+	}
+	if err := h.Follows(fs, believed); err != nil {
+		return false, err
+	}
+	c.LearnedCharter = h
+	return true, nil
+}
+
+// ownNodes returns those whose heads count with no further charter.
+func (c *Client) ownNodes() []format.Node {
+	if c.Policy == nil || c.Invited != nil {
+		return c.InvitedNodes
+	}
+	return slices.DeleteFunc(slices.Clone(c.Policy.Nodes), func(n format.Node) bool { return !c.Policy.IsChartered(n.Key) })
+}
+
+var errNoRoots = fmt.Errorf("%w: this device knows no root keys to check it with", format.ErrCharter)
+
+// checkCharter returns nil if a note has a charter that the client believes.
+func (c *Client) checkCharter(n *Note) error {
+	believed := c.Charter()
+	switch {
+	case n.Charter == nil:
+		return fmt.Errorf("%w: it is missing", format.ErrCharter)
+	case n.Charter.Generation != n.Head.Generation:
+		return fmt.Errorf("%w: it is not of the head's generation", format.ErrCharter)
+	case believed == nil:
+		return errNoRoots
+	}
+	return n.Charter.Follows(n.FS, believed)
+}
+
+// admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own
+// numbers, since no signature covers those, and its charter only if that is believed. isOwn says that it needs none.
+func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
+	copied := *n
+	doubt := c.checkCharter(n)
+	if doubt != nil {
+		copied.Charter = nil
+	}
+	// Somebody honest can have no charter, or one that this device has outgrown or cannot check.
+	isExcused := n.Charter == nil || doubt == errNoRoots || errors.Is(doubt, format.ErrReplacedRoots) || errors.Is(doubt, format.ErrRivalRoots)
+	if doubt != nil && !isExcused {
+		return nil, false, fmt.Errorf("%w: %w", ErrBadNote, doubt)
+	}
+	isOwn = true
+	nodes := c.ownNodes()
+	for _, p := range []*format.Checkpoint{&copied.Head, &copied.VectorCheckpoint.Checkpoint} {
+		if p.Header.Number == 0 || renumber(p, n.FS, nodes) {
+			continue
+		}
+		if doubt != nil {
+			return nil, false, fmt.Errorf("%w, and %w", ErrUnknownNode, doubt)
+		}
+		claim := p.Head().Claim(n.FS, p.Generation)
+		if !slices.ContainsFunc(n.Charter.Nodes, func(key format.PublicKey) bool { return key.Signed(claim, p.Signature) }) {
+			return nil, false, fmt.Errorf("%w: it holds a head that no node in its charter signed", ErrBadNote)
+		}
+		isOwn = false
+	}
+	return &copied, isOwn, nil
+}
+
+// renumber reports whether one of some nodes signed a checkpoint, and gives it that node's number.
+func renumber(p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
+	claim := p.Head().Claim(fs, p.Generation)
+	if slices.ContainsFunc(nodes, func(n format.Node) bool { return n.ID == p.Node && n.Key.Signed(claim, p.Signature) }) {
+		return true
+	}
+	i := slices.IndexFunc(nodes, func(n format.Node) bool { return n.Key.Signed(claim, p.Signature) })
+	if i >= 0 {
+		p.Node = nodes[i].ID
+	}
+	return i >= 0
+}
+
+// isStale reports whether a resume may have cut a note's head off. That is so in any earlier generation,
+// except under the policy that the client's own began on: that one was made after the cut. Servers that fork
+// there can bring both sides into the new generation, so such a head still counts, unless its signer was dropped.
+func (c *Client) isStale(n *Note) bool {
+	if n.Head.Header.Number == 0 || n.Head.Generation >= c.Head.Generation {
+		return false
+	}
+	head, charter := n.Head, c.Policy.Charter
+	return charter == nil || head.Header.Policy != charter.Base || !renumber(&head, n.FS, c.ownNodes())
+}
+
+// signedByChartered reports whether a checkpoint's signer is a node that may sign under the client's policy.
+func (c *Client) signedByChartered(p *format.Checkpoint) bool {
+	return signedByNodeWith(&c.verifier, p, c.Policy.FS, c.Policy.Nodes) && c.Policy.IsChartered(c.Policy.Nodes[p.Node].Key)
+}
