@@ -139,20 +139,12 @@ func TestAForkIsNoticedWithoutAnyoneLooking(t *testing.T) {
 // A liar is an enrolled device that hands out any note.
 type liar struct{ note atomic.Pointer[string] }
 
-func (l *liar) Note(context.Context) string                        { return *l.note.Load() }
-func (l *liar) BriefNote(ctx context.Context) string               { return l.Note(ctx) }
-func (*liar) NeedsLineage(string) bool                             { return false }
-func (*liar) Enrolled(context.Context, format.PublicKey) bool      { return true }
-func (*liar) Enrolment() []format.Amendment                        { return nil }
-func (*liar) Introduces(format.PublicKey, []format.Amendment) bool { return false }
-func (*liar) Judge(context.Context, format.PublicKey, string)      {}
-func (*liar) HearAppeal(format.PublicKey, []format.Amendment, string) (bool, bool) {
-	return false, false
-}
-func (*liar) Alarmed() bool                                       { return false }
-func (*liar) HeadNote() string                                    { return "" }
-func (*liar) ShowsOtherPolicy(string) bool                        { return false }
-func (*liar) MayAppeal(format.PublicKey, []format.Amendment) bool { return false }
+func (l *liar) Note(context.Context) string                   { return *l.note.Load() }
+func (l *liar) HeadNote() string                              { return *l.note.Load() }
+func (*liar) Enrolled(context.Context, format.PublicKey) bool { return true }
+func (*liar) ShowsFork(string) bool                           { return false }
+func (*liar) Judge(context.Context, gossip.Received)          {}
+func (*liar) Alarmed() bool                                   { return false }
 
 func TestAHostilePeerChangesNothing(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
@@ -183,14 +175,18 @@ func TestAHostilePeerChangesNothing(t *testing.T) {
 		t.Errorf("a true note: got %v, %v", verdict, err)
 	}
 
-	// A revoked device is neither asked nor answered.
+	// A revoked device gives no verdict, and gets only a head.
 	alice.ok(alice.Revoke(alice.ctx, "carol"))
 	if _, err := alice.CompareWith(alice.ctx, l.Addr().String(), time.Minute); err == nil {
 		t.Error("a revoked device was asked")
 	}
 	honest := listen(t)
 	gossips(t, alice.Client, client.Peering{Listener: honest})
-	if _, note, err := g.Ask(alice.ctx, honest.Addr().String(), own); err == nil {
-		t.Errorf("a revoked device was answered: %s", note)
+	got, err := g.Ask(alice.ctx, honest.Addr().String(), own)
+	alice.ok(err)
+	shown, err := device.ParseNote(got.Note)
+	alice.ok(err)
+	if got.Unacquainted == nil || len(shown.VectorCheckpoint.Vector)+len(shown.Copies) > 0 {
+		t.Errorf("a revoked device was shown %+v", shown)
 	}
 }

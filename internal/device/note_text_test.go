@@ -24,7 +24,6 @@ func FuzzANoteWithChosenBytes(f *testing.F) {
 		c := team.Client(alice)
 		c.Unvouched = aheadWith(chosen)
 		note := c.Note(team.Policy.FS)
-		note.Endorsements = []verify.VectorCheckpoint{{Checkpoint: *c.Unvouched}}
 		quoted := "> " + strings.ReplaceAll(FormatNote(note), "\n", "\r\n> ")
 		got, err := ParseNote("Here is mine:\n" + quoted + "You wrote:\n" + noteOf(team.Client(carol)))
 		if err != nil || !reflect.DeepEqual(codec.Encode(codec.Func(got.CodeWhole)), codec.Encode(codec.Func(note.CodeWhole))) {
@@ -40,7 +39,7 @@ func TestANoteThatIsCutShortOrOfAnotherVersionIsRefused(t *testing.T) {
 			t.Fatalf("the first %d bytes: %v", size, err)
 		}
 	}
-	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"3", 1)); !errors.Is(err, errNoteVersion) {
+	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"4", 1)); !errors.Is(err, errNoteVersion) {
 		t.Error("a newer note:", err)
 	}
 }

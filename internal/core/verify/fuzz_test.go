@@ -164,9 +164,9 @@ func FuzzNote(f *testing.F) {
 	early := author.Note(fs)
 	s.work(reader, 2)
 	s.work(author, 1)
-	endorsed := author.Note(fs)
-	endorsed.Endorsements = []verify.VectorCheckpoint{early.VectorCheckpoint}
-	for _, n := range []*verify.Note{early, endorsed} {
+	chartered := author.Note(fs)
+	chartered.Charter = team.Chartered(team.Policy, format.Edits{}).Charter
+	for _, n := range []*verify.Note{early, chartered} {
 		f.Add(codec.Encode(codec.Func(n.CodeWhole)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -132,7 +132,7 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 		"a vector too new":    {verify.ErrBadNote, func(n *verify.Note) { n.Head = s.Signed(2) }},
 		"an unknown node": {verify.ErrUnknownNode, func(n *verify.Note) {
 			n.Head.Node++
-			n.Head.Signature = newNodeKey.Sign(n.Head.Head().Claim(fs, 0))
+			n.Head.Signature = fx.Key("new node").Sign(n.Head.Head().Claim(fs, 0))
 		}},
 		"two generations": {verify.ErrBadNote, func(n *verify.Note) {
 			n.VectorCheckpoint.Generation, n.VectorCheckpoint.Signature = 1, signHead(n.VectorCheckpoint.Head(), 1)
@@ -328,25 +328,6 @@ func TestEachCopyOfAHomeKeepsItsOwnFloorsWhenManyWait(t *testing.T) {
 		if !slices.ContainsFunc(b.PendingNotes, ofCopy) {
 			t.Errorf("the note of copy %d is gone", i)
 		}
-	}
-}
-
-// A note's signature does not cover its resumption, so whoever passes it on can leave that out.
-func TestANoteThatCameWithoutItsResumptionIsTakenAgainWithIt(t *testing.T) {
-	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
-	s.work(b, 1)
-	settings := team.Policy.Settings
-	settings.Generation++
-	s.amend(a, format.Edits{Settings: &settings})
-	s.do(a, seal)
-	bare := a.Note(fs)
-	bare.Resumption = nil
-	whole := *bare
-	whole.Resumption = founded().amended(alice, format.Edits{Settings: &settings}).chain[1:]
-	fx.Must(b.Compare(fs, bare))
-	fx.Must(b.Compare(fs, &whole))
-	if len(b.Binding(b.PendingNotes)) != 1 {
-		t.Errorf("%d floors bind", len(b.Binding(b.PendingNotes)))
 	}
 }
 

@@ -193,3 +193,31 @@ func TestSignedQuickHeadsAreStillChecked(t *testing.T) {
 	r.UnvouchedSignature = signHead(at.Head(), 0)
 	s.reject(b, r)
 }
+
+// The device's note would have a head of one generation, and a vector of a later one.
+func TestAHeadThatAReadRestedOnCannotLieBeyondAResume(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	settings := team.Policy.Settings
+	settings.Generation++
+	s.amend(a, format.Edits{Settings: &settings})
+	resumed := s.Size()
+	s.Order(nil)
+	ahead := s.Signed(s.Size())
+	ahead.Generation = 0
+	ahead.Signature = signHead(ahead.Head(), 0)
+	reply := s.Answer(b, nil, resumed, nil)
+	b.Unvouched = &ahead
+	reply.Unvouched = []proof.Step{{Header: ahead.Header}}
+	s.reject(b, reply)
+}
+
+// The device's note would hide from its reader that the device has heard of an amendment.
+func TestAHeadThatAReadRestedOnCannotHideAnAmendment(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.amend(a, format.Edits{Groups: []format.Group{{Name: "staff"}}})
+	s.sync(b)
+	ahead := format.Checkpoint{Before: b.Head.Frontier(), Header: b.Head.Header}
+	ahead.Header.Number++
+	ahead.Header.Policy = team.Policy.Hash
+	s.reject(b, &proof.Reply{Unvouched: []proof.Step{{Header: ahead.Header}}, UnvouchedSignature: signHead(ahead.Head(), 0)})
+}

@@ -39,7 +39,7 @@ func seeds() []seed {
 		{wire.Session, wire.KindVouch, &format.Vouch{Base: 1, Size: 2}},
 		{wire.Archive, wire.CallOldState, &wire.OldQuery{At: 2, Head: 3, Queries: queries}},
 		{wire.Archive, wire.CallProbe, &format.Head{Size: 1 << 30}},
-		{wire.Archive, wire.CallCertify, new(format.PublicKey)},
+		{wire.Archive, wire.CallShowCharter, &format.Charter{Roots: make([]format.RootSet, 1)}},
 		{wire.Archive, wire.CallTrace, &wire.Trace{At: 2, Head: 3, Path: path}},
 		{wire.Archive, wire.CallCompare, &wire.Compare{At: [2]uint64{1, 9}, Head: 9}},
 		{wire.Archive, wire.CallRecords, &wire.Records{Range: wire.Range{From: 1, To: 3}, Head: 3}},

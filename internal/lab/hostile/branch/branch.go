@@ -34,6 +34,9 @@ type Branch struct {
 	// Found is what it says of any entry that has moved.
 	Found wire.Found
 
+	// Root is the root key, for an experiment that has it sign.
+	Root format.PrivateKey
+
 	key format.PrivateKey
 
 	mu      sync.Mutex
@@ -68,7 +71,7 @@ func (b *Branch) Size() (size uint64) {
 func (b *Branch) Fork(size uint64) *Branch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	fork := &Branch{key: b.key, history: b.history.prefix(min(size, b.history.Size())), vouches: maps.Clone(b.vouches), grants: slices.Clip(b.grants)}
+	fork := &Branch{Root: b.Root, key: b.key, history: b.history.prefix(min(size, b.history.Size())), vouches: maps.Clone(b.vouches), grants: slices.Clip(b.grants)}
 	maps.DeleteFunc(fork.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > size })
 	return fork
 }

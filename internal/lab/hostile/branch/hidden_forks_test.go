@@ -15,10 +15,11 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
-	"forkguard.dev/forkguard/internal/device/home"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
+
+// In these tests the root key signs whatever either side needs, which a thief alone could not bring about.
 
 // wantOneAlarm has two devices swap notes while no server answers.
 func (w *world) wantOneAlarm(a, b string, sides ...*side) {
@@ -30,10 +31,8 @@ func (w *world) wantOneAlarm(a, b string, sides ...*side) {
 		here.noPrefixes.Store(true)
 	}
 	toA, errA := w.compare(a, ofB)
-	if toA == client.Forked {
-		return
-	}
-	if toB, errB := w.compare(b, ofA); toB != client.Forked {
+	toB, errB := w.compare(b, ofA)
+	if !w.hasAlarm(a) && !w.hasAlarm(b) {
 		w.t.Errorf("%s is told %v (%v), and %s %v (%v)", a, toA, errA, b, toB, errB)
 	}
 }
@@ -94,38 +93,6 @@ func TestANodeInANewcomersInvitationHidesNoFork(t *testing.T) {
 	w.wantOneAlarm("laptop", "carol", w.main, bobs)
 }
 
-// newWorldWithAnOldHome returns one in which Bob knows the thief's node and has no endorsement of it, like
-// a home from before endorsements. The thief has resumed, and Alice cannot believe Bob's notes.
-func newWorldWithAnOldHome(t *testing.T) (w *world, bobs *side) {
-	w = newWorld(t, "laptop", "bob")
-	bobs = w.split("founder", "bob")
-	w.revokeFounder()
-	w.admitThiefsNode("founder")
-	w.as("founder", func(c *client.Client) { w.ok(client.Accept(w.home("bob"), c.Invitation())) })
-	w.forgetEndorsements("bob")
-	w.resume("founder", bobs)
-	bobs.signAs(1, thiefsNode)
-	return w, bobs
-}
-
-func TestAHomeWithNoRecordOfEndorsementsHidesNoFork(t *testing.T) {
-	t.Parallel()
-	w, bobs := newWorldWithAnOldHome(t)
-	w.wantOneAlarm("laptop", "bob", w.main, bobs)
-}
-
-// Only Bob can find the fork, and only in the whole of Alice's note.
-func TestGossipSendsTheLineageThatShowsAFork(t *testing.T) {
-	t.Parallel()
-	for _, pair := range [][2]string{{"laptop", "bob"}, {"bob", "laptop"}} {
-		t.Run(pair[0]+" calls "+pair[1], func(t *testing.T) {
-			t.Parallel()
-			w, _ := newWorldWithAnOldHome(t)
-			w.wantAlarmByGossip(pair[0], pair[1])
-		})
-	}
-}
-
 // wantAlarmByGossip has one device call another until either has an alarm.
 func (w *world) wantAlarmByGossip(a, b string) {
 	w.noteOf(a)
@@ -148,9 +115,9 @@ func (w *world) wantAlarmByGossip(a, b string) {
 	})
 }
 
-// Honest servers are restored from a backup that lacks a revocation, which the resume repeats. They then get a node,
-// of which Bob has no endorsement. Carol is still on the lost history.
-func TestAStaleNoteRaisesNoAlarmInAHomeWithNoRecordOfEndorsements(t *testing.T) {
+// Honest servers are restored from a backup that lacks a revocation, which the resume repeats. They then get a node.
+// Carol is still on the lost history.
+func TestAStaleNoteRaisesNoAlarmAfterANodeIsAdded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	w.split("laptop", "carol")
@@ -163,20 +130,11 @@ func TestAStaleNoteRaisesNoAlarmInAHomeWithNoRecordOfEndorsements(t *testing.T) 
 		fx.Must(c.AddNode(w.ctx, client.NodeInfo{Key: fx.Key("second").Public(), Addr: "127.0.0.1:1"}))
 		w.ok(client.Accept(w.home("bob"), c.Invitation()))
 	})
-	w.forgetEndorsements("bob")
 	w.main.signAs(1, "second")
 	w.noteOf("bob")
-	if verdict, err := w.compare("bob", stale); !errors.Is(err, verify.ErrStaleNote) {
+	if verdict, err := w.compare("bob", stale); !errors.Is(err, verify.ErrStaleNote) || w.hasAlarm("bob") {
 		t.Errorf("Bob is told %v: %v", verdict, err)
 	}
-}
-
-func (w *world) forgetEndorsements(name string) {
-	w.ok(home.Dir(w.home(name)).ChangeSettings(func(s *home.Settings) error {
-		s.Endorsements = nil
-		s.Certificates = nil
-		return nil
-	}))
 }
 
 // The servers act alone. They hold back some of Bob's updates, and an administrator ends a fork of his.
@@ -272,7 +230,7 @@ func (w *world) recoverOn(name string, here *side) (err error) {
 }
 
 // newWorldOfTwoNewcomers has an administrator on each side revoke the other and admit a node. A host then invites a newcomer to it.
-// The nodes may sign the very replies that bring them, so that the hosts have no endorsement.
+// The nodes may sign the very replies that bring them.
 func newWorldOfTwoNewcomers(t *testing.T, keptBack bool) (w *world, thiefs *side) {
 	w = newWorld(t, "laptop", "bob", "bill")
 	thiefs = w.split("founder", "bill")
@@ -303,19 +261,11 @@ func (w *world) invite(name, host, admin string) {
 
 func TestNewcomersOnBothSidesOfARevocationFindTheirFork(t *testing.T) {
 	t.Parallel()
-	for name, keptBack := range map[string]bool{"their hosts have endorsements": false, "those were kept back": true} {
+	for name, keptBack := range map[string]bool{"the founding node tells of the new ones": false, "they tell of themselves": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w, thiefs := newWorldOfTwoNewcomers(t, keptBack)
 			w.wantOneAlarm("carol", "dave", w.main, thiefs)
 		})
 	}
-}
-
-func TestNewcomersWithOldInvitationsOnBothSidesOfARevocationFindTheirFork(t *testing.T) {
-	t.Parallel()
-	w, thiefs := newWorldOfTwoNewcomers(t, false)
-	w.forgetEndorsements("carol")
-	w.forgetEndorsements("dave")
-	w.wantOneAlarm("carol", "dave", w.main, thiefs)
 }

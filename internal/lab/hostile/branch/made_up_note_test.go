@@ -19,16 +19,11 @@ func (w *world) revokeFounder() {
 	w.command("laptop", func(ctx context.Context, c *client.Client) { w.ok(c.Revoke(ctx, "alice", "founder")) })
 }
 
-// makeUpNote brings Bob up to date, and returns a note that Mallory makes with the founder's key
-// and no server's help. The key admits a node of hers, which signs a false head of some generation.
-func (w *world) makeUpNote(generation uint32) string {
+// makeUpNote brings Bob up to date, and returns a note that Mallory makes with the founder's key and no server's
+// help. That key signs a charter for a node of hers, which signs a false head of some generation.
+func (w *world) makeUpNote(generation uint32) *verify.Note {
 	fs := w.genesis.Amendment.Hash()
 	node := fx.Key("Mallory's node")
-	admission := format.Amendment{Number: 1}
-	admission.Nodes = []format.Node{{ID: 1, Key: node.Public()}}
-	admission.Settings = &format.Settings{Generation: generation}
-	admission.Signature = w.keyOf("founder").Sign(admission.Claim(fs))
-
 	mallory := verify.Client{Key: w.keyOf("mallory")}
 	head := &mallory.Head
 	*head = fx.Must(device.ParseNote(w.noteOf("bob"))).Head
@@ -37,9 +32,12 @@ func (w *world) makeUpNote(generation uint32) string {
 	head.Generation = generation
 	head.Signature = node.Sign(head.Head().Claim(fs, generation))
 	note := mallory.Note(fs)
-	note.Admissions = []format.Amendment{admission}
-	note.Resumption = note.Admissions
-	return device.FormatNote(note)
+	note.Charter = w.state().Policy.DraftCharter()
+	note.Charter.Nodes = append(note.Charter.Nodes, node.Public())
+	note.Charter.Generation = generation
+	note.Charter.Roots = []format.RootSet{fx.Roots(1, w.keyOf("founder"))}
+	note.Charter.Sign(fs, w.keyOf("founder"))
+	return note
 }
 
 func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
@@ -47,11 +45,9 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarm(t *testing.T) {
 	w := newWorld(t, "laptop", "bob", "mallory")
 	w.revokeFounder()
 	for _, generation := range []uint32{0, 1, math.MaxUint32} {
-		note := fx.Must(device.ParseNote(w.makeUpNote(generation)))
-		// She may show any true head, and any that her own node has signed.
-		endorsement := fx.Must(device.ParseNote(w.noteOf("mallory"))).VectorCheckpoint
-		for _, note.Endorsements = range [][]verify.VectorCheckpoint{nil, {{Checkpoint: note.Head}, endorsement}} {
-			if verdict, err := w.compare("bob", device.FormatNote(note)); verdict != client.Unproven || !errors.Is(err, verify.ErrUnknownNode) {
+		note := w.makeUpNote(generation)
+		for _, note.Charter = range []*format.Charter{note.Charter, nil, w.state().Policy.Charter} {
+			if verdict, err := w.compare("bob", device.FormatNote(note)); verdict != client.Unproven || !errors.Is(err, verify.ErrBadNote) {
 				t.Fatalf("the servers are honest, and Bob is told %v: %v", verdict, err)
 			}
 		}
@@ -79,41 +75,24 @@ func TestAColleagueWithARevokedAdministratorsKeyRaisesNoAlarmAfterARestore(t *te
 		fx.Must(c.Resume(w.ctx, client.Head(w.head()), func() {}))
 	})
 
-	note := fx.Must(device.ParseNote(w.makeUpNote(1)))
-	note.Endorsements = []verify.VectorCheckpoint{cutOff.VectorCheckpoint}
-	note.Lineage = append(cutOff.Lineage, note.Admissions...)
-	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict == client.Forked {
-		t.Errorf("the servers are honest, and Bob is told: %v", err)
+	for _, note := range []*verify.Note{cutOff, w.makeUpNote(0), w.makeUpNote(1)} {
+		if verdict, err := w.compare("bob", device.FormatNote(note)); w.hasAlarm("bob") {
+			t.Fatalf("the servers are honest, and Bob is told %v: %v", verdict, err)
+		}
 	}
 }
 
-func TestAColleagueWithARevokedAdministratorsKeyCannotPreventRecovery(t *testing.T) {
+// Bob has yet to hear of the revocation.
+func TestAColleagueWithARevokedAdministratorsKeyStopsNobody(t *testing.T) {
 	t.Parallel()
-	for name, bobKnows := range map[string]bool{"Bob knows of the revocation": true, "he has yet to hear of it": false} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, "laptop", "bob", "mallory")
-			var note string
-			if !bobKnows {
-				note = w.makeUpNote(math.MaxUint32)
-			}
-			w.revokeFounder()
-			if bobKnows {
-				note = w.makeUpNote(math.MaxUint32)
-			}
-			if verdict, err := w.compare("bob", note); !bobKnows && verdict != client.Forked {
-				t.Fatalf("the attack was not set up: %v (%v)", verdict, err)
-			}
-			w.ShowLatest = true
-			w.as("laptop", func(c *client.Client) {
-				w.ok(c.Revoke(w.ctx, "mallory"))
-				fx.Must(c.Resume(w.ctx, client.Head(w.head()), func() {}))
-			})
-			w.as("bob", func(c *client.Client) {
-				if _, err := c.Recover(w.ctx); err != nil {
-					t.Errorf("Mallory is revoked and an administrator has resumed, but recovery gives: %v", err)
-				}
-			})
-		})
+	w := newWorld(t, "laptop", "bob", "mallory")
+	note := device.FormatNote(w.makeUpNote(math.MaxUint32))
+	w.revokeFounder()
+	w.main.intercept(ignoreAll)
+	verdict, err := w.compare("bob", note)
+	w.main.filter.Store(nil)
+	if !errors.Is(err, format.ErrRivalRoots) || !w.goesOn("bob") {
+		t.Errorf("the servers are honest, and Bob is told %v: %v", verdict, err)
 	}
 }
 
@@ -146,19 +125,14 @@ func TestNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
 	})
 }
 
-// Bob has not heard of the revocation, nor of a resume. Mallory puts the true resumption beside a head of her own node.
-func TestATrueResumptionLendsNothingToAMadeUpNode(t *testing.T) {
+// Bob has not heard of a resume. Mallory puts its true charter beside a head of her own node.
+func TestATrueCharterLendsNothingToAMadeUpNode(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "mallory")
-	note := fx.Must(device.ParseNote(w.makeUpNote(1)))
-	w.revokeFounder()
-	w.as("laptop", func(c *client.Client) { w.ok(c.Revoke(w.ctx, "mallory")) })
+	note := w.makeUpNote(1)
 	w.resume("laptop", w.main)
-	note.Resumption = fx.Must(device.ParseNote(w.noteOf("laptop"))).Resumption
-	if verdict, err := w.compare("bob", device.FormatNote(note)); verdict != client.Forked {
-		t.Fatalf("the attack was not set up: %v (%v)", verdict, err)
-	}
-	if err := w.recoverOn("bob", w.main); err != nil {
-		t.Errorf("Mallory is revoked and an administrator has resumed, but recovery gives: %v", err)
+	note.Charter = w.state().Policy.Charter
+	if verdict, err := w.compare("bob", device.FormatNote(note)); !errors.Is(err, verify.ErrBadNote) || !w.goesOn("bob") {
+		t.Errorf("the servers are honest, and Bob is told %v: %v", verdict, err)
 	}
 }

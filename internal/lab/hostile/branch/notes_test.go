@@ -126,35 +126,17 @@ func TestNoNoteIsDroppedHoweverManyWait(t *testing.T) {
 
 const thiefsNode = "the thief's node"
 
-// usurp has the founder's key raise the generation on one side and admit a node, and perhaps more. It may also revoke Alice's laptop.
+// usurp has the founder's key and the root key raise the generation on one side and admit a node, and perhaps more. They may also revoke Alice's laptop.
 func (w *world) usurp(here *side, revokesHer bool, moreNodes ...string) {
-	thief := w.keyOf("founder")
-	here.Use(func(h *History) {
-		now := h.Tip().State
-		settings := now.Policy.Settings
-		settings.Generation, settings.Resume = 1, h.Head()
-		a := &format.Amendment{Number: now.Policy.Number + 1, Prev: now.Policy.Hash}
-		a.Settings = &settings
+	here.amendWith(w.keyOf("founder"), func(b *Branch) format.Edits {
+		edits := resumeHere(b)
 		for i, name := range append([]string{thiefsNode}, moreNodes...) {
-			a.Nodes = append(a.Nodes, format.Node{ID: format.NodeID(1 + i), Key: fx.Key(name).Public(), Addr: fmt.Sprint("127.0.0.1:", 2+i)})
+			edits.Nodes = append(edits.Nodes, format.Node{ID: format.NodeID(1 + i), Key: fx.Key(name).Public(), Addr: fmt.Sprint("127.0.0.1:", 2+i)})
 		}
 		if revokesHer {
-			a.Devices = []format.Device{now.Policy.Devices[1]}
-			a.Devices[0].Revoked = true
+			edits.Devices = revoking(1)(b).Devices
 		}
-		a.Signature = thief.Sign(a.Claim(now.Policy.FS))
-		s := format.Structure{Op: format.OpAmend, Amendment: a, View: h.Head(), Counter: now.Vector.At(format.DeviceID(0).Slot()) + 1}
-		s.Settled = s.Counter - 1
-		for _, n := range h.Backward() {
-			if n.Structure.Device == 0 {
-				s.Prev = n.Structure.Hash()
-				break
-			}
-		}
-		s.Signature = thief.Sign(format.StructureClaim(now.Policy.FS, s.Hash()))
-		if e := h.Order(Random(), format.Counted{Structure: s}); len(e.Counted) != 1 || e.Counted[0].Result.Status != format.OK {
-			w.t.Fatal("the attack was not set up")
-		}
+		return edits
 	})
 }
 
@@ -171,7 +153,7 @@ func TestARevokedAdministratorCannotBlindBothSidesOfAFork(t *testing.T) {
 			alices, his := w.noteOf("laptop"), w.noteOf("bob")
 			toAlice, errAlice := w.compare("laptop", his)
 			toBob, errBob := w.compare("bob", alices)
-			if toAlice != client.Forked && toBob != client.Forked {
+			if !w.hasAlarm("laptop") && !w.hasAlarm("bob") {
 				t.Errorf("both are sealed, and neither is told \"forked\".\nAlice: %v (%v), goes on saving: %v\nBob:   %v (%v), goes on saving: %v",
 					toAlice, errAlice, w.goesOn("laptop"), toBob, errBob, w.goesOn("bob"))
 			}
@@ -181,9 +163,9 @@ func TestARevokedAdministratorCannotBlindBothSidesOfAFork(t *testing.T) {
 
 // As above, but a node that Bob knows tells him of the new one, as honest nodes would. So he takes Alice's
 // note for a stale one, and she must find the fork, while no server answers.
-func TestANodeOfARevokedAdministratorHidesNoForkOnceItIsEndorsed(t *testing.T) {
+func TestANodeOfARevokedAdministratorHidesNoForkFromTheEarlierGeneration(t *testing.T) {
 	t.Parallel()
-	for name, padding := range map[string]int{"Alice's history is the longer": 0, "the endorsement lies beyond her head": 100} {
+	for name, padding := range map[string]int{"Alice's history is the longer": 0, "Bob's is": 100} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "laptop", "bob")
 			bobs := w.split("bob")
@@ -200,8 +182,8 @@ func TestANodeOfARevokedAdministratorHidesNoForkOnceItIsEndorsed(t *testing.T) {
 			for range 3 {
 				w.noteOf("laptop")
 			}
-			if verdict, err := w.compare("bob", w.noteOf("laptop")); verdict == client.Forked {
-				t.Errorf("Bob cannot tell this from a true resume, and is told: %v", err)
+			if verdict, err := w.compare("bob", w.noteOf("laptop")); w.hasAlarm("bob") {
+				t.Errorf("Bob cannot tell this from a true resume, and is told %v: %v", verdict, err)
 			}
 			w.main.intercept(ignoreAll)
 			if verdict, err := w.compare("laptop", his); verdict != client.Forked {
@@ -212,7 +194,7 @@ func TestANodeOfARevokedAdministratorHidesNoForkOnceItIsEndorsed(t *testing.T) {
 }
 
 // The thief resumes from before a true node was admitted, and admits that node under another number.
-// Bob recovers. He has known its key all along, so he keeps no new endorsement of it.
+// Bob recovers.
 func TestATrueNodeUnderAnotherNumberHidesNoFork(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, "laptop", "bob")
@@ -242,7 +224,7 @@ func TestATrueNodeUnderAnotherNumberHidesNoFork(t *testing.T) {
 	alices, his := w.noteOf("laptop"), w.noteOf("bob")
 	toAlice, errAlice := w.compare("laptop", his)
 	toBob, errBob := w.compare("bob", alices)
-	if toAlice != client.Forked && toBob != client.Forked {
+	if !w.hasAlarm("laptop") && !w.hasAlarm("bob") {
 		t.Errorf("Alice is told %v (%v), and Bob %v (%v). She goes on saving: %v", toAlice, errAlice, toBob, errBob, w.goesOn("laptop"))
 	}
 }
@@ -345,7 +327,7 @@ func TestTheServersCannotSpoilTheEvidenceOfTheirFork(t *testing.T) {
 	}
 }
 
-// Carol was approved together with so many others that her enrolment is more than a stranger may send.
+// Carol was approved together with many others, and Bob takes her for a stranger.
 func TestANewcomerFromALargeApprovalCanCallAcrossAFork(t *testing.T) {
 	w := newWorld(t, "bob")
 	w.split("bob")

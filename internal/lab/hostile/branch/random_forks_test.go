@@ -1,8 +1,10 @@
 package branch
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -17,7 +19,7 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-var forests = flag.Uint64("forests", 40, "how many sets of forked histories to draw")
+var forests = flag.Uint64("forests", 140, "how many sets of forked histories to draw")
 
 // A forest is some branches of one file system, and devices that work on them with no network.
 // Device 0 is an administrator's whose key the servers may have, and device 1 is her other one.
@@ -29,23 +31,15 @@ type forest struct {
 	members  []*member
 	keys     map[format.PublicKey]format.PrivateKey
 	story    []string
-	setting
-}
-
-type setting struct {
-	withThief      bool
-	oldInvitations bool // they carry no endorsements
-	certificates   bool // nodes give some
-	longLineages   bool // no note has room for its own
+	charters []*format.Charter // all that the root key has signed, applied or not
 }
 
 // A member is an honest device.
 type member struct {
 	*verify.Client
-	on      *Branch
-	chain   []format.Amendment
-	bequest []format.Amendment
-	told    format.Head // that its last result came from
+	on    *Branch
+	chain []format.Amendment
+	told  format.Head // that its last result came from
 }
 
 func newForest(t *testing.T, seed uint64) *forest {
@@ -53,9 +47,10 @@ func newForest(t *testing.T, seed uint64) *forest {
 	f.keys = map[format.PublicKey]format.PrivateKey{f.team.Node.Public(): f.team.Node, f.team.Keys[0].Public(): f.team.Keys[0]}
 	trunk := fx.Must(New(&f.team.Genesis.Amendment, f.team.Node))
 	trunk.ShowLatest = true
+	trunk.Root = f.team.Root
 	f.branches = []*Branch{trunk}
 	for _, key := range f.team.Keys[1:] {
-		f.join(key, trunk, f.team.Policy.Nodes, nil)
+		f.join(key, trunk)
 	}
 	return f
 }
@@ -80,43 +75,25 @@ func numberOn(b *Branch, key format.PublicKey) (id format.DeviceID, enrolled boo
 }
 
 // start has a device with an empty memory work on a branch. It returns nil if it is not enrolled there.
-func (f *forest) start(key format.PrivateKey, b *Branch, nodes []format.Node, inherited, endorsements []verify.Endorsement) *member {
+func (f *forest) start(key format.PrivateKey, b *Branch) *member {
 	m := &member{Client: f.team.Client(0), on: b, chain: []format.Amendment{f.team.Genesis.Amendment}}
 	m.Key = key
 	m.Device, _ = numberOn(b, key.Public())
-	m.Introduced = nodes
-	m.Inherited = inherited
-	m.Endorsements = endorsements
-	m.Amendments = func() []format.Amendment { return m.chain }
-	m.Kept = func() []format.Amendment { return slices.Concat(m.chain, m.bequest, f.padding()) }
 	if !f.work(m) {
 		return nil
 	}
 	return m
 }
 
-// padding makes a device's amendments too long for a note, if the setting asks for that.
-func (f *forest) padding() []format.Amendment {
-	if !f.longLineages {
-		return nil
-	}
-	return longAmendment()
-}
-
-var longAmendment = sync.OnceValue(func() []format.Amendment {
-	keys := slices.Repeat([]format.ZoneKey{{Previous: make([]byte, 256)}}, 30_000)
-	return []format.Amendment{{Edits: format.Edits{Keys: keys}}}
-})
-
-func (f *forest) join(key format.PrivateKey, b *Branch, nodes []format.Node, inherited []verify.Endorsement) {
-	if m := f.start(key, b, nodes, inherited, nil); m != nil {
+func (f *forest) join(key format.PrivateKey, b *Branch) {
+	if m := f.start(key, b); m != nil {
 		f.members = append(f.members, m)
 	}
 }
 
 // exchange has any node of the branch answer, and the newest one as often as all the others.
 func (f *forest) exchange(m *member, s *format.Structure) {
-	nodes := policyOf(m.on).Nodes
+	nodes := slices.DeleteFunc(slices.Clone(policyOf(m.on).Nodes), func(n format.Node) bool { return !policyOf(m.on).IsChartered(n.Key) })
 	signer := pick(f, []format.Node{pick(f, nodes), nodes[len(nodes)-1]})
 	m.on.key = f.keys[signer.Key]
 	for _, reply := range m.on.Answer(&Cursor{Size: m.Size()}, &wire.Request{Structure: *s}) {
@@ -146,20 +123,7 @@ func (f *forest) work(m *member) bool {
 	for !m.Sealed() {
 		f.count(m, format.Structure{Op: format.OpSeal})
 	}
-	if f.certificates {
-		f.certify(m)
-	}
 	return true
-}
-
-// certify gives a device most of the certificates that it lacks.
-func (f *forest) certify(m *member) {
-	proved, unproved := m.Certified(f.team.Policy.Nodes)
-	for _, node := range unproved {
-		if f.IntN(4) > 0 {
-			m.Certificates = append(m.Certificates, format.Certify(f.team.Policy.FS, f.keys[pick(f, proved).Key], node.Key))
-		}
-	}
 }
 
 // administer has the honest administrator make an amendment.
@@ -173,6 +137,77 @@ func (f *forest) administer(what string, edit func(*Branch) format.Edits) {
 	f.work(admin)
 }
 
+// chartered has the root key sign for some edits. Like a device, it goes past every number and generation that it has signed.
+func (f *forest) chartered(edit func(*Branch) format.Edits) func(*Branch) format.Edits {
+	return func(b *Branch) format.Edits {
+		edits := edit(b)
+		resumes := edits.Settings != nil
+		for _, h := range f.charters {
+			if resumes {
+				edits.Settings.Generation = max(edits.Settings.Generation, h.Generation+1)
+			}
+		}
+		edits = f.team.Chartered(policyOf(b), edits)
+		edits.Charter.Number = uint64(len(f.charters) + 2)
+		edits.Charter.Signatures = nil
+		edits.Charter.Sign(f.team.Policy.FS, f.team.Root)
+		f.charters = append(f.charters, edits.Charter)
+		return edits
+	}
+}
+
+// resume has the administrator go on from any branch that passes an audit. The servers may void her last step, or also apply it on another.
+func (f *forest) resume(b *Branch) {
+	if admin := f.members[0]; admin.on != b && b.Vouch == nil {
+		if next := f.start(admin.Key, b); next != nil {
+			f.tell("the administrator moves to branch %d", slices.Index(f.branches, b))
+			f.members[0] = next
+		}
+	}
+	admin := f.members[0]
+	if !f.work(admin) {
+		return
+	}
+	f.administer("prepares to resume", func(b *Branch) format.Edits {
+		if policyOf(b).Device(0) == nil {
+			return format.Edits{}
+		}
+		return revoking(0)(b)
+	})
+	if f.IntN(3) == 0 {
+		f.splitAt(admin.on, admin.on.Size())
+		f.allWork()
+	}
+	if f.IntN(8) == 0 {
+		f.chartered(resumeHere)(admin.on)
+		return
+	}
+	f.administer("resumes", f.chartered(resumeHere))
+}
+
+// submit has the holder of an administrator's key make what edits a true charter allows, on a branch that it was not meant for.
+func (f *forest) submit(b *Branch, h *format.Charter) {
+	edit := func(b *Branch) format.Edits {
+		p := policyOf(b)
+		edits := format.Edits{Charter: h, Settings: new(p.Settings)}
+		edits.Settings.Generation = h.Generation
+		edits.Settings.Resume = h.Start
+		for _, key := range h.Nodes {
+			if !slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) {
+				edits.Nodes = append(edits.Nodes, format.Node{ID: format.NodeID(len(p.Nodes) + len(edits.Nodes)), Key: key})
+			}
+		}
+		return edits
+	}
+	what := fmt.Sprint("submits charter ", h.Number)
+	if policyOf(b).Device(0) != nil {
+		f.usurp(b, what, edit)
+	} else if h.Base == policyOf(b).Hash && f.members[0].on != b && policyOf(b).Administers(1) {
+		f.tell("the servers %s on branch %d", what, slices.Index(f.branches, b))
+		b.amendAsThief(f.team.Keys[1], edit) // as if they had ordered her own amendment there too
+	}
+}
+
 // usurp has the newest of the thief's devices that still rules on a branch make an amendment there.
 func (f *forest) usurp(b *Branch, what string, edit func(*Branch) format.Edits) {
 	p := policyOf(b)
@@ -182,7 +217,7 @@ func (f *forest) usurp(b *Branch, what string, edit func(*Branch) format.Edits) 
 			continue
 		}
 		f.tell("the thief %s on branch %d", what, slices.Index(f.branches, b))
-		b.amendWith(key, edit)
+		b.amendAsThief(key, edit)
 		return
 	}
 }
@@ -224,7 +259,10 @@ func enrolling(key format.PublicKey, user format.UserID) func(*Branch) format.Ed
 
 // split copies a branch up to some size, and moves there some devices that have seen no more of it.
 func (f *forest) split(b *Branch) {
-	size := pick(f, []uint64{b.Size(), 1 + f.Uint64N(b.Size())})
+	f.splitAt(b, pick(f, []uint64{b.Size(), 1 + f.Uint64N(b.Size())}))
+}
+
+func (f *forest) splitAt(b *Branch, size uint64) {
 	if b.Vouch != nil { // nobody could replay its made-up epoch
 		return
 	}
@@ -247,10 +285,8 @@ func (f *forest) recover(i int, b *Branch) {
 	if err != nil || m.on == b || b.Vouch != nil {
 		return
 	}
-	nodes, endorsements := m.Heritage()
-	if next := f.start(m.Key, b, nodes, m.Inherited, endorsements); next != nil {
+	if next := f.start(m.Key, b); next != nil {
 		f.tell("member %d recovers on branch %d", i, slices.Index(f.branches, b))
-		next.bequest = m.Bequest(m.Kept(), next.Policy)
 		f.members[i] = next
 	}
 }
@@ -262,18 +298,13 @@ func (f *forest) invite(i int, byThief bool) {
 	if !f.work(host) {
 		return
 	}
-	nodes := host.Policy.Nodes
-	inherited := host.EndorsementsFor(nodes)
-	if f.oldInvitations {
-		inherited = nil
-	}
 	if byThief {
 		f.usurp(host.on, "enrols a newcomer", enrolling(key.Public(), 2))
 	} else {
 		f.administer("enrols a newcomer", enrolling(key.Public(), 2))
 	}
 	f.tell("member %d invites member %d", i, len(f.members))
-	f.join(key, host.on, nodes, inherited)
+	f.join(key, host.on)
 }
 
 // inflate has the thief vouch alone for a vector in which everybody elsewhere has done a lot.
@@ -323,24 +354,30 @@ func (f *forest) step(withThief bool) {
 			b.history.Order(Random())
 		}
 	case 5:
-		f.administer("adds a node", f.addNode)
+		f.administer("adds a node", f.chartered(f.addNode))
 	case 6:
-		f.administer("resumes", resumeHere)
+		f.resume(b)
 	case 7:
-		f.administer("appoints or dismisses user 1", appointing(1, f.IntN(2) == 0))
+		f.administer("appoints or dismisses user 1", f.chartered(appointing(1, f.IntN(2) == 0)))
 	case 8:
 		f.invite(i, false)
 	case 9, 10, 11:
 		f.recover(i, b)
-	case 12, 13:
-		f.usurp(b, "adds a node", f.addNode)
-	case 14, 15:
-		f.usurp(b, "resumes", resumeHere)
-	case 16:
-		f.usurp(b, "appoints user 1", appointing(1, true))
-		f.usurp(b, "enrols a device for user 1", enrolling(f.newKey().Public(), 1))
+	case 12:
+		f.usurp(b, "tries to add a node", f.addNode)
+		f.usurp(b, "tries to resume", resumeHere)
+		f.usurp(b, "tries to appoint user 1", appointing(1, true))
+	case 13:
+		f.tell("a node's charter is signed, and not applied")
+		f.chartered(f.addNode)(b)
+	case 14, 15, 16:
+		if len(f.charters) > 0 {
+			f.submit(b, pick(f, f.charters))
+		}
 	case 17, 20:
-		f.usurp(b, "revokes the administrator", revoking(1))
+		if id, isEnrolled := numberOn(b, f.members[i].Key.Public()); isEnrolled {
+			f.usurp(b, "revokes a member", revoking(id))
+		}
 	case 18, 21:
 		f.invite(i, true)
 	case 19:
@@ -357,78 +394,98 @@ func (f *forest) allWork() {
 	}
 }
 
-// judge returns what a device makes of a colleague's note, and changes neither.
-func (f *forest) judge(reader, author *member) (verdict verify.Verdict, floors []verify.Note, err error) {
-	fs := f.team.Policy.FS
-	note := author.Note(fs)
-	note.Admissions = verify.AdmissionsOfNote(author.chain, note)
-	if f.longLineages {
-		note.KnownNodes = author.KnownNodes(author.Kept())
-	} else {
-		note.Lineage = author.LineageOf(note, author.Kept())
-	}
-	if note.Head.Generation > 0 {
-		note.Resumption = verify.AdmissionsOfGeneration(author.chain, note.Head.Generation)
-	}
-	if f.certificates {
-		writer := *author.Client
-		writer.Certify(note, f.team.Policy.Nodes)
-	}
-	received := new(verify.Note)
-	if err := codec.Decode(codec.Encode(codec.Func(note.CodeWhole)), codec.Func(received.CodeWhole)); err != nil {
-		f.t.Fatal(err)
-	}
-	snapshot := *reader.Client
-	verdict, err = snapshot.Compare(fs, received)
-	return verdict, snapshot.PendingNotes, err
+// A reading is what a device makes of a colleague's note.
+type reading struct {
+	verdict            verify.Verdict
+	err                error
+	isAlarmed, isStuck bool // the latter by a floor that its history cannot pass
 }
 
-// cannotPass reports whether one of some floors will stop a device.
-func (m *member) cannotPass(floors []verify.Note) bool {
-	return slices.ContainsFunc(floors, func(n verify.Note) bool {
-		return n.Head.Generation >= m.Head.Generation && !m.on.history.Holds(n.Head.Head())
-	})
+func (f *forest) noteOf(m *member) *verify.Note {
+	received := new(verify.Note)
+	if err := codec.Decode(codec.Encode(codec.Func(m.Note(f.team.Policy.FS).CodeWhole)), codec.Func(received.CodeWhole)); err != nil {
+		f.t.Fatal(err)
+	}
+	return received
+}
+
+// read leaves the member as it was.
+func (m *member) read(n *verify.Note) (r reading) {
+	snapshot := *m.Client
+	r.verdict, r.err = snapshot.Compare(n.FS, n)
+	r.isAlarmed = errors.As(r.err, new(*verify.Alarm))
+	r.isStuck = slices.ContainsFunc(snapshot.PendingNotes, func(n verify.Note) bool { return !m.on.history.Holds(n.Head.Head()) })
+	return r
 }
 
 func (m *member) holds(head format.Head) bool {
 	return head.Size <= m.Size() && m.on.history.Holds(head)
 }
 
-// mustExcuse reports whether another's note is stale, and the servers have kept back no endorsement.
-func (m *member) mustExcuse(author *member) bool {
-	isMissing := func(e verify.Endorsement) bool { return e.Signer == format.PublicKey{} }
-	return author.Head.Generation < m.Head.Generation && !slices.ContainsFunc(m.Endorsements, isMissing)
+// An exchange is two members' notes, and how they stood when they wrote them.
+type exchange struct {
+	members            [2]int
+	authors            [2]*member
+	notes              [2]*verify.Note
+	isForked, isShared bool
 }
 
-func (f *forest) checkPair(i, j int) bool {
-	a, b := f.members[i], f.members[j]
-	toA, floorsOfA, errA := f.judge(a, b)
-	toB, floorsOfB, errB := f.judge(b, a)
-	alarmed := toA == verify.Forked || toB == verify.Forked
-	forked := !a.holds(b.told) && !b.holds(a.told)
-	together := a.holds(b.Head.Head()) || b.holds(a.Head.Head())
-	// A made-up vector may fool those who have not heard that its voucher is revoked.
-	isFooled := (a.on.Vouch != nil || b.on.Vouch != nil) && a.Policy.Device(0) != nil && b.Policy.Device(0) != nil
-	// With no lineage, it may also leave the reader with a floor in place of an alarm: see TestAMadeUpVectorAndALongLineageHideNoFork.
-	isHeldUp := f.longLineages && (a.on.Vouch != nil || b.on.Vouch != nil) && (a.cannotPass(floorsOfA) || b.cannotPass(floorsOfB))
-	isRevived := !f.withThief && (toA == verify.Forked && a.mustExcuse(b) || toB == verify.Forked && b.mustExcuse(a))
-	if forked && !alarmed && !isFooled && !isHeldUp || together && alarmed || isRevived {
-		f.t.Errorf("forked: %v; member %d (generation %d) is told %v (%.40v), and member %d (generation %d) %v (%.40v)\n%s",
-			forked, i, a.Head.Generation, toA, errA, j, b.Head.Generation, toB, errB, strings.Join(f.story, "\n"))
-		return false
-	}
-	return true
-}
-
-func (f *forest) checkAll() bool {
-	for i := range f.members {
-		for j := range i {
-			if !f.checkPair(i, j) {
-				return false
-			}
+func (f *forest) exchanges() (all []exchange) {
+	var notes []*verify.Note
+	for i, a := range f.members {
+		notes = append(notes, f.noteOf(a))
+		for j, b := range f.members[:i] {
+			// A made-up vector may fool those who have not heard that its voucher is revoked.
+			isFooled := (a.on.Vouch != nil || b.on.Vouch != nil) && a.Policy.Device(0) != nil && b.Policy.Device(0) != nil
+			all = append(all, exchange{
+				members: [2]int{i, j}, authors: [2]*member{a, b}, notes: [2]*verify.Note{notes[i], notes[j]},
+				isForked: !a.holds(b.told) && !b.holds(a.told) && !isFooled,
+				isShared: a.holds(b.Head.Head()) || b.holds(a.Head.Head()),
+			})
 		}
 	}
-	return true
+	return all
+}
+
+// The outcomes of an exchange that are right.
+const (
+	noForkNoAlarm = "on one history, and nobody is told otherwise"
+	forkAlarm     = "forked, with an alarm"
+	// The side that the root key has chosen cannot tell this from an honest restore, and must not stop.
+	forkCutOff = "forked: the later generation says so, and the earlier is stopped"
+	// The root key has resumed on each side by itself, so each note may be from before an honest restore.
+	forkBothCutOff = "forked, and read after a resume on each side, which says so"
+)
+
+// judge returns the outcome of an exchange, or nothing if there is no claim about it.
+func (f *forest) judge(x exchange, isLate bool) (outcome string) {
+	a, b := x.authors[0], x.authors[1]
+	if a != f.members[x.members[0]] || b != f.members[x.members[1]] || x.isShared && isLate {
+		return "" // one has recovered, or they may have been forked since
+	}
+	toA, toB := a.read(x.notes[1]), b.read(x.notes[0])
+	saysForked := toA.verdict == verify.Forked || toB.verdict == verify.Forked
+	isRevived := func(m *member, r reading, n *verify.Note) bool {
+		return r.isAlarmed && n.Head.Generation < m.Head.Generation && n.Head.Header.Policy != m.Policy.Charter.Base
+	}
+	switch {
+	case isRevived(a, toA, x.notes[1]) || isRevived(b, toB, x.notes[0]):
+	case x.isShared && !saysForked:
+		return noForkNoAlarm
+	case x.isShared:
+	case !x.isForked:
+		return ""
+	case toA.isAlarmed || toB.isAlarmed:
+		return forkAlarm
+	case toA.verdict == verify.Consistent || toB.verdict == verify.Consistent:
+	case toA.verdict == verify.Forked && toB.isStuck || toB.verdict == verify.Forked && toA.isStuck:
+		return forkCutOff
+	case isLate && saysForked && a.Policy.Charter.Base != b.Policy.Charter.Base:
+		return forkBothCutOff
+	}
+	f.t.Fatalf("members %v, of generations %d and %d, forked: %v, are told %+v and %+v\n%s",
+		x.members, a.Head.Generation, b.Head.Generation, x.isForked, toA, toB, strings.Join(f.story, "\n"))
+	return ""
 }
 
 func forestCount() uint64 {
@@ -438,33 +495,45 @@ func forestCount() uint64 {
 	return *forests
 }
 
+// With -v it counts the outcomes.
 func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
-	for name, s := range map[string]setting{
-		"servers alone":                     {},
-		"servers alone and old invitations": {oldInvitations: true},
-		"with a revoked key":                {withThief: true},
-		"with that and old invitations":     {withThief: true, oldInvitations: true},
-		"with those and certificates":       {withThief: true, oldInvitations: true, certificates: true},
-		"with those and long lineages":      {withThief: true, oldInvitations: true, certificates: true, longLineages: true},
-		"with a key and long lineages":      {withThief: true, longLineages: true},
-	} {
+	var mu sync.Mutex
+	counts := map[string]int{}
+	t.Cleanup(func() {
+		for _, outcome := range slices.Sorted(maps.Keys(counts)) {
+			t.Log(counts[outcome], outcome)
+		}
+	})
+	for name, withThief := range map[string]bool{"servers alone": false, "with a revoked key": true} {
 		for seed := range forestCount() {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				f := newForest(t, seed)
-				f.setting = s
+				judgeAll := func(all []exchange, when string, isLate bool) {
+					for _, x := range all {
+						if outcome := f.judge(x, isLate); outcome != "" {
+							mu.Lock()
+							counts[name+", "+when+": "+outcome]++
+							mu.Unlock()
+						}
+					}
+				}
 				for range f.IntN(4) {
 					f.step(false)
 				}
 				f.split(f.branches[0])
 				f.administer("revokes the stolen key", revoking(0))
-				for range 20 {
-					f.step(s.withThief)
+				for range 24 {
+					f.step(withThief)
 				}
-				if f.checkAll() {
-					f.allWork()
-					f.checkAll()
+				judgeAll(f.exchanges(), "at once", false)
+				f.allWork()
+				written := f.exchanges()
+				judgeAll(written, "at once", false)
+				for range 8 {
+					f.step(withThief)
 				}
+				judgeAll(written, "read late", true)
 			})
 		}
 	}

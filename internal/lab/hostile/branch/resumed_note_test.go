@@ -48,7 +48,7 @@ func TestAJumpPastAResumeHidesNoFork(t *testing.T) {
 
 	toBob, _ := w.compare("bob", ofCarol)
 	toCarol, err := w.compare("carol", w.note("bob"))
-	if toBob != client.Forked && toCarol != client.Forked {
+	if !w.hasAlarm("bob") && !w.hasAlarm("carol") {
 		t.Errorf("Bob is told %v, and Carol %v (%v)", toBob, toCarol, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device/rootkey"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -32,8 +33,6 @@ type side struct {
 	filter atomic.Pointer[func(*wire.Conn, *wire.Request) bool]
 	// noPrefixes refuses to prove that a colleague's head is on the history.
 	noPrefixes atomic.Bool
-	// certifies has the founding node give certificates, as an honest one does.
-	certifies atomic.Bool
 }
 
 func (here *side) intercept(f func(*wire.Conn, *wire.Request) bool) { here.filter.Store(&f) }
@@ -55,6 +54,7 @@ func newWorld(t *testing.T, names ...string) *world {
 	w.ok(codec.Decode(fx.Must(client.Found(ctx, client.Options{Home: w.home("founder")}, nodes)), &w.genesis))
 	w.Branch = fx.Must(New(&w.genesis.Amendment, key))
 	w.grants = w.genesis.Grants
+	w.Root = fx.Must(new(rootkey.Ring).Read(w.rootKeys().Files[0]))
 	w.main = &side{Branch: w.Branch}
 	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, blockrpc.Service}, w.route)
 
@@ -62,13 +62,6 @@ func newWorld(t *testing.T, names ...string) *world {
 	for _, name := range append(names, "founder") {
 		w.noteOf(name)
 	}
-	return w
-}
-
-// newHonestWorld is newWorld with servers that keep back no certificate.
-func newHonestWorld(t *testing.T, names ...string) *world {
-	w := newWorld(t, names...)
-	w.main.certifies.Store(true)
 	return w
 }
 
@@ -85,7 +78,7 @@ func (w *world) seat(name string, here *side) { w.seats.Store(w.keyOf(name).Publ
 
 // command runs a device as a command of the program does: with every operation sealed first.
 func (w *world) command(name string, do func(context.Context, *client.Client)) {
-	c := fx.Must(client.Open(w.ctx, client.Options{Home: w.home(name), NoLeases: true}))
+	c := fx.Must(client.Open(w.ctx, client.Options{Home: w.home(name), NoLeases: true, RootKeys: w.rootKeys()}))
 	do(client.SealFirst(w.ctx), c)
 	closing, cancel := context.WithTimeout(w.ctx, time.Second)
 	defer cancel()
@@ -147,9 +140,6 @@ func (w *world) route(conn *wire.Conn) {
 			return new(wire.Grants(here.Grants(view.deviceOf(conn.Peer)))), nil
 		case kind == wire.CallConsistency && here.noPrefixes.Load():
 			return nil, errCall
-		case kind == wire.CallCertify && here.certifies.Load():
-			certificate := format.Certify(w.genesis.Amendment.Hash(), fx.Key("node"), format.PublicKey(request))
-			return &certificate.Signature, nil
 		}
 		return here.Call(kind, request)
 	})

@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/rootkey"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -52,6 +53,7 @@ func newStage(t *testing.T) *stage {
 	s.ok(codec.Decode(fx.Must(client.Found(ctx, client.Options{Home: s.home("founder")}, nodes)), &s.genesis))
 	s.Branch = fx.Must(New(&s.genesis.Amendment, key))
 	s.grants = s.genesis.Grants
+	s.Root = fx.Must(new(rootkey.Ring).Read(s.rootKeys().Files[0]))
 	go wire.NewEndpoint(key, nil).Serve(ctx, listener, []wire.Service{wire.Session, wire.Archive, blockrpc.Service}, s.serve)
 	return s
 }
@@ -81,9 +83,14 @@ func (s *stage) deviceOf(key format.PublicKey) format.DeviceID {
 	return 0
 }
 
+// rootKeys are at the hand of every device that a test runs.
+func (s *stage) rootKeys() client.RootKeys {
+	return client.RootKeys{Files: client.RememberedRootKeys(s.home("founder"))}
+}
+
 // as runs a device for as long as do takes.
 func (s *stage) as(name string, do func(*client.Client)) {
-	c := fx.Must(client.Open(s.ctx, client.Options{Home: s.home(name)}))
+	c := fx.Must(client.Open(s.ctx, client.Options{Home: s.home(name), RootKeys: s.rootKeys()}))
 	defer c.Close(s.ctx)
 	do(c)
 }
