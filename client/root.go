@@ -41,11 +41,15 @@ func (k *RootKeys) ring(dir string) *rootkey.Ring {
 	return ring
 }
 
-// RememberedRootKeys returns the files in which a home looks for root keys.
+// RememberedRootKeys returns the files in which a home looks for root keys. One that has been
+// told of none looks at those beside it, where founding puts them by default.
 func RememberedRootKeys(dir string) (files []string) {
 	settings, err := home.Dir(dir).Settings()
 	if err != nil {
 		return nil // whoever opens the home is told
+	}
+	if len(settings.RootKeys) == 0 {
+		return rootkey.AllBeside(dir, rootKeySuffix)
 	}
 	for _, file := range settings.RootKeys {
 		if !filepath.IsAbs(file) {

@@ -29,6 +29,8 @@ type FirstRootKeys struct {
 	Made func(file, recoveryFile string)
 }
 
+const rootKeySuffix = ".root-key"
+
 // firstKeys are what FirstRootKeys has made.
 type firstKeys struct {
 	set                format.RootSet
@@ -50,7 +52,7 @@ func (f *FirstRootKeys) make(dir home.Dir) (*firstKeys, error) {
 			return nil, err
 		}
 	}
-	made.file, err = writeRootKey(dir, cmp.Or(f.File, rootkey.Beside(beside, ".root-key")), made.key, passphrase)
+	made.file, err = writeRootKey(dir, cmp.Or(f.File, rootkey.Beside(beside, rootKeySuffix)), made.key, passphrase)
 	if err != nil {
 		return nil, err
 	}

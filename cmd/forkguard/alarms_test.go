@@ -93,8 +93,10 @@ func TestRecoveryKeepsWhatTheOtherSideOfAForkSaved(t *testing.T) {
 func TestARevokedAdministratorEndsNoAlarm(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1; alice user admin carol yes; carol ls /;" + backUp + "alice revoke carol; bob ls /;" + restore)
-	s.ok("carol resume $(carol resume)")
-	s.exits(4, "bob recover", "carol/", "is no administrator")
+	s.exits(1, "mv c/root-key safe; carol resume $(carol resume)", "needs a root key")
+	s.exits(4, "bob recover", "no administrator has chosen")
+	s.ok("mv safe c/root-key; carol resume $(carol resume)") // not even if she has that too
+	s.exits(4, "bob recover", "carol/", "revoke it again")
 	s.exits(4, "bob ls /", "ALARM")
 	s.ok("alice resume $(alice resume); bob recover; bob mkdir /d")
 	s.exits(1, "carol ls /", "revoked")

@@ -60,7 +60,7 @@ func TestUsersFromAFileGroupsAndRules(t *testing.T) {
 
 	s.exits(1, "alice user admin alice no", "last administrator")
 	s.exits(2, "alice user admin bob maybe")
-	s.prints("alice user admin bob yes; bob user admin alice no; bob user vouch u1 no; bob vouchers 3; carol vouchers", "3\n")
+	s.prints("alice user admin bob yes; bob user admin alice no --appointees keep; bob user vouch u1 no; bob vouchers 3; carol vouchers", "3\n")
 	s.exits(1, "bob node remove 0", "last node")
 	s.prints("bob node add $(forkguard node init n --addr 127.0.0.1:1); bob node remove 1; bob node list | awk '{print $2}'", "1\nSTATE\nactive\nremoved\n")
 }

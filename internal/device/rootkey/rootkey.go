@@ -67,6 +67,18 @@ func Beside(dir, suffix string) string {
 	}
 }
 
+// AllBeside returns the files next to a folder whose names hold a suffix that Beside was given.
+func AllBeside(dir, suffix string) (paths []string) {
+	parent := filepath.Dir(resolve(dir))
+	entries, _ := os.ReadDir(parent) // then there are none to be had
+	for _, e := range entries {
+		if e.Type().IsRegular() && strings.Contains(e.Name(), suffix) {
+			paths = append(paths, filepath.Join(parent, e.Name()))
+		}
+	}
+	return paths
+}
+
 // IsInside reports whether a path, which need not exist, leads into a folder.
 func IsInside(path, dir string) bool {
 	inner, err := filepath.Rel(resolve(dir), resolve(path))
@@ -136,10 +148,11 @@ func (r *Ring) Use(charter *format.Charter, isDone func() bool, use func(format.
 			err = fmt.Errorf("the root key in %s: %w", path, ErrForeign)
 		}
 		isRemembered := i >= len(r.Given)
+		isAway := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrForeign)
 		switch {
 		case err == nil:
 			use(key)
-		case isRemembered && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrForeign)):
+		case isRemembered && isAway:
 			r.missing = append(r.missing, path)
 		default:
 			return err

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # After a backup, bob saves a file and stops work. Ada then hands over to dave, and the cluster is restored.
 . "$(dirname "$0")/runbook.bash"
 enrol() {
@@ -14,8 +13,6 @@ ada user admin dave yes && as dave user admin ada no --appointees keep >/dev/nul
 crash 0; empty 0; "$FG" node restore $T/n0 $T/backup >/dev/null || exit 2
 start 0; ready 0
 ada ls / 2>/dev/null && exit 2
-ada user admin dave yes && as dave resume $(as dave resume) || exit 2
-as bob recover && exit 0
-# The way out that the README gives.
-ada recover && as dave user admin ada yes && ada resume $(ada resume) && as bob recover || exit 2
-bug "bob could not recover until ada was an administrator again and had resumed"
+as dave resume $(as dave resume) || bug "dave cannot resume"
+as bob recover --save-again || bug "bob cannot recover, since he never heard that dave is an administrator"
+[ "$(as dave cat /x)" = x ] || bug "bob's save is lost"

@@ -13,7 +13,7 @@ as alice rm /keys/release.key && as alice rule remove /keys && as alice rm /keys
 as new join --user alice --device new "$(as alice invite)" >$T/join 2>&1 || exit 2
 request=$(grep -o 'forkguard-request-1:.*' $T/join); fingerprint=$(grep -oE '[0-9a-f]{4}(-[0-9a-f]{4}){7}' $T/join | head -1)
 old=$(as alice status --json | sed -n 's/.*"device": "\(.*\)".*/\1/p'); old=${old#alice/}
-as alice approve --add-device --fingerprint $fingerprint $request >/dev/null && as new revoke alice/$old || exit 2
+as alice approve --add-device --fingerprint $fingerprint $request >/dev/null && as new revoke --appointees keep alice/$old || exit 2
 
 [ "$(as new cat --at release-1.0 /other/release.key)" = "other 1.0" ] || exit 2 # the control: its rule still stands
 got=$(as new cat --at release-1.0 /keys/release.key 2>&1); rc=$?

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # After a backup, ada revokes dave's phone, sets a rule and hands over to him. Her device does not hear of her
-# demotion. The cluster is restored. She must be able to appoint him again, and the phone must gain nothing.
+# demotion. The cluster is restored. He must be able to resume, and the phone must gain nothing.
 . "$(dirname "$0")/runbook.bash"
 enrol() {
   local home=$1 user=$2; shift 2
@@ -16,10 +16,9 @@ crash 0; empty 0; "$FG" node restore $T/n0 $T/backup >/dev/null || exit 2
 start 0; ready 0
 ada ls / 2>/dev/null && exit 2
 ada user admin bob yes 2>/dev/null && bug "ada has appointed somebody who was no administrator"
-ada user admin dave yes || bug "nobody can appoint dave, so every device keeps its alarm"
-as phone ls / && bug "the lost phone is an administrator's"
-ada ls / 2>/dev/null && bug "ada's alarm has ended with no resume"
 as dave resume $(as dave resume) || bug "dave cannot resume"
+as phone ls / && bug "the lost phone is an administrator's"
+ada ls / 2>/dev/null && bug "ada's alarm has ended with no recovery"
 as bob recover --save-again && as bob cat /x || bug "bob cannot recover"
 ada recover || bug "ada cannot recover"
 ada user admin bob yes && bug "ada is an administrator again"

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Open bug: expected to fail.
 # Dave's phone saves in a protected directory. After a backup, ada revokes it and hands over to him. The cluster is restored.
 . "$(dirname "$0")/runbook.bash"
 enrol() {
@@ -14,4 +13,6 @@ ada user admin dave yes && as dave user admin ada no --appointees keep >/dev/nul
 crash 0; empty 0; "$FG" node restore $T/n0 $T/backup >/dev/null || exit 2
 start 0; ready 0
 ada ls / 2>/dev/null && exit 2
-ada user admin dave yes && as dave resume $(as dave resume) || bug "dave cannot resume"
+as dave resume $(as dave resume) || bug "dave cannot resume"
+as phone --timeout 5s ls / && bug "the lost phone works again"
+ada recover && [ "$(ada cat /p/f)" = p ] || bug "ada cannot recover"

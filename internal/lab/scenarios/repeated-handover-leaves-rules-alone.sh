@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In a backup, the protected /old has an outdated anchor, and dave's phone was the last to save in the protected /p.
-# Ada then revokes the phone and hands over to dave, and the cluster is restored. Appointing him again must change
-# neither rule, or nobody could resume. So it is refused until bob, who has no alarm, has saved in /p.
+# Ada then revokes the phone and hands over to dave, and the cluster is restored. Both rules then need a new anchor,
+# which must keep nobody from resuming or recovering.
 . "$(dirname "$0")/runbook.bash"
 enrol() {
   local home=$1 user=$2; shift 2
@@ -18,11 +18,9 @@ ada user admin dave yes && as dave user admin ada no --appointees keep >/dev/nul
 crash 0; empty 0; "$FG" node restore $T/n0 $T/backup >/dev/null || exit 2
 start 0; ready 0
 ada ls / 2>/dev/null && exit 2
-ada user admin dave yes 2>$T/said && bug "ada has appointed dave, although that takes an anchor"
-grep "would change a rule" $T/said || bug "the refusal says: $(cat $T/said)"
-as phone ls / >/dev/null || bug "the refused command has revoked the phone"
 echo q | as bob put - /p/g || bug "bob cannot save"
-ada user admin dave yes || bug "ada cannot appoint dave"
 as dave resume $(as dave resume) || bug "dave cannot resume"
+as phone --timeout 5s ls / && bug "the lost phone works again"
+as bob cat /p/g || bug "bob cannot go on"
 ada recover && ada cat /old/f && ada cat /p/f || bug "ada cannot recover"
 as dave check >/dev/null || bug "check fails"

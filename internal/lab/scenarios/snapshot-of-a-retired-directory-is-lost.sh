@@ -8,6 +8,6 @@ as alice snapshot add v1 >/dev/null; as alice rm /kept/k /retired/k; as alice ru
 [ "$(as alice cat --at v1 /retired/k)" = key ] || exit 2
 request=$(as laptop join --user alice --device laptop $(as alice invite) 2>$T/joined) || exit 2
 as alice approve --add-device --fingerprint $(grep -o 'is [-0-9a-f]*:' $T/joined | tr -d : | cut -c4-) $request >/dev/null 2>&1 || exit 2
-as laptop revoke alice/dev >/dev/null 2>&1 || exit 2
+as laptop revoke --appointees keep alice/dev >/dev/null 2>&1 || exit 2
 [ "$(as laptop cat --at v1 /kept/k)" = key ] || exit 2   # control: where the rule stands
 got=$(as laptop cat --at v1 /retired/k); echo "the only administrator's only device exits $? with '$got'"; [ "$got" = key ] || exit 1
