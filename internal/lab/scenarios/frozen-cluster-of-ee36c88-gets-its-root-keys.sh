@@ -19,7 +19,12 @@ holds spare /private/old "under the first key"
 as bob note | as carol compare - || bug "two honest notes are not consistent"
 
 crash 0 1 2
-restore_frozen_backup
+for n in 0 1 2; do
+  empty $n
+  "$FG" node restore $T/n$n $T/backup || exit 2
+done
+start 0 1 2
+ready 0 1 2
 ada ls /
 [ $? = 4 ] || bug "the restore raises no alarm"
 ada resume --root-key $T/away "$(ada resume)" || bug "the administrator cannot resume"
