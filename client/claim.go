@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
@@ -159,8 +161,13 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 	if err != nil {
 		return err
 	}
-	for {
+	// A refusal may come from a race with another amendment, or from a node that lags.
+	const attempts, pause = 5, 200 * time.Millisecond
+	for attempt := 1; ; attempt++ {
 		amendments, err := c.device.AmendmentsAsBearer(ctx, pass)
+		if errors.Is(err, ErrNotEnrolled) {
+			return fmt.Errorf("%w; if its invitation is old, join again with a new one", err)
+		}
 		if err != nil {
 			return err
 		}
@@ -182,9 +189,11 @@ func (r *Root) enrolItself(ctx context.Context, mayStay func(*format.Device) boo
 		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: id, Edits: *draft.Edits}
 		a.Delivery = &format.Delivery{Grants: format.HashGrants(nil)}
 		a.Signature = c.key.Sign(a.Claim(p.FS))
-		if err := c.device.SubmitAsBearer(ctx, a, nil); err != nil && !errors.Is(err, state.ErrStaleAmendment) {
+		err = c.device.SubmitAsBearer(ctx, a, nil)
+		if !errors.Is(err, state.ErrStaleAmendment) || attempt == attempts {
 			return err
 		}
+		time.Sleep(pause)
 	}
 }
 

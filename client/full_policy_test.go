@@ -25,7 +25,7 @@ func (s *stolenKey) enrolMany(owner format.UserID, count int) {
 		devices = append(devices, d)
 	}
 	for part := range slices.Chunk(devices, 20_000) {
-		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Devices: part}))
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, s.chartered(format.Edits{Devices: part})))
 	}
 }
 
@@ -60,7 +60,7 @@ func TestAThiefCannotBlockHisDemotionByAppointingMany(t *testing.T) {
 		users = append(users, format.User{ID: format.UserID(id), Name: fmt.Sprint("u", id), Admin: true, Groups: make([]format.GroupID, 1024)})
 	}
 	for part := range slices.Chunk(users, 800) {
-		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Users: part}))
+		s.thief.ok(s.thief.AmendBare(s.thief.ctx, s.chartered(format.Edits{Users: part})))
 	}
 	s.alice.ok(s.alice.SetAdmin(client.RevokeAppointees(s.alice.ctx), "bob", false))
 	s.checkNoAppointees()

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -44,6 +45,14 @@ func (s *stolenKey) amend(edits format.Edits, grants ...format.Grant) {
 		s.policy = must(s.alice.FreshPolicy(s.alice.ctx))
 		return s.policy.Number > before
 	})
+}
+
+// chartered gives edits a charter, for a thief who has the root key too.
+func (s *stolenKey) chartered(edits format.Edits) *format.Edits {
+	policy := must(s.thief.FreshPolicy(s.thief.ctx))
+	edits.Charter = policy.DraftCharter()
+	edits.Charter.Sign(policy.FS, must(keyfile.Root.Read(s.RootKey(), nil)))
+	return &edits
 }
 
 // plant announces a key that holds some earlier ones. It grants it to some devices, and
@@ -257,7 +266,7 @@ func TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone(t *testing.T) {
 			} else {
 				alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 			}
-			heir.ok(heir.Revoke(heir.ctx, "alice", "test"))
+			heir.ok(heir.Revoke(client.KeepAppointees(heir.ctx), "alice", "test"))
 
 			past := must(heir.ViewSnapshot(heir.ctx, "v1"))
 			if data, _, err := past.ReadFile(heir.ctx, "/keys/release"); string(data) != "the release key" {

@@ -58,11 +58,14 @@ func TestResumeRefusesABranchWithNoChainLeft(t *testing.T) {
 	})
 }
 
-func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
+func TestAThiefCannotUseUpTheGenerations(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
-	th.thief.ok(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }))
-	th.wantRefusal(func() any { return th.alice.resume() })
+	th.thief.is(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }), format.ErrCharter)
+	th.alice.ok(th.alice.resume())
+	if r := fixture.Must(th.dave.Recover(th.alice.ctx)); r.Generation != 1 {
+		t.Errorf("the generation is %d", r.Generation)
+	}
 }
 
 // Carol has lost an amendment, but has never heard of the theft. Between the two that she

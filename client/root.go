@@ -24,6 +24,8 @@ type RootKeys struct {
 	Signed []*RootRequest
 	// OnlySigned opens no file and makes none, for a process that acts for another.
 	OnlySigned bool
+	// OnSign, unless nil, is told of each charter that the keys at hand have completed.
+	OnSign func(*RootRequest)
 	// First is for a file system that has no root keys yet.
 	First FirstRootKeys
 }
@@ -149,11 +151,15 @@ func (r *Root) sign(p *state.Policy, h, previous *format.Charter) (*format.Chart
 	if err := request.body.Check(); err != nil {
 		return nil, err
 	}
-	if _, err := request.signWith(r.ring); err != nil {
+	hasSigned, err := request.signWith(r.ring)
+	if err != nil {
 		return nil, err
 	}
 	if !request.IsComplete() {
 		return nil, r.require(request, isStale)
+	}
+	if hasSigned && r.keys.OnSign != nil {
+		r.keys.OnSign(request)
 	}
 	return signed, nil
 }

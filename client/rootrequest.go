@@ -83,18 +83,25 @@ func (r *RootRequest) Describe() []string {
 	if b.Charter.Verify(b.FS) == nil {
 		return append(lines, fmt.Sprintf("Charter %d has all the signatures that it needs.", b.Charter.Number))
 	}
-	now := r.terms(&b.Charter)
-	var before []string
-	if b.Previous != nil {
-		before = r.terms(b.Previous)
-	}
 	lines = append(lines, fmt.Sprintf("Charter %d:", b.Charter.Number))
+	return append(lines, r.markedTerms(true)...)
+}
+
+// Changes is the part of [RootRequest.Describe] that is marked.
+func (r *RootRequest) Changes() []string { return r.markedTerms(false) }
+
+func (r *RootRequest) markedTerms(withUnchanged bool) (lines []string) {
+	now := r.terms(&r.body.Charter)
+	var before []string
+	if r.body.Previous != nil {
+		before = r.terms(r.body.Previous)
+	}
 	for _, term := range now {
-		mark := "NEW"
-		if slices.Contains(before, term) {
-			mark = ""
+		if !slices.Contains(before, term) {
+			lines = append(lines, "  NEW  "+term)
+		} else if withUnchanged {
+			lines = append(lines, "       "+term)
 		}
-		lines = append(lines, fmt.Sprintf("  %-4s %s", mark, term))
 	}
 	for _, term := range before {
 		if !slices.Contains(now, term) {
@@ -123,7 +130,7 @@ func (r *RootRequest) terms(h *format.Charter) (terms []string) {
 	for _, key := range h.Admins {
 		say("%s administers, and can read everything", r.describeDevice(key))
 	}
-	if h.Bearer != (format.PublicKey{}) {
+	if h == &r.body.Charter && h.Bearer != (format.PublicKey{}) {
 		say("%s may take office without an administrator", r.describeDevice(h.Bearer))
 	}
 	for _, key := range h.Nodes {

@@ -189,9 +189,8 @@ func TestAThiefHidesNoAppointeeByAppointingEverybodyForAMoment(t *testing.T) {
 	s := stealKey(t)
 	dave := enrolDevice(s.Cluster, s.alice, "dave", "dave")
 	enrolDevice(s.Cluster, s.thief, "carol", "planted")
-	for _, isAdmin := range []bool{true, false} {
-		s.thief.ok(s.thief.EditPolicy(s.thief.ctx, func(p *state.Policy) { p.Users[3].Admin = isAdmin }))
-	}
+	s.thief.ok(s.thief.SetAdmin(s.thief.ctx, "dave", true))
+	s.thief.ok(s.thief.EditPolicy(s.thief.ctx, func(p *state.Policy) { p.Users[3].Admin = false }))
 	s.alice.ok(s.alice.SetAdmin(s.alice.ctx, "dave", true))
 	err := dave.Revoke(dave.ctx, "bob")
 	if appointeesIn(err) != "device carol/planted" {

@@ -164,7 +164,7 @@ func (a *app) signRequest(ctx context.Context, flags *rootFlags, arg string, isC
 	if err != nil {
 		return err
 	}
-	a.sayRequest(request)
+	a.sayTerms(request.Describe())
 	if !isConfirmed && !a.agrees(ctx, "Sign that?") {
 		return errors.New("nothing was signed; without a terminal, give --yes")
 	}

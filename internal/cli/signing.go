@@ -44,7 +44,7 @@ func (f *rootFlags) addFilesTo(cmd *cobra.Command) {
 
 // rootKeys reads what the flags name. A host opens no root key: its guest signs.
 func (a *app) rootKeys(f *rootFlags) (client.RootKeys, error) {
-	keys := client.RootKeys{OnlySigned: a.hosted != nil, Passphrase: a.rootPassphrase}
+	keys := client.RootKeys{OnlySigned: a.hosted != nil, Passphrase: a.rootPassphrase, OnSign: a.saySigned}
 	for _, arg := range f.signed {
 		request, err := a.readSigned(arg)
 		if err != nil {
@@ -213,6 +213,7 @@ func (a *app) withRoot(cmd *cobra.Command, flags *rootFlags, do rootJob) error {
 		if !request.IsComplete() {
 			return a.askForSignatures(&client.RootRequired{Request: request})
 		}
+		a.saySigned(request)
 		keys.Signed = append(keys.Signed, request)
 		a.args = slices.Insert(a.args, 0, "--signed="+request.String())
 		if input, ok := a.stdin.(*bytes.Reader); ok { // see readInput
@@ -239,15 +240,21 @@ func (a *app) askForSignatures(err error) error {
 	a.say("forkguard: %v.", err)
 	a.say("Give its file with --root-key. Or send the request below to where one is, run 'forkguard root sign' there,\n" +
 		"and repeat this command with --signed and what that prints. The request says:")
-	a.sayRequest(required.Request)
+	a.sayTerms(required.Request.Describe())
 	if _, err := fmt.Fprintln(a.stdout, required.Request); err != nil {
 		return err
 	}
 	return exitCode(exitFailed)
 }
 
-func (a *app) sayRequest(request *client.RootRequest) {
-	for _, line := range request.Describe() {
+// saySigned shows what a command has had signed. A thief may have enrolled a device for the user whom it appoints.
+func (a *app) saySigned(request *client.RootRequest) {
+	a.say("Signed with the root key:")
+	a.sayTerms(request.Changes())
+}
+
+func (a *app) sayTerms(lines []string) {
+	for _, line := range lines {
 		a.say("  %s", escapeControls(line))
 	}
 }
