@@ -247,7 +247,7 @@ func (c *Client) SaveAsIs(ctx context.Context, changes ...format.Change) (format
 // InvitationWith is Invitation with more nodes than the policy has.
 func (c *Client) InvitationWith(more ...format.Node) string {
 	invite := Invite{FS: c.fs, policy: c.device.Invitation(), nodes: append(slices.Clone(c.nodes()), more...)}
-	return armor("invitation", invite.code)
+	return armor("invitation", invite.layout(1))
 }
 
 // ShrinkDiary makes the record of saves hold from one to two times some bytes.

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
@@ -60,7 +61,7 @@ func TestADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
 	}
 }
 
-// The servers are honest, and take no part. Alice's key was revoked. With it, she amends the policy
+// The servers are honest, and take no part. Alice's key was revoked. With it and a root key, she amends the policy
 // as it was before that, adds a node with a true node's address, and has it sign two histories.
 func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	ctx := t.Context()
@@ -78,6 +79,9 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	fake := fx.Key("no node at all")
 	a := format.Amendment{Number: 1, Prev: note.FS}
 	a.Nodes = []format.Node{{ID: 1, Key: fake.Public(), Addr: genesis.Nodes[0].Addr}}
+	a.Charter = genesis.Charter.Next()
+	a.Charter.Nodes = append(a.Charter.Nodes, fake.Public())
+	a.Charter.Sign(note.FS, fx.Must(keyfile.Root.Read(cluster.RootKey(), nil)))
 	a.Signature = fx.Must(home.Dir(cluster.Home("alice")).Key(nil)).Sign(a.Claim(note.FS))
 	clash := verify.HeadConflict{{Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 1)}, {Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 2)}}
 	file := codec.Encode(&verify.Alarm{Evidence: verify.Evidence{HeadConflict: &clash}, Amendments: []format.Amendment{genesis, a}})

@@ -30,7 +30,6 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/server/backup"
@@ -88,7 +87,7 @@ func write(t *testing.T, ctx context.Context, archive string) {
 	fx.Must(alice.WriteFile(ctx, "/leased/breaks the lease", nil))
 	c.CloseClient("alice")
 	dir := filepath.Dir(filepath.Dir(c.NodeDir(0)))
-	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(fullNote(ctx, bob, fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))))), 0o644))
+	ok(t, os.WriteFile(filepath.Join(dir, "note"), []byte(fx.Must(bob.Note(ctx))), 0o644))
 	ok(t, os.WriteFile(filepath.Join(dir, "invitation"), []byte(invitation), 0o644))
 	newcomer := filepath.Join(dir, "users", "carol")
 	fx.Must(client.NewDevice(newcomer, "carol", "laptop", nil))
@@ -111,19 +110,9 @@ func resumeAndAdmitNode(t *testing.T, ctx context.Context, admin *client.Client)
 	fx.Must(admin.Stat(ctx, "/"))
 	fx.Must(admin.Resume(ctx, client.Head(admin.Status().Head), func() {}))
 	id := fx.Must(admin.AddNode(ctx, client.NodeInfo{Key: fx.Key("passing").Public(), Addr: "127.0.0.1:1"}))
-	fx.Must(admin.Note(ctx)) // which waits for the node's certificate
 	invitation := admin.Invitation()
 	ok(t, admin.SetNodeState(ctx, id, client.Removed))
 	return invitation
-}
-
-// fullNote adds by hand what the founding node's heads and a short lineage do not need.
-func fullNote(ctx context.Context, c *client.Client, founding format.PrivateKey) string {
-	note := fx.Must(device.ParseNote(fx.Must(c.Note(ctx))))
-	note.Endorsements = append(note.Endorsements, note.VectorCheckpoint)
-	note.Certificates = append(note.Certificates, format.Certify(note.FS, founding, fx.Key("passing").Public()))
-	note.KnownNodes = append(note.KnownNodes, founding.Public())
-	return device.FormatNote(note)
 }
 
 // holdLeaseAndLock leaves a client with a lease on /leased and a lock on /long.
@@ -239,6 +228,11 @@ func goOn(t *testing.T, ctx context.Context, alice, bob *client.Client) {
 	if got, _, err := bob.ReadFile(ctx, "/keys/release"); string(got) != "newer" {
 		t.Errorf("under a new key, the protected file holds %q: %v", got, err)
 	}
+	ok(t, alice.SetAdmin(ctx, "bob", true)) // which brings the first charter
+	if policy := fx.Must(bob.Policy(ctx)); policy.Charter == nil || !policy.Users[1].Devices[0].Administers {
+		t.Errorf("after an appointment the policy is %+v", policy)
+	}
+	fx.Must(bob.WriteFile(ctx, "/plan", []byte("under the charter")))
 	_, err := bob.Auditor().Advance(ctx, func() {})
 	ok(t, err)
 }
