@@ -57,8 +57,8 @@ func TestAStrangerAtADevicesPortAddsNothingToTheHistory(t *testing.T) {
 	evil := new(liar)
 	evil.note.Store(new("a note"))
 	stranger := &gossip.Gossip{Device: evil, Endpoint: wire.NewEndpoint(fx.Key("stranger"), nil)}
-	if _, _, err := stranger.Ask(ctx, l.Addr().String(), "a note"); err == nil {
-		t.Error("a stranger was answered")
+	if got := fx.Must(stranger.Ask(ctx, l.Addr().String(), "a note")); got.Unacquainted == nil {
+		t.Error("a stranger was taken for a colleague")
 	}
 	if reads := cluster.Stats(0).Frontend.Reads - before; reads > 0 {
 		t.Errorf("a stranger caused %d reads", reads)

@@ -16,7 +16,9 @@ import (
 )
 
 func (w *world) revokeFounder() {
-	w.command("laptop", func(ctx context.Context, c *client.Client) { w.ok(c.Revoke(ctx, "alice", "founder")) })
+	w.command("laptop", func(ctx context.Context, c *client.Client) {
+		w.ok(c.Revoke(client.KeepAppointees(ctx), "alice", "founder"))
+	})
 }
 
 // makeUpNote brings Bob up to date, and returns a note that Mallory makes with the founder's key and no server's

@@ -147,7 +147,9 @@ func TestARevokedAdministratorCannotBlindBothSidesOfAFork(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "laptop", "bob")
 			bobs := w.split("bob")
-			w.command("laptop", func(ctx context.Context, c *client.Client) { w.ok(c.Revoke(ctx, "alice", "founder")) })
+			w.command("laptop", func(ctx context.Context, c *client.Client) {
+				w.ok(c.Revoke(client.KeepAppointees(ctx), "alice", "founder"))
+			})
 			w.usurp(bobs, revokesHer)
 			bobs.signAs(1, thiefsNode)
 			alices, his := w.noteOf("laptop"), w.noteOf("bob")

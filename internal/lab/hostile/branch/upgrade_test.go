@@ -12,7 +12,7 @@ import (
 
 // newWorldWithOldLinks has Bob save /keys/file under the version of apply whose links sign no path, and Carol read it.
 func newWorldWithOldLinks(t *testing.T) *world {
-	w := newWorld(t, "laptop", "bob", "carol")
+	w := newWorldAt(t, format.ApplySignedPaths, "laptop", "bob", "carol")
 	w.as("founder", func(c *client.Client) {
 		fx.Must(c.Apply(w.ctx, client.Mkdir("/keys", client.Attr{})))
 		w.ok(c.SetRule(w.ctx, client.Rule{Path: "/keys", Writers: []string{"bob"}, Protected: true}))
