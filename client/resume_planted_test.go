@@ -61,7 +61,7 @@ func TestResumeRefusesABranchWithNoChainLeft(t *testing.T) {
 func TestAThiefCannotUseUpTheGenerations(t *testing.T) {
 	th := newTheft(t)
 	th.rollBack(quiet)
-	th.thief.is(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }), format.ErrCharter)
+	th.thief.is(th.thief.EditPolicy(th.alice.ctx, func(p *state.Policy) { p.Settings.Generation = math.MaxUint32 - 1 }), client.ErrInvalid)
 	th.alice.ok(th.alice.resume())
 	if r := fixture.Must(th.dave.Recover(th.alice.ctx)); r.Generation != 1 {
 		t.Errorf("the generation is %d", r.Generation)
