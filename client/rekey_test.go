@@ -244,7 +244,7 @@ func TestRevokingADeviceAgainReplacesEveryKey(t *testing.T) {
 	s := stealKey(t)
 	second := unusedDevice(len(s.policy.Devices), 1, "second")
 	second.Revoked = true
-	s.amend(format.Edits{Devices: []format.Device{second}})
+	s.amend(*s.chartered(format.Edits{Devices: []format.Device{second}}))
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob", "second"))
 	s.checkShutOut()
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -273,6 +275,28 @@ func TestResumeWithARootKeyThatIsElsewhere(t *testing.T) {
 	alice.ok(resume(alice.withSigned(alice.signedBy(request, th.RecoveryKey()))))
 	must(th.dave.Recover(alice.ctx))
 	th.dave.stat("/meanwhile")
+}
+
+// No second charter may begin that generation, since the servers could apply either.
+func TestAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T) {
+	th := newTheft(t)
+	th.rollBack(quiet)
+	alice := th.alice
+	choice := client.Resumption{Head: must(alice.Survey(alice.ctx, quiet)).Head}
+	ctx, stop := context.WithCancel(alice.ctx)
+	defer stop()
+	keys := client.RootKeys{Files: []string{th.RootKey()}, OnSign: func(*client.RootRequest) {
+		th.Stop(0)
+		time.AfterFunc(time.Second, stop)
+	}}
+	if _, err := alice.WithRoot(keys).Resume(ctx, choice, quiet); err == nil {
+		t.Fatal("it has resumed with no server")
+	}
+	th.Restart(0)
+	if r := must(alice.withKeys().Resume(alice.ctx, choice, quiet)); r.Generation != 1 {
+		t.Errorf("the generation is %d", r.Generation)
+	}
+	must(th.dave.Recover(alice.ctx))
 }
 
 // Dave was never an administrator, and Alice's laptop was lost together with the servers.
