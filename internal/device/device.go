@@ -73,6 +73,8 @@ type Device struct {
 
 	warnOfVersion sync.Once
 
+	warnOfLookup sync.Once
+
 	journal     *journal
 	archive     archive
 	knownPolicy atomic.Pointer[state.Policy]
