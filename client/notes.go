@@ -38,7 +38,7 @@ func (c *Client) Note(ctx context.Context) (string, error) { return c.device.Not
 
 // Compare checks another device's note against this one's history. It needs no
 // server. A fork raises the alarm, which is then returned beside every verdict.
-// If a resume has cut off the author's history, the verdict is Forked with an error that is no alarm.
+// If a resume has cut off the author's history, and only this device can see that, the verdict is Forked with an error that is no alarm.
 func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
 	verdict, err := c.device.Compare(ctx, note)
 	return c.compared(note, verdict, err)

@@ -38,8 +38,8 @@ func (c *Client) compareReceived(ctx context.Context, got gossip.Received) (Verd
 		return c.Compare(ctx, got.Note)
 	}
 	// Anybody can pass a true head on. So it makes work only if it is news, and no other waits for the servers' proof.
-	verdict, isNews := c.device.Inspect(got.Note)
-	if verdict == Forked || isNews && c.Status().Floors == 0 {
+	isElsewhere, isNews := c.device.Inspect(got.Note)
+	if isElsewhere || isNews && c.Status().Floors == 0 {
 		if verdict, err := c.device.Compare(ctx, got.Note); verdict == Forked {
 			return c.compared(got.Note, verdict, err)
 		}
@@ -81,8 +81,8 @@ func (g *gossiper) Alarmed() bool                   { return g.client.Status().A
 func (g *gossiper) HeadNote() string { return g.client.device.HeadNote() }
 
 func (g *gossiper) ShowsFork(note string) bool {
-	verdict, _ := g.client.device.Inspect(note)
-	return verdict == Forked
+	isElsewhere, _ := g.client.device.Inspect(note)
+	return isElsewhere
 }
 
 // Enrolled asks the servers about a stranger, but at most once a second.

@@ -97,6 +97,10 @@ func (a *app) pronounce(c *client.Client, verdict client.Verdict, err error) err
 			return alarm
 		}
 		return client.ErrTampering
+	case verdict == client.Forked:
+		fmt.Fprintln(a.stdout, "forked")
+		a.say("That note is from a history that an administrator has gone away from, so this device\ngoes on. Send its author your note: that stops the other device until it recovers.")
+		return exitCode(exitTampering)
 	case errors.As(err, new(*client.Alarm)):
 		a.say("That note shows no fork from this device, but an earlier alarm stands.")
 		return err

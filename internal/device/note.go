@@ -124,13 +124,13 @@ func (d *Device) HeadNote() string {
 func (d *Device) Instance() [16]byte { return d.instance }
 
 // Inspect is verify.Client.Inspect for a note as text.
-func (d *Device) Inspect(text string) (verdict verify.Verdict, isNews bool) {
+func (d *Device) Inspect(text string) (isElsewhere, isNews bool) {
 	d.mu.Lock()
 	snapshot := d.verifier
 	d.mu.Unlock() // a stranger must not hold up the device's work
 	theirs, err := ParseNote(text)
 	if err != nil {
-		return verify.Unproven, false
+		return false, false
 	}
 	return snapshot.Inspect(d.config.FS, theirs)
 }

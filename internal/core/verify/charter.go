@@ -63,11 +63,11 @@ func (c *Client) checkCharter(n *Note) error {
 }
 
 // admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own
-// numbers, since no signature covers those, and its charter only if that is believed. isOwn says that it needs none.
+// numbers, since no signature covers those, and no charter that is refused. isOwn says that it needs none.
 func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 	copied := *n
 	doubt := c.checkCharter(n)
-	if doubt != nil {
+	if doubt != nil && doubt != errNoRoots { // a device that recovers may then be able to check it
 		copied.Charter = nil
 	}
 	// Somebody honest can have no charter, or one that this device has outgrown or cannot check.

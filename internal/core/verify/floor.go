@@ -54,11 +54,11 @@ func (c *Client) addFloor(theirs *Note, isOwn bool) {
 }
 
 // Binding returns those of its predecessor's floors that a recovered device must pass. A node can
-// sign a head of any generation, so one of a later generation must have a charter that began it.
+// sign a head of any generation, even one that is yet to begin, so each must have come with a charter of its own.
 func (c *Client) Binding(floors []Note) []Note {
 	return slices.DeleteFunc(slices.Clone(floors), func(n Note) bool {
 		admitted, _, err := c.admit(&n)
-		return err != nil || n.Head.Generation < c.Head.Generation || n.Head.Generation > c.Head.Generation && admitted.Charter == nil
+		return err != nil || n.Head.Generation < c.Head.Generation || admitted.Charter == nil
 	})
 }
 

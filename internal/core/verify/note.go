@@ -156,8 +156,8 @@ func (c *Client) findPolicyConflict(theirs *Note) *HeadConflict {
 // Compare judges another device's note with no help from a server, and makes it a floor. Both
 // sides reach the same verdict, unless only the policy of one of them shows the fork.
 //
-// Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's
-// history over the author's. An honest restore looks the same, so it is for the author alone to stop.
+// Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's history
+// over the author's, so it is for the author alone to stop. But he cannot see that in a note, and must be told.
 func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if err := note.check(fs); err != nil {
 		return Unproven, err
@@ -167,12 +167,15 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		return Unproven, err
 	}
 	mine := c.Note(fs)
-	conflict := cmp.Or(findConflict(mine, theirs), c.findPolicyConflict(theirs))
-	if c.isStale(theirs) {
-		if conflict != nil {
-			return Forked, ErrCutOff
-		}
+	mutual := findConflict(mine, theirs)
+	conflict := cmp.Or(mutual, c.findPolicyConflict(theirs))
+	switch isStale := c.isStale(theirs); {
+	case isStale && conflict == nil:
 		return Unproven, ErrStaleNote
+	case isStale && mutual == nil:
+		return Forked, ErrCutOff
+	case isStale:
+		return Unproven, ErrCutOff
 	}
 	isLater := mine.Head.Header.Number > 0 && theirs.Head.Generation > mine.Head.Generation
 	if conflict == nil || isLater { // a later one binds even the device that recovers from this alarm
@@ -192,20 +195,18 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	return Unproven, nil
 }
 
-// Inspect is Compare for a note from anybody, and changes nothing. isNews says that its head counts,
-// and has a policy that the client has not had: its author may be a colleague whom only that one knows.
-func (c *Client) Inspect(fs format.Hash, note *Note) (verdict Verdict, isNews bool) {
+// Inspect looks at a note from anybody, and changes nothing. isElsewhere says that nodes have signed another history for it.
+// isNews says that its head counts, and has a policy that the client has not had: its author may be a colleague whom only that one knows.
+func (c *Client) Inspect(fs format.Hash, note *Note) (isElsewhere, isNews bool) {
 	trial := *c
 	trial.PendingNotes = nil
-	verdict, _ = trial.Compare(fs, note)
-	if verdict == Forked && c.isStale(note) {
-		// Or a key that a resume has dropped could show a fork for ever.
-		if _, isOwn, _ := c.admit(note); !isOwn {
-			return Unproven, false
-		}
+	verdict, err := trial.Compare(fs, note)
+	if errors.Is(err, ErrCutOff) {
+		_, isOwn, _ := c.admit(note) // or a key that a resume has dropped could show that for ever
+		return isOwn, false
 	}
 	isItsPolicy := func(v state.Version) bool { return v.Hash == note.Head.Header.Policy }
-	return verdict, len(trial.PendingNotes) > 0 && c.Policy != nil && !slices.ContainsFunc(c.Policy.Versions, isItsPolicy)
+	return verdict == Forked, len(trial.PendingNotes) > 0 && c.Policy != nil && !slices.ContainsFunc(c.Policy.Versions, isItsPolicy)
 }
 
 func forkAlarm(x *HeadConflict) *Alarm {

@@ -23,7 +23,7 @@ func TestARevokedKeyGetsNoUpdateIntoTheEpochOfItsRevocation(t *testing.T) {
 		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(trueScript)))
 	})
 	s.as("laptop", func(c *client.Client) {
-		s.ok(c.Revoke(s.ctx, "alice", "founder"))
+		s.ok(c.Revoke(client.KeepAppointees(s.ctx), "alice", "founder"))
 		s.ok(client.Accept(s.home("frank"), c.Invitation()))
 	})
 	revoked := s.state().Policy
@@ -79,7 +79,7 @@ func TestATrueHeaderHidesNoFalsePastFromANewcomer(t *testing.T) {
 	})
 	s.as("laptop", func(c *client.Client) {
 		fx.Must(c.WriteFile(s.ctx, "/build.sh", []byte(trueScript)))
-		s.ok(c.Revoke(s.ctx, "alice", "founder"))
+		s.ok(c.Revoke(client.KeepAppointees(s.ctx), "alice", "founder"))
 		s.ok(client.Accept(s.home("frank"), c.Invitation()))
 	})
 	revoked := s.state().Policy
@@ -139,7 +139,7 @@ func TestAnAuditDoesNotRelyOnARevokedAdministratorsDate(t *testing.T) {
 		})
 	}
 	audit(true)
-	s.as("laptop", func(c *client.Client) { s.ok(c.Revoke(s.ctx, "alice", "founder")) })
+	s.as("laptop", func(c *client.Client) { s.ok(c.Revoke(client.KeepAppointees(s.ctx), "alice", "founder")) })
 	audit(false)
 }
 

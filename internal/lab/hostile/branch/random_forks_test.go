@@ -85,6 +85,15 @@ func (f *forest) start(key format.PrivateKey, b *Branch) *member {
 	return m
 }
 
+// succeed is start for a device that leaves its history. Like a true one, it goes past every counter that it has used.
+func (f *forest) succeed(m *member, b *Branch) *member {
+	next := f.start(m.Key, b)
+	for next != nil && next.Settled <= m.Settled {
+		f.work(next)
+	}
+	return next
+}
+
 func (f *forest) join(key format.PrivateKey, b *Branch) {
 	if m := f.start(key, b); m != nil {
 		f.members = append(f.members, m)
@@ -159,7 +168,7 @@ func (f *forest) chartered(edit func(*Branch) format.Edits) func(*Branch) format
 // resume has the administrator go on from any branch that passes an audit. The servers may void her last step, or also apply it on another.
 func (f *forest) resume(b *Branch) {
 	if admin := f.members[0]; admin.on != b && b.Vouch == nil {
-		if next := f.start(admin.Key, b); next != nil {
+		if next := f.succeed(admin, b); next != nil {
 			f.tell("the administrator moves to branch %d", slices.Index(f.branches, b))
 			f.members[0] = next
 		}
@@ -285,7 +294,7 @@ func (f *forest) recover(i int, b *Branch) {
 	if err != nil || m.on == b || b.Vouch != nil {
 		return
 	}
-	if next := f.start(m.Key, b); next != nil {
+	if next := f.succeed(m, b); next != nil {
 		f.tell("member %d recovers on branch %d", i, slices.Index(f.branches, b))
 		f.members[i] = next
 	}
@@ -457,6 +466,12 @@ const (
 	forkBothCutOff = "forked, and read after a resume on each side, which says so"
 )
 
+// isMasked reports whether a member's counter can be passed on a colleague's side: it is another device's there, or made up.
+func isMasked(m, colleague *member) bool {
+	devices := colleague.Policy.Devices
+	return colleague.on.Vouch != nil || m.on.Vouch != nil || int(m.Device) < len(devices) && devices[m.Device].Key != m.Key.Public()
+}
+
 // judge returns the outcome of an exchange, or nothing if there is no claim about it.
 func (f *forest) judge(x exchange, isLate bool) (outcome string) {
 	a, b := x.authors[0], x.authors[1]
@@ -478,9 +493,9 @@ func (f *forest) judge(x exchange, isLate bool) (outcome string) {
 	case toA.isAlarmed || toB.isAlarmed:
 		return forkAlarm
 	case toA.verdict == verify.Consistent || toB.verdict == verify.Consistent:
-	case toA.verdict == verify.Forked && toB.isStuck || toB.verdict == verify.Forked && toA.isStuck:
+	case isMasked(b, a) && toA.verdict == verify.Forked && toB.isStuck, isMasked(a, b) && toB.verdict == verify.Forked && toA.isStuck:
 		return forkCutOff
-	case isLate && saysForked && a.Policy.Charter.Base != b.Policy.Charter.Base:
+	case isLate && (errors.Is(toA.err, verify.ErrCutOff) || errors.Is(toB.err, verify.ErrCutOff)) && a.Policy.Charter.Base != b.Policy.Charter.Base:
 		return forkBothCutOff
 	}
 	f.t.Fatalf("members %v, of generations %d and %d, forked: %v, are told %+v and %+v\n%s",

@@ -30,7 +30,9 @@ type loss struct {
 
 var (
 	stolenAdmin = loss{
-		func(ctx context.Context, c *client.Client) error { return c.Revoke(ctx, "alice", "founder") },
+		func(ctx context.Context, c *client.Client) error {
+			return c.Revoke(client.KeepAppointees(ctx), "alice", "founder")
+		},
 		func(s *stage, r *wire.Reply, head format.Head, _ format.Hash) { r.Attestations = s.backdate(head) },
 	}
 	formerVouchers = loss{

@@ -12,12 +12,13 @@ import (
 
 // newWorldWithOldLinks has Bob save /keys/file under the version of apply whose links sign no path, and Carol read it.
 func newWorldWithOldLinks(t *testing.T) *world {
-	w := newWorldAt(t, format.ApplySignedPaths, "laptop", "bob", "carol")
+	w := newWorldAt(t, format.ApplySignedPaths, "bob", "carol")
 	w.as("founder", func(c *client.Client) {
 		fx.Must(c.Apply(w.ctx, client.Mkdir("/keys", client.Attr{})))
 		w.ok(c.SetRule(w.ctx, client.Rule{Path: "/keys", Writers: []string{"bob"}, Protected: true}))
 	})
-	w.main.amendWith(w.keyOf("laptop"), func(b *Branch) format.Edits {
+	w.ShowLatest = true
+	w.main.amendWith(w.keyOf("founder"), func(b *Branch) format.Edits {
 		settings := policyOf(b).Settings
 		settings.Apply = format.ApplyConfinedLinks
 		return format.Edits{Settings: &settings}
