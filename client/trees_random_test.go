@@ -29,6 +29,9 @@ func describeEntry(text string, mode fs.FileMode, modTime time.Time) described {
 	if mode.IsDir() {
 		return described{Mode: mode}
 	}
+	if mode.Type() == fs.ModeSymlink { // a fetched one is told from its original by the nanoseconds
+		modTime = modTime.Truncate(time.Microsecond)
+	}
 	return described{text, mode, modTime.UnixNano()}
 }
 
@@ -187,12 +190,6 @@ func (u user) checkCopy(what string, source, target, got describedTree, err erro
 	u.wantTree(what, got, want)
 }
 
-type unobserved struct{}
-
-func (unobserved) Found(int64)    {}
-func (unobserved) Advanced(int64) {}
-func (unobserved) Skipped(error)  {}
-
 func TestPutAndGetAgreeWithRandomHistories(t *testing.T) {
 	forEachHistory(t, func(t *testing.T, r *rand.Rand) {
 		alice, folder := startWithRandomRule(t, r), t.TempDir()
@@ -203,10 +200,10 @@ func TestPutAndGetAgreeWithRandomHistories(t *testing.T) {
 			}
 			local, remote := describeFolder(folder), alice.describeTree()
 			if round > 0 && r.IntN(2) == 0 {
-				err := transfer.PutTree(alice.ctx, alice.Client, folder, "/docs", unobserved{})
+				err := transfer.PutTree(alice.ctx, alice.Client, folder, "/docs", transfer.Options{})
 				alice.checkCopy("put", local, remote, alice.describeTree(), err)
 			} else {
-				err := transfer.GetTree(alice.ctx, alice.Client, must(alice.View(alice.ctx)), "/docs", folder, unobserved{})
+				err := transfer.GetTree(alice.ctx, alice.Client, must(alice.View(alice.ctx)), "/docs", folder, transfer.Options{})
 				alice.checkCopy("get", remote, local, describeFolder(folder), err)
 			}
 		}

@@ -42,7 +42,13 @@ func newStatus(a *app) *cobra.Command {
 				if kept := mount.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
+				if host := a.mounted.Load(); host != nil {
+					if lost := (*host).LostLocks(); len(lost) > 0 {
+						fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})
+					}
+				}
 				if s.Alarm == nil {
+					fields = append(fields, a.forkCheck(c)...)
 					return printFields(a.stdout, asJSON, append(fields, field{"alarm", nil}))
 				}
 				printFields(a.stdout, asJSON, append(fields, field{"alarm", s.Alarm.Reason}, field{"evidence", s.Alarm.Path}))
