@@ -339,3 +339,8 @@ func (c *Client) ForgetPositions() error {
 
 // EscrowToRoots wraps a secret to a charter's root keys.
 var EscrowToRoots = escrowToRoots
+
+// StopBeforeSubmitting leaves the home as if a step had been killed just before it sent a signed charter.
+func (c *Client) StopBeforeSubmitting(signed *RootRequest) error {
+	return c.device.LearnCharter(&signed.body.Charter)
+}

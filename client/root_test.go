@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -283,16 +281,8 @@ func TestAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T
 	th.rollBack(quiet)
 	alice := th.alice
 	choice := client.Resumption{Head: must(alice.Survey(alice.ctx, quiet)).Head}
-	ctx, stop := context.WithCancel(alice.ctx)
-	defer stop()
-	keys := client.RootKeys{Files: []string{th.RootKey()}, OnSign: func(*client.RootRequest) {
-		th.Stop(0)
-		time.AfterFunc(time.Second, stop)
-	}}
-	if _, err := alice.WithRoot(keys).Resume(ctx, choice, quiet); err == nil {
-		t.Fatal("it has resumed with no server")
-	}
-	th.Restart(0)
+	_, err := alice.withKeys().Resume(alice.ctx, choice, quiet)
+	alice.ok(alice.StopBeforeSubmitting(alice.signedBy(alice.requestOf(err), th.RootKey())))
 	if r := must(alice.withKeys().Resume(alice.ctx, choice, quiet)); r.Generation != 1 {
 		t.Errorf("the generation is %d", r.Generation)
 	}
