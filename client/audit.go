@@ -70,8 +70,8 @@ type Finding struct {
 func CheckEvidence(file []byte) (*Finding, error) { return CheckEvidenceWith("", file) }
 
 // CheckEvidenceWith is CheckEvidence that also takes for true the nodes which the device
-// in a home knows of. The file alone cannot show them to be, since a revoked
-// administrator can leave out her revocation and add a node of her own.
+// in a home knows of, or its root keys have signed for. The file alone cannot show them to be, since
+// the thief of a root key can leave out its replacement and add a node of his own.
 func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	var alarm verify.Alarm
 	if codec.Decode(file, &alarm) != nil {
@@ -91,7 +91,7 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	f := &Finding{FS: p.FS, What: found.What, Liars: names(found.Liars), Misled: names(found.Misled)}
 	for _, id := range found.Nodes {
 		n := p.Nodes[id]
-		if int(id) >= len(alarm.Amendments[0].Nodes) && !knowsNode(homeDir, p.FS, n.Key) {
+		if int(id) >= len(alarm.Amendments[0].Nodes) && !knowsNode(homeDir, p.FS, n.Key, p.Charter, alarm.Charter) {
 			return nil, because(ErrInvalid, "node %d, with the key %x, is not a founding one, so it takes the home of a device that knows it to confirm this", id, n.Key[:])
 		}
 		f.Nodes = append(f.Nodes, Node{int(id), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
@@ -99,12 +99,19 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	return f, nil
 }
 
-func knowsNode(homeDir string, fs format.Hash, key format.PublicKey) bool {
+// knowsNode reports whether a home's policy has a node, or its root keys have signed one of some charters that lists it.
+func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, charters ...*format.Charter) bool {
 	if homeDir == "" {
 		return false
 	}
 	p, err := device.ReadPolicy(home.Dir(homeDir).State())
-	return err == nil && p != nil && p.FS == fs && slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key })
+	if err != nil || p == nil || p.FS != fs {
+		return false
+	}
+	lists := func(h *format.Charter) bool {
+		return h != nil && p.Charter != nil && slices.Contains(h.Nodes, key) && h.Follows(fs, p.Charter) == nil
+	}
+	return slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) || slices.ContainsFunc(charters, lists)
 }
 
 // alarmHook returns what runs the home's command, and then o.OnAlarm.

@@ -1,6 +1,6 @@
 # Two stale notes hide a fork
 
-Date: 2027-01-06. Status: current. Open: one exchange cannot show this fork. A [reviewer](reviewing-forks.md) described it, and a tester showed that [keeping stale notes](resumes-during-an-exchange-hide-a-fork.md) does not help.
+Date: 2027-01-06. Status: since [the charter](the-charter.md), this takes the root key on both sides. A [reviewer](reviewing-forks.md) described it, and a tester showed that [keeping stale notes](resumes-during-an-exchange-hide-a-fork.md) does not help.
 
 **How it shows.** The servers have forked Alice and Bob, and a stolen administrator's key is in office on both sides. The thief resumes on Bob's side, so Bob finds Alice's note stale.
 He then resumes twice on hers, so she finds Bob's answer stale. Both go on. A further note shows the fork, unless he again resumes on its reader's side before it is read.

@@ -246,7 +246,7 @@ func (d *Device) confirmPendingNotes(ctx context.Context) error {
 }
 
 func (d *Device) confirmPendingNote(ctx context.Context) error {
-	floor := d.verifier.PendingNotes[0].Head
+	floor, charter := d.verifier.PendingNotes[0].Head, d.verifier.PendingNotes[0].Charter
 	size := floor.Header.Number + 1
 	// One seal at a time, or each note in an outage would add to the journal.
 	isSeal := func(f *signedOp) bool { return f.op.Op == format.OpSeal }
@@ -274,7 +274,11 @@ func (d *Device) confirmPendingNote(ctx context.Context) error {
 	judged := func(check func() error) error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.raiseIfAlarm(check())
+		err := check()
+		if alarm, ok := errors.AsType[*verify.Alarm](err); ok {
+			alarm.Charter = charter
+		}
+		return d.raiseIfAlarm(err)
 	}
 	if head.Header.Number+1 >= size {
 		_, err := callArchive(ctx, d, wire.CallConsistency, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Consistency) error {

@@ -18,6 +18,8 @@ type Alarm struct {
 	Evidence Evidence
 	// Amendments, from the genesis on, let anyone check it. The device adds them.
 	Amendments []format.Amendment
+	// Charter, unless nil, is that of a colleague's head whose signer those may lack.
+	Charter *format.Charter
 }
 
 func (a *Alarm) Error() string { return a.Reason }
@@ -26,6 +28,9 @@ func (a *Alarm) Code(c *codec.Coder) {
 	c.String(&a.Reason, 4096)
 	a.Evidence.Code(c)
 	codec.List(c, &a.Amendments, format.MaxDevices)
+	if c.More(a.Charter != nil) {
+		codec.Option(c, &a.Charter)
+	}
 }
 
 // Evidence has one of its fields set. FalseState may also stand beside another that was found later.
@@ -191,10 +196,11 @@ func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *
 	}
 	var liars []format.NodeID
 	for _, h := range heads {
-		if !signedByNode(h, newest.FS, newest.Nodes) {
+		signed := *h
+		if !renumber(&signed, newest.FS, newest.Nodes) {
 			return nil, errors.New("the evidence holds a head that no node signed")
 		}
-		liars = append(liars, h.Node)
+		liars = append(liars, signed.Node)
 	}
 	return liars, nil
 }

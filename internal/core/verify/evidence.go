@@ -35,6 +35,7 @@ func (a *Alarm) Check() (*Finding, error) {
 	if s, x := e.Split, e.HeadConflict; s != nil && s.Head.Generation != s.From.Head.Generation || x != nil && x[0].Generation != x[1].Generation {
 		return nil, errors.New("the heads are of different generations, which an administrator may have allowed")
 	}
+	newest = withNodesOf(a.Charter, newest)
 	f := &Finding{Policy: newest}
 	policies := func(h format.Hash) *state.Policy {
 		p, _ := OldPolicy(a.Amendments, fs, h)
@@ -57,6 +58,20 @@ func (a *Alarm) Check() (*Finding, error) {
 		f.blame(e.FalseEpoch)
 	}
 	return f, nil
+}
+
+// withNodesOf returns a policy with the further nodes of a charter, if its own root keys have signed that.
+func withNodesOf(h *format.Charter, p *state.Policy) *state.Policy {
+	if h == nil || p.Charter == nil || h.Follows(p.FS, p.Charter) != nil {
+		return p
+	}
+	extended := *p
+	for _, key := range h.Nodes {
+		if !slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) {
+			extended.Nodes = append(slices.Clip(extended.Nodes), format.Node{ID: format.NodeID(len(extended.Nodes)), Key: key, Addr: "an address that only the other side knows"})
+		}
+	}
+	return &extended
 }
 
 func (f *Finding) blame(lie *FalseEpoch) {

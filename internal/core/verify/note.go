@@ -182,7 +182,9 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		c.addFloor(theirs, isOwn)
 	}
 	if conflict != nil {
-		return Forked, forkAlarm(conflict)
+		alarm := forkAlarm(conflict)
+		alarm.Charter = theirs.Charter
+		return Forked, alarm
 	}
 	if believed := c.Charter(); note.Charter != nil && believed != nil && !note.Charter.SharesRoots(believed) {
 		return Unproven, fmt.Errorf("%w: %w", ErrBadNote, format.ErrRivalRoots)

@@ -46,8 +46,13 @@ func (w *world) wantForked(a, b string, sides ...*side) {
 	}
 	for name, note := range notes {
 		if verdict, err := w.compare(name, note); verdict != client.Forked {
-			w.t.Errorf("%s is told %v (%v)", name, verdict, err)
+			w.t.Fatalf("%s is told %v (%v)", name, verdict, err)
 		}
+		w.command(name, func(_ context.Context, c *client.Client) {
+			if _, err := client.CheckEvidenceWith(w.home(name), fx.Must(os.ReadFile(c.Status().Alarm.Path))); err != nil {
+				w.t.Errorf("the evidence of %s proves nothing: %v", name, err)
+			}
+		})
 	}
 }
 
