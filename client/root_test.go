@@ -275,6 +275,20 @@ func TestResumeWithARootKeyThatIsElsewhere(t *testing.T) {
 	th.dave.stat("/meanwhile")
 }
 
+// No second charter may begin that generation, since the servers could apply either.
+func TestAResumeThatStoppedAfterSigningIsFinishedWithTheSameCharter(t *testing.T) {
+	th := newTheft(t)
+	th.rollBack(quiet)
+	alice := th.alice
+	choice := client.Resumption{Head: must(alice.Survey(alice.ctx, quiet)).Head}
+	_, err := alice.withKeys().Resume(alice.ctx, choice, quiet)
+	alice.ok(alice.StopBeforeSubmitting(alice.signedBy(alice.requestOf(err), th.RootKey())))
+	if r := must(alice.withKeys().Resume(alice.ctx, choice, quiet)); r.Generation != 1 {
+		t.Errorf("the generation is %d", r.Generation)
+	}
+	must(th.dave.Recover(alice.ctx))
+}
+
 // Dave was never an administrator, and Alice's laptop was lost together with the servers.
 func TestAUserWithARootKeyResumesWhenNoAdministratorIsLeft(t *testing.T) {
 	th := newTheft(t)
