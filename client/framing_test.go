@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -61,7 +62,7 @@ func TestADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
 	}
 }
 
-// The servers are honest, and take no part. Alice's key was revoked. With it and a root key, she amends the policy
+// The servers are honest, and take no part. Alice's key was revoked, and her root key replaced. With those two she amends the policy
 // as it was before that, adds a node with a true node's address, and has it sign two histories.
 func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	ctx := t.Context()
@@ -73,6 +74,11 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	note := fx.Must(device.ParseNote(fx.Must(alice.Note(ctx))))
 	genesis := alice.KeptAmendments()[0]
 	if err := bob.Revoke(ctx, "alice"); err != nil {
+		t.Fatal(err)
+	}
+	replacement := filepath.Join(t.TempDir(), "key")
+	recovery := client.RootKeys{Files: []string{cluster.RecoveryKey(), replacement}}
+	if err := bob.WithRoot(recovery).ReplaceKey(ctx, "root", fx.Must(client.NewRootKey("", replacement, nil))); err != nil {
 		t.Fatal(err)
 	}
 
@@ -93,7 +99,7 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	}
 
 	// The same counts against a node that an administrator in office has added.
-	fx.Must(bob.AddNode(ctx, client.NodeInfo{Key: fake.Public(), Addr: "127.0.0.1:1"}))
+	fx.Must(bob.WithRoot(recovery).AddNode(ctx, client.NodeInfo{Key: fake.Public(), Addr: "127.0.0.1:1"}))
 	if _, err := client.CheckEvidenceWith(cluster.Home("bob"), file); err != nil {
 		t.Error(err)
 	}
