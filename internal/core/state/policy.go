@@ -96,10 +96,14 @@ func (p *Policy) Contains(s *format.UserSet, u format.UserID) bool {
 		slices.ContainsFunc(p.Users[u].Groups, func(g format.GroupID) bool { return slices.Contains(s.Groups, g) })
 }
 
-// MayWrite reports whether a device may write where a rule governs.
+// MayWrite reports whether a device may write where a rule governs. Its user must be a
+// reader there too, or she could destroy entries without seeing them.
 func (p *Policy) MayWrite(id format.DeviceID, r *format.Rule) bool {
 	d := p.Device(id)
-	return d != nil && p.Contains(&r.Writers, d.User)
+	if d == nil || !p.Contains(&r.Writers, d.User) {
+		return false
+	}
+	return p.Settings.Apply < format.ApplyCharter || p.Users[d.User].Admin || p.Contains(p.Zone(r.Path).Readers, d.User)
 }
 
 // MayVouch reports whether a user's vouches count.
