@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,8 @@ func newAudit(a *app) *cobra.Command {
 		Short: "Replay the history, on nobody's word",
 		Long: `Replay all the history that is kept, up to this device's own head, and accept no
 vouch. Anything false raises the alarm (exit 4), and the node that signed it and
-the users who vouched for it are named.`,
+the users who vouched for it are named. If the servers have lost some epochs,
+it goes on after them, names them, and exits with 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if follow {
@@ -56,6 +58,7 @@ the users who vouched for it are named.`,
 // whenever it has had to skip to a horizon.
 func (a *app) followAudit(ctx context.Context, c *client.Client) error {
 	auditor, printed, from := c.Auditor(), time.Time{}, uint64(0)
+	var gaps []client.Gap
 	for {
 		step, dog := newWatchdog(ctx, a.timeout)
 		audited, err := auditor.Advance(step, dog.feed)
@@ -70,6 +73,12 @@ func (a *app) followAudit(ctx context.Context, c *client.Client) error {
 			return a.reportAudit(audited, err)
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, client.ErrLostHistory): // it has reached the head, and goes on from there
+			if time.Since(printed) > time.Minute || !slices.Equal(audited.Gaps, gaps) {
+				printed = time.Now()
+				gaps = audited.Gaps
+				a.say("forkguard: %s", oneLine(a.reportAudit(audited, err)))
+			}
 		case err != nil:
 			a.say("forkguard: the audit is waiting: %s", escapeControls(a.silence(err)))
 		case time.Since(printed) > time.Minute, audited.From != from:
@@ -100,6 +109,12 @@ func (a *app) reportAudit(audited client.Audited, err error) error {
 	if err == nil {
 		_, err = fmt.Fprintf(a.stdout, "true: %s, %s, up to %v\n",
 			count(int(audited.Head.Size-audited.From), "epoch"), count(int(audited.Structures), "signed operation"), audited.Head)
+	}
+	for _, gap := range audited.Gaps {
+		a.say("NOT AUDITED: the servers say that they have lost epochs %v, and could have hidden a false state there.", gap)
+	}
+	if errors.Is(err, client.ErrLostHistory) && !errors.Is(err, client.ErrTampering) {
+		a.say("The rest is true: %s, up to %v.", count(int(audited.Structures), "signed operation"), audited.Head)
 	}
 	if alarm, ok := errors.AsType[*client.Alarm](err); ok {
 		file, _ := os.ReadFile(alarm.Path)

@@ -126,7 +126,7 @@ func (n *Node) heed(r *replica, news introduction) error {
 	if err := n.membership.saveVoters([]format.NodeID{n.self, news.from}); err != nil {
 		return err
 	}
-	return n.reopen(r, false)
+	return n.reopen(r)
 }
 
 // offer sends v on c, unless that would wait.

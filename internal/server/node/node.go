@@ -27,6 +27,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/mesh"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 	"forkguard.dev/forkguard/internal/server/rebuild"
+	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
@@ -43,12 +44,13 @@ type Config struct {
 	// serve.Config says when to set it.
 	S3     *blocks.S3Config
 	Logger *slog.Logger
-	// TreeMemory is how many bytes the tree may take. The default is three quarters of the machine's.
+	// TreeMemory is how many bytes the tree may take. The default is that of heap.NodeBudget.
 	TreeMemory int
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
-	keep int // as in raftlog.Config; tests lower it
+	keep            int    // as in raftlog.Config; tests lower it
+	backfillReserve uint64 // tests raise it
 }
 
 // A Node is a running server.
@@ -73,14 +75,17 @@ type Node struct {
 	// The replica is replaced if its ledger turns out to be damaged.
 	replica atomic.Pointer[replica]
 
-	// damaged says that the ledger has shown damage, and no other has been got yet.
-	damaged  atomic.Bool
-	setAside setAside
+	// damaged says that the ledger has shown damage, and no successor could be made yet.
+	damaged           atomic.Bool
+	shelf             shelf
+	supply            supply.Client
+	historyHandedOver atomic.Bool // see watchHandOver
 
 	hungUp     chan format.NodeID // peers that may not know this node
 	strays     chan format.NodeID // peers that may be in another cluster
 	introduced chan introduction
 
+	open     context.Context // ends when the node closes
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	failed   chan error // with room for watch and for fail
@@ -95,11 +100,12 @@ func Start(c Config) (_ *Node, err error) {
 		}
 	}()
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.TreeMemory = cmp.Or(c.TreeMemory, heap.MachineMemory()/4*3)
+	c.TreeMemory = cmp.Or(c.TreeMemory, heap.NodeBudget().Tree)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
 	n := &Node{config: c, failed: make(chan error, 2)}
+	n.shelf = shelf{dir: c.DataDir, logger: c.Logger}
 	n.hungUp = make(chan format.NodeID, 16)
 	n.strays = make(chan format.NodeID, 64)
 	n.introduced = make(chan introduction, 1)
@@ -113,7 +119,7 @@ func Start(c Config) (_ *Node, err error) {
 		Dir: n.path("blocks"), Self: n.self, Endpoint: n.endpoint, S3: c.S3, Logger: c.Logger,
 		RanBefore:      !n.membership.firstRun,
 		CutOff:         func() bool { r := n.replica.Load(); return r == nil || !r.Status().Ready },
-		IndexMemory:    c.TreeMemory / 6, // by default, an eighth of the machine's
+		IndexMemory:    c.TreeMemory / heap.TreePerIndex,
 		History:        history{n},
 		MembersInDoubt: func() bool { return !n.toldPolicy.Load() },
 		Voters:         n.voters,
@@ -126,16 +132,19 @@ func Start(c Config) (_ *Node, err error) {
 	n.mesh = &mesh.Mesh{Self: n.self, Endpoint: n.endpoint, Receive: n.receivePeerMsg, InitialMessages: n.initialPeerMsgs, PeerLost: n.lost}
 	r, err := n.openReplica()
 	if err != nil {
+		n.shelf.close()
 		n.mesh.Close()
 		return nil, errors.Join(err, n.blocks.Close())
 	}
 	n.replica.Store(r)
 
 	ctx, stop := context.WithCancel(context.Background())
+	n.open = ctx
 	n.stop = stop
-	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, patchService, introductionService, announceService, rebuild.Service})
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
 	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
+	n.running.Go(func() { n.watchHandOver(ctx) })
 	n.running.Go(func() { n.introduceAll(ctx) })
 	if n.cluster.ID != 0 {
 		n.running.Go(func() { n.announceAll(ctx) })
@@ -147,6 +156,8 @@ func Start(c Config) (_ *Node, err error) {
 }
 
 func (n *Node) path(name string) string { return filepath.Join(n.config.DataDir, name) }
+
+func (n *Node) has(name string) bool { return n.shelf.has(name) }
 
 // identify finds this node among those that it has been told of.
 func (n *Node) identify() (err error) {
@@ -177,6 +188,7 @@ func (n *Node) identify() (err error) {
 	}
 	n.endpoint = wire.NewEndpoint(n.key, n.config.Dial)
 	n.endpoint.Realm = realm(n.membership.fs(), n.cluster.ID)
+	n.supply.Endpoint = n.endpoint
 	n.members.Store(&known)
 	return nil
 }
@@ -250,9 +262,9 @@ func (n *Node) serve(conn *wire.Conn) {
 		if isNode {
 			n.servePeer(conn, n.sendBackup)
 		}
-	case conn.Service == patchService:
+	case conn.Service == supply.Service:
 		if isNode {
-			n.servePeer(conn, n.sendPatch)
+			n.servePeer(conn, n.serveSupply)
 		}
 	case conn.Service == introductionService:
 		if !isNode {
@@ -327,15 +339,20 @@ type Stats struct {
 	Log      raftlog.Status
 	Frontend frontend.Stats
 	Blocks   blocks.Stats
+	History  HistoryStats
 	// CollectionFailing says that the last round of garbage collection failed.
 	CollectionFailing bool
 }
 
-// Drained reports whether the node is leaving, and others have its blocks and its vote.
-func (s Stats) Drained() bool { return s.Blocks.Drained && !slices.Contains(s.Log.Voters, s.ID) }
+// Drained reports whether the node is leaving, and others have its blocks, its history and its vote.
+func (s Stats) Drained() bool {
+	return s.Blocks.Drained && !s.History.Needed && !slices.Contains(s.Log.Voters, s.ID)
+}
 
 // Ready reports whether the node serves, and could take the place of another that is lost.
-func (s Stats) Ready() bool { return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore }
+func (s Stats) Ready() bool {
+	return s.Log.Ready && !s.Blocks.Refilling && !s.Blocks.OtherStore && !s.History.Fetching()
+}
 
 // Trouble says what keeps the node from its work, or nothing.
 func (s Stats) Trouble() string {
@@ -366,15 +383,20 @@ func (n *Node) Stats() Stats {
 	b := r.current.Load()
 	status := r.log.Load().Status()
 	status.Trouble = cmp.Or(n.foreignerTrouble(), status.Trouble, n.damageTrouble())
+	history := n.historyStats(b.ledger)
 	if err := r.stalled.Load(); err != nil {
 		status.Ready = false
 		status.Trouble = fmt.Sprintf("it cannot write a checkpoint, and goes on by itself once it can: %.500v", *err)
 	}
-	blocks := n.blocks.Stats()
-	if r.receiving.Load() && blocks.Full && !blocks.IndexFull {
-		status.Trouble = "it may have no room for the ledger that it fetches beside its own; see ForkguardNodeBehind in docs/operating.md"
+	switch {
+	case r.lacksRoom.Load() && (!status.Ready || b.ledger.Wants()):
+		status.Trouble = "it has no room for the history that it lacks, and goes on by itself once there is; see ForkguardNodeBehind in docs/operating.md"
+	case r.catchingUp.Load():
+		status.Trouble = "it is catching up with the leader's ledger"
+	case status.Ready:
+		status.Trouble = cmp.Or(status.Trouble, history.trouble())
 	}
-	return Stats{n.self, status, b.frontend.Stats(), blocks, b.collector.Failing.Load()}
+	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load()}
 }
 
 // Close hands over what it can and stops.
@@ -388,6 +410,7 @@ func (n *Node) Close() error {
 	n.config.Listener.Close()
 	n.running.Wait()
 	err = errors.Join(err, n.replica.Load().close())
+	n.shelf.close()
 	n.mesh.Close()
 	return errors.Join(err, n.blocks.Close())
 }

@@ -28,6 +28,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 // A Machine is the state that the log drives.
@@ -41,7 +42,7 @@ type Machine interface {
 	// Snapshot writes a state at least as new as Durable was before the call.
 	// It runs concurrently with Apply.
 	Snapshot(w io.Writer) error
-	// Restore replaces all state with a snapshot, and Durable with its index.
+	// Restore brings the state to that in a snapshot, and Durable to its index.
 	// After an error nothing is applied until another Restore has succeeded.
 	Restore(r io.Reader) error
 }
@@ -110,7 +111,7 @@ const (
 	serviceBulk     wire.Service = "forkguard-order-bulk/3"
 	serviceFeed     wire.Service = "forkguard-order-feed/4"
 	serviceRelay    wire.Service = "forkguard-order-relay/3"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/2"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/3"
 )
 
 // Services are those whose connections Serve takes.
@@ -165,7 +166,7 @@ type Log struct {
 // been called.
 func Open(cfg Config) (*Log, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.Keep = cmp.Or(cfg.Keep, 128<<20)
+	cfg.Keep = cmp.Or(cfg.Keep, heap.Buffer(128<<20, 16<<20))
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 10*time.Second)
 	cfg.relayFrom = cmp.Or(cfg.relayFrom, relayFrom)
 	if cfg.host == nil {
@@ -184,7 +185,7 @@ func Open(cfg Config) (*Log, error) {
 		peers:   map[format.NodeID]*peer{},
 		feeds:   map[*feed]bool{},
 		rejoin:  rejoin{bootID: cfg.host.random() | 1},
-		machine: machineProgress{applied: durable, durable: durable, storable: durable, broken: cfg.Partial, wake: newSignal()},
+		machine: machineProgress{applied: durable, durable: durable, broken: cfg.Partial, wake: newSignal()},
 		audit:   audit{started: durable},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
