@@ -80,7 +80,7 @@ func TestZonesFollowTheirReaders(t *testing.T) {
 
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 	bob.reads("/z/g", "second")
-	bob.ok(bob.SetAdmin(bob.ctx, "alice", false))
+	bob.ok(bob.SetAdmin(client.KeepAppointees(bob.ctx), "alice", false))
 	alice.cannotRead("/z")
 
 	bob.ok(bob.rule("/z/d", nil, who("carol", client.Everyone), false))
