@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -10,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
@@ -60,7 +62,7 @@ func TestADirectoryWithAFalseNameCannotBeProtected(t *testing.T) {
 	}
 }
 
-// The servers are honest, and take no part. Alice's key was revoked. With it, she amends the policy
+// The servers are honest, and take no part. Alice's key was revoked, and her root key replaced. With those two she amends the policy
 // as it was before that, adds a node with a true node's address, and has it sign two histories.
 func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	ctx := t.Context()
@@ -74,10 +76,18 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	if err := bob.Revoke(ctx, "alice"); err != nil {
 		t.Fatal(err)
 	}
+	replacement := filepath.Join(t.TempDir(), "key")
+	recovery := client.RootKeys{Files: []string{cluster.RecoveryKey(), replacement}}
+	if err := bob.WithRoot(recovery).ReplaceKey(ctx, "root", fx.Must(client.NewRootKey("", replacement, nil))); err != nil {
+		t.Fatal(err)
+	}
 
 	fake := fx.Key("no node at all")
 	a := format.Amendment{Number: 1, Prev: note.FS}
 	a.Nodes = []format.Node{{ID: 1, Key: fake.Public(), Addr: genesis.Nodes[0].Addr}}
+	a.Charter = genesis.Charter.Next()
+	a.Charter.Nodes = append(a.Charter.Nodes, fake.Public())
+	a.Charter.Sign(note.FS, fx.Must(keyfile.Root.Read(cluster.RootKey(), nil)))
 	a.Signature = fx.Must(home.Dir(cluster.Home("alice")).Key(nil)).Sign(a.Claim(note.FS))
 	clash := verify.HeadConflict{{Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 1)}, {Checkpoint: madeUpHead(note.FS, 1, fake, note.Head, 2)}}
 	file := codec.Encode(&verify.Alarm{Evidence: verify.Evidence{HeadConflict: &clash}, Amendments: []format.Amendment{genesis, a}})
@@ -89,7 +99,7 @@ func TestARevokedAdministratorCannotFrameTheServersWithEvidence(t *testing.T) {
 	}
 
 	// The same counts against a node that an administrator in office has added.
-	fx.Must(bob.AddNode(ctx, client.NodeInfo{Key: fake.Public(), Addr: "127.0.0.1:1"}))
+	fx.Must(bob.WithRoot(recovery).AddNode(ctx, client.NodeInfo{Key: fake.Public(), Addr: "127.0.0.1:1"}))
 	if _, err := client.CheckEvidenceWith(cluster.Home("bob"), file); err != nil {
 		t.Error(err)
 	}

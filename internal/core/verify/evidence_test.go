@@ -124,7 +124,7 @@ func TestRevocationsSurviveAResumption(t *testing.T) {
 	revoke := *team.Amendment(team.Policy, alice, format.Edits{Devices: []format.Device{revoked}})
 	had := fx.Must(team.Policy.Amend(revoke))
 	chain := []format.Amendment{team.Genesis.Amendment, revoke, *team.Amendment(had, alice, format.Edits{Settings: &settings})}
-	if _, _, err := verify.CheckResume(had, nil, chain); err != nil {
+	if _, _, err := verify.CheckResume(had, had.Charter, nil, chain); err != nil {
 		t.Error(err)
 	}
 
@@ -135,7 +135,7 @@ func TestRevocationsSurviveAResumption(t *testing.T) {
 	handOver := format.Edits{Users: []format.User{{ID: 1, Name: "user1", Admin: true}}, Devices: []format.Device{stolen}}
 	had = fx.Must(team.Policy.Amend(*team.Amendment(team.Policy, alice, handOver)))
 	handOver.Settings = &settings
-	if _, _, err := verify.CheckResume(had, nil, []format.Amendment{chain[0], *team.Amendment(team.Policy, alice, handOver)}); !errors.Is(err, verify.ErrNoResume) {
+	if _, _, err := verify.CheckResume(had, had.Charter, nil, []format.Amendment{chain[0], *team.Amendment(team.Policy, alice, handOver)}); !errors.Is(err, verify.ErrNoResume) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -145,7 +145,7 @@ func TestOnlyANewGenerationByAKnownAdministratorResumes(t *testing.T) {
 	settings.Generation++
 	raise := format.Edits{Settings: &settings}
 	good := *team.Amendment(team.Policy, alice, raise)
-	if a, _, err := verify.CheckResume(team.Policy, nil, []format.Amendment{genesis, good}); err != nil || a.Hash() != good.Hash() {
+	if a, _, err := verify.CheckResume(team.Policy, team.Policy.Charter, nil, []format.Amendment{genesis, good}); err != nil || a.Hash() != good.Hash() {
 		t.Fatal(err)
 	}
 	resumed := fx.Must(team.Policy.Amend(good))
@@ -172,7 +172,7 @@ func TestOnlyANewGenerationByAKnownAdministratorResumes(t *testing.T) {
 			[]format.Amendment{genesis, good}, verify.ErrNoResume,
 		},
 	} {
-		if _, _, err := verify.CheckResume(c.had, nil, c.chain); !errors.Is(err, c.want) {
+		if _, _, err := verify.CheckResume(c.had, c.had.Charter, nil, c.chain); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}

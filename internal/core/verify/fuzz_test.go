@@ -164,9 +164,9 @@ func FuzzNote(f *testing.F) {
 	early := author.Note(fs)
 	s.work(reader, 2)
 	s.work(author, 1)
-	endorsed := author.Note(fs)
-	endorsed.Endorsements = []verify.VectorCheckpoint{early.VectorCheckpoint}
-	for _, n := range []*verify.Note{early, endorsed} {
+	chartered := author.Note(fs)
+	chartered.Charter = team.Chartered(team.Policy, format.Edits{}).Charter
+	for _, n := range []*verify.Note{early, chartered} {
 		f.Add(codec.Encode(codec.Func(n.CodeWhole)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -179,7 +179,7 @@ func FuzzNote(f *testing.F) {
 		body = body[:len(body)-len(n.Signature)]
 		n.Signature = author.Key.Sign(format.Claim{Domain: format.DomainNote, FS: n.FS, Digest: format.Sum(format.DomainNote, body)})
 		c := *reader
-		if verdict, err := c.Compare(fs, team.Policy.Nodes, &n); verdict == verify.Forked {
+		if verdict, err := c.Compare(fs, &n); verdict == verify.Forked {
 			t.Fatal(err)
 		}
 		for _, floor := range c.PendingNotes {

@@ -107,14 +107,26 @@ func (c *Cluster) found(ctx context.Context) error {
 	if _, err := client.NewDevice(c.Home(admin), admin, "dev", nil); err != nil {
 		return err
 	}
-	genesis, err := client.Found(ctx, client.Options{Home: c.Home(admin)}, nodes)
+	first := client.FirstRootKeys{File: c.RootKey(), RecoveryFile: filepath.Join(c.dir, "recovery-key")}
+	genesis, err := client.Found(ctx, client.Options{Home: c.Home(admin), RootKeys: client.RootKeys{First: first}}, nodes)
 	if err != nil {
+		return err
+	}
+	if err := c.rememberRootKey(admin); err != nil {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(c.dir, "genesis"), genesis, 0o644); err != nil {
 		return err
 	}
 	return c.store("cluster.json", c.spec)
+}
+
+// rememberRootKey tells a user's home where the root key is, in a way that holds if the cluster's folder is moved.
+func (c *Cluster) rememberRootKey(user string) error {
+	if c.spec.UsersDir != "" {
+		return client.RememberRootKeys(c.Home(user), c.RootKey())
+	}
+	return client.RememberRootKeys(c.Home(user), filepath.Join("..", "..", rootKeyFile))
 }
 
 // enrol gives a home to those of the users who have none, with one amendment.
@@ -145,6 +157,9 @@ func (c *Cluster) makeHomes(users []string, invitation string) ([]client.Request
 	for i, user := range users {
 		g.Go(func() (err error) {
 			if requests[i], err = client.NewDevice(c.Home(user), user, "dev", nil); err != nil {
+				return err
+			}
+			if err := c.rememberRootKey(user); err != nil {
 				return err
 			}
 			return client.Accept(c.Home(user), invitation)

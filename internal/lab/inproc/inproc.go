@@ -54,7 +54,8 @@ func Start(t testing.TB, nodes int, users ...string) *Cluster {
 	}
 	_, err := client.NewDevice(c.Home(c.admin), c.admin, "test", nil)
 	c.must(err)
-	c.Genesis, err = client.Found(t.Context(), client.Options{Home: c.Home(c.admin)}, c.infos)
+	first := client.FirstRootKeys{File: c.RootKey(), RecoveryFile: c.RecoveryKey()}
+	c.Genesis, err = client.Found(t.Context(), client.Options{Home: c.Home(c.admin), RootKeys: client.RootKeys{First: first}}, c.infos)
 	c.must(err)
 	for i, l := range listeners {
 		c.start(i, l)
@@ -157,6 +158,13 @@ func (c *Cluster) NodeDir(i int) string { return filepath.Join(c.dir, "nodes", f
 // Home returns a user's home.
 func (c *Cluster) Home(user string) string { return filepath.Join(c.dir, "users", user) }
 
+// RootKey returns the file of the root key. The first administrator's home remembers it, and
+// every client that Client returns has it at hand.
+func (c *Cluster) RootKey() string { return filepath.Join(c.dir, "root-key") }
+
+// RecoveryKey returns the file of the other root key.
+func (c *Cluster) RecoveryKey() string { return filepath.Join(c.dir, "recovery-key") }
+
 // Enrol adds users, each with one device named "test".
 func (c *Cluster) Enrol(users ...string) {
 	c.t.Helper()
@@ -181,7 +189,7 @@ func (c *Cluster) Client(user string) *client.Client {
 	if c.clients[user] == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
-		opened, err := client.Open(ctx, client.Options{Home: c.Home(user), Clock: c.clock(user)})
+		opened, err := client.Open(ctx, client.Options{Home: c.Home(user), Clock: c.clock(user), RootKeys: client.RootKeys{Files: []string{c.RootKey()}}})
 		c.must(err)
 		c.clients[user] = opened
 	}
