@@ -29,6 +29,10 @@ type draft struct {
 	interim bool
 	// isPart says that this is one of several amendments, and that the edit sees to the keys: see dismissInParts.
 	isPart bool
+	// evenIfSame has the amendment made although it changes nothing.
+	evenIfSame bool
+	// root signs the draft's charter, if that is new.
+	root *Root
 	// amendments returns those that led to before. A stolen key can make every zone need them.
 	amendments func() ([]format.Amendment, error)
 	users      map[string]format.UserID
@@ -82,6 +86,9 @@ func (d *draft) edits() *format.Edits {
 	if d.Settings != p.Settings {
 		e.Settings = &d.Settings
 	}
+	if d.Charter != p.Charter {
+		e.Charter = d.Charter
+	}
 	if len(d.escrow) > 0 {
 		e.Delivery = &format.Delivery{Escrow: d.escrow}
 	}
@@ -93,12 +100,14 @@ var errNoChange = because(ErrInvalid, "nothing to change")
 // prepare makes the amendment that edit asks for, and tries it out, because the
 // servers' refusal would not say what was wrong. It also returns the grants that must follow it.
 func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceID, edit func(*draft) error) (_ device.Draft, later []format.Grant, _ error) {
-	if self := p.Device(me); self == nil || !p.Users[self.User].Admin {
-		return device.Draft{}, nil, because(ErrPermission, "only an administrator can do that")
-	}
 	d := newDraft(p)
 	if err := edit(d); err != nil {
 		return device.Draft{}, nil, err
+	}
+	if d.root != nil {
+		if err := d.root.signDraft(d); err != nil {
+			return device.Draft{}, nil, err
+		}
 	}
 	if !d.isPart {
 		if err := c.keys.shareKeys(ctx, d); err != nil {
@@ -106,17 +115,29 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 		}
 	}
 	edits := d.edits()
-	if bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {
+	if !d.evenIfSame && bytes.Equal(codec.Encode(edits), codec.Encode(new(format.Edits))) {
 		return device.Draft{}, nil, errNoChange
 	}
-	if d.Settings.Apply < format.ApplyVersion { // so that an upgraded file system gets the present rules
-		d.Settings.Apply = format.ApplyVersion
+	rules := uint32(format.ApplyVersion)
+	if d.Charter == nil {
+		rules = format.ApplyCharter - 1
+		c.log.Warn(`this file system has no root keys yet, so any administrator's key can make them: run "forkguard root init"`)
+	}
+	if d.Settings.Apply < rules { // so that an upgraded file system gets the present rules
+		d.Settings.Apply = rules
 		edits.Settings = &d.Settings
 	}
 	trial := format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: me, Edits: *edits}
 	trial.Signature = c.key.Sign(trial.Claim(p.FS))
 	if _, err := p.Preview(&trial); err != nil {
 		return device.Draft{}, nil, because(ErrInvalid, "%v", err)
+	}
+	// The servers can apply a charter whatever they answer, so no later one may take its number.
+	// Only a first one may lose to another administrator's.
+	if d.root != nil && p.Charter != nil {
+		if err := d.root.client.device.LearnCharter(d.Charter); err != nil {
+			return device.Draft{}, nil, err
+		}
 	}
 	fitting := len(d.grants)
 	switch {
@@ -125,12 +146,24 @@ func (c *Client) prepare(ctx context.Context, p *state.Policy, me format.DeviceI
 	case d.repeatable:
 		fitting = min(fitting, c.keys.grantsPerRequest)
 	}
-	return device.Draft{Edits: edits, Grants: d.grants[:fitting], LeavesRules: c.leavesRules}, d.grants[fitting:], nil
+	return device.Draft{Edits: edits, Grants: d.grants[:fitting]}, d.grants[fitting:], nil
 }
 
 // editAsAdmin changes the policy in one step. If another administrator gets in first,
 // edit is called again.
 func (c *Client) editAsAdmin(ctx context.Context, op, subject string, edit func(*draft) error) error {
+	return c.amend(ctx, op, subject, func(d *draft) error {
+		if !isAdministrator(d.before, c.key.Public()) {
+			return errNotAdministrator
+		}
+		return edit(d)
+	})
+}
+
+var errNotAdministrator = because(ErrPermission, "only an administrator can do that")
+
+// amend is editAsAdmin for any device. One that is no administrator's must bear a charter.
+func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft) error) error {
 	for {
 		status, err := c.tryAmend(ctx, edit)
 		switch {

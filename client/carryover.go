@@ -23,28 +23,36 @@ type carryOver struct {
 	branch  *verify.Branch
 	usurped bool
 	failed  *format.Amendment // see failedAmendment
+	resumer *format.Device
 }
 
 // carryOver runs anew for each policy that the amendment is made for, so it also sees
 // what was amended after the head that the administrator was shown.
-func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch, failed *format.Amendment) error {
+func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch, failed *format.Amendment, acceptLostRules bool) error {
+	if err := checkResumable(branch); err != nil {
+		return err
+	}
+	o := &carryOver{d, branch, len(branch.UnauthorizedAdmins) > 0, failed, deviceWithKey(d.before, c.key.Public())}
+	o.devices()
+	o.people()
+	o.settings()
+	o.addresses(ctx, c.endpoint)
+	if err := o.restoreRules(ctx, c, acceptLostRules); err != nil {
+		return err
+	}
+	o.narrowRules()
+	return nil
+}
+
+func checkResumable(branch *verify.Branch) error {
 	if branch.Damage != "" {
 		return because(ErrInvalid, "on this history, %s, which cannot safely be undone: have the servers show a history from before that", branch.Damage)
 	}
 	// The servers can apply a promotion that failed, and this device cannot tell that from a true one.
 	if len(branch.UnknownAdmins) > 0 {
 		return because(ErrInvalid, "%s has amended this history, and was never an administrator on this device's: let an administrator who made that appointment resume, or have the servers show a history from before it",
-			d.before.DeviceName(branch.UnknownAdmins[0]))
+			branch.Current.DeviceName(branch.UnknownAdmins[0]))
 	}
-	o := &carryOver{d, branch, len(branch.UnauthorizedAdmins) > 0, failed}
-	o.devices()
-	o.people()
-	o.settings()
-	o.addresses(ctx, c.endpoint)
-	if err := o.restoreRules(ctx, c); err != nil {
-		return err
-	}
-	o.narrowRules()
 	return nil
 }
 
@@ -54,7 +62,11 @@ func (o *carryOver) devices() {
 		known := o.branch.Device(d)
 		wasRevoked := known != nil && known.Revoked
 		isDoubtful := o.usurped || o.failed != nil && slices.ContainsFunc(o.failed.Devices, func(added format.Device) bool { return added.ID == d.ID })
-		if wasRevoked || isDoubtful && !o.branch.Admits(o.before, d) {
+		wasUnlisted := o.before.Administers(d.ID) && o.branch.IsUnlisted(d)
+		if d.ID == o.resumer.ID {
+			continue
+		}
+		if wasRevoked || wasUnlisted || isDoubtful && !o.branch.Admits(o.before, d) {
 			d.Revoked = true
 		}
 	}
@@ -67,7 +79,7 @@ func (o *carryOver) people() {
 		if known == nil && !o.usurped {
 			continue
 		}
-		u.Admin = u.Admin && known != nil && known.Admin
+		u.Admin = u.Admin && (known != nil && known.Admin || u.ID == o.resumer.User)
 		u.NoVouch = u.NoVouch || known != nil && known.NoVouch
 		isNew := func(g format.GroupID) bool { return !o.branch.IsMember(o.before, u, g) }
 		u.Groups = slices.DeleteFunc(slices.Clone(u.Groups), isNew)
@@ -129,7 +141,7 @@ func (o *carryOver) ensureGroup(known format.GroupID) format.GroupID {
 
 // restoreRules sets again the rules that the branch lacks. They admit too many
 // until narrowRules has run.
-func (o *carryOver) restoreRules(ctx context.Context, c *Client) error {
+func (o *carryOver) restoreRules(ctx context.Context, c *Client, acceptLost bool) error {
 	var exposed []string
 	for i := range o.branch.Known.Rules {
 		known := &o.branch.Known.Rules[i]
@@ -163,7 +175,7 @@ func (o *carryOver) restoreRules(ctx context.Context, c *Client) error {
 		}
 		exposed = append(exposed, fmt.Sprintf("%q (rule %d) %s", name, known.ID, state))
 	}
-	if len(exposed) > 0 && ctx.Value(acceptLostRulesKey{}) == nil {
+	if len(exposed) > 0 && !acceptLost {
 		return because(ErrLostRule, "%v: %s", ErrLostRule, strings.Join(exposed, ", "))
 	}
 	return nil

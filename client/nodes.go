@@ -29,13 +29,22 @@ func (s NodeState) String() string {
 }
 
 // AddNode admits a server, or gives one a new address, and returns its ID. For
-// administrators.
+// administrators. A new server needs the root keys.
 func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
+	return c.root().AddNode(ctx, info)
+}
+
+// AddNode is [Client.AddNode].
+func (r *Root) AddNode(ctx context.Context, info NodeInfo) (int, error) {
+	c := r.client
 	same := func(n format.Node) bool { return n.Key == info.Key }
-	err := c.editAsAdmin(ctx, "add node", info.Addr, func(d *draft) error {
+	err := r.edit(ctx, c, "add node", info.Addr, func(d *draft) error {
 		id := slices.IndexFunc(d.Nodes, same)
 		if id < 0 {
 			id, d.Nodes = len(d.Nodes), append(d.Nodes, format.Node{})
+			if h := r.charter(d); !slices.Contains(h.Nodes, info.Key) {
+				h.Nodes = append(h.Nodes, info.Key)
+			}
 		}
 		state := d.Nodes[id].State
 		if state == format.NodeRemoved {

@@ -93,10 +93,7 @@ func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) 
 		_, isKnown := known[key.Check]
 		return key.Zone == zone && !isKnown
 	}
-	isComplete := func() bool {
-		known.Follow(p.Keys, zone)
-		return !slices.ContainsFunc(p.Keys, isMissing)
-	}
+	isComplete := func() bool { return hasAllKeys(known, p, zone) }
 	k.openAll(known, k.home.Grants(), p, zone)
 	if isComplete() {
 		return known, nil
@@ -122,14 +119,27 @@ func (k *keyring) allSecrets(ctx context.Context, d *draft, zone format.RuleID) 
 	return known, d.maySkip(amendments, me, isMissing)
 }
 
+// hasAllKeys adds to known the secrets of a zone that it leads to, and reports whether those are all.
+func hasAllKeys(known secret.Set, p *state.Policy, zone format.RuleID) bool {
+	known.Follow(p.Keys, zone)
+	return !slices.ContainsFunc(p.Keys, func(key format.ZoneKey) bool {
+		_, isKnown := known[key.Check]
+		return key.Zone == zone && !isKnown
+	})
+}
+
 // maySkip returns an error unless a new key may pass over all the missing ones. It may if
 // their amendment's escrow left out this device, which proves that its signer kept them back.
 // Where there is no such proof, it takes that signer's removal from office.
 func (d *draft) maySkip(amendments []format.Amendment, me format.DeviceID, isMissing func(format.ZoneKey) bool) error {
 	owner := d.Devices[me].User
 	var isEnrolled, isAdmin, hadEscrow bool
+	isListed := true
 	for _, a := range amendments {
-		wasOwedEscrow := isEnrolled && isAdmin
+		wasOwedEscrow := isEnrolled && isAdmin && isListed
+		if a.Charter != nil {
+			isListed = slices.Contains(a.Charter.Admins, d.Devices[me].Key)
+		}
 		isEnrolled = isEnrolled || slices.ContainsFunc(a.Devices, func(device format.Device) bool { return device.ID == me })
 		for _, u := range a.Users {
 			if u.ID == owner {
@@ -137,7 +147,7 @@ func (d *draft) maySkip(amendments []format.Amendment, me format.DeviceID, isMis
 			}
 		}
 		hadEscrow = hadEscrow || a.Delivery != nil
-		isProved := hadEscrow && wasOwedEscrow && isAdmin
+		isProved := hadEscrow && wasOwedEscrow && isAdmin && isListed
 		at := slices.IndexFunc(a.Keys, isMissing)
 		if at >= 0 && !isProved && (a.Number == 0 || d.Administers(a.Signer)) {
 			return fmt.Errorf("this device lacks key %d, which %q announced: %w", a.Keys[at].ID, d.before.DeviceName(a.Signer), errNotGranted)

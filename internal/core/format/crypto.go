@@ -37,7 +37,8 @@ const (
 	DomainRequest
 	DomainPolicy
 	DomainGrants
-	DomainCertificate
+	_ // was that of nodes' certificates
+	DomainCharter
 )
 
 // A Hash is a SHA-256 digest.

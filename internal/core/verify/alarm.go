@@ -18,6 +18,8 @@ type Alarm struct {
 	Evidence Evidence
 	// Amendments, from the genesis on, let anyone check it. The device adds them.
 	Amendments []format.Amendment
+	// Charter, unless nil, is that of a colleague's head whose signer those may lack.
+	Charter *format.Charter
 }
 
 func (a *Alarm) Error() string { return a.Reason }
@@ -26,6 +28,9 @@ func (a *Alarm) Code(c *codec.Coder) {
 	c.String(&a.Reason, 4096)
 	a.Evidence.Code(c)
 	codec.List(c, &a.Amendments, format.MaxDevices)
+	if c.More(a.Charter != nil) {
+		codec.Option(c, &a.Charter)
+	}
 }
 
 // Evidence has one of its fields set. FalseState may also stand beside another that was found later.
@@ -66,7 +71,7 @@ func (s *Split) holds() bool {
 }
 
 // HeadConflict is two signed heads that cannot be on one history: they are of one
-// size and differ, a counter or undeclared is higher in the earlier, or the policy of the first
+// size and differ, the generation, a counter or undeclared is higher in the earlier, or the policy of the first
 // rules out that of the second. A vector may be left out where it is not needed.
 type HeadConflict [2]VectorCheckpoint
 
@@ -82,6 +87,9 @@ func (x *HeadConflict) holds() bool {
 	}
 	if early.Size() == late.Size() {
 		return early.Head() != late.Head()
+	}
+	if early.Generation > late.Generation {
+		return true
 	}
 	fell := !late.Vector.Covers(early.Vector) || undeclared(late.Vector) < undeclared(early.Vector)
 	return fell && early.Vector.Hash() == early.Header.Vector && late.Vector.Hash() == late.Header.Vector
@@ -151,7 +159,7 @@ func (c *Client) falseState(reason string) error {
 // not in its history. It returns an *Alarm or an error that wraps ErrProof.
 func (c *Client) CheckDivergence(lost *format.Checkpoint, d *proof.Divergence) error {
 	split := &Split{*lost, *d}
-	if !split.holds() || !signedByNode(&d.Head, c.Policy.FS, c.Policy.Nodes) {
+	if !split.holds() || !c.signedByChartered(&d.Head) {
 		return badProof("a node denies a head that was signed earlier, and proves nothing")
 	}
 	had, has := lost.Header.Number+1, d.Head.Header.Number+1
@@ -188,10 +196,11 @@ func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *
 	}
 	var liars []format.NodeID
 	for _, h := range heads {
-		if !signedByNode(h, newest.FS, newest.Nodes) {
+		signed := *h
+		if !renumber(&signed, newest.FS, newest.Nodes) {
 			return nil, errors.New("the evidence holds a head that no node signed")
 		}
-		liars = append(liars, h.Node)
+		liars = append(liars, signed.Node)
 	}
 	return liars, nil
 }

@@ -18,21 +18,21 @@ type Branch struct {
 	Common *state.Policy
 	// First is the first amendment after Common, or nil.
 	First *format.Amendment
-	// UnauthorizedAdmins are the devices that amended the branch, though by Had they are
+	// UnauthorizedAdmins are the devices that amended the branch, though by Known they are
 	// revoked or no administrators, or owe their rights to such a device.
 	UnauthorizedAdmins []format.DeviceID
 	// Damage, unless empty, says what a usurper did that nobody tries to undo. The
 	// branch must then be refused.
 	Damage string
-	// UnknownAdmins are the other devices that amended the branch, and that Had does not
+	// UnknownAdmins are the other devices that amended the branch, and that Known does not
 	// know as administrators'.
 	UnknownAdmins []format.DeviceID
 	// Cleared is the number of the policy from which on there has been no objection,
-	// or 0 if there never was one. Before it, keys that Had does not believe could
+	// or 0 if there never was one. Before it, keys that Known does not believe could
 	// forge a state, even if their rights are gone by now.
 	Cleared uint64
 
-	// suspect holds the rights in Now that Had lacks, and that either Had took
+	// suspect holds the rights in Current that Known lacks, and that either Known took
 	// away or a usurper gave. A right that was withdrawn and then given again by
 	// a true administrator is not among them.
 	suspect rights
@@ -41,7 +41,10 @@ type Branch struct {
 	// added counts what usurpers have added to the policy's lists.
 	added int
 
-	devices map[format.PublicKey]*format.Device // of Had
+	// bearers have taken office on the branch, with a charter that is later than Known's.
+	bearers []format.DeviceID
+
+	devices map[format.PublicKey]*format.Device // of Known
 	users   map[string]*format.User
 }
 
@@ -92,8 +95,8 @@ func (b *Branch) recordObjections() {
 	}
 }
 
-// givesAgain reports whether the first amendment of a branch gives a right that Had
-// gave after the split and then withdrew. It may be an attempt that failed on Had's
+// givesAgain reports whether the first amendment of a branch gives a right that Known
+// gave after the split and then withdrew. It may be an attempt that failed on Known's
 // history, and was made again there in other words.
 func (b *Branch) givesAgain(own []format.Amendment, a format.Amendment) bool {
 	after, err := b.Common.Amend(a)
@@ -103,7 +106,7 @@ func (b *Branch) givesAgain(own []format.Amendment, a format.Amendment) bool {
 	given := b.excess(after)
 	maps.DeleteFunc(given, func(r right, _ string) bool { return b.suspect[r] != "" })
 	earlier := b.Common
-	// A reply that raised the alarm may have left amendments from beyond Had.
+	// A reply that raised the alarm may have left amendments from beyond Known.
 	end := min(b.Known.Number+1, uint64(len(own)))
 	for _, next := range own[min(a.Number, end):end] {
 		earlier, err = earlier.Amend(next)
@@ -134,11 +137,19 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 		return badProof(err.Error())
 	}
 	b.Current = after
-	usurps := b.usurps(before, &before.Devices[a.Signer])
+	signer := &after.Devices[a.Signer]
+	if b.bearsLaterCharter(signer, a.Charter) {
+		b.bearers = append(b.bearers, signer.ID)
+		delete(b.suspect, admitted(signer))
+		delete(b.suspect, inOffice(signer))
+		delete(b.suspect, administers(signer.User))
+		isRepeat = false
+	}
+	usurps := b.usurps(after, signer)
 	if usurps {
 		b.recordUnauthorizedAdmin(before, &a)
 	} else {
-		b.recordAdministrator(before, &before.Devices[a.Signer])
+		b.recordAdministrator(after, signer)
 		b.hasOwnDecision = b.hasOwnDecision || !isRepeat
 	}
 	if !usurps && !isRepeat && len(b.suspect) == 0 {
@@ -162,8 +173,14 @@ func (b *Branch) amend(a format.Amendment, isRepeat bool) error {
 	return nil
 }
 
-func (b *Branch) recordAdministrator(before *state.Policy, signer *format.Device) {
-	isKnown := b.Admits(before, signer) && b.User(&before.Users[signer.User]).Admin
+// bearsLaterCharter reports whether the root keys have put a device in office since Known's charter.
+func (b *Branch) bearsLaterCharter(signer *format.Device, h *format.Charter) bool {
+	known := b.Known.Charter
+	return h != nil && known != nil && h.Bearer == signer.Key && h.Number > known.Number && h.Follows(b.Known.FS, known) == nil
+}
+
+func (b *Branch) recordAdministrator(p *state.Policy, signer *format.Device) {
+	isKnown := b.Admits(p, signer) && b.User(&p.Users[signer.User]).Admin || slices.Contains(b.bearers, signer.ID)
 	if !isKnown && !slices.Contains(b.UnknownAdmins, signer.ID) {
 		b.UnknownAdmins = append(b.UnknownAdmins, signer.ID)
 	}
@@ -178,7 +195,7 @@ func (b *Branch) recordUnauthorizedAdmin(before *state.Policy, a *format.Amendme
 	if what == "" && b.added > maxAdded {
 		what = fmt.Sprintf("made more than %d additions to the policy", maxAdded)
 	}
-	// His edits are judged by Had, which knows nothing of what he may have overturned.
+	// His edits are judged by Known, which knows nothing of what he may have overturned.
 	if what == "" && b.hasOwnDecision {
 		what = "amended the policy after a true administrator"
 	}
@@ -220,11 +237,9 @@ func lastingChange(before *state.Policy, e *format.Edits) string {
 func (b *Branch) usurps(p *state.Policy, signer *format.Device) bool {
 	known := b.Device(signer)
 	isIntruder := !b.Admits(p, signer) && b.suspect[admitted(signer)] != ""
-	return known != nil && known.Revoked || isIntruder || b.suspect[administers(signer.User)] != ""
+	isOutOfOffice := b.suspect[administers(signer.User)] != "" || b.suspect[inOffice(signer)] != ""
+	return known != nil && known.Revoked || isIntruder || isOutOfOffice
 }
-
-// HasOwnDecision reports whether a true administrator has amended the branch. Any later amendment by a usurper is then Damage.
-func (b *Branch) HasOwnDecision() bool { return b.hasOwnDecision }
 
 // Objections says, in order, which rights on the branch this device must not accept.
 func (b *Branch) Objections() (objections []string) {
@@ -245,10 +260,10 @@ func (b *Branch) Objections() (objections []string) {
 	return slices.Compact(objections)
 }
 
-// Device returns the device of Had with the same key as d, or nil.
+// Device returns the device of Known with the same key as d, or nil.
 func (b *Branch) Device(d *format.Device) *format.Device { return b.devices[d.Key] }
 
-// User returns the user of Had who is u on the branch, or nil.
+// User returns the user of Known who is u on the branch, or nil.
 func (b *Branch) User(u *format.User) *format.User {
 	if int(u.ID) < len(b.Common.Users) {
 		return &b.Known.Users[u.ID]
@@ -256,7 +271,7 @@ func (b *Branch) User(u *format.User) *format.User {
 	return b.users[u.Name]
 }
 
-// Group returns the group of Had that has an ID in p, a policy of the branch, or nil.
+// Group returns the group of Known that has an ID in p, a policy of the branch, or nil.
 func (b *Branch) Group(p *state.Policy, id format.GroupID) *format.Group {
 	if int(id) < len(b.Common.Groups) {
 		return &b.Known.Groups[id]
@@ -269,7 +284,7 @@ func (b *Branch) Group(p *state.Policy, id format.GroupID) *format.Group {
 	return nil
 }
 
-// Admits reports whether Had admits a device of p, with all that its fingerprint covers.
+// Admits reports whether Known admits a device of p, with all that its fingerprint covers.
 func (b *Branch) Admits(p *state.Policy, d *format.Device) bool {
 	known, owner := b.Device(d), b.User(&p.Users[d.User])
 	if known == nil || known.Revoked || owner == nil {
@@ -278,13 +293,19 @@ func (b *Branch) Admits(p *state.Policy, d *format.Device) bool {
 	return known.User == owner.ID && known.Name == d.Name && known.WrapKey == d.WrapKey
 }
 
-// IsMember reports whether Had has a user of p in a group of p.
+// IsUnlisted reports whether Known has a device as that of an administrator, and its charter has left it out.
+func (b *Branch) IsUnlisted(d *format.Device) bool {
+	known := b.Device(d)
+	return known != nil && !known.Revoked && b.Known.Users[known.User].Admin && !b.Known.Administers(known.ID)
+}
+
+// IsMember reports whether Known has a user of p in a group of p.
 func (b *Branch) IsMember(p *state.Policy, u *format.User, id format.GroupID) bool {
 	known, group := b.User(u), b.Group(p, id)
 	return known != nil && group != nil && slices.Contains(known.Groups, group.ID)
 }
 
-// HoldsUser reports whether a set of Had holds a user of p.
+// HoldsUser reports whether a set of Known holds a user of p.
 func (b *Branch) HoldsUser(s *format.UserSet, p *state.Policy, id format.UserID) bool {
 	if int(id) >= len(p.Users) { // whoever comes to have this ID
 		return s.Everyone
@@ -293,13 +314,13 @@ func (b *Branch) HoldsUser(s *format.UserSet, p *state.Policy, id format.UserID)
 	return s.Everyone || known != nil && b.Known.Contains(s, known.ID)
 }
 
-// HoldsGroup reports whether a set of Had holds a group of p.
+// HoldsGroup reports whether a set of Known holds a group of p.
 func (b *Branch) HoldsGroup(s *format.UserSet, p *state.Policy, id format.GroupID) bool {
 	known := b.Group(p, id)
 	return s.Everyone || known != nil && slices.Contains(s.Groups, known.ID)
 }
 
-// LacksRule reports whether p has no rule for the same directory as one of Had, or
+// LacksRule reports whether p has no rule for the same directory as one of Known, or
 // one without its readers or its protection.
 func LacksRule(p *state.Policy, known *format.Rule) bool {
 	r := p.Rule(known.Path)

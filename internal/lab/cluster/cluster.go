@@ -4,6 +4,8 @@
 //
 //	cluster.json     the nodes' addresses and the users
 //	genesis          what the nodes start from
+//	root-key         the root key, which every user's home remembers
+//	recovery-key     the other one
 //	cuts.json        the cuts in force, if any
 //	users/NAME       a user's home
 //	nodes/N/data     all that node N stores
@@ -171,6 +173,11 @@ func (c *Cluster) Home(user string) string {
 	}
 	return filepath.Join(c.dir, "users", user)
 }
+
+const rootKeyFile = "root-key"
+
+// RootKey returns the file of the root key.
+func (c *Cluster) RootKey() string { return filepath.Join(c.dir, rootKeyFile) }
 
 // NodePath returns the path of a file in node n's folder.
 func (c *Cluster) NodePath(n int, name string) string {
