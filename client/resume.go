@@ -57,7 +57,7 @@ func (r *Root) Survey(ctx context.Context, progress func()) (s *Survey, err erro
 		if s.Differences, err = c.differences(ctx, on); err != nil {
 			return err
 		}
-		if err := c.checkHorizon(ctx, on, auditor.audit.From); errors.Is(err, ErrUnaudited) {
+		if err := c.checkAudit(ctx, on, auditor.audit); errors.Is(err, ErrUnaudited) {
 			s.Differences = slices.Insert(s.Differences, 0, "WARNING: "+err.Error())
 		} else if err != nil {
 			return err
@@ -85,12 +85,34 @@ func (r *Root) onServersHistory(ctx context.Context, progress func(), do func(*C
 	if on != c {
 		defer on.device.Close(ctx)
 	}
-	auditor := on.Auditor()
-	audited, err := auditor.Advance(ctx, progress)
+	auditor := &Auditor{on.device, on.device.AuditRest(c.device)}
+	audited, err := auditor.advancePastGaps(ctx, progress)
 	if err != nil {
 		return err
 	}
 	return do(on, auditor, audited)
+}
+
+// advancePastGaps is Advance that leaves the gaps to its caller.
+func (a *Auditor) advancePastGaps(ctx context.Context, progress func()) (Audited, error) {
+	audited, err := a.Advance(ctx, progress)
+	if errors.Is(err, ErrLostHistory) && !errors.Is(err, ErrTampering) {
+		err = nil
+	}
+	return audited, err
+}
+
+// isCompleteAfter reports whether every epoch after a head has been replayed.
+func (a *Audited) isCompleteAfter(head Head) bool {
+	return a.From <= head.Size && !slices.ContainsFunc(a.Gaps, func(g Gap) bool { return g.Last >= head.Size })
+}
+
+// checkAudit returns an error that wraps ErrUnaudited if an audit of next's history has had to take on trust a state that c cannot believe.
+func (c *Client) checkAudit(ctx context.Context, next *Client, audit *device.Audit) error {
+	if len(audit.Gaps) > 0 {
+		return because(ErrUnaudited, "the servers say that they have lost epochs %v, so those were not audited", audit.Gaps)
+	}
+	return c.checkHorizon(ctx, next, audit.From)
 }
 
 // mayStay reports whether a device of the servers' history has not lost an administrator's rights, as far as this one knows.
@@ -139,7 +161,7 @@ func AcceptLostRules(ctx context.Context) context.Context {
 func acceptsLostRules(ctx context.Context) bool { return ctx.Value(acceptLostRulesKey{}) != nil }
 
 // ErrUnaudited means that the servers say the early history has expired, and that this
-// device has reason to doubt those who dated it. The files may be forged.
+// device has reason to doubt those who dated it; or they say that they have lost some epochs. The files may be forged.
 var ErrUnaudited = errors.New("the history may be forged where it cannot be audited")
 
 // ResumeUnaudited is [Client.Resume] that accepts such a horizon. It is for a
@@ -170,11 +192,11 @@ func (r *Root) Resume(ctx context.Context, choice Resumption, progress func()) (
 		if !holds {
 			return because(ErrInvalid, "the history that the servers show does not go through that head")
 		}
-		if audited.From > choice.Head.Size {
+		if !audited.isCompleteAfter(choice.Head) {
 			return errExpiredAfterHead
 		}
 		if !choice.AcceptUnaudited {
-			if err := c.checkHorizon(ctx, on, auditor.audit.From); err != nil {
+			if err := c.checkAudit(ctx, on, auditor.audit); err != nil {
 				return err
 			}
 		}
@@ -245,7 +267,7 @@ func (r *Root) takeOffice(ctx context.Context, on *Client) error {
 }
 
 var (
-	errExpiredAfterHead = because(ErrInvalid, "the servers say that the history after that head has expired, so it cannot be audited: look at the history again")
+	errExpiredAfterHead = because(ErrInvalid, "the servers say that the history after that head has expired or is lost, so it cannot be audited: look at the history again")
 	errAmendedSince     = errors.New("the policy was amended after the audit")
 )
 
@@ -255,11 +277,11 @@ var (
 // the keys even if takeBack has, since a thief whom c does not know may have left in between.
 func (r *Root) startGeneration(ctx context.Context, on *Client, head Head, auditor *Auditor, progress func()) error {
 	for {
-		audited, err := auditor.Advance(ctx, progress)
+		audited, err := auditor.advancePastGaps(ctx, progress)
 		if err != nil {
 			return err
 		}
-		if audited.From > head.Size {
+		if !audited.isCompleteAfter(head) {
 			return errExpiredAfterHead
 		}
 		err = on.editAsAdmin(ctx, "resume", "", func(d *draft) error {

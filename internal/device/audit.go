@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/durable"
@@ -29,10 +29,14 @@ type Audit struct {
 
 	device   *Device
 	replayer *verify.Replayer
+
+	home              string // where it notes what it has replayed
+	replayed, earlier replayed
+	noted             time.Time
 }
 
 // Audit returns one that has not started.
-func (d *Device) Audit() *Audit { return &Audit{device: d} }
+func (d *Device) Audit() *Audit { return &Audit{device: d, home: d.config.Dir} }
 
 // archiveOnlyTwin returns a twin of d that can only call the archive, and does so whatever
 // alarm d holds. The caller drops its connection.
@@ -74,6 +78,12 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	asker := d.archiveOnlyTwin()
 	defer asker.archive.drop(nil)
 	lie, err := a.replay(ctx, asker, &goal, renew, progress)
+	if errors.Is(err, ErrLostHistory) { // which would say that the goal has been reached
+		err = fmt.Errorf("%v, and show no state after it", err)
+	}
+	if lie == nil && err == nil {
+		a.noteReplayed()
+	}
 	switch {
 	case lie != nil:
 		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
@@ -87,6 +97,9 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error, progress func()) (lie *verify.Alarm, err error) {
 	for a.replayer == nil && err == nil {
 		err = a.start(ctx, asker, goal, renew)
+	}
+	if err == nil && len(a.Gaps) == 0 {
+		err = a.skipReplayed(ctx, asker, goal.Head())
 	}
 	refusals := 0
 	for err == nil && lie == nil && a.Head.Size < goal.Head().Size {
@@ -102,6 +115,7 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 			}
 			if lie == nil {
 				a.replayer, a.Head = &r, rest.Head()
+				a.replayed.add(a.Head)
 				for i := range *epochs {
 					a.Structures += uint64(len((*epochs)[i].Counted))
 				}
@@ -155,7 +169,8 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 			return err
 		}
 		a.From = h
-		a.goOnFrom(e, policy, h.Vector)
+		a.replayed = replayed{from: at.Size}
+		a.goOnFrom(&verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector})
 		return nil
 	})
 	if errors.Is(err, ErrLostHistory) { // the state at the horizon itself
@@ -165,9 +180,9 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 	return err
 }
 
-func (a *Audit) goOnFrom(e *proof.Horizon, policy *state.Policy, vector format.Vector) {
-	a.Head = (&format.Checkpoint{Before: e.Before, Header: e.Header}).Head()
-	a.replayer = &verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: vector}
+func (a *Audit) goOnFrom(r *verify.Replayer) {
+	a.Head = (&format.Checkpoint{Before: r.Before, Header: r.Header}).Head()
+	a.replayer = r
 }
 
 // consistencyProof returns what the history at a head was at a size that it covers.

@@ -29,30 +29,35 @@ func (g Gap) String() string {
 
 // passLoss goes on from the first later state that a node shows. That state lies on the history, but is taken on trust.
 func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
-	ask := a.askRenewing(asker, a.Head.Size, goal, renew)
-	_, err := callArchiveWith(ctx, asker, wire.CallPastLoss, ask, func(e *proof.Horizon) error {
-		policy, err := asker.policyOf(ctx, &e.Header)
-		if err != nil {
-			return err
-		}
-		vector, err := verify.Start(e, goal.Head(), policy)
-		if err != nil {
-			return err
-		}
-		if e.Header.Number < a.Head.Size { // this node has the epochs, or has got them meanwhile
-			sleepBeforeRetry(ctx, 1)
-			return nil
-		}
-		gap := Gap{a.Head.Size, e.Header.Number}
-		if last := len(a.Gaps) - 1; last >= 0 && a.Gaps[last].Last+1 == gap.First {
-			a.Gaps[last].Last = gap.Last
-		} else {
-			a.Gaps = append(a.Gaps, gap)
-		}
-		a.goOnFrom(e, policy, vector)
+	r, err := asker.replayerAt(ctx, a.askRenewing(asker, a.Head.Size, goal, renew), func() format.Head { return goal.Head() })
+	if err != nil {
+		return err
+	}
+	if r.Header.Number < a.Head.Size { // this node has the epochs, or has got them meanwhile
+		sleepBeforeRetry(ctx, 1)
 		return nil
+	}
+	gap := Gap{a.Head.Size, r.Header.Number}
+	if last := len(a.Gaps) - 1; last >= 0 && a.Gaps[last].Last+1 == gap.First {
+		a.Gaps[last].Last = gap.Last
+	} else {
+		a.Gaps = append(a.Gaps, gap)
+	}
+	a.goOnFrom(r)
+	return nil
+}
+
+// replayerAt returns one at the first state that a node can replay from, at or after the size in a request.
+func (d *Device) replayerAt(ctx context.Context, ask func(int) (codec.Value, error), goal func() format.Head) (*verify.Replayer, error) {
+	r := new(verify.Replayer)
+	_, err := callArchiveWith(ctx, d, wire.CallReplayStart, ask, func(e *proof.Horizon) (err error) {
+		*r = verify.Replayer{Before: e.Before, Header: e.Header}
+		if r.Policy, err = d.policyOf(ctx, &e.Header); err == nil {
+			r.Vector, err = verify.Start(e, goal(), r.Policy)
+		}
+		return err
 	})
-	return err
+	return r, err
 }
 
 // askRenewing returns what makes the request for a state to start from. If a node

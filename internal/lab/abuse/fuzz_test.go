@@ -47,7 +47,7 @@ func seeds() []seed {
 		{blockrpc.Service, blockrpc.KindMissing, &blockrpc.Names{{}}},
 		{blockrpc.Service, blockrpc.KindFetchCaughtUp, new(format.Hash)},
 	}
-	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallConsistency, wire.CallEpochs, wire.CallHorizon} {
+	for _, kind := range []wire.Kind{wire.CallStatus, wire.CallGrants, wire.CallPolicy, wire.CallConsistency, wire.CallEpochs, wire.CallHorizon, wire.CallReplayStart} {
 		all = append(all, seed{wire.Archive, kind, &wire.Range{From: 1, To: 3}})
 	}
 	for _, service := range abuse.Services {

@@ -3,6 +3,6 @@ package wire
 // ErrLost refuses a call that needs a part of the history which no node has. Nothing can prove that.
 const ErrLost = Refusal("no node has that part of the history")
 
-// CallPastLoss asks for the first state from which the history can be replayed, at or after Range.From,
+// CallReplayStart asks for the first state from which the history can be replayed, at or after Range.From,
 // with proof against Range.To: Range -> proof.Horizon, with no attestations.
-const CallPastLoss Kind = 20
+const CallReplayStart Kind = 20

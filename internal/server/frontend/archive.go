@@ -166,8 +166,8 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 		return l.ConsistencyProof(r.From, r.To), nil
 	case wire.CallHorizon:
 		return l.HorizonProof(r.To)
-	case wire.CallPastLoss:
-		return l.PastLoss(r.From, r.To)
+	case wire.CallReplayStart:
+		return l.ReplayStart(r.From, r.To)
 	case wire.CallEpochs:
 		epochs, err := l.Epochs(r.From, r.To)
 		return (*wire.Epochs)(&epochs), err

@@ -146,9 +146,9 @@ func baseSizes(horizon uint64, policy *state.Policy) []uint64 {
 	return slices.Compact(sizes)
 }
 
-// PastLoss shows the first state, of at least a size and the horizon, from which no wanted run goes on.
+// ReplayStart shows the first state, of at least a size and the horizon, from which no wanted run goes on.
 // It fails with ErrWanted unless what it passes over is lost.
-func (a Archive) PastLoss(size, head uint64) (*proof.Horizon, error) {
+func (a Archive) ReplayStart(size, head uint64) (*proof.Horizon, error) {
 	size = max(size, a.Horizon())
 	for unreplayed := a.wanted.Load().unreplayed; unreplayed.has(size); {
 		if !a.Sought() {

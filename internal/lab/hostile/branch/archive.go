@@ -65,6 +65,11 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case kind == wire.CallHorizon && within(max(b.Horizon, 1), r.To):
 		size := max(b.Horizon, 1)
 		return &proof.Horizon{HeaderProof: h.past(size-1, r.To), Attestations: b.Marks, Vector: h.At(size).State.Vector.Delta()}, nil
+	case kind == wire.CallEpochs && r.From < b.LostUpTo, kind == wire.CallReplayStart && b.ShowsNoStart:
+		return nil, wire.ErrLost
+	case kind == wire.CallReplayStart && within(max(r.From, b.LostUpTo), r.To):
+		size := max(r.From, b.LostUpTo)
+		return &proof.Horizon{HeaderProof: h.past(size-1, r.To), Vector: h.At(size).State.Vector.Delta()}, nil
 	case kind == wire.CallPolicy:
 		to := min(r.To, uint64(len(h.amendments)))
 		amendments := wire.Amendments(h.amendments[min(r.From, to):to])

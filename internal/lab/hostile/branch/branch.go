@@ -24,6 +24,9 @@ type Branch struct {
 	// Marks are the proof.
 	Horizon uint64
 	Marks   proof.TimeAttestations
+	// LostUpTo, if set, is the size before which all epochs are said to be lost. ShowsNoStart says so of every state too.
+	LostUpTo     uint64
+	ShowsNoStart bool
 	// Hide answers quick reads as if nothing had changed since the client's head.
 	Hide bool
 	// WithholdExcerpts refuses every spot check.
