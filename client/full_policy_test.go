@@ -13,7 +13,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/secret"
-	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/inproc"
 )
 
 // enrolMany has the thief enrol devices with long names for a user.
@@ -110,7 +110,7 @@ func TestAThiefCannotBlockHisRevocationWithLargeRulesToAnchor(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
-	s := stealKey(t)
+	s := stealKeyWithoutCharter(t)
 	s.protectWithLargeRules(3)
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 	s.alice.reads("/protected2/file", "his")
@@ -122,7 +122,7 @@ func TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
-	s := stealKey(t)
+	s := stealKeyWithoutCharter(t)
 	dirs := s.protectWithLargeRules(4)
 	ctx, stop := context.WithCancel(s.thief.ctx)
 	var saving sync.WaitGroup
@@ -138,12 +138,23 @@ func TestAThiefCannotBlockHisRevocationBySavingUnderLargeRules(t *testing.T) {
 	s.checkShutOut()
 }
 
+// stealKeyWithoutCharter is stealKey under version 3 of apply, which has no limit on a protected directory's rule.
+func stealKeyWithoutCharter(t *testing.T) *stolenKey {
+	t.Parallel()
+	cluster := inproc.StartWithoutCharter(t, 1)
+	alice, thief := as(t, cluster, "alice"), as(t, cluster, "bob")
+	bob := must(alice.FreshPolicy(alice.ctx)).Users[1]
+	bob.Admin = true
+	alice.ok(alice.AmendBare(alice.ctx, &format.Edits{Users: []format.User{bob}}))
+	return newStolenKey(cluster, alice, thief, func() {})
+}
+
 // The thief makes the rules of two directories that he wrote in last too large for any amendment that is not padded.
 func TestAThiefCannotBlockHisRevocationWithRulesThatOnlyPaddingMadeFit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
-	s := stealKey(t)
+	s := stealKeyWithoutCharter(t)
 	users := slices.Repeat([]format.UserID{1}, 800_000)
 	padding := &format.Delivery{Escrow: slices.Repeat([]format.Grant{{Wrapped: make([]byte, 100)}}, 40_000)}
 	for _, dir := range []string{"/p", "/q"} {
@@ -177,7 +188,7 @@ func TestAThiefCannotBlockHisRevocationWithRulesThatListManyGroups(t *testing.T)
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
-	s := stealKey(t)
+	s := stealKeyWithoutCharter(t)
 	groups := s.addManyGroups()
 	writers := format.UserSet{Users: []format.UserID{0, 1}, Groups: groups}
 	var rules []format.Rule
@@ -207,7 +218,7 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 	if testing.Short() {
 		t.Skip("the policy is large")
 	}
-	s := stealKey(t)
+	s := stealKeyWithoutCharter(t)
 	var dirs []string
 	for i := range 64 {
 		dir := fmt.Sprint("/protected", i)
@@ -236,12 +247,11 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 	s.checkShutOut()
 }
 
-// The anchors are true when the thief is revoked, so no rule is cut. Alice's saves make them stale afterwards.
+// The thief's rules are as large as can be. Their anchors are true when he is revoked, and Alice's saves make them stale afterwards.
 func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
-	openbug.Expect(t)
 	s := stealKey(t)
 	var dirs []string
-	for i := range 64 {
+	for i := range format.MaxProtected {
 		dir := fmt.Sprint("/protected", i)
 		s.thief.apply(client.Mkdir(dir, none))
 		s.thief.ok(s.thief.rule(dir, nil, who("bob"), true))
@@ -253,6 +263,12 @@ func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
 	for i := range rules {
 		rules[i].Writers = writers
 	}
+	if s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: rules[:8]}) == nil {
+		t.Fatal("a protected directory's rule lists 100,000 groups")
+	}
+	for i := range rules {
+		rules[i].Writers.Groups = writers.Groups[len(writers.Groups)-format.MaxProtectedSet+1:]
+	}
 	for part := range slices.Chunk(rules, 8) {
 		s.thief.ok(s.thief.AmendBare(s.thief.ctx, &format.Edits{Rules: part}))
 	}
@@ -261,11 +277,7 @@ func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
 		s.alice.apply(s.alice.file(dir+"/file", "hers"))
 	}
 	s.alice.apply(client.Mkdir("/new", none))
-	err := s.alice.rule("/new", nil, who("alice"), false)
-	if errors.Is(err, client.ErrTooLarge) {
-		openbug.Shown(t, "%v", err)
-	}
-	s.alice.ok(err)
+	s.alice.ok(s.alice.rule("/new", nil, who("alice"), false))
 }
 
 func TestARevocationInPartsReplacesEveryKeyAfterTheLastDeviceIsOut(t *testing.T) {

@@ -29,12 +29,16 @@ const privateZone format.RuleID = 1
 
 func stealKey(t *testing.T) *stolenKey {
 	cluster, alice, thief := start(t, 1)
+	return newStolenKey(cluster, alice, thief, func() { alice.ok(alice.SetAdmin(alice.ctx, "bob", true)) })
+}
+
+func newStolenKey(cluster *inproc.Cluster, alice, thief user, appoint func()) *stolenKey {
 	alice.apply(client.Mkdir("/keys", none))
 	alice.ok(alice.rule("/keys", who("carol"), who("alice", "carol"), false))
 	alice.apply(alice.file("/keys/old", "the old release key"))
-	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
+	appoint()
 	policy := must(thief.FreshPolicy(thief.ctx))
-	return &stolenKey{cluster, t, alice, thief, policy, must(thief.Zone(thief.ctx, "/keys/old"))}
+	return &stolenKey{cluster, alice.t, alice, thief, policy, must(thief.Zone(thief.ctx, "/keys/old"))}
 }
 
 // amend does not wait for the thief's answer, as a device that has revoked itself may get none.

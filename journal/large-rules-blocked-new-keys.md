@@ -13,5 +13,7 @@ With no rights left to take, that part changed nothing and was never sent. The p
 **The test.** `TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules` failed before.
 
 **The cost.** The same cut as in the earlier fix, with its warning. No format changes.
-A revocation that fits without a cut still makes none. If saves then make other amendments fail with "too much work", revoke the thief again.
-`TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment` shows that, and is expected to fail.
+A revocation that fits without a cut still makes none, so saves could then make other amendments fail with "too much work".
+
+**The cause, removed** (2027-01-08). Version 4 of apply lets a protected directory list 1,024 writers and 1,024 readers, so all 128 rules take under 2 MB. `TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment` now passes.
+A longer list from before may keep its length, or its rule could never be anchored again. So the cutting stays for those, and its tests run without a charter.

@@ -42,10 +42,15 @@ const MaxNote = 16 << 20
 
 // Limits of the policy.
 const (
-	MaxNodes      = 1024
-	MaxDevices    = 1 << 20
-	MaxProtected  = 128
-	MaxVouchers   = 64
+	MaxNodes     = 1024
+	MaxDevices   = 1 << 20
+	MaxProtected = 128
+	MaxVouchers  = 64
+
+	// MaxProtectedSet is how many users and groups a protected directory's writers, or its readers, can list.
+	// An amendment repeats every such rule whose anchor it changes, so all of them must fit in one.
+	MaxProtectedSet = 1024
+
 	maxLabel      = 255
 	maxWrappedKey = 256
 )

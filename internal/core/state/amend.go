@@ -89,6 +89,9 @@ func (p *Policy) edit(e *format.Edits) error {
 	if !p.keepsIdentities(e) {
 		return ErrIdentity
 	}
+	if p.Settings.Apply >= format.ApplyCharter && slices.ContainsFunc(e.Rules, p.outgrowsLimit) {
+		return ErrLongRule
+	}
 	// An update made before these must be made again. As it is void, not refused,
 	// those behind it are too, and keep their order.
 	outdates := func(r format.Rule) bool {
@@ -119,6 +122,25 @@ func (p *Policy) edit(e *format.Edits) error {
 			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
 		}),
 	)
+}
+
+// ErrLongRule refuses a rule with which a stolen key could make later amendments too large.
+var ErrLongRule = fmt.Errorf("a protected directory can list at most %d users and groups as writers, and as many as readers: put them in a group", format.MaxProtectedSet)
+
+// outgrowsLimit lets a set from before the limit keep its length, so that its rule can still be anchored or shortened.
+func (p *Policy) outgrowsLimit(r format.Rule) bool {
+	length := func(s *format.UserSet) int {
+		if s == nil {
+			return 0
+		}
+		return len(s.Users) + len(s.Groups)
+	}
+	var old format.Rule
+	if int(r.ID) < len(p.Rules) {
+		old = p.Rules[r.ID]
+	}
+	outgrows := func(s, old *format.UserSet) bool { return length(s) > max(length(old), format.MaxProtectedSet) }
+	return r.Chain > 0 && (outgrows(&r.Writers, &old.Writers) || outgrows(r.Readers, old.Readers))
 }
 
 // ErrIdentity refuses an amendment with which a stolen key could escape its revocation, or outlive it.

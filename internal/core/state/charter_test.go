@@ -169,3 +169,29 @@ func TestOnlyATrueBearerHasAPlaceWithoutBeingEnrolled(t *testing.T) {
 		}
 	}
 }
+
+func TestAProtectedRuleFromBeforeTheLimitCanKeepItsLengthButNotGrow(t *testing.T) {
+	old := fx.NewTeam(0, 1)
+	amend := func(p *state.Policy, e format.Edits) (*state.Policy, error) { return p.Amend(*old.Amendment(p, 0, e)) }
+	listing := func(n int) format.Edits { return fx.Protect("p", make([]format.UserID, n)...) }
+	p := fx.Must(amend(old.Policy, listing(2000)))
+	p = fx.Must(amend(p, old.Chartered(p, format.Edits{})))
+	for _, step := range []struct {
+		length int
+		want   error
+	}{{2001, state.ErrLongRule}, {2000, nil}, {1500, nil}, {1501, state.ErrLongRule}, {1, nil}, {1025, state.ErrLongRule}, {1024, nil}} {
+		next, err := amend(p, listing(step.length))
+		if !errors.Is(err, step.want) {
+			t.Fatalf("%d writers: %v", step.length, err)
+		}
+		if err == nil {
+			p = next
+		}
+	}
+	readers := listing(1)
+	readers.Rules[0].Readers = &format.UserSet{Groups: make([]format.GroupID, 1025)}
+	readers.Keys = []format.ZoneKey{{ID: 1, Zone: 1}}
+	if _, err := amendedBy0(chartered.Policy, readers); !errors.Is(err, state.ErrLongRule) {
+		t.Error("1025 readers:", err)
+	}
+}

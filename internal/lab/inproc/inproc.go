@@ -43,6 +43,12 @@ type Cluster struct {
 // the administrator. With none given, there are alice, bob and carol.
 func Start(t testing.TB, nodes int, users ...string) *Cluster {
 	t.Helper()
+	return start(t, nodes, users, func(*Cluster) {})
+}
+
+// start calls founded before any node runs.
+func start(t testing.TB, nodes int, users []string, founded func(*Cluster)) *Cluster {
+	t.Helper()
 	if len(users) == 0 {
 		users = []string{"alice", "bob", "carol"}
 	}
@@ -57,6 +63,7 @@ func Start(t testing.TB, nodes int, users ...string) *Cluster {
 	first := client.FirstRootKeys{File: c.RootKey(), RecoveryFile: c.RecoveryKey()}
 	c.Genesis, err = client.Found(t.Context(), client.Options{Home: c.Home(c.admin), RootKeys: client.RootKeys{First: first}}, c.infos)
 	c.must(err)
+	founded(c)
 	for i, l := range listeners {
 		c.start(i, l)
 	}

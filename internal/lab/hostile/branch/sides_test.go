@@ -11,9 +11,9 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/rootkey"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -46,7 +46,7 @@ func newWorld(t *testing.T, names ...string) *world {
 	return newWorldAt(t, format.ApplyVersion, names...)
 }
 
-// newWorldAt is newWorld for a file system that was founded under some version of apply.
+// newWorldAt is newWorld for a file system that was founded under version 3 or 4 of apply.
 func newWorldAt(t *testing.T, apply uint32, names ...string) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
@@ -58,14 +58,8 @@ func newWorldAt(t *testing.T, apply uint32, names ...string) *world {
 	nodes := []client.NodeInfo{{Key: key.Public(), Addr: listener.Addr().String()}}
 	fx.Must(client.NewDevice(w.home("founder"), "alice", "founder", nil))
 	w.ok(codec.Decode(fx.Must(client.Found(ctx, client.Options{Home: w.home("founder")}, nodes)), &w.genesis))
-	if a := &w.genesis.Amendment; apply < format.ApplyCharter {
-		a.Settings.Apply = apply
-		a.Charter = nil
-		a.Signature = w.keyOf("founder").Sign(a.Claim(a.Hash()))
-		w.ok(home.Dir(w.home("founder")).ChangeSettings(func(s *home.Settings) error {
-			s.Pin(a.Hash(), a.Nodes)
-			return nil
-		}))
+	if apply < format.ApplyCharter {
+		w.ok(inproc.RefoundWithoutCharter(w.home("founder"), &w.genesis.Amendment))
 	}
 	w.Branch = fx.Must(New(&w.genesis.Amendment, key))
 	w.grants = w.genesis.Grants
