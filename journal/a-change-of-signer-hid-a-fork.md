@@ -1,6 +1,6 @@
 # A change of signer during an exchange hid a fork
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md).
 
 **How it showed.** The servers held a revoked administrator's key, and had resumed with it on Bob's branch. His home had no endorsement of the thief's node. That node signed the head in his note, so Alice refused it.
 Before he read hers, the founding node signed his next head. He took her note for stale, and both went on. The servers could do that in every exchange.

@@ -1,6 +1,6 @@
 # A long lineage hid a fork, and long admissions made a note unreadable
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md).
 
 **How it showed.** While a stolen key was in office, its thief made more than 8 MiB of amendments, so no note had a lineage. His branch split off before a true resume, got a node, and went further in generations.
 Alice refused Bob's note, hers was stale to him, and both went on. With large enrolments the thief could also make Bob's note longer than the 16 MiB that anybody reads.

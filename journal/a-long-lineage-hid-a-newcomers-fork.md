@@ -1,6 +1,6 @@
 # A long lineage hid the fork of a newcomer, or of a recovered device
 
-Date: 2027-01-06. Status: current. Fixed, except that one case is only "unproven".
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed, except that one case is only "unproven".
 
 **How it showed.** The servers held a revoked administrator's key. On their branch they admitted a node, made over 8 MiB of amendments, and resumed. Carol joined there with a current invitation.
 Alice refused Carol's note, hers was stale to Carol, and neither had an alarm. The same happened to a recovered device that had first heard of the thief's node in an earlier generation.

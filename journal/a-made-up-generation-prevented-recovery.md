@@ -1,6 +1,6 @@
 # A note of a made-up generation prevented recovery for good
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that was admitted during an exchange hid a fork
 
-Date: 2027-01-06. Status: current. Fixed. A tester of the fixes for forks found this bug.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed. A tester of the fixes for forks found this bug.
 
 **How it showed.** A thief with a revoked administrator's key had resumed on Bob's side of a fork. Bob compared Alice's note, which was stale, and was told to send his own.
 The thief then admitted a node that signed Bob's heads, with no endorsement and no certificate. Alice refused Bob's note, and both went on.

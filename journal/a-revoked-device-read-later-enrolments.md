@@ -1,6 +1,6 @@
 # A revoked device read later enrolments
 
-Date: 2027-01-06. Status: current. Fixed in part. [The fix for devices that turn each other away](devices-that-turned-each-other-away-missed-their-fork.md) caused this bug, and a tester of that fix found it.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed in part. [The fix for devices that turn each other away](devices-that-turned-each-other-away-missed-their-fork.md) caused this bug, and a tester of that fix found it.
 
 **How it showed.** With honest servers, a revoked device asked a newcomer's listener for its head. It was also given the amendments that had enrolled the newcomer, with the names of users and devices. No key, file or counter leaked.
 

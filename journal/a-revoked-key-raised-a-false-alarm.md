@@ -1,6 +1,6 @@
 # A colleague with a revoked administrator's key raised a false alarm
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md).
 
 ## How it showed
 

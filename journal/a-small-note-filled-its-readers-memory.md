@@ -1,6 +1,6 @@
 # A small note could fill its reader's memory
 
-Date: 2027-01-06. Status: current. A developer found this bug by reading, while letting revoked devices [appeal](a-thief-stopped-gossip-by-revoking.md).
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). A developer found this bug by reading, while letting revoked devices [appeal](a-thief-stopped-gossip-by-revoking.md).
 
 **How it showed.** A note of 19 KB took 200 MiB once it was parsed. With 1,024 endorsements it would take 4 GiB, and any colleague can send one to a device that listens.
 

@@ -1,6 +1,6 @@
 # A thief stopped devices from swapping notes by revoking one
 
-Date: 2027-01-06. Status: current. Fixed, unless he also removes its node or [gives it a new one](an-added-node-hides-a-fork-from-an-appeal.md). A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed, unless he also removes its node or [gives it a new one](an-added-node-hides-a-fork-from-an-appeal.md). A [reviewer of the fixes for forks](reviewing-forks.md) found this bug.
 
 **How it showed.** The servers kept Bob on a branch where a stolen administrator's key still ruled, and the thief revoked Alice's device there. Bob's device then neither took her calls nor called her, so only notes that were swapped by hand showed the fork.
 

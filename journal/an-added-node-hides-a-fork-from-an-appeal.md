@@ -1,6 +1,6 @@
 # An added node hides a fork from an appeal
 
-Date: 2027-01-06. Status: current. Partly fixed. A tester of the fixes for forks found this bug.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Partly fixed. A tester of the fixes for forks found this bug.
 
 **How it showed.** The servers have forked Bob and Carol, and Bob's device turns hers away: it is revoked on his side, or a revoked key has enrolled it. Her side is a generation ahead,
 and a node that was admitted only there signs her heads, with a true endorsement and a true certificate. Calls in either direction raised no alarm. If they swapped notes by hand, Bob found the fork.

@@ -1,6 +1,6 @@
 # Devices that turned each other away missed their fork
 
-Date: 2027-01-06. Status: current. Fixed. This was left open by [the fix that let a revoked device appeal](a-thief-stopped-gossip-by-revoking.md).
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed. This was left open by [the fix that let a revoked device appeal](a-thief-stopped-gossip-by-revoking.md).
 
 **How it showed.** On his side of a fork, a thief with an administrator's key enrolled Carol and revoked Alice. On Alice's side that key was revoked, so Carol was a stranger there. Calls in either direction raised no alarm.
 

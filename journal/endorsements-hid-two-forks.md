@@ -1,6 +1,6 @@
 # Endorsements hid two forks
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md).
 
 The servers hold a revoked administrator's key, and keep Bob from the revocation. They raise the generation on his side, so Alice's notes are stale to him.
 She must then find the fork in his note, by [its endorsements](a-revoked-key-raised-a-false-alarm.md).

@@ -1,6 +1,6 @@
 # Notes could not prove their policy, and forks hid behind that
 
-Date: 2027-01-05. Status: current. Fixed, at the price of a false alarm in some older homes.
+Date: 2027-01-05. Status: replaced by [the charter](the-charter.md). Fixed, at the price of a false alarm in some older homes.
 
 ## How it showed
 

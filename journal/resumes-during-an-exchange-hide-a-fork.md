@@ -1,6 +1,6 @@
 # Resumes during an exchange hid a fork
 
-Date: 2027-01-06. Status: current. Fixed, except for a revocation on the other side, and for resumes that make [both notes stale](two-stale-notes-hide-a-fork.md). A tester of the fixes for forks found this bug.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed, except for a revocation on the other side, and for resumes that make [both notes stale](two-stale-notes-hide-a-fork.md). A tester of the fixes for forks found this bug.
 
 **How it showed.** The servers have forked Alice and Bob, and a stolen administrator's key is in office on both sides. Bob finds Alice's note stale, and is told to send his own.
 On her side the thief then resumes twice and revokes his key. On Bob's he resumes twice, and admits a node with no endorsement, which signs Bob's heads. Alice refused Bob's note, and both went on.

@@ -1,6 +1,6 @@
 # Notes raised false alarms in devices that could not prove their nodes
 
-Date: 2027-01-06. Status: current. Fixed for devices that can get certificates. A [reviewer of the fixes for forks](reviewing-forks.md) found these bugs.
+Date: 2027-01-06. Status: replaced by [the charter](the-charter.md). Fixed for devices that can get certificates. A [reviewer of the fixes for forks](reviewing-forks.md) found these bugs.
 
 ## How it showed
 
