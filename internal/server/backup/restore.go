@@ -64,6 +64,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		return s, errors.New("this node was not in the cluster at the time of the backup")
 	}
 	s.Size = l.Tip().Size()
+	s.Lacks = l.Lack().String()
 	seeding := Seeding{Voters: raftlog.FirstVoters(nodes)}
 	if j.Restoring != nil {
 		seeding, err = j.Restoring(Contents{l.Head(s.Size), l.Tip().State.Policy, l.Amendments(0, math.MaxUint64)})
@@ -218,7 +219,7 @@ func countMissing(ctx context.Context, l *ledger.Ledger, source *pack.Store) (in
 	err := l.ServedContents(ctx.Err, func(root format.Hash, levels uint8) error {
 		return cmp.Or(look([]format.Hash{root}), walker.Below(ctx, root, levels))
 	})
-	return int64(len(missing)), err
+	return int64(len(missing)), unlessWanted(err)
 }
 
 func restoreLedger(l *ledger.Ledger, data string) error {

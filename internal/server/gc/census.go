@@ -2,17 +2,22 @@ package gc
 
 import (
 	"context"
+	"errors"
 
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // These methods make a Collector the census.History of its ledger. Only one goroutine may call them.
 
-// ServedContents is the ledger's, and keeps rounds from pruning meanwhile.
+// ServedContents is the ledger's, and keeps rounds from pruning meanwhile. It passes over history that
+// no node has, or no node could be removed until that had expired.
 func (c *Collector) ServedContents(pace func() error, visit ledger.ContentFunc) error {
 	c.pruning.Lock()
 	defer c.pruning.Unlock()
-	return c.Ledger.ServedContents(pace, visit)
+	if err := c.Ledger.ServedContents(pace, visit); !errors.Is(err, ledger.ErrLost) {
+		return err
+	}
+	return nil
 }
 
 // AwaitCheckpoint returns once a checkpoint holds all that has been applied.

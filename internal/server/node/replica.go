@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +18,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/gc"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/raftlog"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
 const (
@@ -44,8 +44,8 @@ type replica struct {
 	awaitingCheckpoint atomic.Bool           // applying waits for a checkpoint
 	stalled            atomic.Pointer[error] // why that checkpoint has failed, if it has
 
-	unpatchable atomic.Bool // the ledger's damage is in records that no other node has
-	receiving   atomic.Bool // a snapshot is arriving, or being loaded
+	catchingUp atomic.Bool // the ledger is on its way to a target
+	lacksRoom  atomic.Bool // the last attempt to fetch anything has found the disk too full
 
 	// ledgerInUse is held, shared, by whatever works on the ledger in the background.
 	ledgerInUse sync.RWMutex
@@ -54,38 +54,33 @@ type replica struct {
 	membersMu sync.Mutex
 }
 
-// ledgerServices are a ledger and its front. A snapshot replaces both.
+// ledgerServices are a ledger and all that works on it. They stop while it catches up, and are then replaced.
 type ledgerServices struct {
 	ledger    *ledger.Ledger
 	frontend  *frontend.Frontend
 	collector *gc.Collector
+	stop      func() // leaves the ledger open
 	close     func() error
 	// reading is held, shared, by those who look at the ledger and whom close does not otherwise wait for.
 	reading *sync.RWMutex
 }
 
 func (n *Node) openReplica() (*replica, error) {
-	if err := n.recoverLedger(); err != nil {
+	if err := n.tidyLedgers(); err != nil {
 		return nil, err
 	}
 	r := &replica{node: n, damaged: make(chan error, 1), hurry: make(chan struct{}, 1)}
 	r.open, r.stop = context.WithCancel(context.Background())
 	r.close = sync.OnceValue(r.shutDown)
 	r.markers = markers{propose: r.Propose, proposed: map[marker]*markerRound{}}
-	err := r.openLedger()
-	if errors.Is(err, ledger.ErrDamaged) {
-		if err = r.discardLedger(err); err == nil {
-			err = r.openLedger()
-		}
-	}
-	if err != nil {
+	if err := r.openLedger(); err != nil {
 		return nil, err
 	}
 	r.membersMu.Lock()
 	log, err := raftlog.Open(raftlog.Config{
 		Dir: n.path("log"), Self: n.self, Founders: n.genesis.Amendment.Nodes, Endpoint: n.endpoint,
 		Machine: r, Logger: n.config.Logger, Pace: pace,
-		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail,
+		Digest: r.digest, Keep: n.config.keep, Refusal: n.refusal(), Failed: n.fail, Partial: r.current.Load().ledger.Partial(),
 		SetTerm:    func(term uint64) { r.current.Load().ledger.SetTerm(term) },
 		Term:       func() uint64 { return r.current.Load().ledger.Term() },
 		LastVoters: n.membership.lastVoters(), SaveVoters: n.membership.saveVoters,
@@ -101,19 +96,28 @@ func (n *Node) openReplica() (*replica, error) {
 	return r, nil
 }
 
-func (r *replica) ledgerOptions(name string) ledger.Options {
-	return ledger.Options{Dir: r.node.path(name), Logger: r.node.config.Logger, Closing: r.open.Done()}
-}
-
+// openLedger opens the node's ledger, or one in its place if it is too damaged, and serves from that.
 func (r *replica) openLedger() error {
 	n := r.node
-	options := r.ledgerOptions("ledger")
-	options.KnownDamaged = n.damaged.Load()
-	options.Upgrade = true
-	l, err := ledger.Open(options, &n.genesis)
-	if err != nil {
-		return err
+	open := func() (*ledger.Ledger, error) {
+		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true}
+		return ledger.Open(o, &n.genesis)
 	}
+	l, err := open()
+	if errors.Is(err, ledger.ErrDamaged) {
+		if err = r.setAsideUnopened(err); err == nil {
+			l, err = open()
+		}
+	}
+	if err == nil {
+		r.serve(l)
+	}
+	return err
+}
+
+// serve starts the services of a ledger.
+func (r *replica) serve(l *ledger.Ledger) {
+	n := r.node
 	counting := census.New(census.Config{
 		Blocks: n.blocks, CatchUp: r.markers.catchUp, Logger: n.config.Logger,
 		Leads: func() bool { s := r.Status(); return s.Ready && s.Leader },
@@ -140,16 +144,20 @@ func (r *replica) openLedger() error {
 	}
 	collecting.Go(func() { collector.Run(ctx) })
 	collecting.Go(func() { counting.Run(ctx, collector) })
-	reading := new(sync.RWMutex)
-	r.current.Store(&ledgerServices{l, f, collector, sync.OnceValue(func() error {
+	collecting.Go(func() { r.backfill(ctx, l) })
+	s := &ledgerServices{ledger: l, frontend: f, collector: collector, reading: new(sync.RWMutex)}
+	s.stop = sync.OnceFunc(func() {
 		stop()
 		f.Close()
 		collecting.Wait()
-		reading.Lock()
-		defer reading.Unlock()
+		s.reading.Lock()
+		defer s.reading.Unlock() // those who come later find the frontend closed
+	})
+	s.close = sync.OnceValue(func() error {
+		s.stop()
 		return l.Close()
-	}), reading})
-	return nil
+	})
+	r.current.Store(s)
 }
 
 func (r *replica) membersChanged() {
@@ -216,7 +224,7 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	if b.ledger.Tip().Header.Policy != policy {
 		r.membersChanged()
 	}
-	if b.ledger.Backlog() > maxBacklog || r.node.blocks.Backlogged() {
+	if b.ledger.Backlog() > heap.Buffer(maxBacklog, maxBacklog/8) || r.node.blocks.Backlogged() {
 		r.awaitCheckpoint(b.ledger)
 	}
 }
@@ -250,15 +258,6 @@ func (r *replica) digest() []byte {
 
 func (r *replica) Durable() uint64 { return r.current.Load().ledger.Durable() }
 
-func (r *replica) Snapshot(w io.Writer) error {
-	return r.withLedger(func(l *ledger.Ledger) error {
-		if r.node.damaged.Load() {
-			return r.sendPatched(w, l)
-		}
-		return l.Snapshot(w)
-	})
-}
-
 // withLedger keeps the ledger open while use runs, which must end once r.open has.
 func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
 	r.ledgerInUse.RLock()
@@ -270,7 +269,7 @@ func (r *replica) withLedger(use func(*ledger.Ledger) error) error {
 	return use(b.ledger)
 }
 
-// backup writes a snapshot that holds all that was committed before the call.
+// backup writes all of the ledger, which holds all that was committed before the call.
 func (r *replica) backup(w io.Writer) error {
 	if _, err := r.current.Load().frontend.Barrier(); err != nil {
 		return err
@@ -278,40 +277,7 @@ func (r *replica) backup(w io.Writer) error {
 	if err := r.checkpoint(); err != nil {
 		return err
 	}
-	return r.Snapshot(w)
-}
-
-func (r *replica) Restore(snapshot io.Reader) error {
-	r.receiving.Store(true)
-	defer r.receiving.Store(false)
-	if err := r.receiveLedger(snapshot); err != nil {
-		return err
-	}
-	return r.replaceLedger()
-}
-
-func (r *replica) receiveLedger(snapshot io.Reader) error {
-	if err := os.RemoveAll(r.node.path("ledger.new")); err != nil {
-		return err
-	}
-	return ledger.Receive(r.ledgerOptions("ledger.new"), snapshot)
-}
-
-// replaceLedger goes on with the ledger that was received.
-func (r *replica) replaceLedger() error {
-	n := r.node
-	r.ledgerInUse.Lock()
-	defer r.ledgerInUse.Unlock()
-	r.current.Load().close()
-	if err := n.installLedger("ledger.new"); err != nil {
-		return err
-	}
-	if err := r.openLedger(); err != nil {
-		return err
-	}
-	r.membersChanged()
-	n.blocks.Refill()
-	return nil
+	return r.withLedger(func(l *ledger.Ledger) error { return l.Snapshot(w) })
 }
 
 func (r *replica) checkpoint() error {

@@ -108,7 +108,7 @@ func enterCluster(data string, m *membership, plan rebuild.Plan) error {
 func (n *Node) retireOtherLedgers() error {
 	files, err := os.ReadDir(n.config.DataDir)
 	for _, file := range files {
-		if name := file.Name(); strings.HasPrefix(name, "ledger.damaged") || name == "ledger.old" {
+		if name := file.Name(); strings.HasPrefix(name, ownDamaged) || name == "ledger.old" {
 			err = errors.Join(err, n.setDataAside(name))
 		}
 	}
@@ -121,9 +121,6 @@ func (n *Node) setDataAside(name string) error {
 		return nil
 	}
 	kind, _, _ := strings.Cut(name, ".")
-	unused := kind + ".unused"
-	for i := 2; n.has(unused); i++ {
-		unused = fmt.Sprintf("%s.unused.%d", kind, i)
-	}
-	return durable.Rename(n.path(name), n.path(unused))
+	_, err := n.shelf.put(name, kind+".unused")
+	return err
 }

@@ -4,20 +4,23 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/device"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/server/ledger"
-	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
 // A pair is a cluster of two nodes that keep next to nothing of their logs.
@@ -99,104 +102,141 @@ func (p *pair) save(path string) uint64 {
 	return index
 }
 
-// If all nodes took such ledgers, none would have the updates in between.
-func TestALedgerThatTheLogHasLeftBehindIsNotTaken(t *testing.T) {
+// mend tells a node that its ledger is damaged, and waits until it has dealt with that.
+func (p *pair) mend(node int) {
+	before := p.replica(node)
+	before.damaged <- errors.New("a bad bit in old history")
+	p.waitFor("the replica is replaced", func() bool { return p.replica(node) != before })
+}
+
+func (p *pair) head(node int) format.Head {
+	return fx.Must(p.replica(node).current.Load().ledger.Target()).Head
+}
+
+func (p *pair) holds(node int, head format.Head) bool {
+	return p.replica(node).current.Load().ledger.Contains(head)
+}
+
+// If all nodes took older ledgers, none would have the updates in between.
+func TestASuccessorStandsWhereTheDamagedLedgerStood(t *testing.T) {
 	t.Parallel()
-	p := startPair(t)
-	n, r := p.nodes[0], p.replica(0)
-	p.waitFor("a ledger has come", func() bool { return n.fetchLedger(p.ctx, 0) })
-	saved := p.save("/later")
-	p.stop(1)
-	fx.Must(0, n.takeFetched(p.ctx, r))
-	if index := p.replica(0).Durable(); index < saved {
-		t.Errorf("the ledger has gone back to entry %d, and the log has lost all up to %d", index, saved)
+	for name, others := range map[string]func(*pair){
+		"are down": func(p *pair) { p.start(0) },
+		// No log has the last updates, as when the voters are lost and only a learner's ledger has them.
+		"have lost everything": func(p *pair) {
+			fx.Must(0, errors.Join(os.RemoveAll(p.path(0, "log")), os.RemoveAll(p.path(1, ""))))
+			p.start(0, 1)
+		},
+	} {
+		t.Run("the others "+name, func(t *testing.T) {
+			t.Parallel()
+			p := startPair(t)
+			p.save("/file")
+			p.stop(0, 1)
+			others(p)
+			index, head := p.replica(0).Durable(), p.head(0)
+			p.mend(0)
+			if now := p.replica(0).Durable(); now < index || !p.holds(0, head) || p.nodes[0].damaged.Load() {
+				t.Errorf("the ledger has gone from entry %d to %d", index, now)
+			}
+			p.waitFor("it has its history", func() bool { return !p.replica(0).current.Load().ledger.Wants() })
+		})
 	}
 }
 
-// No log has the last updates, as when the voters are lost and only a learner's ledger has them.
-func TestADamagedLedgerIsKeptIfNoOtherNodeHasItsUpdates(t *testing.T) {
+func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
-	saved := p.save("/file")
-	p.stop(0, 1)
-	fx.Must(0, os.RemoveAll(p.path(0, "log")))
-	fx.Must(0, os.RemoveAll(p.path(1, "")))
+	p.fork()
+	for i := range p.nodes { // so that no leader is elected
+		fx.Must(0, os.RemoveAll(p.path(i, "log")))
+	}
 	p.start(0, 1)
-	fx.Must(0, p.nodes[0].mend(p.ctx, p.replica(0), errors.New("a bad bit in old history")))
-	if index := p.replica(0).Durable(); index < saved {
-		t.Errorf("the ledger has gone back from entry %d to %d", saved, index)
+	own, foreign := p.head(0), p.head(1)
+	p.mend(0)
+	if !p.holds(0, own) || p.holds(0, foreign) {
+		t.Error("the node has changed its history")
 	}
 }
 
-func TestASalvageLeavesANodeAloneThatHasGotASnapshot(t *testing.T) {
+func TestALedgerWhoseHeadCannotBeReadIsReplacedByTheLeaders(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
 	p.save("/file")
-	p.stop(0, 1)
-	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
-	p.configs[0].keep = 0
+	head := p.head(0)
+	p.stop(0)
+	p.spoil(0, ledgerFolder)
 	p.start(0)
-	n, r := p.nodes[0], p.replica(0)
-	n.setAside.mu.Lock() // which holds the salvage up
-	resume := sync.OnceFunc(n.setAside.mu.Unlock)
-	defer resume()
-	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
-	time.Sleep(firstSalvageAfter + time.Second/2)
-	p.start(1)
-	p.waitFor("node 0 is ready", func() bool { return r.Status().Ready })
+	p.waitFor("node 0 has everything", func() bool { return p.nodes[0].Stats().Ready() && p.holds(0, head) })
+	p.waitFor("the damaged ledger is kept", func() bool { return p.nodes[0].shelf.has(unused) })
+}
 
-	resume()
-	for range 2 { // there is room for the second once the salvage has ended
-		n.introduced <- introduction{}
+func TestALedgerOfAnotherHistoryIsSetAsideForTheLeaders(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.fork()
+	fx.Must(0, os.Rename(p.path(1, ledgerFolder), p.path(0, "foreign")))
+	fx.Must(0, os.RemoveAll(p.path(1, "")))
+	p.start(0, 1)
+	p.waitFor("node 1 is ready", func() bool { return p.nodes[1].Stats().Ready() })
+	p.stop(1)
+	fx.Must(0, errors.Join(os.RemoveAll(p.path(1, ledgerFolder)), os.Rename(p.path(0, "foreign"), p.path(1, ledgerFolder))))
+	fx.Must(0, ledger.Renumber(ledger.Options{Dir: p.path(1, ledgerFolder)}, 0))
+	head := p.head(0)
+	p.start(1)
+	p.waitFor("node 1 has the leader's history", func() bool { return p.nodes[1].Stats().Ready() && p.holds(1, head) })
+	if kept := fx.Must(p.nodes[1].shelf.target(unused)); p.holds(1, kept.Head) {
+		t.Error("the ledger that was kept is not the foreign one")
 	}
-	if p.replica(0) != r {
+}
+
+func TestResumingLeavesANodeAloneThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.save("/file")
+	n, r := p.nodes[0], p.replica(0)
+	fx.Must(0, n.resume(p.ctx, r, fx.Must(r.current.Load().ledger.Target())))
+	if p.replica(0) != r || n.shelf.has(successorFolder) {
 		t.Error("the node has restarted its replica, and dropped its clients")
 	}
 }
 
-func TestNoSalvageBeginsWhileASnapshotIsLoaded(t *testing.T) {
+func TestANodeDoesNotResumeWhileItCatchesUp(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
-	p.stop(1)
-	r := p.replica(0)
+	p.save("/file")
 	var snapshot bytes.Buffer
-	fx.Must(0, r.Snapshot(&snapshot))
+	fx.Must(0, p.replica(1).Snapshot(&snapshot))
+	p.stop(0, 1)
+	fx.Must(0, os.Rename(p.path(0, ledgerFolder), p.path(0, "aside")))
+	p.start(0)
+	r := p.replica(0)
 	var restoring sync.WaitGroup
 	defer restoring.Wait()
 	old := r.current.Load()
-	old.reading.RLock() // which holds the change of ledgers up
+	old.reading.RLock() // which holds the catching up back
 	defer old.reading.RUnlock()
 	restoring.Go(func() { r.Restore(&snapshot) })
-	p.waitFor("the old ledger is being closed", old.frontend.Closed)
-	if !r.receiving.Load() {
-		t.Error("the node says that no snapshot is on its way")
+	p.waitFor("the ledger's services are being stopped", old.frontend.Closed)
+	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, ownDamaged)))
+	if r.strandedBehind() != nil {
+		t.Error("the node would make a second ledger")
+	}
+	status := fx.Must(device.AskNode(p.ctx, p.configs[0].Listener.Addr().String()))
+	if status.Ready || !strings.Contains(status.Trouble, "catching up") {
+		t.Errorf("the node says %+v", status)
 	}
 }
 
 func TestALedgerIsPutBackIfACrashCameBeforeItsSuccessor(t *testing.T) {
 	t.Parallel()
-	p := startPair(t)
-	saved := p.save("/file")
-	p.stop(0, 1)
-	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "ledger.old")))
-	p.start(0)
-	if index := p.replica(0).Durable(); index < saved {
-		t.Errorf("the ledger has gone back from entry %d to %d", saved, index)
-	}
-}
-
-func TestWithoutALeaderASuccessorNeedsWhatTheLastCheckpointHolds(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	saved := p.save("/file")
-	p.stop(0, 1)
-	p.start(0)
-	r := p.replica(0)
-	log := r.log.Load()
-	p.waitFor("the log is replayed", func() bool { return log.Status().Applied >= log.Status().Commit })
-	r.current.Load().ledger.Skip(saved + 1_000_000)
-	if oldest := r.closeForSuccessor(); oldest < r.Durable() {
-		t.Errorf("a ledger at entry %d may replace one at %d", oldest, r.Durable())
+	for _, name := range []string{"ledger.old", ownDamaged} {
+		p := startPair(t)
+		saved := p.save("/file")
+		p.stop(0, 1)
+		fx.Must(0, os.Rename(p.path(0, ledgerFolder), p.path(0, name)))
+		p.start(0)
+		p.waitFor("the node has gone on from "+name, func() bool { return p.replica(0).Durable() >= saved })
 	}
 }
 
@@ -213,17 +253,13 @@ func TestALedgerThatWasSetAsideOutlastsAnEmptyOne(t *testing.T) {
 	p := startPair(t)
 	saved := p.save("/file")
 	p.stop(0, 1)
-	fx.Must(0, os.Rename(p.path(0, "ledger"), p.path(0, "aside")))
+	fx.Must(0, os.Rename(p.path(0, ledgerFolder), p.path(0, "aside")))
 	p.start(0)
 	p.stop(0)
-	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
-	p.spoil(0, "ledger")
+	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, ownDamaged)))
+	p.spoil(0, ledgerFolder)
 	p.start(0)
-	p.waitFor("the ledger is salvaged", func() bool {
-		n := p.nodes[0]
-		fx.Must(0, n.replica.Load().withSetAside(func(*ledger.Remains) error { return nil }))
-		return n.replica.Load().Durable() >= saved
-	})
+	p.waitFor("the node has gone on from it", func() bool { return p.replica(0).Durable() >= saved })
 }
 
 // fork leaves both nodes stopped, with different histories.
@@ -252,99 +288,76 @@ func (p *pair) fork() {
 	fx.Must(0, os.Rename(kept, p.path(0, "")))
 }
 
-func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverSalvagesIt(t *testing.T) {
+func TestANodeThatIsWellAgainKeepsOnlyALedgerOfAnotherHistoryAndNeverResumesIt(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
 	p.fork()
-	fx.Must(0, os.CopyFS(p.path(0, "ledger.damaged"), os.DirFS(p.path(0, "ledger"))))
-	fx.Must(0, os.Rename(p.path(1, "ledger"), p.path(0, "foreign")))
+	fx.Must(0, os.Rename(p.path(1, ledgerFolder), p.path(0, "foreign")))
+	fx.Must(0, os.CopyFS(p.path(0, ownDamaged), os.DirFS(p.path(0, ledgerFolder))))
+	fx.Must(0, os.Rename(p.path(0, "foreign"), p.path(0, ownDamaged+".2")))
 	fx.Must(0, os.RemoveAll(p.path(1, "")))
-	fx.Must(0, os.MkdirAll(p.path(1, ""), 0o700))
-	fx.Must(0, os.Rename(p.path(0, "foreign"), p.path(1, "ledger.damaged")))
 	p.start(0, 1)
-	for i, wantKept := range []bool{false, true} {
-		p.waitFor("the ledger is no longer set aside", func() bool {
-			p.replica(i).retireSetAside()
-			_, err := os.Stat(p.path(i, "ledger.damaged"))
-			return err != nil
-		})
-		_, err := os.Stat(p.path(i, "ledger.unused"))
-		if kept := err == nil; kept != wantKept {
-			t.Errorf("node %d has kept it: %v", i, kept)
-		}
+	shelf := &p.nodes[0].shelf
+	p.waitFor("no damaged ledger is left", func() bool { return len(shelf.names(ownDamaged)) == 0 })
+	if kept := shelf.names(unused); len(kept) != 1 || p.holds(0, fx.Must(shelf.target(kept[0])).Head) {
+		t.Errorf("it has kept %v", kept)
 	}
 }
 
 func TestNoLedgerThatWasKeptIsDeletedToMakeRoomForAnother(t *testing.T) {
-	t.Parallel()
-	p := startPair(t)
-	p.save("/file")
-	p.stop(0)
-	fx.Must(0, os.CopyFS(p.path(0, "aside"), os.DirFS(p.path(0, "ledger"))))
-	p.start(0)
-	n, r := p.nodes[0], p.replica(0)
-	// keep stands for a ledger that may hold the only copy of some saves.
-	keep := func(name, saves string) {
-		fx.Must(0, os.MkdirAll(p.path(0, name), 0o700))
-		fx.Must(0, os.WriteFile(p.path(0, name+"/"+saves), nil, 0o600))
-	}
-	wantKept := func(saves string) {
-		if len(fx.Must(filepath.Glob(p.path(0, "ledger.*/"+saves)))) != 1 {
-			t.Errorf("the %s ledger is gone", saves)
+	s := &shelf{dir: t.TempDir()}
+	for i, as := range []string{unused, unused, ownDamaged, ownDamaged, unused, ownDamaged} {
+		fx.Must(0, os.MkdirAll(filepath.Join(s.dir, ledgerFolder, fmt.Sprint("saves", i)), 0o700))
+		fx.Must(s.put(ledgerFolder, as))
+		if kept := fx.Must(filepath.Glob(s.dir + "/ledger.*/saves*")); len(kept) != i+1 || len(s.names(ownDamaged, unused)) != i+1 {
+			t.Fatalf("of %d ledgers, it has kept %v", i+1, kept)
 		}
 	}
-	keep("ledger.unused", "first")
-	fx.Must(0, os.Rename(p.path(0, "aside"), p.path(0, "ledger.damaged")))
-	p.waitFor("the ledger is no longer set aside", func() bool {
-		r.retireSetAside()
-		return !n.has("ledger.damaged")
-	})
-	wantKept("first")
-
-	p.stop(0)
-	keep("ledger.damaged", "second")
-	fx.Must(0, r.discardLedger(ledger.ErrDamaged))
-	wantKept("second")
-
-	keep("ledger.unused", "third")
-	keep("ledger", "fourth")
-	fx.Must(0, r.discardLedger(ledger.ErrDamaged))
-	wantKept("third")
-	wantKept("fourth")
 }
 
-func TestADamagedLedgerIsNotReplacedByOneOfAnotherHistory(t *testing.T) {
+func TestANodeThatWasAwayGoesOnInItsOwnLedger(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
-	p.fork()
-	for i := range p.nodes { // so that no leader is elected
-		fx.Must(0, os.RemoveAll(p.path(i, "log")))
+	p.save("/first")
+	p.stop(1)
+	old := filepath.Join(t.TempDir(), "data")
+	fx.Must(0, os.CopyFS(old, os.DirFS(p.path(1, ""))))
+	p.start(1)
+	p.save("/missed")
+	p.stop(1)
+	fx.Must(0, errors.Join(os.RemoveAll(p.path(1, "")), os.Rename(old, p.path(1, ""))))
+	p.start(1)
+	own, head := p.replica(1).current.Load().ledger, p.head(0)
+	p.waitFor("node 1 has caught up", func() bool { return p.nodes[1].Stats().Log.Ready && p.holds(1, head) })
+	if p.replica(1).current.Load().ledger != own || own.Wants() {
+		t.Error("it has not replayed what it missed")
 	}
-	p.start(0, 1)
-	n, r := p.nodes[0], p.replica(0)
-	p.waitFor("node 1 gives its ledger", func() bool {
-		return raftlog.FetchSnapshot(p.ctx, n.endpoint, n.others()[0], 0, func(in io.Reader) error {
-			_, err := io.Copy(io.Discard, in)
-			return err
-		}) == nil
-	})
-	if n.fetchLedger(p.ctx, 0) {
-		t.Error("it is fetched while the node's own is open")
-	}
-	r.close()
-	if n.fetchLedger(p.ctx, 0) {
-		t.Error("it is fetched while the node's own is closed")
-	}
+	p.save("/later")
 }
 
-func TestALedgerWhoseHeadCannotBeReadIsReplacedByOneOfItsOwnHistory(t *testing.T) {
+// Node 1 has a new disk, and no room for old history.
+func TestALeavingNodeIsNotDrainedWhileOthersLackItsHistory(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
 	p.save("/file")
-	p.replica(0).close()
-	p.spoil(0, "ledger")
-	p.waitFor("a ledger has come", func() bool {
-		p.replica(1).hurryCheckpoint()
-		return p.nodes[0].fetchLedger(p.ctx, 0)
-	})
+	leaving := p.nodes[0]
+	if !leaving.othersHaveHistory(p.ctx) {
+		t.Error("it must wait for a node that has everything")
+	}
+	p.stop(1)
+	if leaving.othersHaveHistory(p.ctx) {
+		t.Error("it may leave while no other node answers")
+	}
+	fx.Must(0, os.RemoveAll(p.path(1, ledgerFolder)))
+	p.configs[1].backfillReserve = math.MaxUint64
+	p.start(1)
+	p.waitFor("node 1 says why it waits", func() bool { return strings.Contains(p.nodes[1].Stats().Trouble(), "no room for the history") })
+	p.waitFor("node 1 serves", func() bool { return p.nodes[1].Stats().Log.Ready })
+	if leaving.othersHaveHistory(p.ctx) || p.nodes[1].Stats().Ready() {
+		t.Error("it may leave while the other node lacks its history")
+	}
+	p.stop(1)
+	p.configs[1].backfillReserve = 0
+	p.start(1)
+	p.waitFor("node 0 may leave", func() bool { return leaving.othersHaveHistory(p.ctx) && p.nodes[1].Stats().Ready() })
 }
