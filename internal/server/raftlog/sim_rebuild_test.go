@@ -87,7 +87,10 @@ func (s *simulation) rebuild(left ...*simNode) {
 		return
 	}
 	stateOf := func(n *simNode) simState { return n.process.machine.state }
-	source := slices.MaxFunc(left, func(a, b *simNode) int { return cmp.Compare(stateOf(a).Index, stateOf(b).Index) })
+	isMember := func(n *simNode, in simState) bool { return int(n.id) < max(s.founders, int(in.Members)) }
+	// The command refuses a plan from a ledger that does not list its own node.
+	candidates := slices.DeleteFunc(slices.Clone(left), func(n *simNode) bool { return !isMember(n, stateOf(n)) })
+	source := slices.MaxFunc(candidates, func(a, b *simNode) int { return cmp.Compare(stateOf(a).Index, stateOf(b).Index) })
 	kept := stateOf(source)
 	var best Tail
 	for _, n := range left {
@@ -102,8 +105,7 @@ func (s *simulation) rebuild(left ...*simNode) {
 
 	voters := []format.NodeID{source.id}
 	for _, n := range left {
-		isMember := int(n.id) < max(s.founders, int(kept.Members))
-		if n != source && isMember && kept.States[n.id] == format.NodeActive && len(voters) < MaxVoters {
+		if n != source && isMember(n, kept) && kept.States[n.id] == format.NodeActive && len(voters) < MaxVoters {
 			voters = append(voters, n.id)
 		}
 	}
