@@ -84,7 +84,7 @@ func (c countingConn) Write(p []byte) (int, error) {
 }
 
 // LastProgress says when slow work last advanced, for a caller who wants to give up after
-// a time of silence. Verified progress, such as a block that is stored or history that is
-// replayed, comes to an end. Apparent progress is a part of a large message, and dishonest
-// servers can make that up for ever.
+// a time of silence. Verified progress, such as a block that is stored, comes to an end. Apparent
+// progress is a part of a large message, or history that is replayed, and dishonest servers can make
+// that up for ever. A replay that is given up, even that of a recovery, goes on from there the next time.
 func (c *Client) LastProgress() (verified, apparent time.Time) { return c.activity.Last() }

@@ -30,8 +30,8 @@ func (a *Activity) Last() (verified, apparent time.Time) {
 	return verified, apparent
 }
 
-// noteReplayed counts epochs as progress if users had signed something in them before the
-// device began to wait. Nodes can add later ones, and empty ones, for ever. d.mu is held.
+// noteReplayed counts epochs as progress if users had signed something in them before the device began
+// to wait. That is only apparent, since a colleague can backdate any number of seals. d.mu is held.
 func (d *Device) noteReplayed(epochs []proof.Epoch) {
 	if !d.outstanding() {
 		return
@@ -43,7 +43,7 @@ func (d *Device) noteReplayed(epochs []proof.Epoch) {
 	}
 	for i := range epochs {
 		if slices.ContainsFunc(epochs[i].Counted, isEarlier) {
-			d.config.Activity.NoteVerified()
+			d.config.Activity.NoteApparent()
 			return
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 func TestOnlyHistoryFromBeforeAWaitIsProgress(t *testing.T) {
@@ -17,12 +16,13 @@ func TestOnlyHistoryFromBeforeAWaitIsProgress(t *testing.T) {
 		return proof.Epoch{Counted: []format.Counted{{Structure: format.Structure{Op: format.OpSeal, SealedAt: at.UnixNano()}}}}
 	}
 	s.locked(func(d *Device) {
+		d.config.Activity.apparent.Store(nil)
 		d.noteReplayed([]proof.Epoch{{}, sealedAt(time.Now().Add(time.Second))})
-		if verified, _ := d.config.Activity.Last(); !verified.IsZero() {
+		if _, apparent := d.config.Activity.Last(); !apparent.IsZero() {
 			t.Error("an empty epoch or a later one is progress")
 		}
 		d.noteReplayed([]proof.Epoch{sealedAt(time.Now().Add(-time.Hour))})
-		if verified, _ := d.config.Activity.Last(); verified.IsZero() {
+		if _, apparent := d.config.Activity.Last(); apparent.IsZero() {
 			t.Error("an earlier epoch is no progress")
 		}
 	})
@@ -48,7 +48,6 @@ func TestANodeIsBelievedToBeCheckingOnlyAsLongAsTheBlocksNeed(t *testing.T) {
 // Bob awaits a read that is never answered. Meanwhile Alice signs one seal after another, each
 // dated an hour ago, and the servers show him those. --timeout runs from the last verified progress.
 func TestBackdatedSealsCannotPutOffATimeoutForEver(t *testing.T) {
-	openbug.Expect(t)
 	s := newStage(t)
 	go s.bob.Read(s.ctx, quickStat(""))
 	s.awaitRead()
@@ -62,5 +61,5 @@ func TestBackdatedSealsCannotPutOffATimeoutForEver(t *testing.T) {
 			return
 		}
 	}
-	openbug.Shown(t, "the timeout has begun anew %d times, for seals that were made during the wait", rounds)
+	t.Errorf("the timeout has begun anew %d times, for seals that were made during the wait", rounds)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -62,40 +61,6 @@ func (d *Device) mayLeave() error {
 		return fmt.Errorf("%w: this device has never worked, so it has nothing to lose: join again with a new home and a new invitation", verify.ErrNoResume)
 	}
 	return nil
-}
-
-// Successor starts one, and has it take over the device's counter as the
-// servers' history has it. The caller closes it, or gives it to Succeed.
-func (d *Device) Successor(ctx context.Context) (*Device, error) {
-	if err := d.mayLeave(); err != nil {
-		return nil, err
-	}
-	c := d.config
-	c.Dir, c.OnAlarm, c.Logger = filepath.Join(c.Dir, successorDir), nil, slog.New(slog.DiscardHandler)
-	c.Invited = nil // it may name the branch that is being left
-	c.Charter = d.Charter()
-	if err := keepSpent(d.config.Dir); err != nil {
-		return nil, err
-	}
-	if err := os.RemoveAll(c.Dir); err != nil {
-		return nil, err
-	}
-	// A node that was removed on one side may be all there is on the other.
-	c.Nodes = append(c.Nodes[:len(c.Nodes):len(c.Nodes)], d.nodes()...)
-	next, err := Open(c)
-	if err != nil {
-		return nil, err
-	}
-	if _, _, err = next.Policy(ctx); err == nil {
-		next.mu.Lock()
-		err = next.sealAll(ctx)
-		next.mu.Unlock()
-	}
-	if err != nil {
-		next.Close(ctx)
-		return nil, err
-	}
-	return next, nil
 }
 
 // HistoryContains reports whether the history that the device has accepted goes through a head.
