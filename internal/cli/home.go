@@ -18,6 +18,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/cmdproxy"
+	"forkguard.dev/forkguard/internal/access/mount"
 )
 
 // One process at a time holds a home. Short commands take turns. A process
@@ -102,7 +103,7 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 			stopHosting = a.hostSoon(ctx, c, stalledAfter)
 		}
 	}
-	err = a.watch(ctx, c, do)
+	err = a.watch(ctx, c, a.afterDeferred(do))
 	stopHosting()
 	err = a.release(ctx, c, err)
 	messages.flush()
@@ -129,21 +130,27 @@ type hostMount interface {
 	LostLocks() []string
 }
 
-// afterDeferred makes a guest's job come after what the host's mount has deferred, and under the mount's locks.
+// afterDeferred makes a job come after what this home's mounts have deferred, and under the locks of one that is running.
 func (a *app) afterDeferred(do job) job {
-	mount := a.mounted.Load()
-	if mount == nil || a.offline {
+	if a.offline {
 		return do
 	}
 	return func(ctx context.Context, c *client.Client) error {
-		err := (*mount).Drain(ctx)
+		host := a.mounted.Load()
+		if host == nil {
+			if err := mount.SaveDeferred(ctx, c, a.home, slog.New(warnings{a})); err != nil {
+				return err
+			}
+			return do(ctx, c)
+		}
+		err := (*host).Drain(ctx)
 		if err != nil && ctx.Err() != nil {
 			err = client.ErrNoAnswer
 		}
 		if err != nil {
 			return fmt.Errorf("%w: the mount has changes to save first", err)
 		}
-		return do((*mount).Fenced(ctx), c)
+		return do((*host).Fenced(ctx), c)
 	}
 }
 
@@ -205,7 +212,7 @@ func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
 		a.say("forkguard: other commands on this home will have to wait: %v", err)
 		stopHosting = func() {}
 	}
-	err = a.monitored(ctx, c, do)
+	err = a.monitored(ctx, c, a.afterDeferred(do))
 	leave()
 	stopHosting()
 	return a.release(ctx, c, err)

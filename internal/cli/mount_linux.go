@@ -34,8 +34,10 @@ are meant to be used together, for builds:
 show in order, and your own show at once.
 
 --writeback gives up close: in directories that nobody else is writing in, changes
-are saved in order a moment later, and only fsync waits for them. If they cannot be
-saved after all, they are kept in the home, in the folder "unsaved".`,
+are saved in order a moment later, and only fsync waits for them. Until then umount
+fails as busy: run "sync DIR" first. If the mount dies, the next command on its home
+saves them. If they cannot be saved after all, they are kept in the home, in the
+folder "unsaved".`,
 		Example: "  forkguard mount ~/team\n  forkguard mount --stale 10s --writeback /build",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -42,6 +42,9 @@ func newStatus(a *app) *cobra.Command {
 				if kept := mount.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}
+				if mount.HasDeferred(home) {
+					fields = append(fields, field{"deferred_changes", "waiting to be saved"})
+				}
 				if host := a.mounted.Load(); host != nil {
 					if lost := (*host).LostLocks(); len(lost) > 0 {
 						fields = append(fields, field{"lost_locks", strings.Join(lost, "; ")})

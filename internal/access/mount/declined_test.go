@@ -20,7 +20,8 @@ func TestAChangeWhoseLeaseEndsWhileItIsCheckedCanBeSavedAtOnce(t *testing.T) {
 	for errors.Is(err, client.ErrLocked) {
 		_, err = alice.Own(ctx, "/d")
 	}
-	f := &fileSystem{client: alice, queue: newQueue(alice, Options{}, nil)}
+	f := newFileSystem(ctx, alice, Options{})
+	f.queue = newQueue(alice, f.Options, nil)
 	mkdir := newTicket(actionMkdir, "/d/e", client.Mkdir("/d/e", client.Attr{}))
 	checked := false
 	deferred := f.deferChange(ctx, mkdir, func() []effect {

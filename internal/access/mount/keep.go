@@ -4,7 +4,6 @@ package mount
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -33,9 +31,9 @@ func keepUnsaved(home, report string, tickets []*ticket) (string, error) {
 	fmt.Fprintf(&list, "%s\n\n", report)
 	for i, t := range tickets {
 		fmt.Fprintf(&list, "%s\t%s", t.action, strings.Join(t.paths, "\t"))
-		if t.file != nil {
+		if t.action == actionWrite {
 			name := fmt.Sprintf("%04d-%.60s", i, path.Base(t.paths[0]))
-			if err := keepFile(filepath.Join(dir, name), t.file); err != nil {
+			if err := keepFile(filepath.Join(dir, name), t.data); err != nil {
 				errs = append(errs, err)
 				name = "(no copy could be kept)"
 			}
@@ -55,13 +53,13 @@ func discardKept(home, dir string) {
 	}
 }
 
-// keepFile writes a whole copy or none. It needs no server, as a deferred file is in memory.
-func keepFile(name string, file *client.File) error {
+// keepFile writes a whole copy or none.
+func keepFile(name string, data []byte) error {
 	out, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteTo(context.Background(), out)
+	_, err = out.Write(data)
 	if err := errors.Join(err, out.Sync(), out.Close()); err != nil {
 		return errors.Join(err, os.Remove(name))
 	}

@@ -84,17 +84,12 @@ func TestAClosedFileIsSavedOrCanBeKeptWithNoServer(t *testing.T) {
 }
 
 func TestACopyThatFailedIsNotListedAsKept(t *testing.T) {
-	b := newLockBench(t)
-	write := newTicket(actionWrite, "/f")
-	write.file = b.fs.client.OpenInfo(client.Info{Mode: os.ModeDir}) // It cannot be read.
+	write := newTicket(actionWrite, "/f\x00") // No copy can have that name.
 	dir, err := keepUnsaved(t.TempDir(), "the lease was lost", []*ticket{write})
 	if err == nil {
 		t.Error("the failure was not reported")
 	}
-	if _, err := os.Stat(filepath.Join(dir, "0000-f")); err == nil {
-		t.Error("a partial copy is left")
-	}
-	if list, err := os.ReadFile(filepath.Join(dir, "changes.txt")); !strings.Contains(string(list), "/f\t(no copy could be kept)\n") {
+	if list, err := os.ReadFile(filepath.Join(dir, "changes.txt")); !strings.Contains(string(list), "/f\x00\t(no copy could be kept)\n") {
 		t.Errorf("the list is %q, %v", list, err)
 	}
 }

@@ -5,6 +5,8 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -65,13 +67,17 @@ func (l *losses) unheard() error {
 	return nil
 }
 
-// untold returns a loss that no fsync has reported, or nil.
+// untold returns a loss that no fsync has reported, and tells of changes that are still queued.
 func (q *queue) untold() error {
 	if q == nil {
 		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if len(q.tickets) > 0 {
+		waiting := fmt.Errorf("%d deferred changes are not known to be saved; the next command on this home saves them", len(q.tickets))
+		return errors.Join(q.losses.untold, waiting)
+	}
 	return q.losses.untold
 }
 
@@ -143,6 +149,10 @@ func (f *fileSystem) syncDeferred(ctx context.Context, n *node, thread uint32) e
 
 // processOf returns a thread's process, or 0 if that cannot be seen.
 func (f *fileSystem) processOf(thread uint32) uint32 {
+	if last := f.queue.lastProcess.Load(); kernel.Thread(thread).IsIn(last) {
+		return last
+	}
 	process, _ := strconv.ParseUint(kernel.Thread(thread).Status()["Tgid"], 10, 32)
+	f.queue.lastProcess.Store(uint32(process))
 	return uint32(process)
 }

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -78,6 +79,9 @@ func runJob(ctx context.Context, text string) error {
 		return err
 	}
 	j.TempDir = j.Home
+	if err := mount.SaveDeferred(ctx, c, j.Home, slog.Default()); err != nil {
+		return err
+	}
 	m, err := mount.Start(c, j.Dir, j.Options)
 	if err != nil {
 		return err

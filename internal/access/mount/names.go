@@ -363,7 +363,7 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, from, to string, now
 	if f.infoOf(r.node).IsLinked() {
 		changes = changes[:1] // Setting attributes would need the right to write at every name.
 	}
-	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes}
+	t := &ticket{record: record{action: actionRename, paths: []string{from, to}}, changes: changes}
 	if f.deferFor(ctx, r.node, t, f.planAnchored(ctx, r.anchors, f.planRename(ctx, r, from, to, now))) {
 		return 0, nil
 	}

@@ -14,7 +14,7 @@ func TestARefusalHoldsBackOnlyWhatMayDependOnIt(t *testing.T) {
 		{failed, true},
 		{newTicket(actionWrite, "/a/newer"), false},
 		{newTicket(actionWrite, "/a/new/f"), true},
-		{&ticket{action: actionRename, paths: []string{"/a/new/f", "/b/f"}}, true},
+		{&ticket{record: record{action: actionRename, paths: []string{"/a/new/f", "/b/f"}}}, true},
 		{newTicket(actionSetAttr, "/b/f"), true},
 		{newTicket(actionWrite, "/b/unrelated"), false},
 		{newTicket(actionRemove, "/c/original"), true},

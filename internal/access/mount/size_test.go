@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"crypto/rand"
 	"os"
 	"strings"
 	"testing"
@@ -58,12 +59,14 @@ func TestAFileThatGrowsOrShrinksIsReadWholeOnceALockIsGranted(t *testing.T) {
 func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	const large = 3 << 20
+	const large = 6 << 20
+	text := make([]byte, large)
+	rand.Read(text)
 	write(t, b+"/f", "")
 	holder := open(t, a+"/f", os.O_RDWR)
 	for i := range 20 {
 		for _, size := range []int{large, large/2 + 10_001*i} {
-			check(t, os.Truncate(b+"/f", int64(size)))
+			check(t, os.WriteFile(b+"/f", text[:size], 0))
 			check(t, flock(holder, unix.LOCK_EX))
 			got := 0
 			for piece, n := make([]byte, 64<<10), 1; n > 0; got += n {

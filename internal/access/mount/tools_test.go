@@ -65,6 +65,9 @@ func startMountOn(t *testing.T, dir string, cmd *exec.Cmd) *mounted {
 	check(t, errors.Join(cmd.Start(), stderr.Close()))
 	m, log := &mounted{cmd, dir, make(chan string, 1)}, bufio.NewReader(pipe)
 	first, _ := log.ReadString('\n')
+	for strings.Contains(first, "level=WARN") || strings.Contains(first, "warning:") { // of what an earlier mount has left
+		first, _ = log.ReadString('\n')
+	}
 	go func() {
 		defer pipe.Close()
 		rest, _ := io.ReadAll(log)

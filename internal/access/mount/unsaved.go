@@ -19,3 +19,14 @@ func Unsaved(home string) []string {
 	}
 	return dirs
 }
+
+const (
+	deferLogName   = "deferred"
+	deferLogHeader = "forkguard deferred changes 1\n"
+)
+
+// HasDeferred reports whether a mount has changes in a home's log that may not be saved yet.
+func HasDeferred(home string) bool {
+	info, err := os.Stat(filepath.Join(home, deferLogName))
+	return err == nil && info.Size() > int64(len(deferLogHeader))
+}

@@ -59,7 +59,7 @@ func (f *fileSystem) deferChange(ctx context.Context, t *ticket, check plan) boo
 	claim := f.queue.claim(t.paths)
 	defer f.queue.withdraw(claim)
 	effects := check()
-	if effects == nil {
+	if effects == nil || t.complete(ctx, f.planned(), effects) != nil || f.scratch.checkRoom(t.bytes()) != nil {
 		return false
 	}
 	f.noteMaker(t, authorOf(ctx).thread)
@@ -108,6 +108,10 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 	t.content = content
 	t.file = f.client.OpenContent(n.info, content)
 	f.mu.Unlock()
+	t.data = make([]byte, n.draft.size)
+	if _, err := n.draft.ReadAt(ctx, t.data, 0); err != nil {
+		return false
+	}
 	for _, thread := range n.draft.threads {
 		f.noteMaker(t, thread)
 	}
@@ -257,9 +261,14 @@ func (f *fileSystem) newLeaser() *leaser {
 }
 
 // startWriteback begins to save deferred changes. The function that it returns
-// waits until the mount's life has ended, and what was left has been kept.
-func (f *fileSystem) startWriteback() (wait func()) {
+// waits until the mount's life has ended.
+func (f *fileSystem) startWriteback() (wait func(), err error) {
 	f.queue = newQueue(f.client, f.Options, f.noteSaved)
+	f.queue.keepBusy = f.conn.KeepBusy
+	stopLog, err := f.queue.startLog(f.life)
+	if err != nil {
+		return nil, err
+	}
 	f.leaser = f.newLeaser()
 	f.client.OrderUpdates(f.queue)
 	stopWatching := f.client.OnLeaseEnd(func(l *client.Lease, _ bool) {
@@ -272,8 +281,9 @@ func (f *fileSystem) startWriteback() (wait func()) {
 	return func() {
 		running.Wait()
 		stopWatching()
+		stopLog()
 		f.client.OrderUpdates(nil)
-	}
+	}, nil
 }
 
 const (

@@ -16,9 +16,10 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/access/mount"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 	"forkguard.dev/forkguard/internal/lab/cluster"
 	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
-	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/lab/skip"
 )
 
 // deferWork runs a script in a new directory of a mount while the only node is
@@ -89,7 +90,7 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 	b := startMount(t, c.Home("bob")).dir
 	write(t, b+"/original", "")
 	// The first change may be on its way to the node. The others wait behind it.
-	dir := deferWork(t, c, m.dir, `mkdir first; `+someWork+`; echo precious >old3`)
+	dir := deferWork(t, c, m.dir, `mkdir first; echo precious >old3; `+someWork)
 	check(t, m.Process.Signal(syscall.SIGSTOP))
 	defer m.Process.Signal(syscall.SIGCONT)
 	check(t, c.Heal(t.Context()))
@@ -121,7 +122,6 @@ func TestWorkUnderALostLeaseIsKeptAndReported(t *testing.T) {
 }
 
 func TestRemovalsWorkAgainAfterALostLeaseWithNobodysHelp(t *testing.T) {
-	openbug.Expect(t)
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--writeback")
 	b := startMount(t, c.Home("bob")).dir
@@ -133,23 +133,76 @@ func TestRemovalsWorkAgainAfterALostLeaseWithNobodysHelp(t *testing.T) {
 	write(t, b+dir+"/old3", "bob's")
 	check(t, m.Process.Signal(syscall.SIGCONT))
 
-	for began := time.Now(); syscall.Unlink(m.dir+"/unrelated") == syscall.EIO; time.Sleep(time.Second) {
-		if time.Since(began) > time.Minute {
-			openbug.Shown(t, "a removal elsewhere still fails after a minute")
-		}
+	check(t, os.Remove(m.dir+"/unrelated"))
+	check(t, fsync(m.dir))
+	wantSomeWork(t, b+dir)
+	wantFile(t, b+dir+"/old3", "bob's")
+}
+
+// wantSomeWork checks that a directory has all that someWork does.
+func wantSomeWork(t *testing.T, dir string) {
+	t.Helper()
+	wantFile(t, dir+"/link", "text\n")
+	wantFile(t, dir+"/old2", "newer\n")
+	wantFile(t, dir+"/lock", "mine\n")
+	wantNothing(t, dir+"/old1")
+	wantNothing(t, dir+"/new/temp")
+	if mode := lstat(t, dir+"/new/f").Mode & 0o777; mode != 0o600 {
+		t.Errorf("new/f has the mode %o", mode)
 	}
 }
 
-func TestWorkIsKeptIfTheMountEndsWhileServersAreAway(t *testing.T) {
+func TestTheNextCommandSavesWhatAMountHasLeftDeferred(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			c := startProcesses(t, 1)
+			forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
+			m := startMount(t, c.Home("alice"), "--writeback", "--timeout=2s")
+			dir := deferWork(t, c, m.dir, someWork)
+			if log, err := m.stop(signal); err == nil {
+				t.Errorf("the mount ended as if all was saved:\n%s", log)
+			}
+			check(t, kernel.DetachDead(m.dir))
+			run(t, "/", forkguard+` status | grep deferred.changes`)
+			check(t, c.Heal(t.Context()))
+			run(t, "/", forkguard+` ls /; `+forkguard+` status | { ! grep -e deferred.changes -e unsaved; }`)
+			wantSomeWork(t, startMount(t, c.Home("bob")).dir+dir)
+		})
+	}
+}
+
+func TestWhatAKilledMountHasLeftUndoesNoLaterSave(t *testing.T) {
 	c := startProcesses(t, 1)
-	m := startMount(t, c.Home("alice"), "--writeback", "--timeout=2s")
-	deferWork(t, c, m.dir, `echo precious >f`)
-	if log, err := m.stop(syscall.SIGTERM); err == nil {
-		t.Errorf("the mount ended as if all was saved:\n%s", log)
+	m := startMount(t, c.Home("alice"), "--writeback")
+	dir := deferWork(t, c, m.dir, `mkdir first; echo early >early; echo precious >old3; rm old4`)
+	m.stop(syscall.SIGKILL)
+	check(t, c.Heal(t.Context()))
+	b := startMount(t, c.Home("bob")).dir
+	write(t, b+dir+"/old3", "bob's")
+
+	a := startMountAgain(t, m).dir
+	for _, root := range []string{a, b} {
+		wantFile(t, root+dir+"/early", "early\n")
+		wantFile(t, root+dir+"/old3", "bob's")
+		wantFile(t, root+dir+"/old4", "old\n")
 	}
 	if kept := keptWork(t, c.Home("alice")); !strings.Contains(kept, "precious\n") {
 		t.Errorf("all that was kept is:\n%s", kept)
 	}
+}
+
+func TestUnmountingFailsWhileChangesAreUnsaved(t *testing.T) {
+	if os.Geteuid() != 0 {
+		skip.Loudly(t, "umount", "that takes root")
+	}
+	c := startProcesses(t, 1)
+	m := startMount(t, c.Home("alice"), "--writeback")
+	dir := deferWork(t, c, m.dir, someWork)
+	wantErr(t, syscall.Unmount(m.dir, 0), syscall.EBUSY)
+	check(t, c.Heal(t.Context()))
+	check(t, fsync(m.dir))
+	check(t, syscall.Unmount(m.dir, 0))
+	wantSomeWork(t, startMount(t, c.Home("bob")).dir+dir)
 }
 
 func TestAMountThatIsStoppedNamesAFileThatItCouldNotSave(t *testing.T) {

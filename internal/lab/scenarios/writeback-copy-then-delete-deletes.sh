@@ -19,6 +19,7 @@ os.fsync(os.open(alice + "/to", os.O_RDONLY))
 # The nodes hesitate, so that the copies are still queued when her machine is paused.
 for node in nodes: os.kill(node, signal.SIGSTOP)
 threading.Timer(3, lambda: [os.kill(node, signal.SIGCONT) for node in nodes]).start()
+save(alice + "/to/first", "on its way"); time.sleep(.05); save(alice + "/to/other", "contested")
 for name, text in texts.items(): save(alice + "/to/" + name, text)
 os.kill(pid, signal.SIGSTOP)
 for node in nodes: os.kill(node, signal.SIGCONT)

@@ -18,7 +18,7 @@ def lose_lease(dir, work):
     for node in nodes: os.kill(node, signal.SIGSTOP)
     resume = lambda: [os.kill(node, signal.SIGCONT) for node in nodes]
     threading.Timer(3, resume).start()
-    save(alice + dir + "/first", "on its way"); time.sleep(.05); work()
+    save(alice + dir + "/first", "on its way"); time.sleep(.05); save(alice + dir + "/other", "contested"); work()
     os.kill(pid, signal.SIGSTOP); resume()
     save(bob + dir + "/other", "Bob was here")
     os.kill(pid, signal.SIGCONT); time.sleep(3)

@@ -68,9 +68,11 @@ func attachWithHelper(dir string, options []string) (int, error) {
 }
 
 // deviceOf returns the number of the file system that dir shows, without a request to it.
-func deviceOf(dir string) (uint64, error) {
+func deviceOf(dir string) (uint64, error) { return deviceAt(unix.AT_FDCWD, dir) }
+
+func deviceAt(fd int, path string) (uint64, error) {
 	var st unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &st)
+	err := unix.Statx(fd, path, unix.AT_STATX_DONT_SYNC|unix.AT_EMPTY_PATH, 0, &st)
 	return unix.Mkdev(st.Dev_major, st.Dev_minor), err
 }
 

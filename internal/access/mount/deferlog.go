@@ -1,0 +1,168 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// The log in the home has each deferred change before its call returns, so that the change outlives the mount.
+// After its header come frames: a length, a checksum, and a logEntry. It is emptied whenever the queue is.
+
+const (
+	frameHeader = 8
+	// longestLog is the size at which calls wait for the queue to empty.
+	longestLog = 64 << 20
+)
+
+// The kinds of a logEntry.
+const (
+	logDeferred uint8 = iota + 1 // one change, with its record
+	logSending                   // some are about to be signed as one update, and all earlier ones are settled
+	logSettled                   // some were saved, or kept in the home
+)
+
+type logEntry struct {
+	kind    uint8
+	serials []uint64
+	record  *record
+}
+
+func (e *logEntry) Code(c *codec.Coder) {
+	codec.Uint(c, &e.kind)
+	codec.Each(c, &e.serials, 1<<20, codec.Uint)
+	codec.Option(c, &e.record)
+	if len(e.serials) == 0 || (e.kind == logDeferred) != (e.record != nil) {
+		c.Fail("an entry of the log is incomplete")
+	}
+}
+
+func entryAbout(kind uint8, tickets []*ticket) *logEntry {
+	e := &logEntry{kind: kind}
+	for _, t := range tickets {
+		e.serials = append(e.serials, t.serial)
+	}
+	return e
+}
+
+// A deferLog is written under queue.mu. A nil one keeps nothing.
+type deferLog struct {
+	file *os.File
+	size int64
+}
+
+// A backlog is what a log has left unsettled.
+type backlog struct {
+	tickets []*ticket
+	inDoubt []*ticket // the first of them, if their update may have been signed
+	damaged []byte    // what could not be read, but for a last frame that was cut short
+}
+
+// openLog opens the log of a home, or makes an empty one.
+func openLog(home string) (*deferLog, backlog, error) {
+	name := filepath.Join(home, deferLogName)
+	if info, err := os.Stat(name); err != nil || info.Size() == 0 {
+		if err := durable.WriteFile(name, []byte(deferLogHeader)); err != nil {
+			return nil, backlog{}, err
+		}
+	}
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return nil, backlog{}, err
+	}
+	all, err := io.ReadAll(file)
+	frames, known := bytes.CutPrefix(all, []byte(deferLogHeader))
+	if err == nil && !known {
+		err = fmt.Errorf("%s is damaged, or from a newer program", name)
+	}
+	if err != nil {
+		return nil, backlog{}, errors.Join(err, file.Close())
+	}
+	left, unread := readFrames(frames)
+	return &deferLog{file: file, size: int64(len(all) - unread)}, left, nil
+}
+
+// readFrames also returns how many bytes at the end it could not read.
+func readFrames(frames []byte) (left backlog, unread int) {
+	for len(frames) >= frameHeader {
+		end := frameHeader + int64(binary.BigEndian.Uint32(frames))
+		if end > int64(len(frames)) {
+			break
+		}
+		var e logEntry
+		payload := frames[frameHeader:end]
+		if crc32.Checksum(payload, castagnoli) != binary.BigEndian.Uint32(frames[4:]) || codec.Decode(payload, &e) != nil {
+			left.damaged = frames
+			break
+		}
+		left.note(&e)
+		frames = frames[end:]
+	}
+	return left, len(frames)
+}
+
+func (b *backlog) note(e *logEntry) {
+	named := func(t *ticket) bool { return slices.Contains(e.serials, t.serial) }
+	switch e.kind {
+	case logDeferred:
+		b.tickets = append(b.tickets, &ticket{serial: e.serials[0], record: *e.record, unleased: true})
+	case logSending:
+		b.tickets = slices.DeleteFunc(b.tickets, func(t *ticket) bool { return t.serial < e.serials[0] })
+		b.inDoubt = slices.DeleteFunc(slices.Clone(b.tickets), func(t *ticket) bool { return !named(t) })
+	case logSettled:
+		b.tickets = slices.DeleteFunc(b.tickets, named)
+		b.inDoubt = slices.DeleteFunc(b.inDoubt, named)
+	}
+}
+
+// append adds an entry, or nothing if it fails.
+func (l *deferLog) append(e *logEntry) error {
+	if l == nil {
+		return nil
+	}
+	frame := codec.Append(make([]byte, frameHeader), e)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
+	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
+	if _, err := l.file.WriteAt(frame, l.size); err != nil {
+		return errors.Join(err, l.file.Truncate(l.size))
+	}
+	l.size += int64(len(frame))
+	return nil
+}
+
+// sync needs no lock.
+func (l *deferLog) sync() error {
+	if l == nil {
+		return nil
+	}
+	return l.file.Sync()
+}
+
+// settle records that some tickets have left the queue, and whether that is empty now.
+func (l *deferLog) settle(done []*ticket, empty bool) error {
+	if l == nil || !empty {
+		return l.append(entryAbout(logSettled, done))
+	}
+	return l.cutAt(int64(len(deferLogHeader)))
+}
+
+func (l *deferLog) cutAt(size int64) error {
+	if err := l.file.Truncate(size); err != nil {
+		return err
+	}
+	l.size = size
+	return nil
+}
+
+func (l *deferLog) isLong() bool { return l != nil && l.size >= longestLog }

@@ -1,0 +1,169 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/sys/durable"
+)
+
+// One process at a time holds a home, but it may run several commands, and a mount.
+var (
+	// replaying is held to open a log.
+	replaying = newMutex()
+	// liveLogs has the clients whose logs a running mount is writing.
+	liveLogs sync.Map
+)
+
+// SaveDeferred saves the changes that an earlier mount has left in c's home. Those that another machine
+// has overtaken are kept there instead, which is logged. It does nothing while the device has an alarm.
+func SaveDeferred(ctx context.Context, c *client.Client, home string, logger *slog.Logger) error {
+	if !HasDeferred(home) {
+		return nil
+	}
+	if err := replaying.lock(ctx); err != nil {
+		return client.ErrNoAnswer
+	}
+	defer replaying.unlock()
+	if _, live := liveLogs.Load(c); live || c.Status().Alarm != nil {
+		return nil
+	}
+	err := replay(ctx, newQueue(c, Options{TempDir: home, Logger: logger}, func([]*ticket) {}))
+	if err != nil && ctx.Err() != nil {
+		err = client.ErrNoAnswer
+	}
+	if err != nil {
+		return fmt.Errorf("an earlier mount has left changes to save first: %w", err)
+	}
+	return nil
+}
+
+func replay(ctx context.Context, q *queue) error {
+	log, left, err := openLog(q.home)
+	if err != nil {
+		return err
+	}
+	defer log.file.Close()
+	if err := q.keepDamaged(left.damaged); err != nil {
+		return err
+	}
+	if err := log.cutAt(log.size); err != nil {
+		return err
+	}
+	applied, err := wasApplied(client.SettleFirst(ctx), q.client, left.inDoubt)
+	if err != nil {
+		return err
+	}
+	if applied {
+		left.tickets = left.tickets[len(left.inDoubt):]
+	}
+	if len(left.tickets) == 0 {
+		return log.settle(nil, true)
+	}
+	q.disk = log
+	q.tickets = left.tickets
+	q.serial = left.tickets[len(left.tickets)-1].serial
+	saving, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { q.run(saving) })
+	defer running.Wait()
+	defer stop()
+	return q.drain(ctx)
+}
+
+// keepDamaged tells of the part of a log that cannot be read, if there is one.
+func (q *queue) keepDamaged(part []byte) error {
+	if len(part) == 0 {
+		return nil
+	}
+	dir, err := keepUnsaved(q.home, "the log of deferred changes was damaged, and its later changes are lost. What is left of them is in the file \"log\"", nil)
+	if err != nil {
+		return err
+	}
+	q.log.Warn("some deferred changes could not be read", "kept in", dir)
+	return durable.WriteFile(filepath.Join(dir, "log"), part)
+}
+
+// wasApplied reports whether the update of some tickets is in the history. It applied whole or not at all, so one
+// path tells. If that is not found, the changes may be sent again, as their conditions let none apply twice.
+func wasApplied(ctx context.Context, c *client.Client, batch []*ticket) (bool, error) {
+	first, last := map[string]entry{}, map[string]entry{}
+	for _, t := range batch {
+		for i, at := range t.paths {
+			if _, known := first[at]; !known {
+				first[at] = t.before[i]
+			}
+			last[at] = entry{}
+		}
+		last[t.paths[len(t.paths)-1]] = t.after
+	}
+	maps.DeleteFunc(last, func(at string, e entry) bool { return e.is(new(first[at])) })
+	paths := slices.Sorted(maps.Keys(last))
+	if i := slices.IndexFunc(paths, func(at string) bool { return new(last[at]).exists() }); i >= 0 {
+		return hasHeld(ctx, c, paths[i], last[paths[i]])
+	}
+	for _, at := range paths {
+		if found, err := infoAt(ctx, fresh{c}, at); found != nil || err != nil {
+			return false, err
+		}
+	}
+	return len(paths) > 0, nil
+}
+
+// hasHeld reports whether a path holds an entry, or did until other machines changed it.
+func hasHeld(ctx context.Context, c *client.Client, at string, want entry) (held bool, err error) {
+	found, err := infoAt(ctx, fresh{c}, at)
+	if err != nil {
+		return false, err
+	}
+	if want.is(new(newEntry(found))) {
+		return true, nil
+	}
+	// A directory's versions differ only in attributes, which an earlier one may have had too.
+	if want.mode.IsDir() && found != nil {
+		return false, nil
+	}
+	const mostVersions = 1000
+	seen := 0
+	err = c.Log(at).Each(ctx, func(v client.Version) bool {
+		held = want.is(new(newEntry(v.Info)))
+		seen++
+		return !held && seen < mostVersions
+	})
+	if isMissing(err) || errors.Is(err, client.ErrExpired) {
+		return false, nil
+	}
+	return held, err
+}
+
+// startLog gives the queue of a new mount its log, which must be empty. stop closes it once the queue has ended.
+func (q *queue) startLog(ctx context.Context) (stop func(), err error) {
+	if err := replaying.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer replaying.unlock()
+	if HasDeferred(q.home) {
+		return nil, errors.New("an earlier mount has left changes to save first")
+	}
+	if q.disk, _, err = openLog(q.home); err != nil {
+		return nil, err
+	}
+	liveLogs.Store(q.client, nil)
+	return func() {
+		q.disk.file.Close()
+		if !HasDeferred(q.home) {
+			_ = os.Remove(q.disk.file.Name()) // An empty log does no harm.
+		}
+		liveLogs.Delete(q.client)
+	}, nil
+}
