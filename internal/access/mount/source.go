@@ -57,7 +57,10 @@ func (s fresh) list(ctx context.Context, dir string, each func(client.Info) bool
 
 // statApart is statIn for a source that nothing changes between two reads.
 func statApart(ctx context.Context, s source, at string, fetch bool) (dir, info client.Info, err error) {
-	dir, err = s.stat(ctx, path.Dir(at), false)
+	dir = client.Info{Mode: rootMode}
+	if path.Dir(at) != "/" {
+		dir, err = s.stat(ctx, path.Dir(at), false)
+	}
 	if err == nil {
 		info, err = s.stat(ctx, at, fetch)
 	}
