@@ -122,6 +122,8 @@ type hostMount interface {
 	Drain(context.Context) error
 	// CheckEarlier fails if one of those was not saved, and no fsync has reported that.
 	CheckEarlier(context.Context) error
+	// ExpectOwnCalls comes before this process opens a path that may lead into the mount.
+	ExpectOwnCalls()
 	// Fenced returns a context whose updates are fenced by the mount's locks.
 	Fenced(context.Context) context.Context
 	// ConfirmLocks fails if one of those is lost.

@@ -24,6 +24,9 @@ import (
 
 // local returns the absolute form of a local path.
 func (a *app) local(name string) (string, error) {
+	if mount := a.mounted.Load(); mount != nil {
+		(*mount).ExpectOwnCalls()
+	}
 	switch {
 	case name == "": // most likely an unset variable, which must not mean the working directory
 		return "", usagef("a local path is empty")

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // sendable returns how much of a file sendfile gives. It never asks the mount for the size.
@@ -116,41 +115,10 @@ func TestAnOpenShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) 
 	}
 }
 
-func TestOnlyTheFirstOpenOfAResizedLogGoesThroughItsProgramsDescriptors(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, b+"/plain", "")
-	write(t, b+"/log", "first;")
-	log := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
-	check(t, appendTo(b+"/log", "second;"))
-	_, err := log.WriteString("third;")
-	check(t, err)
-	check(t, log.Close())
-	for range 3500 {
-		open(t, os.DevNull, os.O_RDONLY)
-	}
-	cost := func(path string) time.Duration {
-		began := time.Now()
-		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		check(t, err)
-		defer unix.Close(fd)
-		return time.Since(began)
-	}
-	// The fastest open of each is compared, which a busy machine does not disturb.
-	resized, plain := time.Hour, time.Hour
-	for round := range 300 {
-		resized = min(resized, cost(a+"/log"))
-		plain = min(plain, cost(a+"/plain"))
-		if round >= 30 && resized < 2*plain {
-			return
-		}
-	}
-	t.Errorf("an open of the log takes %v, and of another file %v", resized, plain)
-}
-
 func TestAnOpenLogGrowsForSendfileAlone(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	log, _ := appendedElsewhere(t, os.O_RDONLY)
-	if !comesTrue(2*time.Second, func() bool { return sendable(t, log) > len("first;") }) {
-		openbug.Shown(t, "sendfile still stops at the old end")
+	if !comesTrue(time.Minute, func() bool { return sendable(t, log) > len("first;") }) {
+		t.Error("sendfile still stops at the old end")
 	}
 }

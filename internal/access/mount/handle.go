@@ -49,6 +49,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 		// If this process were killed, its close would wait for its own answer for ever.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
+	f.watchEnd(n, followInterval)
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}

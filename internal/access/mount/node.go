@@ -68,7 +68,8 @@ type node struct {
 	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
-	grew bool // it has followed them
+	grew    bool // it has followed them
+	watched bool // see watchEnd
 
 	kernelSize  sizeBounds
 	failedWrite failedWrite // the last, until the file is next changed

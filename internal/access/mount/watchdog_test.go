@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"forkguard.dev/forkguard/internal/lab/cluster/clustertest"
 )
 
 // pkill -9 -f forkguard would end it with the mount, whose threads could then hang for good.
 func TestTheWatchdogDoesNotGoByTheProgramsName(t *testing.T) {
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"))
+	run(t, "/", clustertest.Build(t)+" --home "+c.Home("alice")+" put /etc/passwd /f") // The mount opens that for the command.
 	lists := fmt.Sprintf("/proc/%d/task/*/children", m.Process.Pid)
 	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", m.Process.Pid)); err != nil || os.Geteuid() != 0 {
 		t.Skip("the watchdog may be missing, or cannot be found")
@@ -24,7 +27,7 @@ func TestTheWatchdogDoesNotGoByTheProgramsName(t *testing.T) {
 		for _, file := range files {
 			child, _ := os.ReadFile(file)
 			line, _ = os.ReadFile("/proc/" + strings.TrimSpace(string(child)) + "/cmdline")
-			if strings.HasPrefix(string(line), "/bin/sh") {
+			if strings.HasPrefix(string(line), "fuse-watchdog") {
 				return true
 			}
 		}

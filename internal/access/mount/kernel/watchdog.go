@@ -4,9 +4,12 @@ package kernel
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,29 +19,58 @@ import (
 // when its last thread has ended. A thread that uses its own process's mount, as a hosted
 // command may, waits for its answer even then. So another process must abort the connection.
 
-// watchdogScript aborts on SIGUSR1, and exits when its input ends. It outlasts the signals
-// on which a mount stops in good order.
-const watchdogScript = `trap '' HUP INT QUIT TERM; trap 'echo 1 >&3; exit' USR1; read -r _`
+// watchdogName is the whole command line of that process, which is a copy of this program.
+// Whoever kills all that has the program's name there must not kill it too.
+const watchdogName = "fuse-watchdog"
 
-// abortIfKilled has the connection aborted if this process dies before the kernel has let
-// go. It does nothing on a machine that has no shell, or does not let this user abort.
-func (c *Conn) abortIfKilled() {
+// The watchdog aborts on SIGUSR1, and exits when its input ends.
+func init() {
+	if len(os.Args) != 1 || os.Args[0] != watchdogName {
+		return
+	}
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM) // A mount stops in good order on those.
+	died := make(chan os.Signal, 1)
+	signal.Notify(died, syscall.SIGUSR1)
+	os.Stdout.Close()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(0)
+	}()
+	<-died
+	_, _ = os.NewFile(3, "abort").WriteString("1") // Nobody is left to hear of a failure.
+	os.Exit(0)
+}
+
+// AbortIfKilled has the connection aborted if this process dies before the kernel has let go. It must come
+// before this process uses its own mount. It does nothing on a machine that does not let this user abort.
+func (c *Conn) AbortIfKilled() {
+	c.watchdog.Do(func() {
+		ready := make(chan struct{})
+		go c.runWatchdog(sync.OnceFunc(func() { close(ready) }))
+		<-ready
+	})
+}
+
+func (c *Conn) runWatchdog(ready func()) {
+	defer ready()
 	abort, err := openAbort(c.device)
 	if err != nil {
 		return
 	}
 	defer abort.Close()
-	runtime.LockOSThread() // The signal is sent when the thread that has started the shell ends.
+	runtime.LockOSThread() // The signal is sent when the thread that has started the process ends.
 	defer runtime.UnlockOSThread()
-	// Whoever kills all that has this program's name on its command line must not kill it too.
-	watchdog := exec.Command("/bin/sh", "-c", watchdogScript, "fuse-watchdog")
-	watchdog.Dir = "/"
-	watchdog.ExtraFiles = []*os.File{abort}
-	watchdog.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1}
-	input, err := watchdog.StdinPipe()
-	if err != nil || watchdog.Start() != nil {
+	watchdog := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{watchdogName}, Dir: "/", ExtraFiles: []*os.File{abort},
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1},
+	}
+	input, inputErr := watchdog.StdinPipe()
+	output, outputErr := watchdog.StdoutPipe()
+	if inputErr != nil || outputErr != nil || watchdog.Start() != nil {
 		return
 	}
+	_, _ = io.Copy(io.Discard, output) // It closes that once it is waiting for the signal.
+	ready()
 	<-c.done
 	input.Close()
 	_ = watchdog.Wait() // Its status says only that its input has ended.
