@@ -70,13 +70,16 @@ func (a *app) backupCommand(do func(*serve.Config, context.Context, string, func
 		if p.stop(); err != nil {
 			return err
 		}
-		a.warnOfMissingBlocks(s)
+		a.warnOfWhatIsMissing(s)
 		return printFields(a.stdout, false, []field{{"epoch", s.Size}, {"blocks_copied", s.Blocks}, {"bytes_copied", s.Bytes}})
 	}
 	return cmd
 }
 
-func (a *app) warnOfMissingBlocks(s backup.Summary) {
+func (a *app) warnOfWhatIsMissing(s backup.Summary) {
+	if s.Lacks != "" {
+		a.say("forkguard: warning: the backup lacks a part of the history: %s", s.Lacks)
+	}
 	if s.Missing > 0 {
 		a.say("forkguard: warning: %s could not be had; 'forkguard check' says if any file lacks one", count(int(s.Missing), "block"))
 	}

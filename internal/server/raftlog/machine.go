@@ -6,13 +6,15 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/sys/heap"
 )
+
+// maxHeld is how much more than Keep the log may hold: for a Machine that
+// lags, or, half of it, for a peer that is being sent a snapshot.
+var maxHeld = heap.Buffer(1<<30, 64<<20)
 
 const (
 	compactInterval = 200 * time.Millisecond
-	// maxHeld is how much more than Keep the log may hold: for a Machine that
-	// lags, or, half of it, for a peer that is being sent a snapshot.
-	maxHeld = 1 << 30
 	// holdTicks is the time that such a peer has to ask for the entries after it.
 	holdTicks = int(30 * time.Second / tickInterval)
 	// stallTimeout ends a feed or a snapshot that does not move.
@@ -27,7 +29,6 @@ const (
 // ahead, it skips entries; behind the base, it is restored from a peer.
 type machineProgress struct {
 	applied, durable uint64
-	storable         uint64 // where durable will get to: it does not count entries without items
 	wake             signal
 	moved            int // the last tick at which it applied an entry, or had none to apply
 	keptUp           int // the last tick at which it was not replaying
@@ -63,7 +64,7 @@ func (l *Log) replaying() bool { return l.hard.commit > l.machine.applied+2*maxU
 
 // awaitingSnapshot reports whether the log cannot go on before the Machine has.
 func (l *Log) awaitingSnapshot() bool {
-	return l.machine.offered.index > max(l.hard.commit, l.machine.storable)
+	return l.machine.offered.index > max(l.hard.commit, l.machine.durable)
 }
 
 func (l *Log) needsSnapshot() bool {
@@ -117,9 +118,7 @@ func (l *Log) applyLoop() {
 
 func (l *Log) apply(list []*pb.Entry) {
 	for _, e := range list {
-		it := itemsOf(e)
-		hasItems := len(it) > 0
-		if hasItems {
+		if it := itemsOf(e); len(it) > 0 {
 			if l.cfg.SetTerm != nil {
 				l.cfg.SetTerm(e.GetTerm())
 			}
@@ -127,9 +126,6 @@ func (l *Log) apply(list []*pb.Entry) {
 		}
 		l.mu.Lock()
 		l.machine.applied, l.machine.moved = e.GetIndex(), l.ticks
-		if hasItems {
-			l.machine.storable = e.GetIndex()
-		}
 		l.auditEntry(e)
 		if l.unlock(); l.ctx.Err() != nil {
 			return
