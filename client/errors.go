@@ -151,7 +151,7 @@ var causes = []struct{ cause, kind error }{
 	{blockrpc.ErrFull, ErrNoSpace},
 	{syscall.ENOSPC, ErrNoSpace},
 	{secret.ErrBadName, ErrInvalid},
-	{device.ErrChangesRule, ErrInvalid},
+	{format.ErrCharter, ErrInvalid},
 	{device.ErrDamaged, ErrBrokenHome},
 	{context.DeadlineExceeded, ErrNoAnswer},
 	{context.Canceled, ErrNoAnswer},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
@@ -248,7 +247,7 @@ func (c *Client) SaveAsIs(ctx context.Context, changes ...format.Change) (format
 // InvitationWith is Invitation with more nodes than the policy has.
 func (c *Client) InvitationWith(more ...format.Node) string {
 	invite := Invite{FS: c.fs, policy: c.device.Invitation(), nodes: append(slices.Clone(c.nodes()), more...)}
-	return armor("invitation", invite.code)
+	return armor("invitation", invite.layout(1))
 }
 
 // ShrinkDiary makes the record of saves hold from one to two times some bytes.
@@ -295,9 +294,6 @@ func XattrsOfSize(size int) []byte {
 	return encodeXattrs(map[string][]byte{"a": make([]byte, size-overhead)})
 }
 
-// WaitForAppointments sets how long a save waits for the second step of an appointment.
-func (c *Client) WaitForAppointments(wait time.Duration) { c.keys.appointmentWait = wait }
-
 // UnrecordLastSave leaves a gap in place of the last save in the record.
 func (c *Client) UnrecordLastSave() error {
 	saves, err := c.recent.all()
@@ -339,4 +335,12 @@ func (c *Client) ForgetPositions() error {
 		saves[i].position = position{}
 	}
 	return c.recent.replace(saves)
+}
+
+// EscrowToRoots wraps a secret to a charter's root keys.
+var EscrowToRoots = escrowToRoots
+
+// StopBeforeSubmitting leaves the home as if a step had been killed just before it sent a signed charter.
+func (c *Client) StopBeforeSubmitting(signed *RootRequest) error {
+	return c.device.LearnCharter(&signed.body.Charter)
 }

@@ -19,6 +19,7 @@ type Policy struct {
 	Users        []User
 	Groups       []string
 	Nodes        []Node
+	Charter      *Charter      // nil until a file system from before root keys has had [Root.Init]
 	Retention    time.Duration // see [Retention.Period]
 }
 
@@ -36,6 +37,7 @@ type Device struct {
 	Name        string
 	Fingerprint string // as in [Request.Fingerprint]
 	Revoked     bool
+	Administers bool // its user is an administrator, and the charter lists it
 }
 
 // Policy returns the policy as it is now.
@@ -48,7 +50,7 @@ func (c *Client) Policy(ctx context.Context) (*Policy, error) {
 }
 
 func publicPolicy(p *state.Policy) *Policy {
-	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers), Retention: p.Retention()}
+	policy := &Policy{Number: p.Number, Vouchers: int(p.Settings.Vouchers), Retention: p.Retention(), Charter: publicCharter(p.Charter)}
 	for _, g := range p.Groups {
 		policy.Groups = append(policy.Groups, g.Name)
 	}
@@ -64,7 +66,7 @@ func publicPolicy(p *state.Policy) *Policy {
 	}
 	for _, d := range p.Devices {
 		user := &policy.Users[d.User]
-		user.Devices = append(user.Devices, Device{d.Name, fingerprint(p.FS, user.Name, &d), d.Revoked})
+		user.Devices = append(user.Devices, Device{d.Name, fingerprint(p.FS, user.Name, &d), d.Revoked, p.Administers(d.ID)})
 	}
 	for _, n := range p.Nodes {
 		policy.Nodes = append(policy.Nodes, Node{int(n.ID), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
@@ -74,7 +76,7 @@ func publicPolicy(p *state.Policy) *Policy {
 
 // Enrol admits any number of devices at once, and adds the users that are new.
 // A request that names an existing user gets all of that user's rights, so confirm
-// each [Request.Fingerprint] with its sender first. For administrators.
+// each [Request.Fingerprint] with its sender first. For administrators. An administrator's device needs the root keys.
 func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 	return c.EnrolIf(ctx, func(*Policy) error { return nil }, requests...)
 }
@@ -82,7 +84,13 @@ func (c *Client) Enrol(ctx context.Context, requests ...Request) error {
 // EnrolIf is [Client.Enrol] that takes effect only on a policy that check has passed. If
 // another administrator gets in first, check is called again. It must not call c.
 func (c *Client) EnrolIf(ctx context.Context, check func(*Policy) error, requests ...Request) error {
-	return c.editAsAdmin(ctx, "enrol", "", func(d *draft) error {
+	return c.root().EnrolIf(ctx, check, requests...)
+}
+
+// EnrolIf is [Client.EnrolIf].
+func (r *Root) EnrolIf(ctx context.Context, check func(*Policy) error, requests ...Request) error {
+	c := r.client
+	return r.edit(ctx, c, "enrol", "", func(d *draft) error {
 		if err := check(publicPolicy(d.before)); err != nil {
 			return err
 		}
@@ -94,17 +102,17 @@ func (c *Client) EnrolIf(ctx context.Context, check func(*Policy) error, request
 			}
 		}
 		var admitted []Request
-		for _, r := range requests {
-			name := r.User + "/" + r.Device
-			id, known := byKey[r.key]
-			switch err := r.check(); {
+		for _, request := range requests {
+			name := request.User + "/" + request.Device
+			id, known := byKey[request.key]
+			switch err := request.check(); {
 			case err != nil:
 				return err
-			case r.fs != format.Hash{} && r.fs != d.FS:
-				return because(ErrInvalid, "%s was invited to file system %.16s, and this is %.16s: its invitation was forged or is for another", name, r.fs, d.FS)
+			case request.fs != format.Hash{} && request.fs != d.FS:
+				return because(ErrInvalid, "%s was invited to file system %.16s, and this is %.16s: its invitation was forged or is for another", name, request.fs, d.FS)
 			case known && d.Devices[id].Revoked:
 				return because(ErrInvalid, "the key of %s was revoked; it needs a new home", name)
-			case known && d.Devices[id].WrapKey != r.wrapKey:
+			case known && d.Devices[id].WrapKey != request.wrapKey:
 				return because(ErrInvalid, "the key of %s was enrolled with another wrap key than it asked for: revoke %s, and give it a new home", name, d.DeviceName(id))
 			case known && d.DeviceName(id) == name:
 				continue
@@ -113,8 +121,13 @@ func (c *Client) EnrolIf(ctx context.Context, check func(*Policy) error, request
 			case taken[name]:
 				return because(ErrExist, "there is already a device %s", name)
 			}
-			byKey[r.key], taken[name] = d.addDevice(&r), true
-			admitted = append(admitted, r)
+			byKey[request.key], taken[name] = d.addDevice(&request), true
+			admitted = append(admitted, request)
+		}
+		for i := len(d.before.Devices); i < len(d.Devices); i++ {
+			if device := &d.Devices[i]; d.Users[device.User].Admin {
+				r.appoint(d, device)
+			}
 		}
 		return c.checkInvitations(ctx, d.before, admitted)
 	})
@@ -173,7 +186,14 @@ func without[T comparable](list []T, unwanted T) []T {
 // on. Every zone does if one of them has ever amended the policy, or if all were
 // revoked already. It can fail with [ErrAppointees]. For administrators.
 func (c *Client) Revoke(ctx context.Context, user string, devices ...string) error {
-	return c.dismiss(ctx, "revoke", user, devices, func(d *draft) error {
+	return c.RevokeStolen(ctx, 0, user, devices...)
+}
+
+// RevokeStolen is [Client.Revoke] for keys that were safe until the policy's change of some number,
+// as [ErrAppointees] and [Policy] count them. Whom they enrolled or appointed before that is not doubted.
+// Only a person can know that number, since a signature does not show who held the key.
+func (c *Client) RevokeStolen(ctx context.Context, since uint64, user string, devices ...string) error {
+	return c.dismiss(ctx, "revoke", dismissal{user, devices, since}, func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {
 			return err
@@ -208,12 +228,15 @@ func (c *Client) mayHaveAmended(p *state.Policy, devices []format.DeviceID) bool
 // SetAdmin says whether a user is an administrator. The last one cannot be
 // removed. Saying no gives every zone a new key, even if the user is no administrator
 // any more: he may have stepped down and kept the keys. It can then fail with
-// [ErrAppointees]. Saying yes to a user who has been demoted replaces the keys too, in a
-// second step: if that fails, call again. For administrators.
-//
-// Under an alarm, a former administrator can say yes to a present one, even if her device has not heard of her demotion.
-// That appoints him on the servers' history, if she is still in office there, so that he can [Client.Resume].
+// [ErrAppointees]. Saying yes needs the root keys. For administrators.
 func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
+	return c.root().SetAdmin(ctx, user, admin)
+}
+
+// SetAdmin is [Client.SetAdmin].
+func (r *Root) SetAdmin(ctx context.Context, user string, admin bool) error {
+	const op = "change user"
+	c := r.client
 	edit := func(d *draft) error {
 		u, err := d.user(user)
 		if err != nil {
@@ -222,19 +245,23 @@ func (c *Client) SetAdmin(ctx context.Context, user string, admin bool) error {
 		u.Admin = admin
 		d.rotate = !admin
 		d.repeatable = !admin
+		if admin {
+			r.appointDevicesOf(d, u.ID)
+		}
 		return nil
 	}
-	const op = "change user"
 	if !admin {
-		return c.dismiss(ctx, op, user, nil, edit)
+		return c.dismiss(ctx, op, dismissal{user: user}, edit)
 	}
-	if c.mayAppointAgain(user) {
-		return c.appointAgain(ctx, op, user)
+	return r.edit(ctx, c, op, user, edit)
+}
+
+func (r *Root) appointDevicesOf(d *draft, user format.UserID) {
+	for i := range d.Devices {
+		if device := &d.Devices[i]; device.User == user && !device.Revoked && !d.before.Administers(device.ID) {
+			r.appoint(d, device)
+		}
 	}
-	if err := c.editAsAdmin(ctx, op, user, edit); err != nil {
-		return err
-	}
-	return c.finishAppointment(ctx, op, user)
 }
 
 // SetVouching says whether a user's vouches count. For administrators.

@@ -31,6 +31,7 @@ type approval struct {
 
 func newApprove(a *app) *cobra.Command {
 	var b approval
+	var keys rootFlags
 	cmd := &cobra.Command{
 		Use:   "approve REQUEST|FILE|-...",
 		Short: "Enrol the devices that asked to join",
@@ -41,7 +42,8 @@ Anyone can make a request in any name, so no key is granted until you confirm it
 fingerprint. Get that from the sender by another way than the request came, such
 as by phone. At a terminal you are asked; a script gives --fingerprint.
 
-A request in the name of an existing user needs --add-device.`,
+A request in the name of an existing user needs --add-device. If that user is an
+administrator, it needs the root key too.`,
 		Example: `  forkguard approve forkguard-request-1:...
   forkguard approve --fingerprint 3f1c-... --group release request.txt
   forkguard approve --fingerprints expected.txt --group builders machines.txt`,
@@ -53,9 +55,12 @@ A request in the name of an existing user needs --add-device.`,
 			if err := a.confirmRequests(cmd.Context(), &b); err != nil {
 				return err
 			}
-			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error { return a.approve(ctx, c, &b) })
+			return a.withRoot(cmd, &keys, func(ctx context.Context, c *client.Client, root *client.Root) error {
+				return a.approve(ctx, c, root, &b)
+			})
 		},
 	}
+	keys.addTo(cmd)
 	flags := cmd.Flags()
 	// --add-device gives a user another device, which is safer than a copy of a home; no gain was measured. It is
 	// off because anybody can make a request in that user's name, and would get all her rights. Give it once she
@@ -164,9 +169,7 @@ func (b *approval) ask(in io.Reader, out io.Writer) {
 	for _, r := range b.requests {
 		fmt.Fprintf(out, "%s/%s asks to join. Its fingerprint is %s.\n", r.User, r.Device, r.Fingerprint())
 		fmt.Fprintf(out, "Have you heard just that from %s? [y/N] ", r.User)
-		answers.Scan()
-		answer := strings.ToLower(strings.TrimSpace(answers.Text()))
-		if answer != "y" && answer != "yes" {
+		if !isYes(answers) {
 			return
 		}
 		b.fingerprints = append(b.fingerprints, r.Fingerprint())
@@ -197,8 +200,8 @@ func (b *approval) refuseImpostors(policy *client.Policy) error {
 	return nil
 }
 
-func (a *app) approve(ctx context.Context, c *client.Client, b *approval) error {
-	if err := c.EnrolIf(ctx, b.refuseImpostors, b.requests...); err != nil {
+func (a *app) approve(ctx context.Context, c *client.Client, root *client.Root, b *approval) error {
+	if err := root.EnrolIf(ctx, b.refuseImpostors, b.requests...); err != nil {
 		return err
 	}
 	var users []string

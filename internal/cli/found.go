@@ -19,12 +19,15 @@ import (
 
 func newFound(a *app) *cobra.Command {
 	var user, out string
+	var keys firstKeysFlags
 	cmd := &cobra.Command{
 		Use:   "found NODE...",
 		Short: "Start a new file system, with this device as its administrator",
 		Long: `Start a new file system on the given nodes, each named as 'forkguard node init'
 printed it. This writes the genesis, which holds no secret: copy it into each
-node's folder and run them. It also makes this device if the home has none.`,
+node's folder and run them. It also makes this device if the home has none.
+
+` + firstKeysHelp,
 		Example: "  forkguard found $(cat fg1.name fg2.name fg3.name)\n  scp genesis fg1:/var/lib/forkguard/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -34,7 +37,7 @@ node's folder and run them. It also makes this device if the home has none.`,
 					return err
 				}
 			}
-			if err = a.found(cmd.Context(), user, nodes, out); err == nil {
+			if err = a.found(cmd.Context(), user, nodes, out, &keys); err == nil {
 				a.say("Copy %s into each node's folder, and start them with 'forkguard node run'.", out)
 			}
 			return err
@@ -42,10 +45,11 @@ node's folder and run them. It also makes this device if the home has none.`,
 	}
 	cmd.Flags().StringVar(&user, "user", cmp.Or(os.Getenv("USER"), "admin"), "the administrator's `name`, if the device is new")
 	cmd.Flags().StringVarP(&out, "out", "o", "genesis", "the `file` to write")
+	keys.addTo(cmd)
 	return cmd
 }
 
-func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, genesisPath string) error {
+func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, genesisPath string, keys *firstKeysFlags) error {
 	home, err := a.homeDir()
 	if err != nil {
 		return err
@@ -57,6 +61,7 @@ func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, g
 	}
 	defer out.Close()
 	o := client.Options{Home: home, Passphrase: sync.OnceValues(a.passphrase)}
+	o.RootKeys.First = a.firstKeys(keys)
 	_, err = client.SignRequest(o)
 	if errors.Is(err, client.ErrNoDevice) {
 		machine, _ := os.Hostname()
@@ -79,11 +84,14 @@ func (a *app) found(ctx context.Context, user string, nodes []client.NodeInfo, g
 
 func newServe(a *app) *cobra.Command {
 	var user, addr string
+	var keys firstKeysFlags
 	cmd := &cobra.Command{
 		Use:   "serve DIR",
 		Short: "Run a whole file system as one process",
 		Long: `Run a file system on one node, in DIR, until signalled. The first time, this
-founds it with this device as its administrator. More nodes can be added later.`,
+founds it with this device as its administrator. More nodes can be added later.
+
+` + firstKeysHelp,
 		Example: "  forkguard serve ~/forkguard-server\n  forkguard put notes.txt /notes.txt   # in another terminal",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -98,7 +106,7 @@ founds it with this device as its administrator. More nodes can be added later.`
 				if err != nil {
 					return err
 				}
-				if err := a.found(cmd.Context(), user, []client.NodeInfo{info}, genesis); err != nil {
+				if err := a.found(cmd.Context(), user, []client.NodeInfo{info}, genesis, &keys); err != nil {
 					return err
 				}
 			}
@@ -111,5 +119,6 @@ founds it with this device as its administrator. More nodes can be added later.`
 	}
 	cmd.Flags().StringVar(&addr, "addr", "127.0.0.1:7400", "the first time: the `HOST:PORT` at which clients will reach it")
 	cmd.Flags().StringVar(&user, "user", cmp.Or(os.Getenv("USER"), "admin"), "the first time: the administrator's `name`")
+	keys.addTo(cmd)
 	return cmd
 }
