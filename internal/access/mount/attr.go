@@ -243,11 +243,11 @@ func (f *fileSystem) setRequested(ctx context.Context, n *node, in *fuse.SetAttr
 		return nil
 	}
 	if size, resize := in.GetSize(); resize {
-		newest, err := f.newestForCut(ctx, n)
+		c, err := f.newCut(ctx, n, size)
 		if err != nil {
 			return err
 		}
-		if err := f.truncate(ctx, n, size, newest, nil); err != nil {
+		if err := f.truncate(ctx, n, c, nil); err != nil {
 			return err
 		}
 	}

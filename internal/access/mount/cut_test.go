@@ -25,7 +25,7 @@ func TestACutBeforeALockIsMadeOnTheNewestVersion(t *testing.T) {
 		}{
 			"alone":            {old: "....", size: 1, want: "."},
 			"after his save":   {old: "....", beforeCut: "bbbbbb", size: 1, want: "b"},
-			"he writes below":  {old: "....", afterCut: "B...", size: 2, want: "B."},
+			"he writes below":  {old: "....", afterCut: "B...", size: 2, want: "B..."},
 			"both write below": {old: "....", afterCut: ".B..", size: 2, aliceWrites: "A", want: "AB"},
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
@@ -114,15 +114,15 @@ func TestALargerCutAfterAnothersSaveIsNotLeftOut(t *testing.T) {
 	}
 }
 
-func TestARewriteThatTakesNoLockReplacesTheWholeFile(t *testing.T) {
+func TestARewriteThatTakesNoLockReplacesTheWholeFileOnceItHasBytes(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	for _, text := range []string{"", "A"} {
+	for text, want := range map[string]string{"": "....BB", "A": "A"} {
 		write(t, a+"/f", "....")
 		alice := open(t, a+"/f", os.O_RDWR|os.O_TRUNC)
 		write(t, b+"/f", "....BB")
 		writeAt(t, alice, text, 0)
 		check(t, alice.Close())
-		wantFile(t, b+"/f", text)
+		wantFile(t, b+"/f", want)
 	}
 }
 
@@ -226,4 +226,28 @@ func TestACutErasesWhatWasSavedUnderALockBeforeIt(t *testing.T) {
 	writeAt(t, alice, "A", 0)
 	check(t, alice.Close())
 	wantFile(t, b+"/f", "A")
+}
+
+func TestACutErasesNothingThatAProgramWithNoMountSavesAfterIt(t *testing.T) {
+	cluster := startCluster(t)
+	name := mountAs(t, cluster, "alice", mount.Options{}) + "/f"
+	write(t, name, "old")
+	alice := open(t, name, os.O_WRONLY|os.O_TRUNC)
+	_, err := cluster.Client("bob").WriteFile(t.Context(), "/f", []byte("Bob's"))
+	check(t, errors.Join(err, alice.Close()))
+	wantStored(t, cluster, "/f", "Bob's")
+}
+
+func TestACutUnderARangeLockStandsThoughAnotherRangeIsSavedFirst(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/f", "........")
+	alice := open(t, a+"/f", os.O_RDWR)
+	check(t, setRange(alice, unix.F_WRLCK, 2, 0))
+	check(t, alice.Truncate(2))
+	writeAt(t, alice, "A", 2)
+	bob := open(t, b+"/f", os.O_RDWR)
+	check(t, setRange(bob, unix.F_WRLCK, 0, 2))
+	writeAt(t, bob, "BB", 0)
+	check(t, errors.Join(bob.Close(), alice.Close()))
+	wantFile(t, b+"/f", "BBA")
 }

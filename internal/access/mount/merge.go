@@ -21,39 +21,43 @@ import (
 // errOvertakenDraft says that a draft can neither replace a newer version nor be merged with it.
 var errOvertakenDraft = errors.New("another machine has saved the file first, and these writes would undo that")
 
-// lockedSavesXattr holds a file's lockedSaves.
-const lockedSavesXattr = "forkguard.locked"
+// savesXattr holds a file's saveCounts.
+const savesXattr = "forkguard.saves"
 
-// lockedSaves counts the saves of a file by mounts that held a lock.
-type lockedSaves struct {
-	Appends  uint32
-	Rewrites uint32 // of the whole file, while only other files were locked
-	Edits    uint32 // all others
+// saveCounts count those saves of a file that a truncation which was called earlier must not erase.
+type saveCounts struct {
+	Appends uint32
+	Edits   uint32 // by mounts that held a lock
 }
 
-func lockedSavesOf(info *client.Info) (saves lockedSaves) {
-	_, _ = binary.Decode(info.Xattrs[lockedSavesXattr], binary.BigEndian, &saves) // Most files have none.
-	return saves
+func saveCountsOf(info *client.Info) (counts saveCounts) {
+	_, _ = binary.Decode(info.Xattrs[savesXattr], binary.BigEndian, &counts) // Most files have none.
+	return counts
 }
 
-// adding returns the attribute's value once a draft has been saved under a lock.
-func (s lockedSaves) adding(d *draft) []byte {
+// countSave returns the attribute's value once the draft has been saved onto a version, and whether it
+// counts. One rewrite may replace another, unless the file itself was locked.
+func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
+	counts := saveCountsOf(onto)
+	rewrites := d.truncated && d.cut.size == 0
 	switch {
-	case !d.positioned:
-		s.Appends++
-	case d.truncated && d.cut.size == 0 && !d.locked:
-		s.Rewrites++
+	case !d.positioned && len(d.written) > 0:
+		counts.Appends++
+	case d.positioned && (d.locked || underLock && !rewrites):
+		counts.Edits++
 	default:
-		s.Edits++
+		return onto.Xattrs[savesXattr], false
 	}
-	value, _ := binary.Append(nil, binary.BigEndian, s) // It has a fixed size.
-	return value
+	value, _ = binary.Append(nil, binary.BigEndian, counts) // It has a fixed size.
+	return value, true
 }
 
 // A cut is a truncation that has yet to be saved.
 type cut struct {
 	size int64
 	of   client.Info // the file's newest version when it was called
+	// stands is set if nobody can save first: a lock keeps others out, or it is saved before its call returns.
+	stands bool
 }
 
 // A yieldedCut is one that a later save has made void, before anything was written after it.
@@ -62,24 +66,40 @@ type yieldedCut struct {
 	handles []uint64
 }
 
-// newestForCut returns the version that a truncation of n applies to. If that cannot be
-// found, it is the one that n shows, so that no later save is taken for an earlier one. The caller holds n's lock.
-func (f *fileSystem) newestForCut(ctx context.Context, n *node) (client.Info, error) {
+// newestOrShown returns the newest version of n's file. If there is none, the one that n shows stands
+// in for it, so that no later save is taken for an earlier one. The caller holds n's lock.
+func (f *fileSystem) newestOrShown(ctx context.Context, n *node) (client.Info, error) {
 	f.mu.Lock()
-	known := f.baseOf(n).Info()
+	known, shown := n.info, f.baseOf(n).Info()
 	onlyHere := n.isNew || n.gone
 	f.mu.Unlock()
 	if onlyHere {
-		return known, nil
+		return shown, nil
 	}
 	newest, err := f.planned().stat(ctx, f.pathOf(n), false)
-	if isMissing(err) || err == nil && inode(&newest) != inode(&known) {
+	if isMissing(err) || err == nil && !isSameEntry(&newest, &known) {
 		newest, err = f.newest(ctx, n)
 	}
 	if isMissing(err) {
-		return known, nil
+		return shown, nil
 	}
 	return newest, err
+}
+
+// newCut describes a truncation of n that comes with a request for attributes. The caller holds n's lock.
+func (f *fileSystem) newCut(ctx context.Context, n *node, size uint64) (c cut, err error) {
+	f.mu.Lock()
+	c = cut{size: int64(size), stands: f.isLocked(n) || authorOf(ctx).handle == 0}
+	f.mu.Unlock()
+	if c.stands && n.draft == nil && !f.isLockedInPart(n, size) {
+		return c, nil
+	}
+	c.of, err = f.newestOrShown(ctx, n)
+	// An earlier truncation that has been overtaken must not take this one with it.
+	if d := n.draft; err == nil && d != nil && c.size > d.cut.size && d.isCutOvertaken(&c.of) {
+		err = f.catchUp(ctx, n)
+	}
+	return c, err
 }
 
 // resumeCut comes before a write at an offset. If that goes on with a rewrite whose truncation
@@ -111,13 +131,10 @@ func (d *draft) mayBeAppends() bool {
 }
 
 // isCutOvertaken reports whether a newer version has something that the draft's truncation must not erase.
-// A draft that has bytes of its own still replaces a rewrite, as any later writer's does.
+// Until the draft has bytes of its own, that is any change: a program without a mount counts no saves.
 func (d *draft) isCutOvertaken(newer *client.Info) bool {
-	then, now := lockedSavesOf(&d.cut.of), lockedSavesOf(newer)
-	if len(d.written) > 0 {
-		now.Rewrites = then.Rewrites
-	}
-	return d.truncated && now != then
+	changed := saveCountsOf(newer) != saveCountsOf(&d.cut.of) || len(d.written) == 0 && newer.Tree != d.cut.of.Tree
+	return d.truncated && !d.cut.stands && changed
 }
 
 // reconsider prepares n's draft for another attempt, after its file was found to have a newer
@@ -182,12 +199,12 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 	return rebased, nil
 }
 
-// rebaseOvertakenCut keeps what other machines have saved under a lock since the draft's truncation.
+// rebaseOvertakenCut keeps what other machines have saved since the draft's truncation.
 func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
-	then, now := lockedSavesOf(&d.cut.of), lockedSavesOf(&info)
-	if now.Edits == then.Edits && now.Rewrites == then.Rewrites {
+	then, now := saveCountsOf(&d.cut.of), saveCountsOf(&info)
+	if now.Edits == then.Edits && now.Appends != then.Appends {
 		appended, err := newer.HasPrefix(ctx, f.client.OpenInfo(d.cut.of))
 		if err != nil {
 			return nil, err

@@ -68,8 +68,9 @@ type node struct {
 	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
-	grew    bool // it has followed them
-	watched bool // see watchEnd
+	grew     bool // it has followed them
+	extended bool // it has, whether or not a program has seen that
+	watched  bool // see watchEnd
 
 	kernelSize  sizeBounds
 	failedWrite failedWrite // the last, until the file is next changed

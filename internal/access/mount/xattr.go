@@ -110,7 +110,7 @@ func (f *fileSystem) writeXattr(interrupt <-chan struct{}, h *fuse.InHeader, nam
 			}
 			size := 0
 			for name, value := range xattrs {
-				if name != holesXattr && name != lockedSavesXattr { // There is room for those beyond the limit.
+				if name != holesXattr && name != savesXattr { // There is room for those beyond the limit.
 					size += len(name) + len(value) + 4
 				}
 			}
