@@ -355,7 +355,7 @@ func (f *fileSystem) showNewestToAll(ctx context.Context, n *node) error {
 		if err := f.showNewest(ctx, open); err != nil {
 			return err
 		}
-		f.forgetOvertaking(open)
+		f.forgetOvertaking(open, false)
 	}
 	return nil
 }

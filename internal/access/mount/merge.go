@@ -64,6 +64,7 @@ type cut struct {
 type yieldedCut struct {
 	cut
 	handles []uint64
+	counted bool // that save was, so whoever locks the file goes on from it
 }
 
 // newestOrShown returns the newest version of n's file. If there is none, the one that n shows stands
@@ -221,8 +222,8 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	uncut.truncated = false
 	uncut.atLeast = d.size
 	f.mu.Lock()
-	if !d.locked {
-		n.yielded = &yieldedCut{d.cut, d.handles}
+	if counted := now != then; !d.locked || !counted {
+		n.yielded = &yieldedCut{d.cut, d.handles, counted}
 	}
 	nothingLeft := len(d.written) == 0 && d.size <= info.Size && !d.byPath
 	f.mu.Unlock()

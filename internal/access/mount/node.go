@@ -64,7 +64,7 @@ type node struct {
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool
-	// yielded is the last truncation, if another machine has made it void and no lock was taken since.
+	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
