@@ -64,11 +64,13 @@ type node struct {
 
 	// dropped has the handles whose writes were given up, and whether each was told.
 	dropped map[uint64]bool
-	// yielded is the last truncation, if another machine has made it void and no lock was taken since.
+	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
-	grew bool // it has followed them
+	grew     bool // it has followed them
+	extended bool // it has, whether or not a program has seen that
+	watched  bool // see watchEnd
 
 	kernelSize  sizeBounds
 	failedWrite failedWrite // the last, until the file is next changed
