@@ -21,4 +21,4 @@ With no number everything is doubted, so the default is safe.
 ## What it costs
 
 `trustedUpTo`, `undisputedAppointments` and the special cases for administrators are gone. Revoking a founder's laptop now always fails once, after shutting it out, and lists every colleague whom it enrolled.
-One more run with `--appointees keep` or `--stolen-since` ends that. Two scenarios and one test that replaced a founder's laptop now give that flag.
+One more run with `--appointees keep` or `--stolen-since` ends that. Two scenarios and three tests that replaced a founder's laptop now give that flag.
