@@ -9,11 +9,13 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
@@ -484,4 +486,62 @@ func TestEpochsAreReplayedLaterThoughTheHorizonHasRisenIntoThem(t *testing.T) {
 		w.Restart()
 		w.checkKept(w.was, w.heads)
 	})
+}
+
+// The source has left nothing out by its own horizon, which is later.
+func TestEpochsThatHaveExpiredOnlyElsewhereStayWanted(t *testing.T) {
+	a := newAging(t)
+	for range 6 {
+		a.save(fx.Update(a.client.Policy, a.write("file")), 0)
+	}
+	a.limit(ledger.Limits{Horizon: 3})
+	a.prune()
+	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), from(a.Ledger))
+	fx.Must(0, err)
+	defer l.Close()
+	a.save(fx.Update(a.client.Policy, a.write("file")), 0)
+	a.prune()
+	a.limit(ledger.Limits{Horizon: a.Size()})
+	a.EndLoan()
+	a.prune()
+	if backfill(l, a.Ledger); len(l.Lack().Epochs) == 0 {
+		t.Errorf("it lacks only %q", l.Lack())
+	}
+}
+
+// BenchmarkCatchUp gives the rates at which a ledger replays what it has missed, and at which a new one fetches and replays its history.
+func BenchmarkCatchUp(b *testing.B) {
+	const updates, perEpoch, files = 100_000, 4, 20_000
+	s, writer := team.Server(), team.Client(0)
+	defer s.Close()
+	s.OrderOps(writer.SignCounted(fx.Update(team.Policy, fx.Write("first", 1))))
+	for n := 0; n < updates; n += perEpoch {
+		var ops []*verify.Op
+		for i := n; i < n+perEpoch; i++ {
+			ops = append(ops, writer.SignCounted(fx.Update(team.Policy, fx.Write(fmt.Sprint(i%files), uint64(i)))))
+		}
+		s.OrderOps(ops...)
+		fx.Must(writer.Accept(s.Answer(writer, nil, s.Size(), nil)))
+		if n%6000 == 0 {
+			fx.Must(0, s.Checkpoint(nothing))
+		}
+	}
+	fx.Must(0, s.Checkpoint(nothing))
+	for name, size := range map[string]uint64{"away": 2, "new": 1} {
+		b.Run(name, func(b *testing.B) {
+			var untilServing time.Duration
+			for b.Loop() {
+				behind := s.Fork(size)
+				fx.Must(0, errors.Join(behind.Checkpoint(nothing), behind.Close()))
+				began := time.Now()
+				l, _, err := catchUp(behind.Options, &team.Genesis, fx.Must(s.Target()), from(s.Ledger))
+				fx.Must(0, err)
+				untilServing += time.Since(began)
+				backfill(l, s.Ledger)
+				l.Close()
+			}
+			b.ReportMetric(float64(b.N)*updates/b.Elapsed().Seconds(), "updates/s")
+			b.ReportMetric(untilServing.Seconds()/float64(b.N), "s-until-serving")
+		})
+	}
 }
