@@ -27,12 +27,18 @@ func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, e
 // It waits while nodes that have only just fallen silent could hold all copies.
 func (s *Store) Lost(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
 	lost, err := s.search(ctx, hs, func() bool { return s.justGone() >= s.members.Load().need() })
-	if len(lost) == 0 || s.remote != nil || !s.anotherHasS3(ctx) {
+	if len(lost) == 0 || s.remote != nil {
 		return lost, err
 	}
-	// S3 is being turned on, and the blocks may be there. They are put again, since
-	// that store is of no use without the few nodes that may have it so far.
-	if s.replicateAll(ctx, lost) != nil {
+	// A count ends once too few nodes are left to have enough copies, which may be before the holder of the last one has
+	// answered. Or S3 is being turned on, and the blocks are there, where only a few nodes can get them so far.
+	rescue := ctx
+	if !s.anotherHasS3(ctx) {
+		var cancel context.CancelFunc
+		rescue, cancel = context.WithTimeout(ctx, copyCountTimeout)
+		defer cancel()
+	}
+	if s.replicateAll(rescue, lost) != nil {
 		return lost, ctx.Err()
 	}
 	return nil, nil
