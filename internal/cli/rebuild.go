@@ -82,7 +82,7 @@ func afterRebuild(r serve.Rebuild) string {
 	case r.Backup != "":
 		return "Start this node. Then go on as after any restore: see docs/history.md."
 	}
-	return "The nodes are starting as the new cluster. Take each lost node out with 'forkguard node remove --force', and run 'forkguard check'."
+	return "The nodes are starting as the new cluster. Drain and remove each lost node, and run 'forkguard check'."
 }
 
 func describeRebuild(s *rebuild.Survey) []byte {

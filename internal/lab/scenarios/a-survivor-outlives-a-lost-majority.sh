@@ -18,7 +18,8 @@ rebuild 0 0 && said "whatever only nodes \[1 2\] have"
 [ ! -e $T/n0/data/cluster -a ! -e $T/n0/data/rebuild ] || bug "the node was changed without --yes"
 must_rebuild 0 0
 all_is_there
-for n in 1 2; do ada node remove --force $n || bug "node $n cannot be removed"; done
+for n in 1 2; do ada node drain $n || bug "node $n cannot be drained"; done
+for n in 1 2; do ada node remove $n || bug "node $n cannot be removed"; done
 ready 0; save two
 stop 0; start 0; ready 0
 
