@@ -348,7 +348,7 @@ func (f *fileSystem) move(ctx context.Context, r *renaming, now time.Time) (epoc
 	}
 	dirs := []string{f.pathOf(r.from), f.pathOf(r.to)}
 	from, to := path.Join(dirs[0], r.oldName), path.Join(dirs[1], r.name)
-	t := &ticket{action: actionRename, paths: []string{from, to}, changes: changes(dirs)}
+	t := &ticket{record: record{action: actionRename, paths: []string{from, to}}, changes: changes(dirs)}
 	if f.deferFor(ctx, r.node, t, f.planIn(ctx, t, f.planRename(ctx, r, from, to, now), r.from, r.to)) {
 		return 0, nil
 	}
