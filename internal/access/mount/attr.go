@@ -117,6 +117,7 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Blksize: ioSize,
 	}
 	n.kernelSize.noteAnswer(info.Size)
+	n.shrinkage.answered = time.Now()
 	used := uint64(n.usedBytes())
 	if info.IsDir() {
 		out.Size = blockSize

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -141,7 +142,7 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 func (f *fileSystem) isOpen(n *node) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return n.opens > 0 && !n.info.IsDir()
+	return n.isOpen()
 }
 
 // recheck is refresh for a call that does not look at a directory's times.
@@ -229,7 +230,8 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		}
 		harmless := !n.executed && (n.grew || grows && n.info.Tree == old.Tree)
 		if !harmless && f.keepsVersion(n, 1) {
-			return n.refuseOutdated()
+			f.contested.note(n.info.ID)
+			return syscall.ESTALE
 		}
 		from := n.info.Size
 		n.moveTo(file, nil)
@@ -258,13 +260,17 @@ func (f *fileSystem) prepareCut(ctx context.Context, n *node, size uint64) (outd
 	return true, nil
 }
 
-// refuseOutdated has the kernel try an open again. If that took a name, it looks the name up, and
-// gets another node. It tries only twice, so for a while no lookup gets a node that
-// others could open first. The caller holds mu.
-func (n *node) refuseOutdated() error {
-	n.family.contestedUntil = time.Now().Add(secondTry)
-	return syscall.ESTALE
+// contested has the files, by ID, whose opens were lately refused with ESTALE. The kernel then looks the
+// name up again, if the call has one, but tries only twice. So for a while no lookup gets a node that
+// others could open first. It is guarded by fileSystem.mu.
+type contested map[uint64]time.Time
+
+func (c contested) note(id uint64) {
+	maps.DeleteFunc(c, func(other uint64, _ time.Time) bool { return !c.has(other) })
+	c[id] = time.Now()
 }
+
+func (c contested) has(id uint64) bool { return time.Since(c[id]) < secondTry }
 
 // handlesOn returns those that are open on n. The caller holds mu.
 func (f *fileSystem) handlesOn(n *node) (handles []handle) {
@@ -294,6 +300,27 @@ func (f *fileSystem) awaitRelease(ctx context.Context, n *node, pins int) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// A shrinkage says whether the kernel may have too large a size for a file, and so pad reads with zeros.
+// Only an answer lowers that size. The kernel ignores one if it takes in another, or a notice, after it has asked.
+type shrinkage struct {
+	inDoubt   bool
+	answered  time.Time // when the kernel was last told a size
+	disturbed time.Time // when it was last told a larger one, or sent a notice
+}
+
+func (s *shrinkage) begin() {
+	s.inDoubt = true
+	if s.answered.After(s.disturbed) {
+		s.disturbed = s.answered
+	}
+}
+
+// noteLookup ends the doubt if the kernel has asked for a lookup long after all that could displace its answer.
+func (s *shrinkage) noteLookup(asked time.Time) {
+	const longestDelay = time.Second
+	s.inDoubt = s.inDoubt && asked.Sub(s.disturbed) < longestDelay
 }
 
 // maxRootNames is how many of the root's entries refreshRoot looks at.

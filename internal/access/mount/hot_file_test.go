@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,4 +108,29 @@ func readHot(name string, atLeast int64, read func(file, scratch *os.File) ([]by
 		return fmt.Errorf("after version %d, read %d bytes of version %d, which has %d; %d are zero", atLeast, len(got), number, len(want), bytes.Count(got, []byte{0}))
 	}
 	return nil
+}
+
+// No notice lowers the kernel's size, and it ignores a short read if another has come back meanwhile.
+func TestAFileThatHasShrunkIsNotPaddedWithZeros(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	small := strings.Repeat("s", 5000)
+	for i := range 20 {
+		name := fmt.Sprint("/", i)
+		write(t, b+name, strings.Repeat("L", 1<<20))
+		pinned := pin(t, a+name)
+		write(t, b+name, small)
+		file := open(t, pinned, os.O_RDONLY)
+		var reading sync.WaitGroup
+		for page := range int64(8) {
+			reading.Go(func() {
+				offset := (7 - page) / 2 * 200_000 * (page % 2)
+				got, err := io.ReadAll(io.NewSectionReader(file, offset, 8192))
+				if want := small[min(offset, 5000):]; string(got) != want || err != nil {
+					t.Errorf("at %d it reads %d bytes, want %d: %v", offset, len(got), len(want), err)
+				}
+			})
+		}
+		reading.Wait()
+	}
 }

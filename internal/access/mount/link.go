@@ -71,8 +71,7 @@ func (f *fileSystem) unlinked(ctx context.Context, n *node, name alias, names in
 	f.mu.Lock()
 	n.dropName(name.dir, name.name)
 	n.changed = f.next()
-	isOpen := func(n *node) bool { return n.opens > 0 }
-	needsProof := !proved && !n.info.IsDir() && slices.ContainsFunc(append(f.siblings(n), n), isOpen)
+	needsProof := !proved && slices.ContainsFunc(append(f.siblings(n), n), (*node).isOpen)
 	at := n.path()
 	f.mu.Unlock()
 	wasLast := names == 1

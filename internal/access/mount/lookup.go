@@ -33,6 +33,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
 		}
+		asked := time.Now()
 		n, err := f.lookup(ctx, dir, name)
 		if n == nil && err == nil {
 			err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
@@ -45,6 +46,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if err == nil {
 			err = f.withFreshPages(ctx, n, func() {
 				n.fillEntry(out)
+				if n.opens == 0 {
+					n.shrinkage.noteLookup(asked)
+				}
 				n.kernelSize.noteLookup(h.Pid, n.info.Size)
 			})
 		}
@@ -135,7 +139,8 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 	if err != nil {
 		return nil, err
 	}
-	if same && n != named && awaitsClose && f.seemsClosed(named, 0) {
+	losesNode := same && n != named && !f.contested.has(named.info.ID)
+	if losesNode && awaitsClose && f.seemsClosed(named, 0) {
 		return nil, errClosing
 	}
 	return f.giveName(n, &found), nil
@@ -183,6 +188,10 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 	nodes := f.nodesOf(found.info)
 	if named != nil && isSameEntry(&named.info, found.info) {
 		nodes = slices.Insert(nodes, 0, named) // so that it wins a tie
+		stillRaces := named.info.Tree != found.info.Tree && slices.ContainsFunc(nodes, (*node).isOpen)
+		if stillRaces && f.contested.has(found.info.ID) {
+			f.contested.note(found.info.ID)
+		}
 	}
 	var bestRank int
 	for _, n := range nodes {
@@ -208,7 +217,7 @@ func (f *fileSystem) rank(n *node, info *client.Info) int {
 		return 0
 	case n.draft != nil:
 		return 3
-	case time.Now().Before(n.family.contestedUntil): // see refuseOutdated
+	case f.contested.has(info.ID):
 		return 0
 	case n.opens == 0:
 		return 1

@@ -71,6 +71,7 @@ type node struct {
 	grew bool // it has followed them
 
 	kernelSize  sizeBounds
+	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed
 	formerEnds  []formerEnd // since it was last locked
 
@@ -93,6 +94,9 @@ type place struct {
 	seen     client.Sighting  // from where it is followed
 	fromView bool             // its last lookup was answered by a stale view
 }
+
+// isOpen reports whether n is an open file. The caller holds mu.
+func (n *node) isOpen() bool { return n.opens > 0 && !n.info.IsDir() }
 
 func (n *node) isRoot() bool { return n.id == fuse.FUSE_ROOT_ID }
 

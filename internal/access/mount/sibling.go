@@ -18,8 +18,6 @@ import (
 // A family is what the nodes of one file share.
 type family struct {
 	// These are guarded by fileSystem.mu.
-	// contestedUntil is when lookups may share a node again: see refuseOutdated.
-	contestedUntil time.Time
 	// hasRaced says that a save has been tried which other machines' saves can refuse.
 	hasRaced bool
 	// turnWasFree is when no other save was last known to have the file's turn.

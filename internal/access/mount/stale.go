@@ -25,7 +25,7 @@ func (f *fileSystem) needsConfirming(shown *client.Info) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !shown.IsDir() && slices.ContainsFunc(f.nodesOf(shown), func(n *node) bool { return n.opens > 0 })
+	return slices.ContainsFunc(f.nodesOf(shown), (*node).isOpen)
 }
 
 // confirmsOpening reports whether an open must not go by a stale view. An empty file may be a
