@@ -141,7 +141,7 @@ var kinds = []error{
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
-	ErrTooManyLinks, ErrUnaudited, ErrLostRule, ErrUntraced,
+	ErrTooManyLinks, ErrUnaudited, ErrLostHistory, ErrLostRule, ErrUntraced,
 }
 
 // causes are the errors of lower layers that have a kind without being one.
@@ -151,7 +151,7 @@ var causes = []struct{ cause, kind error }{
 	{blockrpc.ErrFull, ErrNoSpace},
 	{syscall.ENOSPC, ErrNoSpace},
 	{secret.ErrBadName, ErrInvalid},
-	{device.ErrChangesRule, ErrInvalid},
+	{format.ErrCharter, ErrInvalid},
 	{device.ErrDamaged, ErrBrokenHome},
 	{context.DeadlineExceeded, ErrNoAnswer},
 	{context.Canceled, ErrNoAnswer},

@@ -6,26 +6,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/rootkey"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
-// An amendment holds each secret that it announces in escrow: wrapped to every device that is
-// an administrator's both before and after it. Those that it appoints are left out, because the
-// history shows it to everybody even if it fails. A writer checks the escrow before it uses a key,
-// or a stolen administrator's key could have files saved that no administrator can read.
+// An amendment holds each secret that it announces in escrow: wrapped to every root key, and to every
+// device that is an administrator's both before and after it. Those that it appoints are left out, because
+// the history shows it to everybody even if it fails. A writer checks the escrow before it uses a key,
+// or a stolen administrator's key could have files saved that nobody else can ever read.
 
 // ErrKeptBack is an [ErrPermission]: a directory's key was kept from an administrator.
 var ErrKeptBack = because(ErrPermission, "nothing can be saved here, as the administrators could not read it")
-
-// errReappointed is also what writers meet between the two steps of an honest appointment.
-var errReappointed = because(ErrKeptBack, "%v", ErrKeptBack)
-
-// appointmentWait is how long a writer waits for the second of those steps.
-const appointmentWait = 10 * time.Second
 
 // putInEscrow passes over a device with an unusable key, or that could block every revocation.
 func (d *draft) putInEscrow(s secret.Secret, id format.KeyID) {
@@ -38,6 +32,20 @@ func (d *draft) putInEscrow(s secret.Secret, id format.KeyID) {
 			d.escrow = append(d.escrow, wrapped)
 		}
 	}
+	d.escrow = append(d.escrow, escrowToRoots(s, id, d.Charter)...)
+}
+
+// escrowToRoots wraps a secret to the current root keys of a charter, which may be nil.
+func escrowToRoots(s secret.Secret, id format.KeyID, charter *format.Charter) (escrow []format.Grant) {
+	if charter == nil {
+		return nil
+	}
+	for i, key := range charter.CurrentRoots().Keys {
+		if wrapped, ok := s.Escrow(id, rootkey.Recipient(i, &key)); ok {
+			escrow = append(escrow, wrapped)
+		}
+	}
+	return escrow
 }
 
 // openEscrow adds to known the secrets of a zone that an amendment holds for this device.
@@ -62,30 +70,22 @@ func (k *keyring) openEscrow(known secret.Set, a *format.Amendment, zone format.
 	}
 }
 
-// escrowChecks remembers the keys that have passed checkEscrow. That holds for as
-// long as the same devices are the administrators'.
+// escrowChecks remembers the keys that have passed checkEscrow. That holds for as long as the charter is the same.
 type escrowChecks struct {
-	policy         format.Hash // the last that was compared
-	administrators []format.DeviceID
-	passed         map[format.KeyID]*secret.KeySet
+	charter uint64
+	passed  map[format.KeyID]*secret.KeySet
 }
 
 // under returns the keys that are known to pass under a policy.
 func (e *escrowChecks) under(p *state.Policy) map[format.KeyID]*secret.KeySet {
-	if e.policy == p.Hash {
-		return e.passed
+	var charter uint64
+	if p.Charter != nil {
+		charter = p.Charter.Number
 	}
-	var administrators []format.DeviceID
-	for i := range p.Devices {
-		if id := p.Devices[i].ID; p.Administers(id) {
-			administrators = append(administrators, id)
-		}
-	}
-	if !slices.Equal(administrators, e.administrators) {
-		e.administrators = administrators
+	if e.passed == nil || e.charter != charter {
+		e.charter = charter
 		e.passed = map[format.KeyID]*secret.KeySet{}
 	}
-	e.policy = p.Hash
 	return e.passed
 }
 
@@ -131,43 +131,50 @@ func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
 	return nil
 }
 
-// keptBack returns an error if the amendment that announced a key lacks a true escrow for a device
-// that it was owed to, or for one that had been dismissed by then and is an administrator's again.
+// keptBack returns an error if the amendment that announced a key lacks a true escrow for a device or a root
+// key that it was owed to. The key that a zone uses now is owed to the root keys that there are now.
 //
-// The founder made the first key, and earlier versions made no escrow. Their amendments
-// cannot follow one of this version, and honest nodes take no more of them.
+// Earlier versions made no escrow. Their amendments cannot follow one of this version, and
+// honest nodes take no more of them.
 func keptBack(p *state.Policy, amendments []format.Amendment, g *secret.KeySet) error {
 	announces := func(a format.Amendment) bool {
 		return slices.ContainsFunc(a.Keys, func(key format.ZoneKey) bool { return key.ID == g.ID() })
 	}
 	at := slices.IndexFunc(amendments, announces)
-	if at == 0 || !slices.ContainsFunc(amendments[:at+1], func(a format.Amendment) bool { return a.Delivery != nil }) {
-		return nil
-	}
 	var escrow []format.Grant
 	if delivery := amendments[at].Delivery; delivery != nil {
 		escrow = delivery.Escrow
 	}
-	isLeftOut := func(id format.DeviceID) bool {
-		want, isUsable := g.Secret().Escrow(g.ID(), &p.Devices[id])
-		isWanted := func(got format.Grant) bool {
+	isLeftOut := func(want format.Grant) bool {
+		return !slices.ContainsFunc(escrow, func(got format.Grant) bool {
 			return got.Device == want.Device && got.Key == want.Key && bytes.Equal(got.Wrapped, want.Wrapped)
-		}
-		return isUsable && !slices.ContainsFunc(escrow, isWanted)
+		})
 	}
 	maker := p.DeviceName(amendments[at].Signer)
-	before := administratorsDevices(amendments[:at])
-	after := administratorsDevices(amendments[:at+1])
-	for _, id := range slices.Sorted(maps.Keys(before)) {
-		if after[id] && isLeftOut(id) {
-			return fmt.Errorf("%w: %q has kept key %d from %q, so an administrator must revoke that device",
-				ErrKeptBack, maker, g.ID(), p.DeviceName(id))
+	if slices.ContainsFunc(amendments[:at+1], func(a format.Amendment) bool { return a.Delivery != nil }) {
+		before, after := administratorsDevices(amendments[:at]), administratorsDevices(amendments[:at+1])
+		for _, id := range slices.Sorted(maps.Keys(before)) {
+			if want, isUsable := g.Secret().Escrow(g.ID(), &p.Devices[id]); after[id] && isUsable && isLeftOut(want) {
+				return fmt.Errorf("%w: %q has kept key %d from %q, so an administrator must revoke that device",
+					ErrKeptBack, maker, g.ID(), p.DeviceName(id))
+			}
 		}
 	}
-	for _, id := range demotedDevices(amendments[:at+1]) {
-		if p.Administers(id) && isLeftOut(id) {
-			return fmt.Errorf("%w: %q made key %d while %q was demoted, so an administrator must repeat that user's appointment, or revoke the first device if it was stolen",
-				errReappointed, maker, g.ID(), p.DeviceName(id))
+	if slices.ContainsFunc(escrowToRoots(g.Secret(), g.ID(), lastCharter(amendments[:at+1])), isLeftOut) {
+		return fmt.Errorf("%w: %q has kept key %d from the root keys, so an administrator must revoke that device", ErrKeptBack, maker, g.ID())
+	}
+	isInUse := p.NewestKey(p.Keys[g.ID()].Zone).ID == g.ID()
+	if isInUse && slices.ContainsFunc(escrowToRoots(g.Secret(), g.ID(), p.Charter), isLeftOut) {
+		return fmt.Errorf(`%w: key %d is older than the root keys, so an administrator must run "forkguard root claim"`, ErrKeptBack, g.ID())
+	}
+	return nil
+}
+
+// lastCharter returns the one that a chain of amendments leaves, or nil.
+func lastCharter(amendments []format.Amendment) *format.Charter {
+	for _, a := range slices.Backward(amendments) {
+		if a.Charter != nil {
+			return a.Charter
 		}
 	}
 	return nil
@@ -185,59 +192,12 @@ func administratorsDevices(amendments []format.Amendment) map[format.DeviceID]bo
 			devices[d.ID] = &a.Devices[i]
 		}
 	}
+	charter := lastCharter(amendments)
 	left := map[format.DeviceID]bool{}
 	for id, d := range devices {
-		if !d.Revoked && isAdmin[d.User] {
+		if !d.Revoked && isAdmin[d.User] && (charter == nil || slices.Contains(charter.Admins, d.Key)) {
 			left[id] = true
 		}
 	}
 	return left
-}
-
-// demotedDevices returns those whose user has at some time lost the rights of an administrator.
-func demotedDevices(amendments []format.Amendment) []format.DeviceID {
-	devicesOf := map[format.UserID][]format.DeviceID{}
-	demoted := map[format.UserID][]format.DeviceID{}
-	isAdmin := map[format.UserID]bool{}
-	for _, a := range amendments {
-		for _, u := range a.Users {
-			if isAdmin[u.ID] && !u.Admin {
-				demoted[u.ID] = devicesOf[u.ID]
-			}
-			isAdmin[u.ID] = u.Admin
-		}
-		for _, d := range a.Devices {
-			devicesOf[d.User] = append(devicesOf[d.User], d.ID)
-		}
-	}
-	devices := slices.Concat(slices.Collect(maps.Values(demoted))...)
-	slices.Sort(devices)
-	return slices.Compact(devices)
-}
-
-// finishAppointment replaces every key if the user had been demoted, so that writers can check an escrow
-// for that user's devices. The appointment itself cannot hold one, since it may fail.
-func (c *Client) finishAppointment(ctx context.Context, op, user string) error {
-	p := c.device.KnownPolicy()
-	amendments, err := c.device.LocalAmendments(ctx, p)
-	if err != nil {
-		return unfinishedAppointment(op, user, err)
-	}
-	isUsers := func(id format.DeviceID) bool { return p.Users[p.Devices[id].User].Name == user }
-	if !slices.ContainsFunc(demotedDevices(amendments), isUsers) {
-		return nil
-	}
-	err = c.editAsAdmin(ctx, "replace", "keys", func(d *draft) error {
-		d.rotate = true
-		d.repeatable = true
-		return nil
-	})
-	if err != nil {
-		return unfinishedAppointment(op, user, err)
-	}
-	return nil
-}
-
-func unfinishedAppointment(op, user string, cause error) error {
-	return fail(op, user, fmt.Errorf("the appointment was made, but writers may refuse to save until it is repeated: %w", cause))
 }

@@ -5,14 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/device/secret"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -104,40 +101,37 @@ func TestANodeTakesNoNewKeyInTheFormOfAnEarlierVersion(t *testing.T) {
 	}
 }
 
-// setAlice has the thief change only whether Alice is an administrator.
-func (s *stolenKey) setAlice(isAdmin bool) {
+// demoteAlice leaves the thief as the only administrator.
+func (s *stolenKey) demoteAlice() {
 	alice := s.policy.Users[0]
-	alice.Admin = isAdmin
+	alice.Admin = false
 	s.amend(format.Edits{Users: []format.User{alice}})
 }
 
-func TestAThiefWhoDemotesEveryOtherAdministratorForAWhileLosesNobodysFile(t *testing.T) {
+// No administrator's escrow is owed then, so only that of the root keys keeps Carol's files readable.
+func TestNothingIsSavedUnderAKeyThatWasKeptFromARootKey(t *testing.T) {
 	t.Parallel()
-	for _, when := range []string{"before the appointment", "with the appointment"} {
-		t.Run(when, func(t *testing.T) {
+	for name, spoil := range map[string]func(escrow, ofAnother []format.Grant) []format.Grant{
+		"both are left out":        func(escrow, _ []format.Grant) []format.Grant { return escrow[2:] },
+		"one is left out":          func(escrow, _ []format.Grant) []format.Grant { return escrow[1:] },
+		"they hold another secret": func(escrow, ofAnother []format.Grant) []format.Grant { return append(ofAnother, escrow[2:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			s := stealKey(t)
-			carol := as(t, s.Cluster, "carol")
-			carol.WaitForAppointments(0)
-			s.setAlice(false)
+			s.demoteAlice()
 			planted := secret.New()
 			id := format.KeyID(len(s.policy.Keys))
-			edits := format.Edits{Keys: []format.ZoneKey{planted.PolicyRecord(id, privateZone, s.stolen)}, Delivery: s.escrow(planted, id, 1)}
-			grant := must(planted.Grant(id, &s.policy.Devices[2]))
-			if when == "with the appointment" {
-				edits.Users = []format.User{{ID: 0, Name: "alice", Admin: true}}
-				s.amend(edits, grant)
-			} else {
-				s.amend(edits, grant)
-				must(carol.FreshPolicy(carol.ctx))
-				carol.apply(carol.file("/keys/scratch", ""), client.Remove("/keys/scratch")) // so she has found the key good once
-				s.setAlice(true)
-			}
+			delivery := &format.Delivery{Escrow: spoil(s.escrow(planted, id, 1).Escrow, s.escrow(secret.New(), id).Escrow)}
+			edits := format.Edits{Keys: []format.ZoneKey{planted.PolicyRecord(id, privateZone, s.stolen)}, Delivery: delivery}
+			s.amend(edits, must(planted.Grant(id, &s.policy.Devices[2])))
+			carol := as(t, s.Cluster, "carol")
 			must(carol.FreshPolicy(carol.ctx))
 			err := carol.try(carol.file("/keys/meanwhile", "saved"))
-			if !errors.Is(err, client.ErrKeptBack) || !strings.Contains(err.Error(), `"bob/test" made key`) {
+			if !errors.Is(err, client.ErrKeptBack) || !strings.Contains(err.Error(), `"bob/test" has kept key`) {
 				t.Errorf("Carol's save gives %v", err)
 			}
 
+			s.alice.ok(s.alice.withKeys(s.RootKey()).Claim(s.alice.ctx, client.Alone))
 			s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
 			carol.apply(carol.file("/keys/meanwhile", "saved"))
 			s.alice.reads("/keys/meanwhile", "saved")
@@ -146,60 +140,53 @@ func TestAThiefWhoDemotesEveryOtherAdministratorForAWhileLosesNobodysFile(t *tes
 	}
 }
 
-// The directory's first key was made while Bob was demoted, too.
-func TestASaveWaitsForAnInterruptedAppointmentToBeRepeated(t *testing.T) {
+// saveWhileAliceIsDemoted has Carol save under a key of the thief's.
+func (s *stolenKey) saveWhileAliceIsDemoted() (carol user) {
+	s.demoteAlice()
+	s.plant(privateZone, []secret.Secret{s.stolen.Newest().Secret()}, 2)
+	carol = as(s.t, s.Cluster, "carol")
+	must(carol.FreshPolicy(carol.ctx))
+	carol.apply(carol.file("/keys/meanwhile", "saved"))
+	return carol
+}
+
+func TestWhatIsSavedWhileAThiefIsTheOnlyAdministratorCanBeReadByTheNext(t *testing.T) {
+	t.Parallel()
+	for name, claim := range map[string]func(*stolenKey) error{
+		"with the root key": func(s *stolenKey) error {
+			return s.alice.withKeys(s.RootKey()).Claim(s.alice.ctx, client.BesideOthers)
+		},
+		"with a recovery key that is elsewhere": func(s *stolenKey) error {
+			return s.alice.byMail(func(root *client.Root) error { return root.Claim(s.alice.ctx, client.Alone) }, s.RecoveryKey())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := stealKey(t)
+			s.saveWhileAliceIsDemoted()
+			s.alice.ok(claim(s))
+			s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
+			s.alice.reads("/keys/meanwhile", "saved")
+			enrolDevice(s.Cluster, s.alice, "alice", "laptop").reads("/keys/meanwhile", "saved")
+			s.checkShutOut()
+		})
+	}
+}
+
+// The directory's first key was made while Bob was demoted.
+func TestAnAdministratorWhoIsAppointedAgainGetsTheKeysThatWereMadeMeanwhile(t *testing.T) {
 	cluster, alice, bob := start(t, 1)
 	carol := as(t, cluster, "carol")
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", false))
 	alice.apply(client.Mkdir("/keys", none))
 	alice.ok(alice.rule("/keys", who("carol"), who("carol"), false))
-	alice.ok(alice.EditPolicy(alice.ctx, func(p *state.Policy) { p.Users[1].Admin = true }))
-	must(carol.FreshPolicy(carol.ctx))
-	change := carol.file("/keys/f", "saved")
-	carol.WaitForAppointments(0)
-	carol.is(carol.try(change), client.ErrKeptBack)
-
-	carol.WaitForAppointments(time.Hour)
-	saved := make(chan error)
-	go func() { saved <- carol.try(change) }()
+	carol.apply(carol.file("/keys/f", "before"))
 	alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
-	carol.ok(<-saved)
-	bob.reads("/keys/f", "saved")
-
-	enrolDevice(cluster, alice, "bob", "laptop")
 	must(carol.FreshPolicy(carol.ctx))
-	carol.apply(carol.file("/keys/g", "saved"))
-}
-
-// saveWhileAliceIsDemoted has Carol save under the thief's key, who then appoints Alice again and is revoked.
-func (s *stolenKey) saveWhileAliceIsDemoted() (carol user) {
-	s.setAlice(false)
-	s.plant(privateZone, []secret.Secret{s.stolen.Newest().Secret()}, 2)
-	carol = as(s.t, s.Cluster, "carol")
-	must(carol.FreshPolicy(carol.ctx))
-	carol.apply(carol.file("/keys/meanwhile", "saved"))
-	s.setAlice(true)
-	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob"))
-	return carol
-}
-
-func TestWhatIsSavedWhileAThiefIsTheOnlyAdministratorCanBeReadByTheNext(t *testing.T) {
-	openbug.Expect(t)
-	s := stealKey(t)
-	s.saveWhileAliceIsDemoted()
-	if _, _, err := s.alice.ReadFile(s.alice.ctx, "/keys/meanwhile"); err != nil {
-		openbug.Shown(t, "only its writer's device has the key: %v", err)
-	}
-}
-
-func TestAWriterWhoIsAppointedPassesOnAKeyThatAThiefKeptBack(t *testing.T) {
-	s := stealKey(t)
-	carol := s.saveWhileAliceIsDemoted()
-	carol.reads("/keys/meanwhile", "saved")
-	s.alice.ok(s.alice.SetAdmin(s.alice.ctx, "carol", true))
-	carol.ok(carol.Revoke(client.KeepAppointees(carol.ctx), "bob"))
-	s.alice.reads("/keys/meanwhile", "saved")
+	carol.apply(carol.file("/keys/g", "after"))
+	bob.ok(bob.Revoke(client.KeepAppointees(bob.ctx), "alice"))
+	bob.reads("/keys/f", "before")
+	bob.reads("/keys/g", "after")
 }
 
 // Alice has the inner directory's key, but she can reach it only by a tag of the outer one.

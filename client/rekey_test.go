@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device/keyfile"
 	"forkguard.dev/forkguard/internal/device/secret"
 	"forkguard.dev/forkguard/internal/lab/inproc"
 )
@@ -46,8 +47,16 @@ func (s *stolenKey) amend(edits format.Edits, grants ...format.Grant) {
 	})
 }
 
+// chartered gives edits a charter, for a thief who has the root key too.
+func (s *stolenKey) chartered(edits format.Edits) *format.Edits {
+	policy := must(s.thief.FreshPolicy(s.thief.ctx))
+	edits.Charter = policy.DraftCharter()
+	edits.Charter.Sign(policy.FS, must(keyfile.Root.Read(s.RootKey(), nil)))
+	return &edits
+}
+
 // plant announces a key that holds some earlier ones. It grants it to some devices, and
-// puts it in escrow for those and the thief's own.
+// puts it in escrow for those, the thief's own and the root keys.
 func (s *stolenKey) plant(zone format.RuleID, earlier []secret.Secret, to ...format.DeviceID) {
 	planted := secret.New()
 	id := format.KeyID(len(must(s.thief.FreshPolicy(s.thief.ctx)).Keys))
@@ -60,7 +69,7 @@ func (s *stolenKey) plant(zone format.RuleID, earlier []secret.Secret, to ...for
 }
 
 func (s *stolenKey) escrow(planted secret.Secret, id format.KeyID, to ...format.DeviceID) *format.Delivery {
-	delivery := new(format.Delivery)
+	delivery := &format.Delivery{Escrow: client.EscrowToRoots(planted, id, s.policy.Charter)}
 	for _, device := range to {
 		wrapped, _ := planted.Escrow(id, &s.policy.Devices[device])
 		delivery.Escrow = append(delivery.Escrow, wrapped)
@@ -108,7 +117,7 @@ func unusedDevice(id int, owner format.UserID, name string) format.Device {
 
 func TestAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 	s := stealKey(t)
-	planted := unusedDevice(len(s.policy.Devices), 0, "planted")
+	planted := unusedDevice(len(s.policy.Devices), 2, "planted")
 	planted.WrapKey = [32]byte{}
 	s.amend(format.Edits{Devices: []format.Device{planted}})
 	s.alice.ok(s.alice.Revoke(client.KeepAppointees(s.alice.ctx), "bob"))
@@ -235,7 +244,7 @@ func TestRevokingADeviceAgainReplacesEveryKey(t *testing.T) {
 	s := stealKey(t)
 	second := unusedDevice(len(s.policy.Devices), 1, "second")
 	second.Revoked = true
-	s.amend(format.Edits{Devices: []format.Device{second}})
+	s.amend(*s.chartered(format.Edits{Devices: []format.Device{second}}))
 	s.alice.ok(s.alice.Revoke(s.alice.ctx, "bob", "second"))
 	s.checkShutOut()
 }
@@ -257,7 +266,7 @@ func TestAnAdministratorsNewDeviceReadsThePastOfARetiredZone(t *testing.T) {
 			} else {
 				alice.ok(alice.SetAdmin(alice.ctx, "bob", true))
 			}
-			heir.ok(heir.Revoke(heir.ctx, "alice", "test"))
+			heir.ok(heir.Revoke(client.KeepAppointees(heir.ctx), "alice", "test"))
 
 			past := must(heir.ViewSnapshot(heir.ctx, "v1"))
 			if data, _, err := past.ReadFile(heir.ctx, "/keys/release"); string(data) != "the release key" {

@@ -273,17 +273,21 @@ func (a *app) keepAsking(ask func() *cmdproxy.Visit, stop <-chan struct{}) *cmdp
 
 // passphrase asks at the terminal, since standard input may be carrying data.
 func (a *app) passphrase() ([]byte, error) {
-	if text, ok := os.LookupEnv("FORKGUARD_PASSPHRASE"); ok {
+	return a.askPassphrase("this device's key", "FORKGUARD_PASSPHRASE", "Passphrase: ")
+}
+
+func (a *app) askPassphrase(key, variable, prompt string) ([]byte, error) {
+	if text, ok := os.LookupEnv(variable); ok {
 		return []byte(text), nil
 	}
 	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
 	if err != nil {
-		return nil, errors.New("this device's key has a passphrase: use a terminal, or set FORKGUARD_PASSPHRASE")
+		return nil, fmt.Errorf("%s has a passphrase: use a terminal, or set %s", key, variable)
 	}
 	defer tty.Close()
 	a.prompting.Store(true)
 	defer a.prompting.Store(false)
-	fmt.Fprint(tty, "Passphrase: ")
+	fmt.Fprint(tty, prompt)
 	defer fmt.Fprintln(tty)
 	return term.ReadPassword(int(tty.Fd()))
 }

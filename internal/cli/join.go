@@ -174,16 +174,21 @@ present one in FORKGUARD_PASSPHRASE, and the new one in FORKGUARD_NEW_PASSPHRASE
 }
 
 func (a *app) newPassphrase() ([]byte, error) {
-	if text := os.Getenv("FORKGUARD_NEW_PASSPHRASE"); text != "" {
+	return choosePassphrase("FORKGUARD_NEW_PASSPHRASE", "New passphrase: ")
+}
+
+// choosePassphrase takes a new one from a variable, or else asks twice at the terminal.
+func choosePassphrase(variable, prompt string) ([]byte, error) {
+	if text := os.Getenv(variable); text != "" {
 		return []byte(text), nil
 	}
 	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
 	if err != nil {
-		return nil, errors.New("to choose a passphrase use a terminal, or set FORKGUARD_NEW_PASSPHRASE")
+		return nil, fmt.Errorf("to choose a passphrase use a terminal, or set %s", variable)
 	}
 	defer tty.Close()
 	var typed [2][]byte
-	for i, prompt := range []string{"New passphrase: ", "Once more: "} {
+	for i, prompt := range []string{prompt, "Once more: "} {
 		fmt.Fprint(tty, prompt)
 		typed[i], err = term.ReadPassword(int(tty.Fd()))
 		if fmt.Fprintln(tty); err != nil {

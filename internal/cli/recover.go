@@ -24,7 +24,8 @@ func (a *app) alone(cmd *cobra.Command, do job) error {
 }
 
 func newResume(a *app) *cobra.Command {
-	var unaudited, lostRules bool
+	var choice client.Resumption
+	var keys rootFlags
 	cmd := &cobra.Command{
 		Use:   "resume [HEAD]",
 		Short: "Choose the history to go on from after an alarm (administrators)",
@@ -32,8 +33,9 @@ func newResume(a *app) *cobra.Command {
 on from. It works under an alarm.
 
 Without HEAD, audit the history that the servers show, and print its head and how
-its policy differs. With HEAD, audit again and sign. Users with an alarm can then
-run 'forkguard recover'; the others carry on as they are.
+its policy differs. With HEAD, audit again and have the root key sign. Users with an
+alarm can then run 'forkguard recover'; the others carry on as they are. If that
+history is from before this device was an administrator's, the root key makes it one.
 
 Signing replaces all keys, and takes away again the devices, administrators' rights
 and places in groups and rules that this device knew to be taken away. If a revoked
@@ -51,21 +53,15 @@ before anybody recovers.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return a.alone(cmd, a.survey)
+				return a.aloneWithRoot(cmd, &keys, a.survey)
 			}
-			head, err := client.ParseHead(args[0])
+			var err error
+			choice.Head, err = client.ParseHead(args[0])
 			if err != nil {
 				return usageError{err}
 			}
-			return a.alone(cmd, func(ctx context.Context, c *client.Client) error {
-				resume := c.Resume
-				if unaudited {
-					resume = c.ResumeUnaudited
-				}
-				if lostRules {
-					ctx = client.AcceptLostRules(ctx)
-				}
-				r, err := resume(ctx, head, a.dog.feed)
+			return a.aloneWithRoot(cmd, &keys, func(ctx context.Context, c *client.Client, root *client.Root) error {
+				r, err := root.Resume(ctx, choice, a.dog.feed)
 				if errors.Is(err, client.ErrLostRule) {
 					return fmt.Errorf("%w. To go on and set such rules again yourself, give --accept-lost-rules", err)
 				}
@@ -80,14 +76,15 @@ before anybody recovers.`,
 			})
 		},
 	}
+	keys.addTo(cmd)
 	// For the gains of these two, and why they are off, see Client.ResumeUnaudited and client.AcceptLostRules.
-	cmd.Flags().BoolVar(&unaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
-	cmd.Flags().BoolVar(&lostRules, "accept-lost-rules", false, "go on although a private or protected directory has lost its rule")
+	cmd.Flags().BoolVar(&choice.AcceptUnaudited, "accept-unaudited", false, "go on from a history whose expired part may be forged")
+	cmd.Flags().BoolVar(&choice.AcceptLostRules, "accept-lost-rules", false, "go on although a private or protected directory has lost its rule")
 	return cmd
 }
 
-func (a *app) survey(ctx context.Context, c *client.Client) error {
-	s, err := c.Survey(ctx, a.dog.feed)
+func (a *app) survey(ctx context.Context, _ *client.Client, root *client.Root) error {
+	s, err := root.Survey(ctx, a.dog.feed)
 	if err != nil {
 		return err
 	}

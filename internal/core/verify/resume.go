@@ -13,14 +13,14 @@ import (
 // ErrNoResume is wrapped by the reasons why a device may not leave its history.
 var ErrNoResume = errors.New("the alarm stands")
 
-// CheckResume decides whether a device that had one policy may start again on the
-// history whose amendments these are. It returns the amendment that allows it,
-// and the policy after them all. own is as for CompareBranch.
+// CheckResume decides whether a device that had one policy may start again on the history whose
+// amendments these are. It returns the amendment that began that history's generation, and the policy
+// after them all. believed is the newest charter that the device knows, or nil. own is as for CompareBranch.
 //
-// Being an administrator over there is not enough: the servers could have
-// rolled back to before a stolen laptop was revoked. For the same reason, nothing
-// that such a laptop granted may still stand, or have stood after the administrator's audit.
-func CheckResume(had *state.Policy, own, amendments []format.Amendment) (*format.Amendment, *state.Policy, error) {
+// The root keys must have signed a later generation. They know only what the resumer knew, and the servers could have
+// rolled back to before a stolen laptop was revoked. So nothing that this device knows such a laptop to have
+// granted may still stand, or have stood after the resumer's audit.
+func CheckResume(had *state.Policy, believed *format.Charter, own, amendments []format.Amendment) (*format.Amendment, *state.Policy, error) {
 	branch, err := CompareBranch(had, own, amendments)
 	if err != nil {
 		return nil, nil, err
@@ -29,25 +29,9 @@ func CheckResume(had *state.Policy, own, amendments []format.Amendment) (*format
 		return nil, nil, fmt.Errorf("%w: on the servers' history, %s: an administrator must resume on a history from before that", ErrNoResume, branch.Damage)
 	}
 	now := branch.Current
-	var allowed *format.Amendment
-	why := fmt.Sprintf("no administrator has chosen a head to go on from since generation %d", had.Settings.Generation)
-	for i, generation := 0, had.Settings.Generation; i < len(amendments); i++ {
-		a := &amendments[i]
-		if a.Settings == nil || a.Settings.Generation <= generation {
-			continue
-		}
-		generation = a.Settings.Generation
-		isSigner := func(d format.Device) bool {
-			return d.Key == now.Devices[a.Signer].Key && !d.Revoked && had.Users[d.User].Admin
-		}
-		if slices.ContainsFunc(had.Devices, isSigner) {
-			allowed = a
-		} else {
-			why = fmt.Sprintf("%q chose a head to go on from, and is no administrator in the policy that this device has", now.DeviceName(a.Signer))
-		}
-	}
-	if allowed == nil {
-		return nil, nil, fmt.Errorf("%w: %s", ErrNoResume, why)
+	allowed, err := laterGeneration(had, believed, now, amendments)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrNoResume, err)
 	}
 	if objections := branch.Objections(); len(objections) > 0 {
 		return nil, nil, fmt.Errorf("%w: the chosen history gives rights that this device knows to be withdrawn, or that a revoked administrator gave, "+
@@ -58,4 +42,29 @@ func CheckResume(had *state.Policy, own, amendments []format.Amendment) (*format
 			"so their holders could have forged a state since, and an administrator must resume again", ErrNoResume)
 	}
 	return allowed, now, nil
+}
+
+// laterGeneration returns the amendment that began now's generation, if that is later than had's on a word that counts.
+func laterGeneration(had *state.Policy, believed *format.Charter, now *state.Policy, amendments []format.Amendment) (*format.Amendment, error) {
+	generation := now.Settings.Generation
+	if generation <= had.Settings.Generation {
+		return nil, fmt.Errorf("no administrator has chosen a head to go on from since generation %d", had.Settings.Generation)
+	}
+	begins := func(a format.Amendment) bool { return a.Settings != nil && a.Settings.Generation == generation }
+	first := &amendments[slices.IndexFunc(amendments, begins)]
+	switch {
+	case believed == nil:
+		// The device has heard of no root keys, so it goes by the administrator who made them, or resumed before that.
+		word := slices.IndexFunc(amendments, func(a format.Amendment) bool { return a.Charter != nil || begins(a) })
+		signer := &now.Devices[amendments[word].Signer]
+		if !slices.ContainsFunc(had.Devices, func(d format.Device) bool { return d.Key == signer.Key && had.Administers(d.ID) }) {
+			return nil, fmt.Errorf("the choice of a head rests on %q, who is no administrator in the policy that this device has", now.DeviceName(signer.ID))
+		}
+		return first, nil
+	case now.Charter == nil:
+		return nil, errors.New("the root keys have not signed the choice of a head")
+	case generation < believed.Generation:
+		return nil, fmt.Errorf("the servers show generation %d, and the root keys have since signed generation %d", generation, believed.Generation)
+	}
+	return first, now.Charter.Follows(had.FS, believed)
 }

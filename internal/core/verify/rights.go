@@ -21,6 +21,7 @@ type rightKind uint8
 const (
 	deviceRight rightKind = iota
 	adminRight
+	officeRight
 	memberRight
 	vouchRight
 	vouchersRight
@@ -42,13 +43,15 @@ func admitted(d *format.Device) right {
 	return right{kind: deviceRight, id: uint32(d.ID)}
 }
 
+func inOffice(d *format.Device) right { return right{kind: officeRight, id: uint32(d.ID)} }
+
 func admittedWords(p *state.Policy, d *format.Device) string {
 	return fmt.Sprintf("device %q is admitted (revoke it again)", p.DeviceName(d.ID))
 }
 
 func administers(u format.UserID) right { return right{kind: adminRight, id: uint32(u)} }
 
-// excess returns what a policy of the branch allows, and Had does not.
+// excess returns what a policy of the branch allows, and Known does not.
 func (b *Branch) excess(p *state.Policy) rights {
 	all := rights{}
 	b.excessOfPeople(p, all)
@@ -64,6 +67,9 @@ func (b *Branch) excessOfPeople(p *state.Policy, all rights) {
 		d := &p.Devices[i]
 		if !d.Revoked && !b.Admits(p, d) {
 			all[admitted(d)] = admittedWords(p, d)
+		}
+		if p.Administers(d.ID) && b.IsUnlisted(d) {
+			all[inOffice(d)] = fmt.Sprintf("device %q administers (revoke it)", p.DeviceName(d.ID))
 		}
 	}
 	for i := range p.Users {
@@ -127,7 +133,7 @@ func (b *Branch) excessOfRule(p *state.Policy, r *format.Rule, all rights) {
 	}
 }
 
-// outsiders names those in a set of p that a set of Had does not hold. Each is under
+// outsiders names those in a set of p that a set of Known does not hold. Each is under
 // its ID, since a set can hold an ID before it has a name.
 func (b *Branch) outsiders(p *state.Policy, s, known *format.UserSet) map[string]string {
 	names := map[string]string{}

@@ -3,19 +3,40 @@ package frontend
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// expiredRefusal turns the ledger's error into the refusal that clients know.
+// expiredRefusal turns the ledger's error into a refusal that clients know.
 func expiredRefusal(err error) error {
 	if errors.Is(err, ledger.ErrExpired) {
 		return wire.ErrExpired
 	}
+	if errors.Is(err, ledger.ErrLost) {
+		return wire.ErrLost
+	}
 	return err
 }
+
+// serveStatus is all that a closed frontend does, so that a node whose ledger is catching up is not taken for down.
+func (f *Frontend) serveStatus(conn *wire.Conn) {
+	if conn.Service != wire.Archive {
+		return
+	}
+	defer time.AfterFunc(statusTimeout, func() { conn.Close() }).Stop()
+	if kind, _, err := conn.Peek(); err == nil && kind == wire.CallStatus {
+		wire.ServeOneRPC(conn, func(wire.Kind, []byte) (codec.Value, error) {
+			status := f.status()
+			status.Ready = false
+			return status, nil
+		})
+	}
+}
+
+const statusTimeout = 2 * time.Second
 
 func (f *Frontend) trace(l ledger.Archive, request []byte) (codec.Value, error) {
 	var t wire.Trace

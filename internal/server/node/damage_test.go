@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,17 +44,21 @@ func TestAWholeLedgerIsMadeFromDamagedOnes(t *testing.T) {
 	defer cancel()
 	c, genesis := damageEveryLedger(ctx, t)
 	fx.Must(c.Client("alice").Stat(ctx, "/kept"))
-	job := backup.Job{Dir: t.TempDir(), Key: fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: genesis, Progress: func(int64) {}}
+	job := backup.Job{Dir: t.TempDir(), Key: fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: genesis, Progress: func(int64) {}, Patience: time.Minute}
 	_, err := job.Make(ctx, genesis.Amendment.Nodes)
 	if err != nil {
 		t.Fatalf("the new node is ready: %v; a backup fails: %v", c.Stats(2).Log.Ready, err)
 	}
-	waitFor(ctx, t, "the new node is ready", func() bool { return c.Stats(2).Log.Ready })
+	for n := range 3 {
+		waitFor(ctx, t, fmt.Sprintf("node %d has everything", n), func() bool { s := c.Stats(n); return s.Ready() && s.Trouble() == "" })
+	}
+	if _, err := c.Client("alice").Auditor().Advance(ctx, func() {}); err != nil {
+		t.Error(err)
+	}
 }
 
 // damageEveryLedger returns three nodes whose log has lost its start. Two have a flipped bit
-// each, at different places in old history, and have found that out as the third, with a
-// new disk, asked for their ledgers.
+// each, at different places in old history, and the third has a new disk.
 func damageEveryLedger(ctx context.Context, t *testing.T) (*inproc.Cluster, *format.Genesis) {
 	c := inproc.Start(t, 3, "alice")
 	genesis := new(format.Genesis)
@@ -96,12 +99,6 @@ func damageEveryLedger(ctx context.Context, t *testing.T) (*inproc.Cluster, *for
 
 	for n := range 3 {
 		c.Restart(n)
-	}
-	for n := range 2 {
-		waitFor(ctx, t, fmt.Sprintf("node %d serves from its damaged ledger", n), func() bool {
-			s := c.Stats(n)
-			return s.Log.Ready && strings.Contains(s.Trouble(), "its ledger is damaged")
-		})
 	}
 	return c, genesis
 }

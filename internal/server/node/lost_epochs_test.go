@@ -7,17 +7,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
+	"forkguard.dev/forkguard/internal/server/backup"
 	"forkguard.dev/forkguard/internal/server/ledger"
+	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/server/raftlog"
 )
 
@@ -53,27 +56,84 @@ func oldestTableOfEpochs(dir string) string {
 	return fmt.Sprintf("%06d.sst", uint64(oldest.FileNum))
 }
 
-func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
-	openbug.Expect(t)
+// startLosing returns a cluster that will have lost the epoch of its first save, and a job that has made a backup of that save.
+func startLosing(t *testing.T) (ctx context.Context, c *inproc.Cluster, job *backup.Job, lost uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	c := inproc.Start(t, 3, "alice")
+	t.Cleanup(cancel)
+	c = inproc.Start(t, 3, "alice")
 	genesis := new(format.Genesis)
 	fx.Must(0, codec.Decode(c.Genesis, genesis))
+	job = &backup.Job{Dir: t.TempDir(), Key: fx.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: genesis, Progress: func(int64) {}, Patience: time.Minute}
 	alice := c.Client("alice")
 	for _, name := range []string{"/old", "/newer", "/newest"} {
-		fx.Must(alice.WriteFile(ctx, name, []byte(name)))
+		saved := fx.Must(alice.WriteFile(ctx, name, []byte(name)))
+		if lost == 0 {
+			lost = saved.Epoch - 1
+			waitFor(ctx, t, "node 0 has the save", func() bool { return c.Stats(0).Frontend.Size > lost })
+		}
 		c.Restart(0)
 	}
 	fx.Must(alice.Stat(ctx, "/old"))
+	fx.Must(job.Make(ctx, genesis.Amendment.Nodes))
 	c.CloseClient("alice")
 	loseOldestEpochs(ctx, t, c, genesis)
-	alice = c.Client("alice")
-	fx.Must(alice.Stat(ctx, "/old"))
+	fx.Must(c.Client("alice").Stat(ctx, "/old"))
+	return ctx, c, job, lost
+}
 
+func TestAnAuditGetsPastEpochsThatAllHaveLost(t *testing.T) {
+	t.Parallel()
+	ctx, c, job, lost := startLosing(t)
+	alice := c.Client("alice")
+	saved := fx.Must(alice.WriteFile(ctx, "/later", nil))
 	brief, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if _, err := alice.Auditor().Advance(brief, func() {}); err != nil {
-		openbug.Shown(t, "%v", err)
+	audited, err := alice.Auditor().Advance(brief, func() {})
+	if !errors.Is(err, client.ErrLostHistory) || audited.Head.Size < saved.Epoch || audited.Structures == 0 {
+		t.Fatalf("the audit has come to %+v: %v", audited, err)
+	}
+	gaps := audited.Gaps
+	i := slices.IndexFunc(gaps, func(g client.Gap) bool { return g.First <= lost && lost <= g.Last })
+	if i < 0 || !strings.Contains(err.Error(), gaps[i].String()) {
+		t.Fatalf("epoch %d is lost, and the audit names %v: %v", lost, gaps, err)
+	}
+	if _, err := alice.ViewAt(ctx, gaps[i].Last+1); err != nil {
+		t.Errorf("the state just after a gap: %v", err)
+	}
+	for n := range 3 {
+		waitFor(ctx, t, fmt.Sprintf("node %d is ready, and says what is lost", n), func() bool {
+			s := c.Stats(n)
+			return s.Ready() && strings.Contains(s.Trouble(), "no node has a part of the history")
+		})
+	}
+
+	fx.Must(0, os.CopyFS(filepath.Join(c.NodeDir(2), "data", "aside"), os.DirFS(filepath.Join(job.Dir, "ledger"))))
+	fx.Must(0, os.Rename(filepath.Join(c.NodeDir(2), "data", "aside"), filepath.Join(c.NodeDir(2), "data", "ledger.unused.backup")))
+	for n := range 3 {
+		waitFor(ctx, t, fmt.Sprintf("node %d has the epochs from the backup, and no damaged ledger", n), func() bool {
+			return c.Stats(n).Trouble() == "" && len(fx.Must(filepath.Glob(c.NodeDir(n)+"/data/ledger.damaged*"))) == 0
+		})
+	}
+	if audited, err := alice.Auditor().Advance(ctx, func() {}); err != nil || audited.From != 1 {
+		t.Errorf("with the backup's epochs, the audit gave %+v: %v", audited, err)
+	}
+}
+
+func TestABackupGetsPastEpochsThatAllHaveLost(t *testing.T) {
+	t.Parallel()
+	ctx, c, job, _ := startLosing(t)
+	saved := fx.Must(c.Client("alice").WriteFile(ctx, "/later", []byte("later")))
+	nodes := job.Genesis.Amendment.Nodes
+	if made, err := job.Make(ctx, nodes); err != nil || made.Size < saved.Epoch || made.Lacks != "" {
+		t.Errorf("the backup that had those epochs is now %+v: %v", made, err)
+	}
+
+	job.Dir = t.TempDir()
+	made, err := job.Make(ctx, nodes)
+	if !errors.Is(err, backup.ErrIncomplete) || made.Size < saved.Epoch || made.Blocks != 4 || !strings.Contains(err.Error(), "epochs ") {
+		t.Fatalf("a new backup is %+v: %v", made, err)
+	}
+	if restored, err := job.Restore(ctx, t.TempDir()); err != nil || restored.Lacks != made.Lacks || restored.Blocks != made.Blocks || restored.Missing > 0 {
+		t.Errorf("the backup %+v was restored as %+v: %v", made, restored, err)
 	}
 }
