@@ -193,15 +193,28 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 		err = f.overtakeDescriptors(ctx, n, pinned, found)
 	}
 	if err == nil {
-		err = f.freshPages(ctx, n)
-	}
-	if err == nil && needsContents {
-		err = f.showSize(ctx, n)
+		err = f.showToKernel(ctx, n, needsContents)
 	}
 	if err != nil {
 		f.unpin(n)
 	}
 	return *cmp.Or(found, &pinned), err
+}
+
+// showToKernel has the kernel drop n's old pages, and perhaps learn its size. One open does that
+// at a time, or its notices would displace what the reads after another tell the kernel.
+func (f *fileSystem) showToKernel(ctx context.Context, n *node, withSize bool) error {
+	f.mu.Lock()
+	showing := n.family.showing
+	f.mu.Unlock()
+	if err := showing.lock(ctx); err != nil {
+		return err
+	}
+	defer showing.unlock()
+	if err := f.freshPages(ctx, n); err != nil || !withSize {
+		return err
+	}
+	return f.showSize(ctx, n)
 }
 
 // overtakeDescriptors moves n from the version at which it was pinned to its newest, if that does its descriptors
@@ -300,27 +313,6 @@ func (f *fileSystem) awaitRelease(ctx context.Context, n *node, pins int) {
 		}
 		time.Sleep(time.Millisecond)
 	}
-}
-
-// A shrinkage says whether the kernel may have too large a size for a file, and so pad reads with zeros.
-// Only an answer lowers that size. The kernel ignores one if it takes in another, or a notice, after it has asked.
-type shrinkage struct {
-	inDoubt   bool
-	answered  time.Time // when the kernel was last told a size
-	disturbed time.Time // when it was last told a larger one, or sent a notice
-}
-
-func (s *shrinkage) begin() {
-	s.inDoubt = true
-	if s.answered.After(s.disturbed) {
-		s.disturbed = s.answered
-	}
-}
-
-// noteLookup ends the doubt if the kernel has asked for a lookup long after all that could displace its answer.
-func (s *shrinkage) noteLookup(asked time.Time) {
-	const longestDelay = time.Second
-	s.inDoubt = s.inDoubt && asked.Sub(s.disturbed) < longestDelay
 }
 
 // maxRootNames is how many of the root's entries refreshRoot looks at.

@@ -118,16 +118,22 @@ func TestAFileThatHasShrunkIsNotPaddedWithZeros(t *testing.T) {
 	for i := range 20 {
 		name := fmt.Sprint("/", i)
 		write(t, b+name, strings.Repeat("L", 1<<20))
-		pinned := pin(t, a+name)
-		write(t, b+name, small)
-		file := open(t, pinned, os.O_RDONLY)
+		var file *os.File
+		if byLock := i%2 == 0; byLock {
+			file = open(t, a+name, os.O_RDONLY)
+			write(t, b+name, small)
+			check(t, flock(file, unix.LOCK_SH))
+		} else {
+			pinned := pin(t, a+name)
+			write(t, b+name, small)
+			file = open(t, pinned, os.O_RDONLY)
+		}
 		var reading sync.WaitGroup
-		for page := range int64(8) {
+		for _, offset := range []int64{600_000, 400_000, 200_000, 0, 0} {
 			reading.Go(func() {
-				offset := (7 - page) / 2 * 200_000 * (page % 2)
 				got, err := io.ReadAll(io.NewSectionReader(file, offset, 8192))
 				if want := small[min(offset, 5000):]; string(got) != want || err != nil {
-					t.Errorf("at %d it reads %d bytes, want %d: %v", offset, len(got), len(want), err)
+					t.Errorf("%s at %d reads %d bytes, want %d: %v", name, offset, len(got), len(want), err)
 				}
 			})
 		}

@@ -26,6 +26,8 @@ type family struct {
 	turnWasOverdue time.Time
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
+	// showing is held by an open while it sends the kernel notices.
+	showing mutex
 }
 
 // enrol lets lookups find n by its ID, once it has one. The caller holds mu.
@@ -39,7 +41,7 @@ func (f *fileSystem) enrol(n *node) {
 		f.byID[id] = append(f.byID[id], n)
 	}
 	if n.family == nil && !n.info.IsDir() {
-		n.family = &family{saving: newMutex()}
+		n.family = &family{saving: newMutex(), showing: newMutex()}
 	}
 }
 
