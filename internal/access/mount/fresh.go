@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -141,7 +142,7 @@ func (f *fileSystem) refresh(ctx context.Context, n *node) error {
 func (f *fileSystem) isOpen(n *node) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return n.opens > 0 && !n.info.IsDir()
+	return n.isOpen()
 }
 
 // recheck is refresh for a call that does not look at a directory's times.
@@ -192,15 +193,28 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 		err = f.overtakeDescriptors(ctx, n, pinned, found)
 	}
 	if err == nil {
-		err = f.freshPages(ctx, n)
-	}
-	if err == nil && needsContents {
-		err = f.showSize(ctx, n)
+		err = f.showToKernel(ctx, n, needsContents)
 	}
 	if err != nil {
 		f.unpin(n)
 	}
 	return *cmp.Or(found, &pinned), err
+}
+
+// showToKernel has the kernel drop n's old pages, and perhaps learn its size. One open does that
+// at a time, or its notices would displace what the reads after another tell the kernel.
+func (f *fileSystem) showToKernel(ctx context.Context, n *node, withSize bool) error {
+	f.mu.Lock()
+	showing := n.family.showing
+	f.mu.Unlock()
+	if err := showing.lock(ctx); err != nil {
+		return err
+	}
+	defer showing.unlock()
+	if err := f.freshPages(ctx, n); err != nil || !withSize {
+		return err
+	}
+	return f.showSize(ctx, n)
 }
 
 // overtakeDescriptors moves n from the version at which it was pinned to its newest, if that does its descriptors
@@ -229,7 +243,8 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		}
 		harmless := !n.executed && (n.grew || grows && n.info.Tree == old.Tree)
 		if !harmless && f.keepsVersion(n, 1) {
-			return n.refuseOutdated()
+			f.contested.note(n.info.ID)
+			return syscall.ESTALE
 		}
 		from := n.info.Size
 		n.moveTo(file, nil)
@@ -258,13 +273,17 @@ func (f *fileSystem) prepareCut(ctx context.Context, n *node, size uint64) (outd
 	return true, nil
 }
 
-// refuseOutdated has the kernel try an open again. If that took a name, it looks the name up, and
-// gets another node. It tries only twice, so for a while no lookup gets a node that
-// others could open first. The caller holds mu.
-func (n *node) refuseOutdated() error {
-	n.family.contestedUntil = time.Now().Add(secondTry)
-	return syscall.ESTALE
+// contested has the files, by ID, whose opens were lately refused with ESTALE. The kernel then looks the
+// name up again, if the call has one, but tries only twice. So for a while no lookup gets a node that
+// others could open first. It is guarded by fileSystem.mu.
+type contested map[uint64]time.Time
+
+func (c contested) note(id uint64) {
+	maps.DeleteFunc(c, func(other uint64, _ time.Time) bool { return !c.has(other) })
+	c[id] = time.Now()
 }
+
+func (c contested) has(id uint64) bool { return time.Since(c[id]) < secondTry }
 
 // handlesOn returns those that are open on n. The caller holds mu.
 func (f *fileSystem) handlesOn(n *node) (handles []handle) {
