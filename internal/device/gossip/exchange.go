@@ -75,7 +75,7 @@ func (g *Gossip) exchange(ctx context.Context, p peer, out *message) (Received, 
 	case !isColleague:
 		got.Unacquainted = stranger
 		if g.Device.ShowsFork(in.Note) {
-			conn.Send(0, &message{Note: out.Note}) // if that fails, this device has still found it
+			handOver(conn, out.Note)
 		}
 	case in.HeadOnly:
 		got.Unacquainted = fmt.Errorf("the device at %s does not know this one to be enrolled; swap notes by hand, or have it call this one", p.Addr)
@@ -83,6 +83,14 @@ func (g *Gossip) exchange(ctx context.Context, p peer, out *message) (Received, 
 		g.learn(g.Self, append(in.Peers, peer{conn.Peer, p.Addr}))
 	}
 	return got, nil
+}
+
+// handOver sends a whole note, and waits for the listener to hang up, which it does once it has judged it.
+// The alarm may be the listener's to raise, so the call must not end sooner. If this fails, the caller has still found the fork.
+func handOver(conn *wire.Conn, note string) {
+	if conn.Send(0, &message{Note: note}) == nil {
+		conn.Recv()
+	}
 }
 
 // answer is the listener's part.
