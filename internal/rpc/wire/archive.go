@@ -37,6 +37,10 @@ type NodeStatus struct {
 	Drained              bool   // it is leaving, and others have its blocks and its vote
 	Trouble              string // what an operator should know, if anything
 	DiskTotal, DiskFree  uint64 // in bytes, of the disk that holds its data
+	Refilled             bool   // since its start, every other node has sent it its share of the blocks
+	// MadeUpFor lists draining nodes, once each of this one's blocks has all its copies without them.
+	// That says nothing of a block which this node lacks: only a count shows that a node can be removed.
+	MadeUpFor []format.NodeID
 	// Blocks is the last count of the live blocks, if this node leads and has made one.
 	Blocks *BlockCount
 }
@@ -53,6 +57,8 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.String(&s.Trouble, 1024)
 	codec.Uint(c, &s.DiskTotal)
 	codec.Uint(c, &s.DiskFree)
+	c.Bool(&s.Refilled)
+	codec.Each(c, &s.MadeUpFor, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Option(c, &s.Blocks)
 }
 

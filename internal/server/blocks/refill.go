@@ -170,6 +170,13 @@ func (s *Store) isRefilling() bool {
 	return len(awaited) == 1 && (r.emptied || !s.silent(&awaited[0]))
 }
 
+// Refilled reports whether every other node has sent this one its share, with no silent one excused.
+func (s *Store) Refilled() bool {
+	s.refilling.mu.Lock()
+	defer s.refilling.mu.Unlock()
+	return s.refilling.over
+}
+
 // refills are the other nodes' requests. The latest of each node counts.
 type refills struct {
 	mu        sync.Mutex

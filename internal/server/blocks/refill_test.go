@@ -51,13 +51,6 @@ func TestARefillDoesWithoutOneSilentNodeButNotTwo(t *testing.T) {
 	c.refilled(n)
 }
 
-// Refilled reports whether every other node has sent this one its share, with no silent one excused.
-func (s *Store) Refilled() bool {
-	s.refilling.mu.Lock()
-	defer s.refilling.mu.Unlock()
-	return s.refilling.over
-}
-
 // A save is acknowledged at two copies, so the silent node may have the only other one. An
 // operator who is told that the first disk is refilled may go on to empty the second.
 func TestAnEmptiedDiskIsNotRefilledWhileASilentNodeMayHaveItsBlocks(t *testing.T) {

@@ -100,6 +100,9 @@ func (s *Store) repair() bool {
 		s.Logger.Warn("cannot read a pack of blocks, so other nodes may lack them; if that lasts, replace this disk")
 		unsettled++
 	}
+	if unsettled == 0 {
+		s.settled.Store(v)
+	}
 	s.counts.unsettled.Store(int64(unsettled))
 	s.counts.rounds.Add(1)
 	if s.counts.handedOff.Load() != dropped {

@@ -1,6 +1,10 @@
 package blocks
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
 
 // Stats describes a store. The counts of events run from when it was opened.
 type Stats struct {
@@ -49,4 +53,18 @@ func (s *Store) drained(blocks int64) bool {
 	}
 	// What is in the object store can be read only through a node that has S3.
 	return s.remote == nil || s.remote.trash.Count() == 0 && s.remote.comparison.shared.Load() == v
+}
+
+// MadeUpFor returns the draining nodes, once each block here has all its copies without them.
+func (s *Store) MadeUpFor() (draining []format.NodeID) {
+	members := s.members.Load()
+	if s.settled.Load() != members || s.isRefilling() {
+		return nil
+	}
+	for _, n := range members.others {
+		if n.State == format.NodeDraining {
+			draining = append(draining, n.ID)
+		}
+	}
+	return draining
 }

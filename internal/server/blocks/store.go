@@ -90,8 +90,9 @@ type Store struct {
 	fetcher    *blockrpc.Client
 	pool       *blockrpc.Pool
 	members    atomic.Pointer[membership]
-	reserve    atomic.Pointer[uint64] // what is left of it while the cluster is full, or nil
-	intake     *semaphore.Weighted    // bytes of clients' uploads in progress
+	settled    atomic.Pointer[membership] // that of the last round of repair that left nothing to do
+	reserve    atomic.Pointer[uint64]     // what is left of it while the cluster is full, or nil
+	intake     *semaphore.Weighted        // bytes of clients' uploads in progress
 	inbound    *wire.MemoryBudget
 	userLimits sync.Map // of *quota, by user
 

@@ -96,6 +96,7 @@ func (f *Frontend) status() *wire.NodeStatus {
 		ID: f.Self, Ready: order.Ready, Leader: order.Leader, Voter: order.Voter,
 		Size: stats.Size, Vouched: stats.Vouched, Sessions: uint32(stats.Sessions),
 		Drained: drained, Trouble: trouble, DiskTotal: total, DiskFree: free,
+		Refilled: f.Blocks.Refilled(), MadeUpFor: f.Blocks.MadeUpFor(),
 	}
 	if f.Census != nil {
 		status.Blocks = f.Census.Latest()
