@@ -128,15 +128,22 @@ func (c *Client) RemoveNode(ctx context.Context, r Removal) error {
 	if err != nil {
 		return fail("remove node", strconv.Itoa(r.Node), err)
 	}
-	if slices.ContainsFunc(policy.Nodes, func(n Node) bool { return n.ID == r.Node && n.State != Removed }) {
-		if err := c.SetNodeState(ctx, r.Node, Draining); err != nil {
-			return err
-		}
-		if err := c.awaitCounted(ctx, r); err != nil {
-			return err
-		}
+	if !slices.ContainsFunc(policy.Nodes, func(n Node) bool { return n.ID == r.Node && n.State != Removed }) {
+		return c.SetNodeState(ctx, r.Node, Removed) // there is nothing to count
 	}
-	return c.SetNodeState(ctx, r.Node, Removed)
+	if err := c.SetNodeState(ctx, r.Node, Draining); err != nil {
+		return err
+	}
+	if err := c.awaitCounted(ctx, r); err != nil {
+		return err
+	}
+	return c.editAsAdmin(ctx, "remove node", strconv.Itoa(r.Node), func(d *draft) error {
+		if d.Nodes[r.Node].State == format.NodeActive { // blocks have been moving back to it
+			return because(ErrInvalid, "it has been made active again since the blocks were counted")
+		}
+		d.Nodes[r.Node].State = format.NodeRemoved
+		return nil
+	})
 }
 
 func (c *Client) awaitCounted(ctx context.Context, r Removal) error {

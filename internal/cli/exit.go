@@ -33,6 +33,14 @@ func (e usageError) Unwrap() error { return e.error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
+// An advisedError is followed by lines of advice. They cannot be part of its text, whose newlines are escaped.
+type advisedError struct {
+	error
+	advice []string
+}
+
+func (e advisedError) Unwrap() error { return e.error }
+
 func unanswered(err error) bool {
 	return errors.Is(err, client.ErrNoAnswer) || errors.Is(err, errSilence)
 }
@@ -73,6 +81,9 @@ func (a *app) report(ctx context.Context, cmd *cobra.Command, err error) int {
 	default:
 		a.say("forkguard: %v", err)
 		code = exitFailed
+	}
+	if advised, ok := errors.AsType[advisedError](err); ok {
+		a.say("  %s", strings.Join(advised.advice, "\n  "))
 	}
 	switch {
 	case !errors.Is(err, client.ErrMayApply), errors.Is(err, client.ErrOutcomeUnknown):

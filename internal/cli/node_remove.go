@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +71,7 @@ func (a *app) removeNode(ctx context.Context, c *client.Client, r client.Removal
 		}
 	}
 	advice = append(advice, fmt.Sprintf("it goes on draining, unless you run 'node undrain %d'", r.Node))
-	return fmt.Errorf("%w\n  %s", err, strings.Join(advice, "\n  "))
+	return advisedError{err, advice}
 }
 
 func (a *app) saySomeLostFiles(ctx context.Context, c *client.Client, blocks *client.BlockCount) {

@@ -198,7 +198,7 @@ func (j *Job) fetchLedger(ctx context.Context, e *wire.Endpoint, nodes []format.
 		}
 		err = errors.Join(err, fmt.Errorf("%s: %w", n.Addr, failure))
 	}
-	return fmt.Errorf("no node gave its ledger:\n%w", err)
+	return fmt.Errorf("no node gave its ledger: %w", err)
 }
 
 // A copier fetches the blocks that the backup lacks, and claims the others.
