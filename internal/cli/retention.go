@@ -57,7 +57,12 @@ func (a *app) setRetention(ctx context.Context, c *client.Client, text string) e
 
 const day = 24 * time.Hour
 
-var minutesOrMonths = regexp.MustCompile(`^\+?[0-9.]+[mM]$`)
+var (
+	minutesOrMonths = regexp.MustCompile(`^\+?[0-9.]+[mM]$`)
+	// Units go from large to small, so the "m" of "1m12h" is meant as a month. So may that of "6ms" be.
+	clockPeriod = regexp.MustCompile(`^\+?([0-9.]+h)?([0-9.]+m)?([0-9.]+s)?$`)
+	minutes     = strings.NewReplacer("mins", "m", "min", "m")
+)
 
 func parsePeriod(text string) (time.Duration, error) {
 	if text == "forever" {
@@ -66,8 +71,13 @@ func parsePeriod(text string) (time.Duration, error) {
 	if minutesOrMonths.MatchString(text) {
 		return 0, usagef("%q could mean months or minutes: give months as days, such as 180d, and minutes as %smin", text, text[:len(text)-1])
 	}
-	period, err := time.ParseDuration(strings.Replace(text, "min", "m", 1))
-	if days, inDays := strings.CutSuffix(text, "d"); inDays {
+	var (
+		period time.Duration
+		err    error
+	)
+	if clock := minutes.Replace(text); clockPeriod.MatchString(clock) {
+		period, err = time.ParseDuration(clock)
+	} else if days, inDays := strings.CutSuffix(text, "d"); inDays {
 		var n uint64
 		n, err = strconv.ParseUint(days, 10, 15)
 		period = time.Duration(n) * day
