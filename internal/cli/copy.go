@@ -39,8 +39,9 @@ has not changed is not sent. Each file appears whole or not at all. An entry tha
 cannot be saved is named, the others are saved, and the exit code is 1.
 
 A file that changes while it is read is read again, and left out if it keeps
-changing. Private keys, devices' homes and nodes' folders are never saved. Nor is
-a mount of Forkguard below LOCAL.
+changing. One that only grows, such as a log, is saved as far as it had got.
+Private keys, devices' homes and nodes' folders are never saved. Nor is a mount of
+Forkguard below LOCAL.
 
 A file keeps its mode. A new one from standard input gets 644, less your umask and
 less what a file that is redirected there lacks; where not everyone is a reader, 600.`,

@@ -222,7 +222,7 @@ func (g *getter) makeDir(local string, info client.Info) error {
 		err = g.ifKept("mode", local, err)
 	} else {
 		if err == nil {
-			if err := checkReplaceable(g.path(local), g.Home); err != nil {
+			if err := g.checkReplaceable(local); err != nil {
 				return err
 			}
 			g.root.Remove(local) // above all a symlink, which would lead elsewhere

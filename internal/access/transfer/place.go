@@ -45,7 +45,7 @@ func (t *target) place(ctx context.Context, name string, f *client.File) error {
 }
 
 func (t *target) tryToPlace(ctx context.Context, name string, f *client.File) error {
-	if err := onDisk(t.Observer, func() error { return checkReplaceable(t.path(name), t.Home) }); err != nil {
+	if err := onDisk(t.Observer, func() error { return t.checkReplaceable(name) }); err != nil {
 		return err
 	}
 	temp := filepath.Join(filepath.Dir(name), partialPrefix+rand.Text())

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"syscall"
+
+	"forkguard.dev/forkguard/client"
 )
 
 // Whoever reads a private key can act as its owner, and whoever writes in a home chooses what its
@@ -28,8 +30,12 @@ var (
 	nodeKey    = regexp.MustCompile(`^\s*[0-9a-fA-F]{64}\s*$`)
 )
 
-// holdsKey reports whether a small file holds a device's key or a root key, even wrapped or among other words.
-func holdsKey(data []byte) bool {
+// holdsKey reports whether a small file holds a device's key or a root key, even wrapped or among other words,
+// or the key of one of c's nodes.
+func holdsKey(c *client.Client, data []byte) bool {
+	if c.IsBareKey(data) {
+		return true
+	}
 	mayHold := len(data) <= maxKeyFile && bytes.Contains(data, []byte("-key-"))
 	return mayHold && privateKey.Match(bytes.Join(bytes.Fields(data), nil))
 }
@@ -64,7 +70,7 @@ func checkFolderIsNotPrivate(dir string) error {
 	switch {
 	case bytes.Contains(readSmall(dir+"/settings.json"), []byte(`"Identity"`)), bytes.HasPrefix(key, []byte("forkguard-private-key-")):
 		return fmt.Errorf("%s is a device's home: %w", dir, ErrPrivate)
-	case nodeKey.Match(key) && (exists(dir+"/node.toml") || exists(dir+"/genesis") || exists(dir+"/data")):
+	case nodeKey.Match(key) && (exists(dir+"/node.toml") || exists(dir+"/genesis") || isDir(dir+"/data")):
 		return fmt.Errorf("%s is a node's folder: %w", dir, ErrPrivate)
 	}
 	return nil
@@ -111,19 +117,20 @@ func CheckSource(local string) error { return checkAbove(local, "unsaved") }
 // CheckTarget fails if a local path leads to a private folder, or into one.
 func CheckTarget(local string) error { return checkAbove(local, "") }
 
-// checkReplaceable fails if what is at a local path is a key, or a symlink by which a home is found.
-func checkReplaceable(local, home string) error {
+// checkReplaceable fails if what is at name is a key, or a symlink by which a home is found.
+func (t *target) checkReplaceable(name string) error {
+	local := t.path(name)
 	old, err := os.Lstat(local)
 	if err != nil {
 		return nil
 	}
-	if old.Mode().IsRegular() && old.Size() <= maxKeyFile && holdsKey(readSmall(local)) {
+	if old.Mode().IsRegular() && old.Size() <= maxKeyFile && holdsKey(t.client, readSmall(local)) {
 		return keyError(local)
 	}
 	if old.Mode().Type() != fs.ModeSymlink {
 		return nil
 	}
-	for dir := filepath.Clean(home); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+	for dir := filepath.Clean(t.Home); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		if step, err := os.Lstat(dir); err == nil && os.SameFile(step, old) {
 			return fmt.Errorf("%s leads to this device's home: %w", local, ErrPrivate)
 		}

@@ -13,16 +13,20 @@ import (
 
 func TestKeysAreKnownAsTheyAreWritten(t *testing.T) {
 	key := format.NewPrivateKey([32]byte{1})
+	alice := inproc.Start(t, 1, "alice").Client("alice")
+	sealed := string(fixture.Must(keyfile.Device.Encode(key, []byte("open sesame"))))
 	root := string(fixture.Must(keyfile.Root.Encode(key, nil)))
 	for text, want := range map[string]bool{
 		string(fixture.Must(keyfile.Device.Encode(key, nil))): true,
-		root: true,
+		root:                          true,
+		sealed:                        true,
+		sealed + "of a longer secret": false,
 		string(keyfile.Root) + "age\nage-encryption.org/v1\n-> scrypt": true,
 		"From the safe:\r\n" + root[:40] + "\r\n  " + root[40:]:        true,
 		"A root key starts with " + string(keyfile.Root) + "...":       false,
 		strings.Repeat("ab", 32):                                       false,
 	} {
-		if holdsKey([]byte(text)) != want {
+		if holdsKey(alice, []byte(text)) != want {
 			t.Errorf("%q holds a key: not %v", text, want)
 		}
 	}
@@ -37,4 +41,11 @@ func TestAKeyThatHasBeenSavedBeforeIsNamed(t *testing.T) {
 	if err := PutTree(t.Context(), alice, src, "/", Options{Observer: m}); err == nil || !strings.Contains(m.skipped[0], "replace that key") {
 		t.Errorf("%v: %q", err, m.skipped)
 	}
+}
+
+func TestAKeyBesideAFileOfDataIsNoNodesFolder(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(dir+"/key", []byte(strings.Repeat("ab", 32)), 0o600))
+	must(t, os.WriteFile(dir+"/data", []byte("a test vector"), 0o600))
+	must(t, CheckSource(dir))
 }

@@ -309,7 +309,7 @@ func (p *putter) unchanged(local string, r io.Reader, info fs.FileInfo, old *cli
 	in := &localReader{in: io.LimitReader(r, old.Size), observer: p.observer}
 	var head keyBuffer
 	same, err := saved.Matches(p.ctx, io.TeeReader(in, io.MultiWriter(&head, meter{p.observer})))
-	if same && holdsKey(head) {
+	if same && holdsKey(p.client, head) {
 		return false, fmt.Errorf("%w, but it has been saved before: replace that key", keyError(local))
 	}
 	if same { // saving it again mends a file whose blocks are lost

@@ -12,6 +12,9 @@ import (
 // ErrChanged is why a file is not saved that did not hold still while it was read.
 var ErrChanged = errors.New("it changed while it was being read, so it was not saved")
 
+// passBuffer is the size of the reads of a pass that only hashes.
+const passBuffer = 256 << 10
+
 // A steadyReader reads a regular file, and ends well only if the file once held just those bytes.
 //
 // Its size and time cannot show that: they miss writes through a mapping, in the same tick of the
@@ -60,14 +63,14 @@ func (r *steadyReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (r *steadyReader) changed() error {
-	return &fs.PathError{Op: "read", Path: r.file.Name(), Err: ErrChanged}
+func changedError(f *os.File) error {
+	return &fs.PathError{Op: "read", Path: f.Name(), Err: ErrChanged}
 }
 
 func (r *steadyReader) checkStat() error {
 	now, err := r.file.Stat()
 	if err == nil && (now.Size() != r.before.Size() || !now.ModTime().Equal(r.before.ModTime())) {
-		return r.changed()
+		return changedError(r.file)
 	}
 	return err
 }
@@ -81,16 +84,16 @@ func (r *steadyReader) check() error {
 		if isMadeOnReading(r.before) {
 			return io.EOF
 		}
-		return r.changed()
+		return changedError(r.file)
 	}
 	var again maphash.Hash
 	again.SetSeed(r.sum.Seed())
-	buffer := make([]byte, min(r.read+1, 256<<10))
+	buffer := make([]byte, min(r.read+1, passBuffer))
 	if _, err := io.CopyBuffer(&again, io.NewSectionReader(r.file, r.start, r.read), buffer); err != nil {
 		return err
 	}
 	if again.Sum64() != r.sum.Sum64() {
-		return r.changed()
+		return changedError(r.file)
 	}
 	if err := r.checkStat(); err != nil {
 		return err

@@ -31,7 +31,7 @@ func Upload(ctx context.Context, c *client.Client, name, source string, r io.Rea
 	in := &localReader{in: r, observer: o}
 	var head keyBuffer
 	content, err := c.Upload(ctx, name, io.TeeReader(in, io.MultiWriter(&head, meter{o})))
-	if holdsKey(head) { // a file this small leaves the device only with its update
+	if holdsKey(c, head) { // a file this small leaves the device only with its update
 		return nil, keyError(source)
 	}
 	return content, cmp.Or(in.err, err)
@@ -65,10 +65,12 @@ const (
 )
 
 // readVersion opens a regular file and gives it to use, again and again if that fails with ErrChanged.
-// The reader is one of [Steady].
+// The reader is one of [Steady]. A file that is longer at each opening is taken for a log, and last read as it was at one moment.
 func readVersion(local string, flag int, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+	var info fs.FileInfo
+	grows := true
 	for reads := 1; ; reads++ {
-		var info fs.FileInfo
+		earlier := info
 		f, err := fromDisk(o, func() (f *os.File, err error) {
 			f, info, err = openRegular(local, flag)
 			return f, err
@@ -78,14 +80,32 @@ func readVersion(local string, flag int, o Observer, use func(io.Reader, fs.File
 		}
 		if reads > 1 {
 			o.Found(info.Size())
+			grows = grows && os.SameFile(earlier, info) && info.Size() > earlier.Size()
 		}
-		err = use(steadySince(f, info), info)
+		if reads == maxReads && grows {
+			info, err = readLog(f, o, use)
+		} else {
+			err = use(steadySince(f, info), info)
+		}
 		onDisk(o, f.Close)
 		if !errors.Is(err, ErrChanged) || reads == maxReads {
 			return info, err
 		}
 		time.Sleep(rereadPause)
 	}
+}
+
+// readLog gives use a version of a file that is still growing, and says so, since it may be half a download.
+func readLog(f *os.File, o Observer, use func(io.Reader, fs.FileInfo) error) (fs.FileInfo, error) {
+	version, err := fromDisk(o, func() (*logVersion, error) { return readToEnd(f) })
+	if err != nil {
+		return nil, err
+	}
+	if err := use(version, version.info); err != nil {
+		return nil, err
+	}
+	o.Skipped(fmt.Errorf("%s is still growing: whatever follows its first %d bytes", f.Name(), version.info.Size()))
+	return version.info, nil
 }
 
 // openRegular does not wait for a FIFO that has taken a file's place.

@@ -61,6 +61,22 @@ func (k Kind) Encode(key format.PrivateKey, passphrase []byte) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
+// LooksSealed reports whether a file has the form of a device's key under a passphrase. That has no
+// label, so any age file with a passphrase and contents of the same length has it too.
+func LooksSealed(file []byte) bool {
+	const (
+		header      = agePrefix + "v1\n-> scrypt "
+		headerLines = 4
+		nonce, tag  = 16, 16
+		line        = len(Device) + 64 + len("\n")
+	)
+	if !bytes.HasPrefix(file, []byte(header)) {
+		return false
+	}
+	parts := bytes.SplitN(file, []byte("\n"), headerLines+1)
+	return len(parts) > headerLines && len(parts[headerLines]) == nonce+line+tag
+}
+
 // Read returns the key in a file. It calls passphrase, which may be nil, only if it must.
 func (k Kind) Read(path string, passphrase func() ([]byte, error)) (format.PrivateKey, error) {
 	text, err := readPrivate(path)
