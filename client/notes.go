@@ -44,6 +44,12 @@ func (c *Client) Compare(ctx context.Context, note string) (Verdict, error) {
 	return c.compared(note, verdict, err)
 }
 
+// IsOwnNote reports whether a note is this device's, or that of a copy of its home.
+func (c *Client) IsOwnNote(text string) bool {
+	note, err := device.ParseNote(text)
+	return err == nil && note.Author == c.key.Public()
+}
+
 // compared records the outcome of a comparison, and returns it as callers should see it.
 func (c *Client) compared(note string, verdict Verdict, err error) (Verdict, error) {
 	if err == nil || errors.As(err, new(*Alarm)) {

@@ -44,6 +44,7 @@ func TestUsersFromAFileGroupsAndRules(t *testing.T) {
 	s.ok(newcomer + `forkguard dev up c --nodes 1; invitation=$(alice invite)
 		for i in $(seq 20); do forkguard --home u$i join --user u$i $invitation >>team$((i % 2)); done 2>said; heard said >prints`)
 	s.exits(1, "(cat team0 team1; head -c 90 team0) | alice approve --fingerprints prints -", "line 21")
+	s.exits(1, "(cat team0; cut -c5- team1) | alice approve --fingerprints prints -", "line 11", "lost its start")
 	s.prints("for team in team0 team1; do alice approve --fingerprints prints --group $team $team; done | wc -l", "20\n")
 	s.prints("alice group add team0 bob; bob group list | grep -c 'team0.*bob,u2,u4'", "1\n")
 

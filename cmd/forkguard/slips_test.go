@@ -60,6 +60,16 @@ func TestErrorsHaveNoEscapedLineBreaksOfOurOwn(t *testing.T) {
 	}
 }
 
+// This holds where there is no pwsh to run the script.
+func TestThePowerShellScriptHasNothingThatEvaluates(t *testing.T) {
+	s := newShell(t)
+	s.ok(`forkguard completion powershell >tab.ps1; grep -q '^Register-ArgumentCompleter -Native -CommandName forkguard' tab.ps1`)
+	s.ok(`grep -qF '& $Program __complete @Arguments' tab.ps1; test $(grep -c '&' tab.ps1) = 1`)
+	s.exits(1, `grep -iE 'Invoke|\biex\b|ScriptBlock\]|ExpandString|SafeGetValue|Start-Process' tab.ps1`)
+	// The script drops the last line, and splits the others at a tab.
+	s.prints(`forkguard __complete rm --recur 2>/dev/null | sed '$d' | cut -f1`, "--recursive\n")
+}
+
 func TestPowerShellCompletesAndEvaluatesNothing(t *testing.T) {
 	if _, err := exec.LookPath("pwsh"); err != nil {
 		skip.Loudly(t, "completion in PowerShell", "that takes the program pwsh")
@@ -77,4 +87,11 @@ foreach ($word in '$(touch ran)', '"$(touch ran)"', '(touch ran)', "'a;touch ran
 END`)
 	s.prints("POWERSHELL_TELEMETRY_OPTOUT=1 POWERSHELL_UPDATECHECK=Off HOME=$PWD pwsh -NoProfile -File tab.ps1; test ! -e ran",
 		"--recursive\nbash zsh fish powershell\n/plain/report\n")
+}
+
+func TestComparingOnesOwnNoteIsNoAssurance(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --nodes 1; alice ls /; bob ls /; alice note >hers; bob note >his")
+	s.exits(0, "alice compare hers", "own key")
+	s.prints("alice compare his 2>&1", "consistent\n")
 }

@@ -92,7 +92,8 @@ func (a *app) readRequests(ctx context.Context, b *approval, args []string) erro
 var commentLine = regexp.MustCompile(`(?m)^[ \t]*#.*`)
 
 func (b *approval) parse(source, text string) error {
-	words, err := pasted.Find(commentLine.ReplaceAllString(text, ""), "request")
+	text = commentLine.ReplaceAllString(text, "")
+	words, err := pasted.Find(text, "request")
 	if err != nil {
 		return fmt.Errorf("%s: %w", source, err)
 	}
@@ -110,7 +111,30 @@ func (b *approval) parse(source, text string) error {
 		}
 		seen[r] = true
 	}
+	if line := clippedLine(text, words); line > 0 {
+		return fmt.Errorf("%s, line %d: it looks like a request that has lost its start", source, line)
+	}
 	return nil
+}
+
+// payloadLine is a line that is no prose, and no header of a mail.
+var payloadLine = regexp.MustCompile(`^[>\s]*[\w:-]{60,}([\w-]{40})\s*$`)
+
+// clippedLine returns the number of a line of payload that is part of no request or invitation, or 0.
+// Passing over it would leave somebody out in silence.
+func clippedLine(text string, requests []pasted.Found) int {
+	invitations, _ := pasted.Find(text, "invitation") // a reply may quote one
+	known := slices.Concat(requests, invitations)
+	for i, line := range strings.Split(text, "\n") {
+		if strings.Contains(line, "forkguard-") {
+			continue
+		}
+		match := payloadLine.FindStringSubmatch(line)
+		if match != nil && !slices.ContainsFunc(known, func(w pasted.Found) bool { return strings.Contains(w.String(), match[1]) }) {
+			return i + 1
+		}
+	}
+	return 0
 }
 
 // confirmRequests returns an error unless the administrator has confirmed the

@@ -86,6 +86,9 @@ Whatever the verdict, the servers must from now on extend both notes.`,
 			a.swapsNotes = true
 			return a.withoutServers(cmd, func(ctx context.Context, c *client.Client) error {
 				verdict, err := c.Compare(ctx, pasted.Text(note))
+				if verdict == client.Consistent && err == nil && c.IsOwnNote(pasted.Text(note)) {
+					a.say("forkguard: warning: that note has this device's own key, so it shows nothing of what colleagues see")
+				}
 				return a.pronounce(c, verdict, err)
 			})
 		},
