@@ -73,6 +73,7 @@ type node struct {
 	watched  bool // see watchEnd
 
 	kernelSize  sizeBounds
+	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed
 	formerEnds  []formerEnd // since it was last locked
 
@@ -95,6 +96,9 @@ type place struct {
 	seen     client.Sighting  // from where it is followed
 	fromView bool             // its last lookup was answered by a stale view
 }
+
+// isOpen reports whether n is an open file. The caller holds mu.
+func (n *node) isOpen() bool { return n.opens > 0 && !n.info.IsDir() }
 
 func (n *node) isRoot() bool { return n.id == fuse.FUSE_ROOT_ID }
 
