@@ -1,6 +1,6 @@
 # Epochs that every node has lost stop backups and new nodes
 
-This bug is open. A fix was made, and undone because it lost history for good.
+A fix was made, and undone because it lost history for good. [A later design](fetching-states-and-runs.md) has ended the bug.
 
 **How it shows.** Every ledger has a bad bit in the same old epochs, as after copying one disk. The present state is whole, but a new node gets no ledger, every backup fails, and an audit gets no answer.
 This was left open when [reviewers found that damaged ledgers were given up](every-node-gave-up-its-ledger.md).

@@ -43,7 +43,31 @@ An epoch that nobody gave is asked for again every minute, and the damaged ledge
 - **Ready no longer means that a node has everything.** Three new nodes could have replaced three old ones before any had the history. A leaving node now asks those that stay what they lack.
 - **A short retention period could outrun a large state.** The old stream read from a snapshot of the database. Now a request for a state holds the giver's pruning back for five seconds.
 
-MEASURED
+## What it gains and costs
+
+Three nodes on one busy machine, over loopback, once each. The ledger had 880 MB, nearly all of it history of long symlinks, and the node that was away had missed a quarter of that.
+
+| | `ee36c88` | now |
+| --- | --- | --- |
+| away: moved before it serves | 851 MB | 148 MB |
+| away: time until it serves | 4.4 s | 5.0 s |
+| new: moved before it serves | 852 MB | 6 MB |
+| new: time until it serves | 3.7 s | 0.3 s |
+| new: time until `/readyz` passes | 4.2 s | 8.4 s |
+
+So it moves less and needs no second ledger, but for each byte it is slower than a copy over loopback, since it checks and replays. `BenchmarkCatchUp` replayed 14,000 to 16,000 updates a second on that busy machine,
+in one directory of 20,000 files. That is five times the peak: ten minutes of the peak take two, and a new node replays 30 days of it in about six. A node cannot catch up with a cluster that is faster than that.
+
+The code did not shrink. About 1,600 lines went, and about 3,000 came, where the estimate had been 900 and 700.
+
+## Wrong guesses
+
+- **That a node can always replay.** With a tree of over half its memory it would have run out at every start. It now keeps the epochs, and says why it does not replay.
+- **That the state at the horizon can always be fetched.** If the horizon rises into epochs that every node has yet to replay, nobody can give it, though each has all that it follows from. `replayToBases` makes it.
+- **That `/readyz` should wait for the replay.** That could be days. It waits only for what other nodes must give.
+- **That the scenario's disk had room for one ledger.** Its comment counted 10 MB for each round of saves, and they take 20: in the epochs and in the state. The leader's 570 MB did not fit in place of the node's own beside its log.
+  The scenario now leaves 450 MB free, and checks that the leader's tables are larger than that.
+- Of 13 faults put into the new code on purpose, the tests missed one: taking a source's word that epochs had expired, when only its own horizon had passed them. `TestEpochsThatHaveExpiredOnlyElsewhereStayWanted` has that now.
 
 ## History in three copies, on top of this
 
@@ -62,7 +86,8 @@ Not built. The aim is 2.5 KB an update on all of 40 nodes, not 34 KB, and no fur
 ## What is left
 
 - A new node fetches 32 bytes for every epoch that there has been before it serves: 2 GB for each whole day at the peak.
-- Replaying takes a second tree in memory, and nothing checks that there is room for it.
+- Replaying takes a second tree in memory. If no node has room for that, the states from before they all leapt cannot be read.
 - A damaged node holds its retained epochs twice until it has fetched them all.
+- A device that must replay past lost epochs, for want of vouches, cannot go on.
 - A state that fails half way is fetched again from its start.
 - If no node can read some amendment, grant or epoch's hash, no successor and no new node can be made.

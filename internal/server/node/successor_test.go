@@ -361,3 +361,22 @@ func TestALeavingNodeIsNotDrainedWhileOthersLackItsHistory(t *testing.T) {
 	p.start(1)
 	p.waitFor("node 0 may leave", func() bool { return leaving.othersHaveHistory(p.ctx) && p.nodes[1].Stats().Ready() })
 }
+
+func TestADamagedLedgerStaysInUseIfNoSuccessorCanBeMade(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	saved := p.save("/file")
+	n, r := p.nodes[0], p.replica(0)
+	r.close()
+	mended, err := n.replaceDamaged(p.ctx, func(context.Context) ledger.Fetch { return ledger.Fetch{} })
+	if err != nil || mended || len(n.shelf.names(ownDamaged, successorFolder)) > 0 {
+		t.Fatalf("it was replaced: %v, and left %v: %v", mended, n.shelf.names(ownDamaged, successorFolder), err)
+	}
+	n.damaged.Store(true)
+	fx.Must(0, n.reopen(r))
+	if index := p.replica(0).Durable(); index < saved {
+		t.Errorf("the ledger has gone back from entry %d to %d", saved, index)
+	}
+	n.introduced <- introduction{} // which has the node look at its state again
+	p.waitFor("a later attempt has made a successor", func() bool { return !n.damaged.Load() && n.Stats().Ready() })
+}
