@@ -70,11 +70,10 @@ func isSighted(p *state.Policy, seen Sighting, from, to format.Path, info *Info)
 	return info.ID == seen.ID && info.Zone == seen.Zone && sameChain && (sameInside || !info.IsDir())
 }
 
-// confirmRemoval returns ErrNotExist if a claim of a removal is true. Records of epochs rest on
-// vouches, which count for nothing in a protected directory, so none is proved there.
+// confirmRemoval returns ErrNotExist if a claim of a removal is true.
 func (c *Client) confirmRemoval(ctx context.Context, seen Sighting, from format.Path, claim *wire.Found) error {
 	policy := c.device.KnownPolicy()
-	if chainAt(policy, from) != 0 || zoneAt(policy, claim.Path) != seen.Zone {
+	if chainAt(policy, claim.Path) != chainAt(policy, from) || zoneAt(policy, claim.Path) != seen.Zone {
 		return ErrUntraced
 	}
 	removed, err := c.device.ConfirmRemoval(ctx, format.Stamp(seen.ID), claim.Path, claim.RemovedBy)

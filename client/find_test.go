@@ -98,15 +98,14 @@ func TestFindFollowsAnEntryWithinItsRule(t *testing.T) {
 	alice.apply(client.Mkdir("/private", none), client.Mkdir("/protected", none))
 	alice.ok(alice.rule("/private", who("alice", "bob"), who("alice"), false))
 	alice.ok(alice.rule("/protected", nil, who("alice"), true))
-	for dir, afterRemoval := range map[string]error{"/private": client.ErrNotExist, "/protected": client.ErrUntraced} {
+	for _, dir := range []string{"/private", "/protected"} {
 		alice.apply(client.Mkdir(dir+"/a", none), alice.file(dir+"/a/f", "text"))
 		sub, file := bob.stat(dir+"/a").SightingAt(dir+"/a"), bob.stat(dir+"/a/f").SightingAt(dir+"/a/f")
 		alice.apply(client.Rename(dir+"/a", dir+"/b"))
 		bob.finds(sub, dir+"/b")
 		bob.finds(file, dir+"/b/f")
 		alice.apply(client.Remove(dir + "/b/f"))
-		_, _, err := bob.Find(t.Context(), file)
-		bob.is(err, afterRemoval)
+		bob.finds(file, "")
 	}
 }
 

@@ -18,8 +18,10 @@ The node replays those epochs on the entry's paths. Epochs from before this chan
 
 **Removals are proved too.** The plan was to fail with `ESTALE` whenever an entry is not found. But a program that removes its lock file relies on the waiters getting their lock on the dead
 inode, and a temporary file is often removed while it is open. Believing "not found" would let a lying node give one lock to two machines. So the node names the epoch of the removal. The client reads the state before it,
-where the entry must have one name, and replays that epoch with the node's code. It costs two more calls. In a protected directory epochs prove nothing, so there the answer is `ESTALE`.
-One gap is accepted: a protected file whose only known name this mount has itself just removed counts as gone, unless a node says where it is.
+where the entry must have one name, and replays that epoch with the node's code. It costs two more calls.
+
+In a protected directory an epoch's list of changes proves nothing, and at first the answer there was `ESTALE`. The recorder of mounts met that once in 10,799 calls. Now the client also reads the state after the epoch,
+and replays only the update that carries the one link between the two, which its writer has signed.
 
 ## Follow, or fail?
 

@@ -6,6 +6,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -25,7 +26,8 @@ func (d *Device) ConfirmRemoval(ctx context.Context, id format.Stamp, path forma
 			return false, err
 		}
 	}
-	before, err := d.Read(ctx, ReadRequest{At: epoch, Queries: []format.Query{{Kind: format.Stat, Path: path}}})
+	queries := []format.Query{{Kind: format.Stat, Path: path}}
+	before, err := d.Read(ctx, ReadRequest{At: epoch, Queries: queries})
 	if err != nil {
 		return false, err
 	}
@@ -33,10 +35,20 @@ func (d *Device) ConfirmRemoval(ctx context.Context, id format.Stamp, path forma
 	if found.Status != format.OK || found.Entry.ID != id || found.Entry.Names > 0 {
 		return false, nil
 	}
-	trail := state.Trail{path}
+	var counted []format.Counted
 	err = d.Records(ctx, epoch, epoch+1, func(r *proof.Record) error {
-		trail = trail.After(r.Counted, 0)
+		counted = r.Counted
 		return nil
 	})
-	return err == nil && len(trail) == 0, err
+	if err != nil {
+		return false, err
+	}
+	if found.Tip != nil { // The path is in a protected directory.
+		after, err := d.Read(ctx, ReadRequest{At: epoch + 1, Queries: queries})
+		if err != nil {
+			return false, err
+		}
+		counted = verify.LinkMaker(after.Policy, counted, found.Tip, after.Found[0].Tip)
+	}
+	return len(state.Trail{path}.After(counted, 0)) == 0, nil
 }

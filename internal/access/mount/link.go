@@ -5,7 +5,6 @@ package mount
 import (
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path"
 	"slices"
@@ -74,15 +73,12 @@ func (f *fileSystem) unlinked(ctx context.Context, n *node, name alias, names in
 	needsProof := !proved && slices.ContainsFunc(append(f.siblings(n), n), (*node).isOpen)
 	at := n.path()
 	f.mu.Unlock()
-	wasLast := names == 1
 	if needsProof {
-		err := f.relocate(ctx, n, at) // If it fails, the file's next save tries again.
-		unprovable := errors.Is(err, client.ErrUntraced) && f.infoOf(n).Chain != 0
-		wasLast = wasLast && unprovable
+		_ = f.relocate(ctx, n, at) // If it fails, the file's next save tries again.
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if wasLast {
+	if names == 1 && !needsProof {
 		f.buryAll(n)
 	}
 	n.info.Links = max(names-1, 1)
