@@ -13,7 +13,7 @@ Date: 2027-01-08. Status: current.
 | `approve` exited with 0 and left somebody out, if a line of its file had lost its first characters | Prose is passed over since whole mails are read. A line of bare payload that belongs to no request or invitation is now refused. |
 | `compare` of one's own note said only "consistent" | It is true, and a copy of a home needs that verdict, so the exit code stays. It now says whose note that is. |
 | A folder with files named `key` and `data`, such as a test vector, was refused as a node's | A node's `data` is a folder. |
-| `node remove` and `node backup` printed `\n` | Newlines in errors are escaped, so advice cannot be part of an error's text. |
+| `node remove` printed `\n`, and an error of `node backup` would have | Newlines in errors are escaped, so advice cannot be part of an error's text. |
 
 ## A live log
 
@@ -38,6 +38,9 @@ The cost is two readings in vain for each such file. Redirected input cannot be 
 
 - A put of 300 MB that stalled before its update while three nodes of seven were removed. With the nodes up it was saved whole. With them dead it failed as "not saved", and could be repeated.
 - Counts in a loop, beside saves and a retention of 2 s, while nodes were killed, emptied, paused and removed: none told of a loss. After three disks were emptied at once, the count named just the files that `check` did.
+- Three dead nodes of eight held the only copies of 11 blocks of a snapshot. The removal was refused while the other five restarted in turn, and again with the node back on an empty disk.
+  With the old disks back, all three were removed side by side, and the snapshot was whole.
+- With MinIO paused, a removal was refused and `cluster lost` gave no count. Both dead nodes were removed once it went on, and nothing was lost.
 - With MinIO: a dead node removed straight after a save lost nothing. Ten deleted objects came back from the nodes' caches. Without the caches they were counted as lost, and the removal was refused.
   Three objects that were overwritten with nothing counted as whole, since a count goes by the listing. `check` found them.
 - Mail that was quoted-printable, quoted twice, in a code fence, or had no-break spaces was read. Raw HTML, hyphens replaced by U+2011, and words after a request on its line are refused in words.
