@@ -222,8 +222,7 @@ func (g *giver) grants(r *Request) error {
 		return nil
 	}
 	for it.First(); it.Valid() && err == nil; it.Next() {
-		hasEpoch := len(it.Key()) > len(key(keyGrant, 0, 0))
-		if !hasEpoch || (Spans{r.span}).has(lastNumber(it.Key())) {
+		if number, known := grantEpoch(it.Key()); !known || (Spans{r.span}).has(number) {
 			err = g.out.put(it.Key(), it.Value())
 		}
 		err = cmp.Or(err, g.alive())
@@ -232,6 +231,11 @@ func (g *giver) grants(r *Request) error {
 		return err
 	}
 	return g.out.put(key(answerWhole), nil)
+}
+
+// grantEpoch returns the number of the epoch that made the grant with a key. Earlier versions did not record that.
+func grantEpoch(k []byte) (number uint64, known bool) {
+	return numberIn(k, 2), len(k) > len(key(keyGrant, 0, 0))
 }
 
 // run looks each epoch up. That is slower than a scan, but also reaches those that lie between bad blocks or next to one.

@@ -115,7 +115,20 @@ func Renumber(o Options, index uint64) (err error) {
 		if index > 0 {
 			b.Delete(key(keyPartial), nil)
 		}
+		l.dropGrantsFrom(b, m.Size)
 		err = b.commit(&m)
 	}
 	return cmp.Or(err, l.db.Close())
+}
+
+// dropGrantsFrom deletes those that were fetched ahead of their epochs, which the new log may never bring.
+// It stops at any damage, as does whoever reads the grants, rather than keep the node from starting.
+func (l *Ledger) dropGrantsFrom(b *batch, size uint64) {
+	scan(l.db, key(keyGrant), func(rest, _ []byte) error {
+		k := append(key(keyGrant), rest...)
+		if number, known := grantEpoch(k); !known || number < size {
+			return nil
+		}
+		return b.Delete(k, nil)
+	})
 }
