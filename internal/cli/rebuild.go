@@ -135,15 +135,15 @@ func newNodeRejoin(a *app) *cobra.Command {
 		Short: "Bring back a node that a rebuild or a restore has left behind",
 		Long: `Have the node in DIR join the cluster that works, at its next start. It keeps its
 blocks. Its ledger and its log are renamed, and not deleted, as they may hold saves
-that the cluster lacks.`,
+that the cluster lacks. It refuses unless a cluster that works answers.`,
 		Example: "  forkguard node rejoin /var/lib/forkguard && systemctl restart forkguard-node",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			config, err := a.nodeConfig(args[0], given)
 			if err != nil {
 				return err
 			}
-			if err := config.Rejoin(); err != nil {
+			if err := config.Rejoin(cmd.Context()); err != nil {
 				return err
 			}
 			a.say("Restart the node.")

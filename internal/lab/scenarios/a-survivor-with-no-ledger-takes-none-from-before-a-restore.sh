@@ -22,11 +22,14 @@ make_dirs kept 1
 catch_up 0 1 2 3 4
 crash_together 0 1 2 3 4
 
-rm -rf $T/n0/data/ledger
+rm -rf $T/n0/data/ledger; cp $T/n5/membership $T/unaware
 start_and_listen 0 5
 await "node 0 says that node 5 is a stranger" grep -q "node 5 is in another cluster" $T/log0
+await "node 5 is told that it was left behind" grep -q "left behind" $T/log5
+await "node 5 runs again" has 5 node_epochs -gt 1
 refuses "choose with --from" 0 0 5
-stop 0; must_rebuild 5 5
+# Node 5 is made to forget that, so that its new cluster does not replace node 0's.
+stop 0 5; cp $T/unaware $T/n5/membership; start_and_listen 5; must_rebuild 5 5
 await "node 5 leads" has 5 node_leader -eq 1
 start_and_listen 0; sleep 15
 has 0 node_epochs -le 1 || bug "node 0 has taken the history that was given up"

@@ -38,3 +38,10 @@ from_page() {
   line=${line/fg1.example.com:7400/$ADDR}
   $EXEC "$FG" ${line/\/mnt\/backup\/fg/$T/backup}
 }
+
+# give_way N... demands that each node, which has just been started, learns that it was left behind before it serves.
+give_way() {
+  local n
+  is_told() { ! has $1 node_ready -eq 1 || bug "node $1 serves the old history"; grep -q "left behind" $T/log$1; }
+  for n; do await "node $n logs that it was left behind" is_told $n; done
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -163,10 +164,34 @@ func findOne(ctx context.Context, e *wire.Endpoint, name string, known []format.
 }
 
 // Rejoin has this node set its ledger and its log aside at its next start, and join the cluster that works.
-func (c *Config) Rejoin() error {
+// It fails if none does, since this node's may then be the history to keep.
+func (c *Config) Rejoin(ctx context.Context) error {
 	t, err := c.task("", nil)
 	if err != nil {
 		return err
 	}
+	if !t.awaitWorkingCluster(ctx) {
+		return errors.New("no cluster that works answers this node, so it keeps its ledger and its log: start that cluster, " +
+			"and give this node a join line if that has moved; if there is none, run 'forkguard node rebuild'; a node that was removed cannot rejoin")
+	}
 	return node.Rejoin(t.data)
+}
+
+// rejoinPatience gives a cluster time to start, or to elect a leader.
+const rejoinPatience = 15 * time.Second
+
+func (t *task) awaitWorkingCluster(ctx context.Context) bool {
+	ctx, hangUp := context.WithTimeout(ctx, rejoinPatience)
+	defer hangUp()
+	endpoint := wire.NewEndpoint(t.Key, nil)
+	others := slices.DeleteFunc(withoutRemoved(t.folder.Nodes()), func(n format.Node) bool { return n.Key == t.Key.Public() })
+	isReady := func(site *rebuild.Site) bool { return site.Ready }
+	for !slices.ContainsFunc(rebuild.Answering(ctx, endpoint, others), isReady) {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(time.Second):
+		}
+	}
+	return true
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,19 +21,13 @@ import (
 // A node's data belongs to one cluster, whose id is in the data folder and in every handshake. Its membership
 // has the newest cluster that it knows to have worked. If that has replaced the data's, the node is left behind.
 //
-// Only a cluster that works leaves others behind, so a restore that was a mistake stops nobody.
+// Only a cluster that has worked leaves others behind, so a restore that never got a quorum stops nobody.
 
 // clusterFile is absent from the data of a file system's first cluster.
 const clusterFile = "cluster"
 
-// announceService carries a rebuild.Cluster that has worked, to a member that has hung up on one of its nodes.
+// announceService carries a rebuild.Cluster that has worked, to a node that may be in another.
 const announceService wire.Service = "forkguard1/cluster"
-
-// The kind of the frame says whether that cluster works now.
-const (
-	kindHasWorked wire.Kind = iota
-	kindWorks
-)
 
 const (
 	announceEvery   = time.Second
@@ -83,7 +78,7 @@ func (n *Node) refusal() string {
 	return ""
 }
 
-// announceAll tells the peers that hang up on this node which cluster it is in, once that has worked.
+// announceAll tells the strays which cluster this node is in, once that has worked.
 func (n *Node) announceAll(ctx context.Context) {
 	told := map[format.NodeID]time.Time{}
 	for {
@@ -95,13 +90,13 @@ func (n *Node) announceAll(ctx context.Context) {
 			hasWorked := n.membership.lastWorking().ID == n.cluster.ID
 			if hasWorked && int(id) < len(members) && time.Since(told[id]) > announceEvery {
 				told[id] = time.Now()
-				n.announce(ctx, members[id])
+				n.running.Go(func() { n.announce(ctx, members[id]) })
 			}
 		}
 	}
 }
 
-// announce gives up at any error. It is called again for as long as the peer hangs up.
+// announce gives up at any error. It is called again for as long as the peer calls, or hangs up.
 func (n *Node) announce(ctx context.Context, to format.Node) {
 	ctx, hangUp := context.WithTimeout(ctx, announceTimeout)
 	defer hangUp()
@@ -110,11 +105,7 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 		return
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	kind := kindHasWorked
-	if n.replica.Load().Status().Ready {
-		kind = kindWorks
-	}
-	if conn.Send(kind, &n.cluster) == nil {
+	if conn.Send(0, &n.cluster) == nil {
 		conn.Recv() // until the peer has read it
 	}
 }
@@ -122,7 +113,7 @@ func (n *Node) announce(ctx context.Context, to format.Node) {
 // hearAnnouncement joins the caller's cluster if this node has nothing to lose, and otherwise notes if it is left behind.
 func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	var working rebuild.Cluster
-	kind, body, err := conn.Recv()
+	_, body, err := conn.Recv()
 	if err != nil || codec.Decode(body, &working) != nil {
 		return
 	}
@@ -130,7 +121,7 @@ func (n *Node) hearAnnouncement(conn *wire.Conn) {
 	if working.ID == n.cluster.ID || last.Replaces(working.ID) {
 		return
 	}
-	leavesBehind := kind == kindWorks && working.Replaces(n.cluster.ID) && working.ID != last.ID
+	leavesBehind := working.Replaces(n.cluster.ID) && working.ID != last.ID
 	if !n.isEmpty() && !leavesBehind {
 		return
 	}
@@ -168,6 +159,8 @@ type foreigner struct {
 	id     format.NodeID
 	seen   time.Time
 	sameFS bool
+	// isRival says that this node's cluster has not replaced the other, so nothing here will stop that.
+	isRival bool
 }
 
 // isForeign reports whether conn is from a node of another file system or cluster, and so must not be served.
@@ -176,17 +169,40 @@ func (n *Node) isForeign(conn *wire.Conn) bool {
 	if conn.Realm == "" || conn.Realm == n.endpoint.Realm || sameFS && conn.Service == announceService {
 		return false
 	}
-	for _, m := range *n.members.Load() {
-		if m.Key != conn.Peer || m.State == format.NodeRemoved {
-			continue
-		}
-		before := n.foreigner.Swap(&foreigner{m.ID, time.Now(), sameFS})
-		isNews := before == nil || time.Since(before.seen) > foreignerTime
-		if trouble := n.foreignerTrouble(); isNews && trouble != "" {
-			n.config.Logger.Error(trouble)
-		}
+	members := *n.members.Load()
+	i := slices.IndexFunc(members, func(m format.Node) bool { return m.Key == conn.Peer })
+	if i < 0 {
+		return true
+	}
+	if sameFS { // also if it has been removed: nobody calls it then, but it may be one of a quorum of the old cluster
+		offer(n.strays, members[i].ID)
+	}
+	isRival := sameFS && !n.replacesRealm(conn.Realm)
+	if isRival || members[i].State != format.NodeRemoved {
+		n.noteForeigner(&foreigner{members[i].ID, time.Now(), sameFS, isRival})
 	}
 	return true
+}
+
+func (n *Node) replacesRealm(name string) bool {
+	fs := n.membership.fs()
+	isNamed := func(id rebuild.ID) bool { return realm(fs, id) == name }
+	return isNamed(0) || slices.ContainsFunc(n.cluster.Former, isNamed)
+}
+
+// noteForeigner keeps the last, but a rival before any other.
+func (n *Node) noteForeigner(f *foreigner) {
+	before := n.foreigner.Load()
+	if before != nil && before.isRival && !f.isRival && time.Since(before.seen) <= foreignerTime {
+		return
+	}
+	n.foreigner.Store(f)
+	trouble := n.foreignerTrouble()
+	last, wasLogged := n.foreignersLogged.Swap(trouble, f.seen)
+	isNews := !wasLogged || f.seen.Sub(last.(time.Time)) > foreignerTime
+	if isNews && trouble != "" {
+		n.config.Logger.Error(trouble)
+	}
 }
 
 func (n *Node) foreignerTrouble() string {
@@ -197,8 +213,13 @@ func (n *Node) foreignerTrouble() string {
 	case !f.sameFS:
 		return fmt.Sprintf("node %d has another genesis than this node; give all nodes the same one", f.id)
 	}
-	// A node with a leader has no trouble, and one that is left behind knows more.
-	if status := n.replica.Load().log.Load().Status(); status.HasLeader || status.Stopped {
+	switch status := n.replica.Load().log.Load().Status(); {
+	case status.Stopped: // it knows more
+		return ""
+	case status.HasLeader && f.isRival:
+		return fmt.Sprintf("node %d is in another cluster that was not replaced by this one, so two histories may be served; "+
+			"stop every node of the cluster that is to give way, and run 'forkguard node rejoin' on each", f.id)
+	case status.HasLeader:
 		return ""
 	}
 	return fmt.Sprintf("node %d is in another cluster than this node, since one of them has missed a restore or a rebuild; "+

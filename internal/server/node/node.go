@@ -68,6 +68,8 @@ type Node struct {
 	toldPolicy atomic.Bool
 	// foreigner is the last member that called in the name of another file system or cluster.
 	foreigner atomic.Pointer[foreigner]
+	// foreignersLogged has, for each message about one, when it was last true.
+	foreignersLogged sync.Map
 
 	blocks    *blocks.Store
 	mesh      *mesh.Mesh
@@ -82,7 +84,7 @@ type Node struct {
 	historyHandedOver atomic.Bool // see watchHandOver
 
 	hungUp     chan format.NodeID // peers that may not know this node
-	strays     chan format.NodeID // peers that may be in another cluster
+	strays     chan format.NodeID // nodes that may be in another cluster
 	introduced chan introduction
 
 	open     context.Context // ends when the node closes

@@ -24,7 +24,8 @@ const (
 
 func storeOrder(data string, order rebuild.Order, tail [][]byte) error {
 	log := filepath.Join(data, seededLog)
-	if err := os.RemoveAll(log); err != nil {
+	// A rejoin that is still due would set aside what the order keeps.
+	if err := errors.Join(os.RemoveAll(log), os.RemoveAll(filepath.Join(data, rejoinFile))); err != nil {
 		return err
 	}
 	if err := raftlog.Seed(log, order.Voters, tail); err != nil {
