@@ -109,7 +109,7 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	return f, nil
 }
 
-// knowsNode reports whether a home's policy has a node, or its root keys have signed one of some charters that lists it.
+// knowsNode reports whether a home's policy has a node, or one of some charters lists it and counts there.
 func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, charters ...*format.Charter) bool {
 	if homeDir == "" {
 		return false
@@ -119,7 +119,7 @@ func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, charters ..
 		return false
 	}
 	lists := func(h *format.Charter) bool {
-		return h != nil && p.Charter != nil && slices.Contains(h.Nodes, key) && h.Follows(fs, p.Charter) == nil
+		return h != nil && slices.Contains(h.Nodes, key) && verify.CheckForeignCharter(fs, h, p.Charter, p) == nil
 	}
 	return slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) || slices.ContainsFunc(charters, lists)
 }

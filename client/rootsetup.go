@@ -132,6 +132,7 @@ func (r *Root) firstCharter(ctx context.Context, on *Client) error {
 			}
 		}
 		h.Roots = []format.RootSet{made.set}
+		h.Sponsor(d.FS, on.key)
 		return nil
 	})
 }

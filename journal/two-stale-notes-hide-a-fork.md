@@ -15,4 +15,4 @@ So a rule that finds the fork also raises a false alarm after a restore. A reade
 
 **What helps.** Each reader is told that the note is stale, and never that it is consistent. Swap notes over the network, which leaves the thief only moments and can be repeated every few seconds.
 
-**The tests.** `TestResumesThatMakeBothNotesStaleHideNoFork`, expected to fail, and `TestTwoRestoresThatMakeBothNotesStaleRaiseNoAlarm`. They share their set-up and their exchange.
+**The tests.** `TestResumesThatMakeBothNotesStaleHideNoFork` and `TestTwoRestoresThatMakeBothNotesStaleRaiseNoAlarm`.

@@ -57,7 +57,7 @@ type RootSet struct {
 	Keys      []RootKey
 	Threshold uint32
 	// Signatures make this set the successor of the one before. Both sets must meet
-	// their thresholds. The first set has none.
+	// their thresholds. The first set has none, or its sponsor's.
 	Signatures []RootSignature
 }
 
@@ -197,6 +197,22 @@ func (h *Charter) Sign(fs Hash, key PrivateKey) (signed bool) {
 	return signed
 }
 
+// Sponsor signs the first root keys with the key of the administrator's device that makes them, for
+// a file system that was founded without any. Devices that have seen no charter can check that.
+func (h *Charter) Sponsor(fs Hash, key PrivateKey) {
+	h.Roots[0].Signatures = []RootSignature{{key.Public(), key.Sign(Claim{DomainCharter, fs, h.RootsHash(1)})}}
+}
+
+// HasSponsor reports whether the file system got its first root keys after it was founded.
+func (h *Charter) HasSponsor() bool { return len(h.Roots[0].Signatures) > 0 }
+
+// IsSponsoredBy reports whether a key has called Sponsor.
+func (h *Charter) IsSponsoredBy(fs Hash, key PublicKey) bool {
+	return slices.ContainsFunc(h.Roots[0].Signatures, func(s RootSignature) bool {
+		return s.Key == key && key.Signed(Claim{DomainCharter, fs, h.RootsHash(1)}, s.Signature)
+	})
+}
+
 // Verify checks that the charter is well formed, and signed as its own root keys demand.
 // Whether those are the file system's is for Follows to say.
 func (h *Charter) Verify(fs Hash) error {
@@ -219,7 +235,7 @@ func (h *Charter) Verify(fs Hash) error {
 
 func (h *Charter) checkForm() error {
 	switch {
-	case h.Number == 0 || len(h.Roots) == 0 || len(h.Roots[0].Signatures) > 0:
+	case h.Number == 0 || len(h.Roots) == 0 || len(h.Roots[0].Signatures) > 1:
 		return fmt.Errorf("%w: it is malformed", ErrCharter)
 	case len(h.Roots) > MaxRootSets:
 		return fmt.Errorf("%w: the root keys can be changed at most %d times", ErrCharter, MaxRootSets-1)
@@ -247,7 +263,7 @@ func (h *Charter) SharesRoots(other *Charter) bool {
 
 // Follows checks that the charter is signed by the root keys of one that is believed, or by their successors.
 func (h *Charter) Follows(fs Hash, believed *Charter) error {
-	if !h.SharesRoots(believed) {
+	if !h.SharesRoots(believed) || !slices.Equal(h.Roots[0].Signatures, believed.Roots[0].Signatures) {
 		return ErrRivalRoots
 	}
 	if err := h.Verify(fs); err != nil {
@@ -257,6 +273,11 @@ func (h *Charter) Follows(fs Hash, believed *Charter) error {
 		return ErrReplacedRoots
 	}
 	return nil
+}
+
+// IsSignedBy reports whether the charter is in order, and enough keys of a set have signed it, whichever sets it names itself.
+func (h *Charter) IsSignedBy(fs Hash, set *RootSet) bool {
+	return approval{sets: []RootSet{*set}, signatures: &h.Signatures}.isMet() && h.Verify(fs) == nil
 }
 
 // Supersedes reports whether h has later root keys than another charter, or else a later generation, or else a higher number.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // A note's reader may never hear of the node that signed its heads, if that was added on the other
@@ -46,20 +47,42 @@ func (c *Client) ownNodes() []format.Node {
 	return slices.DeleteFunc(slices.Clone(c.Policy.Nodes), func(n format.Node) bool { return !c.Policy.IsChartered(n.Key) })
 }
 
-var errNoRoots = fmt.Errorf("%w: this device knows no root keys to check it with", format.ErrCharter)
+var errNoRoots = fmt.Errorf("%w: this device has been shown no root keys to check it with, which may be how the servers hide a fork", format.ErrCharter)
 
 // checkCharter returns nil if a note has a charter that the client believes.
 func (c *Client) checkCharter(n *Note) error {
-	believed := c.Charter()
 	switch {
 	case n.Charter == nil:
 		return fmt.Errorf("%w: it is missing", format.ErrCharter)
 	case n.Charter.Generation != n.Head.Generation:
 		return fmt.Errorf("%w: it is not of the head's generation", format.ErrCharter)
+	case c.Invited != nil:
+		return CheckForeignCharter(n.FS, n.Charter, c.Charter(), nil)
+	}
+	return CheckForeignCharter(n.FS, n.Charter, c.Charter(), c.Policy)
+}
+
+// CheckForeignCharter returns nil if the nodes of h count for somebody who has a charter and a policy, or nil for either.
+// The side that h is from may have missed a change of root keys, or made another. So it is enough that
+// keys which are still root keys have signed it.
+func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.Policy) error {
+	isSponsor := func(d format.Device) bool { return p.Administers(d.ID) && h.IsSponsoredBy(fs, d.Key) }
+	switch {
+	case believed != nil && h.IsSignedBy(fs, believed.CurrentRoots()):
+		return nil
+	case p != nil && mayRestOnSponsor(h, believed) && slices.ContainsFunc(p.Devices, isSponsor):
+		return h.Verify(fs)
 	case believed == nil:
 		return errNoRoots
 	}
-	return n.Charter.Follows(n.FS, believed)
+	return h.Follows(fs, believed)
+}
+
+// mayRestOnSponsor reports whether an administrator's word is enough for the first root keys of h. Servers can keep a file
+// system's first charter from one side, where another administrator may then make a second. A stolen key can
+// make one too, and raise an alarm with it. So this ends with the first resume.
+func mayRestOnSponsor(h, believed *format.Charter) bool {
+	return believed == nil || believed.HasSponsor() && believed.Base == (format.Hash{}) && h.RootsHash(1) != believed.RootsHash(1)
 }
 
 // admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own

@@ -60,9 +60,9 @@ func (a *Alarm) Check() (*Finding, error) {
 	return f, nil
 }
 
-// withNodesOf returns a policy with the further nodes of a charter, if its own root keys have signed that.
+// withNodesOf returns a policy with the further nodes of a charter, if those count for it.
 func withNodesOf(h *format.Charter, p *state.Policy) *state.Policy {
-	if h == nil || p.Charter == nil || h.Follows(p.FS, p.Charter) != nil {
+	if h == nil || CheckForeignCharter(p.FS, h, p.Charter, p) != nil {
 		return p
 	}
 	extended := *p
