@@ -75,6 +75,7 @@ type job func(context.Context, *client.Client) error
 // command prints, writes or exits with, its device's note can stand by.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := client.SealFirst(cmd.Context())
+	do = a.warningOfNoRootKeys(do)
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}
@@ -208,6 +209,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 }
 
 func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
+	a.warnOfNoRootKeys(c)
 	residing, leave := context.WithCancel(ctx)
 	stopHosting, err := a.host(ctx, residing, c)
 	if err != nil {

@@ -48,6 +48,23 @@ They are kept in files outside every home. Scripts give a file's passphrase in
 	return cmd
 }
 
+const noRootKeys = "this device has been shown no root keys, so a stolen administrator's key could take over and hide a fork: " +
+	"an administrator must run 'forkguard root init', and if one has, compare notes with her"
+
+func (a *app) warnOfNoRootKeys(c *client.Client) {
+	if c.Status().LacksCharter {
+		a.say("forkguard: warning: %s", noRootKeys)
+	}
+}
+
+// warningOfNoRootKeys warns after the job, which may have brought them.
+func (a *app) warningOfNoRootKeys(do job) job {
+	return func(ctx context.Context, c *client.Client) error {
+		defer a.warnOfNoRootKeys(c)
+		return do(ctx, c)
+	}
+}
+
 func (a *app) listRootKeys(ctx context.Context, c *client.Client, _ []string) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {

@@ -39,6 +39,9 @@ func newStatus(a *app) *cobra.Command {
 					{"sealed", s.Sealed}, {"pending_updates", s.Pending}, {"unproven_notes", s.Floors},
 					{"bad_answers", s.BadAnswers}, {"node", s.Node},
 				}
+				if s.LacksCharter {
+					fields = append(fields, field{"root_keys", noRootKeys})
+				}
 				if kept := mount.Unsaved(home); len(kept) > 0 {
 					fields = append(fields, field{"unsaved_changes", strings.Join(kept, " ")})
 				}

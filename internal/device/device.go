@@ -419,6 +419,7 @@ type Status struct {
 	User, Device string // empty before the first contact
 	Head         format.Head
 	Generation   uint32
+	LacksCharter bool // it has worked, and has been shown no root keys
 	Sealed       bool
 	Pending      int    // signed, and their outcome not yet known
 	Floors       int    // colleagues' notes that await the servers' proof
@@ -448,6 +449,7 @@ func (d *Device) Status() Status {
 	if d.enrolled {
 		me := d.verifier.Policy.Devices[d.verifier.Device]
 		s.User, s.Device, s.Head = d.verifier.Policy.Users[me.User].Name, me.Name, d.verifier.Head.Head()
+		s.LacksCharter = d.verifier.Invited == nil && d.verifier.Policy.Charter == nil
 	}
 	s.LeasedReads = d.leasedReads.Load()
 	s.Reads = d.asked.Load()
