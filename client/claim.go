@@ -110,10 +110,28 @@ func (r *Root) self() (Request, error) {
 	return requestOf(settings)
 }
 
+// checkOwnEntry refuses a policy that has the device's key with another user or wrap key. A stolen key can enrol
+// any key that it has seen, and would then get every secret that is meant for the device.
+func (r *Root) checkOwnEntry(p *state.Policy) error {
+	self, err := r.self()
+	if err != nil {
+		return err
+	}
+	me := deviceWithKey(p, self.key)
+	if me != nil && (me.WrapKey != self.wrapKey || p.Users[me.User].Name != self.User) {
+		return because(ErrPermission, "this device's key has been enrolled as %q, with another user or key for secrets than its own, "+
+			"so an administrator's key is in wrong hands: join again with a new home, and claim alone", p.DeviceName(me.ID))
+	}
+	return nil
+}
+
 // bear edits a draft so that the device takes office with a charter of its own. It brings no keys, since it may have none.
 func (r *Root) bear(d *draft, mayStay func(*format.Device) bool) error {
 	self, err := r.self()
 	if err != nil {
+		return err
+	}
+	if err := r.checkOwnEntry(d.before); err != nil {
 		return err
 	}
 	me := deviceWithKey(&d.Policy, self.key)
@@ -228,6 +246,9 @@ func (r *Root) pass(mayStay func(*format.Device) bool) (*format.Charter, error) 
 func (r *Root) recoverKeys(ctx context.Context, on *Client) error {
 	p, err := on.freshPolicy(ctx)
 	if err != nil {
+		return err
+	}
+	if err := r.checkOwnEntry(p); err != nil {
 		return err
 	}
 	amendments, err := on.device.LocalAmendments(ctx, p)

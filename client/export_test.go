@@ -344,3 +344,17 @@ var EscrowToRoots = escrowToRoots
 func (c *Client) StopBeforeSubmitting(signed *RootRequest) error {
 	return c.device.LearnCharter(&signed.body.Charter)
 }
+
+// Charter returns what the request would have signed, for the caller to change.
+func (r *RootRequest) Charter() *format.Charter { return &r.body.Charter }
+
+// ReplaceFirstKeyInParts is ReplaceKey as if that did not fit in one amendment, with one zone in each.
+func (r *Root) ReplaceFirstKeyInParts(ctx context.Context, key RootKey) error {
+	r.client.keys.editsPerPart = 1
+	tooLarge := error(ErrTooLarge)
+	return r.putKey(ctx, "replace root key", "new", key, func(set *format.RootSet, _ int, next format.RootKey) error {
+		set.Keys[0] = next
+		defer func() { tooLarge = nil }()
+		return tooLarge
+	})
+}

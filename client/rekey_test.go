@@ -128,6 +128,17 @@ func TestAnUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
 	s.checkShutOut()
 }
 
+// Without a charter a thief can plant one that is owed an escrow. It must not block the first root keys either.
+func TestAnAdministratorsUnusableWrapKeyBlocksNoRevocation(t *testing.T) {
+	s := stealKeyWithoutCharter(t)
+	planted := unusedDevice(len(s.policy.Devices), 0, "planted")
+	planted.WrapKey = [32]byte{}
+	s.amend(format.Edits{Devices: []format.Device{planted}})
+	s.alice.ok(s.alice.Revoke(client.KeepAppointees(s.alice.ctx), "bob"))
+	s.alice.ok(s.alice.WithRoot(client.RootKeys{}).Init(s.alice.ctx))
+	s.checkShutOut()
+}
+
 func TestARevocationPassesOverAKeyThatNobodyWasGranted(t *testing.T) {
 	s := stealKey(t)
 	s.plant(privateZone, []secret.Secret{s.stolen.Newest().Secret()})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -46,7 +47,7 @@ func ParseRootRequest(text string) (*RootRequest, error) {
 	r := new(RootRequest)
 	err := unarmor(RootRequestKind, text, r.body.Code)
 	if err == nil {
-		err = r.body.Check()
+		err = cmp.Or(r.body.Check(), r.body.CheckLeap())
 	}
 	if err != nil {
 		return nil, fail("read", "signing request", err)
@@ -142,6 +143,9 @@ func (r *RootRequest) terms(h *format.Charter) (terms []string) {
 	}
 	if h.Generation > 0 {
 		say("generation %d goes on from head %s, and every other history is given up", h.Generation, Head(h.Start))
+	}
+	if h.Base != (format.Hash{}) {
+		say("it goes on through policy %s, which fixes all that came after that head", h.Base)
 	}
 	return terms
 }

@@ -1,6 +1,7 @@
 package rootkey
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,6 +84,19 @@ func (r *Request) Check() error {
 	return err
 }
 
+// maxLeap is far more charters and generations than a restore can have cut off.
+const maxLeap = 1 << 16
+
+// CheckLeap refuses a request that would use up the charters' numbers, or the generations. Nobody could then add a node or resume.
+func (r *Request) CheckLeap() error {
+	h, from := &r.Charter, cmp.Or(r.Previous, new(format.Charter))
+	leap := max(h.Number-min(h.Number, from.Number), uint64(h.Generation-min(h.Generation, from.Generation)))
+	if leap > maxLeap && h.Verify(r.FS) != nil {
+		return fmt.Errorf("%w: it skips more than %d charters or generations, which no command does", format.ErrCharter, maxLeap)
+	}
+	return nil
+}
+
 // IsComplete reports whether the request needs no more root keys.
 func (r *Request) IsComplete() bool {
 	return r.Charter.Verify(r.FS) == nil && (len(r.Escrows) == 0 || r.IsTried)
@@ -131,7 +145,7 @@ func MergeSignatures(to, from *format.Charter) {
 		}
 	}
 	merge(&to.Signatures, from.Signatures)
-	for i := range to.Roots {
+	for i := 1; i < len(to.Roots); i++ { // no root key signs the first set
 		merge(&to.Roots[i].Signatures, from.Roots[i].Signatures)
 	}
 }
