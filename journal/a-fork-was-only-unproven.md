@@ -63,7 +63,7 @@ With more than 64 devices, ordinary work raises both counts, and such a fork sta
 ## What is left: copies of a home
 
 Two copies share a counter. If one is forked and the other then signs as many structures on the main branch, a colleague's vector covers the forked copy's.
-The verdict is "unproven", and the colleague finishes nothing until a server answers, which raises the alarm. `copied-home-fork-is-only-unproven` shows that, and is expected to fail.
+The verdict is "unproven", and the colleague finishes nothing until a server answers, which raises the alarm. `copied-home-fork-is-only-unproven` demands that.
 There the original is the one that is forked, and it cannot know that it has a copy.
 
 The same goes for a home or a process that is rolled back. A fork between devices that have no copies is always proved, however many others have worked.

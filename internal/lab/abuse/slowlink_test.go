@@ -13,7 +13,6 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // A slowLink delivers 20 Mbit/s over all of a device's connections together, unless it is told otherwise.
@@ -33,6 +32,13 @@ func (l *slowLink) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	return slowConn{conn, l}, nil
+}
+
+// widen makes the link as fast as the machine.
+func (l *slowLink) widen() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bytesPerSecond = 1 << 30
 }
 
 // reserve returns when some more bytes will have crossed the link.
@@ -178,9 +184,12 @@ func TestADeviceThatReplaysEverythingKeepsUpOnASlowLink(t *testing.T) {
 }
 
 // Each writer adds about 200 KB a second, which is under the floor of its ration.
-// The link carries that of five, so each of Dave's saves takes longer than the last.
-func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
-	openbug.Expect(t)
+// The link carries that of five, so each of Dave's saves takes longer than the last. That is a limit: see
+// journal/a-user-starved-a-replaying-device.md. He must hold nobody up, and catch up on the same link once they stop.
+func TestAReplayingDeviceThatLightWritersLeaveBehindCatchesUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes many seconds to fall behind")
+	}
 	const attackTime, mostWait = 2 * time.Minute, 20 * time.Second
 	var writers []string
 	for i := range 20 {
@@ -212,11 +221,25 @@ func TestManyLightWritersDoNotLeaveAReplayingDeviceBehind(t *testing.T) {
 			}
 		})
 	}
-	for i := 0; ctx.Err() == nil; i++ {
+	for ctx.Err() == nil {
 		_, err := dave.WriteFile(within(t, mostWait), "/dave", []byte("x"))
 		if errors.Is(err, context.DeadlineExceeded) {
-			openbug.Shown(t, "dave's save %d took over %v", i, mostWait)
+			break
 		}
 		must(t, "dave saves", err)
+	}
+	_, err = c.Client("alice").WriteFile(within(t, mostWait), "/last", []byte("last"))
+	must(t, "alice saves while dave is behind", err)
+	stop()
+	running.Wait()
+	wantToCatchUp(t, dave)
+}
+
+// wantToCatchUp demands that a device has no alarm, and reads what a colleague has saved in /last.
+func wantToCatchUp(t *testing.T, device *client.Client) {
+	t.Helper()
+	got, _, err := device.ReadFile(within(t, 10*time.Minute), "/last")
+	if string(got) != "last" || device.Status().Alarm != nil {
+		t.Errorf("it reads %q (%v), and its alarm is %v", got, err, device.Status().Alarm)
 	}
 }

@@ -1,7 +1,7 @@
 #!/bin/bash
-# P5: one direct exchange shows a fork, with no server. Two jobs start from one image of a home. The first is forked, reads
-# a stale file and exits with 0. Both notes are sealed. Exit 0 if a side says "forked".
-# Open bug: expected to fail.
+# Two jobs start from one image of a home. The first is forked, reads a stale file and exits with 0. Both notes are sealed.
+# With no server, notes need not prove that fork: see journal/a-fork-was-only-unproven.md. But neither side may be told
+# "consistent", and the colleague must finish nothing more, and have her alarm from the first answer of a server.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --hostile >/dev/null 2>&1 || exit 2
 echo old | as alice put - /f || exit 2
@@ -18,4 +18,7 @@ kill -STOP $adversary
 x=$(as alice compare $T/b 2>/dev/null); y=$(as bob compare $T/a 2>/dev/null)
 kill -CONT $adversary
 echo "job 1 read '$got'; alice is told '$x', and job 1 '$y'"
-[ "$got" != old ] || [ "$x" = forked ] || [ "$y" = forked ]
+[ "$got" = old ] || exit 2
+for verdict in "$x" "$y"; do [ "$verdict" = forked ] || [ "$verdict" = unproven ] || exit 1; done
+read=$(as alice cat /f 2>/dev/null)
+[ $? = 4 ] && [ -z "$read" ]
