@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"syscall"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/fixture"
 )
 
 // A logBench has deferred the creation of some files in /d. Nothing saves its queue.
@@ -132,5 +134,25 @@ func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 	_, _, err := openLog(home)
 	if left, _ := os.ReadFile(filepath.Join(home, deferLogName)); err == nil || string(left) != text {
 		t.Errorf("opening it gave %v, and left %q", err, left)
+	}
+}
+
+// The bytes were written by the first program that had this log.
+func TestALogOfVersionOneIsRead(t *testing.T) {
+	want := record{
+		action: actionWrite, paths: []string{"/d/f"}, dirs: []uint64{7}, before: []entry{{inode: 9, mode: 0o644, changed: 1}}, data: []byte("text"),
+		after: entry{inode: 9, mode: 0o600, uid: 1, gid: 2, zone: 3, modified: 4, accessed: 5, changed: 6, xattrs: []xattr{{"user.a", []byte("b")}}},
+	}
+	home := t.TempDir()
+	if err := os.WriteFile(filepath.Join(home, deferLogName), fixture.Must(os.ReadFile("testdata/deferred-1")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	log, left, err := openLog(home)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.file.Close()
+	if len(left.tickets) != 1 || len(left.inDoubt) != 1 || left.tickets[0].serial != 2 || !reflect.DeepEqual(left.tickets[0].record, want) {
+		t.Errorf("it has left %+v", left)
 	}
 }
