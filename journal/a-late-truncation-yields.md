@@ -16,8 +16,7 @@ and erased what a lock's holder on another machine had saved in between. Patches
 | **Count in the entry the saves that must not be erased** | Chosen. |
 
 Every save of an existing file is now conditional on the version that it follows, which also removed two of the three ways to save. That costs nothing without a conflict, and one refused update and a read with one.
-The hidden attribute `forkguard.saves` has two counts: appends, and edits under a lock. A truncation notes the newest version when it is called. `O_TRUNC` has just read that, and `ftruncate` costs one read
-unless a lock covers it. [The manual](../docs/mount.md#when-another-machine-saves-first) has the outcomes.
+The hidden attribute `forkguard.saves` has two counts: appends, and edits under a lock. A truncation notes the newest version when it is called. `O_TRUNC` has just read that, and `ftruncate` costs one read. [The manual](../docs/mount.md#when-another-machine-saves-first) has the outcomes.
 
 A truncation that has yielded is remembered. A shell's `> file` closes a descriptor before it writes, and its text would otherwise land in the other machine's version.
 
@@ -26,7 +25,7 @@ A truncation that has yielded is remembered. A shell's `> file` closes a descrip
 - **A third count, of rewrites under some other lock.** It put the attribute on every file that a mount made while it held any lock, and still missed `put`. A truncation with no bytes after it
   now yields to any save, which needs no count.
 - **Every truncation can be overtaken.** One under a range lock yielded to a neighbour's save of its own range, and the file kept its tail. The recorder's `large` workload has that case.
-  A truncation stands if the file was locked when it was called.
+  The next guess, that one stands if its file is locked, was wrong for a shared lock and for one of the other kind. Now it stands only if it is saved within its call, as it is under any partial lock.
 - **After a lock, a program goes on from what it is shown.** `open("w")`, `flock`, write then left the tail of a file that another machine had renamed into place. That holds only after a counted save.
 
 ## Writes at the end
@@ -36,5 +35,6 @@ Two programs that each fill an empty file would not want both texts, so there th
 
 ## What is left
 
-A rewrite with bytes of its own still replaces one that was saved by `put`, or under a lock on another file. It is then the later writer that wins, as without locks.
+A rewrite with bytes of its own still replaces one that was saved by `put`, or by a child of a process that holds a lock on another file (`rewrite-replaces-that-of-a-holders-child`).
+The later writer then wins, as without locks. Counting every rewrite by a mount that holds any lock would close that, but two plain rewrites that race would then fail whenever an unrelated program held one.
 A program from before this change counts nothing.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With `--writeback`, a closed file was only in the mount's memory. A job that copied 200 files, unmounted and ended lost most of them, and both commands had exited with 0.
+With `--writeback`, a closed file was only in the mount's memory. A job that copied 200 files, unmounted and ended lost 18 of them in one run, and both commands had exited with 0.
 And a lease that was lost in a pause failed everything under it, though the other machine had mostly written elsewhere. Removals then failed until somebody ran `sync`.
 
 ## Sending a change again

@@ -25,7 +25,7 @@ Other amendments are not refused: a lost lock must not hold up a revocation.
 
 Saving every draft would show other programs' files half written whenever SQLite unlocks. Saving only the locked file loses a holder's writes to a file that it keeps open.
 A request for a lock names its process, and a write its thread, and `tgkill` with no signal says whether one is in the other. So an unlock saves the locked file
-and what that process is known to have written. A child's file is saved by its own `close`.
+and what that process is known to have written. A child's file is saved by its own `close`. Asking at the unlock missed threads that had ended, so each write asks.
 
 ## Appends
 

@@ -220,7 +220,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			return err
 		})
 		if cut {
-			f.saveCutNow(ctx, n, in.Size)
+			f.saveCutNow(ctx, n)
 		}
 		return err
 	})

@@ -291,7 +291,6 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 // machines write under their locks from now on. The caller holds no lock.
 func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 	var cut bool
-	var cutAt int64
 	_ = n.with(ctx, func() error { // If ctx has ended, the lock's call fails next.
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -299,12 +298,11 @@ func (f *fileSystem) shareDraft(ctx context.Context, n *node) {
 			d.locked = true
 			f.underLocks[n] = struct{}{}
 			cut = d.truncated
-			cutAt = d.cut.size
 		}
 		return nil
 	})
 	if cut {
-		f.saveCutNow(ctx, n, uint64(cutAt))
+		f.saveCutNow(ctx, n)
 	}
 }
 

@@ -36,14 +36,14 @@ func saveCountsOf(info *client.Info) (counts saveCounts) {
 }
 
 // countSave returns the attribute's value once the draft has been saved onto a version, and whether it
-// counts. One rewrite may replace another, unless the file itself was locked.
+// counts. One rewrite may replace another, unless the file itself was locked, or a lock's own process has written it.
 func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
 	counts := saveCountsOf(onto)
 	rewrites := d.truncated && d.cut.size == 0
 	switch {
 	case !d.positioned && len(d.written) > 0:
 		counts.Appends++
-	case d.positioned && (d.locked || underLock && !rewrites):
+	case d.positioned && (d.locked || len(d.holders) > 0 || underLock && !rewrites):
 		counts.Edits++
 	default:
 		return onto.Xattrs[savesXattr], false
@@ -56,7 +56,7 @@ func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, coun
 type cut struct {
 	size int64
 	of   client.Info // the file's newest version when it was called
-	// stands is set if nobody can save first: a lock keeps others out, or it is saved before its call returns.
+	// stands is set if it is saved before its call returns, so that no other save comes after that call.
 	stands bool
 }
 
@@ -89,12 +89,7 @@ func (f *fileSystem) newestOrShown(ctx context.Context, n *node) (client.Info, e
 
 // newCut describes a truncation of n that comes with a request for attributes. The caller holds n's lock.
 func (f *fileSystem) newCut(ctx context.Context, n *node, size uint64) (c cut, err error) {
-	f.mu.Lock()
-	c = cut{size: int64(size), stands: f.isLocked(n) || authorOf(ctx).handle == 0}
-	f.mu.Unlock()
-	if c.stands && n.draft == nil && !f.isLockedInPart(n, size) {
-		return c, nil
-	}
+	c = cut{size: int64(size), stands: f.isLockedInPart(n, 0) || authorOf(ctx).handle == 0}
 	c.of, err = f.newestOrShown(ctx, n)
 	// An earlier truncation that has been overtaken must not take this one with it.
 	if d := n.draft; err == nil && d != nil && c.size > d.cut.size && d.isCutOvertaken(&c.of) {
@@ -123,7 +118,10 @@ func (f *fileSystem) resumeCut(n *node, handle uint64) error {
 }
 
 // merges reports whether the draft is laid over whatever other machines have saved since it was begun.
-func (d *draft) merges() bool { return !d.positioned || d.locked }
+func (d *draft) merges() bool {
+	onlyExtends := !d.truncated && d.atLeast > 0 && len(d.written) == 0
+	return !d.positioned || d.locked || onlyExtends
+}
 
 // mayBeAppends reports whether the draft has only writes at the end of its file that did not come
 // with O_APPEND. FUSE does not say whether they had RWF_APPEND.

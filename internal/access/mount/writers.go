@@ -44,6 +44,7 @@ type authorship struct {
 	handles []uint64    // through which they have
 	givenUp []uint64    // the handles whose last close has failed to save it
 	fences  []*fileLock // the locks that the mount held meanwhile
+	holders []*fileLock // those of them whose own processes have changed it
 	locked  bool        // its file was locked meanwhile, so others may be writing other ranges
 	byPath  bool        // attributes were set with no handle, as even fchmod sets them
 	mapped  bool        // some of it came from a mapping
@@ -74,8 +75,14 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 	d.threads = appendNew(d.threads, by.thread)
 	d.owners = appendNew(d.owners, by.owner)
 	d.mapped = d.mapped || by.mapped
-	d.fences = slices.DeleteFunc(d.fences, func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() })
+	released := func(l *fileLock) bool { return len(l.ranges) == 0 && !l.lost() }
+	d.fences = slices.DeleteFunc(d.fences, released)
+	d.holders = slices.DeleteFunc(d.holders, released)
 	for _, l := range by.locks {
+		// A thread may end before the unlock, so this is the time to ask.
+		if !slices.Contains(d.holders, l) && (kernel.Thread(by.thread).IsIn(l.pid) || by.mapped && f.mayHaveMapped(l, n)) {
+			d.holders = append(d.holders, l)
+		}
 		d.fences = appendNew(d.fences, l)
 	}
 	d.locked = d.locked || f.isLocked(n)
