@@ -18,8 +18,6 @@ import (
 // A family is what the nodes of one file share.
 type family struct {
 	// These are guarded by fileSystem.mu.
-	// contestedUntil is when lookups may share a node again: see refuseOutdated.
-	contestedUntil time.Time
 	// hasRaced says that a save has been tried which other machines' saves can refuse.
 	hasRaced bool
 	// turnWasFree is when no other save was last known to have the file's turn.
@@ -28,6 +26,8 @@ type family struct {
 	turnWasOverdue time.Time
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
+	// showing is held by an open while it sends the kernel notices.
+	showing mutex
 }
 
 // enrol lets lookups find n by its ID, once it has one. The caller holds mu.
@@ -41,7 +41,7 @@ func (f *fileSystem) enrol(n *node) {
 		f.byID[id] = append(f.byID[id], n)
 	}
 	if n.family == nil && !n.info.IsDir() {
-		n.family = &family{saving: newMutex()}
+		n.family = &family{saving: newMutex(), showing: newMutex()}
 	}
 }
 
