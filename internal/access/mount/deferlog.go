@@ -66,7 +66,7 @@ type deferLog struct {
 type backlog struct {
 	tickets []*ticket
 	inDoubt []*ticket // the first of them, if their update may have been signed
-	damaged []byte    // what could not be read, but for a last frame that was cut short
+	damaged []byte    // what could not be read
 }
 
 // openLog opens the log of a home, or makes an empty one.
@@ -89,12 +89,12 @@ func openLog(home string) (*deferLog, backlog, error) {
 	if err != nil {
 		return nil, backlog{}, errors.Join(err, file.Close())
 	}
-	left, unread := readFrames(frames)
-	return &deferLog{file: file, size: int64(len(all) - unread)}, left, nil
+	left := readFrames(frames)
+	return &deferLog{file: file, size: int64(len(all) - len(left.damaged))}, left, nil
 }
 
-// readFrames also returns how many bytes at the end it could not read.
-func readFrames(frames []byte) (left backlog, unread int) {
+// readFrames takes a frame that is cut short for damage too, as its length may be what is wrong.
+func readFrames(frames []byte) (left backlog) {
 	for len(frames) >= frameHeader {
 		end := frameHeader + int64(binary.BigEndian.Uint32(frames))
 		if end > int64(len(frames)) {
@@ -103,13 +103,13 @@ func readFrames(frames []byte) (left backlog, unread int) {
 		var e logEntry
 		payload := frames[frameHeader:end]
 		if crc32.Checksum(payload, castagnoli) != binary.BigEndian.Uint32(frames[4:]) || codec.Decode(payload, &e) != nil {
-			left.damaged = frames
 			break
 		}
 		left.note(&e)
 		frames = frames[end:]
 	}
-	return left, len(frames)
+	left.damaged = frames
+	return left
 }
 
 func (b *backlog) note(e *logEntry) {

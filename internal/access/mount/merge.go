@@ -171,8 +171,8 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 		return f.rebaseOvertakenCut(ctx, n, newer)
 	case !d.positioned:
 		return d.layOver(ctx, newer, info.Size-d.kept)
-	case d.mayBeAppends() && info.Tree != d.base.Info().Tree && !f.isBehind(n):
-		return d.rebaseEnd(ctx, newer)
+	case d.mayBeAppends() && info.Tree != d.base.Info().Tree:
+		return d.rebaseEnd(ctx, newer, d.locked || f.isBehind(n))
 	}
 	return d.layOver(ctx, newer, 0)
 }
@@ -247,8 +247,9 @@ func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, er
 }
 
 // rebaseEnd keeps both a newer version and writes that may be appends, or fails.
-func (d *draft) rebaseEnd(ctx context.Context, newer *client.File) (*draft, error) {
-	if d.locked {
+// With shared, others are expected to change other parts of the file.
+func (d *draft) rebaseEnd(ctx context.Context, newer *client.File, shared bool) (*draft, error) {
+	if shared {
 		free, err := isZero(ctx, newer, client.Extent{Start: d.kept, End: d.size})
 		if err != nil {
 			return nil, err

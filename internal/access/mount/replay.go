@@ -86,7 +86,7 @@ func (q *queue) keepDamaged(part []byte) error {
 	if len(part) == 0 {
 		return nil
 	}
-	dir, err := keepUnsaved(q.home, "the log of deferred changes was damaged, and its later changes are lost. What is left of them is in the file \"log\"", nil)
+	dir, err := keepUnsaved(q.home, "the log of deferred changes was damaged or cut short, and any later changes are lost. What is left of them is in the file \"log\"", nil)
 	if err != nil {
 		return err
 	}

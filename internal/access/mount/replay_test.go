@@ -118,8 +118,8 @@ func TestALogThatIsCutShortOrDamagedGivesItsBeginning(t *testing.T) {
 			b.check(os.WriteFile(file, log, 0o600))
 			b.replay()
 			b.wantNames(map[string]bool{"first": true, "second": false})
-			if reported := len(Unsaved(b.home)) > 0; reported != damaged {
-				t.Errorf("a loss was reported: %v", reported)
+			if len(Unsaved(b.home)) == 0 {
+				t.Error("no loss was reported")
 			}
 		})
 	}

@@ -106,7 +106,7 @@ func (f *fileSystem) isAppend(n *node, in *fuse.WriteIn) bool {
 }
 
 // maxFormerEnds bounds how many a node remembers.
-const maxFormerEnds = 8
+const maxFormerEnds = 64
 
 // A formerEnd is where a file ended before another machine's bytes came to follow. A write
 // there, through a descriptor that was open by then, may be meant for the end.
@@ -124,6 +124,15 @@ func (f *fileSystem) noteGrowth(n *node, from int64) {
 		n.formerEnds = slices.Delete(n.formerEnds, 1, 2) // The first is where an idle descriptor stands.
 	}
 	n.formerEnds = append(n.formerEnds, formerEnd{from, f.serial})
+}
+
+// noteMovedAppend records that an append has given n a size, and the kernel a smaller one.
+func (f *fileSystem) noteMovedAppend(n *node, size, kernelSize int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n.resizes++
+	n.info.Size = size
+	f.noteGrowth(n, kernelSize)
 }
 
 // isAtFormerEnd reports whether a write at an offset may be meant for the end. The caller holds mu.

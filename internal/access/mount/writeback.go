@@ -120,6 +120,7 @@ func (f *fileSystem) deferSave(ctx context.Context, n *node, content *client.Con
 		t.changes[0] = t.changes[0].IfAbsent()
 		info := t.file.Info()
 		info.Name = path.Base(at)
+		apply(&info, attr, *attr.ChangeTime)
 		return f.deferFor(ctx, n, t, f.planIn(ctx, t, f.planCreate(ctx, at, info), dir))
 	}
 	return f.deferFor(ctx, n, t, func() []effect {

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // All descriptors of a node share its draft, which is saved whole or dropped whole. This file
