@@ -5,6 +5,7 @@ package mount
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -13,7 +14,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -33,25 +33,32 @@ const (
 	logSettled                   // some were saved, or kept in the home
 )
 
+// A logEntry is stored by encoding/gob, so its fields must keep their names.
 type logEntry struct {
-	kind    uint8
-	serials []uint64
-	record  *record
+	Kind    uint8
+	Serials []uint64
+	// These are those of a record.
+	Action string
+	Paths  []string
+	Dirs   []uint64
+	Before []entry
+	After  entry
+	Data   []byte
 }
 
-func (e *logEntry) Code(c *codec.Coder) {
-	codec.Uint(c, &e.kind)
-	codec.Each(c, &e.serials, 1<<20, codec.Uint)
-	codec.Option(c, &e.record)
-	if len(e.serials) == 0 || (e.kind == logDeferred) != (e.record != nil) {
-		c.Fail("an entry of the log is incomplete")
-	}
+func entryFor(serial uint64, r *record) *logEntry {
+	return &logEntry{logDeferred, []uint64{serial}, r.action, r.paths, r.dirs, r.before, r.after, r.data}
+}
+
+func (e *logEntry) isComplete() bool {
+	hasPaths := len(e.Paths) > 0 && len(e.Dirs) == len(e.Paths) && len(e.Before) == len(e.Paths)
+	return len(e.Serials) > 0 && (hasPaths || e.Kind != logDeferred)
 }
 
 func entryAbout(kind uint8, tickets []*ticket) *logEntry {
-	e := &logEntry{kind: kind}
+	e := &logEntry{Kind: kind}
 	for _, t := range tickets {
-		e.serials = append(e.serials, t.serial)
+		e.Serials = append(e.Serials, t.serial)
 	}
 	return e
 }
@@ -102,7 +109,8 @@ func readFrames(frames []byte) (left backlog) {
 		}
 		var e logEntry
 		payload := frames[frameHeader:end]
-		if crc32.Checksum(payload, castagnoli) != binary.BigEndian.Uint32(frames[4:]) || codec.Decode(payload, &e) != nil {
+		intact := crc32.Checksum(payload, castagnoli) == binary.BigEndian.Uint32(frames[4:])
+		if !intact || gob.NewDecoder(bytes.NewReader(payload)).Decode(&e) != nil || !e.isComplete() {
 			break
 		}
 		left.note(&e)
@@ -113,12 +121,13 @@ func readFrames(frames []byte) (left backlog) {
 }
 
 func (b *backlog) note(e *logEntry) {
-	named := func(t *ticket) bool { return slices.Contains(e.serials, t.serial) }
-	switch e.kind {
+	named := func(t *ticket) bool { return slices.Contains(e.Serials, t.serial) }
+	switch e.Kind {
 	case logDeferred:
-		b.tickets = append(b.tickets, &ticket{serial: e.serials[0], record: *e.record, unleased: true})
+		r := record{e.Action, e.Paths, e.Dirs, e.Before, e.After, e.Data}
+		b.tickets = append(b.tickets, &ticket{serial: e.Serials[0], record: r, unleased: true})
 	case logSending:
-		b.tickets = slices.DeleteFunc(b.tickets, func(t *ticket) bool { return t.serial < e.serials[0] })
+		b.tickets = slices.DeleteFunc(b.tickets, func(t *ticket) bool { return t.serial < e.Serials[0] })
 		b.inDoubt = slices.DeleteFunc(slices.Clone(b.tickets), func(t *ticket) bool { return !named(t) })
 	case logSettled:
 		b.tickets = slices.DeleteFunc(b.tickets, named)
@@ -131,7 +140,11 @@ func (l *deferLog) append(e *logEntry) error {
 	if l == nil {
 		return nil
 	}
-	frame := codec.Append(make([]byte, frameHeader), e)
+	buffer := bytes.NewBuffer(make([]byte, frameHeader))
+	if err := gob.NewEncoder(buffer).Encode(e); err != nil {
+		return err
+	}
+	frame := buffer.Bytes()
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
 	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeader:], castagnoli))
 	if _, err := l.file.WriteAt(frame, l.size); err != nil {

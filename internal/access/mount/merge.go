@@ -172,7 +172,7 @@ func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*
 	case !d.positioned:
 		return d.layOver(ctx, newer, info.Size-d.kept)
 	case d.mayBeAppends() && info.Tree != d.base.Info().Tree:
-		return d.rebaseEnd(ctx, newer, d.locked || f.isBehind(n))
+		return f.rebaseEnd(ctx, n, newer)
 	}
 	return d.layOver(ctx, newer, 0)
 }
@@ -247,9 +247,9 @@ func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, er
 }
 
 // rebaseEnd keeps both a newer version and writes that may be appends, or fails.
-// With shared, others are expected to change other parts of the file.
-func (d *draft) rebaseEnd(ctx context.Context, newer *client.File, shared bool) (*draft, error) {
-	if shared {
+func (f *fileSystem) rebaseEnd(ctx context.Context, n *node, newer *client.File) (*draft, error) {
+	d := n.draft
+	if d.locked || f.isBehind(n) {
 		free, err := isZero(ctx, newer, client.Extent{Start: d.kept, End: d.size})
 		if err != nil {
 			return nil, err

@@ -68,9 +68,10 @@ type node struct {
 	yielded *yieldedCut
 
 	// Of a file that is open while other machines append to it.
-	grew     bool // it has followed them
-	extended bool // it has, whether or not a program has seen that
-	watched  bool // see watchEnd
+	grew       bool // it has followed them
+	endMayMove bool // the draft has only writes that may be appends
+	extended   bool // it has, whether or not a program has seen that
+	watched    bool // see watchEnd
 
 	kernelSize  sizeBounds
 	shrinkage   shrinkage

@@ -7,14 +7,12 @@ import (
 	"context"
 	"io/fs"
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/core/codec"
 )
 
 // A deferred change rests on a lease. If that is lost, or the mount dies, the change is
@@ -31,18 +29,13 @@ type record struct {
 	data   []byte   // the bytes of a write
 }
 
-// An entry is what a path holds. The zero value is nothing.
+// An entry is what a path holds. The zero value is nothing. The log has its fields by name.
 type entry struct {
-	inode                       uint64
-	mode                        fs.FileMode
-	uid, gid, zone              uint32
-	modified, accessed, changed int64
-	xattrs                      []xattr
-}
-
-type xattr struct {
-	name  string
-	value []byte
+	Inode                       uint64
+	Mode                        fs.FileMode
+	UID, GID, Zone              uint32
+	Modified, Accessed, Changed int64
+	Xattrs                      map[string][]byte
 }
 
 // newEntry describes info, which is nil for nothing.
@@ -50,66 +43,29 @@ func newEntry(info *client.Info) entry {
 	if info == nil {
 		return entry{}
 	}
-	e := entry{
-		inode: inode(info), mode: info.Mode, uid: info.UID, gid: info.GID, zone: info.Zone,
-		modified: clampedNanos(info.ModTime), accessed: clampedNanos(info.AccessTime), changed: clampedNanos(info.ChangeTime),
+	return entry{
+		Inode: inode(info), Mode: info.Mode, UID: info.UID, GID: info.GID, Zone: info.Zone, Xattrs: info.Xattrs,
+		Modified: clampedNanos(info.ModTime), Accessed: clampedNanos(info.AccessTime), Changed: clampedNanos(info.ChangeTime),
 	}
-	for _, name := range slices.Sorted(maps.Keys(info.Xattrs)) {
-		e.xattrs = append(e.xattrs, xattr{name, info.Xattrs[name]})
-	}
-	return e
 }
 
 func clampedNanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }
 
-func (e *entry) exists() bool { return e.inode != 0 }
+func (e *entry) exists() bool { return e.Inode != 0 }
 
 // is reports whether two entries are one version. A directory's times change with its names, and do not count.
 func (e *entry) is(other *entry) bool {
-	sameXattr := func(a, b xattr) bool { return a.name == b.name && bytes.Equal(a.value, b.value) }
-	sameOwner := e.uid == other.uid && e.gid == other.gid
-	sameAttributes := e.mode == other.mode && sameOwner && slices.EqualFunc(e.xattrs, other.xattrs, sameXattr)
-	return e.inode == other.inode && sameAttributes && (e.mode.IsDir() || e.changed == other.changed)
+	sameOwner := e.UID == other.UID && e.GID == other.GID
+	sameAttributes := e.Mode == other.Mode && sameOwner && maps.EqualFunc(e.Xattrs, other.Xattrs, bytes.Equal)
+	return e.Inode == other.Inode && sameAttributes && (e.Mode.IsDir() || e.Changed == other.Changed)
 }
 
 func (e *entry) attr() client.Attr {
 	xattrs := map[string][]byte{}
-	for _, x := range e.xattrs {
-		xattrs[x.name] = x.value
-	}
+	maps.Copy(xattrs, e.Xattrs)
 	return attrOf(client.Info{
-		Mode: e.mode, UID: e.uid, GID: e.gid, Xattrs: xattrs,
-		ModTime: time.Unix(0, e.modified), AccessTime: time.Unix(0, e.accessed), ChangeTime: time.Unix(0, e.changed),
-	})
-}
-
-// Code writes or reads a record for the log.
-func (r *record) Code(c *codec.Coder) {
-	const maxPaths, maxText = 2, math.MaxInt32
-	c.String(&r.action, maxText)
-	codec.Each(c, &r.paths, maxPaths, func(c *codec.Coder, at *string) { c.String(at, maxText) })
-	codec.Each(c, &r.dirs, maxPaths, codec.Uint)
-	codec.List(c, &r.before, maxPaths)
-	r.after.Code(c)
-	c.Bytes(&r.data, draftMemory)
-	if len(r.paths) == 0 || len(r.dirs) != len(r.paths) || len(r.before) != len(r.paths) {
-		c.Fail("a change lacks a path, or what that held")
-	}
-}
-
-// Code writes or reads an entry for the log.
-func (e *entry) Code(c *codec.Coder) {
-	codec.Uint(c, &e.inode)
-	codec.Uint(c, &e.mode)
-	codec.Uint(c, &e.uid)
-	codec.Uint(c, &e.gid)
-	codec.Uint(c, &e.zone)
-	codec.Int(c, &e.modified)
-	codec.Int(c, &e.accessed)
-	codec.Int(c, &e.changed)
-	codec.Each(c, &e.xattrs, client.MaxXattrs, func(c *codec.Coder, x *xattr) {
-		c.String(&x.name, client.MaxXattrs)
-		c.Bytes(&x.value, client.MaxXattrs)
+		Mode: e.Mode, UID: e.UID, GID: e.GID, Xattrs: xattrs,
+		ModTime: time.Unix(0, e.Modified), AccessTime: time.Unix(0, e.Accessed), ChangeTime: time.Unix(0, e.Changed),
 	})
 }
 
@@ -134,7 +90,7 @@ func (r *record) complete(ctx context.Context, tree source, effects []effect) er
 		if err != nil {
 			return err
 		}
-		r.dirs = append(r.dirs, newEntry(dir).inode)
+		r.dirs = append(r.dirs, newEntry(dir).Inode)
 		r.before = append(r.before, newEntry(found))
 	}
 	last := slices.IndexFunc(effects, func(e effect) bool { return e.path == r.paths[len(r.paths)-1] })
@@ -160,7 +116,7 @@ func (r *record) remake(ctx context.Context, c *client.Client) ([]client.Change,
 		return []client.Change{client.Rename(at, to), client.SetAttr(to, client.Attr{ChangeTime: attr.ChangeTime})}, nil
 	}
 	content, err := c.Seal(ctx, at, r.data)
-	return []client.Change{client.Write(at, content, attr).FromZone(r.after.zone)}, err
+	return []client.Change{client.Write(at, content, attr).FromZone(r.after.Zone)}, err
 }
 
 // A batchUpdate gathers the changes of some tickets.

@@ -130,7 +130,7 @@ func hasHeld(ctx context.Context, c *client.Client, at string, want entry) (held
 		return true, nil
 	}
 	// A directory's versions differ only in attributes, which an earlier one may have had too.
-	if want.mode.IsDir() && found != nil {
+	if want.Mode.IsDir() && found != nil {
 		return false, nil
 	}
 	const mostVersions = 1000

@@ -140,8 +140,8 @@ func TestALogOfAnotherVersionIsLeftAlone(t *testing.T) {
 // The bytes were written by the first program that had this log.
 func TestALogOfVersionOneIsRead(t *testing.T) {
 	want := record{
-		action: actionWrite, paths: []string{"/d/f"}, dirs: []uint64{7}, before: []entry{{inode: 9, mode: 0o644, changed: 1}}, data: []byte("text"),
-		after: entry{inode: 9, mode: 0o600, uid: 1, gid: 2, zone: 3, modified: 4, accessed: 5, changed: 6, xattrs: []xattr{{"user.a", []byte("b")}}},
+		action: actionWrite, paths: []string{"/d/f"}, dirs: []uint64{7}, before: []entry{{Inode: 9, Mode: 0o644, Changed: 1}}, data: []byte("text"),
+		after: entry{Inode: 9, Mode: 0o600, UID: 1, GID: 2, Zone: 3, Modified: 4, Accessed: 5, Changed: 6, Xattrs: map[string][]byte{"user.a": []byte("b")}},
 	}
 	home := t.TempDir()
 	if err := os.WriteFile(filepath.Join(home, deferLogName), fixture.Must(os.ReadFile("testdata/deferred-1")), 0o600); err != nil {
