@@ -14,7 +14,7 @@ cp $C/genesis $T/genesis
 start() { local n; for n; do run $n --listen ${addrs[$n]}; done; }
 # The log of a rebuilt cluster does not go back to the first epoch, so an empty node must fetch a state.
 start_and_listen 0 1; must_rebuild 0 0 1; start 2; is_left_behind 2; rejoin 2; ready 0 1 2
-mkdir $T/archivist; cp -a $T/n0/{key,genesis,node.toml} $T/archivist # each start of a node rewrites its genesis
+mkdir $T/archivist; cp -a $T/n0/{key,genesis} $T/archivist # each start of a node rewrites its genesis
 
 wrong() { echo "$*" >>$T/wrong; }
 patient() { as $1 --timeout 120s "${@:2}" 2>$T/$1.said; }

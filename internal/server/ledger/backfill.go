@@ -20,6 +20,7 @@ import (
 // What nobody gives is no error: it stays in the ledger's Lack.
 func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 	f := l.newFetcher(from)
+	bases := baseSizes(l.savedHorizon())
 	for _, size := range l.Lack().Bases {
 		if err := f.fetchOldState(size); err != nil && !errors.Is(err, errNotGiven) {
 			return err
@@ -37,8 +38,17 @@ func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 	if err := cmp.Or(f.replayAll(), f.forgetExpired()); err != nil {
 		return err
 	}
-	l.sought.Store(!f.unanswered)
+	l.sought.Store(!f.unanswered && (l.Sought() || l.Lack().IsZero() || f.stillRetains(bases)))
 	return nil
+}
+
+// stillRetains reports whether the sources had to keep all that follows from some states when they answered.
+// They prune by a horizon that this ledger may not have heard of, or not have saved.
+func (f *fetcher) stillRetains(bases []uint64) bool {
+	if f.Freshen != nil && f.Freshen() != nil {
+		return false
+	}
+	return slices.Equal(bases, baseSizes(f.Horizon(), f.Tip().State.Policy))
 }
 
 // Wants reports whether Backfill has anything to do.

@@ -124,6 +124,8 @@ type Fetch struct {
 	Pace Pace
 	// TreeMemory, unless 0, bounds the bytes of the present tree and of the one that old epochs are replayed in.
 	TreeMemory int
+	// Freshen, unless nil, returns once the ledger has applied all that any source had when it was called.
+	Freshen func() error
 }
 
 // A fetcher fills a ledger from sources.

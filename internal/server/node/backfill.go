@@ -43,6 +43,7 @@ func (r *replica) backfillOnce(ctx context.Context, l *ledger.Ledger) {
 	total, _ := n.disk()
 	from := n.fetch(ctx, max(min(total/20, maxBackfillReserve), n.config.backfillReserve), n.shelfSources(), n.peerSources(ctx))
 	from.TreeMemory = n.config.TreeMemory
+	from.Freshen = r.markers.catchUp
 	lackedAny := !l.Lack().IsZero()
 	err := l.Backfill(from, func() { r.retireDamaged(l) })
 	r.lacksRoom.Store(errors.Is(err, syscall.ENOSPC))

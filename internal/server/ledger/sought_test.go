@@ -1,0 +1,40 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// The others have pruned what a new ledger still wants, since they have heard of a later horizon.
+func TestEpochsThatHaveExpiredElsewhereAreNotCalledLost(t *testing.T) {
+	for name, catchUp := range map[string]func(*aging, ledger.Limits) error{
+		"it is cut off":          func(*aging, ledger.Limits) error { return errors.New("no leader") },
+		"it hears of that later": func(a *aging, limits ledger.Limits) error { a.Limit(limits); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAging(t)
+			for range 3 {
+				a.save(fx.Update(a.client.Policy, a.write("file")), 0)
+				fx.Must(0, a.Checkpoint(unpaced))
+			}
+			limits := ledger.Limits{Horizon: a.Size()}
+			other := a.Fork(a.Size())
+			defer other.Close()
+			a.goOnWith(fx.Must(a.Target()), a.Ledger)
+			fx.Must(0, other.Checkpoint(unpaced))
+			other.Limit(limits)
+			fx.Must(0, other.Checkpoint(unpaced))
+			fx.Must(other.Prune(unpaced))
+
+			fetch := from(other.Ledger)
+			fetch.Freshen = func() error { return catchUp(a, limits) }
+			fx.Must(0, a.Backfill(fetch, func() {}))
+			if a.Lack().IsZero() || a.Sought() {
+				t.Errorf("it lacks %q, and calls that lost: %v", a.Lack(), a.Sought())
+			}
+		})
+	}
+}
