@@ -62,7 +62,7 @@ func (c *Config) Restore(ctx context.Context, dir string, ownShare bool, progres
 	t.Restoring = func(b backup.Contents) (backup.Seeding, error) {
 		restored := t.folder.Restored(b)
 		plan := rebuild.PlanAlone(restored)
-		seeding := backup.Seeding{Voters: plan.Voters, Known: restored.Known, Finish: func() error { return t.folder.Enter(plan) }}
+		seeding := backup.Seeding{Voters: plan.Voters, Known: t.folder.WithRetirements(), Finish: func() error { return t.folder.Enter(plan) }}
 		return seeding, t.checkNoOtherWorks(ctx, plan.Cluster.ID, restored.Known)
 	}
 	return t.Restore(ctx, t.data)

@@ -47,6 +47,8 @@ type membershipRecord struct {
 	listed []format.Node
 	// lastWorking is the newest cluster that is known to have had a leader.
 	lastWorking rebuild.Cluster
+	// retired had been removed before a restore, which makes them active again. They may be gone at the next one.
+	retired []format.NodeID
 }
 
 func (r *membershipRecord) Code(c *codec.Coder) {
@@ -63,11 +65,11 @@ func (r *membershipRecord) Code(c *codec.Coder) {
 	if version > 1 {
 		codec.List(c, &r.listed, format.MaxNodes)
 	}
-	if version == 2 && c.More(false) {
-		codec.Each(c, new([]format.NodeID), format.MaxNodes, codec.Uint) // retired nodes, which nothing needs
-	}
 	if version > 2 {
 		r.lastWorking.Code(c)
+	}
+	if version > 1 && c.More(len(r.retired) > 0) {
+		codec.Each(c, &r.retired, format.MaxNodes, codec.Uint)
 	}
 }
 
@@ -192,6 +194,11 @@ func samePlace(a, b format.Node) bool { return a.Key == b.Key && a.Addr == b.Add
 func (m *membership) adopt(plan rebuild.Plan) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, n := range m.saved.nodes {
+		if n.State == format.NodeRemoved && !slices.Contains(m.saved.retired, n.ID) {
+			m.saved.retired = append(m.saved.retired, n.ID)
+		}
+	}
 	m.saved.policy = plan.Policy
 	m.saved.nodes = plan.Nodes
 	m.saved.listed = plan.Listed

@@ -294,8 +294,49 @@ func TestAMembershipFileOfVersion2IsOfTheFirstCluster(t *testing.T) {
 		}))
 		var r membershipRecord
 		err := unseal(file, &r)
-		if err != nil || r.policy != 7 || !slices.Equal(r.nodes, nodes) || !slices.Equal(r.listed, nodes) || r.lastWorking.ID != 0 {
+		if err != nil || r.policy != 7 || !slices.Equal(r.nodes, nodes) || !slices.Equal(r.listed, nodes) || r.lastWorking.ID != 0 || !slices.Equal(r.retired, retired) {
 			t.Errorf("with retired nodes %v it is read as %+v: %v", retired, r, err)
+		}
+	}
+}
+
+// restoreOnto has the node in dir enter the cluster of a backup of the founding nodes.
+func restoreOnto(dir string, genesis *format.Genesis, join []format.Node) (known []format.Node) {
+	folder := fx.Must(OpenFolder(Config{KeyFile: filepath.Join(dir, "key"), DataDir: dir, Join: join}, genesis))
+	known = folder.WithRetirements()
+	backup := backups.Contents{Policy: &state.Policy{Nodes: genesis.Amendment.Nodes}, Amendments: []format.Amendment{genesis.Amendment}}
+	fx.Must(0, folder.Enter(rebuild.PlanAlone(folder.Restored(backup))))
+	return known
+}
+
+// A node that takes only its own share must also take that of the retired ones, each time.
+func TestARetirementIsKnownAtASecondRestore(t *testing.T) {
+	dir := t.TempDir()
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("a", "b")
+	later := &state.Policy{Number: 1, Nodes: nodesAt("a", "b")}
+	later.Nodes[1].State = format.NodeRemoved
+	for i, ranUnder := range []*state.Policy{later, {Nodes: genesis.Amendment.Nodes}} {
+		fx.Must(0, fx.Must(openMembership(dir, genesis, nil)).update(ranUnder, true))
+		if known := restoreOnto(dir, genesis, nil); known[1].State != format.NodeRemoved {
+			t.Fatalf("at restore %d the nodes are %v", i+1, known)
+		}
+	}
+}
+
+// It would tell them that they were left behind.
+func TestARehearsedRestoreDoesNotLookForTheLiveNodes(t *testing.T) {
+	dir := t.TempDir()
+	genesis := new(format.Genesis)
+	genesis.Amendment.Nodes = nodesAt("live a", "live b")
+	join := nodesAt("copy a", "copy b")
+	restoreOnto(dir, genesis, join)
+	for _, caughtUp := range []bool{false, true, false} {
+		m := fx.Must(openMembership(dir, genesis, join))
+		before := m.nodes()
+		fx.Must(0, m.update(&state.Policy{Nodes: genesis.Amendment.Nodes}, caughtUp))
+		if after := m.nodes(); !slices.Equal(before, join) || !slices.Equal(after, join) {
+			t.Fatalf("it would call %v, and then %v", before, after)
 		}
 	}
 }

@@ -45,5 +45,16 @@ func (f *Folder) Restored(b backup.Contents) rebuild.Report {
 	}
 }
 
+// WithRetirements returns Nodes, with all that were ever removed as removed, though a restore may have brought them back.
+func (f *Folder) WithRetirements() []format.Node {
+	nodes := f.Nodes()
+	for i, n := range nodes {
+		if slices.Contains(f.membership.saved.retired, n.ID) {
+			nodes[i].State = format.NodeRemoved
+		}
+	}
+	return nodes
+}
+
 // Enter makes the restored data that of the plan's cluster.
 func (f *Folder) Enter(plan rebuild.Plan) error { return enterCluster(f.data, f.membership, plan) }
