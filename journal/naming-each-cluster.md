@@ -17,7 +17,7 @@ It stops the logs of the nodes that the operator names, takes the furthest ledge
 | What is kept? | The ledger, and all of the best log beyond it, whether or not anybody knows that to be committed. | The ledger's head alone. A save is confirmed once a quorum has synced it, and no disk need say so. In the simulation that loses a save at the second seed. |
 | Who votes at first? | Up to five of the named nodes, on identical logs. | The source alone, with the rest promoted later. It is simpler, but new saves would be on one disk for as long as the others catch up. |
 | What is a restore's id? | A hash of the backup's head, hashed again for each such id that the node has seen working. | A random one. `node restore` runs on each node by itself, and they must agree. A single node does take a random one, and so does `rebuild --backup`. |
-| Who is left behind? | A node whose id is among the former ones of a cluster that has a leader now. | A counter or a date. One node restored by mistake would then stop the live cluster. |
+| Who is left behind? | A node whose id is among the former ones of a cluster that has had a leader. | A counter or a date. One node restored by mistake would then stop the live cluster. |
 
 The source gets the plan first. If another node went first and the command were cut short, the only copy of the log's end could be in a new cluster that lacks the ledger before it.
 
@@ -27,7 +27,7 @@ The source gets the plan first. If another node went first and the command were 
   So it stands only when a voter with a ledger has a shorter log. It then confirms no ledger, hands over as soon as that one has caught up, and resigns after eight seconds if nobody has. Seed 415 showed the deadlock.
 - **"A node without a vote need not offer its base any more."** One schedule in 6,000 then stuck: the voters held the entry, and only needed to hear that it was committed. The offer is back, but brings no state.
 - **The longest history is not always the one to keep.** A survivor with no ledger is a prefix of anything, so the first version kept a history that a restore had given up. It now asks for `--from`.
-- **Only a cluster with a leader announced its id** at first. Then a voter with nothing but its key could not end the wait of two others. Any node now tells an empty one, but only a ready node leaves others behind.
+- **Only a cluster with a leader announced its id** at first. Then a voter with nothing but its key could not end the wait of two others. That only a ready node should leave others behind was [wrong too](trying-to-break-rebuilds-and-catching-up.md).
 
 ## What each change gains and costs
 
