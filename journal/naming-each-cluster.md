@@ -41,3 +41,8 @@ The source gets the plan first. If another node went first and the command were 
 The guesses took 562 lines in three files of their own, and more in others. The command, its protocol and its checks are about twice as long. The gain is that none of it runs unless an operator asks.
 
 The survey and the audit stay, for disks that go back unannounced.
+
+## How it was checked
+
+The simulation now rebuilds too. A million schedules pass, with 43,228 rebuilds. Two of them failed at first, because the simulation started from a node that its own state did not list, which the command refuses.
+`a-rebuild-loses-no-save-that-was-confirmed` kills real nodes under load and during the command, and fails if the log's end is left out of the plan.
