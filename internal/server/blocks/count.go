@@ -301,6 +301,9 @@ func (c *Counter) Get(ctx context.Context, h format.Hash) ([]byte, error) {
 // would get them from there for a while, and then lose them for good.
 func (c *Counter) Rescue(ctx context.Context, hs []format.Hash) {
 	for batch := range slices.Chunk(hs, delegatedAtOnce) {
+		if ctx.Err() != nil {
+			return
+		}
 		names := make(blockrpc.Names, len(batch))
 		for i, h := range batch {
 			names[i].Hash = h
@@ -316,11 +319,14 @@ func (c *Counter) Rescue(ctx context.Context, hs []format.Hash) {
 
 // rescue leaves it to repair to make the other copies. The next count shows whether it has worked.
 func (s *Store) rescue(names blockrpc.Names) {
+	var found []pack.Block
 	for _, name := range names {
-		block, cached := s.Peek(name.Hash)
-		if cached && s.hold([]pack.Block{{Hash: name.Hash, Data: block, Used: time.Now()}}) == nil {
-			s.wantRepair()
+		if block, cached := s.Peek(name.Hash); cached {
+			found = append(found, pack.Block{Hash: name.Hash, Data: block, Used: time.Now()})
 		}
+	}
+	if len(found) > 0 && s.hold(found) == nil { // with one sync for all
+		s.wantRepair()
 	}
 }
 
