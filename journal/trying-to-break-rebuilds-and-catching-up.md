@@ -15,10 +15,13 @@ processes, on a machine with a load of 100 to 260 on about 20 cores. Each test b
 | A node that was fetching history called it lost, and so counted as ready. A count of blocks passes over lost history. | The others had pruned by a horizon that this node had not saved yet. | It first catches up with the log, and sees whether what is retained has changed. | `TestEpochsThatHaveExpiredElsewhereAreNotCalledLost` |
 | One bad block in a ledger of 576 KB kept its node out of the log for 112 s. | At each failed checksum Pebble searches for a flipped bit, and the block held about 400 hashes. | A damaged ledger remembers its bad blocks: 1 read in place of 393. | `TestRemainsReadARottenBlockOnlyOnce` |
 | A ledger kept grants of epochs that it never got. After a rebuild from it, they would hide the grants of later keys with the same numbers. | Grants are fetched first, as "true of the history". A rebuild can end that history. | A rebuild drops them. | `TestARenumberedLedgerHasNoGrantsOfEpochsThatItLacks` |
+| Two nodes had neighbouring bad blocks among the hashes of expired epochs, and the third was emptied. No node could make a ledger, for good. | Each answer had to bring its own proof, which needs the next few hashes. Those were in the giver's bad block. | Hashes that nobody can prove are taken all the same, and proved with the next ones. | `TestTheHashesOfExpiredEpochsAreJoinedFromTwoDamagedLedgers` |
+| A node took over a minute to stop. | A count had found 4,348 blocks lost, and kept those in its cache with one sync each, whether or not it had been told to end. | It ends between batches, and syncs once for each. | `TestARescueEndsWithItsCount` |
 | `--own-share` forgot retired nodes at a second restore, and so left their blocks out. | The list had gone with the probing, but was no part of that. | It is back. | `TestARetirementIsKnownAtASecondRestore` |
 
-The false loss and the slow mending came from `the-past-stays-right-while-nodes-fetch-it`. The others came from reading.
-The false loss showed once in four runs with a retention of 4 to 10 s.
+The false loss, the slow mending and the neighbouring blocks came from `the-past-stays-right-while-nodes-fetch-it`, the slow stop from the recorder, and the others from reading.
+The disks with the neighbouring blocks were not kept. The test stops at the same epoch with the same words, but those blocks may also have overlapped, which nothing can mend.
+For that reason the scenario now damages only one of its nodes.
 
 ## Options that were not taken
 

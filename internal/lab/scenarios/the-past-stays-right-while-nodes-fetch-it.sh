@@ -71,7 +71,8 @@ audit & working="$working $!"
 PIDS="$PIDS $working"
 for ((round = 0; round < ${ROUNDS:-6}; round++)); do
   n=$((round % 3)); crash $n
-  if ((round < 3)); then cp -a $T/n$n/data $T/old$n; fault=0; else fault=$((RANDOM % 3)); fi
+  # Damage can go unnoticed for long. If two nodes had it, an empty third could rightly lose history.
+  if ((round < 3)); then cp -a $T/n$n/data $T/old$n; fault=0; else fault=$((RANDOM % (n == 0 ? 3 : 2))); fi
   echo "round $round: node $n, fault $fault"
   case $fault in
     0) empty $n ;;

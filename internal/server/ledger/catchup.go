@@ -142,17 +142,26 @@ func (f *fetcher) checkPrefix(line format.Frontier, head format.Head) error {
 }
 
 // fetchLeaves extends a line by some epochs towards a head, and stores the subtrees that they complete.
+// If no source can prove the next leaves, it takes them unproven, and has them proved along with later ones.
 func (f *fetcher) fetchLeaves(line *format.Frontier, head format.Head) error {
+	const leafSize = len(format.Hash{})
 	b := f.newBatch()
 	defer b.Close()
-	var after []format.Hash
+	var (
+		after             []format.Hash
+		unproven, offered []byte
+	)
 	from := line.Size
 	visit := func(k, value []byte) error {
 		switch k[0] {
 		case answerProof:
 			return codec.Decode(value, hashList(&after))
+		case answerUnproven:
+			if whole := len(value) - len(value)%leafSize; whole > len(offered) {
+				offered = bytes.Clone(value[:whole])
+			}
 		case answerValue:
-			longer := b.putLeaves(*line, value)
+			longer := b.putLeaves(b.putLeaves(*line, unproven), value)
 			if !longer.Reaches(head, after) {
 				b.Reset()
 				return errForeign
@@ -161,11 +170,18 @@ func (f *fetcher) fetchLeaves(line *format.Frontier, head format.Head) error {
 		}
 		return nil
 	}
-	err := f.ask(&Request{piece: pieceLeaves, head: head, span: Span{from, head.Size}}, visit, func() bool { return line.Size > from })
-	if err != nil {
-		return err
+	for {
+		asked := Span{from + uint64(len(unproven)/leafSize), head.Size}
+		err := f.ask(&Request{piece: pieceLeaves, head: head, span: asked}, visit, func() bool { return line.Size > from })
+		if err == nil {
+			return b.Commit(pebble.NoSync)
+		}
+		if !errors.Is(err, errNotGiven) || len(offered) == 0 || asked.From >= asked.To {
+			return err
+		}
+		unproven = append(unproven, offered...)
+		offered = nil
 	}
-	return b.Commit(pebble.NoSync)
 }
 
 // putLeaves returns a line with more leaves, and adds the root of each subtree that they complete.

@@ -176,7 +176,7 @@ func (g *giver) leaves(from uint64, head format.Head) error {
 			return cmp.Or(g.out.put(key(answerProof), codec.Encode(hashList(&after))), g.out.put(key(answerValue), given))
 		}
 	}
-	return nil
+	return g.out.put(key(answerUnproven), leaves)
 }
 
 func hashList(hashes *[]format.Hash) codec.Value {

@@ -37,12 +37,13 @@ const (
 
 // Besides the keys of a ledger, an answer has these.
 const (
-	answerValue   = '=' // -> what was asked for
-	answerProof   = '?' // -> hashes that lead to the head
-	answerListing = 'D' // place in the request, 1 for the last page and else 0 -> items
-	answerCut     = '>' // the first epoch for which there was no room
-	answerWhole   = '!' // nothing is left out that was asked for and should be there
-	answerAlive   = '.' // the ledger is still at work
+	answerValue    = '=' // -> what was asked for
+	answerProof    = '?' // -> hashes that lead to the head
+	answerUnproven = '~' // -> leaves for which the ledger cannot read the proof
+	answerListing  = 'D' // place in the request, 1 for the last page and else 0 -> items
+	answerCut      = '>' // the first epoch for which there was no room
+	answerWhole    = '!' // nothing is left out that was asked for and should be there
+	answerAlive    = '.' // the ledger is still at work
 )
 
 const maxDirsAsked = 1024
