@@ -17,8 +17,9 @@ The kernel has one size and one set of pages for an inode, and an answer to `ope
 | open the old version | right after a lookup, wrong through a bind mount, and the two look the same |
 | `ESTALE` | chosen. With a name, the kernel looks it up again and gets a second inode. With none, the call fails until the old descriptor is closed |
 
-The kernel tries only twice, and on a file that keeps changing another program can open the second inode first. So for a second after a refusal each lookup gets a node of its own.
+The kernel tries only twice, and on a file that keeps changing another program can open the second inode first. So for a while after a refusal each lookup gets a node of its own.
 That state was first kept with the file's nodes, and ended a second after the refusal. One of four runs with six readers then still failed an `open`. It is now kept by ID, and lasts while the file keeps changing: none of 120 did.
+Two more failed later on a machine with eight times as much work as cores. We guess that a stall outlasted the second, and have made it five. An `open` that stalls for longer can still fail.
 
 The kernel reports a last `close` only after that has returned. A lookup or an `open` waits up to 0.1 s for that news, if it would decide the matter.
 
@@ -30,7 +31,8 @@ A test that read at four offsets got zeros in every run, also after a lock. An a
 - A reader that opens while the size is in doubt bypasses the pages. That is exact for `read`. With it alone, 1 of 40 runs with six readers of a changing file still got zeros; half of their reads were by `sendfile`.
 - Reads of pages past the end wait until no lower one has been under way for 25 ms, and opens send their notices one at a time. Then none of 80 did.
 
-The second is not exact: a thread that stalls for longer, or a write at that moment, can still leave zeros. Having the kernel ask for the size before each `read` would cost a request each time, and not help `sendfile`.
+A tester showed that a write beside such a read still left zeros, every time. Writes now wait for it, and it fails with `EIO` if one came too close.
+This is not exact: a thread that stalls for longer, or a write beside the read of the last page, can still leave zeros. Having the kernel ask for the size before each `read` would cost a request each time, and not help `sendfile`.
 
 ## Attributes
 

@@ -26,6 +26,8 @@ const (
 	// secondTry is about the longest that the kernel takes to walk a path again after ESTALE. If
 	// it takes longer, the call may fail, but is never led to an old version.
 	secondTry = time.Second
+	// contestTime is the same with room for a stall of the servers, such as an election.
+	contestTime = 5 * time.Second
 )
 
 // isNewerThan reports whether n knows more of its entry than a read does. The caller holds mu.
@@ -283,7 +285,7 @@ func (c contested) note(id uint64) {
 	c[id] = time.Now()
 }
 
-func (c contested) has(id uint64) bool { return time.Since(c[id]) < secondTry }
+func (c contested) has(id uint64) bool { return time.Since(c[id]) < contestTime }
 
 // handlesOn returns those that are open on n. The caller holds mu.
 func (f *fileSystem) handlesOn(n *node) (handles []handle) {
