@@ -1,7 +1,7 @@
 # Trying to break rebuilds and catching up
 
 [Cluster ids](naming-each-cluster.md) and [fetching states and runs](fetching-states-and-runs.md) were read for weak spots, and then run on real
-processes, on a machine with a load of 100 to 260 on about 20 cores. Each test below failed before its fix.
+processes, on a machine with a load of 100 to 260 on about 20 cores. Each test below but the last was seen to fail before its fix.
 
 ## What was found
 

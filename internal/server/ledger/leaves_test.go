@@ -28,8 +28,11 @@ func TestTheHashesOfExpiredEpochsAreJoinedFromTwoDamagedLedgers(t *testing.T) {
 		damaged = append(damaged, s.AsRemains())
 	}
 	l, _, err := catchUp(ledger.Options{Dir: "new", FS: vfs.NewMem()}, &a.team.Genesis, fx.Must(a.Target()), from(damaged...))
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer l.Close()
-	if err != nil || !maps.Equal(l.StoredRecords("t"), a.StoredRecords("t")) {
-		t.Errorf("the hashes are not those of the history: %v", err)
+	if !maps.Equal(l.StoredRecords("t"), a.StoredRecords("t")) {
+		t.Error("the hashes are not those of the history")
 	}
 }
