@@ -82,7 +82,7 @@ func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.P
 // system's first charter from one side, where another administrator may then make a second. A stolen key can
 // make one too, and raise an alarm with it. So this ends with the first resume.
 func mayRestOnSponsor(h, believed *format.Charter) bool {
-	return believed == nil || believed.HasSponsor() && believed.Base == (format.Hash{}) && h.RootsHash(1) != believed.RootsHash(1)
+	return isBeingUpgraded(believed) && (believed == nil || h.RootsHash(1) != believed.RootsHash(1))
 }
 
 // admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own
