@@ -22,10 +22,16 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [names-and-keys](names-and-keys.md): encrypting names and contents in few bytes.
 - [random-content-keys](random-content-keys.md): why equal files no longer look alike, and how unchanged blocks are still not sent.
 - [outdated-keys](outdated-keys.md): keeping a void update from those who could decrypt it.
+- [one-plan-for-the-formats](one-plan-for-the-formats.md): which design has which number, so that users upgrade once.
 
 ## Forks and the past
 
 - [finding-forks](finding-forks.md): how soon swapping notes shows a fork.
+- [the-charter](the-charter.md): root keys say whose heads count, in place of six lists in a note.
+- [holding-the-root-keys](holding-the-root-keys.md): where they live, how a signature travels, and resuming without a handover.
+- [forks-between-root-keys](forks-between-root-keys.md): three hidden forks, and what is left on an upgraded file system.
+- [when-a-key-was-stolen](when-a-key-was-stolen.md): why `revoke` no longer guesses.
+- [what-a-resume-replays](what-a-resume-replays.md): why a resume took minutes, and what it may skip.
 - [sealing-first](sealing-first.md): why a command reports nothing before its seal, and what that costs.
 - [leaving-a-history](leaving-a-history.md): going on after an alarm.
 - [a-thiefs-branch](a-thiefs-branch.md): resuming where a revoked administrator has been at work.
@@ -40,6 +46,9 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [ordering-latency](ordering-latency.md): the time from proposing an item to applying it.
 - [raft-log-store](raft-log-store.md): why the log is in plain files.
 - [rejoining-with-an-old-disk](rejoining-with-an-old-disk.md): when a restarted node may vote.
+- [naming-each-cluster](naming-each-cluster.md): a cluster id and one rebuild command, in place of guesses about histories.
+- [what-a-restarted-voter-cannot-know](what-a-restarted-voter-cannot-know.md): why three voters wait after a crash, and why a first node's old folder is believed.
+- [the-end-of-a-log](the-end-of-a-log.md): failed syncs, an idle log's last anchor, and a panic in Raft.
 - [simulating-the-log](simulating-the-log.md): replaying a cluster from a seed, and the five bugs that this found.
 - [pacing](pacing.md): how often to make an epoch.
 
@@ -47,6 +56,9 @@ describes the day on which it was written; [docs](../docs) describes the code as
 
 - [holding-the-tree](holding-the-tree.md): the tree in a node's memory.
 - [layers-on-disk](layers-on-disk.md): the tree and its history on a node's disk.
+- [fetching-states-and-runs](fetching-states-and-runs.md): catching up and repair without a second ledger, and how history in three copies would sit on that.
+- [counting-blocks](counting-blocks.md): why `node remove` counts every live block.
+- [the-outside-world](the-outside-world.md): name servers, S3 stores, failed syncs, memory limits and the key exchange.
 - [a-full-disk](a-full-disk.md): a disk that fills in mid-write.
 - [cutting-files](cutting-files.md): where files are cut into blocks.
 - [small-files](small-files.md): whether a small block travels with its update.
@@ -76,6 +88,15 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [a-plain-mount](a-plain-mount.md): which tricks went, which still pay, and why the kernel caches no names.
 - [measuring-the-mount](measuring-the-mount.md): what bounds it under leases, beside GlusterFS and MooseFS.
 - [two-machines-on-one-file](two-machines-on-one-file.md): appends, locks, and changes deferred under a lease.
+- [the-mount-knows-entries-by-id](the-mount-knows-entries-by-id.md): following a rename, and proving a removal.
+- [a-file-keeps-its-inode](a-file-keeps-its-inode.md): what `open` does about an old version, and sizes that the kernel ignores.
+- [fencing-the-whole-mount](fencing-the-whole-mount.md): reading nothing from other programs.
+- [a-late-truncation-yields](a-late-truncation-yields.md): a rewrite that meets a newer save.
+- [one-budget-for-all-drafts](one-budget-for-all-drafts.md): disk, descriptors and memory.
+- [a-log-for-deferred-changes](a-log-for-deferred-changes.md): what outlives a `--writeback` mount, and why `umount` cannot wait.
+- [transfers-distrust-the-local-disk](transfers-distrust-the-local-disk.md): keys, changing files and odd disks in `put` and `get`.
+- [a-timeout-counts-only-the-servers](a-timeout-counts-only-the-servers.md): local waits, and a cache that gives way.
+- [one-decoder-for-pasted-text](one-decoder-for-pasted-text.md): notes, requests and invitations in mail.
 - [sharing-a-home](sharing-a-home.md): several commands on one device.
 - [copies-of-a-home](copies-of-a-home.md): homes that are restored from a backup, or used twice.
 
@@ -113,6 +134,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Reviewing the reviewers' fixes](reviewing-the-reviewers-fixes.md)
 - [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
 - [Testing the system from outside](testing-the-system-from-outside.md)
+- [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
 
 ## Bugs and their fixes
 

@@ -36,6 +36,9 @@ which now costs the same as any other. Those refusals would meet honest users, w
 Letting only a file's creator link it would not help, as the colleague can replace it with his own copy. A write that silently parts from the names that it cannot reach would leave them with old contents.
 What is left is [a table of inodes](hard-links.md#the-options), which was not built.
 
+A fixed greatest depth for a linked name, as part of version 4 of apply, was weighed on 2027-01-08 and not built. By the table above, 512 names fit the meter down to a depth of about 26, so a bound near 24 would
+pass the marked test. But with twins and attributes they are already too large at depth 2. The bound would refuse honest package stores, and leave the bug.
+
 Names that are under different rules already, or that an administrator's new rule parts, stay so. In each case the owner can remove her name and save the file anew.
 
 ## A former reader can test guesses of new names
