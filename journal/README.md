@@ -138,9 +138,10 @@ describes the day on which it was written; [docs](../docs) describes the code as
 
 ## Bugs and their fixes
 
-Each entry says how a bug showed, its cause, its fix, its test and what the fix cost. The README lists those that are [still open](../README.md#known-issues).
+Each entry says how a bug showed, its cause, its fix, its test and what the fix cost. The manual lists those that are [still open](../docs/known-issues.md).
 
 - [A backup was destroyed by the next one](a-backup-destroyed-by-the-next.md)
+- [The last holder of a block answered last](the-last-holder-answered-last.md)
 - [A bucket was swept by a node that did not know its files](a-bucket-swept-by-another-history.md)
 - [A change of voters and one lost disk lost acknowledged saves](a-change-of-voters-lost-saves.md)
 - [A costly path crashed a colleague's client](a-costly-path-crashed-a-colleague.md)
