@@ -134,6 +134,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Reviewing the reviewers' fixes](reviewing-the-reviewers-fixes.md)
 - [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
 - [Testing the system from outside](testing-the-system-from-outside.md)
+- [Trying to make two mounts lose a write](trying-to-make-two-mounts-lose-a-write.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
 
 ## Bugs and their fixes
