@@ -43,6 +43,8 @@ func newEvent(p *state.Policy, action string, by format.DeviceID, nanos int64, e
 type Version struct {
 	Event
 	Info *Info // nil if the path became empty; [Client.OpenInfo] reads any other
+	// Fenced says that its update was [Change.Under] a lock or a lease.
+	Fenced bool `json:"-"`
 }
 
 // A Log is the history of a path.
@@ -205,6 +207,7 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 	for _, r := range slices.Backward(step.Revisions) {
 		u := &r.By.Update
 		add(newEvent(now.policy, actionNames[u.Changes[r.Change].Action], r.By.Device, u.Time, step.UnchangedSince), r.Child)
+		versions[len(versions)-1].Fenced = len(u.Fences) > 0
 	}
 	if oldest := step.Before.Child; step.Last && oldest != nil {
 		add(newEvent(now.policy, "", oldest.Entry.Version.Device(), oldest.Entry.Ctime, step.Size), oldest)

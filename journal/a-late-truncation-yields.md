@@ -11,7 +11,7 @@ and erased what a lock's holder on another machine had saved in between. Patches
 | --- | --- |
 | Save each truncation when it is called | Exact, and what JuiceFS does. But every rewrite then shows an empty file, and a crash leaves one. |
 | Hold a lock of the mount's own until the save | Two more operations for each rewrite, and the other machine's lock would wait for this one's `close`. |
-| On a conflict, read from the history whether the other save had fences | Needs no stored field, but each race of two plain rewrites would pay for a read of the past. Not built. |
+| On a conflict, read from the history whether the other save had fences | Needs no stored field and covers `put`, but each race of two plain rewrites pays for a read of the past. Added later, for saves that the counts miss. |
 | Fail whenever another machine has saved first | Two machines that rewrite one file would see errors where the last used to win. |
 | **Count in the entry the saves that must not be erased** | Chosen. |
 
@@ -33,8 +33,12 @@ A truncation that has yielded is remembered. A shell's `> file` closes a descrip
 `RWF_APPEND` cannot be told from a write at the end. A draft with nothing else goes after another machine's append, which is right for an append and loses nothing otherwise.
 Two programs that each fill an empty file would not want both texts, so there the second `close` fails. So it does after any other change.
 
+## Rewrites under another file's lock
+
+At first a rewrite was counted only if the lock's own process had written it, so that an unrelated lock would not fail a plain race. `flock LOCK cp NEW FILE` and `put` were then still replaced.
+Nothing says which programs work under a lock, so now the history decides: a write whose update had any fence is not replaced.
+
 ## What is left
 
-A rewrite with bytes of its own still replaces one that was saved by `put`, or by a child of a process that holds a lock on another file (`rewrite-replaces-that-of-a-holders-child`).
-The later writer then wins, as without locks. Counting every rewrite by a mount that holds any lock would close that, but two plain rewrites that race would then fail whenever an unrelated program held one.
-A program from before this change counts nothing.
+Of two plain rewrites that race, the later `close` fails with `EIO` if the other mount held any lock, or deferred its save under a lease. That is the price of not guessing.
+The history is read by path, so an uncounted rewrite that came before a rename of the file is missed.

@@ -36,7 +36,7 @@ func saveCountsOf(info *client.Info) (counts saveCounts) {
 }
 
 // countSave returns the attribute's value once the draft has been saved onto a version, and whether it
-// counts. One rewrite may replace another, unless the file itself was locked, or a lock's own process has written it.
+// counts. A rewrite is left to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
 func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
 	counts := saveCountsOf(onto)
 	rewrites := d.truncated && d.cut.size == 0
@@ -58,6 +58,8 @@ type cut struct {
 	of   client.Info // the file's newest version when it was called
 	// stands is set if it is saved before its call returns, so that no other save comes after that call.
 	stands bool
+	// fencedSince is set once the history has shown a later write under a fence.
+	fencedSince bool
 }
 
 // A yieldedCut is one that a later save has made void, before anything was written after it.
@@ -133,7 +135,23 @@ func (d *draft) mayBeAppends() bool {
 // Until the draft has bytes of its own, that is any change: a program without a mount counts no saves.
 func (d *draft) isCutOvertaken(newer *client.Info) bool {
 	changed := saveCountsOf(newer) != saveCountsOf(&d.cut.of) || len(d.written) == 0 && newer.Tree != d.cut.of.Tree
-	return d.truncated && !d.cut.stands && changed
+	return d.truncated && !d.cut.stands && (changed || d.cut.fencedSince)
+}
+
+// findFencedWrite looks in the history for a write since the draft's truncation that was under a lock,
+// and was not counted: a rewrite, or one by a program without a mount. The caller holds n's lock.
+func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *client.Info) error {
+	d := n.draft
+	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
+		return nil
+	}
+	return f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
+		if v.Info == nil || v.Info.ID != newest.ID || v.Epoch <= d.cut.of.Epoch || v.Info.Tree == d.cut.of.Tree {
+			return false
+		}
+		d.cut.fencedSince = v.Fenced && v.Action == "write"
+		return !d.cut.fencedSince
+	})
 }
 
 // reconsider prepares n's draft for another attempt, after its file was found to have a newer
@@ -143,6 +161,9 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		newest, err := f.newest(ctx, n)
 		if isMissing(err) {
 			return nil // It is gone, and nothing is saved.
+		}
+		if err == nil {
+			err = f.findFencedWrite(ctx, n, &newest)
 		}
 		if err != nil {
 			return err
@@ -166,6 +187,9 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 func (f *fileSystem) rebase(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
+	if err := f.findFencedWrite(ctx, n, &info); err != nil {
+		return nil, err
+	}
 	switch {
 	case d.isCutOvertaken(&info):
 		return f.rebaseOvertakenCut(ctx, n, newer)
@@ -203,7 +227,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	d := n.draft
 	info := newer.Info()
 	then, now := saveCountsOf(&d.cut.of), saveCountsOf(&info)
-	if now.Edits == then.Edits && now.Appends != then.Appends {
+	if !d.cut.fencedSince && now.Edits == then.Edits && now.Appends != then.Appends {
 		appended, err := newer.HasPrefix(ctx, f.client.OpenInfo(d.cut.of))
 		if err != nil {
 			return nil, err
