@@ -1,0 +1,91 @@
+# Checking the promises after the redesigns
+
+The mount, the servers' recovery and the notes were redesigned after ee36c88. So the [recorders](../internal/lab/promises/README.md) were run again, on new random seeds and each seed once:
+16 runs of a cluster, 9 of mounts with the recorder as it was first written, and 2 with the present one. The cluster's recorder was also in its first form, which has fewer profiles and rules.
+**No run found lost data, a wrong answer, a false alarm or a hidden fork.** They found a node that would not stop, which is fixed, and saves that fail for a stranger's lock, which is open. **So the recorders of mounts do not hold on the newest code.**
+
+Fixes were still landing, so the runs are of several commits. The machine was badly overloaded: the runs had 20 of its 32 cores, and shared those with other tests.
+Most made under half the saves of a run at 17496af, so they are weaker evidence.
+
+## What failed
+
+**A rewrite fails with `EIO` because of a lock that has nothing to do with it.** Two machines rewrote one file with `O_TRUNC`, and neither took a lock. The later `close` or `fsync` failed, where the last to close should win.
+No lock was lost, so nothing excuses that. It came with c8c6f11, which keeps a late truncation from erasing any save that had a fence. But every update of a mount is fenced by all of that mount's locks.
+So one open SQLite database on the other machine is enough, and by the documents so is a lease of `--writeback`. No run before that commit showed it. The call does report its failure, and nothing that was confirmed is lost.
+
+`rewrite-fails-for-a-strangers-lock` shows it: it passes at ee36c88 and a1f14f2, and fails at c890726. It is marked as open. None of the ways out was built:
+
+| way | cost |
+| --- | --- |
+| Undo c8c6f11. | `flock LOCK cp NEW FILE` is erased in silence again, which is worse. |
+| Let the `close` succeed, and keep the other version. | That is what a disk does if all the writes came before the other save. The mount does not know whether they did, and would drop later ones in silence. |
+| Excuse it in the recorders. | The requirements allow two new excuses, and this is a third. |
+
+**A node did not stop within a minute of SIGTERM** (`wiped`, seed 289506). The nodes were being stopped in turn, and the last had just become the leader.
+Its count of blocks found 4,348 lost, since the others were gone, and began to rescue them from its cache. `Counter.Rescue` synced the disk once for each block and
+did not look at its context, and a node waits for its count before it stops. The stacks showed that. The load made each sync slow, but the wait had no bound on any machine. It now ends between batches, and syncs once for each (`TestARescueEndsWithItsCount`).
+
+**The first recorder of mounts fails its rule of patience**, in every run. Apart from those rewrites, 595 calls broke it. It excuses `EIO` only for the holder of a lost lock, and a lost lock now
+[fences the whole mount](fencing-the-whole-mount.md). The requirements allow that, and `ESTALE` for a removed file, which no violation needed. No other rule of it failed.
+Each call was checked against the record by a script. Each had `EIO`, and its mount's log named a lost lock during the call, or refused a save for one then and named it within three seconds of the call.
+
+One call had no such line: a `mkdir` on a paused `--writeback` mount (seed 106559), for which the log said only "the lock or lease was lost". The first guess, a lost lease, was wrong.
+The call had begun while a program there held a lock. That program closed its file 50 ms later, but no other machine got the lock until 2.2 s into the pause. So the release was waiting
+for the `mkdir`, and the lock was lost meanwhile. That is inferred from the record. The log names no lock on this path.
+
+The fence has a price. In one run 260 of 14,014 calls failed for other programs' locks. In another, SQLite kept a lost lock for 5.3 s, and its mount saved nothing for that long.
+
+## The cluster
+
+Each run has two minutes of faults. The load is the machine's average at the start and at the end.
+
+| profile | seed | commit | load | saves | longest stall | result |
+| --- | --- | --- | --- | ---: | ---: | --- |
+| `wiped` | 289506 | a3bec3d | 128 to 265 | 16,025 | 0.2 s | **no-crash: a node did not stop** |
+| `five` | 102535 | a3bec3d | 131 to 259 | 12,650 | 1.5 s | held |
+| `hostile` | 666065 | bacf33d | 174 to 131 |  |  | held |
+| `leases` | 313771 | a1f14f2 | 116 to 120 | 14,493 | 1.3 s | held |
+| `many` | 408412 | bacf33d | 208 to 169 | 10,965 | 0.8 s | held |
+| `many` | 763337 | 42b3166 | 263 to 182 | 6,549 | 2.2 s | held |
+| `many` | 913550 | 3278e6c | 106 to 101 | 13,686 | 0.8 s | held |
+| `retention` | 931506 | bacf33d | 194 to 128 | 15,586 | 0.8 s | held |
+| `retention` | 912192 | 792cf62 | 215 to 116 | 14,532 | 0.5 s | held |
+| `retention` | 127287 | 3278e6c | 96 to 115 | 15,405 | 0.9 s | held |
+| `three` | 918150 | 792cf62 | 182 to 101 | 15,367 | 2.0 s | held |
+| `voters` | 987174 | bacf33d | 220 to 194 | 14,048 | 1.0 s | held |
+| `voters` | 890387 | 42b3166 | 259 to 215 | 7,876 | 2.1 s | held |
+| `voters` | 181508 | 441e448 | 120 to 96 | 16,927 | 1.5 s | held |
+| `wiped` | 977444 | bacf33d | 110 to 208 | 12,680 | 0.7 s | held |
+| `wiped` | 339079 | a1f14f2 | 116 to 122 | 18,112 | 1.2 s | held |
+
+## Mounts
+
+Each run has one minute of faults.
+
+| recorder | seed | commit | load | calls | result |
+| --- | --- | --- | --- | ---: | --- |
+| present | 373866 | 441e448 | 129 to 96 | 13,784 | **patience: 1 rewrite failed** |
+| first | 113593 | 441e448 | 122 to 106 | 13,716 | **patience: 3 rewrites failed**, and 4 calls for a lost lock |
+| first | 257302 | 3278e6c | 96 to 92 | 11,764 | **patience: 1 rewrite failed**, and 3 calls for a lost lock |
+| first | 978862 | bacf33d | 110 to 207 | 7,489 | patience: 4 calls, all for a lost lock |
+| first | 637048 | bacf33d | 207 to 174 | 11,686 | patience: 37 calls, all for a lost lock |
+| first | 106559 | bacf33d | 169 to 107 | 14,014 | patience: 260 calls, all for a lost lock |
+| first | 430737 | a3bec3d | 107 to 263 | 13,276 | patience: 127 calls, all for a lost lock |
+| first | 461899 | 42b3166 | 265 to 160 | 8,815 | patience: 34 calls, all for a lost lock |
+| first | 856204 | 792cf62 | 160 to 116 | 11,840 | patience: 61 calls, all for a lost lock |
+| first | 258851 | a1f14f2 | 101 to 129 | 11,744 | patience: 65 calls, all for a lost lock |
+| present | 715648 | bacf33d | 110 to 220 | 6,570 | held |
+
+The present recorder's new excuse was read too. It wants the mount's own log to tell of the loss during the call, so it trusts the mount that a lock was lost.
+The words that it looks for would also match a lost lease. It has no excuse for `ESTALE`.
+
+## What was not driven
+
+The profiles for power, damage, full disks, crowds, floods, commands and recovery were not run. No recorder drives `node rebuild`, a change of root keys, a stolen key, an upgrade, S3, `umount`,
+`RWF_APPEND` or a bind mount. Nor does one demand that a killed `--writeback` mount loses nothing: a prefix is enough. So the recorders passed while the [known bugs](../docs/known-issues.md) of the mount stood.
+
+## The list
+
+[The list](../internal/lab/promises/LIST.md) has 31 new promises. Two old ones are replaced by root keys. Several bugs of ee36c88 are now documented as limits, which does not make their promises true:
+[the results](../internal/lab/promises/RESULTS.md) call those "limited", and not "held".
+The tests in the rows that are new or have changed were run once, at 42b3166 or later, and passed. Each test that is expected to fail showed its bug.
