@@ -58,7 +58,7 @@ type cut struct {
 	of   client.Info // the file's newest version when it was called
 	// stands is set if it is saved before its call returns, so that no other save comes after that call.
 	stands bool
-	// fencedSince is set once the history has shown a later write under a fence.
+	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
 }
 
@@ -145,13 +145,22 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 	if !d.truncated || d.cut.stands || d.isCutOvertaken(newest) || newest.Tree == d.cut.of.Tree {
 		return nil
 	}
-	return f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
-		if v.Info == nil || v.Info.ID != newest.ID || v.Epoch <= d.cut.of.Epoch || v.Info.Tree == d.cut.of.Tree {
+	var reachedCut, isFenced bool
+	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
+		if v.Info == nil || v.Info.ID != newest.ID {
 			return false
 		}
-		d.cut.fencedSince = v.Fenced && v.Action == "write"
-		return !d.cut.fencedSince
+		reachedCut = v.Epoch <= d.cut.of.Epoch || v.Info.Tree == d.cut.of.Tree
+		isFenced = !reachedCut && v.Fenced && v.Action == "write"
+		return !reachedCut && !isFenced
 	})
+	if err != nil {
+		return err
+	}
+	// A path's history ends at a rename. What was written before that may have been under a lock.
+	wasRenamed := !reachedCut && d.cut.of.ID == newest.ID
+	d.cut.fencedSince = isFenced || wasRenamed
+	return nil
 }
 
 // reconsider prepares n's draft for another attempt, after its file was found to have a newer
