@@ -1,6 +1,6 @@
 # A head on its author's word
 
-Date: 2027-01-08. Status: current.
+Date: 2027-01-08. Status: built in 230e803d, and undone. See [the end](#why-it-was-undone).
 
 ## The problem
 
@@ -36,6 +36,14 @@ Both are expected to fail.
 - `TestAThiefsFirstCharterAndARevocationHideNoFork`. The thief also revokes the author on the reader's side. To the reader that note is then a revoked device's lie, which must stop nobody. Only the other side's amendments tell the two apart.
 - `TestANewRootKeyOnEachSideHidesNoFork`, which needs no upgrade and no stolen key. Each side adds another root key, and that key alone signs for a node.
   A reader could accept a change of root keys that its own present keys have signed, although its history lacks it. But a key from a branch that lost, or from a change that never applied, could then raise alarms, and nobody would know to replace it. Not built.
+
+## Why it was undone
+
+The rule let any enrolled colleague frame honest servers, on every upgraded file system, until a `resume` that most teams never need. Three tests of that promise had to be loosened.
+In return it stopped a thief who can get round it with one more amendment, and a fork that `root init` shows anyway. A weaker promise is no fix, so the two forks are open bugs again, with their first tests.
+
+The fork with a new root key on each side was closed instead. A change of root keys counts if the reader's history lacks it, the reader's present root keys signed it, and it keeps no key that the reader has seen dropped.
+That is the trust which a charter that never applied already has. Its price: a key that the root keys once added on a lost branch can raise alarms, until the key that signed for it is replaced.
 
 ## A second reading
 

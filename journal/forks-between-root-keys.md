@@ -29,9 +29,9 @@ That lets a stolen key in office raise an alarm, as it could before charters. It
 
 For the third row no chain is needed: a charter counts if enough of the reader's present root keys have signed it. A replaced key still lends nothing.
 
-## What was left
+## What is left
 
-`TestAThiefsFirstCharterHidesNoFork` and `TestNodesFromBeforeTheFirstCharterHideNoFork` failed: both readers got an error, and neither an alarm. Endorsements had found both forks. [A head on its author's word](a-head-on-its-authors-word.md) now does.
+`TestAThiefsFirstCharterHidesNoFork` and `TestNodesFromBeforeTheFirstCharterHideNoFork` are expected to fail. Both readers get an error, and neither an alarm. Endorsements found both forks, so this is a loss, and not inherent.
 Every command warns until its device has seen a charter, but a thief's charter ends that warning too. Only comparing `root list` shows that.
 
 ## What held

@@ -174,8 +174,8 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
 		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
-	if (errors.Is(err, format.ErrRivalRoots) || errors.Is(err, verify.ErrKeptOnWord)) && d.fatal == nil {
-		return verdict, errors.Join(err, d.keepFloors()) // its head may be a floor all the same
+	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {
+		return verdict, errors.Join(err, d.keepFloors()) // its head may count all the same
 	}
 	if err != nil || d.fatal != nil {
 		return verdict, errors.Join(d.raiseIfAlarm(err), d.fatal, d.keepForRecovery(theirs))
@@ -246,20 +246,17 @@ func (d *Device) confirmPendingNotes(ctx context.Context) error {
 }
 
 func (d *Device) confirmPendingNote(ctx context.Context) error {
-	note := d.verifier.PendingNotes[0]
-	floor := note.Head
+	floor, charter := d.verifier.PendingNotes[0].Head, d.verifier.PendingNotes[0].Charter
 	size := floor.Header.Number + 1
-	restsOnWord := d.verifier.RestsOnWord(&note)
-	isNewEnough := func() bool { return d.verifier.VectorCheckpoint.Size() >= size && !restsOnWord }
 	// One seal at a time, or each note in an outage would add to the journal.
 	isSeal := func(f *signedOp) bool { return f.op.Op == format.OpSeal }
 	if err := d.awaitSeals(ctx, func() bool {
-		return isNewEnough() || !d.reserving && !slices.ContainsFunc(d.inFlight, isSeal)
+		return d.verifier.VectorCheckpoint.Size() >= size || !d.reserving && !slices.ContainsFunc(d.inFlight, isSeal)
 	}); err != nil {
 		return err
 	}
-	if !isNewEnough() {
-		// A new seal brings a fresh head, with its vector and its policy.
+	if d.verifier.VectorCheckpoint.Size() < size {
+		// A new seal brings a fresh head, and its vector.
 		f, err := d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{})
 		if err == nil {
 			err = d.awaitSeals(ctx, func() bool { return f.settled })
@@ -279,7 +276,7 @@ func (d *Device) confirmPendingNote(ctx context.Context) error {
 		defer d.mu.Unlock()
 		err := check()
 		if alarm, ok := errors.AsType[*verify.Alarm](err); ok {
-			d.verifier.Attribute(alarm, &note)
+			alarm.Charter = charter
 		}
 		return d.raiseIfAlarm(err)
 	}

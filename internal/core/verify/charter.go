@@ -64,11 +64,13 @@ func (c *Client) checkCharter(n *Note) error {
 
 // CheckForeignCharter returns nil if the nodes of h count for somebody who has a charter and a policy, or nil for either.
 // The side that h is from may have missed a change of root keys, or made another. So it is enough that
-// keys which are still root keys have signed it.
+// keys which are still root keys have signed it, or that change.
 func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.Policy) error {
 	isSponsor := func(d format.Device) bool { return p.Administers(d.ID) && h.IsSponsoredBy(fs, d.Key) }
 	switch {
 	case believed != nil && h.IsSignedBy(fs, believed.CurrentRoots()):
+		return nil
+	case believed != nil && h.BranchesFrom(fs, believed):
 		return nil
 	case p != nil && mayRestOnSponsor(h, believed) && slices.ContainsFunc(p.Devices, isSponsor):
 		return h.Verify(fs)
@@ -82,7 +84,7 @@ func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.P
 // system's first charter from one side, where another administrator may then make a second. A stolen key can
 // make one too, and raise an alarm with it. So this ends with the first resume.
 func mayRestOnSponsor(h, believed *format.Charter) bool {
-	return isBeingUpgraded(believed) && (believed == nil || h.RootsHash(1) != believed.RootsHash(1))
+	return believed == nil || believed.HasSponsor() && believed.Base == (format.Hash{}) && h.RootsHash(1) != believed.RootsHash(1)
 }
 
 // admit returns a note as the client holds it, if both its heads count. That has its signers under the client's own

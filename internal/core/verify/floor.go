@@ -33,9 +33,7 @@ func (c *Client) addFloor(theirs *Note, isOwn bool) {
 		}
 	}
 	same := func(f Note) bool { return sameAuthor(f) && (f.Copy == floor.Copy || authored >= manyFloors) }
-	repeats := func(f Note) bool {
-		return f.Signature == floor.Signature && f.Head.Node == floor.Head.Node && (f.Charter != nil || floor.Charter == nil)
-	}
+	repeats := func(f Note) bool { return f.Signature == floor.Signature && (f.Charter != nil || floor.Charter == nil) }
 	if floor.Head.Header.Number == 0 || slices.ContainsFunc(c.PendingNotes, repeats) {
 		return
 	}
@@ -64,11 +62,9 @@ func (c *Client) Binding(floors []Note) []Note {
 	})
 }
 
-// DropStalePendingNote removes the first floor if a resume may have cut it off since,
-// or it rests on a word that no longer counts. It reports whether it did.
+// DropStalePendingNote removes the first floor if a resume may have cut it off since, and reports whether it did.
 func (c *Client) DropStalePendingNote() bool {
-	floor := &c.PendingNotes[0]
-	stale := c.isStale(floor) || c.RestsOnWord(floor) && !c.takesWord(floor)
+	stale := c.isStale(&c.PendingNotes[0])
 	if stale {
 		c.PendingNotes = c.PendingNotes[1:]
 	}

@@ -179,7 +179,6 @@ func FuzzNote(f *testing.F) {
 		body = body[:len(body)-len(n.Signature)]
 		n.Signature = author.Key.Sign(format.Claim{Domain: format.DomainNote, FS: n.FS, Digest: format.Sum(format.DomainNote, body)})
 		c := *reader
-		c.LearnedCharter = present.Policy.Charter // or a colleague's word would make a floor
 		if verdict, err := c.Compare(fs, &n); verdict == verify.Forked {
 			t.Fatal(err)
 		}

@@ -163,10 +163,6 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		return Unproven, err
 	}
 	theirs, isOwn, err := c.admit(note)
-	if errors.Is(err, ErrUnknownNode) && c.takesWord(note) {
-		c.keepOnWord(note)
-		return Unproven, ErrKeptOnWord
-	}
 	if err != nil {
 		return Unproven, err
 	}

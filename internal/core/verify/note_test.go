@@ -120,7 +120,6 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 	s.save(m, fx.Write("f", 1))
 	s.save(m, fx.Write("f", 2))
 	s.save(a, fx.Write("f", 3))
-	a.LearnedCharter = present.Policy.Charter // or a colleague's word would make a floor
 	for name, c := range map[string]struct {
 		want  error
 		spoil func(*verify.Note)

@@ -97,14 +97,14 @@ func TestADeviceThatHasYetToSeeTheFirstCharterIsConsistent(t *testing.T) {
 	}
 }
 
-// The servers are honest, and Mallory makes up a first charter. A stranger signs the note, so that only the charter speaks for it.
+// The servers are honest, and Mallory makes up a first charter.
 func TestOnlyAnAdministratorInOfficeCanSponsorAFirstCharter(t *testing.T) {
 	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "mallory")
 	var generation uint32
 	wantRefused := func(why string, sponsor func(*format.Charter)) {
 		t.Helper()
-		note := w.signedBy(fx.Key("stranger"), w.makeUpNote(generation))
+		note := w.makeUpNote(generation)
 		sponsor(note.Charter)
 		if verdict, err := w.compare("bob", device.FormatNote(note)); !errors.Is(err, verify.ErrBadNote) || !w.goesOn("bob") {
 			t.Fatalf("%s, and Bob is told %v: %v", why, verdict, err)
@@ -186,7 +186,7 @@ func TestAChangeOfRootKeysOnOneSideHidesNoFork(t *testing.T) {
 
 // No key is stolen. On each side Alice adds another root key, and that alone signs for a node.
 func TestANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	w := newWorld(t, "laptop", "bob", "carol")
 	for admin, here := range map[string]*side{"laptop": w.split("laptop", "carol"), "founder": w.main} {
 		file, node := w.home(admin+"'s spare"), admin+"'s node"
@@ -197,7 +197,7 @@ func TestANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
 			here.signAs(fx.Must(spare.AddNode(w.ctx, client.NodeInfo{Key: fx.Key(node).Public(), Addr: "127.0.0.1:1"})), node)
 		})
 	}
-	w.showForkIfBothGoOn("carol", "bob")
+	w.wantOneAlarm("carol", "bob")
 }
 
 // The servers go back to before Bob's stolen key was revoked, and with no charter it can skip to the last generation.
@@ -226,8 +226,8 @@ func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
 	})
 }
 
-// showForkIfBothGoOn has two devices swap notes, for a bug that is open. Whatever else happens, nobody may be told "consistent".
-func (w *world) showForkIfBothGoOn(a, b string) {
+// showForkUnlessAlarmed is wantOneAlarm for a bug that is open. Whatever else happens, nobody may be told "consistent".
+func (w *world) showForkUnlessAlarmed(a, b string) {
 	ofA := w.noteOf(a)
 	ofB := w.noteOf(b)
 	toA, errA := w.compare(a, ofB)
@@ -235,7 +235,49 @@ func (w *world) showForkIfBothGoOn(a, b string) {
 	if toA == client.Consistent || toB == client.Consistent {
 		w.t.Fatalf("%s is told %v, and %s %v", a, toA, b, toB)
 	}
-	if w.goesOn(a) && w.goesOn(b) {
-		openbug.Shown(w.t, "both go on: %s is told %q, and %s %q", a, errA, b, errB)
+	if !w.hasAlarm(a) && !w.hasAlarm(b) {
+		openbug.Shown(w.t, "neither has an alarm: %s is told %q, and %s %q", a, errA, b, errB)
 	}
+}
+
+// The servers keep the first charter from Bob. On his side a stolen key enrols another, which makes root keys, a node and a generation.
+func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
+	openbug.Expect(t)
+	w := newUpgradedWorld(t, "bob", "carol")
+	bobs := w.split("bob")
+	w.withOwnRoot("founder", func(r *client.Root) { w.ok(r.Init(w.ctx)) })
+	thief := fx.Key("thief")
+	bobs.amendAsThief(w.keyOf("founder"), enrolling(thief.Public(), 0))
+	bobs.amendAsThief(thief, revoking(0))
+	if !bobs.amendAsThief(thief, func(b *Branch) format.Edits {
+		p, edits := policyOf(b), resumeHere(b)
+		edits.Settings.Apply = format.ApplyCharter
+		edits.Nodes = admittingThiefsNode(b).Nodes
+		h := p.DraftCharter()
+		h.Roots = []format.RootSet{fx.Roots(1, thief)}
+		h.Nodes = append(h.Nodes, edits.Nodes[0].Key)
+		h.Generation = edits.Settings.Generation
+		h.Start = edits.Settings.Resume
+		h.Base = p.Hash
+		h.Sign(p.FS, thief)
+		edits.Charter = h
+		return edits
+	}) {
+		t.Fatal("the attack was not set up")
+	}
+	bobs.signAs(1, thiefsNode)
+	w.showForkUnlessAlarmed("carol", "bob")
+}
+
+// The fork is older than the upgrade, each side has got a node since, and nobody has made root keys.
+func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
+	openbug.Expect(t)
+	w := newUpgradedWorld(t, "bob", "carol")
+	for here, node := range map[*side]string{w.split("bob"): "second", w.main: "third"} {
+		here.amendAsThief(w.keyOf("founder"), func(*Branch) format.Edits { // as an administrator did with ee36c88
+			return format.Edits{Nodes: []format.Node{{ID: 1, Key: fx.Key(node).Public(), Addr: "127.0.0.1:1"}}}
+		})
+		here.signAs(1, node)
+	}
+	w.showForkUnlessAlarmed("carol", "bob")
 }
