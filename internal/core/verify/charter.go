@@ -64,11 +64,13 @@ func (c *Client) checkCharter(n *Note) error {
 
 // CheckForeignCharter returns nil if the nodes of h count for somebody who has a charter and a policy, or nil for either.
 // The side that h is from may have missed a change of root keys, or made another. So it is enough that
-// keys which are still root keys have signed it.
+// keys which are still root keys have signed it, or that change.
 func CheckForeignCharter(fs format.Hash, h, believed *format.Charter, p *state.Policy) error {
 	isSponsor := func(d format.Device) bool { return p.Administers(d.ID) && h.IsSponsoredBy(fs, d.Key) }
 	switch {
 	case believed != nil && h.IsSignedBy(fs, believed.CurrentRoots()):
+		return nil
+	case believed != nil && h.BranchesFrom(fs, believed):
 		return nil
 	case p != nil && mayRestOnSponsor(h, believed) && slices.ContainsFunc(p.Devices, isSponsor):
 		return h.Verify(fs)
