@@ -30,6 +30,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [the-charter](the-charter.md): root keys say whose heads count, in place of six lists in a note.
 - [holding-the-root-keys](holding-the-root-keys.md): where they live, how a signature travels, and resuming without a handover.
 - [forks-between-root-keys](forks-between-root-keys.md): three hidden forks, and what is left on an upgraded file system.
+- [a-head-on-its-authors-word](a-head-on-its-authors-word.md): a rule for upgraded file systems that was built and undone.
 - [when-a-key-was-stolen](when-a-key-was-stolen.md): why `revoke` no longer guesses.
 - [what-a-resume-replays](what-a-resume-replays.md): why a resume took minutes, and what it may skip.
 - [sealing-first](sealing-first.md): why a command reports nothing before its seal, and what that costs.
@@ -135,6 +136,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
 - [Testing the system from outside](testing-the-system-from-outside.md)
 - [Trying to make two mounts lose a write](trying-to-make-two-mounts-lose-a-write.md)
+- [Trying to break rebuilds and catching up](trying-to-break-rebuilds-and-catching-up.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
 
 ## Bugs and their fixes

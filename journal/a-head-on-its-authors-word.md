@@ -4,7 +4,7 @@ Date: 2027-01-08. Status: built in 230e803d, and undone. See [the end](#why-it-w
 
 ## The problem
 
-[Two forks](forks-between-root-keys.md#what-was-left) on upgraded file systems ended with an error, and both sides worked on. In each, the reader could tie the signer of a true head to nothing, and dropped the note.
+[Two forks](forks-between-root-keys.md#what-is-left) on upgraded file systems ended with an error, and both sides worked on. In each, the reader could tie the signer of a true head to nothing, and dropped the note.
 An exchange should end in proof, an alarm, or a device that finishes nothing.
 
 Without the other side's amendments, the reader gets nothing that the note's author could not have made up alone. So any rule that stops the reader lets that author stop it. What can be chosen is who, for how long, and the way out.

@@ -37,6 +37,7 @@ The third was chosen. A program follows every version of apply, so a cluster of 
 | notes | 2 | 3 | | 4 | | | 4 |
 | a node's `membership` | 2 | | 3 | | 4 | | |
 
-Archive call 17 finds a moved id, and 18 and 19 count blocks. Domain 20 and call 14 belonged to nodes' certificates. The new fields of a header and of an update,
+Archive call 17 finds a moved id, and 18 counts blocks. New files, each at version 1: a root key, a request to one, a rebuild's plan, and a home's `deferred` and `audited`.
+Apply 4 also bounds a protected rule's lists, and lets only readers write. Domain 20 and call 14 belonged to nodes' certificates. The new fields of a header and of an update,
 for pins and tokens, are written only from apply 5 on. A token's certificate is called `TokenGrant`. The session's frame `Offer` comes after `Checking`.
 A node's zone is a list of its own in the amendment, since a `Node` has no flag to spare.
