@@ -1,11 +1,11 @@
 # Checking the promises after the redesigns
 
 The mount, the servers' recovery and the notes were redesigned after ee36c88. So the [recorders](../internal/lab/promises/README.md) were run again, on new random seeds and each seed once:
-16 runs of a cluster, 9 of mounts with the recorder as it was first written, and 2 with the present one. The cluster's recorder was also in its first form, which has fewer profiles and rules.
+17 runs of a cluster, 10 of mounts with the recorder as it was first written, and 3 with the present one. The cluster's recorder was also in its first form, which has fewer profiles and rules.
 **No run found lost data, a wrong answer, a false alarm or a hidden fork.** They found a node that would not stop, which is fixed, and saves that fail for a stranger's lock, which is open. **So the recorders of mounts do not hold on the newest code.**
 
 Fixes were still landing, so the runs are of several commits. The machine was badly overloaded: the runs had 20 of its 32 cores, and shared those with other tests.
-Most made under half the saves of a run at 17496af, so they are weaker evidence.
+Many made under half the saves of a run at 17496af, so they are weaker evidence.
 
 ## What failed
 
@@ -25,7 +25,12 @@ So one open SQLite database on the other machine is enough, and by the documents
 Its count of blocks found 4,348 lost, since the others were gone, and began to rescue them from its cache. `Counter.Rescue` synced the disk once for each block and
 did not look at its context, and a node waits for its count before it stops. The stacks showed that. The load made each sync slow, but the wait had no bound on any machine. It now ends between batches, and syncs once for each (`TestARescueEndsWithItsCount`).
 
-**The first recorder of mounts fails its rule of patience**, in every run. Apart from those rewrites, 595 calls broke it. It excuses `EIO` only for the holder of a lost lock, and a lost lock now
+**Three small updates of a copied home were "not saved"** (`no-needless-void`; `retention`, seed 39101, at c9a2a1d). That run is one of [another series](trying-to-break-rebuilds-and-catching-up.md), and is not in the table.
+The copy was paused for 27 s with an update in flight. Its twin went on, and the history of that time expired, so that update ended as "can no longer be known". Of the three, two had been submitted behind it,
+and the third behind one of those. They were rightly not made again, since they may rest on it (promise 15). `Device.signAgain` reads the same at ee36c88; the case was not run there.
+The rule has no excuse for it, and was left as it is. So a long run of `retention` can fail with no bug.
+
+**The first recorder of mounts fails its rule of patience**, in every run. Apart from those rewrites, 617 calls broke it. It excuses `EIO` only for the holder of a lost lock, and a lost lock now
 [fences the whole mount](fencing-the-whole-mount.md). The requirements allow that, and `ESTALE` for a removed file, which no violation needed. No other rule of it failed.
 Each call was checked against the record by a script. Each had `EIO`, and its mount's log named a lost lock during the call, or refused a save for one then and named it within three seconds of the call.
 
@@ -57,6 +62,7 @@ Each run has two minutes of faults. The load is the machine's average at the sta
 | `voters` | 181508 | 441e448 | 120 to 96 | 16,927 | 1.5 s | held |
 | `wiped` | 977444 | bacf33d | 110 to 208 | 12,680 | 0.7 s | held |
 | `wiped` | 339079 | a1f14f2 | 116 to 122 | 18,112 | 1.2 s | held |
+| `wiped` | 612015 | c890726 | 101 to 61 | 24,371 | 0.2 s | held |
 
 ## Mounts
 
@@ -67,6 +73,8 @@ Each run has one minute of faults.
 | present | 373866 | 441e448 | 129 to 96 | 13,784 | **patience: 1 rewrite failed** |
 | first | 113593 | 441e448 | 122 to 106 | 13,716 | **patience: 3 rewrites failed**, and 4 calls for a lost lock |
 | first | 257302 | 3278e6c | 96 to 92 | 11,764 | **patience: 1 rewrite failed**, and 3 calls for a lost lock |
+| first | 174139 | c890726 | 115 to 64 | 14,659 | **patience: 2 rewrites failed**, and 22 calls for a lost lock |
+| present | 473808 | c890726 | 92 to 58 | 14,861 | **patience: 2 rewrites failed** |
 | first | 978862 | bacf33d | 110 to 207 | 7,489 | patience: 4 calls, all for a lost lock |
 | first | 637048 | bacf33d | 207 to 174 | 11,686 | patience: 37 calls, all for a lost lock |
 | first | 106559 | bacf33d | 169 to 107 | 14,014 | patience: 260 calls, all for a lost lock |
