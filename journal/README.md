@@ -136,6 +136,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Reviewing changes to the fault tests](reviewing-changes-to-the-fault-tests.md)
 - [Testing the system from outside](testing-the-system-from-outside.md)
 - [Trying to make two mounts lose a write](trying-to-make-two-mounts-lose-a-write.md)
+- [Checking the promises after the redesigns](checking-the-promises-after-the-redesigns.md)
 - [Trying to break rebuilds and catching up](trying-to-break-rebuilds-and-catching-up.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
 
