@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 const (
@@ -117,7 +118,6 @@ func fillAttr(n *node, out *fuse.Attr) {
 		Blksize: ioSize,
 	}
 	n.kernelSize.noteAnswer(info.Size)
-	n.shrinkage.answered = time.Now()
 	used := uint64(n.usedBytes())
 	if info.IsDir() {
 		out.Size = blockSize
@@ -185,6 +185,9 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, h *fuse.InHeader) (targ
 }
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if kernel.Thread(in.Pid).IsCaller() {
+		return f.setAttrForSync(in.NodeId, out)
+	}
 	handle, _ := in.GetFh()
 	return f.serveChangeBy(interrupt, &in.InHeader, author{thread: in.Pid, handle: handle}, func(ctx context.Context, n *node) error {
 		who := caller(in.Caller)

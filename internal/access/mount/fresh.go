@@ -194,29 +194,19 @@ func (f *fileSystem) pinNewest(ctx context.Context, n *node, flags uint32) (newe
 	if found != nil && needsContents && found.Tree != pinned.Tree {
 		err = f.overtakeDescriptors(ctx, n, pinned, found)
 	}
+	if err == nil && wanted(flags) != fuse.W_OK {
+		err = f.lowerSize(ctx, n)
+	}
 	if err == nil {
-		err = f.showToKernel(ctx, n, needsContents)
+		err = f.freshPages(ctx, n)
+	}
+	if err == nil && needsContents {
+		err = f.showSize(ctx, n)
 	}
 	if err != nil {
 		f.unpin(n)
 	}
 	return *cmp.Or(found, &pinned), err
-}
-
-// showToKernel has the kernel drop n's old pages, and perhaps learn its size. One open does that
-// at a time, or its notices would displace what the reads after another tell the kernel.
-func (f *fileSystem) showToKernel(ctx context.Context, n *node, withSize bool) error {
-	f.mu.Lock()
-	showing := n.family.showing
-	f.mu.Unlock()
-	if err := showing.lock(ctx); err != nil {
-		return err
-	}
-	defer showing.unlock()
-	if err := f.freshPages(ctx, n); err != nil || !withSize {
-		return err
-	}
-	return f.showSize(ctx, n)
 }
 
 // overtakeDescriptors moves n from the version at which it was pinned to its newest, if that does its descriptors

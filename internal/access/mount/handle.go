@@ -27,7 +27,6 @@ type handle struct {
 	flushed time.Time
 	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
-	// It is also set for a reader if the kernel may have too large a size: see shrinkage.
 	direct bool
 }
 
@@ -38,7 +37,7 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
-	h.direct = h.writes && flags&syscall.O_APPEND != 0 || h.reads && n.shrinkage.inDoubt
+	h.direct = h.writes && flags&syscall.O_APPEND != 0
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++

@@ -379,7 +379,7 @@ func (f *fileSystem) showNewest(ctx context.Context, n *node) error {
 		}
 		return f.catchUp(ctx, n)
 	})
-	return cmp.Or(err, f.freshPages(ctx, n), f.showSize(ctx, n))
+	return cmp.Or(err, f.lowerSize(ctx, n), f.freshPages(ctx, n), f.showSize(ctx, n))
 }
 
 // useLock returns the lock that a request is about. The caller must call doneWith.

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -26,6 +25,9 @@ var (
 )
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if f.lookupForSync(h.Pid, name, out) {
+		return fuse.OK
+	}
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
 		if err := f.allow(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
 			return err
@@ -33,7 +35,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if len(name) > client.MaxName {
 			return syscall.ENAMETOOLONG
 		}
-		asked := time.Now()
 		n, err := f.lookup(ctx, dir, name)
 		if n == nil && err == nil {
 			err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
@@ -46,9 +47,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		if err == nil {
 			err = f.withFreshPages(ctx, n, func() {
 				n.fillEntry(out)
-				if n.opens == 0 {
-					n.shrinkage.noteLookup(asked)
-				}
 				n.kernelSize.noteLookup(h.Pid, n.info.Size)
 			})
 		}

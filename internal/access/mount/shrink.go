@@ -5,90 +5,115 @@ package mount
 import (
 	"context"
 	"slices"
+	"sync"
 	"syscall"
-	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
-// A shrinkage says whether the kernel may have too large a size for a file, and so pad reads with zeros.
-// Only an answer lowers that size. The kernel ignores one if it takes in another, or a notice, after it has asked.
+// The kernel pads a file with zeros up to the size that it has, and no notice lowers that. So when a node
+// moves to a shorter version, the mount has the kernel ask: see kernel.Conn.SyncSize.
+
+// A shrinkage says whether the kernel may have too large a size for a node.
 type shrinkage struct {
-	inDoubt    bool
-	answered   time.Time // when the kernel was last told a size
-	reads      []int64   // the offsets of the reads of pages that are under way meanwhile
-	disturbed  time.Time // when it was last told a larger one, or sent a notice
-	writes     int       // that are under way
-	written    time.Time // when the last has ended
-	quietUntil time.Time // no write begins before this
+	// These are guarded by fileSystem.mu.
+	count, shown int // how often another version has shortened it, and the kernel has learnt that
+	// storing is held from reading a size to the end of the notice that raises the kernel's to it.
+	storing sync.Mutex
 }
 
-func (s *shrinkage) begin() {
-	s.inDoubt = true
-	if s.answered.After(s.disturbed) {
-		s.disturbed = s.answered
-	}
-}
-
-// noteLookup ends the doubt if the kernel has asked for a lookup long after all that could displace its answer.
-func (s *shrinkage) noteLookup(asked time.Time) {
-	const longestDelay = time.Second
-	s.inDoubt = s.inDoubt && asked.Sub(s.disturbed) < longestDelay
-}
-
-// quietTime is enough for a request to arrive, or for an answer to be taken in.
-const quietTime = 25 * time.Millisecond
-
-// orderShortRead comes before a read of pages at an offset is answered, and done after that. The kernel also lowers
-// a size to where a short read ends, but ignores all others that were under way then. So the lowest must come back first.
-// It also ignores one after a write or a notice. Such a read fails, and the kernel tries again if it was reading ahead.
-func (f *fileSystem) orderShortRead(ctx context.Context, n *node, offset int64) (done func(), err error) {
+func (f *fileSystem) mayBePadded(n *node) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := &n.shrinkage
-	if !s.inDoubt {
-		return func() {}, nil
-	}
-	s.reads = append(s.reads, offset)
-	asked := time.Now()
-	for quietSince := asked; offset >= n.info.Size && time.Since(quietSince) < quietTime && ctx.Err() == nil; {
-		s.quietUntil = time.Now().Add(quietTime) // which covers a second try too
-		f.mu.Unlock()
-		time.Sleep(time.Millisecond)
-		f.mu.Lock()
-		if slices.Min(s.reads) < offset {
-			quietSince = time.Now()
-		}
-	}
-	displaced := s.writes > 0 || s.written.After(asked.Add(-quietTime)) || s.disturbed.After(asked)
-	if displaced && offset >= n.info.Size {
-		err = syscall.EIO
-	}
-	return func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		i := slices.Index(s.reads, offset)
-		s.reads = slices.Delete(s.reads, i, i+1)
-	}, err
+	return n.shrinkage.shown < n.shrinkage.count
 }
 
-// yieldToShortReads comes before a write to the node with a number, and done after it: see orderShortRead.
-func (f *fileSystem) yieldToShortReads(id uint64) (done func()) {
+// lowerSize returns once the kernel's size for n is not too large. If it fails with ESTALE, a new lookup gets another
+// node. It goes on alone if ctx ends. The caller holds no lock, and nor does the kernel for the request that it serves.
+func (f *fileSystem) lowerSize(ctx context.Context, n *node) error {
+	if !f.mayBePadded(n) {
+		return nil
+	}
+	done := make(chan error, 1)
+	go func() { done <- f.syncSize(n) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *fileSystem) syncSize(n *node) error {
+	n.shrinkage.storing.Lock() // A notice of the old size must not come afterwards.
+	f.mu.Lock()
+	count, resizes := n.shrinkage.count, n.resizes
+	f.mu.Unlock()
+	n.shrinkage.storing.Unlock()
+	err := f.conn.SyncSize(n.id)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		f.Logger.Warn("the kernel could not be told that a file has shrunk", "path", n.path(), "error", err)
+		f.contested.note(n.info.ID)
+		return syscall.ESTALE
+	}
+	n.shrinkage.shown = max(n.shrinkage.shown, count)
+	if n.resizes != resizes {
+		n.resizes++ // This may have undone the notice of a later size.
+	}
+	return nil
+}
+
+// lowerSizeForReaders is lowerSize for a request during which the kernel may have locked the inode. So the wait has a limit.
+func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
+	if !f.mayBePadded(n) {
+		return
+	}
+	f.mu.Lock()
+	hasReaders := slices.ContainsFunc(f.handlesOn(n), func(h handle) bool { return h.reads })
+	f.mu.Unlock()
+	if hasReaders {
+		ctx, cancel := context.WithTimeout(ctx, briefWait)
+		defer cancel()
+		_ = f.lowerSize(ctx, n) // Until it succeeds, checkPadding guards them.
+	}
+}
+
+// checkPadding fails a read of pages that has come back short, if the kernel might show zeros for the rest. It cannot
+// wait, as the kernel needs those pages to lower a size. If that was reading ahead, it asks again for the one that it needs.
+func (f *fileSystem) checkPadding(n *node) error {
+	if !f.mayBePadded(n) {
+		return nil
+	}
+	go func() { _ = f.syncSize(n) }() // It logs a failure.
+	return syscall.EIO
+}
+
+// lookupForSync answers the lookup by which kernel.Conn.SyncSize reaches a node, and reports whether this is one.
+func (f *fileSystem) lookupForSync(thread uint32, name string, out *fuse.EntryOut) bool {
+	if !kernel.Thread(thread).IsCaller() {
+		return false
+	}
+	id, ok := kernel.NodeNamed(name)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := f.nodes[id]; ok && n != nil {
+		n.introduce(out)
+	}
+	return ok
+}
+
+// setAttrForSync answers the request of kernel.Conn.SyncSize.
+func (f *fileSystem) setAttrForSync(id uint64, out *fuse.AttrOut) fuse.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := f.nodes[id]
 	if n == nil {
-		return func() {}
+		return fuse.ENOENT
 	}
-	s := &n.shrinkage
-	for giveUp := time.Now().Add(briefWait); time.Now().Before(s.quietUntil) && time.Now().Before(giveUp); {
-		f.mu.Unlock()
-		time.Sleep(time.Millisecond)
-		f.mu.Lock()
-	}
-	s.writes++
-	return func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		s.writes--
-		s.written = time.Now()
-	}
+	fillAttr(n, &out.Attr)
+	return fuse.OK
 }

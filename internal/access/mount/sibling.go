@@ -26,8 +26,6 @@ type family struct {
 	turnWasOverdue time.Time
 	// saving is held to save any of them, after that one's own lock.
 	saving mutex
-	// showing is held by an open while it sends the kernel notices.
-	showing mutex
 }
 
 // enrol lets lookups find n by its ID, once it has one. The caller holds mu.
@@ -41,7 +39,7 @@ func (f *fileSystem) enrol(n *node) {
 		f.byID[id] = append(f.byID[id], n)
 	}
 	if n.family == nil && !n.info.IsDir() {
-		n.family = &family{saving: newMutex(), showing: newMutex()}
+		n.family = &family{saving: newMutex()}
 	}
 }
 
@@ -148,6 +146,7 @@ func (f *fileSystem) openSiblings(n *node) []*node {
 // showSaved lets the file's other descriptors see what was saved through n. The caller
 // holds no lock, and is not serving a read or a write that goes through pages.
 func (f *fileSystem) showSaved(ctx context.Context, n *node) {
+	f.lowerSizeForReaders(ctx, n)
 	_ = cmp.Or(f.freshPages(ctx, n), f.showSize(ctx, n)) // If the caller is told to stop, they go on alone.
 	for _, sibling := range f.openSiblings(n) {
 		if !f.isBehind(sibling) {
@@ -156,6 +155,7 @@ func (f *fileSystem) showSaved(ctx context.Context, n *node) {
 		f.collectPages(ctx, sibling)
 		// If this fails, the sibling catches up before it is saved.
 		_ = sibling.with(ctx, func() error { return f.catchUp(ctx, sibling) })
+		f.lowerSizeForReaders(ctx, sibling)
 		_ = cmp.Or(f.freshPages(ctx, sibling), f.showSize(ctx, sibling))
 	}
 }

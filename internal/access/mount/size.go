@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"io"
-	"os"
 	"slices"
 	"syscall"
 
@@ -184,9 +183,9 @@ func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
 	return handle != 0 && failed.handle == handle && failed.thread == in.Pid && toOldEnd
 }
 
-// showSize has the kernel learn n's size if that has changed behind its back. Until then it would end
-// reads early. It takes a larger size from a notice with the file's last byte, and a smaller one from
-// the first read that comes back short. The caller holds no lock, and is not serving a request that goes through pages.
+// showSize has the kernel learn n's size if that has grown behind its back. Until then it would end
+// reads early. It takes a larger size from a notice with the file's last byte; for a smaller one, see
+// lowerSize. The caller holds no lock, and is not serving a request that goes through pages.
 func (f *fileSystem) showSize(ctx context.Context, n *node) error {
 	f.mu.Lock()
 	resizes := n.resizes
@@ -205,16 +204,9 @@ func (f *fileSystem) showSize(ctx context.Context, n *node) error {
 	}
 }
 
-// overshoots reports whether the kernel is reading ahead, past the end of a file that has shrunk. Of several short
-// answers it heeds only the first, and would pad the file with zeros up to that. If such a read fails, no program
-// hears of it: the kernel asks again for one page at a time.
-func (f *fileSystem) overshoots(n *node, r read) bool {
-	page := int64(os.Getpagesize())
-	return r.forPages && r.End-r.Start > page && r.End-page >= f.infoOf(n).Size
-}
-
 func (f *fileSystem) storeLastByte(n *node, resizes int) error {
 	f.dropStalePages(n) // The old last page is padded with zeros.
+	n.shrinkage.storing.Lock()
 	var size int64
 	last := make([]byte, 1)
 	err := n.with(f.life, func() (err error) {
@@ -231,11 +223,15 @@ func (f *fileSystem) storeLastByte(n *node, resizes int) error {
 		}
 		return err
 	})
-	if err != nil && err != io.EOF {
-		return err
+	if err == io.EOF {
+		err = nil
 	}
-	if size > 0 {
+	if err == nil && size > 0 {
 		_ = f.conn.Store(n.id, size-1, last) // It fails if the kernel has no such inode.
+	}
+	n.shrinkage.storing.Unlock()
+	if err != nil {
+		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

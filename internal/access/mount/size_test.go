@@ -4,10 +4,13 @@ package mount_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"forkguard.dev/forkguard/internal/access/mount"
@@ -82,6 +85,55 @@ func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
 	}
 }
 
+// Each write makes the kernel ignore the size in most answers that are under way.
+func TestAFileThatShrinksIsNotPaddedWhileAnotherThreadWritesAcrossTheLock(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	const large = 1 << 18
+	for name, read := range readers {
+		for i := range 10 {
+			file := fmt.Sprint("/", name, i)
+			write(t, b+file, strings.Repeat("x", large))
+			holder := open(t, a+file, os.O_RDWR)
+			size := 1 + 4096*i + i%2*4095
+			check(t, os.Truncate(b+file, int64(size)))
+			var stop atomic.Bool
+			var writer errgroup.Group
+			writer.Go(func() (err error) {
+				for err == nil && !stop.Load() {
+					_, err = holder.WriteAt([]byte("x"), 0)
+				}
+				return err
+			})
+			check(t, flock(holder, unix.LOCK_EX))
+			got := read(t, holder, large)
+			stop.Store(true)
+			check(t, writer.Wait())
+			if got != strings.Repeat("x", size) {
+				t.Fatalf("%s gives %d bytes of a file of %d", name, len(got), size)
+			}
+			check(t, holder.Close())
+		}
+	}
+}
+
+func TestALockOnAFileThatHasShrunkFailsOnceTheMountIsCovered(t *testing.T) {
+	t.Parallel()
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, b+"/f", "the first version")
+	root := open(t, a, os.O_RDONLY)
+	holder := open(t, a+"/f", os.O_RDWR)
+	if err := unix.Mount("cover", a, "tmpfs", 0, ""); err != nil {
+		t.Skip("cannot cover the mount:", err)
+	}
+	defer func() { check(t, unix.Unmount(a, 0)) }()
+	write(t, b+"/f", "short")
+	wantErr(t, flock(holder, unix.LOCK_EX), unix.ESTALE)
+	_, err := unix.Pread(int(holder.Fd()), make([]byte, 10), 0)
+	wantErr(t, err, unix.EIO)
+	wantFile(t, fmt.Sprintf("/proc/self/fd/%d/f", root.Fd()), "short")
+}
+
 func TestAnAppendByFlagLeavesNoHoleInAFileThatHasShrunk(t *testing.T) {
 	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
@@ -89,12 +141,7 @@ func TestAnAppendByFlagLeavesNoHoleInAFileThatHasShrunk(t *testing.T) {
 	holder := open(t, a+"/f", os.O_RDWR)
 	write(t, b+"/f", "short;")
 	check(t, flock(holder, unix.LOCK_EX))
-	if err := appendByFlag(holder, "ours;"); err != nil {
-		wantErr(t, err, unix.ESTALE)
-		_, err := holder.Stat()
-		check(t, err)
-		check(t, appendByFlag(holder, "ours;"))
-	}
+	check(t, appendByFlag(holder, "ours;"))
 	check(t, holder.Close())
 	wantFile(t, b+"/f", "short;ours;")
 }

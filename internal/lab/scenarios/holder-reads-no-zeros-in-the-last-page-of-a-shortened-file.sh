@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Bob shortens a file that Alice has open. She locks it, and reads it from its start while another of her
 # threads writes there. The read must stop at the new end, and not at the end of that page.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2

@@ -1,0 +1,110 @@
+//go:build linux
+
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thread that waits for its own process's mount outlasts a SIGKILL, and keeps /dev/fuse open, so the
+// wait never ends. The caller is a thread with a table of descriptors of its own, which lacks that device.
+type caller struct {
+	thread Thread
+	calls  chan func()
+}
+
+// ownCaller must first be called before this process mounts anything: closing a copy of a descriptor is a request too.
+var ownCaller = sync.OnceValues(func() (*caller, error) {
+	c := &caller{calls: make(chan func())}
+	started := make(chan error)
+	go c.run(started)
+	return c, <-started
+})
+
+func (c *caller) run(started chan<- error) {
+	runtime.LockOSThread() // for good, so that no other goroutine gets this table
+	if unix.Gettid() == os.Getpid() {
+		// The first thread's table is the one that /proc/self shows. While it is held here, the next try gets another.
+		defer runtime.UnlockOSThread()
+		next := make(chan error)
+		go c.run(next)
+		started <- <-next
+		return
+	}
+	c.thread = Thread(unix.Gettid())
+	err := leaveDescriptors()
+	started <- err
+	if err != nil {
+		return
+	}
+	for call := range c.calls {
+		call()
+	}
+}
+
+// leaveDescriptors gives this thread a table with only standard error and the poller, which Go's runtime uses from any thread.
+func leaveDescriptors() error {
+	time.Sleep(time.Nanosecond) // The first timer makes the poller.
+	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
+		return err
+	}
+	const table = "/proc/thread-self/fd/"
+	entries, err := os.ReadDir(table)
+	for _, entry := range entries {
+		fd, _ := strconv.Atoi(entry.Name())
+		target, err := os.Readlink(table + entry.Name())
+		if err == nil && fd != unix.Stderr && !strings.HasPrefix(target, "anon_inode:[event") {
+			unix.Close(fd)
+		}
+	}
+	return err
+}
+
+// IsCaller reports whether a request comes from [Conn.SyncSize].
+func (t Thread) IsCaller() bool {
+	c, err := ownCaller()
+	return err == nil && t == c.thread
+}
+
+// nodeNameLength is more than any entry's name has.
+const nodeNameLength = 256
+
+// NodeNamed returns the node that [Conn.SyncSize] means by a name.
+func NodeNamed(name string) (node uint64, ok bool) {
+	node, err := strconv.ParseUint(name, 10, 64)
+	return node, err == nil && len(name) == nodeNameLength
+}
+
+// SyncSize has the kernel take a node's size, even a smaller one, by a chown that changes nothing. It can ignore
+// the size in other answers, but for this one it locks the inode, so no write is under way, and always takes it.
+// The file system must answer the caller's lookup of that node (see [NodeNamed]), and let its other requests change nothing.
+// SyncSize waits for whatever has locked that inode or the root's, and fails if the folder no longer shows this file system.
+func (c *Conn) SyncSize(node uint64) error {
+	if c.fd == 0 {
+		return nil // Before Mount the kernel has no sizes.
+	}
+	own, err := ownCaller()
+	if err != nil {
+		return err
+	}
+	<-c.mounted
+	done := make(chan error, 1)
+	own.calls <- func() {
+		root, err := c.openRoot()
+		if err == nil {
+			name := fmt.Sprintf("%0*d", nodeNameLength, node)
+			err = errors.Join(unix.Fchownat(root, name, -1, -1, unix.AT_SYMLINK_NOFOLLOW), unix.Close(root))
+		}
+		done <- err
+	}
+	return <-done
+}
