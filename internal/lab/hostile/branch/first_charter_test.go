@@ -184,6 +184,22 @@ func TestAChangeOfRootKeysOnOneSideHidesNoFork(t *testing.T) {
 	}
 }
 
+// No key is stolen. On each side Alice adds another root key, and that alone signs for a node.
+func TestANewRootKeyOnEachSideHidesNoFork(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "laptop", "bob", "carol")
+	for admin, here := range map[string]*side{"laptop": w.split("laptop", "carol"), "founder": w.main} {
+		file, node := w.home(admin+"'s spare"), admin+"'s node"
+		public := fx.Must(client.ParseRootKey(fx.Must(client.NewRootKey("", file, nil)).String()))
+		w.withOwnRoot(admin, func(r *client.Root) { w.ok(r.AddKey(w.ctx, "spare", public)) })
+		w.as(admin, func(c *client.Client) {
+			spare := c.WithRoot(client.RootKeys{Files: []string{file}})
+			here.signAs(fx.Must(spare.AddNode(w.ctx, client.NodeInfo{Key: fx.Key(node).Public(), Addr: "127.0.0.1:1"})), node)
+		})
+	}
+	w.wantOneAlarm("carol", "bob")
+}
+
 // The servers go back to before Bob's stolen key was revoked, and with no charter it can skip to the last generation.
 func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
 	t.Parallel()
