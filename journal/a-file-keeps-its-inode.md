@@ -28,11 +28,25 @@ The kernel reports a last `close` only after that has returned. A lookup or an `
 We believed that the first short read lowers the kernel's size. It does, but the kernel then ignores every other that was under way, and pads those with zeros. Read-ahead alone makes several.
 A test that read at four offsets got zeros in every run, also after a lock. An answer to a lookup lowers the size too, unless another answer or a notice overtakes it.
 
-- A reader that opens while the size is in doubt bypasses the pages. That is exact for `read`. With it alone, 1 of 40 runs with six readers of a changing file still got zeros; half of their reads were by `sendfile`.
-- Reads of pages past the end wait until no lower one has been under way for 25 ms, and opens send their notices one at a time. Then none of 80 did.
+| option | verdict |
+| --- | --- |
+| a reader that opens while the size is in doubt bypasses the pages | built, and removed. Exact for `read`, but 1 of 40 runs with six readers still got zeros; half of their reads were by `sendfile` |
+| reads past the end wait until no lower one has been under way for 25 ms, and writes wait for them | built, and removed. None of 80 such runs got zeros, but a write beside the read of the last page left some in 3 of 3 |
+| `auto_inval_data` | not built. It costs a request for each `read`, does not help `sendfile`, and a write displaces that answer too |
+| `statx` on the file, until the kernel shows the size | not built. A busy writer can displace every answer, and an append that took the old size for its offset raises it again afterwards |
+| `chown(-1, -1)` on the file | chosen |
 
-A tester showed that a write beside such a read still left zeros, every time. Writes now wait for it, and it fails with `EIO` if one came too close.
-This is not exact: a thread that stalls for longer, or a write beside the read of the last page, can still leave zeros. Having the kernel ask for the size before each `read` would cost a request each time, and not help `sendfile`.
+For a change of attributes the kernel locks the inode, so no write is under way, and it takes the size in the answer whatever has overtaken that. As an experiment we sent a notice before each such answer, and the tests still passed.
+A lock, or an `open` for reading, of a node that has shrunk returns only after that call (`shrink.go`). Other calls pay nothing for it.
+
+- **The node may have no name,** or its name may lead to a newer one. So the call goes to a name in the root that is too long for any entry, and spells the node's number. Only the mount's own thread gets an answer for it.
+- **A killed mount [would wait for its own call](a-killed-mount-waited-for-its-own-stat.md).** That thread has its own table of descriptors, without `/dev/fuse` (`kernel/caller.go`). So the connection ends with the other threads, and no shell is needed.
+  It keeps the descriptors of Go's poller, which the runtime uses from any thread. There is one such thread, so a write that stalls on one shrunk file delays the locks and opens of other shrunk files.
+- **Until the call has ended, a short read of pages fails with `EIO`.** It cannot wait, as the kernel needs that page to cut it. This can meet a thread that reads the end while another's lock or save moves the descriptor.
+- **The call needs the mount's folder.** If that was covered, moved or detached, the lock or the `open` fails with `ESTALE`, and the next lookup gets a new inode.
+
+A wrong guess: a new test, whose thread writes from before the lock, once read the old length, and we suspected the kernel. There were no zeros in it. Another test's child had closed a copy of the descriptor, which saved the unlocked write with its whole version.
+Starting children in a loop showed that at once.
 
 ## Attributes
 

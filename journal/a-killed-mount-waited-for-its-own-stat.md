@@ -12,3 +12,5 @@ and kept `/dev/fuse` open. [The watchdog](a-killed-mount-hangs-on-its-own-guest.
 
 **Cost.** Up to four idle shells for each mount, started when first needed. Where none can be started, the mount makes the call itself, as before (`killed-mount-without-a-shell-waits-for-its-own-stat`, expected to fail).
 It also still walks the paths of a program's bind mounts itself, which is a request to itself if they lie inside the mounted folder.
+
+**Since then** the shells have gone. [A thread without `/dev/fuse`](a-file-keeps-its-inode.md#a-size-that-is-too-large) makes the call, and both scenarios pass.

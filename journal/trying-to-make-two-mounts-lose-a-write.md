@@ -26,6 +26,7 @@ Our first script for the bug passed too, since a shell's `>>` saves the empty fi
 - **A holder reads zeros past the end of a file that another machine has shortened**, since the shell that made the kernel ask for the size is gone. The kernel ignores a short read if a write or a notice has ended since it asked.
   Holding writes back, and failing a read that one may have overtaken, fixed the case of a read that lies wholly past the end (`holder-reads-no-zeros-past-the-end-of-a-shortened-file`).
   The last page is still padded while another thread writes (`holder-reads-no-zeros-in-the-last-page-of-a-shortened-file`): in 3 of 3 runs, and not at ee36c88. Its read does not show whether the kernel's size is too large.
+  [A later design](a-file-keeps-its-inode.md#a-size-that-is-too-large) has replaced those waits, and both scenarios pass. The load that follows was not repeated on it.
   With four holders and no local writer, 1 of 688 locked reads got zeros before that fix, and 1 of 679 after it.
 - **A busy follower still reads appends by flag before they move** (`busy-reader-follows-a-log-that-is-appended-to-by-flag`), as at ee36c88. The log itself is whole. They are saved when the kernel asks for the size, and one can come between that and the read.
   Saving each write at the end while the file has a reader would close it, at the price of an update for each write of any growing file that somebody reads.

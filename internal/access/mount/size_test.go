@@ -85,9 +85,9 @@ func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
 	}
 }
 
-// Each write makes the kernel ignore the size in most answers that are under way.
+// Each write makes the kernel ignore the size in most answers that are under way. The test runs alone: another
+// test's child would close a copy of the descriptor, and so save the long version with a write from before the lock.
 func TestAFileThatShrinksIsNotPaddedWhileAnotherThreadWritesAcrossTheLock(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const large = 1 << 18
 	for name, read := range readers {
