@@ -37,12 +37,14 @@ A test that read at four offsets got zeros in every run, also after a lock. An a
 | `chown(-1, -1)` on the file | chosen |
 
 For a change of attributes the kernel locks the inode, so no write is under way, and it takes the size in the answer whatever has overtaken that. As an experiment we sent a notice before each such answer, and the tests still passed.
-A lock, or an `open` for reading, of a node that has shrunk returns only after that call (`shrink.go`). Other calls pay nothing for it.
+A lock, or an `open` for reading, of a node that has shrunk returns only after that call (`shrink.go`).
 
 - **The node may have no name,** or its name may lead to a newer one. So the call goes to a name in the root that is too long for any entry, and spells the node's number. Only the mount's own thread gets an answer for it.
 - **A killed mount [would wait for its own call](a-killed-mount-waited-for-its-own-stat.md).** That thread has its own table of descriptors, without `/dev/fuse` (`kernel/caller.go`). So the connection ends with the other threads, and no shell is needed.
   It keeps the descriptors of Go's poller, which the runtime uses from any thread. There is one such thread, so a write that stalls on one shrunk file delays the locks and opens of other shrunk files.
-- **Until the call has ended, a short read of pages fails with `EIO`.** It cannot wait, as the kernel needs that page to cut it. This can meet a thread that reads the end while another's lock or save moves the descriptor.
+- **A short read of pages waits for the call for up to a second, and then fails with `EIO`,** as the kernel may need that page to cut it. This can meet a thread that reads the end while another's lock or save moves the descriptor.
+- **A save, or a request for the size, that moves a reader waits as long,** since the kernel may have locked the inode for it. So a seek to the end of a followed log should take a second when it finds that truncated.
+  The first version forgot such logs, and their reader got `EIO` (`TestADescriptorFollowsALogThatIsTruncated`).
 - **The call needs the mount's folder.** If that was covered, moved or detached, the lock or the `open` fails with `ESTALE`, and the next lookup gets a new inode.
 
 A wrong guess: a new test, whose thread writes from before the lock, once read the old length, and we suspected the kernel. There were no zeros in it. Another test's child had closed a copy of the descriptor, which saved the unlocked write with its whole version.

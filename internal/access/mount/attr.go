@@ -160,6 +160,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		}
 		if f.isOpen(n) {
 			followed := f.followAppends(ctx, n)
+			f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
 				if err := f.settleEnd(ctx, n, h, followed); err != nil {

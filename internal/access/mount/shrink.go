@@ -67,7 +67,7 @@ func (f *fileSystem) syncSize(n *node) error {
 	return nil
 }
 
-// lowerSizeForReaders is lowerSize for a request during which the kernel may have locked the inode. So the wait has a limit.
+// lowerSizeForReaders is lowerSize for a request during which the kernel may have locked the inode or a page. So the wait has a limit.
 func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
 	if !f.mayBePadded(n) {
 		return
@@ -82,14 +82,14 @@ func (f *fileSystem) lowerSizeForReaders(ctx context.Context, n *node) {
 	}
 }
 
-// checkPadding fails a read of pages that has come back short, if the kernel might show zeros for the rest. It cannot
-// wait, as the kernel needs those pages to lower a size. If that was reading ahead, it asks again for the one that it needs.
-func (f *fileSystem) checkPadding(n *node) error {
-	if !f.mayBePadded(n) {
-		return nil
+// checkPadding fails a read of pages that has come back short, if the kernel might show zeros for the rest. Its wait has
+// a limit, as the kernel may need those pages to lower the size. If that was reading ahead, it asks again for the one that it needs.
+func (f *fileSystem) checkPadding(ctx context.Context, n *node) error {
+	f.lowerSizeForReaders(ctx, n)
+	if f.mayBePadded(n) {
+		return syscall.EIO
 	}
-	go func() { _ = f.syncSize(n) }() // It logs a failure.
-	return syscall.EIO
+	return nil
 }
 
 // lookupForSync answers the lookup by which kernel.Conn.SyncSize reaches a node, and reports whether this is one.
