@@ -12,8 +12,8 @@ Many made under half the saves of a run at 17496af, so they are weaker evidence.
 
 **An `msync` failed with `EIO`, and the next holder read its change** (seed 983761). That is a wrong answer: a program that repeats the change makes it twice. The save had applied when the mount was paused for 3 s.
 When it woke, another program's lock was found lost, and that program's writes were dropped. `reportDropped` then fails every `fsync` on the mount until that lock is released, whoever calls it and whether or not the file is saved.
-`fsync-fails-for-a-saved-append-beside-a-lost-lock` shows it with an append: it passes at ee36c88, and fails at c890726. It is marked as open.
-Failing only the holder's own process would end this case. That was not tried, and a child's `sync FILE` would then miss the loss of its parent's writes to that file, unless the mount went by the file too.
+`fsync-fails-for-a-saved-append-beside-a-lost-lock` shows it with an append: it passes at ee36c88, and fails at c890726.
+It was fixed after these runs: a lock now remembers which files' writes were dropped, and only an `fsync` of one of those fails. Failing only the holder's own process would have had a child's `sync FILE` miss the loss of its parent's writes.
 
 **A rewrite fails with `EIO` because of a lock that has nothing to do with it.** Two machines rewrote one file with `O_TRUNC`, and neither took a lock. The later `close` or `fsync` failed, where the last to close should win.
 No lock was lost, so nothing excuses that. It came with c8c6f11, which keeps a late truncation from erasing any save that had a fence. But every update of a mount is fenced by all of that mount's locks.

@@ -55,8 +55,8 @@ type fileLock struct {
 	// through has the ranges by the handle that each was last taken through. The kernel may
 	// give a closed file's number as an owner to another before it reports that close.
 	through map[uint64][]client.Range
-	// droppedWrites is set when writes under it are given up, until an unlock has reported that.
-	droppedWrites bool
+	// dropped has the nodes whose writes under it were given up, until an unlock has reported that.
+	dropped []*node
 	// outdated is set once it is lost, and its node is known not to show the newest version.
 	outdated bool
 }

@@ -198,7 +198,9 @@ func (n *node) dropFenced() {
 		return
 	}
 	for _, l := range n.draft.fences {
-		l.droppedWrites = l.droppedWrites || n.endsWith(l)
+		if n.endsWith(l) {
+			l.dropped = appendNew(l.dropped, n)
+		}
 	}
 	n.dropWrites()
 }
@@ -326,15 +328,17 @@ func (f *fileSystem) continuesDropped(n *node, by author) bool {
 	})
 }
 
-// reportDropped is checkDropped for an fsync, which also covers what a lock's holder has written
-// through other handles. A close does not count as a report, as it may be a child's.
+// reportDropped is checkDropped for an fsync, which also covers what was written to its file under a lock
+// through other handles. Other files' losses are not its to report: its own writes are saved, and its caller might repeat them.
+// A close does not count as a report, as it may be a child's.
 func (f *fileSystem) reportDropped(n *node, handle uint64) error {
 	err := f.checkDropped(n, handle)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.noteTold(handle)
+	isSameFile := func(other *node) bool { return other == n || other.lockedAs() == n.lockedAs() }
 	for _, l := range f.locks {
-		if l.droppedWrites && (l.lost() || l.key.file == n.lockedAs()) {
+		if slices.ContainsFunc(l.dropped, isSameFile) {
 			return errDropped
 		}
 	}

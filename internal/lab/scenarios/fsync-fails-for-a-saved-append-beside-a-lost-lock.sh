@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A program of Alice's appends a line, which is saved. Another of hers then loses a lock, and its writes.
 # The first one's fsync must not fail, or it would append that line again.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 mount_as alice; mount=$!
