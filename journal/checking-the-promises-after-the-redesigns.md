@@ -1,7 +1,7 @@
 # Checking the promises after the redesigns
 
 The mount, the servers' recovery and the notes were redesigned after ee36c88. So the [recorders](../internal/lab/promises/README.md) were run again, on new random seeds and each seed once:
-21 runs of a cluster, 11 of mounts with the recorder as it was first written, and 10 with the present one. The cluster's recorder was also in its first form, which has fewer profiles and rules.
+21 runs of a cluster, 13 of mounts with the recorder as it was first written, and 11 with the present one. The cluster's recorder was also in its first form, which has fewer profiles and rules.
 No run found lost data, a false alarm or a hidden fork. They found three bugs: an `msync` that failed though its change was saved, rewrites that fail for a stranger's lock, and a node that would not stop.
 Only the last is fixed, **so the recorders of mounts do not hold on the newest code.**
 
@@ -36,7 +36,7 @@ The copy was paused for 27 s with an update in flight. Its twin went on, and the
 and the third behind one of those. They were rightly not made again, since they may rest on it (promise 15). `Device.signAgain` reads the same at ee36c88; the case was not run there.
 The rule has no excuse for it, and was left as it is. So a long run of `retention` can fail with no bug.
 
-**The first recorder of mounts fails its rule of patience**, in every run. Apart from those rewrites, 624 calls broke it. It excuses `EIO` only for the holder of a lost lock, and a lost lock now
+**The first recorder of mounts fails its rule of patience**, in every run. Apart from those rewrites, 638 calls broke it. It excuses `EIO` only for the holder of a lost lock, and a lost lock now
 [fences the whole mount](fencing-the-whole-mount.md). The requirements allow that, and `ESTALE` for a removed file, which no violation needed. No other rule of it failed.
 Each call was checked against the record by a script. Each had `EIO`, and its mount's log named a lost lock during the call, or refused a save for one then and named it within three seconds of the call.
 
@@ -92,6 +92,9 @@ Each run has one minute of faults.
 | present | 983761 | 941d99b | 123 to 108 | 13,966 | **a change that had failed was read** |
 | present | 274661 | 941d99b | 105 to 124 | 14,245 | **patience: 6 rewrites failed** |
 | first | 349438 | 941d99b | 124 to 123 | 17,816 | **patience: 3 rewrites failed**, and 7 calls for a lost lock |
+| first | 824418 | f2fbe5d | 66 to 80 | 14,876 | **patience: 10 rewrites failed**, and 12 calls for a lost lock |
+| first | 671634 | f2fbe5d | 66 to 79 | 14,317 | **patience: 3 rewrites failed**, and 2 calls for a lost lock |
+| present | 952056 | f2fbe5d | 66 to 72 | 14,985 | **patience: 3 rewrites failed** |
 | first | 978862 | bacf33d | 110 to 207 | 7,489 | patience: 4 calls, all for a lost lock |
 | first | 637048 | bacf33d | 207 to 174 | 11,686 | patience: 37 calls, all for a lost lock |
 | first | 106559 | bacf33d | 169 to 107 | 14,014 | patience: 260 calls, all for a lost lock |
