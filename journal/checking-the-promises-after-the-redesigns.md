@@ -118,3 +118,17 @@ The profiles for power, damage, full disks, crowds, floods, commands and recover
 [The list](../internal/lab/promises/LIST.md) has 31 new promises. Two old ones are replaced by root keys. Several bugs of ee36c88 are now documented as limits, which does not make their promises true:
 [the results](../internal/lab/promises/RESULTS.md) call those "limited", and not "held".
 The tests in the rows that are new or have changed were run once, at 42b3166 or later, and passed. Each test that was expected to fail showed its bug.
+
+## What the redesigns cost at the peak
+
+`dev load --generate peak --duration 20s`, with default settings and a new seed for each run, in turn on one otherwise idle machine of 32 cores. Nothing failed, was wrong or lost, or raised an alarm.
+
+| | p99 of reads, ms | p99 of saves, ms | CPU for an operation, clients and nodes, µs | overhead for an operation, bytes |
+| --- | --- | --- | --- | --- |
+| ee36c88 | 459, 460, 426 | 493, 509, 488 | 482, 473, 471 | 3,616, 3,723, 3,701 |
+| 6fdba02 | 494, 522, 583 | 567, 579, 654 | 478, 475, 473 | 3,861, 4,088, 3,783 |
+
+So the median run's p99 is 14% worse, with the same CPU and 4% more bytes. The cause was not looked for. The larger handshake of ML-KEM and the nodes' background count are guesses.
+On a mount 30 ms away, `ls -l` of 60 files took 29 s in one run on a busy machine, where ee36c88 took 21: `stat` now makes one more read.
+
+The log's simulation passed a million more schedules, seeds 7,000,000 to 7,999,999, at f1d9e6f. pjdfstest, fsx and fsstress passed by default and with `--writeback` at 917631d, before the fix of `fsync`.

@@ -171,8 +171,12 @@ func thaw(t *testing.T, ctx context.Context, dir string, restore bool) string {
 }
 
 func read(t *testing.T, ctx context.Context, dir, addr string) {
+	var rootKeys client.RootKeys // a home remembers where its key was when it was frozen
+	if _, err := os.Stat(filepath.Join(dir, "root-key")); err == nil {
+		rootKeys.Files = []string{filepath.Join(dir, "root-key")}
+	}
 	open := func(user string) *client.Client {
-		c, err := client.Open(ctx, client.Options{Home: filepath.Join(dir, "users", user), Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+		c, err := client.Open(ctx, client.Options{Home: filepath.Join(dir, "users", user), RootKeys: rootKeys, Dial: func(ctx context.Context, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}})
 		ok(t, err)

@@ -81,6 +81,13 @@ type userLimits struct {
 
 func (s *Store) serve(conn *wire.Conn, budget *wire.MemoryBudget, answer wire.LargeHandler) {
 	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
+	whileOpen := func(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
+		if err := s.ctx.Err(); err != nil { // The function above runs some time after Close has returned.
+			conn.Close()
+			return nil, err
+		}
+		return answer(kind, request, loan)
+	}
 	limit := clientCalls
 	if s.fromNode(conn) {
 		limit, budget = nodeCalls, nil // or two nodes' uploads could wait for each other
@@ -89,7 +96,7 @@ func (s *Store) serve(conn *wire.Conn, budget *wire.MemoryBudget, answer wire.La
 		if slices.Contains(nodesOnly, kind) && !s.fromNode(conn) {
 			return nil, errNodesOnly
 		}
-		result, err := answer(kind, request, loan)
+		result, err := whileOpen(kind, request, loan)
 		for _, known := range blockrpc.Refusals {
 			if errors.Is(err, known) {
 				return result, known
