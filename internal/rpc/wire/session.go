@@ -28,6 +28,7 @@ const (
 	KindPause  // Pause, from the node
 
 	KindChecking // nothing, from the node: its work on an update's blocks has advanced
+	KindBusy     // Declined, from the node
 )
 
 // Limits of a request.
@@ -159,7 +160,7 @@ type Reason uint8
 
 const (
 	NotReady    Reason = iota // it is catching up or cut off: try another
-	Busy                      // its queues are full: wait, then try again
+	Busy                      // other nodes have more time: try one of them
 	NotEnrolled               // the policy does not know the device, or has revoked it
 	BadRequest
 )
@@ -176,6 +177,24 @@ func (r *SessionRefusal) Code(c *codec.Coder) {
 }
 
 func (r *SessionRefusal) Error() string { return Refusal(r.Detail).Error() }
+
+// Declined names a request that a busy node has dropped. The session goes on, and the client sends it again.
+type Declined struct {
+	Reads []uint64 // by their ids
+	// Counter, if not 0, is that of a counted structure. The node ignores all later ones until it comes again.
+	Counter      uint32
+	Milliseconds uint32 // to wait first
+	Detail       string
+}
+
+func (d *Declined) Code(c *codec.Coder) {
+	codec.Each(c, &d.Reads, format.MaxQueries, codec.Uint[uint64])
+	codec.Uint(c, &d.Counter)
+	codec.Uint(c, &d.Milliseconds)
+	c.String(&d.Detail, 1024)
+}
+
+func (d *Declined) Error() string { return Refusal(d.Detail).Error() }
 
 // Nothing is the body of a frame that needs none.
 var Nothing = codec.Func(func(*codec.Coder) {})
