@@ -130,6 +130,12 @@ func TestMetricsAndHealth(t *testing.T) {
 		}
 	}
 	s.holds(metrics, `\nforkguard_node_leader 1`, `\nforkguard_node_saves_total [1-9]`, `\nforkguard_client_alarm 0`)
+	for _, counter := range []string{"log_syncs", "signatures_made", "signatures_checked"} {
+		s.holds(metrics, `\nforkguard_node_`+counter+`_total [1-9]`)
+	}
+	for _, stage := range []string{"read", "read_order", "save", "save_answer", "reply", "apply", "log_sync"} {
+		s.holds(metrics, `\nforkguard_node_stage_seconds_bucket\{stage="`+stage+`",le="10"\} [1-9]`)
+	}
 
 	// Every alert rests on metrics that exist, and has a runbook.
 	rules, _ := os.ReadFile("../../deploy/alerts.yml")

@@ -6,17 +6,21 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
+	"forkguard.dev/forkguard/internal/server/raftlog/wal"
+	"forkguard.dev/forkguard/internal/sys/latency"
 )
 
 // Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
 func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 	handle(mux, collector{"forkguard_node_", func() []metric {
-		return append(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest())...)
+		return slices.Concat(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest()), workMetrics(n.Meters()))
 	}},
 		func() bool { return !n.Stats().Log.Stopped },
 		func(context.Context) error {
@@ -24,7 +28,8 @@ func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 				return errors.New(cmp.Or(s.Trouble(), "it is catching up"))
 			}
 			return nil
-		})
+		},
+		nodeStages(n.Meters()))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -49,6 +54,7 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"vouching_sessions", float64(front.ActiveVouchers), "Clients that replay epochs as they come, to vouch."},
 		{"reads_total", float64(front.Reads), "Reads answered."},
 		{"saves_total", float64(front.Saves), "Updates and seals answered."},
+		{"declined_total", float64(front.Declined), "Operations that it had no room for, and that clients send again."},
 		{"voids_total", float64(front.Voids), "Updates that were ordered as not saved."},
 		{"replayed_epochs_total", float64(front.Replayed), "Epochs sent to clients to replay."},
 		{"peers_down", float64(blocks.NodesDown), "Other nodes that do not answer."},
@@ -65,6 +71,26 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"disk_full", boolValue(blocks.Full), "1 if the disk is down to its reserve."},
 		{"disk_bytes", float64(disk.Blocks) * float64(disk.Bsize), "Size of the disk."},
 		{"disk_free_bytes", float64(disk.Bavail) * float64(disk.Bsize), "Free space on the disk."},
+	}
+}
+
+func nodeStages(m *frontend.Meters) stages {
+	byLabel := map[string]*latency.Histogram{"reply": &m.Reply, "apply": &m.Apply, "checkpoint": &m.Checkpoint, "log_sync": &wal.Syncs}
+	for kind, s := range map[string]*frontend.Stages{"read": &m.Reads, "save": &m.Saves} {
+		byLabel[kind] = &s.Total
+		byLabel[kind+"_prepare"] = &s.Prepare
+		byLabel[kind+"_order"] = &s.Order
+		byLabel[kind+"_answer"] = &s.Answer
+	}
+	return stages{"forkguard_node_stage_seconds", "The time of each stage of the node's work.", byLabel}
+}
+
+func workMetrics(m *frontend.Meters) []metric {
+	syncs, _, _ := wal.Syncs.Read()
+	return []metric{
+		{"log_syncs_total", float64(syncs), "Syncs of the log, which are those that operations wait for."},
+		{"signatures_made_total", float64(m.Signed.Load()), "Heads signed."},
+		{"signatures_checked_total", float64(m.Checked.Load()), "Devices' signatures checked, handshakes aside."},
 	}
 }
 

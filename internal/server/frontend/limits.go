@@ -2,12 +2,10 @@ package frontend
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/sys/heap"
@@ -218,19 +216,35 @@ func (s *session) account(bytes, reads int) {
 	s.limits.reads += reads
 }
 
-var errUnread = errors.New("the user's devices have too many replies to take")
+// reserveUnsent reports whether a frame of about size bytes may be sent, given what is on its way
+// to the user. If so, the caller must call sent afterwards.
+func (s *userLimits) reserveUnsent(size int) bool {
+	if size <= freeUnsent || s.unsent.Add(int64(size)) <= userUnsent {
+		return true
+	}
+	s.sent(size)
+	return false
+}
 
-// send is conn.Send for a frame of about size bytes. It fails, and does not wait,
-// if too much is on its way to the user.
-func (s *session) send(kind wire.Kind, v codec.Value, size int) error {
+func (s *userLimits) sent(size int) {
 	if size > freeUnsent {
-		unsent := s.limits.unsent.Add(int64(size))
-		defer s.limits.unsent.Add(-int64(size))
-		if unsent > userUnsent {
-			return errUnread
+		s.unsent.Add(-int64(size))
+	}
+}
+
+// awaitUnsent waits until such a frame would fit, and tells the client meanwhile that the node lives.
+func (s *session) awaitUnsent(size int) error {
+	for s.limits.unsent.Load()+int64(size) > userUnsent {
+		if err := s.conn.Send(wire.KindHeartbeat, wire.Nothing); err != nil {
+			return err
+		}
+		select {
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		case <-time.After(heartbeatEvery):
 		}
 	}
-	return s.conn.Send(kind, v)
+	return nil
 }
 
 // chargeTime notes how long users' heavy updates have kept the node busy. The

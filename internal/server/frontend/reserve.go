@@ -24,8 +24,6 @@ const (
 	leastCharge = 256
 )
 
-var errOverAllowance = refusal(wire.Busy, "the servers' disks are full, so each user's work is rationed")
-
 // allowance returns the bytes a second that a user may add, and false if there is no limit.
 // The front's mutex is held.
 func (f *Frontend) allowance(user format.UserID) (rate int, limited bool) {
@@ -122,7 +120,7 @@ func (f *Frontend) barrierFor(user format.UserID, hash format.Hash) (ticketPosit
 	allowed := f.spendReserve(user, nil, time.Now())
 	f.mu.Unlock()
 	if !allowed {
-		return ticketPosition{}, errOverAllowance
+		return ticketPosition{}, wire.Refusal(overAllowance)
 	}
 	return f.barrier(hash)
 }

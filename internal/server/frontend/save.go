@@ -29,6 +29,7 @@ type save struct {
 	hash    format.Hash
 	size    int // in memory
 	weight  int
+	stageTimes
 
 	stored           bool   // its blocks are safe, or will be with the log
 	waitedForHolders bool   // at some time, for leases in its way
@@ -44,9 +45,10 @@ func (s *save) settled() bool {
 func (s *session) handleSave(r *wire.Request, size int) error {
 	f, structure := s.frontend, &r.Structure
 	v := &save{session: s, entry: ledger.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
+	v.arrived = time.Now()
 	v.weight = max(ledger.Weight(structure), state.StructureSize(structure)/bytesPerWeight)
 	policy := f.Ledger.Tip().State.Policy
-	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
+	if !f.verify(s.key, format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
 	}
 	if structure.View.Size == 0 || !f.Ledger.Contains(structure.View) {
@@ -109,8 +111,12 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	f, structure, now := s.frontend, &v.entry.Structure, time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if s.declinedCounter > 0 && structure.Counter > s.declinedCounter {
+		return false, nil
+	}
+	s.declinedCounter = 0
 	if len(s.saves) > wire.MaxWindow || !s.hasRoomFor(v) {
-		return false, refusal(wire.Busy, "too many updates are waiting")
+		return false, s.declineSave(structure.Counter, tooManyUpdates, now)
 	}
 	counter := f.tip.State.Vector.At(s.device.Slot())
 	follows := structure.Counter > 0 && structure.Counter <= counter
@@ -123,7 +129,7 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")
 	}
 	if structure.Counter > counter && !f.spendReserve(s.user, v, now) {
-		return false, errOverAllowance
+		return false, s.declineSave(structure.Counter, overAllowance, now)
 	}
 	s.saves = append(s.saves, v)
 	s.account(v.size, 0)
@@ -181,6 +187,7 @@ func (s *session) noteCounter(counter uint32, now time.Time) {
 		}
 		if v.appliedAt == 0 {
 			v.appliedAt = s.frontend.tip.Size()
+			v.ordered = now
 			s.markWaiting(now)
 		}
 	}

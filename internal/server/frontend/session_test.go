@@ -24,24 +24,52 @@ func TestUnansweredReadsCannotFillANodesMemory(t *testing.T) {
 	}
 	fx.Must(alice.Apply(ctx, files...))
 
-	dir, head := home.Dir(cluster.Home("bob")), alice.Status().Head
-	fs, nodes := fx.Must(dir.Settings()).Pinned()
-	conn := fx.Must(wire.NewEndpoint(fx.Must(dir.Key(nil)), nil).Dial(ctx, nodes[0].Addr, nodes[0].Key, wire.Session))
-	defer conn.Close()
-	err := conn.Send(wire.KindHello, &wire.Hello{FS: fs, Head: format.Head(head), Accepted: head.Size, VectorSize: 1})
-	send := func(times int, queries ...format.Query) {
-		for i := 0; i < times && err == nil; i++ {
-			ask := wire.ReadOptions{Quick: true, Part: format.QueryRange{SkipLast: uint8(len(queries) - 1)}}
-			err = conn.Send(wire.KindReads, &wire.Reads{Structure: format.Structure{Queries: queries}, Options: []wire.ReadOptions{ask}})
-			time.Sleep(10 * time.Millisecond)
-		}
-	}
-	if send(60, format.Query{Kind: format.List, Limit: 100}); err != nil {
-		t.Fatal(err)
+	bob := dialRaw(t, cluster, "bob")
+	list := format.Query{Kind: format.List, Limit: 100}
+	for range 60 {
+		bob.read(list)
+		time.Sleep(10 * time.Millisecond)
 	}
 	ballast := slices.Repeat([]format.Change{{Attr: format.Attr{Xattrs: make([]byte, 8000)}}}, 1000)
-	send(20, format.Query{}, format.Query{Kind: format.DryRun, Update: format.Update{Changes: ballast}})
-	if send(1000, format.Query{}); err == nil {
-		t.Error("the node holds 160 MB for one session, and takes more")
+	go func() { // the node stops reading once it cannot send
+		for bob.read(list, format.Query{Kind: format.DryRun, Update: format.Update{Changes: ballast}}) == nil {
+		}
+	}()
+	for cluster.Stats(0).Frontend.Declined == 0 {
+		if held := cluster.Frontend(0).BufferedBytes(); held > 64<<20 || bob.Context().Err() != nil {
+			t.Fatalf("the node holds %d MB for one session, and has declined nothing", held>>20)
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// A rawSession sends frames as a device, and verifies nothing.
+type rawSession struct {
+	*wire.Conn
+	key    format.PrivateKey
+	fs     format.Hash
+	view   format.Head
+	lastID uint64
+}
+
+func dialRaw(t *testing.T, cluster *inproc.Cluster, user string) *rawSession {
+	alice := cluster.Client("alice")
+	fx.Must(alice.Stat(t.Context(), "/"))
+	dir := home.Dir(cluster.Home(user))
+	fs, nodes := fx.Must(dir.Settings()).Pinned()
+	s := &rawSession{key: fx.Must(dir.Key(nil)), fs: fs, view: format.Head(alice.Status().Head)}
+	s.Conn = fx.Must(wire.NewEndpoint(s.key, nil).Dial(t.Context(), nodes[0].Addr, nodes[0].Key, wire.Session))
+	timeout := time.AfterFunc(time.Minute, func() { s.Close() })
+	t.Cleanup(func() { timeout.Reset(0) })
+	if err := s.Send(wire.KindHello, &wire.Hello{FS: fs, Head: s.view, Accepted: s.view.Size, VectorSize: 1}); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// read asks for the answer to the first query.
+func (s *rawSession) read(queries ...format.Query) error {
+	s.lastID++
+	ask := wire.ReadOptions{ID: s.lastID, Part: format.QueryRange{SkipLast: uint8(len(queries) - 1)}}
+	return s.Send(wire.KindReads, &wire.Reads{Structure: format.Structure{Queries: queries}, Options: []wire.ReadOptions{ask}})
 }

@@ -63,7 +63,7 @@ func (s *session) handleVouch(body []byte) error {
 	f, tip := s.frontend, s.frontend.Ledger.Tip()
 	var v format.Vouch
 	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() ||
-		!s.key.Signed(v.Claim(tip.State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature) {
+		!f.verify(s.key, v.Claim(tip.State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
@@ -155,7 +155,7 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 func (f *Frontend) isSigned(v *format.Vouch) bool {
 	policy := f.Ledger.Tip().State.Policy
 	d := policy.Device(v.Device)
-	return d != nil && d.Key.Signed(v.Claim(policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
+	return d != nil && f.verify(d.Key, v.Claim(policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
 }
 
 // mayBeTrue is isSigned that passes a vouch which is still early. f.mu is held.

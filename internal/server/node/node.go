@@ -71,6 +71,7 @@ type Node struct {
 	// foreignersLogged has, for each message about one, when it was last true.
 	foreignersLogged sync.Map
 
+	meters    frontend.Meters
 	blocks    *blocks.Store
 	mesh      *mesh.Mesh
 	peerConns sync.Map // of *wire.Conn: see servePeer
@@ -378,6 +379,9 @@ func (s Stats) Trouble() string {
 	}
 	return s.Log.Trouble
 }
+
+// Meters returns the node's histograms of latency, and its counts of signatures.
+func (n *Node) Meters() *frontend.Meters { return &n.meters }
 
 // Stats returns the present figures.
 func (n *Node) Stats() Stats {

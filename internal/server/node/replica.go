@@ -126,6 +126,7 @@ func (r *replica) serve(l *ledger.Ledger) {
 	f := frontend.New(frontend.Config{
 		Self: n.self, Key: n.key, Ledger: l, Log: r, Blocks: n.blocks, Census: counting, Logger: n.config.Logger,
 		Clock:      n.config.Clock,
+		Meters:     &n.meters,
 		TreeMemory: n.config.TreeMemory,
 		CatchUp:    r.markers.catchUp,
 		Broadcast:  func(news frontend.PeerMsg) { n.mesh.Send(codec.Encode(&news), news.Urgent) },
@@ -196,6 +197,7 @@ func (r *replica) Status() frontend.LogStatus {
 
 // Apply, Durable, Snapshot and Restore are the log's view of the ledger.
 func (r *replica) Apply(index uint64, encoded [][]byte) {
+	defer r.node.meters.Apply.Since(time.Now())
 	b := r.current.Load()
 	items := make([]ledger.Item, 0, len(encoded))
 	var carried [][]byte
@@ -290,7 +292,11 @@ func (r *replica) checkpoint() error {
 	}
 	err := roomFor(b.ledger.Backlog(), r.node.config.DataDir)
 	if err == nil {
+		began, before := time.Now(), b.ledger.Durable()
 		err = b.ledger.Checkpoint(r.node.blocks.Sync)
+		if b.ledger.Durable() != before {
+			r.node.meters.Checkpoint.Since(began)
+		}
 	}
 	if err != nil {
 		r.node.config.Logger.Error("cannot write a checkpoint", "error", err)

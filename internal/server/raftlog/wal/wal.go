@@ -12,8 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/sys/latency"
 )
 
 const (
@@ -100,7 +103,11 @@ func (l *Log) Append(body []byte, mark uint64, sync bool) error {
 	return nil
 }
 
+// Syncs are those of all logs in the process.
+var Syncs latency.Histogram
+
 func (l *Log) syncFile() error {
+	defer Syncs.Since(time.Now())
 	if l.syncFailed {
 		if _, err := l.write(l.file, l.unsynced, l.offset-int64(len(l.unsynced))); err != nil {
 			return err
