@@ -16,7 +16,7 @@ import (
 
 func init() { register(groupTrust, newNote, newCompare) }
 
-// briefTry is how long notes wait for silent servers, which help but are not needed.
+// briefTry is how long notes try to reach the servers, which help but are not needed.
 const briefTry = 2 * time.Second
 
 // withoutServers is withClient for work that goes on if the servers are silent.
@@ -28,6 +28,8 @@ func (a *app) withoutServers(cmd *cobra.Command, do job) error {
 		defer brief.stop()
 		if cmd.Name() == "compare" { // it may have to catch up first, while a note is good as it is
 			brief.follow(c.LastProgress, a.awaitHome)
+			// On a slow link, TCP alone can stall for longer than briefTry.
+			brief.relentOnce(func() bool { return c.Status().Node != "" }, a.timeout)
 		}
 		return do(ctx, c)
 	})

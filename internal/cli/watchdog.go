@@ -33,6 +33,9 @@ type watchdog struct {
 	lastProgress func() (verified, apparent time.Time)
 	// awaitDisk, unless nil, returns once the disk answers that the client may be waiting for.
 	awaitDisk func()
+	// Once isReached, unless nil, has been true, limitOnceReached replaces limit.
+	isReached        func() bool
+	limitOnceReached time.Duration
 }
 
 // apparentLimits is for how many limits progress may be only apparent.
@@ -54,6 +57,14 @@ func (d *watchdog) follow(lastProgress func() (verified, apparent time.Time), aw
 	defer d.mu.Unlock()
 	d.lastProgress = lastProgress
 	d.awaitDisk = awaitDisk
+}
+
+// relentOnce has the dog allow a longer silence of servers that have been reached.
+func (d *watchdog) relentOnce(isReached func() bool, limit time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.isReached = isReached
+	d.limitOnceReached = limit
 }
 
 func (d *watchdog) run(began time.Time) {
@@ -84,6 +95,9 @@ func (d *watchdog) count(began, now time.Time, length time.Duration) time.Durati
 	var verified, apparent time.Time
 	if d.lastProgress != nil {
 		verified, apparent = d.lastProgress()
+	}
+	if d.isReached != nil && d.isReached() {
+		d.limit = d.limitOnceReached
 	}
 	if d.held > 0 {
 		d.fed = now

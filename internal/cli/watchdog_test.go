@@ -60,3 +60,17 @@ func TestOnlyTheServersSilenceCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestServersThatWereReachedGetTheLongerLimit(t *testing.T) {
+	for isReached, want := range map[bool]time.Duration{false: time.Second, true: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			ctx, dog := newWatchdog(t.Context(), time.Second)
+			dog.relentOnce(func() bool { return isReached && time.Since(began) < time.Second }, time.Minute)
+			<-ctx.Done()
+			if took := time.Since(began); took != want {
+				t.Errorf("reached %v: the command ended after %v", isReached, took)
+			}
+		})
+	}
+}
