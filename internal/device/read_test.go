@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -200,4 +201,39 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	}
 	s.bob.batcher.mu.Unlock()
 	<-failed
+}
+
+// Each read used to go with its whole batch, so a busy node that ended a session got many times the load back.
+func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
+	s := newStage(t)
+	const reads = 200
+	s.locked(func(d *Device) { // so that they share structures
+		for range reads {
+			go d.sendAndAwaitRead(s.ctx, quickStat("a/b/c"))
+		}
+		for len(d.readSlots) < reads {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	s.until("all were signed", func(d *Device) bool { return len(d.reads) == reads })
+	queries := 0
+	for conn, asked := s.acceptSession(), 0; asked < reads; {
+		fx.Must(0, conn.Borrow(func(kind wire.Kind, body []byte) (keep bool, err error) {
+			var one wire.Request
+			var several wire.Reads
+			switch kind {
+			case wire.KindRequest:
+				err = codec.Decode(body, &one)
+				asked++
+			case wire.KindReads:
+				err = codec.Decode(body, &several)
+				asked += len(several.Options)
+			}
+			queries += len(one.Structure.Queries) + len(several.Structure.Queries)
+			return false, err
+		}))
+	}
+	if queries != reads {
+		t.Errorf("%d reads were sent again with %d queries", reads, queries)
+	}
 }

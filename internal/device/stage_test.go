@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ type stage struct {
 	delay func(*wire.Conn)                       // comes before each answer of the archive
 
 	answers map[wire.Kind]codec.Value // given whatever is asked
+
+	addr atomic.Value // where Bob's calls go
 }
 
 func newStage(t *testing.T) *stage {
@@ -53,6 +56,7 @@ func emptyStage(t *testing.T) *stage {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	s := &stage{Server: team.Server(), t: t, ctx: ctx, alice: team.Client(alice)}
 	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	s.addr.Store(l.Addr().String())
 	go wire.NewEndpoint(team.Node, nil).Serve(ctx, l, []wire.Service{wire.Archive}, func(c *wire.Conn) {
 		wire.ServeRPC(c, 4, func(kind wire.Kind, request []byte) (codec.Value, error) {
 			if s.delay != nil {
@@ -63,7 +67,7 @@ func emptyStage(t *testing.T) *stage {
 	})
 	s.bob = fx.Must(Open(Config{
 		Dir: t.TempDir(), Key: team.Keys[bob], FS: team.Policy.FS, Nodes: team.Policy.Nodes,
-		Endpoint: wire.NewEndpoint(team.Keys[bob], func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", l.Addr().String()) }),
+		Endpoint: wire.NewEndpoint(team.Keys[bob], func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", s.addr.Load().(string)) }),
 	}))
 	t.Cleanup(func() {
 		cancel()
@@ -72,6 +76,23 @@ func emptyStage(t *testing.T) *stage {
 		s.Close()
 	})
 	return s
+}
+
+// acceptSession lets Bob have a session after all, in place of the archive, and returns the node's end of it.
+func (s *stage) acceptSession() *wire.Conn {
+	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
+	s.t.Cleanup(func() { l.Close() })
+	conns := make(chan *wire.Conn)
+	go wire.NewEndpoint(team.Node, nil).Serve(s.ctx, l, []wire.Service{wire.Session}, func(c *wire.Conn) {
+		select {
+		case conns <- c:
+		case <-s.ctx.Done():
+		}
+		<-s.ctx.Done()
+	})
+	s.locked(func(d *Device) { d.heavyUntil = time.Now().Add(time.Hour) }) // so that he does not hang up on a slow test
+	s.addr.Store(l.Addr().String())
+	return <-conns
 }
 
 func (s *stage) archive(kind wire.Kind, request []byte) (codec.Value, error) {
