@@ -42,8 +42,8 @@ func readAlarm(dir string) (*Alarm, error) {
 }
 
 // raiseIfAlarm raises the alarm if err is one, and returns what callers should see.
-// d.mu is held.
-func (d *Device) raiseIfAlarm(err error) error {
+// The mutex is held.
+func (d *core) raiseIfAlarm(err error) error {
 	var found *verify.Alarm
 	if !errors.As(err, &found) {
 		return err
@@ -52,7 +52,7 @@ func (d *Device) raiseIfAlarm(err error) error {
 		d.improveEvidence(found)
 		return d.fatal
 	}
-	found.Amendments = d.keptAmendments()
+	found.Amendments = d.evidence.keptAmendments()
 	a := &Alarm{found.Reason, filepath.Join(d.config.Dir, alarmFile), found.Evidence}
 	if err := storeAlarm(d.config.Dir, found); err != nil {
 		a.Reason += fmt.Sprintf(" (the evidence could not be saved: %v)", err)
@@ -66,13 +66,13 @@ func (d *Device) raiseIfAlarm(err error) error {
 }
 
 // improveEvidence replaces the evidence of a standing alarm if that proves nothing to others,
-// and the new does. Servers could otherwise spoil it by raising the first alarm themselves. d.mu is held.
-func (d *Device) improveEvidence(found *verify.Alarm) {
+// and the new does. Servers could otherwise spoil it by raising the first alarm themselves. The mutex is held.
+func (d *core) improveEvidence(found *verify.Alarm) {
 	var standing *Alarm
 	if !errors.As(d.fatal, &standing) {
 		return
 	}
-	found.Amendments = d.keptAmendments()
+	found.Amendments = d.evidence.keptAmendments()
 	var kept verify.Alarm
 	data, _ := os.ReadFile(standing.Path) // what cannot be read proves nothing
 	if codec.Decode(data, &kept) == nil && proves(&kept) || !proves(found) {

@@ -27,7 +27,7 @@ func TestADeviceWithAnAlarmChangesNothingMore(t *testing.T) {
 	_, _, leaseErr := s.bob.AcquireExclusiveLease(s.ctx, nil, team.Policy.KeyVersion)
 	_, compareErr := s.bob.Compare(s.ctx, noteOf(s.alice))
 	var countErr error
-	s.locked(func(d *Device) { _, countErr = d.signCounted(seal, new(Draft)) })
+	s.locked(func(d *Device) { _, countErr = d.pipeline.signCounted(seal, new(Draft)) })
 	for what, err := range map[string]error{
 		"a reply": s.send(s.Answer(c, nil, s.Size(), nil)),
 		"a lock":  lockErr, "a lease": leaseErr, "a comparison": compareErr, "a seal": countErr,

@@ -28,8 +28,8 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 			}
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeouts/2*callTimeout)
-		_, err := s.bob.consistencyProof(ctx, 1, s.Head(1))
-		if cancel(); err != nil || calls.Load() != want || s.bob.badAnswers > 0 {
+		_, err := s.bob.history.consistencyProof(ctx, 1, s.Head(1))
+		if cancel(); err != nil || calls.Load() != want || s.bob.session.badAnswers > 0 {
 			t.Errorf("%d calls and not %d: %v", calls.Load(), want, err)
 		}
 	}
@@ -38,8 +38,8 @@ func TestACallIsRepeatedOnlyIfItsNodeFallsSilent(t *testing.T) {
 func TestANodeCannotHoldACallForEverWithBeats(t *testing.T) {
 	s := newStage(t)
 	s.delay = func(c *wire.Conn) { beat(c, time.Hour) }
-	caller := fx.Must(s.bob.dialArchive(s.ctx, 0, callTimeout))
-	ctx, cancel := s.bob.archive.callContext(s.ctx, caller, 100*time.Millisecond)
+	caller := fx.Must(s.bob.history.dialArchive(s.ctx, 0, callTimeout))
+	ctx, cancel := s.bob.history.archive.callContext(s.ctx, caller, 100*time.Millisecond)
 	defer cancel()
 	if caller.Call(ctx, wire.CallGrants, nil, nil); s.ctx.Err() != nil {
 		t.Error("it did")

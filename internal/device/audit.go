@@ -41,7 +41,7 @@ func (d *Device) Audit() *Audit { return &Audit{device: d, home: d.config.Dir} }
 // archiveOnlyTwin returns a twin of d that can only call the archive, and does so whatever
 // alarm d holds. The caller drops its connection.
 func (d *Device) archiveOnlyTwin() *Device {
-	twin := &Device{config: d.config}
+	twin := newDevice(d.config)
 	twin.knownPolicy.Store(d.KnownPolicy())
 	return twin
 }
@@ -76,7 +76,7 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 		goal = earlier.Evidence.FalseEpoch.Signed
 	}
 	asker := d.archiveOnlyTwin()
-	defer asker.archive.drop(nil)
+	defer asker.history.archive.drop(nil)
 	lie, err := a.replay(ctx, asker, &goal, renew, progress)
 	if errors.Is(err, ErrLostHistory) { // which would say that the goal has been reached
 		err = fmt.Errorf("%v, and show no state after it", err)
@@ -86,8 +86,8 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	}
 	switch {
 	case lie != nil:
-		asker.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
-		return d.raiseAuditAlarm(lie)
+		asker.history.gatherVouches(ctx, d, lie.Evidence.FalseEpoch)
+		return d.history.raiseAuditAlarm(lie)
 	case earlier != nil:
 		return errors.Join(earlier, err, a.errGaps())
 	}
@@ -104,8 +104,8 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 	refusals := 0
 	for err == nil && lie == nil && a.Head.Size < goal.Head().Size {
 		end := goal.Head().Size
-		_, err = callArchive(ctx, asker, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
-			rest, err := asker.consistencyProof(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
+		_, err = callArchive(ctx, &asker.history, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
+			rest, err := asker.history.consistencyProof(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
 			if err != nil {
 				return err
 			}
@@ -130,7 +130,7 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 			refusals = 0
 		case refusals+1 < len(asker.nodes()): // that is only one node's word
 			refusals++
-			asker.askNextNode()
+			asker.history.askNextNode()
 			err = nil
 		default:
 			refusals = 0
@@ -142,25 +142,25 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 }
 
 // askNextNode makes an asker's next call go to another node.
-func (d *Device) askNextNode() {
-	d.archive.drop(nil)
-	d.archive.mu.Lock()
-	last := d.archive.node
-	d.archive.mu.Unlock()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.node = last + 1
+func (hi *history) askNextNode() {
+	hi.archive.drop(nil)
+	hi.archive.mu.Lock()
+	last := hi.archive.node
+	hi.archive.mu.Unlock()
+	hi.mu.Lock()
+	defer hi.mu.Unlock()
+	hi.session.node = last + 1
 }
 
 // start goes to the horizon, which must lie ahead.
 func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
 	ask := a.askRenewing(asker, 1, goal, renew)
-	_, err := callArchiveWith(ctx, asker, wire.CallHorizon, ask, func(e *proof.Horizon) error {
-		policy, err := asker.policyOf(ctx, &e.Header)
+	_, err := callArchiveWith(ctx, &asker.history, wire.CallHorizon, ask, func(e *proof.Horizon) error {
+		policy, err := asker.history.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
 		}
-		h, err := a.device.checkHorizon(e, goal.Head(), policy)
+		h, err := a.device.history.checkHorizon(e, goal.Head(), policy)
 		if err != nil {
 			return err
 		}
@@ -186,8 +186,8 @@ func (a *Audit) goOnFrom(r *verify.Replayer) {
 }
 
 // consistencyProof returns what the history at a head was at a size that it covers.
-func (d *Device) consistencyProof(ctx context.Context, size uint64, head format.Head) (*proof.Consistency, error) {
-	return callArchive(ctx, d, wire.CallConsistency, &wire.Range{From: size, To: head.Size}, func(p *proof.Consistency) error {
+func (hi *history) consistencyProof(ctx context.Context, size uint64, head format.Head) (*proof.Consistency, error) {
+	return callArchive(ctx, hi, wire.CallConsistency, &wire.Range{From: size, To: head.Size}, func(p *proof.Consistency) error {
 		if p.Size != size || !p.Of(head) {
 			return fmt.Errorf("%w: it is about another history than this device's", verify.ErrProof)
 		}
@@ -197,15 +197,15 @@ func (d *Device) consistencyProof(ctx context.Context, size uint64, head format.
 
 // gatherVouches adds to the evidence, as far as the servers let it, the earliest
 // vouch of each device among those that holder or a node has kept.
-func (d *Device) gatherVouches(ctx context.Context, holder *Device, lie *verify.FalseEpoch) {
+func (hi *history) gatherVouches(ctx context.Context, holder *Device, lie *verify.FalseEpoch) {
 	ctx, cancel := context.WithTimeout(ctx, maxTimeoutScale*callTimeout)
 	defer cancel()
 	holder.mu.Lock()
-	vouches := holder.lastVouches()
+	vouches := holder.evidence.lastVouches()
 	holder.mu.Unlock()
 	limit, stop := context.WithTimeout(ctx, callTimeout)
 	defer stop()
-	if kept, err := callArchive(limit, d, wire.CallVouches, nil, func(*wire.Vouches) error { return nil }); err == nil {
+	if kept, err := callArchive(limit, hi, wire.CallVouches, nil, func(*wire.Vouches) error { return nil }); err == nil {
 		vouches = append(vouches, *kept...)
 	}
 	slices.SortFunc(vouches, func(a, b format.Vouch) int { return cmp.Compare(a.Base, b.Base) })
@@ -215,24 +215,24 @@ func (d *Device) gatherVouches(ctx context.Context, holder *Device, lie *verify.
 			continue
 		}
 		limit, stop := context.WithTimeout(ctx, callTimeout)
-		p, err := callArchive(limit, d, wire.CallConsistency, &wire.Range{From: size, To: v.Size}, func(*proof.Consistency) error { return nil })
+		p, err := callArchive(limit, hi, wire.CallConsistency, &wire.Range{From: size, To: v.Size}, func(*proof.Consistency) error { return nil })
 		if stop(); err != nil {
 			continue
 		}
-		if vouched := (proof.VouchProof{Vouch: v, After: p.After}); lie.CoveredBy(&vouched, d.KnownPolicy()) {
+		if vouched := (proof.VouchProof{Vouch: v, After: p.After}); lie.CoveredBy(&vouched, hi.KnownPolicy()) {
 			lie.Vouches, named[v.Device] = append(lie.Vouches, vouched), true
 		}
 	}
 }
 
 // raiseAuditAlarm raises an audit's alarm, or keeps its evidence beside an earlier one.
-func (d *Device) raiseAuditAlarm(lie *verify.Alarm) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.fatal == nil {
-		return d.raiseIfAlarm(lie)
+func (hi *history) raiseAuditAlarm(lie *verify.Alarm) error {
+	hi.mu.Lock()
+	defer hi.mu.Unlock()
+	if hi.fatal == nil {
+		return hi.raiseIfAlarm(lie)
 	}
-	lie.Amendments = d.keptAmendments()
-	a := &Alarm{lie.Reason, filepath.Join(d.config.Dir, auditFile), lie.Evidence}
+	lie.Amendments = hi.evidence.keptAmendments()
+	a := &Alarm{lie.Reason, filepath.Join(hi.config.Dir, auditFile), lie.Evidence}
 	return errors.Join(a, durable.WriteFile(a.Path, codec.Encode(lie)))
 }

@@ -36,13 +36,13 @@ func replayBytes(epochs []proof.Epoch) (bytes int) {
 
 // observeProgress is told of the verified bytes that have moved a pick on. They count
 // for that pick and for those that wait behind it. They never count for an older
-// one, which the servers may be refusing. d.mu is held.
-func (s *spotCheckState) observeProgress(p *pick, bytes int, now time.Time) {
+// one, which the servers may be refusing. The mutex is held.
+func (sc *spotChecker) observeProgress(p *pick, bytes int, now time.Time) {
 	if bytes >= largeExcerpt {
-		s.lastLarge = now
+		sc.lastLarge = now
 	}
 	earned := time.Duration(bytes) * time.Second / fairByteRate
-	for _, waiting := range s.picks[slices.Index(s.picks, p):] {
+	for _, waiting := range sc.picks[slices.Index(sc.picks, p):] {
 		waiting.extend(earned, now)
 	}
 }
@@ -60,20 +60,20 @@ func (p *pick) extend(by time.Duration, now time.Time) {
 
 // turnAt returns the time until which a pick must wait for older ones. A late pick
 // neither waits nor is waited for, since a node may take long to rebuild its states.
-// d.mu is held.
-func (s *spotCheckState) turnAt(p *pick) time.Time {
-	older := s.picks[:slices.Index(s.picks, p)]
+// The mutex is held.
+func (sc *spotChecker) turnAt(p *pick) time.Time {
+	older := sc.picks[:slices.Index(sc.picks, p)]
 	if p.late || !slices.ContainsFunc(older, func(other *pick) bool { return !other.late }) {
 		return time.Time{}
 	}
-	return s.lastLarge.Add(pickOverdue)
+	return sc.lastLarge.Add(pickOverdue)
 }
 
-// awaitTurn returns when a pick may ask for an excerpt, or the device stops. d.mu is held.
-func (d *Device) awaitTurn(p *pick) {
-	for d.fatal == nil && d.ctx.Err() == nil && time.Now().Before(d.turnAt(p)) {
-		ctx, cancel := context.WithDeadline(d.ctx, d.turnAt(p))
-		d.await(ctx, func() bool { return d.turnAt(p).IsZero() })
+// awaitTurn returns when a pick may ask for an excerpt, or the device stops. The mutex is held.
+func (sc *spotChecker) awaitTurn(p *pick) {
+	for sc.fatal == nil && sc.ctx.Err() == nil && time.Now().Before(sc.turnAt(p)) {
+		ctx, cancel := context.WithDeadline(sc.ctx, sc.turnAt(p))
+		sc.await(ctx, func() bool { return sc.turnAt(p).IsZero() })
 		cancel()
 	}
 }

@@ -6,8 +6,8 @@ import (
 )
 
 // openPicks returns some that were all drawn at one time.
-func openPicks(count int, drawn time.Time) *spotCheckState {
-	s := new(spotCheckState)
+func openPicks(count int, drawn time.Time) *spotChecker {
+	s := new(spotChecker)
 	for range count {
 		s.picks = append(s.picks, &pick{drawn: drawn, due: drawn.Add(pickOverdue)})
 	}
@@ -15,7 +15,7 @@ func openPicks(count int, drawn time.Time) *spotCheckState {
 }
 
 // feed gives a pick some bytes each second, and returns when another one is overdue.
-func feed(s *spotCheckState, fed, watched *pick, bytes int) time.Duration {
+func feed(s *spotChecker, fed, watched *pick, bytes int) time.Duration {
 	for now := watched.drawn; now.Sub(watched.drawn) < time.Hour; now = now.Add(time.Second) {
 		if now.After(watched.due) {
 			break

@@ -14,13 +14,13 @@ import (
 // maxPause is as long as a node would hold an update back.
 const maxPause = 16 * time.Second
 
-// pauseFor is called, with d.mu held, when a node asks for a pause. It replaces any earlier pause.
+// pauseFor is called, with the mutex held, when a node asks for a pause. It replaces any earlier pause.
 // A device that pauses awaits no answer, and so would never leave a node that asked again and again.
 // So a pause must end within maxPause of the structure that earned it. And if it ends later than a node may
 // take to answer, the device spends it at another node.
-func (d *Device) pauseFor(p wire.Pause) {
-	spent := time.Since(d.heavySettled)
-	if slices.ContainsFunc(d.inFlight, func(f *signedOp) bool { return !f.op.IsLight() }) {
+func (pl *pipeline) pauseFor(p wire.Pause) {
+	spent := time.Since(pl.heavySettled)
+	if slices.ContainsFunc(pl.inFlight, func(f *signedOp) bool { return !f.op.IsLight() }) {
 		spent = 0
 	}
 	if spent >= maxPause {
@@ -28,31 +28,31 @@ func (d *Device) pauseFor(p wire.Pause) {
 	}
 	length := min(time.Duration(p.Milliseconds)*time.Millisecond, maxPause-spent)
 	if spent+length > stalledFor {
-		d.hangUp()
+		pl.session.hangUp()
 	}
-	if d.pauseEnd != nil {
-		d.pauseEnd.Stop()
+	if pl.pauseEnd != nil {
+		pl.pauseEnd.Stop()
 	}
 	var end *time.Timer
 	end = time.AfterFunc(length, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if d.pauseEnd != end {
+		pl.mu.Lock()
+		defer pl.mu.Unlock()
+		if pl.pauseEnd != end {
 			return
 		}
-		d.pauseEnd = nil
-		d.wakeWaiters()
-		if len(d.takes) > 0 {
-			d.renewSoon()
+		pl.pauseEnd = nil
+		pl.wakeWaiters()
+		if len(pl.holder.takes) > 0 {
+			pl.holder.renewSoon()
 		}
 	})
-	d.pauseEnd = end
+	pl.pauseEnd = end
 }
 
-func (d *Device) paused() bool { return d.pauseEnd != nil }
+func (pl *pipeline) paused() bool { return pl.pauseEnd != nil }
 
 // pausesUpdates is false while a lease is ending. Its release may wait for deferred
 // updates, which are lost if a recalled lease runs out first.
-func (d *Device) pausesUpdates() bool {
-	return d.paused() && !slices.ContainsFunc(d.holds, func(h *Hold) bool { return h.ending })
+func (pl *pipeline) pausesUpdates() bool {
+	return pl.paused() && !slices.ContainsFunc(pl.holder.holds, func(h *Hold) bool { return h.ending })
 }

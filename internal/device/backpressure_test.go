@@ -13,23 +13,23 @@ func TestANodeCannotPauseADeviceForEver(t *testing.T) {
 	s := newStage(t)
 	long := wire.Pause{Milliseconds: uint32(maxPause.Milliseconds())}
 	s.locked(func(d *Device) {
-		d.pauseFor(long)
-		if d.paused() {
+		d.pipeline.pauseFor(long)
+		if d.pipeline.paused() {
 			t.Fatal("a device that has signed nothing pauses")
 		}
 	})
 	fx.Must(s.wait(s.submit(fx.Write("f", 1))))
 	s.locked(func(d *Device) {
-		d.pauseFor(long)
-		if !d.paused() {
+		d.pipeline.pauseFor(long)
+		if !d.pipeline.paused() {
 			t.Error("a device does not pause after an update")
 		}
-		d.heavySettled = time.Now().Add(10*time.Millisecond - maxPause)
-		d.pauseEnd.Reset(0)
+		d.pipeline.heavySettled = time.Now().Add(10*time.Millisecond - maxPause)
+		d.pipeline.pauseEnd.Reset(0)
 	})
 	s.until("the pause ends although the node keeps asking", func(d *Device) bool {
-		d.pauseFor(long)
-		return !d.paused()
+		d.pipeline.pauseFor(long)
+		return !d.pipeline.paused()
 	})
 }
 
@@ -41,15 +41,15 @@ func TestADeviceLeavesANodeThatAsksForALongPause(t *testing.T) {
 	conn := fx.Must(s.bob.dialNode(s.ctx, node, wire.Archive))
 	defer conn.Close()
 	s.locked(func(d *Device) {
-		d.conn = conn
-		d.heavySettled = time.Now()
-		d.pauseFor(wire.Pause{Milliseconds: 1})
-		if d.conn == nil {
+		d.session.conn = conn
+		d.pipeline.heavySettled = time.Now()
+		d.pipeline.pauseFor(wire.Pause{Milliseconds: 1})
+		if d.session.conn == nil {
 			t.Error("the device leaves for a short pause")
 		}
-		d.pauseFor(wire.Pause{Milliseconds: uint32(maxPause.Milliseconds())})
-		if d.conn != nil || !d.paused() {
-			t.Errorf("after a long pause was asked for, paused is %v and connected is %v", d.paused(), d.conn != nil)
+		d.pipeline.pauseFor(wire.Pause{Milliseconds: uint32(maxPause.Milliseconds())})
+		if d.session.conn != nil || !d.pipeline.paused() {
+			t.Errorf("after a long pause was asked for, paused is %v and connected is %v", d.pipeline.paused(), d.session.conn != nil)
 		}
 	})
 }

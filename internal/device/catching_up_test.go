@@ -15,10 +15,10 @@ func TestPaddingIsNoProgressAndTrueEpochsAreOnlyForATime(t *testing.T) {
 		for range epochs {
 			s.Order(nil)
 		}
-		s.locked(func(d *Device) { d.lastAnswered = time.Time{} })
+		s.locked(func(d *Device) { d.session.lastAnswered = time.Time{} })
 		view, _ := s.view()
-		fx.Must(s.bob.accept(&wire.Reply{Reply: *s.Answer(view, nil, s.Size(), nil)}, size))
-		s.locked(func(d *Device) { counts = !d.lastAnswered.IsZero() })
+		fx.Must(s.bob.session.accept(&wire.Reply{Reply: *s.Answer(view, nil, s.Size(), nil)}, size))
+		s.locked(func(d *Device) { counts = !d.session.lastAnswered.IsZero() })
 		return counts
 	}
 	if countsAsProgress(0, 2<<20) {
@@ -27,7 +27,7 @@ func TestPaddingIsNoProgressAndTrueEpochsAreOnlyForATime(t *testing.T) {
 	if !countsAsProgress(17, 1000) {
 		t.Error("a long replay does not count")
 	}
-	s.locked(func(d *Device) { d.catchingUp = d.catchingUp.Add(-catchUpFor) })
+	s.locked(func(d *Device) { d.session.catchingUp = d.session.catchingUp.Add(-catchUpFor) })
 	if countsAsProgress(17, 1000) {
 		t.Error("true epochs count for ever")
 	}

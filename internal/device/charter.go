@@ -58,9 +58,9 @@ func (d *Device) learnCharter(h *format.Charter) error {
 // that it shows a charter that lists its key, and is later than theirs. It works under an alarm.
 func (d *Device) AmendmentsAsBearer(ctx context.Context, h *format.Charter) ([]format.Amendment, error) {
 	asker := d.archiveOnlyTwin()
-	asker.archive.credential = h
-	defer asker.archive.drop(nil)
-	all, err := callArchive(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
+	asker.history.archive.credential = h
+	defer asker.history.archive.drop(nil)
+	all, err := callArchive(ctx, &asker.history, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
 		if len(*all) == 0 {
 			return errors.New("the node sent no amendment")
 		}
@@ -85,9 +85,9 @@ func (d *Device) SubmitAsBearer(ctx context.Context, a *format.Amendment, grants
 	s.Declares = true
 	s.Signature = d.config.Key.Sign(format.StructureClaim(d.config.FS, s.Hash()))
 	asker := d.archiveOnlyTwin()
-	asker.archive.credential = a.Charter
-	defer asker.archive.drop(nil)
-	outcome, err := callArchive(ctx, asker, wire.CallEnrol, &wire.Request{Structure: s, Grants: grants}, func(*wire.Enrolment) error { return nil })
+	asker.history.archive.credential = a.Charter
+	defer asker.history.archive.drop(nil)
+	outcome, err := callArchive(ctx, &asker.history, wire.CallEnrol, &wire.Request{Structure: s, Grants: grants}, func(*wire.Enrolment) error { return nil })
 	if err == nil && outcome.Refusal != "" {
 		err = fmt.Errorf("%w: a node says %q", state.ErrStaleAmendment, outcome.Refusal)
 	}

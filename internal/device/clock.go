@@ -23,33 +23,33 @@ type clocks struct {
 	warnedSkew bool
 }
 
-// observeNodeDate takes the date in a reply, in Unix milliseconds. d.mu is held.
-func (d *Device) observeNodeDate(millis uint64, now time.Time) {
+// observeNodeDate takes the date in a reply, in Unix milliseconds. The mutex is held.
+func (se *session) observeNodeDate(millis uint64, now time.Time) {
 	if millis == 0 {
 		return
 	}
-	d.nodeDate = time.UnixMilli(int64(millis))
-	if !d.warnedSkew && d.nodeDate.Sub(now).Abs() > notableSkew {
-		d.warnedSkew = true
-		d.config.Logger.Warn("this device's clock and a node's disagree, so one of them is wrong",
-			"here", formatDate(now), "there", formatDate(d.nodeDate))
+	se.nodeDate = time.UnixMilli(int64(millis))
+	if !se.warnedSkew && se.nodeDate.Sub(now).Abs() > notableSkew {
+		se.warnedSkew = true
+		se.config.Logger.Warn("this device's clock and a node's disagree, so one of them is wrong",
+			"here", formatDate(now), "there", formatDate(se.nodeDate))
 	}
 }
 
 func formatDate(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
 
 // blameClock turns a refusal that rests on dates into ErrClock, if a clock that is
-// or was wrong would explain it. Other errors pass. d.mu is held.
-func (d *Device) blameClock(err error, now time.Time) error {
+// or was wrong would explain it. Other errors pass. The mutex is held.
+func (se *session) blameClock(err error, now time.Time) error {
 	refusal, ok := errors.AsType[*verify.DateError](err)
 	if !ok {
 		return err
 	}
-	if d.nodeDate.Sub(now) > state.ClockSlack(refusal.Retention)/2 {
+	if se.nodeDate.Sub(now) > state.ClockSlack(refusal.Retention)/2 {
 		return clockError{err, fmt.Sprintf("it says %s, and the servers say %s. Set it right. If it is right, the servers are expiring history early",
-			formatDate(now), formatDate(d.nodeDate))}
+			formatDate(now), formatDate(se.nodeDate))}
 	}
-	if refusal.OwnDate.IsZero() || !d.datedEpochs.Disputed(refusal.Retention, now) {
+	if refusal.OwnDate.IsZero() || !se.evidence.datedEpochs.Disputed(refusal.Retention, now) {
 		return err
 	}
 	return clockError{err, fmt.Sprintf("it dated its own work %s while it was ahead of the servers' clocks. Wait until %s, or join as a new device",
@@ -71,8 +71,8 @@ func (e clockError) Unwrap() []error { return []error{ErrClock, e.refusal} }
 
 // observeBadAnswer notes an answer that failed verification, and returns what to report if
 // no good one comes. One node with a wrong clock of its own does not turn a matter
-// of clocks into tampering. d.mu is held.
-func (d *Device) observeBadAnswer(earlier, err error) error {
+// of clocks into tampering. The mutex is held.
+func (se *session) observeBadAnswer(earlier, err error) error {
 	sameCause := errors.Is(earlier, ErrClock) && errors.As(err, new(*verify.DateError))
 	switch {
 	case errors.Is(err, ErrClock):
@@ -80,7 +80,7 @@ func (d *Device) observeBadAnswer(earlier, err error) error {
 	case sameCause:
 		return earlier
 	}
-	d.config.Logger.Warn("a node's answer failed verification", "error", err)
-	d.badAnswers++
+	se.config.Logger.Warn("a node's answer failed verification", "error", err)
+	se.badAnswers++
 	return err
 }

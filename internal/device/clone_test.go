@@ -15,7 +15,7 @@ func TestTheCacheDoesNotOutliveAWriteByAClone(t *testing.T) {
 	s, _ := leasedStage(t)
 	clone := s.twin()
 	write := fx.Update(clone.Policy, fx.Write("d/f", 2))
-	write.Incarnation = s.bob.incarnation
+	write.Incarnation = s.bob.holder.incarnation
 	do(s.Server, clone, write)
 	do(s.Server, clone, seal) // so the latest structure does not tell of the clone
 	s.awaitRenewal()
@@ -33,7 +33,7 @@ func TestAProcessLeavesItsLocksToItsClone(t *testing.T) {
 	s.serve(func() { fx.Must(lock.Acquire([]format.Range{{End: 1, Exclusive: true}})) })
 	s.settle(func() {})
 	clone := s.twin()
-	renewal := format.Structure{Op: format.OpSeal, Incarnation: s.bob.incarnation, Renewal: &format.Renewal{Keep: []uint32{lock.Fence()}}}
+	renewal := format.Structure{Op: format.OpSeal, Incarnation: s.bob.holder.incarnation, Renewal: &format.Renewal{Keep: []uint32{lock.Fence()}}}
 	do(s.Server, clone, renewal)
 	s.awaitRenewal()
 	s.settle(func() {})

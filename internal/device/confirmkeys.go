@@ -21,12 +21,12 @@ const keysLife = format.LeaseTerm
 const keysRecent = 10 * time.Second
 
 // KeysRecent reports whether an update is worth signing without a read first.
-func (d *Device) KeysRecent() bool { return d.confirmedWithin(keysRecent) }
+func (d *Device) KeysRecent() bool { return d.pipeline.confirmedWithin(keysRecent) }
 
-func (d *Device) confirmedWithin(life time.Duration) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.confirmedFor(time.Now(), life)
+func (pl *pipeline) confirmedWithin(life time.Duration) bool {
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	return pl.confirmedFor(time.Now(), life)
 }
 
 // OutlastKeys returns once no device can send an update that it signs from then on, or rely on a
@@ -44,44 +44,44 @@ func (d *Device) OutlastKeys(ctx context.Context) error {
 }
 
 // confirmedFor takes the zero time for an update that an earlier run signed.
-func (d *Device) confirmedFor(signed time.Time, life time.Duration) bool {
-	if d.keysConfirmedAt.IsZero() {
+func (pl *pipeline) confirmedFor(signed time.Time, life time.Duration) bool {
+	if pl.session.keysConfirmedAt.IsZero() {
 		return false
 	}
-	if !d.keysConfirmedAt.Before(signed) {
+	if !pl.session.keysConfirmedAt.Before(signed) {
 		return true
 	}
 	// Only the wall clock runs while a laptop sleeps.
-	age := max(signed.Sub(d.keysConfirmedAt), signed.Round(0).Sub(d.keysConfirmedAt))
+	age := max(signed.Sub(pl.session.keysConfirmedAt), signed.Round(0).Sub(pl.session.keysConfirmedAt))
 	return age < life
 }
 
 // confirmSince notes that an operation was answered. What counts is when it
 // began, since the servers can hold an answer back for as long as they like.
-func (d *Device) confirmSince(began time.Time) {
-	if began.After(d.keysConfirmedAt) {
-		d.keysConfirmedAt = began
+func (pl *pipeline) confirmSince(began time.Time) {
+	if began.After(pl.session.keysConfirmedAt) {
+		pl.session.keysConfirmedAt = began
 	}
 }
 
 // takeSendable returns the next requests for the session, up to the first whose
 // keys are not confirmed. One whose keys are known to be outdated goes redacted,
 // and so does a removal that is withdrawn. That makes it void, unless it has applied.
-func (d *Device) takeSendable() (requests []*wire.Request) {
-	for _, f := range d.inFlight[d.sent:] {
+func (pl *pipeline) takeSendable() (requests []*wire.Request) {
+	for _, f := range pl.inFlight[pl.sent:] {
 		update := &f.op.Update
-		f.withdrawn = f.withdrawn || d.withdraws(f)
+		f.withdrawn = f.withdrawn || pl.withdraws(f)
 		switch {
 		case len(update.Changes) == 0:
 			requests = append(requests, f.request)
-		case update.KeyVersion < d.verifier.Policy.KeyVersion, f.withdrawn:
+		case update.KeyVersion < pl.verifier.Policy.KeyVersion, f.withdrawn:
 			requests = append(requests, &wire.Request{Structure: f.op.Redact()})
-		case d.confirmedFor(f.signed, keysLife):
+		case pl.confirmedFor(f.signed, keysLife):
 			requests = append(requests, f.request)
 		default:
 			return requests
 		}
-		d.sent++
+		pl.sent++
 	}
 	return requests
 }
@@ -90,23 +90,23 @@ func (d *Device) takeSendable() (requests []*wire.Request) {
 const removalLife = 10 * time.Second
 
 // withdraws reports whether f is a stale removal that nobody waits for.
-func (d *Device) withdraws(f *signedOp) bool {
+func (pl *pipeline) withdraws(f *signedOp) bool {
 	if f.signed.IsZero() {
-		return d.isStaleRemoval(f.op.Update.Changes, time.Unix(0, f.op.Update.Time))
+		return pl.isStaleRemoval(f.op.Update.Changes, time.Unix(0, f.op.Update.Time))
 	}
-	return f.origin != nil && d.withdrawsPending(f.origin)
+	return f.origin != nil && pl.withdrawsPending(f.origin)
 }
 
 // withdrawsPending is withdraws for an update of this run, signed or not. The caller of one
 // that is ordered may wait again, and may have made later ones that rest on it.
-func (d *Device) withdrawsPending(p *PendingUpdate) bool {
-	return p.reported.Load() && p.draft.Unordered && d.isStaleRemoval(p.draft.Changes, p.submitted)
+func (pl *pipeline) withdrawsPending(p *PendingUpdate) bool {
+	return p.reported.Load() && p.draft.Unordered && pl.isStaleRemoval(p.draft.Changes, p.submitted)
 }
 
 // isStaleRemoval reports whether changes were asked for a while ago, to remove whatever
 // is at some path. Colleagues may have saved there since.
-func (d *Device) isStaleRemoval(changes []format.Change, asked time.Time) bool {
-	if d.config.Clock().Round(0).Sub(asked).Abs() < removalLife { // only the wall clock runs while a laptop sleeps
+func (pl *pipeline) isStaleRemoval(changes []format.Change, asked time.Time) bool {
+	if pl.config.Clock().Round(0).Sub(asked).Abs() < removalLife { // only the wall clock runs while a laptop sleeps
 		return false
 	}
 	return slices.ContainsFunc(changes, func(h format.Change) bool {
@@ -117,44 +117,44 @@ func (d *Device) isStaleRemoval(changes []format.Change, asked time.Time) bool {
 
 var errWithdrawn = fmt.Errorf("%w: it is a removal that got no answer in time", ErrNotSaved)
 
-// withdraw ends an update for which withdrawsPending holds, and that cannot apply any more. d.mu is held.
-func (d *Device) withdraw(p *PendingUpdate) {
-	d.config.Logger.Warn("an earlier update was not saved", "error", errWithdrawn)
+// withdraw ends an update for which withdrawsPending holds, and that cannot apply any more. The mutex is held.
+func (pl *pipeline) withdraw(p *PendingUpdate) {
+	pl.config.Logger.Warn("an earlier update was not saved", "error", errWithdrawn)
 	p.finish(SaveResult{}, errWithdrawn)
 }
 
-// confirmThenPush confirms the keys in the background. d.mu is held.
-func (d *Device) confirmThenPush() {
-	if d.confirmingKeys {
+// confirmThenPush confirms the keys in the background. The mutex is held.
+func (pl *pipeline) confirmThenPush() {
+	if pl.confirmingKeys {
 		return
 	}
-	d.confirmingKeys = true
-	d.running.Go(func() {
-		d.confirmKeys() // whatever makes this fail also fails the updates' callers
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.confirmingKeys = false
-		if d.fatal == nil && d.ctx.Err() == nil {
-			d.push()
+	pl.confirmingKeys = true
+	pl.running.Go(func() {
+		pl.confirmKeys() // whatever makes this fail also fails the updates' callers
+		pl.mu.Lock()
+		defer pl.mu.Unlock()
+		pl.confirmingKeys = false
+		if pl.fatal == nil && pl.ctx.Err() == nil {
+			pl.push()
 		}
 	})
 }
 
 // confirmKeys brings the policy up to date.
-func (d *Device) confirmKeys() error {
-	_, err := d.sendAndAwaitRead(d.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
+func (pl *pipeline) confirmKeys() error {
+	_, err := pl.reader.sendAndAwaitRead(pl.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
 	return err
 }
 
 // confirmKeysForDryRun returns errAgain unless an update's keys are confirmed. A
 // rehearsal shows the servers all that the update would.
-func (d *Device) confirmKeysForDryRun(u *format.Update) error {
-	if !d.confirmedWithin(keysLife) {
-		if err := d.confirmKeys(); err != nil {
+func (pl *pipeline) confirmKeysForDryRun(u *format.Update) error {
+	if !pl.confirmedWithin(keysLife) {
+		if err := pl.confirmKeys(); err != nil {
 			return err
 		}
 	}
-	if u.KeyVersion != d.KnownPolicy().KeyVersion {
+	if u.KeyVersion != pl.KnownPolicy().KeyVersion {
 		return errAgain
 	}
 	return nil

@@ -11,10 +11,10 @@ import (
 
 // readBegunAgo has Bob make a read whose answer the servers hold back for a while.
 func (s *stage) readBegunAgo(ago time.Duration) {
-	go s.bob.confirmKeys()
+	go s.bob.pipeline.confirmKeys()
 	id, op := s.awaitRead()
 	s.bob.mu.Lock()
-	s.bob.reads[id].sent = time.Now().Add(-ago)
+	s.bob.reader.reads[id].sent = time.Now().Add(-ago)
 	s.bob.mu.Unlock()
 	s.OrderOps(op)
 	s.answer()
@@ -24,8 +24,8 @@ func (s *stage) readBegunAgo(ago time.Duration) {
 func (s *stage) sendable() []*wire.Request {
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
-	s.bob.sent = 0
-	return s.bob.takeSendable()
+	s.bob.pipeline.sent = 0
+	return s.bob.pipeline.takeSendable()
 }
 
 // This is all that hostile servers get without a fork: an update that was signed
@@ -37,7 +37,7 @@ func TestUpdatesUnderOutdatedKeysAreSentForOneTermAtMost(t *testing.T) {
 		s.amend(rotate)
 		s.submit(fx.Write("release", 1))
 		s.bob.mu.Lock()
-		s.bob.inFlight[0].signed = s.bob.keysConfirmedAt.Add(ago) // however long this machine took
+		s.bob.pipeline.inFlight[0].signed = s.bob.session.keysConfirmedAt.Add(ago) // however long this machine took
 		s.bob.mu.Unlock()
 		sent := s.sendable()
 		if len(sent) != want || want > 0 && len(sent[0].Structure.Update.Changes) == 0 {
@@ -53,7 +53,7 @@ func TestAnUpdateWaitsForItsKeysToBeConfirmed(t *testing.T) {
 		t.Fatal("it was sent at once")
 	}
 	s.bob.mu.Lock()
-	s.bob.inFlight[0].signed = time.Now().Add(-time.Hour)
+	s.bob.pipeline.inFlight[0].signed = time.Now().Add(-time.Hour)
 	s.bob.mu.Unlock()
 	s.readBegunAgo(time.Minute) // however slow the servers are
 	if sent := s.sendable(); len(sent) != 1 || sent[0].Structure.Redacted {

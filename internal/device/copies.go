@@ -26,21 +26,21 @@ func (outcomeUnknown) Error() string {
 	return "whether the update was saved can no longer be known: another copy of this home has gone on, and the history of that time has expired"
 }
 
-// dropSuperseded ends the flights whose counters another copy has used. d.mu is held.
-func (d *Device) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest *format.Structure) {
-	if !d.warnedOfCopy {
-		d.warnedOfCopy = true
-		d.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
+// dropSuperseded ends the flights whose counters another copy has used. The mutex is held.
+func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest *format.Structure) {
+	if !pl.warnedOfCopy {
+		pl.warnedOfCopy = true
+		pl.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
-	d.adjustYield(latest)
-	d.counterLostAt = time.Now()
-	if latest.Incarnation == d.incarnation && d.incarnation != 0 {
-		d.leaveHoldsToClone()
+	pl.adjustYield(latest)
+	pl.leaser.counterLostAt = time.Now()
+	if latest.Incarnation == pl.holder.incarnation && pl.holder.incarnation != 0 {
+		pl.holder.leaveHoldsToClone()
 	}
 	// The cache cannot follow an update whose outcome is unknown, nor any that a clone has made.
-	d.endLeases()
-	d.hangUp()             // the node ends such a session, so nothing more should be sent on it
-	d.armTimer(time.Now()) // a seal may have been among them
+	pl.leaser.endLeases()
+	pl.session.hangUp()     // the node ends such a session, so nothing more should be sent on it
+	pl.armTimer(time.Now()) // a seal may have been among them
 	for i, f := range flights {
 		f.settled = true
 		f.saved.Result.Status = format.Void
@@ -49,34 +49,34 @@ func (d *Device) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest 
 		switch {
 		case f.op.Op == format.OpSeal || f.op.Update.Reserve != nil:
 		case f.signed.IsZero():
-			d.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
+			pl.config.Logger.Warn("an update from an earlier run is not sent again, because another copy of this home may have saved it: its outcome is unknown")
 		case f.update != nil: // the slow lane sees to its own
-			d.redo(f)
+			pl.redo(f)
 		}
 	}
 }
 
 // redo sees to a pipelined update that has lost its place.
-func (d *Device) redo(f *signedOp) {
-	if err := d.signAgain(f); err != nil {
-		d.lastVoidCounter = d.verifier.Settled // which stops all that were signed with it
-		d.notSaved(f, err)
+func (pl *pipeline) redo(f *signedOp) {
+	if err := pl.signAgain(f); err != nil {
+		pl.lastVoidCounter = pl.verifier.Settled // which stops all that were signed with it
+		pl.notSaved(f, err)
 	}
 }
 
 // signAgain gives an update a new place, if that is safe.
-func (d *Device) signAgain(f *signedOp) error {
+func (pl *pipeline) signAgain(f *signedOp) error {
 	p := f.update
 	switch {
 	case f.unknown:
 		return ErrOutcomeUnknown
-	case p.finished || f.op.Settled < d.lastVoidCounter:
+	case p.finished || f.op.Settled < pl.lastVoidCounter:
 		return errAfterVoid
-	case f.op.Update.KeyVersion != d.verifier.Policy.KeyVersion || d.redoingEarlier(p):
-		d.enqueueSerial(p)
+	case f.op.Update.KeyVersion != pl.verifier.Policy.KeyVersion || pl.lane.redoingEarlier(p):
+		pl.lane.enqueueSerial(p)
 		return nil
 	}
-	next, err := d.signCounted(p.draft.structure(p.policy, d.config.Clock()), &p.draft)
+	next, err := pl.signCounted(p.draft.structure(p.policy, pl.config.Clock()), &p.draft)
 	if err == nil {
 		next.update = p
 	}
@@ -85,19 +85,19 @@ func (d *Device) signAgain(f *signedOp) error {
 
 // outcomeOfSuperseded returns the outcome of a flight of the slow lane that giveUp
 // ended, or errAgain. If the flight holds a link, rule is its directory's.
-func (d *Device) outcomeOfSuperseded(p *PendingUpdate, f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
+func (sl *serialLane) outcomeOfSuperseded(p *PendingUpdate, f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
 	switch {
 	case f.op.Update.Link != nil:
-		saved, err = d.findLink(f, rule)
+		saved, err = sl.findLink(f, rule)
 	case f.unknown:
 		err = ErrOutcomeUnknown
 	}
 	if err != nil {
 		return saved, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.serialSigned = false
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	sl.serialSigned = false
 	if saved.Size == 0 {
 		return saved, errAgain
 	}
@@ -107,23 +107,23 @@ func (d *Device) outcomeOfSuperseded(p *PendingUpdate, f *signedOp, rule *format
 
 // findLink looks for a flight's link in its chain, which never expires. It
 // returns a zero outcome if the link is not there.
-func (d *Device) findLink(f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
+func (sl *serialLane) findLink(f *signedOp, rule *format.Rule) (saved SaveResult, err error) {
 	link := f.op.Update.Link
-	links, err := d.linksSince(d.ctx, rule, link.Length-1)
+	links, err := sl.history.linksSince(sl.ctx, rule, link.Length-1)
 	if err != nil {
 		return saved, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
 	status := format.Void
 	i := slices.IndexFunc(links.Links, func(l format.PlacedLink) bool { return l.ChainLink == *link })
 	if i >= 0 && f.unknown {
 		status = format.OK
 		epoch := links.Links[i].Epoch
-		saved = SaveResult{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: d.verifier.Head.Head()}
-		saved.OthersRenamed = d.verifier.OthersRenamed
+		saved = SaveResult{Size: epoch + 1, Place: epoch << 24, First: format.NewStamp(f.op.Device, f.op.Counter, 0), Head: sl.verifier.Head.Head()}
+		saved.OthersRenamed = sl.verifier.OthersRenamed
 	}
-	return saved, d.raiseIfAlarm(d.verifier.CheckLinkResult(link, status, links))
+	return saved, sl.raiseIfAlarm(sl.verifier.CheckLinkResult(link, status, links))
 }
 
 // A copy that is asked to yield signs no new update or seal for a while. The pause
@@ -144,35 +144,35 @@ type sharing struct {
 	yieldFor time.Duration
 }
 
-// yield is called, with d.mu held, when a node says that another copy is waiting.
-func (d *Device) yield() {
-	if !d.served || d.yielding {
+// yield is called, with the mutex held, when a node says that another copy is waiting.
+func (pl *pipeline) yield() {
+	if !pl.served || pl.yielding {
 		return
 	}
-	d.served = false
-	d.yielding = true
-	d.yielded = true
-	d.yieldFor = min(max(2*d.yieldFor, minYield), maxYield)
-	time.AfterFunc(d.yieldFor, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.yielding = false
-		d.wakeWaiters()
+	pl.served = false
+	pl.yielding = true
+	pl.yielded = true
+	pl.yieldFor = min(max(2*pl.yieldFor, minYield), maxYield)
+	time.AfterFunc(pl.yieldFor, func() {
+		pl.mu.Lock()
+		defer pl.mu.Unlock()
+		pl.yielding = false
+		pl.wakeWaiters()
 	})
 }
 
 // yieldsToCopy reports whether a seal should leave the counter to another copy. One that
 // is due by the clock does not, nor one that a note needs.
-func (d *Device) yieldsToCopy() bool {
-	return d.yielding && d.noting == 0 && time.Since(d.unsealedSince) < d.sealAfter
+func (pl *pipeline) yieldsToCopy() bool {
+	return pl.yielding && pl.gate.noting == 0 && time.Since(pl.gate.unsealedSince) < pl.gate.sealAfter
 }
 
 // adjustYield shortens the next pause if the last let the other copy finish
 // something. An announcement is only half of an update.
-func (d *Device) adjustYield(latest *format.Structure) {
-	if d.yielded && latest.Update.Reserve == nil {
-		d.yieldFor /= 4
+func (pl *pipeline) adjustYield(latest *format.Structure) {
+	if pl.yielded && latest.Update.Reserve == nil {
+		pl.yieldFor /= 4
 	}
-	d.yielded = false
-	d.served = false
+	pl.yielded = false
+	pl.served = false
 }

@@ -289,22 +289,22 @@ func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 	s := newStage(t)
 	s.serve(func() { fx.Must(s.bob.Read(s.ctx, quickStat("f"))) })
 	s.locked(func(d *Device) {
-		d.yieldFor = maxYield
-		d.yield()
-		if !d.yielding {
+		d.pipeline.yieldFor = maxYield
+		d.pipeline.yield()
+		if !d.pipeline.yielding {
 			t.Fatal("the device does not yield")
 		}
-		if err := d.markFinished(); err != nil {
+		if err := d.gate.markFinished(); err != nil {
 			t.Fatal(err)
 		}
-		d.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
-		d.sealSoon()
-		if d.verifier.Sealed() || len(d.inFlight) > 0 {
+		d.gate.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
+		d.gate.sealSoon()
+		if d.verifier.Sealed() || len(d.pipeline.inFlight) > 0 {
 			t.Error("the device seals while it yields")
 		}
-		d.unsealedSince = time.Now().Add(-d.sealAfter)
-		d.sealSoon()
-		if len(d.inFlight) == 0 {
+		d.gate.unsealedSince = time.Now().Add(-d.gate.sealAfter)
+		d.gate.sealSoon()
+		if len(d.pipeline.inFlight) == 0 {
 			t.Error("the device holds back a seal that is due")
 		}
 	})

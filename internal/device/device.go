@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -63,53 +61,8 @@ type Config struct {
 	Clock    func() time.Time // the calendar; the default is time.Now
 }
 
-// A Device is safe for concurrent use.
-type Device struct {
-	config   Config
-	ctx      context.Context // ends with Close
-	stop     context.CancelFunc
-	running  sync.WaitGroup
-	instance [16]byte
-
-	warnOfVersion sync.Once
-
-	warnOfLookup sync.Once
-
-	journal     *journal
-	archive     archive
-	knownPolicy atomic.Pointer[state.Policy]
-	working     atomic.Bool     // enrolled, and not stopped
-	me          format.DeviceID // fixed before working is set
-	inherited   atomic.Bool     // an earlier run may have left structures unsettled
-	batcher     readBatcher
-	saveBytes   atomic.Int64
-
-	// Each of these is held for as long as a few round trips.
-	starting, submitting, confirmingNotes semaphore
-	readSlots                             semaphore
-	savingDatedEpochs                     sync.Mutex // held while the sightings are written to disk
-	savingPicks                           sync.Mutex // and the picks
-
-	mu                sync.Mutex // guards all that follows
-	verifier          verify.Client
-	enrolled          bool           // the policy has confirmed v.Device
-	fatal             error          // an alarm, or ErrClosed
-	changed           chan struct{}  // closed when something that callers wait for happens
-	vouches           []format.Vouch // the last that it accepted
-	datedEpochs       verify.DatedEpochs
-	unsavedAmendments []byte // records of amendments that the disk has yet to take
-	keptSize          int64  // of the whole records in their file, or 0 until that has been read
-
-	readState
-	pipeline
-	sealing
-	holding
-	leasing
-	sharing
-	sessionState
-	clocks
-	spotCheckState
-}
+// A Device is safe for concurrent use. Its methods are what other packages may ask of the parts.
+type Device struct{ *core }
 
 // semaphore is a lock, or a few, that can be waited for with a context.
 type semaphore chan struct{}
@@ -141,16 +94,13 @@ func Open(c Config) (*Device, error) {
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
-	d := &Device{
-		config: c, readState: readState{reads: map[uint64]*readCall{}},
-		starting: make(semaphore, 1), submitting: make(semaphore, 1), confirmingNotes: make(semaphore, 1), readSlots: make(semaphore, wire.MaxReads/4),
-	}
+	d := newDevice(c)
 	d.verifier = verify.Client{
 		Key: c.Key, NoVouches: c.NoVouches, Async: runInBackground,
 		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter),
 	}
 	d.instance = nonce()
-	d.datedEpochs = readSightings(c.Dir)
+	d.evidence.datedEpochs = readSightings(c.Dir)
 	alarm, err := readAlarm(c.Dir)
 	if err != nil {
 		return nil, err
@@ -160,7 +110,7 @@ func Open(c Config) (*Device, error) {
 			return nil, fmt.Errorf("recovering: %w", err)
 		}
 	}
-	if err := d.readPicks(); err != nil {
+	if err := d.spots.readPicks(); err != nil {
 		return nil, err
 	}
 	var unsettled []*wire.Request
@@ -179,24 +129,23 @@ func Open(c Config) (*Device, error) {
 	}
 	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
 	d.timer = time.AfterFunc(time.Hour, d.onTimer)
-	d.wakeRenewer = make(chan struct{}, 1)
-	d.updateAged(time.Now())
-	d.sealAfter = drawSealAfter()
-	d.batcher.timer = time.AfterFunc(time.Hour, d.sendReads)
-	d.batcher.timer.Stop() // or it would keep a closed device in memory
+	d.gate.updateAged(time.Now())
+	d.gate.sealAfter = drawSealAfter()
+	d.reader.batcher.timer = time.AfterFunc(time.Hour, d.reader.sendReads)
+	d.reader.batcher.timer.Stop() // or it would keep a closed device in memory
 	for i, r := range unsettled {
-		d.inFlight = append(d.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
+		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
 	}
-	d.inherited.Store(len(unsettled) > 0)
+	d.reader.inherited.Store(len(unsettled) > 0)
 	if !d.verifier.Sealed() {
-		d.unsealedSince = time.Now().Add(-sealOverdue)
+		d.gate.unsealedSince = time.Now().Add(-sealOverdue)
 	}
 	d.policyChanged()
 	return d, nil
 }
 
-// policyChanged is called with d.mu held.
-func (d *Device) policyChanged() {
+// policyChanged is called with the mutex held.
+func (d *core) policyChanged() {
 	p, key := d.verifier.Policy, d.config.Key.Public()
 	d.knownPolicy.Store(p)
 	if p == nil || d.enrolled || d.verifier.Invited != nil {
@@ -209,7 +158,7 @@ func (d *Device) policyChanged() {
 }
 
 // KnownPolicy returns the policy at the accepted head, or nil before the first contact.
-func (d *Device) KnownPolicy() *state.Policy { return d.knownPolicy.Load() }
+func (d *core) KnownPolicy() *state.Policy { return d.knownPolicy.Load() }
 
 // Invitation names the newest version of the policy that the device has heard of.
 // Until it has met its own invitation, that is the one.
@@ -229,7 +178,7 @@ func (d *Device) Invitation() verify.Invitation {
 
 // Policy returns the policy at the accepted head, and this device's place in
 // it. Only a device that has never worked needs a server for that.
-func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
+func (d *core) Policy(ctx context.Context) (*state.Policy, format.DeviceID, error) {
 	if d.working.Load() {
 		return d.KnownPolicy(), d.me, nil
 	}
@@ -248,7 +197,7 @@ func (d *Device) Policy(ctx context.Context) (*state.Policy, format.DeviceID, er
 
 // start fetches the genesis, and then follows the history until the policy
 // shows this device's key.
-func (d *Device) start(ctx context.Context) error {
+func (d *core) start(ctx context.Context) error {
 	if err := d.starting.acquire(ctx); err != nil {
 		return err
 	}
@@ -260,7 +209,7 @@ func (d *Device) start(ctx context.Context) error {
 		return nil
 	}
 	var memory verify.DurableState
-	who, err := callArchive(ctx, d, wire.CallWho, nil, func(w *wire.Who) (err error) {
+	who, err := callArchive(ctx, &d.history, wire.CallWho, nil, func(w *wire.Who) (err error) {
 		memory, err = verify.NewDurableState(d.config.FS, &w.Genesis)
 		return err
 	})
@@ -276,11 +225,11 @@ func (d *Device) start(ctx context.Context) error {
 		memory.MustDeclare = d.verifier.MustDeclare
 		memory.Invited = d.config.Invited
 		d.verifier.DurableState = memory
-		d.keepAmendments(who.Genesis)
+		d.evidence.keepAmendments(who.Genesis)
 		d.policyChanged()
 	}
 	d.mu.Unlock()
-	if _, err := d.readFresh(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
+	if _, err := d.reader.readFresh(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -292,7 +241,7 @@ func (d *Device) start(ctx context.Context) error {
 }
 
 // nodes returns those to try.
-func (d *Device) nodes() []format.Node {
+func (d *core) nodes() []format.Node {
 	if p := d.KnownPolicy(); p != nil && (p.Number > 0 || len(d.config.Nodes) == 0) {
 		if nodes := serving(p.Nodes); len(p.Nodes) >= len(d.config.Nodes) {
 			return append(nodes, d.newlyInvited(p)...)
@@ -303,7 +252,7 @@ func (d *Device) nodes() []format.Node {
 
 // newlyInvited returns the nodes of an invitation that was made under a later policy
 // than p, and that p does not have. Those that it has may all be gone.
-func (d *Device) newlyInvited(p *state.Policy) []format.Node {
+func (d *core) newlyInvited(p *state.Policy) []format.Node {
 	if d.config.Invited == nil || d.config.Invited.Number <= p.Number {
 		return nil
 	}
@@ -314,33 +263,6 @@ func (d *Device) newlyInvited(p *state.Policy) []format.Node {
 
 func serving(nodes []format.Node) []format.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n format.Node) bool { return n.State == format.NodeRemoved })
-}
-
-// await waits, with d.mu held before and after, until done holds.
-func (d *Device) await(ctx context.Context, done func() bool) error {
-	for d.fatal == nil && !done() {
-		if ctx.Err() != nil {
-			return noAnswer(ctx, d.lastBadAnswer)
-		}
-		if d.changed == nil {
-			d.changed = make(chan struct{})
-		}
-		changed := d.changed
-		d.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		d.mu.Lock()
-	}
-	return d.fatal
-}
-
-func (d *Device) wakeWaiters() {
-	if d.changed != nil {
-		close(d.changed)
-		d.changed = nil
-	}
 }
 
 // noAnswer is the error for a context that ended. If a false answer came in
@@ -357,21 +279,6 @@ func tampering(lie error) error {
 		return lie
 	}
 	return fmt.Errorf("%w: no node gave a good answer: %w", ErrTampering, lie)
-}
-
-// halt stops all work for good. d.mu is held.
-func (d *Device) halt(err error) {
-	if d.fatal != nil {
-		return
-	}
-	d.fatal = err
-	d.working.Store(false)
-	for _, h := range d.holds {
-		d.lose(h)
-	}
-	d.failAll(err)
-	d.hangUp()
-	d.wakeWaiters()
 }
 
 func runInBackground(check func() bool) (wait func() bool) {
@@ -391,10 +298,10 @@ func (d *Device) Close(ctx context.Context) error {
 	d.mu.Lock()
 	var err error
 	if d.fatal == nil {
-		if err = d.releaseAll(ctx); err == nil {
-			err = d.sealAll(ctx)
+		if err = d.holder.releaseAll(ctx); err == nil {
+			err = d.gate.sealAll(ctx)
 		}
-		d.awaitPicks(ctx)
+		d.spots.awaitPicks(ctx)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.journalProgress())
 		}
@@ -402,13 +309,13 @@ func (d *Device) Close(ctx context.Context) error {
 	wasOpen := d.fatal == nil
 	d.halt(ErrClosed)
 	d.timer.Stop()
-	d.saveVouches()
+	d.evidence.saveVouches()
 	d.mu.Unlock()
 	d.stop()
-	d.archive.drop(nil)
+	d.history.archive.drop(nil)
 	d.running.Wait()
 	if wasOpen {
-		d.savePicks()
+		d.spots.savePicks()
 	}
 	return errors.Join(err, d.journal.close())
 }
@@ -443,35 +350,35 @@ func (d *Device) Status() Status {
 	defer d.mu.Unlock()
 	s := Status{
 		FS: d.config.FS, Sealed: d.verifier.Sealed(), Pending: len(d.verifier.Pending), Floors: len(d.verifier.PendingNotes),
-		BadAnswers: d.badAnswers, Replayed: d.replayed, Generation: d.verifier.Head.Generation,
-		SpotChecked: d.spotChecked, SpotChance: d.sampler.chance,
+		BadAnswers: d.session.badAnswers, Replayed: d.session.replayed, Generation: d.verifier.Head.Generation,
+		SpotChecked: d.spots.spotChecked, SpotChance: d.spots.sampler.chance,
 	}
 	if d.enrolled {
 		me := d.verifier.Policy.Devices[d.verifier.Device]
 		s.User, s.Device, s.Head = d.verifier.Policy.Users[me.User].Name, me.Name, d.verifier.Head.Head()
 		s.LacksCharter = d.verifier.Invited == nil && d.verifier.Policy.Charter == nil
 	}
-	s.LeasedReads = d.leasedReads.Load()
-	s.Reads = d.asked.Load()
-	s.Leases = int(d.leases.Load())
-	for _, h := range d.holds {
+	s.LeasedReads = d.leaser.leasedReads.Load()
+	s.Reads = d.reader.asked.Load()
+	s.Leases = int(d.leaser.leases.Load())
+	for _, h := range d.holder.holds {
 		if h.Kind.IsLock() {
 			s.Locks++
 		}
 	}
-	if d.conn != nil {
-		s.Node = d.addr
+	if d.session.conn != nil {
+		s.Node = d.session.addr
 	}
 	errors.As(d.fatal, &s.Alarm)
 	return s
 }
 
 // CountBadAnswer adds a block that failed its check to Status.BadAnswers.
-func (d *Device) CountBadAnswer() {
+func (d *core) CountBadAnswer() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.badAnswers++
+	d.session.badAnswers++
 }
 
 // SaveBytes returns the bytes of updates and of their share of replies, so far.
-func (d *Device) SaveBytes() int64 { return d.saveBytes.Load() }
+func (d *Device) SaveBytes() int64 { return d.pipeline.saveBytes.Load() }

@@ -72,9 +72,9 @@ func TestForgedAmendmentsDoNotHoldUpAnAlarm(t *testing.T) {
 	for n := uint64(2); n < 50_000; n++ {
 		chain = append(chain, format.Amendment{Number: n, Prev: chain[n-1].Hash()})
 	}
-	s.bob.keepAmendments(chain...)
+	s.bob.evidence.keepAmendments(chain...)
 	kept := make(chan int, 1)
-	go func() { kept <- len(s.bob.keptAmendments()) }()
+	go func() { kept <- len(s.bob.evidence.keptAmendments()) }()
 	select {
 	case n := <-kept:
 		if n != 2 {

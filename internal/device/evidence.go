@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -28,53 +29,65 @@ const (
 	datedEpochsFile = "sightings"
 )
 
+// evidence keeps what an alarm or an audit may need later, and the servers would then withhold.
+type evidence struct {
+	*core
+
+	vouches           []format.Vouch // the last that were accepted
+	datedEpochs       verify.DatedEpochs
+	unsavedAmendments []byte // records of amendments that the disk has yet to take
+	keptSize          int64  // of the whole records in their file, or 0 until that has been read
+
+	savingDatedEpochs sync.Mutex // held while they are written to disk
+}
+
 // keepEvidence is given each reply with the amendments that it brought, and the verdict
-// on it. d.mu is held.
-func (d *Device) keepEvidence(r *proof.Reply, amendments []format.Amendment, verdict error) {
+// on it. The mutex is held.
+func (ev *evidence) keepEvidence(r *proof.Reply, amendments []format.Amendment, verdict error) {
 	if verdict != nil && !errors.As(verdict, new(*verify.Alarm)) {
 		return
 	}
 	for i := range r.Vouches {
-		if len(d.vouches) == 2*keptVouches {
-			d.vouches = slices.Delete(d.vouches, 0, keptVouches)
+		if len(ev.vouches) == 2*keptVouches {
+			ev.vouches = slices.Delete(ev.vouches, 0, keptVouches)
 		}
-		d.vouches = append(d.vouches, r.Vouches[i].Vouch)
+		ev.vouches = append(ev.vouches, r.Vouches[i].Vouch)
 	}
 	if len(amendments) > 0 {
-		d.keepAmendments(amendments...)
+		ev.keepAmendments(amendments...)
 	}
 }
 
-func (d *Device) keepAmendments(amendments ...format.Amendment) {
-	d.unsavedAmendments = appendRecord(d.unsavedAmendments, (*wire.Amendments)(&amendments))
-	d.flushAmendments()
+func (ev *evidence) keepAmendments(amendments ...format.Amendment) {
+	ev.unsavedAmendments = appendRecord(ev.unsavedAmendments, (*wire.Amendments)(&amendments))
+	ev.flushAmendments()
 }
 
 // flushAmendments adds to the file what it lacks. The journal waits for that, since
-// amendments are sent only once. d.mu is held.
-func (d *Device) flushAmendments() error {
-	if len(d.unsavedAmendments) == 0 {
+// amendments are sent only once. The mutex is held.
+func (ev *evidence) flushAmendments() error {
+	if len(ev.unsavedAmendments) == 0 {
 		return nil
 	}
-	f, err := os.OpenFile(filepath.Join(d.config.Dir, amendmentsFile), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(ev.config.Dir, amendmentsFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if d.keptSize == 0 {
+	if ev.keptSize == 0 {
 		data, err := io.ReadAll(f)
 		if err != nil {
 			return err
 		}
-		d.keptSize = int64(wholeRecords(data))
+		ev.keptSize = int64(wholeRecords(data))
 	}
 	// This writes over any torn record, which would hide all later ones.
-	_, err = f.WriteAt(d.unsavedAmendments, d.keptSize)
+	_, err = f.WriteAt(ev.unsavedAmendments, ev.keptSize)
 	if err := cmp.Or(err, f.Sync()); err != nil {
 		return err
 	}
-	d.keptSize += int64(len(d.unsavedAmendments))
-	d.unsavedAmendments = nil
+	ev.keptSize += int64(len(ev.unsavedAmendments))
+	ev.unsavedAmendments = nil
 	return nil
 }
 
@@ -90,8 +103,8 @@ func wholeRecords(data []byte) (size int) {
 }
 
 // allAmendments returns what the file holds. After a recovery, that can include some of the history that was left.
-func (d *Device) allAmendments() (all []format.Amendment) {
-	data, _ := os.ReadFile(filepath.Join(d.config.Dir, amendmentsFile))
+func (ev *evidence) allAmendments() (all []format.Amendment) {
+	data, _ := os.ReadFile(filepath.Join(ev.config.Dir, amendmentsFile))
 	for len(data) > 0 {
 		var body []byte
 		var some wire.Amendments
@@ -104,9 +117,9 @@ func (d *Device) allAmendments() (all []format.Amendment) {
 }
 
 // readAmendments returns the longest chain from the genesis on that the file holds.
-func (d *Device) readAmendments() (chain []format.Amendment) {
+func (ev *evidence) readAmendments() (chain []format.Amendment) {
 	var last format.Hash
-	for _, a := range d.allAmendments() {
+	for _, a := range ev.allAmendments() {
 		if a.Number == uint64(len(chain)) && (a.Number == 0 || a.Prev == last) {
 			chain = append(chain, a)
 			last = a.Hash()
@@ -116,11 +129,11 @@ func (d *Device) readAmendments() (chain []format.Amendment) {
 }
 
 // keptAmendments returns the longest good chain from the genesis on.
-func (d *Device) keptAmendments() []format.Amendment {
-	chain := d.readAmendments()
+func (ev *evidence) keptAmendments() []format.Amendment {
+	chain := ev.readAmendments()
 	// Those of the reply that raised the alarm were never accepted.
 	bad := func(last int) bool {
-		_, err := verify.OldPolicy(chain[:last+1], d.config.FS, chain[last].Hash())
+		_, err := verify.OldPolicy(chain[:last+1], ev.config.FS, chain[last].Hash())
 		return err != nil
 	}
 	if len(chain) > 0 && bad(len(chain)-1) {
@@ -129,22 +142,22 @@ func (d *Device) keptAmendments() []format.Amendment {
 	return chain
 }
 
-// lastVouches returns those of earlier runs and of this one. d.mu is held.
-func (d *Device) lastVouches() wire.Vouches {
+// lastVouches returns those of earlier runs and of this one. The mutex is held.
+func (ev *evidence) lastVouches() wire.Vouches {
 	var all wire.Vouches
-	data, _ := os.ReadFile(filepath.Join(d.config.Dir, vouchesFile))
+	data, _ := os.ReadFile(filepath.Join(ev.config.Dir, vouchesFile))
 	if codec.Decode(data, &all) != nil {
 		all = nil
 	}
-	all = append(all, d.vouches...)
+	all = append(all, ev.vouches...)
 	return all[max(len(all)-keptVouches, 0):]
 }
 
 // saveVouches can fail at no cost but that an audit names fewer users.
-func (d *Device) saveVouches() {
-	if len(d.vouches) > 0 {
-		all := d.lastVouches()
-		os.WriteFile(filepath.Join(d.config.Dir, vouchesFile), codec.Encode(&all), 0o600)
+func (ev *evidence) saveVouches() {
+	if len(ev.vouches) > 0 {
+		all := ev.lastVouches()
+		os.WriteFile(filepath.Join(ev.config.Dir, vouchesFile), codec.Encode(&all), 0o600)
 	}
 }
 
@@ -156,31 +169,31 @@ func readSightings(dir string) (s verify.DatedEpochs) {
 }
 
 // sight notes the date of an acknowledged structure's epoch. Few are kept, so the
-// file is rarely written. d.mu is held.
+// file is rarely written. The mutex is held.
 //
 // The date is held against the node's as of when it was signed. That is unknown if an earlier run signed it.
-func (d *Device) sight(r *verify.SaveResult, f *signedOp) {
+func (ev *evidence) sight(r *verify.SaveResult, f *signedOp) {
 	if f.signed.IsZero() {
 		return
 	}
 	signed, dated := r.Op.Time()
-	retention := d.verifier.Policy.Retention()
-	nodeDateThen := d.nodeDate.Add(-time.Since(f.signed))
+	retention := ev.verifier.Policy.Retention()
+	nodeDateThen := ev.session.nodeDate.Add(-time.Since(f.signed))
 	ahead := time.Unix(0, signed).Sub(nodeDateThen)
-	if d.nodeDate.IsZero() || ahead <= min(retention/4, time.Minute) { // the retention may be shortened later
+	if ev.session.nodeDate.IsZero() || ahead <= min(retention/4, time.Minute) { // the retention may be shortened later
 		ahead = 0
 	}
-	if !dated || retention == 0 || !d.datedEpochs.Add(verify.DatedEpoch{Time: signed, Epoch: r.Epoch, Ahead: ahead}, retention) {
+	if !dated || retention == 0 || !ev.datedEpochs.Add(verify.DatedEpoch{Time: signed, Epoch: r.Epoch, Ahead: ahead}, retention) {
 		return
 	}
-	d.running.Go(func() {
-		d.savingDatedEpochs.Lock()
-		defer d.savingDatedEpochs.Unlock()
-		d.mu.Lock()
-		data := codec.Encode(&d.datedEpochs)
-		d.mu.Unlock()
-		if err := durable.WriteFile(filepath.Join(d.config.Dir, datedEpochsFile), data); err != nil {
-			d.config.Logger.Warn("cannot keep the dates by which an audit judges a horizon", "error", err)
+	ev.running.Go(func() {
+		ev.savingDatedEpochs.Lock()
+		defer ev.savingDatedEpochs.Unlock()
+		ev.mu.Lock()
+		data := codec.Encode(&ev.datedEpochs)
+		ev.mu.Unlock()
+		if err := durable.WriteFile(filepath.Join(ev.config.Dir, datedEpochsFile), data); err != nil {
+			ev.config.Logger.Warn("cannot keep the dates by which an audit judges a horizon", "error", err)
 		}
 	})
 }

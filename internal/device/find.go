@@ -14,7 +14,7 @@ import (
 func (d *Device) Find(ctx context.Context, q wire.Find) (*wire.Found, error) {
 	q.Head = d.head().Size
 	q.At = min(q.At, q.Head)
-	return callArchive(ctx, d, wire.CallFind, &q, func(*wire.Found) error { return nil })
+	return callArchive(ctx, &d.history, wire.CallFind, &q, func(*wire.Found) error { return nil })
 }
 
 // ConfirmRemoval reports whether the history proves that an epoch has removed an entry: just before,

@@ -13,9 +13,16 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
+// history asks the archive about the past. Its answers are proved against the accepted head, and do not move it.
+type history struct {
+	*core
+
+	archive archive
+}
+
 // The sizes that these methods take must be covered by the accepted head.
 
-func (d *Device) head() format.Head {
+func (d *core) head() format.Head {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.verifier.Head.Head()
@@ -35,11 +42,11 @@ type Horizon struct {
 func (h *Horizon) Size() uint64 { return h.Header.Number + 1 }
 
 // Horizon returns the servers' horizon, verified.
-func (d *Device) Horizon(ctx context.Context) (h *Horizon, err error) {
-	_, err = callArchive(ctx, d, wire.CallStatus, nil, func(*wire.NodeStatus) error {
-		caller, err := d.dialArchive(ctx, 0, callTimeout)
+func (d *core) Horizon(ctx context.Context) (h *Horizon, err error) {
+	_, err = callArchive(ctx, &d.history, wire.CallStatus, nil, func(*wire.NodeStatus) error {
+		caller, err := d.history.dialArchive(ctx, 0, callTimeout)
 		if err == nil {
-			h, err = d.horizonOf(ctx, caller)
+			h, err = d.history.horizonOf(ctx, caller)
 		}
 		return err
 	})
@@ -47,38 +54,38 @@ func (d *Device) Horizon(ctx context.Context) (h *Horizon, err error) {
 }
 
 // horizonOf asks one node. It moves the head first, which may itself be older.
-func (d *Device) horizonOf(ctx context.Context, node *wire.RPCClient) (*Horizon, error) {
-	if _, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
+func (hi *history) horizonOf(ctx context.Context, node *wire.RPCClient) (*Horizon, error) {
+	if _, err := hi.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
 		return nil, err
 	}
-	head, e := d.head(), new(proof.Horizon)
+	head, e := hi.head(), new(proof.Horizon)
 	limit, cancel := context.WithTimeout(ctx, maxTimeoutScale*callTimeout)
 	defer cancel()
 	if err := node.Call(limit, wire.CallHorizon, &wire.Range{From: 1, To: head.Size}, e); err != nil {
 		return nil, err
 	}
-	policy, err := d.policyOf(ctx, &e.Header)
+	policy, err := hi.policyOf(ctx, &e.Header)
 	if err != nil {
 		return nil, err
 	}
-	return d.checkHorizon(e, head, policy)
+	return hi.checkHorizon(e, head, policy)
 }
 
-func (d *Device) checkHorizon(e *proof.Horizon, head format.Head, policy *state.Policy) (*Horizon, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := d.config.Clock()
+func (hi *history) checkHorizon(e *proof.Horizon, head format.Head, policy *state.Policy) (*Horizon, error) {
+	hi.mu.Lock()
+	defer hi.mu.Unlock()
+	now := hi.config.Clock()
 	vector, err := verify.Horizon(e, head, policy, now)
 	if err != nil {
-		return nil, d.blameClock(err, now)
+		return nil, hi.session.blameClock(err, now)
 	}
 	h := &Horizon{e.Before, e.Header, policy, vector, nil}
 	if h.Size() > 1 {
 		h.Attestations = e.Attestations
 	}
-	if err := d.datedEpochs.Allow(h.Size(), policy.Retention(), now); err != nil {
-		users, _ := h.Attesters(d.verifier.Policy)
-		return nil, d.blameClock(fmt.Errorf("%w; the horizon was dated by %q", err, users), now)
+	if err := hi.evidence.datedEpochs.Allow(h.Size(), policy.Retention(), now); err != nil {
+		users, _ := h.Attesters(hi.verifier.Policy)
+		return nil, hi.session.blameClock(fmt.Errorf("%w; the horizon was dated by %q", err, users), now)
 	}
 	return h, nil
 }
@@ -101,13 +108,13 @@ func (h *Horizon) Attesters(now *state.Policy) (users []string, admin bool) {
 
 // verifyExpired has a node prove its claim that one of some states has expired. If it
 // does, the error is ErrExpired.
-func (d *Device) verifyExpired(ctx context.Context, node *wire.RPCClient, sizes ...uint64) error {
-	h, err := d.horizonOf(ctx, node)
+func (hi *history) verifyExpired(ctx context.Context, node *wire.RPCClient, sizes ...uint64) error {
+	h, err := hi.horizonOf(ctx, node)
 	if err != nil {
 		return err
 	}
 	for _, size := range sizes {
-		if err = verify.CheckExpired(size, h.Size(), d.KnownPolicy()); err == nil {
+		if err = verify.CheckExpired(size, h.Size(), hi.KnownPolicy()); err == nil {
 			return fmt.Errorf("%w: history is kept from epoch %d on, and this is epoch %d", ErrExpired, h.Size(), size)
 		}
 	}
@@ -115,20 +122,20 @@ func (d *Device) verifyExpired(ctx context.Context, node *wire.RPCClient, sizes 
 }
 
 // verifyHistoryStart checks a node's claim that it need keep nothing before a size.
-func (d *Device) verifyHistoryStart(ctx context.Context, size uint64) error {
+func (hi *history) verifyHistoryStart(ctx context.Context, size uint64) error {
 	if size == 1 {
 		return nil
 	}
-	h, err := d.Horizon(ctx)
+	h, err := hi.Horizon(ctx)
 	if err != nil {
 		return err
 	}
 	return verify.CheckHistoryStart(size, h.Size())
 }
 
-func (d *Device) policiesOf(ctx context.Context, a, b *proof.OldState) (policies [2]*state.Policy, err error) {
-	if policies[0], err = d.policyOf(ctx, &a.Header); err == nil {
-		policies[1], err = d.policyOf(ctx, &b.Header)
+func (hi *history) policiesOf(ctx context.Context, a, b *proof.OldState) (policies [2]*state.Policy, err error) {
+	if policies[0], err = hi.policyOf(ctx, &a.Header); err == nil {
+		policies[1], err = hi.policyOf(ctx, &b.Header)
 	}
 	return policies, err
 }
@@ -162,8 +169,8 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 		step *TraceStep
 		then *state.Policy
 	)
-	_, err := callArchive(ctx, d, wire.CallTrace, &wire.Trace{At: at, Head: head.Size, Path: path}, func(t *proof.Trace) error {
-		policies, err := d.policiesOf(ctx, &t.Then, &t.Now)
+	_, err := callArchive(ctx, &d.history, wire.CallTrace, &wire.Trace{At: at, Head: head.Size, Path: path}, func(t *proof.Trace) error {
+		policies, err := d.history.policiesOf(ctx, &t.Then, &t.Now)
 		if err != nil {
 			return err
 		}
@@ -173,7 +180,7 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 		}
 		then = policies[0]
 		if step = (&TraceStep{Traced: *traced, Policy: policies[1], Last: t.Epoch == nil}); step.Last {
-			err = d.verifyHistoryStart(ctx, step.Size)
+			err = d.history.verifyHistoryStart(ctx, step.Size)
 		}
 		switch {
 		case err != nil || !step.Empty:
@@ -194,17 +201,17 @@ func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Sc
 		return nil, ErrUnprotected
 	}
 	if scan.advance(); len(step.Revisions) > 0 || step.Last && step.Before.Child != nil {
-		err = d.checkStatesOnChain(ctx, step.Policy, path, step.Size, step.UnchangedSince)
+		err = d.history.checkStatesOnChain(ctx, step.Policy, path, step.Size, step.UnchangedSince)
 	}
 	return step, err
 }
 
 // checkStatesOnChain holds states of a protected directory against its chain, so that they
 // do not rest on vouches. A path that is protected neither under p nor now passes.
-func (d *Device) checkStatesOnChain(ctx context.Context, p *state.Policy, path format.Path, sizes ...uint64) (err error) {
-	protected := p.Rule(path).Chain > 0 || verify.ProtectedSince(p, d.KnownPolicy(), path)
+func (hi *history) checkStatesOnChain(ctx context.Context, p *state.Policy, path format.Path, sizes ...uint64) (err error) {
+	protected := p.Rule(path).Chain > 0 || verify.ProtectedSince(p, hi.KnownPolicy(), path)
 	for i := 0; i < len(sizes) && err == nil && protected; i++ {
-		_, err = d.readOldState(ctx, ReadRequest{At: sizes[i], Queries: []format.Query{{Kind: format.Stat, Path: path}}})
+		_, err = hi.readOldState(ctx, ReadRequest{At: sizes[i], Queries: []format.Query{{Kind: format.Stat, Path: path}}})
 	}
 	return err
 }
@@ -213,10 +220,10 @@ func (d *Device) checkStatesOnChain(ctx context.Context, p *state.Policy, path f
 // first, until visit fails.
 func (d *Device) Records(ctx context.Context, from, to uint64, visit func(*proof.Record) error) error {
 	for head := d.head(); from < to; {
-		r, err := callArchive(ctx, d, wire.CallRecords, &wire.Records{Range: wire.Range{From: from, To: to}, Head: head.Size}, func(r *proof.Records) error {
+		r, err := callArchive(ctx, &d.history, wire.CallRecords, &wire.Records{Range: wire.Range{From: from, To: to}, Head: head.Size}, func(r *proof.Records) error {
 			err := verify.Records(r, head, from, to)
 			if err == nil && len(r.Epochs) == 0 {
-				err = d.verifyHistoryStart(ctx, to)
+				err = d.history.verifyHistoryStart(ctx, to)
 			}
 			return err
 		})
@@ -243,14 +250,14 @@ type DiffPage struct {
 // Differences returns those in a directory that come after a tag.
 func (d *Device) Differences(ctx context.Context, at [2]uint64, dir format.Path, after *format.Tag) (*DiffPage, error) {
 	head, out := d.head(), new(DiffPage)
-	_, err := callArchive(ctx, d, wire.CallCompare, &wire.Compare{At: at, Head: head.Size, Dir: dir, After: after}, func(c *proof.Comparison) (err error) {
-		if out.Policies, err = d.policiesOf(ctx, &c[0], &c[1]); err == nil {
+	_, err := callArchive(ctx, &d.history, wire.CallCompare, &wire.Compare{At: at, Head: head.Size, Dir: dir, After: after}, func(c *proof.Comparison) (err error) {
+		if out.Policies, err = d.history.policiesOf(ctx, &c[0], &c[1]); err == nil {
 			out.Page, out.More, err = verify.Compare(c, head, at, out.Policies, dir, after)
 		}
 		return err
 	})
 	if err == nil && after == nil {
-		err = errors.Join(d.checkStatesOnChain(ctx, out.Policies[0], dir, at[0]), d.checkStatesOnChain(ctx, out.Policies[1], dir, at[1]))
+		err = errors.Join(d.history.checkStatesOnChain(ctx, out.Policies[0], dir, at[0]), d.history.checkStatesOnChain(ctx, out.Policies[1], dir, at[1]))
 	}
 	return out, err
 }

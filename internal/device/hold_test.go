@@ -29,7 +29,7 @@ func leasedStage(t *testing.T) (*stage, *Hold) {
 			fx.Must(s.bob.Read(s.ctx, statFile))
 		}
 	})
-	s.settle(func() { s.bob.extend(elapsed.Now() + time.Hour) })
+	s.settle(func() { s.bob.holder.extend(elapsed.Now() + time.Hour) })
 	return s, h
 }
 
@@ -38,7 +38,7 @@ func (s *stage) settle(then func()) {
 	s.serve(func() {
 		s.bob.mu.Lock()
 		defer s.bob.mu.Unlock()
-		for len(s.bob.inFlight) > 0 || s.bob.renewalUnderWay() {
+		for len(s.bob.pipeline.inFlight) > 0 || s.bob.renewalUnderWay() {
 			s.bob.mu.Unlock()
 			time.Sleep(time.Millisecond)
 			s.bob.mu.Lock()
@@ -47,21 +47,23 @@ func (s *stage) settle(then func()) {
 	})
 }
 
-func (d *Device) renewalUnderWay() bool { return len(d.holds) > 0 && d.untilRenewal() <= 0 }
+func (d *Device) renewalUnderWay() bool {
+	return len(d.holder.holds) > 0 && d.holder.untilRenewal() <= 0
+}
 
 // cached reports whether Bob would answer for d/f without a server.
 func (s *stage) cached() bool {
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
-	reading, _ := s.bob.lookUpLeased(&statFile.Queries[0])
+	reading, _ := s.bob.leaser.lookUpLeased(&statFile.Queries[0])
 	return reading != nil
 }
 
 // awaitRenewal has a renewal fall due, and returns it.
 func (s *stage) awaitRenewal() *verify.Op {
 	s.bob.mu.Lock()
-	s.bob.extend(elapsed.Now() - format.LeaseTerm)
-	s.bob.renewSoon()
+	s.bob.holder.extend(elapsed.Now() - format.LeaseTerm)
+	s.bob.holder.renewSoon()
 	s.bob.mu.Unlock()
 	return s.nextRenewal()
 }
@@ -90,7 +92,7 @@ func TestATermStartsWhenItsRenewalIsSigned(t *testing.T) {
 	s.save(fx.Write("elsewhere", 1)) // the answer takes its time
 	s.OrderOps(renewal)
 	s.answer()
-	s.until("the grant's seal was signed", func(d *Device) bool { return len(d.inFlight) > 0 })
+	s.until("the grant's seal was signed", func(d *Device) bool { return len(d.pipeline.inFlight) > 0 })
 	s.OrderOps(s.pending()[0])
 	s.answer()
 	s.until("the term began", func(*Device) bool { return h.until.Load() >= int64(signedBy) })
@@ -122,7 +124,7 @@ func TestABrokenLeaseIsNotRenewed(t *testing.T) {
 func TestNothingFinishesWithinATermOfAForcedBreak(t *testing.T) {
 	s, _ := leasedStage(t)
 	leasedBy := time.Now()
-	s.settle(func() { s.bob.heads = elapsed.Heads{} }) // as if he had only now seen the lease's epoch
+	s.settle(func() { s.bob.gate.heads = elapsed.Heads{} }) // as if he had only now seen the lease's epoch
 	s.breakEarly()
 	s.answer()
 	if s.cached() {
@@ -204,7 +206,7 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 	s.serve(func() {
 		s.bob.mu.Lock()
 		defer s.bob.mu.Unlock()
-		s.bob.await(s.ctx, func() bool { return s.bob.released > 0 })
+		s.bob.await(s.ctx, func() bool { return s.bob.holder.released > 0 })
 	})
 	if h.Remaining() > 0 || s.Tip().Header.Holders > 0 {
 		t.Error("a late renewal has brought the lease back")
@@ -213,7 +215,7 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 
 func TestTheCacheWaitsForAnOverdueSeal(t *testing.T) {
 	s, _ := leasedStage(t)
-	s.settle(func() { s.bob.unsealedSince = time.Now().Add(-sealOverdue) })
+	s.settle(func() { s.bob.gate.unsealedSince = time.Now().Add(-sealOverdue) })
 	if s.cached() {
 		t.Error("the cache answers")
 	}

@@ -14,8 +14,8 @@ const repairEvery = 250 * time.Millisecond
 
 // journalFailed fails every waiting call if err is not nil. Structures that are
 // signed stay pending, for the disk may hold them, and their counters are used up.
-// It returns the error for the caller to give. d.mu is held.
-func (d *Device) journalFailed(err error) error {
+// It returns the error for the caller to give. The mutex is held.
+func (d *core) journalFailed(err error) error {
 	if err == nil || d.fatal != nil {
 		return d.fatal
 	}
@@ -28,8 +28,8 @@ func (d *Device) journalFailed(err error) error {
 
 // repairJournal writes a new journal unless this run has a sound one. That of an
 // earlier run does not count: if its fsync failed, the next would succeed without
-// writing anything. d.mu is held.
-func (d *Device) repairJournal() error {
+// writing anything. The mutex is held.
+func (d *core) repairJournal() error {
 	if d.fatal != nil || d.journal.writable() {
 		return d.fatal
 	}
@@ -37,14 +37,14 @@ func (d *Device) repairJournal() error {
 }
 
 // prepareJournal comes before an update of some size is signed. If a new journal is nearly
-// due, it is written now, while a failure still leaves no doubt about the update. d.mu is held.
-func (d *Device) prepareJournal(size int) error {
+// due, it is written now, while a failure still leaves no doubt about the update. The mutex is held.
+func (d *core) prepareJournal(size int) error {
 	if err := d.repairJournal(); err != nil {
 		return err
 	}
-	err := d.flushAmendments()
+	err := d.evidence.flushAmendments()
 	if err == nil {
-		err = d.journal.makeRoom(size, &d.verifier.DurableState, d.inFlight)
+		err = d.journal.makeRoom(size, &d.verifier.DurableState, d.pipeline.inFlight)
 	}
 	if err != nil {
 		return d.journalFailed(d.journal.fail(err))
@@ -57,4 +57,33 @@ func (d *Device) JournalError() error {
 	d.journal.mu.Lock()
 	defer d.journal.mu.Unlock()
 	return d.journal.err
+}
+
+func (d *core) journalProgress() error {
+	if !d.unrecorded {
+		return nil
+	}
+	return d.writeJournal(journalEntry{})
+}
+
+// writeJournal adds an entry to the journal, with the present head. The mutex is held.
+func (d *core) writeJournal(e journalEntry) error { return d.journalFailed(d.tryWrite(e)) }
+
+// tryWrite is write for a caller who passes its error to journalFailed.
+func (d *core) tryWrite(e journalEntry) error {
+	repairing := d.journal.failed()
+	if err := d.evidence.flushAmendments(); err != nil {
+		return d.journal.fail(err)
+	}
+	if err := d.journal.write(e, &d.verifier.DurableState, d.pipeline.inFlight); err != nil {
+		return err
+	}
+	if d.unrecorded = false; d.unsynced.IsZero() {
+		d.unsynced = time.Now()
+		d.armTimer(d.unsynced.Add(syncEvery * 9 / 10))
+	}
+	if repairing {
+		d.pipeline.push()
+	}
+	return nil
 }

@@ -103,7 +103,7 @@ func TestAnUpdateOfTheSlowLaneMayApplyOnceItIsSigned(t *testing.T) {
 
 	p := &PendingUpdate{device: s.bob, policy: s.bob.KnownPolicy(), draft: Draft{Changes: []format.Change{fx.Write("signed", 1)}}, done: make(chan struct{})}
 	s.bob.mu.Lock()
-	s.bob.enqueueSerial(p)
+	s.bob.lane.enqueueSerial(p)
 	s.bob.mu.Unlock()
 	if _, err := p.Wait(s.ctx); !errors.Is(err, ErrMayApply) || s.bob.Unsettled() != 1 {
 		t.Errorf("it gave %v, and %d updates are pending", err, s.bob.Unsettled())

@@ -43,15 +43,15 @@ func newTreeStage(t *testing.T) *treeStage {
 // however slow the machine is.
 func (s *treeStage) stopClock() {
 	s.settle(func() {
-		s.bob.extend(elapsed.Now() + time.Hour)
-		s.bob.unsealedSince = time.Now().Add(time.Hour)
+		s.bob.holder.extend(elapsed.Now() + time.Hour)
+		s.bob.gate.unsealedSince = time.Now().Add(time.Hour)
 		s.lease.used = elapsed.Now() + time.Hour
 	})
 }
 
 // inCache returns what Bob would answer with no server, or nil.
 func (s *treeStage) inCache(path string) (reading *ReadResult) {
-	s.locked(func(d *Device) { reading, _ = d.lookUpLeased(&format.Query{Path: fx.Path(path)}) })
+	s.locked(func(d *Device) { reading, _ = d.leaser.lookUpLeased(&format.Query{Path: fx.Path(path)}) })
 	return reading
 }
 
@@ -67,11 +67,11 @@ var wholeFile = []format.Range{{End: 1, Exclusive: true}}
 func TestNothingIsAnsweredFromTheCacheThatCouldNotFinish(t *testing.T) {
 	for name, spoil := range map[string]func(*Device, *Hold){
 		"the term is over":          func(_ *Device, h *Hold) { h.until.Store(int64(elapsed.Now())) },
-		"the lease is recalled":     func(d *Device, h *Hold) { d.recalled([]format.HoldID{h.id()}) },
+		"the lease is recalled":     func(d *Device, h *Hold) { d.leaser.recalled([]format.HoldID{h.id()}) },
 		"the cache is behind":       func(_ *Device, h *Hold) { h.current = false },
-		"a seal is overdue":         func(d *Device, _ *Hold) { d.unsealedSince = time.Now().Add(-sealOverdue) },
-		"a note is being made":      func(d *Device, _ *Hold) { d.noting++ },
-		"a spot check is overdue":   func(d *Device, _ *Hold) { d.picks = picks{new(pick)} },
+		"a seal is overdue":         func(d *Device, _ *Hold) { d.gate.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a note is being made":      func(d *Device, _ *Hold) { d.gate.noting++ },
+		"a spot check is overdue":   func(d *Device, _ *Hold) { d.spots.picks = picks{new(pick)} },
 		"a colleague's note waits":  func(d *Device, _ *Hold) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"another's hold was broken": func(d *Device, _ *Hold) { d.verifier.Head.Header.UnconfirmedAged = d.verifier.Size() + 1 },
 		"there is an alarm":         func(d *Device, _ *Hold) { d.raiseIfAlarm(&verify.Alarm{Reason: "two histories"}) },
@@ -181,11 +181,11 @@ func TestALockIsNoLease(t *testing.T) {
 	if r := fx.Must(s.read(s.ctx, quickStat("top/outside"))); r.Lease != nil || r.Found[0].Entry.Content.Size != 2 {
 		t.Errorf("under a lock on the root, the file has %d bytes", r.Found[0].Entry.Content.Size)
 	}
-	s.locked(func(d *Device) { d.recalled([]format.HoldID{lock.id()}) })
+	s.locked(func(d *Device) { d.leaser.recalled([]format.HoldID{lock.id()}) })
 	if status := s.bob.Status(); status.Locks != 1 || lock.Remaining() == 0 || s.lease.Remaining() == 0 {
 		t.Error("a node's recall of the lock has ended a hold")
 	}
-	s.locked((*Device).endLeases)
+	s.locked(func(d *Device) { d.leaser.endLeases() })
 	if lock.Remaining() == 0 {
 		t.Error("the lock ended with the leases")
 	}
@@ -213,7 +213,7 @@ func TestOnlyALiveExclusiveLeaseMakesAnOwner(t *testing.T) {
 func TestAWiderSharedLeaseEndsNoExclusiveOne(t *testing.T) {
 	s := newTreeStage(t)
 	var wide *Hold
-	s.locked(func(d *Device) { wide = d.newLease(format.SharedLease, fx.Path("top")) })
+	s.locked(func(d *Device) { wide = d.leaser.newLease(format.SharedLease, fx.Path("top")) })
 	s.serve(func() { fx.Must(wide.Acquire(nil)) })
 	s.stopClock()
 	if wide.Remaining() == 0 || s.bob.ExclusiveLease(fx.Path("top/dir")) != s.lease {
@@ -242,14 +242,14 @@ func (s *stage) wantTake(outcome <-chan format.Status, want format.Status) {
 
 func TestWhatBecomesOfATake(t *testing.T) {
 	newLease := func(s *treeStage) (h *Hold) {
-		s.locked(func(d *Device) { h = d.newLease(format.SharedLease, fx.Path("other")) })
+		s.locked(func(d *Device) { h = d.leaser.newLease(format.SharedLease, fx.Path("other")) })
 		return h
 	}
 	t.Run("a lease that is recalled on its way is never relied on", func(t *testing.T) {
 		s := newTreeStage(t)
 		h := newLease(s)
 		_, outcome := s.take(h, nil)
-		s.locked(func(d *Device) { d.recalled([]format.HoldID{h.id()}) })
+		s.locked(func(d *Device) { d.leaser.recalled([]format.HoldID{h.id()}) })
 		s.wantTake(outcome, format.Void)
 		if leases := s.bob.Status().Leases; leases != 1 {
 			t.Errorf("Bob has %d leases", leases)
@@ -300,12 +300,12 @@ func TestCloseKeepsLocksForUpdatesAndLeaseUsersThatAreUnderWay(t *testing.T) {
 	for name, begin := range map[string]func(*treeStage){
 		"an update": func(s *treeStage) {
 			s.lease.Release()
-			s.until("the lease was dropped", func(d *Device) bool { return len(d.holds) == 1 })
+			s.until("the lease was dropped", func(d *Device) bool { return len(d.holder.holds) == 1 })
 			s.submit(fx.Write("f", 1))
 		},
 		"a slow update": func(s *treeStage) {
 			s.lease.Release()
-			s.until("the lease was dropped", func(d *Device) bool { return len(d.holds) == 1 })
+			s.until("the lease was dropped", func(d *Device) bool { return len(d.holder.holds) == 1 })
 			fx.Must(s.bob.Submit(s.ctx, func(*state.Policy) (Draft, error) { return Draft{Edits: &rotate}, nil }))
 		},
 		"a lease's user": func(s *treeStage) {
@@ -317,7 +317,7 @@ func TestCloseKeepsLocksForUpdatesAndLeaseUsersThatAreUnderWay(t *testing.T) {
 			lock := s.takeRootLock()
 			begin(s)
 			s.locked(func(d *Device) {
-				if err := d.releaseAll(s.ended()); !errors.Is(err, ErrNoAnswer) || lock.ending {
+				if err := d.holder.releaseAll(s.ended()); !errors.Is(err, ErrNoAnswer) || lock.ending {
 					t.Errorf("closing gave %v, and the lock's ending is %v", err, lock.ending)
 				}
 			})
@@ -334,7 +334,7 @@ func TestOnlyALeaseEndsForLackOfUse(t *testing.T) {
 	s.locked(func(d *Device) {
 		s.lease.used = elapsed.Now() - 2*idleLease
 		lock.used = s.lease.used
-		d.endIdleLeases()
+		d.leaser.endIdleLeases()
 	})
 	if s.lease.Remaining() > 0 || lock.Remaining() == 0 {
 		t.Errorf("the lease has %v left, and the lock %v", s.lease.Remaining(), lock.Remaining())

@@ -43,19 +43,19 @@ func underPlaceholders(path format.Path, leaf *merkle.Node) *merkle.Node {
 
 // readLeased answers a quick read of one query: from the cache if it can, and
 // otherwise in a way that fills the cache.
-func (d *Device) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, error) {
-	d.mu.Lock()
-	reading, more := d.lookUpLeased(&r.Queries[0])
-	d.mu.Unlock()
+func (ls *leaser) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, error) {
+	ls.mu.Lock()
+	reading, more := ls.lookUpLeased(&r.Queries[0])
+	ls.mu.Unlock()
 	if reading != nil {
-		d.leasedReads.Add(1)
-		return reading, d.finishCached(ctx, reading.Lease)
+		ls.leasedReads.Add(1)
+		return reading, ls.finishCached(ctx, reading.Lease)
 	}
 	r.Queries = append(r.Queries[:1:1], more...)
-	reading, err := d.readFresh(ctx, r)
+	reading, err := ls.reader.readFresh(ctx, r)
 	if errors.Is(err, state.ErrTooLarge) && len(more) > 0 { // the caller asked for none of those
 		r.Queries = r.Queries[:1]
-		reading, err = d.readFresh(ctx, r)
+		reading, err = ls.reader.readFresh(ctx, r)
 	}
 	if reading != nil {
 		reading.Found = reading.Found[:1]
@@ -65,51 +65,51 @@ func (d *Device) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, er
 
 // finishCached is called before an answer from the cache is given out. The lease's
 // term is sealed already, but what the device itself has changed under it may not be.
-func (d *Device) finishCached(ctx context.Context, h *Hold) error {
-	if d.config.SealLater {
-		return d.syncRead()
+func (ls *leaser) finishCached(ctx context.Context, h *Hold) error {
+	if ls.config.SealLater {
+		return ls.gate.syncRead()
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.sealSize(ctx, h.changed)
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.gate.sealSize(ctx, h.changed)
 }
 
 // cacheIsSealed reports whether an answer from a lease's cache needs no further seal.
-func (d *Device) cacheIsSealed(h *Hold) bool {
-	return d.config.SealLater || h.changed <= d.coveredOnDisk
+func (ls *leaser) cacheIsSealed(h *Hold) bool {
+	return ls.config.SealLater || h.changed <= ls.gate.coveredOnDisk
 }
 
 // lookUpLeased answers a query from the cache. If it cannot, it may say what else to ask.
-func (d *Device) lookUpLeased(q *format.Query) (reading *ReadResult, more []format.Query) {
+func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []format.Query) {
 	now := elapsed.Now()
-	h := d.leaseOver(q.Path, now)
+	h := ls.leaseOver(q.Path, now)
 	if h == nil {
 		return nil, nil
 	}
 	h.used = now
-	d.ahead.earn(time.Now())
+	ls.ahead.earn(time.Now())
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
-	if !d.mayAnswerAlone() || d.mayBeChanging(h, q.Path, true) {
+	if !ls.mayAnswerAlone() || ls.mayBeChanging(h, q.Path, true) {
 		return nil, nil
 	}
 	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
 		return nil, nil
 	}
-	if reading := d.answerFromCache(h, q); reading != nil {
-		if d.mayBeChangingByLink(&reading.Found[0].Entry) {
+	if reading := ls.answerFromCache(h, q); reading != nil {
+		if ls.mayBeChangingByLink(&reading.Found[0].Entry) {
 			return nil, nil
 		}
 		return reading, nil
 	}
-	if q.Kind != format.Stat || len(q.Path) == len(h.Path) || !d.ahead.allows() {
+	if q.Kind != format.Stat || len(q.Path) == len(h.Path) || !ls.ahead.allows() {
 		return nil, nil
 	}
 	dir := h.deepestKnown(q.Path[:len(q.Path)-1])
-	switch misses := d.countMiss(dir); {
+	switch misses := ls.countMiss(dir); {
 	case misses == 1:
-		return nil, d.queriesAhead(h, dir)
+		return nil, ls.queriesAhead(h, dir)
 	case misses == pageAfter:
 		return nil, []format.Query{{Kind: format.List, Path: dir, Limit: format.MaxPage}}
 	case misses%pageEvery == 0:
@@ -120,20 +120,20 @@ func (d *Device) lookUpLeased(q *format.Query) (reading *ReadResult, more []form
 }
 
 // answerFromCache answers from a current lease's tree, or returns nil.
-func (d *Device) answerFromCache(h *Hold, q *format.Query) *ReadResult {
+func (ls *leaser) answerFromCache(h *Hold, q *format.Query) *ReadResult {
 	var w merkle.Walk
-	s := state.State{Files: h.files, Policy: d.verifier.Policy}
+	s := state.State{Files: h.files, Policy: ls.verifier.Policy}
 	found := s.Query(&w, q)
 	// Like any other read, this one must later be covered by a seal.
-	if w.Err() != nil || d.markFinished() != nil {
+	if w.Err() != nil || ls.gate.markFinished() != nil {
 		return nil
 	}
 	h.hits++
-	return &ReadResult{Size: d.verifier.Size(), Policy: d.verifier.Policy, Found: []state.Answer{found}, Lease: h}
+	return &ReadResult{Size: ls.verifier.Size(), Policy: ls.verifier.Policy, Found: []state.Answer{found}, Lease: h}
 }
 
 // queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
-func (d *Device) queriesAhead(h *Hold, dir format.Path) []format.Query {
+func (ls *leaser) queriesAhead(h *Hold, dir format.Path) []format.Query {
 	queries := []format.Query{{Kind: format.List, Path: dir, Limit: listAhead}}
 	h.missedDirs++
 	if h.missedDirs < walkAfter || len(dir) == len(h.Path) {
@@ -153,7 +153,7 @@ func (d *Device) queriesAhead(h *Hold, dir format.Path) []format.Query {
 		looked++
 		return leaf.IsDir() && len(queries) <= siblingsAhead && looked < listAhead
 	})
-	if w.Err() != nil && d.countMiss(parent) == 1 { // so that the next miss knows the siblings
+	if w.Err() != nil && ls.countMiss(parent) == 1 { // so that the next miss knows the siblings
 		queries = append(queries, format.Query{Kind: format.List, Path: parent, Limit: listAhead})
 	}
 	return queries
@@ -177,16 +177,16 @@ func (h *Hold) deepestKnown(dir format.Path) format.Path {
 }
 
 // mayAnswerAlone reports whether an operation could finish without a server.
-func (d *Device) mayAnswerAlone() bool {
-	return d.fatal == nil && d.mayFinish() && len(d.verifier.PendingNotes) == 0 && d.unconfirmedAged() == 0
+func (ls *leaser) mayAnswerAlone() bool {
+	return ls.fatal == nil && ls.gate.mayFinish() && len(ls.verifier.PendingNotes) == 0 && ls.gate.unconfirmedAged() == 0
 }
 
 // mayBeChanging reports whether an update of the device's own, whose outcome it does not
 // know, may have changed what is at a path. Others may have seen that already. With
 // below, a change anywhere inside counts too.
-func (d *Device) mayBeChanging(h *Hold, path format.Path, below bool) bool {
+func (ls *leaser) mayBeChanging(h *Hold, path format.Path, below bool) bool {
 	overlaps := func(p format.Path) bool { return path.Within(p) || below && p.Within(path) }
-	for _, f := range d.inFlight {
+	for _, f := range ls.pipeline.inFlight {
 		for i := range f.op.Update.Changes {
 			c := &f.op.Update.Changes[i]
 			if c.Action == format.Check || c.Action == format.EnsureDir && h.Path.Within(c.Path) {
@@ -202,11 +202,11 @@ func (d *Device) mayBeChanging(h *Hold, path format.Path, below bool) bool {
 
 // mayBeChangingByLink is changing for what such an update may have done to an entry, or to
 // anything below it, through a hard link at any other path.
-func (d *Device) mayBeChangingByLink(e *format.Entry) bool {
+func (ls *leaser) mayBeChangingByLink(e *format.Entry) bool {
 	if e.Names == 0 && e.Linked == 0 {
 		return false
 	}
-	for _, f := range d.inFlight {
+	for _, f := range ls.pipeline.inFlight {
 		for i := range f.op.Update.Changes {
 			if state.MayReachOtherNames(&f.op.Update.Changes[i]) {
 				return true
@@ -225,30 +225,30 @@ func (h *Hold) queriesAbove(path format.Path) (queries []format.Query) {
 	return queries
 }
 
-func (d *Device) countMiss(dir format.Path) int {
-	if d.misses == nil || len(d.misses) >= maxMisses {
-		d.misses = map[uint64]int{}
+func (ls *leaser) countMiss(dir format.Path) int {
+	if ls.misses == nil || len(ls.misses) >= maxMisses {
+		ls.misses = map[uint64]int{}
 	}
 	key := dir.Key()
-	d.misses[key]++
-	return d.misses[key]
+	ls.misses[key]++
+	return ls.misses[key]
 }
 
 // cacheWitness adds the witness of an accepted reply to the leases that its reads were in.
-func (d *Device) cacheWitness(results []verify.ReadResult, files *merkle.Node) {
-	if d.leases.Load() == 0 {
+func (ls *leaser) cacheWitness(results []verify.ReadResult, files *merkle.Node) {
+	if ls.leases.Load() == 0 {
 		return
 	}
 	var leases []*Hold
 	now := elapsed.Now()
 	for _, result := range results {
-		call := d.reads[result.ID]
-		h := d.leaseOver(call.queries[0].Path, now)
+		call := ls.reader.reads[result.ID]
+		h := ls.leaseOver(call.queries[0].Path, now)
 		if h == nil || result.TooLarge {
 			continue
 		}
 		call.lease = h
-		d.cacheListings(h, call.queries, result.Answers)
+		ls.cacheListings(h, call.queries, result.Answers)
 		if !slices.Contains(leases, h) {
 			leases = append(leases, h)
 		}
@@ -257,29 +257,29 @@ func (d *Device) cacheWitness(results []verify.ReadResult, files *merkle.Node) {
 		return
 	}
 	for _, h := range leases {
-		d.graft(h, files)
+		ls.graft(h, files)
 	}
-	d.trimCache()
+	ls.trimCache()
 }
 
 // cacheListings notes the ancestors that a read has shown, and the directories that
 // it has listed to their end.
-func (d *Device) cacheListings(h *Hold, queries []format.Query, found []state.Answer) {
+func (ls *leaser) cacheListings(h *Hold, queries []format.Query, found []state.Answer) {
 	for i := range queries {
 		q, f := &queries[i], &found[i]
 		depth := len(h.ancestors) + 1
-		d.ahead.spend(len(f.Children))
+		ls.ahead.spend(len(f.Children))
 		switch {
 		case f.Status != format.OK:
 		case q.Kind == format.List && q.After == nil && !f.More:
-			delete(d.misses, q.Path.Key())
+			delete(ls.misses, q.Path.Key())
 		case depth < len(h.Path) && slices.Equal(q.Path, h.Path[:depth]):
 			h.ancestors = append(h.ancestors, f.Entry)
 		}
 	}
 }
 
-func (d *Device) graft(h *Hold, files *merkle.Node) {
+func (ls *leaser) graft(h *Hold, files *merkle.Node) {
 	shown := merkle.Older(files, h.Path)
 	if len(h.Path) > 0 && (shown == nil || !shown.IsDir()) {
 		h.current = false
@@ -287,60 +287,60 @@ func (d *Device) graft(h *Hold, files *merkle.Node) {
 	}
 	known := merkle.Older(h.files, h.Path)
 	if !h.current || shown.Hash() != known.Hash() {
-		h.changed = d.verifier.Size()
+		h.changed = ls.verifier.Size()
 	}
-	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &d.cacheBytes))
-	h.size = d.verifier.Size()
+	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &ls.cacheBytes))
+	h.size = ls.verifier.Size()
 	h.current = true
 }
 
 // applyToLeases keeps the leases in step with an update of the device's own that has applied.
-func (d *Device) applyToLeases(f *signedOp) {
+func (ls *leaser) applyToLeases(f *signedOp) {
 	changes := f.op.Update.Changes
-	d.observeOwnChanges(changes)
-	for _, h := range d.holds {
+	ls.observeOwnChanges(changes)
+	for _, h := range ls.holder.holds {
 		switch {
 		case h.Kind.IsLock() || h.ending:
 		case slices.ContainsFunc(changes, func(c format.Change) bool { return state.Displaces(&c, h.Path) }):
-			d.end(h)
+			ls.holder.end(h)
 		case h.current && f.saved.Size > h.size: // or else a witness has shown it already
-			s := state.State{Files: h.files, Policy: d.verifier.Policy}
+			s := state.State{Files: h.files, Policy: ls.verifier.Policy}
 			files, known := s.ApplyWithin(&f.op.Structure, h.Path)
 			if known && files != h.files {
 				h.files = files
 				h.changed = max(h.changed, f.saved.Size)
-				d.cacheBytes += bytesPerChange * len(changes)
+				ls.cacheBytes += bytesPerChange * len(changes)
 			}
 			h.current = known
 		}
 	}
-	d.trimCache()
+	ls.trimCache()
 }
 
 // endLeases ends them all.
-func (d *Device) endLeases() {
-	for _, h := range d.holds {
+func (ls *leaser) endLeases() {
+	for _, h := range ls.holder.holds {
 		if !h.Kind.IsLock() {
-			d.end(h)
+			ls.holder.end(h)
 		}
 	}
 }
 
 // trimCache forgets a part of the cache at random, once it may have grown too large.
-func (d *Device) trimCache() {
-	if d.cacheBytes <= d.config.LeaseBytes {
+func (ls *leaser) trimCache() {
+	if ls.cacheBytes <= ls.config.LeaseBytes {
 		return
 	}
-	allowed := d.config.LeaseBytes / 4 * 3
+	allowed := ls.config.LeaseBytes / 4 * 3
 	budget := allowed
-	holds := slices.Clone(d.holds)
+	holds := slices.Clone(ls.holder.holds)
 	slices.SortFunc(holds, func(a, b *Hold) int { return int((b.used - a.used) / time.Millisecond) })
 	for _, h := range holds {
 		h.files = merkle.Prune(h.files, &budget)
 	}
-	d.retired = merkle.Prune(d.retired, &budget)
-	d.cacheBytes = allowed - budget
-	d.misses = nil
+	ls.retired = merkle.Prune(ls.retired, &budget)
+	ls.cacheBytes = allowed - budget
+	ls.misses = nil
 }
 
 // CachedDir answers for a directory above or inside a lease, without a server, or
@@ -349,21 +349,21 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := elapsed.Now()
-	for _, h := range d.holds {
+	for _, h := range d.holder.holds {
 		related := path.Within(h.Path) || h.Path.Within(path)
-		if !related || !h.serving(now) || !d.cacheIsSealed(h) || !d.mayAnswerAlone() || d.mayBeChanging(h, path, false) {
+		if !related || !h.serving(now) || !d.leaser.cacheIsSealed(h) || !d.leaser.mayAnswerAlone() || d.leaser.mayBeChanging(h, path, false) {
 			continue
 		}
-		if reading := d.cachedDir(h, path); reading != nil {
-			d.asked.Add(1)
-			d.leasedReads.Add(1)
+		if reading := d.leaser.cachedDir(h, path); reading != nil {
+			d.reader.asked.Add(1)
+			d.leaser.leasedReads.Add(1)
 			return reading
 		}
 	}
 	return nil
 }
 
-func (d *Device) cachedDir(h *Hold, path format.Path) *ReadResult {
+func (ls *leaser) cachedDir(h *Hold, path format.Path) *ReadResult {
 	entry := format.Entry{Kind: format.Dir}
 	switch {
 	case len(path) == 0:
@@ -372,22 +372,22 @@ func (d *Device) cachedDir(h *Hold, path format.Path) *ReadResult {
 	case len(path) < len(h.Path) || !h.current:
 		return nil
 	default:
-		reading := d.answerFromCache(h, &format.Query{Kind: format.Stat, Path: path})
+		reading := ls.answerFromCache(h, &format.Query{Kind: format.Stat, Path: path})
 		if reading == nil || reading.Found[0].Status != format.OK {
 			return nil
 		}
 		entry = reading.Found[0].Entry
 	}
-	if entry.Kind != format.Dir || d.markFinished() != nil {
+	if entry.Kind != format.Dir || ls.gate.markFinished() != nil {
 		return nil
 	}
-	return &ReadResult{Size: d.verifier.Size(), Policy: d.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
+	return &ReadResult{Size: ls.verifier.Size(), Policy: ls.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
 }
 
 // syncRead forces the head to disk before an unsealed read returns, if the device is set to.
-func (d *Device) syncRead() error {
-	if d.config.SealLater && d.config.SyncReads {
-		return d.journal.sync()
+func (g *gate) syncRead() error {
+	if g.config.SealLater && g.config.SyncReads {
+		return g.journal.sync()
 	}
 	return nil
 }

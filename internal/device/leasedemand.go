@@ -58,13 +58,13 @@ type leaseBackoff struct {
 }
 
 // observeRead counts an answer that no lease covered, and may ask for one.
-func (d *Device) observeRead(q *format.Query, f *state.Answer, now time.Time) {
+func (ls *leaser) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 	isDir := f.Status == format.OK && f.Entry.Kind == format.Dir
 	if isDir && q.Kind == format.Stat {
 		return // a walk down to any file makes these for all of its ancestors
 	}
-	if d.watched == nil || len(d.watched) >= maxWatched {
-		d.watched = map[uint64]watchedDir{}
+	if ls.watched == nil || len(ls.watched) >= maxWatched {
+		ls.watched = map[uint64]watchedDir{}
 	}
 	deepest := len(f.AncestorHashes) - 1
 	if isDir && len(f.AncestorHashes) == len(q.Path) {
@@ -75,28 +75,28 @@ func (d *Device) observeRead(q *format.Query, f *state.Answer, now time.Time) {
 		keys = append(keys, q.Path[depth].Below(keys[depth]))
 	}
 	var wanted format.Path
-	needed := d.readsNeeded(now)
+	needed := ls.readsNeeded(now)
 	for depth := deepest; depth > 0; depth-- {
 		hash := &f.Tree
 		if depth < len(f.AncestorHashes) {
 			hash = &f.AncestorHashes[depth]
 		}
-		reads := d.countRead(keys[depth], binary.LittleEndian.Uint64(hash[:])|1, now)
+		reads := ls.countRead(keys[depth], binary.LittleEndian.Uint64(hash[:])|1, now)
 		if reads == 0 {
 			break // others have changed it lately, and so every directory above it
 		}
-		backoff := d.backoffs[keys[depth]]
+		backoff := ls.backoffs[keys[depth]]
 		if wanted == nil && (reads >= needed && now.After(backoff.until) || backoff.idle) {
 			wanted = q.Path[:depth]
 		}
 	}
-	if wanted != nil && d.mayLease(wanted, now) {
-		d.askForLease(wanted)
+	if wanted != nil && ls.mayLease(wanted, now) {
+		ls.askForLease(wanted)
 	}
 }
 
-func (d *Device) countRead(key, tree uint64, now time.Time) int {
-	w := d.watched[key]
+func (ls *leaser) countRead(key, tree uint64, now time.Time) int {
+	w := ls.watched[key]
 	switch {
 	case w.tree != 0 && w.tree != tree:
 		w = watchedDir{since: now.Add(readsWithin)}
@@ -106,100 +106,100 @@ func (d *Device) countRead(key, tree uint64, now time.Time) int {
 		w.reads++
 	}
 	w.tree = tree
-	d.watched[key] = w
+	ls.watched[key] = w
 	return w.reads
 }
 
 // observeOwnChanges keeps the device's own updates from looking like those of others.
-func (d *Device) observeOwnChanges(changes []format.Change) {
-	for i := 0; i < len(changes) && len(d.watched) > 0; i++ {
+func (ls *leaser) observeOwnChanges(changes []format.Change) {
+	for i := 0; i < len(changes) && len(ls.watched) > 0; i++ {
 		for _, path := range [...]format.Path{changes[i].Path, changes[i].To} {
 			key := uint64(0)
 			for _, tag := range path {
 				key = tag.Below(key)
-				if w, ok := d.watched[key]; ok {
+				if w, ok := ls.watched[key]; ok {
 					w.tree = 0
-					d.watched[key] = w
+					ls.watched[key] = w
 				}
 			}
 		}
 	}
 }
 
-func (d *Device) readsNeeded(now time.Time) int {
-	for d.caution > 0 && now.Sub(d.cautioned) > cautionLasts {
-		d.caution--
-		d.cautioned = d.cautioned.Add(cautionLasts)
+func (ls *leaser) readsNeeded(now time.Time) int {
+	for ls.caution > 0 && now.Sub(ls.cautioned) > cautionLasts {
+		ls.caution--
+		ls.cautioned = ls.cautioned.Add(cautionLasts)
 	}
-	return readsForLease << d.caution
+	return readsForLease << ls.caution
 }
 
-func (d *Device) mayLease(dir format.Path, now time.Time) bool {
-	if d.acquiringLease || d.closing || now.Sub(d.counterLostAt) < afterCopy || !d.enrolled || d.leases.Load() >= maxLeases {
+func (ls *leaser) mayLease(dir format.Path, now time.Time) bool {
+	if ls.acquiringLease || ls.holder.closing || now.Sub(ls.counterLostAt) < afterCopy || !ls.enrolled || ls.leases.Load() >= maxLeases {
 		return false
 	}
 	covers := func(h *Hold) bool { return !h.Kind.IsLock() && dir.Within(h.Path) } // though it may be late or ending
-	return d.verifier.Policy.Leasable(dir) && !slices.ContainsFunc(d.holds, covers)
+	return ls.verifier.Policy.Leasable(dir) && !slices.ContainsFunc(ls.holder.holds, covers)
 }
 
-func (d *Device) askForLease(dir format.Path) {
-	h := d.newLease(format.SharedLease, dir)
-	d.acquiringLease = true
-	d.running.Go(func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		status, err := d.acquire(h, nil)
-		d.acquiringLease = false
+func (ls *leaser) askForLease(dir format.Path) {
+	h := ls.newLease(format.SharedLease, dir)
+	ls.acquiringLease = true
+	ls.running.Go(func() {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		status, err := ls.holder.acquire(h, nil)
+		ls.acquiringLease = false
 		switch {
 		case err == nil && status == format.OK:
-			d.observeLease(h.Path)
+			ls.observeLease(h.Path)
 		case !h.ending: // or else its recall has been counted
-			d.backOff(h)
+			ls.backOff(h)
 		}
 	})
 }
 
 // observeLease takes the reads that led to a lease away from the directories above it.
-func (d *Device) observeLease(dir format.Path) {
+func (ls *leaser) observeLease(dir format.Path) {
 	key := dir.Key()
-	spent := d.watched[key].reads
-	delete(d.watched, key)
-	if backoff, ok := d.backoffs[key]; ok {
+	spent := ls.watched[key].reads
+	delete(ls.watched, key)
+	if backoff, ok := ls.backoffs[key]; ok {
 		backoff.idle = false
-		d.backoffs[key] = backoff
+		ls.backoffs[key] = backoff
 	}
-	share := d.readsNeeded(time.Now()) / leasesForParent
+	share := ls.readsNeeded(time.Now()) / leasesForParent
 	for depth := 1; depth < len(dir); depth++ {
 		key := dir[:depth].Key()
-		if w, ok := d.watched[key]; ok && w.reads > 0 {
+		if w, ok := ls.watched[key]; ok && w.reads > 0 {
 			w.reads = max(w.reads-spent, 0) + share
-			d.watched[key] = w
+			ls.watched[key] = w
 		}
 	}
 }
 
 // backOff is called for a lease that was refused or recalled.
-func (d *Device) backOff(h *Hold) {
+func (ls *leaser) backOff(h *Hold) {
 	key, now := h.Path.Key(), time.Now()
 	pause := minBackoff
 	if h.hits < hitsToPay {
-		pause = min(max(d.backoffs[key].last*3/2, minBackoff), longestBackoff)
-		d.caution = min(d.caution+1, maxCaution)
-		d.cautioned = now
+		pause = min(max(ls.backoffs[key].last*3/2, minBackoff), longestBackoff)
+		ls.caution = min(ls.caution+1, maxCaution)
+		ls.cautioned = now
 	}
-	d.setBackoff(key, leaseBackoff{until: now.Add(pause), last: pause})
-	delete(d.watched, key)
+	ls.setBackoff(key, leaseBackoff{until: now.Add(pause), last: pause})
+	delete(ls.watched, key)
 }
 
-func (d *Device) observeIdleLease(h *Hold) {
+func (ls *leaser) observeIdleLease(h *Hold) {
 	if h.hits >= hitsToPay && len(h.Path) > 0 {
-		d.setBackoff(h.Path.Key(), leaseBackoff{idle: true})
+		ls.setBackoff(h.Path.Key(), leaseBackoff{idle: true})
 	}
 }
 
-func (d *Device) setBackoff(key uint64, b leaseBackoff) {
-	if d.backoffs == nil || len(d.backoffs) >= maxWatched {
-		d.backoffs = map[uint64]leaseBackoff{}
+func (ls *leaser) setBackoff(key uint64, b leaseBackoff) {
+	if ls.backoffs == nil || len(ls.backoffs) >= maxWatched {
+		ls.backoffs = map[uint64]leaseBackoff{}
 	}
-	d.backoffs[key] = b
+	ls.backoffs[key] = b
 }

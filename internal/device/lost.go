@@ -29,7 +29,7 @@ func (g Gap) String() string {
 
 // passLoss goes on from the first later state that a node shows. That state lies on the history, but is taken on trust.
 func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkpoint, renew func() error) error {
-	r, err := asker.replayerAt(ctx, a.askRenewing(asker, a.Head.Size, goal, renew), func() format.Head { return goal.Head() })
+	r, err := asker.history.replayerAt(ctx, a.askRenewing(asker, a.Head.Size, goal, renew), func() format.Head { return goal.Head() })
 	if err != nil {
 		return err
 	}
@@ -48,11 +48,11 @@ func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkp
 }
 
 // replayerAt returns one at the first state that a node can replay from, at or after the size in a request.
-func (d *Device) replayerAt(ctx context.Context, ask func(int) (codec.Value, error), goal func() format.Head) (*verify.Replayer, error) {
+func (hi *history) replayerAt(ctx context.Context, ask func(int) (codec.Value, error), goal func() format.Head) (*verify.Replayer, error) {
 	r := new(verify.Replayer)
-	_, err := callArchiveWith(ctx, d, wire.CallReplayStart, ask, func(e *proof.Horizon) (err error) {
+	_, err := callArchiveWith(ctx, hi, wire.CallReplayStart, ask, func(e *proof.Horizon) (err error) {
 		*r = verify.Replayer{Before: e.Before, Header: e.Header}
-		if r.Policy, err = d.policyOf(ctx, &e.Header); err == nil {
+		if r.Policy, err = hi.policyOf(ctx, &e.Header); err == nil {
 			r.Vector, err = verify.Start(e, goal(), r.Policy)
 		}
 		return err

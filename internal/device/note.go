@@ -109,7 +109,7 @@ func parseNote(text string, layout func(*verify.Note, *codec.Coder)) (*verify.No
 func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.sealAll(ctx) // if that fails, the note says so
+	d.gate.sealAll(ctx) // if that fails, the note says so
 	return FormatNote(d.verifier.Note(d.config.FS))
 }
 
@@ -171,7 +171,7 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	verdict, err := d.verifier.Compare(d.config.FS, theirs)
-	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
+	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.gate.sealAll(ctx) == nil {
 		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
 	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {
@@ -186,7 +186,7 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	return verdict, d.keepFloors()
 }
 
-// keepFloors forces the floors to disk. d.mu is held.
+// keepFloors forces the floors to disk. The mutex is held.
 func (d *Device) keepFloors() error {
 	if err := d.writeJournal(journalEntry{PendingNotes: (*pendingNotes)(&d.verifier.PendingNotes)}); err != nil {
 		return err
@@ -195,7 +195,7 @@ func (d *Device) keepFloors() error {
 }
 
 // keepForRecovery writes down the floors of a device with an alarm, if the last note was
-// of a later generation. Its successor must pass that one. d.mu is held.
+// of a later generation. Its successor must pass that one. The mutex is held.
 func (d *Device) keepForRecovery(theirs *verify.Note) error {
 	later := theirs.Head.Generation > d.verifier.Head.Generation
 	if !later || !errors.As(d.fatal, new(*Alarm)) || d.ctx.Err() != nil {
@@ -213,8 +213,8 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	if err == nil {
 		d.mu.Lock()
 		// Unsealed, this device may itself rest on a head that is false.
-		if err = d.sealAll(ctx); err == nil {
-			err = d.confirmPendingNotes(ctx)
+		if err = d.gate.sealAll(ctx); err == nil {
+			err = d.gate.confirmPendingNotes(ctx)
 		}
 		d.mu.Unlock()
 	}
@@ -227,70 +227,70 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	return verify.Unproven, err
 }
 
-// confirmPendingNotes makes sure that the history extends each colleague's head. d.mu is
+// confirmPendingNotes makes sure that the history extends each colleague's head. The mutex is
 // held before and after.
-func (d *Device) confirmPendingNotes(ctx context.Context) error {
-	d.mu.Unlock()
-	err := d.confirmingNotes.acquire(ctx)
-	if d.mu.Lock(); err != nil {
+func (g *gate) confirmPendingNotes(ctx context.Context) error {
+	g.mu.Unlock()
+	err := g.confirmingNotes.acquire(ctx)
+	if g.mu.Lock(); err != nil {
 		return err
 	}
-	defer d.confirmingNotes.release()
-	for len(d.verifier.PendingNotes) > 0 && d.fatal == nil {
-		if err := d.confirmPendingNote(ctx); err != nil {
+	defer g.confirmingNotes.release()
+	for len(g.verifier.PendingNotes) > 0 && g.fatal == nil {
+		if err := g.confirmPendingNote(ctx); err != nil {
 			return err
 		}
-		d.writeJournal(journalEntry{PendingNotes: (*pendingNotes)(&d.verifier.PendingNotes)})
+		g.writeJournal(journalEntry{PendingNotes: (*pendingNotes)(&g.verifier.PendingNotes)})
 	}
-	return d.fatal
+	return g.fatal
 }
 
-func (d *Device) confirmPendingNote(ctx context.Context) error {
-	floor, charter := d.verifier.PendingNotes[0].Head, d.verifier.PendingNotes[0].Charter
+func (g *gate) confirmPendingNote(ctx context.Context) error {
+	floor, charter := g.verifier.PendingNotes[0].Head, g.verifier.PendingNotes[0].Charter
 	size := floor.Header.Number + 1
 	// One seal at a time, or each note in an outage would add to the journal.
 	isSeal := func(f *signedOp) bool { return f.op.Op == format.OpSeal }
-	if err := d.awaitSeals(ctx, func() bool {
-		return d.verifier.VectorCheckpoint.Size() >= size || !d.reserving && !slices.ContainsFunc(d.inFlight, isSeal)
+	if err := g.awaitSeals(ctx, func() bool {
+		return g.verifier.VectorCheckpoint.Size() >= size || !g.lane.reserving && !slices.ContainsFunc(g.pipeline.inFlight, isSeal)
 	}); err != nil {
 		return err
 	}
-	if d.verifier.VectorCheckpoint.Size() < size {
+	if g.verifier.VectorCheckpoint.Size() < size {
 		// A new seal brings a fresh head, and its vector.
-		f, err := d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{})
+		f, err := g.pipeline.signCounted(format.Structure{Op: format.OpSeal}, &Draft{})
 		if err == nil {
-			err = d.awaitSeals(ctx, func() bool { return f.settled })
+			err = g.awaitSeals(ctx, func() bool { return f.settled })
 		}
 		if err != nil || f.saved.Size == 0 {
 			return err
 		}
 	}
-	if d.verifier.DropStalePendingNote() {
+	if g.verifier.DropStalePendingNote() {
 		return nil
 	}
-	head := d.verifier.Head
-	d.mu.Unlock()
-	defer d.mu.Lock()
+	head := g.verifier.Head
+	g.mu.Unlock()
+	defer g.mu.Lock()
 	judged := func(check func() error) error {
-		d.mu.Lock()
-		defer d.mu.Unlock()
+		g.mu.Lock()
+		defer g.mu.Unlock()
 		err := check()
 		if alarm, ok := errors.AsType[*verify.Alarm](err); ok {
 			alarm.Charter = charter
 		}
-		return d.raiseIfAlarm(err)
+		return g.raiseIfAlarm(err)
 	}
 	if head.Header.Number+1 >= size {
-		_, err := callArchive(ctx, d, wire.CallConsistency, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Consistency) error {
-			return judged(func() error { return d.verifier.ConfirmPendingNote(&head, p) })
+		_, err := callArchive(ctx, &g.history, wire.CallConsistency, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Consistency) error {
+			return judged(func() error { return g.verifier.ConfirmPendingNote(&head, p) })
 		})
 		return err
 	}
 	// A fresh head is shorter than one that was signed before: what is left to
 	// get is the evidence.
 	probe := floor.Head()
-	_, err := callArchive(ctx, d, wire.CallProbe, &probe, func(v *proof.Divergence) error {
-		return judged(func() error { return d.verifier.CheckDivergence(&floor, v) })
+	_, err := callArchive(ctx, &g.history, wire.CallProbe, &probe, func(v *proof.Divergence) error {
+		return judged(func() error { return g.verifier.CheckDivergence(&floor, v) })
 	})
 	if errors.Is(err, ErrNoAnswer) {
 		err = fmt.Errorf("%w: the servers' newest head is older than one that they signed for a colleague", ErrTampering)

@@ -20,7 +20,7 @@ func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
 	if v := fx.Must(s.bob.Compare(s.ctx, noteOf(s.alice))); v != verify.Consistent {
 		t.Fatal(v)
 	}
-	s.bob.confirmingNotes.acquire(s.ctx) // so that the read's caller is slower than the second reply
+	s.bob.gate.confirmingNotes.acquire(s.ctx) // so that the read's caller is slower than the second reply
 	read := make(chan *ReadResult, 1)
 	go func() {
 		r, _ := s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Path: fx.Path("f")}}, Quick: true})
@@ -43,7 +43,7 @@ func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
 		passing.Unvouched = []proof.Step{{Header: madeUp}}
 		s.send(passing)
 	}
-	s.bob.confirmingNotes.release()
+	s.bob.gate.confirmingNotes.release()
 	var r *ReadResult
 	s.serve(func() { r = <-read }) // its seal
 	if r == nil || r.Found[0].Entry.Content.Size != 2 {

@@ -12,28 +12,28 @@ import (
 // that nothing has changed. So a patient update ends only with its outcome, with its
 // context, or with an alarm.
 
-// keepsWaiting reports whether p, which may be nil, goes on after a failure. d.mu is held.
-func (d *Device) keepsWaiting(p *PendingUpdate, failure error) bool {
-	if p == nil || !p.patient || d.fatal != nil {
+// keepsWaiting reports whether p, which may be nil, goes on after a failure. The mutex is held.
+func (pl *pipeline) keepsWaiting(p *PendingUpdate, failure error) bool {
+	if p == nil || !p.patient || pl.fatal != nil {
 		return false
 	}
 	if !p.warned {
 		p.warned = true
-		d.config.Logger.Warn("an update may still apply, so its caller waits for the outcome", "error", failure)
+		pl.config.Logger.Warn("an update may still apply, so its caller waits for the outcome", "error", failure)
 	}
 	return true
 }
 
 // insist calls step. If p is patient, it does so until that succeeds.
-func (d *Device) insist(ctx context.Context, p *PendingUpdate, step func() error) error {
+func (pl *pipeline) insist(ctx context.Context, p *PendingUpdate, step func() error) error {
 	for {
 		err := step()
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		d.mu.Lock()
-		again := d.keepsWaiting(p, err)
-		d.mu.Unlock()
+		pl.mu.Lock()
+		again := pl.keepsWaiting(p, err)
+		pl.mu.Unlock()
 		if !again {
 			return err
 		}
@@ -47,16 +47,16 @@ func (d *Device) insist(ctx context.Context, p *PendingUpdate, step func() error
 
 // probeFor makes a read before a patient update is signed, unless a node is answering.
 // A device that has been revoked fails there, where it would wait for ever afterwards.
-func (d *Device) probeFor(ctx context.Context, p *PendingUpdate) error {
+func (pl *pipeline) probeFor(ctx context.Context, p *PendingUpdate) error {
 	if !p.patient {
 		return nil
 	}
-	d.mu.Lock()
-	answering := d.conn != nil && d.failures == 0
-	d.mu.Unlock()
+	pl.mu.Lock()
+	answering := pl.session.conn != nil && pl.session.failures == 0
+	pl.mu.Unlock()
 	if answering {
 		return nil
 	}
-	_, err := d.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
+	_, err := pl.reader.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}, forKeys: true})
 	return err
 }

@@ -56,7 +56,7 @@ func TestAPatientRemovalThatWasInterruptedIsNotSentMuchLater(t *testing.T) {
 		p.submitted = p.submitted.Add(-removalLife)
 	})
 	var whole *wire.Request
-	s.locked(func(d *Device) { whole = d.inFlight[0].request })
+	s.locked(func(d *Device) { whole = d.pipeline.inFlight[0].request })
 	isSentWhole := func() bool { return slices.Contains(s.sendable(), whole) }
 	if !isSentWhole() {
 		t.Fatal("it was withdrawn while its caller waited")

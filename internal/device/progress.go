@@ -31,19 +31,19 @@ func (a *Activity) Last() (verified, apparent time.Time) {
 }
 
 // noteReplayed counts epochs as progress if users had signed something in them before the device began
-// to wait. That is only apparent, since a colleague can backdate any number of seals. d.mu is held.
-func (d *Device) noteReplayed(epochs []proof.Epoch) {
-	if !d.outstanding() {
+// to wait. That is only apparent, since a colleague can backdate any number of seals. The mutex is held.
+func (se *session) noteReplayed(epochs []proof.Epoch) {
+	if !se.outstanding() {
 		return
 	}
-	began := d.config.Clock().Add(-time.Since(d.waitingSince)).UnixNano()
+	began := se.config.Clock().Add(-time.Since(se.waitingSince)).UnixNano()
 	isEarlier := func(c format.Counted) bool {
 		signed := max(c.Structure.Update.Time, c.Structure.SealedAt)
 		return signed > 0 && signed < began
 	}
 	for i := range epochs {
 		if slices.ContainsFunc(epochs[i].Counted, isEarlier) {
-			d.config.Activity.NoteApparent()
+			se.config.Activity.NoteApparent()
 			return
 		}
 	}
@@ -60,19 +60,19 @@ const (
 )
 
 // hearChecking takes a node's word that the blocks of the oldest update are being seen
-// to. The time is not given anew at each node, or all could hold the device in turn. d.mu is held.
-func (d *Device) hearChecking(now time.Time) {
-	d.lastHeard = now
-	if len(d.inFlight) == 0 {
+// to. The time is not given anew at each node, or all could hold the device in turn. The mutex is held.
+func (se *session) hearChecking(now time.Time) {
+	se.lastHeard = now
+	if len(se.pipeline.inFlight) == 0 {
 		return
 	}
-	f := d.inFlight[0]
+	f := se.pipeline.inFlight[0]
 	if f.checkingUntil.IsZero() {
 		f.checkingUntil = now.Add(checkTime(f.op.Update.Changes))
 	}
 	if now.Before(f.checkingUntil) {
-		d.lastAnswered = now
-		d.config.Activity.NoteVerified()
+		se.lastAnswered = now
+		se.config.Activity.NoteVerified()
 	}
 }
 

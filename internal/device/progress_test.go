@@ -17,11 +17,11 @@ func TestOnlyHistoryFromBeforeAWaitIsProgress(t *testing.T) {
 	}
 	s.locked(func(d *Device) {
 		d.config.Activity.apparent.Store(nil)
-		d.noteReplayed([]proof.Epoch{{}, sealedAt(time.Now().Add(time.Second))})
+		d.session.noteReplayed([]proof.Epoch{{}, sealedAt(time.Now().Add(time.Second))})
 		if _, apparent := d.config.Activity.Last(); !apparent.IsZero() {
 			t.Error("an empty epoch or a later one is progress")
 		}
-		d.noteReplayed([]proof.Epoch{sealedAt(time.Now().Add(-time.Hour))})
+		d.session.noteReplayed([]proof.Epoch{sealedAt(time.Now().Add(-time.Hour))})
 		if _, apparent := d.config.Activity.Last(); apparent.IsZero() {
 			t.Error("an earlier epoch is no progress")
 		}
@@ -37,9 +37,9 @@ func TestANodeIsBelievedToBeCheckingOnlyAsLongAsTheBlocksNeed(t *testing.T) {
 	s.locked(func(d *Device) {
 		began := time.Now()
 		for _, after := range []time.Duration{0, need / 2, need} {
-			d.hearChecking(began.Add(after))
+			d.session.hearChecking(began.Add(after))
 		}
-		if believed := d.lastAnswered.Sub(began); believed != need/2 {
+		if believed := d.session.lastAnswered.Sub(began); believed != need/2 {
 			t.Errorf("the node was believed for %v, and the blocks need %v", believed, need)
 		}
 	})

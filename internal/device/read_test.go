@@ -19,16 +19,16 @@ import (
 func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 	for name, spoil := range map[string]func(*Device){
 		"nothing":              func(*Device) {},
-		"a seal is overdue":    func(d *Device) { d.unsealedSince = time.Now().Add(-sealOverdue) },
-		"a note is being made": func(d *Device) { d.noting++ },
-		"a pick is overdue":    func(d *Device) { d.picks = picks{new(pick)} },
+		"a seal is overdue":    func(d *Device) { d.gate.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a note is being made": func(d *Device) { d.gate.noting++ },
+		"a pick is overdue":    func(d *Device) { d.spots.picks = picks{new(pick)} },
 		"a note waits":         func(d *Device) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"the journal fails":    func(d *Device) { d.journal.dir = "/dev/null/home" },
 	} {
 		s := newStage(t)
 		calls := make(chan *readCall, 1)
 		go func() {
-			call, _ := s.bob.sendAndAwaitRead(s.ctx, ReadRequest{Queries: quickStat("").Queries})
+			call, _ := s.bob.reader.sendAndAwaitRead(s.ctx, ReadRequest{Queries: quickStat("").Queries})
 			calls <- call
 		}()
 		_, op := s.awaitRead()
@@ -46,15 +46,15 @@ func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 	s.Order(nil)
 	s.answer()
 	s.locked(func(d *Device) {
-		d.markFinished()
-		d.unsealedSince = time.Now().Add(-sealOverdue)
-		d.markFinished()
-		if d.mayFinish() {
+		d.gate.markFinished()
+		d.gate.unsealedSince = time.Now().Add(-sealOverdue)
+		d.gate.markFinished()
+		if d.gate.mayFinish() {
 			t.Error("the seal is no longer overdue")
 		}
 	})
 	s.restart()
-	if err := s.bob.finish(SealFirst(s.ended(), false)); !errors.Is(err, ErrNoAnswer) {
+	if err := s.bob.gate.finish(SealFirst(s.ended(), false)); !errors.Is(err, ErrNoAnswer) {
 		t.Errorf("after a restart, with no seal: %v", err)
 	}
 }
@@ -64,7 +64,7 @@ func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 		s := newStage(t)
 		s.bob.config.SealLater = true
 		s.bob.config.SyncReads = atOnce
-		s.bob.sealAfter = time.Hour // a seal would force the journal too
+		s.bob.gate.sealAfter = time.Hour // a seal would force the journal too
 		fx.Must(s.read(s.ctx, quickStat("")))
 		s.Order(nil)
 		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: quickStat("").Queries}))
@@ -103,13 +103,13 @@ func TestReadsThatHaveGatheredAreSplitAmongStructures(t *testing.T) {
 	var running sync.WaitGroup
 	s.locked(func(d *Device) { // so that none can be signed before all have gathered
 		for range reads {
-			running.Go(func() { d.sendAndAwaitRead(s.ctx, large) })
+			running.Go(func() { d.reader.sendAndAwaitRead(s.ctx, large) })
 		}
-		for len(d.readSlots) < reads {
+		for len(d.reader.readSlots) < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	s.until("all were signed", func(d *Device) bool { return len(d.reads) == reads })
+	s.until("all were signed", func(d *Device) bool { return len(d.reader.reads) == reads })
 	_, ops := s.view()
 	for _, op := range ops {
 		if len(op.Queries) > format.MaxQueries {
@@ -140,7 +140,7 @@ func TestOnlyTheBlockOfTheFileIsGivenWithARead(t *testing.T) {
 		s.OrderOps(op)
 		client, reads := s.view()
 		blocks := []wire.Block{{ID: id + 1, Data: []byte("another read's")}, {ID: id, Data: c.sent}}
-		fx.Must(s.bob.accept(&wire.Reply{Reply: *s.Answer(client, nil, s.Size(), reads), Blocks: blocks}, 0))
+		fx.Must(s.bob.session.accept(&wire.Reply{Reply: *s.Answer(client, nil, s.Size(), reads), Blocks: blocks}, 0))
 		var got []byte
 		s.serve(func() { got = (<-readings).Block }) // its seal
 		if !slices.Equal(got, c.want) {
@@ -155,12 +155,12 @@ func TestAReadWaitsOnlyForWhatAnEarlierRunLeft(t *testing.T) {
 	s.restart()
 	inherited := s.pending()[0]
 	s.submit(fx.Write("g", 1))
-	if err := s.bob.settleInherited(s.ended()); !errors.Is(err, ErrNoAnswer) {
+	if err := s.bob.reader.settleInherited(s.ended()); !errors.Is(err, ErrNoAnswer) {
 		t.Errorf("with the earlier run's update unsettled: %v", err)
 	}
 	s.OrderOps(inherited)
 	s.answer()
-	if err := s.bob.settleInherited(s.ended()); err != nil {
+	if err := s.bob.reader.settleInherited(s.ended()); err != nil {
 		t.Errorf("with only this run's: %v", err)
 	}
 }
@@ -171,7 +171,7 @@ func TestFinishingAtAHeadThatIsWrittenDownAlreadyIsWrittenDown(t *testing.T) {
 	s.Order(nil)
 	s.answer()
 	s.locked(func(d *Device) {
-		fx.Must(0, errors.Join(d.journalProgress(), d.markFinished()))
+		fx.Must(0, errors.Join(d.journalProgress(), d.gate.markFinished()))
 		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.FinishedSize != s.Size() {
 			t.Errorf("the journal has size %d as finished: %v", onDisk.FinishedSize, err)
 		}
@@ -185,13 +185,13 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		s.bob.sendAndAwaitRead(s.ctx, quickStat(""))
+		s.bob.reader.sendAndAwaitRead(s.ctx, quickStat(""))
 	}()
 	id, _ := s.awaitRead()
 	var call *readCall
 	s.locked(func(d *Device) {
-		call = d.reads[id]
-		d.batcher.mu.Lock()
+		call = d.reader.reads[id]
+		d.reader.batcher.mu.Lock()
 	})
 	go s.locked(func(d *Device) { d.failAll(ErrTampering) })
 	select {
@@ -199,7 +199,7 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 		t.Error("the caller was woken before the gathered reads were failed")
 	case <-time.After(100 * time.Millisecond):
 	}
-	s.bob.batcher.mu.Unlock()
+	s.bob.reader.batcher.mu.Unlock()
 	<-failed
 }
 
@@ -209,13 +209,13 @@ func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
 	const reads = 200
 	s.locked(func(d *Device) { // so that they share structures
 		for range reads {
-			go d.sendAndAwaitRead(s.ctx, quickStat("a/b/c"))
+			go d.reader.sendAndAwaitRead(s.ctx, quickStat("a/b/c"))
 		}
-		for len(d.readSlots) < reads {
+		for len(d.reader.readSlots) < reads {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	s.until("all were signed", func(d *Device) bool { return len(d.reads) == reads })
+	s.until("all were signed", func(d *Device) bool { return len(d.reader.reads) == reads })
 	queries := 0
 	for conn, asked := s.acceptSession(), 0; asked < reads; {
 		fx.Must(0, conn.Borrow(func(kind wire.Kind, body []byte) (keep bool, err error) {

@@ -38,15 +38,15 @@ func TestAMissAfterAPauseListsNothingAhead(t *testing.T) {
 	s := newTreeStage(t)
 	s.locked(func(d *Device) {
 		d.config.LeaseBytes = 0
-		d.trimCache()
-		d.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(-time.Second)}
+		d.leaser.trimCache()
+		d.leaser.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(-time.Second)}
 		query := &format.Query{Path: fx.Path("top/dir/file")}
-		reading, more := d.lookUpLeased(query)
+		reading, more := d.leaser.lookUpLeased(query)
 		if reading != nil || len(more) > 0 {
 			t.Errorf("after a pause: the cache answered %v, and %d listings were added", reading, len(more))
 		}
-		d.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(time.Hour)}
-		_, more = d.lookUpLeased(query)
+		d.leaser.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(time.Hour)}
+		_, more = d.leaser.lookUpLeased(query)
 		if len(more) == 0 {
 			t.Error("in a run of reads, nothing was listed ahead")
 		}
@@ -69,8 +69,8 @@ func TestWaitingForASealToReachTheDiskIsNoPause(t *testing.T) {
 	}()
 	fx.Must(s.read(s.ctx, quickStat("")))
 	s.locked(func(d *Device) {
-		if d.ahead.busy.Before(synced) {
-			t.Errorf("%v of the wait count as a pause", synced.Sub(d.ahead.busy))
+		if d.leaser.ahead.busy.Before(synced) {
+			t.Errorf("%v of the wait count as a pause", synced.Sub(d.leaser.ahead.busy))
 		}
 	})
 }

@@ -35,11 +35,11 @@ func (d *Device) Resumption(ctx context.Context) (allowed *format.Amendment, now
 		return nil, nil, err
 	}
 	asker := d.archiveOnlyTwin()
-	defer asker.archive.drop(nil)
+	defer asker.history.archive.drop(nil)
 	var refused error
 	left := min(len(asker.nodes()), 3) // one node may lag, or hide an amendment
-	_, err = callArchive(ctx, asker, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
-		allowed, now, refused = verify.CheckResume(d.KnownPolicy(), d.Charter(), d.keptAmendments(), *all)
+	_, err = callArchive(ctx, &asker.history, wire.CallPolicy, &wire.Range{To: math.MaxUint64}, func(all *wire.Amendments) error {
+		allowed, now, refused = verify.CheckResume(d.KnownPolicy(), d.Charter(), d.evidence.keptAmendments(), *all)
 		left--
 		if errors.Is(refused, verify.ErrNoResume) && left <= 0 {
 			return nil
@@ -69,7 +69,7 @@ func (d *Device) HistoryContains(ctx context.Context, h format.Head) (bool, erro
 	if h.Size == 0 || h.Size > own.Size {
 		return false, nil
 	}
-	p, err := d.consistencyProof(ctx, h.Size, own)
+	p, err := d.history.consistencyProof(ctx, h.Size, own)
 	return err == nil && p.Head() == h, err
 }
 
@@ -87,11 +87,11 @@ func (d *Device) HandOver(ctx context.Context, next *Device, chosen format.Head)
 	d.mu.Unlock()
 	next.mu.Lock()
 	defer next.mu.Unlock()
-	if err := next.flushAmendments(); err != nil {
+	if err := next.evidence.flushAmendments(); err != nil {
 		return err
 	}
 	next.verifier.PendingNotes = next.verifier.Binding(notes)
-	return next.confirmPendingNotes(ctx)
+	return next.gate.confirmPendingNotes(ctx)
 }
 
 // handOverChains has next follow the chains that d knows. Their tips may have been cut off,
@@ -213,7 +213,7 @@ func (d *Device) Follows(p *state.Policy) bool { return d.KnownPolicy().HasVersi
 func (d *Device) Refutes(h *Horizon) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.datedEpochs.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
+	return d.evidence.datedEpochs.Allow(h.Size(), h.Policy.Retention(), d.config.Clock()) != nil
 }
 
 // DoubtsSkip reports whether d must refuse a horizon that its successor has jumped to.
@@ -221,7 +221,7 @@ func (d *Device) Refutes(h *Horizon) bool {
 // worked lately believes none. One that the chosen head covers has an administrator's word.
 func (d *Device) DoubtsSkip(next *Device, chosen format.Head) bool {
 	next.mu.Lock()
-	horizon := next.skippedTo
+	horizon := next.session.skippedTo
 	retention := next.verifier.Policy.Retention()
 	next.mu.Unlock()
 	d.mu.Lock()
@@ -244,11 +244,11 @@ func (d *Device) Landmarks() []format.Head {
 }
 
 // KeptAmendments returns those of the device's policy, as far as it has them on disk.
-func (d *Device) KeptAmendments() []format.Amendment { return d.keptAmendments() }
+func (d *Device) KeptAmendments() []format.Amendment { return d.evidence.keptAmendments() }
 
 // Amendments returns all that lead to a policy of the device's history.
-func (d *Device) Amendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
-	all, err := callArchive(ctx, d, wire.CallPolicy, &wire.Range{To: p.Number + 1}, func(all *wire.Amendments) error {
+func (d *core) Amendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
+	all, err := callArchive(ctx, &d.history, wire.CallPolicy, &wire.Range{To: p.Number + 1}, func(all *wire.Amendments) error {
 		_, err := verify.OldPolicy(*all, p.FS, p.Hash)
 		return err
 	})
@@ -259,8 +259,8 @@ func (d *Device) Amendments(ctx context.Context, p *state.Policy) ([]format.Amen
 }
 
 // LocalAmendments is Amendments that asks the servers only if the device has not kept them all.
-func (d *Device) LocalAmendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
-	kept := d.readAmendments()
+func (d *core) LocalAmendments(ctx context.Context, p *state.Policy) ([]format.Amendment, error) {
+	kept := d.evidence.readAmendments()
 	for number := range p.Number + 1 {
 		if number >= uint64(len(kept)) || !p.HasVersion(number, kept[number].Hash()) {
 			return d.Amendments(ctx, p)

@@ -96,7 +96,7 @@ func (a *Audit) skipReplayed(ctx context.Context, asker *Device, goal format.Hea
 		if head.Size <= a.Head.Size || head.Size > goal.Size {
 			continue
 		}
-		then, err := asker.consistencyProof(ctx, head.Size, goal)
+		then, err := asker.history.consistencyProof(ctx, head.Size, goal)
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ func (a *Audit) skipTo(ctx context.Context, asker *Device, head, goal format.Hea
 		}
 		return &wire.Range{From: head.Size, To: goal.Size}, nil
 	}
-	r, err := asker.replayerAt(ctx, ask, func() format.Head { return goal })
+	r, err := asker.history.replayerAt(ctx, ask, func() format.Head { return goal })
 	if err == errGivenUp || errors.Is(err, ErrLostHistory) {
 		return nil
 	}

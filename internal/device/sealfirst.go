@@ -24,11 +24,11 @@ func SealFirst(ctx context.Context, first bool) context.Context {
 	return context.WithValue(ctx, sealFirstKey{}, first)
 }
 
-func (d *Device) sealsFirst(ctx context.Context) bool {
+func (g *gate) sealsFirst(ctx context.Context) bool {
 	if first, ok := ctx.Value(sealFirstKey{}).(bool); ok {
 		return first
 	}
-	return !d.config.SealLater
+	return !g.config.SealLater
 }
 
 // wantsOwnSeal reports whether the caller has asked for a seal, which an answer
@@ -41,80 +41,80 @@ func wantsOwnSeal(ctx context.Context) bool {
 // awaitSealed waits until an acknowledged structure's view has at least the given
 // size, which is no more than d.v.Finished, and the disk holds that acknowledgement.
 // Unlike sealAll, it holds up no other operation, and all that wait together share a
-// seal. d.mu is held before and after.
-func (d *Device) awaitSealed(ctx context.Context, size uint64) error {
-	d.sealWaiters++
-	err := d.awaitSeals(ctx, func() bool { return d.verifier.SealedSize >= size || !d.enrolled })
-	d.sealWaiters--
-	if err != nil || d.coveredOnDisk >= size {
+// seal. The mutex is held before and after.
+func (g *gate) awaitSealed(ctx context.Context, size uint64) error {
+	g.sealWaiters++
+	err := g.awaitSeals(ctx, func() bool { return g.verifier.SealedSize >= size || !g.enrolled })
+	g.sealWaiters--
+	if err != nil || g.coveredOnDisk >= size {
 		return err
 	}
-	return d.syncCovered()
+	return g.syncCovered()
 }
 
 // syncCovered forces the newest acknowledgement to disk, or a power cut could take
-// the proof out of the device's note. d.mu is held before and after.
-func (d *Device) syncCovered() error {
-	if err := d.repairJournal(); err != nil {
+// the proof out of the device's note. The mutex is held before and after.
+func (g *gate) syncCovered() error {
+	if err := g.repairJournal(); err != nil {
 		return err
 	}
-	covered := d.verifier.SealedSize
-	d.mu.Unlock()
-	err := d.journal.sync()
-	d.mu.Lock()
-	d.ahead.markBusy(time.Now()) // the caller has been waiting, and not pausing
+	covered := g.verifier.SealedSize
+	g.mu.Unlock()
+	err := g.journal.sync()
+	g.mu.Lock()
+	g.leaser.ahead.markBusy(time.Now()) // the caller has been waiting, and not pausing
 	if err == nil {
-		d.coveredOnDisk = max(d.coveredOnDisk, covered)
+		g.coveredOnDisk = max(g.coveredOnDisk, covered)
 	}
-	return d.journalFailed(err)
+	return g.journalFailed(err)
 }
 
 // sealSize seals a result that rests on the history up to a size, unless that has been
-// done. d.mu is held before and after.
-func (d *Device) sealSize(ctx context.Context, size uint64) error {
-	if size > d.verifier.FinishedSize {
-		if err := d.markFinished(); err != nil {
+// done. The mutex is held before and after.
+func (g *gate) sealSize(ctx context.Context, size uint64) error {
+	if size > g.verifier.FinishedSize {
+		if err := g.markFinished(); err != nil {
 			return err
 		}
 	}
-	return d.awaitSealed(ctx, size)
+	return g.awaitSealed(ctx, size)
 }
 
 // awaitReadSeal waits for the seal that a reading still needs, if any. Device.finish has
 // seen to fresh reads that were asked to be sealed first. That leaves reads of an
 // earlier state, and reads in a protected directory, which always are.
-func (d *Device) awaitReadSeal(ctx context.Context, r *ReadRequest, reading *ReadResult) error {
+func (g *gate) awaitReadSeal(ctx context.Context, r *ReadRequest, reading *ReadResult) error {
 	isProtected := func(q format.Query) bool { return reading.Policy.Rule(q.Path).Chain > 0 }
 	protected := slices.ContainsFunc(r.Queries[:len(r.Queries)-r.nonWaiting], isProtected)
-	if !protected && (r.At == 0 || !d.sealsFirst(ctx)) {
+	if !protected && (r.At == 0 || !g.sealsFirst(ctx)) {
 		return nil
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if protected { // even an earlier state there was held against a fresh read of the links
-		return d.awaitSealed(ctx, d.verifier.FinishedSize)
+		return g.awaitSealed(ctx, g.verifier.FinishedSize)
 	}
-	return d.sealSize(ctx, r.At)
+	return g.sealSize(ctx, r.At)
 }
 
 // beginRehearsal returns the counter that a link's announcement will take. Until
 // endRehearsal, only a seal that is due by the clock may take it first, or readers
-// that each want a seal would keep the writer rehearsing for ever. d.mu is held.
-func (d *Device) beginRehearsal() uint32 {
-	if d.sealWaiters > 0 {
-		d.sealSoon()
+// that each want a seal would keep the writer rehearsing for ever. The mutex is held.
+func (g *gate) beginRehearsal() uint32 {
+	if g.sealWaiters > 0 {
+		g.sealSoon()
 	}
-	d.rehearsing = true
-	return d.verifier.NextCounter()
+	g.rehearsing = true
+	return g.verifier.NextCounter()
 }
 
-// endDryRun is called with d.mu held.
-func (d *Device) endDryRun() {
-	d.rehearsing = false
-	d.wakeWaiters()
+// endDryRun is called with the mutex held.
+func (g *gate) endDryRun() {
+	g.rehearsing = false
+	g.wakeWaiters()
 }
 
 // yieldsToRehearsal reports whether a seal should leave the next counter to a link.
-func (d *Device) yieldsToRehearsal() bool {
-	return d.rehearsing && d.noting == 0 && time.Since(d.unsealedSince) < d.sealAfter
+func (g *gate) yieldsToRehearsal() bool {
+	return g.rehearsing && g.noting == 0 && time.Since(g.unsealedSince) < g.sealAfter
 }

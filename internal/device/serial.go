@@ -15,74 +15,82 @@ import (
 // name the exact state that they follow and are made again if it has moved, and
 // updates that were void because keys or protection changed under them, or because
 // they met a lease.
+type serialLane struct {
+	*core
 
-// enqueueSerial is called with d.mu held.
-func (d *Device) enqueueSerial(p *PendingUpdate) {
-	i, _ := slices.BinarySearchFunc(d.serial, p.number, func(q *PendingUpdate, n uint64) int { return cmp.Compare(q.number, n) })
-	if d.serial = slices.Insert(d.serial, i, p); !d.serialRunning {
-		d.serialRunning = true
-		d.running.Go(d.runSerial)
+	serial        []*PendingUpdate // in the order of submission
+	serialRunning bool
+	serialSigned  bool // its first update is signed, and the outcome not yet known
+	reserving     bool // a link is about to take the next counter, and no seal may
+}
+
+// enqueueSerial is called with the mutex held.
+func (sl *serialLane) enqueueSerial(p *PendingUpdate) {
+	i, _ := slices.BinarySearchFunc(sl.serial, p.number, func(q *PendingUpdate, n uint64) int { return cmp.Compare(q.number, n) })
+	if sl.serial = slices.Insert(sl.serial, i, p); !sl.serialRunning {
+		sl.serialRunning = true
+		sl.running.Go(sl.runSerial)
 	}
 }
 
 // redoingEarlier reports whether an update before p is to be made again.
-func (d *Device) redoingEarlier(p *PendingUpdate) bool {
-	return len(d.serial) > 0 && d.serial[0].number < p.number
+func (sl *serialLane) redoingEarlier(p *PendingUpdate) bool {
+	return len(sl.serial) > 0 && sl.serial[0].number < p.number
 }
 
 // failSerial ends every update in the slow lane. One that will never be signed leaves a
 // gap in the device's order, so no later update is taken until its caller knows.
-func (d *Device) failSerial(err error) {
-	for i, p := range d.serial {
-		if p.finished || i == 0 && d.serialSigned && d.keepsWaiting(p, err) {
+func (sl *serialLane) failSerial(err error) {
+	for i, p := range sl.serial {
+		if p.finished || i == 0 && sl.serialSigned && sl.pipeline.keepsWaiting(p, err) {
 			continue
 		}
-		if i == 0 && d.serialSigned {
+		if i == 0 && sl.serialSigned {
 			p.finish(SaveResult{}, fmt.Errorf("%w; %w", err, ErrMayApply))
 		} else {
 			p.dropped = true
 			p.finish(SaveResult{}, err)
 		}
-		d.unreportedVoid = append(d.unreportedVoid, p)
+		sl.pipeline.unreportedVoid = append(sl.pipeline.unreportedVoid, p)
 	}
 }
 
-func (d *Device) runSerial() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (sl *serialLane) runSerial() {
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
 	isUpdate := func(f *signedOp) bool { return f.op.Op != format.OpSeal }
-	for len(d.serial) > 0 {
-		err := d.await(d.ctx, func() bool { return !d.yielding && !slices.ContainsFunc(d.inFlight, isUpdate) })
-		p, saved := d.serial[0], SaveResult{}
+	for len(sl.serial) > 0 {
+		err := sl.await(sl.ctx, func() bool { return !sl.pipeline.yielding && !slices.ContainsFunc(sl.pipeline.inFlight, isUpdate) })
+		p, saved := sl.serial[0], SaveResult{}
 		if err == nil && !p.finished {
-			d.mu.Unlock()
-			saved, err = d.attempt(p)
-			d.mu.Lock()
-			d.endDryRun()
+			sl.mu.Unlock()
+			saved, err = sl.attempt(p)
+			sl.mu.Lock()
+			sl.gate.endDryRun()
 		}
-		if err != nil && d.serialSigned && !errors.Is(err, ErrMayApply) {
+		if err != nil && sl.serialSigned && !errors.Is(err, ErrMayApply) {
 			err = fmt.Errorf("%w; %w", err, ErrMayApply)
 		}
-		if d.serialSigned = false; errors.Is(err, errAgain) {
+		if sl.serialSigned = false; errors.Is(err, errAgain) {
 			continue
 		}
 		p.finish(saved, err)
-		d.serial = d.serial[1:]
+		sl.serial = sl.serial[1:]
 		// The servers can make an update fail in many ways, as by keeping a key back.
 		if errors.Is(err, ErrNotSaved) || err != nil && p.draft.Edits == nil {
-			d.unreportedVoid = append(d.unreportedVoid, p)
-			d.failSerial(errAfterVoid)
+			sl.pipeline.unreportedVoid = append(sl.pipeline.unreportedVoid, p)
+			sl.failSerial(errAfterVoid)
 		}
-		d.wakeWaiters()
+		sl.wakeWaiters()
 	}
-	d.serialRunning = false
+	sl.serialRunning = false
 }
 
 var errAgain = errors.New("the update must be made again")
 
 // attempt makes an update for the state as it is now, and sees it through.
-func (d *Device) attempt(p *PendingUpdate) (saved SaveResult, err error) {
-	if policy := d.KnownPolicy(); policy != p.policy {
+func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
+	if policy := sl.KnownPolicy(); policy != p.policy {
 		draft, err := p.build(policy)
 		if err != nil {
 			return saved, err
@@ -93,29 +101,29 @@ func (d *Device) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 		}
 	}
 	if p.leaseConflicts > 0 {
-		if err := PauseForLease(d.ctx, p.leaseConflicts); err != nil {
+		if err := PauseForLease(sl.ctx, p.leaseConflicts); err != nil {
 			return saved, err
 		}
 	}
 	if p.outrun {
-		if err := d.blockadeChains(p); err != nil {
+		if err := sl.blockadeChains(p); err != nil {
 			return saved, err
 		}
 	}
-	d.mu.Lock()
-	me, counter := d.verifier.Device, d.beginRehearsal()
-	d.mu.Unlock()
-	s, rule := p.draft.structure(p.policy, d.config.Clock()), protectedBy(p.policy, p.draft.Changes)
+	sl.mu.Lock()
+	me, counter := sl.verifier.Device, sl.gate.beginRehearsal()
+	sl.mu.Unlock()
+	s, rule := p.draft.structure(p.policy, sl.config.Clock()), protectedBy(p.policy, p.draft.Changes)
 	switch {
 	case p.draft.Edits != nil:
-		s, err = d.amendment(p.policy, me, &p.draft)
+		s, err = sl.amendment(p.policy, me, &p.draft)
 	case rule != nil:
 		var r dryRunResult
-		r, err = d.dryRun(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))
+		r, err = sl.dryRun(p.policy, rule, s.Update, format.NewStamp(me, counter+1, 0))
 		if r.link != nil {
-			err = d.queueForTurn(p, &r)
+			err = sl.queueForTurn(p, &r)
 		} else if err != errAgain {
-			d.leaveQueue(p)
+			sl.leaveQueue(p)
 		}
 		if r.outcome != nil {
 			return *r.outcome, nil
@@ -125,28 +133,28 @@ func (d *Device) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 	if err != nil {
 		return saved, err
 	}
-	f, err := d.signAndAwait(s, p, counter)
+	f, err := sl.signAndAwait(s, p, counter)
 	if err != nil {
 		return saved, err
 	}
 	if f.dropped || f.unknown {
-		return d.outcomeOfSuperseded(p, f, rule)
+		return sl.outcomeOfSuperseded(p, f, rule)
 	}
 	status := f.saved.Result.Status
 	if link := s.Update.Link; link != nil {
-		confirm := func() error { return d.checkLinkOutcome(&p.policy.Rules[link.Rule], f.op.Update.Link, status) }
-		if err := d.insist(d.ctx, p, confirm); err != nil {
+		confirm := func() error { return sl.checkLinkOutcome(&p.policy.Rules[link.Rule], f.op.Update.Link, status) }
+		if err := sl.pipeline.insist(sl.ctx, p, confirm); err != nil {
 			return saved, err
 		}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.serialSigned, p.outrun = false, status == format.StaleLink && s.Op == format.OpAmend
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	sl.serialSigned, p.outrun = false, status == format.StaleLink && s.Op == format.OpAmend
 	switch {
 	case p.outrun, status == format.StaleLink && rule != nil,
 		status == format.Void && f.withdrawn, // it is finished, and holds up no other
 		status == format.Conflict && s.Op == format.OpAmend,
-		status == format.Void && s.Op == format.OpUpdate && s.Update.KeyVersion != d.verifier.Policy.KeyVersion:
+		status == format.Void && s.Op == format.OpUpdate && s.Update.KeyVersion != sl.verifier.Policy.KeyVersion:
 		return saved, errAgain
 	case status == format.Leased && !s.Update.Unordered:
 		p.leaseConflicts++
@@ -160,32 +168,32 @@ func (d *Device) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 
 // signAndAwait signs s and waits for its outcome. A link was rehearsed for the counter
 // after that of its announcement, which a seal may have taken since.
-func (d *Device) signAndAwait(s format.Structure, p *PendingUpdate, counter uint32) (*signedOp, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.endDryRun()
-	if d.fatal != nil {
-		return nil, d.fatal
+func (sl *serialLane) signAndAwait(s format.Structure, p *PendingUpdate, counter uint32) (*signedOp, error) {
+	sl.mu.Lock()
+	defer sl.mu.Unlock()
+	sl.gate.endDryRun()
+	if sl.fatal != nil {
+		return nil, sl.fatal
 	}
-	if !p.finished && d.withdrawsPending(p) {
-		d.withdraw(p)
+	if !p.finished && sl.pipeline.withdrawsPending(p) {
+		sl.pipeline.withdraw(p)
 	}
-	if p.finished || s.Update.Link != nil && d.verifier.NextCounter() != counter {
+	if p.finished || s.Update.Link != nil && sl.verifier.NextCounter() != counter {
 		return nil, errAgain
 	}
 	if s.Update.Link != nil {
-		if err := d.reserveLink(&s.Update, p); err != nil {
+		if err := sl.reserveLink(&s.Update, p); err != nil {
 			return nil, err
 		}
-		if p.finished || d.verifier.NextCounter() != counter+1 {
+		if p.finished || sl.verifier.NextCounter() != counter+1 {
 			return nil, errAgain
 		}
 	}
-	f, err := d.countUpdate(s, p, func(*signedOp) { d.serialSigned = true })
+	f, err := sl.pipeline.countUpdate(s, p, func(*signedOp) { sl.serialSigned = true })
 	if err != nil {
 		return nil, err
 	}
-	return f, d.await(d.ctx, func() bool { return f.settled })
+	return f, sl.await(sl.ctx, func() bool { return f.settled })
 }
 
 // ErrChangesRule ends a draft with LeavesRules before anything is sent.
@@ -194,14 +202,14 @@ var ErrChangesRule = errors.New("that would change a rule, and nobody could then
 // amendment signs a draft's edits. It anchors each protected directory whose last writer
 // they take away, or readers would have nobody's word for it. It clears an earlier anchor that
 // is not the tip's: a stolen key could have set it to a link that is yet to be forged.
-func (d *Device) amendment(p *state.Policy, me format.DeviceID, draft *Draft) (format.Structure, error) {
+func (sl *serialLane) amendment(p *state.Policy, me format.DeviceID, draft *Draft) (format.Structure, error) {
 	if draft.LeavesRules && len(draft.Edits.Rules) > 0 {
 		return format.Structure{}, ErrChangesRule
 	}
 	edits := draft.signedEdits()
 	sign := func() *format.Amendment {
 		a := &format.Amendment{Number: p.Number + 1, Prev: p.Hash, Signer: me, Edits: edits}
-		a.Signature = d.config.Key.Sign(a.Claim(p.FS))
+		a.Signature = sl.config.Key.Sign(a.Claim(p.FS))
 		return a
 	}
 	edits.Rules = slices.Clone(edits.Rules)
@@ -218,7 +226,7 @@ func (d *Device) amendment(p *state.Policy, me format.DeviceID, draft *Draft) (f
 		return format.Structure{Op: format.OpAmend, Amendment: sign()}, nil
 	}
 	// This waits for no turn, or a writer could put off his own revocation. Apply refuses a stale anchor.
-	r, err := d.readFresh(d.ctx, ReadRequest{Queries: glances, nonWaiting: len(glances)})
+	r, err := sl.reader.readFresh(sl.ctx, ReadRequest{Queries: glances, nonWaiting: len(glances)})
 	if err != nil {
 		return format.Structure{}, err
 	}

@@ -68,7 +68,7 @@ func TestTheSlowLaneWaitsForEarlierUpdates(t *testing.T) {
 	// A rehearsal that came now would find no copy.
 	for range 50 {
 		s.until("a moment passed", func(d *Device) bool {
-			if len(d.reads) > 0 {
+			if len(d.reader.reads) > 0 {
 				t.Fatal("the second update is rehearsed before the first is settled")
 			}
 			return true
@@ -85,7 +85,7 @@ func TestALinkIsNotSavedUntilItIsSeenInTheChain(t *testing.T) {
 	writing := s.submit(fx.Write("keys/f", 1))
 	s.OrderOps(s.awaitLink())
 	s.answer()
-	s.until("the update went on", func(d *Device) bool { return len(d.reads) > 0 || writing.finished })
+	s.until("the update went on", func(d *Device) bool { return len(d.reader.reads) > 0 || writing.finished })
 	if _, err := writing.Wait(s.ended()); !errors.Is(err, ErrMayApply) {
 		t.Fatalf("with no answer about the chain: %v", err)
 	}
@@ -106,7 +106,7 @@ func TestOnlyASignedUpdateOfTheSlowLaneMayApply(t *testing.T) {
 	if _, err := s.wait(waiting); err == nil || errors.Is(err, ErrMayApply) {
 		t.Errorf("the one behind it gave %v", err)
 	}
-	s.serve(func() { s.until("the lane was empty", func(d *Device) bool { return !d.serialRunning }) })
+	s.serve(func() { s.until("the lane was empty", func(d *Device) bool { return !d.lane.serialRunning }) })
 	if s.exists("keys/g") {
 		t.Error("an update was saved after its caller was told that it failed")
 	}
@@ -118,7 +118,7 @@ func TestAnUpdateThatFailedDuringItsTurnIsNotSigned(t *testing.T) {
 	writing := s.submit(fx.Write("keys/f", 1))
 	s.awaitSigned(func(op *verify.Op) bool { return op.Update.Reserve != nil })
 	s.locked(func(d *Device) { d.failAll(ErrTampering) })
-	s.serve(func() { s.until("the lane was empty", func(d *Device) bool { return !d.serialRunning }) })
+	s.serve(func() { s.until("the lane was empty", func(d *Device) bool { return !d.lane.serialRunning }) })
 	if _, err := s.wait(writing); err == nil || errors.Is(err, ErrMayApply) || s.exists("keys/f") {
 		t.Errorf("it gave %v, and saved is %v", err, s.exists("keys/f"))
 	}
@@ -132,7 +132,7 @@ func TestNoSealTakesTheCounterBetweenAnAnnouncementAndItsLink(t *testing.T) {
 		d.verifier.FinishedSize++
 		d.verifier.SealedSize = d.verifier.FinishedSize - 1
 		before := d.verifier.NextCounter()
-		d.sealSoon()
+		d.gate.sealSoon()
 		if d.verifier.NextCounter() != before {
 			t.Error("a seal took the link's counter")
 		}
@@ -227,7 +227,7 @@ func TestALinkIsRehearsedAgainIfASealTakesItsCounter(t *testing.T) {
 	fx.Must(s.read(s.ctx, quickStat(""))) // so that the next read is the rehearsal
 	writing := s.submit(fx.Write("keys/f", 1))
 	s.awaitRead()
-	s.locked(func(d *Device) { d.signCounted(seal, new(Draft)) })
+	s.locked(func(d *Device) { d.pipeline.signCounted(seal, new(Draft)) })
 	s.wantSaved(writing)
 }
 
@@ -252,7 +252,7 @@ func TestNoUpdateIsTakenUntilADroppedOneHasBeenSeen(t *testing.T) {
 	copying := s.submit(fx.Write("keys/copy", 1))
 	s.locked(func(d *Device) { d.failAll(ErrTampering) })
 	s.answerFirstRequest(false)
-	s.until("the slow lane was empty", func(d *Device) bool { return !d.serialRunning })
+	s.until("the slow lane was empty", func(d *Device) bool { return !d.lane.serialRunning })
 	remove := func(*state.Policy) (Draft, error) {
 		return Draft{Changes: []format.Change{fx.Do(format.Remove, "original")}}, nil
 	}
@@ -270,15 +270,15 @@ func TestAFailureDoesNotReplaceTheOutcomeOfASavedUpdate(t *testing.T) {
 	s := protectedStage(t)
 	draft := Draft{Changes: []format.Change{fx.Write("keys/release", 1)}}
 	p := &PendingUpdate{device: s.bob, draft: draft, policy: s.bob.KnownPolicy(), done: make(chan struct{})}
-	s.locked(func(d *Device) { d.serial = []*PendingUpdate{p} })
+	s.locked(func(d *Device) { d.lane.serial = []*PendingUpdate{p} })
 	s.serve(func() {
 		for err := errAgain; err == errAgain; {
-			_, err = s.bob.attempt(p)
+			_, err = s.bob.lane.attempt(p)
 		}
 	})
 	s.locked(func(d *Device) {
 		d.failAll(ErrTampering)
-		d.serial = nil
+		d.lane.serial = nil
 	})
 	s.wantSaved(p)
 }

@@ -9,7 +9,7 @@ import (
 
 func TestADeviceIsPatientOnlyWhileItReplaysHeavyEpochs(t *testing.T) {
 	now := time.Now()
-	l := sessionState{heavyUntil: now.Add(heavyFor)}
+	l := session{heavyUntil: now.Add(heavyFor)}
 	if l.silenceLimit(now) <= silentFor || l.stallLimit(now) <= stalledFor {
 		t.Errorf("it waits only %v for a word, and %v for an answer", l.silenceLimit(now), l.stallLimit(now))
 	}
@@ -28,7 +28,7 @@ func TestADeviceDoesNotTryTheNodesOfOneRackInARow(t *testing.T) {
 	}
 	unlucky := 0 // about 2 are to be expected, and 175 if each went on to the next number
 	for range devices {
-		var l sessionState
+		var l session
 		tried := map[format.NodeID]bool{}
 		for turn := range nodes {
 			tried[l.nodeAt(nodes, turn).ID] = true

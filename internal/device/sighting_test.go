@@ -18,10 +18,10 @@ func TestADateThatNoNodeConfirmedAtTheTimeIsNotHeldAgainstTheServers(t *testing.
 		policy := *d.verifier.Policy
 		policy.Settings.Retention = uint32(week / time.Second)
 		d.verifier.Policy = &policy
-		d.nodeDate = time.Now()
-		op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: d.nodeDate.UnixNano()}}
-		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: signed})
-		if d.datedEpochs.Allow(2, week, time.Now()) != nil && !d.datedEpochs.Disputed(week, time.Now()) {
+		d.session.nodeDate = time.Now()
+		op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: d.session.nodeDate.UnixNano()}}
+		d.evidence.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: signed})
+		if d.evidence.datedEpochs.Allow(2, week, time.Now()) != nil && !d.evidence.datedEpochs.Disputed(week, time.Now()) {
 			t.Errorf("after %s, a true horizon is called tampering", name)
 		}
 		d.mu.Unlock()
@@ -35,14 +35,14 @@ func TestAFastClockStillExplainsARefusalOnceTheRetentionIsShortened(t *testing.T
 		policy := *d.verifier.Policy
 		policy.Settings.Retention = uint32(30 * day / time.Second)
 		d.verifier.Policy = &policy
-		d.nodeDate = time.Now()
-		signed := d.nodeDate.Add(day)
+		d.session.nodeDate = time.Now()
+		signed := d.session.nodeDate.Add(day)
 		op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: signed.UnixNano()}}
-		d.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: time.Now()})
-		if d.datedEpochs.Disputed(30*day, signed) {
+		d.evidence.sight(&verify.SaveResult{Op: op, Epoch: 1}, &signedOp{op: op, signed: time.Now()})
+		if d.evidence.datedEpochs.Disputed(30*day, signed) {
 			t.Error("the clock excuses a horizon that is a month early")
 		}
-		if !d.datedEpochs.Disputed(day, signed) {
+		if !d.evidence.datedEpochs.Disputed(day, signed) {
 			t.Error("a true horizon is called tampering")
 		}
 	})
@@ -58,9 +58,9 @@ func TestANodesDatesCannotMakeADeviceForgetWhatItSaw(t *testing.T) {
 		epoch := uint64(0)
 		seal := func(at time.Time, behind time.Duration) {
 			epoch++
-			d.nodeDate = at.Add(-behind)
+			d.session.nodeDate = at.Add(-behind)
 			op := &verify.Op{Structure: format.Structure{Op: format.OpSeal, SealedAt: at.UnixNano()}}
-			d.sight(&verify.SaveResult{Op: op, Epoch: epoch}, &signedOp{op: op, signed: time.Now()})
+			d.evidence.sight(&verify.SaveResult{Op: op, Epoch: epoch}, &signedOp{op: op, signed: time.Now()})
 		}
 		now := time.Now()
 		for age := retention * 7 / 16; age >= 0; age -= retention / 16 {
@@ -69,7 +69,7 @@ func TestANodesDatesCannotMakeADeviceForgetWhatItSaw(t *testing.T) {
 				seal(now.Add(-age+time.Duration(i)), behind)
 				behind *= 3
 			}
-			if d.datedEpochs.Allow(2, retention, now) == nil {
+			if d.evidence.datedEpochs.Allow(2, retention, now) == nil {
 				t.Fatalf("after its work of %v ago, the device lets its first epoch expire", age)
 			}
 		}

@@ -71,12 +71,12 @@ func (d *Device) skipSpent(ctx context.Context, next *Device) error {
 	// Whatever d signed more than a window later has a view that was cut off.
 	spent = max(spent, min(signed, next.verifier.Settled+wire.MaxWindow))
 	for next.verifier.Settled <= spent {
-		for next.verifier.NextCounter() <= spent+1 && len(next.inFlight) < next.config.Window {
-			if _, err := next.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}); err != nil {
+		for next.verifier.NextCounter() <= spent+1 && len(next.pipeline.inFlight) < next.config.Window {
+			if _, err := next.pipeline.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}); err != nil {
 				return err
 			}
 		}
-		if err := next.awaitSeals(ctx, func() bool { return len(next.inFlight) == 0 }); err != nil {
+		if err := next.gate.awaitSeals(ctx, func() bool { return len(next.pipeline.inFlight) == 0 }); err != nil {
 			return err
 		}
 	}

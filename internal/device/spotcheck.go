@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -59,18 +60,22 @@ func (ps *picks) Code(c *codec.Coder) {
 	})
 }
 
-// spotCheckState is guarded by the device's mutex.
-type spotCheckState struct {
+// The spotChecker replays the epochs that are picked. Only an excerpt or a proved horizon ends a pick.
+type spotChecker struct {
+	*core
+
 	sampler     sampler
 	picks       picks
 	picksWait   bool // they are an earlier run's, and wait for this one's first reply
 	picksOnDisk bool
 	spotChecked uint64    // epochs
 	lastLarge   time.Time // when a large excerpt was last verified
+
+	savingPicks sync.Mutex // held while they are written to disk
 }
 
-func (d *Device) readPicks() error {
-	path := filepath.Join(d.config.Dir, picksFile)
+func (sc *spotChecker) readPicks() error {
+	path := filepath.Join(sc.config.Dir, picksFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -78,26 +83,26 @@ func (d *Device) readPicks() error {
 	if err != nil {
 		return err
 	}
-	if err := codec.Decode(data, &d.picks); err != nil {
+	if err := codec.Decode(data, &sc.picks); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	d.picksWait = true
-	d.picksOnDisk = true
+	sc.picksWait = true
+	sc.picksOnDisk = true
 	return nil
 }
 
 // savePicks brings the file up to date, and leaves none if no pick is open.
-func (d *Device) savePicks() {
-	d.savingPicks.Lock()
-	defer d.savingPicks.Unlock()
-	d.mu.Lock()
-	data := codec.Encode(&d.picks)
-	wasOnDisk := d.picksOnDisk
-	open := len(d.picks) > 0
-	d.picksOnDisk = open
-	d.mu.Unlock()
+func (sc *spotChecker) savePicks() {
+	sc.savingPicks.Lock()
+	defer sc.savingPicks.Unlock()
+	sc.mu.Lock()
+	data := codec.Encode(&sc.picks)
+	wasOnDisk := sc.picksOnDisk
+	open := len(sc.picks) > 0
+	sc.picksOnDisk = open
+	sc.mu.Unlock()
 
-	path := filepath.Join(d.config.Dir, picksFile)
+	path := filepath.Join(sc.config.Dir, picksFile)
 	var err error
 	if open {
 		err = durable.WriteFile(path, data)
@@ -105,41 +110,41 @@ func (d *Device) savePicks() {
 		err = os.Remove(path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.config.Logger.Warn("cannot keep the list of epochs that the servers have yet to show", "error", err)
+		sc.config.Logger.Warn("cannot keep the list of epochs that the servers have yet to show", "error", err)
 	}
 }
 
-// pickIsOverdue reports whether the device must stall. d.mu is held.
-func (d *Device) pickIsOverdue() bool {
-	return slices.ContainsFunc(d.picks, func(p *pick) bool { return time.Until(p.due) < 0 })
+// pickIsOverdue reports whether the device must stall. The mutex is held.
+func (sc *spotChecker) pickIsOverdue() bool {
+	return slices.ContainsFunc(sc.picks, func(p *pick) bool { return time.Until(p.due) < 0 })
 }
 
-// sample is given each accepted reply, and the size of the head before it. d.mu is held.
-func (d *Device) sample(before uint64, reply *proof.Reply, accepted *verify.Accepted, now time.Time) {
-	if d.picksWait {
-		d.picksWait = false
-		for _, p := range d.picks {
-			d.running.Go(func() { d.workThrough(p) })
+// sample is given each accepted reply, and the size of the head before it. The mutex is held.
+func (sc *spotChecker) sample(before uint64, reply *proof.Reply, accepted *verify.Accepted, now time.Time) {
+	if sc.picksWait {
+		sc.picksWait = false
+		for _, p := range sc.picks {
+			sc.running.Go(func() { sc.workThrough(p) })
 		}
 	}
-	if !d.outstanding() { // nobody was waiting for this reply
-		d.sampler.asked = now
+	if !sc.session.outstanding() { // nobody was waiting for this reply
+		sc.sampler.asked = now
 	}
 	from := max(before, accepted.Horizon)
-	to := d.verifier.Size() - uint64(len(reply.Epochs))
-	for _, r := range d.sampler.jumped(from, to, now) {
+	to := sc.verifier.Size() - uint64(len(reply.Epochs))
+	for _, r := range sc.sampler.jumped(from, to, now) {
 		if r.skip() {
-			d.addPick(r, now)
+			sc.addPick(r, now)
 		}
 	}
 	if len(accepted.Saves) > 0 {
-		d.sampler.count(d.verifier.VectorCheckpoint.Vector, d.verifier.Policy, d.verifier.Device, now)
+		sc.sampler.count(sc.verifier.VectorCheckpoint.Vector, sc.verifier.Policy, sc.verifier.Device, now)
 	}
 }
 
-func (d *Device) addPick(r epochRange, now time.Time) {
-	if len(d.picks) == maxPicks { // none may be dropped, so the last takes this one in
-		last := d.picks[maxPicks-1]
+func (sc *spotChecker) addPick(r epochRange, now time.Time) {
+	if len(sc.picks) == maxPicks { // none may be dropped, so the last takes this one in
+		last := sc.picks[maxPicks-1]
 		last.to = r.to
 		last.chance = max(last.chance, r.chance)
 		return
@@ -148,97 +153,97 @@ func (d *Device) addPick(r epochRange, now time.Time) {
 	if r.late {
 		p.due = now.Add(latePickOverdue)
 	}
-	d.picks = append(d.picks, p)
-	d.running.Go(func() { d.workThrough(p) })
+	sc.picks = append(sc.picks, p)
+	sc.running.Go(func() { sc.workThrough(p) })
 }
 
 // workThrough replays the runs that are picked in a range, until it is done or the device stops.
-func (d *Device) workThrough(p *pick) {
+func (sc *spotChecker) workThrough(p *pick) {
 	finished := make(chan struct{})
 	defer close(finished)
-	d.running.Go(func() { d.watchPick(p, finished) })
+	sc.running.Go(func() { sc.watchPick(p, finished) })
 
 	awaitSpareCPU()
-	d.mu.Lock()
+	sc.mu.Lock()
 	for more := true; more; more = p.skip() {
 		end := min(p.from+runLength, p.to)
-		for p.from < end && d.fatal == nil {
-			d.awaitTurn(p)
-			d.advancePick(p, end)
+		for p.from < end && sc.fatal == nil {
+			sc.awaitTurn(p)
+			sc.advancePick(p, end)
 		}
-		if d.fatal != nil {
-			d.mu.Unlock()
+		if sc.fatal != nil {
+			sc.mu.Unlock()
 			return
 		}
 	}
-	d.picks = slices.DeleteFunc(d.picks, func(other *pick) bool { return other == p })
-	onDisk := d.picksOnDisk
-	d.wakeWaiters()
-	d.mu.Unlock()
+	sc.picks = slices.DeleteFunc(sc.picks, func(other *pick) bool { return other == p })
+	onDisk := sc.picksOnDisk
+	sc.wakeWaiters()
+	sc.mu.Unlock()
 	if onDisk {
-		d.savePicks()
+		sc.savePicks()
 	}
 }
 
 // watchPick writes down a pick that is slow, and says why the device stalls if it is overdue.
-func (d *Device) watchPick(p *pick, finished <-chan struct{}) {
+func (sc *spotChecker) watchPick(p *pick, finished <-chan struct{}) {
 	select {
 	case <-finished:
 		return
 	case <-time.After(pickSlow):
-		d.savePicks()
+		sc.savePicks()
 	}
-	for left := d.timeLeft(p); left > 0; left = d.timeLeft(p) {
+	for left := sc.timeLeft(p); left > 0; left = sc.timeLeft(p) {
 		select {
 		case <-finished:
 			return
 		case <-time.After(left):
 		}
 	}
-	d.config.Logger.Warn("the servers have not shown epochs that this device picked to replay, and nothing finishes until they do")
+	sc.config.Logger.Warn("the servers have not shown epochs that this device picked to replay, and nothing finishes until they do")
 }
 
-func (d *Device) timeLeft(p *pick) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (sc *spotChecker) timeLeft(p *pick) time.Duration {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
 	return time.Until(p.due)
 }
 
-// advancePick makes one attempt to move a pick towards end. It is called with d.mu
+// advancePick makes one attempt to move a pick towards end. It is called with the mutex
 // held, and lets go of it meanwhile.
-func (d *Device) advancePick(p *pick, end uint64) {
+func (sc *spotChecker) advancePick(p *pick, end uint64) {
 	from := p.from
-	d.mu.Unlock()
-	reached, err := d.spotCheck(d.ctx, p, from, end)
+	sc.mu.Unlock()
+	reached, err := sc.spotCheck(sc.ctx, p, from, end)
 	if err != nil && !errors.As(err, new(*verify.Alarm)) {
-		sleepBeforeRetry(d.ctx, maxTimeoutScale)
+		sleepBeforeRetry(sc.ctx, maxTimeoutScale)
 	}
-	d.mu.Lock()
+	sc.mu.Lock()
 	if err == nil {
 		p.from = reached
 		return
 	}
-	err = d.raiseIfAlarm(err)
+	err = sc.raiseIfAlarm(err)
 	explained := errors.Is(err, ErrTampering) || errors.Is(err, ErrClock) || errors.Is(err, ErrNotEnrolled)
-	if explained && d.fatal == nil && time.Until(p.due) < 0 {
-		d.failAll(err) // rather than leave those who wait for it to time out
+	if explained && sc.fatal == nil && time.Until(p.due) < 0 {
+		sc.failAll(err) // rather than leave those who wait for it to time out
 	}
 }
 
 // spotCheck replays a pick's first epochs between two sizes, or has it proved that they
 // have expired. It returns the size that it got to.
-func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint64, error) {
-	d.mu.Lock()
-	head := d.verifier.Head
-	d.mu.Unlock()
+func (sc *spotChecker) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint64, error) {
+	sc.mu.Lock()
+	head := sc.verifier.Head
+	sc.mu.Unlock()
 	size := head.Header.Number + 1
 	if to > size { // an earlier run wrote down the pick, and crashed before its head was on disk
 		return 0, errors.New("the head has yet to cover the pick")
 	}
 	var alarm *verify.Alarm
 	request := &wire.Records{Range: wire.Range{From: from, To: to}, Head: size}
-	x, err := callArchive(ctx, d, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
-		policy, err := d.policyOf(ctx, &x.Base)
+	x, err := callArchive(ctx, &sc.history, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
+		policy, err := sc.history.policyOf(ctx, &x.Base)
 		if err != nil {
 			return err
 		}
@@ -252,38 +257,38 @@ func (d *Device) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint6
 	case alarm != nil:
 		return 0, alarm
 	case errors.Is(err, wire.ErrExpired):
-		return d.horizonAfter(ctx, from)
+		return sc.horizonAfter(ctx, from)
 	case err != nil:
 		return 0, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.spotChecked += uint64(len(x.Epochs))
-	d.sampler.weigh(x.Epochs)
-	d.observeProgress(p, replayBytes(x.Epochs), time.Now())
-	d.wakeWaiters()
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.spotChecked += uint64(len(x.Epochs))
+	sc.sampler.weigh(x.Epochs)
+	sc.observeProgress(p, replayBytes(x.Epochs), time.Now())
+	sc.wakeWaiters()
 	return from + uint64(len(x.Epochs)), nil
 }
 
 // horizonAfter has the servers prove a horizon beyond a size, and returns it. Its
 // read moves the head and gives out no result, so an overdue pick does not hold it up.
-func (d *Device) horizonAfter(ctx context.Context, size uint64) (horizon uint64, err error) {
+func (sc *spotChecker) horizonAfter(ctx context.Context, size uint64) (horizon uint64, err error) {
 	var head format.Head
 	ask := func(attempt int) (codec.Value, error) {
 		if attempt > 0 { // the horizon may have passed the head
-			if _, err := d.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
+			if _, err := sc.reader.sendAndAwaitRead(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
 				return nil, err
 			}
 		}
-		head = d.head()
+		head = sc.head()
 		return &wire.Range{From: 1, To: head.Size}, nil
 	}
-	_, err = callArchiveWith(ctx, d, wire.CallHorizon, ask, func(e *proof.Horizon) error {
-		policy, err := d.policyOf(ctx, &e.Header)
+	_, err = callArchiveWith(ctx, &sc.history, wire.CallHorizon, ask, func(e *proof.Horizon) error {
+		policy, err := sc.history.policyOf(ctx, &e.Header)
 		if err != nil {
 			return err
 		}
-		h, err := d.checkHorizon(e, head, policy)
+		h, err := sc.history.checkHorizon(e, head, policy)
 		if err != nil {
 			return err
 		}
@@ -294,9 +299,9 @@ func (d *Device) horizonAfter(ctx context.Context, size uint64) (horizon uint64,
 }
 
 // awaitPicks gives the open picks a moment to finish before the device closes, or
-// its next run would have to wait for them. d.mu is held.
-func (d *Device) awaitPicks(ctx context.Context) {
+// its next run would have to wait for them. The mutex is held.
+func (sc *spotChecker) awaitPicks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pickSlow)
 	defer cancel()
-	d.await(ctx, func() bool { return len(d.picks) == 0 || d.picksWait })
+	sc.await(ctx, func() bool { return len(sc.picks) == 0 || sc.picksWait })
 }

@@ -60,7 +60,7 @@ func TestAPickDoesNotExpireUnderAnotherPolicy(t *testing.T) {
 		expiry.Attestations = append(expiry.Attestations, proof.TimeAttestation{Structure: mark})
 	}
 	s.locked(func(d *Device) {
-		d.datedEpochs = verify.DatedEpochs{{Time: time.Now().Add(-time.Minute).UnixNano(), Epoch: 1}}
+		d.evidence.datedEpochs = verify.DatedEpochs{{Time: time.Now().Add(-time.Minute).UnixNano(), Epoch: 1}}
 	})
 	s.answers = map[wire.Kind]codec.Value{
 		wire.CallHorizon: expiry,
@@ -70,10 +70,10 @@ func TestAPickDoesNotExpireUnderAnotherPolicy(t *testing.T) {
 	// A device that refuses the answer reads again, and nobody answers that.
 	done := make(chan uint64, 1)
 	go func() {
-		horizon, _ := s.bob.horizonAfter(s.ctx, c.Size())
+		horizon, _ := s.bob.spots.horizonAfter(s.ctx, c.Size())
 		done <- horizon
 	}()
-	s.until("the horizon was judged", func(d *Device) bool { return len(done) > 0 || len(d.reads) > 0 })
+	s.until("the horizon was judged", func(d *Device) bool { return len(done) > 0 || len(d.reader.reads) > 0 })
 	s.bob.Close(s.ended())
 	if horizon := <-done; horizon > 0 {
 		t.Errorf("the false epoch is taken to have expired, at a horizon of %d", horizon)

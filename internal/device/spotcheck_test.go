@@ -21,7 +21,7 @@ const epochsToPick = drawEpochs
 func pickingStage(t *testing.T) *stage {
 	t.Parallel()
 	s := newStage(t)
-	s.bob.sampler.chance = 1
+	s.bob.spots.sampler.chance = 1
 	for range epochsToPick {
 		s.Order(nil)
 	}
@@ -49,21 +49,21 @@ func (s *stage) withholdExcerpts(err error) (shown *atomic.Bool) {
 
 func (s *stage) makePicksOverdue() {
 	s.locked(func(d *Device) {
-		if len(d.picks) == 0 {
+		if len(d.spots.picks) == 0 {
 			s.t.Fatal("no pick is open")
 		}
 		// The goroutine that watches a pick reads its time with no lock.
-		overdue := *d.picks[0]
+		overdue := *d.spots.picks[0]
 		overdue.due = time.Time{}
-		d.picks = append(d.picks, &overdue)
-		d.running.Go(func() { d.workThrough(&overdue) })
+		d.spots.picks = append(d.spots.picks, &overdue)
+		d.running.Go(func() { d.spots.workThrough(&overdue) })
 	})
 }
 
 func TestEveryEpochThatIsPickedIsReplayed(t *testing.T) {
 	s := pickingStage(t)
 	s.jump()
-	s.until("the picks were done", func(d *Device) bool { return len(d.picks) == 0 })
+	s.until("the picks were done", func(d *Device) bool { return len(d.spots.picks) == 0 })
 	if status := s.bob.Status(); status.SpotChecked != epochsToPick || status.Alarm != nil {
 		t.Errorf("%d epochs were replayed, with alarm %v", status.SpotChecked, status.Alarm)
 	}
@@ -76,7 +76,7 @@ func TestAFalseEpochThatIsPickedRaisesAnAlarm(t *testing.T) {
 	s.OrderOps(unsigned)
 	s.Order(nil)
 	s.jump()
-	s.until("the picks were done", func(d *Device) bool { return len(d.picks) == 0 || d.fatal != nil })
+	s.until("the picks were done", func(d *Device) bool { return len(d.spots.picks) == 0 || d.fatal != nil })
 	if alarm := s.bob.Status().Alarm; alarm == nil || alarm.Evidence.FalseEpoch == nil {
 		t.Errorf("the alarm is %v", alarm)
 	}
@@ -87,12 +87,12 @@ func TestAWithheldPickStallsTheDeviceEvenAfterARestart(t *testing.T) {
 	shown := s.withholdExcerpts(errors.New("not now"))
 	s.jump()
 	unsealed := SealFirst(s.ended(), false) // so that only the pick can hold it up
-	if err := s.bob.finish(unsealed); err != nil {
+	if err := s.bob.gate.finish(unsealed); err != nil {
 		t.Errorf("before the pick is overdue: %v", err)
 	}
 	s.serve(func() { s.bob.Note(s.ctx) })
 	s.restart()
-	if err := s.bob.finish(unsealed); !errors.Is(err, ErrNoAnswer) {
+	if err := s.bob.gate.finish(unsealed); !errors.Is(err, ErrNoAnswer) {
 		t.Fatalf("after a restart: %v", err)
 	}
 
@@ -122,11 +122,11 @@ func TestNoPickIsDroppedWhenThereAreTooMany(t *testing.T) {
 	s.withholdExcerpts(errors.New("not now"))
 	s.locked(func(d *Device) {
 		for from := range uint64(2 * maxPicks) {
-			d.addPick(epochRange{from: from + 1, to: from + 2, chance: 1}, time.Now())
+			d.spots.addPick(epochRange{from: from + 1, to: from + 2, chance: 1}, time.Now())
 		}
 	})
 	s.restart()
-	if picks := s.bob.picks; len(picks) != maxPicks || picks[maxPicks-1].to != 2*maxPicks+1 {
+	if picks := s.bob.spots.picks; len(picks) != maxPicks || picks[maxPicks-1].to != 2*maxPicks+1 {
 		t.Errorf("%d picks are kept", len(picks))
 	}
 }

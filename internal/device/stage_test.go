@@ -90,7 +90,7 @@ func (s *stage) acceptSession() *wire.Conn {
 		}
 		<-s.ctx.Done()
 	})
-	s.locked(func(d *Device) { d.heavyUntil = time.Now().Add(time.Hour) }) // so that he does not hang up on a slow test
+	s.locked(func(d *Device) { d.session.heavyUntil = time.Now().Add(time.Hour) }) // so that he does not hang up on a slow test
 	s.addr.Store(l.Addr().String())
 	return <-conns
 }
@@ -211,7 +211,7 @@ func (s *stage) view() (*verify.Client, map[uint64]*verify.Op) {
 	s.bob.mu.Lock()
 	defer s.bob.mu.Unlock()
 	reads := map[uint64]*verify.Op{}
-	for id, r := range s.bob.reads {
+	for id, r := range s.bob.reader.reads {
 		reads[id] = r.op
 	}
 	return &verify.Client{DurableState: s.bob.verifier.DurableState, Device: s.bob.verifier.Device}, reads
@@ -235,7 +235,7 @@ func (s *stage) awaitRead() (uint64, *verify.Op) {
 }
 
 func (s *stage) send(r *proof.Reply) error {
-	_, err := s.bob.accept(&wire.Reply{Reply: *r}, 0)
+	_, err := s.bob.session.accept(&wire.Reply{Reply: *r}, 0)
 	return err
 }
 

@@ -61,7 +61,7 @@ func startSuccessor(ctx context.Context, c Config, skippedTo uint64) (*Device, e
 		return nil, err
 	}
 	next.mu.Lock()
-	next.skippedTo = skippedTo
+	next.session.skippedTo = skippedTo
 	next.mu.Unlock()
 	began := next.head()
 	if err = next.reachHead(ctx); err == nil {
@@ -70,7 +70,7 @@ func startSuccessor(ctx context.Context, c Config, skippedTo uint64) (*Device, e
 	next.Close(ctx)
 	if ctx.Err() != nil && next.head().Size > began.Size {
 		// If this fails, the next attempt starts afresh.
-		durable.WriteFile(filepath.Join(c.Dir, pausedFile), strconv.AppendUint(nil, next.skippedTo, 10))
+		durable.WriteFile(filepath.Join(c.Dir, pausedFile), strconv.AppendUint(nil, next.session.skippedTo, 10))
 	}
 	return nil, err
 }
@@ -82,5 +82,5 @@ func (d *Device) reachHead(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.sealAll(ctx)
+	return d.gate.sealAll(ctx)
 }

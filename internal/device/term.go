@@ -16,61 +16,61 @@ const (
 	maxLeasePause = 100 * time.Millisecond
 )
 
-// updateAged notes the newest head, and works out which has been held for a term. d.mu is held.
-func (d *Device) updateAged(now time.Time) {
-	d.heads.Observe(d.verifier.Newest().Header.Number+1, now)
-	d.verifier.Aged = max(d.verifier.Aged, d.heads.Aged(format.AgedAfter, now))
+// updateAged notes the newest head, and works out which has been held for a term. The mutex is held.
+func (g *gate) updateAged(now time.Time) {
+	g.heads.Observe(g.verifier.Newest().Header.Number+1, now)
+	g.verifier.Aged = max(g.verifier.Aged, g.heads.Aged(format.AgedAfter, now))
 }
 
-// unconfirmedAged is verify.Progress.Forced by the clock as it is now. d.mu is held.
-func (d *Device) unconfirmedAged() uint64 {
-	if d.verifier.AwaitedSize() > 0 {
-		d.updateAged(time.Now())
+// unconfirmedAged is verify.Progress.Forced by the clock as it is now. The mutex is held.
+func (g *gate) unconfirmedAged() uint64 {
+	if g.verifier.AwaitedSize() > 0 {
+		g.updateAged(time.Now())
 	}
-	return d.verifier.AwaitedSize()
+	return g.verifier.AwaitedSize()
 }
 
 // awaitTerm waits until every hold that has been broken so far has surely run out.
-// d.mu is held before and after.
-func (d *Device) awaitTerm(ctx context.Context) error {
-	for size := d.unconfirmedAged(); !d.verifier.TermElapsed(size); d.updateAged(time.Now()) {
-		if d.fatal != nil {
-			return d.fatal
+// The mutex is held before and after.
+func (g *gate) awaitTerm(ctx context.Context) error {
+	for size := g.unconfirmedAged(); !g.verifier.TermElapsed(size); g.updateAged(time.Now()) {
+		if g.fatal != nil {
+			return g.fatal
 		}
 		if ctx.Err() != nil {
-			return noAnswer(ctx, d.lastBadAnswer)
+			return noAnswer(ctx, g.session.lastBadAnswer)
 		}
-		d.askForHead()
-		d.mu.Unlock()
+		g.askForHead()
+		g.mu.Unlock()
 		sleep(ctx, checkTermEvery)
-		d.mu.Lock()
-		d.unrecorded = true // so that the next run need not wait again
+		g.mu.Lock()
+		g.unrecorded = true // so that the next run need not wait again
 	}
 	return nil
 }
 
 // askForHead fetches a newer head in the background, unless that has just been done.
-func (d *Device) askForHead() {
-	if d.askingForHead {
+func (g *gate) askForHead() {
+	if g.askingForHead {
 		return
 	}
-	d.askingForHead = true
-	d.running.Go(func() {
-		d.sendAndAwaitRead(d.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}) // the device's own clock will do if this fails
-		sleep(d.ctx, askTermEvery)
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.askingForHead = false
+	g.askingForHead = true
+	g.running.Go(func() {
+		g.reader.sendAndAwaitRead(g.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}) // the device's own clock will do if this fails
+		sleep(g.ctx, askTermEvery)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.askingForHead = false
 	})
 }
 
-// sendAged sends a seal for the sake of its Aged, if that says anything new. d.mu is held.
-func (d *Device) sendAged() {
-	d.updateAged(time.Now())
-	isNew := d.verifier.Aged > max(d.verifier.Head.Header.QuorumAged, d.toldTime)
-	if isNew && d.fatal == nil && d.enrolled && !d.reserving && len(d.inFlight) == 0 {
-		d.toldTime = d.verifier.Aged
-		d.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
+// sendAged sends a seal for the sake of its Aged, if that says anything new. The mutex is held.
+func (g *gate) sendAged() {
+	g.updateAged(time.Now())
+	isNew := g.verifier.Aged > max(g.verifier.Head.Header.QuorumAged, g.toldTime)
+	if isNew && g.fatal == nil && g.enrolled && !g.lane.reserving && len(g.pipeline.inFlight) == 0 {
+		g.toldTime = g.verifier.Aged
+		g.pipeline.signCounted(format.Structure{Op: format.OpSeal}, &Draft{}) // a failure reaches callers through failAll
 	}
 }
 
@@ -79,7 +79,7 @@ func (d *Device) sendAged() {
 func (d *Device) AwaitLeaseExpiry(ctx context.Context) error {
 	d.mu.Lock()
 	holders := d.verifier.Head.Header.Holders
-	err := d.awaitTerm(ctx) // a lease that was broken early is not among those
+	err := d.gate.awaitTerm(ctx) // a lease that was broken early is not among those
 	d.mu.Unlock()
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ func TestTwoOwnersInOneProcessDoNotShareALockAfterAPause(t *testing.T) {
 func waitsOutAForcedBreak(t *testing.T, action func(*stage)) {
 	s, _ := leasedStage(t)
 	leasedBy := time.Now()
-	s.settle(func() { s.bob.heads = elapsed.Heads{} }) // as if he had only now seen the lease's epoch
+	s.settle(func() { s.bob.gate.heads = elapsed.Heads{} }) // as if he had only now seen the lease's epoch
 	s.breakEarly()
 	s.answer()
 	s.serve(func() { action(s) })

@@ -1,0 +1,171 @@
+package device
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// The core is what a device's parts share: the verified memory, its journal, and one mutex, since
+// a reply moves them all at once. Each part owns the rest of its state, and says what it keeps true.
+type core struct {
+	config   Config
+	ctx      context.Context // ends with Close
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	instance [16]byte
+
+	warnOfVersion, warnOfLookup sync.Once
+
+	journal     *journal
+	knownPolicy atomic.Pointer[state.Policy]
+	working     atomic.Bool     // enrolled, and not stopped
+	me          format.DeviceID // fixed before working is set
+	starting    semaphore
+
+	mu       sync.Mutex // guards all that follows, and the parts' fields unless they say otherwise
+	verifier verify.Client
+	enrolled bool          // the policy has confirmed verifier.Device
+	fatal    error         // an alarm, or ErrClosed
+	changed  chan struct{} // closed when something that callers wait for happens
+
+	unrecorded bool      // the memory has moved since the journal's last entry
+	unsynced   time.Time // when the journal was first left unsynced, or zero
+
+	timer *time.Timer
+	due   time.Time
+
+	failAllCount int // how often every caller was given up on
+	failAllErr   error
+
+	session  session
+	reader   reader
+	pipeline pipeline
+	lane     serialLane
+	gate     gate
+	holder   holder
+	leaser   leaser
+	spots    spotChecker
+	history  history
+	evidence evidence
+}
+
+func newDevice(config Config) *Device {
+	c := &core{config: config, starting: make(semaphore, 1)}
+	c.session = session{core: c}
+	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: make(semaphore, wire.MaxReads/4)}
+	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1)}
+	c.lane = serialLane{core: c}
+	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
+	c.holder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
+	c.leaser = leaser{core: c}
+	c.spots = spotChecker{core: c}
+	c.history = history{core: c}
+	c.evidence = evidence{core: c}
+	return &Device{c}
+}
+
+// await waits, with the mutex held before and after, until done holds.
+func (d *core) await(ctx context.Context, done func() bool) error {
+	for d.fatal == nil && !done() {
+		if ctx.Err() != nil {
+			return noAnswer(ctx, d.session.lastBadAnswer)
+		}
+		if d.changed == nil {
+			d.changed = make(chan struct{})
+		}
+		changed := d.changed
+		d.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		d.mu.Lock()
+	}
+	return d.fatal
+}
+
+func (d *core) wakeWaiters() {
+	if d.changed != nil {
+		close(d.changed)
+		d.changed = nil
+	}
+}
+
+// halt stops all work for good. The mutex is held.
+func (d *core) halt(err error) {
+	if d.fatal != nil {
+		return
+	}
+	d.fatal = err
+	d.working.Store(false)
+	for _, h := range d.holder.holds {
+		d.holder.lose(h)
+	}
+	d.failAll(err)
+	d.session.hangUp()
+	d.wakeWaiters()
+}
+
+// failAll ends the wait of every caller but the patient ones. Counted structures stay
+// pending: they are signed, and only a server's answer can settle them.
+func (d *core) failAll(err error) {
+	d.reader.batcher.fail(err) // first, or it could catch the next read of a caller that has been woken
+	for _, r := range d.reader.reads {
+		r.fail(err)
+	}
+	for _, f := range d.pipeline.inFlight {
+		if !d.pipeline.keepsWaiting(f.update, err) {
+			f.update.finish(SaveResult{}, fmt.Errorf("%w; %w", err, ErrMayApply))
+		}
+	}
+	d.lane.failSerial(err)
+	d.failAllCount, d.failAllErr = d.failAllCount+1, err
+	d.wakeWaiters()
+}
+
+// armTimer has tend called no later than at.
+func (d *core) armTimer(at time.Time) {
+	if d.due.IsZero() || at.Before(d.due) {
+		d.due = at
+		d.timer.Reset(time.Until(at))
+	}
+}
+
+func (d *core) onTimer() {
+	now := time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.due = (time.Time{}); d.fatal != nil {
+		return
+	}
+	d.session.checkTimeouts(now)
+	if d.journal.failed() && d.repairJournal() != nil {
+		return
+	}
+	if !d.gate.unsealedSince.IsZero() {
+		if due := d.gate.unsealedSince.Add(d.gate.sealAfter); now.Before(due) {
+			d.armTimer(due)
+		} else {
+			d.gate.sealSoon()
+		}
+	}
+	if !d.unsynced.IsZero() {
+		if due := d.unsynced.Add(syncEvery * 9 / 10); now.Before(due) {
+			d.armTimer(due)
+			return
+		}
+		d.unsynced = time.Time{}
+		d.mu.Unlock()
+		err := d.journal.sync()
+		d.mu.Lock()
+		d.journalFailed(err)
+	}
+}
