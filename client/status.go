@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
@@ -26,6 +27,15 @@ type Status struct {
 func (c *Client) Status() Status {
 	return Status{c.device.Status(), c.traffic.content.Load(), c.traffic.listings.Load()}
 }
+
+// Stats has a histogram for each stage of reads and saves, and counts round trips and syncs.
+type Stats = device.Stats
+
+// Stats returns the figures that the client keeps adding to.
+func (c *Client) Stats() *Stats { return c.device.Stats() }
+
+// Signatures returns how many this process has made and checked, for all of its clients. Those of TLS are left out.
+func Signatures() (made, checked uint64) { return format.SignatureCounts() }
 
 // NodeStatus is what a node says of itself. Nothing proves it.
 type NodeStatus = device.NodeStatus

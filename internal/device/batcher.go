@@ -23,7 +23,8 @@ type readBatcher struct {
 	mu    sync.Mutex
 	calls []*readCall
 	taken time.Time
-	due   bool // somebody is on the way to take them
+	held  time.Time // until then a busy node wants none
+	due   bool      // somebody is on the way to take them
 
 	fastest time.Duration // of this session's answers: distance is no sign of load
 	lag     time.Duration // what lag adds to the window
@@ -41,6 +42,9 @@ func (g *readBatcher) add(call *readCall, open int) bool {
 	wait, flying := minWindow+g.lag-time.Since(g.taken), open-len(g.calls)
 	lagging := g.lag >= minWindow
 	g.due = wait <= 0 || flying == 0 || flying < batchAbove && !lagging
+	if held := time.Until(g.held); held > 0 {
+		g.due, wait = false, held
+	}
 	if !g.due && len(g.calls) == 1 {
 		g.timer.Reset(wait)
 	}
@@ -71,6 +75,14 @@ func (g *readBatcher) forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.fastest = 0
+	g.held = time.Time{}
+}
+
+// holdFor keeps new reads back for a time.
+func (g *readBatcher) holdFor(wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.held = time.Now().Add(wait)
 }
 
 // fail is called with the device's mutex held.

@@ -56,6 +56,7 @@ type Config struct {
 	LeaseBytes int // bounds the cache under leases
 
 	Activity *Activity // is told when slow work advances, unless it is nil
+	Stats    *Stats    // to add to; the default is one of its own
 	OnAlarm  func(*Alarm)
 	Logger   *slog.Logger
 	Clock    func() time.Time // the calendar; the default is time.Now
@@ -89,6 +90,9 @@ func Open(c Config) (*Device, error) {
 	if c.Activity == nil {
 		c.Activity = new(Activity)
 	}
+	if c.Stats == nil {
+		c.Stats = new(Stats)
+	}
 	c.Window = min(cmp.Or(c.Window, 64), wire.MaxWindow-8)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Clock == nil {
@@ -117,6 +121,7 @@ func Open(c Config) (*Device, error) {
 	if d.journal, d.verifier.DurableState, unsettled, err = openJournal(c.Dir); err != nil {
 		return nil, err
 	}
+	d.journal.stats = c.Stats
 	// No run can tell that its home has not been copied, or its disk rolled back.
 	d.verifier.MustDeclare = true
 	if alarm != nil {
@@ -382,3 +387,6 @@ func (d *core) CountBadAnswer() {
 
 // SaveBytes returns the bytes of updates and of their share of replies, so far.
 func (d *Device) SaveBytes() int64 { return d.pipeline.saveBytes.Load() }
+
+// Stats returns what the device adds its figures to.
+func (d *Device) Stats() *Stats { return d.config.Stats }

@@ -96,6 +96,7 @@ func (g *gate) sealAll(ctx context.Context) error {
 // what must come first, and writes down the head. It seals the operation unless the
 // context or the configuration says otherwise.
 func (g *gate) finish(ctx context.Context) error {
+	defer g.config.Stats.Finish.Since(time.Now())
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := g.awaitTerm(ctx); err != nil {

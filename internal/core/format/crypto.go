@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -120,8 +121,16 @@ func (c Claim) bytes() []byte {
 	return append(append(append(b, byte(c.Domain)), c.FS[:]...), c.Digest[:]...)
 }
 
+var signaturesMade, signaturesChecked atomic.Uint64
+
+// SignatureCounts returns how many signatures this process has made and checked.
+func SignatureCounts() (made, checked uint64) { return signaturesMade.Load(), signaturesChecked.Load() }
+
 // Sign signs a claim.
-func (k PrivateKey) Sign(c Claim) Signature { return Signature(ed25519.Sign(k.key, c.bytes())) }
+func (k PrivateKey) Sign(c Claim) Signature {
+	signaturesMade.Add(1)
+	return Signature(ed25519.Sign(k.key, c.bytes()))
+}
 
 // ZIP 215 makes single and batch checks agree, so that a crafted signature
 // cannot split honest parties.
@@ -129,6 +138,7 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Signed reports whether sig is k's signature of the claim.
 func (k PublicKey) Signed(c Claim, sig Signature) bool {
+	signaturesChecked.Add(1)
 	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
 }
 
@@ -145,6 +155,7 @@ func (r *CachingVerifier) Signed(k PublicKey, c Claim, sig Signature) bool {
 		r.key = k
 		r.expanded, _ = ed25519.NewExpandedPublicKey(r.key[:])
 	}
+	signaturesChecked.Add(1)
 	return r.expanded != nil && ed25519.VerifyExpandedWithOptions(r.expanded, c.bytes(), sig[:], zip215)
 }
 
@@ -165,6 +176,7 @@ func (b SignatureBatch) Valid() bool {
 	if len(b) < 4 { // too few to gain
 		return !slices.ContainsFunc(b, func(s signed) bool { return !s.key.Signed(s.claim, s.sig) })
 	}
+	signaturesChecked.Add(uint64(len(b)))
 	v := ed25519.NewBatchVerifierWithCapacity(len(b)).ForceNoPublicKeyExpansion()
 	for i := range b {
 		v.AddWithOptions(b[i].key[:], b[i].claim.bytes(), b[i].sig[:], zip215)

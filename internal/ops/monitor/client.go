@@ -25,6 +25,8 @@ func Client(mux *http.ServeMux, c *client.Client) {
 func clientFigures(c *client.Client) []metric {
 	s := c.Status()
 	sent, received, _ := c.Traffic()
+	stats := c.Stats()
+	made, checked := client.Signatures()
 	return []metric{
 		{"alarm", boolValue(s.Alarm != nil), "1 if the device holds proof that the servers lied."},
 		{"bad_answers_total", float64(s.BadAnswers), "Answers and blocks that failed their checks."},
@@ -38,6 +40,12 @@ func clientFigures(c *client.Client) []metric {
 		{"leased_reads_total", float64(s.LeasedReads), "Those of them that its cache answered under a lease."},
 		{"leases", float64(s.Leases), "Leases that it holds."},
 		{"locks", float64(s.Locks), "Locks that it holds."},
+		{"round_trips_total", float64(stats.RoundTrips.Load()), "Requests that awaited an answer, without those for blocks."},
+		{"sessions_total", float64(stats.Sessions.Load()), "Sessions with nodes that it has begun."},
+		{"seals_total", float64(stats.Seals.Load()), "Seals that it has signed, renewals included."},
+		{"syncs_total", float64(stats.Syncs.Load()), "Syncs of its journal."},
+		{"signatures_made_total", float64(made), "Signatures that its process has made."},
+		{"signatures_checked_total", float64(checked), "Signatures that its process has checked."},
 		{"sent_bytes_total", float64(sent), "Bytes sent to nodes."},
 		{"received_bytes_total", float64(received), "Bytes received from nodes."},
 	}
