@@ -12,6 +12,7 @@ import (
 // Client adds a client's /metrics, /healthz and /readyz to mux. A client is
 // ready if a fresh read passes every check.
 func Client(mux *http.ServeMux, c *client.Client) {
+	times := stages{"forkguard_client_stage_seconds", "The time of reads and saves, and of each of their stages.", c.Stats().Stages()}
 	handle(mux, collector{"forkguard_client_", func() []metric { return clientFigures(c) }}, func() bool { return true }, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
@@ -19,7 +20,7 @@ func Client(mux *http.ServeMux, c *client.Client) {
 			return errors.New("a read fails")
 		}
 		return nil
-	})
+	}, times)
 }
 
 func clientFigures(c *client.Client) []metric {

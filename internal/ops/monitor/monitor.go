@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"forkguard.dev/forkguard/internal/sys/latency"
 )
 
 // Serve serves h on l in the background, until stop.
@@ -47,8 +49,25 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func handle(mux *http.ServeMux, c collector, alive func() bool, ready func(context.Context) error) {
+// stages is one histogram of seconds, with a label for each stage.
+type stages struct {
+	name, help string
+	byLabel    map[string]*latency.Histogram
+}
+
+func (s stages) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, out) }
+
+func (s stages) Collect(out chan<- prometheus.Metric) {
+	desc := prometheus.NewDesc(s.name, s.help, []string{"stage"}, nil)
+	for label, histogram := range s.byLabel {
+		count, sum, buckets := histogram.Read()
+		out <- prometheus.MustNewConstHistogram(desc, count, sum, buckets, label)
+	}
+}
+
+func handle(mux *http.ServeMux, c collector, alive func() bool, ready func(context.Context) error, more ...prometheus.Collector) {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(more...)
 	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
