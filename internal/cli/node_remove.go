@@ -31,6 +31,8 @@ func newNodeRemove(a *app) *cobra.Command {
 			}
 			return a.removeNode(ctx, c, client.Removal{Node: id, AcceptLost: int(min(acceptLost, math.MaxInt))})
 		})
+	// It may take hours, in which the administrator needs 'cluster status' and 'node undrain'.
+	cmd.PreRun = func(*cobra.Command, []string) { a.piped = true }
 	cmd.Long = `Drain a node, and remove it once every block of every file, old versions and
 snapshots included, has been counted on the nodes that stay or in the object store.
 If some are lost, it names their files and leaves the node draining.`
