@@ -6,8 +6,7 @@ const (
 	reliedOn        = "a hold is relied on after its break has finished"
 	revokedRelies   = "a revoked device still relies on its hold"
 	staleRead       = "a stale read leaves the devices on one history"
-	unsealedRead    = "a stale read needs no seal that would show the fork"
-	beforeItsSeal   = "a read from one side of a fork comes before its seal"
+	unpinnedRead    = "a read from one side of a fork has no receipt from there"
 	belowFloor      = "a read misses what a note has shown"
 	oldKeys         = "a lease outlives its keys"
 	twoHolders      = "conflicting locks are held on one history"
@@ -32,8 +31,7 @@ func TestLeasesAndLocksHold(t *testing.T) {
 	runAll(t, []search{
 		{name: "the clock", file: "clock.pml"},
 		{name: "paths", file: "paths.pml"},
-		{name: "leases and forks", file: "lease.pml", settings: "COPIES=0 NEW_KEYS=0", unreached: []string{allUpdates, newKeys}},
-		{name: "leases that seal first", file: "lease.pml", settings: "SEAL_FIRST=1 COPIES=0 NEW_KEYS=0 STRUCTURES=4", unreached: []string{allUpdates, newKeys}},
+		{name: "leases and forks", file: "lease.pml", settings: "COPIES=0 NEW_KEYS=0 STRUCTURES=4", unreached: []string{allUpdates, newKeys}},
 		{name: "leases, copies and keys", file: "lease.pml", settings: "FORKS=0", unreached: []string{staleOnAFork}},
 		{name: "locks and forks", file: "lock.pml", settings: "SECOND_OWNER=0", unreached: []string{threeOwners}},
 		{name: "two owners in one process", file: "lock.pml", settings: "FORKS=0", unreached: []string{lockedOnFork}},
@@ -107,9 +105,9 @@ func TestEachRuleOfTheCacheIsNeeded(t *testing.T) {
 		{name: "the holder's update", file: "lease.pml", settings: plain + "FOLLOW=0", violation: staleRead},
 		{name: "incarnations", file: "lease.pml", settings: copies + "INCARNATIONS=0", violation: staleRead},
 		{name: "an unknown outcome", file: "lease.pml", settings: copies + "UNKNOWN=0", violation: staleRead},
-		{name: "seals", file: "lease.pml", settings: forks + "UNSEALS=0", violation: unsealedRead},
-		{name: "a sealed grant", file: "lease.pml", settings: "SEAL_FIRST=1 COPIES=0 NEW_KEYS=0 GRANT_SEALED=0", violation: beforeItsSeal},
-		{name: "a sealed cache", file: "lease.pml", settings: "SEAL_FIRST=1 COPIES=0 NEW_KEYS=0 CACHE_SEALED=0", violation: beforeItsSeal},
+		{name: "a grant's receipt", file: "lease.pml", settings: "COPIES=0 NEW_KEYS=0 GRANT_PINNED=0", violation: unpinnedRead},
+		{name: "an update's receipt", file: "lease.pml", settings: "COPIES=0 NEW_KEYS=0 SAVE_PINNED=0", violation: unpinnedRead},
+		{name: "a witness's receipt", file: "lease.pml", settings: "COPIES=0 NEW_KEYS=0 FILL_PINNED=0", violation: unpinnedRead},
 		{name: "floors", file: "lease.pml", settings: forks + "FLOORS=0", violation: belowFloor},
 		{name: "new keys", file: "lease.pml", settings: "FORKS=0 COPIES=0 STRUCTURES=1 SECRECY=0", violation: oldKeys},
 	})
@@ -123,6 +121,7 @@ func TestEachRuleOfLocksIsNeeded(t *testing.T) {
 		{name: "forced", file: "lock.pml", settings: plain + "FORCED=0", violation: twoHolders},
 		{name: "stop before the release", file: "lock.pml", settings: plain + "STOP_FIRST=0", violation: twoHolders},
 		{name: "a broken lock is not renewed", file: "lock.pml", settings: plain + "LOST=0", violation: lateUpdate},
+		{name: "a renewal's receipt", file: "lock.pml", settings: "SECOND_OWNER=0 RENEWAL_PINNED=0", violation: twoHolders},
 		{name: "fences", file: "lock.pml", settings: plain + "FENCES=0", violation: lateUpdate},
 		{name: "fresh serial numbers", file: "lock.pml", settings: plain + "FRESH_IDS=0", violation: lateUpdate},
 	})

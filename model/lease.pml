@@ -4,10 +4,9 @@
  * any moment, and Bob stays on the first branch.
  *
  * The claims, for a read from the cache:
- *   - if it misses what a finished operation has shown, then both devices have
- *     heads beyond the fork, and Bob is not sealed until a seal's view is beyond it too;
- *   - with SEAL_FIRST, if it misses that, or shows what the other branch lacks, then such
- *     a seal has been acknowledged already, so that by notes.pml one exchange shows the fork;
+ *   - if it misses what a finished operation has shown, then both devices have heads beyond the fork;
+ *   - if it misses that, or shows what the other branch lacks, then Bob already has a receipt
+ *     from beyond the fork, so that by the model of pins one exchange of notes shows it;
  *   - it misses nothing that was finished by a colleague whose note Bob has compared;
  *   - it is under no lease from before a change of keys that has been reported.
  *
@@ -18,11 +17,6 @@
 
 #ifndef STRUCTURES
 #define STRUCTURES 3
-#endif
-
-/* Devices seal first by default. With 0 the model allows all that they do, and more. */
-#ifndef SEAL_FIRST
-#define SEAL_FIRST 0
 #endif
 
 /* The rules. Setting one to 0 switches it off. */
@@ -50,14 +44,14 @@
 #ifndef UNKNOWN /* An outcome that cannot be learned ends all leases. */
 #define UNKNOWN 1
 #endif
-#ifndef UNSEALS /* A read from the cache leaves the device unsealed. */
-#define UNSEALS 1
+#ifndef GRANT_PINNED /* A term starts only once its grant has a receipt. */
+#define GRANT_PINNED 1
 #endif
-#ifndef GRANT_SEALED /* With SEAL_FIRST, a term starts only once its grant is sealed. */
-#define GRANT_SEALED 1
+#ifndef SAVE_PINNED /* The holder's update is served only once its result has one. */
+#define SAVE_PINNED 1
 #endif
-#ifndef CACHE_SEALED /* And a change of the cache is served only once it is sealed. */
-#define CACHE_SEALED 1
+#ifndef FILL_PINNED /* Only a witness that has one fills the cache. */
+#define FILL_PINNED 1
 #endif
 #ifndef FLOORS /* It waits for floors. */
 #define FLOORS 1
@@ -82,7 +76,7 @@
 #define BOBS 2
 #define COPYS 4
 
-mtype = { none, take, renew, release, seal, update, unordered, ok, declined, lost, dropped };
+mtype = { none, take, renew, release, update, unordered, ok, declined, lost, dropped };
 
 typedef Branch {
 	byte files;
@@ -117,11 +111,9 @@ bit replying;
 mtype pending = none;
 byte signs, expired;
 byte term; /* the renewal that he relies on, or 0 if he has no lease */
-byte sealedTerm; /* the last of those whose grant is sealed */
 bit leaseRekeyed, current;
-bit cacheUnsealed, sealsCache; /* the second says that the pending structure's view covers the cache */
 byte cache;
-bit viewApart, finishedApart, coveredApart;
+bit pinnedApart; /* his receipt is beyond the fork */
 byte floor; /* what the author of a note from the second branch had finished */
 
 #define higher(a, b) (a > b -> a : b)
@@ -148,7 +140,6 @@ inline apply(b, kind, number, result) {
 		branch[b].renewed = 0
 	:: kind == update ->
 		branch[b].files = branch[b].files | BOBS
-	:: kind == seal
 	fi;
 	printf("branch %d orders Bob's %e: %e\n", b, kind, result)
 }
@@ -194,57 +185,38 @@ inline sign(kind) {
 	printf("Bob signs his %e\n", kind);
 	signs++;
 	pending = kind;
-	viewApart = head.apart;
-	sealsCache = cacheUnsealed;
 	if
-	:: forked && !viewApart && portable == none ->
+	:: forked && !head.apart && portable == none ->
 		portable = kind;
 		portableNumber = signs
 	:: skip
 	fi
 }
 
-inline changeCache(updates) {
-	if
-	:: SEAL_FIRST && CACHE_SEALED && (!current || cache != (updates)) ->
-		cacheUnsealed = 1;
-		sealsCache = 0
-	:: else
-	fi;
-	cache = updates
-}
-
 inline endLease() {
 	term = 0;
-	sealedTerm = 0;
 	current = current && !RECHECK
 }
 
 inline settle() {
 	pending = none;
 	outcome = unordered;
-	overtaken = 0;
-	sealsCache = 0;
-	viewApart = 0
+	overtaken = 0
 }
+
+#define hasReceipt (pending == update -> SAVE_PINNED : GRANT_PINNED && pending != release)
 
 /* This is Device.renew, and Device.follow. */
 inline conclude(result) {
 	printf("Bob learns that his %e was %e\n", pending, result);
-	coveredApart = coveredApart || viewApart && result != dropped;
-	if
-	:: SEAL_FIRST && result != dropped ->
-		sealedTerm = term;
-		cacheUnsealed = cacheUnsealed && !sealsCache
-	:: else
-	fi;
+	pinnedApart = pinnedApart || head.apart && result == ok && hasReceipt;
 	if
 	:: pending == take && result == ok || pending == renew && term > 0 && (result == ok || result == declined && !DECLINED) ->
 		term = signs
 	:: result == lost || pending == release ->
 		endLease()
 	:: pending == update && result == ok && FOLLOW ->
-		changeCache(cache | BOBS)
+		cache = cache | BOBS
 	:: else
 	fi;
 	settle()
@@ -289,23 +261,19 @@ inline acceptReply() {
 	reply.rekeyed = 0
 }
 
-#define serving ((SEAL_FIRST && GRANT_SEALED -> sealedTerm : term) > expired)
-#define mayAnswer (serving && current && !cacheUnsealed && (pending != update || !PENDING) && (floor == 0 || !FLOORS))
+#define serving (term > expired)
+#define mayAnswer (serving && current && (pending != update || !PENDING) && (floor == 0 || !FLOORS))
 #define misses(updates) ((updates & ~cache) != 0)
 #define oneSided (misses(branch[1].finished) || forked && (cache & ~branch[1].files) != 0)
 
 inline readCache() {
 	printf("Bob reads updates %d from his cache\n", cache);
-	finishedApart = finishedApart || UNSEALS && head.apart;
 	if
 	:: misses(branch[0].finished) || misses(branch[1].finished) && !head.apart ->
 		printf("violation: a stale read leaves the devices on one history\n");
 		assert(false)
-	:: misses(branch[1].finished) && head.apart && !finishedApart && !coveredApart ->
-		printf("violation: a stale read needs no seal that would show the fork\n");
-		assert(false)
-	:: SEAL_FIRST && oneSided && !coveredApart ->
-		printf("violation: a read from one side of a fork comes before its seal\n");
+	:: oneSided && !pinnedApart ->
+		printf("violation: a read from one side of a fork has no receipt from there\n");
 		assert(false)
 	:: misses(floor) ->
 		printf("violation: a read misses what a note has shown\n");
@@ -336,9 +304,8 @@ active proctype world() {
 	:: atomic { canSign && term > 0 && STOP_FIRST -> endLease(); sign(release) }
 	:: atomic { canSign && term > 0 && !STOP_FIRST -> sign(release) }
 	:: atomic { canSign && lacks(0, BOBS) -> sign(update) }
-	:: atomic { canSign && SEAL_FIRST -> sign(seal) }
 	:: atomic { replying -> acceptReply() }
-	:: atomic { serving -> printf("a witness fills the cache\n"); changeCache(head.files); current = 1 }
+	:: atomic { serving -> printf("a witness fills the cache\n"); cache = head.files; current = 1; pinnedApart = pinnedApart || FILL_PINNED && head.apart }
 	:: atomic { mayAnswer -> readCache() }
 	:: atomic { floor == 0 && branch[1].finished != 0 -> printf("Bob compares a note from branch 1\n"); floor = branch[1].finished }
 	:: atomic { expired < signs -> expired++; printf("the term of structure %d is over\n", expired) }

@@ -6,7 +6,7 @@
  *
  * The claims:
  *   - two owners hold conflicting locks at once only if they are of different
- *     devices, and both devices have heads beyond the fork;
+ *     devices, and both devices have receipts beyond the fork;
  *   - an update that is fenced by a lock never applies after that lock has left the
  *     state, even if its owner has taken another since.
  *
@@ -36,6 +36,9 @@
 #endif
 #ifndef STOP_FIRST /* An owner stops relying on a lock before its release is signed. */
 #define STOP_FIRST 1
+#endif
+#ifndef RENEWAL_PINNED /* Each renewal needs a receipt, and not only one that takes a lock. */
+#define RENEWAL_PINNED 1
 #endif
 #ifndef FENCES /* An update is Lost unless the state has the locks that fence it. */
 #define FENCES 1
@@ -78,7 +81,7 @@ mtype = { none, sent, ok, locked, lost, declined };
 
 typedef Device {
 	byte signs, expired, term;
-	bit apart;
+	bit apart; /* its receipt is beyond the fork */
 	/* The renewal in flight. */
 	mtype renewal = none;
 	bit keeps[OWNERS];
@@ -206,7 +209,7 @@ inline letGo(owner) {
 /* This is Device.renew. */
 inline conclude(d) {
 	printf("device %d learns the result: %e\n", d, device[d].renewal);
-	device[d].apart = device[d].apart || device[d].orderedApart;
+	device[d].apart = device[d].apart || device[d].orderedApart && (RENEWAL_PINNED || device[d].taker != NOBODY);
 	if
 	:: device[d].renewal == ok && device[d].taker != NOBODY ->
 		granted[device[d].taker] = device[d].wanted;
