@@ -101,7 +101,7 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	f := &Finding{FS: p.FS, What: found.What, Liars: names(found.Liars), Misled: names(found.Misled)}
 	for _, id := range found.Nodes {
 		n := p.Nodes[id]
-		if int(id) >= len(alarm.Amendments[0].Nodes) && !knowsNode(homeDir, p.FS, n.Key, p.Charter, alarm.Charter) {
+		if int(id) >= len(alarm.Amendments[0].Nodes) && !knowsNode(homeDir, p.FS, n.Key, p.Charter, &alarm) {
 			return nil, because(ErrInvalid, "node %d, with the key %x, is not a founding one, so it takes the home of a device that knows it to confirm this", id, n.Key[:])
 		}
 		f.Nodes = append(f.Nodes, Node{int(id), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
@@ -109,8 +109,8 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 	return f, nil
 }
 
-// knowsNode reports whether a home's policy has a node, or one of some charters lists it and counts there.
-func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, charters ...*format.Charter) bool {
+// knowsNode reports whether a home's policy has a node, or a charter or an alarm brings word of it that counts there.
+func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, h *format.Charter, alarm *verify.Alarm) bool {
 	if homeDir == "" {
 		return false
 	}
@@ -118,10 +118,8 @@ func knowsNode(homeDir string, fs format.Hash, key format.PublicKey, charters ..
 	if err != nil || p == nil || p.FS != fs {
 		return false
 	}
-	lists := func(h *format.Charter) bool {
-		return h != nil && slices.Contains(h.Nodes, key) && verify.CheckForeignCharter(fs, h, p.Charter, p) == nil
-	}
-	return slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) || slices.ContainsFunc(charters, lists)
+	isChartered := h != nil && slices.Contains(h.Nodes, key) && verify.CheckForeignCharter(fs, h, p.Charter, p) == nil
+	return isChartered || slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) || slices.Contains(alarm.ForeignNodes(p), key)
 }
 
 // alarmHook returns what runs the home's command, and then o.OnAlarm.

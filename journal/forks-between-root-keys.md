@@ -31,7 +31,7 @@ For the third row no chain is needed: a charter counts if enough of the reader's
 
 ## What is left
 
-`TestAThiefsFirstCharterHidesNoFork` and `TestNodesFromBeforeTheFirstCharterHideNoFork` are expected to fail. Both readers get an error, and neither an alarm. Endorsements found both forks, so this is a loss, and not inherent.
+(Both have [since been closed](a-note-carries-its-endorsements.md).) `TestAThiefsFirstCharterHidesNoFork` and `TestNodesFromBeforeTheFirstCharterHideNoFork` are expected to fail. Both readers get an error, and neither an alarm. Endorsements found both forks, so this is a loss, and not inherent.
 Every command warns until its device has seen a charter, but a thief's charter ends that warning too. Only comparing `root list` shows that.
 
 ## What held

@@ -100,6 +100,7 @@ type Device struct {
 	unsavedAmendments []byte // records of amendments that the disk has yet to take
 	keptSize          int64  // of the whole records in their file, or 0 until that has been read
 
+	successionState
 	readState
 	pipeline
 	sealing

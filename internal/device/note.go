@@ -110,7 +110,38 @@ func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sealAll(ctx) // if that fails, the note says so
+	d.traceSuccession()
 	return FormatNote(d.verifier.Note(d.config.FS))
+}
+
+// traceSuccession brings the verifier's Succession up to its policy. A home that has lost some of its
+// amendments neither gives nor follows endorsements. d.mu is held.
+func (d *Device) traceSuccession() {
+	p := d.verifier.Policy
+	if p == nil || p.Hash == d.tracedPolicy || d.hasRootsFromGenesis {
+		return
+	}
+	d.flushAmendments() // if that fails, some are missing below
+	var chain []format.Amendment
+	for _, a := range d.allAmendments() {
+		if a.Number == uint64(len(chain)) && p.HasVersion(a.Number, a.Hash()) {
+			chain = append(chain, a)
+		}
+	}
+	d.hasRootsFromGenesis = len(chain) > 0 && chain[0].Charter != nil
+	if d.hasRootsFromGenesis || len(chain) < len(p.Versions) {
+		return
+	}
+	var err error
+	d.verifier.Succession, err = verify.NewSuccession(chain)
+	d.tracedPolicy = p.Hash
+	d.raiseIfAlarm(err)
+}
+
+// successionState says what traceSuccession need not do again.
+type successionState struct {
+	tracedPolicy        format.Hash
+	hasRootsFromGenesis bool
 }
 
 // HeadNote is verify.Client.HeadNote, as text.
@@ -126,6 +157,7 @@ func (d *Device) Instance() [16]byte { return d.instance }
 // Inspect is verify.Client.Inspect for a note as text.
 func (d *Device) Inspect(text string) (isElsewhere, isNews bool) {
 	d.mu.Lock()
+	d.traceSuccession()
 	snapshot := d.verifier
 	d.mu.Unlock() // a stranger must not hold up the device's work
 	theirs, err := ParseNote(text)
@@ -170,8 +202,10 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdict, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.traceSuccession()
 	verdict, err := d.verifier.Compare(d.config.FS, theirs)
 	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealAll(ctx) == nil {
+		d.traceSuccession()
 		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
 	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {

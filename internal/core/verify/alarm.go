@@ -19,7 +19,8 @@ type Alarm struct {
 	// Amendments, from the genesis on, let anyone check it. The device adds them.
 	Amendments []format.Amendment
 	// Charter, unless nil, is that of a colleague's head whose signer those may lack.
-	Charter *format.Charter
+	Charter      *format.Charter
+	Endorsements Endorsements // that came with that head
 }
 
 func (a *Alarm) Error() string { return a.Reason }
@@ -28,8 +29,11 @@ func (a *Alarm) Code(c *codec.Coder) {
 	c.String(&a.Reason, 4096)
 	a.Evidence.Code(c)
 	codec.List(c, &a.Amendments, format.MaxDevices)
-	if c.More(a.Charter != nil) {
+	if c.More(a.Charter != nil || len(a.Endorsements) > 0) {
 		codec.Option(c, &a.Charter)
+	}
+	if c.More(len(a.Endorsements) > 0) {
+		a.Endorsements.Code(c)
 	}
 }
 

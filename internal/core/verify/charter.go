@@ -50,7 +50,7 @@ func (c *Client) ownNodes() []format.Node {
 var errNoRoots = fmt.Errorf("%w: this device has been shown no root keys to check it with, which may be how the servers hide a fork", format.ErrCharter)
 
 // checkCharter returns nil if a note has a charter that the client believes.
-func (c *Client) checkCharter(n *Note) error {
+func (c *Client) checkCharter(n *Note, by endorsed) error {
 	switch {
 	case n.Charter == nil:
 		return fmt.Errorf("%w: it is missing", format.ErrCharter)
@@ -58,6 +58,8 @@ func (c *Client) checkCharter(n *Note) error {
 		return fmt.Errorf("%w: it is not of the head's generation", format.ErrCharter)
 	case c.Invited != nil:
 		return CheckForeignCharter(n.FS, n.Charter, c.Charter(), nil)
+	case by.covers(n.FS, n.Charter):
+		return nil
 	}
 	return CheckForeignCharter(n.FS, n.Charter, c.Charter(), c.Policy)
 }
@@ -91,7 +93,11 @@ func mayRestOnSponsor(h, believed *format.Charter) bool {
 // numbers, since no signature covers those, and no charter that is refused. isOwn says that it needs none.
 func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 	copied := *n
-	doubt := c.checkCharter(n)
+	var by endorsed
+	if c.Invited == nil {
+		by = c.Succession.follow(n.Endorsements, c.Charter(), c.Policy)
+	}
+	doubt := c.checkCharter(n, by)
 	if doubt != nil && doubt != errNoRoots { // a device that recovers may then be able to check it
 		copied.Charter = nil
 	}
@@ -106,11 +112,13 @@ func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 		if p.Header.Number == 0 || renumber(p, n.FS, nodes) {
 			continue
 		}
-		if doubt != nil {
-			return nil, false, fmt.Errorf("%w, and %w", ErrUnknownNode, doubt)
-		}
 		claim := p.Head().Claim(n.FS, p.Generation)
-		if !slices.ContainsFunc(n.Charter.Nodes, func(key format.PublicKey) bool { return key.Signed(claim, p.Signature) }) {
+		isSigner := func(key format.PublicKey) bool { return key.Signed(claim, p.Signature) }
+		switch {
+		case slices.ContainsFunc(by.nodes, isSigner):
+		case doubt != nil:
+			return nil, false, fmt.Errorf("%w, and %w", ErrUnknownNode, doubt)
+		case !slices.ContainsFunc(n.Charter.Nodes, isSigner):
 			return nil, false, fmt.Errorf("%w: it holds a head that no node in its charter signed", ErrBadNote)
 		}
 		isOwn = false

@@ -148,6 +148,8 @@ type Client struct {
 	InvitedNodes []format.Node
 	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.
 	LearnedCharter *format.Charter
+	// Succession is that of Policy, if the file system was founded without root keys. Only notes need it.
+	Succession *Succession
 	// Now is the device's clock, set before each Accept. Only a jump to the
 	// horizon depends on it.
 	Now time.Time

@@ -35,7 +35,7 @@ func (a *Alarm) Check() (*Finding, error) {
 	if s, x := e.Split, e.HeadConflict; s != nil && s.Head.Generation != s.From.Head.Generation || x != nil && x[0].Generation != x[1].Generation {
 		return nil, errors.New("the heads are of different generations, which an administrator may have allowed")
 	}
-	newest = withNodesOf(a.Charter, newest)
+	newest = withNodes(newest, a.ForeignNodes(newest))
 	f := &Finding{Policy: newest}
 	policies := func(h format.Hash) *state.Policy {
 		p, _ := OldPolicy(a.Amendments, fs, h)
@@ -60,14 +60,24 @@ func (a *Alarm) Check() (*Finding, error) {
 	return f, nil
 }
 
-// withNodesOf returns a policy with the further nodes of a charter, if those count for it.
-func withNodesOf(h *format.Charter, p *state.Policy) *state.Policy {
-	if h == nil || CheckForeignCharter(p.FS, h, p.Charter, p) != nil {
-		return p
+// ForeignNodes returns the keys of the nodes in the alarm's charter and endorsements, as far as those count for the holder of a policy.
+func (a *Alarm) ForeignNodes(p *state.Policy) []format.PublicKey {
+	var by endorsed
+	if a.Amendments[0].Charter == nil {
+		succession, _ := NewSuccession(a.Amendments) // its error is about notes
+		by = succession.of(p).follow(a.Endorsements, p.Charter, p)
 	}
+	if h := a.Charter; h != nil && (by.covers(p.FS, h) || CheckForeignCharter(p.FS, h, p.Charter, p) == nil) {
+		return append(by.nodes, h.Nodes...)
+	}
+	return by.nodes
+}
+
+// withNodes returns a policy that has some further nodes.
+func withNodes(p *state.Policy, keys []format.PublicKey) *state.Policy {
 	extended := *p
-	for _, key := range h.Nodes {
-		if !slices.ContainsFunc(p.Nodes, func(n format.Node) bool { return n.Key == key }) {
+	for _, key := range keys {
+		if !slices.ContainsFunc(extended.Nodes, func(n format.Node) bool { return n.Key == key }) {
 			extended.Nodes = append(slices.Clip(extended.Nodes), format.Node{ID: format.NodeID(len(extended.Nodes)), Key: key, Addr: "an address that only the other side knows"})
 		}
 	}

@@ -19,6 +19,7 @@ const manyFloors = 256
 func (c *Client) addFloor(theirs *Note, isOwn bool) {
 	floor := *theirs
 	floor.Copies = nil
+	floor.Endorsements = nil
 	if isOwn && floor.Head.Generation <= c.Head.Generation {
 		floor.Charter = nil // see Binding for who needs it
 	}

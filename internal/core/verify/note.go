@@ -31,6 +31,8 @@ type Note struct {
 
 	// Charter is that of the head's policy, if it has one. Only its root keys sign it.
 	Charter *format.Charter
+	// Endorsements are those of that policy, if the file system was founded without root keys.
+	Endorsements Endorsements
 }
 
 func (n *Note) body(c *codec.Coder) {
@@ -53,6 +55,11 @@ func (n *Note) Code(c *codec.Coder) {
 func (n *Note) CodeWhole(c *codec.Coder) {
 	n.Code(c)
 	codec.Option(c, &n.Charter)
+	if c.More(len(n.Endorsements) > 0) {
+		if n.Endorsements.Code(c); len(n.Endorsements) == 0 {
+			c.Fail("trailing bytes")
+		}
+	}
 }
 
 func (n *Note) claim() format.Claim {
@@ -78,6 +85,9 @@ func (c *Client) Note(fs format.Hash) *Note {
 	n.Signature = c.Key.Sign(n.claim())
 	if c.Policy != nil {
 		n.Charter = c.Policy.Charter
+	}
+	if c.Succession != nil {
+		n.Endorsements = c.Succession.endorsements
 	}
 	return n
 }
@@ -184,6 +194,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if conflict != nil {
 		alarm := forkAlarm(conflict)
 		alarm.Charter = theirs.Charter
+		alarm.Endorsements = theirs.Endorsements
 		return Forked, alarm
 	}
 	if believed := c.Charter(); note.Charter != nil && believed != nil && !note.Charter.SharesRoots(believed) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +14,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
 // In these tests the two sides of a fork do not have the same root keys.
@@ -226,23 +226,9 @@ func TestResumeRefusesABranchWithNoGenerationLeft(t *testing.T) {
 	})
 }
 
-// showForkUnlessAlarmed is wantOneAlarm for a bug that is open. Whatever else happens, nobody may be told "consistent".
-func (w *world) showForkUnlessAlarmed(a, b string) {
-	ofA := w.noteOf(a)
-	ofB := w.noteOf(b)
-	toA, errA := w.compare(a, ofB)
-	toB, errB := w.compare(b, ofA)
-	if toA == client.Consistent || toB == client.Consistent {
-		w.t.Fatalf("%s is told %v, and %s %v", a, toA, b, toB)
-	}
-	if !w.hasAlarm(a) && !w.hasAlarm(b) {
-		openbug.Shown(w.t, "neither has an alarm: %s is told %q, and %s %q", a, errA, b, errB)
-	}
-}
-
 // The servers keep the first charter from Bob. On his side a stolen key enrols another, which makes root keys, a node and a generation.
 func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "carol")
 	bobs := w.split("bob")
 	w.withOwnRoot("founder", func(r *client.Root) { w.ok(r.Init(w.ctx)) })
@@ -266,12 +252,12 @@ func TestAThiefsFirstCharterHidesNoFork(t *testing.T) {
 		t.Fatal("the attack was not set up")
 	}
 	bobs.signAs(1, thiefsNode)
-	w.showForkUnlessAlarmed("carol", "bob")
+	w.wantAlarmWithNoServer("carol", "bob")
 }
 
 // The fork is older than the upgrade, each side has got a node since, and nobody has made root keys.
 func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
-	openbug.Expect(t)
+	t.Parallel()
 	w := newUpgradedWorld(t, "bob", "carol")
 	for here, node := range map[*side]string{w.split("bob"): "second", w.main: "third"} {
 		here.amendAsThief(w.keyOf("founder"), func(*Branch) format.Edits { // as an administrator did with ee36c88
@@ -279,5 +265,56 @@ func TestNodesFromBeforeTheFirstCharterHideNoFork(t *testing.T) {
 		})
 		here.signAs(1, node)
 	}
-	w.showForkUnlessAlarmed("carol", "bob")
+	w.wantAlarmWithNoServer("carol", "bob")
+}
+
+// wantAlarmWithNoServer has two devices swap notes. The reader is on the main side, and must have the alarm.
+func (w *world) wantAlarmWithNoServer(reader, author string) {
+	w.t.Helper()
+	readers := w.noteOf(reader)
+	w.wantAlarmFrom(reader, author, w.main)
+	if verdict, _ := w.compare(author, readers); verdict == client.Consistent {
+		w.t.Errorf("%s is told %v", author, verdict)
+	}
+}
+
+// The thief pads the amendment that adds his node, so that no note can carry it.
+func TestEndorsementsTooLargeForANoteHideNoFork(t *testing.T) {
+	t.Parallel()
+	w := newUpgradedWorld(t, "bob")
+	w.main.amendAsThief(w.keyOf("founder"), func(b *Branch) format.Edits {
+		edits := admittingThiefsNode(b)
+		edits.Groups = slices.Repeat([]format.Group{{Name: strings.Repeat("x", 255)}}, 33_000)
+		return edits
+	})
+	w.main.signAs(1, thiefsNode)
+	if w.noteOf("bob"); !w.hasAlarm("bob") {
+		t.Error("Bob gives a note that nobody can judge, and goes on")
+	}
+}
+
+// Carol's servers are honest. Mallory makes up a branch and its node, with a key that Carol has seen lose its office,
+// and Bob helps her. Had the servers led him there, Carol would get the same note. So that fork cannot raise her alarm.
+func TestEndorsementsByAKeyOutOfOfficeStopNobody(t *testing.T) {
+	t.Parallel()
+	for name, dismissal := range map[string]func(*Branch) format.Edits{"revoked": revoking(1), "dismissed": appointing(1, false)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newUpgradedWorld(t, "mallory", "bob", "carol")
+			w.ShowLatest = true
+			w.main.amendAsThief(w.keyOf("founder"), appointing(1, true))
+			madeUp := w.split("bob")
+			w.main.amendAsThief(w.keyOf("founder"), dismissal)
+			madeUp.amendAsThief(w.keyOf("mallory"), admittingThiefsNode)
+			madeUp.signAs(1, thiefsNode)
+			note := w.noteOf("bob")
+			if len(fx.Must(device.ParseNote(note)).Endorsements) != 3 {
+				t.Fatal("the attack was not set up")
+			}
+			w.noteOf("carol")
+			if verdict, err := w.compare("carol", note); verdict != client.Unproven || !errors.Is(err, verify.ErrUnknownNode) || !w.goesOn("carol") {
+				t.Errorf("Carol is told %v: %v", verdict, err)
+			}
+		})
+	}
 }
