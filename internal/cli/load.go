@@ -102,6 +102,7 @@ func addBenchFlags(a *app, cmd *cobra.Command) *benchFlags {
 	flags.StringVar(&b.Cluster, "cluster", "", "use the running cluster that dev up made in this `folder`")
 	flags.StringVar(&b.Admin, "admin", "", "use any running cluster, given the `home` of its administrator")
 	flags.DurationVar(&b.Delay, "delay", 0, "add this to each round trip between a client and a node")
+	flags.Float64Var(&b.FarShare, "far", 1, "the `part` of the users to whom --delay applies; user 0 is always among them")
 	// For its gain, and why it is off, see load.Options.
 	flags.BoolVar(&b.QuickCheck, "quick-check", false, "in the end, list every directory but read only the files that changed")
 	flags.BoolVar(&b.SplitCores, "split-cores", true, "with 16 cores or more, keep the nodes and the clients on separate ones during the replay")
@@ -114,6 +115,9 @@ func addBenchFlags(a *app, cmd *cobra.Command) *benchFlags {
 		b.Timeout, b.Progress = a.timeout, a.phase
 		if b.Nodes < 1 || b.Delay < 0 {
 			return usagef("--nodes must be at least 1, and --delay not negative")
+		}
+		if !(b.FarShare > 0 && b.FarShare <= 1) || flags.Changed("far") && b.Delay == 0 {
+			return usagef("--far must be above 0 and at most 1, and needs --delay")
 		}
 		return nil
 	}

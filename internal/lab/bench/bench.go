@@ -45,7 +45,7 @@ type Config struct {
 	Meet          string // where share 0 listens
 
 	PeerFaults string        // a program that carries out fault lines on a peer
-	Delay      time.Duration // added to each round trip of a client
+	Delay      time.Duration // added to each round trip of a client that is far away
 	// NoLeases has the clients take none, which shows what leases gain and cost; client.Options has the figures.
 	// It is off so that a run measures the default. Turn it on for that comparison. See
 	// journal/when-to-list-ahead.md.
@@ -181,7 +181,7 @@ func (c Config) describe(r *report.Report, s *site, homesInMemory bool) {
 		r.Note("The nodes run elsewhere, so their CPU and memory were not measured.")
 	}
 	if c.Delay > 0 {
-		r.Note("%v was added to every round trip between a client and a node.", c.Delay)
+		r.Note("For %g%% of the users, %v was added to every round trip to a node.", 100*c.FarShare, c.Delay)
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 // A void is a system that takes no time, and in which nothing exists.
 type void struct{ *memory }
 
-func (v void) Connect(_ context.Context, n int) ([]target.Client, error) {
-	return slices.Repeat([]target.Client{v}, n), nil
+func (v void) Connect(_ context.Context, places []target.Place) ([]target.Client, error) {
+	return slices.Repeat([]target.Client{v}, len(places)), nil
 }
 func (void) Plant(context.Context, []target.Seed) error        { return nil }
 func (void) Read(context.Context, string, io.Writer) error     { return fs.ErrNotExist }

@@ -34,7 +34,7 @@ func TestEtcd(t *testing.T) {
 	defer etcd.Wait()
 	defer etcd.Process.Kill()
 	system := target.Etcd{Addrs: []string{addr}}
-	probe, _ := system.Connect(t.Context(), 1)
+	probe, _ := system.Connect(t.Context(), []target.Place{target.Near})
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if _, err := probe[0].Stat(t.Context(), "/"); err == nil {
 			break

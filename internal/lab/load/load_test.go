@@ -273,3 +273,17 @@ func TestTreeThatContradictsItself(t *testing.T) {
 		}
 	}
 }
+
+func TestFarUsersAreReportedApart(t *testing.T) {
+	src, err := trace.Generate(trace.Recipe{Profile: "even", Users: 100, Files: 100, Scales: []float64{0.5}, Duration: 200 * time.Millisecond, MaxBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := options(newMemory(""))
+	o.FarShare = 0.25
+	r := runOn(t, src, o)
+	near, far := r.Near.Read.Count, r.Far.Read.Count
+	if near+far != r.Read.Count || near < 2*far || near > 4*far {
+		t.Errorf("of %d reads, %d were near and %d far", r.Read.Count, near, far)
+	}
+}

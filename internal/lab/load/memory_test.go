@@ -55,8 +55,8 @@ func (m *memory) strikes(bug string) bool {
 	return true
 }
 
-func (m *memory) Connect(_ context.Context, n int) ([]target.Client, error) {
-	return slices.Repeat([]target.Client{m}, n), nil
+func (m *memory) Connect(_ context.Context, places []target.Place) ([]target.Client, error) {
+	return slices.Repeat([]target.Client{m}, len(places)), nil
 }
 
 func (m *memory) Usage() target.Usage         { return target.Usage{} }

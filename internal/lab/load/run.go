@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,9 @@ type Options struct {
 	System  target.System
 	Servers Servers // without them, fault lines are skipped
 	Root    string  // if not empty, a new directory to put the tree in
+
+	// FarShare is the part of the users, from 0 to 1, who are far away. Their waits are also reported apart.
+	FarShare float64
 
 	Timeout    time.Duration // after which an operation has failed
 	SplitCores bool          // the replay gives the Servers cores of their own
@@ -66,7 +70,7 @@ func (p *Plan) Run(ctx context.Context, o Options) (*report.Report, error) {
 		return nil, fmt.Errorf("loading the tree: %w", err)
 	}
 	loading := time.Since(began)
-	if err := n.withClients(ctx, len(p.users), func(c []target.Client) error { return n.replay(ctx, c) }); err != nil {
+	if err := n.withClients(ctx, n.places(), func(c []target.Client) error { return n.replay(ctx, c) }); err != nil {
 		return nil, err
 	}
 	if err := n.judge(ctx); err != nil {
@@ -104,17 +108,31 @@ func (n *run) path(id check.PathID) string {
 	return n.Root + n.history.Paths.String(id)
 }
 
+// isFar spreads those users evenly over the trace's numbers, from 0 on.
+func (n *run) isFar(user uint32) bool {
+	return math.Ceil(float64(user+1)*n.FarShare) > math.Ceil(float64(user)*n.FarShare)
+}
+
+// places returns those of this share's users.
+func (n *run) places() []target.Place {
+	places := make([]target.Place, len(n.users))
+	for user, i := range n.users {
+		places[i] = target.Place(n.isFar(uint32(user)))
+	}
+	return places
+}
+
 // patience is the limit on what is not measured.
 func (n *run) patience() time.Duration { return 4 * n.Timeout }
 
 // withClients runs f with new clients, each of which has had its first answer.
-func (n *run) withClients(ctx context.Context, count int, f func([]target.Client) error) error {
-	clients, err := n.System.Connect(ctx, count)
+func (n *run) withClients(ctx context.Context, places []target.Place, f func([]target.Client) error) error {
+	clients, err := n.System.Connect(ctx, places)
 	if err != nil {
 		return fmt.Errorf("making clients: %w", err)
 	}
 	var done atomic.Int64
-	end := n.Progress("connecting", count, &done)
+	end := n.Progress("connecting", len(places), &done)
 	err = n.each(ctx, clients, func(ctx context.Context, c target.Client) error {
 		defer done.Add(1)
 		_, err := c.Stat(ctx, "/")
@@ -226,7 +244,7 @@ func (n *run) judge(ctx context.Context) error {
 		return err
 	}
 	t := n.tally
-	t.Count(n.history.Records())
+	t.Count(n.history.Records(), n.isFar)
 	t.ClockDoubt, t.ClockDrift = n.clock.Doubt, n.clock.Drift.Abs()
 	if n.clock.Jumped {
 		t.Problems = append(t.Problems, fmt.Sprintf("the clock of share %d jumped against share 0's, which can make right answers look wrong", n.team.Share))

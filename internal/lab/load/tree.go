@@ -44,7 +44,7 @@ func (n *run) plantOrResume(ctx context.Context) error {
 
 // plant loads the starting tree: share 0 the directories, then all the files.
 func (n *run) plant(ctx context.Context) error {
-	return n.withClients(ctx, loaders, func(clients []target.Client) error {
+	return n.withClients(ctx, make([]target.Place, loaders), func(clients []target.Client) error {
 		var done atomic.Int64
 		defer n.Progress("loading the tree", n.history.Files/n.team.Size, &done)()
 		if n.team.Share == 0 {
@@ -143,7 +143,7 @@ func (n *run) inspect(ctx context.Context, judge *check.Judge, questions []check
 			done.Add(1)
 		}
 	}
-	err = n.withClients(ctx, loaders, func(clients []target.Client) error {
+	err = n.withClients(ctx, make([]target.Place, loaders), func(clients []target.Client) error {
 		defer n.Progress("checking the tree", len(questions), &done)()
 		var askers sync.WaitGroup
 		for i := range questionsAtOnce {

@@ -21,7 +21,10 @@ const (
 )
 
 // Profiles names the kinds of traffic that can be generated.
-var Profiles = []string{"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo", "private", "readmostly"}
+var Profiles = []string{
+	"peak", "crowd", "writes", "churn", "faults", "vouchers", "return", "solo", "private", "readmostly",
+	"bursts", "chains", "even", "hot",
+}
 
 // A Recipe says what to generate. Equal recipes give equal traces.
 type Recipe struct {

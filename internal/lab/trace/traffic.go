@@ -14,6 +14,8 @@ const (
 
 	buildReads = 20 // then a write and a rename
 	sweepStats = 16
+	chainSteps = 20 // in the "chains" profile, each of buildReads reads and a write
+	hotFiles   = 16
 
 	// The "churn" profile keeps this many of the files that it makes, and of the directories.
 	churnFiles, churnDirs = 20_000, 1_000
@@ -84,6 +86,13 @@ func (t *traffic) activities() []activity {
 		return []activity{{PeakUpdates, func() {
 			t.emit(Line{User: t.rng.IntN(t.Users), Op: Write, Path: t.newPath(t.anyDir(t.shared), ".o"), Size: 1024})
 		}}}
+	case "chains":
+		return []activity{{PeakUpdates / chainSteps, t.chain}}
+	case "hot":
+		return []activity{
+			{PeakReads, func() { t.emit(Line{User: t.user(), Op: Read, Path: t.hotFile()}) }},
+			{PeakUpdates, func() { t.emit(Line{User: t.user(), Op: Write, Path: t.hotFile(), Size: 1024}) }},
+		}
 	case "churn":
 		return []activity{updating, building}
 	case "readmostly":
@@ -100,15 +109,19 @@ func (t *traffic) activities() []activity {
 }
 
 // hold emits traffic at a multiple of the peak until end. One tenth of a
-// second in twenty is a burst at half as much again.
+// second in twenty is a burst at half as much again, or in the "bursts" profile one in five at five times as much.
 func (t *traffic) hold(scale float64, end time.Duration) {
-	const slice, burst, burstOdds = 100 * time.Millisecond, 1.5, 20
+	const slice = 100 * time.Millisecond
+	burst, burstOdds := 1.5, 20
+	if t.Profile == "bursts" {
+		burst, burstOdds = 5, 5
+	}
 	activities, total := t.activities(), 0.0
 	for _, a := range activities {
 		total += a.rate
 	}
 	for t.now < end && !t.done {
-		rate := scale * total / (1 + (burst-1)/burstOdds)
+		rate := scale * total / (1 + (burst-1)/float64(burstOdds))
 		if t.rng.IntN(burstOdds) == 0 {
 			rate *= burst
 		}
@@ -167,9 +180,12 @@ func (t *traffic) emit(l Line) {
 	t.done = t.done || !t.yield(l, nil)
 }
 
-// user draws a user: 1% of them make half the traffic.
+// user draws a user: 1% of them make half the traffic, unless the profile is "even".
 func (t *traffic) user() int {
 	n := t.present()
+	if t.Profile == "even" {
+		return t.rng.IntN(n)
+	}
 	busy := max(1, n/100)
 	if n == busy || t.rng.IntN(2) == 0 {
 		return t.rng.IntN(busy)
@@ -298,6 +314,23 @@ func (t *traffic) build() {
 	}
 	t.emit(Line{Chained: true, User: user, Op: Rename, Path: output.Path, To: final})
 }
+
+// chain is a long script, in which each operation waits for the one before.
+func (t *traffic) chain() {
+	user := t.user()
+	for i := range chainSteps * (buildReads + 1) {
+		var l Line
+		if i%(buildReads+1) < buildReads {
+			l = t.read(user)
+		} else {
+			l = t.write(user, t.newPath(t.anyDir(t.shared), ".o"))
+		}
+		l.Chained = i > 0
+		t.emit(l)
+	}
+}
+
+func (t *traffic) hotFile() string { return t.path(t.rng.IntN(min(t.Files, hotFiles))) }
 
 // sweep is one user asking about many neighbouring files at once.
 func (t *traffic) sweep() {

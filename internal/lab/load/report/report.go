@@ -31,6 +31,9 @@ type Report struct {
 	Save      Latency  `json:"save"`
 	LargeRead Transfer `json:"large_read"`
 	LargeSave Transfer `json:"large_save"`
+	// Both are nil unless only some users were far away.
+	Near *Waits `json:"near,omitempty"`
+	Far  *Waits `json:"far,omitempty"`
 
 	FirstOps        int     `json:"first_ops"`
 	FirstOpP99      float64 `json:"first_op_p99_ms"`
@@ -82,6 +85,12 @@ type Latency struct {
 	Max   float64 `json:"max_ms"`
 }
 
+// Waits are those of some of the users.
+type Waits struct {
+	Read Latency `json:"read"`
+	Save Latency `json:"save"`
+}
+
 // A Transfer sums up the reads or writes of large files.
 type Transfer struct {
 	Latency
@@ -122,6 +131,10 @@ func Sum(tallies []*Tally) *Report {
 		ClockDrift:      per(t.ClockDrift.Microseconds(), 1000),
 
 		Faults: t.Faults, Problems: t.Problems[:min(len(t.Problems), 200)], tally: t,
+	}
+	near, far := Waits{t.Read.Near.latency(), t.Save.Near.latency()}, Waits{t.Read.Far.latency(), t.Save.Far.latency()}
+	if near != (Waits{}) && far != (Waits{}) {
+		r.Near, r.Far = &near, &far
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
 		r.Note("%s times, a %s.", formatCount(r.Kinds[kind]), kind)

@@ -18,7 +18,7 @@ func TestEachStepHasItsOwnOperations(t *testing.T) {
 		records = append(records, &check.Record{Op: trace.Stat, Outcome: check.OK, Due: due, Start: due, End: due + wait})
 	}
 	tally := &Tally{Length: 3 * each}
-	tally.Count(slices.Values(records))
+	tally.Count(slices.Values(records), func(uint32) bool { return false })
 	r := Sum([]*Tally{tally})
 	r.Divide([]float64{1, 2, 3}, each)
 	for i := range 3 {

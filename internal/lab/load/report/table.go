@@ -114,6 +114,10 @@ func remarks(reports []*Report) (lines []string) {
 	return lines
 }
 
+func (w Waits) summary() string {
+	return fmt.Sprintf("median and p99: reads %s, %s; saves %s, %s", formatMS(w.Read.P50), formatMS(w.Read.P99), formatMS(w.Save.P50), formatMS(w.Save.P99))
+}
+
 // WriteTable prints reports side by side for a terminal.
 func WriteTable(w io.Writer, reports []*Report) error {
 	columns := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
@@ -127,7 +131,12 @@ func WriteTable(w io.Writer, reports []*Report) error {
 	}
 	fmt.Fprintln(columns)
 	for _, s := range reports[0].Steps {
-		fmt.Fprintf(columns, "×%g, median and p99: reads %s, %s; saves %s, %s\n", s.Scale, formatMS(s.Read.P50), formatMS(s.Read.P99), formatMS(s.Save.P50), formatMS(s.Save.P99))
+		fmt.Fprintf(columns, "×%g, %s\n", s.Scale, Waits{s.Read, s.Save}.summary())
+	}
+	for _, r := range reports {
+		if r.Far != nil {
+			fmt.Fprintf(columns, "%s from nearby, %s\n%[1]s from afar, %[3]s\n", r.System, r.Near.summary(), r.Far.summary())
+		}
 	}
 	for _, f := range reports[0].Faults {
 		fmt.Fprintf(columns, "at %.1f s: %s\n", f.Seconds, f.What)

@@ -63,8 +63,8 @@ func NewDirectory(roots ...string) *Directory {
 	return &Directory{roots[0], &turns{roots: roots, threads: make(chan struct{}, 1024)}}
 }
 
-func (d *Directory) Connect(_ context.Context, n int) ([]Client, error) {
-	clients := make([]Client, n)
+func (d *Directory) Connect(_ context.Context, places []Place) ([]Client, error) {
+	clients := make([]Client, len(places))
 	for i := range clients {
 		clients[i] = &Directory{d.roots[i%len(d.roots)], d.turns}
 	}

@@ -27,14 +27,14 @@ type Etcd struct {
 	Dial  Dialer
 }
 
-func (e Etcd) Connect(_ context.Context, n int) ([]Client, error) {
+func (e Etcd) Connect(_ context.Context, places []Place) ([]Client, error) {
 	var plainHTTP2 http.Protocols
 	plainHTTP2.SetUnencryptedHTTP2(true)
-	clients := make([]Client, n)
+	clients := make([]Client, len(places))
 	for i := range clients {
 		c := &etcdClient{addr: e.Addrs[i%len(e.Addrs)]}
 		dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
-			conn, err := e.Dial.connect(ctx, addr)
+			conn, err := e.Dial.from(places[i]).connect(ctx, addr)
 			if err != nil {
 				return nil, err
 			}

@@ -44,8 +44,8 @@ const (
 )
 
 // Connect must be called by all the shares together.
-func (f *Forkguard) Connect(ctx context.Context, n int) ([]Client, error) {
-	first := f.made
+func (f *Forkguard) Connect(ctx context.Context, places []Place) ([]Client, error) {
+	first, n := f.made, len(places)
 	f.made += n
 	name := func(i int) string { return f.Name + strconv.Itoa(first+i) }
 	requests := make([]string, n)
@@ -71,7 +71,7 @@ func (f *Forkguard) Connect(ctx context.Context, n int) ([]Client, error) {
 			err = client.Accept(home, invitation)
 		}
 		if err == nil {
-			clients[i], err = f.open(ctx, home)
+			clients[i], err = f.open(ctx, home, places[i])
 		}
 		return err
 	})
@@ -124,8 +124,8 @@ func (f *Forkguard) admit(ctx context.Context, texts []string) (invitation strin
 	return admin.Invitation(), errors.Join(err, admin.Close(ctx))
 }
 
-func (f *Forkguard) open(ctx context.Context, home string) (Client, error) {
-	u := &user{cable: cable{dial: f.Dial, sockets: map[*socket]bool{}}}
+func (f *Forkguard) open(ctx context.Context, home string, place Place) (Client, error) {
+	u := &user{cable: cable{dial: f.Dial.from(place), sockets: map[*socket]bool{}}}
 	var err error
 	u.Client, err = client.Open(ctx, client.Options{
 		Home: home, CacheBytes: -1, MemoryBytes: cacheBytes, Dial: u.cable.connect,

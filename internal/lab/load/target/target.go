@@ -15,12 +15,27 @@ import (
 
 // A System makes clients.
 type System interface {
-	// Connect returns n more clients, with nothing in their caches.
-	Connect(ctx context.Context, n int) ([]Client, error)
+	// Connect returns one more client for each place, with nothing in its caches.
+	Connect(ctx context.Context, places []Place) ([]Client, error)
 }
+
+// A Place says how a client reaches the servers.
+type Place bool
+
+const (
+	Near Place = false // by plain TCP
+	Far  Place = true  // by the system's Dialer
+)
 
 // A Dialer replaces plain TCP, unless it is nil.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+func (d Dialer) from(place Place) Dialer {
+	if place == Near {
+		return nil
+	}
+	return d
+}
 
 func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d != nil {
