@@ -30,7 +30,7 @@ func TestLoad(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !r.Clean() || r.Unchecked > 0 || r.Ops < 1000 || r.Inspected == 0 || r.OverheadPerOp <= 0 || r.OverheadPerSave <= 0 {
+			if !r.Clean() || r.Unchecked > 0 || r.Ops < 1000 || r.Inspected == 0 || r.OverheadPerOp <= 0 || r.OverheadPerSave <= 0 || r.WorkPerOp.RoundTrips <= 0 {
 				t.Fatalf("%+v\n%s", r, strings.Join(r.Problems, "\n"))
 			}
 		})

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/load/check"
 	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/target"
@@ -195,6 +196,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	p := &replay{run: n, clients: clients, zero: time.Now().Add(100 * time.Millisecond), idle: make(chan *check.Record)}
 	stopComparing := n.team.CompareClocks(ctx, p.now)
 	before := usage(clients)
+	madeBefore, checkedBefore := client.Signatures()
 	endProgress, endProfile := n.Progress("replaying", n.ops, &p.done), func() {}
 	if n.Profile != nil {
 		endProfile = n.Profile(n.length)
@@ -219,6 +221,11 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	n.tally.Overhead, n.tally.SaveOverhead = after.Overhead-before.Overhead, after.SaveOverhead-before.SaveOverhead
 	n.tally.Reads = after.Reads - before.Reads
 	n.tally.LeasedReads = after.LeasedReads - before.LeasedReads
+	made, checked := client.Signatures()
+	n.tally.Work = report.Work[int64]{
+		RoundTrips: after.RoundTrips - before.RoundTrips, Syncs: after.Syncs - before.Syncs,
+		Signed: int64(made - madeBefore), Checked: int64(checked - checkedBefore),
+	}
 	if err != nil {
 		err = fmt.Errorf("healing the cluster: %w", err)
 	}
@@ -234,6 +241,8 @@ func usage(clients []target.Client) (sum target.Usage) {
 		sum.SaveOverhead += u.SaveOverhead
 		sum.Reads += u.Reads
 		sum.LeasedReads += u.LeasedReads
+		sum.RoundTrips += u.RoundTrips
+		sum.Syncs += u.Syncs
 	}
 	return sum
 }

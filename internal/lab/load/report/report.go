@@ -45,6 +45,8 @@ type Report struct {
 	ServerCPU       float64 `json:"server_cpu_us_per_op"`
 	MaxNodeRSS      float64 `json:"max_node_rss_mb"`
 
+	WorkPerOp Work[float64] `json:"client_work_per_op"`
+
 	LatenessP99 float64 `json:"issue_delay_p99_ms"`
 	MachineBusy float64 `json:"machine_busy"`
 	ToolLimited bool    `json:"tool_was_bottleneck"`
@@ -58,6 +60,14 @@ type Report struct {
 	Peers    []*Report `json:"peers,omitempty"`
 
 	tally *Tally // for the charts
+}
+
+// Work is what clients did, in units that a busy machine does not distort.
+type Work[N int64 | float64] struct {
+	RoundTrips N `json:"round_trips"` // without those for blocks
+	Syncs      N `json:"syncs"`
+	Signed     N `json:"signatures_made"`
+	Checked    N `json:"signatures_checked"`
 }
 
 // Counts says what became of the operations.
@@ -124,6 +134,7 @@ func Sum(tallies []*Tally) *Report {
 		LeasedShare:     per(t.LeasedReads, t.Reads),
 		ClientCPU:       per(t.ClientCPU.Microseconds(), t.Ops),
 		ServerCPU:       per(t.ServerCPU.Microseconds(), t.Ops),
+		WorkPerOp:       Work[float64]{per(t.Work.RoundTrips, t.Ops), per(t.Work.Syncs, t.Ops), per(t.Work.Signed, t.Ops), per(t.Work.Checked, t.Ops)},
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),
 		LatenessP99:     t.Lateness.ms(99),
 		MachineBusy:     per(t.MachineBusy, 1),

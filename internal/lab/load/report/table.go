@@ -70,6 +70,15 @@ func (r *Report) column() (rows [][2]string) {
 	add("reads served by leases", measured(100*r.LeasedShare, "%"))
 	add("client CPU per operation", measured(r.ClientCPU, "µs"))
 	add("server CPU per operation", measured(r.ServerCPU, "µs"))
+	pair := func(name string, a, b float64) {
+		value := unmeasured
+		if a+b > 0 {
+			value = fmt.Sprintf("%.2f / %.2f", a, b)
+		}
+		add(name, value)
+	}
+	pair("round trips / syncs, each", r.WorkPerOp.RoundTrips, r.WorkPerOp.Syncs)
+	pair("signatures made / checked, each", r.WorkPerOp.Signed, r.WorkPerOp.Checked)
 	add("largest node", measured(r.MaxNodeRSS, "MB"))
 	add("the tool's own delay, p99", formatMS(r.LatenessP99))
 	add("machine busy", measured(100*r.MachineBusy, "%"))

@@ -170,6 +170,8 @@ func (u *user) Usage() Usage {
 	usage := Usage{Overhead: sent + received - status.ContentBytes - status.ListingBytes, SaveOverhead: saves - u.carried.Load()}
 	usage.Reads = int64(status.Reads)
 	usage.LeasedReads = int64(status.LeasedReads)
+	usage.RoundTrips = int64(u.Stats().RoundTrips.Load())
+	usage.Syncs = int64(u.Stats().Syncs.Load())
 	if err := u.tampering.Load(); err != nil {
 		usage.Alarm = *err
 	}

@@ -81,6 +81,8 @@ type Usage struct {
 	SaveOverhead int64 // the part of that spent on updates
 	Reads        int64 // lookups and pages of listings
 	LeasedReads  int64 // those of them that needed no server
+	RoundTrips   int64
+	Syncs        int64 // of the client's own disk
 	Alarm        error
 }
 
