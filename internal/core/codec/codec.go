@@ -7,6 +7,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -106,6 +107,17 @@ func (c *Coder) More(present bool) bool {
 func (c *Coder) SkipRest() {
 	if c.reading {
 		c.buf = nil
+	}
+}
+
+// Mark codes whether a new layout follows, where the old one began with an integer or a boolean.
+// It is two bytes that begin no integer, or nothing.
+func (c *Coder) Mark(isNew *bool) {
+	const mark = "\x80\x00"
+	if c.reading {
+		c.buf, *isNew = bytes.CutPrefix(c.buf, []byte(mark))
+	} else if *isNew {
+		c.buf = append(c.buf, mark...)
 	}
 }
 

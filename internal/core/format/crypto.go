@@ -40,6 +40,14 @@ const (
 	DomainGrants
 	_ // was that of nodes' certificates
 	DomainCharter
+	_ // set aside with the charter
+	DomainHeader
+	DomainTicket
+	DomainPage
+	_ // 26 and 27 are set aside for tokens
+	_
+	DomainRoster
+	DomainPinChanges
 )
 
 // A Hash is a SHA-256 digest.

@@ -10,40 +10,6 @@ import (
 // MaxHistory bounds the number of epochs, so that sums of sizes cannot overflow.
 const MaxHistory = 1 << 56
 
-// A Header sums up one epoch and the state after it. Epoch 0 is the genesis.
-type Header struct {
-	Number   uint64
-	Files    Hash // root of the directory tree
-	Registry Hash // root of the devices' records and protected directories' links
-	Vector   Hash
-	Policy   Hash
-	Counted  Hash // root of the list of counted structures with their results
-	Tickets  Hash // root of a list of roots of lists of tickets
-
-	// Holders counts the incarnations that have a lease or a lock.
-	Holders uint32
-	// QuorumAged is a size of the history that enough users have held for a whole term.
-	// Forced, if not 0, is a larger one that a single user claimed to have held so
-	// long, in order to break a hold. Nothing finishes until that is known to be true.
-	QuorumAged, UnconfirmedAged uint64
-}
-
-func (h *Header) Code(c *codec.Coder) {
-	codec.Uint(c, &h.Number)
-	if h.Number >= MaxHistory {
-		c.Fail("epoch out of range")
-	}
-	for _, part := range [...]*Hash{&h.Files, &h.Registry, &h.Vector, &h.Policy, &h.Counted, &h.Tickets} {
-		part.Code(c)
-	}
-	codec.Uint(c, &h.Holders)
-	codec.Uint(c, &h.QuorumAged)
-	codec.Uint(c, &h.UnconfirmedAged)
-}
-
-// Leaf returns the header's hash in the history.
-func (h *Header) Leaf() Hash { return SumOf(DomainListLeaf, h) }
-
 // A Head names a history: its number of epochs and its RFC 6962 root.
 type Head struct {
 	Size uint64
@@ -114,6 +80,9 @@ func fold(peaks []Hash, root Hash) Hash {
 // Append adds one epoch.
 func (f *Frontier) Append(h *Header) { f.push(0, h.Leaf()) }
 
+// AppendSummary is Append for a header that is known by its summary.
+func (f *Frontier) AppendSummary(s Summary) { f.push(0, s.Leaf()) }
+
 func (f *Frontier) push(level int, h Hash) {
 	for carry := f.Size >> level; carry&1 == 1; carry >>= 1 {
 		last := len(f.Peaks) - 1
@@ -179,6 +148,9 @@ func (p *Checkpoint) Code(c *codec.Coder) {
 		c.Fail("a header out of place")
 	}
 }
+
+// Size returns that of the head.
+func (p *Checkpoint) Size() uint64 { return p.Header.Size() }
 
 // Frontier returns the whole history, with the last header.
 func (p *Checkpoint) Frontier() Frontier { return p.FrontierIn(nil) }

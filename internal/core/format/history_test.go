@@ -111,34 +111,34 @@ func TestDeltas(t *testing.T) {
 		old, rise := vectors.Draw(t, "old"), vectors.Draw(t, "rise")
 		before := old.Hash()
 		sum, err := old.Plus(rise.Delta())
-		if err != nil || len(sum) != max(len(old), len(rise)) || old.Hash() != before {
-			t.Fatalf("%d slots, %v", len(sum), err)
+		if err != nil || sum.Len() != max(old.Len(), rise.Len()) || old.Hash() != before {
+			t.Fatalf("%d slots, %v", sum.Len(), err)
 		}
-		for s, n := range sum {
+		for s, n := range sum.All() {
 			if n != old.At(Slot(s))+rise.At(Slot(s)) {
 				t.Fatalf("slot %d is %d", s, n)
 			}
 		}
-		if same := len(rise) == 0; !sum.Covers(old) || old.Covers(sum) != same || (sum.Hash() == before) != same {
+		if same := rise.Len() == 0; !sum.Covers(old) || old.Covers(sum) != same || (sum.Hash() == before) != same {
 			t.Fatal("the sum compares wrongly with the old vector")
 		}
 	})
 }
 
 func TestBadDeltas(t *testing.T) {
-	tooLong := make(Vector, DeviceID(MaxDevices).Slot()+1)
-	tooLong[len(tooLong)-1] = 1
+	var tooLong Vector
+	tooLong.Add(DeviceID(MaxDevices).Slot(), 1)
 	for name, d := range map[string]VectorDelta{
-		"a byte of padding":   append(Vector{1}.Delta(), 0),
+		"a byte of padding":   append(VectorOf(1).Delta(), 0),
 		"a gap with no rise":  {0b1},
 		"a number cut short":  {0b1000_0001},
 		"a gap of 33 bits":    {0, 0, 0, 0, 0b11, 0, 0, 0, 0b10},
 		"a gap cut short":     {0b11, 0b110},
 		"a slot out of range": tooLong.Delta(),
-		"an overflow":         Vector{math.MaxUint32}.Delta(),
+		"an overflow":         VectorOf(math.MaxUint32).Delta(),
 	} {
-		if v, err := (Vector{1}).Plus(d); err == nil {
-			t.Errorf("%s gives %d slots", name, len(v))
+		if v, err := VectorOf(1).Plus(d); err == nil {
+			t.Errorf("%s gives %d slots", name, v.Len())
 		}
 	}
 }

@@ -78,7 +78,7 @@ type Structure struct {
 	Prev    Hash   // of the device's previous counted structure, or zeros
 	Settled uint32 // the last counter whose result the device knew
 	// Unvouched counts the last epochs of the view that the device had only been
-	// shown, by quick reads, and had not accepted.
+	// shown, with its receipt, and had not accepted.
 	Unvouched uint64
 	// Aged is the size of a head that the device had held for AgedAfter.
 	Aged uint64
@@ -145,8 +145,12 @@ func (s *Structure) Code(c *codec.Coder) {
 	s.Signature.Code(c)
 }
 
-// Hash names the structure. For a read it is also the ticket.
+// Hash names the structure.
 func (s *Structure) Hash() Hash {
+	if s.Op == OpRead {
+		release := s.Release()
+		return release.Hash()
+	}
 	if s.Op == OpUpdate && !s.Redacted {
 		redacted := s.Redact()
 		return SumOf(DomainStructure, codec.Func(redacted.body))
@@ -172,6 +176,9 @@ func (s *Structure) AcceptedSize() uint64 { return s.View.Size - min(s.Unvouched
 func (s *Structure) IsLight() bool {
 	return s.Op == OpSeal && (s.Renewal == nil || s.Renewal.Acquire == nil)
 }
+
+// IsPlainSeal reports whether a structure only puts its view into the history, and so has no result to give out.
+func (s *Structure) IsPlainSeal() bool { return s.Op == OpSeal && s.Renewal == nil }
 
 // AgedSize returns Aged, as far as the view bears it out.
 func (s *Structure) AgedSize() uint64 { return min(s.Aged, s.View.Size) }

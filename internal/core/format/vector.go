@@ -1,18 +1,24 @@
 package format
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
-	"math/bits"
-	"slices"
 )
 
-// A Vector holds the length of each protected directory's chain, the number of
-// declarations, and then the counter of each device's latest counted structure.
-// Missing slots are zero, and the last slot never is.
-type Vector []uint32
+// A Vector holds the length of each protected directory's chain, the number of declarations, and then the
+// counter of each device's latest counted structure. Missing slots are zero. A copy is a snapshot.
+type Vector struct{ tree *page[uint32] }
+
+// VectorOf returns the vector whose first slots hold some counters.
+func VectorOf(counters ...uint32) (v Vector) {
+	by := new(editor)
+	for s, n := range counters {
+		v.tree = v.tree.set(by, uint64(s), n)
+	}
+	return v
+}
 
 // A Slot is a place in the vector.
 type Slot uint32
@@ -24,148 +30,91 @@ func (d DeviceID) Slot() Slot { return DeclarationsSlot + 1 + Slot(d) }
 func (r *Rule) Slot() Slot { return Slot(r.Chain - 1) }
 
 // At returns the counter in a slot.
-func (v Vector) At(s Slot) uint32 {
-	if int(s) < len(v) {
-		return v[s]
+func (v Vector) At(s Slot) uint32 { return v.tree.at(uint64(s)) }
+
+// Add raises a counter. Copies of v stay as they are.
+func (v *Vector) Add(s Slot, n uint32) { v.tree = v.tree.set(nil, uint64(s), v.At(s)+n) }
+
+// All yields the counters that are not zero, in order.
+func (v Vector) All() iter.Seq2[Slot, uint32] { return v.Since(Vector{}) }
+
+// Since yields the counters that are neither zero nor as in old, in order.
+func (v Vector) Since(old Vector) iter.Seq2[Slot, uint32] {
+	return func(yield func(Slot, uint32) bool) {
+		v.tree.walk(old.tree, func(s uint64, n uint32) bool { return yield(Slot(s), n) })
 	}
-	return 0
 }
 
-// Add raises a counter by n, which is not zero, in place.
-func (v *Vector) Add(s Slot, n uint32) {
-	if short := int(s) + 1 - len(*v); short > 0 {
-		*v = append(*v, make(Vector, short)...)
+// Len returns one more than the last slot that is not zero.
+func (v Vector) Len() (n int) {
+	for s := range v.All() {
+		n = int(s) + 1
 	}
-	(*v)[s] += n
+	return n
 }
 
 // Covers reports whether no counter of old is higher than in v.
 func (v Vector) Covers(old Vector) bool {
-	for s, n := range old {
-		if n > v.At(Slot(s)) {
+	for s, n := range old.Since(v) {
+		if n > v.At(s) {
 			return false
 		}
 	}
 	return true
 }
 
-// Hash returns the hash that a header holds.
-func (v Vector) Hash() Hash {
-	h := sha256.New()
-	h.Write([]byte{byte(DomainVector)})
-	var buf [1024]byte
-	for part := range slices.Chunk(v, len(buf)/4) {
-		for i, n := range part {
-			binary.LittleEndian.PutUint32(buf[4*i:], n)
-		}
-		h.Write(buf[:4*len(part)])
+// Hash returns the hash that a header with pins holds. Header.HasVector knows both forms.
+func (v Vector) Hash() Hash { return v.tree.hash() }
+
+// FlatHash returns the hash that a header from before pins holds.
+func (v Vector) FlatHash() Hash {
+	data := make([]byte, 4*v.Len())
+	for s, n := range v.All() {
+		binary.LittleEndian.PutUint32(data[4*s:], n)
 	}
-	return Hash(h.Sum(nil))
+	return Sum(DomainVector, data)
 }
 
 // VectorDelta says how much each counter rose. For each one that did, it holds
 // two Elias gamma codes: the distance from the last such slot, and the rise.
-// That is two or three bits a device when all are busy, and nothing for one
-// that was idle. Bits fill each byte from the low end; the last is padded
-// with zeros.
+// That is two or three bits a device when all are busy, and nothing for one that was idle.
 type VectorDelta []byte
 
 // MaxDelta bounds the size of a Delta.
 const MaxDelta = 9 * MaxDevices
 
-// VectorDelta returns what leads from the zero vector to v.
+// Delta returns what leads from the zero vector to v.
 func (v Vector) Delta() VectorDelta {
-	var (
-		out     VectorDelta
-		pending uint64
-		used    int
-	)
-	put := func(value uint64, width int) {
-		pending, used = pending|value<<used, used+width
-		for ; used >= 8; used -= 8 {
-			out, pending = append(out, byte(pending)), pending>>8
-		}
+	var w risingWriter
+	for s, n := range v.All() {
+		w.next(uint64(s))
+		w.gamma(uint64(n))
 	}
-	gamma := func(n uint32) {
-		width := bits.Len32(n) - 1
-		put(1<<width, width+1)
-		put(uint64(n)&^(1<<width), width)
-	}
-	last := -1
-	for s, n := range v {
-		if n > 0 {
-			gamma(uint32(s - last))
-			gamma(n)
-			last = s
-		}
-	}
-	put(0, 7)
-	return out
+	return w.bytes()
 }
 
 var errDelta = errors.New("malformed vector delta")
 
 // Plus returns a new vector: v with each counter raised as d says.
 func (v Vector) Plus(d VectorDelta) (Vector, error) {
-	v = slices.Clone(v)
-	r := bitReader{rest: d}
-	for slot := int64(-1); !r.done(); {
-		gap, rise := r.gamma(), r.gamma()
-		slot += int64(gap)
-		if gap == 0 || rise == 0 || slot >= int64(DeviceID(MaxDevices).Slot()) || v.At(Slot(slot)) > math.MaxUint32-rise {
-			return nil, errDelta
+	by := new(editor)
+	for r := newRisingReader(d); !r.done(); {
+		slot := r.next()
+		n := uint64(v.tree.at(slot)) + r.gamma()
+		if r.failed || slot >= uint64(DeviceID(MaxDevices).Slot()) || n > math.MaxUint32 {
+			return Vector{}, errDelta
 		}
-		v.Add(Slot(slot), rise)
+		v.tree = v.tree.set(by, slot, uint32(n))
 	}
 	return v, nil
 }
 
 // Rise returns how much one counter rose. It reads no further than that slot.
 func (d VectorDelta) Rise(s Slot) uint32 {
-	r := bitReader{rest: d}
-	for slot := int64(-1); !r.done() && slot < int64(s); {
-		gap := r.gamma()
-		rise := r.gamma()
-		slot += int64(gap)
-		if gap == 0 {
-			break
-		}
-		if slot == int64(s) {
-			return rise
+	for r := newRisingReader(d); !r.done() && r.least <= uint64(s); {
+		if slot, rise := r.next(), r.gamma(); slot == uint64(s) && !r.failed {
+			return uint32(rise)
 		}
 	}
 	return 0
-}
-
-type bitReader struct {
-	rest []byte
-	bits uint64
-	have int
-}
-
-func (r *bitReader) fill() {
-	for ; r.have <= 56 && len(r.rest) > 0; r.have += 8 {
-		r.bits, r.rest = r.bits|uint64(r.rest[0])<<r.have, r.rest[1:]
-	}
-}
-
-// done reports whether only padding is left.
-func (r *bitReader) done() bool { return len(r.rest) == 0 && r.have < 8 && r.bits == 0 }
-
-// gamma returns the next number, or 0 if there is none.
-func (r *bitReader) gamma() uint32 {
-	r.fill()
-	width := bits.TrailingZeros64(r.bits)
-	if width > 31 {
-		return 0
-	}
-	r.bits, r.have = r.bits>>(width+1), r.have-width-1
-	if r.have < width {
-		if r.fill(); r.have < width {
-			return 0
-		}
-	}
-	n := uint32(1<<width | r.bits&(1<<width-1))
-	r.bits, r.have = r.bits>>width, r.have-width
-	return n
 }

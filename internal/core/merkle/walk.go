@@ -101,34 +101,6 @@ func (w *Walk) get(n *Node, depth int, tag format.Tag) *Node {
 	return n
 }
 
-// SameAt reports whether two hashed tries hold the same at a path, with all that
-// is below it, or both lack it. It goes down only as far as they differ.
-// All but the last tag of the path are those of directories.
-func (w *Walk) SameAt(a, b *Node, path format.Path) bool {
-	for depth := 0; a.Hash() != b.Hash(); depth++ {
-		if len(path) == 0 {
-			return false
-		}
-		if w.isBranch(a, depth) && w.isBranch(b, depth) {
-			w.cost += branchCost
-			side := bit(&path[0], depth)
-			a, b = w.open(a, depth).child[side], w.open(b, depth).child[side]
-			continue
-		}
-		a, b = w.get(a, depth, path[0]), w.get(b, depth, path[0])
-		if a == nil || b == nil || len(path) == 1 {
-			return a.Hash() == b.Hash()
-		}
-		a, b, path, depth = a.Children(), b.Children(), path[1:], -1
-	}
-	return true
-}
-
-func (w *Walk) isBranch(n *Node, depth int) bool {
-	n = w.open(n, depth)
-	return n != nil && !n.IsLeaf()
-}
-
 // Value returns the value of a leaf that w found.
 func (w *Walk) Value(leaf *Node) []byte {
 	if leaf.kind&flagClosed != 0 {

@@ -225,12 +225,4 @@ func TestCompare(t *testing.T) {
 	})
 }
 
-func TestAMissingAncestorIsNotAlikeOneThatIsThere(t *testing.T) {
-	var w Walk
-	with, path := Dir(format.Tag{}, nil, nil), format.Path{{}, {1}}
-	if w.SameAt(nil, with, path) || w.SameAt(with, nil, path) {
-		t.Error("alike")
-	}
-}
-
 func build(leaves []*Node) *Node { return (*Arena)(nil).Build(leaves, 0) }

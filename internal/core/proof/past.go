@@ -82,10 +82,12 @@ type Horizon struct {
 	HeaderProof
 	Attestations TimeAttestations
 	Vector       format.VectorDelta // from zeros
+	Tally        format.Tally
 }
 
 func (e *Horizon) Code(c *codec.Coder) {
 	e.HeaderProof.Code(c)
 	e.Attestations.Code(c)
 	c.Bytes((*[]byte)(&e.Vector), format.MaxDelta)
+	e.Tally.CodeAt(c, &e.Header)
 }

@@ -14,18 +14,22 @@ const (
 	MaxEpochs  = 1024
 	MaxAnswers = 1024
 	MaxCounted = 4096
-	maxWitness = 32 << 20
+	// MaxSummaries bounds the epochs from a client's tally to its newest head.
+	MaxSummaries = 1 << 16
+	maxNamed     = 2*MaxAnswers + 3 // reads and saves; the receipt, its base and a competing structure
+	maxWitness   = 32 << 20
 	// Changes take far more room in memory than in a message, so their number in
 	// all of a message's epochs has a limit of its own.
 	maxChanges = 16 * format.MaxChanges
 )
 
-// A Reply moves a client's head forward and answers operations at the new head.
+// A Reply moves a client's head forward and answers operations.
 // Each starts from where the last one on its connection ended, so a client's
 // heads are on one line by construction.
 //
 // The head first jumps along Steps, on the word of Vouches, and then goes
 // through Epochs, which the client replays. Either part may be missing.
+// Summaries lead on from there to the receipt, on nobody's word.
 type Reply struct {
 	Amendments   []format.Amendment // those made between the old head and the last step
 	Steps        []Step
@@ -35,34 +39,37 @@ type Reply struct {
 	// With Whole, it starts from zeros.
 	Vector     format.VectorDelta
 	FullVector bool
-	Epochs     []Epoch
-	// The node that signed the new head, if the head moved.
+	// Tally brings the client's tally to the last step. It must be there for Epochs, and after a gap.
+	Tally  *format.TallyDelta
+	Epochs []Epoch
+	// The node that signed the receipt, and the new head if the head moved.
 	Node      format.NodeID
 	Signature format.Signature
 
-	// Unvouched goes beyond the new head, on nobody's word, to the tickets of
-	// quick reads. If the head did not move and the first step is beyond the end
-	// of the last reply's, it starts there. Later shows the files at its end,
-	// as far as they have changed.
-	Unvouched          []Step
-	UnvouchedSignature format.Signature
-	UnvouchedFiles     []byte
+	// Summaries are those that the client lacks, from its tally after this reply to its newest head after it.
+	// It takes them before the steps if there is no Tally and no epoch, and otherwise last.
+	Summaries []format.Summary
+	// The epochs that the receipt, its base and the answers name, unless the client has their headers.
+	Headers    []format.Header // those whose summaries it has
+	OldHeaders []HeaderProof   // the others
 
-	OldHeaders []HeaderProof // older epochs that answers refer to
-	Reads      []ReadReceipt
-	Saves      []SaveReceipt
+	Receipt *Receipt // nil if the client's last one serves
+	Reads   []ReadReceipt
+	Saves   []SaveReceipt
 	// Latest is the device's last structure, if it is not one that the client
 	// knows: its home was restored from a backup, or copied.
 	Latest *format.Structure
 	// Competing may come with Latest, to show that the client's structures from some
 	// counter on are not in the history.
 	Competing *Competing
-	Witness
+	// HeadRegistry is a witness of the new head's registry, for Latest and the table of copies.
+	HeadRegistry []byte
+	Witness      // of the state at the receipt's base, for reads
 }
 
 func (r *Reply) Code(c *codec.Coder) {
 	codec.List(c, &r.Amendments, format.MaxDevices)
-	codec.List(c, &r.Steps, MaxAnswers+1)
+	codec.List(c, &r.Steps, maxNamed+1)
 	if codec.List(c, &r.Vouches, format.MaxVouchers); len(r.Vouches) == 0 {
 		r.Attestations.Code(c)
 	}
@@ -70,22 +77,23 @@ func (r *Reply) Code(c *codec.Coder) {
 	if len(r.Vector) > 0 {
 		c.Bool(&r.FullVector)
 	}
+	codec.Option(c, &r.Tally)
 	CodeEpochs(c, &r.Epochs)
 	codec.Uint(c, &r.Node)
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		r.Signature.Code(c)
 	}
-	if codec.List(c, &r.Unvouched, MaxAnswers+2); len(r.Unvouched) > 0 {
-		r.UnvouchedSignature.Code(c)
-		c.Bytes(&r.UnvouchedFiles, maxWitness)
-	}
-	codec.List(c, &r.OldHeaders, MaxAnswers)
+	codec.List(c, &r.Summaries, MaxSummaries)
+	codec.List(c, &r.Headers, maxNamed)
+	codec.List(c, &r.OldHeaders, maxNamed)
+	codec.Option(c, &r.Receipt)
 	codec.List(c, &r.Reads, MaxAnswers)
 	codec.List(c, &r.Saves, MaxAnswers)
 	codec.Option(c, &r.Latest)
 	if r.Latest != nil {
 		codec.Option(c, &r.Competing)
 	}
+	c.Bytes(&r.HeadRegistry, maxWitness)
 	r.Witness.Code(c)
 }
 
@@ -97,7 +105,8 @@ func (w *Witness) Code(c *codec.Coder) {
 	c.Bytes(&w.Registry, maxWitness)
 }
 
-// A Step extends a history to just before a header, and then by that header.
+// A Step extends a history to just before a header, and then by that header. In a reply,
+// the gap leaves out the epochs whose summaries the client has.
 type Step struct {
 	Gap    []format.Hash
 	Header format.Header
@@ -123,6 +132,7 @@ func (v *VouchProof) Code(c *codec.Coder) {
 type Epoch struct {
 	Header  format.Header
 	Counted []format.Counted
+	Pins    format.PinChanges
 	// Views extends the empty history through each of ViewSizes in turn.
 	Views   []format.Hash
 	Witness // of the state before
@@ -139,7 +149,10 @@ func CodeEpochs(c *codec.Coder, epochs *[]Epoch) {
 func (e *Epoch) code(c *codec.Coder, changes *int) {
 	e.Header.Code(c)
 	codeCounted(c, &e.Counted, changes)
-	codec.List(c, &e.Views, 128*MaxCounted)
+	if e.Header.Pinning {
+		e.Pins.Code(c)
+	}
+	codec.List(c, &e.Views, 128*(MaxCounted+format.MaxReleases))
 	e.Witness.Code(c)
 }
 
@@ -152,12 +165,15 @@ func codeCounted(c *codec.Coder, counted *[]format.Counted, changes *int) {
 	})
 }
 
-// ViewSizes returns, in order, the sizes of the structures' views and of the
+// ViewSizes returns, in order, the sizes of the structures' and releases' views and of the
 // history before the epoch.
 func (e *Epoch) ViewSizes() []uint64 {
 	sizes := append(make([]uint64, 0, len(e.Counted)+1), e.Header.Number)
 	for i := range e.Counted {
 		sizes = append(sizes, e.Counted[i].Structure.View.Size)
+	}
+	for i := range e.Pins.Releases {
+		sizes = append(sizes, e.Pins.Releases[i].View.Size)
 	}
 	slices.Sort(sizes)
 	return slices.Compact(sizes)
@@ -197,11 +213,26 @@ func (p *HeaderProof) In(head format.Head) bool {
 	return p.Before.Size == p.Header.Number && f.Reaches(head, p.After)
 }
 
+// A Receipt is the newest ticket of the client's device whose base the reply's head covers.
+type Receipt struct {
+	Epoch     uint64
+	Hash      format.Hash // of the structure that got the ticket
+	Ticket    format.InclusionProof
+	Signature format.Signature // of the head that ends with that epoch, by the reply's node
+}
+
+func (r *Receipt) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Epoch)
+	r.Hash.Code(c)
+	r.Ticket.Code(c)
+	r.Signature.Code(c)
+}
+
 // ReadReceipt says where a read's ticket is. Its answer is in the reply's witness.
 type ReadReceipt struct {
 	ID     uint64 // the client's number for the read
 	Epoch  uint64
-	Ticket format.InclusionProof
+	Ticket format.InclusionProof // not needed if it is the receipt's
 }
 
 func (r *ReadReceipt) Code(c *codec.Coder) {

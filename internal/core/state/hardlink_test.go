@@ -305,7 +305,7 @@ func BenchmarkWriteThroughNames(b *testing.B) {
 				walk = merkle.Walk{}
 				e := w.Begin(&walk, &w.header, noHistory)
 				fx.Must(e.Apply(&write, format.Hash{}, false))
-				e.End(format.Hash{})
+				e.End(state.Ending{})
 			}
 			b.ReportMetric(float64(walk.Cost()), "cost")
 		})

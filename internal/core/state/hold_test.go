@@ -245,8 +245,8 @@ func (w *world) wantLeftOut(t *testing.T, renewed uint64) {
 	ordered := w.Begin(new(merkle.Walk), &w.header, noHistory)
 	ordered.UnagedFrom = renewed
 	_, err := ordered.Apply(&o.Structure, o.Hash(), false)
-	header, _ := ordered.End(format.Hash{})
-	empty, _ := w.Begin(new(merkle.Walk), &w.header, noHistory).End(format.Hash{})
+	header, _ := ordered.End(state.Ending{})
+	empty, _ := w.Begin(new(merkle.Walk), &w.header, noHistory).End(state.Ending{})
 	if err != state.ErrTooEarly || header != empty || ordered.Registry != w.Registry {
 		t.Errorf("the node's error is %v, and its header %+v; an empty epoch has %+v", err, header, empty)
 	}
@@ -326,7 +326,7 @@ func TestANodeVoidsATakeThatWouldBreakAYoungHold(t *testing.T) {
 	ordered := w.Begin(new(merkle.Walk), &w.header, noHistory)
 	ordered.UnagedFrom = renewed
 	result := fx.Must(ordered.Apply(&o.Structure, o.Hash(), false))
-	header, _ := ordered.End(format.Hash{})
+	header, _ := ordered.End(state.Ending{})
 	o.void = true
 	w.expect(format.Void, o)
 	if result.Status != format.Void || header != w.header {

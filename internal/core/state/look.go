@@ -107,36 +107,15 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	return f
 }
 
-// Unchanged reports whether a later tree answers plain queries as s does, but
-// for Found.Above. Protected directories never count as unchanged.
-func (s *State) Unchanged(w *merkle.Walk, later *merkle.Node, queries []format.Query) bool {
+// NeedsLateState reports whether a read must be answered from a state that holds its ticket. That is so in a
+// protected directory, where a writer's view has to hold the ticket of every read that missed his link.
+func (p *Policy) NeedsLateState(queries []format.Query) bool {
 	for i := range queries {
-		q := &queries[i]
-		if q.Kind > format.List || s.Policy.Rule(q.Path).Chain > 0 || !sameAt(w, s.Files, later, q.Path) {
-			return false
+		if p.Rule(queries[i].Path).Chain > 0 {
+			return true
 		}
 	}
-	return true
-}
-
-// sameAt reports whether two trees hold the same at a path, or lack it for the
-// same reason.
-func sameAt(w *merkle.Walk, now, later *merkle.Node, path format.Path) bool {
-	dir := now
-	for i, name := range path {
-		var leaf *merkle.Node
-		if i < len(path)-1 {
-			leaf = ancestor(w, dir, name)
-		} else {
-			leaf = child(w, dir, name)
-		}
-		if leaf == nil || !leaf.IsDir() {
-			file := append(append(make(format.Path, 0, 16), path[:i]...), name.File())
-			return w.SameAt(now, later, file) && (leaf != nil || w.SameAt(now, later, path[:i+1]))
-		}
-		dir = leaf.Children()
-	}
-	return w.SameAt(now, later, path)
+	return false
 }
 
 func (f *Answer) list(w *merkle.Walk, dir *merkle.Node, q *format.Query, keep bool) {

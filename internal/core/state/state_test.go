@@ -73,7 +73,7 @@ func (w *world) epoch(orders ...order) []format.Result {
 			o.Settled = o.Counter - 1 - o.lags
 			out.Results = append(out.Results, fx.Must(e.Apply(&o.Structure, o.Hash(), o.void)))
 		}
-		if out.Header, _ = e.End(format.Hash{}); after == nil {
+		if out.Header, _ = e.End(state.Ending{}); after == nil {
 			after = &e.State
 		}
 		return out

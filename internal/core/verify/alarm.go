@@ -41,6 +41,7 @@ func (a *Alarm) Code(c *codec.Coder) {
 type Evidence struct {
 	Split        *Split
 	HeadConflict *HeadConflict
+	PinConflict  *PinConflict
 	FalseEpoch   *FalseEpoch
 	// FalseState is a vouched head whose state cannot be right. A replay of
 	// its history finds the false epoch, and who vouched for it.
@@ -48,10 +49,30 @@ type Evidence struct {
 }
 
 func (e *Evidence) Code(c *codec.Coder) {
+	hasPins := e.PinConflict != nil
+	if c.Mark(&hasPins); hasPins {
+		if c.Reading() {
+			e.PinConflict = new(PinConflict)
+		}
+		e.PinConflict.Code(c)
+	}
 	codec.Option(c, &e.Split)
 	codec.Option(c, &e.HeadConflict)
 	codec.Option(c, &e.FalseEpoch)
 	codec.Option(c, &e.FalseState)
+}
+
+// Branches returns the two signed heads that the evidence sets against each other, or nil if it is not of a fork.
+func (e *Evidence) Branches() (one, other *format.Checkpoint) {
+	switch {
+	case e.Split != nil:
+		return &e.Split.Head, &e.Split.From.Head
+	case e.HeadConflict != nil:
+		return &e.HeadConflict[0].Checkpoint, &e.HeadConflict[1].Checkpoint
+	case e.PinConflict != nil:
+		return &e.PinConflict.Receipt.Checkpoint, &e.PinConflict.Head
+	}
+	return nil, nil
 }
 
 // A Split is a signed head, and a signed history that it is no part of.
@@ -75,7 +96,7 @@ func (s *Split) holds() bool {
 }
 
 // HeadConflict is two signed heads that cannot be on one history: they are of one
-// size and differ, the generation, a counter or undeclared is higher in the earlier, or the policy of the first
+// size and differ, the generation, a counter or undeclared is higher in the earlier, only the earlier has pins, or the policy of the first
 // rules out that of the second. A vector may be left out where it is not needed.
 type HeadConflict [2]VectorCheckpoint
 
@@ -92,11 +113,11 @@ func (x *HeadConflict) holds() bool {
 	if early.Size() == late.Size() {
 		return early.Head() != late.Head()
 	}
-	if early.Generation > late.Generation {
+	if early.Generation > late.Generation || early.Header.Pinning && !late.Header.Pinning {
 		return true
 	}
 	fell := !late.Vector.Covers(early.Vector) || undeclared(late.Vector) < undeclared(early.Vector)
-	return fell && early.Vector.Hash() == early.Header.Vector && late.Vector.Hash() == late.Header.Vector
+	return fell && early.Header.HasVector(early.Vector) && late.Header.HasVector(late.Vector)
 }
 
 // proves is holds for someone who can look up policies by their hashes.
@@ -123,6 +144,7 @@ type FalseEpoch struct {
 	Before  format.Frontier    // the history up to Base
 	Base    format.Header      // of the epoch before
 	Vector  format.VectorDelta // its vector
+	Tally   format.Tally       // and its tally
 	Epoch   proof.Epoch
 	Later   []format.Header // from there towards the signed head
 	After   []format.Hash   // the rest of the way
@@ -134,6 +156,7 @@ func (f *FalseEpoch) Code(c *codec.Coder) {
 	f.Before.Code(c)
 	f.Base.Code(c)
 	c.Bytes((*[]byte)(&f.Vector), format.MaxDelta)
+	f.Tally.CodeAt(c, &f.Base)
 	f.Epoch.Code(c)
 	codec.List(c, &f.Later, proof.MaxEpochs)
 	format.CodeConsistencyProof(c, &f.After)
@@ -143,10 +166,11 @@ func (f *FalseEpoch) Code(c *codec.Coder) {
 
 func (f *FalseEpoch) holds(p *state.Policy) bool {
 	vector, err := format.Vector{}.Plus(f.Vector)
-	if p == nil || err != nil || len(f.Epoch.Counted) > 0 && vector.Hash() != f.Base.Vector {
+	r := Replayer{Before: f.Before, Header: f.Base, Policy: p, Vector: vector, Tally: f.Tally}
+	hasState := f.Base.HasTally(f.Tally) && (!r.needsVector(&f.Epoch) || f.Base.HasVector(vector))
+	if p == nil || err != nil || !hasState {
 		return false
 	}
-	r := Replayer{Before: f.Before, Header: f.Base, Policy: p, Vector: vector}
 	line := f.History()
 	for i := range f.Later {
 		line.Append(&f.Later[i])
@@ -187,6 +211,8 @@ func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *
 		heads = append(heads, &e.Split.Head, &e.Split.From.Head)
 	case e.HeadConflict != nil && e.HeadConflict.proves(policies):
 		heads = append(heads, &e.HeadConflict[0].Checkpoint, &e.HeadConflict[1].Checkpoint)
+	case e.PinConflict != nil && e.PinConflict.holds():
+		heads = append(heads, &e.PinConflict.Receipt.Checkpoint, &e.PinConflict.Head)
 	case e.FalseEpoch != nil && e.FalseEpoch.holds(policies(e.FalseEpoch.Base.Policy)):
 		heads = append(heads, &e.FalseEpoch.Signed)
 	case e.FalseState != nil:

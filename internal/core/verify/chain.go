@@ -97,6 +97,10 @@ func allLinks(q *format.Query, f *state.Answer) bool {
 // it what else must be done before it can finish.
 func (k *check) followChains(op *Op, read *ReadResult) error {
 	queries, found := op.queries(), read.Answers
+	counted := k.VectorCheckpoint.Vector
+	if k.VectorCheckpoint.Size() > k.Base() {
+		counted = op.vector // the state holds the read's ticket, so it is newer than this
+	}
 	// Backwards, for the query that brings the links comes last.
 	for i := len(queries) - 1; i >= 0; i-- {
 		if !leadsToRules(k.Policy, &queries[i], &found[i]) {
@@ -106,11 +110,14 @@ func (k *check) followChains(op *Op, read *ReadResult) error {
 		if rule.Chain == 0 {
 			continue
 		}
-		if !signedRoot(k.Policy, rule, k.Size(), &found[i]) {
+		if !signedRoot(k.Policy, rule, k.Base(), &found[i]) {
 			return k.falseState("a protected directory holds what none of its writers signed")
 		}
 		if !allLinks(&queries[i], &found[i]) {
 			return k.falseState("a protected directory's chain lacks links")
+		}
+		if length, _ := tipOf(&found[i]); length < counted.At(rule.Slot()) {
+			return k.falseState("a protected directory lacks updates that the vector counts")
 		}
 		done, err := k.followChain(rule, &found[i], read.Began, i < op.WaitingQueries)
 		if err != nil {
@@ -153,9 +160,6 @@ func tipOf(f *state.Answer) (length uint32, h format.Hash) {
 // a read whose ticket is in the history of size began can end there.
 func (k *check) followChain(rule *format.Rule, f *state.Answer, began uint64, waits bool) (bool, error) {
 	length, tip := tipOf(f)
-	if length < k.VectorCheckpoint.Vector.At(rule.Slot()) {
-		return false, k.falseState("a protected directory lacks updates that the vector counts")
-	}
 	k.Chains = slices.Clone(k.Chains)
 	i := k.chain(rule.ID)
 	if i < 0 {
@@ -172,7 +176,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Answer, began uint64, wa
 		if l.View.Size < known.MinViewSize {
 			return false, k.falseState(hiddenAndShown)
 		}
-		if max(l.Epoch, l.View.Size) >= k.Size() {
+		if max(l.Epoch, l.View.Size) >= k.Base() {
 			return false, k.falseState("an update to a protected directory is dated in the future")
 		}
 		if known.MinViewSize > 0 {
@@ -187,7 +191,7 @@ func (k *check) followChain(rule *format.Rule, f *state.Answer, began uint64, wa
 	if tip != known.Tip {
 		return false, k.falseState("a protected directory was rolled back or rewritten")
 	}
-	if f.Reservation.Open(k.Size()) && f.Reservation.Epoch < began-1 {
+	if f.Reservation.Open(k.Base()) && f.Reservation.Epoch < began-1 {
 		return !waits, nil
 	}
 	known.MinViewSize = max(known.MinViewSize, began)

@@ -112,18 +112,38 @@ func (c *Client) admit(n *Note) (admitted *Note, isOwn bool, err error) {
 		if p.Header.Number == 0 || renumber(p, n.FS, nodes) {
 			continue
 		}
-		claim := p.Head().Claim(n.FS, p.Generation)
-		isSigner := func(key format.PublicKey) bool { return key.Signed(claim, p.Signature) }
 		switch {
-		case slices.ContainsFunc(by.nodes, isSigner):
+		case signedByOneOf(p, n.FS, by.nodes):
 		case doubt != nil:
 			return nil, false, fmt.Errorf("%w, and %w", ErrUnknownNode, doubt)
-		case !slices.ContainsFunc(n.Charter.Nodes, isSigner):
+		case !signedByOneOf(p, n.FS, n.Charter.Nodes):
 			return nil, false, fmt.Errorf("%w: it holds a head that no node in its charter signed", ErrBadNote)
 		}
 		isOwn = false
 	}
+	if doubt == nil {
+		by.nodes = append(by.nodes, n.Charter.Nodes...)
+	}
+	copied.Receipt = c.admitReceipt(&copied, by.nodes)
 	return &copied, isOwn, nil
+}
+
+// admitReceipt returns a note's receipt if it counts. It may be much older than the head, so its signer may have been dropped since.
+// And a colleague could put one that a restore has cut off into a new note.
+func (c *Client) admitReceipt(n *Note, foreignNodes []format.PublicKey) *format.Receipt {
+	if n.Receipt == nil || c.isStale(&n.Receipt.Checkpoint) && !c.isStale(&n.Head) {
+		return nil
+	}
+	receipt := *n.Receipt
+	if renumber(&receipt.Checkpoint, n.FS, c.ownNodes()) || signedByOneOf(&receipt.Checkpoint, n.FS, foreignNodes) {
+		return &receipt
+	}
+	return nil
+}
+
+func signedByOneOf(p *format.Checkpoint, fs format.Hash, keys []format.PublicKey) bool {
+	claim := p.Head().Claim(fs, p.Generation)
+	return slices.ContainsFunc(keys, func(key format.PublicKey) bool { return key.Signed(claim, p.Signature) })
 }
 
 // renumber reports whether one of some nodes signed a checkpoint, and gives it that node's number.
@@ -139,15 +159,15 @@ func renumber(p *format.Checkpoint, fs format.Hash, nodes []format.Node) bool {
 	return i >= 0
 }
 
-// isStale reports whether a resume may have cut a note's head off. That is so in any earlier generation,
+// isStale reports whether a resume may have cut a head off. That is so in any earlier generation,
 // except under the policy that the client's own began on: that one was made after the cut. Servers that fork
 // there can bring both sides into the new generation, so such a head still counts, unless its signer was dropped.
-func (c *Client) isStale(n *Note) bool {
-	if n.Head.Header.Number == 0 || n.Head.Generation >= c.Head.Generation {
+func (c *Client) isStale(p *format.Checkpoint) bool {
+	if p.Header.Number == 0 || p.Generation >= c.Head.Generation {
 		return false
 	}
-	head, charter := n.Head, c.Policy.Charter
-	return charter == nil || head.Header.Policy != charter.Base || !renumber(&head, n.FS, c.ownNodes())
+	head, charter := *p, c.Policy.Charter
+	return charter == nil || head.Header.Policy != charter.Base || !renumber(&head, c.Policy.FS, c.ownNodes())
 }
 
 // signedByChartered reports whether a checkpoint's signer is a node that may sign under the client's policy.

@@ -40,13 +40,15 @@ func (s *VectorCheckpoint) Code(c *codec.Coder) {
 	}
 }
 
-// Size returns that of the history that the vector belongs to.
-func (s *VectorCheckpoint) Size() uint64 { return s.Header.Number + 1 }
-
 // Progress is the part of a client's memory that every operation changes.
 type Progress struct {
-	Head      format.Checkpoint  // the newest accepted
-	Unvouched *format.Checkpoint // a newer one that quick reads rested on: see quick.go
+	Head    format.Checkpoint // the newest accepted
+	Receipt *format.Receipt   // the largest, or nil: see receipt.go
+	// OldVector is the last one of a home from before pins, until it has a receipt. A colleague
+	// who only reads has an old vector, which a newer one of this home might not contradict.
+	OldVector *VectorCheckpoint
+	// quickHead is the newest head of a home from before pins, if it had not accepted it. See Upgrade.
+	quickHead *format.Checkpoint
 
 	// The device's latest counted structure whose result is known.
 	Settled uint32
@@ -57,8 +59,8 @@ type Progress struct {
 	Copy        format.CopyID
 	MustDeclare bool
 
-	// FinishedSize is the size of the head when an operation last finished, and
-	// Covered that of the largest view in an acknowledged counted structure.
+	// FinishedSize is the size of the receipt when an operation last finished, and
+	// SealedSize that of the largest view in an acknowledged counted structure.
 	FinishedSize, SealedSize uint64
 	// LastSignedAt is when the last acknowledged seal or update was signed. The head
 	// is at least that new.
@@ -76,7 +78,13 @@ type Progress struct {
 
 func (p *Progress) Code(c *codec.Coder) {
 	p.Head.Code(c)
-	codec.Option(c, &p.Unvouched)
+	hasPins := true
+	if c.Mark(&hasPins); hasPins {
+		codec.Option(c, &p.Receipt)
+		codec.Option(c, &p.OldVector)
+	} else {
+		codec.Option(c, &p.quickHead)
+	}
 	codec.Uint(c, &p.Settled)
 	p.Last.Code(c)
 	p.Copy.Code(c)
@@ -96,6 +104,7 @@ type DurableState struct {
 	Progress
 	Policy           *state.Policy // that of Head
 	VectorCheckpoint VectorCheckpoint
+	Window           Window
 	Copies           format.CopyTable // as of Standing
 	Pending          []*Op            // counted structures without a result, in order
 	PendingNotes     []Note           // others' heads, not yet proved to be on this history
@@ -118,7 +127,20 @@ func NewDurableState(fs format.Hash, genesis *format.Amendment) (DurableState, e
 		return DurableState{}, badProof("this is the genesis of another file system")
 	}
 	start := format.Checkpoint{Header: state.Genesis(p)}
-	return DurableState{Progress: Progress{Head: start}, Policy: p, VectorCheckpoint: VectorCheckpoint{Checkpoint: start}}, nil
+	return DurableState{Progress: Progress{Head: start}, Policy: p, VectorCheckpoint: VectorCheckpoint{Checkpoint: start}, Window: Window{Header: start.Header}}, nil
+}
+
+// Upgrade completes the memory of a home from before pins. A head that its reads
+// rested on, and that it had not accepted, must be proved before anything more finishes.
+func (s *DurableState) Upgrade() {
+	s.Window = Window{Before: s.Head.Before, Header: s.Head.Header}
+	if s.VectorCheckpoint.Size() > 1 {
+		s.OldVector = new(s.VectorCheckpoint)
+	}
+	if s.quickHead != nil {
+		s.PendingNotes = append(slices.Clip(s.PendingNotes), Note{FS: s.Policy.FS, Head: *s.quickHead})
+		s.quickHead = nil
+	}
 }
 
 // An Op is a signed structure that awaits its answer.
@@ -126,14 +148,15 @@ type Op struct {
 	format.Structure
 	Hash format.Hash
 	Part format.QueryRange
-	// Quick lets a read be answered from an older head, at which the answer was
-	// the same. Its Found.Above is then of that older head.
-	Quick bool
+	// Late has a read answered from a state that holds its ticket, and so every head that there was when it began.
+	Late bool
 	// Began is that of the first result, if the read is being made again.
 	Began uint64
 	// WaitingQueries is how many of its queries, from the first on, wait out a writer's
 	// turn. The rest are checked all the same, but a turn leaves them undated.
 	WaitingQueries int
+
+	vector format.Vector // the client's when a read was signed
 }
 
 // A Client is one device's side of the protocol. It is not safe for
@@ -144,6 +167,9 @@ type Client struct {
 	Key       format.PrivateKey
 	NoVouches bool // accept only what it has replayed itself
 	Async     Async
+	// Stored is the newest head that is on the device's disk, with its window. It is the view of
+	// reads. Servers can order a read as a release, and must not be able to take the device back behind it.
+	Stored format.Head
 	// InvitedNodes judge notes until the device has met its invitation.
 	InvitedNodes []format.Node
 	// LearnedCharter, if not nil, is from elsewhere than the history: see Charter.
@@ -161,16 +187,17 @@ type Client struct {
 // Size returns that of the accepted head.
 func (c *Client) Size() uint64 { return c.Head.Header.Number + 1 }
 
-// ReadSigner returns what signs reads, in one structure, at the present head. The
+// ReadSigner returns what signs reads, in one structure, at the stored head. The
 // nonce must be fresh and random and the reads must all have begun, for their
 // ticket must not exist before that. Signing needs no lock, and each read is
 // then given to Expect.
 func (c *Client) ReadSigner(nonce [16]byte, reads ...[]format.Query) func() []Op {
 	ops := make([]Op, len(reads))
 	s := &ops[0].Structure
-	*s = format.Structure{Device: c.Device, Nonce: nonce, View: c.Newest().Head(), Queries: make([]format.Query, 0, len(reads))}
+	*s = format.Structure{Device: c.Device, Nonce: nonce, View: c.storedView(), Queries: make([]format.Query, 0, len(reads))}
 	for i, queries := range reads {
 		ops[i].Part.SkipFirst, ops[i].WaitingQueries = uint8(len(s.Queries)), len(queries)
+		ops[i].vector = c.VectorCheckpoint.Vector
 		s.Queries = append(s.Queries, c.withLinks(queries)...)
 	}
 	key, fs := c.Key, c.Policy.FS
@@ -182,6 +209,19 @@ func (c *Client) ReadSigner(nonce [16]byte, reads ...[]format.Query) func() []Op
 		}
 		return ops
 	}
+}
+
+// ReleaseSigner is ReadSigner for a read with no queries, which only ends pins.
+func (c *Client) ReleaseSigner(nonce [16]byte) func() *Op {
+	sign := c.ReadSigner(nonce, nil)
+	return func() *Op { return &sign()[0] }
+}
+
+func (c *Client) storedView() format.Head {
+	if c.Stored.Size == 0 {
+		return (&format.Checkpoint{Header: state.Genesis(c.Policy)}).Head()
+	}
+	return c.Stored
 }
 
 func (op *Op) queries() []format.Query { return op.Part.Of(&op.Structure) }
@@ -245,7 +285,11 @@ func (c *Client) Uncount() {
 }
 
 // Finish records that an operation's result is about to be given to a user.
-func (c *Client) Finish() { c.FinishedSize = c.Newest().Header.Number + 1 }
+func (c *Client) Finish() {
+	if c.Receipt != nil {
+		c.FinishedSize = c.Receipt.Size()
+	}
+}
 
 // Sealed reports whether every finished operation is covered by the view of an
 // acknowledged counted structure.

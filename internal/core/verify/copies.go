@@ -17,7 +17,7 @@ func (k *check) updateCopyTable(vector format.Vector) error {
 	if from == to {
 		return nil
 	}
-	s, err := openState(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	s, err := k.openHead()
 	if err != nil {
 		return err
 	}
@@ -27,6 +27,11 @@ func (k *check) updateCopyTable(vector format.Vector) error {
 		return badProof("the vector counts declarations that the reply does not show")
 	}
 	return nil
+}
+
+// openHead returns as much of the new head's registry as the reply shows.
+func (k *check) openHead() (*state.State, error) {
+	return openState(k.parser, &proof.Witness{Registry: k.reply.HeadRegistry}, &k.Head.Header, k.Policy)
 }
 
 // smallTeam is the most devices with which nearly every structure is a declaration, so that honest
@@ -39,8 +44,10 @@ const smallTeam = 64
 // fork of a copy, even if the original has since used the same counters on the other branch.
 func undeclared(v format.Vector) int64 {
 	count := -int64(v.At(format.DeclarationsSlot))
-	for _, counter := range v[min(len(v), int(format.DeviceID(0).Slot())):] {
-		count += int64(counter)
+	for slot, counter := range v.All() {
+		if slot > format.DeclarationsSlot {
+			count += int64(counter)
+		}
 	}
 	return count
 }
@@ -91,7 +98,7 @@ func (k *check) adopt(latest *format.Structure) error {
 	if slices.ContainsFunc(k.Pending, func(op *Op) bool { return op.Hash == h }) {
 		return badProof("a pending structure was passed off as another's")
 	}
-	s, err := openState(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	s, err := k.openHead()
 	if err != nil {
 		return err
 	}
@@ -122,7 +129,7 @@ func (k *check) adopt(latest *format.Structure) error {
 // historyHolds reports whether r is this device's structure, and in the history.
 func (k *check) historyHolds(r *proof.Competing) bool {
 	h := r.Structure.Hash()
-	header := k.header(r.Epoch)
+	header := k.acceptedHeader(r.Epoch)
 	if header == nil || !k.signedByThisDevice(&r.Structure, h) {
 		return false
 	}

@@ -32,7 +32,7 @@ func (a *Alarm) Check() (*Finding, error) {
 		return nil, errors.New("the policy in the evidence is not signed by its administrators")
 	}
 	// Whoever hands over the file may have left out the amendment that allows it.
-	if s, x := e.Split, e.HeadConflict; s != nil && s.Head.Generation != s.From.Head.Generation || x != nil && x[0].Generation != x[1].Generation {
+	if one, other := e.Branches(); one != nil && one.Generation != other.Generation {
 		return nil, errors.New("the heads are of different generations, which an administrator may have allowed")
 	}
 	newest = withNodes(newest, a.ForeignNodes(newest))
@@ -53,6 +53,12 @@ func (a *Alarm) Check() (*Finding, error) {
 		f.What = fmt.Sprintf(two, e.Split.Head.Head().Size, e.Split.From.Head.Head().Size)
 	case e.HeadConflict != nil && e.HeadConflict.proves(policies):
 		f.What = fmt.Sprintf(two, e.HeadConflict[0].Size(), e.HeadConflict[1].Size())
+	case e.PinConflict != nil && e.PinConflict.holds():
+		x := e.PinConflict
+		f.What = fmt.Sprintf(two, x.Receipt.Size(), x.Head.Size())
+		if x.isAbsence() {
+			f.What += ", unless the nodes dropped the first one's pin, as they would to hide that"
+		}
 	default:
 		f.What = fmt.Sprintf("a history was signed whose epoch %d fails its replay", e.FalseEpoch.Epoch.Header.Number)
 		f.blame(e.FalseEpoch)
@@ -145,7 +151,7 @@ func (r *Replayer) Audit(epochs []proof.Epoch, rest *proof.Consistency, signed *
 
 // accuse returns the alarm for the first of some epochs, which r found false.
 func (r *Replayer) accuse(why error, epochs []proof.Epoch, after []format.Hash, signed *format.Checkpoint) *Alarm {
-	lie := &FalseEpoch{Before: r.Before, Base: r.Header, Vector: r.Vector.Delta(), Epoch: epochs[0], After: after, Signed: *signed}
+	lie := &FalseEpoch{Before: r.Before, Base: r.Header, Vector: r.Vector.Delta(), Tally: r.Tally, Epoch: epochs[0], After: after, Signed: *signed}
 	for _, e := range epochs[1:] {
 		lie.Later = append(lie.Later, e.Header)
 	}

@@ -19,6 +19,7 @@ const manyFloors = 256
 func (c *Client) addFloor(theirs *Note, isOwn bool) {
 	floor := *theirs
 	floor.Copies = nil
+	floor.Receipt, floor.Window, floor.Roster = nil, nil, nil
 	floor.Endorsements = nil
 	if isOwn && floor.Head.Generation <= c.Head.Generation {
 		floor.Charter = nil // see Binding for who needs it
@@ -65,7 +66,7 @@ func (c *Client) Binding(floors []Note) []Note {
 
 // DropStalePendingNote removes the first floor if a resume may have cut it off since, and reports whether it did.
 func (c *Client) DropStalePendingNote() bool {
-	stale := c.isStale(&c.PendingNotes[0])
+	stale := c.isStale(&c.PendingNotes[0].Head)
 	if stale {
 		c.PendingNotes = c.PendingNotes[1:]
 	}
@@ -84,10 +85,10 @@ func (c *Client) ConfirmPendingNote(head *format.Checkpoint, p *proof.Consistenc
 		return c.CheckDivergence(&floor.Head, &proof.Divergence{Head: *head, Consistency: p})
 	}
 	if x := (&HeadConflict{floor.VectorCheckpoint, c.VectorCheckpoint}); x.holds() {
-		return forkAlarm(x)
+		return forkAlarm(Evidence{HeadConflict: x})
 	}
 	if x := c.findPolicyConflict(floor); x != nil {
-		return forkAlarm(x)
+		return forkAlarm(Evidence{HeadConflict: x})
 	}
 	c.PendingNotes = c.PendingNotes[1:]
 	return nil

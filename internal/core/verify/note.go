@@ -27,6 +27,12 @@ type Note struct {
 	Copy   format.CopyID
 	Copies format.CopyTable
 
+	// Receipt is the author's largest, and Window leads to Head. Notes from before pins have neither.
+	Receipt *format.Receipt
+	Window  *Window
+	// Roster is that of Head, once there has been a resume. It is for readers of an earlier generation.
+	Roster format.Roster
+
 	Signature format.Signature
 
 	// Charter is that of the head's policy, if it has one. Only its root keys sign it.
@@ -40,10 +46,20 @@ func (n *Note) body(c *codec.Coder) {
 	n.Author.Code(c)
 	n.Head.Code(c)
 	n.VectorCheckpoint.Code(c)
-	c.Bool(&n.Sealed)
+	hasPins := n.Window != nil
+	c.Flags(&n.Sealed, &hasPins)
 	codec.Uint(c, &n.Device)
 	n.Copy.Code(c)
 	n.Copies.Code(c)
+	if !hasPins {
+		return
+	}
+	if c.Reading() {
+		n.Window = new(Window)
+	}
+	n.Window.Code(c)
+	codec.Option(c, &n.Receipt)
+	n.Roster.Code(c)
 }
 
 func (n *Note) Code(c *codec.Coder) {
@@ -69,23 +85,28 @@ func (n *Note) claim() format.Claim {
 // Note returns the client's note. The caller names the file system, for a
 // device that has never met a server has no policy.
 func (c *Client) Note(fs format.Hash) *Note {
-	n := &Note{FS: fs, Author: c.Key.Public(), Sealed: c.Sealed(), Device: c.Device, Copy: c.Copy, Copies: c.tableOfNote()}
-	if c.Head.Header.Number > 0 {
-		n.Head = c.Head
-	}
-	if c.Unvouched != nil {
-		n.Head = *c.Unvouched
+	n := c.headNote(fs)
+	n.Sealed = c.Sealed()
+	n.Device = c.Device
+	n.Copy = c.Copy
+	n.Copies = c.tableOfNote()
+	if n.Head.Header.Pinning {
+		n.Receipt = c.Receipt
+		n.Window = &Window{Before: c.Window.Before, Header: c.Window.Header, Tally: c.Window.Tally, Summaries: c.Window.Summaries}
+		if n.Head.Generation > 0 {
+			n.Roster = format.RosterOf(c.Policy.Devices)
+		}
 	}
 	switch {
 	case c.VectorCheckpoint.Generation != c.Head.Generation:
 		n.Sealed = false // vectors of different generations say nothing of each other
+	case c.OldVector != nil && c.OldVector.Generation == c.Head.Generation && c.VectorCheckpoint.Header.Pinning:
+		n.VectorCheckpoint = *c.OldVector
+		n.Sealed = false // the table of copies is not that vector's
 	case c.VectorCheckpoint.Header.Number > 0:
 		n.VectorCheckpoint = c.VectorCheckpoint
 	}
 	n.Signature = c.Key.Sign(n.claim())
-	if c.Policy != nil {
-		n.Charter = c.Policy.Charter
-	}
 	if c.Succession != nil {
 		n.Endorsements = c.Succession.endorsements
 	}
@@ -94,9 +115,19 @@ func (c *Client) Note(fs format.Hash) *Note {
 
 // HeadNote returns a note with only the head and the charter, which says nothing of who has done what.
 func (c *Client) HeadNote(fs format.Hash) *Note {
-	whole := c.Note(fs)
-	n := &Note{FS: fs, Author: whole.Author, Head: whole.Head, Charter: whole.Charter}
+	n := c.headNote(fs)
 	n.Signature = c.Key.Sign(n.claim())
+	return n
+}
+
+func (c *Client) headNote(fs format.Hash) *Note {
+	n := &Note{FS: fs, Author: c.Key.Public()}
+	if c.Newest().Size() > 1 {
+		n.Head = *c.Newest()
+	}
+	if c.Policy != nil {
+		n.Charter = c.Policy.Charter
+	}
 	return n
 }
 
@@ -129,8 +160,17 @@ func (n *Note) check(fs format.Hash) error {
 		return fmt.Errorf("%w: its author's signature is wrong", ErrBadNote)
 	}
 	s := &n.VectorCheckpoint
-	if s.Size() > n.Head.Header.Number+1 || s.Size() > 1 && (s.Generation != n.Head.Generation || s.Vector.Hash() != s.Header.Vector) {
+	if s.Size() > n.Head.Header.Number+1 || s.Size() > 1 && (s.Generation != n.Head.Generation || !s.Header.HasVector(s.Vector)) {
 		return fmt.Errorf("%w: its vector does not belong to its head", ErrBadNote)
+	}
+	if n.Window != nil && (n.Head.Size() == 1 || !n.Window.leadsTo(n.Head.Head())) {
+		return fmt.Errorf("%w: its tally does not belong to its head", ErrBadNote)
+	}
+	if r := n.Receipt; r != nil && (!r.HasTicket() || r.Size() > n.Head.Size() || r.Generation > n.Head.Generation) {
+		return fmt.Errorf("%w: its receipt does not belong to its head", ErrBadNote)
+	}
+	if len(n.Roster) > 0 && (n.Window == nil || n.Roster.HashAfter(format.Hash{}) != n.Head.Header.Roster) {
+		return fmt.Errorf("%w: its roster does not belong to its head", ErrBadNote)
 	}
 	return nil
 }
@@ -163,6 +203,20 @@ func (c *Client) findPolicyConflict(theirs *Note) *HeadConflict {
 	return nil
 }
 
+// findEvidence returns what shows two notes to be of different histories, or nil, and whether the other's author is sure to find that too.
+func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
+	if x := findConflict(mine, theirs); x != nil {
+		return &Evidence{HeadConflict: x}, true
+	}
+	if x := findPinConflict(mine, theirs); x != nil {
+		return &Evidence{PinConflict: x}, true
+	}
+	if x := cmp.Or(c.findPolicyConflict(theirs), c.findRosterConflict(theirs)); x != nil {
+		return &Evidence{HeadConflict: x}, false
+	}
+	return nil, false
+}
+
 // Compare judges another device's note with no help from a server, and makes it a floor. Both
 // sides reach the same verdict, unless only the policy of one of them shows the fork.
 //
@@ -177,12 +231,11 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		return Unproven, err
 	}
 	mine := c.Note(fs)
-	mutual := findConflict(mine, theirs)
-	conflict := cmp.Or(mutual, c.findPolicyConflict(theirs))
-	switch isStale := c.isStale(theirs); {
+	conflict, isMutual := c.findEvidence(mine, theirs)
+	switch isStale := c.isStale(&theirs.Head); {
 	case isStale && conflict == nil:
 		return Unproven, ErrStaleNote
-	case isStale && mutual == nil:
+	case isStale && !isMutual:
 		return Forked, ErrCutOff
 	case isStale:
 		return Unproven, ErrCutOff
@@ -192,7 +245,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		c.addFloor(theirs, isOwn)
 	}
 	if conflict != nil {
-		alarm := forkAlarm(conflict)
+		alarm := forkAlarm(*conflict)
 		alarm.Charter = theirs.Charter
 		alarm.Endorsements = theirs.Endorsements
 		return Forked, alarm
@@ -200,9 +253,10 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if believed := c.Charter(); note.Charter != nil && believed != nil && !note.Charter.SharesRoots(believed) {
 		return Unproven, fmt.Errorf("%w: %w", ErrBadNote, format.ErrRivalRoots)
 	}
-	// The later history holds the other device's seal, and that was ordered only
-	// after a check that all its device had finished lies on the same history.
-	if !isLater && mine.Sealed && theirs.Sealed && holdsSeals(mine, theirs) {
+	// A seal was ordered only after a check that all its device had finished lies on the same history.
+	bySeals := mine.Sealed && theirs.Sealed && holdsSeals(mine, theirs)
+	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
+	if !isLater && (bySeals || byPins) {
 		return Consistent, nil
 	}
 	return Unproven, nil
@@ -222,9 +276,12 @@ func (c *Client) Inspect(fs format.Hash, note *Note) (isElsewhere, isNews bool) 
 	return verdict == Forked, len(trial.PendingNotes) > 0 && c.Policy != nil && !slices.ContainsFunc(c.Policy.Versions, isItsPolicy)
 }
 
-func forkAlarm(x *HeadConflict) *Alarm {
-	if x[0].Generation != x[1].Generation {
-		return &Alarm{Reason: "a colleague's note shows that an administrator has gone on from another branch of the history than this device's", Evidence: Evidence{HeadConflict: x}}
+func forkAlarm(e Evidence) *Alarm {
+	reason := "the servers have shown this device and another one different histories: they have forked the file system"
+	if one, other := e.Branches(); one.Generation != other.Generation {
+		reason = "a colleague's note shows that an administrator has gone on from another branch of the history than this device's"
+	} else if e.PinConflict != nil && e.PinConflict.isAbsence() {
+		reason += ", or dropped the pin that would show whether they have"
 	}
-	return &Alarm{Reason: "the servers have shown this device and another one different histories: they have forked the file system", Evidence: Evidence{HeadConflict: x}}
+	return &Alarm{Reason: reason, Evidence: e}
 }

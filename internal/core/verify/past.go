@@ -142,7 +142,7 @@ func Compare(c *proof.Comparison, head format.Head, sizes [2]uint64, policies [2
 func Horizon(e *proof.Horizon, head format.Head, policy *state.Policy, now time.Time) (format.Vector, error) {
 	vector, err := Start(e, head, policy)
 	if err != nil {
-		return nil, err
+		return vector, err
 	}
 	line := e.Before.Clone()
 	if line.Append(&e.Header); line.Size == 1 {
@@ -151,11 +151,11 @@ func Horizon(e *proof.Horizon, head format.Head, policy *state.Policy, now time.
 	return vector, checkAttestations(e.Attestations, line, policy, now)
 }
 
-// Start checks that a state to replay from lies on a head's history, and returns its vector. It does not show that the state is true.
+// Start checks that a state to replay from lies on a head's history and has e.Tally, and returns its vector. It does not show that the state is true.
 func Start(e *proof.Horizon, head format.Head, policy *state.Policy) (format.Vector, error) {
 	vector, err := format.Vector{}.Plus(e.Vector)
-	if err != nil || !e.In(head) || e.Header.Policy != policy.Hash || vector.Hash() != e.Header.Vector {
-		return nil, badProof("the horizon is not in the history")
+	if err != nil || !e.In(head) || e.Header.Policy != policy.Hash || !e.Header.HasVector(vector) || !e.Header.HasTally(e.Tally) {
+		return format.Vector{}, badProof("the horizon is not in the history")
 	}
 	return vector, nil
 }

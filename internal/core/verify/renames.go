@@ -21,8 +21,8 @@ func (k *check) noteJump(vector format.Vector, isCurrent bool) {
 
 // countsOthers reports whether a vector counts more of another device than the client's does.
 func (k *check) countsOthers(vector format.Vector) bool {
-	for slot := format.DeviceID(0).Slot(); int(slot) < len(vector); slot++ {
-		if slot != k.Device.Slot() && vector[slot] != k.VectorCheckpoint.Vector.At(slot) {
+	for slot := range vector.Since(k.VectorCheckpoint.Vector) {
+		if slot > format.DeclarationsSlot && slot != k.Device.Slot() {
 			return true
 		}
 	}

@@ -24,7 +24,8 @@ type Replayer struct {
 	Before format.Frontier // the history up to Header
 	Header format.Header   // of the last epoch accepted
 	Policy *state.Policy
-	Vector format.Vector // not needed for epochs that hold only tickets
+	Vector format.Vector // see needsVector
+	Tally  format.Tally
 	Async  Async
 
 	amendments []format.Amendment // that the last epoch applied
@@ -44,6 +45,11 @@ func (r *Replayer) history() format.Frontier {
 	return line
 }
 
+// needsVector reports whether the replay of an epoch takes the vector: it changes it, or may be the first to hash it in pages.
+func (r *Replayer) needsVector(e *proof.Epoch) bool {
+	return len(e.Counted) > 0 || e.Header.Pinning && !r.Header.Pinning
+}
+
 // Replay checks the next epoch and moves past it. An error wraps ErrProof or
 // ErrFalseEpoch, and leaves r as it was.
 func (r *Replayer) Replay(e *proof.Epoch) error { return r.finish(r.begin(e)) }
@@ -58,11 +64,8 @@ type begunEpoch struct {
 // begin does the part of a replay that needs no state, so it can run ahead of the
 // epochs before. A device that is behind then checks signatures on all its cores.
 func (r *Replayer) begin(e *proof.Epoch) begunEpoch {
-	hashes := make([]format.Hash, len(e.Counted))
-	for i := range e.Counted {
-		hashes[i] = e.Counted[i].Structure.Hash()
-	}
-	return begunEpoch{e, hashes, r.startSignatures(e.Counted, hashes)}
+	hashes := structureHashes(e)
+	return begunEpoch{e, hashes, r.startSignatures(e, hashes)}
 }
 
 // finish does the rest of Replay.
@@ -74,7 +77,7 @@ func (r *Replayer) finish(begun begunEpoch) error {
 		leaves[i] = format.CountedLeaf(begun.hashes[i], n.Structure.Signature, n.Result)
 	}
 	line := r.history()
-	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted {
+	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted || e.Pins.Hash() != e.Header.Releases {
 		return badProof("these are not the epoch's structures")
 	}
 	if err := r.checkViews(e, line); err != nil {
@@ -87,6 +90,7 @@ func (r *Replayer) finish(begun begunEpoch) error {
 		return err
 	}
 	before.Vector = r.Vector
+	before.Tally = r.Tally
 
 	walk := parser.Walk()
 	epoch := before.Begin(walk, &r.Header, line.Head)
@@ -97,14 +101,18 @@ func (r *Replayer) finish(begun begunEpoch) error {
 	if err != nil {
 		return err
 	}
-	header, _ := epoch.End(e.Header.Tickets)
+	header, _ := epoch.EndAs(&e.Header, &e.Pins)
+	if !r.needsVector(e) {
+		header.Vector = r.Header.Vector
+	}
 	if !begun.signed(epoch.Policy) {
-		return falseEpoch("it holds a structure that its device did not sign")
+		return falseEpoch("it holds a structure or a release that its device did not sign")
 	}
 	if header != e.Header {
 		return falseEpoch("its structures do not lead to its results and its state")
 	}
 	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
+	r.Tally = epoch.Tally
 	r.amendments = epoch.Amendments
 	return nil
 }
@@ -129,14 +137,10 @@ func applyAll(epoch *state.EpochBuilder, walk *merkle.Walk, counted []format.Cou
 // startSignatures begins to check those of an epoch, which is half the work of
 // a replay. It returns what finishes that, given the policy after the epoch: a
 // device's key never changes, but the epoch may have enrolled it.
-func (r *Replayer) startSignatures(counted []format.Counted, hashes []format.Hash) func(*state.Policy) bool {
+func (r *Replayer) startSignatures(e *proof.Epoch, hashes []format.Hash) func(*state.Policy) bool {
 	known, checks := len(r.Policy.Devices), []func() bool(nil)
 	gather := func(p *state.Policy, from, to int) (batch format.SignatureBatch) {
-		for i := range counted {
-			if s := &counted[i].Structure; int(s.Device) >= from && int(s.Device) < to {
-				batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, hashes[i]), s.Signature)
-			}
-		}
+		addSignatures(&batch, e, hashes, p, from, to)
 		return batch
 	}
 	for batch := range slices.Chunk(gather(r.Policy, 0, known), signaturesPerCheck) {
@@ -152,10 +156,35 @@ func (r *Replayer) startSignatures(counted []format.Counted, hashes []format.Has
 	}
 }
 
-// checkViews makes sure that each structure was signed on this history. That is
+// addSignatures adds those in an epoch that are of the devices in a range. hashes are those of its structures.
+func addSignatures(batch *format.SignatureBatch, e *proof.Epoch, hashes []format.Hash, p *state.Policy, from, to int) {
+	add := func(d format.DeviceID, hash func() format.Hash, sig format.Signature) {
+		if int(d) >= from && int(d) < to {
+			batch.Add(p.Devices[d].Key, format.StructureClaim(p.FS, hash()), sig)
+		}
+	}
+	for i := range e.Counted {
+		s := &e.Counted[i].Structure
+		add(s.Device, func() format.Hash { return hashes[i] }, s.Signature)
+	}
+	for i := range e.Pins.Releases {
+		release := &e.Pins.Releases[i]
+		add(release.Device, release.Hash, release.Signature)
+	}
+}
+
+func structureHashes(e *proof.Epoch) []format.Hash {
+	hashes := make([]format.Hash, len(e.Counted))
+	for i := range e.Counted {
+		hashes[i] = e.Counted[i].Structure.Hash()
+	}
+	return hashes
+}
+
+// checkViews makes sure that each structure and release was signed on this history. That is
 // what keeps forks from merging.
 func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
-	if len(e.Counted) == 0 {
+	if len(e.Counted)+len(e.Pins.Releases) == 0 {
 		return nil
 	}
 	var line format.Frontier
@@ -176,6 +205,11 @@ func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
 	for i := range e.Counted {
 		if s := &e.Counted[i].Structure; roots[s.View.Size] != s.View.Root {
 			return falseEpoch("it holds a structure that %s signed on another history", r.Policy.DeviceName(s.Device))
+		}
+	}
+	for i := range e.Pins.Releases {
+		if release := &e.Pins.Releases[i]; roots[release.View.Size] != release.View.Root {
+			return falseEpoch("it holds a release that %s signed on another history", r.Policy.DeviceName(release.Device))
 		}
 	}
 	return nil

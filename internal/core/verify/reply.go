@@ -1,8 +1,6 @@
 package verify
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"sync"
 
@@ -16,7 +14,11 @@ import (
 type Accepted struct {
 	Reads []ReadResult
 	Saves []SaveResult
-	// Files is the part of the new head's tree that answered the reads. It is set by
+	// At is the state that answered the reads, if there are any: the base of the receipt. It never
+	// goes back, but may be before the accepted head.
+	At       format.Head
+	AtHeader format.Header
+	// Files is the part of that state's tree that answered the reads. It is set by
 	// AcceptWith, and lasts until the parser is released or the reply's memory is reused.
 	Files *merkle.Node
 	// CounterTaken means that another copy of this device's home has used its
@@ -38,7 +40,7 @@ type Accepted struct {
 	Landmarks []format.Head
 }
 
-// A ReadResult answers a read's queries, at the new head.
+// A ReadResult answers a read's queries, at Accepted.At.
 type ReadResult struct {
 	ID      uint64
 	Answers []state.Answer
@@ -60,19 +62,24 @@ type SaveResult struct {
 // A check is a reply being verified against a copy of the client's memory.
 type check struct {
 	Client
-	reply           *proof.Reply
-	out             Accepted
-	history         format.Frontier
-	parser          *merkle.Parser
-	passedUnvouched bool         // the reply has led through Ahead
-	unvouchedState  *state.State // the files at the end of Onward
-	scratch         *scratch
+	reply   *proof.Reply
+	out     Accepted
+	history format.Frontier
+	parser  *merkle.Parser
+	passed  []placedHeader // the old head and receipt, the steps and the replayed epochs
+	scratch *scratch
+}
+
+type placedHeader struct {
+	before format.Frontier
+	header *format.Header
 }
 
 // scratch is the memory that checks use one after another.
 type scratch struct {
-	check              check
-	history, unvouched [32]format.Hash
+	check   check
+	history [32]format.Hash
+	passed  [8]placedHeader
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -80,6 +87,7 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 func (k *check) release() {
 	room := k.scratch
 	*k = check{}
+	clear(room.passed[:])
 	scratchPool.Put(room)
 }
 
@@ -100,8 +108,11 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 	k := &room.check
 	*k = check{Client: *c, reply: r, history: c.Head.FrontierIn(room.history[:]), parser: parser, scratch: room}
 	defer k.release()
-	onward := func() error { return k.followUnvouched(c.Size()) }
-	for _, step := range []func() error{k.advance, k.checkInvitation, onward, k.checkSaves, k.checkReads} {
+	k.passed = append(room.passed[:0], placedHeader{c.Head.Before, &c.Head.Header})
+	if c.Receipt != nil {
+		k.passed = append(k.passed, placedHeader{c.Receipt.Before, &c.Receipt.Header})
+	}
+	for _, step := range []func() error{k.advance, k.checkInvitation, k.checkReceipt, k.checkSaves, k.checkReads} {
 		if err := step(); err != nil {
 			return Accepted{Amendments: k.out.Amendments}, err
 		}
@@ -113,44 +124,30 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 	return k.out, nil
 }
 
-// advance moves the head, the policy and the vector.
+// advance moves the head, the policy, the window and the vector.
 func (k *check) advance() error {
-	r, old := k.reply, k.VectorCheckpoint
-	generation := k.Head.Generation
+	r, generation := k.reply, k.Head.Generation
+	keepsTally := r.Tally == nil && len(r.Epochs) == 0
+	if keepsTally {
+		k.Window.add(r.Summaries...)
+	}
 	if err := k.jump(); err != nil {
 		return err
 	}
-	vector, vectorHash := old.Vector, old.Header.Vector
-	if len(r.Vector) > 0 {
-		if r.FullVector {
-			vector = nil
-		}
-		var err error
-		if vector, err = vector.Plus(r.Vector); err != nil {
-			return badProof(err.Error())
-		}
-		if vectorHash = vector.Hash(); vectorHash != k.Head.Header.Vector {
-			return badProof("the vector does not match the head")
-		}
-	}
-	k.noteJump(vector, vectorHash == k.Head.Header.Vector)
-	before, base := k.Head.Before, k.Head.Header
-	for i := range r.Epochs {
-		if !k.append(&r.Epochs[i].Header) {
-			return badProof("an epoch is out of place")
-		}
-	}
-	if len(r.Steps)+len(r.Epochs) > 0 {
-		k.Head.Node, k.Head.Signature = r.Node, r.Signature
+	vector, err := k.takeDeltas()
+	if err != nil {
+		return err
 	}
 	if len(r.Epochs) > 0 {
-		from := &Replayer{Before: before, Header: base, Policy: k.Policy, Vector: vector, Async: k.Async}
-		if err := k.replay(from, vectorHash == base.Vector); err != nil {
+		if vector, err = k.replay(vector); err != nil {
 			return err
 		}
-		if vectorHash == base.Vector {
-			vector, vectorHash = from.Vector, from.Header.Vector
-		}
+	}
+	if !keepsTally {
+		k.Window.add(r.Summaries...)
+	}
+	if k.Window.End() < k.Size() || len(k.Window.Summaries) > proof.MaxSummaries {
+		return badProof("a head came without its tally")
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
@@ -158,14 +155,41 @@ func (k *check) advance() error {
 			return badProof("no node signed the head")
 		}
 	}
-	if vectorHash != k.Head.Header.Vector {
-		// A note holds no standing of an earlier generation than its head, and without one it could not show a fork.
-		if old.Header.Number > 0 && k.Head.Generation != generation {
-			return badProof("a new generation came without the vector")
-		}
-		return nil
+	if k.Head.Header.HasVector(vector) {
+		return k.keepVector(vector)
 	}
-	if r.FullVector && !vector.Covers(old.Vector) {
+	// A note holds no vector of an earlier generation than its head, and without one it could not show a fork.
+	if k.VectorCheckpoint.Size() > 1 && k.Head.Generation != generation {
+		return badProof("a new generation came without the vector")
+	}
+	return nil
+}
+
+// takeDeltas brings the tally and the vector to the head, as far as the reply has them. It returns the vector, which may be older.
+func (k *check) takeDeltas() (vector format.Vector, err error) {
+	r, h := k.reply, &k.Head.Header
+	if r.Tally != nil {
+		tally, err := k.Window.Tally.Plus(r.Tally)
+		if err != nil || !h.HasTally(tally) {
+			return vector, badProof("the tally does not match the head")
+		}
+		k.Window.moveTo(k.Head.Before, h, tally)
+	}
+	if !r.FullVector || len(r.Vector) == 0 {
+		vector = k.VectorCheckpoint.Vector
+	}
+	vector, err = vector.Plus(r.Vector)
+	isCurrent := h.HasVector(vector)
+	if err != nil || len(r.Vector) > 0 && !isCurrent {
+		return vector, badProof("the vector does not match the head")
+	}
+	k.noteJump(vector, isCurrent)
+	return vector, nil
+}
+
+// keepVector takes the vector of the new head.
+func (k *check) keepVector(vector format.Vector) error {
+	if k.reply.FullVector && !vector.Covers(k.VectorCheckpoint.Vector) {
 		return k.falseState("a device's counter has gone back")
 	}
 	if !k.countsChains(vector) {
@@ -178,15 +202,24 @@ func (k *check) advance() error {
 	return nil
 }
 
-// append extends the line by the header that comes next.
+// append moves the head to the header that comes next, and reports whether that fits the history and the window.
 func (k *check) append(h *format.Header) bool {
+	if h.Number != k.history.Size || h.Number < k.Window.End() && !k.Window.sumsUp(h) {
+		return false
+	}
 	changesFiles := h.Files != k.Head.Header.Files
-	k.Head = format.Checkpoint{Before: k.history.Clone(), Header: *h}
-	k.extend(&k.history, h)
+	k.Head = format.Checkpoint{Before: k.history.Clone(), Header: *h, Node: k.reply.Node, Signature: k.reply.Signature}
+	k.passed = append(k.passed, placedHeader{k.Head.Before, h})
+	if h.Number == k.Window.End() && h.Pinning {
+		k.Window.add(h.Summary())
+	}
+	if k.Window.extend(&k.history, h.Size()); k.history.Size < h.Size() {
+		k.history.Append(h)
+	}
 	if changesFiles {
 		k.out.Landmarks = append(k.out.Landmarks, k.history.Head())
 	}
-	return h.Number == k.Head.Before.Size
+	return true
 }
 
 // jump follows the steps, if enough users vouch for where they lead.
@@ -195,13 +228,9 @@ func (k *check) jump() error {
 	from := k.history.Size
 	for i := range r.Steps {
 		step := &r.Steps[i]
-		if rest, ok := k.history.Extend(step.Header.Number, step.Gap); !ok || len(rest) > 0 {
+		k.Window.extend(&k.history, step.Header.Number)
+		if rest, _ := k.history.Extend(step.Header.Number, step.Gap); len(rest) > 0 || !k.append(&step.Header) {
 			return badProof("the new head does not extend the old one")
-		}
-		if k.Unvouched != nil && step.Header == (format.Header{Number: k.Unvouched.Header.Number}) {
-			k.append(&k.Unvouched.Header) // it has expired, and only this client still has it
-		} else {
-			k.append(&step.Header)
 		}
 	}
 	policy, err := k.Policy.Amend(r.Amendments...)
@@ -251,72 +280,67 @@ func (k *check) vouched() bool {
 	return len(users) >= int(k.Policy.Settings.Vouchers)
 }
 
-// replay checks the reply's epochs, and vouches for them.
-func (k *check) replay(from *Replayer, haveVector bool) error {
-	base := from.Header.Number + 1
+// replay checks the reply's epochs, and vouches for them. It moves the vector along, if that is the head's.
+func (k *check) replay(vector format.Vector) (format.Vector, error) {
+	base := k.Size()
+	if k.Window.Start() != base {
+		return vector, badProof("epochs came without the tally")
+	}
+	from := &Replayer{Before: k.Head.Before, Header: k.Head.Header, Policy: k.Policy, Vector: vector, Tally: k.Window.Tally, Async: k.Async}
+	hasVector := from.Header.HasVector(vector)
+	for i := range k.reply.Epochs {
+		e := &k.reply.Epochs[i]
+		if !k.append(&e.Header) {
+			return vector, badProof("an epoch is out of place")
+		}
+		if from.needsVector(e) && !hasVector {
+			return vector, badProof("epochs came without the vector")
+		}
+	}
 	epochs := make([]begunEpoch, len(k.reply.Epochs))
 	for i := range epochs {
 		epochs[i] = from.begin(&k.reply.Epochs[i])
 	}
 	for i, epoch := range epochs {
-		if len(epoch.Counted) > 0 && !haveVector {
-			return badProof("epochs came without the vector")
-		}
 		if err := from.finish(epoch); err != nil {
-			return k.blame(err, from, k.reply.Epochs[i:])
+			return vector, k.blame(err, from, k.reply.Epochs[i:])
 		}
 		k.out.Amendments = append(k.out.Amendments, from.amendments...)
 		k.noteEpoch(epoch.Header.Number, epoch.Counted)
 	}
 	k.Policy = from.Policy
+	k.Window.moveTo(k.Head.Before, &k.Head.Header, from.Tally)
 	v := &format.Vouch{Device: k.Device, Base: base, Size: k.history.Size}
 	v.Signature = k.Key.Sign(v.Claim(k.Policy.Hash, k.history.Head().Root))
 	k.out.Vouch = v
-	return nil
-}
-
-// header returns that of an epoch, if the reply shows it to be in the history.
-func (k *check) header(number uint64) *format.Header {
-	r := k.reply
-	if number == k.Head.Header.Number {
-		return &k.Head.Header
-	}
-	for i := range r.Steps {
-		if h := &r.Steps[i].Header; h.Number == number {
-			return h
-		}
-	}
-	for i := range r.Epochs {
-		if h := &r.Epochs[i].Header; h.Number == number {
-			return h
-		}
-	}
-	for i := range r.OldHeaders {
-		if p := &r.OldHeaders[i]; p.Header.Number == number && p.In(k.history.Head()) {
-			return &p.Header
-		}
-	}
-	return nil
+	return from.Vector, nil
 }
 
 func (k *check) checkSaves() error {
 	r := k.reply
-	if (len(r.Saves) > 0 || r.Latest != nil) && k.VectorCheckpoint.Size() != k.Size() {
-		return badProof("an acknowledgement came without the vector")
+	hasVector := k.VectorCheckpoint.Size() == k.Size()
+	if r.Latest != nil && !hasVector {
+		return badProof("another copy's structure came without the vector")
 	}
 	for _, save := range r.Saves {
 		if len(k.Pending) == 0 || k.Pending[0].Counter != save.Counter {
 			return badProof("an acknowledgement is out of turn")
 		}
-		op, h := k.Pending[0], k.header(save.Epoch)
+		op, h := k.Pending[0], k.acceptedHeader(save.Epoch)
 		if h == nil || save.Inclusion.Root(format.CountedLeaf(op.Hash, op.Signature, save.Result)) != h.Counted {
 			return badProof("an acknowledged update is not in the history")
 		}
-		if k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter {
+		if op.IsPlainSeal() && !hasVector {
+			return badProof("a seal was acknowledged without the vector")
+		}
+		if !op.IsPlainSeal() && save.Epoch >= k.Base() {
+			return badProof("a save was acknowledged without a receipt whose base covers it")
+		}
+		if hasVector && k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter {
 			return k.falseState("the vector leaves out an update that its own history holds")
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
-		if op.Declares || len(k.Policy.Devices) > smallTeam { // a copy seals once more, for the table to name it
+		if hasVector && (op.Declares || len(k.Policy.Devices) > smallTeam) { // a copy seals once more, for the table to name it
 			k.SealedSize = max(k.SealedSize, op.View.Size)
 		}
 		if signed, dated := op.Time(); dated {
@@ -326,51 +350,6 @@ func (k *check) checkSaves() error {
 	}
 	if r.Latest != nil {
 		return k.adopt(r.Latest)
-	}
-	return nil
-}
-
-func (k *check) checkReads() error {
-	if len(k.reply.Reads) == 0 {
-		return nil
-	}
-	s, err := openState(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
-	if err != nil {
-		return err
-	}
-	k.out.Files = s.Files
-	for _, read := range k.reply.Reads {
-		// The ticket did not exist before the read began, so a head that holds
-		// it is fresh, or else on a branch that nobody else can ever join.
-		op, h := k.reads[read.ID], k.header(read.Epoch)
-		quick := slices.IndexFunc(k.reply.Unvouched, func(s proof.Step) bool { return s.Header.Number == read.Epoch })
-		if quick >= 0 {
-			h = &k.reply.Unvouched[quick].Header
-		}
-		if op == nil || h == nil || read.Ticket.Root(op.Hash) != h.Tickets {
-			return badProof("a read's ticket is not in the history")
-		}
-		if slices.ContainsFunc(k.out.Reads, func(r ReadResult) bool { return r.ID == read.ID }) {
-			return badProof("a read is answered twice")
-		}
-		if quick >= 0 {
-			if err := k.checkUnchanged(s, op); err != nil {
-				return err
-			}
-		}
-		found, err := runQueries(s, op.queries())
-		if errors.Is(err, state.ErrTooLarge) {
-			k.out.Reads = append(k.out.Reads, ReadResult{ID: read.ID, TooLarge: true})
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		result := ReadResult{ID: read.ID, Answers: found, Began: cmp.Or(op.Began, read.Epoch+1)}
-		if err := k.followChains(op, &result); err != nil {
-			return err
-		}
-		k.out.Reads = append(k.out.Reads, result)
 	}
 	return nil
 }

@@ -13,13 +13,13 @@ import (
 // which is for another check to find.
 func SpotCheck(x *proof.Excerpt, from uint64, policy *state.Policy, signed *format.Checkpoint) error {
 	vector, err := format.Vector{}.Plus(x.Vector)
-	if err != nil || vector.Hash() != x.Base.Vector || policy.Hash != x.Base.Policy {
-		return badProof("an excerpt's vector or policy does not match its header")
+	if err != nil || !x.Base.HasVector(vector) || !x.Base.HasTally(x.Tally) || policy.Hash != x.Base.Policy {
+		return badProof("an excerpt's vector, tally or policy does not match its header")
 	}
 	if x.Before.Size+1 != from || x.Base.Number+1 != from {
 		return badProof("an excerpt does not start where it was asked to")
 	}
-	start := Replayer{Before: x.Before, Header: x.Base, Policy: policy, Vector: vector}
+	start := Replayer{Before: x.Before, Header: x.Base, Policy: policy, Vector: vector, Tally: x.Tally}
 	rest := &proof.Consistency{Frontier: start.history(), After: x.After}
 	for i := range x.Epochs {
 		rest.Append(&x.Epochs[i].Header)
@@ -41,11 +41,8 @@ func skipSignatures(func() bool) func() bool { return func() bool { return true 
 // after them. A device's key never changes.
 func allSigned(epochs []proof.Epoch, p *state.Policy) bool {
 	var batch format.SignatureBatch
-	for _, e := range epochs {
-		for i := range e.Counted {
-			s := &e.Counted[i].Structure
-			batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, s.Hash()), s.Signature)
-		}
+	for i := range epochs {
+		addSignatures(&batch, &epochs[i], structureHashes(&epochs[i]), p, 0, len(p.Devices))
 	}
 	return batch.Valid()
 }

@@ -1,0 +1,91 @@
+package state
+
+import "forkguard.dev/forkguard/internal/core/format"
+
+// see takes a device's word that it has had a head of some size.
+func (e *EpochBuilder) see(d format.DeviceID, size uint64) {
+	if size > e.Tally.Seen.At(d) {
+		e.Tally.Seen = e.Tally.Seen.Raise(d, size)
+		e.Advanced = append(e.Advanced, d)
+	}
+}
+
+// Release applies a release. The caller checks its signature and its view. Its device must have been
+// enrolled when the epoch began, so its place among the structures does not matter.
+func (e *EpochBuilder) Release(r *format.Release) error {
+	if e.firstPolicy.Device(r.Device) == nil {
+		return ErrNotEnrolled
+	}
+	e.see(r.Device, r.View.Size)
+	e.PinChanges.Releases = append(e.PinChanges.Releases, *r)
+	return nil
+}
+
+// An Ending is what nodes decide of an epoch.
+type Ending struct {
+	Tickets format.Hash
+	// Base counts for no less than the last one, and no more than the epoch's size. An epoch with an
+	// amendment is its own base, so that a ticket and its base have one policy.
+	Base  uint64
+	Adds  bool     // pins the head just before the epoch
+	Drops []uint64 // the sizes of the pins that end
+}
+
+// End returns the epoch's header and its list of counted structures. After it,
+// e.State is the new state, and e.PinChanges is whole.
+func (e *EpochBuilder) End(ending Ending) (format.Header, format.MerkleList) {
+	h, list := e.endStructures(ending.Tickets)
+	listed := len(e.firstPolicy.Devices)
+	if !h.Pinning {
+		listed = 0
+	}
+	h.Pinning = true
+	h.Roster = format.RosterOf(e.Policy.Devices[listed:]).HashAfter(h.Roster)
+	h.Vector = e.Vector.Hash()
+
+	h.Lag = min(h.Lag+1, h.Size()-min(ending.Base, h.Size()))
+	if len(e.Amendments) > 0 {
+		h.Lag = 0
+	}
+	if ending.Adds {
+		e.Tally.Pins = e.Tally.Pins.With(e.history())
+	}
+	e.Tally.Pins = e.Tally.Pins.Without(ending.Drops...)
+	e.PinChanges.Adds = ending.Adds
+	e.PinChanges.Drops = ending.Drops
+	h.Pins = e.Tally.Pins.Hash()
+	h.Seen = e.Tally.Seen.Hash()
+	h.Releases = e.PinChanges.Hash()
+	return h, list
+}
+
+// EndAs ends an epoch as the one with header h is said to have ended. If that is true, it returns the same header.
+func (e *EpochBuilder) EndAs(h *format.Header, c *format.PinChanges) (format.Header, format.MerkleList) {
+	if !h.Pinning && !e.header.Pinning {
+		return e.endBeforePins(h.Tickets)
+	}
+	for i := range c.Releases {
+		e.Release(&c.Releases[i]) // one that has no place is left out, so the headers differ
+	}
+	return e.End(Ending{h.Tickets, h.Base(), c.Adds, c.Drops})
+}
+
+// endBeforePins ends an epoch as earlier releases did.
+func (e *EpochBuilder) endBeforePins(tickets format.Hash) (format.Header, format.MerkleList) {
+	h, list := e.endStructures(tickets)
+	if len(e.leaves) > 0 {
+		h.Vector = e.Vector.FlatHash()
+	}
+	e.Tally = format.Tally{}
+	e.Advanced = nil
+	return h, list
+}
+
+func (e *EpochBuilder) endStructures(tickets format.Hash) (format.Header, format.MerkleList) {
+	list, h := format.NewMerkleList(e.leaves), e.header
+	h.Counted, h.Tickets = list.Root(), tickets
+	if len(e.leaves) > 0 {
+		h.Files, h.Registry, h.Policy = e.Files.Hash(), e.Registry.Hash(), e.Policy.Hash
+	}
+	return h, list
+}

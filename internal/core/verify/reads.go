@@ -1,0 +1,82 @@
+package verify
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+func (k *check) checkReads() error {
+	if len(k.reply.Reads) == 0 {
+		return nil
+	}
+	s, err := k.openBase()
+	if err != nil {
+		return err
+	}
+	for i := range k.reply.Reads {
+		read := &k.reply.Reads[i]
+		op := k.reads[read.ID]
+		if err := k.checkTicket(op, read); err != nil {
+			return err
+		}
+		found, err := runQueries(s, op.queries())
+		if errors.Is(err, state.ErrTooLarge) {
+			k.out.Reads = append(k.out.Reads, ReadResult{ID: read.ID, TooLarge: true})
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		result := ReadResult{ID: read.ID, Answers: found, Began: cmp.Or(op.Began, read.Epoch+1)}
+		if err := k.followChains(op, &result); err != nil {
+			return err
+		}
+		k.out.Reads = append(k.out.Reads, result)
+	}
+	return nil
+}
+
+// openBase returns the state that answers the reply's reads.
+func (k *check) openBase() (*state.State, error) {
+	if k.Receipt == nil || k.Receipt.Header.Base() > k.Size() {
+		return nil, badProof("a read came without a receipt whose base is accepted")
+	}
+	h, before := k.locate(k.Base() - 1)
+	if h == nil || h.Policy != k.Policy.Hash || k.Receipt.Header.Policy != k.Policy.Hash {
+		return nil, badProof("the base of a receipt is not shown, or has another policy")
+	}
+	base := format.Checkpoint{Before: before(), Header: *h}
+	s, err := openState(k.parser, &k.reply.Witness, h, k.Policy)
+	if err != nil {
+		return nil, err
+	}
+	k.Window.shortcut = base.Before
+	k.out.At = base.Head()
+	k.out.AtHeader = *h
+	k.out.Files = s.Files
+	return s, nil
+}
+
+// checkTicket makes sure that the receipt is fresh for a read, whose ticket did not exist before it began.
+func (k *check) checkTicket(op *Op, read *proof.ReadReceipt) error {
+	if op == nil || read.Epoch >= k.Receipt.Size() {
+		return badProof("a read is not awaited, or is newer than its receipt")
+	}
+	if op.Hash != k.Receipt.Hash || read.Epoch != k.Receipt.Header.Number {
+		if h, _ := k.find(read.Epoch); h == nil || read.Ticket.Root(format.Ticket(k.Device, op.Hash)) != h.Tickets {
+			return badProof("a read's ticket is not in the history")
+		}
+	}
+	if slices.ContainsFunc(k.out.Reads, func(r ReadResult) bool { return r.ID == read.ID }) {
+		return badProof("a read is answered twice")
+	}
+	if read.Epoch >= k.Base() && (op.Late || k.Policy.NeedsLateState(op.queries())) {
+		return badProof("a read that needs a state beyond its ticket was given an earlier one")
+	}
+	return nil
+}

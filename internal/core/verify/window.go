@@ -1,0 +1,148 @@
+package verify
+
+import (
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+)
+
+// A Window is the tally of a head, and the summary of every epoch from there to a later one. So it knows
+// the history's root at each of those sizes, and at each size that is pinned. A copy is a snapshot.
+type Window struct {
+	Before    format.Frontier // the history up to Header
+	Header    format.Header
+	Tally     format.Tally
+	Summaries []format.Summary
+
+	shortcut format.Frontier // the history at some size, so that not all summaries are hashed again
+}
+
+func (w *Window) Code(c *codec.Coder) {
+	w.Before.Code(c)
+	w.Header.Code(c)
+	w.Tally.Code(c)
+	codec.List(c, &w.Summaries, proof.MaxSummaries)
+}
+
+// Start returns the size of the tally's head.
+func (w *Window) Start() uint64 { return w.Header.Size() }
+
+// End returns the size that the summaries lead to.
+func (w *Window) End() uint64 { return w.Start() + uint64(len(w.Summaries)) }
+
+// add appends summaries. It uses spare capacity only if no other copy of the window has.
+func (w *Window) add(more ...format.Summary) {
+	if n := len(w.Summaries); n < cap(w.Summaries) && w.Summaries[:n+1][n] != (format.Summary{}) {
+		w.Summaries = slices.Clip(w.Summaries)
+	}
+	w.Summaries = append(w.Summaries, more...)
+}
+
+// moveTo gives the window the tally of a later head.
+func (w *Window) moveTo(before format.Frontier, h *format.Header, t format.Tally) {
+	w.Summaries = w.Summaries[min(h.Size(), w.End())-w.Start():]
+	w.Before, w.Header, w.Tally = before, *h, t
+}
+
+// sumsUp reports whether the window has the summary of this very header.
+func (w *Window) sumsUp(h *format.Header) bool {
+	return h.Pinning && h.Number >= w.Start() && h.Number < w.End() && w.Summaries[h.Number-w.Start()] == h.Summary()
+}
+
+// extend grows a history that is at least as large as the tally's towards a size, as far as the summaries go.
+func (w *Window) extend(history *format.Frontier, size uint64) {
+	for history.Size < min(size, w.End()) {
+		history.AppendSummary(w.Summaries[history.Size-w.Start()])
+	}
+}
+
+// frontier returns the history at a size from Start to End.
+func (w *Window) frontier(size uint64) format.Frontier {
+	history := w.shortcut.Clone()
+	if history.Size < w.Start() || history.Size > size {
+		history = w.Before.Clone()
+		history.Append(&w.Header)
+	}
+	w.extend(&history, size)
+	return history
+}
+
+// leadsTo reports whether all of the window hashes to a head.
+func (w *Window) leadsTo(head format.Head) bool {
+	return w.Before.Size == w.Header.Number && w.Header.HasTally(w.Tally) && w.frontier(w.End()).Head() == head
+}
+
+// root returns the history's at a size, if the window knows it.
+func (w *Window) root(size uint64) (format.Hash, bool) {
+	switch {
+	case size < w.Start():
+		return w.Tally.Pins.Root(size)
+	case size > w.End():
+		return format.Hash{}, false
+	}
+	return w.frontier(size).Head().Root, true
+}
+
+// holds reports whether the window shows a head to be on its history.
+func (w *Window) holds(p *format.Checkpoint) bool {
+	root, isKnown := w.root(p.Size())
+	return isKnown && root == p.Head().Root
+}
+
+// rulesOut reports whether honest nodes cannot have given both a receipt and this window: it has another root
+// there, or none although the pin has not ended. A head with no ticket can be ruled out only in the first way.
+func (w *Window) rulesOut(r *format.Receipt) bool {
+	if root, isKnown := w.root(r.Size()); isKnown {
+		return root != r.Head().Root
+	}
+	return r.Size() < w.Start() && w.Tally.Seen.At(r.Device) < r.Size() && r.HasTicket()
+}
+
+// A WindowDelta leads from one of a client's windows to a later one. It is for the client's own disk.
+type WindowDelta struct {
+	moved     *windowMove
+	summaries []format.Summary
+}
+
+type windowMove struct {
+	before format.Frontier
+	header format.Header
+	tally  format.TallyDelta
+}
+
+func (m *windowMove) Code(c *codec.Coder) {
+	m.before.Code(c)
+	m.header.Code(c)
+	m.tally.Code(c)
+}
+
+func (d *WindowDelta) Code(c *codec.Coder) {
+	codec.Option(c, &d.moved)
+	codec.List(c, &d.summaries, proof.MaxSummaries)
+}
+
+// Since returns what leads to w from an earlier window of the same history, or from the zero Window.
+func (w *Window) Since(old *Window) WindowDelta {
+	d := WindowDelta{summaries: w.Summaries[max(old.End(), w.Start())-w.Start():]}
+	if w.Header != old.Header {
+		d.moved = &windowMove{w.Before, w.Header, w.Tally.Since(old.Tally, old.Start(), old.Start())}
+	}
+	return d
+}
+
+// Plus returns the window that d leads to from w.
+func (w *Window) Plus(d *WindowDelta) (Window, error) {
+	next := *w
+	if m := d.moved; m != nil {
+		tally, err := w.Tally.Plus(&m.tally)
+		if err != nil || m.header.Size() < w.Start() || !m.header.HasTally(tally) {
+			return Window{}, errors.New("a tally does not follow from the one before")
+		}
+		next.moveTo(m.before, &m.header, tally)
+	}
+	next.add(d.summaries...)
+	return next, nil
+}
