@@ -114,18 +114,19 @@ type Branch struct {
 // is no alarm, or it is not about a fork or a rollback.
 func (c *Client) Fork() []Branch {
 	status, comparisons := c.Status(), c.Comparisons()
-	var own, other *format.Checkpoint
-	switch alarm := status.Alarm; {
-	case alarm != nil && alarm.Evidence.Split != nil:
-		own, other = &alarm.Evidence.Split.Head, &alarm.Evidence.Split.From.Head
-	case alarm != nil && alarm.Evidence.HeadConflict != nil:
-		own, other = &alarm.Evidence.HeadConflict[0].Checkpoint, &alarm.Evidence.HeadConflict[1].Checkpoint
-	default:
+	if status.Alarm == nil {
 		return nil
 	}
-	// The first head is this device's, unless it is a colleague's that the
-	// servers later failed to extend.
-	if own.Head() != status.Head && slices.ContainsFunc(comparisons, func(r Comparison) bool { return r.head == own.Head() }) {
+	own, other := status.Alarm.Evidence.Branches()
+	if own == nil {
+		return nil
+	}
+	isColleagues := func(p *format.Checkpoint) bool {
+		return p.Head() != status.Head && slices.ContainsFunc(comparisons, func(r Comparison) bool { return r.head == p.Head() })
+	}
+	// The first head is this device's, unless it is a colleague's that the servers
+	// later failed to extend, or a receipt that this device's window ruled out.
+	if isColleagues(own) || status.Alarm.Evidence.PinConflict != nil && !isColleagues(other) {
 		own, other = other, own
 	}
 	var branches []Branch

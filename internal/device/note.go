@@ -22,7 +22,7 @@ import (
 // length at the start of the note says where the last one must be.
 const (
 	noteBegin   = "BEGIN FORKGUARD NOTE "
-	noteVersion = "3"
+	noteVersion = "4"
 	noteEnd     = "END FORKGUARD NOTE"
 	lengthSize  = 4
 )
@@ -54,8 +54,10 @@ func ParseNote(text string) (*verify.Note, error) {
 	if !begins {
 		return nil, errNoteDamaged
 	}
-	if text, ok := strings.CutPrefix(text, noteVersion); ok {
-		return parseNote(text, (*verify.Note).CodeWhole)
+	for _, version := range []string{noteVersion, "3"} { // 3 is 4 with no window
+		if text, ok := strings.CutPrefix(text, version); ok {
+			return parseNote(text, (*verify.Note).CodeWhole)
+		}
 	}
 	if text, ok := strings.CutPrefix(text, "2"); ok {
 		return parseNote(text, func(n *verify.Note, c *codec.Coder) {

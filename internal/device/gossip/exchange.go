@@ -15,7 +15,7 @@ import (
 // Each side sends one message. It has the whole note if the sender takes the other for a colleague, and
 // otherwise only its head and charter. Two sides of a fork need not agree on who is a colleague, so each
 // judges whatever it gets. Whoever is shown a fork gives its whole note too: the caller in a second message.
-const service wire.Service = "forkguard2/notes"
+const service wire.Service = "forkguard3/notes"
 
 type message struct {
 	Note     string
