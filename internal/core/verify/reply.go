@@ -204,7 +204,9 @@ func (k *check) keepVector(vector format.Vector) error {
 
 // append moves the head to the header that comes next, and reports whether that fits the history and the window.
 func (k *check) append(h *format.Header) bool {
-	if h.Number != k.history.Size || h.Number < k.Window.End() && !k.Window.sumsUp(h) {
+	fitsWindow := h.Number >= k.Window.End() || k.Window.sumsUp(h)
+	dropsPins := k.Head.Header.Pinning && !h.Pinning
+	if h.Number != k.history.Size || !fitsWindow || dropsPins {
 		return false
 	}
 	changesFiles := h.Files != k.Head.Header.Files
