@@ -95,7 +95,7 @@ func (c *Client) statByTags(ctx context.Context, tags format.Path) (string, Info
 	}
 	at := "/"
 	for page := range slices.Chunk(queries, namesPerRead) {
-		reading, err := c.device.Read(ctx, device.ReadRequest{Queries: page, Quick: true})
+		reading, err := c.device.Read(ctx, device.ReadRequest{Queries: page, Leased: true})
 		if err != nil {
 			return "", Info{}, err
 		}

@@ -304,7 +304,7 @@ func (c *Client) checkKeys(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	c.freshPolicy(device.SealFirst(ctx, false)) // the save will meet any error too, and seals this read
+	c.freshPolicy(device.SealFirst(ctx, false)) // the save will meet any error too, and nobody is told of this read
 }
 
 func (c *Client) locate(ctx context.Context, path string) (at place, err error) {

@@ -22,14 +22,11 @@ const (
 	Unproven   = verify.Unproven   // some operations are not sealed yet, or only a server can join the two notes
 )
 
-// SealFirst returns a context in which every read and save is sealed before it
-// returns, even with a refusal. If its answer came from a fork, the device's note
-// can then prove that with no server. That is so in any context, unless the home has
-// "settings seal auto". In this one, no read is answered from the cache under a lease.
+// SealFirst returns a context in which every read and save is sealed before it returns, even with a
+// refusal, as with "settings seal always". No read in it is answered from the cache under a lease.
 //
-// Use it for results that must be provable whatever the home's settings, as one-shot commands do. Other contexts
-// lack it so that leases can serve them. That gain is one of safety, and was not measured;
-// journal/sealing-first.md has the cost.
+// A device's note proves a fork in any context. After a seal it can also show, with no server, that there was none. That gain
+// was not measured, and costs a second round trip. See journal/pins-on-the-client.md.
 func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ctx, true) }
 
 // Note returns this device's signed statement of what it has seen, as text. It

@@ -37,7 +37,7 @@ func (v *View) probe(ctx context.Context, path string, fetch bool) (answer, erro
 	if fetch {
 		return v.fetch(ctx, path)
 	}
-	return v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
+	return v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Leased: true})
 }
 
 // ReadFile returns all of a file of up to [MaxReadFile] bytes. A small one
@@ -116,7 +116,7 @@ func (v *View) query(ctx context.Context, path string, q format.Query, r device.
 }
 
 func (v *View) Stat(ctx context.Context, path string) (Info, error) {
-	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
+	a, err := v.query(ctx, path, format.Query{Kind: format.Stat}, device.ReadRequest{Leased: true})
 	if err == nil {
 		err = a.refusal()
 	}
@@ -151,7 +151,7 @@ func (a *answer) lookup(path string, err error) (info Info, trees [][32]byte, ep
 func (v *View) fetch(ctx context.Context, path string) (answer, error) {
 	c := v.client
 	hint := c.hints.get(path)
-	cached, r := c.cache.Peek(hint), device.ReadRequest{Fetch: true, Quick: true}
+	cached, r := c.cache.Peek(hint), device.ReadRequest{Fetch: true, Leased: true}
 	if cached != nil {
 		r.Cached = hint
 	}
@@ -247,10 +247,10 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 // directory. Under a lease that is most likely still the one in the cache.
 func (v *View) nextPage(ctx context.Context, path string, q format.Query, last answer) (answer, error) {
 	if last.Answer == nil {
-		return v.query(ctx, path, q, device.ReadRequest{Quick: true})
+		return v.query(ctx, path, q, device.ReadRequest{Leased: true})
 	}
 	if last.lease != nil {
-		a, err := v.query(ctx, path, q, device.ReadRequest{Quick: true})
+		a, err := v.query(ctx, path, q, device.ReadRequest{Leased: true})
 		if err != nil || a.Tree == last.Tree {
 			return a, err
 		}

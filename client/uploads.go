@@ -20,7 +20,7 @@ import (
 // baseFor finds what a large file at a path is written with. The read for the
 // version that it replaces also confirms the keys that decide where it is cut.
 func (c *Client) baseFor(ctx context.Context, name string) (content.Base, error) {
-	a, err := c.fresh().query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{Quick: true})
+	a, err := c.fresh().query(ctx, name, format.Query{Kind: format.Stat}, device.ReadRequest{Leased: true})
 	if err != nil {
 		return content.Base{}, err
 	}

@@ -70,11 +70,8 @@ type job func(context.Context, *client.Client) error
 // starts again, so what it does before this call must be harmless to repeat.
 // do's context ends after --timeout without progress; a.dog.feed reports
 // progress, and so does any use of a.stdin or a.stdout.
-//
-// Every operation in that context is sealed before it returns, so whatever the
-// command prints, writes or exits with, its device's note can stand by.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
-	ctx := client.SealFirst(cmd.Context())
+	ctx := cmd.Context()
 	do = a.warningOfNoRootKeys(do)
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
@@ -110,11 +107,7 @@ func (a *app) withClient(cmd *cobra.Command, do job) error {
 	messages.flush()
 	a.stdout = stdout
 	_, unwritten := output.WriteTo(stdout)
-	err = cmp.Or(err, unwritten)
-	if err == nil && !a.offline && !c.Status().Sealed { // an earlier command left work unsealed
-		return fmt.Errorf("%w: this device's work is not sealed", client.ErrNoAnswer)
-	}
-	return err
+	return cmp.Or(err, unwritten)
 }
 
 // A hostMount is a mount, as the commands that run in its process see it.
@@ -368,9 +361,7 @@ func (a *app) watch(ctx context.Context, c *client.Client, do job) error {
 	return do(ctx, c)
 }
 
-// release seals what the command did, if the servers let it, and gives up the
-// home. It returns how the command ended. If work stays unsealed, the next
-// command seals it.
+// release closes the client and gives up the home. It returns how the command ended.
 func (a *app) release(ctx context.Context, c *client.Client, result error) error {
 	limit := a.timeout
 	if a.offline || ctx.Err() != nil || unanswered(result) {

@@ -127,13 +127,12 @@ obeys them. An empty VALUE clears one.
              and FORKGUARD_EVIDENCE set; its output goes to on-alarm.log in the home
   vouches    "no" to accept nobody's word, and replay all history on this device
   leases     "no" to ask the servers for every read, and rely on no clock's rate
-  seal       by default ("always") no result is given out before it is sealed; "auto"
-             saves mounts and programs that round trip outside protected directories,
-             and gives up the proof of a fork in one exchange of notes: servers that
-             refuse the seal can serve old data for 2 seconds, and leave it "unproven"
+  seal       by default ("auto") a result takes one round trip, and a note proves any
+             fork; "always" also seals each result first, at a second round trip, so
+             that notes can show with no server that there was none
   sync       by default ("reads") the head of each read is forced to disk; with "saves"
-             and seal "auto", a power cut can forget the last second of reads, and the
-             servers can then serve older versions unnoticed
+             and seal "auto", a power cut can forget the last reads, and the servers
+             can then serve older versions unnoticed
   listen     the [HOST]:PORT at which long-running commands swap notes
   peers      colleagues' addresses to swap notes with, separated by commas
   moved      OLD=NEW addresses, separated by commas, of nodes that a restore has moved;
@@ -156,8 +155,8 @@ obeys them. An empty VALUE clears one.
 				return err
 			}
 			vouches := map[bool]string{false: "yes", true: "no"}[s.NoVouches]
-			sync := map[bool]string{false: "reads", true: "saves"}[s.SyncSaves]
-			seal := map[bool]string{false: "always", true: "auto"}[s.SealsLater()]
+			sync := map[bool]string{false: "reads", true: "saves"}[s.SyncSaves && (s.SealLater || s.SealFirst)]
+			seal := map[bool]string{false: "auto", true: "always"}[s.SealFirst]
 			leases := map[bool]string{false: "yes", true: "no"}[s.NoLeases]
 			var moves []string
 			for _, old := range slices.Sorted(maps.Keys(s.Moved)) {
@@ -185,6 +184,7 @@ func changeSetting(s *home.Settings, name, value string) (err error) {
 		s.NoLeases = value == "no"
 	case "sync":
 		s.SyncSaves = value == "saves"
+		s.SealLater = !s.SealFirst
 		if value != "reads" && value != "saves" && value != "" {
 			return usagef("sync is reads or saves")
 		}

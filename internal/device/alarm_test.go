@@ -97,7 +97,7 @@ func TestANoteThatIsUnprovenOutlastsARestart(t *testing.T) {
 	}
 	s.restart()
 	s.Order(nil)
-	if _, err := s.read(s.ctx, quickStat("f")); !errors.Is(err, ErrTampering) {
+	if _, err := s.read(s.ctx, leasedStat("f")); !errors.Is(err, ErrTampering) {
 		t.Errorf("a read on the other branch gave %v", err)
 	}
 }

@@ -53,7 +53,7 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 	d := a.device
 	var goal format.Checkpoint
 	renew := func() error {
-		_, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
+		_, err := d.Read(ctx, lateStat())
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		goal = d.verifier.Head

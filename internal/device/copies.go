@@ -33,6 +33,7 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 		pl.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}
 	pl.adjustYield(latest)
+	pl.supersededAt.Store(pl.verifier.Size())
 	pl.leaser.counterLostAt = time.Now()
 	if latest.Incarnation == pl.holder.incarnation && pl.holder.incarnation != 0 {
 		pl.holder.leaveHoldsToClone()
@@ -161,10 +162,9 @@ func (pl *pipeline) yield() {
 	})
 }
 
-// yieldsToCopy reports whether a seal should leave the counter to another copy. One that
-// is due by the clock does not, nor one that a note needs.
+// yieldsToCopy reports whether a seal should leave the counter to another copy.
 func (pl *pipeline) yieldsToCopy() bool {
-	return pl.yielding && pl.gate.noting == 0 && time.Since(pl.gate.unsealedSince) < pl.gate.sealAfter
+	return pl.yielding && pl.sealer.canWait()
 }
 
 // adjustYield shortens the next pause if the last let the other copy finish

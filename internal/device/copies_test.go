@@ -287,7 +287,7 @@ func TestTheJournalForgetsWhatLeavesTheTableOfCopies(t *testing.T) {
 // Each read is sealed, so a copy that only reads uses up counters too.
 func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 	s := newStage(t)
-	s.serve(func() { fx.Must(s.bob.Read(s.ctx, quickStat("f"))) })
+	s.serve(func() { fx.Must(s.bob.Read(s.ctx, leasedStat("f"))) })
 	s.locked(func(d *Device) {
 		d.pipeline.yieldFor = maxYield
 		d.pipeline.yield()
@@ -297,13 +297,13 @@ func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 		if err := d.gate.markFinished(); err != nil {
 			t.Fatal(err)
 		}
-		d.gate.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
-		d.gate.sealSoon()
+		d.sealer.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
+		d.sealer.sealSoon()
 		if d.verifier.Sealed() || len(d.pipeline.inFlight) > 0 {
 			t.Error("the device seals while it yields")
 		}
-		d.gate.unsealedSince = time.Now().Add(-d.gate.sealAfter)
-		d.gate.sealSoon()
+		d.sealer.unsealedSince = time.Now().Add(-d.sealer.sealAfter)
+		d.sealer.sealSoon()
 		if len(d.pipeline.inFlight) == 0 {
 			t.Error("the device holds back a seal that is due")
 		}

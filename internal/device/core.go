@@ -50,6 +50,8 @@ type core struct {
 	pipeline pipeline
 	lane     serialLane
 	gate     gate
+	sealer   sealer
+	releaser releaser
 	holder   holder
 	leaser   leaser
 	spots    spotChecker
@@ -64,6 +66,8 @@ func newDevice(config Config) *Device {
 	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1)}
 	c.lane = serialLane{core: c}
 	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
+	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
+	c.releaser = releaser{core: c}
 	c.holder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
 	c.leaser = leaser{core: c}
 	c.spots = spotChecker{core: c}
@@ -90,6 +94,25 @@ func (d *core) await(ctx context.Context, done func() bool) error {
 		d.mu.Lock()
 	}
 	return d.fatal
+}
+
+// awaitOrFail is await for what the servers must bring about. It gives up when all callers are given up on.
+func (d *core) awaitOrFail(ctx context.Context, done func() bool) error {
+	failed := d.failAllCount
+	isDone := false
+	err := d.await(ctx, func() bool {
+		if d.failAllCount == failed {
+			isDone = done()
+		}
+		if !isDone && d.session.outstanding() {
+			d.session.expectReply(time.Now()) // it may be an earlier run's
+		}
+		return isDone || d.failAllCount != failed
+	})
+	if err == nil && !isDone {
+		return d.failAllErr
+	}
+	return err
 }
 
 func (d *core) wakeWaiters() {
@@ -150,15 +173,10 @@ func (d *core) onTimer() {
 	if d.journal.failed() && d.repairJournal() != nil {
 		return
 	}
-	if !d.gate.unsealedSince.IsZero() {
-		if due := d.gate.unsealedSince.Add(d.gate.sealAfter); now.Before(due) {
-			d.armTimer(due)
-		} else {
-			d.gate.sealSoon()
-		}
-	}
+	d.sealer.sealIfDue(now)
+	d.releaser.releaseIfDue(now)
 	if !d.unsynced.IsZero() {
-		if due := d.unsynced.Add(syncEvery * 9 / 10); now.Before(due) {
+		if due := d.unsynced.Add(syncEvery); now.Before(due) {
 			d.armTimer(due)
 			return
 		}

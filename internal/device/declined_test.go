@@ -32,7 +32,7 @@ func nextRequest(conn *wire.Conn) (s format.Structure, reads []wire.ReadOptions)
 
 func TestWhatABusyNodeDeclinesIsSentAgainOnTheSameSession(t *testing.T) {
 	s := newStage(t)
-	go s.bob.Read(s.ctx, quickStat("f"))
+	go s.bob.Read(s.ctx, leasedStat("f"))
 	conn := s.acceptSession()
 	read, options := nextRequest(conn)
 	conn.Send(wire.KindBusy, &wire.Declined{Reads: []uint64{options[0].ID, 99}})

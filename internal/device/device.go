@@ -1,5 +1,5 @@
 // Package device runs one device's side of the protocol: it keeps the journal,
-// talks to a node and fails over, seals on time, vouches when asked, and holds
+// talks to a node and fails over, ends its pins, vouches when asked, and holds
 // alarms. What to accept is left to package verify, and names and contents
 // reach it already encrypted.
 package device
@@ -45,11 +45,11 @@ type Config struct {
 
 	Endpoint *wire.Endpoint
 	Window   int // updates in flight; the default is 64
-	// For the gains and risks of these three, see NoVouches in client.Options, and SealLater and SyncSaves in
+	// For the gains and risks of these three, see NoVouches in client.Options, and SealFirst and SyncSaves in
 	// home.Settings.
-	NoVouches bool
-	SealLater bool // give out results up to two seconds before their seals; see sealfirst.go
-	SyncReads bool // with SealLater, force the head to disk before a read returns, and not within a second
+	NoVouches  bool
+	SealAlways bool // give out no result before its seal
+	SyncLater  bool // give out a read before its receipt is on disk
 	// NewLease is called, with the device's mutex held, for each lease that is granted.
 	// The lease is released only once onEnd has returned. Nil turns leases off.
 	NewLease   func(*Hold) (value any, onEnd func(lost bool))
@@ -135,15 +135,15 @@ func Open(c Config) (*Device, error) {
 	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
 	d.timer = time.AfterFunc(time.Hour, d.onTimer)
 	d.gate.updateAged(time.Now())
-	d.gate.sealAfter = drawSealAfter()
 	d.reader.batcher.timer = time.AfterFunc(time.Hour, d.reader.sendReads)
 	d.reader.batcher.timer.Stop() // or it would keep a closed device in memory
 	for i, r := range unsettled {
 		d.pipeline.inFlight = append(d.pipeline.inFlight, &signedOp{op: d.verifier.Pending[i], request: r, size: len(codec.Encode(r))})
 	}
 	d.reader.inherited.Store(len(unsettled) > 0)
-	if !d.verifier.Sealed() {
-		d.gate.unsealedSince = time.Now().Add(-sealOverdue)
+	if !d.verifier.Sealed() && d.verifier.Receipt == nil {
+		d.sealer.unpinned = true
+		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
 	}
 	d.policyChanged()
 	return d, nil
@@ -297,16 +297,18 @@ func nonce() (n [16]byte) {
 	return n
 }
 
-// Close waits for updates under way, releases its holds and seals, as long as ctx allows, and stops.
+// Close waits for updates under way, releases its holds and seals if that is due, as long as ctx allows. Then it ends its pins and stops.
 // What is unsettled stays in the journal for the next time.
 func (d *Device) Close(ctx context.Context) error {
 	d.mu.Lock()
 	var err error
 	if d.fatal == nil {
-		if err = d.holder.releaseAll(ctx); err == nil {
-			err = d.gate.sealAll(ctx)
+		err = d.holder.releaseAll(ctx)
+		if err == nil && (d.gate.sealsFirst(ctx) || d.sealer.needsDate()) {
+			err = d.sealer.sealAll(ctx)
 		}
 		d.spots.awaitPicks(ctx)
+		d.releaser.releaseOnExit()
 		if d.fatal == nil {
 			err = cmp.Or(err, d.journalProgress())
 		}

@@ -21,8 +21,7 @@ func (d *Device) Find(ctx context.Context, q wire.Find) (*wire.Found, error) {
 // the path was its only one, and the epoch's changes leave it none.
 func (d *Device) ConfirmRemoval(ctx context.Context, id format.Stamp, path format.Path, epoch uint64) (bool, error) {
 	if epoch >= d.head().Size {
-		// A quick read may leave the head where it is.
-		if _, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil || epoch >= d.head().Size {
+		if _, err := d.Read(ctx, lateStat()); err != nil || epoch >= d.head().Size {
 			return false, err
 		}
 	}

@@ -164,6 +164,9 @@ func (s Scan) advance() {
 
 // Trace finds what last changed a path as of a size.
 func (d *Device) Trace(ctx context.Context, at uint64, path format.Path, scan Scan) (*TraceStep, error) {
+	if err := d.gate.finishPast(ctx, at); err != nil {
+		return nil, err
+	}
 	head := d.head()
 	var (
 		step *TraceStep
@@ -219,6 +222,9 @@ func (hi *history) checkStatesOnChain(ctx context.Context, p *state.Policy, path
 // Records visits the epochs between two sizes that have not expired, newest
 // first, until visit fails.
 func (d *Device) Records(ctx context.Context, from, to uint64, visit func(*proof.Record) error) error {
+	if err := d.gate.finishPast(ctx, to); err != nil {
+		return err
+	}
 	for head := d.head(); from < to; {
 		r, err := callArchive(ctx, &d.history, wire.CallRecords, &wire.Records{Range: wire.Range{From: from, To: to}, Head: head.Size}, func(r *proof.Records) error {
 			err := verify.Records(r, head, from, to)
@@ -249,6 +255,9 @@ type DiffPage struct {
 
 // Differences returns those in a directory that come after a tag.
 func (d *Device) Differences(ctx context.Context, at [2]uint64, dir format.Path, after *format.Tag) (*DiffPage, error) {
+	if err := d.gate.finishPast(ctx, max(at[0], at[1])); err != nil {
+		return nil, err
+	}
 	head, out := d.head(), new(DiffPage)
 	_, err := callArchive(ctx, &d.history, wire.CallCompare, &wire.Compare{At: at, Head: head.Size, Dir: dir, After: after}, func(c *proof.Comparison) (err error) {
 		if out.Policies, err = d.history.policiesOf(ctx, &c[0], &c[1]); err == nil {

@@ -12,7 +12,7 @@ import (
 	"forkguard.dev/forkguard/internal/sys/elapsed"
 )
 
-var statFile = ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: fx.Path("d/f")}}, Quick: true}
+var statFile = ReadRequest{Queries: []format.Query{{Kind: format.Stat, Path: fx.Path("d/f")}}, Leased: true}
 
 // leasedStage is one on which Bob has a lease on d, and d/f in his cache. The lease
 // is given an hour, so that no test depends on the machine's speed.
@@ -215,7 +215,7 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 
 func TestTheCacheWaitsForAnOverdueSeal(t *testing.T) {
 	s, _ := leasedStage(t)
-	s.settle(func() { s.bob.gate.unsealedSince = time.Now().Add(-sealOverdue) })
+	s.settle(func() { s.bob.sealer.unsealedSince = time.Now().Add(-sealOverdue) })
 	if s.cached() {
 		t.Error("the cache answers")
 	}
@@ -239,7 +239,7 @@ func TestAnUpdateThatTheCacheHasBeenShownIsNotMadeOnItAgain(t *testing.T) {
 	}
 	fx.Must(s.wait(pending))
 	s.serve(func() {
-		r := fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: moved.Queries[:1], Quick: true}))
+		r := fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: moved.Queries[:1], Leased: true}))
 		if size := r.Found[0].Entry.Content.Size; size != 1 {
 			t.Errorf("the file that was moved has %d bytes", size)
 		}

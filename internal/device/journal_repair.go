@@ -78,12 +78,28 @@ func (d *core) tryWrite(e journalEntry) error {
 	if err := d.journal.write(e, &d.verifier.DurableState, d.pipeline.inFlight); err != nil {
 		return err
 	}
-	if d.unrecorded = false; d.unsynced.IsZero() {
+	d.unrecorded = false
+	if d.config.SyncLater && d.unsynced.IsZero() {
 		d.unsynced = time.Now()
-		d.armTimer(d.unsynced.Add(syncEvery * 9 / 10))
+		d.armTimer(d.unsynced.Add(syncEvery))
 	}
 	if repairing {
 		d.pipeline.push()
 	}
 	return nil
+}
+
+// syncEvery is how long a head stays unsynced with Config.SyncLater. Its pins last that long too.
+const syncEvery = 100 * time.Millisecond
+
+// syncJournal forces all that has been written to disk. The mutex is held before and after.
+func (d *core) syncJournal() error {
+	if err := d.repairJournal(); err != nil {
+		return err
+	}
+	d.mu.Unlock()
+	err := d.journal.sync()
+	d.mu.Lock()
+	d.leaser.ahead.markBusy(time.Now()) // the caller has been waiting, and not pausing
+	return d.journalFailed(err)
 }

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -32,26 +33,37 @@ func newMarker() []byte {
 type replay struct {
 	memory    *verify.DurableState
 	unsettled []*wire.Request
+	version   uint8
+
+	synced   verify.Progress // of the last entry that a sync mark covers
+	unsynced []endedEntry
+}
+
+type endedEntry struct {
+	progress *verify.Progress
+	end      uint64 // in the file
 }
 
 // replayJournal applies the entries up to the first bad record.
-func replayJournal(data []byte, m *verify.DurableState) (unsettled []*wire.Request, err error) {
+func replayJournal(data []byte, m *verify.DurableState) (r replay, err error) {
 	body, rest := cutRecord(data)
 	if body == nil { // the file gets its name only once this record is on disk
-		return nil, errChecksum
+		return r, errChecksum
 	}
 	var first journalEntry
 	if err := codec.Decode(bytes.Clone(body), &first); err != nil {
-		return nil, err
+		return r, err
 	}
-	r := replay{memory: m}
-	r.apply(&first)
+	r = replay{memory: m, version: first.Version, unsynced: []endedEntry{{&first.Progress, uint64(len(data) - len(rest))}}}
+	if err := r.apply(&first); err != nil {
+		return r, err
+	}
 	if first.Version == 1 {
 		err = r.applyVersion1(rest)
 	} else {
 		err = r.applyAdditions(rest, len(data), first.Marker)
 	}
-	return r.unsettled, err
+	return r, err
 }
 
 // applyAdditions is given what follows the first record in a file of some size.
@@ -69,7 +81,14 @@ func (r *replay) applyAdditions(data []byte, fileSize int, marker []byte) error 
 			return err
 		}
 		if a.Entry != nil {
-			r.apply(a.Entry)
+			if err := r.apply(a.Entry); err != nil {
+				return err
+			}
+			r.unsynced = append(r.unsynced, endedEntry{&a.Entry.Progress, uint64(fileSize - len(rest))})
+		}
+		for len(r.unsynced) > 0 && r.unsynced[0].end <= a.Synced {
+			r.synced = *r.unsynced[0].progress
+			r.unsynced = r.unsynced[1:]
 		}
 		data = rest
 	}
@@ -103,7 +122,9 @@ func (r *replay) applyVersion1(data []byte) error {
 		if e == nil {
 			break
 		}
-		r.apply(e)
+		if err := r.apply(e); err != nil {
+			return err
+		}
 		data = rest
 	}
 	for i := range data {
@@ -126,7 +147,7 @@ func cutVersion1(data []byte) (e *journalEntry, rest []byte) {
 	return e, rest
 }
 
-func (r *replay) apply(e *journalEntry) {
+func (r *replay) apply(e *journalEntry) (err error) {
 	m := r.memory
 	m.Progress = e.Progress
 	m.Copied = e.Copied
@@ -137,6 +158,15 @@ func (r *replay) apply(e *journalEntry) {
 	m.Landmarks = m.Landmarks.With(e.Landmarks...)
 	if e.Vector != nil {
 		m.VectorCheckpoint = *e.Vector
+	}
+	if e.Rise != nil {
+		m.VectorCheckpoint.Checkpoint = *cmp.Or(e.Rise.At, &m.Head)
+		if m.VectorCheckpoint.Vector, err = m.VectorCheckpoint.Vector.Plus(e.Rise.Delta); err != nil {
+			return err
+		}
+	}
+	if m.Window, err = m.Window.Plus(&e.Window); err != nil {
+		return err
 	}
 	if e.Copies != nil {
 		m.Copies = *e.Copies
@@ -149,4 +179,5 @@ func (r *replay) apply(e *journalEntry) {
 	for i := range e.Signed {
 		r.unsettled = append(r.unsettled, &e.Signed[i])
 	}
+	return nil
 }

@@ -33,7 +33,7 @@ func newTreeStage(t *testing.T) *treeStage {
 	s.serve(func() { s.lease, _, _ = s.bob.AcquireExclusiveLease(s.ctx, fx.Path("top/dir"), team.Policy.KeyVersion) })
 	s.stopClock()
 	for _, path := range []string{"top/dir/sub/deep", "top/dir/sub/linked", "top/dir/file", "top/dir/new", "top/dir/sub"} {
-		fx.Must(s.read(s.ctx, quickStat(path)))
+		fx.Must(s.read(s.ctx, leasedStat(path)))
 	}
 	s.stopClock()
 	return s
@@ -44,7 +44,7 @@ func newTreeStage(t *testing.T) *treeStage {
 func (s *treeStage) stopClock() {
 	s.settle(func() {
 		s.bob.holder.extend(elapsed.Now() + time.Hour)
-		s.bob.gate.unsealedSince = time.Now().Add(time.Hour)
+		s.bob.sealer.unsealedSince = time.Now().Add(time.Hour)
 		s.lease.used = elapsed.Now() + time.Hour
 	})
 }
@@ -69,8 +69,8 @@ func TestNothingIsAnsweredFromTheCacheThatCouldNotFinish(t *testing.T) {
 		"the term is over":          func(_ *Device, h *Hold) { h.until.Store(int64(elapsed.Now())) },
 		"the lease is recalled":     func(d *Device, h *Hold) { d.leaser.recalled([]format.HoldID{h.id()}) },
 		"the cache is behind":       func(_ *Device, h *Hold) { h.current = false },
-		"a seal is overdue":         func(d *Device, _ *Hold) { d.gate.unsealedSince = time.Now().Add(-sealOverdue) },
-		"a note is being made":      func(d *Device, _ *Hold) { d.gate.noting++ },
+		"a seal is overdue":         func(d *Device, _ *Hold) { d.sealer.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a note is being made":      func(d *Device, _ *Hold) { d.sealer.noting++ },
 		"a spot check is overdue":   func(d *Device, _ *Hold) { d.spots.picks = picks{new(pick)} },
 		"a colleague's note waits":  func(d *Device, _ *Hold) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"another's hold was broken": func(d *Device, _ *Hold) { d.verifier.Head.Header.UnconfirmedAged = d.verifier.Size() + 1 },
@@ -139,7 +139,7 @@ func TestACacheThatMissedAnUpdateIsNotRevivedByTheNext(t *testing.T) {
 	s := newTreeStage(t)
 	s.wantSaved(s.submit(fx.Move("top/outside", "top/dir/new")))
 	s.wantSaved(s.submit(fx.Write("top/dir/file", 2)))
-	if r := fx.Must(s.read(s.ctx, quickStat("top/dir/new"))); r.Found[0].Status != format.OK {
+	if r := fx.Must(s.read(s.ctx, leasedStat("top/dir/new"))); r.Found[0].Status != format.OK {
 		t.Errorf("the file that was moved in is %q", r.Found[0].Status)
 	}
 }
@@ -161,8 +161,8 @@ func TestOnlyTrueDirectoriesAreGivenAsAncestors(t *testing.T) {
 
 func TestOnlyAPlainQuickReadComesFromTheCache(t *testing.T) {
 	s := newTreeStage(t)
-	quick := quickStat("top/dir/file")
-	two := ReadRequest{Quick: true, Queries: slices.Repeat(quick.Queries, 2)}
+	quick := leasedStat("top/dir/file")
+	two := ReadRequest{Leased: true, Queries: slices.Repeat(quick.Queries, 2)}
 	fx.Must(s.read(s.ctx, quick))
 	before := s.bob.Status().LeasedReads
 	fx.Must(s.read(s.ctx, ReadRequest{Queries: quick.Queries}))
@@ -176,9 +176,9 @@ func TestOnlyAPlainQuickReadComesFromTheCache(t *testing.T) {
 func TestALockIsNoLease(t *testing.T) {
 	s := newTreeStage(t)
 	lock := s.takeRootLock()
-	fx.Must(s.read(s.ctx, quickStat("top/outside")))
+	fx.Must(s.read(s.ctx, leasedStat("top/outside")))
 	s.save(fx.Write("top/outside", 2))
-	if r := fx.Must(s.read(s.ctx, quickStat("top/outside"))); r.Lease != nil || r.Found[0].Entry.Content.Size != 2 {
+	if r := fx.Must(s.read(s.ctx, leasedStat("top/outside"))); r.Lease != nil || r.Found[0].Entry.Content.Size != 2 {
 		t.Errorf("under a lock on the root, the file has %d bytes", r.Found[0].Entry.Content.Size)
 	}
 	s.locked(func(d *Device) { d.leaser.recalled([]format.HoldID{lock.id()}) })

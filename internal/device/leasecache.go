@@ -41,16 +41,18 @@ func underPlaceholders(path format.Path, leaf *merkle.Node) *merkle.Node {
 	return merkle.Overlay(nil, path, leaf, placeholderDir)
 }
 
-// readLeased answers a quick read of one query: from the cache if it can, and
+// readLeased answers a read of one query: from the cache if it can, and
 // otherwise in a way that fills the cache.
 func (ls *leaser) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, error) {
 	ls.mu.Lock()
 	reading, more := ls.lookUpLeased(&r.Queries[0])
-	ls.mu.Unlock()
 	if reading != nil {
+		defer ls.mu.Unlock()
 		ls.leasedReads.Add(1)
-		return reading, ls.finishCached(ctx, reading.Lease)
+		// The lease's term has passed the gate, but what has come into the cache since may not have.
+		return reading, ls.gate.finishAt(ctx, reading.Lease.changed)
 	}
+	ls.mu.Unlock()
 	r.Queries = append(r.Queries[:1:1], more...)
 	reading, err := ls.reader.readFresh(ctx, r)
 	if errors.Is(err, state.ErrTooLarge) && len(more) > 0 { // the caller asked for none of those
@@ -61,22 +63,6 @@ func (ls *leaser) readLeased(ctx context.Context, r ReadRequest) (*ReadResult, e
 		reading.Found = reading.Found[:1]
 	}
 	return reading, err
-}
-
-// finishCached is called before an answer from the cache is given out. The lease's
-// term is sealed already, but what the device itself has changed under it may not be.
-func (ls *leaser) finishCached(ctx context.Context, h *Hold) error {
-	if ls.config.SealLater {
-		return ls.gate.syncRead()
-	}
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	return ls.gate.sealSize(ctx, h.changed)
-}
-
-// cacheIsSealed reports whether an answer from a lease's cache needs no further seal.
-func (ls *leaser) cacheIsSealed(h *Hold) bool {
-	return ls.config.SealLater || h.changed <= ls.gate.coveredOnDisk
 }
 
 // lookUpLeased answers a query from the cache. If it cannot, it may say what else to ask.
@@ -91,7 +77,7 @@ func (ls *leaser) lookUpLeased(q *format.Query) (reading *ReadResult, more []for
 	if !h.current {
 		return nil, h.queriesAbove(q.Path)
 	}
-	if !ls.mayAnswerAlone() || ls.mayBeChanging(h, q.Path, true) {
+	if !ls.gate.isOpen() || ls.mayBeChanging(h, q.Path, true) {
 		return nil, nil
 	}
 	if len(q.Path) == 0 { // the root's link count is in the registry, which is not cached
@@ -124,12 +110,12 @@ func (ls *leaser) answerFromCache(h *Hold, q *format.Query) *ReadResult {
 	var w merkle.Walk
 	s := state.State{Files: h.files, Policy: ls.verifier.Policy}
 	found := s.Query(&w, q)
-	// Like any other read, this one must later be covered by a seal.
+	// Like any other read, this one leaves the device unsealed.
 	if w.Err() != nil || ls.gate.markFinished() != nil {
 		return nil
 	}
 	h.hits++
-	return &ReadResult{Size: ls.verifier.Size(), Policy: ls.verifier.Policy, Found: []state.Answer{found}, Lease: h}
+	return &ReadResult{Size: ls.verifier.Base(), Policy: ls.verifier.Policy, Found: []state.Answer{found}, Lease: h}
 }
 
 // queriesAhead lists a directory that has had its first miss, and perhaps its siblings.
@@ -174,11 +160,6 @@ func (h *Hold) deepestKnown(dir format.Path) format.Path {
 		n = leaf.Children()
 	}
 	return dir
-}
-
-// mayAnswerAlone reports whether an operation could finish without a server.
-func (ls *leaser) mayAnswerAlone() bool {
-	return ls.fatal == nil && ls.gate.mayFinish() && len(ls.verifier.PendingNotes) == 0 && ls.gate.unconfirmedAged() == 0
 }
 
 // mayBeChanging reports whether an update of the device's own, whose outcome it does not
@@ -235,13 +216,13 @@ func (ls *leaser) countMiss(dir format.Path) int {
 }
 
 // cacheWitness adds the witness of an accepted reply to the leases that its reads were in.
-func (ls *leaser) cacheWitness(results []verify.ReadResult, files *merkle.Node) {
+func (ls *leaser) cacheWitness(accepted *verify.Accepted) {
 	if ls.leases.Load() == 0 {
 		return
 	}
 	var leases []*Hold
 	now := elapsed.Now()
-	for _, result := range results {
+	for _, result := range accepted.Reads {
 		call := ls.reader.reads[result.ID]
 		h := ls.leaseOver(call.queries[0].Path, now)
 		if h == nil || result.TooLarge {
@@ -257,7 +238,7 @@ func (ls *leaser) cacheWitness(results []verify.ReadResult, files *merkle.Node) 
 		return
 	}
 	for _, h := range leases {
-		ls.graft(h, files)
+		ls.graft(h, accepted.Files, accepted.At.Size)
 	}
 	ls.trimCache()
 }
@@ -279,7 +260,7 @@ func (ls *leaser) cacheListings(h *Hold, queries []format.Query, found []state.A
 	}
 }
 
-func (ls *leaser) graft(h *Hold, files *merkle.Node) {
+func (ls *leaser) graft(h *Hold, files *merkle.Node, size uint64) {
 	shown := merkle.Older(files, h.Path)
 	if len(h.Path) > 0 && (shown == nil || !shown.IsDir()) {
 		h.current = false
@@ -287,10 +268,10 @@ func (ls *leaser) graft(h *Hold, files *merkle.Node) {
 	}
 	known := merkle.Older(h.files, h.Path)
 	if !h.current || shown.Hash() != known.Hash() {
-		h.changed = ls.verifier.Size()
+		h.changed = size
 	}
 	h.files = underPlaceholders(h.Path, merkle.Graft(shown, known, &ls.cacheBytes))
-	h.size = ls.verifier.Size()
+	h.size = size
 	h.current = true
 }
 
@@ -351,7 +332,7 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 	now := elapsed.Now()
 	for _, h := range d.holder.holds {
 		related := path.Within(h.Path) || h.Path.Within(path)
-		if !related || !h.serving(now) || !d.leaser.cacheIsSealed(h) || !d.leaser.mayAnswerAlone() || d.leaser.mayBeChanging(h, path, false) {
+		if !related || !h.serving(now) || !d.leaser.cacheIsSealed(h) || !d.gate.isOpen() || d.leaser.mayBeChanging(h, path, false) {
 			continue
 		}
 		if reading := d.leaser.cachedDir(h, path); reading != nil {
@@ -381,13 +362,5 @@ func (ls *leaser) cachedDir(h *Hold, path format.Path) *ReadResult {
 	if entry.Kind != format.Dir || ls.gate.markFinished() != nil {
 		return nil
 	}
-	return &ReadResult{Size: ls.verifier.Size(), Policy: ls.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
-}
-
-// syncRead forces the head to disk before an unsealed read returns, if the device is set to.
-func (g *gate) syncRead() error {
-	if g.config.SealLater && g.config.SyncReads {
-		return g.journal.sync()
-	}
-	return nil
+	return &ReadResult{Size: ls.verifier.Base(), Policy: ls.verifier.Policy, Found: []state.Answer{{Entry: entry}}, Lease: h}
 }

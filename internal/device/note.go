@@ -109,7 +109,7 @@ func parseNote(text string, layout func(*verify.Note, *codec.Coder)) (*verify.No
 func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.gate.sealAll(ctx) // if that fails, the note says so
+	d.sealer.sealAll(ctx) // if that fails, the note says so
 	d.evidence.traceSuccession()
 	return FormatNote(d.verifier.Note(d.config.FS))
 }
@@ -174,7 +174,7 @@ func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdi
 	defer d.mu.Unlock()
 	d.evidence.traceSuccession()
 	verdict, err := d.verifier.Compare(d.config.FS, theirs)
-	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.gate.sealAll(ctx) == nil {
+	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.sealer.sealAll(ctx) == nil {
 		d.evidence.traceSuccession()
 		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
@@ -217,7 +217,7 @@ func (d *Device) prove(ctx context.Context) (verify.Verdict, error) {
 	if err == nil {
 		d.mu.Lock()
 		// Unsealed, this device may itself rest on a head that is false.
-		if err = d.gate.sealAll(ctx); err == nil {
+		if err = d.sealer.sealAll(ctx); err == nil {
 			err = d.gate.confirmPendingNotes(ctx)
 		}
 		d.mu.Unlock()
@@ -254,7 +254,7 @@ func (g *gate) confirmPendingNote(ctx context.Context) error {
 	size := floor.Header.Number + 1
 	// One seal at a time, or each note in an outage would add to the journal.
 	isSeal := func(f *signedOp) bool { return f.op.Op == format.OpSeal }
-	if err := g.awaitSeals(ctx, func() bool {
+	if err := g.sealer.awaitSeals(ctx, func() bool {
 		return g.verifier.VectorCheckpoint.Size() >= size || !g.lane.reserving && !slices.ContainsFunc(g.pipeline.inFlight, isSeal)
 	}); err != nil {
 		return err
@@ -263,7 +263,7 @@ func (g *gate) confirmPendingNote(ctx context.Context) error {
 		// A new seal brings a fresh head, and its vector.
 		f, err := g.pipeline.signCounted(format.Structure{Op: format.OpSeal}, &Draft{})
 		if err == nil {
-			err = g.awaitSeals(ctx, func() bool { return f.settled })
+			err = g.sealer.awaitSeals(ctx, func() bool { return f.settled })
 		}
 		if err != nil || f.saved.Size == 0 {
 			return err

@@ -23,7 +23,7 @@ func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
 	s.bob.gate.confirmingNotes.acquire(s.ctx) // so that the read's caller is slower than the second reply
 	read := make(chan *ReadResult, 1)
 	go func() {
-		r, _ := s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Path: fx.Path("f")}}, Quick: true})
+		r, _ := s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Path: fx.Path("f")}}, Leased: true})
 		read <- r
 	}()
 	id, op := s.awaitRead()

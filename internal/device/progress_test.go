@@ -49,7 +49,7 @@ func TestANodeIsBelievedToBeCheckingOnlyAsLongAsTheBlocksNeed(t *testing.T) {
 // dated an hour ago, and the servers show him those. --timeout runs from the last verified progress.
 func TestBackdatedSealsCannotPutOffATimeoutForEver(t *testing.T) {
 	s := newStage(t)
-	go s.bob.Read(s.ctx, quickStat(""))
+	go s.bob.Read(s.ctx, leasedStat(""))
 	s.awaitRead()
 	const rounds = 1000
 	for range rounds {

@@ -24,7 +24,7 @@ func (sl *serialLane) queueForTurn(p *PendingUpdate, r *dryRunResult) error {
 		return nil
 	}
 	sl.mu.Lock()
-	sl.gate.endDryRun() // so that no seal waits for the queue
+	sl.sealer.endDryRun() // so that no seal waits for the queue
 	sl.mu.Unlock()
 	switch {
 	case place < 0 && len(r.queue) == 0 && p.racesLost < racesBeforeQueueing:
@@ -59,7 +59,7 @@ func (sl *serialLane) leaveQueue(p *PendingUpdate) {
 func (sl *serialLane) moveInQueue(p *PendingUpdate, move format.QueueMove) error {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
-	sl.gate.endDryRun()
+	sl.sealer.endDryRun()
 	if sl.fatal != nil {
 		return sl.fatal
 	}

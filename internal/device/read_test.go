@@ -19,8 +19,8 @@ import (
 func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 	for name, spoil := range map[string]func(*Device){
 		"nothing":              func(*Device) {},
-		"a seal is overdue":    func(d *Device) { d.gate.unsealedSince = time.Now().Add(-sealOverdue) },
-		"a note is being made": func(d *Device) { d.gate.noting++ },
+		"a seal is overdue":    func(d *Device) { d.sealer.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a note is being made": func(d *Device) { d.sealer.noting++ },
 		"a pick is overdue":    func(d *Device) { d.spots.picks = picks{new(pick)} },
 		"a note waits":         func(d *Device) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"the journal fails":    func(d *Device) { d.journal.dir = "/dev/null/home" },
@@ -28,7 +28,7 @@ func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 		s := newStage(t)
 		calls := make(chan *readCall, 1)
 		go func() {
-			call, _ := s.bob.reader.sendAndAwaitRead(s.ctx, ReadRequest{Queries: quickStat("").Queries})
+			call, _ := s.bob.reader.sendAndAwaitRead(s.ctx, ReadRequest{Queries: leasedStat("").Queries})
 			calls <- call
 		}()
 		_, op := s.awaitRead()
@@ -47,7 +47,7 @@ func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 	s.answer()
 	s.locked(func(d *Device) {
 		d.gate.markFinished()
-		d.gate.unsealedSince = time.Now().Add(-sealOverdue)
+		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
 		d.gate.markFinished()
 		if d.gate.mayFinish() {
 			t.Error("the seal is no longer overdue")
@@ -64,10 +64,10 @@ func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 		s := newStage(t)
 		s.bob.config.SealLater = true
 		s.bob.config.SyncReads = atOnce
-		s.bob.gate.sealAfter = time.Hour // a seal would force the journal too
-		fx.Must(s.read(s.ctx, quickStat("")))
+		s.bob.sealer.sealAfter = time.Hour // a seal would force the journal too
+		fx.Must(s.read(s.ctx, leasedStat("")))
 		s.Order(nil)
-		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: quickStat("").Queries}))
+		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: leasedStat("").Queries}))
 		synced := func(d *Device) bool {
 			d.journal.mu.Lock()
 			defer d.journal.mu.Unlock()
@@ -134,7 +134,7 @@ func TestOnlyTheBlockOfTheFileIsGivenWithARead(t *testing.T) {
 		s.save(write)
 		readings := make(chan *ReadResult, 1)
 		go func() {
-			readings <- fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: quickStat("f").Queries, Fetch: true}))
+			readings <- fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: leasedStat("f").Queries, Fetch: true}))
 		}()
 		id, op := s.awaitRead()
 		s.OrderOps(op)
@@ -185,7 +185,7 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		s.bob.reader.sendAndAwaitRead(s.ctx, quickStat(""))
+		s.bob.reader.sendAndAwaitRead(s.ctx, leasedStat(""))
 	}()
 	id, _ := s.awaitRead()
 	var call *readCall
@@ -209,7 +209,7 @@ func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
 	const reads = 200
 	s.locked(func(d *Device) { // so that they share structures
 		for range reads {
-			go d.reader.sendAndAwaitRead(s.ctx, quickStat("a/b/c"))
+			go d.reader.sendAndAwaitRead(s.ctx, leasedStat("a/b/c"))
 		}
 		for len(d.reader.readSlots) < reads {
 			time.Sleep(time.Millisecond)

@@ -1,6 +1,10 @@
 package device
 
-import "time"
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
 
 // Listing ahead is a bet. It pays for a caller that walks a tree and waits for each
 // answer in turn. For one that reads now and then it saves little, and many such devices
@@ -20,13 +24,13 @@ const (
 // readAheadCredit says whether a device may list ahead.
 type readAheadCredit struct {
 	entries int
-	busy    time.Time // when a read last began, or an answer last came
+	busy    atomic.Pointer[time.Time] // when a read last began or ended; it needs no mutex
 }
 
 // earn counts a read that began at the given time.
 func (c *readAheadCredit) earn(began time.Time) {
-	if c.entries > 0 && began.After(c.busy) {
-		lost := began.Sub(c.busy) / (pausePerRead / aheadPerRead)
+	if busy := cmp.Or(c.busy.Load(), new(time.Time)); c.entries > 0 && began.After(*busy) {
+		lost := began.Sub(*busy) / (pausePerRead / aheadPerRead)
 		c.entries -= int(min(lost, time.Duration(c.entries)))
 	}
 	c.entries = min(c.entries+aheadPerRead, maxAheadCredit)
@@ -35,8 +39,8 @@ func (c *readAheadCredit) earn(began time.Time) {
 
 // markBusy has the next pause begin no earlier than the given time.
 func (c *readAheadCredit) markBusy(at time.Time) {
-	if at.After(c.busy) {
-		c.busy = at
+	if busy := c.busy.Load(); busy == nil || at.After(*busy) {
+		c.busy.Store(&at)
 	}
 }
 

@@ -56,7 +56,7 @@ func TestAMissAfterAPauseListsNothingAhead(t *testing.T) {
 // On a slow disk, each read would otherwise lose more credit than it earns.
 func TestWaitingForASealToReachTheDiskIsNoPause(t *testing.T) {
 	s := newStage(t)
-	fx.Must(s.read(s.ctx, quickStat(""))) // the first write of a run replaces the journal, and needs its lock
+	fx.Must(s.read(s.ctx, leasedStat(""))) // the first write of a run replaces the journal, and needs its lock
 	s.bob.journal.syncing.Lock()
 	var synced time.Time
 	covered := s.bob.verifier.SealedSize
@@ -67,7 +67,7 @@ func TestWaitingForASealToReachTheDiskIsNoPause(t *testing.T) {
 		}
 		synced = time.Now()
 	}()
-	fx.Must(s.read(s.ctx, quickStat("")))
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	s.locked(func(d *Device) {
 		if d.leaser.ahead.busy.Before(synced) {
 			t.Errorf("%v of the wait count as a pause", synced.Sub(d.leaser.ahead.busy))

@@ -25,7 +25,7 @@ func TestAnInterruptedRecoveryNeverLeavesTheOldHistoryWithoutItsAlarm(t *testing
 	for _, stop := range []string{"evidence/" + picksFile, "evidence/" + alarmFile, amendmentsFile, journalFile} {
 		t.Run(stop, func(t *testing.T) {
 			s := newStage(t)
-			fx.Must(s.read(s.ctx, quickStat("")))
+			fx.Must(s.read(s.ctx, leasedStat("")))
 			s.raise("a false state")
 			dir := s.bob.config.Dir
 			next := s.successorAhead()

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"math"
@@ -8,7 +9,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
-	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 // journal/spot-checks.md gives the reasons for these numbers.
@@ -24,11 +25,12 @@ const (
 	// Epochs are picked in runs, which share a vector and a batch of signatures.
 	runLength = 32
 
-	// A census of busy devices lasts this long, and until this device's counter has
-	// risen by censusRise. It counts those whose counters rose by busyRise.
-	censusLength = 4 * time.Second
-	censusRise   = 3
-	busyRise     = 2
+	// A census of busy devices lasts this long, and until this device has had answers at censusBeats
+	// times that are beatEvery apart. It waits up to censusPatience for a tally of that time.
+	censusLength   = 4 * time.Second
+	censusBeats    = 3
+	beatEvery      = time.Second
+	censusPatience = 2 * time.Minute
 
 	// Jumps are added up until they are this long or this old, and then picked from.
 	drawEpochs = 4 * runLength
@@ -73,12 +75,13 @@ func (s *epochRange) skip() bool {
 type sampler struct {
 	chance float64 // 0 until the first census, so a short run of the program checks nothing
 
-	censusBegan  time.Time
-	censusVector format.Vector
-	rate         float64 // of structures, in a second of the last census
+	last      census
+	beats     int // since then
+	lastBeat  time.Time
+	epochRate float64 // in a second of the last census
 
-	// What has been replayed. Each census halves both, so their ratio is a recent one.
-	replayedBytes, replayedStructures float64
+	// What has been replayed. Each census halves them, so their ratios are recent ones.
+	replayedBytes, replayedStructures, replayedEpochs float64
 
 	undrawn  epochRange
 	drawn    time.Time
@@ -141,48 +144,72 @@ func (s *sampler) draw(ready []epochRange, now time.Time) []epochRange {
 	return ready
 }
 
-// count is given each fresh vector, and sets the chance by how many devices are
-// about as busy as this one. Only enrolled ones count, whatever the vector says.
-func (s *sampler) count(vector format.Vector, p *state.Policy, me format.DeviceID, now time.Time) {
-	rise := func(d format.DeviceID) uint32 { return vector.At(d.Slot()) - s.censusVector.At(d.Slot()) }
-	if s.censusVector != nil {
-		length := now.Sub(s.censusBegan)
-		if length < censusLength || rise(me) < censusRise {
-			return
-		}
-		var busy, structures float64
-		for i := range p.Devices {
-			d := &p.Devices[i]
-			structures += float64(rise(d.ID))
-			if !d.Revoked && rise(d.ID) >= busyRise {
-				busy++
-			}
-		}
-		s.rate = structures / length.Seconds()
-		s.chance = min(checksPerEpoch/busy, s.affordable(), 1)
-		s.replayedBytes /= 2
-		s.replayedStructures /= 2
+// A census is what a device knew at one moment of who was at work.
+type census struct {
+	at    time.Time
+	size  uint64 // of its newest head
+	tally uint64 // the size that seen is of
+	seen  format.Seen
+	since uint64 // the size at the census before, or 0
+}
+
+// count is told of each answer, and sets the chance by how many devices keep working, as this one does:
+// those that have signed a view of the time since the last census, and also had of the time before. That leaves out
+// most that ran one command and check nothing. Only enrolled ones count, whatever the tally says.
+func (s *sampler) count(c *verify.Client, now time.Time) {
+	this := census{at: now, size: c.Newest().Size(), tally: c.Window.Start(), seen: c.Window.Tally.Seen}
+	if s.last.at.IsZero() {
+		s.last = this
+		s.lastBeat = now
+		return
 	}
-	s.censusBegan = now
-	s.censusVector = vector
+	if now.Sub(s.lastBeat) >= beatEvery {
+		s.beats++
+		s.lastBeat = now
+	}
+	length := now.Sub(s.last.at)
+	if length < censusLength || s.beats < censusBeats {
+		return
+	}
+	s.epochRate = float64(this.size-s.last.size) / length.Seconds()
+	// A tally from early in the census would show nearly nobody, and all would check everything.
+	if this.tally < (s.last.size+this.size)/2 && length < censusPatience {
+		s.chance = cmp.Or(s.chance, min(checksPerEpoch/float64(len(c.Policy.Devices)), s.affordable(), 1))
+		return
+	}
+	busy := 1.0
+	for id, size := range this.seen.All() {
+		isColleague := id != c.Device && c.Policy.Device(id) != nil
+		if isColleague && size > s.last.size && s.last.seen.At(id) >= s.last.since {
+			busy++
+		}
+	}
+	s.chance = min(checksPerEpoch/busy, s.affordable(), 1)
+	s.replayedBytes /= 2
+	s.replayedStructures /= 2
+	s.replayedEpochs /= 2
+	this.since = s.last.size
+	s.last = this
+	s.beats = 0
 }
 
 // weigh is given the epochs that a check has replayed. One user can give a few
 // structures such witnesses that a device which tried to check them all would stall.
 func (s *sampler) weigh(epochs []proof.Epoch) {
 	s.replayedBytes += float64(replayBytes(epochs))
+	s.replayedEpochs += float64(len(epochs))
 	for i := range epochs {
-		s.replayedStructures += float64(len(epochs[i].Counted))
+		s.replayedStructures += float64(len(epochs[i].Counted) + len(epochs[i].Pins.Releases))
 	}
 	s.chance = min(s.chance, s.affordable())
 }
 
-// affordable returns the share of the history that the budgets allow for.
+// affordable returns the share of the history that the budgets allow for, if it is like what has been replayed.
 func (s *sampler) affordable() float64 {
-	share := structureBudget / s.rate
-	if s.replayedStructures >= 1 {
-		bytesEach := s.replayedBytes / s.replayedStructures
-		share = min(share, byteBudget/(bytesEach*s.rate))
+	if s.replayedEpochs == 0 {
+		return 1
 	}
+	seconds := s.replayedEpochs / s.epochRate
+	share := seconds * min(structureBudget/s.replayedStructures, byteBudget/s.replayedBytes)
 	return max(share, leastShare)
 }

@@ -15,7 +15,7 @@ import (
 func (s *stage) awaitSealWaiter() {
 	for waiting := false; !waiting && s.ctx.Err() == nil; runtime.Gosched() {
 		s.bob.mu.Lock()
-		waiting = s.bob.gate.sealWaiters > 0
+		waiting = s.bob.sealer.sealWaiters > 0
 		s.bob.mu.Unlock()
 	}
 }
@@ -23,7 +23,7 @@ func (s *stage) awaitSealWaiter() {
 // A link is rehearsed for one counter. If a reader's seal took it, the writer would start again.
 func TestAReaderWaitsForTheCounterThatALinkIsRehearsedFor(t *testing.T) {
 	s := newStage(t)
-	s.bob.gate.sealAfter = sealOverdue * 100 // so that the clock sends no seal on a slow machine
+	s.bob.sealer.sealAfter = sealOverdue * 100 // so that the clock sends no seal on a slow machine
 	s.save(fx.Do(format.MakeDir, "keys"))
 	s.amend(fx.Protect("keys", 1))
 	s.answer()
@@ -99,7 +99,7 @@ func TestNoResultIsGivenOutUntilItsSealIsOnDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
-			s.bob.gate.sealAfter = time.Hour // so that the clock sends no seal
+			s.bob.sealer.sealAfter = time.Hour // so that the clock sends no seal
 			var returned atomic.Bool
 			outcome := make(chan error, 1)
 			go func() {
@@ -108,7 +108,7 @@ func TestNoResultIsGivenOutUntilItsSealIsOnDisk(t *testing.T) {
 				outcome <- err
 			}()
 			s.answerFirstRequest(c.want == ErrNotSaved)
-			s.until("it returned or waited", func(d *Device) bool { return returned.Load() || d.gate.sealWaiters > 0 })
+			s.until("it returned or waited", func(d *Device) bool { return returned.Load() || d.sealer.sealWaiters > 0 })
 			if returned.Load() {
 				t.Fatalf("it returned %v with no seal", <-outcome)
 			}
@@ -141,7 +141,7 @@ func TestALockIsNotHeldUntilItsGrantIsSealed(t *testing.T) {
 	lock := s.bob.NewLock(format.FileLock, nil, 0, func() {})
 	_, outcome := s.take(lock, wholeFile)
 	s.answerFirstRequest(false)
-	s.until("it returned or waited", func(d *Device) bool { return len(outcome) > 0 || d.gate.sealWaiters > 0 })
+	s.until("it returned or waited", func(d *Device) bool { return len(outcome) > 0 || d.sealer.sealWaiters > 0 })
 	if len(outcome) > 0 || lock.Remaining() > 0 {
 		t.Fatal("the lock is held with no seal")
 	}
@@ -157,7 +157,7 @@ func TestARenewedLeaseServesOnlyOnceTheGrantIsSealed(t *testing.T) {
 	s, h := leasedStage(t)
 	s.OrderOps(s.awaitRenewal())
 	s.answer()
-	s.until("it served or waited", func(d *Device) bool { return h.Remaining() > 0 || d.gate.sealWaiters > 0 })
+	s.until("it served or waited", func(d *Device) bool { return h.Remaining() > 0 || d.sealer.sealWaiters > 0 })
 	if h.Remaining() > 0 || s.cached() {
 		t.Fatal("the lease serves with no seal")
 	}
@@ -167,7 +167,7 @@ func TestARenewedLeaseServesOnlyOnceTheGrantIsSealed(t *testing.T) {
 // The update may be void on another branch.
 func TestTheCacheShowsItsHoldersUpdateOnlyOnceThatIsSealed(t *testing.T) {
 	s, _ := leasedStage(t)
-	s.settle(func() { s.bob.gate.sealAfter = time.Hour })
+	s.settle(func() { s.bob.sealer.sealAfter = time.Hour })
 	if _, err := s.bob.Read(s.ended(), statFile); err != nil {
 		t.Fatal("with no server, the cache gave", err)
 	}

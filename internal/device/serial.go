@@ -66,7 +66,7 @@ func (sl *serialLane) runSerial() {
 			sl.mu.Unlock()
 			saved, err = sl.attempt(p)
 			sl.mu.Lock()
-			sl.gate.endDryRun()
+			sl.sealer.endDryRun()
 		}
 		if err != nil && sl.serialSigned && !errors.Is(err, ErrMayApply) {
 			err = fmt.Errorf("%w; %w", err, ErrMayApply)
@@ -111,7 +111,7 @@ func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 		}
 	}
 	sl.mu.Lock()
-	me, counter := sl.verifier.Device, sl.gate.beginRehearsal()
+	me, counter := sl.verifier.Device, sl.sealer.beginRehearsal()
 	sl.mu.Unlock()
 	s, rule := p.draft.structure(p.policy, sl.config.Clock()), protectedBy(p.policy, p.draft.Changes)
 	switch {
@@ -171,7 +171,7 @@ func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 func (sl *serialLane) signAndAwait(s format.Structure, p *PendingUpdate, counter uint32) (*signedOp, error) {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
-	sl.gate.endDryRun()
+	sl.sealer.endDryRun()
 	if sl.fatal != nil {
 		return nil, sl.fatal
 	}

@@ -132,7 +132,7 @@ func TestNoSealTakesTheCounterBetweenAnAnnouncementAndItsLink(t *testing.T) {
 		d.verifier.FinishedSize++
 		d.verifier.SealedSize = d.verifier.FinishedSize - 1
 		before := d.verifier.NextCounter()
-		d.gate.sealSoon()
+		d.sealer.sealSoon()
 		if d.verifier.NextCounter() != before {
 			t.Error("a seal took the link's counter")
 		}
@@ -224,7 +224,7 @@ func TestUpdatesInFlightAreBounded(t *testing.T) {
 // What a link signs depends on the counter of its update.
 func TestALinkIsRehearsedAgainIfASealTakesItsCounter(t *testing.T) {
 	s := protectedStage(t)
-	fx.Must(s.read(s.ctx, quickStat(""))) // so that the next read is the rehearsal
+	fx.Must(s.read(s.ctx, leasedStat(""))) // so that the next read is the rehearsal
 	writing := s.submit(fx.Write("keys/f", 1))
 	s.awaitRead()
 	s.locked(func(d *Device) { d.pipeline.signCounted(seal, new(Draft)) })

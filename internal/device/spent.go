@@ -76,7 +76,7 @@ func (d *Device) skipSpent(ctx context.Context, next *Device) error {
 				return err
 			}
 		}
-		if err := next.gate.awaitSeals(ctx, func() bool { return len(next.pipeline.inFlight) == 0 }); err != nil {
+		if err := next.sealer.awaitSeals(ctx, func() bool { return len(next.pipeline.inFlight) == 0 }); err != nil {
 			return err
 		}
 	}

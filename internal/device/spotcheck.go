@@ -137,8 +137,8 @@ func (sc *spotChecker) sample(before uint64, reply *proof.Reply, accepted *verif
 			sc.addPick(r, now)
 		}
 	}
-	if len(accepted.Saves) > 0 {
-		sc.sampler.count(sc.verifier.VectorCheckpoint.Vector, sc.verifier.Policy, sc.verifier.Device, now)
+	if len(accepted.Saves)+len(accepted.Reads) > 0 {
+		sc.sampler.count(&sc.verifier, now)
 	}
 }
 

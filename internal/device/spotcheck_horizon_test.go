@@ -42,7 +42,7 @@ func (s *stage) leadOver(forged format.Header) proof.HeaderProof {
 func TestAPickDoesNotExpireUnderAnotherPolicy(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)
-	fx.Must(s.read(s.ctx, quickStat("")))
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	settings := team.Policy.Settings
 	settings.Retention = 1
 	short := team.Amendment(team.Policy, alice, format.Edits{Settings: &settings}).At(format.Position{Epoch: 1})

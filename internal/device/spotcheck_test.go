@@ -97,7 +97,7 @@ func TestAWithheldPickStallsTheDeviceEvenAfterARestart(t *testing.T) {
 	}
 
 	shown.Store(true)
-	fx.Must(s.read(s.ctx, quickStat("")))
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	if checked := s.bob.Status().SpotChecked; checked != epochsToPick {
 		t.Errorf("a read finished when %d epochs had been replayed", checked)
 	}
@@ -112,7 +112,7 @@ func TestAPickDoesNotExpireOnTheServersWord(t *testing.T) {
 	s.withholdExcerpts(wire.ErrExpired)
 	s.jump()
 	s.makePicksOverdue()
-	if _, err := s.read(s.ctx, quickStat("")); !errors.Is(err, ErrTampering) || s.bob.Status().Alarm != nil {
+	if _, err := s.read(s.ctx, leasedStat("")); !errors.Is(err, ErrTampering) || s.bob.Status().Alarm != nil {
 		t.Errorf("a read gave %v", err)
 	}
 }

@@ -175,8 +175,8 @@ func (s *stage) read(ctx context.Context, r ReadRequest) (reading *ReadResult, e
 	return reading, err
 }
 
-func quickStat(path string) ReadRequest {
-	return ReadRequest{Quick: true, Queries: []format.Query{{Kind: format.Stat, Path: fx.Path(path)}}}
+func leasedStat(path string) ReadRequest {
+	return ReadRequest{Leased: true, Queries: []format.Query{{Kind: format.Stat, Path: fx.Path(path)}}}
 }
 
 // ended returns a context that has run out.

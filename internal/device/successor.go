@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
 
@@ -77,10 +76,10 @@ func startSuccessor(ctx context.Context, c Config, skippedTo uint64) (*Device, e
 
 // reachHead reads, since a successor that was kept may have nothing to seal.
 func (d *Device) reachHead(ctx context.Context) error {
-	if _, err := d.Read(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
+	if _, err := d.Read(ctx, lateStat()); err != nil {
 		return err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.gate.sealAll(ctx)
+	return d.sealer.sealAll(ctx)
 }

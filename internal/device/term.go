@@ -56,7 +56,7 @@ func (g *gate) askForHead() {
 	}
 	g.askingForHead = true
 	g.running.Go(func() {
-		g.reader.sendAndAwaitRead(g.ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}) // the device's own clock will do if this fails
+		g.reader.sendAndAwaitRead(g.ctx, lateStat()) // the device's own clock will do if this fails
 		sleep(g.ctx, askTermEvery)
 		g.mu.Lock()
 		defer g.mu.Unlock()

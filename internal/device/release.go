@@ -1,0 +1,102 @@
+package device
+
+import (
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/verify"
+)
+
+// releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.
+const releaseAfter = 300 * time.Millisecond
+
+// The releaser ends the device's pins, which all colleagues have to fetch, by signing a view beyond them. Like that of any
+// read, the view is a head that is on disk. No result waits for a release, and one that is lost is made up for on the next session.
+type releaser struct {
+	*core
+
+	receipt uint64    // the size of the last that was noted
+	dueAt   time.Time // or zero
+	passed  uint64    // the largest view in a release on this session, or in a counted structure that is settled
+	waiting bool      // one is due, and there is no session
+}
+
+// noteReceipt is called after each reply.
+func (r *releaser) noteReceipt(now time.Time) {
+	if receipt := r.verifier.Receipt; receipt != nil && receipt.Size() != r.receipt {
+		r.receipt = receipt.Size()
+		r.dueAt = now.Add(releaseAfter)
+		r.armTimer(r.dueAt)
+	}
+}
+
+// noteSession is called when one has begun.
+func (r *releaser) noteSession() {
+	r.passed = 0
+	if r.waiting {
+		r.waiting = false
+		r.release()
+	}
+}
+
+func (r *releaser) isNeeded() bool {
+	return r.enrolled && r.fatal == nil && r.verifier.HasPin() && r.verifier.Receipt.Size() > r.passed
+}
+
+func (r *releaser) releaseIfDue(now time.Time) {
+	if r.dueAt.IsZero() {
+		return
+	}
+	if now.Before(r.dueAt) {
+		r.armTimer(r.dueAt)
+		return
+	}
+	r.dueAt = time.Time{}
+	switch {
+	case !r.isNeeded() || len(r.holder.holds) > 0: // the next renewal will do
+	case r.session.conn != nil:
+		r.release()
+	default:
+		r.waiting = true
+		r.session.connectSoon()
+	}
+}
+
+// release puts the newest head on disk and signs past it, in the background. The mutex is held, and there is a session.
+func (r *releaser) release() (done <-chan struct{}) {
+	conn := r.session.conn
+	sent := make(chan struct{})
+	r.running.Go(func() {
+		defer close(sent)
+		if sign := r.signer(); sign != nil {
+			r.config.Stats.Releases.Add(1)
+			conn.Send(wire.KindRelease, &sign().Structure)
+		}
+	})
+	return sent
+}
+
+// signer returns nil if the journal fails.
+func (r *releaser) signer() func() *verify.Op {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.fatal != nil || r.journalProgress() != nil || r.syncJournal() != nil {
+		return nil
+	}
+	r.verifier.Stored = r.journal.stored().newest
+	r.passed = max(r.passed, r.verifier.Stored.Size)
+	return r.verifier.ReleaseSigner(nonce())
+}
+
+// releaseOnExit waits for the socket to take a release, but for no answer. The mutex is held before and after.
+func (r *releaser) releaseOnExit() {
+	if !r.isNeeded() || r.session.conn == nil {
+		return
+	}
+	sent := r.release()
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	select {
+	case <-sent:
+	case <-time.After(silentFor):
+	}
+}
