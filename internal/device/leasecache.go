@@ -332,7 +332,7 @@ func (d *Device) CachedDir(path format.Path) *ReadResult {
 	now := elapsed.Now()
 	for _, h := range d.holder.holds {
 		related := path.Within(h.Path) || h.Path.Within(path)
-		if !related || !h.serving(now) || !d.leaser.cacheIsSealed(h) || !d.gate.isOpen() || d.leaser.mayBeChanging(h, path, false) {
+		if !related || !h.serving(now) || !d.gate.isSecured(h.changed, d.config.SealAlways) || !d.gate.isOpen() || d.leaser.mayBeChanging(h, path, false) {
 			continue
 		}
 		if reading := d.leaser.cachedDir(h, path); reading != nil {

@@ -233,7 +233,7 @@ func (d *Device) DoubtsSkip(next *Device, chosen format.Head) bool {
 func (d *Device) Vector() format.Vector {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Clone(d.verifier.VectorCheckpoint.Vector)
+	return d.verifier.VectorCheckpoint.Vector
 }
 
 // Landmarks returns some of the heads that the device has accepted, oldest first.

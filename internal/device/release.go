@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.

@@ -23,8 +23,8 @@ type Stats struct {
 	// RoundTrips counts the requests that awaited an answer: batches of reads, counted
 	// structures, and calls to the archive. Blocks that travel apart are left out.
 	RoundTrips atomic.Uint64
-	// Sessions counts those that began, Seals those that were signed, and Syncs those of the journal and its folder.
-	Sessions, Seals, Syncs atomic.Uint64
+	// Sessions counts those that began, Seals and Releases those that were signed, and Syncs those of the journal and its folder.
+	Sessions, Seals, Releases, Syncs atomic.Uint64
 }
 
 // Stages returns the histograms by name.

@@ -44,6 +44,7 @@ func clientFigures(c *client.Client) []metric {
 		{"round_trips_total", float64(stats.RoundTrips.Load()), "Requests that awaited an answer, without those for blocks."},
 		{"sessions_total", float64(stats.Sessions.Load()), "Sessions with nodes that it has begun."},
 		{"seals_total", float64(stats.Seals.Load()), "Seals that it has signed, renewals included."},
+		{"releases_total", float64(stats.Releases.Load()), "Releases of pins that it has signed."},
 		{"syncs_total", float64(stats.Syncs.Load()), "Syncs of its journal."},
 		{"signatures_made_total", float64(made), "Signatures that its process has made."},
 		{"signatures_checked_total", float64(checked), "Signatures that its process has checked."},
