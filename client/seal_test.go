@@ -52,18 +52,17 @@ func (u user) wantReadsSealed(ctx context.Context, dir string) {
 	})
 }
 
-// sealLater gives a home "settings seal auto".
-func sealLater(cluster *inproc.Cluster, name string) {
+// sealAlways gives a home "settings seal always".
+func sealAlways(cluster *inproc.Cluster, name string) {
 	cluster.CloseClient(name)
 	folder := home.Dir(cluster.Home(name))
 	settings := fixture.Must(folder.Settings())
-	settings.SealLater = true
+	settings.SealFirst = true
 	fixture.Must(0, folder.SetSettings(settings))
 }
 
 func TestAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
-	sealLater(cluster, "bob")
 	bob := as(t, cluster, "bob")
 	alice.protect("/keys")
 	bob.wantReadsSealed(bob.ctx, "/keys")
@@ -71,9 +70,8 @@ func TestAReadInAProtectedDirectoryIsSealedFirstWhateverTheSetting(t *testing.T)
 	bob.wantReadsSealed(bob.ctx, "/keys")
 }
 
-func TestEveryOperationIsSealedFirstByDefaultOrOnRequest(t *testing.T) {
+func TestEveryOperationIsSealedFirstWithTheSettingOrOnRequest(t *testing.T) {
 	cluster, alice, _ := start(t, 1)
-	sealLater(cluster, "bob")
 	bob := as(t, cluster, "bob")
 	alice.protect("/keys")
 	fixture.Must(alice.Apply(alice.ctx, client.Mkdir("/plain", none)))
@@ -81,18 +79,38 @@ func TestEveryOperationIsSealedFirstByDefaultOrOnRequest(t *testing.T) {
 		bob.wantEveryOperationSealed(client.SealFirst(bob.ctx), dir)
 	}
 
+	sealAlways(cluster, "carol")
 	carol := as(t, cluster, "carol")
 	for _, dir := range []string{"/plain", "/keys"} {
 		carol.wantEveryOperationSealed(carol.ctx, dir)
 	}
 }
 
+func TestByDefaultAReadTakesOneRoundTripAndOneSync(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	fixture.Must(alice.WriteFile(alice.ctx, "/f", []byte("x")))
+	fixture.Must(bob.WriteFile(bob.ctx, "/g", nil)) // which dates his work, so that no seal falls due
+	stats := bob.Stats()
+	trips, syncs, releases := stats.RoundTrips.Load(), stats.Syncs.Load(), stats.Releases.Load()
+	const reads = 5
+	for range reads {
+		if data, _, err := bob.ReadFile(bob.ctx, "/f"); string(data) != "x" {
+			t.Fatalf("got %q, and %v", data, err)
+		}
+	}
+	if n := stats.RoundTrips.Load() - trips; n != reads || stats.Seals.Load() > 0 {
+		t.Errorf("%d reads took %d round trips, and there were %d seals", reads, n, stats.Seals.Load())
+	}
+	if n := stats.Syncs.Load() - syncs; n < reads || n > reads+stats.Releases.Load()-releases {
+		t.Errorf("%d reads took %d syncs", reads, n)
+	}
+}
+
 // BenchmarkSealFirst measures one operation at a time on three nodes.
 func BenchmarkSealFirst(b *testing.B) {
 	cluster := inproc.Start(b, 3)
-	sealLater(cluster, "alice")
 	alice := cluster.Client("alice")
-	for name, ctx := range map[string]context.Context{"later": b.Context(), "first": client.SealFirst(b.Context())} {
+	for name, ctx := range map[string]context.Context{"pins": b.Context(), "first": client.SealFirst(b.Context())} {
 		b.Run("save/"+name, func(b *testing.B) {
 			for b.Loop() {
 				fixture.Must(alice.WriteFile(ctx, "/f", []byte("x")))

@@ -2,20 +2,32 @@ package main
 
 import "testing"
 
-// Bob is on a fork whose servers never order his seals. Had he printed an answer
-// from there, his note could not have proved the fork.
-func TestACommandReportsNothingBeforeItsSeal(t *testing.T) {
-	commands := []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
+var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
+
+// Bob is on a fork whose servers never order his seals.
+func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
+	for _, command := range reportingCommands {
+		t.Run(command, func(t *testing.T) {
+			s := newShell(t)
+			s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
+			s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
+			s.ok("bob " + command + " || test $? = 1; forkguard dev down c")
+			s.prints("bob --timeout 100ms note >note; alice --timeout 100ms compare note || true", "forked\n")
+		})
+	}
+}
+
+func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
 	for name, host := range map[string]bool{"alone": false, "through a host": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newShell(t)
-			s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
+			s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f; bob settings seal always")
 			if host {
 				s.background("exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
 				s.ok(listening + "at bob.log")
 			}
 			s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
-			for _, command := range commands {
+			for _, command := range reportingCommands {
 				if out := s.exits(3, "bob --timeout 500ms "+command); out != "" {
 					t.Errorf("%s printed %q", command, out)
 				}
@@ -37,7 +49,7 @@ func TestExitZeroMeansThatANoteSettlesAComparison(t *testing.T) {
 func TestTheSealSetting(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
-	s.prints("bob settings | grep seal; bob settings seal auto; bob settings | grep seal; bob mkdir /d", "seal always\nseal auto\n")
+	s.prints("bob settings | grep seal; bob settings seal auto; bob settings | grep seal; bob mkdir /d", "seal auto\nseal auto\n")
 	s.prints("bob settings seal always; bob settings | grep seal", "seal always\n")
 	s.exits(2, "bob settings seal never", "auto or always")
 }
@@ -52,5 +64,5 @@ func TestTheLeasesSetting(t *testing.T) {
 func TestReadsAreSyncedUnlessASettingSaysOtherwise(t *testing.T) {
 	s := newShell(t)
 	s.ok("forkguard dev up c --nodes 1")
-	s.prints("bob settings seal auto; bob settings | grep sync; bob settings sync saves; bob settings | grep sync", "sync reads\nsync saves\n")
+	s.prints("bob settings | grep sync; bob settings sync saves; bob settings | grep sync", "sync reads\nsync saves\n")
 }

@@ -29,7 +29,7 @@ func leasedStage(t *testing.T) (*stage, *Hold) {
 			fx.Must(s.bob.Read(s.ctx, statFile))
 		}
 	})
-	s.settle(func() { s.bob.holder.extend(elapsed.Now() + time.Hour) })
+	s.settle(func() { s.bob.setTerms(elapsed.Now() + time.Hour) })
 	return s, h
 }
 
@@ -62,7 +62,7 @@ func (s *stage) cached() bool {
 // awaitRenewal has a renewal fall due, and returns it.
 func (s *stage) awaitRenewal() *verify.Op {
 	s.bob.mu.Lock()
-	s.bob.holder.extend(elapsed.Now() - format.LeaseTerm)
+	s.bob.setTerms(elapsed.Now() - format.LeaseTerm)
 	s.bob.holder.renewSoon()
 	s.bob.mu.Unlock()
 	return s.nextRenewal()
@@ -91,9 +91,6 @@ func TestATermStartsWhenItsRenewalIsSigned(t *testing.T) {
 	signedBy := elapsed.Now()
 	s.save(fx.Write("elsewhere", 1)) // the answer takes its time
 	s.OrderOps(renewal)
-	s.answer()
-	s.until("the grant's seal was signed", func(d *Device) bool { return len(d.pipeline.inFlight) > 0 })
-	s.OrderOps(s.pending()[0])
 	s.answer()
 	s.until("the term began", func(*Device) bool { return h.until.Load() >= int64(signedBy) })
 	if late := time.Duration(h.until.Load()) - signedBy - format.LeaseTerm; late > 0 {
@@ -168,7 +165,8 @@ func TestACachedReadUnsealsAndObeysFloorsAndAlarms(t *testing.T) {
 	s, h := leasedStage(t)
 	s.serve(func() { s.bob.Note(s.ctx) })
 	s.save(fx.Write("elsewhere", 1))
-	s.answer()
+	s.serve(func() { s.bob.reader.sendAndAwaitRead(s.ctx, lateStat()) })
+	s.locked(func(d *Device) { d.verifier.FinishedSize = d.verifier.SealedSize }) // as if its caller had gone
 	if !s.bob.Status().Sealed || !s.cached() || s.bob.Status().Sealed {
 		t.Error("a cached read leaves the device sealed")
 	}
@@ -215,7 +213,7 @@ func TestALeaseIsReleasedOnlyAfterItsUserHasLetGo(t *testing.T) {
 
 func TestTheCacheWaitsForAnOverdueSeal(t *testing.T) {
 	s, _ := leasedStage(t)
-	s.settle(func() { s.bob.sealer.unsealedSince = time.Now().Add(-sealOverdue) })
+	s.settle(func() { s.bob.makeSealOverdue() })
 	if s.cached() {
 		t.Error("the cache answers")
 	}
@@ -252,5 +250,15 @@ func TestNewKeysEndALease(t *testing.T) {
 	s.answer()
 	if h.Remaining() > 0 {
 		t.Error("the lease is relied on")
+	}
+}
+
+// setTerms has all holds last as if their renewal had been signed at a time.
+func (d *Device) setTerms(signed time.Duration) {
+	d.holder.renewed = signed
+	for _, h := range d.holder.holds {
+		if !h.ending {
+			h.until.Store(int64(signed + format.LeaseTerm))
+		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -23,7 +25,7 @@ func signInto(t testing.TB, dir string, n, synced int, chosen []byte) (data []by
 	}
 	defer j.close()
 	c := fixture.NewTeam(0, 1).Client(1)
-	c.Unvouched = aheadWith(chosen)
+	c.Receipt = &format.Receipt{Checkpoint: *aheadWith(chosen)}
 	var inFlight []*signedOp
 	for range n {
 		r := &wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
@@ -46,8 +48,8 @@ func TestATornJournalKeepsEveryWholeRecord(t *testing.T) {
 		// A power cut may also leave zeros where the rest should be.
 		for _, zeros := range []int{0, 4096} {
 			torn := slices.Concat(data[:cut], make([]byte, zeros))
-			unsettled, err := replayJournal(torn, new(verify.DurableState))
-			if got := len(unsettled); err != nil || got < want || zeros == 0 && got != want {
+			found, err := replayJournal(torn, new(verify.DurableState))
+			if got := len(found.unsettled); err != nil || got < want || zeros == 0 && got != want {
 				t.Fatalf("cut at %d, then %d zeros: %d structures and %v, want %d", cut, zeros, got, err, want)
 			}
 		}
@@ -77,9 +79,9 @@ func TestAHoleInWhatWasNeverSyncedIsNoDamage(t *testing.T) {
 		holed := slices.Clone(data)
 		holed[i] ^= 0xff
 		var m verify.DurableState
-		unsettled, err := replayJournal(holed, &m)
-		if err != nil || len(unsettled) != 2 {
-			t.Fatalf("a hole at byte %d: %d structures, %v", i, len(unsettled), err)
+		found, err := replayJournal(holed, &m)
+		if err != nil || len(found.unsettled) != 2 {
+			t.Fatalf("a hole at byte %d: %d structures, %v", i, len(found.unsettled), err)
 		}
 	}
 }
@@ -117,9 +119,9 @@ func FuzzATornJournalWithChosenBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte, lost uint8) {
 		data, ends := signInto(t, t.TempDir(), 3, 2, chosen)
-		unsettled, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.DurableState))
-		if err != nil || len(unsettled) != 2 {
-			t.Fatalf("%d structures, and %v", len(unsettled), err)
+		found, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.DurableState))
+		if err != nil || len(found.unsettled) != 2 {
+			t.Fatalf("%d structures, and %v", len(found.unsettled), err)
 		}
 	})
 }
@@ -131,11 +133,11 @@ func TestAJournalOfVersion1IsRead(t *testing.T) {
 		r := wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
 		data = appendRecord(data, &journalEntry{Version: 1, Progress: c.Progress, Signed: []wire.Request{r}})
 	}
-	if unsettled, err := replayJournal(data, new(verify.DurableState)); err != nil || len(unsettled) != 3 {
-		t.Errorf("whole: %d structures, and %v", len(unsettled), err)
+	if found, err := replayJournal(data, new(verify.DurableState)); err != nil || len(found.unsettled) != 3 {
+		t.Errorf("whole: %d structures, and %v", len(found.unsettled), err)
 	}
-	if unsettled, err := replayJournal(data[:len(data)-1], new(verify.DurableState)); err != nil || len(unsettled) != 2 {
-		t.Errorf("torn: %d structures, and %v", len(unsettled), err)
+	if found, err := replayJournal(data[:len(data)-1], new(verify.DurableState)); err != nil || len(found.unsettled) != 2 {
+		t.Errorf("torn: %d structures, and %v", len(found.unsettled), err)
 	}
 	data[len(data)/2] ^= 1
 	if _, err := replayJournal(data, new(verify.DurableState)); err == nil {
@@ -180,4 +182,31 @@ func FuzzJournal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		replayJournal(data, new(verify.DurableState))
 	})
+}
+
+// Later entries hold only the vector's rise and the window's new part.
+func TestTheEntriesAddUpToTheMemory(t *testing.T) {
+	s := newStage(t)
+	for i := range 12 {
+		s.save(fx.Write("f", 1))
+		switch i % 3 {
+		case 0:
+			fx.Must(s.wait(s.submit(fx.Write("g", 1))))
+		case 1:
+			s.answer()
+			s.save(fx.Write("f", 2))
+			s.jump()
+		}
+		s.locked(func(d *Device) {
+			fx.Must(0, d.writeJournal(journalEntry{}))
+			_, onDisk, _, err := openJournal(d.config.Dir)
+			encode := func(m *verify.DurableState) []byte {
+				return slices.Concat(codec.Encode(&m.Progress), codec.Encode(&m.VectorCheckpoint), codec.Encode(&m.Window), codec.Encode(&m.Copies))
+			}
+			if err != nil || !slices.Equal(encode(&onDisk), encode(&d.verifier.DurableState)) {
+				t.Fatalf("in round %d the journal has another memory: %v", i, err)
+			}
+		})
+		fx.Must(s.read(s.ctx, leasedStat("f")))
+	}
 }

@@ -43,7 +43,7 @@ func newTreeStage(t *testing.T) *treeStage {
 // however slow the machine is.
 func (s *treeStage) stopClock() {
 	s.settle(func() {
-		s.bob.holder.extend(elapsed.Now() + time.Hour)
+		s.bob.setTerms(elapsed.Now() + time.Hour)
 		s.bob.sealer.unsealedSince = time.Now().Add(time.Hour)
 		s.lease.used = elapsed.Now() + time.Hour
 	})
@@ -69,7 +69,7 @@ func TestNothingIsAnsweredFromTheCacheThatCouldNotFinish(t *testing.T) {
 		"the term is over":          func(_ *Device, h *Hold) { h.until.Store(int64(elapsed.Now())) },
 		"the lease is recalled":     func(d *Device, h *Hold) { d.leaser.recalled([]format.HoldID{h.id()}) },
 		"the cache is behind":       func(_ *Device, h *Hold) { h.current = false },
-		"a seal is overdue":         func(d *Device, _ *Hold) { d.sealer.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a seal is overdue":         func(d *Device, _ *Hold) { d.makeSealOverdue() },
 		"a note is being made":      func(d *Device, _ *Hold) { d.sealer.noting++ },
 		"a spot check is overdue":   func(d *Device, _ *Hold) { d.spots.picks = picks{new(pick)} },
 		"a colleague's note waits":  func(d *Device, _ *Hold) { d.verifier.PendingNotes = make([]verify.Note, 1) },
@@ -159,15 +159,15 @@ func TestOnlyTrueDirectoriesAreGivenAsAncestors(t *testing.T) {
 	}
 }
 
-func TestOnlyAPlainQuickReadComesFromTheCache(t *testing.T) {
+func TestOnlyAPlainReadComesFromTheCache(t *testing.T) {
 	s := newTreeStage(t)
-	quick := leasedStat("top/dir/file")
-	two := ReadRequest{Leased: true, Queries: slices.Repeat(quick.Queries, 2)}
-	fx.Must(s.read(s.ctx, quick))
+	plain := leasedStat("top/dir/file")
+	two := ReadRequest{Leased: true, Queries: slices.Repeat(plain.Queries, 2)}
+	fx.Must(s.read(s.ctx, plain))
 	before := s.bob.Status().LeasedReads
-	fx.Must(s.read(s.ctx, ReadRequest{Queries: quick.Queries}))
+	fx.Must(s.read(s.ctx, ReadRequest{Queries: plain.Queries}))
 	fx.Must(s.read(s.ctx, two))
-	fx.Must(s.read(SealFirst(s.ctx, true), quick))
+	fx.Must(s.read(SealFirst(s.ctx, true), plain))
 	if status := s.bob.Status(); before == 0 || status.LeasedReads != before || !status.Sealed {
 		t.Errorf("%d reads were leased, and then %d; sealed is %v", before, status.LeasedReads, status.Sealed)
 	}

@@ -5,49 +5,28 @@ import (
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
-// The servers answer from below a colleague's head, and only then pass it.
-func TestAQuickReadIsNeverOlderThanAFloor(t *testing.T) {
+// The servers answer from below a colleague's head, on a branch of their own.
+func TestAReadIsNeverOlderThanAFloor(t *testing.T) {
 	s := newStage(t)
 	s.save(fx.Write("f", 1))
 	s.answer()
+	branch := s.Fork(s.Size())
 	s.save(fx.Write("f", 2))
 	do(s.Server, s.alice, seal)
 	if v := fx.Must(s.bob.Compare(s.ctx, noteOf(s.alice))); v != verify.Consistent {
 		t.Fatal(v)
 	}
-	s.bob.gate.confirmingNotes.acquire(s.ctx) // so that the read's caller is slower than the second reply
-	read := make(chan *ReadResult, 1)
-	go func() {
-		r, _ := s.bob.Read(s.ctx, ReadRequest{Queries: []format.Query{{Path: fx.Path("f")}}, Leased: true})
-		read <- r
-	}()
-	id, op := s.awaitRead()
-	old, _ := s.view()
-	madeUp := old.Head.Header
-	madeUp.Number, madeUp.Tickets = s.Size(), op.Hash
-	err := s.send(&proof.Reply{
-		Unvouched: []proof.Step{{Gap: s.ConsistencyPath(old.Size(), s.Size()), Header: madeUp}},
-		Reads:     []proof.ReadReceipt{{ID: id, Epoch: madeUp.Number}},
-		Witness:   fx.Must(s.OldState(old.Size(), s.Size(), op.Queries)).Witness,
-	})
-	if errors.Is(err, verify.ErrProof) {
-		s.OrderOps(op)
-		s.answer()
-	} else {
-		passing := s.Answer(old, nil, s.Size(), nil)
-		passing.Unvouched = []proof.Step{{Header: madeUp}}
-		s.send(passing)
+	for branch.Size() < s.Size() {
+		branch.Order(nil)
 	}
-	s.bob.gate.confirmingNotes.release()
-	var r *ReadResult
-	s.serve(func() { r = <-read }) // its seal
-	if r == nil || r.Found[0].Entry.Content.Size != 2 {
-		t.Errorf("after a note that covers version 2, the read gave %+v", r)
+	s.Close()
+	s.Server = branch
+	if r, err := s.read(s.ctx, leasedStat("f")); !errors.Is(err, ErrTampering) {
+		t.Errorf("after a note that covers version 2, the read gave %+v, and %v", r, err)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 	for name, spoil := range map[string]func(*Device){
 		"nothing":              func(*Device) {},
-		"a seal is overdue":    func(d *Device) { d.sealer.unsealedSince = time.Now().Add(-sealOverdue) },
+		"a seal is overdue":    func(d *Device) { d.makeSealOverdue() },
 		"a note is being made": func(d *Device) { d.sealer.noting++ },
 		"a pick is overdue":    func(d *Device) { d.spots.picks = picks{new(pick)} },
 		"a note waits":         func(d *Device) { d.verifier.PendingNotes = make([]verify.Note, 1) },
@@ -43,27 +43,37 @@ func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 
 func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 	s := newStage(t)
-	s.Order(nil)
-	s.answer()
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	s.locked(func(d *Device) {
-		d.gate.markFinished()
-		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
+		d.makeSealOverdue()
+		d.verifier.FinishedSize--
 		d.gate.markFinished()
 		if d.gate.mayFinish() {
 			t.Error("the seal is no longer overdue")
 		}
 	})
+}
+
+// No pin stands for what a version from before pins has given out.
+func TestAnUpgradedHomeFinishesNothingUntilItsOldResultsAreSealed(t *testing.T) {
+	s := newStage(t)
+	s.Order(nil)
+	s.answer()
+	s.locked(func(d *Device) {
+		d.verifier.FinishedSize = s.Size()
+		d.verifier.LastSignedAt = time.Now().UnixNano()
+	})
 	s.restart()
-	if err := s.bob.gate.finish(SealFirst(s.ended(), false)); !errors.Is(err, ErrNoAnswer) {
-		t.Errorf("after a restart, with no seal: %v", err)
+	if err := s.bob.gate.finish(s.ended()); !errors.Is(err, ErrNoAnswer) {
+		t.Errorf("with no seal: %v", err)
 	}
+	s.serve(func() { fx.Must(0, s.bob.gate.finish(s.ctx)) })
 }
 
 func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 	for _, atOnce := range []bool{true, false} {
 		s := newStage(t)
-		s.bob.config.SealLater = true
-		s.bob.config.SyncReads = atOnce
+		s.bob.config.SyncLater = !atOnce
 		s.bob.sealer.sealAfter = time.Hour // a seal would force the journal too
 		fx.Must(s.read(s.ctx, leasedStat("")))
 		s.Order(nil)
@@ -168,8 +178,9 @@ func TestAReadWaitsOnlyForWhatAnEarlierRunLeft(t *testing.T) {
 // A read from the cache brings no reply, but the note must still say that it is unsealed.
 func TestFinishingAtAHeadThatIsWrittenDownAlreadyIsWrittenDown(t *testing.T) {
 	s := newStage(t)
-	s.Order(nil)
-	s.answer()
+	s.bob.sealer.noting++ // so that the read itself does not finish
+	go s.bob.reader.sendAndAwaitRead(s.ctx, lateStat())
+	s.answerFirstRequest(false)
 	s.locked(func(d *Device) {
 		fx.Must(0, errors.Join(d.journalProgress(), d.gate.markFinished()))
 		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.FinishedSize != s.Size() {

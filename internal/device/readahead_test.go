@@ -39,13 +39,15 @@ func TestAMissAfterAPauseListsNothingAhead(t *testing.T) {
 	s.locked(func(d *Device) {
 		d.config.LeaseBytes = 0
 		d.leaser.trimCache()
-		d.leaser.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(-time.Second)}
+		d.leaser.ahead.entries = maxAheadCredit
+		d.leaser.ahead.busy.Store(new(time.Now().Add(-time.Second)))
 		query := &format.Query{Path: fx.Path("top/dir/file")}
 		reading, more := d.leaser.lookUpLeased(query)
 		if reading != nil || len(more) > 0 {
 			t.Errorf("after a pause: the cache answered %v, and %d listings were added", reading, len(more))
 		}
-		d.leaser.ahead = readAheadCredit{entries: maxAheadCredit, busy: time.Now().Add(time.Hour)}
+		d.leaser.ahead.entries = maxAheadCredit
+		d.leaser.ahead.markBusy(time.Now().Add(time.Hour))
 		_, more = d.leaser.lookUpLeased(query)
 		if len(more) == 0 {
 			t.Error("in a run of reads, nothing was listed ahead")
@@ -54,23 +56,19 @@ func TestAMissAfterAPauseListsNothingAhead(t *testing.T) {
 }
 
 // On a slow disk, each read would otherwise lose more credit than it earns.
-func TestWaitingForASealToReachTheDiskIsNoPause(t *testing.T) {
+func TestWaitingForTheDiskIsNoPause(t *testing.T) {
 	s := newStage(t)
-	fx.Must(s.read(s.ctx, leasedStat(""))) // the first write of a run replaces the journal, and needs its lock
-	s.bob.journal.syncing.Lock()
+	stalled, resume := s.stallDisk()
 	var synced time.Time
-	covered := s.bob.verifier.SealedSize
 	go func() {
-		defer s.bob.journal.syncing.Unlock()
-		for sealed := false; !sealed && s.ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			s.locked(func(d *Device) { sealed = d.verifier.SealedSize > covered })
+		defer resume()
+		for !stalled() && s.ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
 		}
 		synced = time.Now()
 	}()
 	fx.Must(s.read(s.ctx, leasedStat("")))
-	s.locked(func(d *Device) {
-		if d.leaser.ahead.busy.Before(synced) {
-			t.Errorf("%v of the wait count as a pause", synced.Sub(d.leaser.ahead.busy))
-		}
-	})
+	if busy := *s.bob.leaser.ahead.busy.Load(); busy.Before(synced) {
+		t.Errorf("%v of the wait count as a pause", synced.Sub(busy))
+	}
 }

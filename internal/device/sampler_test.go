@@ -9,6 +9,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
 )
 
 func TestEveryRunIsPickedWithTheSameChance(t *testing.T) {
@@ -29,35 +30,73 @@ func TestEveryRunIsPickedWithTheSameChance(t *testing.T) {
 	}
 }
 
-func TestTheChanceFollowsTheBusyDevices(t *testing.T) {
-	policy := &state.Policy{Devices: make([]format.Device, 1000)}
-	for i := range policy.Devices {
-		policy.Devices[i].ID = format.DeviceID(i)
+// A workplace is a history that grows by 50 epochs a second, as device 0 sees it.
+type workplace struct {
+	sampler
+	client verify.Client
+	now    time.Time
+}
+
+func newWorkplace(enrolled int) *workplace {
+	w := &workplace{now: time.Now()}
+	w.client.Policy = &state.Policy{Devices: make([]format.Device, enrolled)}
+	w.count(&w.client, w.now)
+	return w
+}
+
+// work has some answers come over a time, while a range of devices sign views. With none, the tally stays as it is.
+func (w *workplace) work(length time.Duration, answers int, from, to format.DeviceID) {
+	c := &w.client
+	for range answers {
+		w.now = w.now.Add(length / time.Duration(answers))
+		c.Head.Header.Number += uint64(50*length.Seconds()) / uint64(answers)
+		for d := from; d < to; d++ {
+			c.Window.Header = c.Head.Header
+			c.Window.Tally.Seen = c.Window.Tally.Seen.Raise(d, c.Size())
+		}
+		w.count(c, w.now)
 	}
+}
+
+func TestTheChanceFollowsTheBusyDevices(t *testing.T) {
 	for name, c := range map[string]struct {
-		devices int
-		rise    uint32
+		devices format.DeviceID
+		answers int
 		after   time.Duration
 		want    float64
 	}{
-		"a short command":        {100, 50, time.Second, 0},
-		"an idle device":         {100, 1, time.Hour, 0},
-		"a small team":           {3, 10, 5 * time.Second, 1},
-		"a hundred busy":         {100, 10, 5 * time.Second, checksPerEpoch / 100.0},
-		"more than are enrolled": {50_000, 3, 5 * time.Second, checksPerEpoch / 1000.0},
-		"a few who write a lot":  {2, 5000, 5 * time.Second, 0.5},
-		"a flood of structures":  {2, 1 << 30, 5 * time.Second, leastShare},
+		"a short command":          {100, 50, time.Second, 0},
+		"an idle device":           {100, 1, time.Hour, 0},
+		"a small team":             {3, 10, 5 * time.Second, 1},
+		"a hundred busy":           {100, 10, 5 * time.Second, checksPerEpoch / 100.0},
+		"more than are enrolled":   {5000, 5, 5 * time.Second, checksPerEpoch / 1000.0},
+		"no tally as yet":          {0, 5, 5 * time.Second, checksPerEpoch / 1000.0},
+		"a tally that is withheld": {0, 120, censusPatience, 1},
 	} {
-		var s sampler
-		began := time.Now()
-		s.count(format.Vector{1}, policy, 0, began)
-		var vector format.Vector
-		for d := range c.devices {
-			vector.Add(format.DeviceID(d).Slot(), c.rise)
+		w := newWorkplace(1000)
+		w.work(c.after, c.answers, 0, c.devices)
+		if w.chance != c.want {
+			t.Errorf("%s: the chance is %v, want %v", name, w.chance, c.want)
 		}
-		s.count(vector, policy, 0, began.Add(c.after))
-		if s.chance != c.want {
-			t.Errorf("%s: the chance is %v, want %v", name, s.chance, c.want)
+	}
+}
+
+func TestDevicesThatRunOneCommandDoNotThinOutTheChecks(t *testing.T) {
+	w := newWorkplace(1000)
+	w.work(censusLength, 4, 100, 200)
+	w.work(censusLength, 4, 200, 300)
+	if w.chance != 1 {
+		t.Errorf("the chance is %v", w.chance)
+	}
+}
+
+func TestTheChanceFollowsTheNumberOfStructures(t *testing.T) {
+	for perSecond, want := range map[int]float64{500: 1, 2000: 0.5, 100_000: leastShare} {
+		w := newWorkplace(2)
+		w.weigh([]proof.Epoch{{Counted: make([]format.Counted, perSecond/50)}})
+		w.work(censusLength, 4, 0, 2)
+		if w.chance != want {
+			t.Errorf("at %d a second, the chance is %v, want %v", perSecond, w.chance, want)
 		}
 	}
 }
@@ -84,17 +123,12 @@ func TestWhatALongJumpLeavesToPickFrom(t *testing.T) {
 }
 
 func TestTheChanceFollowsTheSizeOfWitnesses(t *testing.T) {
-	policy := &state.Policy{Devices: make([]format.Device, 1)}
-	var s sampler
-	var vector format.Vector
-	now := time.Now()
+	s := newWorkplace(1)
 	census := func(witness int) { // of 50 structures a second
 		epoch := proof.Epoch{Counted: make([]format.Counted, 1)}
 		epoch.Files = make([]byte, witness)
 		s.weigh(slices.Repeat([]proof.Epoch{epoch}, runLength))
-		now = now.Add(censusLength)
-		vector.Add(format.DeviceID(0).Slot(), 200)
-		s.count(slices.Clone(vector), policy, 0, now)
+		s.work(censusLength, 4, 0, 1)
 	}
 	census(2000)
 	census(2000)

@@ -78,8 +78,10 @@ func emptyStage(t *testing.T) *stage {
 	return s
 }
 
-// acceptSession lets Bob have a session after all, in place of the archive, and returns the node's end of it.
-func (s *stage) acceptSession() *wire.Conn {
+func (s *stage) acceptSession() *wire.Conn { return <-s.listenForSessions() }
+
+// listenForSessions lets Bob have sessions after all, in place of the archive, and yields the node's end of each.
+func (s *stage) listenForSessions() <-chan *wire.Conn {
 	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
 	s.t.Cleanup(func() { l.Close() })
 	conns := make(chan *wire.Conn)
@@ -92,7 +94,7 @@ func (s *stage) acceptSession() *wire.Conn {
 	})
 	s.locked(func(d *Device) { d.session.heavyUntil = time.Now().Add(time.Hour) }) // so that he does not hang up on a slow test
 	s.addr.Store(l.Addr().String())
-	return <-conns
+	return conns
 }
 
 func (s *stage) archive(kind wire.Kind, request []byte) (codec.Value, error) {
