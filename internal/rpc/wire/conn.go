@@ -48,6 +48,8 @@ type Conn struct {
 	// Number is its place among those that Serve has accepted. Handlers may start in
 	// any order, but a connection dialled after another's handshake has a higher one.
 	Number uint64
+	// Handshake is how long that took, which is at least one round trip.
+	Handshake time.Duration
 	// OnTransfer, if set before the first frame, is called for each part of a large frame
 	// that is sent or received slowly. A frame that passes at once is no sign of progress,
 	// since it may be refused and sent again without end.

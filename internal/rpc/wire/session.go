@@ -8,7 +8,7 @@ import (
 
 // Session is the service that carries a device's operations. The client sends
 // a Hello and then requests; the node sends replies whenever it has any.
-const Session Service = "forkguard4/session"
+const Session Service = "forkguard6/session"
 
 // The frames of a session.
 const (
@@ -29,6 +29,7 @@ const (
 
 	KindChecking // nothing, from the node: its work on an update's blocks has advanced
 	KindBusy     // Declined, from the node
+	KindRelease  // format.Structure, from the client: a read with no queries, which gets no ticket and no answer
 )
 
 // Limits of a request.
@@ -53,6 +54,7 @@ type Hello struct {
 	Head       format.Head // its newest
 	Accepted   uint64      // the size of its accepted head, which may be older
 	VectorSize uint64      // the size of history that its vector belongs to
+	TallySize  uint64      // the same for its tally. It has the summary of every epoch from there to Head
 	NoVouches  bool
 }
 
@@ -61,6 +63,7 @@ func (h *Hello) Code(c *codec.Coder) {
 	h.Head.Code(c)
 	codec.Uint(c, &h.Accepted)
 	codec.Uint(c, &h.VectorSize)
+	codec.Uint(c, &h.TallySize)
 	c.Bool(&h.NoVouches)
 }
 
@@ -87,9 +90,9 @@ func (r *Request) Code(c *codec.Coder) {
 
 // ReadOptions is how a read is to be answered.
 type ReadOptions struct {
-	ID    uint64 // the client's number for it
-	Part  format.QueryRange
-	Quick bool // see verify.Op
+	ID   uint64 // the client's number for it
+	Part format.QueryRange
+	Late bool // it needs a state beyond its own ticket
 	// Fetch asks for the only block of the first query's file, unless its hash
 	// starts with Cached.
 	Fetch  bool
@@ -99,7 +102,7 @@ type ReadOptions struct {
 func (a *ReadOptions) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	a.Part.Code(c)
-	c.Bool(&a.Quick)
+	c.Bool(&a.Late)
 	c.Bool(&a.Fetch)
 	codec.Uint(c, &a.Cached)
 }
@@ -132,15 +135,16 @@ func (r *ReadOptions) Wants(found *format.Entry) bool {
 // lacks follow in frames of their own.
 type Reply struct {
 	proof.Reply
-	Blocks []Block
-	Full   bool   // why updates are void, if any are
-	Date   uint64 // by the node's calendar, in Unix milliseconds, or 0; nothing proves it
+	Blocks  []Block
+	Full    bool   // why updates are void, if any are
+	Release bool   // the device has too many pins, and gets no ticket until it has released this reply's newest head
+	Date    uint64 // by the node's calendar, in Unix milliseconds, or 0; nothing proves it
 }
 
 func (r *Reply) Code(c *codec.Coder) {
 	r.Reply.Code(c)
 	codec.List(c, &r.Blocks, proof.MaxAnswers)
-	c.Bool(&r.Full)
+	c.Flags(&r.Full, &r.Release)
 	codec.Uint(c, &r.Date)
 }
 

@@ -159,6 +159,7 @@ func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services 
 }
 
 func handshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, error) {
+	began := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		// The type of an alert from the peer is not exported.
@@ -177,6 +178,7 @@ func handshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, e
 		return nil, errors.New("the peer does not speak Forkguard's protocol")
 	}
 	c := newConn(socket, stream, format.PublicKey(key), Service(state.NegotiatedProtocol))
+	c.Handshake = time.Since(began)
 	c.Realm = state.ServerName
 	return c, nil
 }

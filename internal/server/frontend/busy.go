@@ -8,7 +8,7 @@ import (
 
 // A node that has no room for a request drops it, says so, and keeps the session. Were it to end the
 // session, the client would send all its other requests again too. Were it to stop reading, the
-// vouches and seals behind the request would wait, and those are what makes room.
+// vouches, releases and seals behind the request would wait, and those are what makes room.
 //
 // The pause that a client is asked for doubles for as long as the last one has not helped.
 const (
@@ -19,6 +19,7 @@ const (
 const (
 	tooManyReads   = "too many reads are waiting"
 	tooManyUpdates = "too many updates are waiting"
+	tooManyPins    = "the device has too many pins, and must release some"
 	overAllowance  = "the servers' disks are full, so each user's work is rationed"
 )
 

@@ -175,7 +175,7 @@ func (f *Frontend) askToConfirmTime(now time.Time) {
 	asked := map[format.UserID]bool{}
 	for _, sessions := range f.sessions {
 		s := sessions[0]
-		if max(s.cursor.Size, s.cursor.UnvouchedSize) >= forced && !asked[s.user] && f.tip.State.Policy.MayVouch(s.user) {
+		if s.cursor.NewestSize >= forced && !asked[s.user] && f.tip.State.Policy.MayVouch(s.user) {
 			asked[s.user] = true
 			s.hasRecalls.Store(true) // even an empty recall asks for the time
 			s.wakeUp()

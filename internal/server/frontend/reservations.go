@@ -36,7 +36,7 @@ func (f *Frontend) proposeEmptyEpoch(before uint64) bool {
 		for _, device := range late {
 			f.chargeReserve(f.tip.State.Policy.Devices[device].User, leastCharge, now)
 		}
-		f.tickets = append(f.tickets, ticket{randomHash(), func(ticketPosition, time.Time, time.Time) {}})
+		f.tickets = append(f.tickets, ticket{hash: randomHash()})
 		f.propose(now)
 	}
 	return len(late) > 0

@@ -31,6 +31,7 @@ type save struct {
 	weight  int
 	stageTimes
 
+	needsReceipt     bool
 	stored           bool   // its blocks are safe, or will be with the log
 	waitedForHolders bool   // at some time, for leases in its way
 	released         bool   // to the proposer
@@ -46,6 +47,8 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	f, structure := s.frontend, &r.Structure
 	v := &save{session: s, entry: ledger.Entry{Structure: *structure, Grants: r.Grants}, hash: structure.Hash(), size: size}
 	v.arrived = time.Now()
+	v.needsReceipt = !structure.IsPlainSeal()
+	s.releases.passedAt = v.arrived // it ends pins as a release does
 	v.weight = max(ledger.Weight(structure), state.StructureSize(structure)/bytesPerWeight)
 	policy := f.Ledger.Tip().State.Policy
 	if !f.verify(s.key, format.StructureClaim(policy.FS, v.hash), structure.Signature) {
@@ -117,6 +120,9 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	s.declinedCounter = 0
 	if len(s.saves) > wire.MaxWindow || !s.hasRoomFor(v) {
 		return false, s.declineSave(structure.Counter, tooManyUpdates, now)
+	}
+	if v.needsReceipt && s.demandRelease(s.pinsBeyond(0), now) {
+		return false, s.declineSave(structure.Counter, tooManyPins, now)
 	}
 	counter := f.tip.State.Vector.At(s.device.Slot())
 	follows := structure.Counter > 0 && structure.Counter <= counter

@@ -45,10 +45,12 @@ const (
 
 // voucherState is a session's part in vouching.
 type voucherState struct {
-	soloTo        uint64    // it replays by itself until its head is this large
-	activeUntil   time.Time // when it stops following, or zero
-	priority      uint32    // of too many followers, the low lots go
-	vouchProgress           // of its vouches
+	soloTo        uint64        // it replays by itself until its head is this large
+	activeUntil   time.Time     // when it stops following, or zero
+	priority      uint32        // of too many followers, the low lots go
+	vouchProgress               // of its vouches
+	roundTrip     time.Duration // the shortest that has been seen
+	movedAt       time.Time     // when a reply last gave it a newer head
 	unvouched     int
 	known         bool // the other nodes have been told of this lease
 	lastVouch     format.Vouch
@@ -63,7 +65,8 @@ type vouchProgress struct {
 func (d *voucherState) isActive() bool { return !d.activeUntil.IsZero() }
 
 func (s *session) shouldReplay() bool {
-	return s.cursor.Size < s.soloTo || s.isActive() && s.unvouched < maxUnvouched && !s.backlog.full()
+	hasRoom := s.unvouched < maxUnvouched && !s.backlog.full()
+	return s.reach() < s.soloTo || s.isActive() && s.frontend.due > s.reach() && hasRoom
 }
 
 // restAfterReplay is called when the oldest reply of the backlog has been vouched for.
@@ -92,16 +95,16 @@ type voucherScheduler struct {
 	sampled time.Time
 }
 
-type sizeSample struct{ tip, vouched uint64 }
+type sizeSample struct{ due, vouched uint64 }
 
 func (f *Frontend) sample(now time.Time) {
 	if now.Sub(f.sampled) < tickEvery/2 {
 		return
 	}
 	copy(f.past[:], f.past[1:])
-	f.past[len(f.past)-1], f.sampled = sizeSample{f.tip.Size(), f.vouched.Size}, now
-	f.Ledger.Pin(f.past[0].vouched) // replies that are being built may start that far back
-	if f.vouched.Size >= f.past[0].tip {
+	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
+	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
+	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now
 	}
 }
@@ -109,7 +112,7 @@ func (f *Frontend) sample(now time.Time) {
 // isLate reports whether a follower is not to be counted on.
 func (f *Frontend) isLate(p vouchProgress, now time.Time) bool {
 	then := f.past[0]
-	return p.reached < then.vouched || p.reached < then.tip && now.Sub(p.at) > lateAfter+f.silence
+	return p.reached < then.vouched || p.reached < then.due && now.Sub(p.at) > lateAfter+f.silence
 }
 
 // activeVoucher is a user who follows, on any node, and keeps up.
@@ -139,7 +142,7 @@ func (f *Frontend) activeVouchers(seats []activeVoucher, now time.Time) []active
 	for i := len(f.localActive) - 1; i >= 0; i-- {
 		switch s := f.localActive[i]; {
 		case f.isLate(s.vouchProgress, now):
-			if s.backoffUntil = now.Add(minActiveTime); f.vouched.Size < f.past[0].tip {
+			if s.backoffUntil = now.Add(minActiveTime); f.vouched.Size < f.past[0].due {
 				f.silence = min(f.silence+lateAfter, maxSilence)
 			}
 			f.deactivate(s)
@@ -162,7 +165,7 @@ func (f *Frontend) activeVouchers(seats []activeVoucher, now time.Time) []active
 func (f *Frontend) scheduleVouchers(now time.Time) {
 	policy := f.tip.State.Policy
 	need := int(policy.Settings.Vouchers)
-	seats := f.activeVouchers(make([]activeVoucher, 0, 8), now)
+	seats := f.activeVouchers(f.seats[:0], now)
 	for i := len(f.localActive) - 1; i >= 0; i-- {
 		if s := f.localActive[i]; lasting(seats, s.priority) > need+1 {
 			f.deactivate(s)
@@ -177,6 +180,9 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 		anyone = now.Sub(f.shortSince) >= time.Duration(rank)*turn+successorLead/2
 	}
 	for s := range f.restedFirst(now) {
+		if !myTurn && len(seats) >= need {
+			break
+		}
 		if (myTurn && now.After(s.backoffUntil) && (s.rate <= busyRate || anyone) || len(seats) < need) && !isActive(seats, s.user) {
 			if _, counts := voucherOf(policy, s.device); counts && !s.noVouches {
 				f.appoint(s, now)
@@ -184,9 +190,11 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 			}
 		}
 	}
+	f.seats = seats
+	f.lacksVouchers = len(seats) < need // so no vouch is coming
 	for s := range f.waiting {
-		// With too few followers, no vouch is coming.
-		if s.noVouches || len(seats) < need && !s.isActive() {
+		s.reticket(now)
+		if s.noVouches || f.lacksVouchers && !s.isActive() {
 			s.soloTo = s.neededSize()
 		}
 		if s.replyDue() {
@@ -220,18 +228,23 @@ func (f *Frontend) restedFirst(now time.Time) iter.Seq[*session] {
 // for a moment while one of those keeps up, for the others may be slow on purpose,
 // and a client whose update waits cannot be asked to take their place.
 func (f *Frontend) mustPauseUpdates(seats []activeVoucher, need int, now time.Time) bool {
-	tip := f.past[0].tip
-	if len(seats) < need || f.vouched.Size >= tip {
+	due := f.past[0].due
+	if len(seats) < need || f.vouched.Size >= due {
 		f.caughtUp = now
 		return false
 	}
-	oneKeepsUp := slices.ContainsFunc(seats, func(s activeVoucher) bool { return s.reached >= tip })
+	oneKeepsUp := slices.ContainsFunc(seats, func(s activeVoucher) bool { return s.reached >= due })
 	return !oneKeepsUp || now.Sub(f.caughtUp) < vouchTimeout
 }
 
 func (f *Frontend) appoint(s *session, now time.Time) {
-	s.activeUntil, s.priority, s.vouchProgress = now.Add(minActiveTime+rand.N(minActiveTime)), rand.Uint32(), vouchProgress{f.vouched.Size, now}
-	s.known, f.localActive = false, append(f.localActive, s)
+	if !s.isActive() {
+		s.vouchProgress = vouchProgress{f.vouched.Size, now}
+		f.localActive = append(f.localActive, s)
+	}
+	s.activeUntil = now.Add(minActiveTime + rand.N(minActiveTime))
+	s.priority = s.nearness()<<nearnessShift | rand.Uint32N(1<<nearnessShift)
+	s.known = false
 }
 
 // deactivate ends a lease, and tells the other nodes not to count on it.
@@ -255,7 +268,7 @@ func (f *Frontend) loseOnePatience(now time.Time) {
 		return
 	}
 	for s := range f.waiting {
-		if !s.shouldReplay() && now.Sub(s.waitingSince) > vouchTimeout {
+		if !s.shouldReplay() && s.neededSize() > s.reach() && now.Sub(s.waitingSince) > vouchTimeout {
 			f.loner, s.soloTo = s, s.neededSize()
 			s.wakeUp()
 			return

@@ -72,6 +72,7 @@ func (s *session) handleVouch(body []byte) error {
 	if s.unvouched == 0 {
 		return nil // nobody asked for it, and passing it on could crowd out those that count
 	}
+	s.noteRoundTrip(v.Size, now)
 	s.restAfterReplay(now)
 	s.backlog.vouched(v.Size, now)
 	news := PeerMsg{Vouch: &VouchMsg{Vouch: v, Node: f.Self}}
@@ -148,7 +149,24 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 	}
 	if f.recordVouch(w, now) {
 		f.scheduleVouchers(now)
+		f.propose(now)
 	}
+}
+
+// recordOrderedVouch takes one that has come through the log, and that its proposer has checked.
+func (f *Frontend) recordOrderedVouch(v format.Vouch, now time.Time) {
+	user, counts := voucherOf(f.tip.State.Policy, v.Device)
+	old := f.latest[user]
+	if !counts || v.Size <= f.vouched.Size || old != nil && old.Size >= v.Size {
+		return
+	}
+	w := VouchMsg{Vouch: v}
+	if old != nil { // the log does not say that its device is still active
+		w.ActiveMs = uint32(max(old.activeUntil.Sub(now).Milliseconds(), 0))
+		w.Priority = old.Priority
+		w.Node = old.Node
+	}
+	f.recordVouch(w, now)
 }
 
 // isSigned reports whether an enrolled device has vouched so for an epoch that the ledger has.

@@ -164,7 +164,7 @@ func (f *fetcher) store(r *run, horizon uint64) error {
 func (l *Ledger) vectorFrom(size uint64) (uint64, format.Vector, error) {
 	size, err := l.checkpointFrom(size)
 	if err != nil {
-		return 0, nil, err
+		return 0, format.Vector{}, err
 	}
 	return l.vectorBefore(size)
 }
@@ -286,7 +286,7 @@ func (f *fetcher) replay(s Span, next uint64) error {
 		return fmt.Errorf("loading the state at epoch %d: %w", s.From, err)
 	}
 	var epochs []*Epoch
-	var unsaved tally
+	var unsaved unsavedWork
 	for tip := saved; tip.Size() < s.To; {
 		e, err := f.readEpoch(tip.Size())
 		if err == nil {
@@ -327,10 +327,10 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 	to := epochs[len(epochs)-1]
 	b.putPlaces(epochs, to.Size())
 	if to.Size() < next {
-		b.Set(key(keyCheckpoint, to.Size()), to.State.Vector.Delta(), nil)
+		b.putCheckpoint(to.Size(), to.State.Vector, to.State.Tally)
 		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
 		for dir := range changed {
-			err = cmp.Or(err, f.pin(b, dir, above))
+			err = cmp.Or(err, f.detach(b, dir, above))
 		}
 		if err != nil {
 			return err

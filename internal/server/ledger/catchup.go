@@ -241,7 +241,7 @@ func (f *fetcher) commitIfFull(b *batch) error {
 
 // follow replays the epochs up to a target, whose spine has been fetched. It keeps what it has done if it fails.
 func (f *fetcher) follow(t *Target) error {
-	var unsaved tally
+	var unsaved unsavedWork
 	for f.Tip().Size() < t.Head.Size {
 		r, err := f.fetchRun(Span{f.Tip().Size(), t.Head.Size}, t.Head, 0)
 		if err != nil {

@@ -17,8 +17,6 @@ const (
 	MaxEpochBytes = epochCost + state.MaxBytes
 	// readsCost is the size at which a reply takes no further read.
 	readsCost = 4 << 20
-	// quickCost is what one reply may spend on finding reads Unchanged.
-	quickCost = 1 << 20
 
 	// costPerWeight turns a cost into the unit of Weight, as a measure of memory.
 	costPerWeight = 8 << 10
@@ -74,7 +72,7 @@ func sizeOf(counted []format.Counted) (bytes int) {
 
 // ReplySize returns about how many bytes the large parts of a reply take.
 func ReplySize(r *proof.Reply) int {
-	size := len(r.Files) + len(r.Registry) + len(r.UnvouchedFiles) + len(r.Vector)
+	size := len(r.Files) + len(r.Registry) + len(r.HeadRegistry) + len(r.Vector) + summaryBytes*len(r.Summaries)
 	for i := range r.Epochs {
 		size += replaySize(&r.Epochs[i])
 	}

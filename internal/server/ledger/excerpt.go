@@ -17,7 +17,11 @@ func (a Archive) Excerpt(from, to, head uint64) (*proof.Excerpt, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &proof.Excerpt{Before: a.Frontier(from - 1), Base: base, Vector: vector}
+	tally, err := a.tallyAt(from)
+	if err != nil {
+		return nil, err
+	}
+	x := &proof.Excerpt{Before: a.Frontier(from - 1), Base: base, Vector: vector, Tally: tally}
 	x.Epochs, err = a.Epochs(from, to)
 	x.After = a.ConsistencyPath(from+uint64(len(x.Epochs)), head)
 	return x, cmp.Or(err, a.Err())

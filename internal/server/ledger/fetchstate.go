@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
@@ -16,7 +17,7 @@ import (
 // layers below. Only those are fetched, from the root down, each against the hash that its parent has for it.
 //
 // A later checkpoint may rest on the layers below the new one. So before a directory gets a layer
-// under a checkpoint, it is pinned: it gets a full layer at that checkpoint too.
+// under a checkpoint, it is detached: it gets a full layer at that checkpoint too.
 
 // A stateFetcher writes the layers of one state.
 type stateFetcher struct {
@@ -35,8 +36,15 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 	err := f.askValue(&Request{piece: pieceVector, head: head}, func(delta []byte) bool {
 		var err error
 		vector, err = format.Vector{}.Plus(delta)
-		return err == nil && vector.Hash() == h.Vector
+		return err == nil && h.HasVector(vector)
 	})
+	var tally format.Tally
+	if err == nil && !h.HasTally(tally) {
+		err = f.askValue(&Request{piece: pieceTally, head: head}, func(value []byte) bool {
+			tally = format.Tally{}
+			return codec.Decode(value, &tally) == nil && h.HasTally(tally)
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("the state at epoch %d: %w", head.Size, err)
 	}
@@ -47,7 +55,7 @@ func (f *fetcher) fetchState(head format.Head, h *format.Header, commit func(*ba
 	if err == nil {
 		s.batch.Delete(key(keyFetching), nil)
 		s.batch.put(key(keyHeader, h.Number), h)
-		s.batch.Set(key(keyCheckpoint, head.Size), vector.Delta(), nil)
+		s.batch.putCheckpoint(head.Size, vector, tally)
 		err = commit(s.batch, vector)
 	}
 	if err == nil {
@@ -152,7 +160,7 @@ func (s *stateFetcher) put(d *dirRef, items []dirItem) error {
 
 func (s *stateFetcher) putLayer(dir format.Stamp, items []dirItem) error {
 	if s.above > 0 {
-		if err := s.pin(s.batch, dir, s.above); err != nil {
+		if err := s.detach(s.batch, dir, s.above); err != nil {
 			return err
 		}
 	}
@@ -180,8 +188,8 @@ func (b *batch) putFullLayer(dir format.Stamp, size uint64, items []dirItem) {
 	w.flush()
 }
 
-// pin makes what a directory holds at a checkpoint independent of the layers below that.
-func (l *Ledger) pin(b *batch, dir format.Stamp, checkpoint uint64) error {
+// detach makes what a directory holds at a checkpoint independent of the layers below that.
+func (l *Ledger) detach(b *batch, dir format.Stamp, checkpoint uint64) error {
 	_, closer, err := l.db.Get(layer{dir, checkpoint, true}.key(0))
 	if err == nil {
 		return closer.Close()

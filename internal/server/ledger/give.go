@@ -73,6 +73,8 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 		}
 	case pieceVector:
 		err = g.vector(r.head.Size)
+	case pieceTally:
+		err = g.tally(r.head.Size)
 	case pieceDirs:
 		err = g.dirs(r.dirs, r.head.Size)
 	case pieceLack:
@@ -249,12 +251,19 @@ func (g *giver) run(s Span, head format.Head) error {
 			n = min(g.nextHeader(n+1), s.To)
 			continue
 		}
-		countedBytes, noCounted, countedErr := g.record(key(keyCounted, n))
-		if err = cmp.Or(err, countedErr); err != nil {
+		if err != nil {
 			return err
 		}
-		whole = whole && noHeader == nil && (noCounted == nil || errors.Is(noCounted, pebble.ErrNotFound))
-		sent += headerBytes + countedBytes
+		whole = whole && noHeader == nil
+		sent += headerBytes
+		for _, kind := range [...]byte{keyPinChanges, keyCounted} {
+			size, unread, err := g.record(key(kind, n))
+			if err != nil {
+				return err
+			}
+			whole = whole && (unread == nil || errors.Is(unread, pebble.ErrNotFound))
+			sent += size
+		}
 		n++
 	}
 	if err := g.out.put(key(answerCut, n), nil); err != nil || !whole || g.wanted.Load().epochs.overlap(Span{s.From, n}) {

@@ -38,6 +38,17 @@ func (g *giver) vector(size uint64) error {
 	return g.out.put(key(answerValue), vector.Delta())
 }
 
+func (g *giver) tally(size uint64) error {
+	if _, unread, err := g.record(key(keyTally, size)); unread == nil || err != nil {
+		return err
+	}
+	v := g.view(size)
+	if v == nil {
+		return nil
+	}
+	return g.value(&v.Tally)
+}
+
 // dirs gives those that it has, as they were at a size. Most are the same at a checkpoint
 // near that, and can then be given whatever else is damaged or wanted.
 func (g *giver) dirs(dirs []dirRef, size uint64) error {

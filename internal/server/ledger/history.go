@@ -109,13 +109,13 @@ func (l *Ledger) delta(from, to uint64) (format.VectorDelta, bool) {
 	if from <= first {
 		return nil, false
 	}
-	rises := make(format.Vector, len(l.tip().State.Vector))
+	rises := make([]uint32, format.DeviceID(len(l.tip().State.Policy.Devices)).Slot())
 	for _, e := range l.recent[from-first : to-first] {
 		for _, slot := range e.raised {
 			rises[slot]++
 		}
 	}
-	return rises.Delta(), true
+	return format.VectorOf(rises...).Delta(), true
 }
 
 // recentVector returns the vector at a size, or false if that is too long ago.
@@ -124,16 +124,20 @@ func (l *Ledger) recentVector(size uint64) (format.Vector, bool) {
 	defer l.mu.RUnlock()
 	e := l.inMemory(size - 1)
 	if e == nil {
-		return nil, false
+		return format.Vector{}, false
 	}
 	if e.State != nil {
 		return e.State.Vector, true
 	}
-	vector := slices.Clone(l.inMemory(l.firstFull).State.Vector)
+	later := l.inMemory(l.firstFull).State.Vector
+	vector := make([]uint32, later.Len())
+	for slot, counter := range later.All() {
+		vector[slot] = counter
+	}
 	for number := size; number <= l.firstFull; number++ {
 		for _, slot := range l.inMemory(number).raised {
 			vector[slot]--
 		}
 	}
-	return vector, true
+	return format.VectorOf(vector...), true
 }

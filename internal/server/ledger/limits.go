@@ -100,5 +100,5 @@ func (a Archive) startProof(size, head uint64) (*proof.Horizon, error) {
 		return nil, err
 	}
 	past, err := a.HeaderProof(size-1, head)
-	return &proof.Horizon{HeaderProof: past, Vector: v.Vector.Delta()}, err
+	return &proof.Horizon{HeaderProof: past, Vector: v.Vector.Delta(), Tally: v.Tally}, err
 }

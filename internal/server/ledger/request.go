@@ -33,6 +33,7 @@ const (
 	pieceVector                  // that of the state at the head
 	pieceDirs                    // some directories of that state
 	pieceLack                    // the ledger's Lack
+	pieceTally                   // that of the state at the head
 )
 
 // Besides the keys of a ledger, an answer has these.

@@ -14,12 +14,13 @@ import (
 	"forkguard.dev/forkguard/internal/core/state"
 )
 
-// A run is what the sources have given of a span of epochs. An epoch's header and its structures may come from different ones.
+// A run is what the sources have given of a span of epochs. An epoch's records may come from different ones.
 type run struct {
 	Span
 	epochs  map[uint64]*Epoch // those that are complete, and match their hashes
 	headers map[uint64]format.Header
-	counted map[uint64][]format.Counted // not yet checked
+	counted map[uint64][]format.Counted  // not yet checked
+	pins    map[uint64]format.PinChanges // the same
 	// settled says that the epochs before the horizon which have not come are needed by nobody.
 	settled bool
 }
@@ -27,7 +28,7 @@ type run struct {
 // fetchRun asks for the first epochs of a span, whose hashes the ledger must have. The run may end early,
 // and lacks those that nobody gave. Those before a horizon need not all come.
 func (f *fetcher) fetchRun(s Span, head format.Head, horizon uint64) (*run, error) {
-	r := &run{Span: s, epochs: map[uint64]*Epoch{}, headers: map[uint64]format.Header{}, counted: map[uint64][]format.Counted{}}
+	r := &run{Span: s, epochs: map[uint64]*Epoch{}, headers: map[uint64]format.Header{}, counted: map[uint64][]format.Counted{}, pins: map[uint64]format.PinChanges{}}
 	request := &Request{piece: pieceRun, head: head, span: s}
 	visit := func(k, value []byte) error {
 		number := numberIn(k, 0)
@@ -77,14 +78,28 @@ func (f *fetcher) take(r *run, kind byte, number uint64, value []byte) error {
 			return errForeign
 		}
 		r.counted[number] = counted
-	}
-	if h, hasHeader := r.headers[number]; hasHeader {
-		if e := newEpoch(h, r.counted[number]); e.List.Root() == h.Counted {
-			r.epochs[number] = e
+	case keyPinChanges:
+		var changes format.PinChanges
+		if codec.Decode(value, &changes) != nil {
+			return errForeign
 		}
-		delete(r.counted, number)
+		r.pins[number] = changes
 	}
+	r.assemble(number)
 	return nil
+}
+
+// assemble makes an epoch of its records, if all have come and match its header.
+func (r *run) assemble(number uint64) {
+	h, hasHeader := r.headers[number]
+	changes := r.pins[number]
+	if !hasHeader || changes.Hash() != h.Releases {
+		return
+	}
+	if e := newEpoch(h, r.counted[number]); e.List.Root() == h.Counted {
+		e.Pins = changes
+		r.epochs[number] = e
+	}
 }
 
 // inOrder returns the run's epochs.
@@ -117,7 +132,7 @@ func (l *Ledger) applyAgain(before, e *Epoch) error {
 	if len(e.Counted) > 0 {
 		version = l.tries.Commit(w, [2]*merkle.Node{apply.Files, apply.Registry})
 	}
-	if header, _ := apply.End(e.Header.Tickets); header != e.Header {
+	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
 		return fmt.Errorf("epoch %d does not lead to its header", e.Header.Number)
 	}
 	e.State = new(state.State)
@@ -132,16 +147,16 @@ func (l *Ledger) applyAgain(before, e *Epoch) error {
 // replayedWeight is about how much lies between two of the checkpoints that a replay makes.
 const replayedWeight = 4096
 
-// A tally says when a replay is due to make a checkpoint.
-type tally struct{ weight, bytes int }
+// unsavedWork says when a replay is due to make a checkpoint.
+type unsavedWork struct{ weight, bytes int }
 
 // add reports whether one is due after an epoch, and then starts again.
-func (t *tally) add(e *Epoch) (due bool) {
+func (t *unsavedWork) add(e *Epoch) (due bool) {
 	t.weight += 1 + e.weight
 	t.bytes += sizeOf(e.Counted)
 	if t.weight < replayedWeight && t.bytes < runBytes {
 		return false
 	}
-	*t = tally{}
+	*t = unsavedWork{}
 	return true
 }

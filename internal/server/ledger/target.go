@@ -17,6 +17,7 @@ type Target struct {
 	entry   logPosition
 	limits  Limits
 	ages    ageVotes
+	owners  pinTable
 	vouches []format.Vouch
 	partial bool // see Ledger.Partial
 }
@@ -26,6 +27,7 @@ func (t *Target) Code(c *codec.Coder) {
 	t.entry.Code(c)
 	t.limits.Code(c)
 	t.ages.Code(c)
+	t.owners.Code(c)
 	codec.List(c, &t.vouches, maxVouches)
 	c.Bool(&t.partial)
 }
@@ -59,7 +61,10 @@ func readTarget(disk pebble.Reader) (*Target, error) {
 		return nil
 	}
 	isPartial := codec.Func(func(*codec.Coder) { t.partial = true })
-	err := cmp.Or(optional(keyLimits, &t.limits), optional(keyAges, &t.ages), optional(keyLastEntry, &t.entry), optional(keyPartial, isPartial))
+	err := cmp.Or(
+		optional(keyLimits, &t.limits), optional(keyAges, &t.ages), optional(keyOwners, &t.owners),
+		optional(keyLastEntry, &t.entry), optional(keyPartial, isPartial),
+	)
 	if t.entry.index != m.Index {
 		t.entry = logPosition{index: m.Index}
 	}
@@ -71,6 +76,7 @@ func (b *batch) commitTarget(t *Target, fs format.Hash, bookmark uint64) error {
 	b.moveBookmark(bookmark, t.Head.Size)
 	b.put(key(keyLimits), &t.limits)
 	b.put(key(keyAges), &t.ages)
+	b.put(key(keyOwners), &t.owners)
 	b.put(key(keyLastEntry), &t.entry)
 	if t.partial {
 		b.Set(key(keyPartial), nil, nil)
@@ -88,6 +94,7 @@ func (l *Ledger) adopt(t *Target) {
 	l.term = t.entry.term
 	l.limits = t.limits
 	l.ages = t.ages
+	l.owners.restore(t.owners)
 	l.partial = t.partial
 	l.vouches.Store(&t.vouches)
 }

@@ -101,7 +101,7 @@ func (l *Ledger) step(v *View, e *Epoch) (*View, error) {
 	if err := w.Err(); err != nil {
 		return nil, err
 	}
-	if header, _ := apply.End(e.Header.Tickets); header != e.Header {
+	if header, _ := apply.EndAs(&e.Header, &e.Pins); header != e.Header {
 		return nil, l.failure.set(fmt.Errorf("stored epoch %d does not lead to its header", e.Header.Number))
 	}
 	after := apply.State
@@ -126,7 +126,8 @@ func (l *Ledger) Replay(number uint64) (*proof.Epoch, error) {
 const headerBytes = 512
 
 func replaySize(e *proof.Epoch) int {
-	return len(e.Files) + len(e.Registry) + len(e.Views)*len(format.Hash{}) + sizeOf(e.Counted)
+	const releaseBytes = 140
+	return releaseBytes*len(e.Pins.Releases) + len(e.Files) + len(e.Registry) + len(e.Views)*len(format.Hash{}) + sizeOf(e.Counted)
 }
 
 func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*proof.Epoch, error) {
@@ -134,8 +135,8 @@ func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*
 	switch {
 	case err != nil:
 		return nil, err
-	case len(e.Counted) == 0:
-		return &proof.Epoch{Header: e.Header}, nil
+	case len(e.Counted) == 0 && e.replay == nil:
+		return l.replayWith(proof.Witness{}, e), nil
 	case e.replay != nil:
 		if replay, err := e.replay(); err == nil {
 			return replay, nil
@@ -160,6 +161,9 @@ func (l *Ledger) replay(number uint64, view func(size uint64) (*View, error)) (*
 
 // replayOf applies e to the state before it, only to see what that looks at.
 func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
+	if len(e.Counted) == 0 {
+		return l.replayWith(proof.Witness{}, e), nil
+	}
 	w := new(merkle.Walk)
 	w.Record()
 	defer w.Release()
@@ -169,7 +173,10 @@ func (l *Ledger) replayOf(before *View, e *Epoch) (*proof.Epoch, error) {
 }
 
 func (l *Ledger) replayWith(witness proof.Witness, e *Epoch) *proof.Epoch {
-	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Witness: witness}
+	replay := &proof.Epoch{Header: e.Header, Counted: e.Counted, Pins: e.Pins, Witness: witness}
+	if len(e.Counted)+len(e.Pins.Releases) == 0 {
+		return replay
+	}
 	from := uint64(0)
 	for _, size := range replay.ViewSizes() {
 		replay.Views, from = l.appendConsistencyPath(replay.Views, from, size), size

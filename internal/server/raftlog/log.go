@@ -107,11 +107,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/8"
-	serviceBulk     wire.Service = "forkguard-order-bulk/3"
-	serviceFeed     wire.Service = "forkguard-order-feed/4"
-	serviceRelay    wire.Service = "forkguard-order-relay/3"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/3"
+	serviceControl  wire.Service = "forkguard-order-control/9"
+	serviceBulk     wire.Service = "forkguard-order-bulk/4"
+	serviceFeed     wire.Service = "forkguard-order-feed/5"
+	serviceRelay    wire.Service = "forkguard-order-relay/4"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/4"
 )
 
 // Services are those whose connections Serve takes.

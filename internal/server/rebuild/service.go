@@ -14,7 +14,7 @@ import (
 )
 
 // Service is the one whose connections Serve takes. It is open to members of any cluster of the file system.
-const Service wire.Service = "forkguard1/rebuild"
+const Service wire.Service = "forkguard2/rebuild"
 
 const (
 	dialTimeout = 5 * time.Second

@@ -1,0 +1,124 @@
+package frontend
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+type read struct {
+	ledger.Read
+	request *wire.ReadOptions
+	size    int // its share of its structure's memory
+	block   atomic.Pointer[fetched]
+	stageTimes
+}
+
+type fetched struct {
+	hash format.Hash
+	data []byte
+}
+
+// handleRead has a ticket ordered. Its signature is checked only if it is to serve as a
+// release: the connection has already proved who is asking, and a read changes nothing.
+func (s *session) handleRead(structure *format.Structure, size int, asks ...wire.ReadOptions) error {
+	if len(asks) == 0 {
+		return nil
+	}
+	reads, now := make([]read, len(asks)), time.Now()
+	release := structure.Release()
+	t := ticket{session: s, hash: release.Hash(), reads: reads}
+	policy := s.frontend.Ledger.Tip().State.Policy
+	for i := range reads {
+		r := &reads[i]
+		r.request = &asks[i]
+		r.size = readMemory + size/len(asks)
+		r.arrived = now
+		r.ID = asks[i].ID
+		r.Hash = t.hash
+		r.Queries = asks[i].Part.Of(structure)
+		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
+			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
+		}
+		r.Late = asks[i].Late || policy.NeedsLateState(r.Queries)
+		t.late = t.late || r.Late
+	}
+	if err := s.offerRelease(&release, now); err != nil {
+		return err
+	}
+	prefetchFrom, err := s.enqueueRead(t, asks, structure.View.Size, now)
+	for i := range reads {
+		if asks[i].Fetch && prefetchFrom != nil {
+			s.prefetch(&reads[i], prefetchFrom)
+		}
+	}
+	return err
+}
+
+// enqueueRead queues a read's ticket. It returns the tip, unless the user has too many reads to fetch their blocks ahead.
+func (s *session) enqueueRead(t ticket, asks []wire.ReadOptions, view uint64, now time.Time) (*ledger.Epoch, error) {
+	f, count := s.frontend, len(t.reads)
+	bytes, pins := count*t.reads[0].size, s.pinsBeyond(0)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case s.openReads+count > wire.MaxReads || !s.hasRoom(bytes) || len(f.tickets) >= maxQueuedReads:
+		return nil, s.declineReads(asks, tooManyReads, now)
+	case s.demandRelease(pins, now):
+		return nil, s.declineReads(asks, tooManyPins, now)
+	case !f.spendReserve(s.user, nil, now):
+		return nil, s.declineReads(asks, overAllowance, now)
+	}
+	s.account(bytes, count)
+	s.markBusy(now)
+	s.noteRoundTrip(view, now)
+	f.tickets = append(f.tickets, t)
+	f.stats.Reads += uint64(count)
+	s.operations += count
+	f.propose(now)
+	if s.limits.reads > userPrefetches {
+		return nil, nil
+	}
+	return f.tip, nil
+}
+
+// prefetch gets the block that a read will most likely want, while its ticket
+// is being ordered.
+func (s *session) prefetch(r *read, tip *ledger.Epoch) {
+	found := tip.Stat(r.Queries[0].Path)
+	if !r.request.Wants(&found) {
+		return
+	}
+	h := found.Content.Root
+	if data, ok := s.frontend.Blocks.Peek(h); ok && len(data) <= wire.MaxFetched {
+		r.block.Store(&fetched{h, data})
+		return
+	}
+	s.fetch(h, func(data []byte) { r.block.Store(&fetched{h, data}) })
+}
+
+// fetch gets a block in the background. It gives nil if that fails, or if the block
+// is larger than its file claimed.
+func (s *session) fetch(h format.Hash, done func([]byte)) {
+	if s.fetches.acquire(s.ctx) != nil {
+		return
+	}
+	s.workers.Go(func() {
+		defer s.fetches.release()
+		ctx, cancel := context.WithTimeout(s.ctx, blockTimeout)
+		defer cancel()
+		var data []byte
+		if s.limits.fetches.acquire(ctx) == nil {
+			data, _ = s.frontend.Blocks.Get(ctx, h)
+			s.limits.fetches.release()
+		}
+		if len(data) > wire.MaxFetched {
+			data = nil
+		}
+		done(data)
+	})
+}

@@ -1,0 +1,99 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// A device's pins end when the history has its signature of a later view. Its counted structures have
+// one. So has every read, which a node may order as a release. Each release costs the node and every
+// voucher a check of its signature, so a busy device's are ordered only now and then.
+const (
+	releaseEvery = time.Second
+	// A read is a release at once if it ends this many pins, so that no honest device comes near the cap.
+	releasedAtOnce = format.MaxDevicePins / 2
+)
+
+// releaseState belongs to the goroutine that takes the session's requests.
+type releaseState struct {
+	newest   format.Release // of the read with the largest view; not yet checked
+	passed   uint64         // the largest view that has been checked, and given to the proposer
+	passedAt time.Time      // no pin beyond that is much older
+}
+
+// pinsBeyond returns the device's pins that neither a view of some size ends, nor a release that is on its way.
+func (s *session) pinsBeyond(view uint64) []uint64 {
+	pins := s.frontend.Ledger.PinsOf(s.device)
+	return pins[countUpTo(pins, max(view, s.releases.passed)):]
+}
+
+func countUpTo(sizes []uint64, size uint64) int {
+	count, _ := slices.BinarySearch(sizes, size+1)
+	return count
+}
+
+// offerRelease takes a read, and orders it as a release if one is due.
+func (s *session) offerRelease(r *format.Release, now time.Time) error {
+	if r.View.Size > s.releases.newest.View.Size {
+		s.releases.newest = *r
+	}
+	pins := s.pinsBeyond(0)
+	if len(pins) == 0 {
+		s.releases.passedAt = now
+	}
+	areOld := now.Sub(s.releases.passedAt) >= releaseEvery
+	areMany := countUpTo(pins, r.View.Size) >= releasedAtOnce || len(pins) >= format.MaxDevicePins
+	if areOld || areMany {
+		return s.releaseNewest()
+	}
+	return nil
+}
+
+// handleRelease takes a read that asks for nothing.
+func (s *session) handleRelease(body []byte) error {
+	var structure format.Structure
+	if _, err := wire.DecodeRequest(body, &structure); err != nil || structure.Op != format.OpRead || len(structure.Queries) > 0 {
+		return refusal(wire.BadRequest, "a release is a read with no queries")
+	}
+	if structure.View.Size >= s.releases.newest.View.Size {
+		s.releases.newest = structure.Release()
+	}
+	return s.releaseNewest()
+}
+
+// releaseNewest orders the newest read as a release, if it ends any pin. One that is not true would make its epoch false.
+func (s *session) releaseNewest() error {
+	f, r := s.frontend, s.releases.newest
+	if countUpTo(s.pinsBeyond(0), r.View.Size) == 0 {
+		return nil
+	}
+	s.releases.newest = format.Release{}
+	claim := format.StructureClaim(f.Ledger.Tip().State.Policy.FS, r.Hash())
+	if r.Device != s.device || !f.Ledger.Contains(r.View) || !f.verify(s.key, claim, r.Signature) {
+		return refusal(wire.BadRequest, "a read is not signed by this device, or was signed on another history")
+	}
+	now := time.Now()
+	s.releases.passed = r.View.Size
+	s.releases.passedAt = now
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.chargeReserve(s.user, leastCharge, now)
+	f.releases = append(f.releases, r) // it goes with the next item, or at the next tick
+	f.stats.Releases++
+	return nil
+}
+
+// demandRelease reports whether some pins are too many for the device to get another ticket.
+// It then sees to it that the client is shown a head beyond them. The front's mutex is held.
+func (s *session) demandRelease(pins []uint64, now time.Time) bool {
+	if len(pins) < format.MaxDevicePins {
+		return false
+	}
+	s.releaseTo = pins[len(pins)-1]
+	s.markWaiting(now)
+	s.frontend.scheduleVouchers(now)
+	return true
+}

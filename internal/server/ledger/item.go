@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// An Item is what a node proposes for the log.
+type Item struct {
+	Tickets format.Hash // the root of a list of them, which also names the item
+	Entries []Entry
+	Limits  *Limits
+	Age     *AgeVote
+	Node    format.NodeID // where its entries' answers are awaited; only a hint
+
+	Pinned   []format.DeviceID // those whose tickets are in the list
+	Releases []format.Release  // whose signatures and views the proposer has checked
+	// Base is a size to which the base rises, or OwnBase. Vouches, if any, let every node serve it.
+	Base    uint64
+	Vouches []format.Vouch
+	Late    bool // a read waits for this epoch to be vouched for; only a hint
+
+	// beforePins marks an item that an earlier version wrote. Clients may have seen the header that it made of it.
+	beforePins bool
+}
+
+// OwnBase makes an epoch its own base, though nobody has vouched for it yet.
+const OwnBase = format.MaxHistory
+
+func (it *Item) Code(c *codec.Coder) {
+	it.Tickets.Code(c)
+	codec.List(c, &it.Entries, 1<<20)
+	// One number for both, since older logs have only the flag.
+	both := uint64(it.Node) << 1
+	if it.Limits != nil {
+		both++
+	}
+	if codec.Uint(c, &both); c.Reading() {
+		if it.Node = format.NodeID(both >> 1); both&1 == 1 {
+			it.Limits = new(Limits)
+		}
+	}
+	if it.Limits != nil {
+		it.Limits.Code(c)
+	}
+	codec.Option(c, &it.Age)
+	if !c.More(!it.beforePins) {
+		if c.Reading() {
+			it.beforePins = true
+		}
+		return
+	}
+	codec.Each(c, &it.Pinned, format.MaxDevices, codec.Uint[format.DeviceID])
+	codec.List(c, &it.Releases, format.MaxReleases)
+	codec.Uint(c, &it.Base)
+	codec.List(c, &it.Vouches, format.MaxVouchers)
+	c.Bool(&it.Late)
+}
+
+// An Entry is a counted structure whose signature the proposer has checked.
+type Entry struct {
+	Structure  format.Structure
+	Void       bool
+	Checked    uint64   // the size of the history before its stored blocks were seen to, or 0
+	UnagedFrom uint64   // see state.Epoch; by the proposer's clock
+	Blocks     [][]byte // small ones, which the log then makes durable
+	Grants     []format.Grant
+
+	// voidsEarly marks an entry that an earlier version wrote. That version made an update
+	// void if it came too early, and clients may have seen the epoch that says so.
+	voidsEarly bool
+}
+
+func (e *Entry) Code(c *codec.Coder) {
+	e.Structure.Code(c)
+	leavesOut := !e.voidsEarly
+	c.Flags(&e.Void, &leavesOut)
+	if c.Reading() {
+		e.voidsEarly = !leavesOut
+	}
+	codec.Uint(c, &e.Checked)
+	codec.Uint(c, &e.UnagedFrom)
+	codec.Each(c, &e.Blocks, format.MaxChanges, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxBlock) })
+	codec.List(c, &e.Grants, format.MaxDevices)
+}

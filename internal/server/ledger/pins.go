@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// A ticket pins the head that ends with its epoch, for its device, until that device has signed a view
+// at least as large. Nothing else ends a pin. The history shows only which heads are pinned. For whom is
+// known from the log's items, so it is replicated like the limits, and travels in every Target.
+//
+// A head is dropped only when its last known owner has passed it. So one whose owners are lost stays for ever,
+// which costs 36 bytes. Dropping it would raise a false alarm.
+
+const (
+	// MaxLag is how far a base may be behind its epoch. A reply has a summary of each epoch between the two.
+	MaxLag = 512
+	// releaseCost is more than a release adds to a replay, with the proof of its view.
+	releaseCost = 1 << 10
+)
+
+// A pinTable has the sizes that are pinned for each device, rising. The lists only lose their
+// first elements and gain new last ones, so a copy of the map is a snapshot.
+type pinTable struct {
+	size     uint64 // of the history that it is about
+	byDevice map[format.DeviceID][]uint64
+}
+
+func (t *pinTable) Code(c *codec.Coder) {
+	codec.Uint(c, &t.size)
+	devices := slices.Sorted(maps.Keys(t.byDevice))
+	if c.Reading() {
+		t.byDevice = map[format.DeviceID][]uint64{}
+	}
+	codec.Each(c, &devices, format.MaxDevices, func(c *codec.Coder, d *format.DeviceID) {
+		codec.Uint(c, d)
+		sizes := t.byDevice[*d]
+		codec.Each(c, &sizes, math.MaxInt32, codec.Uint[uint64])
+		if c.Reading() {
+			t.byDevice[*d] = sizes
+		}
+	})
+}
+
+// pinOwners is the table at the tip. It is safe for concurrent use.
+type pinOwners struct {
+	mu sync.Mutex
+	pinTable
+	counts map[uint64]int // of the owners, by size
+}
+
+func (o *pinOwners) snapshot() pinTable {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return pinTable{o.size, maps.Clone(o.byDevice)}
+}
+
+func (o *pinOwners) restore(t pinTable) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pinTable = pinTable{t.size, make(map[format.DeviceID][]uint64, len(t.byDevice))}
+	o.counts = map[uint64]int{}
+	for device, sizes := range t.byDevice {
+		o.byDevice[device] = slices.Clone(sizes)
+		for _, size := range sizes {
+			o.counts[size]++
+		}
+	}
+}
+
+// advance takes the table through the epoch after before, which has tickets of some devices.
+// It says whether that epoch lists the head before it, and which heads it drops.
+func (o *pinOwners) advance(before *Epoch, epoch *state.EpochBuilder, ticketed []format.DeviceID) (adds bool, drops []uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, device := range epoch.Advanced {
+		drops = o.pass(device, epoch.Tally.Seen.At(device), drops)
+	}
+	drops = slices.DeleteFunc(drops, func(size uint64) bool {
+		_, isListed := before.State.Tally.Pins.Root(size)
+		return !isListed
+	})
+	slices.Sort(drops)
+	// A cluster can be rebuilt from a ledger that had followed epochs without their items.
+	ownersAreLost := o.size != before.Size() && before.Header.Pinning
+	adds = o.counts[before.Size()] > 0 || ownersAreLost
+
+	o.size = before.Size() + 1
+	for _, device := range ticketed {
+		if sizes := o.byDevice[device]; len(sizes) == 0 || sizes[len(sizes)-1] < o.size {
+			o.byDevice[device] = append(sizes, o.size)
+			o.counts[o.size]++
+		}
+	}
+	return adds, drops
+}
+
+// pass ends a device's pins up to a size, and appends the sizes that then have no owner.
+func (o *pinOwners) pass(device format.DeviceID, seen uint64, unowned []uint64) []uint64 {
+	sizes := o.byDevice[device]
+	for ; len(sizes) > 0 && sizes[0] <= seen; sizes = sizes[1:] {
+		o.counts[sizes[0]]--
+		if o.counts[sizes[0]] == 0 {
+			delete(o.counts, sizes[0])
+			unowned = append(unowned, sizes[0])
+		}
+	}
+	if len(sizes) == 0 {
+		delete(o.byDevice, device)
+	} else {
+		o.byDevice[device] = sizes
+	}
+	return unowned
+}
+
+// PinsOf returns the sizes that are pinned for a device, rising. The caller must not change them.
+func (l *Ledger) PinsOf(device format.DeviceID) []uint64 {
+	l.owners.mu.Lock()
+	defer l.owners.mu.Unlock()
+	return slices.Clip(l.owners.byDevice[device])
+}
+
+// release applies one, unless it says nothing new or has no place.
+func (b *epochBuilder) release(r *format.Release) {
+	if r.View.Size > b.apply.Tally.Seen.At(r.Device) && b.apply.Release(r) == nil {
+		b.cost += releaseCost
+	}
+}
+
+// takeTickets notes what the items say of their tickets, and returns the epoch's base.
+// That never stays before the horizon, where no node would have its state.
+func (b *epochBuilder) takeTickets(items []Item, horizon uint64) (base uint64) {
+	base = b.before.Header.Base()
+	roots := make([]format.Hash, len(items))
+	for i := range items {
+		item := &items[i]
+		roots[i] = item.Tickets
+		base = max(base, item.Base)
+		b.Pinned = append(b.Pinned, item.Pinned...)
+		b.Vouches = append(b.Vouches, item.Vouches...)
+		if len(item.Entries) > 0 || item.Late {
+			b.Proposers = append(b.Proposers, item.Node)
+		}
+	}
+	b.Tickets = format.NewMerkleList(roots)
+	if base < horizon || base+MaxLag <= b.before.Size() {
+		return OwnBase
+	}
+	return base
+}

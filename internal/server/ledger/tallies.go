@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+)
+
+const (
+	// One epoch in keptTallies keeps its tally for as long as its header, for deltas to start from.
+	keptTallies = 256
+	// These are about the bytes of an epoch's summary, and of a pin and a device in a tally's delta.
+	summaryBytes, pinBytes, seenBytes = 33, 34, 3
+	// A client keeps its summaries, and puts them in its notes. It gets a new tally once they take
+	// windowTallies times the bytes of that, and at least minWindowBytes.
+	windowTallies  = 4
+	minWindowBytes = 1 << 10
+)
+
+// storedTally returns that of a checkpoint. Those from before there were pins have none.
+func (l *Ledger) storedTally(h *format.Header) (t format.Tally, err error) {
+	if h.Pinning {
+		err = l.get(key(keyTally, h.Size()), &t)
+	}
+	return t, err
+}
+
+// putCheckpoint adds all of a checkpoint but its directories.
+func (b *batch) putCheckpoint(size uint64, vector format.Vector, tally format.Tally) {
+	b.Set(key(keyCheckpoint, size), vector.Delta(), nil)
+	b.put(key(keyTally, size), &tally)
+}
+
+// tallyAt returns that of the state at a size, without rebuilding its tree.
+func (l *Ledger) tallyAt(size uint64) (format.Tally, error) {
+	if v := l.cachedOrRecent(size); v != nil {
+		return v.Tally, nil
+	}
+	start, err := l.startFor(size)
+	if err != nil {
+		return format.Tally{}, err
+	}
+	tally, at := l.tallyBefore(size)
+	if at < start.Header.Size() {
+		tally, at = start.Tally, start.Header.Size()
+	}
+	for ; at < size; at++ {
+		e, err := l.Epoch(at)
+		if err != nil {
+			return format.Tally{}, err
+		}
+		if e.Header.Pinning {
+			tally = tally.After(l.Head(at), e.Counted, &e.Pins)
+		}
+	}
+	return tally, nil
+}
+
+// tallyBefore returns the last tally in memory that is of at most a size, and its size, or zeros.
+func (l *Ledger) tallyBefore(size uint64) (format.Tally, uint64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if e := l.inMemory(size - 1); e != nil && e.State != nil {
+		return e.State.Tally, size
+	}
+	size -= size % keptTallies
+	if e := l.inMemory(size - 1); e != nil && e.tally != nil {
+		return *e.tally, size
+	}
+	return format.Tally{}, 0
+}
+
+// hasSummaries reports whether those of all epochs from a number on are in memory.
+func (l *Ledger) hasSummaries(from uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	e := l.inMemory(from)
+	return e != nil && e.Header.Pinning
+}
+
+// appendSummaries appends those of the epochs between two sizes.
+func (l *Ledger) appendSummaries(summaries []format.Summary, from, to uint64) ([]format.Summary, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for number := from; number < to; number++ {
+		if e := l.inMemory(number); e != nil {
+			summaries = append(summaries, e.summary)
+			continue
+		}
+		h, err := l.readHeader(number)
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, h.Summary())
+	}
+	return summaries, nil
+}
+
+// window leaves the client with a tally, and with the summary of every epoch from there to its newest head.
+func (b *replyBuilder) window(c *Cursor, plan *Plan) (err error) {
+	builder := plan.Builder
+	if b.wantsTally(plan.NewTally) {
+		tally, err := b.tallyAt(b.jumped)
+		if err != nil {
+			return err
+		}
+		old, oldSize := b.tallyBefore(b.old.TallySize)
+		b.Tally = new(tally.Since(old, oldSize, b.old.TallySize))
+	}
+	if b.Tally != nil || len(b.Epochs) > 0 {
+		c.TallySize = b.size()
+	}
+	c.NewestSize = max(b.old.NewestSize, b.size(), c.ReceiptSize)
+	builder.summaries, err = b.appendSummaries(builder.summaries[:0], max(b.old.NewestSize, c.TallySize), c.NewestSize)
+	b.Summaries = builder.summaries
+	return err
+}
+
+// wantsTally reports whether the client needs the tally at the end of the jump, or is better off with it.
+func (b *replyBuilder) wantsTally(isDue bool) bool {
+	missed := int(b.jumped - min(b.old.NewestSize, b.jumped))
+	switch {
+	case b.old.TallySize == b.jumped:
+		return false
+	case isDue, len(b.Epochs) > 0, missed > 0 && !b.hasSummaries(b.old.NewestSize):
+		return true
+	}
+	tip, kept := b.Tip(), int(b.jumped-b.old.TallySize)
+	tallyBytes := pinBytes*min(tip.PinCount, kept) + seenBytes*len(tip.State.Policy.Devices)
+	return summaryBytes*missed > tallyBytes || summaryBytes*kept > max(windowTallies*tallyBytes, minWindowBytes) || kept > proof.MaxSummaries/2
+}
