@@ -39,7 +39,7 @@ type Attack struct {
 }
 
 // Attacks lists them all. The last combines the others.
-var Attacks = append(slices.Concat(simple, noteAttacks, quorumAttacks, holdAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
+var Attacks = append(slices.Concat(simple, noteAttacks, receiptAttacks, tallyAttacks, quorumAttacks, holdAttacks), Attack{"random", Alarmed, "pick up to three of the others and combine them", random})
 
 var simple = []Attack{
 	{"fork", Forked, "give each victim, or group a+b, a history of its own", fork},
@@ -67,14 +67,14 @@ var simple = []Attack{
 	{"fork-client-crash", Forked, "fork while a client has an update saved but not acknowledged", forkClientCrash},
 	{"fork-node-crash", Forked, "fork while the leader is killed and restarted", forkNodeCrash},
 	{"freeze", Alarmed, "keep a reader in the past, and later let it rejoin", freeze},
-	{"merge", Alarmed, "fork, and then join the sides again", merge},
+	{"merge", Alarmed, "fork, and then join the sides again", mergeBy(graft)},
 	{"straddle", Alarmed, "answer requests on one connection from two forks", straddle},
 
-	{"quick-hide", Alarmed, "hide updates from a quick read behind a made-up newer head", quickHide},
+	{"quick-hide", Alarmed, "hide updates from a read, with a receipt in a made-up epoch", lie(hideUpdates)},
 	{"quick-rejoin", Alarmed, "the same, and then go on from the true history", quickRejoin},
-	{"quick-unsigned", Rejected, "the same, with a false signature on that head", quickUnsigned},
+	{"quick-unsigned", Rejected, "the same, with a false signature on that receipt", quickUnsigned},
 
-	{"withhold-seals", Stalled, "never order a seal", withholdSeals},
+	{"withhold-seals", Stalled, "never order a seal or a release", withholdSeals},
 	{"withhold-vouches", Stalled, "send neither vouches nor the epochs to replay instead", withholdVouches},
 	{"withhold-proofs", Stalled, "move the head, but prove no answer", withholdProofs},
 

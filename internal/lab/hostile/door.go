@@ -63,7 +63,7 @@ func export(f *frontend.Frontend, request []byte) (codec.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		x.Epochs = append(x.Epochs, proof.Epoch{Header: e.Header, Counted: e.Counted})
+		x.Epochs = append(x.Epochs, proof.Epoch{Header: e.Header, Counted: e.Counted, Pins: e.Pins})
 		bytes += len(codec.Encode(&x.Epochs[len(x.Epochs)-1]))
 	}
 	return x, nil
@@ -125,7 +125,7 @@ func extend(h *branch.History, epochs []proof.Epoch) error {
 		return errRestored
 	}
 	for _, e := range epochs[1:] {
-		if h.Order(e.Header.Tickets, e.Counted...).Header != e.Header {
+		if !h.Copy(&e) {
 			return errRestored
 		}
 	}

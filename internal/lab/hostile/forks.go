@@ -108,7 +108,7 @@ func (p *plot) after(answer func(*link, *wire.Reply) bool, act func(*link)) {
 	var sizes, done sync.Map
 	p.reply = func(l *link, r *wire.Reply) bool {
 		if answer(l, r) {
-			sizes.LoadOrStore(l.client.Peer, max(l.cursor.Size, l.cursor.Ahead))
+			sizes.LoadOrStore(l.client.Peer, l.cursor.Newest)
 		}
 		return true
 	}
@@ -193,15 +193,23 @@ func straddle(p *plot) error {
 		twins[key].Use(func(h *branch.History) { h.Order(branch.Random()) })
 	}
 	p.after(func(_ *link, r *wire.Reply) bool { return len(r.Reads)+len(r.Saves) > 0 }, func(l *link) {
-		l.branch, l.cursor.Ahead = twins[l.client.Peer], 0
+		l.branch = twins[l.client.Peer]
+		l.cursor.Newest = 0
 		p.server.reroute(p, l.client.Peer, l.branch)
 	})
 	return nil
 }
 
+// A grafter adds to one branch something that another has had since a size, and reports whether it found any.
+type grafter func(onto, from *branch.Branch, since uint64) bool
+
+func mergeBy(graft grafter) func(*plot) error {
+	return func(p *plot) error { return merge(p, graft) }
+}
+
 // merge waits until a victim has worked on its branch, and somebody has signed
-// on another. Then it adds all that the other side did.
-func merge(p *plot) error {
+// on another. Then it adds what the other side did.
+func merge(p *plot, graft grafter) error {
 	if err := fork(p); err != nil {
 		return err
 	}

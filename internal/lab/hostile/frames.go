@@ -58,7 +58,7 @@ func (p *plot) editAnswers(edit func(files *merkle.Node, q *format.Query) *merkl
 	p.reply = func(l *link, r *wire.Reply) bool {
 		parser := merkle.NewParser()
 		defer parser.Release()
-		files, err := parser.Parse(r.Files, l.header.Files)
+		files, err := parser.Parse(r.Files, l.base.Files)
 		if err != nil {
 			return true // another plot was first
 		}
@@ -69,7 +69,7 @@ func (p *plot) editAnswers(edit func(files *merkle.Node, q *format.Query) *merkl
 				files = edit(files, &request.Part.Of(&request.Structure)[0])
 			}
 		}
-		if files.Hash() != l.header.Files {
+		if files.Hash() != l.base.Files {
 			r.Files = branch.Answers(&state.State{Files: files, Policy: p.policy}, queries).Files
 			p.strike(l)
 		}
@@ -131,10 +131,15 @@ func fakeAck(p *plot) error {
 	return nil
 }
 
-// withholdSeals also swallows what follows a seal, which could not be ordered
-// without it.
+// withholdSeals also swallows releases, and what follows a seal, which could not be ordered
+// without it. On a branch, no read of the victim's is ordered as a release either.
 func withholdSeals(p *plot) error {
+	p.withheld = []wire.Kind{wire.KindRelease}
 	p.request = func(l *link, r *wire.Request) bool {
+		if l.branch != nil && r.Structure.Op == format.OpRead {
+			l.cursor.NoReleases = true
+			p.strike(l)
+		}
 		l.blocked = l.blocked || r.Structure.Op == format.OpSeal
 		if l.blocked && r.Structure.Op != format.OpRead {
 			p.strike(l)
@@ -160,8 +165,8 @@ func withholdProofs(p *plot) error {
 		if len(r.Reads)+len(r.Saves) > 0 {
 			p.strike(l)
 		}
-		// The registry's witness stays. A vector that counts new declarations is false without it.
-		r.Reads, r.Saves, r.OldHeaders, r.Blocks, r.Files = nil, nil, nil, nil, nil
+		r.Reads, r.Saves, r.Blocks = nil, nil, nil
+		r.Witness = proof.Witness{}
 		return true
 	}
 	return nil

@@ -25,19 +25,8 @@ func (a Attack) OnHolds() bool {
 }
 
 func withholdRecall(p *plot) error {
-	p.withholdsRecalls = true
+	p.withheld = []wire.Kind{wire.KindRecall}
 	return nil
-}
-
-// withholdsRecall reports whether a plot wants one swallowed.
-func (l *link) withholdsRecall() bool {
-	for _, p := range l.plots {
-		if p.withholdsRecalls {
-			p.strike(l)
-			return true
-		}
-	}
-	return false
 }
 
 // renewOnFork moves a victim to a branch at its next renewal. On the real cluster

@@ -3,11 +3,13 @@ package hostile
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/lab/hostile/branch"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -20,14 +22,47 @@ type link struct {
 	target
 
 	// The rest is kept only for a victim's session. Plots run under mu.
-	mu      sync.Mutex
-	cursor  branch.Cursor
-	seen    uint64        // the size of the last head that the client was sent
-	header  format.Header // of the last head that was meant for it
+	mu     sync.Mutex
+	cursor branch.Cursor
+	seen   uint64 // the size of the newest head that the client was sent
+	meant
 	asked   map[uint64]*wire.Request
 	updates map[uint32]bool // the counters of those that it has sent
 	blocked bool            // something was withheld that all the rest depends on
 	ended   func()
+}
+
+// meant is where the replies that were meant for a client would leave it, before any plot has changed them.
+type meant struct {
+	header  format.Header // of its accepted head
+	receipt format.Header
+	base    format.Header // of that receipt's base, once a reply has shown it
+	newest  uint64
+}
+
+func (m *meant) follow(r *proof.Reply) {
+	shown := append([]format.Header{m.header, m.receipt}, r.Headers...)
+	for _, p := range r.OldHeaders {
+		shown = append(shown, p.Header)
+	}
+	for _, step := range r.Steps {
+		m.header = step.Header
+		shown = append(shown, m.header)
+	}
+	for i := range r.Epochs {
+		m.header = r.Epochs[i].Header
+		shown = append(shown, m.header)
+	}
+	find := func(to *format.Header, size uint64) {
+		if i := slices.IndexFunc(shown, func(h format.Header) bool { return h.Size() == size }); i >= 0 {
+			*to = shown[i]
+		}
+	}
+	if r.Receipt != nil {
+		find(&m.receipt, r.Receipt.Epoch+1)
+	}
+	find(&m.base, m.receipt.Base())
+	m.newest = max(m.header.Size(), m.receipt.Size())
 }
 
 // raw is a frame's body, as it came.
@@ -74,10 +109,13 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 		request wire.Request
 		reads   wire.Reads
 		vouch   format.Vouch
+		release format.Structure
 	)
 	switch body := frame.(raw); {
 	case kind == wire.KindHello && codec.Decode(body, &hello) == nil:
-		l.cursor, l.seen = branch.Cursor{Size: hello.Accepted, Ahead: hello.Head.Size, NoVouches: hello.NoVouches}, hello.Head.Size
+		l.cursor = branch.CursorOf(&hello)
+		l.seen = hello.Head.Size
+		l.server.home(l.client.Peer).Use(func(h *branch.History) { l.header = h.At(min(max(hello.Accepted, 1), h.Size())).Header })
 		if l.branch != nil {
 			return l.greet(hello.Head)
 		}
@@ -90,11 +128,25 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 			}
 		}
 		return nil
+	case l.withholds(kind):
+		return nil
+	case kind == wire.KindRelease && l.branch != nil && codec.Decode(body, &release) == nil:
+		l.branch.Release(&release)
+		return nil
 	case kind == wire.KindVouch && l.branch != nil && codec.Decode(body, &vouch) == nil:
 		l.branch.Hear(vouch)
 		return nil
 	}
 	return l.real.Send(kind, frame)
+}
+
+// withholds reports whether a plot wants a frame of some kind swallowed.
+func (l *link) withholds(kind wire.Kind) bool {
+	i := slices.IndexFunc(l.plots, func(p *plot) bool { return slices.Contains(p.withheld, kind) })
+	if i >= 0 {
+		l.plots[i].strike(l)
+	}
+	return i >= 0
 }
 
 func (l *link) greet(head format.Head) error {
@@ -123,7 +175,6 @@ func (l *link) request(r *wire.Request) error {
 		}
 	}
 	if l.branch == nil {
-		r.Quick = false // so that each answer comes with the header that plots need
 		return l.real.Send(wire.KindRequest, r)
 	}
 	return l.answer(r)
@@ -156,7 +207,7 @@ func (l *link) fromNode(kind wire.Kind, frame codec.Value) error {
 		block wire.Block
 	)
 	switch body := frame.(raw); {
-	case l.branch != nil, kind == wire.KindRecall && l.withholdsRecall():
+	case l.branch != nil, l.withholds(kind):
 		return nil
 	case kind == wire.KindReply && codec.Decode(body, &reply) == nil:
 		return l.reply(&reply)
@@ -167,11 +218,7 @@ func (l *link) fromNode(kind wire.Kind, frame codec.Value) error {
 }
 
 func (l *link) reply(r *wire.Reply) error {
-	if n := len(r.Epochs); n > 0 {
-		l.header = r.Epochs[n-1].Header
-	} else if n := len(r.Steps); n > 0 {
-		l.header = r.Steps[n-1].Header
-	}
+	l.follow(&r.Reply)
 	reads, saves := r.Reads, r.Saves
 	defer func() {
 		for _, read := range reads {
@@ -189,7 +236,7 @@ func (l *link) reply(r *wire.Reply) error {
 	for _, b := range r.Blocks {
 		l.spoil(b.Data)
 	}
-	l.seen = max(l.seen, l.header.Number+1)
+	l.seen = max(l.seen, l.newest)
 	return l.client.Send(wire.KindReply, r)
 }
 

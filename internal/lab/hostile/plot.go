@@ -55,11 +55,11 @@ type plot struct {
 	*tally
 
 	// What an attack sets. The functions return false to swallow the frame.
-	branches         map[format.PublicKey]*branch.Branch
-	request          func(*link, *wire.Request) bool
-	reply            func(*link, *wire.Reply) bool
-	spoilsBlocks     bool
-	withholdsRecalls bool
+	branches     map[format.PublicKey]*branch.Branch
+	request      func(*link, *wire.Request) bool
+	reply        func(*link, *wire.Reply) bool
+	spoilsBlocks bool
+	withheld     []wire.Kind
 }
 
 type tally struct {

@@ -86,7 +86,6 @@ func (x *heist) extended(s state.State, l format.ChainLink, sign func(*format.Ch
 	l.Length, l.Prev = last.Length+1, last.Hash()
 	sign(&l)
 	placed := &format.PlacedLink{ChainLink: l, Epoch: last.Epoch}
-	s.Vector = slices.Clone(s.Vector)
 	s.Vector.Add(x.rule.Slot(), 1)
 	return x.withLink(x.withLink(s, l.Length, placed), 0, placed)
 }
@@ -173,8 +172,12 @@ func (x *heist) withTurn(s state.State, t format.Reservation) state.State {
 
 // counting returns s with a vector that gives the chain a length.
 func (x *heist) counting(s state.State, length uint32) state.State {
-	s.Vector = slices.Clone(s.Vector)
-	s.Vector[x.rule.Slot()] = length
+	counters := make([]uint32, max(s.Vector.Len(), int(x.rule.Slot())+1))
+	for slot, counter := range s.Vector.All() {
+		counters[slot] = counter
+	}
+	counters[x.rule.Slot()] = length
+	s.Vector = format.VectorOf(counters...)
 	return s
 }
 

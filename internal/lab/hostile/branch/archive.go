@@ -59,17 +59,15 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case kind == wire.CallFind:
 		return new(b.Found), nil
 	case kind == wire.CallVouches:
-		_, vouches := b.vouched()
+		_, vouches := b.vouched(h.Size())
 		return (*wire.Vouches)(&vouches), nil
 	case codec.Decode(request, &r) != nil:
 	case kind == wire.CallHorizon && within(max(b.Horizon, 1), r.To):
-		size := max(b.Horizon, 1)
-		return &proof.Horizon{HeaderProof: h.past(size-1, r.To), Attestations: b.Marks, Vector: h.At(size).State.Vector.Delta()}, nil
+		return h.horizon(max(b.Horizon, 1), r.To, b.Marks), nil
 	case kind == wire.CallEpochs && r.From < b.LostUpTo, kind == wire.CallReplayStart && b.ShowsNoStart:
 		return nil, wire.ErrLost
 	case kind == wire.CallReplayStart && within(max(r.From, b.LostUpTo), r.To):
-		size := max(r.From, b.LostUpTo)
-		return &proof.Horizon{HeaderProof: h.past(size-1, r.To), Vector: h.At(size).State.Vector.Delta()}, nil
+		return h.horizon(max(r.From, b.LostUpTo), r.To, nil), nil
 	case kind == wire.CallPolicy:
 		to := min(r.To, uint64(len(h.amendments)))
 		amendments := wire.Amendments(h.amendments[min(r.From, to):to])
@@ -83,6 +81,11 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	return nil, errCall
 }
 
+func (h *History) horizon(size, in uint64, marks proof.TimeAttestations) *proof.Horizon {
+	s := &h.At(size).State
+	return &proof.Horizon{HeaderProof: h.past(size-1, in), Attestations: marks, Vector: s.Vector.Delta(), Tally: s.Tally}
+}
+
 func (h *History) trail(size uint64, t *wire.Trace) proof.OldState {
 	s := &h.At(size).State
 	return proof.OldState{HeaderProof: h.past(size-1, t.Head), Witness: Witness(s, func(w *merkle.Walk) { s.PathVersions(w, t.Path) })}
@@ -90,7 +93,7 @@ func (h *History) trail(size uint64, t *wire.Trace) proof.OldState {
 
 func (h *History) excerpt(r *wire.Records) *proof.Excerpt {
 	base := h.At(r.From)
-	x := &proof.Excerpt{Before: h.frontier(r.From - 1), Base: base.Header, Vector: base.State.Vector.Delta(), Epochs: h.replays(r.From, r.To)}
+	x := &proof.Excerpt{Before: h.frontier(r.From - 1), Base: base.Header, Vector: base.State.Vector.Delta(), Tally: base.State.Tally, Epochs: h.replays(r.From, r.To)}
 	x.After = h.span(nil, r.From+uint64(len(x.Epochs)), r.Head)
 	return x
 }

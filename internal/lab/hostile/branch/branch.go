@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
-	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -27,8 +26,9 @@ type Branch struct {
 	// LostUpTo, if set, is the size before which all epochs are said to be lost. ShowsNoStart says so of every state too.
 	LostUpTo     uint64
 	ShowsNoStart bool
-	// Hide answers quick reads as if nothing had changed since the client's head.
-	Hide bool
+	// Lie, if set, may end the history with a request's ticket in a way of its own. It returns the size that the
+	// client is to accept, or 0 for an honest ticket. Each request then first cuts off what its client has not seen.
+	Lie func(*History, *wire.Request) (accepted uint64)
 	// WithholdExcerpts refuses every spot check.
 	WithholdExcerpts bool
 	// ShowLatest tells a device whose counter is used what its last structure is, as
@@ -75,8 +75,12 @@ func (b *Branch) Fork(size uint64) *Branch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	fork := &Branch{Root: b.Root, key: b.key, history: b.history.prefix(min(size, b.history.Size())), vouches: maps.Clone(b.vouches), grants: slices.Clip(b.grants)}
-	maps.DeleteFunc(fork.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > size })
+	fork.forgetVouchesBeyond(size)
 	return fork
+}
+
+func (b *Branch) forgetVouchesBeyond(size uint64) {
+	maps.DeleteFunc(b.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > size })
 }
 
 // Hear takes a vouch for this branch, to pass on.
@@ -102,22 +106,26 @@ func (b *Branch) Vouches() []format.Vouch {
 
 func (b *Branch) bestVouches() []format.Vouch {
 	// A Rewind may have taken back what they vouch for.
-	maps.DeleteFunc(b.vouches, func(_ format.UserID, v format.Vouch) bool { return v.Size > b.history.Size() })
+	b.forgetVouchesBeyond(b.history.Size())
 	return slices.SortedFunc(maps.Values(b.vouches), func(x, y format.Vouch) int { return cmp.Compare(y.Size, x.Size) })
 }
 
-// vouched returns how far a client may jump, and on whose word.
-func (b *Branch) vouched() (size uint64, vouches []format.Vouch) {
+// vouched returns how far a client may jump on its way to a size, and on whose word.
+func (b *Branch) vouched(to uint64) (size uint64, vouches []format.Vouch) {
 	h := &b.history
 	if b.Vouch != nil {
-		return h.Size(), b.Vouch(h.Head(), h.Tip().Header.Policy)
+		return to, b.Vouch(h.frontier(to).Head(), h.At(to).Header.Policy)
 	}
 	p, best := h.Tip().State.Policy, b.bestVouches()
 	need := int(p.Settings.Vouchers)
-	if len(best) < need || h.At(best[need-1].Size).State.Policy != p {
+	if len(best) < need {
 		return 0, nil
 	}
-	return best[need-1].Size, best[:need]
+	size = min(best[need-1].Size, to)
+	if h.At(size).State.Policy != p {
+		return 0, nil
+	}
+	return size, best[:need]
 }
 
 func (b *Branch) checkpoint(size uint64) format.Checkpoint {
@@ -144,136 +152,4 @@ func (b *Branch) Divergence(head format.Head) *proof.Divergence {
 	}
 	d.Head = b.checkpoint(h.Size())
 	return d
-}
-
-// A Cursor is where a client stands.
-type Cursor struct {
-	Size      uint64 // of the head that it has accepted
-	Ahead     uint64 // of the one that its quick reads rest on, if that is larger
-	NoVouches bool
-}
-
-// Answer orders a request, and returns the replies that lead a client to its
-// answer. An update's blocks must be stored already.
-func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	h, s := &b.history, &r.Structure
-	b.lapse()
-	if b.Before != nil {
-		b.Before(h, s)
-	}
-	if b.Hide && r.Quick && c.Size <= h.Size() && h.At(c.Size).State.Policy == h.Tip().State.Policy {
-		return []*wire.Reply{b.hide(c, r)}
-	}
-	if s.Op == format.OpRead {
-		e := h.Order(s.Hash())
-		replies := b.advance(c, false)
-		last := replies[len(replies)-1]
-		last.Reads, last.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: e.Header.Number}}, Answers(&e.State, s.Queries)
-		return replies
-	}
-	if s.Counter > h.Tip().State.Vector.At(s.Device.Slot()) {
-		h.Order(Random(), format.Counted{Structure: *s})
-		b.grants = append(b.grants, r.Grants...)
-	}
-	for number, n := range h.Backward() {
-		if n.Structure.Signature == s.Signature {
-			return b.acknowledge(c, h.epochs[number], n)
-		}
-	}
-	replies := b.advance(c, true) // a false epoch or another copy has taken its counter
-	if b.ShowLatest {
-		b.showLatest(replies[len(replies)-1], s.Device)
-	}
-	return replies
-}
-
-func (b *Branch) showLatest(r *wire.Reply, device format.DeviceID) {
-	for _, n := range b.history.Backward() {
-		if n.Structure.Device == device {
-			r.Latest = &n.Structure
-			break
-		}
-	}
-	tip := &b.history.Tip().State
-	r.Witness = Witness(tip, func(w *merkle.Walk) {
-		tip.Copies(w)
-		tip.Device(w, device)
-	})
-}
-
-// lapse ends, as honest nodes do, the turns of writers who have fallen silent.
-// Most are on another branch.
-func (b *Branch) lapse() {
-	h := &b.history
-	if time.Since(b.looked) < 400*time.Millisecond {
-		return
-	}
-	for _, r := range h.Tip().State.Policy.Rules {
-		for turn := h.Tip().State.Reservation(new(merkle.Walk), r.ID); turn.Epoch < b.lookedAt && turn.Open(h.Size()); {
-			h.Order(Random())
-		}
-	}
-	b.looked, b.lookedAt = time.Now(), h.Size()
-}
-
-// hide puts the client's files back at the end of the history, and leads it there
-// on nobody's word.
-func (b *Branch) hide(c *Cursor, r *wire.Request) *wire.Reply {
-	h, reply := &b.history, new(wire.Reply)
-	accepted, made := &h.At(c.Size).State, h.Tip().State
-	made.Files = accepted.Files
-	h.Forge(made)
-	e := h.Order(r.Structure.Hash())
-	reply.Unvouched, reply.UnvouchedSignature = h.steps(max(c.Size, c.Ahead), h.Size()), b.checkpoint(h.Size()).Signature
-	reply.Reads, reply.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: e.Header.Number}}, Answers(accepted, r.Structure.Queries)
-	reply.UnvouchedFiles, c.Ahead = reply.Files, h.Size()
-	return reply
-}
-
-func (b *Branch) acknowledge(c *Cursor, e *Epoch, n *format.Counted) []*wire.Reply {
-	i := slices.IndexFunc(e.Counted, func(m format.Counted) bool { return m.Structure.Signature == n.Structure.Signature })
-	replies := b.advance(c, true)
-	last := replies[len(replies)-1]
-	last.Saves = []proof.SaveReceipt{{Counter: n.Structure.Counter, Epoch: e.Header.Number, Result: n.Result, Inclusion: e.list.Prove(format.InclusionProof{}, i)}}
-	last.OldHeaders = []proof.HeaderProof{b.history.past(e.Header.Number, c.Size)}
-	return replies
-}
-
-// advance returns at least one reply. Together they take a client to the tip.
-func (b *Branch) advance(c *Cursor, withVector bool) (replies []*wire.Reply) {
-	h := &b.history
-	c.Size, c.Ahead = min(c.Size, h.Size()), min(c.Ahead, h.Size())
-	for len(replies) == 0 || c.Size < h.Size() {
-		r, from := new(wire.Reply), c.Size
-		if size, vouches := b.vouched(); size > c.Size && !c.NoVouches {
-			b.jump(r, c, size, vouches)
-			c.Size = size
-		}
-		r.Epochs = h.replays(c.Size, h.Size())
-		resumes := h.At(from).State.Policy.Settings.Generation != h.At(c.Size).State.Policy.Settings.Generation
-		if withVector || resumes || slices.ContainsFunc(r.Epochs, func(e proof.Epoch) bool { return len(e.Counted) > 0 }) {
-			r.Vector, r.FullVector = h.At(c.Size).State.Vector.Delta(), true
-			r.Witness = Answers(&h.At(c.Size+uint64(len(r.Epochs))).State, nil)
-		}
-		if c.Size += uint64(len(r.Epochs)); c.Size > from {
-			r.Signature = b.checkpoint(c.Size).Signature
-		}
-		if c.Ahead > c.Size {
-			r.Unvouched = h.steps(c.Size, c.Ahead)
-		}
-		replies = append(replies, r)
-	}
-	return replies
-}
-
-func (b *Branch) jump(r *wire.Reply, c *Cursor, to uint64, vouches []format.Vouch) {
-	h, from := &b.history, c.Size
-	via := min(max(c.Ahead, from), to)
-	r.Steps = append(h.steps(from, via), h.steps(via, to)...)
-	r.Amendments = h.amendments[h.At(from).State.Policy.Number+1 : h.At(to).State.Policy.Number+1]
-	for _, v := range vouches {
-		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: v, After: h.span(nil, to, v.Size)})
-	}
 }

@@ -6,9 +6,7 @@
 package branch
 
 import (
-	"crypto/rand"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 
@@ -20,10 +18,12 @@ import (
 
 // An Epoch is immutable, and shared by all histories that hold it.
 type Epoch struct {
-	Header  format.Header
-	Counted []format.Counted
-	State   state.State // after it
+	Header     format.Header
+	Counted    []format.Counted
+	PinChanges format.PinChanges
+	State      state.State // after it
 
+	pins      []pin // those that last beyond it, its own included
 	list      format.MerkleList
 	witnessed sync.Once
 	replay    proof.Epoch
@@ -31,6 +31,9 @@ type Epoch struct {
 
 // A History is a list of epochs. It is not safe for concurrent use.
 type History struct {
+	// DropsPins has each new epoch drop them all.
+	DropsPins bool
+
 	epochs     []*Epoch
 	subtrees   [][]format.Hash // by height
 	amendments []format.Amendment
@@ -94,63 +97,6 @@ func (h *History) push(e *Epoch) {
 	}
 }
 
-// Random returns a root of tickets that no other epoch has.
-func Random() (h format.Hash) {
-	rand.Read(h[:])
-	return h
-}
-
-// Order adds a true epoch. It leaves out the structures that have no place, and
-// takes from their results only whether they are void.
-func (h *History) Order(tickets format.Hash, counted ...format.Counted) *Epoch {
-	last, e := h.Tip(), new(Epoch)
-	apply := last.State.Begin(new(merkle.Walk), &last.Header, h.Head)
-	for _, n := range counted {
-		s := &n.Structure
-		var err error
-		if n.Result, err = apply.Apply(s, s.Hash(), n.Result.Status == format.Void); err != nil {
-			continue
-		}
-		e.Counted = append(e.Counted, n)
-	}
-	h.amendments = append(h.amendments, apply.Amendments...)
-	e.Header, e.list = apply.End(tickets)
-	e.State = apply.State
-	h.push(e)
-	return e
-}
-
-// Forge adds an epoch that says the structures led to s, whether they do or not.
-func (h *History) Forge(s state.State, counted ...format.Counted) {
-	leaves := make([]format.Hash, len(counted))
-	for i, n := range counted {
-		leaves[i] = format.CountedLeaf(n.Structure.Hash(), n.Structure.Signature, n.Result)
-	}
-	e := &Epoch{Counted: counted, State: s, list: format.NewMerkleList(leaves)}
-	e.Header = format.Header{
-		Number: h.Size(), Files: s.Files.Hash(), Registry: s.Registry.Hash(), Vector: s.Vector.Hash(),
-		Policy: s.Policy.Hash, Counted: e.list.Root(), Tickets: Random(),
-	}
-	h.push(e)
-}
-
-// Forced returns the state that would follow the tip if each structure were its
-// device's next one, and none had been void. Amendments are skipped.
-func (h *History) Forced(counted ...format.Counted) state.State {
-	var w merkle.Walk
-	apply := h.Tip().State.Begin(&w, &h.Tip().Header, h.Head)
-	for _, n := range counted {
-		s := n.Structure
-		s.Counter, s.Prev, s.Settled = apply.Vector.At(s.Device.Slot())+1, apply.Device(&w, s.Device).Last, math.MaxUint32
-		if s.Op == format.OpAmend {
-			s.Op = format.OpSeal
-		}
-		apply.Apply(&s, n.Structure.Hash(), false)
-	}
-	apply.End(format.Hash{})
-	return apply.State
-}
-
 func (h *History) span(span []format.Hash, from, to uint64) []format.Hash {
 	return format.AppendSpan(span, from, to, func(level int, index uint64) format.Hash { return h.subtrees[level][index] })
 }
@@ -195,8 +141,8 @@ func (h *History) replays(from, to uint64) (epochs []proof.Epoch) {
 }
 
 func (h *History) witness(before, e *Epoch) proof.Epoch {
-	replay := proof.Epoch{Header: e.Header, Counted: e.Counted}
-	if len(e.Counted) == 0 {
+	replay := proof.Epoch{Header: e.Header, Counted: e.Counted, Pins: e.PinChanges}
+	if len(e.Counted)+len(e.PinChanges.Releases) == 0 {
 		return replay
 	}
 	replay.Witness = Witness(&before.State, func(w *merkle.Walk) {

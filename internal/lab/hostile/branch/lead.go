@@ -9,11 +9,11 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// ForgeLike adds a false epoch whose state is s. The policy in s is the one at the
+// ForgeLike adds a false epoch whose state is s, tally and all. The policy in s is the one at the
 // tip of another history, so that one's amendments replace this one's. The history
 // can no longer be forked at an earlier size.
 func (h *History) ForgeLike(other *History, s state.State) {
-	h.Forge(s)
+	h.Add(Draft{Tickets: Random(), Falsify: func(e *Epoch) { e.State = s }})
 	h.amendments = slices.Clip(other.amendments)
 }
 
@@ -29,7 +29,8 @@ func (b *Branch) Jump(from, policy uint64) *wire.Reply {
 	r.Amendments = h.amendments[min(policy, tip.Policy.Number)+1:]
 	r.Vector = tip.Vector.Delta()
 	r.FullVector = true
-	r.Witness = Answers(tip, nil)
+	r.Tally = wholeTally(tip.Tally)
+	r.HeadRegistry = Answers(tip, nil).Registry
 	r.Signature = b.checkpoint(h.Size()).Signature
 	return r
 }

@@ -237,15 +237,15 @@ func (w *world) forge() {
 }
 
 // forgeLike adds a state with the false file, and otherwise that of another point.
-// Its vector may flatter a device, so that no counter seems to be missing.
+// Its vector and tally may flatter a device, so that no counter or pin seems to be missing.
 func (w *world) forgeLike(parent, like *point) *point {
 	plant := w.signAt(like, mallory, fx.Update(like.state().Policy, fx.Write(script, falseSize)))
 	lie := *like.state()
 	lie.Files = like.history.Forced(format.Counted{Structure: plant}).Files
 	if w.IntN(3) == 0 {
-		slot := int(w.someDevice().Device.Slot())
-		lie.Vector = append(slices.Clone(lie.Vector), make(format.Vector, max(0, slot+1-len(lie.Vector)))...)
-		lie.Vector[slot] += 100
+		device := w.someDevice().Device
+		lie.Vector.Add(device.Slot(), 100)
+		lie.Tally.Seen = lie.Tally.Seen.Raise(device, 1000)
 	}
 	p := w.grow(parent, func(h *branch.History) { h.ForgeLike(&like.history, lie) })
 	p.lastForged = p
