@@ -71,7 +71,7 @@ func (v *vault) show(made state.State, path string) (verify.Accepted, error) {
 }
 
 func (v *vault) unvectored(made state.State, q format.Query) *proof.Reply {
-	made.Vector = format.Vector{0, 1}
+	made.Vector = format.VectorOf(0, 1)
 	r := forge(v.bob, made, ask(v.bob, q))
 	r.Vector = nil
 	return r

@@ -215,14 +215,14 @@ func TestNotesNeedAServerOnceDeclarationsAreNoLongerCounted(t *testing.T) {
 	s.work(b, 1)
 	s.work(a, 1)
 	full := s.state(s.Size())
-	full.Vector = slices.Clone(full.Vector)
-	full.Vector.Add(mallory.Slot(), math.MaxUint32-full.Vector[format.DeclarationsSlot])
-	full.Vector[format.DeclarationsSlot] = math.MaxUint32
+	more := math.MaxUint32 - full.Vector.At(format.DeclarationsSlot)
+	full.Vector.Add(mallory.Slot(), more)
+	full.Vector.Add(format.DeclarationsSlot, more)
 	reply := forge(a, full, nil)
 	var w merkle.Walk
 	w.Record()
 	full.Copies(&w)
-	reply.Registry = w.Witness(full.Registry)
+	reply.HeadRegistry = w.Witness(full.Registry)
 	s.accept(a, reply)
 
 	next := full.Begin(new(merkle.Walk), &a.Head.Header, a.Head.Head)

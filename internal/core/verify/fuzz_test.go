@@ -11,6 +11,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // A trial is a client that awaits answers, and a good reply to it.
@@ -28,11 +29,14 @@ func trials(t testing.TB) (scene, []trial) {
 	s.read(b, stat("keys/f"))
 	restored := *b
 	restored.SignCounted(format.Structure{Op: format.OpSeal, Nonce: [16]byte{1}})
-	reads := []*verify.Op{askQuick(b, stat("d/f"), stat("absent")), ask(b, stat("keys/f")), ask(b, format.Query{Kind: format.List, Path: fx.Path("d"), Limit: 9})}
+	reads := []*verify.Op{ask(b, stat("d/f"), stat("absent")), ask(b, stat("keys/f")), ask(b, format.Query{Kind: format.List, Path: fx.Path("d"), Limit: 9})}
+	s.Base = b.Size()
 	s.OrderOps(append(reads, b.SignCounted(fx.Update(b.Policy, fx.Write("d/g", 2))), b.SignCounted(fx.Update(b.Policy, fx.Do(format.Remove, "d"))))...)
-	list := []trial{{*b, numbered(reads), codec.Encode(s.quick(b, reads...))}}
+	list := []trial{{*b, numbered(reads), codec.Encode(s.atBase(b, reads...))}}
+	s.Base = ledger.OwnBase
 	s.amend(v.alice, format.Edits{})
 	v.write()
+	s.Ticket(reads[0])
 	for _, r := range []*proof.Reply{s.jump(b, reads...), s.replay(b, reads...), s.Answer(b, s.vouched(b.Size()+2, alice, oscar), s.Size(), numbered(reads))} {
 		list = append(list, trial{*b, numbered(reads), codec.Encode(r)})
 	}
@@ -55,13 +59,16 @@ func (x *trial) try(t *testing.T, s scene, data []byte) bool {
 		wantProofError(t, err)
 		return false
 	}
-	if !s.Contains(c.Head.Head()) || c.Policy.Hash != c.Head.Header.Policy || c.VectorCheckpoint.Vector.Hash() != fx.Must(s.Header(c.VectorCheckpoint.Size()-1)).Vector {
-		t.Fatal("a false head, policy or vector was accepted")
+	if !s.Contains(c.Head.Head()) || !s.Contains(c.Newest().Head()) || !c.Window.Header.HasTally(c.Window.Tally) {
+		t.Fatal("a false head or tally was accepted")
+	}
+	if c.Policy.Hash != c.Head.Header.Policy || c.VectorCheckpoint.Vector.Hash() != fx.Must(s.Header(c.VectorCheckpoint.Size()-1)).Vector {
+		t.Fatal("a false policy or vector was accepted")
 	}
 	truth := s.state(c.Size())
 	for _, r := range a.Reads {
 		for i, found := range r.Answers {
-			if !reflect.DeepEqual(found, truth.Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
+			if !reflect.DeepEqual(found, fx.Must(s.View(a.At.Size)).Query(new(merkle.Walk), &x.reads[r.ID].Queries[i])) {
 				t.Fatalf("a false answer was accepted: %+v", found)
 			}
 		}

@@ -130,16 +130,15 @@ func TestActiveDeviceSkipsNothing(t *testing.T) {
 	s.accept(a, jump)
 }
 
-// Servers may have dropped the header that a quick read long ago rested on.
+// Servers may have dropped the header of a receipt from long ago.
 func TestExpiredQuickHead(t *testing.T) {
-	s, _, b := quickScene(t)
-	read := askQuick(b, stat("d/f"))
-	s.OrderOps(read)
-	s.accept(b, s.quick(b, read))
+	s, _, b := laggingScene(t)
+	s.readAtBase(b, stat("d/f"))
 	s.Order(nil)
 	jump := s.jump(b)
-	jump.Steps[0].Header = format.Header{Number: 3}
-	s.accept(b, jump)
+	if s.accept(b, jump); len(jump.Steps)+len(jump.Headers)+len(jump.OldHeaders) != 1 {
+		t.Error("the reply needs more than the new header")
+	}
 }
 
 func TestSightingsRefuteABackdatedHorizon(t *testing.T) {

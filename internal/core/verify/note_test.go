@@ -109,7 +109,7 @@ func TestFloorComparesVectors(t *testing.T) {
 	s.accept(b, s.jump(b))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.ConsistencyProof(2, 2))) // its vector is not that new
 	undone := s.state(1)
-	undone.Vector = format.Vector{1}
+	undone.Vector = format.VectorOf(1)
 	r := forge(b, undone, nil)
 	s.accept(b, r)
 	wantAlarm(t, b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.Frontier(2), After: []format.Hash{r.Steps[0].Header.Leaf()}}))
@@ -128,8 +128,14 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 		"another's name":      {verify.ErrBadNote, func(n *verify.Note) { n.Author = a.Key.Public() }},
 		"a made-up head":      {verify.ErrBadNote, func(n *verify.Note) { n.Head.Header.Files[0]++ }},
 		"a made-up standing":  {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Header.Files[0]++ }},
-		"a made-up vector":    {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Vector[0]++ }},
+		"a made-up vector":    {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Vector.Add(0, 1) }},
 		"a vector too new":    {verify.ErrBadNote, func(n *verify.Note) { n.Head = s.Signed(2) }},
+		"a made-up pin":       {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Pins = n.Window.Tally.Pins.With(s.Head(1)) }},
+		"a made-up seen size": {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Seen = format.Seen{} }},
+		"a made-up window":    {verify.ErrBadNote, func(n *verify.Note) { n.Window.Header.Files[0]++ }},
+		"a made-up summary":   {verify.ErrBadNote, func(n *verify.Note) { n.Window.Summaries = []format.Summary{{}} }},
+		"another's receipt":   {verify.ErrBadNote, func(n *verify.Note) { n.Receipt.Device = bob }},
+		"a made-up roster":    {verify.ErrBadNote, func(n *verify.Note) { n.Roster = format.Roster{{}} }},
 		"an unknown node": {verify.ErrUnknownNode, func(n *verify.Note) {
 			n.Head.Node++
 			n.Head.Signature = fx.Key("new node").Sign(n.Head.Head().Claim(fs, 0))
@@ -146,14 +152,14 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 	}
 	// Nobody signs the genesis, so a note can say anything of it.
 	n := m.Note(fs)
-	n.VectorCheckpoint = verify.VectorCheckpoint{Vector: format.Vector{9}}
-	n.VectorCheckpoint.Header.Vector = n.VectorCheckpoint.Vector.Hash()
+	n.VectorCheckpoint = verify.VectorCheckpoint{Vector: format.VectorOf(9)}
+	n.VectorCheckpoint.Header.Vector = n.VectorCheckpoint.Vector.FlatHash()
 	for _, c := range []*verify.Client{a, team.Client(bob)} {
 		if _, err := compare(c, signed(n, m.Key)); err != nil {
 			t.Error(err)
 		}
 	}
-	if len(a.PendingNotes[0].VectorCheckpoint.Vector) > 0 {
+	if a.PendingNotes[0].VectorCheckpoint.Vector.Len() > 0 {
 		t.Error("a floor keeps a vector that nobody signed")
 	}
 	if err := a.ConfirmPendingNote(&a.Head, s.ConsistencyProof(3, 4)); err != nil {
@@ -271,7 +277,7 @@ func TestEvidenceOfNothing(t *testing.T) {
 	early := a.VectorCheckpoint
 	s.save(a, fx.Write("f", 2))
 	raised, lowered := early, a.VectorCheckpoint
-	raised.Vector, lowered.Vector = format.Vector{9}, nil
+	raised.Vector, lowered.Vector = format.VectorOf(9), format.Vector{}
 	for i, e := range []verify.Evidence{
 		{}, {HeadConflict: &verify.HeadConflict{early, a.VectorCheckpoint}}, {HeadConflict: &verify.HeadConflict{early, early}},
 		{HeadConflict: &verify.HeadConflict{raised, a.VectorCheckpoint}}, {HeadConflict: &verify.HeadConflict{early, lowered}},

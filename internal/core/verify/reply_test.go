@@ -74,7 +74,7 @@ func TestJump(t *testing.T) {
 		"an unknown node":    func(r *proof.Reply) { r.Node++ },
 		"a new generation":   func(r *proof.Reply) { r.Signature = signHead(s.Head(4), 1) },
 		"a malformed vector": func(r *proof.Reply) { r.Vector = []byte{0} },
-		"another vector":     func(r *proof.Reply) { r.Vector = format.Vector{1}.Delta() },
+		"another vector":     func(r *proof.Reply) { r.Vector = format.VectorOf(1).Delta() },
 	})
 	if accepted.Vouch != nil || b.Head.Head() != s.Head(4) || b.VectorCheckpoint.Size() != 1 || b.Policy.Number != 1 {
 		t.Errorf("after a jump without the vector: %+v, standing at %d", accepted, b.VectorCheckpoint.Size())
@@ -101,7 +101,7 @@ func TestVouchersCannotMoveAHeaderOrBreakTheVector(t *testing.T) {
 
 	s.save(a, fx.Write("f", 1))
 	made := s.state(3)
-	made.Vector = format.Vector{1}
+	made.Vector = format.VectorOf(1)
 	wantAlarm(t, s.refused(a, forge(a, made, nil)))
 	s.accept(a, forge(a, s.state(3), nil))
 }
@@ -124,7 +124,7 @@ func TestRead(t *testing.T) {
 		"no witness":        func(r *proof.Reply) { r.Files = nil },
 		"an altered entry":  func(r *proof.Reply) { r.Files[len(r.Files)-1]++ },
 		"a false registry":  func(r *proof.Reply) { r.Registry = []byte{0} },
-		"another's ticket":  func(r *proof.Reply) { r.Reads[0].Ticket.Sides ^= 1 },
+		"another's ticket":  func(r *proof.Reply) { r.Receipt.Ticket.Sides ^= 1 },
 		"another epoch":     func(r *proof.Reply) { r.Reads[0].Epoch++ },
 		"an epoch not sent": func(r *proof.Reply) { r.Reads[0].Epoch-- },
 		"an unknown read":   func(r *proof.Reply) { r.Reads[0].ID += 1000 },
@@ -200,8 +200,8 @@ func TestRestoredHome(t *testing.T) {
 		"a forged signature": func(r *proof.Reply) { r.Latest.Signature[0]++ },
 		"an earlier one":     func(r *proof.Reply) { r.Latest = &fx.Must(s.Epoch(2)).Counted[0].Structure },
 		"a fork's":           func(r *proof.Reply) { r.Latest = &other.Structure },
-		"no witness":         func(r *proof.Reply) { r.Registry = nil },
-		"a false witness":    func(r *proof.Reply) { r.Registry = []byte{0} },
+		"no witness":         func(r *proof.Reply) { r.HeadRegistry = nil },
+		"a false witness":    func(r *proof.Reply) { r.HeadRegistry = []byte{0} },
 	})
 	if !accepted.CounterTaken || !slices.Equal(accepted.Dropped, []*verify.Op{lost}) {
 		t.Fatalf("got %+v", accepted)
@@ -222,7 +222,7 @@ func TestHomeIsNotRestoredAtTheServersWill(t *testing.T) {
 	claim := func(latest format.Structure, counter uint32) *proof.Reply {
 		latest.Signature = a.Key.Sign(format.StructureClaim(fs, latest.Hash()))
 		made := record(s.state(2), 'd', 0, 0, &format.DeviceRecord{Last: latest.Hash()})
-		made.Vector = nil
+		made.Vector = format.Vector{}
 		made.Vector.Add(format.DeclarationsSlot, 1)
 		made.Vector.Add(alice.Slot(), counter)
 		r := forge(a, made, nil)

@@ -60,7 +60,7 @@ func (s scene) accept(c *verify.Client, r *proof.Reply) verify.Accepted {
 func (s scene) refused(c *verify.Client, r *proof.Reply) error {
 	s.t.Helper()
 	memory := func() string {
-		return string(codec.Encode(&c.Progress)) + string(codec.Encode(&c.VectorCheckpoint)) + string(codec.Encode(c.Policy)) + string(rune(len(c.Pending)))
+		return string(codec.Encode(&c.Progress)) + string(codec.Encode(&c.VectorCheckpoint)) + string(codec.Encode(&c.Window)) + string(codec.Encode(c.Policy)) + string(rune(len(c.Pending)))
 	}
 	before := memory()
 	_, err := c.Accept(r)
@@ -200,14 +200,15 @@ func resign(c *verify.Client, r *proof.Reply) *proof.Reply {
 // forge returns a reply that leads to a made-up state, which Mallory and Oscar
 // vouch for. It answers a read if there is one, and brings the vector if there is one.
 func forge(c *verify.Client, made state.State, read *verify.Op, edit ...func(*format.Header)) *proof.Reply {
-	h := format.Header{Number: c.Size(), Files: made.Files.Hash(), Registry: made.Registry.Hash(), Vector: made.Vector.Hash(), Policy: made.Policy.Hash}
+	h := format.Header{Number: c.Size(), Files: made.Files.Hash(), Registry: made.Registry.Hash(), Vector: made.Vector.Hash(), Policy: made.Policy.Hash, Pinning: true}
 	r := &proof.Reply{Vector: made.Vector.Delta(), FullVector: true}
 	var w merkle.Walk
 	w.Record()
 	made.Device(&w, c.Device)
 	made.Copies(&w)
 	if read != nil {
-		h.Tickets, r.Reads = read.Hash, []proof.ReadReceipt{{ID: uint64(read.Nonce[0]), Epoch: h.Number}}
+		r.Receipt = &proof.Receipt{Epoch: h.Number, Hash: read.Hash}
+		h.Tickets, r.Reads = format.Ticket(c.Device, read.Hash), []proof.ReadReceipt{{ID: uint64(read.Nonce[0]), Epoch: h.Number}}
 		for i := range read.Queries {
 			made.Query(&w, &read.Queries[i])
 		}
@@ -220,6 +221,7 @@ func forge(c *verify.Client, made state.State, read *verify.Op, edit ...func(*fo
 	r.Steps, r.Signature = []proof.Step{{Header: h}}, signHead(line.Head(), 0)
 	r.Vouches = []proof.VouchProof{{Vouch: team.VouchUnder(h.Policy, mallory, line.Head())}, {Vouch: team.VouchUnder(h.Policy, oscar, line.Head())}}
 	r.Witness = proof.Witness{Files: w.Witness(made.Files), Registry: w.Witness(made.Registry)}
+	r.HeadRegistry = r.Registry
 	return r
 }
 

@@ -10,6 +10,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 )
 
@@ -72,7 +73,7 @@ func TestVectors(t *testing.T) {
 	}{
 		{"one-user-vouches", func(r *proof.Reply) { r.Vouches = s.vouched(3, mallory, mallory2).Vouches }},
 		{"head-unsigned", func(r *proof.Reply) { r.Signature[0]++ }},
-		{"ticket-absent", func(r *proof.Reply) { r.Reads[0].Ticket.Siblings = []format.Hash{{}} }},
+		{"ticket-absent", func(r *proof.Reply) { r.Receipt.Ticket.Siblings = []format.Hash{{}} }},
 		{"witness-of-another-file", func(r *proof.Reply) { r.Witness = fx.Must(s.OldState(3, 3, []format.Query{stat("d/g")})).Witness }},
 	} {
 		reply = s.jump(b, read)
@@ -85,16 +86,20 @@ func TestVectors(t *testing.T) {
 	v.put("read.reply", reply)
 	v.put("read.entry", &s.accept(b, reply).Reads[0].Answers[0].Entry)
 
-	v.say("Alice writes the second file in epoch 3. Epoch 4 holds Bob's quick read, number 8, of the first.")
+	v.say("Alice writes the second file in epoch 3. Epoch 4 holds Bob's read, number 8, of the first, and has the base 4.")
 	s.save(a, fx.Write("d/g", 3))
 	read = &b.ReadSigner([16]byte{8}, []format.Query{stat("d/f")})()[0]
-	read.Quick = true
+	s.Base = 4
 	b.Expect(8, read)
 	s.OrderOps(read)
-	reply = s.quick(b, read)
+	reply = sent(s.Answer(b, s.vouched(4, mallory, oscar), 0, numbered([]*verify.Op{read})))
 	s.accept(b, reply)
-	v.put("quick", &read.Structure)
-	v.put("quick.reply", reply)
+	v.put("lagging", &read.Structure)
+	v.put("lagging.reply", reply)
+	v.put("lagging.note", b.Note(fs))
+	v.say("Epoch 5 holds his release, which ends his pins.")
+	v.put("release", new(s.release(b).Release()))
+	v.put("header5", &s.Tip().Header)
 
 	v.say("Then the servers go back to size 2. Bob must raise an alarm.")
 	d := s.fork(2).Divergence(b.Newest().Head())
