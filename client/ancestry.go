@@ -75,7 +75,14 @@ func newBasis(ctx context.Context, left, next *device.Device, amendments []forma
 
 func (b *forkPoint) Code(c *codec.Coder) {
 	codec.Uint(c, &b.generation)
-	codec.Each(c, (*[]uint32)(&b.vector), math.MaxInt32, func(c *codec.Coder, n *uint32) { codec.Uint(c, n) })
+	counters := make([]uint32, b.vector.Len())
+	for slot, counter := range b.vector.All() {
+		counters[slot] = counter
+	}
+	codec.Each(c, &counters, math.MaxInt32, codec.Uint[uint32])
+	if c.Reading() {
+		b.vector = format.VectorOf(counters...)
+	}
 	codec.Uint(c, &b.size)
 }
 

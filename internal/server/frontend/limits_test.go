@@ -70,7 +70,7 @@ func TestAUserWhoKeepsTheNodeBusyWaitsExceptToSeal(t *testing.T) {
 
 func TestASlowVoucherHoldsUpUpdatesOnlyForAMoment(t *testing.T) {
 	f, now := bareFront(), time.Now()
-	f.past[0].tip = 100
+	f.past[0].due = 100
 	f.caughtUp = now
 	slow, keepingUp := activeVoucher{user: 1, reached: 10}, activeVoucher{user: 2, reached: 100}
 	later := now.Add(2 * vouchTimeout)
