@@ -110,8 +110,8 @@ func TestTheTableOfCopiesFollowsTheVector(t *testing.T) {
 			s.OrderOps(own)
 			want := want.With(format.Declaration{Device: alice, Copy: format.CopyIDOf(own.Hash)})
 			s.rejectAll(&c, s.jump(&c), spoilers{
-				"no declarations":  func(r *proof.Reply) { r.Registry = nil },
-				"a false registry": func(r *proof.Reply) { r.Registry = []byte{0} },
+				"no declarations":  func(r *proof.Reply) { r.HeadRegistry = nil },
+				"a false registry": func(r *proof.Reply) { r.HeadRegistry = []byte{0} },
 			})
 			if !slices.Equal(c.Copies, want) {
 				t.Errorf("after %d declarations the table is %x, want %x", declarations, c.Copies, want)
@@ -178,7 +178,7 @@ func TestOneDevicesDeclarationsDoNotSwellOthersReplies(t *testing.T) {
 	}
 	s.OrderOps(saver.SignCounted(seal))
 	reply := s.Answer(saver, s.vouched(s.Size(), mallory, oscar), 0, nil)
-	if size := len(reply.Registry); size > 1000 {
+	if size := len(reply.HeadRegistry); size > 1000 {
 		t.Errorf("the reply has %d bytes of declarations", size)
 	}
 	s.accept(saver, reply)
@@ -190,7 +190,7 @@ func TestOneDevicesDeclarationsDoNotSwellOthersReplies(t *testing.T) {
 	late := crowd.Client(bob)
 	s.OrderOps(late.SignCounted(seal))
 	reply = s.jump(late)
-	if size := len(reply.Registry); size > 1000 {
+	if size := len(reply.HeadRegistry); size > 1000 {
 		t.Errorf("a newcomer's reply has %d bytes of declarations", size)
 	}
 	s.accept(late, reply)
@@ -202,6 +202,7 @@ func TestOneDevicesDeclarationsDoNotSwellOthersReplies(t *testing.T) {
 	original := crowd.Client(3)
 	original.VectorCheckpoint = verify.VectorCheckpoint{Checkpoint: s.Signed(2), Vector: s.state(2).Vector}
 	original.Head = original.VectorCheckpoint.Checkpoint
+	original.Window = verify.Window{Before: original.Head.Before, Header: original.Head.Header, Tally: s.state(2).Tally}
 	if got, err := late.Compare(crowd.Policy.FS, original.Note(crowd.Policy.FS)); got != verify.Unproven || err != nil {
 		t.Errorf("a note of a device that the table leaves out is %v: %v", got, err)
 	}

@@ -44,7 +44,7 @@ func TestExpiry(t *testing.T) {
 	s, a := aged(t)
 	head, later := a.Head.Head(), noon.Add(time.Hour)
 	expiry := func(size uint64, marks proof.TimeAttestations) *proof.Horizon {
-		return &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta()}
+		return &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta(), Tally: s.state(size).Tally}
 	}
 	for _, marks := range []proof.TimeAttestations{s.marks(alice), s.marks(bob, oscar)} {
 		if vector, err := verify.Horizon(expiry(3, marks), head, a.Policy, later); err != nil || vector.At(alice.Slot()) != 1 {

@@ -39,11 +39,18 @@ func signed(n *verify.Note, key format.PrivateKey) *verify.Note {
 	return n
 }
 
+// noteWithoutPins is what a release from before pins would write, or a colleague who leaves them out.
+func noteWithoutPins(c *verify.Client) *verify.Note {
+	n := c.Note(fs)
+	n.Window, n.Receipt, n.Roster = nil, nil, nil
+	return signed(n, c.Key)
+}
+
 func TestNotesOnOneHistory(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	exchange(t, a, b, verify.Consistent)
 	s.save(a, fx.Write("f", 1))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Consistent)
 	s.do(a, seal)
 	exchange(t, a, b, verify.Consistent)
 	s.read(b, stat("f"))
@@ -80,7 +87,7 @@ func TestNotesShowAFork(t *testing.T) {
 	left, right, a, b := forked(t)
 	exchange(t, a, b, verify.Forked)
 	right.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Forked)
 	left.do(a, seal)
 	right.do(b, seal)
 	exchange(t, a, b, verify.Forked)
@@ -93,8 +100,13 @@ func TestNotesShowAFork(t *testing.T) {
 
 func TestFloorCatchesWhatNotesCannot(t *testing.T) {
 	left, right, a, b := forked(t)
-	right.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	right.release(b)
+	right.sync(b)
+	for _, pair := range [][2]*verify.Client{{a, b}, {b, a}} {
+		if verdict := fx.Must(compare(pair[0], noteWithoutPins(pair[1]))); verdict != verify.Unproven {
+			t.Fatal(verdict)
+		}
+	}
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(2, 4)))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, left.ConsistencyProof(3, 3)))
 	wantAlarm(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(3, 4)))
@@ -105,7 +117,7 @@ func TestFloorCatchesWhatNotesCannot(t *testing.T) {
 func TestFloorComparesVectors(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.save(a, fx.Write("f", 1))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Consistent)
 	s.accept(b, s.jump(b))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.ConsistencyProof(2, 2))) // its vector is not that new
 	undone := s.state(1)
@@ -210,7 +222,7 @@ func TestNotesOfAnEarlierGenerationAreStale(t *testing.T) {
 	if _, err := compare(a, b.Note(fs)); !errors.Is(err, verify.ErrStaleNote) {
 		t.Errorf("got %v", err)
 	}
-	if verdict, err := compare(b, a.Note(fs)); verdict != verify.Unproven || err != nil || len(b.PendingNotes) != 1 {
+	if verdict, err := compare(b, a.Note(fs)); verdict != verify.Forked || !errors.As(err, new(*verify.Alarm)) || len(b.PendingNotes) != 1 {
 		t.Errorf("the device that was left behind is told %v (%v), and has %d floors", verdict, err, len(b.PendingNotes))
 	}
 	exchange(t, a, team.Client(mallory), verify.Consistent)

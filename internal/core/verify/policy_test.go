@@ -29,12 +29,12 @@ func TestTheSameAmendmentOnAnotherStateIsAnotherPolicy(t *testing.T) {
 // jumpWith returns a jump by two epochs to a made-up head that has an amendment.
 func jumpWith(c *verify.Client, epoch uint64) *proof.Reply {
 	a := team.Amendment(c.Policy, alice, format.Edits{}).At(format.Position{Epoch: epoch})
-	h := format.Header{Number: c.Size() + 1, Policy: a.Hash()}
+	h := format.Header{Number: c.Size() + 1, Policy: a.Hash(), Pinning: true}
 	line := c.Head.Frontier()
 	gap := []format.Hash{{}}
 	line.Extend(h.Number, gap)
 	line.Append(&h)
-	r := &proof.Reply{Amendments: []format.Amendment{a}, Steps: []proof.Step{{Gap: gap, Header: h}}, Signature: signHead(line.Head(), 0)}
+	r := &proof.Reply{Amendments: []format.Amendment{a}, Steps: []proof.Step{{Gap: gap, Header: h}}, Tally: new(format.TallyDelta), Signature: signHead(line.Head(), 0)}
 	for _, by := range []format.DeviceID{mallory, oscar} {
 		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: team.VouchUnder(h.Policy, by, line.Head())})
 	}
@@ -141,7 +141,7 @@ func TestNotesShowAPolicyThatWasKeptBack(t *testing.T) {
 		for b.Size() < size {
 			s.accept(b, forge(b, made, nil))
 		}
-		verdict, err := a.Compare(fs, b.Note(fs))
+		verdict, err := a.Compare(fs, noteWithoutPins(b))
 		if verdict != verify.Forked {
 			t.Fatalf("a note of size %d with the old policy is %v", size, verdict)
 		}
@@ -157,10 +157,10 @@ func TestAFloorShowsAnAmendmentInAnotherPlace(t *testing.T) {
 
 	again := s.Amendments(1, 2)[0].At(format.Position{Epoch: 2})
 	vector := a.VectorCheckpoint.Vector
-	h := format.Header{Number: 2, Vector: vector.Hash(), Policy: again.Hash()}
+	h := format.Header{Number: 2, Vector: vector.Hash(), Policy: again.Hash(), Pinning: true}
 	line := s.Frontier(2)
 	line.Append(&h)
-	r := &proof.Reply{Amendments: []format.Amendment{again}, Steps: []proof.Step{{Gap: s.ConsistencyPath(1, 2), Header: h}}, Vector: vector.Delta()}
+	r := &proof.Reply{Amendments: []format.Amendment{again}, Steps: []proof.Step{{Gap: s.ConsistencyPath(1, 2), Header: h}}, Vector: vector.Delta(), Tally: new(format.TallyDelta)}
 	r.Signature = signHead(line.Head(), 0)
 	for _, by := range []format.DeviceID{mallory, oscar} {
 		r.Vouches = append(r.Vouches, proof.VouchProof{Vouch: team.VouchUnder(h.Policy, by, line.Head())})

@@ -21,7 +21,9 @@ func TestReplay(t *testing.T) {
 	s.accept(b, s.jump(b))
 	s.accept(b, s.Answer(b, nil, 0, nil))
 	s.Order(nil)
-	s.accept(b, s.replay(b)) // tickets alone need no vector
+	tickets := s.replay(b)
+	tickets.Vector = nil // tickets alone need none
+	s.accept(b, tickets)
 	s.OrderOps(a.SignCounted(fx.Update(a.Policy, fx.Write("f", 2))))
 	s.Order(nil)
 	vouch := s.rejectAll(b, s.replay(b), spoilers{
