@@ -1,6 +1,7 @@
 package format
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -151,5 +152,27 @@ func TestDeltaIsSmall(t *testing.T) {
 	}
 	if n := len(v.Delta()); n > 1500 {
 		t.Errorf("%d bytes", n)
+	}
+}
+
+// BenchmarkVector raises seven counters, as an epoch does at the peak, and hashes the result in either form.
+func BenchmarkVector(b *testing.B) {
+	for _, devices := range []int{4000, 40000} {
+		counters := slices.Repeat([]uint32{1}, devices)
+		b.Run(fmt.Sprint("paged/", devices), func(b *testing.B) {
+			v := VectorOf(counters...)
+			for i := 0; b.Loop(); v.Hash() {
+				for range 7 {
+					i += 7919
+					v.Add(Slot(i%devices), 1)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("flat/", devices), func(b *testing.B) {
+			for data := make([]byte, 4*devices); b.Loop(); {
+				data = slices.Clone(data)
+				Sum(DomainVector, data)
+			}
+		})
 	}
 }
