@@ -1,0 +1,54 @@
+# Pins: every fork is proved, and no result waits for a seal
+
+Date: 2027-01-08. Status: current. It replaces [quick reads](quick-reads.md) and [sealing first](sealing-first.md).
+
+## The problem
+
+Sealing first made two notes prove any fork. But each result then waited for a second ordered round trip, and each read put a signed structure into the log, for all nodes to store and vouchers to replay.
+At the peak, the p99 of reads went from 12 to 95 ms, and with 4,000 users from 26 to 301.
+
+A seal does one thing for a note: it leaves a mark on the device's own branch, which the other branch lacks. Pins turn that round. The **nodes** promise the mark, in the reply that carries the result,
+and a branch that lacks it convicts them. [docs/protocol.md](../docs/protocol.md#pins) has the rules, and `model/pins` searches small cases.
+
+## Simpler designs that fail
+
+Each was found on paper or in a model, before any code.
+
+| design | what goes wrong |
+| --- | --- |
+| Keep quick reads, and pin their heads. | Servers put one made-up epoch, with the old tree, on top of a finished save. The read is stale, and all roots agree. Hence the base, which a summary shows and which cannot fall. |
+| A save finishes once it is vouched for. | Honest reads would miss it until the base has passed it. |
+| A voucher reads at its own head, which is beyond the base. | It shows a save that a later read elsewhere misses. |
+| A later read ends a pin. | An old note raises a false alarm, and a colleague could keep a receipt to frame the servers. |
+| A higher counter ends a pin. | A counter does not say what its view was. Hence `seen`. |
+| Pins expire. | Either old notes raise false alarms, or servers fork an idle device and wait. |
+| A read signs the newest head in memory. | After a power cut, servers fork the device below that view, and order the read as its release. |
+| Revoking a device ends its pins. | Its fork is hidden on the branch that revokes it. They stay, at about 36 bytes each. |
+
+## Choices in building it
+
+**The header says its own form.** The plan was a new version of apply. But only an administrator can raise that, and a file system with no root keys cannot pass version 3. Nodes and devices would have needed
+the old path beside the new for as long as anybody waited. So a new header starts with two bytes that begin no integer, nodes make no other, and no history may return to the old form. An old header counts
+as its own base, with an empty tally, which is all the migration that a cluster needs. The genesis keeps the old form, so every new cluster runs that code.
+
+**The upgrade hid a fork**, as the model showed. A device that sealed before it and has had no receipt since is found only by its counter, and a colleague who only reads never gets a new vector.
+Three rules close that: the first receipt comes with the vector; a later head of the old form contradicts an earlier one of the new; and a home shows its last old vector until it has a receipt.
+
+**One receipt and one state for a reply.** All its reads are answered at the base of the largest receipt, which never shrinks. So the state that a device is shown never goes back, which chains and the cache under leases assume.
+`Accept` returns no read or save that lacks a receipt, so the device has no rule to forget: it syncs, and gives the result out.
+
+**The header hashes an epoch's drops, not only its releases.** Otherwise anybody could change the drops of a true epoch, and show it as evidence of a false one.
+
+**The roster.** After a restore, one device number can be two keys', and the later one's counter and `seen` then cover the earlier's. A header now commits to the list of keys, so the earlier device has its alarm with no server.
+Any reader may be the one, so the note must hold something for every device. It holds 12 bytes, and only once there has been a resume.
+
+**Jobs** that never enter the policy can take reusable numbers from a high range, since the arrays are sparse. Setting a finished job's `seen` to the present size would free its number, but the model shows that this hides
+even a sealed job's fork from a colleague who only reads. So nothing ends a pin yet but its device's own signature.
+
+## What it costs
+
+- A header has up to four more hashes. A reply has 33 bytes for each epoch since the device's last, or a new tally if that is shorter.
+- A save waits for vouchers, and for one more epoch.
+- Honest notes are "unproven" once the older one's pin has ended, unless both are sealed. So a device still seals when it is asked for a note.
+- One read by a copy of a home, on the other side, now makes a fork "unproven". It took a seal before, but every read had one.
+- A device that is killed leaves its last pins until it returns.
