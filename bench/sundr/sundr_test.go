@@ -30,7 +30,19 @@ func keyOf(user int) format.PrivateKey {
 	return format.NewPrivateKey([32]byte{byte(user), byte(user >> 8)})
 }
 
-func ones(users int) format.Vector { return slices.Repeat(format.Vector{1}, users) }
+// A vector has a counter for each user.
+type vector []uint32
+
+func (v vector) covers(old vector) bool {
+	for user, counter := range old {
+		if counter > v[user] {
+			return false
+		}
+	}
+	return true
+}
+
+func ones(users int) vector { return slices.Repeat(vector{1}, users) }
 
 // A structure is a user's signed root hash and whole vector. It has four bytes
 // a user, the least that a counter needs, and no names.
@@ -44,35 +56,35 @@ func claim(body []byte) format.Claim {
 	return format.StructureClaim(format.Hash{}, format.BlockHash(body))
 }
 
-func sign(key format.PrivateKey, v format.Vector) structure {
+func sign(key format.PrivateKey, v vector) structure {
 	body, _ := binary.Append(make([]byte, len(format.Hash{})), binary.LittleEndian, []uint32(v))
 	return structure{key.Public(), body, key.Sign(claim(body))}
 }
 
 // ordered checks the signatures, in one batch, and that the vectors are totally
 // ordered from own upwards.
-func ordered(own format.Vector, received []structure) bool {
+func ordered(own vector, received []structure) bool {
 	type summed struct {
-		format.Vector
+		vector
 		sum int
 	}
 	var batch format.SignatureBatch
 	vectors := make([]summed, len(received))
 	for i, s := range received {
 		batch.Add(s.key, claim(s.body), s.signature)
-		v := summed{Vector: make(format.Vector, len(own))}
-		for user := range v.Vector {
-			v.Vector[user] = binary.LittleEndian.Uint32(s.body[len(format.Hash{})+4*user:])
-			v.sum += int(v.Vector[user])
+		v := summed{vector: make(vector, len(own))}
+		for user := range v.vector {
+			v.vector[user] = binary.LittleEndian.Uint32(s.body[len(format.Hash{})+4*user:])
+			v.sum += int(v.vector[user])
 		}
 		vectors[i] = v
 	}
 	slices.SortFunc(vectors, func(a, b summed) int { return cmp.Compare(a.sum, b.sum) })
 	for _, v := range vectors {
-		if !v.Covers(own) {
+		if !v.covers(own) {
 			return false
 		}
-		own = v.Vector
+		own = v.vector
 	}
 	return batch.Valid()
 }
@@ -99,7 +111,7 @@ func BenchmarkSUNDR(b *testing.B) {
 // users vouch for, and sends a structure that holds hashes.
 func BenchmarkForkguard(b *testing.B) {
 	eachCase(b, func(b *testing.B, users, active int) {
-		own, delta := ones(users), ones(active).Delta()
+		own, delta := format.VectorOf(ones(users)...), format.VectorOf(ones(active)...).Delta()
 		v, _ := own.Plus(delta)
 		const epochs = 1<<20 - 1 // the size with the longest proof
 		head := format.Checkpoint{

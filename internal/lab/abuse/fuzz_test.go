@@ -35,7 +35,7 @@ func seeds() []seed {
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpSeal, Counter: 1}}},
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: format.Structure{Op: format.OpAmend, Counter: 1, Amendment: new(format.Amendment)}}},
 		{wire.Session, wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{Fetch: true}}},
-		{wire.Session, wire.KindReads, &wire.Reads{Structure: read, Options: []wire.ReadOptions{{Quick: true, Part: format.QueryRange{SkipFirst: 1, SkipLast: 1}}, {ID: 1}}}},
+		{wire.Session, wire.KindReads, &wire.Reads{Structure: read, Options: []wire.ReadOptions{{Late: true, Part: format.QueryRange{SkipFirst: 1, SkipLast: 1}}, {ID: 1}}}},
 		{wire.Session, wire.KindVouch, &format.Vouch{Base: 1, Size: 2}},
 		{wire.Archive, wire.CallOldState, &wire.OldQuery{At: 2, Head: 3, Queries: queries}},
 		{wire.Archive, wire.CallProbe, &format.Head{Size: 1 << 30}},

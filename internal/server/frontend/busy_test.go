@@ -30,7 +30,6 @@ func (s *rawSession) await(t *testing.T, want wire.Kind, v codec.Value) {
 }
 
 func TestABusyNodeDeclinesRequestsAndKeepsTheSession(t *testing.T) {
-	const bobsUser, bobsDevice = 1, 1
 	cluster := inproc.Start(t, 1)
 	bob := dialRaw(t, cluster, "bob")
 	var updates [2]wire.Request

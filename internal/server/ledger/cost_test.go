@@ -174,7 +174,7 @@ func (s *story) read(reads ...[]format.Query) (results []verify.ReadResult) {
 	ops := map[uint64]*verify.Op{}
 	for id, queries := range reads {
 		op := &s.writer.ReadSigner([16]byte{byte(id), byte(s.Size())}, queries)()[0]
-		op.Quick = id%2 == 1
+		op.Late = id%2 == 1
 		s.writer.Expect(uint64(id), op)
 		ops[uint64(id)] = op
 	}

@@ -222,16 +222,30 @@ func TestWhatComesTooLateIsVoid(t *testing.T) {
 	}
 }
 
-// A device that stopped right after a quick read holds the servers to a head
+// A device that stopped right after a read holds the servers to a head
 // whose header they no longer have.
 func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 	team := fixture.NewTeam(0, 1)
 	s, away := team.Server(), team.Client(1)
 	defer func() { s.Close() }()
-	for range 6 {
+	s.Order(nil)
+	other, forked := s.Fork(s.Size()), team.Client(1)
+	defer other.Close()
+	read := func(s *fixture.Server, c *verify.Client, nonce byte) {
+		op := &c.ReadSigner([16]byte{nonce}, []format.Query{{}})()[0]
+		c.Expect(0, op)
+		s.Base = s.Size()
+		s.OrderOps(op)
+		fixture.Must(c.Accept(s.Answer(c, nil, s.Base, map[uint64]*verify.Op{0: op})))
+	}
+	read(s, away, 1)
+	read(other, forked, 2)
+	if away.Newest().Size() <= away.Size() {
+		t.Fatal("the receipt is not beyond the accepted head")
+	}
+	for range 4 {
 		s.Order(nil)
 	}
-	away.Unvouched = new(s.Signed(3))
 	fixture.Must(0, s.Checkpoint(unpaced))
 	s.Limit(ledger.Limits{Horizon: s.Size()})
 	fixture.Must(0, s.Checkpoint(unpaced))
@@ -239,13 +253,10 @@ func TestAHeadThatWasOnlyShownOutlivesItsHeader(t *testing.T) {
 	s.Restart()
 	head := s.Head(s.Size())
 	jump := s.Vouched(head.Size, team.Vouch(0, head), team.Vouch(1, head))
-	forked := *away
-	forked.Unvouched = new(*away.Unvouched)
-	forked.Unvouched.Header.Tickets[0]++
-	if _, err := forked.Accept(s.Answer(&forked, jump, head.Size, nil)); err == nil {
+	if _, err := forked.Accept(s.Answer(forked, jump, head.Size, nil)); err == nil {
 		t.Error("a device that was shown another branch went on")
 	}
-	if _, err := away.Accept(s.Answer(away, jump, head.Size, nil)); err != nil || away.Unvouched != nil {
+	if _, err := away.Accept(s.Answer(away, jump, head.Size, nil)); err != nil || away.Newest().Head() != head {
 		t.Errorf("got %v", err)
 	}
 }

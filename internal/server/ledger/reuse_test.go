@@ -9,7 +9,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/triestore"
 )
 
@@ -23,14 +22,8 @@ func TestOldStatesLeaveMemoryAndAreStillProved(t *testing.T) {
 	old, path := s.Tip(), fx.Path("7")
 	size, page := old.Size(), []format.Query{{Kind: format.List, Limit: 5}, {Path: path}}
 	ask := func() string {
-		desk := ledger.NewProofBuilder()
-		defer desk.Release()
-		read := &ledger.Read{Queries: page}
-		read.Epoch = size - 1
-		s.Unchanged(size, s.Tip(), page, desk)
-		desk.Clear()
 		return fmt.Sprint(
-			codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Reads: []*ledger.Read{read}, Builder: desk}))),
+			s.readAt(size, page...),
 			codec.Encode(fx.Must(s.OldState(size, size, page))), codec.Encode(fx.Must(s.Replay(size-3))),
 			codec.Encode(fx.Must(s.Trace(size, size, path))), codec.Encode(fx.Must(s.Compare([2]uint64{size - 9, size}, size, nil, nil))),
 		)

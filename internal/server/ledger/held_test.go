@@ -18,10 +18,10 @@ func (s *story) idle(epochs int) {
 	}
 }
 
-func TestThePinnedStateStaysLongerButNotForEver(t *testing.T) {
+func TestTheHeldStateStaysLongerButNotForEver(t *testing.T) {
 	s := newStory(t)
 	s.idle(10)
-	s.Pin(5)
+	s.Hold(5)
 	if s.idle(6000); !s.Recent(5) || s.Recent(4) {
 		t.Fatal("it should be the oldest in memory")
 	}
@@ -44,26 +44,27 @@ func TestWhatManyWantOfAnOldEpochIsMadeOnce(t *testing.T) {
 	}
 }
 
-func TestAQuickReadOutlastsACheckpoint(t *testing.T) {
+func TestAReadIsAnsweredFromABaseThatHasLeftMemory(t *testing.T) {
 	s := newStory(t)
 	s.save(fx.Write("read", 1))
-	size := s.Size()
-	s.save(fx.Write("other", 2))
-	tip, read := s.Tip(), &ledger.Read{Queries: []format.Query{{Path: fx.Path("read")}}}
-	read.Epoch = tip.Header.Number
-	ask := func(meanwhile func()) []byte {
-		desk := ledger.NewProofBuilder()
-		defer desk.Release()
-		if !s.Unchanged(size, tip, read.Queries, desk) {
-			t.Fatal("the read is not a quick one")
-		}
-		meanwhile()
-		return codec.Encode(fx.Must(s.Reply(&ledger.Cursor{Size: size}, ledger.Plan{Quick: []*ledger.Read{read}, Tip: tip, Builder: desk})))
+	base := s.Size()
+	s.save(fx.Write("read", 2))
+	want := s.readAt(base, format.Query{Path: fx.Path("read")})
+	s.idle(5000)
+	if s.Recent(base) || !bytes.Equal(s.readAt(base, format.Query{Path: fx.Path("read")}), want) {
+		t.Error("the state is not old, or the replies differ")
 	}
-	if want := ask(func() {}); !bytes.Equal(ask(func() { s.idle(5000) }), want) {
-		t.Error("the replies differ")
+}
+
+// readAt returns the reply to a read whose epoch is its own base, for a client that has accepted that.
+func (s *story) readAt(size uint64, queries ...format.Query) []byte {
+	read, receipt := &ledger.Read{Queries: queries}, &ledger.Receipt{Base: size}
+	read.Epoch, receipt.Epoch = size-1, size-1
+	plan := ledger.Plan{Reads: []*ledger.Read{read}, Receipts: []*ledger.Receipt{receipt}, Builder: ledger.NewProofBuilder()}
+	defer plan.Builder.Release()
+	reply := fx.Must(s.Reply(&ledger.Cursor{Size: size, TallySize: size, VectorSize: size}, plan))
+	if !read.Answered {
+		s.t.Fatal("the read is not answered")
 	}
-	if s.Recent(size) || s.OldViews() > 0 {
-		t.Error("the state is not old, or was rebuilt from the disk")
-	}
+	return codec.Encode(reply)
 }

@@ -1,0 +1,173 @@
+package ledger_test
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A pinModel is what a ledger must list, as the rules say it.
+type pinModel struct {
+	tickets map[uint64][]format.DeviceID // by size
+	seen    [2]uint64
+}
+
+// randomItem returns the item of the epoch after a ledger's tip, and notes what that does.
+func (m *pinModel) randomItem(r *rand.Rand, l *ledger.Ledger) (item ledger.Item) {
+	size := l.Tip().Size()
+	for range r.IntN(3) {
+		item.Pinned = append(item.Pinned, format.DeviceID(r.IntN(2)))
+	}
+	m.tickets[size+1] = item.Pinned
+	if device := r.IntN(8); device < 2 {
+		view := size - min(r.Uint64N(6), size-1)
+		item.Releases = []format.Release{{Device: format.DeviceID(device), View: l.Head(view)}}
+		m.seen[device] = max(m.seen[device], view)
+	}
+	return item
+}
+
+func (m *pinModel) listed(l *ledger.Ledger) (heads []format.Head) {
+	for size := range l.Tip().Size() {
+		if slices.ContainsFunc(m.tickets[size], func(d format.DeviceID) bool { return m.seen[d] < size }) {
+			heads = append(heads, l.Head(size))
+		}
+	}
+	return heads
+}
+
+func listedPins(l *ledger.Ledger) []format.Head {
+	return slices.Collect(l.Tip().State.Tally.Pins.All())
+}
+
+// A replica applies a log, whose entries have one item each.
+type replica struct {
+	*ledger.Ledger
+	options ledger.Options
+}
+
+func newReplica(t *testing.T) *replica {
+	r := &replica{options: ledger.Options{Dir: "ledger", FS: vfs.NewMem()}}
+	r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis))
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
+func (r *replica) applyRest(log [][]byte) {
+	for size := r.Tip().Size(); size <= uint64(len(log)); size++ {
+		var item ledger.Item
+		fx.Must(0, codec.Decode(log[size-1], &item))
+		r.Apply(size, []ledger.Item{item})
+	}
+}
+
+func (r *replica) catchUpWith(source *replica) {
+	fx.Must(0, source.Checkpoint(nothing))
+	l, _, err := catchUp(r.options, &team.Genesis, fx.Must(source.Target()), from(source))
+	r.Ledger = fx.Must(l, err)
+}
+
+func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
+	ways := map[string]func(r, source *replica){
+		"restart": func(r, _ *replica) { r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis)) },
+		"follow":  (*replica).catchUpWith,
+		"leap": func(r, source *replica) {
+			r.options.FS = vfs.NewMem()
+			r.catchUpWith(source)
+		},
+		"restore": func(r, source *replica) {
+			var backup bytes.Buffer
+			r.options.FS = vfs.NewMem()
+			fx.Must(0, cmp.Or(source.Snapshot(&backup), ledger.Receive(r.options, &backup), ledger.Renumber(r.options, 1)))
+			r.Ledger = fx.Must(ledger.Open(r.options, &team.Genesis))
+		},
+	}
+	for name, comeBack := range ways {
+		t.Run(name, func(t *testing.T) {
+			random, model := rand.New(rand.NewPCG(1, 2)), pinModel{tickets: map[uint64][]format.DeviceID{}}
+			steady, r := newReplica(t), newReplica(t)
+			var log [][]byte
+			grow := func() {
+				for range 1 + random.IntN(12) {
+					log = append(log, codec.Encode(new(model.randomItem(random, steady.Ledger))))
+					steady.applyRest(log)
+					if got, want := listedPins(steady.Ledger), model.listed(steady.Ledger); !slices.Equal(got, want) {
+						t.Fatalf("at size %d the pins are %v, want %v", steady.Tip().Size(), got, want)
+					}
+				}
+			}
+			for range 10 {
+				grow()
+				fx.Must(0, r.Close())
+				comeBack(r, steady)
+				grow()
+				r.applyRest(log)
+				if r.Tip().Header != steady.Tip().Header || r.Tip().PinCount != len(listedPins(r.Ledger)) {
+					t.Fatalf("at size %d it has the pins %v, want %v", r.Tip().Size(), listedPins(r.Ledger), listedPins(steady.Ledger))
+				}
+				fx.Must(0, cmp.Or(r.Checkpoint(nothing), steady.Checkpoint(nothing)))
+			}
+			backfill(r.Ledger, steady)
+			for size, head := uint64(1), r.Tip().Size(); size < head; size++ {
+				x := fx.Must(ledger.Archive{Ledger: r.Ledger}.Excerpt(size, size+1, head))
+				if !x.Base.HasTally(x.Tally) || x.Epochs[0].Pins.Hash() != x.Epochs[0].Header.Releases {
+					t.Fatalf("epoch %d cannot be replayed", size)
+				}
+			}
+		})
+	}
+}
+
+// A cluster may be rebuilt from a ledger that was catching up, and so has epochs without their items.
+func TestAPinWhoseOwnerIsLostStays(t *testing.T) {
+	source, r := newReplica(t), newReplica(t)
+	source.applyRest(slices.Repeat([][]byte{codec.Encode(&ledger.Item{Pinned: []format.DeviceID{1}})}, 3))
+	fx.Must(0, source.Checkpoint(nothing))
+	fx.Must(r.CatchUp(fx.Must(source.Target()).WithoutOwners(), from(source)))
+	r.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.Head(4)}}}})
+	if got, want := listedPins(r.Ledger), []format.Head{r.Head(2), r.Head(3), r.Head(4)}; !slices.Equal(got, want) {
+		t.Errorf("the pins are %v, want %v", got, want)
+	}
+}
+
+// Clients may have seen the epochs that an earlier version made of the entries in its log.
+func TestAnItemFromBeforePinsGivesTheHeaderThatItDid(t *testing.T) {
+	tickets := format.Hash{7}
+	old := append(tickets[:], 0, 0, 0) // no entries, no limits and no vote
+	r := newReplica(t)
+	want := r.Tip().Header
+	want.Number, want.Tickets = 1, tickets
+	r.applyRest([][]byte{old, codec.Encode(new(ledger.Item)), old})
+	if got := fx.Must(r.Header(1)); got != want {
+		t.Errorf("the header is %+v, want %+v", got, want)
+	}
+	if !fx.Must(r.Header(2)).Pinning || !r.Tip().Header.Pinning {
+		t.Error("a new item does not begin the new form, or an old one ends it")
+	}
+}
+
+func TestABaseIsNeverFarBehindOrExpired(t *testing.T) {
+	s := newStory(t)
+	s.Base = 0
+	for range ledger.MaxLag + 10 {
+		if e := s.Order(nil); e.Header.Lag > ledger.MaxLag {
+			t.Fatalf("the base is %d epochs behind", e.Header.Lag)
+		}
+	}
+	horizon := s.Size() - 1
+	if s.Tip().Header.Base() >= horizon {
+		t.Fatal("the base has risen for no reason")
+	}
+	if s.Limit(ledger.Limits{Horizon: horizon}); s.Tip().Header.Base() < horizon {
+		t.Error("reads are answered from a state that has expired")
+	}
+}
