@@ -189,7 +189,7 @@ func (o *carryOver) restoreRule(known *format.Rule, isEmpty bool) bool {
 	if !hasRule && governing.Chain > 0 {
 		return false
 	}
-	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.UserSet{Everyone: true}}
+	next := format.Rule{ID: format.RuleID(len(o.Rules)), Path: known.Path, Writers: format.UserSet{Everyone: true}, Scratch: known.Scratch}
 	switch {
 	case isEmpty:
 		if known.Readers != nil || hasRule && governing.Readers != nil {

@@ -257,6 +257,7 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if ref := &h.content.ref; ref.Levels > 0 {
 		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root}
 		sealed.Content.Secret = at.zone.WrapKey(ref.Key, &sealed.Content)
+		sealed.Content.Scratch = len(at.tags) > 0 && p.Rule(at.tags[:len(at.tags)-1]).Scratch
 	} else if sealed.Action == format.WriteSymlink {
 		sealed.Content = format.Content{Size: uint64(len(h.target)), Secret: at.zone.Encrypt(secret.Target, []byte(h.target))}
 	}

@@ -42,6 +42,8 @@ type Info struct {
 	// it is for two files, they hold the same bytes. That of a directory above a
 	// protected one is proof against colluding users only in a [Client.View].
 	Tree [32]byte
+	// Scratch means that the contents go within hours once the file is replaced or removed. See [Rule].
+	Scratch bool
 	// Epoch is the size of the history at which this was read.
 	Epoch uint64
 	// Lease, if not nil, keeps other devices from changing this for a while. It also
@@ -53,6 +55,7 @@ type Info struct {
 	keyIsWrapped bool
 	wrapped      secret.WrappedKey
 	generation   *secret.KeySet // that ref's key was under
+	scratchTags  format.Path    // where a scratch file was found, unless by a log or a diff
 }
 
 // withKey returns i with the key of its contents. If its writer wrapped that
@@ -154,6 +157,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	default:
 		info.ref = content.Ref{Size: e.Content.Size, Levels: e.Content.Levels, Root: e.Content.Root}
 		info.keyIsWrapped = e.Content.Levels > 0
+		info.Scratch = e.Content.Scratch
 		info.wrapped = d.zone.ParseKey(e.Content.Secret)
 	}
 	if len(e.Xattrs) > 0 && err == nil {

@@ -78,6 +78,9 @@ func (a *answer) entry() Info {
 	info := a.info(a.name, &a.Entry, a.Tree)
 	info.Chain = chainAt(a.policy, a.tags)
 	info.Zone = zoneAt(a.policy, a.tags)
+	if info.Scratch {
+		info.scratchTags = a.tags
+	}
 	return info
 }
 
@@ -232,6 +235,9 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 			info := inside.info(name, &entry, child.Tree)
 			info.Chain = chain
 			info.Zone = zone
+			if info.Scratch {
+				info.scratchTags = append(slices.Clip(a.tags), child.Tag)
+			}
 			if !each(info) {
 				return dir, nil
 			}

@@ -69,7 +69,7 @@ func attrOf(info *Info) Attr {
 // Restore makes a path, and all below it, what it was in v, and removes what has
 // been added there since. It uploads nothing, and touches only what differs. A
 // large restore takes several updates, and calls progress after each with the
-// number of changes. If it stops halfway, call it again.
+// number of changes. If it stops halfway, call it again. Scratch files are left as they are now.
 //
 // A name that it restores is parted from any other names that its file has now, so
 // nothing outside the path changes. Restored names that were of one file are again.
@@ -80,11 +80,15 @@ func attrOf(info *Info) Attr {
 func (v *View) Restore(ctx context.Context, name string, progress func(changes int)) error {
 	c := v.client
 	now, err := c.ViewOf(ctx, name)
-	if err == nil {
-		_, err = v.Stat(ctx, name)
-	}
 	if err != nil {
 		return err
+	}
+	old, err := v.Stat(ctx, name)
+	if err != nil {
+		return err
+	}
+	if old.Scratch {
+		return fail("restore", name, errScratch)
 	}
 	then, err := v.policy(ctx)
 	if err != nil {
@@ -106,6 +110,9 @@ func (v *View) Restore(ctx context.Context, name string, progress func(changes i
 // RestoreVersion puts back at a path a version of a file or a symlink from that path's [Log].
 // Like [View.Restore], it changes no other name of the file, and gives it no new readers.
 func (c *Client) RestoreVersion(ctx context.Context, name string, version Info) error {
+	if version.Scratch {
+		return fail("restore", name, errScratch)
+	}
 	present, err := c.Stat(ctx, name)
 	if err != nil && !errors.Is(err, ErrNotExist) {
 		return err
@@ -156,6 +163,8 @@ func (r *restorer) revert(ctx context.Context, d Difference) error {
 		return fail("restore", d.Path, errNotReader)
 	case d.After == nil:
 		return r.add(ctx, RemoveAll(d.Path))
+	case d.After.Scratch:
+		return nil
 	case isImpossible(d.After):
 		r.impossible = append(r.impossible, d.Path)
 		return nil
@@ -188,6 +197,9 @@ func (r *restorer) checkExposure(ctx context.Context, name string) error {
 }
 
 func (r *restorer) recreate(ctx context.Context, name string, info *Info) error {
+	if info.Scratch {
+		return nil
+	}
 	if isImpossible(info) {
 		r.impossible = append(r.impossible, name)
 		return nil

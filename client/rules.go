@@ -32,6 +32,11 @@ type Rule struct {
 	// lease is granted in or above it. Turn it on for what seldom changes and must not be forged, such as release
 	// keys. See journal/protected-directories.md.
 	Protected bool
+	// Scratch means that servers free a file's contents within hours of its being replaced or removed,
+	// whatever the retention period and the snapshots say. Such a file can be copied out, but not moved out.
+	// A cache that turns over daily then takes a few hours' writes of extra disk, and not a month's. It is off
+	// because nothing there can be restored. Turn it on for what can be made again. See journal/scratch-directories.md.
+	Scratch bool
 }
 
 // SetRule gives a directory a rule, or replaces the one it has. Only an empty
@@ -67,7 +72,7 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 				return err
 			}
 		}
-		next := format.Rule{ID: format.RuleID(len(d.Rules)), Path: at.tags}
+		next := format.Rule{ID: format.RuleID(len(d.Rules)), Path: at.tags, Scratch: rule.Scratch}
 		if next.Writers, err = d.set(rule.Writers); err != nil {
 			return err
 		}
@@ -121,8 +126,13 @@ func (d *draft) dropLostReaders(zone *format.Rule) {
 
 func (d *draft) putRule(next format.Rule, protected bool) error {
 	old := d.ruleAt(next.Path)
-	if old != nil && (old.Readers == nil) == (next.Readers == nil) && (old.Chain > 0) == protected {
+	if next.Scratch && len(next.Path) == 0 {
+		return because(ErrInvalid, "the root cannot be scratch")
+	}
+	sameKind := old != nil && (old.Readers == nil) == (next.Readers == nil) && (old.Chain > 0) == protected
+	if sameKind && (next.Scratch || !old.Scratch) {
 		old.Writers, old.Readers = next.Writers, next.Readers
+		old.Scratch = next.Scratch
 		return nil
 	}
 	if len(next.Path) == 0 {
@@ -210,7 +220,7 @@ func namesOf(p *state.Policy, s *format.UserSet) []string {
 }
 
 func publicRule(p *state.Policy, r *format.Rule, dir string) Rule {
-	rule := Rule{Path: dir, Writers: namesOf(p, &r.Writers), Protected: r.Chain > 0}
+	rule := Rule{Path: dir, Writers: namesOf(p, &r.Writers), Protected: r.Chain > 0, Scratch: r.Scratch}
 	if r.Readers != nil {
 		rule.Readers = namesOf(p, r.Readers)
 	}
@@ -237,6 +247,21 @@ func (c *Client) Rules(ctx context.Context) ([]Rule, error) {
 	}
 	slices.SortFunc(rules, func(a, b Rule) int { return strings.Compare(a.Path, b.Path) })
 	return rules, nil
+}
+
+// HasRuleInside reports whether a directory anywhere below dir has a rule. Unlike the
+// paths of [Client.Rules], it does not rest on names, which a writer can garble.
+func (c *Client) HasRuleInside(ctx context.Context, dir string) (bool, error) {
+	p, err := c.freshPolicy(ctx)
+	if err != nil {
+		return false, fail("read", "rules", err)
+	}
+	at, err := c.keys.locate(ctx, p, dir)
+	if err != nil {
+		return false, fail("read", "rules", err)
+	}
+	isInside := func(r format.Rule) bool { return !r.Removed && len(r.Path) > len(at.tags) && r.Path.Within(at.tags) }
+	return slices.ContainsFunc(p.Rules, isInside), nil
 }
 
 // spell turns tags back into names, by reading each entry on the way.

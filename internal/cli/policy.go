@@ -219,10 +219,17 @@ func (a *app) listRules(ctx context.Context, c *client.Client, _ []string) error
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"PATH", "WRITERS", "READERS", "PROTECTED"}}
+	rows := [][]string{{"PATH", "WRITERS", "READERS", "PROTECTED", "SCRATCH"}}
+	anyScratch := false
 	for _, r := range rules {
 		readers := cmp.Or(strings.Join(r.Readers, ","), when(r.Readers == nil, "(as above)"))
-		rows = append(rows, []string{r.Path, strings.Join(r.Writers, ","), readers, when(r.Protected, "yes")})
+		rows = append(rows, []string{r.Path, strings.Join(r.Writers, ","), readers, when(r.Protected, "yes"), when(r.Scratch, "yes")})
+		anyScratch = anyScratch || r.Scratch
+	}
+	if !anyScratch {
+		for i, row := range rows {
+			rows[i] = row[:len(row)-1]
+		}
 	}
 	return printTable(a.stdout, rows)
 }
@@ -249,6 +256,9 @@ func newRuleSet(a *app) *cobra.Command {
 				if flags.Changed("protected") {
 					rule.Protected = given.Protected
 				}
+				if flags.Changed("scratch") {
+					rule.Scratch = given.Scratch
+				}
 				return nil
 			})
 		})
@@ -263,6 +273,8 @@ cannot be moved or removed while it has the rule, nor can those above it.`
 	cmd.Flags().StringSliceVar(&given.Readers, "readers", nil, "`who`, beside the administrators, gets its keys")
 	// For its gain, and why it is off, see Protected in client.Rule.
 	cmd.Flags().BoolVar(&given.Protected, "protected", false, "accept what is inside only on its writers' word, never on vouches")
+	// For its gain, and why it is off, see Scratch in client.Rule.
+	cmd.Flags().BoolVar(&given.Scratch, "scratch", false, "free the contents of removed and replaced files within hours, as suits a cache")
 	return cmd
 }
 

@@ -105,7 +105,7 @@ const (
 	Denied
 	Invalid
 	Pinned       // the directory has a rule, or one lies below it
-	CrossZone    // it spans directories with different keys or protection, or takes a hard link under another rule
+	CrossZone    // it spans directories with different keys or protection, or takes a hard link or a scratch file under another rule
 	StaleLink    // the protected directory has changed since the link was made, or it is not that writer's turn
 	TooLarge     // it would take more work than one update may
 	TooDeep      // it would put something more than MaxDepth names from the root

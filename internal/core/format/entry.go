@@ -97,13 +97,30 @@ type Content struct {
 	// Levels is 0 if there are no blocks, 1 if Root is the only one, and one
 	// more for each level of Index blocks.
 	Levels uint8
-	Root   Hash
-	Secret []byte // encrypted: the key of Root, or the target
+	// Scratch lets servers free the blocks soon after no present file has them. Apply
+	// allows it only under a rule that does.
+	Scratch bool
+	Root    Hash
+	Secret  []byte // encrypted: the key of Root, or the target
 }
+
+// scratchLevels is added to the levels of a Content that is scratch.
+const scratchLevels = 256
 
 func (n *Content) Code(c *codec.Coder) {
 	codec.Uint(c, &n.Size)
-	codec.Uint(c, &n.Levels)
+	levels := uint16(n.Levels)
+	if n.Scratch {
+		levels += scratchLevels
+	}
+	codec.Uint(c, &levels)
+	if levels >= 2*scratchLevels {
+		c.Fail("bad levels")
+	}
+	if c.Reading() {
+		n.Levels = uint8(levels)
+		n.Scratch = levels >= scratchLevels
+	}
 	if n.Levels > 0 {
 		n.Root.Code(c)
 	}

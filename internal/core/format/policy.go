@@ -131,7 +131,16 @@ type Rule struct {
 	// in for the signature of someone who is no longer a writer.
 	Anchor  Hash
 	Removed bool
+	// Scratch means that the contents of files are not kept once they have been replaced
+	// or removed. It is never cleared, so the rules show whether any file may be scratch.
+	Scratch bool
 }
+
+// The flags of a Rule.
+const (
+	ruleRemoved = 1 << iota
+	ruleScratch
+)
 
 func (r *Rule) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
@@ -140,7 +149,21 @@ func (r *Rule) Code(c *codec.Coder) {
 	codec.Option(c, &r.Readers)
 	codec.Uint(c, &r.Chain)
 	r.Anchor.Code(c)
-	c.Bool(&r.Removed)
+	var flags uint8
+	if r.Removed {
+		flags |= ruleRemoved
+	}
+	if r.Scratch {
+		flags |= ruleScratch
+	}
+	codec.Uint(c, &flags)
+	if flags > ruleRemoved|ruleScratch {
+		c.Fail("bad flags of a rule")
+	}
+	if c.Reading() {
+		r.Removed = flags&ruleRemoved != 0
+		r.Scratch = flags&ruleScratch != 0
+	}
 }
 
 // Protects reports whether the rule is in force, and makes its directory protected.
@@ -200,7 +223,8 @@ const (
 	ApplyConfinedLinks = 2 // no rename takes a hard link under another rule
 	ApplySignedPaths   = 3 // a protected directory's link signs its path
 	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
-	ApplyVersion       = ApplyCharter
+	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
+	ApplyVersion       = ApplyZones
 )
 
 // Settings are the policy's single values.

@@ -92,10 +92,13 @@ func (p *Policy) edit(e *format.Edits) error {
 	if p.Settings.Apply >= format.ApplyCharter && slices.ContainsFunc(e.Rules, p.outgrowsLimit) {
 		return ErrLongRule
 	}
+	if p.Settings.Apply < format.ApplyZones && slices.ContainsFunc(e.Rules, isScratch) {
+		return errors.New("no rule can be scratch under this version of apply")
+	}
 	// An update made before these must be made again. As it is void, not refused,
 	// those behind it are too, and keep their order.
 	outdates := func(r format.Rule) bool {
-		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules)
+		return r.Removed && r.Readers != nil || r.Chain > 0 && int(r.ID) >= len(p.Rules) || p.mayEndScratch(&r)
 	}
 	if len(e.Keys) > 0 || slices.ContainsFunc(e.Rules, outdates) {
 		p.KeyVersion++
@@ -112,7 +115,7 @@ func (p *Policy) edit(e *format.Edits) error {
 				(old == nil || old.Key == d.Key && old.User == d.User && !old.Revoked)
 		}),
 		upsert(&p.Rules, e.Rules, "rule", func(old, r *format.Rule) (uint32, bool) {
-			return uint32(r.ID), r.Chain <= format.MaxProtected && (old == nil || !old.Removed &&
+			return uint32(r.ID), r.Chain <= format.MaxProtected && (old == nil || !old.Removed && (r.Scratch || !old.Scratch) &&
 				slices.Equal(old.Path, r.Path) && old.Chain == r.Chain && (old.Readers == nil) == (r.Readers == nil))
 		}),
 		upsert(&p.Keys, e.Keys, "key", func(old, k *format.ZoneKey) (uint32, bool) {

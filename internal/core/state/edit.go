@@ -163,6 +163,9 @@ func (ed *editor) permit(path format.Path) format.Status {
 }
 
 func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) format.Status {
+	if c.Content.Scratch && !ed.mayBeScratch(c.Path, e) {
+		return format.Denied
+	}
 	kind := format.Dir
 	switch c.Action {
 	case format.WriteFile:
@@ -241,7 +244,7 @@ func (ed *editor) rename(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 	if status := ed.permit(c.To); status != format.OK {
 		return status
 	}
-	if ed.policy.Zone(c.Path) != ed.policy.Zone(c.To) || ed.movesLinkAcrossRules(c, e) {
+	if ed.policy.Zone(c.Path) != ed.policy.Zone(c.To) || ed.movesLinkAcrossRules(c, e) || ed.leavesScratch(c) {
 		return format.CrossZone
 	}
 	if len(c.To) > len(c.Path) {

@@ -13,8 +13,18 @@ func (p *Policy) Retention() time.Duration { return time.Duration(p.Settings.Ret
 // CollectionPeriod returns the time between the servers' rounds of garbage collection.
 // They keep a block that no file uses for at least that long after its last use.
 func (p *Policy) CollectionPeriod() time.Duration {
-	return min(max(p.Retention()/2, time.Second), 24*time.Hour)
+	longest := 24 * time.Hour
+	if p.HasScratch() {
+		longest = 3 * time.Hour
+	}
+	if p.Retention() == 0 {
+		return longest
+	}
+	return min(max(p.Retention()/2, time.Second), longest)
 }
+
+// Collects reports whether servers free any blocks.
+func (p *Policy) Collects() bool { return p.Retention() > 0 || p.HasScratch() }
 
 // ClockSlack is how much longer than a retention period honest nodes wait, for
 // the sake of clients whose clocks are a little behind.

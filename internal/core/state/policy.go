@@ -18,7 +18,7 @@ type Policy struct {
 	FS         format.Hash
 	Hash       format.Hash // of the last amendment
 	Number     uint64      // of the last amendment
-	KeyVersion uint32      // rises whenever the keys for some path change, or it becomes protected
+	KeyVersion uint32      // rises whenever the keys for some path change, it becomes protected, or it may cease to be scratch
 
 	Settings format.Settings
 	Nodes    []format.Node

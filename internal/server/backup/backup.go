@@ -68,6 +68,21 @@ func options(dir, name string) ledger.Options {
 // call. Only new blocks are fetched, and if it fails the old backup stays good.
 // It fails unless the cluster's history goes on from the old backup's. With ErrIncomplete it has finished.
 func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
+	// Each attempt keeps its blocks, so the next is shorter, and fewer scratch files are freed during it.
+	for range scratchAttempts {
+		s, err = j.attempt(ctx, nodes)
+		if !errors.Is(err, errMayBeScratch) {
+			break
+		}
+	}
+	return s, err
+}
+
+const scratchAttempts = 3
+
+var errMayBeScratch = errors.New("it may be of a scratch file that was removed during the backup")
+
+func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err error) {
 	store, err := pack.Open(vfs.Default, filepath.Join(j.Dir, "blocks")) // its lock keeps other jobs out
 	if err != nil {
 		return s, err
@@ -99,6 +114,9 @@ func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err err
 	c := &copier{job: j, store: store, source: blockrpc.NewClient(endpoint, func() []format.Node { return members }), began: time.Now()}
 	defer c.source.Close()
 	err = c.copyAll(ctx, l)
+	if errors.Is(err, blockrpc.ErrMissing) && l.Tip().State.Policy.HadScratch() {
+		err = fmt.Errorf("%w; %w", err, errMayBeScratch)
+	}
 	s = Summary{l.Tip().Size(), c.blocks.Load(), c.bytes.Load(), c.missing.Load(), l.Lack().String()}
 	if err = cmp.Or(err, l.Close(), store.Sync()); err != nil {
 		return s, err

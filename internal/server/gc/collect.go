@@ -48,6 +48,7 @@ type Collector struct {
 	Failing atomic.Bool
 
 	last         moment      // of the last round
+	scratchFrom  uint64      // scratch files are kept if a state of this size or a later one has them
 	pruning      sync.Mutex  // keeps a count's walk and Prune apart
 	fencedPolicy format.Hash // see Fence
 }
@@ -110,7 +111,7 @@ func (c *Collector) Run(ctx context.Context) {
 		if first || c.Failing.Load() {
 			wait = min(wait, retryAfter)
 		}
-		if policy.Retention() == 0 || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
+		if !policy.Collects() || time.Since(ended) < wait || !first && !s.latest(now).After(done) {
 			continue
 		}
 		err := c.round(ctx, policy.Retention(), now.Sub(s.latest(now))+s.period)
@@ -154,6 +155,10 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 		return err
 	}
 	limits.SweepFence = last.size
+	// Whoever has looked a scratch file up has at least half a period to read it.
+	if began.Sub(last.time) >= c.Ledger.Tip().State.Policy.CollectionPeriod()/2 {
+		c.scratchFrom = last.size
+	}
 	now, err := c.agree(ctx, &limits)
 	if err != nil {
 		return err

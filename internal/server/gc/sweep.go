@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
@@ -48,7 +49,10 @@ func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 		return block, err
 	}
 	walker := &reach.Walker{Get: unlessGone, Visit: s.mark}
-	err := reach.Walk(ctx, c.Ledger.Contents, walker.ForAll)
+	kept := func(pace func() error, visit ledger.ContentFunc) error {
+		return c.Ledger.Contents(c.scratchFrom, pace, visit)
+	}
+	err := reach.Walk(ctx, kept, walker.ForAll)
 	if err != nil || !anyGone.Load() {
 		return err
 	}

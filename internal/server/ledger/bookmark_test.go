@@ -66,7 +66,7 @@ func TestALedgerThatHasLostACheckpointInTheMiddleIsDamaged(t *testing.T) {
 	if lack := l.Lack(); !slices.Equal(lack.Epochs, ledger.Spans{{From: 2, To: 3}}) {
 		t.Errorf("its successor lacks %v", lack)
 	}
-	if err := l.Contents(unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
+	if err := l.Contents(0, unpaced, func(format.Hash, uint8) error { return nil }); !errors.Is(err, ledger.ErrWanted) {
 		t.Errorf("a sweep would get %v", err)
 	}
 }
@@ -80,7 +80,7 @@ func TestAPresentFileIsLiveThoughItsEpochIsLost(t *testing.T) {
 	s.checkpoint()
 	s.LoseStructures(s.Size() - 1)
 	live := false
-	fx.Must(0, s.Contents(unpaced, func(root format.Hash, _ uint8) error {
+	fx.Must(0, s.Contents(0, unpaced, func(root format.Hash, _ uint8) error {
 		live = live || root == write.Content.Root
 		return nil
 	}))

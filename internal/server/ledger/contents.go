@@ -14,22 +14,23 @@ import (
 // A ContentFunc is given a file's root block, perhaps many times.
 type ContentFunc func(root format.Hash, levels uint8) error
 
-func (visit ContentFunc) content(n *format.Content) error {
-	if n.Levels == 0 {
+func (visit ContentFunc) content(n *format.Content, withScratch bool) error {
+	if n.Levels == 0 || n.Scratch && !withScratch {
 		return nil
 	}
 	return visit(n.Root, n.Levels)
 }
 
-// visitFiles visits the files at some checkpoints, which are in order.
-func (l *Ledger) visitFiles(checkpoints []uint64, pace func() error, visit ContentFunc) error {
+// visitFiles visits the files at some checkpoints, which are in order. It leaves out the scratch files of those before scratchFrom.
+func (l *Ledger) visitFiles(checkpoints []uint64, scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	return l.eachDir(func(dir format.Stamp) error {
 		for left := checkpoints; len(left) > 0 && dir != registryDir; {
-			s, err := l.readDir(dir, left[len(left)-1])
+			size := left[len(left)-1]
+			s, err := l.readDir(dir, size)
 			for i := 0; i < len(s.items) && err == nil; i++ {
 				var e format.Entry
 				if record := s.items[i].record; record[0] == plainRecord {
-					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content), pace())
+					err = cmp.Or(codec.Decode(record[1:], &e), visit.content(&e.Content, size >= scratchFrom), pace())
 				}
 			}
 			if err = cmp.Or(err, pace()); err != nil {
@@ -45,12 +46,13 @@ func (l *Ledger) visitFiles(checkpoints []uint64, pace func() error, visit Conte
 // PresentContents visits every file in the last checkpoint. pace is called for
 // each record that it looks at.
 func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
-	return l.visitFiles([]uint64{l.Saved()}, pace, visit)
+	return l.visitFiles([]uint64{l.Saved()}, 0, pace, visit)
 }
 
 // Contents also visits those in every earlier state that is kept. It may not
 // run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
-func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
+// Of the scratch files, it visits those of the states from the last checkpoint at or before scratchFrom on.
+func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
@@ -62,13 +64,22 @@ func (l *Ledger) Contents(pace func() error, visit ContentFunc) error {
 	for _, s := range kept {
 		checkpoints = append(checkpoints, s.checkpoint)
 	}
+	if scratchFrom <= kept.floor() || !l.Tip().State.Policy.HadScratch() {
+		scratchFrom = kept.floor()
+	} else {
+		scratchFrom, _, err = l.vectorBefore(scratchFrom)
+		if err != nil {
+			return err
+		}
+		checkpoints = append(checkpoints, scratchFrom)
+	}
 	// The epochs name its files too, but Open has checked this state against its hashes, and has not checked them.
 	checkpoints = append(checkpoints, l.Saved())
-	if err := l.visitFiles(checkpoints, pace, visit); err != nil {
+	if err := l.visitFiles(checkpoints, scratchFrom, pace, visit); err != nil {
 		return err
 	}
 	// What came after one of those checkpoints is in an epoch.
-	return l.written(kept.holds, pace, visit)
+	return l.written(kept.holds, scratchFrom, pace, visit)
 }
 
 // checkNamesAllFiles fails while a retained state may have a file that no record here names.
@@ -83,7 +94,14 @@ func (l *Ledger) checkNamesAllFiles() error {
 // and all from the horizon on. Contents also visits some that only lead from one of this
 // node's checkpoints to such a state, and that other nodes may have freed. It may not
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
+// Scratch files count only from the last checkpoint on.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
+	saved := l.Saved()
+	if l.Tip().State.Policy.HadScratch() {
+		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {
+			return err
+		}
+	}
 	incomplete := l.checkNamesAllFiles()
 	horizon := l.Horizon()
 	sizes := baseSizes(horizon, l.Tip().State.Policy)
@@ -106,7 +124,7 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 			return err
 		}
 	}
-	return cmp.Or(l.written(func(size uint64) bool { return size > horizon }, pace, visit), incomplete)
+	return cmp.Or(l.written(func(size uint64) bool { return size > horizon }, saved, pace, visit), incomplete)
 }
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
@@ -127,7 +145,7 @@ func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
 	return v, nil
 }
 
-// filesBelow visits the files in a directory and all below it, unless a directory with the same hash has been seen.
+// filesBelow visits all but the scratch files in a directory and below it, unless a directory with the same hash has been seen.
 func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, visit ContentFunc) (err error) {
 	if seen[dir.Hash()] {
 		return nil
@@ -139,7 +157,7 @@ func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, 
 			err = filesBelow(leaf.Children(), seen, pace, visit)
 		} else {
 			var e format.Entry
-			err = cmp.Or(codec.Decode(value, &e), visit.content(&e.Content), pace())
+			err = cmp.Or(codec.Decode(value, &e), visit.content(&e.Content, false), pace())
 		}
 		return err == nil
 	})
@@ -147,16 +165,17 @@ func filesBelow(dir *merkle.Node, seen map[format.Hash]bool, pace func() error, 
 }
 
 // written visits what was saved in the wanted epochs, each known by the size at which it ends.
-func (l *Ledger) written(wanted func(size uint64) bool, pace func() error, visit ContentFunc) error {
+func (l *Ledger) written(wanted func(size uint64) bool, scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	return scan(l.db, key(keyCounted), func(k, value []byte) error {
 		var counted []format.Counted
-		if !wanted(lastNumber(k) + 1) {
+		size := lastNumber(k) + 1
+		if !wanted(size) {
 			return nil
 		}
 		err := cmp.Or(codec.Decode(value, countedList(&counted)), pace())
 		for _, n := range counted {
 			for i := 0; i < len(n.Structure.Update.Changes) && err == nil && n.Result.Status == format.OK; i++ {
-				err = visit.content(&n.Structure.Update.Changes[i].Content)
+				err = visit.content(&n.Structure.Update.Changes[i].Content, size > scratchFrom)
 			}
 		}
 		return err

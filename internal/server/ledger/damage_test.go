@@ -247,7 +247,7 @@ func TestALedgerIsMadeThoughAllHaveLostTheSameEpochs(t *testing.T) {
 	_, traceErr := ledger.Archive{Ledger: l}.Trace(a.Size(), a.Size(), fixture.Path("first/absent"))
 	for what, err := range map[string]error{
 		"a replay": replayErr, "a state": viewErr, "a structure": findErr, "a trace": traceErr,
-		"a sweep": l.Contents(unpaced, name), "a backup": l.ServedContents(unpaced, name),
+		"a sweep": l.Contents(0, unpaced, name), "a backup": l.ServedContents(unpaced, name),
 	} {
 		if !errors.Is(err, ledger.ErrLost) {
 			t.Errorf("%s got %v", what, err)

@@ -67,7 +67,7 @@ func (a *aging) prune() {
 
 func (a *aging) live() map[format.Hash]bool {
 	live := map[format.Hash]bool{}
-	fixture.Must(0, a.Contents(unpaced, func(h format.Hash, _ uint8) error {
+	fixture.Must(0, a.Contents(0, unpaced, func(h format.Hash, _ uint8) error {
 		live[h] = true
 		return nil
 	}))

@@ -1,0 +1,45 @@
+package state_test
+
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+)
+
+func TestOnlyARuleMakesContentsScratch(t *testing.T) {
+	scratch := func(path string) format.Change {
+		c := fx.Write(path, 1)
+		c.Content.Scratch = true
+		return c
+	}
+	team := fx.NewPresentTeam(0, 1)
+	w := &world{&state.State{Policy: team.Policy}, t, state.Genesis(team.Policy)}
+	setRule := func(r format.Rule) order {
+		edits := format.Edits{Rules: []format.Rule{r}}
+		return order{Structure: format.Structure{Op: format.OpAmend, Amendment: team.Amendment(w.Policy, 0, edits)}}
+	}
+	w.expect(format.OK, w.update(1, fx.Do(format.MakeDir, "/cache"), fx.Do(format.MakeDir, "/cache/dir")))
+	w.expect(format.Denied, w.update(1, scratch("/cache/dir/f")))
+	w.expect(format.OK, w.update(1, fx.Write("/linked", 1), fx.HardLink("/linked", "/cache/linked")))
+
+	rule := format.Rule{ID: 1, Path: fx.Path("/cache"), Writers: format.UserSet{Everyone: true}, Scratch: true}
+	w.expect(format.OK, setRule(rule))
+	w.expect(format.OK, w.update(1, scratch("/cache/dir/f")))
+	w.expect(format.Denied, w.update(1, scratch("/f")))
+	w.expect(format.CrossZone, w.update(1, fx.Move("/cache/dir", "/dir")))
+	w.expect(format.CrossZone, w.update(1, fx.HardLink("/cache/dir/f", "/f")))
+
+	// A name from before the rule must not take the history from those outside.
+	w.expect(format.Denied, w.update(1, scratch("/cache/linked")))
+
+	// An update that was made under the old rule is made again, and not refused.
+	late := w.update(1, scratch("/cache/g"))
+	rule.Scratch = false
+	w.expect(format.Invalid, setRule(rule)) // the collector would forget that some files are scratch
+	rule.Scratch = true
+	rule.Removed = true
+	w.expect(format.OK, setRule(rule))
+	w.expect(format.Void, late)
+}

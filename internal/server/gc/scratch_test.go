@@ -1,0 +1,143 @@
+package gc_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/server/backup"
+	"forkguard.dev/forkguard/internal/server/node"
+)
+
+// startWithCache makes a scratch /cache for bob. Only he works, so no history expires.
+func startWithCache(t *testing.T) (*inproc.Cluster, context.Context) {
+	t.Parallel()
+	c := inproc.Start(t, 1)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	fixture.Must(alice.Apply(ctx, client.Mkdir("/cache", client.Attr{})))
+	ok(t, alice.SetRule(ctx, client.Rule{Path: "/cache", Writers: []string{"bob"}, Scratch: true}))
+	c.CloseClient("alice")
+	return c, ctx
+}
+
+// collectOften shortens the retention period, which makes rounds of collection frequent.
+// Call it after the uploads, since an upload that outlasts the period is void.
+func collectOften(t *testing.T, ctx context.Context, c *inproc.Cluster) {
+	ok(t, c.Client("alice").SetRetention(ctx, time.Second))
+	c.CloseClient("alice")
+}
+
+func TestScratchContentsGoAndAllOthersStay(t *testing.T) {
+	c, ctx := startWithCache(t)
+	bob := c.Client("bob")
+	lasting := map[string][]byte{"/source": noise(1, 2<<20), "/cache/live": noise(2, 2<<20)}
+	for name, data := range lasting {
+		fixture.Must(bob.WriteFile(ctx, name, data))
+	}
+	lasting["/copied"] = noise(3, 2<<20)
+	fixture.Must(bob.WriteFile(ctx, "/cache/copied", lasting["/copied"]))
+	fixture.Must(bob.WriteFile(ctx, "/cache/evicted", noise(4, 40<<20)))
+	evicted := fixture.Must(bob.OpenFile(ctx, "/cache/evicted"))
+	contentOf := func(name string) *client.Content { return fixture.Must(bob.OpenFile(ctx, name)).Content() }
+	fixture.Must(bob.Apply(ctx,
+		client.Write("/copied", contentOf("/cache/copied"), client.Attr{}),
+		client.Write("/cache/source", contentOf("/source"), client.Attr{}))) // which must not shorten its life
+	if _, err := bob.Apply(ctx, client.Rename("/cache/live", "/live")); !errors.Is(err, client.ErrCrossZone) {
+		t.Errorf("moving a scratch file out gave %v", err)
+	}
+	collectOften(t, ctx, c)
+	old := fixture.Must(bob.View(ctx))
+	for _, name := range []string{"/source", "/copied", "/cache/source", "/cache/copied", "/cache/evicted"} {
+		fixture.Must(bob.Apply(ctx, client.Remove(name)))
+	}
+
+	for c.Stats(0).Blocks.Bytes > 10<<20 {
+		ok(t, ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+	for name, want := range lasting {
+		var got bytes.Buffer
+		err := fixture.Must(old.OpenFile(ctx, name)).Verify(ctx, &got)
+		if err != nil || !bytes.Equal(got.Bytes(), want) {
+			t.Errorf("%s was lost: %v", name, err)
+		}
+	}
+	if err := evicted.Verify(ctx, io.Discard); !errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrTampering) {
+		t.Errorf("reading an evicted file gave %v", err)
+	}
+	ok(t, old.Restore(ctx, "/", nil))
+	fixture.Must(bob.Stat(ctx, "/source"))
+}
+
+func TestLosingAPresentScratchFileIsTampering(t *testing.T) {
+	t.Parallel()
+	c := inproc.Start(t, 1)
+	ctx := patient(t)
+	alice := c.Client("alice")
+	fixture.Must(alice.Apply(ctx, client.Mkdir("/cache", client.Attr{})))
+	ok(t, alice.SetRule(ctx, client.Rule{Path: "/cache", Writers: []string{"alice"}, Scratch: true}))
+	fixture.Must(alice.WriteFile(ctx, "/cache/live", noise(1, 200<<10)))
+	c.Stop(0)
+	ok(t, os.RemoveAll(filepath.Join(c.NodeDir(0), "data", "blocks")))
+	c.Restart(0)
+	if _, _, err := c.Client("bob").ReadFile(ctx, "/cache/live"); !errors.Is(err, client.ErrTampering) {
+		t.Errorf("reading a lost file gave %v", err)
+	}
+
+	// A mount and a copy of a tree read what a listing showed. A cache's hit changes the version.
+	bob := c.Client("bob")
+	_, listed, err := bob.ReadDir(ctx, "/cache")
+	ok(t, err)
+	for range 2 {
+		if err := bob.OpenInfo(listed[0]).Verify(ctx, io.Discard); !errors.Is(err, client.ErrTampering) {
+			t.Errorf("reading it from a listing gave %v", err)
+		}
+		fixture.Must(alice.Apply(ctx, client.SetAttr("/cache/live", client.Attr{AccessTime: new(time.Now())})))
+	}
+}
+
+// A file is evicted and freed after the backup has fetched the ledger that lists it.
+func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
+	c, ctx := startWithCache(t)
+	bob := c.Client("bob")
+	const sourceBytes = 50_000
+	fixture.Must(bob.WriteFile(ctx, "/source", noise(1, sourceBytes)))
+	fixture.Must(bob.WriteFile(ctx, "/cache/evicted", noise(2, 40<<20)))
+	collectOften(t, ctx, c)
+
+	evict := sync.OnceFunc(func() {
+		fixture.Must(bob.Apply(ctx, client.Remove("/cache/evicted")))
+		for c.Stats(0).Blocks.Bytes > 10<<20 && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	var genesis format.Genesis
+	ok(t, codec.Decode(c.Genesis, &genesis))
+	job := &backup.Job{Dir: t.TempDir(), Key: fixture.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: &genesis}
+	job.Progress = func(bytes int64) {
+		if sourceBytes < bytes && bytes < sourceBytes*11/10 { // the block of /source
+			evict()
+		}
+	}
+	fixture.Must(job.Make(ctx, genesis.Amendment.Nodes))
+	c.CloseClient("bob")
+	c.Stop(0)
+	ok(t, os.RemoveAll(filepath.Join(c.NodeDir(0), "data")))
+	fixture.Must(job.Restore(ctx, filepath.Join(c.NodeDir(0), "data")))
+	c.Restart(0)
+	if _, _, err := c.Client("carol").ReadFile(ctx, "/cache/evicted"); !errors.Is(err, client.ErrNotExist) {
+		t.Errorf("after the restore, reading it gave %v", err)
+	}
+}

@@ -1,0 +1,54 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+)
+
+func TestScratchFilesCountOnlyFromASizeOn(t *testing.T) {
+	team := fixture.NewPresentTeam(0)
+	a := &aging{Server: team.Server(), t: t, team: team, client: team.Client(0)}
+	defer a.Close()
+	save := func(s format.Structure) (size uint64) {
+		t.Helper()
+		if status := a.save(s, 0); status != format.OK {
+			t.Fatal(status)
+		}
+		fixture.Must(0, a.Checkpoint(unpaced))
+		return a.Size()
+	}
+	update := func(c format.Change) (size uint64) { return save(fixture.Update(a.client.Policy, c)) }
+	update(fixture.Do(format.MakeDir, "cache"))
+	rule := format.Rule{ID: 1, Path: fixture.Path("cache"), Writers: format.UserSet{Everyone: true}, Scratch: true}
+	before := save(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(a.client.Policy, 0, format.Edits{Rules: []format.Rule{rule}})})
+	file := a.write("cache/f")
+	file.Content.Scratch = true
+	var found bool
+	look := func(root format.Hash, _ uint8) error {
+		found = found || root == file.Content.Root
+		return nil
+	}
+	isServed := func() bool {
+		found = false
+		fixture.Must(0, a.ServedContents(unpaced, look))
+		return found
+	}
+
+	written := update(file)
+	if !isServed() {
+		t.Error("a present file is not served")
+	}
+	removed := update(fixture.Do(format.Remove, "cache/f"))
+	if isServed() {
+		t.Error("a removed file is still served, so it would count as lost once it is freed")
+	}
+	for from, want := range map[uint64]bool{0: true, before: true, written: true, removed: false} {
+		found = false
+		fixture.Must(0, a.Contents(from, unpaced, look))
+		if found != want {
+			t.Errorf("written at %d and removed at %d, kept from %d on: %v", written, removed, from, found)
+		}
+	}
+}
