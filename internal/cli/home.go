@@ -198,7 +198,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 	if a.hosted != nil {
 		return a.monitored(ctx, a.hosted, do)
 	}
-	c, visit, err := a.await(ctx, client.Options{}, true)
+	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
 	if err != nil {
 		return err
 	}
@@ -237,7 +237,7 @@ func (a *app) await(ctx context.Context, o client.Options, mayVisit bool) (*clie
 		}
 		return cmdproxy.Ask(ctx, a.home, cmdproxy.Request{
 			Args: a.args, Dir: a.dir, Files: cmdproxy.FilesID(), Umask: uint32(a.umask), Zone: localZone(), Columns: a.columns,
-			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), SwapsNotes: a.swapsNotes,
+			Endless: a.stays || a.spool != nil && !a.spool.ended.Load(), Resumes: a.brief, SwapsNotes: a.swapsNotes,
 		})
 	}
 	if visit := ask(); visit != nil { // first, as a guest needs no passphrase
@@ -310,6 +310,10 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		if a.notesOnly && !r.SwapsNotes {
 			return false
 		}
+		if a.brief && r.Endless && !r.Resumes {
+			a.giveWay()
+			return false
+		}
 		return !r.Endless || residing != nil && residing.Err() == nil
 	}
 	serve := func(ctx context.Context, r cmdproxy.Request, s cmdproxy.Streams) int {
@@ -324,7 +328,8 @@ func (a *app) host(holding, residing context.Context, c *client.Client) (stop fu
 		}
 		run.mounted.Store(a.mounted.Load())
 		code := run.run(ctx)
-		if code == 0 && run.stays && (holding.Err() != nil || residing.Err() != nil) {
+		outlivesHost := run.stays && (holding.Err() != nil || residing.Err() != nil)
+		if code == 0 && outlivesHost && !run.brief {
 			run.say("forkguard: the process that held this home has stopped, and this command with it: start it again")
 			return exitFailed
 		}

@@ -47,11 +47,13 @@ type app struct {
 	piped      bool   // it may wait on a pipe, so it takes guests
 	spool      *spool // it streams its input
 	stays      bool   // it runs until it is signalled
+	brief      bool   // it stays only while a build needs it, and starts again if it or its host has to end
 	swapsNotes bool   // it is note or compare, which end soon whatever the servers do
 	solitary   bool   // it takes no guests at all
 	offline    bool   // it can do without servers, so it does not wait for them at the end
 
 	notesOnly bool           // it takes no guests but those that swap notes
+	giveWay   func()         // has a brief command leave the home to one that needs it for longer
 	prompting atomic.Bool    // for a passphrase
 	hosted    *client.Client // the host's, if this is another process's command
 	guest     *guest         // is set with hosted

@@ -33,6 +33,8 @@ type Request struct {
 	// Endless is set if the command may not end by itself: it streams an input that
 	// has not ended, or runs until it is signalled.
 	Endless bool
+	// Resumes is set if such a command starts again elsewhere when its host ends.
+	Resumes bool
 	// SwapsNotes is set for note and compare, which wait for no server and for no reader.
 	SwapsNotes bool
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Each scene has a cluster of its own, since an alarm stops a device for good.
-var scenes = []func(*stage){sharing, corrupted, forkedApart, rolledBack, reordered}
+var scenes = []func(*stage){sharing, corrupted, poisonedCache, forkedApart, rolledBack, reordered}
 
 // Run tells the story to out. It fails if anything goes otherwise than told.
 func Run(ctx context.Context, out io.Writer) error {

@@ -1,0 +1,90 @@
+package gocache
+
+import (
+	"context"
+	"io"
+	"net/rpc"
+	"os"
+	"time"
+
+	"forkguard.dev/forkguard/internal/access/buildcache"
+)
+
+const (
+	fetchMethod   = "Copier.Fetch"
+	publishMethod = "Copier.Publish"
+	ensureMethod  = "Copier.Ensure"
+	pingMethod    = "Copier.Ping"
+)
+
+// ServeBackend copies the entries that a front asks for, until its input or ctx ends.
+func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store *buildcache.Store) {
+	server := rpc.NewServer()
+	server.Register(&Copier{ctx, disk, store})
+	// A read of in cannot be interrupted, but one of a pipe can.
+	calls, relayed := io.Pipe()
+	defer calls.Close()
+	defer context.AfterFunc(ctx, func() { relayed.Close() })()
+	go func() {
+		io.Copy(relayed, in)
+		relayed.Close()
+	}()
+	server.ServeConn(duplex{calls, out, io.NopCloser(nil)})
+}
+
+type duplex struct {
+	io.Reader
+	io.Writer
+	io.Closer
+}
+
+// A Copier is the RPC service of the back. The store warns of its own trouble, so
+// a call fails only if the back is ending, and then it should be made again.
+type Copier struct {
+	ctx   context.Context
+	disk  Disk
+	store *buildcache.Store
+}
+
+func keyOf(action ID) string { return "go-" + action.String() }
+
+// Fetch copies an entry to the local folder, if the shared cache has it.
+func (c *Copier) Fetch(action ID, _ *bool) error {
+	c.disk.put(action, nil, func(w io.Writer) (written time.Time, err error) {
+		err = c.store.Get(c.ctx, keyOf(action), func(e buildcache.Entry) io.Writer {
+			written = e.Written
+			return w
+		})
+		return written, err
+	})
+	return c.ctx.Err()
+}
+
+// Publish copies an entry to the shared cache, if this device may write there.
+func (c *Copier) Publish(action ID, _ *bool) error {
+	entry, found := c.disk.get(action)
+	if !found {
+		return nil
+	}
+	f, err := os.Open(c.disk.outputPath(entry.Output))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	c.store.Put(c.ctx, keyOf(action), f)
+	return c.ctx.Err()
+}
+
+// Ensure is Publish for an entry that the shared cache may have already.
+func (c *Copier) Ensure(action ID, reply *bool) error {
+	if c.store.Wants(c.ctx, keyOf(action)) {
+		return c.Publish(action, reply)
+	}
+	return c.ctx.Err()
+}
+
+// Ping shows that the back is running, and says whether the servers are silent.
+func (c *Copier) Ping(_ ID, silent *bool) error {
+	*silent = c.store.Silent()
+	return nil
+}

@@ -1,0 +1,257 @@
+// Package buildcache keeps a build cache in a directory of the file system, and
+// serves it to build tools. It uses the public client alone, so every hit is
+// verified, and the directory's rule says who may add entries.
+//
+// A cache differs from other files in what it does about trouble. If the servers
+// are silent it fails at once, so that the build can go on without it.
+package buildcache
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// entriesDir holds all entries, each as a file. Nothing outside it is ever evicted.
+const entriesDir = "cache-entries"
+
+// smallEntry is the size up to which a file's bytes come with its lookup.
+const smallEntry = 64 << 10
+
+var (
+	// ErrBadKey means that no entry can have that key.
+	ErrBadKey = errors.New("not a valid key")
+	// ErrTooLarge means that an entry would push most others out of the cache.
+	ErrTooLarge = errors.New("the entry is larger than half of the cache")
+	// ErrBrokenUpload means that an entry's bytes could not be read to their end.
+	ErrBrokenUpload = errors.New("the upload broke off, so nothing was stored")
+	// ErrWrongHash means that an entry's bytes are not those that its key names.
+	ErrWrongHash = errors.New("the bytes do not have the SHA-256 hash that names them, so nothing was stored")
+)
+
+// Options say how a Store deals with trouble.
+type Options struct {
+	// Patience is how long the servers may be silent before requests fail.
+	Patience time.Duration
+	// Warn is told once of each kind of trouble.
+	Warn func(error)
+	// KeepsCopies means that the caller keeps what it gets, so the home need not keep large entries too.
+	KeepsCopies bool
+}
+
+// A Store is one cache. It is safe for concurrent use.
+type Store struct {
+	client      *client.Client
+	entries     string
+	keepsCopies bool
+	breaker     *breaker
+	upkeep      upkeep
+	promised    promises
+	settings    chan settings // holds them, except while somebody looks at them
+}
+
+// Open asks no server. Work in the background lasts until Close, or until ctx ends.
+func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
+	s := &Store{client: c, entries: path.Join(dir, entriesDir), keepsCopies: o.KeepsCopies}
+	s.settings = make(chan settings, 1)
+	s.settings <- settings{}
+	s.breaker = newBreaker(ctx, o, c, s.entries)
+	s.startUpkeep(ctx)
+	return s
+}
+
+// Close finishes the upkeep. It fails if the servers were ever caught tampering, or if
+// this device was denied the cache from the start.
+func (s *Store) Close() error {
+	s.finishUpkeep()
+	return s.breaker.close()
+}
+
+// Silent reports whether the servers have stopped answering.
+func (s *Store) Silent() bool { return s.breaker.tripped() != nil }
+
+func (s *Store) pathOf(key string) (string, error) {
+	name := url.PathEscape(key)
+	if key == "" || key == "." || key == ".." || len(name) > client.MaxName {
+		return "", fmt.Errorf("%w: it must have from 1 to %d bytes once it is escaped", ErrBadKey, client.MaxName)
+	}
+	return s.entries + "/" + name, nil
+}
+
+// An Entry describes what is stored under a key.
+type Entry struct {
+	Size    int64
+	Written time.Time
+}
+
+// Get calls found, and copies the entry to the writer that it returns, unless that is nil.
+// Only verified bytes are written, but after an error they may not be all. A miss
+// is [client.ErrNotExist].
+func (s *Store) Get(ctx context.Context, key string, found func(Entry) io.Writer) error {
+	name, err := s.pathOf(key)
+	if err != nil {
+		return err
+	}
+	return s.breaker.do(ctx, func(ctx context.Context, p *progress) error {
+		file, err := s.open(ctx, name)
+		if err != nil {
+			return err
+		}
+		p.report()
+		if err := s.promiseOutputs(ctx, key, file, p); err != nil {
+			return missIfExpired(err)
+		}
+		info := file.Info()
+		s.noteUse(name, info.AccessTime)
+		w := found(Entry{info.Size, info.ModTime})
+		if w == nil {
+			return nil
+		}
+		return missIfExpired(s.copy(ctx, progressWriter{w, p}, file))
+	})
+}
+
+func (s *Store) open(ctx context.Context, name string) (*client.File, error) {
+	if info, found := s.promised.get(name); found {
+		return s.client.OpenInfo(info), nil
+	}
+	return s.client.OpenFile(ctx, name)
+}
+
+// missIfExpired is for an entry that was evicted long after it was looked up.
+func missIfExpired(err error) error {
+	if errors.Is(err, client.ErrExpired) {
+		return client.ErrNotExist
+	}
+	return err
+}
+
+func (s *Store) copy(ctx context.Context, w io.Writer, file *client.File) error {
+	if s.keepsCopies && file.Info().Size > smallEntry {
+		return file.Verify(ctx, w)
+	}
+	_, err := file.WriteTo(ctx, w)
+	return err
+}
+
+// Put stores all of r or nothing, and returns once it is saved. If this device may
+// only read, it fails with [client.ErrPermission] and sends nothing. Under a key that
+// ends in cas/HASH, it stores only bytes with that hash.
+func (s *Store) Put(ctx context.Context, key string, r io.Reader) error {
+	name, err := s.pathOf(key)
+	if err != nil {
+		return err
+	}
+	return s.breaker.do(ctx, func(ctx context.Context, p *progress) error {
+		current, err := s.writableSettings(ctx)
+		if err != nil {
+			return err
+		}
+		body := &entryReader{Reader: r, progress: p, room: current.maxSize / 2}
+		if _, hash, isBlob := cutKind(key, blobKind); isBlob {
+			body.Reader = &hashCheck{Reader: r, hash: sha256.New(), want: hash}
+		}
+		p.uploading.Store(true)
+		content, err := s.client.Upload(ctx, name, body)
+		p.uploading.Store(false)
+		if body.err != nil {
+			return body.err
+		}
+		if err != nil {
+			return err
+		}
+		p.report()
+		err = s.save(ctx, name, content)
+		if err == nil {
+			s.noteGrowth(content.Size(), current.maxSize)
+		}
+		return err
+	})
+}
+
+func (s *Store) save(ctx context.Context, name string, content *client.Content) error {
+	now := time.Now()
+	write := client.Write(name, content, client.Attr{AccessTime: &now})
+	_, err := s.client.Apply(ctx, write)
+	if errors.Is(err, client.ErrNotExist) {
+		_, err = s.client.Apply(ctx, append(ensureDirs(s.entries), write)...)
+	}
+	return err
+}
+
+// ensureDirs makes a directory and those above it.
+func ensureDirs(dir string) (changes []client.Change) {
+	at := ""
+	for name := range strings.SplitSeq(strings.TrimPrefix(dir, "/"), "/") {
+		at += "/" + name
+		changes = append(changes, client.EnsureDir(at, client.Attr{}))
+	}
+	return changes
+}
+
+// Wants reports whether the cache lacks an entry that this device may add. If the
+// entry is there, that counts as a use of it.
+func (s *Store) Wants(ctx context.Context, key string) bool {
+	writable, _ := s.Writable(ctx)
+	return writable && errors.Is(s.Get(ctx, key, func(Entry) io.Writer { return nil }), client.ErrNotExist)
+}
+
+// Delete removes an entry.
+func (s *Store) Delete(ctx context.Context, key string) error {
+	name, err := s.pathOf(key)
+	if err != nil {
+		return err
+	}
+	return s.breaker.do(ctx, func(ctx context.Context, _ *progress) error {
+		if _, err := s.writableSettings(ctx); err != nil {
+			return err
+		}
+		s.promised.forget(name)
+		_, err := s.client.Apply(ctx, client.Unlink(name))
+		return err
+	})
+}
+
+// An entryReader keeps its reader's failure apart from the servers'.
+type entryReader struct {
+	io.Reader
+	progress *progress
+	room     int64
+	err      error
+}
+
+func (r *entryReader) Read(p []byte) (int, error) {
+	defer r.progress.pause()()
+	n, err := r.Reader.Read(p)
+	r.room -= int64(n)
+	switch {
+	case r.room < 0:
+		r.err = ErrTooLarge
+	case err == ErrWrongHash:
+		r.err = err
+	case err != nil && err != io.EOF:
+		r.err = fmt.Errorf("%w: %v", ErrBrokenUpload, err)
+	default:
+		return n, err
+	}
+	return 0, r.err
+}
+
+type progressWriter struct {
+	io.Writer
+	progress *progress
+}
+
+func (w progressWriter) Write(p []byte) (int, error) {
+	defer w.progress.pause()()
+	w.progress.report()
+	return w.Writer.Write(p)
+}

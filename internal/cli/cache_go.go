@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/buildcache"
+	"forkguard.dev/forkguard/internal/access/buildcache/gocache"
+	"forkguard.dev/forkguard/internal/access/cmdproxy"
+)
+
+func newCacheGo(a *app) *cobra.Command {
+	var backend bool
+	cmd := &cobra.Command{
+		Use:     "go PATH",
+		Short:   "Be the go command's build cache",
+		Long:    "Keep Go's build cache in PATH. The go command starts this, and fails at its end if the\nservers have tampered." + cacheHelp,
+		Example: `  GOCACHEPROG="forkguard cache go /cache/go" go build ./...`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir := remote(args[0])
+			if err := a.prepareCache(cmd, dir); err != nil {
+				return err
+			}
+			home, err := a.homeDir()
+			if err != nil {
+				return err
+			}
+			// Caches may have different writers, so their entries are kept apart here too.
+			disk := gocache.Disk(filepath.Join(home, "go-cache", fmt.Sprintf("%.8x", sha256.Sum256([]byte(dir)))))
+			if !backend {
+				return a.serveGo(cmd.Context(), disk)
+			}
+			return a.serveGoBackend(cmd, dir, disk)
+		},
+	}
+	cmd.Flags().BoolVar(&backend, "backend", false, "be the half that needs the home")
+	cmd.Flags().MarkHidden("backend")
+	return cmd
+}
+
+func (a *app) serveGo(ctx context.Context, disk gocache.Disk) error {
+	backend := &gocache.Backend{Patience: a.timeout, Warn: a.warnOfCache}
+	backend.Run = func(in io.Reader, out io.Writer) error { return a.runGoBackend(ctx, in, out) }
+	err := gocache.Serve(a.stdin, a.stdout, disk, backend)
+	if a.stdout == os.Stdout {
+		os.Stdout.Close() // the go command waits for that
+	}
+	backend.Wait()
+	return err
+}
+
+// A reportedError stands for one that has been explained on standard error.
+type reportedError struct {
+	text string
+	code exitCode
+}
+
+func (e reportedError) Error() string { return e.text }
+func (e reportedError) Unwrap() error { return e.code }
+
+// runGoBackend runs this command again with --backend, here or in the home's host.
+func (a *app) runGoBackend(ctx context.Context, in io.Reader, out io.Writer) error {
+	back := &app{args: append([]string{"--backend=true"}, a.args...), dir: a.dir, umask: a.umask, stdin: in, stdout: out, stderr: a.stderr}
+	switch code := exitCode(back.run(ctx)); {
+	case code == exitTampering:
+		return reportedError{"the build cache's servers were caught tampering: see above", code}
+	case code == exitNoAnswer || ctx.Err() != nil:
+		return client.ErrNoAnswer
+	case code != 0:
+		return reportedError{"the build cache cannot be used: see above", code}
+	}
+	return nil
+}
+
+// serveGoBackend returns nil, and is then started again, if its host has ended or it has given way.
+func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) error {
+	ctx, giveWay := context.WithCancel(cmd.Context())
+	defer giveWay()
+	a.brief = true
+	a.giveWay = giveWay
+	serve := a.withCache(dir, func(_ context.Context, store *buildcache.Store) error {
+		gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)
+		return nil
+	})
+	err := a.stayWithClient(cmd, serve)
+	if ctx.Err() != nil && cmd.Context().Err() == nil {
+		time.Sleep(4 * askEvery) // for the other to take the home
+	}
+	if errors.Is(err, cmdproxy.ErrHostGone) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/internal/access/buildcache"
+	"forkguard.dev/forkguard/internal/access/localhttp"
+)
+
+const minSecret = 16
+
+func newCacheServe(a *app) *cobra.Command {
+	var listen, secretFile string
+	cmd := &cobra.Command{
+		Use:   "serve PATH",
+		Short: "Serve a build cache over HTTP, for Bazel, ccache and sccache",
+		Long: `Serve the build cache in PATH until signalled, and print its address. It answers the
+programs of this account on this machine, and no web page. Others need its secret.` + cacheHelp,
+		Example: "  forkguard cache serve /cache/bazel --listen 127.0.0.1:9090\n  bazel build --remote_cache=http://127.0.0.1:9090 //...",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir := remote(args[0])
+			if err := a.prepareCache(cmd, dir); err != nil {
+				return err
+			}
+			if a.guest != nil && a.guest.foreign {
+				return errors.New("the process that holds this home would serve the cache, and that is in another account or container: use a home of its own")
+			}
+			secret, err := a.readSecret(secretFile)
+			if err != nil {
+				return err
+			}
+			return a.stayWithClient(cmd, a.withCache(dir, func(ctx context.Context, store *buildcache.Store) error {
+				return a.serveHTTP(ctx, store, listen, secret)
+			}))
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on")
+	cmd.Flags().StringVar(&secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
+	a.monitorFlag(cmd)
+	return cmd
+}
+
+func (a *app) readSecret(file string) (string, error) {
+	if file == "" {
+		return "", nil
+	}
+	local, err := a.local(file)
+	if err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(local)
+	secret := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
+	if err == nil && (len(secret) < minSecret || strings.ContainsAny(secret, "/?#% \n")) {
+		err = fmt.Errorf("%s must hold one word of at least %d letters and digits", file, minSecret)
+	}
+	return secret, err
+}
+
+func (a *app) serveHTTP(ctx context.Context, store *buildcache.Store, listen, secret string) error {
+	server, err := localhttp.Listen(listen, secret)
+	if err != nil {
+		return fmt.Errorf("--listen: %w; give a free HOST:PORT of this machine", err)
+	}
+	fmt.Fprintln(a.stdout, server.URL())
+	ctx, stop := context.WithCancel(ctx)
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	defer stop()
+	checking.Go(func() { // which also connects before the first request
+		if _, err := store.Writable(ctx); buildcache.IsDenial(err) {
+			stop() // closing the store says why
+		}
+	})
+	return server.Serve(ctx, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.StripPrefix(server.Prefix(r), store).ServeHTTP(w, r)
+	}))
+}
