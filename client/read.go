@@ -236,7 +236,7 @@ func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir
 			info.Chain = chain
 			info.Zone = zone
 			if info.Scratch {
-				info.scratchTags = append(slices.Clip(a.tags), child.Tag)
+				info.scratchTags = append(slices.Clip(a.tags), child.Tag.Name())
 			}
 			if !each(info) {
 				return dir, nil

@@ -112,8 +112,6 @@ func TestLosingAPresentScratchFileIsTampering(t *testing.T) {
 func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 	c, ctx := startWithCache(t)
 	bob := c.Client("bob")
-	const sourceBytes = 50_000
-	fixture.Must(bob.WriteFile(ctx, "/source", noise(1, sourceBytes)))
 	fixture.Must(bob.WriteFile(ctx, "/cache/evicted", noise(2, 40<<20)))
 	collectOften(t, ctx, c)
 
@@ -126,11 +124,7 @@ func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 	var genesis format.Genesis
 	ok(t, codec.Decode(c.Genesis, &genesis))
 	job := &backup.Job{Dir: t.TempDir(), Key: fixture.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: &genesis}
-	job.Progress = func(bytes int64) {
-		if sourceBytes < bytes && bytes < sourceBytes*11/10 { // the block of /source
-			evict()
-		}
-	}
+	job.Progress = func(int64) { evict() } // first called for the ledger
 	fixture.Must(job.Make(ctx, genesis.Amendment.Nodes))
 	c.CloseClient("bob")
 	c.Stop(0)
