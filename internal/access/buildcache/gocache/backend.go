@@ -17,8 +17,16 @@ const (
 	pingMethod    = "Copier.Ping"
 )
 
+// A Store is the shared cache. See [buildcache.Store].
+type Store interface {
+	Get(ctx context.Context, key string, found func(buildcache.Entry) io.Writer) error
+	Put(ctx context.Context, key string, r io.Reader) error
+	Wants(ctx context.Context, key string) bool
+	Silent() bool
+}
+
 // ServeBackend copies the entries that a front asks for, until its input or ctx ends.
-func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store *buildcache.Store) {
+func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store) {
 	server := rpc.NewServer()
 	server.Register(&Copier{ctx, disk, store})
 	// A read of in cannot be interrupted, but one of a pipe can.
@@ -43,7 +51,7 @@ type duplex struct {
 type Copier struct {
 	ctx   context.Context
 	disk  Disk
-	store *buildcache.Store
+	store Store
 }
 
 func keyOf(action ID) string { return "go-" + action.String() }
