@@ -121,7 +121,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzDelta(f *testing.F) {
-	f.Add([]byte(format.Vector{0, 1, 0, 0, 70_000, 3}.Delta()))
+	f.Add([]byte(format.VectorOf(0, 1, 0, 0, 70_000, 3).Delta()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if v, err := (format.Vector{}).Plus(data); err == nil && !bytes.Equal(v.Delta(), data) {
 			t.Fatal("a vector has two encodings")

@@ -19,7 +19,7 @@ type device struct {
 	window int
 
 	reads    map[uint64]*read
-	answered bool     // an operation waits for the floors before it finishes
+	answered uint64   // the size of the latest state behind the results that wait for the floors, or 0
 	heard    [][]byte // every reply that it was sent
 
 	disk, backup *snapshot
@@ -29,7 +29,7 @@ type device struct {
 
 // past is what a device can be held to. It is lost with the memory that holds it.
 type past struct {
-	done  *point        // where its last operation finished
+	done  *point        // of its receipt when an operation last finished
 	saved []format.Hash // acknowledged structures
 	shown []*point      // colleagues' heads
 }
@@ -52,19 +52,21 @@ func (w *world) newDevice(id format.DeviceID) *device {
 	return d
 }
 
-// sync is done before a structure is sent and after a save or a note, but not
-// after each read.
+// sync is done before a counted structure is sent or a result is given out, and after
+// a save or a note. It is not done for a reply that only moves the head.
 func (d *device) sync() {
 	d.saved, d.shown = slices.Clip(d.saved), slices.Clip(d.shown)
 	d.disk = &snapshot{d.DurableState, d.past}
+	d.Stored = d.Newest().Head()
 }
 
 func (d *device) boot() {
 	d.Client = &verify.Client{DurableState: d.disk.DurableState, Device: d.Device, Key: d.Key, NoVouches: d.NoVouches}
-	d.past, d.reads, d.answered = d.disk.past, map[uint64]*read{}, false
+	d.Stored = d.Newest().Head()
+	d.past, d.reads, d.answered = d.disk.past, map[uint64]*read{}, 0
 }
 
-func (d *device) busy() bool { return len(d.reads)+len(d.Pending) > 0 || d.answered }
+func (d *device) busy() bool { return len(d.reads)+len(d.Pending) > 0 || d.answered > 0 }
 
 func (d *device) outstanding() (ops []*verify.Op) {
 	for _, id := range slices.Sorted(maps.Keys(d.reads)) {
@@ -87,7 +89,7 @@ func (w *world) read(d *device) {
 	}
 	for i, op := range d.ReadSigner(w.nonce(), queries...)() {
 		id := uint64(len(w.sent))
-		op.Quick = w.IntN(3) > 0
+		op.Late = w.IntN(3) == 0
 		d.Expect(id, &op)
 		d.reads[id], w.sent = &read{&op, paths[i], len(w.finished)}, append(w.sent, &op)
 		w.note("read", d.Device, paths[i])
@@ -102,6 +104,7 @@ func (w *world) count(d *device, s format.Structure, edits []fx.Edit) {
 	op := d.SignCounted(s)
 	d.sync()
 	w.sent, w.edits[op.Hash] = append(w.sent, op), edits
+	w.seals[op.Hash] = s.Op == format.OpSeal
 	w.note([]string{format.OpSeal: "seal", format.OpUpdate: "update", format.OpAmend: "amendment"}[s.Op], d.Device, op.Counter)
 }
 
@@ -155,21 +158,26 @@ func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
 		return
 	}
 	w.note("accepted", d.Device, d.Size(), len(a.Reads), len(a.Saves))
-	w.adopt(d, rested)
 	w.judgeReply(d, before, rested, &a)
 	if len(reply.Steps) > 0 {
 		w.note("jump on vouches")
+	}
+	if reply.Receipt != nil {
+		w.receipts = append(w.receipts, d.Receipt)
 	}
 	if a.Vouch != nil {
 		w.vouches = append(w.vouches, vouch{*a.Vouch, w.place(d)})
 	}
 	for _, r := range a.Reads {
 		delete(d.reads, r.ID)
-		d.answered = true
+		d.answered = max(d.answered, a.At.Size)
 		w.note("verified read")
 	}
 	for _, s := range a.Saves {
-		d.saved, d.answered = append(d.saved, s.Op.Hash), d.answered || s.Op.Op != format.OpSeal
+		d.saved = append(d.saved, s.Op.Hash)
+		if s.Op.Op != format.OpSeal {
+			d.answered = max(d.answered, s.Epoch+1)
+		}
 		w.note(map[bool]string{false: "verified result", true: "verified void"}[s.Result.Status == format.Void])
 	}
 	if a.CounterTaken {
@@ -182,15 +190,17 @@ func (w *world) receive(d *device, reply *proof.Reply, lied bool) {
 
 // finish gives results to the user, once the history extends every floor.
 func (w *world) finish(d *device) {
-	for d.answered && len(d.PendingNotes) > 0 {
+	for d.answered > 0 && len(d.PendingNotes) > 0 {
 		if !w.passFloor(d) {
 			return
 		}
 	}
-	if d.answered {
+	if d.answered > 0 {
 		w.judgeFinish(d)
 		d.Finish()
-		d.answered, d.done = false, w.rest(d)
+		d.answered = 0
+		d.done = w.receipt(d)
+		d.sync()
 	}
 }
 

@@ -18,8 +18,13 @@ type oracle struct {
 	points   map[format.Head]*point
 	edits    map[format.Hash][]fx.Edit // of each update
 	forged   map[format.Hash]bool
-	finished []*point // where anyone's operations have finished
+	seals    map[format.Hash]bool // which show nothing, and so wait for no base
+	unpinned map[*point]bool      // epochs whose tickets pin nothing
+	finished []result
 }
+
+// A result is an operation that has finished, by the state that it showed and its receipt.
+type result struct{ state, receipt *point }
 
 // A point is the end of an epoch, in the tree of all histories.
 type point struct {
@@ -41,6 +46,8 @@ type point struct {
 func (o *oracle) begin() *point {
 	genesis := &point{size: 1, files: fx.Model{}, holds: map[format.Hash]format.Result{}}
 	*o = oracle{points: map[format.Head]*point{team.Client(0).Head.Head(): genesis}, edits: map[format.Hash][]fx.Edit{}, forged: map[format.Hash]bool{}}
+	o.seals = map[format.Hash]bool{}
+	o.unpinned = map[*point]bool{}
 	return genesis
 }
 
@@ -96,37 +103,33 @@ func (o *oracle) next(before *point, h format.Head, ops []*verify.Op, void []boo
 	return o.points[h]
 }
 
-// makeUp adds a head that is no ledger's, some way after a point.
-func (o *oracle) makeUp(before *point, h format.Head, files fx.Model) {
+// makeUp adds a head that is no ledger's, right after a point.
+func (o *oracle) makeUp(before *point, h format.Head) {
 	if o.points[h] == nil {
 		p := *before
-		p.parent, p.size, p.illegal, p.madeUp, p.files = before, h.Size, true, true, files
+		p.parent, p.size, p.holds = before, h.Size, maps.Clone(before.holds)
+		p.illegal, p.madeUp = true, true
 		o.points[h] = &p
 	}
 }
 
-// adopt gives a point to an unvouched head that came out of a damaged reply.
-// Nothing is known of it but what it extends.
-func (w *world) adopt(d *device, rested *point) {
-	if p := w.place(d); p != nil && w.rest(d) == nil {
-		w.require(w.Hostile, "device %d rests on a head that no server made", d.Device)
-		if p.size < rested.size {
-			w.makeUp(rested, d.Unvouched.Head(), p.files)
-		} else {
-			w.makeUp(p, d.Unvouched.Head(), p.files)
-		}
-	}
-}
-
 // place is the head that a device has accepted, and rest the one that it holds
-// the servers to. After a quick read, that is a newer one which may be false.
+// the servers to. That may be its receipt's, which may be false.
 func (w *world) place(d *device) *point { return w.points[d.Head.Head()] }
 func (w *world) rest(d *device) *point  { return w.points[d.Newest().Head()] }
+
+// receipt is the head of the device's largest, or nil.
+func (w *world) receipt(d *device) *point {
+	if d.Receipt == nil {
+		return nil
+	}
+	return w.points[d.Receipt.Head()]
+}
 
 // judgeReply holds what a device accepted against the truth.
 func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted) {
 	p := w.place(d)
-	w.require(p != nil, "P2: device %d accepted a head that no server made", d.Device)
+	w.require(p != nil && w.rest(d) != nil, "P2: device %d accepted a head that no server made", d.Device)
 	w.require(!p.illegal, "P4, P5: device %d accepted a history with a forged or merged update", d.Device)
 	w.require(p.extends(before) && w.rest(d).extends(p) && w.rest(d).extends(rested), "P4: device %d left its history", d.Device)
 	for id, truth := range p.at(d.VectorCheckpoint.Size()).devices {
@@ -142,26 +145,28 @@ func (w *world) judgeReply(d *device, before, rested *point, a *verify.Accepted)
 	}
 	w.require(len(a.Unknown) == 0 || d.restored, "P7: device %d lost track of a structure", d.Device)
 	for _, r := range a.Reads {
-		w.judgeRead(d, p, d.reads[r.ID], &r.Answers[0])
+		w.require(p.extends(w.points[a.At]), "P2: device %d read a state that it has not accepted", d.Device)
+		w.judgeRead(d, w.points[a.At], d.reads[r.ID], &r.Answers[0])
 	}
 }
 
 func (w *world) judgeRead(d *device, p *point, r *read, got *state.Answer) {
 	want, status := p.files.Stat(r.path)
 	w.require(got.Status == status && (status != format.OK || reflect.DeepEqual(got.Entry, want)), "P2: device %d read %+v at %s, and the truth is %+v", d.Device, got, r.path, want)
-	if _, exact := p.holds[r.op.Hash]; !exact {
-		p = w.rest(d)
-		now, statusNow := p.files.Stat(r.path)
-		w.require(r.op.Quick && statusNow == status && (status != format.OK || now.Version == want.Version), "P4: device %d read what was no longer at %s", d.Device, r.path)
-		w.note("verified read, quick")
+	_, isTicketed := w.receipt(d).holds[r.op.Hash]
+	w.require(isTicketed, "P4: the receipt of device %d lacks its read's ticket", d.Device)
+	if _, isLate := p.holds[r.op.Hash]; !isLate {
+		w.require(!r.op.Late, "P4: device %d was given a state from before its late read", d.Device)
+		w.note("verified read, from before its ticket")
 	}
 	for _, own := range d.saved {
 		_, held := p.holds[own]
-		w.require(held, "P3: device %d reads without its own write", d.Device)
+		w.require(held || w.seals[own], "P3: device %d reads without its own write", d.Device)
 	}
 	// With honest servers there is one line, and this is linearizability.
 	for _, earlier := range w.finished[:r.after] {
-		w.require(!earlier.extends(p), "P4: device %d read a state that was old before it began, and has not been forked for it", d.Device)
+		isForked := !earlier.receipt.inLine(w.receipt(d))
+		w.require(p.extends(earlier.state) || isForked, "P4: device %d read a state that was old before it began, and has not been forked for it", d.Device)
 	}
 }
 
@@ -170,7 +175,7 @@ func (w *world) judgeFinish(d *device) {
 	for _, floor := range d.shown {
 		w.require(w.place(d).extends(floor), "P5: device %d finished an operation away from a colleague's head", d.Device)
 	}
-	w.finished = append(w.finished, w.rest(d))
+	w.finished = append(w.finished, result{w.place(d).at(d.answered), w.receipt(d)})
 }
 
 // judgeRefusal is given what a device made of a message that it did not accept.
@@ -215,16 +220,33 @@ func (w *world) policiesDiffer(a, b *device) bool {
 	if a.Size() > b.Size() {
 		a, b = b, a
 	}
-	return a.Policy.Hash != b.Policy.HashAt(a.Size()) || a.Unvouched != nil && !b.Policy.MatchesHeader(&a.Unvouched.Header)
+	return a.Policy.Hash != b.Policy.HashAt(a.Size()) || !b.Policy.MatchesHeader(&a.Newest().Header)
 }
 
 func (w *world) judgeOneVerdict(a, b *device, v verify.Verdict) {
 	w.require(v != verify.Unproven || !a.Sealed() || !b.Sealed() || a.restored || b.restored, "P5: two sealed notes settle nothing")
-	w.require(v != verify.Forked || !w.rest(a).inLine(w.rest(b)) || w.undoes(a, b) || w.undoes(b, a), "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
-	w.require(v != verify.Consistent || a.done.inLine(b.done),
-		"P5: devices %d and %d finished on different branches, and hear that they are consistent", a.Device, b.Device)
+	droppedPin := w.unpinned[w.receipt(a)] || w.unpinned[w.receipt(b)]
+	liedOnOneLine := droppedPin || w.undoes(a, b) || w.undoes(b, a)
+	w.require(v != verify.Forked || !w.rest(a).inLine(w.rest(b)) || liedOnOneLine, "P7: devices %d and %d are on one history, and hear of a fork", a.Device, b.Device)
+	w.judgeFork(a, b, a.done, b.done, v)
 	if v == verify.Unproven && a.Sealed() && b.Sealed() {
 		w.judgeUnprovenCopy(a, b)
+	}
+}
+
+// judgeFork demands "forked" if two devices had finished on different branches, sealed or not.
+// Only another copy of the earlier one's home can have ended its pin on the other branch.
+func (w *world) judgeFork(a, b *device, doneA, doneB *point, v verify.Verdict) {
+	if doneA.inLine(doneB) {
+		return
+	}
+	early := a
+	if doneA.size > doneB.size {
+		early = b
+	}
+	w.require(v == verify.Forked || v == verify.Unproven && early.restored, "P5: devices %d and %d finished on different branches, and hear %q", a.Device, b.Device, v)
+	if v == verify.Forked && !a.Sealed() && !b.Sealed() {
+		w.note("fork caught with no seal")
 	}
 }
 

@@ -29,17 +29,17 @@ type vouch struct {
 func (w *world) orderOn(b *branch, ops []*verify.Op, voids bool) {
 	var (
 		entries []ledger.Entry
-		tickets []format.Hash
+		reads   []*verify.Op
 		void    = make([]bool, len(ops))
 	)
 	for i, op := range ops {
 		if void[i] = voids && w.IntN(12) == 0; op.Op == format.OpRead {
-			tickets = append(tickets, op.Hash)
+			reads = append(reads, op)
 		} else {
 			entries = append(entries, ledger.Entry{Structure: op.Structure, Void: void[i]})
 		}
 	}
-	b.Order(entries, tickets...)
+	b.OrderWith(entries, reads)
 	b.tip = w.next(b.tip, b.Head(b.Size()), ops, void)
 	w.note("epoch", slices.Index(w.branches, b), b.Size(), len(ops))
 }
@@ -52,6 +52,7 @@ func (w *world) order(d *device) {
 	for len(w.sent) > 0 && w.IntN(3) == 0 {
 		ops = slices.Insert(ops, w.IntN(len(ops)+1), pick(w, w.sent))
 	}
+	w.chooseBase(b)
 	w.orderOn(b, w.legal(b, ops), true)
 }
 
@@ -149,11 +150,16 @@ func (w *world) fork(d *device) {
 	}
 	from, size := d.home, 1+w.Uint64N(d.home.Size())
 	if w.IntN(6) > 0 {
-		size = min(max(size, d.Size()), from.Size())
+		size = min(max(size, w.rest(d).size), from.Size())
 	}
+	w.forkAt(d, size)
+}
+
+func (w *world) forkAt(d *device, size uint64) {
+	from := d.home
 	d.home = &branch{from.Fork(size), from.tip.at(size)}
 	w.branches = append(w.branches, d.home)
-	w.note(map[bool]string{false: "fork", true: "rollback"}[size < d.Size()], d.Device, size)
+	w.note(map[bool]string{false: "fork", true: "rollback"}[size < w.rest(d).size], d.Device, size)
 }
 
 // move tries to rejoin a device with others.
@@ -222,28 +228,4 @@ func (w *world) tamper(d *device) {
 	}
 	w.note("tampered reply", d.Device)
 	w.transmit(d, data, true)
-}
-
-// freeze answers a quick read from the device's own head, with a made-up epoch
-// on top of its branch that says nothing has changed.
-func (w *world) freeze(d *device) {
-	b, ids := d.home, slices.Sorted(maps.Keys(d.reads))
-	if len(ids) == 0 || !b.tip.extends(w.place(d)) {
-		return
-	}
-	id, step, line := pick(w, ids), proof.Step{Header: d.Head.Header}, d.Newest().Frontier()
-	if b.tip.extends(w.rest(d)) {
-		step.Gap, line = b.ConsistencyPath(line.Size, b.Size()), b.Frontier(b.Size())
-	}
-	op := d.reads[id].op
-	step.Header.Number, step.Header.Tickets = line.Size, op.Hash
-	before := w.points[line.Head()]
-	line.Append(&step.Header)
-	w.makeUp(before, line.Head(), w.place(d).files)
-	reply := &proof.Reply{Unvouched: []proof.Step{step}, Reads: []proof.ReadReceipt{{ID: id, Epoch: step.Header.Number}}}
-	if reply.Witness = fx.Must(b.OldState(d.Size(), d.Size(), op.Part.Of(&op.Structure))).Witness; w.IntN(3) > 0 {
-		reply.UnvouchedSignature = team.Node.Sign(line.Head().Claim(team.Policy.FS, 0))
-	}
-	w.note("made-up quick head", d.Device)
-	w.transmit(d, codec.Encode(reply), true)
 }

@@ -14,6 +14,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
 // Devices 0 to 3 are honest, and 1 and 2 are one user's. Mallory has the next
@@ -53,6 +54,8 @@ type world struct {
 	branches []*branch
 	sent     []*verify.Op // all that has ever reached a server
 	vouches  []vouch
+	receipts []*format.Receipt // all that any device has taken
+	notes    []keptNote
 	oracle
 }
 
@@ -69,8 +72,13 @@ var actions = []action{
 	{4, false, (*world).seal},
 	{1, false, (*world).amend},
 	{22, false, (*world).order},
+	{8, false, (*world).ticketAgain},
+	{3, false, (*world).signRelease},
+	{5, false, (*world).release},
 	{30, false, (*world).answer},
 	{4, false, (*world).exchange},
+	{4, false, (*world).readOldNote},
+	{2, false, (*world).frame},
 	{2, false, (*world).crash},
 	{1, false, (*world).restore},
 	{2, false, (*world).clone},
@@ -80,7 +88,10 @@ var actions = []action{
 	{2, true, (*world).falsify},
 	{4, true, (*world).collude},
 	{5, true, (*world).tamper},
-	{1, true, (*world).freeze},
+	{3, true, (*world).freeze},
+	{1, true, (*world).dropPin},
+	{1, true, (*world).falseRelease},
+	{1, true, (*world).cutPower},
 }
 
 // Run plays the schedule, and then lets the servers answer everything so that
@@ -112,7 +123,7 @@ func (s Schedule) Run() (counts Counts, err error) {
 			}
 		}
 	}
-	for range 30 + w.IntN(90) {
+	for range 40 + w.IntN(120) {
 		if d := pick(w, w.devices); !d.alarmed {
 			pick(w, deck).do(w, d)
 		}
@@ -121,20 +132,37 @@ func (s Schedule) Run() (counts Counts, err error) {
 	return w.counts, nil
 }
 
-// settle has each device finish and seal on its own branch, and all compare.
+// settle has each device finish on its own branch, and judges their notes. Then all seal, and compare.
 func (w *world) settle() {
 	for _, d := range w.devices {
-		for round := 0; !d.alarmed && (d.busy() || !d.Sealed()); round++ {
-			w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
-			w.seal(d)
-			w.orderOn(d.home, w.legal(d.home, d.outstanding()), false)
-			w.deliver(d, d.home, nil, d.home.Size())
+		w.drain(d, false)
+	}
+	for _, a := range w.devices {
+		for _, b := range w.devices {
+			w.judgeFork(a, b, a.done, b.done, w.verdictOn(a, b.Note(team.Policy.FS)))
 		}
+	}
+	for _, d := range w.devices {
+		w.drain(d, true)
 	}
 	for i, a := range w.devices {
 		for _, b := range w.devices[:i] {
 			w.compare(a, b)
 		}
+	}
+}
+
+// drain has the servers answer all that a device awaits.
+func (w *world) drain(d *device, seals bool) {
+	b := d.home
+	b.Base = ledger.OwnBase
+	for round := 0; !d.alarmed && (d.busy() || seals && !d.Sealed()); round++ {
+		w.require(round < 24, "P10: device %d makes no progress with servers that answer everything", d.Device)
+		if seals {
+			w.seal(d)
+		}
+		w.orderOn(b, w.legal(b, d.outstanding()), false)
+		w.deliver(d, b, nil, b.Size())
 	}
 }
 

@@ -56,8 +56,9 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%10d %s", total[event], event)
 	}
 	for _, event := range []string{
-		"verified read", "verified read, quick", "made-up quick head", "verified result", "verified void", "jump on vouches", "restored home noticed", "copied home", "crash", "server restart",
+		"verified read", "verified read, from before its ticket", "made-up receipt", "verified result", "verified void", "jump on vouches", "restored home noticed", "copied home", "crash", "server restart",
 		"fork", "rollback", "merge", "forgery", "rejected", "alarm", "fork caught by a floor",
+		"ordered release", "forged release", "foreign release", "dropped pin", "attempt to frame", "old note: forked", "fork caught with no seal",
 		"verdict: consistent", "verdict: forked", "verdict: unproven",
 	} {
 		if total[event] == 0 && n >= 600 {

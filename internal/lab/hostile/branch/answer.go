@@ -136,7 +136,7 @@ func (b *Branch) giveReceipt(c *Cursor, r *wire.Request) (replies []*wire.Reply,
 func (b *Branch) acknowledge(c *Cursor, r *wire.Request, e *Epoch) (replies []*wire.Reply) {
 	h, s := &b.history, &r.Structure
 	var last *wire.Reply
-	if s.IsPlainSeal() && !r.Receipt {
+	if s.IsPlainSeal() {
 		replies, last = b.advance(c, h.Size(), true)
 	} else {
 		replies, last = b.giveReceipt(c, r)

@@ -164,6 +164,7 @@ func (s *stage) lead(name string, size uint64, vouches []proof.VouchProof) {
 		r := new(wire.Reply)
 		s.Use(func(h *History) {
 			r.Steps = h.steps(c.Size, size)
+			r.Tally = wholeTally(h.At(size).State.Tally)
 			r.Signature = s.checkpoint(size).Signature
 		})
 		r.Vouches = vouches
@@ -217,7 +218,7 @@ func (s *stage) serveSession(conn *wire.Conn) {
 		case wire.KindHello:
 			var hello wire.Hello
 			codec.Decode(body, &hello)
-			cursor.Size = hello.Accepted
+			cursor = CursorOf(&hello)
 			if s.admitsForks.Load() && s.refuseOtherHistory(conn, hello.Head) {
 				return
 			}
