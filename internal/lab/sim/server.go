@@ -122,6 +122,7 @@ func (w *world) build(d *device, b *branch, jump *ledger.Vouched, to uint64) []b
 			reads[id] = d.reads[id].op
 		}
 	}
+	b.NewTally = w.IntN(2) == 0
 	data := codec.Encode(b.Answer(d.Client, jump, to, reads))
 	d.heard = append(d.heard, data)
 	return data
