@@ -36,7 +36,7 @@ func TestUsersAreAskedAgainUntilABreakIsConfirmed(t *testing.T) {
 	defer server.Close()
 	f := bareFront()
 	f.tip = &ledger.Epoch{State: server.Tip().State}
-	s := &session{frontend: f, cursor: ledger.Cursor{Size: 1}}
+	s := &session{frontend: f, cursor: ledger.Cursor{Size: 1, NewestSize: 1}}
 	f.sessions = map[format.DeviceID][]*session{0: {s}}
 	now := time.Now()
 	asksWithin := func(d time.Duration) (asks int) {

@@ -39,8 +39,9 @@ func (g *giver) vector(size uint64) error {
 }
 
 func (g *giver) tally(size uint64) error {
-	if _, unread, err := g.record(key(keyTally, size)); unread == nil || err != nil {
-		return err
+	var stored format.Tally
+	if g.get(key(keyTally, size), &stored) == nil {
+		return g.value(&stored)
 	}
 	v := g.view(size)
 	if v == nil {
