@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
