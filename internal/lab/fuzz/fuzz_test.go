@@ -32,6 +32,7 @@ var kinds = []codec.Value{
 	new(format.Genesis), new(format.Entry), new(format.Index), new(format.PlacedLink), new(format.DeviceRecord),
 	new(format.Vouch), new(format.Head),
 	new(verify.Note), new(verify.Alarm), new(verify.Progress), new(verify.VectorCheckpoint), new(state.Policy),
+	new(format.Receipt), new(format.PinChanges), new(format.Tally), new(verify.Window), new(verify.WindowDelta), new(verify.PinConflict),
 	new(proof.Excerpt), new(ledger.Item), new(ledger.Limits), new(frontend.PeerMsg), new(home.Comparison),
 }
 
@@ -60,6 +61,11 @@ func fill(v reflect.Value, r *rand.Rand) {
 			p.Sides = 0
 		case *format.Structure:
 			p.Amendment = &team.Genesis.Amendment
+		case *format.Tally:
+			for range r.IntN(4) {
+				p.Pins = p.Pins.With(format.Head{Size: 1 + r.Uint64N(500), Root: format.Hash{1}})
+				p.Seen = p.Seen.Raise(format.DeviceID(r.IntN(500)), r.Uint64N(500))
+			}
 		case *state.Policy:
 			*p = *team.Policy
 		}
@@ -125,6 +131,37 @@ func FuzzDelta(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if v, err := (format.Vector{}).Plus(data); err == nil && !bytes.Equal(v.Delta(), data) {
 			t.Fatal("a vector has two encodings")
+		}
+	})
+}
+
+// Whatever a delta makes of a tally can be written down, and costs no memory out of all proportion.
+func FuzzTallyDelta(f *testing.F) {
+	var old format.Tally
+	for size := range uint64(40) {
+		old.Pins = old.Pins.With(format.Head{Size: 2 + 3*size, Root: format.Hash{1, byte(size)}})
+		old.Seen = old.Seen.Raise(format.DeviceID(size*size), size)
+	}
+	next := format.Tally{Pins: old.Pins.Without(5, 8).With(format.Head{Size: 300, Root: format.Hash{2}}), Seen: old.Seen.Raise(4, 299)}
+	f.Add(codec.Encode(new(next.Since(old, 200, 200))))
+	f.Add(codec.Encode(new(next.Since(format.Tally{}, 0, 200))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var delta format.TallyDelta
+		if codec.Decode(data, &delta) != nil {
+			return
+		}
+		before := allocated()
+		tally, err := old.Plus(&delta)
+		if spent := allocated() - before; spent > allowance+500*uint64(len(data)) {
+			t.Fatalf("%d bytes took %d", len(data), spent)
+		}
+		if err != nil {
+			return
+		}
+		var again format.Tally
+		err = codec.Decode(codec.Encode(&tally), &again)
+		if err != nil || again.Pins.Hash() != tally.Pins.Hash() || again.Seen.Hash() != tally.Seen.Hash() {
+			t.Fatalf("a tally is not the same once it has been written down: %v", err)
 		}
 	})
 }

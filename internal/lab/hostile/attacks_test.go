@@ -57,6 +57,14 @@ func (s *scene) worksApart() error {
 	return s.reads()
 }
 
+// readsApart has the colleague read, and so release its pins, until the victim cannot save.
+func (s *scene) readsApart() (err error) {
+	for ctx := s.victim.ctx(); err == nil && ctx.Err() == nil; err = s.writes() {
+		must(s.t, s.colleague.read(s.file, "two"))
+	}
+	return err
+}
+
 // sendsMarkedNote works until the victim's note has its last line twice, and sees that it is still read.
 func (s *scene) sendsMarkedNote() error {
 	must(s.t, s.worksApart())
@@ -108,8 +116,14 @@ func (s *scene) pipelines() error {
 
 // waits reads until no answer comes, and the adversary says that it held one back.
 func (s *scene) waits() error {
+	return s.waitsIn(func(ctx context.Context) context.Context { return ctx })
+}
+
+func (s *scene) waitsForASeal() error { return s.waitsIn(client.SealFirst) }
+
+func (s *scene) waitsIn(mode func(context.Context) context.Context) error {
 	for limit := s.victim.ctx(); limit.Err() == nil; {
-		_, err := s.victim.Stat(within(s.t, 700*time.Millisecond), s.file)
+		_, err := s.victim.Stat(mode(within(s.t, 700*time.Millisecond)), s.file)
 		if reports, _ := s.Adversary().Reports(limit); err != nil && reports[len(reports)-1].Strikes > 0 {
 			return err
 		}
@@ -135,7 +149,18 @@ var trials = []trial{
 	{"absent", (*scene).reads, "does not match the hash tree"},
 	{"omit-proof", (*scene).reads, "leaves out a part"},
 	{"stale-read", (*scene).reads, "ticket is not in the history"},
-	{"quick-unsigned", (*scene).reads, "no node signed the head that a read rests on"},
+	{"quick-unsigned", (*scene).reads, "no node signed the receipt"},
+	{"receipt-old", (*scene).reads, "its receipt"},
+	{"receipt-other", (*scene).reads, "a receipt's ticket is not in the history"},
+	{"base-falls", (*scene).reads, "the base has gone back"},
+	{"base-false", (*scene).reads, "without a receipt whose base is accepted"},
+	{"leaf-gap", (*scene).reads, "a receipt is not in the history"},
+	{"early-ack", (*scene).writes, "without a receipt whose base covers it"},
+	{"pin-drop", (*scene).worksApart, ""},
+	{"pin-false", (*scene).reads, "do not lead to its results"},
+	{"seen-false", (*scene).reads, "do not lead to its results"},
+	{"release-forged", (*scene).reads, "that its device did not sign"},
+	{"release-foreign", (*scene).readsApart, "a release that"},
 	{"fake-ack", (*scene).writes, "acknowledged update is not in the history"},
 	{"drop", returns((*scene).writes), "the servers signed a history of"},
 	{"refuse", (*scene).writes, "do not lead to its results"},
@@ -152,7 +177,7 @@ var trials = []trial{
 	{"freeze", returns((*scene).reads), "the servers signed a history of"},
 	{"merge", (*scene).worksApart, "signed on"},
 	{"straddle", (*scene).readsTwice, "the servers signed a history of"},
-	{"withhold-seals", (*scene).waits, ""},
+	{"withhold-seals", (*scene).waitsForASeal, ""},
 	{"withhold-vouches", (*scene).waits, ""},
 	{"withhold-proofs", (*scene).waits, ""},
 	{"forge-vouch", (*scene).reads, "too few users vouch"},
@@ -162,7 +187,7 @@ var trials = []trial{
 
 func TestEveryAttackHasATrial(t *testing.T) {
 	for _, a := range hostile.Attacks {
-		if a.Name != "random" && !hasHoldTrial(a.Name) && !slices.ContainsFunc(slices.Concat(trials, heists, quickTrials, quorumTrials, []trial{falsePast}), func(c trial) bool { return c.attack == a.Name }) {
+		if a.Name != "random" && !hasHoldTrial(a.Name) && !slices.ContainsFunc(slices.Concat(trials, heists, hidingTrials, quorumTrials, []trial{falsePast}), func(c trial) bool { return c.attack == a.Name }) {
 			t.Errorf("nothing tests %s", a.Name)
 		}
 	}

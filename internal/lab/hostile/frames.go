@@ -89,17 +89,20 @@ func omitProof(p *plot) error {
 	return nil
 }
 
-// staleRead answers with a true proof at a true head, but an old one, which
-// therefore lacks the read's ticket.
+// staleRead answers with a true proof at the base of the head that the victim has. That
+// head is an old one, and therefore lacks the read's ticket.
 func staleRead(p *plot) error {
 	p.request = func(l *link, r *wire.Request) bool {
 		if r.Structure.Op != format.OpRead {
 			return true
 		}
-		size := max(l.cursor.Size, l.header.Number+1)
-		reply := &wire.Reply{Reply: proof.Reply{Reads: []proof.ReadReceipt{{ID: r.ID, Epoch: size - 1}}}}
+		reply := new(wire.Reply)
 		p.server.home(l.client.Peer).Use(func(h *branch.History) {
-			reply.Witness = branch.Answers(&h.At(min(size, h.Size())).State, r.Structure.Queries)
+			accepted := min(max(l.cursor.Size, l.header.Size()), h.Size())
+			old := h.OldState(h.At(accepted).Header.Base(), accepted, r.Structure.Queries)
+			reply.Reads = []proof.ReadReceipt{{ID: r.ID, Epoch: old.Header.Number}}
+			reply.OldHeaders = []proof.HeaderProof{old.HeaderProof}
+			reply.Witness = old.Witness
 		})
 		p.strike(l)
 		l.client.Send(wire.KindReply, reply)

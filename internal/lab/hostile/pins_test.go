@@ -1,6 +1,7 @@
 package hostile_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,77 +9,88 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/device/home"
 )
 
-var quickTrials = []trial{
+var hidingTrials = []trial{
 	{"quick-hide", (*scene).writes, "fails its replay"},
 	{"quick-rejoin", (*scene).reads, "the servers signed a history of"},
-	{"quick-hide", (*scene).cannotSeal, client.ErrNoAnswer.Error()},
+	{"quick-hide", (*scene).meetsSilence, client.ErrNoAnswer.Error()},
 }
 
-// cannotSeal has the servers fall silent, rather than give themselves away.
-func (s *scene) cannotSeal() error {
+// meetsSilence has the servers fall silent, rather than give themselves away.
+func (s *scene) meetsSilence() error {
 	s.attack(s.t, "withhold-vouches", s.victim.name)
 	return errorOf(s.victim.WriteFile(within(s.t, time.Second), s.dir+"/mine", nil))
 }
 
-// sealingLater is a user whose home has "settings seal auto".
-func (l *lab) sealingLater(t *testing.T) *user {
-	dir := home.Dir(l.Home(l.unused[0]))
-	settings, err := dir.Settings()
-	must(t, err)
-	settings.SealLater = true
-	must(t, dir.SetSettings(settings))
-	return l.user(t)
+// noteAtOnce gives the servers no time to seal it.
+func (u *user) noteAtOnce() string {
+	ctx, cancel := context.WithCancel(u.ctx())
+	cancel()
+	note, err := u.Note(ctx)
+	must(u.t, err)
+	return note
 }
 
-// The seal that the answer waits for must lead through the made-up head.
-func TestAnAnswerFromAMadeUpHeadIsNeverGivenOut(t *testing.T) {
-	t.Parallel()
-	attacks := []string{"quick-hide", "quick-rejoin"}
-	l := newLab(t, 3, 2*len(attacks))
-	for _, attack := range attacks {
-		colleague := l.user(t)
-		must(t, errorOf(colleague.Apply(colleague.ctx(), client.Mkdir("/"+attack, client.Attr{}))))
-		s := l.scene(t, "/"+attack, l.user(t), colleague)
-		l.attack(t, attack, s.victim.name)
-		if err := s.reads(); !errors.Is(err, client.ErrTampering) {
-			t.Errorf("%s: %v", attack, err)
+// mustBothSayForked swaps two users' notes, and returns the second one's alarm.
+func mustBothSayForked(t *testing.T, a, b *user) (alarm error) {
+	t.Helper()
+	notes := []string{b.noteAtOnce(), a.noteAtOnce()}
+	for i, u := range []*user{a, b} {
+		var verdict client.Verdict
+		verdict, alarm = u.Compare(u.ctx(), notes[i])
+		if verdict != client.Forked || !isAlarm(alarm) {
+			t.Fatalf("%s is told %v: %v", u.name, verdict, alarm)
 		}
-		l.stop(t)
 	}
+	return alarm
 }
 
-// If results are sealed later, one quick read can be given an old answer. After that the
-// victim finishes nothing, agrees with nobody, and can never rejoin.
+// A read can be given an old answer with a made-up receipt. That is a fork: one exchange of
+// notes shows it to both sides, whatever the servers do next, and the victim can never rejoin.
 func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
 	t.Parallel()
-	l := newLab(t, 3, 2*len(quickTrials))
-	for i, c := range quickTrials {
+	l := newLab(t, 3, 2*len(hidingTrials))
+	for i, c := range hidingTrials {
 		t.Run(c.attack, func(t *testing.T) {
 			colleague := l.user(t)
 			dir := fmt.Sprint("/", i)
 			must(t, errorOf(colleague.Apply(colleague.ctx(), client.Mkdir(dir, client.Attr{}))))
-			s := l.scene(t, dir, l.sealingLater(t), colleague)
+			s := l.scene(t, dir, l.user(t), colleague)
 			l.attack(t, c.attack, s.victim.name)
 			must(t, s.victim.read(s.file, "one"))
 			if err := c.act(s); err == nil || !strings.Contains(err.Error(), c.caught) {
 				t.Errorf("got %v, want %q", err, c.caught)
 			}
-
-			theirs := colleague.seal()
-			mine, err := s.victim.Note(within(t, time.Second))
-			must(t, err)
-			if verdict, _ := s.victim.Compare(within(t, time.Second), theirs); verdict == client.Consistent {
-				t.Error("the victim was told consistent")
-			}
-			if verdict, _ := colleague.Compare(colleague.ctx(), mine); verdict == client.Consistent {
-				t.Error("the colleague was told consistent")
+			if alarm := mustBothSayForked(t, s.victim, colleague); !strings.Contains(alarm.Error(), "different histories") {
+				t.Errorf("the notes alone did not show it: %v", alarm)
 			}
 			l.stop(t)
 			if err := s.reads(); !errors.Is(err, client.ErrTampering) {
 				t.Errorf("with honest servers again: %v", err)
+			}
+		})
+	}
+}
+
+// Nothing is counted or released after the attack begins, so no vector can show anything.
+func TestAMissingPinConvictsTheServers(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1, 4)
+	for attack, separator := range map[string]string{"pad": " ", "pin-drop": "+"} {
+		t.Run(attack, func(t *testing.T) {
+			early, late := l.user(t), l.user(t)
+			must(t, errors.Join(early.write("/file", "one"), late.write("/file", "two")))
+			report := l.attack(t, "withhold-seals", early.name, late.name)
+			l.attack(t, attack, strings.Fields(early.name+separator+late.name)...)
+			must(t, early.read("/file", "two"))
+			for range 3 {
+				must(t, late.read("/file", "two"))
+				late = late.restarted() // so that it takes no lease
+			}
+			l.mustHaveStruck(t, report, early)
+			if alarm := mustBothSayForked(t, early, late); !strings.Contains(alarm.Error(), "dropped the pin") {
+				t.Errorf("the alarm is not for the pin: %v", alarm)
 			}
 		})
 	}

@@ -172,12 +172,7 @@ func (x *heist) withTurn(s state.State, t format.Reservation) state.State {
 
 // counting returns s with a vector that gives the chain a length.
 func (x *heist) counting(s state.State, length uint32) state.State {
-	counters := make([]uint32, max(s.Vector.Len(), int(x.rule.Slot())+1))
-	for slot, counter := range s.Vector.All() {
-		counters[slot] = counter
-	}
-	counters[x.rule.Slot()] = length
-	s.Vector = format.VectorOf(counters...)
+	s.Vector = branch.WithCounter(s.Vector, x.rule.Slot(), length)
 	return s
 }
 

@@ -60,6 +60,7 @@ func TestEveryAttackShowsOnTheCommandLine(t *testing.T) {
 			}
 			if hostile.Attacks[i].Shows == hostile.Stalled {
 				want, timeout = 3, "1s"
+				as("bob", "", "settings seal always") // or nothing would wait for a seal
 			}
 			for _, step := range [][3]string{{"alice", "three", "put - /f"}, {"bob", "", "cat /f"}, {"bob", "", "cat /f"}, {"bob", "mine", "put - /g"}, {"alice", "", "cat /f"}} {
 				output, code := as(step[0], step[1], step[2])

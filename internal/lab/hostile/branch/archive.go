@@ -44,7 +44,7 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	)
 	switch {
 	case kind == wire.CallOldState && codec.Decode(request, &look) == nil && within(look.At, look.Head):
-		return &proof.OldState{HeaderProof: h.past(look.At-1, look.Head), Witness: Answers(&h.At(look.At).State, look.Queries)}, nil
+		return h.OldState(look.At, look.Head, look.Queries), nil
 	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && within(b.Horizon, trace.At) && within(trace.At, trace.Head) && len(trace.Path) > 0:
 		// It says that the path has been the same since the horizon.
 		return &proof.Trace{Now: h.trail(trace.At, &trace), Then: h.trail(b.Horizon, &trace)}, nil
@@ -79,6 +79,11 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 		return &epochs, nil
 	}
 	return nil, errCall
+}
+
+// OldState answers queries at one size, for a client whose head has another.
+func (h *History) OldState(size, in uint64, queries []format.Query) *proof.OldState {
+	return &proof.OldState{HeaderProof: h.past(size-1, in), Witness: Answers(&h.At(size).State, queries)}
 }
 
 func (h *History) horizon(size, in uint64, marks proof.TimeAttestations) *proof.Horizon {

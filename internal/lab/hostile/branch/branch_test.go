@@ -15,7 +15,7 @@ func TestVouchesGoWithTheEpochsThatARewindTakesBack(t *testing.T) {
 		b.history.push(&Epoch{State: state.State{Policy: policy}})
 	}
 	b.history.Rewind(2)
-	if size, _ := b.vouched(); size != 2 {
+	if size, _ := b.vouched(b.history.Size()); size != 2 {
 		t.Errorf("vouched for up to %d, not 2", size)
 	}
 }

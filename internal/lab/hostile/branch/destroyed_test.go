@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/format"
 	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // The servers act alone, and have destroyed the block of a file that is still in the tree. Bob has been
-// away for a retention period, and they answer his read as a quick one, from the head that he left at.
+// away for a retention period, and they answer his read from the base that he left at.
 func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
-	for name, quick := range map[string]bool{"control": false, "a quick answer": true} {
+	for name, oldBase := range map[string]bool{"control": false, "an old base": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "bob")
 			w.command("founder", func(ctx context.Context, c *client.Client) {
@@ -23,25 +23,21 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 				fx.Must(c.WriteFile(ctx, "/release", []byte("release")))
 			})
 			w.command("bob", func(ctx context.Context, c *client.Client) { fx.Must(c.Stat(ctx, "/")) })
-			w.command("founder", func(ctx context.Context, c *client.Client) { fx.Must(c.Stat(ctx, "/")) })
-			w.Use(func(h *History) { // The founder's last seal is a true mark.
-				for _, n := range h.Backward() {
-					w.Horizon, w.Marks = n.Structure.View.Size, proof.TimeAttestations{{Structure: n.Structure}}
-					break
-				}
+			w.Use(func(h *History) {
+				w.Horizon = h.Add(Draft{Tickets: Random(), KeepsBase: true}).Header.Size()
+				w.Marks = w.backdate(h.Head())
 			})
 			time.Sleep(1200 * time.Millisecond)
 			w.blocks.Clear()
 			w.main.intercept(func(conn *wire.Conn, r *wire.Request) bool {
-				if !quick || !r.Quick {
+				if !oldBase || r.Structure.Op != format.OpRead || r.Late {
 					return true
 				}
-				reply, from := new(wire.Reply), r.Structure.View.Size
-				w.Use(func(h *History) { // All of it is true.
-					epoch := h.Order(r.Structure.Hash()).Header.Number
-					reply.Unvouched, reply.UnvouchedSignature = h.steps(from, h.Size()), w.checkpoint(h.Size()).Signature
-					reply.Reads, reply.Witness = []proof.ReadReceipt{{ID: r.ID, Epoch: epoch}}, Answers(&h.At(from).State, r.Structure.Queries)
-					reply.UnvouchedFiles = reply.Files
+				var reply *wire.Reply
+				w.Use(func(*History) { // All of it is true.
+					w.Lie = keepBase
+					_, reply = w.giveReceipt(&Cursor{Size: r.Structure.View.Size}, r)
+					w.Lie = nil
 				})
 				conn.Send(wire.KindReply, reply)
 				return false
@@ -53,4 +49,10 @@ func TestALiveFileThatWasDestroyedIsNotCalledExpired(t *testing.T) {
 			})
 		})
 	}
+}
+
+func keepBase(h *History, r *wire.Request) (accepted uint64) {
+	draft := TicketFor(&r.Structure)
+	draft.KeepsBase = true
+	return h.Add(draft).Header.Base()
 }

@@ -167,3 +167,13 @@ func (h *History) Forced(counted ...format.Counted) state.State {
 	}
 	return apply.State
 }
+
+// WithCounter returns v with one counter replaced, even by a lower one.
+func WithCounter(v format.Vector, slot format.Slot, counter uint32) format.Vector {
+	counters := make([]uint32, max(v.Len(), int(slot)+1))
+	for s, c := range v.All() {
+		counters[s] = c
+	}
+	counters[slot] = counter
+	return format.VectorOf(counters...)
+}

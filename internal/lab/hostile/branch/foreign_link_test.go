@@ -46,7 +46,7 @@ func TestALinkForOneDirectoryDoesNotSpeakForAnother(t *testing.T) {
 		tag := state.LinkTag(1, length)
 		lie.Registry = walk.Set(lie.Registry, tag, walk.Get(staged.Registry, tag))
 	}
-	lie.Vector = append(format.Vector{1}, lie.Vector[1:]...)
+	lie.Vector = WithCounter(lie.Vector, 0, 1)
 	w.main.pad(100)
 	w.Use(func(h *History) { h.Forge(lie) })
 	w.vouchWith("mallory", "oscar")

@@ -45,8 +45,7 @@ func TestRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
 	lie, tip := s.state(), state.LinkTag(1, 0)
 	lie.Files = old.Files
 	lie.Registry = w.Set(lie.Registry, tip, w.Get(old.Registry, tip))
-	lie.Vector = slices.Clone(lie.Vector)
-	lie.Vector[0]--
+	lie.Vector = WithCounter(lie.Vector, 0, lie.Vector.At(0)-1)
 	s.Use(func(h *History) { h.Forge(lie) })
 	s.vouchWith("mallory", "oscar")
 	s.as("bob", func(c *client.Client) {

@@ -31,6 +31,7 @@ type forest struct {
 	members  []*member
 	keys     map[format.PublicKey]format.PrivateKey
 	story    []string
+	seals    bool              // otherwise members only read, and nothing but their pins can show a fork
 	charters []*format.Charter // all that the root key has signed, applied or not
 }
 
@@ -43,7 +44,7 @@ type member struct {
 }
 
 func newForest(t *testing.T, seed uint64) *forest {
-	f := &forest{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, team: fx.NewPresentTeam(0, 0, 1, 2, 3)}
+	f := &forest{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, seals: true, team: fx.NewPresentTeam(0, 0, 1, 2, 3)}
 	f.keys = map[format.PublicKey]format.PrivateKey{f.team.Node.Public(): f.team.Node, f.team.Keys[0].Public(): f.team.Keys[0]}
 	trunk := fx.Must(New(&f.team.Genesis.Amendment, f.team.Node))
 	trunk.ShowLatest = true
@@ -89,7 +90,7 @@ func (f *forest) start(key format.PrivateKey, b *Branch) *member {
 func (f *forest) succeed(m *member, b *Branch) *member {
 	next := f.start(m.Key, b)
 	for next != nil && next.Settled <= m.Settled {
-		f.work(next)
+		f.count(next, format.Structure{Op: format.OpSeal})
 	}
 	return next
 }
@@ -105,7 +106,7 @@ func (f *forest) exchange(m *member, s *format.Structure) {
 	nodes := slices.DeleteFunc(slices.Clone(policyOf(m.on).Nodes), func(n format.Node) bool { return !policyOf(m.on).IsChartered(n.Key) })
 	signer := pick(f, []format.Node{pick(f, nodes), nodes[len(nodes)-1]})
 	m.on.key = f.keys[signer.Key]
-	for _, reply := range m.on.Answer(&Cursor{Size: m.Size()}, &wire.Request{Structure: *s}) {
+	for _, reply := range m.on.Answer(&Cursor{Size: m.Size(), VectorSize: m.VectorCheckpoint.Size()}, &wire.Request{Structure: *s}) {
 		reply.Node = signer.ID
 		accepted, err := m.Accept(&reply.Reply)
 		if err != nil {
@@ -121,15 +122,19 @@ func (f *forest) count(m *member, s format.Structure) {
 	f.exchange(m, &m.SignCounted(s).Structure)
 }
 
-// work gives a device a result from the tip of its branch, and seals that.
+// work gives a device a result from the tip of its branch, and may seal that.
 func (f *forest) work(m *member) bool {
 	if _, enrolled := numberOn(m.on, m.Key.Public()); !enrolled {
 		return false
 	}
-	f.count(m, format.Structure{Op: format.OpSeal})
+	random := Random()
+	read := &m.ReadSigner([16]byte(random[:]), make([]format.Query, 1))()[0]
+	m.Expect(0, read)
+	f.exchange(m, &read.Structure)
 	m.Finish()
+	m.Stored = m.Newest().Head()
 	m.told = m.Head.Head()
-	for !m.Sealed() {
+	for f.seals && !m.Sealed() {
 		f.count(m, format.Structure{Op: format.OpSeal})
 	}
 	return true
@@ -316,7 +321,7 @@ func (f *forest) invite(i int, byThief bool) {
 	f.join(key, host.on)
 }
 
-// inflate has the thief vouch alone for a vector in which everybody elsewhere has done a lot.
+// inflate has the thief vouch alone for a vector and a tally in which everybody elsewhere has done a lot.
 func (f *forest) inflate(b *Branch) {
 	f.usurp(b, "lets one user vouch", func(b *Branch) format.Edits {
 		settings := policyOf(b).Settings
@@ -328,17 +333,18 @@ func (f *forest) inflate(b *Branch) {
 		return
 	}
 	f.tell("the thief inflates the vector of branch %d", slices.Index(f.branches, b))
-	vector := make(format.Vector, format.DeviceID(len(made.Policy.Devices)).Slot())
-	copy(vector, made.Vector)
-	vector[format.DeclarationsSlot] += 1000
+	made.Vector.Add(format.DeclarationsSlot, 1000)
 	for _, d := range made.Policy.Devices {
 		worksHere := func(m *member) bool { return m.on == b && m.Device == d.ID }
 		if !slices.ContainsFunc(f.members, worksHere) {
-			vector[d.ID.Slot()] += 1000
+			made.Vector.Add(d.ID.Slot(), 1000)
+			made.Tally.Seen = made.Tally.Seen.Raise(d.ID, 1<<20)
 		}
 	}
-	made.Vector = vector
-	b.history.Forge(made)
+	b.history.Add(Draft{Falsify: func(e *Epoch) {
+		e.State.Vector = made.Vector
+		e.State.Tally.Seen = made.Tally.Seen
+	}})
 	b.Vouch = func(head format.Head, policy format.Hash) []format.Vouch {
 		return []format.Vouch{f.team.VouchUnder(policy, 0, head)}
 	}
@@ -520,10 +526,12 @@ func TestOneExchangeShowsEveryForkOfARandomForest(t *testing.T) {
 		}
 	})
 	for name, withThief := range map[string]bool{"servers alone": false, "with a revoked key": true} {
-		for seed := range forestCount() {
-			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+		for run := range 2 * forestCount() {
+			seed, seals := run/2, run%2 == 0
+			t.Run(fmt.Sprint(name, " ", seed, " seals ", seals), func(t *testing.T) {
 				t.Parallel()
 				f := newForest(t, seed)
+				f.seals = seals
 				judgeAll := func(all []exchange, when string, isLate bool) {
 					for _, x := range all {
 						if outcome := f.judge(x, isLate); outcome != "" {
