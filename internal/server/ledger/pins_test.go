@@ -130,7 +130,9 @@ func TestPinsEndOnlyWithTheirOwnersHoweverALedgerGetsThem(t *testing.T) {
 // A cluster may be rebuilt from a ledger that was catching up, and so has epochs without their items.
 func TestAPinWhoseOwnerIsLostStays(t *testing.T) {
 	source, r := newReplica(t), newReplica(t)
-	source.applyRest(slices.Repeat([][]byte{codec.Encode(&ledger.Item{Pinned: []format.DeviceID{1}})}, 3))
+	log := slices.Repeat([][]byte{codec.Encode(&ledger.Item{Pinned: []format.DeviceID{1}})}, 3)
+	source.applyRest(log)
+	r.applyRest(log[:1])
 	fx.Must(0, source.Checkpoint(nothing))
 	fx.Must(r.CatchUp(fx.Must(source.Target()).WithoutOwners(), from(source)))
 	r.Apply(4, []ledger.Item{{Releases: []format.Release{{Device: 0, View: r.Head(4)}}}})
