@@ -191,6 +191,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	}
 	handle, _ := in.GetFh()
 	return f.serveChangeBy(interrupt, &in.InHeader, author{thread: in.Pid, handle: handle}, func(ctx context.Context, n *node) error {
+		if handle == 0 && in.Valid != 0 && f.isStranded(n) { // A request for nothing may come before a write.
+			return syscall.ESTALE
+		}
 		who := caller(in.Caller)
 		if !who.isRoot() {
 			if err := f.recheck(ctx, n); err != nil {

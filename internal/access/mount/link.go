@@ -69,6 +69,7 @@ func (n *node) dropAliases() {
 func (f *fileSystem) unlinked(ctx context.Context, n *node, name alias, names int, proved bool) {
 	f.mu.Lock()
 	n.dropName(name.dir, name.name)
+	f.kernelNames.set(name, nil)
 	n.changed = f.next()
 	needsProof := !proved && slices.ContainsFunc(append(f.siblings(n), n), (*node).isOpen)
 	at := n.path()
@@ -157,6 +158,7 @@ func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *f
 	n.info.ChangeTime = time.Now()
 	n.changed = f.next()
 	n.introduce(out)
+	f.kernelNames.set(alias{dir, name}, n)
 	return nil
 }
 

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -16,6 +17,7 @@ import (
 
 // This file finds the node for a name. The kernel detaches whatever is mounted on a name that comes
 // to mean another node, so an entry keeps its node unless a descriptor needs the version that this shows.
+// Even then it does if something is known to be mounted there: see cover.go.
 
 var (
 	// errOvertaken says that this mount changed an entry while it was being read.
@@ -29,32 +31,42 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name st
 		return fuse.OK
 	}
 	return f.serve(interrupt, h, func(ctx context.Context, dir *node) error {
-		if err := f.allow(ctx, caller(h.Caller), dir, fuse.X_OK); err != nil {
-			return err
-		}
-		if len(name) > client.MaxName {
-			return syscall.ENAMETOOLONG
-		}
-		n, err := f.lookup(ctx, dir, name)
-		if n == nil && err == nil {
-			err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
-		}
-		if n == nil {
-			return err // An answer with no node is a miss.
-		}
-		// An append that came meanwhile has kept n at its old version.
-		err = f.saveAppends(ctx, dir, name)
-		if err == nil {
-			err = f.withFreshPages(ctx, n, func() {
-				n.fillEntry(out)
-				n.kernelSize.noteLookup(h.Pid, n.info.Size)
-			})
-		}
-		if err != nil {
-			f.Forget(n.id, 1) // The kernel does not get its reference.
-		}
-		return err
+		return f.lookupKeepingCovers(ctx, caller(h.Caller), alias{dir, name}, out)
 	})
+}
+
+// answerLookup describes the node for a name, and returns it with a new reference of the kernel's. It returns nil for a miss.
+func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, out *fuse.EntryOut) (*node, error) {
+	dir, name := asked.dir, asked.name
+	if err := f.allow(ctx, who, dir, fuse.X_OK); err != nil {
+		return nil, err
+	}
+	if len(name) > client.MaxName {
+		return nil, syscall.ENAMETOOLONG
+	}
+	if f.isStranded(dir) {
+		return nil, syscall.ESTALE
+	}
+	n, err := f.lookup(ctx, dir, name)
+	if n == nil && err == nil {
+		err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
+	}
+	if n == nil {
+		return nil, err
+	}
+	// An append that came meanwhile has kept n at its old version.
+	err = f.saveAppends(ctx, dir, name)
+	if err == nil {
+		err = f.withFreshPages(ctx, n, func() {
+			n.fillEntry(out)
+			n.kernelSize.noteLookup(who.Pid, n.info.Size)
+		})
+	}
+	if err != nil {
+		f.Forget(n.id, 1) // The kernel does not get its reference.
+		return nil, err
+	}
+	return n, nil
 }
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
@@ -86,6 +98,8 @@ type finding struct {
 	info     *client.Info // nil for nothing
 	began    uint64       // the last serial before the read
 	fromView bool
+	// hasCovers is set for a directory that the kernel has under another name, with something mounted in it.
+	hasCovers bool
 }
 
 func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, awaitsClose bool) (*node, error) {
@@ -102,7 +116,10 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 	if err := f.readName(ctx, &found); err != nil {
 		return nil, err
 	}
-	moved := f.findRenamedDir(ctx, &found)
+	moved, err := f.findRenamedDir(ctx, &found)
+	if err != nil {
+		return nil, err
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -124,15 +141,16 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 		f.noteSeen(named, found.path, found.info)
 	}
 	var n *node
-	var err error
 	switch {
 	case same && (found.info.IsDir() || named.draft != nil):
 		n = named
 	case !found.info.IsDir():
 		n, err = f.nodeForFile(&found, named)
-	case slices.Contains(f.nodesOf(found.info), moved) && moved.parent == dir && moved.path() == found.path:
+	case slices.Contains(f.nodesOf(found.info), moved) && !dir.isWithin(moved) && moved.path() == found.path:
 		// The kernel may have forgotten it meanwhile, and it is then no longer among those.
 		n = moved
+	case found.hasCovers:
+		err = syscall.ESTALE // A second node would lack them.
 	}
 	if err != nil {
 		return nil, err
@@ -225,26 +243,43 @@ func (f *fileSystem) rank(n *node, info *client.Info) int {
 	return 0
 }
 
-// findRenamedDir returns the node of a directory that another machine has renamed within its parent, once that is proved, or nil.
+// findRenamedDir returns the node of a directory that another machine has renamed, once that is proved, or nil.
 //
-// To move a node to another parent, the kernel needs locks for which a lookup may not wait, and it fails the call if any
-// program has one. So such a directory gets a second node, and the first goes on following it for whoever has that.
-func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) *node {
+// To move a node to another parent, the kernel needs locks for which a lookup may not wait, and it fails the call if any program has
+// one. So unless it has covers, such a directory gets a second node, and the first goes on following it for whoever has that.
+func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node, error) {
 	if found.info == nil || !found.info.IsDir() {
-		return nil
+		return nil, nil
 	}
 	f.mu.Lock()
 	nodes := f.nodesOf(found.info)
 	isNamed := slices.Contains(nodes, found.dir.children[found.name])
-	i := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir })
+	inSameParent := slices.IndexFunc(nodes, func(n *node) bool { return n.parent == found.dir })
 	f.mu.Unlock()
-	if isNamed || i < 0 {
+	if isNamed || len(nodes) == 0 {
+		return nil, nil
+	}
+	prove := func(n *node) error {
+		if at := f.pathOf(n); at != found.path {
+			return f.relocate(ctx, n, at)
+		}
 		return nil
 	}
-	if at := f.pathOf(nodes[i]); at != found.path && f.relocate(ctx, nodes[i], at) != nil {
-		return nil
+	ways, err := f.waysToCovers()
+	if err != nil {
+		return nil, err
 	}
-	return nodes[i]
+	if i := slices.IndexFunc(nodes, func(n *node) bool { return len(ways[n]) > 0 }); i >= 0 {
+		found.hasCovers = true
+		if prove(nodes[i]) != nil {
+			return nil, cmp.Or(ctx.Err(), error(syscall.ESTALE))
+		}
+		return nodes[i], nil
+	}
+	if inSameParent < 0 || prove(nodes[inSameParent]) != nil {
+		return nil, nil
+	}
+	return nodes[inSameParent], nil
 }
 
 // leaseConfirms reports whether a lease shows that n, which may be nil, is a directory

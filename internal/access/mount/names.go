@@ -73,6 +73,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		defer f.mu.Unlock()
 		f.register(n, dir, info.Name)
 		n.introduce(out)
+		f.kernelNames.set(alias{dir, info.Name}, n)
 		return nil
 	})
 }
@@ -175,6 +176,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		f.open(n, caller(in.Caller), in.Flags, &out.OpenOut)
 		f.noteAuthor(ctx, n)
 		n.introduce(&out.EntryOut)
+		f.kernelNames.set(alias{dir, name}, n)
 		return nil
 	})
 }
@@ -326,6 +328,8 @@ func (f *fileSystem) rename(ctx context.Context, r *renaming) error {
 		defer f.mu.Unlock()
 		n.dropName(r.from, r.oldName)
 		n.addName(r.to, r.name)
+		f.kernelNames.set(alias{r.to, r.name}, f.kernelNames[alias{r.from, r.oldName}])
+		f.kernelNames.set(alias{r.from, r.oldName}, nil)
 		n.info.ChangeTime = now
 		n.info.Epoch = max(n.info.Epoch, epoch)
 		n.changed = f.next()

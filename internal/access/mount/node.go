@@ -96,7 +96,12 @@ type place struct {
 	movedTo  string           // where another machine has put it, until a lookup finds it there
 	seen     client.Sighting  // from where it is followed
 	fromView bool             // its last lookup was answered by a stale view
+	knownAs  []alias          // its keys in kernelNames
+	stranded bool             // the kernel keeps it under a name that it has lost: see cover.go
 }
+
+// isWithin reports whether n is dir, or was last found below it. The caller holds mu.
+func (n *node) isWithin(dir *node) bool { return n != nil && (n == dir || n.parent.isWithin(dir)) }
 
 // isOpen reports whether n is an open file. The caller holds mu.
 func (n *node) isOpen() bool { return n.opens > 0 && !n.info.IsDir() }
@@ -250,6 +255,9 @@ func (f *fileSystem) Forget(id, lookups uint64) {
 	defer f.mu.Unlock()
 	if n := f.nodes[id]; n != nil && id != fuse.FUSE_ROOT_ID {
 		n.lookups -= lookups
+		if n.lookups == 0 {
+			f.kernelNames.forget(n)
+		}
 		f.collect(n)
 	}
 }
@@ -279,14 +287,16 @@ func (f *fileSystem) prune() {
 			return
 		}
 		var ids []uint64
-		var fallback []func()
+		files := map[alias]*node{}
 		f.mu.Lock()
 		for _, n := range f.nodes {
 			if n.opens > 0 || n.lookups == 0 || n.parent == nil {
 				continue
 			}
-			if parent, name := n.parent.id, n.name; !n.info.IsDir() {
-				fallback = append(fallback, func() { _ = f.conn.Invalidate(parent, name) })
+			if !n.info.IsDir() {
+				for _, name := range n.knownAs {
+					files[name] = n
+				}
 			}
 			if ids = append(ids, n.id); len(ids) == maxNodes/10 {
 				break
@@ -294,10 +304,18 @@ func (f *fileSystem) prune() {
 		}
 		f.mu.Unlock()
 		if f.conn.Prune(ids) != nil {
-			for _, forget := range fallback {
-				forget()
-			}
+			f.invalidate(files)
 		}
 		time.Sleep(100 * time.Millisecond) // for the kernel to answer with Forget
+	}
+}
+
+// invalidate has the kernel drop some names, but none that is covered.
+func (f *fileSystem) invalidate(files map[alias]*node) {
+	ways, err := f.waysToCovers()
+	for name, n := range files {
+		if err == nil && !ways.leadThrough(n, name) {
+			_ = f.conn.Invalidate(name.dir.id, name.name) // It fails if the kernel has dropped it already.
+		}
 	}
 }

@@ -52,6 +52,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	c := &call{ctx: ctx, cancel: cancel, interrupt: interrupt, pid: h.Pid}
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
+	isStale := n == nil || f.refusesAsStranded(n, h.Opcode)
 	f.calls[c] = struct{}{}
 	if !f.watching {
 		f.watching = true
@@ -63,7 +64,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 		defer f.mu.Unlock()
 		delete(f.calls, c)
 	}()
-	if n == nil {
+	if isStale {
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := op(ctx, n)

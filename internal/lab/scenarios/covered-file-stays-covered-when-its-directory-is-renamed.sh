@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A private file is bound over a shared one in Alice's working directory. Bob renames that directory, and a
 # program of hers looks for its old name. Her next write must not go to everybody.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2

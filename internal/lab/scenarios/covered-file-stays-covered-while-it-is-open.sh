@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A private file is bound over a shared one that a program on Alice's machine still has open, as when a
 # container covers a file that an editor shows. Bob edits it. Her next write must not go to everybody.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2

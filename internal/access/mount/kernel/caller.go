@@ -69,7 +69,7 @@ func leaveDescriptors() error {
 	return err
 }
 
-// IsCaller reports whether a request comes from [Conn.SyncSize].
+// IsCaller reports whether a request comes from [Conn.SyncSize] or [Conn.Visit].
 func (t Thread) IsCaller() bool {
 	c, err := ownCaller()
 	return err == nil && t == c.thread
@@ -92,6 +92,26 @@ func (c *Conn) SyncSize(node uint64) error {
 	if c.fd == 0 {
 		return nil // Before Mount the kernel has no sizes.
 	}
+	return c.callInRoot(func(root int) error {
+		return unix.Fchownat(root, fmt.Sprintf("%0*d", nodeNameLength, node), -1, -1, unix.AT_SYMLINK_NOFOLLOW)
+	})
+}
+
+// Visit has the kernel look up each name of a path in this file system. If one gives a directory
+// that it has under another name, it moves that, with whatever is mounted in it.
+func (c *Conn) Visit(path string) error {
+	return c.callInRoot(func(root int) error {
+		how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
+		fd, err := unix.Openat2(root, "."+path, how)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	})
+}
+
+// callInRoot has the caller make a call, and gives it a descriptor of the mounted folder.
+func (c *Conn) callInRoot(call func(root int) error) error {
 	own, err := ownCaller()
 	if err != nil {
 		return err
@@ -101,8 +121,7 @@ func (c *Conn) SyncSize(node uint64) error {
 	own.calls <- func() {
 		root, err := c.openRoot()
 		if err == nil {
-			name := fmt.Sprintf("%0*d", nodeNameLength, node)
-			err = errors.Join(unix.Fchownat(root, name, -1, -1, unix.AT_SYMLINK_NOFOLLOW), unix.Close(root))
+			err = errors.Join(call(root), unix.Close(root))
 		}
 		done <- err
 	}

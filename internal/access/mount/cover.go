@@ -1,0 +1,228 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
+)
+
+// A cover is whatever is mounted on a name of this file system, such as a private file over a shared one. The kernel
+// detaches every cover at or below a name unless its lookup gives the same node, EINTR or ENOMEM. So two rules hold:
+//
+//   - A name on the way to a cover gets one of those three answers.
+//   - If that name no longer means that node's entry, the node is stranded: it leads to its covers, and any other
+//     request that may have come by a path fails with ESTALE.
+//
+// See journal/a-covered-name-keeps-its-node.md.
+
+// kernelNames has the node that the kernel was last given for each name. Unlike a directory's children,
+// it does not change when the mount learns of another machine's change. It is guarded by fileSystem.mu.
+type kernelNames map[alias]*node
+
+// set records that the kernel has n under a name, or nothing if n is nil.
+func (k kernelNames) set(name alias, n *node) {
+	old := k[name]
+	if old == n {
+		return
+	}
+	if old != nil {
+		old.knownAs = deleteItem(old.knownAs, name)
+		delete(k, name)
+	}
+	if n != nil {
+		n.knownAs = append(n.knownAs, name)
+		k[name] = n
+	}
+}
+
+// forget records that the kernel has let go of n.
+func (k kernelNames) forget(n *node) {
+	for _, name := range n.knownAs {
+		delete(k, name)
+	}
+	n.knownAs = nil
+	n.stranded = false
+}
+
+// coverWays has the names through which the kernel reaches covers, by their nodes.
+type coverWays map[*node][]alias
+
+func (w coverWays) leadThrough(n *node, name alias) bool { return slices.Contains(w[n], name) }
+
+// waysToCovers asks the kernel, as no request says that something has been mounted.
+func (f *fileSystem) waysToCovers() (coverWays, error) {
+	paths, err := f.conn.CoveredPaths()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ways := coverWays{}
+	for _, covered := range paths {
+		n := f.nodes[fuse.FUSE_ROOT_ID]
+		for step := range strings.SplitSeq(strings.TrimPrefix(covered, "/"), "/") {
+			name := alias{n, step}
+			n = f.kernelNames[name]
+			if n == nil {
+				break
+			}
+			ways[n] = append(ways[n], name)
+		}
+	}
+	return ways, err
+}
+
+// heldUnder returns the node that the kernel has under a name, or nil.
+func (f *fileSystem) heldUnder(name alias) *node {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.kernelNames[name]
+}
+
+// lookupKeepingCovers answers a lookup, but never so that a cover is detached.
+func (f *fileSystem) lookupKeepingCovers(ctx context.Context, who caller, name alias, out *fuse.EntryOut) error {
+	held := f.heldUnder(name)
+	found, err := f.answerLookup(ctx, who, name, out)
+	held = cmp.Or(f.heldUnder(name), held)
+	var ways coverWays
+	var tableErr error
+	if held != nil && held != found {
+		ways, tableErr = f.waysToCovers()
+	}
+	hasMoved := len(ways[held]) > 0 && !ways.leadThrough(held, name) && f.infoOf(held).IsDir()
+	if tableErr == nil && !hasMoved && !ways.leadThrough(held, name) {
+		if err == nil {
+			f.noteAnswer(name, found)
+		}
+		return err
+	}
+
+	if found != nil {
+		defer f.Forget(found.id, 1) // The kernel does not get its reference.
+	}
+	switch err = cmp.Or(tableErr, err); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil && err != syscall.ESTALE:
+		f.Logger.Error("a lookup fails with ENOMEM, since any other error would detach what is mounted there", "path", f.pathOf(held), "error", err)
+		return syscall.ENOMEM
+	case hasMoved:
+		return f.vacate(name, held)
+	case f.infoOf(held).IsDir() && !kernel.Thread(who.Pid).IsCaller():
+		if err := f.moveCovers(ctx, name, held); err != nil {
+			return err
+		}
+	}
+	f.keepName(name, held, found, who, out)
+	return nil
+}
+
+// noteAnswer records that a name truly leads to n, which is nil for a miss.
+func (f *fileSystem) noteAnswer(name alias, n *node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, freed := range []*node{f.kernelNames[name], n} {
+		if freed != nil {
+			freed.stranded = false
+		}
+	}
+	f.kernelNames.set(name, n)
+}
+
+// keepName answers a lookup with the node that the kernel holds, though it has found another, or nil.
+func (f *fileSystem) keepName(name alias, held, found *node, who caller, out *fuse.EntryOut) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isSibling := found != nil && slices.Contains(f.siblings(found), held)
+	if isSibling {
+		held.addName(name.dir, name.name)
+	} else if !held.stranded {
+		f.Logger.Warn("another machine has changed a name that leads to a mount point, so other calls there fail with ESTALE until that is unmounted",
+			"path", path.Join(name.dir.path(), name.name))
+	}
+	held.stranded = !isSibling
+	held.introduce(out)
+	held.kernelSize.noteLookup(who.Pid, held.info.Size)
+}
+
+// moveCovers has the kernel move a directory, with its covers, to where another machine has put it. It returns
+// the answer to the lookup of its old name, or nil if it must stay there.
+func (f *fileSystem) moveCovers(ctx context.Context, old alias, dir *node) error {
+	if f.enter(ctx, 1, func() error { return f.relocate(ctx, dir, f.pathOf(dir)) }) != nil {
+		return nil
+	}
+	visited := make(chan struct{})
+	go func() {
+		defer close(visited)
+		_ = f.conn.Visit(f.pathOf(dir)) // The table shows whether it has had its effect.
+	}()
+	select {
+	case <-visited:
+	case <-time.After(briefWait):
+		return syscall.EINTR // The visit may be waiting for a lock that this lookup's call has.
+	}
+	if ways, err := f.waysToCovers(); err != nil || ways.leadThrough(dir, old) {
+		return nil
+	}
+	return f.vacate(old, dir)
+}
+
+// vacate answers a lookup of a name from which the kernel has moved a directory with covers. If the kernel began it
+// before that move, it applies the answer to the directory. So all that come for a while are told to try again.
+func (f *fileSystem) vacate(old alias, dir *node) error {
+	time.Sleep(briefWait)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.kernelNames[old] == dir {
+		f.kernelNames.set(old, nil)
+	}
+	return syscall.EINTR
+}
+
+// The requests that a stranded node may get, by their numbers in linux/fuse.h.
+const (
+	opLookup    = 1
+	opGetAttr   = 3
+	opSetAttr   = 4
+	opRead      = 15
+	opWrite     = 16
+	opStatFS    = 17
+	opFsync     = 20
+	opFlush     = 25
+	opReadDir   = 28
+	opFsyncDir  = 30
+	opGetLk     = 31
+	opSetLk     = 32
+	opSetLkw    = 33
+	opFallocate = 43
+)
+
+// refusesAsStranded reports whether a request may have reached n by a name that it has lost. The caller holds mu.
+func (f *fileSystem) refusesAsStranded(n *node, opcode uint32) bool {
+	if !n.stranded {
+		return false
+	}
+	switch opcode {
+	case opRead, opWrite, opStatFS, opFsync, opFlush, opReadDir, opFsyncDir, opGetLk, opSetLk, opSetLkw, opFallocate:
+		return false
+	case opLookup, opSetAttr: // These decide for themselves.
+		return false
+	case opGetAttr:
+		isForWalk := f.AllowOther && n.info.IsDir()
+		return !n.isOpen() && !isForWalk
+	}
+	return true
+}
+
+func (f *fileSystem) isStranded(n *node) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return n.stranded
+}

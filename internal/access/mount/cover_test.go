@@ -1,0 +1,181 @@
+//go:build linux
+
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount"
+)
+
+// cover binds a new private file over a name, and returns that file's own path.
+func cover(t *testing.T, name string) (private string) {
+	private = t.TempDir() + "/private"
+	write(t, private, "private")
+	check(t, unix.Mount(private, name, "", unix.MS_BIND, ""))
+	return private
+}
+
+// coveredTree returns two mounts. On the first, a private file covers /top/app/f.
+func coveredTree(t *testing.T, options mount.Options) (a, b, private string) {
+	needRoot(t)
+	a, b = twoMounts(t, options, mount.Options{})
+	run(t, b, `mkdir -p top/app other; printf shared >top/app/f`)
+	return a, b, cover(t, a+"/top/app/f")
+}
+
+func wantCovered(t *testing.T, name, private string) {
+	t.Helper()
+	write(t, private, "")
+	write(t, name, "secret")
+	wantFile(t, private, "secret")
+}
+
+var coverModes = map[string]mount.Options{"default": {}, "build": forBuilds, "shared": {AllowOther: true}}
+
+func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
+	t.Parallel()
+	scripts := map[string]string{
+		"edit":                  `printf new >top/app/f`,
+		"replace":               `printf new >g; mv g top/app/f`,
+		"remove":                `rm top/app/f`,
+		"rename":                `mv top/app/f g`,
+		"make a directory":      `rm top/app/f; mkdir top/app/f`,
+		"remove its directory":  `rm -r top`,
+		"replace its directory": `rm -r top; mkdir -p top/app; printf new >top/app/f`,
+	}
+	for mode, options := range coverModes {
+		for name, script := range scripts {
+			t.Run(mode+" "+name, func(t *testing.T) {
+				t.Parallel()
+				a, b, private := coveredTree(t, options)
+				check(t, unix.Unmount(a+"/top/app/f", 0))
+				reader := open(t, a+"/top/app/f", os.O_RDONLY)
+				check(t, unix.Mount(private, a+"/top/app/f", "", unix.MS_BIND, ""))
+				run(t, b, script)
+				write(t, a+"/update", "") // It ends a stale view.
+				wantCovered(t, a+"/top/app/f", private)
+				wantContent(t, reader, "shared")
+
+				check(t, unix.Unmount(a+"/top/app/f", unix.MNT_DETACH))
+				run(t, b, `rm -rf top; mkdir -p top/app; printf last >top/app/f`)
+				wantContent(t, open(t, a+"/top/app/f", os.O_RDWR), "last")
+			})
+		}
+	}
+}
+
+func TestACoverFollowsItsDirectory(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"/top/new", "/other/new"} {
+		for _, first := range []string{"old name", "new name", "both names", "mkdir"} {
+			t.Run(target+" "+first, func(t *testing.T) {
+				t.Parallel()
+				a, b, private := coveredTree(t, mount.Options{})
+				check(t, os.Rename(b+"/top/app", b+target))
+				switch first {
+				case "new name":
+					wantCovered(t, a+target+"/f", private)
+				case "both names":
+					var looking sync.WaitGroup
+					for range 8 {
+						looking.Go(func() { os.Stat(a + "/top/app") })
+						looking.Go(func() { os.Stat(a + target) })
+					}
+					looking.Wait()
+				case "mkdir": // It locks the old parent, without which the kernel moves nothing.
+					if os.Mkdir(a+"/top/app", 0o755) == nil {
+						check(t, os.Remove(a+"/top/app"))
+					}
+				}
+				wantNothing(t, a+"/top/app")
+				wantCovered(t, a+target+"/f", private)
+				wantFile(t, b+target+"/f", "shared")
+			})
+		}
+	}
+}
+
+// Neither directory can move, since the other's cover keeps its new name taken.
+func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
+	t.Parallel()
+	a, b, private := coveredTree(t, mount.Options{})
+	run(t, b, `printf shared >other/f; printf app >top/app/g; printf other >other/g`)
+	second := cover(t, a+"/other/f")
+	run(t, b, `mv other aside; mv top/app other; mv aside top/app`)
+	wantCovered(t, a+"/top/app/f", private)
+	wantCovered(t, a+"/other/f", second)
+	_, readErr := os.ReadFile(a + "/other/g")
+	_, listErr := os.ReadDir(a + "/other")
+	for _, err := range []error{readErr, listErr, unix.Unlink(a + "/other/g"), os.Mkdir(a+"/other/d", 0o755), os.Chmod(a+"/other", 0o700)} {
+		wantErr(t, err, unix.ESTALE)
+	}
+	check(t, unix.Unmount(a+"/other/f", unix.MNT_DETACH))
+	wantFile(t, a+"/other/g", "app")
+	wantFile(t, a+"/top/app/g", "other")
+	wantCovered(t, a+"/other/f", private)
+}
+
+func TestACoverOutlastsALookupThatFails(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	cluster := startCluster(t)
+	alice := cluster.Client("alice")
+	_, err := alice.Apply(t.Context(), client.Mkdir("/app", client.Attr{}), client.Write("/app/f", nil, client.Attr{}))
+	check(t, err)
+	root := mountAs(t, cluster, "bob", mount.Options{})
+	cover(t, root+"/app/f")
+	check(t, alice.Revoke(t.Context(), "bob"))
+	_, err = os.Stat(root + "/app/f")
+	wantErr(t, err, unix.ENOMEM)
+	run(t, "/", `grep -q ' `+root+`/app/f ' /proc/self/mountinfo`)
+}
+
+// listsNamespaces reports whether Linux tells this process of other mount namespaces.
+func listsNamespaces(t *testing.T) bool {
+	const nextNamespace = 0x8010b70b
+	fd, err := unix.IoctlRetInt(int(open(t, "/proc/self/ns/mnt", os.O_RDONLY).Fd()), nextNamespace)
+	if err == nil {
+		unix.Close(fd)
+	}
+	return err == nil || errors.Is(err, unix.ENOENT)
+}
+
+// As with a container's volumes, it sees one directory of the mount, and the host sees nothing of its cover.
+func TestAContainersCoverOutlastsTheHostsCalls(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	needTools(t, "unshare")
+	if !listsNamespaces(t) {
+		t.Skip("Linux lists no other mount namespaces here")
+	}
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	run(t, b, `mkdir 'my app'; printf shared >'my app/f'`)
+	editor := open(t, a+"/my app/f", os.O_RDONLY)
+	dir := t.TempDir()
+	container := shell(dir, `mkdir volume; touch private; unshare -m sh -ec '
+		mount --bind "`+a+`/my app" volume; mount --bind private volume/f; echo; read _; printf secret >volume/f'`)
+	proceed, inErr := container.StdinPipe()
+	ready, outErr := container.StdoutPipe()
+	check(t, errors.Join(inErr, outErr, container.Start()))
+	defer proceed.Close()
+	_, err := ready.Read(make([]byte, 1))
+	check(t, err)
+
+	for _, script := range []string{`printf edited >f`, `printf new >g; mv g f`} {
+		run(t, b+"/my app", script)
+		_, err = os.ReadFile(a + "/my app/f")
+		wantErr(t, err, unix.ESTALE)
+	}
+	wantContent(t, editor, "shared")
+	_, err = proceed.Write([]byte("\n"))
+	check(t, errors.Join(err, container.Wait()))
+	wantFile(t, dir+"/private", "secret")
+	wantFile(t, b+"/my app/f", "new")
+}
