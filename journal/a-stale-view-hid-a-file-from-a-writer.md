@@ -19,7 +19,7 @@ An open also confirms the file before it checks the mode. It used to give `EACCE
   Confirming all such misses would close the first case. But a mount without root may often trace nobody, and each miss of a compiler's search would then go to the servers.
   (`TestAStaleViewHidesNoFileFromAWriterWhoseCallCannotBeSeen`)
 - The kernel refuses some opens by what a lookup has found: a directory in a file's place, a file in a directory's, and under `--allow-other` a mode.
-  To catch those, every lookup that succeeds would need the look in `/proc` too. (`TestAStaleViewShowsAWriterNoDirectoryThatAFileHasReplaced`)
+  To catch those, every lookup that succeeds would need the look in `/proc` too. This is [inherent](a-lookup-does-not-say-what-it-is-for.md).
 
 ## The workload was wrong too
 

@@ -32,7 +32,7 @@ Our first script for the bug passed too, since a shell's `>>` saves the empty fi
   Saving each write at the end while the file has a reader would close it, at the price of an update for each write of any growing file that somebody reads.
 - **A file that is bound over a shared one is uncovered** if the shared one is open here when another machine edits it, or if its directory is renamed and the old name is looked up (`covered-file-stays-covered-while-it-is-open`, `covered-file-stays-covered-when-its-directory-is-renamed`).
   `fuse_dentry_revalidate` in Linux gives up a name for another node, for a miss, and for any error but `EINTR` and `ENOMEM`, and its mounts go with it. So a lookup that fails for an alarm should do the same; that was not tried.
-  The first case follows from a descriptor's keeping its version.
+  The first case follows from a descriptor's keeping its version. Both were [fixed later](a-covered-name-keeps-its-node.md).
 
 ## What held
 

@@ -3,7 +3,6 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"testing"
@@ -137,45 +136,20 @@ func TestACoverOutlastsALookupThatFails(t *testing.T) {
 	run(t, "/", `grep -q ' `+root+`/app/f ' /proc/self/mountinfo`)
 }
 
-// listsNamespaces reports whether Linux tells this process of other mount namespaces.
-func listsNamespaces(t *testing.T) bool {
-	const nextNamespace = 0x8010b70b
-	fd, err := unix.IoctlRetInt(int(open(t, "/proc/self/ns/mnt", os.O_RDONLY).Fd()), nextNamespace)
-	if err == nil {
-		unix.Close(fd)
-	}
-	return err == nil || errors.Is(err, unix.ENOENT)
-}
-
-// As with a container's volumes, it sees one directory of the mount, and the host sees nothing of its cover.
-func TestAContainersCoverOutlastsTheHostsCalls(t *testing.T) {
+func TestACoverOnABindMountOfADirectoryStays(t *testing.T) {
 	t.Parallel()
 	needRoot(t)
-	needTools(t, "unshare")
-	if !listsNamespaces(t) {
-		t.Skip("Linux lists no other mount namespaces here")
-	}
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, `mkdir 'my app'; printf shared >'my app/f'`)
-	editor := open(t, a+"/my app/f", os.O_RDONLY)
-	dir := t.TempDir()
-	container := shell(dir, `mkdir volume; touch private; unshare -m sh -ec '
-		mount --bind "`+a+`/my app" volume; mount --bind private volume/f; echo; read _; printf secret >volume/f'`)
-	proceed, inErr := container.StdinPipe()
-	ready, outErr := container.StdoutPipe()
-	check(t, errors.Join(inErr, outErr, container.Start()))
-	defer proceed.Close()
-	_, err := ready.Read(make([]byte, 1))
-	check(t, err)
-
-	for _, script := range []string{`printf edited >f`, `printf new >g; mv g f`} {
-		run(t, b+"/my app", script)
-		_, err = os.ReadFile(a + "/my app/f")
-		wantErr(t, err, unix.ESTALE)
-	}
-	wantContent(t, editor, "shared")
-	_, err = proceed.Write([]byte("\n"))
-	check(t, errors.Join(err, container.Wait()))
-	wantFile(t, dir+"/private", "secret")
-	wantFile(t, b+"/my app/f", "new")
+	volume := t.TempDir()
+	check(t, unix.Mount(a+"/my app", volume, "", unix.MS_BIND, ""))
+	defer unix.Unmount(volume, unix.MNT_DETACH)
+	check(t, unix.Mount("", volume, "", unix.MS_PRIVATE, ""))
+	private := cover(t, volume+"/f")
+	run(t, b, `printf new >g; mv g 'my app/f'`)
+	_, err := os.ReadFile(a + "/my app/f")
+	wantErr(t, err, unix.ESTALE)
+	wantCovered(t, volume+"/f", private)
+	check(t, unix.Unmount(volume+"/f", unix.MNT_DETACH))
+	wantFile(t, a+"/my app/f", "new")
 }

@@ -126,3 +126,27 @@ func TestAStaleMountWritesAFileThatItsViewLacks(t *testing.T) {
 		})
 	}
 }
+
+// The kernel refuses these opens on a lookup's answer alone: see kernel.TestALookupDoesNotSayWhatItIsFor.
+func TestAWriterThatAStaleViewMisleadsChangesNothingAndGetsInOnceThatEnds(t *testing.T) {
+	t.Parallel()
+	cases := []struct {
+		before, after, file string
+		refusal             error
+	}{
+		{`mkdir x`, `rmdir x; printf old >x`, "/x", syscall.EISDIR},
+		{`printf file >x`, `rm x; mkdir x; printf old >x/f`, "/x/f", syscall.ENOTDIR},
+	}
+	for _, c := range cases {
+		stale, other := staleAfter(t, c.before)
+		lstat(t, stale+"/x")
+		run(t, other, c.after)
+		if err := appendTo(stale+c.file, "+new"); err != nil {
+			wantErr(t, err, c.refusal)
+			wantFile(t, other+c.file, "old")
+			check(t, os.Mkdir(stale+"/update", 0o755))
+			check(t, appendTo(stale+c.file, "+new"))
+		}
+		wantFile(t, other+c.file, "old+new")
+	}
+}
