@@ -19,7 +19,7 @@ The kernel has one size and one set of pages for an inode, and an answer to `ope
 
 The kernel tries only twice, and on a file that keeps changing another program can open the second inode first. So for a while after a refusal each lookup gets a node of its own.
 That state was first kept with the file's nodes, and ended a second after the refusal. One of four runs with six readers then still failed an `open`. It is now kept by ID, and lasts while the file keeps changing: none of 120 did.
-Two more failed later on a machine with eight times as much work as cores. We guess that a stall outlasted the second, and have made it five. An `open` that stalls for longer can still fail.
+Two more failed later on a machine with eight times as much work as cores. We guessed that a stall had outlasted the second, and made it five. It [now goes by the thread](a-second-try-goes-by-its-thread.md).
 
 The kernel reports a last `close` only after that has returned. A lookup or an `open` waits up to 0.1 s for that news, if it would decide the matter.
 

@@ -186,24 +186,6 @@ func (f *fileSystem) vacate(old alias, dir *node) error {
 	return syscall.EINTR
 }
 
-// The requests that a stranded node may get, by their numbers in linux/fuse.h.
-const (
-	opLookup    = 1
-	opGetAttr   = 3
-	opSetAttr   = 4
-	opRead      = 15
-	opWrite     = 16
-	opStatFS    = 17
-	opFsync     = 20
-	opFlush     = 25
-	opReadDir   = 28
-	opFsyncDir  = 30
-	opGetLk     = 31
-	opSetLk     = 32
-	opSetLkw    = 33
-	opFallocate = 43
-)
-
 // refusesAsStranded reports whether a request may have reached n by a name that it has lost. The caller holds mu.
 func (f *fileSystem) refusesAsStranded(n *node, opcode uint32) bool {
 	if !n.stranded {

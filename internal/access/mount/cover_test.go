@@ -58,12 +58,13 @@ func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 				reader := open(t, a+"/top/app/f", os.O_RDONLY)
 				check(t, unix.Mount(private, a+"/top/app/f", "", unix.MS_BIND, ""))
 				run(t, b, script)
-				write(t, a+"/update", "") // It ends a stale view.
+				run(t, a, `mkdir update; sync .`) // It ends a stale view.
 				wantCovered(t, a+"/top/app/f", private)
 				wantContent(t, reader, "shared")
 
 				check(t, unix.Unmount(a+"/top/app/f", unix.MNT_DETACH))
 				run(t, b, `rm -rf top; mkdir -p top/app; printf last >top/app/f`)
+				run(t, a, `rmdir update; sync .`)
 				wantContent(t, open(t, a+"/top/app/f", os.O_RDWR), "last")
 			})
 		}
@@ -119,6 +120,17 @@ func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
 	wantFile(t, a+"/other/g", "app")
 	wantFile(t, a+"/top/app/g", "other")
 	wantCovered(t, a+"/other/f", private)
+}
+
+func TestACoveredFileOpensByTheNameThatAnotherMachineHasGivenIt(t *testing.T) {
+	t.Parallel()
+	a, b, private := coveredTree(t, mount.Options{})
+	check(t, os.Rename(b+"/top/app/f", b+"/g"))
+	wantCovered(t, a+"/top/app/f", private)
+	renamed := open(t, a+"/g", os.O_RDONLY)
+	wantCovered(t, a+"/top/app/f", private)
+	check(t, renamed.Chmod(0o600))
+	wantContent(t, renamed, "shared")
 }
 
 func TestACoverOutlastsALookupThatFails(t *testing.T) {

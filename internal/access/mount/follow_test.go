@@ -135,7 +135,7 @@ func (b lockBench) walk(names ...string) *node {
 	n := b.fs.nodes[fuse.FUSE_ROOT_ID]
 	for _, name := range names {
 		var err error
-		n, err = b.fs.lookup(b.Context(), n, name)
+		n, err = b.fs.lookup(b.Context(), 0, n, name)
 		b.check(err)
 	}
 	return n

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -26,8 +25,6 @@ const (
 	// secondTry is about the longest that the kernel takes to walk a path again after ESTALE. If
 	// it takes longer, the call may fail, but is never led to an old version.
 	secondTry = time.Second
-	// contestTime is the same with room for a stall of the servers, such as an election.
-	contestTime = 5 * time.Second
 )
 
 // isNewerThan reports whether n knows more of its entry than a read does. The caller holds mu.
@@ -235,7 +232,6 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		}
 		harmless := !n.executed && (n.grew || grows && n.info.Tree == old.Tree)
 		if !harmless && f.keepsVersion(n, 1) {
-			f.contested.note(n.info.ID)
 			return syscall.ESTALE
 		}
 		from := n.info.Size
@@ -264,18 +260,6 @@ func (f *fileSystem) prepareCut(ctx context.Context, n *node, size uint64) (outd
 	}
 	return true, nil
 }
-
-// contested has the files, by ID, whose opens were lately refused with ESTALE. The kernel then looks the
-// name up again, if the call has one, but tries only twice. So for a while no lookup gets a node that
-// others could open first. It is guarded by fileSystem.mu.
-type contested map[uint64]time.Time
-
-func (c contested) note(id uint64) {
-	maps.DeleteFunc(c, func(other uint64, _ time.Time) bool { return !c.has(other) })
-	c[id] = time.Now()
-}
-
-func (c contested) has(id uint64) bool { return time.Since(c[id]) < contestTime }
 
 // handlesOn returns those that are open on n. The caller holds mu.
 func (f *fileSystem) handlesOn(n *node) (handles []handle) {

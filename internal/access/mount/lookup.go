@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/mount/kernel"
 )
 
 // This file finds the node for a name. The kernel detaches whatever is mounted on a name that comes
@@ -47,7 +48,7 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 	if f.isStranded(dir) {
 		return nil, syscall.ESTALE
 	}
-	n, err := f.lookup(ctx, dir, name)
+	n, err := f.lookup(ctx, kernel.Thread(who.Pid), dir, name)
 	if n == nil && err == nil {
 		err = f.queue.explainMiss(path.Join(f.pathOf(dir), name))
 	}
@@ -70,7 +71,7 @@ func (f *fileSystem) answerLookup(ctx context.Context, who caller, asked alias, 
 }
 
 // lookup returns the node for a name, with a new reference of the kernel's, or nil.
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (n *node, err error) {
+func (f *fileSystem) lookup(ctx context.Context, thread kernel.Thread, dir *node, name string) (n *node, err error) {
 	for awaitsClose := true; ; {
 		if n, err := f.lookupNew(ctx, dir, name); n != nil || err != nil {
 			return n, err
@@ -79,7 +80,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (n *nod
 			return nil, err
 		}
 		err = f.enter(ctx, 1, func() (err error) {
-			n, err = f.lookupSaved(ctx, dir, name, awaitsClose)
+			n, err = f.lookupSaved(ctx, thread, dir, name, awaitsClose)
 			return err
 		})
 		if err == errClosing {
@@ -98,15 +99,17 @@ type finding struct {
 	info     *client.Info // nil for nothing
 	began    uint64       // the last serial before the read
 	fromView bool
+	thread   kernel.Thread // who asks
+	isRetry  bool          // it may be for the second try of an open
 	// hasCovers is set for a directory that the kernel has under another name, with something mounted in it.
 	hasCovers bool
 }
 
-func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, awaitsClose bool) (*node, error) {
+func (f *fileSystem) lookupSaved(ctx context.Context, thread kernel.Thread, dir *node, name string, awaitsClose bool) (*node, error) {
 	known := f.child(dir, name)
 	confirmed := f.leaseConfirms(known) && (dir.isRoot() || f.leaseConfirms(dir))
 	f.mu.Lock()
-	found := finding{alias: alias{dir, name}, began: f.serial}
+	found := finding{alias: alias{dir, name}, thread: thread, began: f.serial}
 	if confirmed && dir.children[name] == known {
 		defer f.mu.Unlock()
 		known.lookups++
@@ -155,7 +158,7 @@ func (f *fileSystem) lookupSaved(ctx context.Context, dir *node, name string, aw
 	if err != nil {
 		return nil, err
 	}
-	losesNode := same && n != named && !f.contested.has(named.info.ID)
+	losesNode := same && n != named && !found.isRetry && !named.withheld
 	if losesNode && awaitsClose && f.seemsClosed(named, 0) {
 		return nil, errClosing
 	}
@@ -185,6 +188,7 @@ func (f *fileSystem) readName(ctx context.Context, found *finding) (err error) {
 func (f *fileSystem) giveName(n *node, found *finding) *node {
 	if n == nil {
 		n = f.add(found.dir, found.name, *found.info)
+		n.withheld = found.isRetry
 	} else {
 		f.learn(n, found.info, found.began)
 	}
@@ -204,17 +208,14 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 	nodes := f.nodesOf(found.info)
 	if named != nil && isSameEntry(&named.info, found.info) {
 		nodes = slices.Insert(nodes, 0, named) // so that it wins a tie
-		stillRaces := named.info.Tree != found.info.Tree && slices.ContainsFunc(nodes, (*node).isOpen)
-		if stillRaces && f.contested.has(found.info.ID) {
-			f.contested.note(found.info.ID)
-		}
 	}
+	found.isRetry = f.retries.expects(found, slices.ContainsFunc(nodes, (*node).isOpen))
 	var bestRank int
 	for _, n := range nodes {
 		if n.changed > found.began && n.draft == nil {
 			return nil, errOvertaken
 		}
-		if rank := f.rank(n, found.info); rank > bestRank {
+		if rank := f.rank(n, found); rank > bestRank {
 			best = n
 			bestRank = rank
 		}
@@ -227,13 +228,14 @@ func (f *fileSystem) nodeForFile(found *finding, named *node) (best *node, err e
 }
 
 // rank says how well n can stand for a version of its file, and is 0 if it cannot. The caller holds mu.
-func (f *fileSystem) rank(n *node, info *client.Info) int {
+func (f *fileSystem) rank(n *node, found *finding) int {
+	info := found.info
 	switch {
-	case n.refused || n.isFollowedLog() || fileType(&n.info) != fileType(info):
+	case n.refused, n.stranded, n.isFollowedLog(), fileType(&n.info) != fileType(info):
 		return 0
 	case n.draft != nil:
 		return 3
-	case f.contested.has(info.ID):
+	case found.isRetry || n.withheld:
 		return 0
 	case n.opens == 0:
 		return 1

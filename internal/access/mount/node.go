@@ -98,6 +98,7 @@ type place struct {
 	fromView bool             // its last lookup was answered by a stale view
 	knownAs  []alias          // its keys in kernelNames
 	stranded bool             // the kernel keeps it under a name that it has lost: see cover.go
+	withheld bool             // no further lookup gets it until it has been opened: see retry.go
 }
 
 // isWithin reports whether n is dir, or was last found below it. The caller holds mu.

@@ -105,7 +105,7 @@ func (b lockBench) catchUpUnderAMapping() *fuse.WriteIn {
 	for _, version := range []string{"........", "--------"} {
 		_, err := b.cluster.Client("bob").WriteFile(b.Context(), "/lock", []byte(version))
 		b.check(err)
-		n, err := b.fs.lookup(b.Context(), root, "lock")
+		n, err := b.fs.lookup(b.Context(), 0, root, "lock")
 		b.check(err)
 		nodes = append(nodes, n)
 		requests = append(requests, b.openToWrite(n))

@@ -18,6 +18,25 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
+// Some kinds of request, by their numbers in linux/fuse.h.
+const (
+	opLookup    = 1
+	opGetAttr   = 3
+	opSetAttr   = 4
+	opOpen      = 14
+	opRead      = 15
+	opWrite     = 16
+	opStatFS    = 17
+	opFsync     = 20
+	opFlush     = 25
+	opReadDir   = 28
+	opFsyncDir  = 30
+	opGetLk     = 31
+	opSetLk     = 32
+	opSetLkw    = 33
+	opFallocate = 43
+)
+
 // A call is a request that is being served.
 type call struct {
 	ctx       context.Context
@@ -71,7 +90,11 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	if ctx.Err() != nil && (err == syscall.EINTR || errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return f.interrupted()
 	}
-	return f.status(err)
+	status := f.status(err)
+	if h.Opcode == opOpen {
+		f.noteOpen(n, kernel.Thread(h.Pid), status)
+	}
+	return status
 }
 
 // interrupted says why a call's context has ended. EINTR is only for a caller

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"io/fs"
+	"os"
 	"syscall"
 	"testing"
 
@@ -30,12 +31,13 @@ func (b lockBench) saveAsBob(at, text string) {
 func (b lockBench) walkTo(name string) uint64 {
 	b.Helper()
 	var out fuse.EntryOut
-	b.wantOK(b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, name, &out))
+	b.wantOK(b.fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: b.thread}}, name, &out))
 	return out.NodeId
 }
 
 func (b lockBench) tryToOpen(id uint64) fuse.Status {
-	return b.fs.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: id}, Flags: syscall.O_RDWR}, &fuse.OpenOut{})
+	header := fuse.InHeader{Opcode: opOpen, NodeId: id, Caller: fuse.Caller{Pid: b.thread}}
+	return b.fs.Open(nil, &fuse.OpenIn{InHeader: header, Flags: syscall.O_RDWR}, &fuse.OpenOut{})
 }
 
 func TestNoWriterIsRefusedForAModeThatOnlyAStaleViewShows(t *testing.T) {
@@ -119,6 +121,28 @@ func TestASecondTryOpensAFileThatKeepsChangingAndMovesNoDescriptor(t *testing.T)
 	b.wantSize(first, "the first")
 	b.wantSize(others, "second")
 	b.wantSize(second, "3rd")
+}
+
+func TestASecondTryHasANodeToItselfHoweverLateItComes(t *testing.T) {
+	b := newLockBench(t)
+	b.thread = uint32(os.Getpid())
+	other := b
+	other.thread++
+	b.saveAsBob("/lock", "the first")
+	first := b.walkTo("lock")
+	b.wantOK(other.tryToOpen(other.walkTo("lock")))
+	b.saveAsBob("/lock", "second")
+	b.wantStale(b.tryToOpen(first))
+
+	clear(b.fs.retries.hidden) // as time would
+	second := b.walkTo("lock")
+	b.wantOK(other.tryToOpen(other.walkTo("lock")))
+	b.saveAsBob("/lock", "3rd")
+	b.wantOK(b.tryToOpen(second))
+	b.wantSize(second, "3rd")
+	if b.walkTo("lock") != second || other.walkTo("lock") != second {
+		t.Error("the file does not keep its inode once the second try is over")
+	}
 }
 
 func (b lockBench) wantStale(status fuse.Status) {

@@ -57,7 +57,7 @@ func (f *fileSystem) syncSize(n *node) error {
 	defer f.mu.Unlock()
 	if err != nil {
 		f.Logger.Warn("the kernel could not be told that a file has shrunk", "path", n.path(), "error", err)
-		f.contested.note(n.info.ID)
+		n.withheld = true
 		return syscall.ESTALE
 	}
 	n.shrinkage.shown = max(n.shrinkage.shown, count)

@@ -26,6 +26,7 @@ type lockBench struct {
 	fs      *fileSystem
 	file    *node
 	bob     *client.Lock
+	thread  uint32 // for walkTo and tryToOpen
 }
 
 func newLockBench(t *testing.T) lockBench {
@@ -35,7 +36,7 @@ func newLockBench(t *testing.T) lockBench {
 	b.check(err)
 	b.fs = newFileSystem(t.Context(), cluster.Client("alice"), Options{Logger: slog.New(slog.DiscardHandler)})
 	b.fs.conn = kernel.NewConn(b.fs, fuse.MountOptions{})
-	b.file, err = b.fs.lookup(t.Context(), b.fs.nodes[fuse.FUSE_ROOT_ID], "lock")
+	b.file, err = b.fs.lookup(t.Context(), 0, b.fs.nodes[fuse.FUSE_ROOT_ID], "lock")
 	b.check(err)
 	b.bob = cluster.Client("bob").NewLock("/lock", b.file.info.ID, client.RangeLock)
 	return b
