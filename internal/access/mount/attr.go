@@ -163,7 +163,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
-				if err := f.settleEnd(ctx, n, h, followed); err != nil {
+				if err := f.settleEnd(ctx, n, followed); err != nil {
 					return err
 				}
 			} else if followed {

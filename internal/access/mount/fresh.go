@@ -69,7 +69,7 @@ func (f *fileSystem) keepsVersion(n *node, pins int) bool {
 		return false
 	}
 	handles := f.handlesOn(n)
-	return n.opens > len(handles)+pins || slices.ContainsFunc(handles, func(h handle) bool { return h.reads || !h.direct })
+	return n.opens > len(handles)+pins || slices.ContainsFunc(handles, func(h handle) bool { return h.reads || !h.appends })
 }
 
 // readAnew reads n's entry, and has n learn from it. It returns nil if n has none: it is new, or was removed.

@@ -25,7 +25,9 @@ type handle struct {
 	displaced bool
 	// flushed is when a descriptor of it was last closed.
 	flushed time.Time
-	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
+	// appends is set if it was opened for writing with O_APPEND.
+	appends bool
+	// direct is set if it appends, or cannot read. Such a handle bypasses the kernel's pages, as the
 	// kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
 }
@@ -37,7 +39,8 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
-	h.direct = h.writes && flags&syscall.O_APPEND != 0
+	h.appends = h.writes && flags&syscall.O_APPEND != 0
+	h.direct = h.appends || h.writes && !h.reads
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++

@@ -73,13 +73,13 @@ type node struct {
 	extended   bool // it has, whether or not a program has seen that
 	watched    bool // see watchEnd
 
+	pages       pageState
 	kernelSize  sizeBounds
 	shrinkage   shrinkage
 	failedWrite failedWrite // the last, until the file is next changed
 	formerEnds  []formerEnd // since it was last locked
 
 	hasPages                  bool // the kernel may have cached some of the content
-	wasRead                   bool // it has asked for some
 	appendsMoved              bool // they have changed the size since the kernel last asked for it before a read
 	pagesMarked, pagesDropped int  // how often those became stale, and were dropped
 	resizes, resizesShown     int  // how often another version has changed the size, and the kernel has learnt that

@@ -101,6 +101,7 @@ func (f *fileSystem) lookupForSync(thread uint32, name string, out *fuse.EntryOu
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n := f.nodes[id]; ok && n != nil {
+		f.withholdSize(n)
 		n.introduce(out)
 	}
 	return ok
@@ -113,6 +114,16 @@ func (f *fileSystem) setAttrForSync(id uint64, out *fuse.AttrOut) fuse.Status {
 	n := f.nodes[id]
 	if n == nil {
 		return fuse.ENOENT
+	}
+	// Were it this answer that raised the size, newer kernels would fill the last page with zeros.
+	for f.growsUnderInodeLock(n) {
+		resizes := n.resizes
+		f.mu.Unlock()
+		err := f.storeLastByte(n, resizes)
+		f.mu.Lock()
+		if err != nil {
+			return fuse.EIO
+		}
 	}
 	fillAttr(n, &out.Attr)
 	return fuse.OK

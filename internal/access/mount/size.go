@@ -187,6 +187,10 @@ func (f *fileSystem) undoesFailedWrite(n *node, in *fuse.SetAttrIn) bool {
 // reads early. It takes a larger size from a notice with the file's last byte; for a smaller one, see
 // lowerSize. The caller holds no lock, and is not serving a request that goes through pages.
 func (f *fileSystem) showSize(ctx context.Context, n *node) error {
+	return f.showSizeBy(ctx, n, f.raiseSize)
+}
+
+func (f *fileSystem) showSizeBy(ctx context.Context, n *node, raise func(n *node, resizes int) error) error {
 	f.mu.Lock()
 	resizes := n.resizes
 	shown := n.resizesShown == resizes
@@ -195,7 +199,7 @@ func (f *fileSystem) showSize(ctx context.Context, n *node) error {
 		return nil
 	}
 	done := make(chan error, 1)
-	go func() { done <- f.storeLastByte(n, resizes) }() // The kernel may wait for a read of that page.
+	go func() { done <- raise(n, resizes) }() // The kernel may wait for a read of that page.
 	select {
 	case err := <-done:
 		return err
@@ -205,14 +209,15 @@ func (f *fileSystem) showSize(ctx context.Context, n *node) error {
 }
 
 func (f *fileSystem) storeLastByte(n *node, resizes int) error {
-	f.dropStalePages(n) // The old last page is padded with zeros.
+	size := f.infoOf(n).Size // A later write's bytes may be missing from a page that is read after this drop.
+	f.dropStalePages(n)      // The old last page is padded with zeros.
 	n.shrinkage.storing.Lock()
-	var size int64
 	last := make([]byte, 1)
 	err := n.with(f.life, func() (err error) {
 		f.mu.Lock()
-		size = n.info.Size
+		size = min(size, n.info.Size)
 		n.kernelSize.include(size)
+		n.pages.filledTo = max(n.pages.filledTo, size)
 		var shown contentReader = f.baseOf(n)
 		if n.draft != nil {
 			shown = n.draft

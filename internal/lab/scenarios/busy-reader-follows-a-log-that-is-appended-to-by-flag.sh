@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A program of Alice's keeps reading a log to which another appends with RWF_APPEND, while Bob appends too.
 # The follower must read each line once.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2

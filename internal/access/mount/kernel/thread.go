@@ -13,6 +13,9 @@ import (
 // A Thread is the one that a request came from. It is 0 if that is in a PID namespace which this process cannot see.
 type Thread uint32
 
+// CurrentThread returns the caller's, to which it must be locked.
+func CurrentThread() Thread { return Thread(unix.Gettid()) }
+
 // Status returns the fields of /proc/PID/status, which anyone may read, or nil. A request
 // does not say which signal has interrupted it.
 func (t Thread) Status() map[string]string {
@@ -36,6 +39,12 @@ func (t Thread) IsIn(process uint32) bool {
 
 // IsOurs reports whether the thread belongs to this process.
 func (t Thread) IsOurs() bool { return t.IsIn(uint32(os.Getpid())) }
+
+// IsBlocked reports whether the thread is in a sleep that no signal ends, as when it waits for a locked page.
+func (t Thread) IsBlocked() (blocked, known bool) {
+	state, known := t.Status()["State"]
+	return strings.HasPrefix(state, "D"), known
+}
 
 // HasEnded reports whether the thread no longer exists.
 func (t Thread) HasEnded() bool { return unix.Kill(int(t), 0) == unix.ESRCH }
