@@ -70,6 +70,15 @@ func (r *Report) column() (rows [][2]string) {
 	add("reads served by leases", measured(100*r.LeasedShare, "%"))
 	add("client CPU per operation", measured(r.ClientCPU, "µs"))
 	add("server CPU per operation", measured(r.ServerCPU, "µs"))
+	pair := func(name string, a, b float64) {
+		value := unmeasured
+		if a+b > 0 {
+			value = fmt.Sprintf("%.2f / %.2f", a, b)
+		}
+		add(name, value)
+	}
+	pair("round trips / syncs, each", r.WorkPerOp.RoundTrips, r.WorkPerOp.Syncs)
+	pair("signatures made / checked, each", r.WorkPerOp.Signed, r.WorkPerOp.Checked)
 	add("largest node", measured(r.MaxNodeRSS, "MB"))
 	add("the tool's own delay, p99", formatMS(r.LatenessP99))
 	add("machine busy", measured(100*r.MachineBusy, "%"))
@@ -114,6 +123,10 @@ func remarks(reports []*Report) (lines []string) {
 	return lines
 }
 
+func (w Waits) summary() string {
+	return fmt.Sprintf("median and p99: reads %s, %s; saves %s, %s", formatMS(w.Read.P50), formatMS(w.Read.P99), formatMS(w.Save.P50), formatMS(w.Save.P99))
+}
+
 // WriteTable prints reports side by side for a terminal.
 func WriteTable(w io.Writer, reports []*Report) error {
 	columns := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
@@ -127,7 +140,12 @@ func WriteTable(w io.Writer, reports []*Report) error {
 	}
 	fmt.Fprintln(columns)
 	for _, s := range reports[0].Steps {
-		fmt.Fprintf(columns, "×%g, median and p99: reads %s, %s; saves %s, %s\n", s.Scale, formatMS(s.Read.P50), formatMS(s.Read.P99), formatMS(s.Save.P50), formatMS(s.Save.P99))
+		fmt.Fprintf(columns, "×%g, %s\n", s.Scale, Waits{s.Read, s.Save}.summary())
+	}
+	for _, r := range reports {
+		if r.Far != nil {
+			fmt.Fprintf(columns, "%s from nearby, %s\n%[1]s from afar, %[3]s\n", r.System, r.Near.summary(), r.Far.summary())
+		}
 	}
 	for _, f := range reports[0].Faults {
 		fmt.Fprintf(columns, "at %.1f s: %s\n", f.Seconds, f.What)
