@@ -27,8 +27,8 @@ type handle struct {
 	flushed time.Time
 	// appends is set if it was opened for writing with O_APPEND.
 	appends bool
-	// direct is set if it appends, or cannot read. Such a handle bypasses the kernel's pages, as the
-	// kernel would cut a write at their borders, and cannot know where it will land.
+	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
+	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
 }
 
@@ -40,7 +40,8 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
 	h.appends = h.writes && flags&syscall.O_APPEND != 0
-	h.direct = h.appends || h.writes && !h.reads
+	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
+	h.direct = h.appends || h.writes && !h.reads && addsToContent
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++
