@@ -71,6 +71,14 @@ func TestACacheKeepsItsDirectorysReadersAndProtection(t *testing.T) {
 	s.prints(goModule+goBuild+"build bob ./p1 2>&1; build carol ./p1 2>&1", "1\n0\n")
 }
 
+func TestSlipsMakeNoOpenCacheUnnoticed(t *testing.T) {
+	s := newCacheShell(t, "--nodes 1")
+	s.exits(2, "alice cache create / --writers bob", "below the root")
+	s.exits(2, "alice cache create /other --writers ''", "must name somebody")
+	s.exits(1, "alice cache create /other --writers bbo", "no user")
+	s.exits(0, goModule+strings.Replace(goBuild, "/cache", "/other", 1)+"build carol ./p1", "/other: 'forkguard cache create' did not make it")
+}
+
 func TestTheTenCommands(t *testing.T) {
 	s := newShell(t)
 	page, err := os.ReadFile("../../docs/caches.md")

@@ -33,11 +33,15 @@ If the servers are silent for --timeout, which is 3s here unless it is given, th
 goes on with misses until they are back.`
 
 func (a *app) prepareCache(cmd *cobra.Command, dir string) error {
-	if dir == "" || slices.Contains(strings.Split(dir, "/"), "..") {
-		return usagef("PATH must name a directory, such as /cache")
-	}
 	if !cmd.Flags().Changed("timeout") {
 		a.timeout = cachePatience
+	}
+	return checkCachePath(dir)
+}
+
+func checkCachePath(dir string) error {
+	if dir == "" || dir == "/" || slices.Contains(strings.Split(dir, "/"), "..") {
+		return usagef("PATH must name a directory below the root, such as /cache")
 	}
 	return nil
 }
@@ -90,7 +94,14 @@ func newCacheCreate(a *app) *cobra.Command {
 	cmd := a.policyCommand("create PATH", "Make a build cache that only some may write",
 		"cache create /cache/go --writers ci --max-size 100GB", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
-			return buildcache.Create(ctx, c, remote(args[0]), writers, int64(maxSize))
+			dir := remote(args[0])
+			if err := checkCachePath(dir); err != nil {
+				return err
+			}
+			if len(writers) == 0 {
+				return usagef("--writers must name somebody")
+			}
+			return buildcache.Create(ctx, c, dir, writers, int64(maxSize))
 		})
 	cmd.Long = `Make a directory for a build cache, and give it a rule: only the writers add entries, and
 the servers free what is evicted within hours. For administrators.`

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,7 +90,10 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 	a.brief = true
 	a.giveWay = giveWay
 	serve := a.withCache(dir, func(_ context.Context, store *buildcache.Store) error {
+		var checking sync.WaitGroup
+		checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
 		gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)
+		checking.Wait()
 		return nil
 	})
 	err := a.stayWithClient(cmd, serve)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"forkguard.dev/forkguard/client"
@@ -136,7 +137,16 @@ func TestBadRequestsLeaveNoEntry(t *testing.T) {
 		c.expect(400, "PUT", server.URL+"/prefix/cas/nonsense", "", noise(1, size))
 	}
 	c.expect(405, "POST", server.URL+"/a", "", nil)
-	c.expect(413, "PUT", server.URL+"/a", "", noise(1, 9<<20))
+	declared := httptest.NewRequest("PUT", "/a", iotest.ErrReader(errors.New("it was read")))
+	declared.ContentLength = 9 << 20
+	streamed := httptest.NewRequest("PUT", "/a", rand.NewChaCha8([32]byte{}))
+	for _, tooLarge := range []*http.Request{declared, streamed} {
+		answer := httptest.NewRecorder()
+		server.Config.Handler.ServeHTTP(answer, tooLarge)
+		if answer.Code != 413 {
+			t.Errorf("a length of %d gave %d %s", tooLarge.ContentLength, answer.Code, answer.Body)
+		}
+	}
 	for _, request := range []string{
 		"Content-Length: 10\r\n\r\nshort",
 		"Content-Length: 7000000\r\n\r\n" + string(noise(1, 6<<20)),

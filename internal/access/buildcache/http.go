@@ -79,8 +79,8 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, key string) {
 		return
 	}
 	// Tools that exit as soon as they have sent an entry still mean it to be stored.
-	err := s.Put(context.WithoutCancel(r.Context()), key, r.Body)
-	if err != nil && r.Header.Get("Expect") == "" {
+	err := s.put(context.WithoutCancel(r.Context()), key, r.Body, r.ContentLength)
+	if err != nil && r.Header.Get("Expect") == "" && !errors.Is(err, ErrTooLarge) {
 		io.Copy(io.Discard, r.Body) // or the tool would see a broken pipe, and not the answer
 	}
 	respond(w, r, err)

@@ -1,6 +1,7 @@
 package buildcache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,18 +47,18 @@ func Create(ctx context.Context, c *client.Client, dir string, writers []string,
 			return nil
 		})
 	}
-	err := SetMaxSize(ctx, c, dir, maxSize)
-	// A rule that is there already may leave the administrator out.
-	if errors.Is(err, client.ErrPermission) && setWriters(append(slices.Clip(writers), c.Status().User)...) == nil {
+	if _, err := c.Apply(ctx, ensureDirs(dir)...); err != nil {
+		return err
+	}
+	// The administrator is a writer only until the size is set.
+	if err := setWriters(append(slices.Clip(writers), c.Status().User)...); err != nil {
+		return err
+	}
+	err := checkUnused(ctx, c, dir) // until now, others could write there
+	if err == nil {
 		err = SetMaxSize(ctx, c, dir, maxSize)
 	}
-	if err != nil {
-		return err
-	}
-	if err := setWriters(writers...); err != nil {
-		return err
-	}
-	return checkUnused(ctx, c, dir) // until now, others could write there
+	return cmp.Or(err, setWriters(writers...))
 }
 
 // SetMaxSize makes a cache in dir, unless there is one, and says how many bytes it may hold.

@@ -58,13 +58,13 @@ type Store struct {
 	settings    chan settings // holds them, except while somebody looks at them
 }
 
-// Open asks no server. Work in the background lasts until Close, or until ctx ends.
+// Open asks no server. Work in the background lasts until Close.
 func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 	s := &Store{client: c, entries: path.Join(dir, entriesDir), keepsCopies: o.KeepsCopies}
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
-	s.startUpkeep(ctx)
+	s.startUpkeep(context.WithoutCancel(ctx)) // a job that is stopped still owes its trim
 	return s
 }
 
@@ -146,6 +146,11 @@ func (s *Store) copy(ctx context.Context, w io.Writer, file *client.File) error 
 // only read, it fails with [client.ErrPermission] and sends nothing. Under a key that
 // ends in cas/HASH, it stores only bytes with that hash.
 func (s *Store) Put(ctx context.Context, key string, r io.Reader) error {
+	return s.put(ctx, key, r, 0)
+}
+
+// put is told the least size that r has, so that it can refuse a large one unread.
+func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64) error {
 	name, err := s.pathOf(key)
 	if err != nil {
 		return err
@@ -156,6 +161,9 @@ func (s *Store) Put(ctx context.Context, key string, r io.Reader) error {
 			return err
 		}
 		body := &entryReader{Reader: r, progress: p, room: current.maxSize / 2}
+		if minSize > body.room {
+			return ErrTooLarge
+		}
 		if _, hash, isBlob := cutKind(key, blobKind); isBlob {
 			body.Reader = &hashCheck{Reader: r, hash: sha256.New(), want: hash}
 		}

@@ -2,11 +2,14 @@ package gocache
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/rpc"
 	"os"
+	"sync/atomic"
 	"time"
 
+	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/buildcache"
 )
 
@@ -28,7 +31,7 @@ type Store interface {
 // ServeBackend copies the entries that a front asks for, until its input or ctx ends.
 func ServeBackend(ctx context.Context, in io.Reader, out io.Writer, disk Disk, store Store) {
 	server := rpc.NewServer()
-	server.Register(&Copier{ctx, disk, store})
+	server.Register(&Copier{ctx: ctx, disk: disk, store: store})
 	// A read of in cannot be interrupted, but one of a pipe can.
 	calls, relayed := io.Pipe()
 	defer calls.Close()
@@ -52,19 +55,27 @@ type Copier struct {
 	ctx   context.Context
 	disk  Disk
 	store Store
+	// tampered ends all fetching, since each false block takes a second or more to give up on.
+	tampered atomic.Bool
 }
 
 func keyOf(action ID) string { return "go-" + action.String() }
 
 // Fetch copies an entry to the local folder, if the shared cache has it.
 func (c *Copier) Fetch(action ID, _ *bool) error {
-	c.disk.put(action, nil, func(w io.Writer) (written time.Time, err error) {
+	if c.tampered.Load() {
+		return nil
+	}
+	_, err := c.disk.put(action, nil, func(w io.Writer) (written time.Time, err error) {
 		err = c.store.Get(c.ctx, keyOf(action), func(e buildcache.Entry) io.Writer {
 			written = e.Written
 			return w
 		})
 		return written, err
 	})
+	if errors.Is(err, client.ErrTampering) {
+		c.tampered.Store(true)
+	}
 	return c.ctx.Err()
 }
 
