@@ -110,6 +110,7 @@ func (d *Device) Note(ctx context.Context) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.gate.sealAll(ctx) // if that fails, the note says so
+	d.evidence.traceSuccession()
 	return FormatNote(d.verifier.Note(d.config.FS))
 }
 
@@ -126,6 +127,7 @@ func (d *Device) Instance() [16]byte { return d.instance }
 // Inspect is verify.Client.Inspect for a note as text.
 func (d *Device) Inspect(text string) (isElsewhere, isNews bool) {
 	d.mu.Lock()
+	d.evidence.traceSuccession()
 	snapshot := d.verifier
 	d.mu.Unlock() // a stranger must not hold up the device's work
 	theirs, err := ParseNote(text)
@@ -170,8 +172,10 @@ func (d *Device) Compare(ctx context.Context, text string) (verify.Verdict, erro
 func (d *Device) compare(ctx context.Context, theirs *verify.Note) (verify.Verdict, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.evidence.traceSuccession()
 	verdict, err := d.verifier.Compare(d.config.FS, theirs)
 	if err == nil && d.fatal == nil && verdict == verify.Unproven && theirs.Sealed && d.gate.sealAll(ctx) == nil {
+		d.evidence.traceSuccession()
 		verdict, err = d.verifier.Compare(d.config.FS, theirs)
 	}
 	if errors.Is(err, format.ErrRivalRoots) && d.fatal == nil {
