@@ -25,8 +25,10 @@ type handle struct {
 	displaced bool
 	// flushed is when a descriptor of it was last closed.
 	flushed time.Time
-	// direct is set for O_APPEND. Such a handle bypasses the kernel's pages, as the
-	// kernel would cut a write at their borders, and cannot know where it will land.
+	// appends is set if it was opened for writing with O_APPEND.
+	appends bool
+	// direct is set if it appends, or was opened only to write to content that is there. Such a handle bypasses
+	// the kernel's pages, as the kernel would cut a write at their borders, and cannot know where it will land.
 	direct bool
 }
 
@@ -37,7 +39,9 @@ func (f *fileSystem) open(n *node, who caller, flags uint32, out *fuse.OpenOut) 
 	h := handle{node: n, opener: who.Pid, writes: wanted(flags)&fuse.W_OK != 0}
 	h.reads = wanted(flags)&fuse.R_OK != 0
 	h.created = n.isNew && n.opens == 0
-	h.direct = h.writes && flags&syscall.O_APPEND != 0
+	h.appends = h.writes && flags&syscall.O_APPEND != 0
+	addsToContent := n.info.Size > 0 && flags&syscall.O_TRUNC == 0
+	h.direct = h.appends || h.writes && !h.reads && addsToContent
 	out.Fh = f.next()
 	f.handles[out.Fh] = h
 	n.opens++
