@@ -18,6 +18,25 @@ import (
 // signalPoll is how often a call that waits looks whether it should give up.
 const signalPoll = 200 * time.Millisecond
 
+// Some kinds of request, by their numbers in linux/fuse.h.
+const (
+	opLookup    = 1
+	opGetAttr   = 3
+	opSetAttr   = 4
+	opOpen      = 14
+	opRead      = 15
+	opWrite     = 16
+	opStatFS    = 17
+	opFsync     = 20
+	opFlush     = 25
+	opReadDir   = 28
+	opFsyncDir  = 30
+	opGetLk     = 31
+	opSetLk     = 32
+	opSetLkw    = 33
+	opFallocate = 43
+)
+
 // A call is a request that is being served.
 type call struct {
 	ctx       context.Context
@@ -52,6 +71,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 	c := &call{ctx: ctx, cancel: cancel, interrupt: interrupt, pid: h.Pid}
 	f.mu.Lock()
 	n := f.nodes[h.NodeId]
+	isStale := n == nil || f.refusesAsStranded(n, h.Opcode)
 	f.calls[c] = struct{}{}
 	if !f.watching {
 		f.watching = true
@@ -63,14 +83,18 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, h *fuse.InHeader, op func(
 		defer f.mu.Unlock()
 		delete(f.calls, c)
 	}()
-	if n == nil {
+	if isStale {
 		return fuse.Status(syscall.ESTALE)
 	}
 	err := op(ctx, n)
 	if ctx.Err() != nil && (err == syscall.EINTR || errors.Is(err, client.ErrNoAnswer) || errors.Is(err, ctx.Err())) {
 		return f.interrupted()
 	}
-	return f.status(err)
+	status := f.status(err)
+	if h.Opcode == opOpen {
+		f.noteOpen(n, kernel.Thread(h.Pid), status)
+	}
+	return status
 }
 
 // interrupted says why a call's context has ended. EINTR is only for a caller
