@@ -186,7 +186,7 @@ func TestAHostilePeerChangesNothing(t *testing.T) {
 	alice.ok(err)
 	shown, err := device.ParseNote(got.Note)
 	alice.ok(err)
-	if got.Unacquainted == nil || len(shown.VectorCheckpoint.Vector)+len(shown.Copies) > 0 {
+	if got.Unacquainted == nil || shown.VectorCheckpoint.Vector.Len()+len(shown.Copies) > 0 {
 		t.Errorf("a revoked device was shown %+v", shown)
 	}
 }

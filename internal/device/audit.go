@@ -170,7 +170,7 @@ func (a *Audit) start(ctx context.Context, asker *Device, goal *format.Checkpoin
 		}
 		a.From = h
 		a.replayed = replayed{from: at.Size}
-		a.goOnFrom(&verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector})
+		a.goOnFrom(&verify.Replayer{Before: e.Before, Header: e.Header, Policy: policy, Vector: h.Vector, Tally: e.Tally})
 		return nil
 	})
 	if errors.Is(err, ErrLostHistory) { // the state at the horizon itself

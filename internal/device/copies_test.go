@@ -275,7 +275,6 @@ func TestTheJournalForgetsWhatLeavesTheTableOfCopies(t *testing.T) {
 	defer s.bob.mu.Unlock()
 	memory := s.bob.verifier.DurableState
 	memory.Copies = format.CopyTable{{Device: carol, Copy: format.CopyID{1}}}
-	memory.VectorCheckpoint.Vector = slices.Clone(memory.VectorCheckpoint.Vector)
 	memory.VectorCheckpoint.Vector.Add(format.DeclarationsSlot, 1)
 	fx.Must(0, s.bob.journal.write(journalEntry{Vector: &memory.VectorCheckpoint}, &memory, nil))
 	_, onDisk, _, err := openJournal(s.bob.config.Dir)

@@ -12,7 +12,6 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	fx "forkguard.dev/forkguard/internal/lab/fixture"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
@@ -188,17 +187,17 @@ func FuzzJournal(f *testing.F) {
 func TestTheEntriesAddUpToTheMemory(t *testing.T) {
 	s := newStage(t)
 	for i := range 12 {
-		s.save(fx.Write("f", 1))
+		s.save(fixture.Write("f", 1))
 		switch i % 3 {
 		case 0:
-			fx.Must(s.wait(s.submit(fx.Write("g", 1))))
+			fixture.Must(s.wait(s.submit(fixture.Write("g", 1))))
 		case 1:
 			s.answer()
-			s.save(fx.Write("f", 2))
+			s.save(fixture.Write("f", 2))
 			s.jump()
 		}
 		s.locked(func(d *Device) {
-			fx.Must(0, d.writeJournal(journalEntry{}))
+			fixture.Must(0, d.writeJournal(journalEntry{}))
 			_, onDisk, _, err := openJournal(d.config.Dir)
 			encode := func(m *verify.DurableState) []byte {
 				return slices.Concat(codec.Encode(&m.Progress), codec.Encode(&m.VectorCheckpoint), codec.Encode(&m.Window), codec.Encode(&m.Copies))
@@ -207,6 +206,6 @@ func TestTheEntriesAddUpToTheMemory(t *testing.T) {
 				t.Fatalf("in round %d the journal has another memory: %v", i, err)
 			}
 		})
-		fx.Must(s.read(s.ctx, leasedStat("f")))
+		fixture.Must(s.read(s.ctx, leasedStat("f")))
 	}
 }

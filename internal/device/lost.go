@@ -51,7 +51,7 @@ func (a *Audit) passLoss(ctx context.Context, asker *Device, goal *format.Checkp
 func (hi *history) replayerAt(ctx context.Context, ask func(int) (codec.Value, error), goal func() format.Head) (*verify.Replayer, error) {
 	r := new(verify.Replayer)
 	_, err := callArchiveWith(ctx, hi, wire.CallReplayStart, ask, func(e *proof.Horizon) (err error) {
-		*r = verify.Replayer{Before: e.Before, Header: e.Header}
+		*r = verify.Replayer{Before: e.Before, Header: e.Header, Tally: e.Tally}
 		if r.Policy, err = hi.policyOf(ctx, &e.Header); err == nil {
 			r.Vector, err = verify.Start(e, goal(), r.Policy)
 		}

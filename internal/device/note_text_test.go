@@ -22,7 +22,7 @@ func FuzzANoteWithChosenBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte) {
 		c := team.Client(alice)
-		c.Unvouched = aheadWith(chosen)
+		c.Head = *aheadWith(chosen)
 		note := c.Note(team.Policy.FS)
 		quoted := "> " + strings.ReplaceAll(FormatNote(note), "\n", "\r\n> ")
 		got, err := ParseNote("Here is mine:\n" + quoted + "You wrote:\n" + noteOf(team.Client(carol)))
