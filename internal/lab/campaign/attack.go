@@ -226,7 +226,7 @@ func (e *episode) hear(ctx context.Context) error {
 	return err
 }
 
-// restart closes a device with no time to seal, and opens it again. That must
+// restart closes a device with no time to release its pins, and opens it again. That must
 // make it forget neither an alarm nor a head.
 func (e *episode) restart(ctx context.Context, i int) error {
 	alarmed := e.actors[i].Status().Alarm != nil
@@ -312,7 +312,7 @@ func (e *episode) judge(report *Report, record string, err error) {
 		rest := history.Hostile(e.unfooled(ops), e.folders[1])
 		j.Violations, j.Overtaken = rest.Violations, rest.Overtaken
 	}
-	if j.Unproven && e.told.Colluders == 0 { // every device here seals first
+	if j.Unproven && e.told.Colluders == 0 { // pins show it, sealed or not
 		j.Violations = append(j.Violations, history.Violation{Breach: history.Undecided, Detail: "an exchange of notes did not show a split"})
 	}
 	for _, o := range j.Overtaken {

@@ -17,35 +17,29 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
 // The moments at which a victim is killed. Each is found from outside the
 // client, by what crosses its sockets.
 const (
-	uploading    = "uploading"     // part of a large file's blocks has left
-	signed       = "signed"        // the update is in the journal, and nothing has left
-	halfSent     = "half-sent"     // half of it has
-	sent         = "sent"          // all of it has left
-	answered     = "answered"      // the reply has come, and has not been looked at
-	acknowledged = "acknowledged"  // the client has returned, and its caller has not heard
-	sealingFirst = "sealing-first" // the seal that a save waits for has left
-	sealing      = "sealing"       // a seal that was put off has left
-	replaying    = "replaying"     // epochs have come to be vouched for
-	vouching     = "vouching"      // its vouch has left
+	uploading    = "uploading"    // part of a large file's blocks has left
+	signed       = "signed"       // the update is in the journal, and nothing has left
+	halfSent     = "half-sent"    // half of it has
+	sent         = "sent"         // all of it has left
+	answered     = "answered"     // the reply has come, and has not been looked at
+	acknowledged = "acknowledged" // the client has returned, and its caller has not heard
+	sealing      = "sealing"      // the seal that a save waits for has left
+	releasing    = "releasing"    // the release of its last pin has left
+	replaying    = "replaying"    // epochs have come to be vouched for
+	vouching     = "vouching"     // its vouch has left
 	anyMoment    = "any-moment"
 	never        = "never"
 )
 
 func clientKills() (kills []fault) {
-	for _, moment := range []string{uploading, signed, halfSent, sent, answered, acknowledged, sealing, replaying, vouching, anyMoment} {
+	for _, moment := range []string{uploading, signed, halfSent, sent, answered, acknowledged, sealing, releasing, replaying, vouching, anyMoment} {
 		kills = append(kills, fault{name: "client-killed-" + moment, weight: 2, strike: func(t *trial) error {
-			if moment == sealing { // it strikes only if it does so at both kinds of seal
-				if err := t.comeBack(t.runVictim(sealingFirst)); err != nil {
-					return err
-				}
-			}
 			return t.comeBack(t.runVictim(moment))
 		}})
 	}
@@ -136,7 +130,7 @@ func (c trap) Write(p []byte) (int, error) {
 	case halfSent:
 		c.Conn.Write(p[:len(p)/2])
 		die()
-	case sent, sealingFirst, sealing, vouching:
+	case sent, sealing, releasing, vouching:
 		c.Conn.Write(p)
 		die()
 	case uploading:
@@ -194,17 +188,16 @@ func (w *worker) approach(ctx context.Context, moment string, set *atomic.Value)
 	change, folder := w.write(), fmt.Sprintf("%s/%d-0", workDir, now()/int64(folderLife))
 	switch moment {
 	case never:
-	case sealingFirst:
+	case sealing:
 		// The first wait ends with the answer, and is not recorded. The second sends the seal.
 		if u := w.submit(ctx, folder, 0, 0, change); u.pending != nil {
-			u.pending.Wait(device.SealFirst(ctx, false))
+			u.pending.Wait(ctx)
 			set.Store(moment)
-			w.wait(ctx, u)
+			w.wait(client.SealFirst(ctx), u)
 			set.Store(never)
 		}
-	case sealing:
-		// With its seal put off, the save leaves one for Close to send.
-		w.save(device.SealFirst(ctx, false))
+	case releasing:
+		w.save(ctx) // which leaves a release for Close to send
 		set.Store(moment)
 	case anyMoment:
 		time.AfterFunc(time.Duration(w.rand.Int64N(int64(100*time.Millisecond))), die)

@@ -3,7 +3,6 @@ package branch
 import (
 	"errors"
 	"math"
-	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/client"

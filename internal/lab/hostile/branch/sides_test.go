@@ -168,7 +168,7 @@ func (w *world) session(conn *wire.Conn, here *side) {
 		)
 		switch {
 		case kind == wire.KindHello && codec.Decode(body, &hello) == nil:
-			cursor.Size = hello.Accepted
+			cursor = CursorOf(&hello)
 			continue
 		case kind == wire.KindRequest && codec.Decode(body, &request) == nil:
 		case kind == wire.KindReads && codec.Decode(body, &reads) == nil:
@@ -177,7 +177,7 @@ func (w *world) session(conn *wire.Conn, here *side) {
 			continue
 		}
 		if request.Structure.Unvouched > 0 {
-			cursor.Ahead = request.Structure.View.Size
+			cursor.Newest = max(cursor.Newest, request.Structure.View.Size)
 		}
 		if filter := here.filter.Load(); filter != nil && !(*filter)(conn, &request) {
 			continue

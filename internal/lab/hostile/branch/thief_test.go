@@ -85,11 +85,15 @@ func (w *world) inflate(here *side, more int, names ...string) {
 	}
 	here.Use(func(h *History) {
 		lie := h.Tip().State
-		lie.Vector = slices.Concat(lie.Vector, slices.Repeat(format.Vector{1 << 31}, more))
-		lie.Vector[format.DeclarationsSlot] += 1000
-		for _, slot := range slots {
-			lie.Vector[slot] += 1000
+		counters := append(make([]uint32, lie.Vector.Len()), slices.Repeat([]uint32{1 << 31}, more)...)
+		for slot, counter := range lie.Vector.All() {
+			counters[slot] = counter
 		}
+		counters[format.DeclarationsSlot] += 1000
+		for _, slot := range slots {
+			counters[slot] += 1000
+		}
+		lie.Vector = format.VectorOf(counters...)
 		h.Forge(lie)
 		here.Vouch = func(head format.Head, policy format.Hash) []format.Vouch {
 			return []format.Vouch{w.vouch("founder", head, policy)}
