@@ -18,8 +18,10 @@ import (
 // An epoch that is its own base spares them that wait, but every read after it waits for vouches or
 // must be replayed to. That is chosen only if it holds up nobody, or if no vouch is coming.
 const (
-	// The cluster is quiet if only active vouchers have had tickets for this long.
+	// The cluster is quiet if all who have had tickets in this long would replay anyway.
 	quietAfter = time.Second
+	// A busy cluster that has lost vouchers finds others in this time.
+	appointWithin = 5 * turn
 	// Epochs that nothing waits for are vouched for in runs of this many, and the base then follows.
 	// That keeps the summaries in a reply few.
 	vouchEvery = 32
@@ -28,7 +30,7 @@ const (
 // baseState is what a node knows for choosing bases.
 type baseState struct {
 	due           uint64    // the size that vouchers are to reach now
-	bystanderAt   time.Time // when a device last had a ticket whose user was no active voucher
+	bystanderAt   time.Time // when a device last had a ticket and could leave replaying to others
 	policySince   uint64    // no older policy has a larger size
 	horizon       uint64
 	seats         []activeVoucher // as they were last counted
@@ -49,14 +51,12 @@ func (f *Frontend) noteBase(e *ledger.Epoch, now time.Time) {
 func (f *Frontend) noteBystanders(e *ledger.Epoch, now time.Time) {
 	devices := e.State.Policy.Devices
 	standsBy := func(d format.DeviceID) bool { return int(d) < len(devices) && !isActive(f.seats, devices[d].User) }
-	if slices.ContainsFunc(e.Pinned, standsBy) {
+	if !f.lacksVouchers && slices.ContainsFunc(e.Pinned, standsBy) {
 		f.bystanderAt = now
 	}
 }
 
-func (f *Frontend) isQuiet(now time.Time) bool {
-	return f.lacksVouchers || now.Sub(f.bystanderAt) > quietAfter
-}
+func (f *Frontend) isQuiet(now time.Time) bool { return now.Sub(f.bystanderAt) > quietAfter }
 
 // raiseBase has an item raise the base to at least a size, or as far as is due anyway.
 func (f *Frontend) raiseBase(item *ledger.Item, wanted uint64) {
@@ -152,8 +152,9 @@ func (s *session) reticket(now time.Time) {
 	if base == 0 || s.reticketing {
 		return
 	}
-	isOverdue := now.Sub(f.advanced) > vouchTimeout && now.Sub(s.waitingSince) > vouchTimeout
-	if base <= max(f.vouched.Size, f.tip.Header.Base()) || f.lacksVouchers || isOverdue {
+	waited := now.Sub(s.waitingSince)
+	isOverdue := f.lacksVouchers && waited > appointWithin || min(now.Sub(f.advanced), waited) > vouchTimeout
+	if base <= max(f.vouched.Size, f.tip.Header.Base()) || f.isQuiet(now) || isOverdue {
 		s.reticketing = true
 		f.tickets = append(f.tickets, ticket{session: s, hash: hash, base: base})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -42,6 +43,7 @@ type vouchTable struct {
 	latest       map[format.UserID]*latestVouch
 	early        []VouchMsg // for epochs that this node has yet to apply, in the order of their sizes
 	vouched      *ledger.Vouched
+	vouchedSize  atomic.Uint64 // for use outside the mutex
 	waitingNodes []waitingNode // of the epochs that may not be vouched for yet, oldest first
 	voucherScheduler
 }
@@ -137,8 +139,9 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 		return
 	}
 	defer f.running.Done()
+	isSpare := w.Size <= f.vouchedSize.Load() // no client will be shown it
 	isChecked := w.Size <= f.Ledger.Tip().Size()
-	if isChecked && !f.isSigned(&w.Vouch) {
+	if isChecked && !isSpare && !f.isSigned(&w.Vouch) {
 		return
 	}
 	now := time.Now()
@@ -291,5 +294,6 @@ func (f *Frontend) setVouched(vouches []format.Vouch) bool {
 		vouched.Vouches = append(vouched.Vouches, proof.VouchProof{Vouch: v, After: f.Ledger.ConsistencyPath(vouched.Size, v.Size)})
 	}
 	f.vouched = vouched
+	f.vouchedSize.Store(vouched.Size)
 	return true
 }
