@@ -8,6 +8,7 @@
 # ROUNDS   builds of each kind (default 5); each runs 8 jobs
 # OTHERS   how many other entries the cache holds (default 0)
 # BUSY=1   has CI add five entries a second meanwhile
+# SEAL     the reader's setting of that name, if not the default
 # PACKAGES what go builds, from the repository's root (default std)
 #
 # It needs nginx, curl and gcc besides the tools. FORKGUARD may name the program.
@@ -155,6 +156,7 @@ go build -C "$repository" -o "$work" ./cmd/forkguard ./bench/far ./bench/plainca
 "$forkguard" dev up cluster --nodes 5 --users alice,ci,busy,dev &>/dev/null
 "$forkguard" --home cluster/users/alice cache create /cache --writers ci,busy
 addresses=$(grep -oE '127\.[0-9.]+:[0-9]+' cluster/cluster.json | sort -u | paste -sd,),$nginx_at
+[ -z "${SEAL-}" ] || "$forkguard" --home cluster/users/dev settings seal "$SEAL" &>/dev/null
 mkdir others
 (cd others && seq -f '%064.0f' "${OTHERS:-0}" | xargs -r touch)
 "$forkguard" --home cluster/users/ci put -r others /cache/cache-entries &>/dev/null

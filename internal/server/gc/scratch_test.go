@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -112,11 +113,17 @@ func TestLosingAPresentScratchFileIsTampering(t *testing.T) {
 func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 	c, ctx := startWithCache(t)
 	bob := c.Client("bob")
-	fixture.Must(bob.WriteFile(ctx, "/cache/evicted", noise(2, 40<<20)))
+	const files, size = 80, 400 << 10 // more than a backup fetches at once
+	changes := []client.Change{client.Mkdir("/cache/evicted", client.Attr{})}
+	for i := range uint64(files) {
+		name := fmt.Sprint("/cache/evicted/", i)
+		changes = append(changes, client.Write(name, fixture.Must(bob.Upload(ctx, name, bytes.NewReader(noise(i, size)))), client.Attr{}))
+	}
+	fixture.Must(bob.Apply(ctx, changes...))
 	collectOften(t, ctx, c)
 
 	evict := sync.OnceFunc(func() {
-		fixture.Must(bob.Apply(ctx, client.Remove("/cache/evicted")))
+		fixture.Must(bob.Apply(ctx, client.RemoveAll("/cache/evicted")))
 		for c.Stats(0).Blocks.Bytes > 10<<20 && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond)
 		}
@@ -124,14 +131,18 @@ func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 	var genesis format.Genesis
 	ok(t, codec.Decode(c.Genesis, &genesis))
 	job := &backup.Job{Dir: t.TempDir(), Key: fixture.Must(node.ReadKey(filepath.Join(c.NodeDir(0), "key"))), Genesis: &genesis}
-	job.Progress = func(int64) { evict() } // first called for the ledger
+	job.Progress = func(bytes int64) {
+		if size <= bytes && bytes < size*11/10 { // a block, and not a part of the ledger
+			evict()
+		}
+	}
 	fixture.Must(job.Make(ctx, genesis.Amendment.Nodes))
 	c.CloseClient("bob")
 	c.Stop(0)
 	ok(t, os.RemoveAll(filepath.Join(c.NodeDir(0), "data")))
 	fixture.Must(job.Restore(ctx, filepath.Join(c.NodeDir(0), "data")))
 	c.Restart(0)
-	if _, _, err := c.Client("carol").ReadFile(ctx, "/cache/evicted"); !errors.Is(err, client.ErrNotExist) {
+	if _, _, err := c.Client("carol").ReadFile(ctx, "/cache/evicted/0"); !errors.Is(err, client.ErrNotExist) {
 		t.Errorf("after the restore, reading it gave %v", err)
 	}
 }
