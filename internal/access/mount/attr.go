@@ -163,7 +163,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			f.lowerSizeForReaders(ctx, n) // A log is followed when it is truncated too.
 			// The kernel names a handle if it asks for a read or a seek, and not for fstat.
 			if h := f.handle(in.Fh()); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && h.reads && !h.direct {
-				if err := f.settleEnd(ctx, n, h, followed); err != nil {
+				if err := f.settleEnd(ctx, n, followed); err != nil {
 					return err
 				}
 			} else if followed {
@@ -191,6 +191,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	}
 	handle, _ := in.GetFh()
 	return f.serveChangeBy(interrupt, &in.InHeader, author{thread: in.Pid, handle: handle}, func(ctx context.Context, n *node) error {
+		if handle == 0 && in.Valid != 0 && f.isStranded(n) { // A request for nothing may come before a write.
+			return syscall.ESTALE
+		}
 		who := caller(in.Caller)
 		if !who.isRoot() {
 			if err := f.recheck(ctx, n); err != nil {
