@@ -32,11 +32,10 @@ func (s *session) noteRoundTrip(size uint64, now time.Time) {
 func (f *Frontend) preferNearer(now time.Time) {
 	farthest := uint32(maxNearness)
 	for _, seat := range f.seats {
-		if seat.lasting {
-			farthest = min(farthest, seat.priority>>nearnessShift)
-		}
+		farthest = min(farthest, seat.priority>>nearnessShift)
 	}
-	if farthest+muchNearer > maxNearness || f.isQuiet(now) {
+	myTurn := now.UnixNano()/int64(turn)%int64(len(f.tip.State.Policy.Nodes)) == int64(f.Self)
+	if !myTurn || farthest+muchNearer > maxNearness || f.isQuiet(now) {
 		return
 	}
 	var nearest *session

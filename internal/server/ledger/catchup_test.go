@@ -76,6 +76,7 @@ func (a *aging) presentContents() map[format.Hash]bool {
 // replace goes on with a new ledger, which fetches its history after meanwhile. It checks that the
 // present files stay as they were, and that every structure that is retained or owed keeps its place.
 func (a *aging) replace(meanwhile func()) {
+	fx.Must(a.client.Accept(a.Answer(a.client, nil, a.Size(), nil))) // the new ledger has no epoch to replay at first
 	fx.Must(0, a.Checkpoint(unpaced))
 	present := a.presentContents()
 	atHorizon := fx.Must(a.View(a.Horizon())).Vector.At(a.client.Device.Slot())

@@ -1,0 +1,134 @@
+package frontend
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A scene is a frontend whose log and clock the test drives. It has a session for each of six users.
+type scene struct {
+	*Frontend
+	server   *fx.Server
+	users    *fx.Team
+	proposed []ledger.Item
+}
+
+func (c *scene) Status() LogStatus { return LogStatus{Ready: true} }
+
+func (c *scene) Propose(encoded []byte) error {
+	c.proposed = append(c.proposed, ledger.Item{})
+	return codec.Decode(encoded, &c.proposed[len(c.proposed)-1])
+}
+
+// newBusyScene has the first three users as active vouchers, each a round trip away.
+func newBusyScene(t *testing.T, roundTrip time.Duration) *scene {
+	c := &scene{users: fx.NewTeam(0, 1, 2, 3, 4, 5)}
+	c.server = c.users.Server()
+	t.Cleanup(func() { c.server.Close() })
+	c.Frontend = newStopped(Config{Ledger: c.server.Ledger, Log: c, Broadcast: func(PeerMsg) {}})
+	for device := range format.DeviceID(6) {
+		s := c.sessionOf(format.UserID(device))
+		s.device = device
+		s.cursor = ledger.Cursor{Size: 1, NewestSize: 1}
+		s.roundTrip = roundTrip
+		c.sessions[device] = []*session{s}
+		if device < 3 {
+			c.appoint(s, time.Now())
+		}
+	}
+	c.scheduleVouchers(time.Now())
+	c.read(5)
+	return c
+}
+
+// commit applies what has been proposed.
+func (c *scene) commit() {
+	c.propose(time.Now())
+	items := c.proposed
+	c.proposed = nil
+	c.Applied(c.Ledger.Apply(c.tip.Size(), items))
+}
+
+func (c *scene) read(device format.DeviceID) *session {
+	s := c.sessions[device][0]
+	c.tickets = append(c.tickets, ticket{session: s, hash: randomHash(), reads: make([]read, 1)})
+	c.commit()
+	return s
+}
+
+func (c *scene) save(device format.DeviceID) *session {
+	s, op := c.sessions[device][0], c.users.Client(device).SignCounted(fx.Update(c.users.Policy, fx.Write("f", 1)))
+	s.saves = append(s.saves, &save{session: s, entry: ledger.Entry{Structure: op.Structure}, hash: op.Hash, stored: true, needsReceipt: true})
+	s.release()
+	c.commit()
+	return s
+}
+
+func (s *session) canBeAnswered() bool { return s.neededSize() > 0 && s.neededSize() <= s.reach() }
+
+func TestASaveWaitsForVouchesAndHoldsUpNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		saver := c.save(3)
+		saved := c.tip.Size()
+		if !c.read(4).canBeAnswered() || saver.neededSize() > 0 || c.tip.Header.Base() >= saved {
+			t.Fatal("a read waits for vouches, or a save does not")
+		}
+		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(0, saved)})
+		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, saved)})
+		if saver.neededSize() > 0 || len(c.proposed) != 1 {
+			t.Fatal("a save finishes on vouches alone, or its ticket is not proposed at once")
+		}
+		c.vouched = new(ledger.Vouched) // as at a node that has heard of neither
+		clear(c.latest)
+		if c.commit(); !saver.canBeAnswered() || c.tip.Header.Base() != saved {
+			t.Errorf("the base is %d, and %d is vouched for, want %d", c.tip.Header.Base(), c.vouched.Size, saved)
+		}
+	})
+}
+
+func TestASaveTakesOneEpochOnAQuietCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		time.Sleep(2 * quietAfter)
+		if c.save(0).neededSize() != c.tip.Size() || len(c.proposed) > 0 {
+			t.Error("it has no receipt yet")
+		}
+	})
+}
+
+func TestASaveGetsItsReceiptThoughNoVouchComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		saver := c.save(3)
+		time.Sleep(2 * vouchTimeout)
+		c.scheduleVouchers(time.Now())
+		if c.commit(); saver.neededSize() == 0 {
+			t.Error("it has none")
+		}
+	})
+}
+
+func TestNearerSessionsTakeTheSeatsOfFarVouchers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 30*time.Millisecond)
+		near := []*session{c.sessions[3][0], c.sessions[4][0]}
+		for _, s := range near {
+			s.roundTrip = time.Millisecond
+		}
+		for tick := range 3 * minActiveTime / tickEvery { // so their first terms end
+			time.Sleep(tickEvery)
+			c.preferNearer(time.Now())
+			c.read(5)
+			if tick > 1 && (!near[0].isActive() || !near[1].isActive() || lasting(c.seats, 0) > 4) {
+				t.Fatalf("at tick %d the seats are %v", tick, c.seats)
+			}
+		}
+	})
+}
