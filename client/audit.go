@@ -104,7 +104,7 @@ func CheckEvidenceWith(homeDir string, file []byte) (*Finding, error) {
 		if int(id) >= len(alarm.Amendments[0].Nodes) && !knowsNode(homeDir, p.FS, n.Key, p.Charter, alarm.Charter) {
 			return nil, because(ErrInvalid, "node %d, with the key %x, is not a founding one, so it takes the home of a device that knows it to confirm this", id, n.Key[:])
 		}
-		f.Nodes = append(f.Nodes, Node{int(id), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
+		f.Nodes = append(f.Nodes, Node{int(id), nodeInfoOf(n), NodeState(n.State)})
 	}
 	return f, nil
 }

@@ -16,13 +16,20 @@ import (
 type NodeInfo struct {
 	Key  [32]byte
 	Addr string // host:port
+	// FailureZone names the servers that may be lost together with this one. If one has a zone, all need one.
+	FailureZone string
 }
+
+func nodeInfoOf(n format.Node) NodeInfo { return NodeInfo{n.Key, n.Addr, string(n.FailureZone)} }
 
 func (n NodeInfo) node(id int) (format.Node, error) {
 	if _, _, err := net.SplitHostPort(n.Addr); err != nil || len(n.Addr) > 255 {
 		return format.Node{}, because(ErrInvalid, "%q is not a host:port", n.Addr)
 	}
-	return format.Node{ID: format.NodeID(id), Key: n.Key, Addr: n.Addr}, nil
+	if err := format.FailureZone(n.FailureZone).Check(); err != nil && n.FailureZone != "" {
+		return format.Node{}, because(ErrInvalid, "%v", err)
+	}
+	return format.Node{ID: format.NodeID(id), Key: n.Key, Addr: n.Addr, FailureZone: format.FailureZone(n.FailureZone)}, nil
 }
 
 // Found starts a new file system, with the device in o.Home as its

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -28,7 +29,7 @@ func (s NodeState) String() string {
 	return [...]string{"active", "draining", "removed"}[min(s, Removed)]
 }
 
-// AddNode admits a server, or gives one a new address, and returns its ID. For
+// AddNode admits a server, or gives one a new address or failure zone, and returns its ID. For
 // administrators. A new server needs the root keys.
 func (c *Client) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 	return c.root().AddNode(ctx, info)
@@ -52,6 +53,7 @@ func (r *Root) AddNode(ctx context.Context, info NodeInfo) (int, error) {
 		}
 		n, err := info.node(id)
 		n.State = state
+		n.FailureZone = cmp.Or(n.FailureZone, d.Nodes[id].FailureZone)
 		d.Nodes[id] = n
 		return err
 	})
@@ -66,6 +68,24 @@ func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) erro
 			return because(ErrNotExist, "there is no such node")
 		}
 		d.Nodes[id].State = format.NodeState(state)
+		return nil
+	})
+}
+
+// SetFailureZones puts nodes, by their IDs, in failure zones, or with "" in none. Afterwards all
+// active nodes must have a zone, or none may. Votes and blocks then move by themselves. For administrators.
+func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) error {
+	return c.editAsAdmin(ctx, "set", "zones", func(d *draft) error {
+		for id, name := range zones {
+			if id < 0 || id >= len(d.Nodes) || d.Nodes[id].State == format.NodeRemoved {
+				return because(ErrNotExist, "there is no node %d", id)
+			}
+			zone := format.FailureZone(name)
+			if err := zone.Check(); err != nil && zone != "" {
+				return because(ErrInvalid, "%v", err)
+			}
+			d.Nodes[id].FailureZone = zone
+		}
 		return nil
 	})
 }

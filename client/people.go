@@ -69,7 +69,7 @@ func publicPolicy(p *state.Policy) *Policy {
 		user.Devices = append(user.Devices, Device{d.Name, fingerprint(p.FS, user.Name, &d), d.Revoked, p.Administers(d.ID)})
 	}
 	for _, n := range p.Nodes {
-		policy.Nodes = append(policy.Nodes, Node{int(n.ID), NodeInfo{n.Key, n.Addr}, NodeState(n.State)})
+		policy.Nodes = append(policy.Nodes, Node{int(n.ID), nodeInfoOf(n), NodeState(n.State)})
 	}
 	return policy
 }

@@ -22,6 +22,10 @@ type BlockCount struct {
 	LostVersions int
 	// Absent are the nodes that did not answer. They may have the lost blocks.
 	Absent []int
+	// Zoned says that the nodes have failure zones. ZoneRisk then says why the loss
+	// of one could lose data or stop the cluster, and is empty if any one can be lost.
+	Zoned    bool
+	ZoneRisk string
 
 	leaving  []format.NodeID
 	versions []wire.ShortHash // sorted
@@ -79,6 +83,10 @@ func (c *Client) countBlocks(ctx context.Context, statuses []NodeStatus, fence b
 	count := &BlockCount{
 		Short: int(min(answer.Count.Short, 1<<62)), Lost: int(min(answer.Count.Lost, 1<<62)), LostVersions: len(answer.LostVersions),
 		leaving: answer.Count.Leaving, versions: slices.Sorted(slices.Values(answer.LostVersions)),
+	}
+	if zones := answer.Count.Zones; zones != nil {
+		count.Zoned = true
+		count.ZoneRisk = zones.Risk
 	}
 	for _, id := range answer.Count.Absent {
 		count.Absent = append(count.Absent, int(id))

@@ -48,6 +48,9 @@ that. Each user's home is DIR/users/NAME, and the first user administers.`,
 			if cmd.Flags().Changed("nodes") && o.Nodes < 1 {
 				return usagef("--nodes must be at least 1")
 			}
+			if cmd.Flags().Changed("zones") && o.Zones < 1 {
+				return usagef("--zones must be at least 1")
+			}
 			ctx, cancel := a.startupContext(cmd)
 			defer cancel()
 			o.Dir = args[0]
@@ -59,6 +62,7 @@ that. Each user's home is DIR/users/NAME, and the first user administers.`,
 		},
 	}
 	cmd.Flags().IntVar(&o.Nodes, "nodes", 0, "how many nodes a new cluster has (default 3)")
+	cmd.Flags().IntVar(&o.Zones, "zones", 0, "put node N in zone N mod this `number`, also in a cluster that exists")
 	cmd.Flags().StringSliceVar(&o.Users, "users", nil, "the users' `names` (default alice,bob,carol)")
 	// For its gain, and why it is off, see cluster.Options.
 	cmd.Flags().BoolVar(&o.Hostile, "hostile", false, "start servers that can be told to attack")

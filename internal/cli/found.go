@@ -38,6 +38,11 @@ node's folder and run them. It also makes this device if the home has none.
 				}
 			}
 			if err = a.found(cmd.Context(), user, nodes, out, &keys); err == nil {
+				var founders []client.Node
+				for _, info := range nodes {
+					founders = append(founders, client.Node{NodeInfo: info})
+				}
+				a.warnOfZones(founders)
 				a.say("Copy %s into each node's folder, and start them with 'forkguard node run'.", out)
 			}
 			return err
@@ -102,7 +107,7 @@ founds it with this device as its administrator. More nodes can be added later.
 					return fmt.Errorf("addr: %w; choose a free port of this machine", err)
 				}
 				l.Close()
-				info, err := serve.Init(args[0], addr, addr)
+				info, err := serve.Init(args[0], addr, addr, "")
 				if err != nil {
 					return err
 				}

@@ -34,6 +34,9 @@ For administrators.`,
 				if err != nil {
 					return err
 				}
+				if blocks.Zoned {
+					a.say("%s", describeZoneRisk(blocks.ZoneRisk))
+				}
 				a.say("%s", describeCount(blocks.Short, blocks.Lost, blocks.Absent))
 				if blocks.Lost == 0 {
 					return nil
@@ -96,10 +99,11 @@ func describeCount(short, lost int, absent []int) string {
 
 // A countRow is the leader's last count of the blocks.
 type countRow struct {
-	Short      int   `json:"short"`
-	Lost       int   `json:"lost"`
-	Absent     []int `json:"absent_nodes,omitempty"`
-	AgeSeconds int   `json:"age_seconds"`
+	Short      int       `json:"short"`
+	Lost       int       `json:"lost"`
+	Absent     []int     `json:"absent_nodes,omitempty"`
+	AgeSeconds int       `json:"age_seconds"`
+	Zones      *zonesRow `json:"zones,omitempty"`
 }
 
 func newCountRow(c *wire.BlockCount) *countRow {
@@ -107,20 +111,28 @@ func newCountRow(c *wire.BlockCount) *countRow {
 		return nil
 	}
 	row := &countRow{Short: int(c.Short), Lost: int(c.Lost), AgeSeconds: int(c.Age)}
+	if c.Zones != nil {
+		row.Zones = &zonesRow{c.Zones.Risk == "", int(c.Zones.InOneZone), c.Zones.Risk}
+	}
 	for _, id := range c.Absent {
 		row.Absent = append(row.Absent, int(id))
 	}
 	return row
 }
 
-// describeLatestCount is a line of cluster status.
-func describeLatestCount(rows []statusRow) string {
-	var latest *countRow
+// latestCount returns nil if no node has one.
+func latestCount(rows []statusRow) (latest *countRow) {
 	for _, r := range rows {
 		if r.Blocks != nil && (latest == nil || r.Blocks.AgeSeconds < latest.AgeSeconds) {
 			latest = r.Blocks
 		}
 	}
+	return latest
+}
+
+// describeLatestCount is a line of cluster status.
+func describeLatestCount(rows []statusRow) string {
+	latest := latestCount(rows)
 	if latest == nil {
 		return "blocks: not counted yet"
 	}

@@ -18,18 +18,21 @@ func newNode(*app) *cobra.Command {
 	return &cobra.Command{Use: "node", Short: "Set up and run one server of a cluster"}
 }
 
+const zoneFlagHelp = "the `name` of the rack or data centre whose nodes may be lost together"
+
 func newNodeInit(a *app) *cobra.Command {
-	var addr string
+	var addr, zone string
 	cmd := &cobra.Command{
-		Use:   "init DIR --addr HOST:PORT",
+		Use:   "init DIR --addr HOST:PORT [--zone NAME]",
 		Short: "Make a node's key and configuration, and print its name",
 		Long: `Make DIR/key and DIR/node.toml unless they exist, and print KEY@HOST:PORT: the
-name under which an administrator puts this node into a file system.`,
+name under which an administrator puts this node into a file system. If the node
+has a zone, the name ends with /ZONE.`,
 		Example: "  forkguard node init /var/lib/forkguard --addr fg1.example.com:7400",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			_, port, _ := net.SplitHostPort(addr)
-			info, err := serve.Init(args[0], addr, ":"+port)
+			info, err := serve.Init(args[0], addr, ":"+port, zone)
 			if err == nil {
 				_, err = fmt.Fprintln(a.stdout, serve.FormatNode(info))
 			}
@@ -37,6 +40,7 @@ name under which an administrator puts this node into a file system.`,
 		},
 	}
 	cmd.Flags().StringVar(&addr, "addr", "", "the `HOST:PORT` at which clients and other nodes will reach it")
+	cmd.Flags().StringVar(&zone, "zone", "", zoneFlagHelp)
 	cmd.MarkFlagRequired("addr")
 	return cmd
 }
@@ -64,6 +68,7 @@ func newNodeRun(a *app) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&given.Listen, "listen", "", "the `address` for clients and other nodes")
 	folderFlags(cmd, &given)
+	flags.StringVar(&given.Zone, "zone", "", zoneFlagHelp)
 	flags.StringSliceVar(&given.Join, "join", nil, "for a node added later: all the `nodes`, in order")
 	flags.Bool("trust-disk", false, "")
 	flags.String("lost", "", "")

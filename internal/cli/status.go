@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -80,9 +81,10 @@ type nodeRow struct {
 	Trouble string `json:"trouble,omitempty"`
 }
 
-// A statusRow is a nodeRow with the node's count of the blocks, if it has one.
+// A statusRow is a nodeRow with the node's zone and its count of the blocks, if it has those.
 type statusRow struct {
 	nodeRow
+	Zone   string    `json:"zone,omitempty"`
 	Blocks *countRow `json:"blocks,omitempty"`
 }
 
@@ -120,11 +122,14 @@ func newClusterStatus(a *app) *cobra.Command {
 				ctx, cancel := context.WithTimeout(cmd.Context(), a.timeout) // a name server may take longer than a brief try
 				defer cancel()
 				var rows []statusRow
+				var nodes []format.Node
 				ready := false
 				for _, s := range c.Nodes(ctx) {
-					rows = append(rows, statusRow{describeNode(s), newCountRow(s.Blocks)})
+					rows = append(rows, statusRow{describeNode(s), string(s.FailureZone), newCountRow(s.Blocks)})
+					nodes = append(nodes, format.Node{State: s.State, FailureZone: s.FailureZone})
 					ready = ready || s.Ready
 				}
+				a.warnOfLopsidedZones(format.FailureZoneSizes(nodes))
 				if err := a.printNodes(rows, asJSON); err != nil || ready {
 					return err
 				}
@@ -141,14 +146,24 @@ func (a *app) printNodes(rows []statusRow, asJSON bool) error {
 		return printJSON(a.stdout, rows)
 	}
 	out := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS")
+	zoned := slices.ContainsFunc(rows, func(r statusRow) bool { return r.Zone != "" })
+	zoneColumn := func(text string) string {
+		if !zoned {
+			return ""
+		}
+		return "\t" + printable(text)
+	}
+	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS"+zoneColumn("ZONE"))
 	for _, r := range rows {
-		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size)
+		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d%s\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size, zoneColumn(r.Zone))
 	}
 	for _, r := range rows {
 		if r.Trouble != "" {
 			fmt.Fprintf(out, "node %d: %s\n", r.ID, printable(r.Trouble))
 		}
+	}
+	if zoned {
+		fmt.Fprintln(out, describeZones(latestCount(rows)))
 	}
 	fmt.Fprintln(out, describeLatestCount(rows))
 	return out.Flush()

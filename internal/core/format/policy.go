@@ -28,13 +28,15 @@ type Node struct {
 	Key   PublicKey
 	Addr  string // host:port
 	State NodeState
+
+	FailureZone FailureZone
 }
 
 func (n *Node) Code(c *codec.Coder) {
 	codec.Uint(c, &n.ID)
 	n.Key.Code(c)
 	c.String(&n.Addr, 300)
-	codec.Uint(c, &n.State)
+	n.codeStateAndZone(c)
 }
 
 // MaxNote is the length of the longest text that is taken for a note.
@@ -200,7 +202,8 @@ const (
 	ApplyConfinedLinks = 2 // no rename takes a hard link under another rule
 	ApplySignedPaths   = 3 // a protected directory's link signs its path
 	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
-	ApplyVersion       = ApplyCharter
+	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
+	ApplyVersion       = ApplyZones
 )
 
 // Settings are the policy's single values.

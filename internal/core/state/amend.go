@@ -216,7 +216,7 @@ func (p *Policy) check() error {
 	case repeats(p.Nodes, func(n *format.Node) format.PublicKey { return n.Key }):
 		return errors.New("two nodes have one key")
 	}
-	if err := p.index(); err != nil {
+	if err := cmp.Or(p.checkFailureZones(), p.index()); err != nil {
 		return err
 	}
 	return p.checkRules()

@@ -37,6 +37,7 @@ import (
 type Options struct {
 	Dir      string
 	Nodes    int      // default 3
+	Zones    int      // if not 0, node N is in failure zone N mod Zones
 	Users    []string // default alice, bob and carol; the first administers
 	UsersDir string   // default Dir/users
 	Binary   string   // the forkguard program; default the running one
@@ -57,6 +58,7 @@ type Options struct {
 // A spec is what cluster.json holds.
 type spec struct {
 	Addrs    []string `json:"addrs"`
+	Zones    int      `json:"zones,omitempty"`
 	Users    []string `json:"users"`
 	UsersDir string   `json:"users_dir,omitempty"`
 	Hostile  *hideout `json:"hostile,omitempty"`
@@ -98,7 +100,10 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 	if err := c.Wait(ctx); err != nil {
 		return nil, err
 	}
-	return c, c.enrol(ctx, o.Users)
+	if err := c.enrol(ctx, o.Users); err != nil {
+		return c, err
+	}
+	return c, c.rezone(ctx, o.Zones)
 }
 
 // Attach returns the cluster in dir, and starts nothing.
@@ -126,6 +131,9 @@ func at(dir string) (c *Cluster, err error) {
 func (c *Cluster) adopt(o Options) error {
 	if o.Nodes != 0 && o.Nodes != c.Nodes() {
 		return fmt.Errorf("the cluster in %s has %d nodes, not %d", o.Dir, c.Nodes(), o.Nodes)
+	}
+	if o.Zones < 0 || o.Zones > c.Nodes() {
+		return fmt.Errorf("%d nodes cannot be in %d zones", c.Nodes(), o.Zones)
 	}
 	if o.Hostile && c.spec.Hostile == nil {
 		return fmt.Errorf("the cluster in %s was not created hostile", o.Dir)

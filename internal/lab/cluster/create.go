@@ -26,7 +26,7 @@ func create(ctx context.Context, o Options) (*Cluster, error) {
 	if len(o.Users) == 0 {
 		o.Users = []string{"alice", "bob", "carol"}
 	}
-	c.spec = spec{Users: o.Users[:1:1], S3: o.S3}
+	c.spec = spec{Users: o.Users[:1:1], Zones: o.Zones, S3: o.S3}
 	if o.UsersDir != "" {
 		if c.spec.UsersDir, err = filepath.Abs(o.UsersDir); err != nil {
 			return nil, err
@@ -101,7 +101,7 @@ func (c *Cluster) found(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		nodes[n] = client.NodeInfo{Key: key, Addr: c.Addr(n)}
+		nodes[n] = client.NodeInfo{Key: key, Addr: c.Addr(n), FailureZone: zoneName(n, c.spec.Zones)}
 	}
 	admin := c.spec.Users[0]
 	if _, err := client.NewDevice(c.Home(admin), admin, "dev", nil); err != nil {

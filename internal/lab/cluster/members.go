@@ -21,7 +21,7 @@ func (c *Cluster) Add(ctx context.Context, admin *client.Client) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	if _, err := admin.AddNode(ctx, client.NodeInfo{Key: key, Addr: addrs[0]}); err != nil {
+	if _, err := admin.AddNode(ctx, client.NodeInfo{Key: key, Addr: addrs[0], FailureZone: zoneName(n, c.spec.Zones)}); err != nil {
 		return n, err
 	}
 	c.spec.Addrs, c.spec.Grown = append(c.spec.Addrs, addrs[0]), true

@@ -76,7 +76,11 @@ func countMetrics(latest *wire.BlockCount) []metric {
 		count = *latest
 		ended = time.Now().Unix() - int64(count.Age)
 	}
+	zones := cmp.Or(count.Zones, new(wire.ZoneVerdict))
 	return []metric{
+		{"zone_loss_safe", boolValue(count.Zones != nil && zones.Risk == ""), "1 if any one zone could be lost. Only the leader counts."},
+		{"zone_loss_unsafe", boolValue(zones.Risk != ""), "1 if the nodes have zones, and the loss of one could lose data or stop the cluster. Only the leader counts."},
+		{"blocks_in_one_zone", float64(zones.InOneZone), "Short blocks whose copies are all in one zone. Only the leader counts."},
 		{"blocks_short", float64(count.Short), "Live blocks with too few copies on the active nodes that answer. Only the leader counts."},
 		{"blocks_lost", float64(count.Lost), "Live blocks that no node that answers can give. Only the leader counts."},
 		{"blocks_counted_timestamp_seconds", float64(ended), "When that count ended, or 0 if this node has none."},

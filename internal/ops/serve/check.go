@@ -32,6 +32,13 @@ func checkAddr(field, addr string) error {
 	return nil
 }
 
+func checkZone(zone string) error {
+	if err := format.FailureZone(zone).Check(); err != nil && zone != "" {
+		return badField("zone", "%v", err, "write one such as eu-west-1a, or none")
+	}
+	return nil
+}
+
 // writable looks at dir, or else at the folder that it would be made in.
 func writable(dir string) error {
 	err := unix.Access(dir, unix.W_OK)
@@ -45,8 +52,8 @@ func writable(dir string) error {
 
 // check returns what a node needs, or all that is wrong. It writes nothing.
 func (c *Config) check() (n node.Config, level slog.Level, err error) {
-	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data)}
-	problems := []error{checkAddr("listen", c.Listen), c.checkMembership(&n), c.checkS3(&n)}
+	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data), FailureZone: format.FailureZone(c.Zone)}
+	problems := []error{checkAddr("listen", c.Listen), checkZone(c.Zone), c.checkMembership(&n), c.checkS3(&n)}
 	if info, err := os.Stat(n.DataDir); c.Data == "" || err == nil && !info.IsDir() {
 		problems = append(problems, badField("data", "%q is not a folder", c.Data, "name one, or leave the field out"))
 	} else if err := writable(n.DataDir); err != nil {

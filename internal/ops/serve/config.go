@@ -16,6 +16,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/node"
 	"forkguard.dev/forkguard/internal/sys/durable"
 )
@@ -28,6 +29,8 @@ type Config struct {
 	Genesis string   `toml:"genesis"`
 	Data    string   `toml:"data"`
 	Join    []string `toml:"join"`
+	// Zone is the failure zone that the node's name gives to the policy. The node reports it if the policy has another.
+	Zone string `toml:"zone"`
 	// Monitor serves the metrics and health checks that alerts need, and profiles; no gain was measured. It is off
 	// because that port has no authentication. Set it on every real node, to an address inside your network. No
 	// journal entry is about this; see docs/operating.md.
@@ -54,6 +57,8 @@ type S3 struct {
 
 const template = `# Where clients and the other nodes connect.
 listen = %q
+# The rack or data centre whose nodes may be lost together, if the cluster has zones.
+zone = %q
 
 # genesis = "genesis"         # the file that "forkguard found" wrote
 # data = "data"               # all that this node stores
@@ -74,9 +79,12 @@ listen = %q
 
 // Init prepares a node's folder, and keeps whatever is there. addr is where
 // others will reach the node.
-func Init(dir, addr, listen string) (client.NodeInfo, error) {
+func Init(dir, addr, listen, zone string) (client.NodeInfo, error) {
 	if host, _, _ := net.SplitHostPort(addr); host == "" || checkAddr("addr", addr) != nil {
 		return client.NodeInfo{}, badField("addr", "%q is not an address", addr, "give the HOST:PORT at which others will reach this node, such as fg1.example.com:7400")
+	}
+	if err := checkZone(zone); err != nil {
+		return client.NodeInfo{}, err
 	}
 	key, err := node.Init(dir)
 	if err != nil {
@@ -84,22 +92,38 @@ func Init(dir, addr, listen string) (client.NodeInfo, error) {
 	}
 	path := filepath.Join(dir, configName)
 	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		err = durable.WriteFile(path, fmt.Appendf(nil, template, listen))
+		err = durable.WriteFile(path, fmt.Appendf(nil, template, listen, zone))
 	}
-	return client.NodeInfo{Key: key, Addr: addr}, err
+	if err != nil {
+		return client.NodeInfo{}, err
+	}
+	kept, err := Load(dir)
+	if err != nil {
+		return client.NodeInfo{}, err
+	}
+	if zone != "" && zone != kept.Zone {
+		return client.NodeInfo{}, fmt.Errorf("zone: %s exists, and does not say zone = %q; write that there first", path, zone)
+	}
+	return client.NodeInfo{Key: key, Addr: addr, FailureZone: kept.Zone}, checkZone(kept.Zone)
 }
 
 // FormatNode returns the one word by which people name a node to each other.
-func FormatNode(n client.NodeInfo) string { return hex.EncodeToString(n.Key[:]) + "@" + n.Addr }
+func FormatNode(n client.NodeInfo) string {
+	return strings.TrimSuffix(hex.EncodeToString(n.Key[:])+"@"+n.Addr+"/"+n.FailureZone, "/")
+}
 
 // ParseNode undoes FormatNode.
 func ParseNode(text string) (n client.NodeInfo, err error) {
-	digits, addr, _ := strings.Cut(text, "@")
+	digits, place, _ := strings.Cut(text, "@")
+	addr, zone, hasZone := strings.Cut(place, "/")
 	key, err := hex.DecodeString(digits)
 	if err != nil || len(key) != len(n.Key) || checkAddr("", addr) != nil {
 		return n, fmt.Errorf("%q is not a node: give KEY@HOST:PORT, as 'forkguard node init' prints it", text)
 	}
-	return client.NodeInfo{Key: [32]byte(key), Addr: addr}, nil
+	if err := format.FailureZone(zone).Check(); hasZone && err != nil {
+		return n, fmt.Errorf("the node at %s: %w", addr, err)
+	}
+	return client.NodeInfo{Key: [32]byte(key), Addr: addr, FailureZone: zone}, nil
 }
 
 // Load reads the configuration in a node's folder. It need not have one.
@@ -124,6 +148,7 @@ func (c *Config) Override(given Config) {
 	c.Listen = cmp.Or(given.Listen, c.Listen)
 	c.Genesis = cmp.Or(given.Genesis, c.Genesis)
 	c.Data = cmp.Or(given.Data, c.Data)
+	c.Zone = cmp.Or(given.Zone, c.Zone)
 	c.Monitor = cmp.Or(given.Monitor, c.Monitor)
 	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
 	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)

@@ -36,7 +36,7 @@ func after(d time.Duration, h wire.Handler) wire.Handler {
 // clientOf starts a node for each handler, ranked in that order for the block.
 func clientOf(t *testing.T, handlers ...wire.Handler) (*Client, []*format.Node) {
 	nodes := numbered(len(handlers))
-	ranked := Rank(name, nodes)
+	ranked := NewPlacement(nodes).Rank(name)
 	for i, n := range ranked {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -161,24 +161,6 @@ func TestAPutEndsThoughTheNodeThatDisputesItTakesNothing(t *testing.T) {
 	defer cancel()
 	if err := c.PutOne(ctx, name, block); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestPlacementIsEvenAndMovesLittle(t *testing.T) {
-	const blocks = 20_000
-	nodes := numbered(41)
-	owned := make([]int, 41)
-	for i := range blocks {
-		h := format.BlockHash([]byte{byte(i), byte(i >> 8)})
-		before, after := Rank(h, nodes[:40])[:Replicas], Rank(h, nodes)[:Replicas]
-		for _, n := range after {
-			if owned[n.ID]++; n.ID != 40 && !slices.Contains(before, n) {
-				t.Fatal("adding a node moved a block between two others")
-			}
-		}
-	}
-	if mean := blocks * Replicas / 41; slices.Min(owned) < mean*9/10 || slices.Max(owned) > mean*11/10 {
-		t.Errorf("nodes own from %d to %d blocks", slices.Min(owned), slices.Max(owned))
 	}
 }
 

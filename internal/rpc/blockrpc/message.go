@@ -11,7 +11,7 @@ import (
 )
 
 // Service is the block service.
-const Service wire.Service = "forkguard-blocks/2"
+const Service wire.Service = "forkguard-blocks/3"
 
 // The calls. Only nodes make StoreLocal, HaveLocal, HaveRemote, Rescue, Ping, Uploads, Freed, Refill and Store.
 const (

@@ -48,11 +48,13 @@ type Pool struct {
 
 	mu    sync.RWMutex
 	peers map[format.NodeID]*peer
+	zones map[format.FailureZone]*zoneWatch
 }
 
 type peer struct {
 	node                     format.Node
 	links                    [2]link
+	zone                     *zoneWatch
 	heard, failed, overtaken moment
 }
 
@@ -88,7 +90,7 @@ type dial struct {
 
 // NewPool returns a pool that calls in the name of e.
 func NewPool(e *wire.Endpoint) *Pool {
-	p := &Pool{endpoint: e, idle: idleLimit, peers: map[format.NodeID]*peer{}}
+	p := &Pool{endpoint: e, idle: idleLimit, peers: map[format.NodeID]*peer{}, zones: map[format.FailureZone]*zoneWatch{}}
 	p.ctx, p.close = context.WithCancel(context.Background())
 	return p
 }
@@ -106,13 +108,16 @@ func (p *Pool) peer(n *format.Node) *peer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.peers[n.ID].is(n) {
-		p.peers[n.ID] = &peer{node: *n}
+		if p.zones[n.FailureZone] == nil {
+			p.zones[n.FailureZone] = new(zoneWatch)
+		}
+		p.peers[n.ID] = &peer{node: *n, zone: p.zones[n.FailureZone]}
 	}
 	return p.peers[n.ID]
 }
 
 func (p *peer) is(n *format.Node) bool {
-	return p != nil && p.node.Addr == n.Addr && p.node.Key == n.Key
+	return p != nil && p.node.Addr == n.Addr && p.node.Key == n.Key && p.node.FailureZone == n.FailureZone
 }
 
 // Down reports whether the last call to n, not long ago, went unanswered.
@@ -145,12 +150,12 @@ func (p *Pool) Call(ctx context.Context, n *format.Node, kind wire.Kind, size in
 	refusal, refused := errors.AsType[wire.Refusal](err)
 	switch {
 	case err == nil || refused:
-		peer.heard.mark()
+		peer.noteHeard()
 		l.heard.mark()
 	case ctx.Err() == nil:
-		peer.failed.mark()
+		peer.noteMissed(&peer.failed)
 	case context.Cause(ctx) == context.DeadlineExceeded && l.heard.Load() < began:
-		peer.failed.mark()
+		peer.noteMissed(&peer.failed)
 		if caller != nil {
 			caller.Close() // frees what is queued; the peer may be gone without a word
 		}

@@ -53,13 +53,6 @@ func Prefer(nodes []*format.Node, shun func(*format.Node) bool) []*format.Node {
 	return append(first, last...)
 }
 
-// lagging reports whether n is down, or has yet to answer a call that it was
-// overtaken on.
-func (p *Pool) lagging(n *format.Node) bool {
-	peer := p.peer(n)
-	return peer.isUnanswered(&peer.failed) || peer.isUnanswered(&peer.overtaken)
-}
-
 // hedgedCall asks nodes one after another until one succeeds, moving on when a node
 // fails or takes unusually long. Calls that lose are left to finish, because a
 // late answer clears a node's name.
@@ -69,6 +62,7 @@ type hedgedCall[T any] struct {
 	rtt      *stopwatch
 	minDelay time.Duration // patience
 	grace    time.Duration // for which all nodes must go on denying
+	isLong   bool          // a call may well take longer than a user would wait for a dead node: see watchForSilence
 	ask      func(*format.Node) (T, error)
 	except   *format.NodeID // if set, a node that is not asked
 
@@ -150,15 +144,26 @@ func (r *hedgedCall[T]) round(ctx context.Context, nodes []*format.Node) (last o
 	patience := r.rtt.patience(r.minDelay)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
+	watching, stopWatching := context.WithCancel(context.Background())
+	defer stopWatching()
+	overtake := func(n *format.Node) {
+		peer := r.client.pool.peer(n)
+		peer.noteMissed(&peer.overtaken)
+		nodes = Prefer(nodes, r.client.pool.lagging)
+	}
 	for ctx.Err() == nil {
 		for len(nodes) > 0 && slices.Contains(r.running, nodes[0].ID) {
 			nodes = nodes[1:]
 		}
 		var asked *format.Node
+		var silent <-chan struct{}
 		if len(nodes) > 0 && len(r.running) < maxRunning {
 			asked, nodes = nodes[0], nodes[1:]
 			r.start(asked)
 			timer.Reset(patience)
+			if r.isLong && len(nodes) > 0 {
+				silent = r.client.pool.watchForSilence(watching, asked, nodes[0])
+			}
 		} else if len(r.running) > 0 {
 			timer.Reset(patience + 250*time.Millisecond)
 		} else {
@@ -172,11 +177,13 @@ func (r *hedgedCall[T]) round(ctx context.Context, nodes []*format.Node) (last o
 			if last.denies() {
 				denied = append(denied, last.node)
 			}
+		case <-silent:
+			overtake(asked)
 		case <-timer.C:
 			if asked == nil { // only silent nodes are left, and the others may have news by now
 				return last, denied
 			}
-			r.client.pool.peer(asked).overtaken.mark()
+			overtake(asked)
 			patience *= 2 // if all are slow, more calls only make it worse
 		case <-ctx.Done():
 		}

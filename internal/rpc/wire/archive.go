@@ -60,6 +60,7 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.Bool(&s.Refilled)
 	codec.Each(c, &s.MadeUpFor, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Option(c, &s.Blocks)
+	s.Blocks.codeZones(c)
 }
 
 // Who is what a new device needs before its first operation.

@@ -73,10 +73,11 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 		}
 	}
 	// Nodes that were retired since the backup may be gone, with their keys. The others take their blocks too.
-	remaining := withRetirements(nodes, seeding.Known)
+	then := blockrpc.NewPlacement(nodes)
+	remaining := blockrpc.NewPlacement(withRetirements(nodes, seeding.Known))
 	// A node cannot be sure that it knows of them, since its list may be an old copy.
-	takesAll := !j.OwnShare && len(blockrpc.Rank(format.Hash{}, nodes)) > blockrpc.Replicas
-	owns := func(h format.Hash) bool { return takesAll || isOwner(h, nodes, self) || isOwner(h, remaining, self) }
+	takesAll := !j.OwnShare && len(then.Rank(format.Hash{})) > blockrpc.Replicas
+	owns := func(h format.Hash) bool { return takesAll || isOwner(h, then, self) || isOwner(h, remaining, self) }
 	if takesAll {
 		if err := checkRoomForAll(source, data); err != nil {
 			return s, err
@@ -116,9 +117,9 @@ func checkRoomForAll(source *pack.Store, data string) error {
 		"add --own-share if at most two of the backup's nodes will not be restored, or if another takes all blocks", data)
 }
 
-func isOwner(h format.Hash, nodes []format.Node, self int) bool {
-	ranked := blockrpc.Rank(h, nodes)
-	return slices.Contains(ranked[:min(len(ranked), blockrpc.Replicas)], &nodes[self])
+func isOwner(h format.Hash, placement *blockrpc.Placement, self int) bool {
+	ranked := placement.Rank(h)
+	return slices.ContainsFunc(ranked[:min(len(ranked), blockrpc.Replicas)], func(n *format.Node) bool { return int(n.ID) == self })
 }
 
 // withRetirements returns nodes, with those marked as draining that a later list has as draining or removed.

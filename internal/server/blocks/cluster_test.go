@@ -24,10 +24,12 @@ type cluster struct {
 	ctx         context.Context
 	nodes       []*testNode
 	members     atomic.Pointer[[]format.Node]
+	placement   atomic.Pointer[blockrpc.Placement]
 	timing      timing
 	s3          *S3Config
 	voters      func() []format.NodeID
 	indexMemory int
+	zones       int // if not 0, node N is in failure zone N mod zones
 	newDisk     func() (vfs.FS, string)
 }
 
@@ -87,6 +89,7 @@ func (c *cluster) add() *testNode {
 	key := newKey()
 	n := &testNode{endpoint: wire.NewEndpoint(key, nil)}
 	n.Node = format.Node{ID: format.NodeID(len(c.nodes)), Key: key.Public(), Addr: l.Addr().String()}
+	n.FailureZone = c.zoneOf(n)
 	n.fs, n.dir = c.newDisk()
 	c.nodes = append(c.nodes, n)
 	go n.endpoint.Serve(c.ctx, pausable{l, n}, Services, func(conn *wire.Conn) {
@@ -113,6 +116,7 @@ func (c *cluster) announce() {
 		members = append(members, n.Node)
 	}
 	c.members.Store(&members)
+	c.placement.Store(blockrpc.NewPlacement(members))
 	for _, n := range c.nodes {
 		n.SetMembers(members)
 	}
@@ -154,10 +158,9 @@ func (c *cluster) holders(h format.Hash) (ids []format.NodeID) {
 func (c *cluster) placed(names []format.Hash) bool {
 	for _, h := range names {
 		var want []format.NodeID
-		for _, n := range blockrpc.Rank(h, *c.members.Load()) {
-			if n.State == format.NodeActive && c.nodes[n.ID].serving.Load() != nil && len(want) < 3 {
-				want = append(want, n.ID)
-			}
+		isAway := func(n *format.Node) bool { return n.State != format.NodeActive || c.nodes[n.ID].serving.Load() == nil }
+		for _, n := range blockrpc.Owners(slices.DeleteFunc(c.placement.Load().Rank(h), isAway)) {
+			want = append(want, n.ID)
 		}
 		if slices.Sort(want); !slices.Equal(want, c.holders(h)) {
 			return false

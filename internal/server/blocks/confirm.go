@@ -99,6 +99,7 @@ func (s *Store) settleUnconfirmed() {
 
 // A confirmation is one node's answer about some carried blocks.
 type confirmation struct {
+	node     *format.Node
 	onDisk   []*carried
 	uploaded []*carried // to the object store, since their entries were committed
 }
@@ -107,13 +108,13 @@ type confirmation struct {
 // waits for no node whose answer could not matter.
 func (s *Store) askOwners(ctx context.Context, blocks []*carried) []*carried {
 	v := s.members.Load()
-	lacking := make(map[*carried]int, len(blocks)) // how many more copies each needs
+	lacking := make(map[*carried]spread, len(blocks)) // with the copies that are confirmed so far
 	shares := map[*format.Node][]*carried{}
 	for _, b := range blocks {
-		lacking[b] = v.need()
+		lacking[b] = spread{}
 		others := slices.DeleteFunc(v.ranked(b.Hash), s.isSelf)
 		others = slices.DeleteFunc(others, s.pool.Down)
-		for _, n := range top(blockrpc.Prefer(others, s.saidFull)) {
+		for _, n := range s.likelyHolders(others) {
 			shares[n] = append(shares[n], b)
 		}
 	}
@@ -128,8 +129,9 @@ func (s *Store) askOwners(ctx context.Context, blocks []*carried) []*carried {
 		case <-ctx.Done():
 		}
 		for _, b := range answer.onDisk {
-			lacking[b]--
-			if lacking[b] <= 0 {
+			if copies, lacks := lacking[b]; lacks && !v.isDurable(copies.with(answer.node)) {
+				lacking[b] = copies.with(answer.node)
+			} else {
 				delete(lacking, b)
 			}
 		}
@@ -140,8 +142,18 @@ func (s *Store) askOwners(ctx context.Context, blocks []*carried) []*carried {
 	return slices.Collect(maps.Keys(lacking))
 }
 
+// likelyHolders picks the nodes that Keep would have write a block, and full ones if those are too few.
+func (s *Store) likelyHolders(ranked []*format.Node) []*format.Node {
+	holders := blockrpc.Owners(slices.DeleteFunc(slices.Clone(ranked), s.saidFull))
+	for len(holders) < min(blockrpc.Replicas, len(ranked)) {
+		holders = append(holders, ranked[blockrpc.NextHome(ranked, holders)])
+	}
+	return holders
+}
+
 // confirmAt asks one node. A call that fails confirms nothing.
 func (s *Store) confirmAt(n *format.Node, share []*carried) (c confirmation) {
+	c.node = n
 	for batch := range slices.Chunk(share, blockrpc.MaxBatch) {
 		names := make(blockrpc.Names, len(batch))
 		for i, b := range batch {

@@ -23,9 +23,10 @@ import (
 type Health uint8
 
 const (
-	Lost  Health = iota // no node that answers can give it
-	Short               // it can be read, but the active nodes have too few copies
-	Whole               // the active nodes have all its copies, or can read it from the object store
+	Lost      Health = iota // no node that answers can give it
+	InOneZone               // it is Short, and would be Lost without one of the cluster's failure zones
+	Short                   // it can be read, but the active nodes have too few copies, or have them all in one failure zone
+	Whole                   // the active nodes have all its copies, or can read it from the object store
 )
 
 // ErrNoCopy means that a block is Lost. Unlike ErrNotFound, it says nothing of the nodes that are silent.
@@ -52,7 +53,7 @@ func (s *Store) NewCounter(ctx context.Context) (*Counter, error) {
 	if c.members.active == 0 {
 		return nil, errors.New("no active node is known")
 	}
-	nodes := blockrpc.Rank(format.Hash{}, c.members.nodes)
+	nodes := c.members.placement.Rank(format.Hash{})
 	stores := make([]format.Hash, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {
@@ -105,6 +106,9 @@ func (c *Counter) Absent() []format.NodeID {
 	return slices.Sorted(maps.Keys(c.absent))
 }
 
+// Members returns the list of nodes that it counts by.
+func (c *Counter) Members() []format.Node { return c.members.nodes }
+
 // Leaving returns the nodes whose copies do not make a block whole.
 func (c *Counter) Leaving() (leaving []format.NodeID) {
 	for _, n := range c.members.nodes {
@@ -117,10 +121,10 @@ func (c *Counter) Leaving() (leaving []format.NodeID) {
 
 // A countedBlock is one block during Count.
 type countedBlock struct {
-	hash    format.Hash
-	health  Health
-	copies  int // on active nodes
-	unasked []*format.Node
+	hash            format.Hash
+	health          Health
+	copies, staying spread // all, and those on active nodes
+	unasked         []*format.Node
 }
 
 // Count says how each of some blocks is kept. It draws on the budget for work in the background.
@@ -134,7 +138,7 @@ func (c *Counter) Count(ctx context.Context, hs []format.Hash) (health []Health,
 			if _, listed := slices.BinarySearch(c.listed, wire.Shorten(h)); listed {
 				blocks[i].health = Whole
 			} else {
-				blocks[i] = countedBlock{hash: h, unasked: blockrpc.Rank(h, c.members.nodes)}
+				blocks[i] = countedBlock{hash: h, unasked: c.members.placement.Rank(h)}
 			}
 		}
 		c.askDisks(ctx, blocks, blockrpc.Replicas)
@@ -184,11 +188,16 @@ func (c *Counter) askDisks(ctx context.Context, blocks []countedBlock, few int) 
 }
 
 func (c *Counter) addCopy(b *countedBlock, n *format.Node) {
+	b.copies = b.copies.with(n)
 	if n.State == format.NodeActive {
-		b.copies++
+		b.staying = b.staying.with(n)
 	}
-	b.health = Short
-	if b.copies >= min(blockrpc.Replicas, c.members.active) {
+	switch {
+	case c.members.isInOneZone(b.copies):
+		b.health = InOneZone
+	case b.staying.nodes < min(blockrpc.Replicas, c.members.active) || c.members.isInOneZone(b.staying):
+		b.health = Short
+	default:
 		b.health = Whole
 	}
 }

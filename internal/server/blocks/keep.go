@@ -143,19 +143,19 @@ func (s *Store) writeKept(entry uint64, mine []pack.Block) {
 }
 
 // belongs reports whether this node is an owner, or stands in for one that is down or full.
-func (s *Store) belongs(homes []*format.Node) bool {
-	ahead := 0
-	for _, n := range homes {
-		if s.isSelf(n) {
+func (s *Store) belongs(ranked []*format.Node) bool {
+	isUnable := func(n *format.Node) bool { return s.pool.Down(n) || s.saidFull(n) }
+	for {
+		owners := blockrpc.Owners(ranked)
+		if slices.ContainsFunc(owners, s.isSelf) {
 			return true
 		}
-		if !s.pool.Down(n) && !s.saidFull(n) {
-			if ahead++; ahead == blockrpc.Replicas {
-				break
-			}
+		unable := slices.IndexFunc(owners, isUnable)
+		if unable < 0 {
+			return false
 		}
+		ranked = without(ranked, owners[unable])
 	}
-	return false
 }
 
 // Backlogged reports whether so much waits for the disk that Keep must not be called

@@ -17,6 +17,10 @@ import (
 // a block missing is always safe: it is then uploaded again.
 const copyCountTimeout = 3 * time.Second
 
+// lostZonePatience is how long a block that has a copy waits for word of a second from a single
+// failure zone. That zone may be lost, and making another copy is as good.
+const lostZonePatience = 200 * time.Millisecond
+
 // Missing returns those of hs that lack enough durable copies. The others are
 // from then on as safe from Sweep as if they had just been put.
 func (s *Store) Missing(ctx context.Context, hs []format.Hash) ([]format.Hash, error) {
@@ -134,7 +138,7 @@ func (s *Store) held(ctx context.Context, names blockrpc.Names) ([]bool, error) 
 	rescue, cancel := context.WithTimeout(ctx, copyCountTimeout)
 	defer cancel()
 	for i, found := range copies {
-		held[i] = found.suffice(v.need()) || found.all > 0 && s.replicate(rescue, names[i].Hash) == nil
+		held[i] = v.isDurable(found) || found.nodes > 0 && s.replicate(rescue, names[i].Hash) == nil
 	}
 	return held, errors.Join(ctx.Err(), s.ctx.Err())
 }
@@ -184,41 +188,38 @@ func (s *Store) replicate(ctx context.Context, h format.Hash) error {
 	return s.put(ctx, []pack.Block{{Hash: h, Data: data, Used: time.Now()}}, nil)
 }
 
-// foundCopies are those of one block.
-type foundCopies struct{ all, staying int }
-
-// suffice requires a copy on an active node, since draining ones may be removed on a count that is older than the update.
-func (c foundCopies) suffice(need int) bool { return c.all >= need && c.staying > 0 }
-
 // copySearch is the state of the search for one block's copies.
 type copySearch struct {
 	name    blockrpc.Name
 	unasked []*format.Node
-	copies  foundCopies
-	awaited int
+	copies  spread
+	awaited []*format.Node
 	started bool
 }
 
 // countCopies counts each block's copies, up to the number needed: at its owners,
 // and if that is not enough then everywhere. It waits for no node whose answer
 // could not matter.
-func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.Names) ([]foundCopies, error) {
+func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.Names) ([]spread, error) {
 	type reply struct {
 		node  *format.Node
 		about []*copySearch
 		held  []bool // nil if the call failed
 	}
-	tallies, need := make([]copySearch, len(names)), v.need()
+	tallies := make([]copySearch, len(names))
 	for i, name := range names {
-		tallies[i] = copySearch{name: name, unasked: blockrpc.Prefer(blockrpc.Rank(name.Hash, v.nodes), s.pool.Down)}
+		tallies[i] = copySearch{name: name, unasked: blockrpc.Prefer(v.placement.Rank(name.Hash), s.pool.Down)}
 	}
 	replies, over := make(chan reply), make(chan struct{})
 	defer close(over)
 	limit := time.NewTimer(copyCountTimeout)
 	defer limit.Stop()
+	patience := time.NewTimer(lostZonePatience)
+	defer patience.Stop()
+	waitsForOneZone := true
 	for open := true; open; {
 		var questions map[*format.Node][]*copySearch
-		if questions, open = plan(tallies, need, s.pool.Down); !open {
+		if questions, open = s.plan(v, tallies, waitsForOneZone); !open {
 			break
 		}
 		for node, about := range questions {
@@ -237,22 +238,20 @@ func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.N
 		select {
 		case r := <-replies:
 			for i, t := range r.about {
-				t.awaited--
-				if r.held == nil || !r.held[i] {
-					continue
-				}
-				t.copies.all++
-				if r.node.State == format.NodeActive {
-					t.copies.staying++
+				t.awaited = without(t.awaited, r.node)
+				if r.held != nil && r.held[i] {
+					t.copies = t.copies.with(r.node)
 				}
 			}
+		case <-patience.C:
+			waitsForOneZone = false
 		case <-limit.C:
 			open = false
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	copies := make([]foundCopies, len(names))
+	copies := make([]spread, len(names))
 	for i := range tallies {
 		copies[i] = tallies[i].copies
 	}
@@ -260,25 +259,29 @@ func (s *Store) countCopies(ctx context.Context, v *membership, names blockrpc.N
 }
 
 // plan decides whom to ask next, and whether any block's count is still open.
-func plan(tallies []copySearch, need int, down func(*format.Node) bool) (questions map[*format.Node][]*copySearch, open bool) {
+func (s *Store) plan(v *membership, tallies []copySearch, waitsForOneZone bool) (questions map[*format.Node][]*copySearch, open bool) {
 	questions = map[*format.Node][]*copySearch{}
 	for i := range tallies {
 		t := &tallies[i]
-		if t.copies.suffice(need) {
+		if v.isDurable(t.copies) {
 			continue
 		}
 		var next []*format.Node
 		if !t.started {
-			next, t.started = top(t.unasked), true
+			t.started = true
+			next = t.unasked[:min(len(t.unasked), blockrpc.Replicas)]
 			t.unasked = t.unasked[len(next):]
-		} else if t.awaited < need {
-			next, t.unasked = slices.DeleteFunc(t.unasked, down), nil
+		} else if !v.outlastsOneLoss(spread{}.withAll(t.awaited)) {
+			next = slices.DeleteFunc(t.unasked, s.pool.Down)
+			t.unasked = nil
 		}
 		for _, n := range next {
 			questions[n] = append(questions[n], t)
 		}
-		t.awaited += len(next)
-		open = open || t.awaited > 0 && t.copies.all+t.awaited >= need
+		t.awaited = append(t.awaited, next...)
+		mayBeDurable := len(t.unasked) > 0 || v.outlastsOneLoss(t.copies.withAll(t.awaited))
+		isWorthWaiting := waitsForOneZone || len(t.unasked) > 0 || !v.isInOneZone(spread{}.withAll(t.awaited))
+		open = open || len(t.awaited) > 0 && mayBeDurable && isWorthWaiting
 	}
 	return questions, open
 }

@@ -195,7 +195,7 @@ func (s *Store) consult(batch []*outgoing) {
 			continue
 		}
 		better := true
-		for _, n := range top(slices.DeleteFunc(v.ranked(b.Hash), s.pool.Down)) {
+		for _, n := range blockrpc.Owners(slices.DeleteFunc(v.ranked(b.Hash), s.pool.Down)) {
 			if better = better && !s.isSelf(n); !s.isSelf(n) {
 				questions[n] = append(questions[n], question{b, better})
 				b.leave = b.leave || better && s.fresh(b)

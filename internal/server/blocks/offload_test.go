@@ -53,7 +53,7 @@ func (c *cluster) wantStored(via *testNode, blocks [][]byte) {
 }
 
 func (c *cluster) owners(h format.Hash) (owners []*testNode) {
-	for _, n := range top(blockrpc.Rank(h, *c.members.Load())) {
+	for _, n := range blockrpc.Owners(c.placement.Load().Rank(h)) {
 		owners = append(owners, c.nodes[n.ID])
 	}
 	return owners

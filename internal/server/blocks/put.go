@@ -1,8 +1,10 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -15,7 +17,7 @@ import (
 // silent owner costs nothing, as the other two are enough.
 const spareAfter = 500 * time.Millisecond
 
-// Put returns once every block is on two disks, or on the only one. The third
+// Put returns once every block is durable: see isDurable. The third
 // copies follow. With S3, it returns once they are in the object store. It
 // fails with bulk.ErrFull or bulk.ErrBackend, or when ctx ends.
 func (s *Store) Put(ctx context.Context, blocks [][]byte) error {
@@ -54,21 +56,22 @@ func (s *Store) put(ctx context.Context, blocks []pack.Block, loan *bufpool.Buff
 
 // replication is one attempt to replicate a batch.
 type replication struct {
-	store        *Store
-	buffers      *bufpool.Buffers
-	need, active int
-	failure      error // the latest
-	blocks       []*replicatedBlock
-	short        int // blocks that still lack copies
-	pending      int // calls
-	receipts     chan putResult
-	over         chan struct{}
+	store    *Store
+	buffers  *bufpool.Buffers
+	members  *membership
+	failure  error // the latest
+	blocks   []*replicatedBlock
+	short    int // blocks that still lack copies
+	pending  int // calls
+	receipts chan putResult
+	over     chan struct{}
 }
 
 type replicatedBlock struct {
 	pack.Block
-	untried, failed []*format.Node
-	copies, full    int
+	untried, failed []*format.Node // a full node is in none of the lists
+	homes           []*format.Node // have it, or are being sent it
+	copies          spread
 }
 
 type putResult struct {
@@ -82,7 +85,7 @@ func (s *Store) replicateBatch(ctx context.Context, batch []pack.Block, loan *bu
 	if v.active == 0 {
 		return errors.New("no active node is known")
 	}
-	sp := &replication{store: s, buffers: loan, need: v.need(), active: v.active, short: len(batch), receipts: make(chan putResult), over: make(chan struct{})}
+	sp := &replication{store: s, buffers: loan, members: v, short: len(batch), receipts: make(chan putResult), over: make(chan struct{})}
 	defer close(sp.over)
 	for _, b := range batch {
 		sp.blocks = append(sp.blocks, &replicatedBlock{Block: b, untried: blockrpc.Prefer(v.ranked(b.Hash), s.pool.Down)})
@@ -92,8 +95,11 @@ func (s *Store) replicateBatch(ctx context.Context, batch []pack.Block, loan *bu
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for sp.short > 0 {
+		if sp.pending == 0 { // all that were up may have been in one zone
+			sp.send(sp.blocks, 1)
+		}
 		if sp.pending == 0 {
-			return sp.failure
+			return cmp.Or(sp.failure, errors.New("too few nodes have taken the blocks"))
 		}
 		select {
 		case r := <-sp.receipts:
@@ -119,9 +125,10 @@ func (s *Store) replicateBatch(ctx context.Context, batch []pack.Block, loan *bu
 func (sp *replication) send(blocks []*replicatedBlock, n int) {
 	shares := map[*format.Node][]*replicatedBlock{}
 	for _, b := range blocks {
-		for i := 0; i < n && b.copies < sp.need && len(b.untried) > 0; i++ {
-			shares[b.untried[0]] = append(shares[b.untried[0]], b)
-			b.untried = b.untried[1:]
+		for range n {
+			if home := sp.nextHome(b); home != nil {
+				shares[home] = append(shares[home], b)
+			}
 		}
 	}
 	for node, share := range shares {
@@ -131,7 +138,28 @@ func (sp *replication) send(blocks []*replicatedBlock, n int) {
 	}
 }
 
-// deliver outlives the spread when it makes a third copy.
+// nextHome picks a node for one more copy, if the block needs one. Nodes that are down come last.
+func (sp *replication) nextHome(b *replicatedBlock) *format.Node {
+	if sp.members.isDurable(b.copies) {
+		return nil
+	}
+	if b.copies.nodes > 0 && sp.members.isInOneZone(b.copies) {
+		b.untried = slices.DeleteFunc(b.untried, func(n *format.Node) bool { return n.FailureZone == b.copies.zone })
+	}
+	if len(b.untried) == 0 {
+		return nil
+	}
+	i := blockrpc.NextHome(b.untried, b.homes)
+	if sp.store.pool.Down(b.untried[i]) {
+		i = 0
+	}
+	home := b.untried[i]
+	b.untried = slices.Delete(b.untried, i, i+1)
+	b.homes = append(b.homes, home)
+	return home
+}
+
+// deliver outlives the replication when it makes a third copy.
 func (sp *replication) deliver(n *format.Node, share []*replicatedBlock) {
 	blocks := make([]pack.Block, len(share))
 	for i, b := range share {
@@ -152,17 +180,21 @@ func (sp *replication) deliver(n *format.Node, share []*replicatedBlock) {
 func (sp *replication) count(r putResult) bool {
 	sp.pending--
 	for _, b := range r.blocks {
-		switch {
-		case r.err == nil:
-			if b.copies++; b.copies == sp.need {
+		if sp.members.isDurable(b.copies) {
+			continue
+		}
+		if r.err == nil {
+			b.copies = b.copies.with(r.node)
+			if sp.members.isDurable(b.copies) {
 				sp.short--
 			}
-		case errors.Is(r.err, blockrpc.ErrFull):
-			if b.full++; sp.active-b.full < sp.need {
-				return false
-			}
-		default:
+			continue
+		}
+		b.homes = without(b.homes, r.node)
+		if !errors.Is(r.err, blockrpc.ErrFull) {
 			b.failed = append(b.failed, r.node)
+		} else if !sp.members.isDurable(spread{}.withAll(slices.Concat(b.homes, b.untried, b.failed))) {
+			return false
 		}
 	}
 	if r.err != nil {
@@ -170,6 +202,10 @@ func (sp *replication) count(r putResult) bool {
 		sp.send(r.blocks, 1)
 	}
 	return true
+}
+
+func without(nodes []*format.Node, n *format.Node) []*format.Node {
+	return slices.DeleteFunc(nodes, func(other *format.Node) bool { return other == n })
 }
 
 // holdAt puts blocks on one node's disk.

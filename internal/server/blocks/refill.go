@@ -148,7 +148,7 @@ func (s *Store) askOneForRefill(n *format.Node, request blockrpc.Refill) {
 }
 
 // isRefilling reports whether other nodes may hold blocks that this one owns and lacks.
-// It does without one silent node, unless its own disk was emptied: a block that had only
+// It does without one silent node, or those of one failure zone, unless its own disk was emptied: a block that had only
 // the two copies of a new one may then be left on the silent node alone.
 func (s *Store) isRefilling() bool {
 	r := &s.refilling
@@ -158,16 +158,20 @@ func (s *Store) isRefilling() bool {
 		return false
 	}
 	v := s.members.Load()
-	var awaited []format.Node
-	for _, n := range v.others {
-		if !r.answered[n.ID] {
-			awaited = append(awaited, n)
-		}
-	}
-	if r.request.Members != v.digest || len(r.answered) == 0 || len(awaited) > 1 {
+	if r.request.Members != v.digest || len(r.answered) == 0 {
 		return true
 	}
-	return len(awaited) == 1 && (r.emptied || !s.silent(&awaited[0]))
+	var awaited spread
+	for _, n := range v.others {
+		if r.answered[n.ID] {
+			continue
+		}
+		if r.emptied || !s.silent(&n) {
+			return true
+		}
+		awaited = awaited.with(&n)
+	}
+	return awaited.nodes > 1 && !v.isInOneZone(awaited)
 }
 
 // Refilled reports whether every other node has sent this one its share, with no silent one excused.

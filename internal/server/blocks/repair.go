@@ -80,7 +80,8 @@ func (s *Store) repair() bool {
 		return false
 	}
 	requests := s.refills.open(v)
-	unsettled, dropped := 0, s.counts.handedOff.Load()
+	unsettled, dropped := 0, s.counts.handedOffBytes.Load()
+	cutShort := false
 	skipped := s.disk.Skipped()
 	batch := make([]pack.Info, 0, repairBatch)
 	for info := range s.disk.All() {
@@ -92,6 +93,16 @@ func (s *Store) repair() bool {
 		}
 		unsettled += s.repairBlocks(v, batch, requests)
 		batch = batch[:0]
+		// When the placement changes, the others may be sending as much as this node hands over.
+		if s.counts.handedOffBytes.Load()-dropped > s.uncompactedLimit() {
+			cutShort = true
+			break
+		}
+	}
+	if cutShort {
+		s.compactHandedOff()
+		s.endRest()
+		return false
 	}
 	unsettled += s.repairBlocks(v, batch, requests)
 	if s.disk.Skipped() == skipped {
@@ -105,12 +116,19 @@ func (s *Store) repair() bool {
 	}
 	s.counts.unsettled.Store(int64(unsettled))
 	s.counts.rounds.Add(1)
-	if s.counts.handedOff.Load() != dropped {
-		if err := s.disk.Compact(s.ctx, s.pace); err != nil && s.ctx.Err() == nil {
-			s.Logger.Warn("could not free the space of blocks that were handed over", "error", err)
-		}
+	if s.counts.handedOffBytes.Load() != dropped {
+		s.compactHandedOff()
 	}
 	return unsettled == 0
+}
+
+// uncompactedLimit is how many bytes a round may hand over before it frees their space, and begins again.
+func (s *Store) uncompactedLimit() int64 { return int64(s.space().free / 4) }
+
+func (s *Store) compactHandedOff() {
+	if err := s.disk.Compact(s.ctx, s.pace); err != nil && s.ctx.Err() == nil {
+		s.Logger.Warn("could not free the space of blocks that were handed over", "error", err)
+	}
 }
 
 // repairBlock is a local block under repair.
@@ -123,6 +141,7 @@ type repairBlock struct {
 	sent    bool // to some owner in this round, which therefore has a good copy
 
 	untried   []*format.Node // the nodes that may take it and have not been asked, best first
+	homes     []*format.Node // have been asked, and have not refused it
 	vacancies int            // how many of those to ask next: the owners, and then one for each node that refuses it
 }
 
@@ -156,9 +175,9 @@ func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRe
 	inDoubt := s.MembersInDoubt != nil && s.MembersInDoubt()
 	stocks := make([]repairBlock, len(batch))
 	for i, info := range batch {
-		// A node defers only to those ranked above it, so two never defer to each other.
+		// Whomever each node takes for dead, those that Owners picks from all the holders defer to nobody.
 		homes := slices.DeleteFunc(v.ranked(info.Hash), passedOver)
-		owners := top(homes)
+		owners := blockrpc.Owners(homes)
 		stocks[i] = repairBlock{Info: info, surplus: !slices.ContainsFunc(owners, s.isSelf), untried: homes, vacancies: len(owners)}
 		stocks[i].doubted = inDoubt || len(owners) < min(blockrpc.Replicas, v.active)
 	}
@@ -175,6 +194,7 @@ func (s *Store) repairBlocks(v *membership, batch []pack.Info, requests refillRe
 		// A use since the listing has yet to be passed on, so Drop refuses.
 		case b.waiting == 0 && !b.doubted && s.members.Load() == v && s.disk.Drop(b.Hash, b.Used):
 			s.counts.handedOff.Add(1)
+			s.counts.handedOffBytes.Add(int64(b.Size))
 		default:
 			unsettled++
 		}
@@ -188,11 +208,14 @@ func (s *Store) nextShares(stocks []repairBlock) map[*format.Node][]*repairBlock
 	for i := range stocks {
 		b := &stocks[i]
 		for ; b.vacancies > 0 && len(b.untried) > 0; b.vacancies-- {
-			if n := b.untried[0]; !s.isSelf(n) {
+			next := blockrpc.NextHome(b.untried, b.homes)
+			n := b.untried[next]
+			if !s.isSelf(n) {
 				shares[n] = append(shares[n], b)
 				b.waiting++
 			}
-			b.untried = b.untried[1:]
+			b.untried = slices.Delete(b.untried, next, next+1)
+			b.homes = append(b.homes, n)
 		}
 	}
 	return shares
@@ -227,7 +250,7 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 	for batch := range blockrpc.Batches(unsent, func(b *repairBlock) int { return b.Size }) {
 		sent, err := s.copyTo(n, batch)
 		if err != nil {
-			noteRefused(unsent)
+			noteRefused(n, unsent)
 			return false
 		}
 		unsent = unsent[len(batch):]
@@ -237,10 +260,11 @@ func (s *Store) supply(v *membership, n *format.Node, share []*repairBlock) bool
 }
 
 // noteRefused has the next node stand in for one that lacks blocks and cannot take them, as when it is full.
-func noteRefused(unsent []*repairBlock) {
+func noteRefused(n *format.Node, unsent []*repairBlock) {
 	for _, b := range unsent {
 		if !b.claimed {
 			b.vacancies++
+			b.homes = without(b.homes, n)
 		}
 	}
 }

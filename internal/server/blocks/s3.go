@@ -143,7 +143,7 @@ func (s *Store) putObject(ctx context.Context, h format.Hash, block []byte, entr
 // claimRemote says which blocks are in the object store, once it has uploaded
 // those that the nodes were found to have copies of. So each use leaves a mark
 // there, and the owners need not agree on when a copy was last asked for.
-func (s *Store) claimRemote(ctx context.Context, names blockrpc.Names, copies []foundCopies) ([]bool, error) {
+func (s *Store) claimRemote(ctx context.Context, names blockrpc.Names, copies []spread) ([]bool, error) {
 	if err := s.recordFirst(ctx); err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func (s *Store) claimRemote(ctx context.Context, names blockrpc.Names, copies []
 				return err
 			}
 			noteProgress(ctx)
-			if held[i] || copies[i].all == 0 {
+			if held[i] || copies[i].nodes == 0 {
 				return nil
 			}
 			err = s.replicate(ctx, name.Hash)

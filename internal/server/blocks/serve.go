@@ -221,11 +221,33 @@ func (s *Store) upload(blocks []pack.Block, size int64, loan *bufpool.Buffers) e
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
+	if s.remote == nil && s.members.Load().zoned {
+		// This node's zone may be cut off from the others. The client need not wait until the log notices that.
+		began := time.Now()
+		defer time.AfterFunc(s.timing.ping*6/5, func() {
+			if !s.heardOtherZonesSince(began) {
+				cancel()
+			}
+		}).Stop()
+	}
 	err := s.put(ctx, blocks, loan)
+	if errors.Is(err, context.Canceled) {
+		return blockrpc.ErrBusy
+	}
 	if s.remote != nil && errors.Is(err, context.DeadlineExceeded) {
 		return blockrpc.ErrBackend // it answers some requests, but not these
 	}
 	return err
+}
+
+func (s *Store) heardOtherZonesSince(t time.Time) bool {
+	var heard spread
+	for _, n := range s.Members() {
+		if s.isSelf(&n) || s.pool.HeardSince(&n, t) {
+			heard = heard.with(&n)
+		}
+	}
+	return heard.manyZones
 }
 
 // hold puts blocks on this node's disk.
@@ -243,7 +265,7 @@ func (s *Store) hold(blocks []pack.Block) error {
 		blocks[i].Cold = len(b.Data) > pack.Small && slices.IndexFunc(v.ranked(b.Hash), s.isSelf) != 0
 	}
 	err := s.disk.Put(blocks)
-	stray := func(b pack.Block) bool { return !slices.ContainsFunc(top(v.ranked(b.Hash)), s.isSelf) }
+	stray := func(b pack.Block) bool { return !slices.ContainsFunc(blockrpc.Owners(v.ranked(b.Hash)), s.isSelf) }
 	if s.remote != nil || s.members.Load() != v || slices.ContainsFunc(blocks, stray) {
 		s.wantRepair()
 	}

@@ -57,14 +57,14 @@ func (s *Store) Full() bool {
 		return false
 	}
 	spaces := s.spaces(v, mine)
-	takers := 0
+	var takers spread
 	for _, n := range v.nodes {
 		if known, alive := spaces[n.ID]; alive && !known.full && n.State == format.NodeActive {
-			takers++
+			takers = takers.with(&n)
 		}
 	}
 	log := s.logSpace(spaces)
-	if takers >= v.need() && !log.full {
+	if v.isDurable(takers) && !log.full {
 		s.reserve.Store(nil)
 		return false
 	}

@@ -27,7 +27,7 @@ type Stats struct {
 }
 
 type counts struct {
-	rounds, unsettled, copied, handedOff, scrubbed, damagedObjects, swept atomic.Int64
+	rounds, unsettled, copied, handedOff, handedOffBytes, scrubbed, damagedObjects, swept atomic.Int64
 }
 
 // Stats returns the store's figures.

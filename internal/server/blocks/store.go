@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +19,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -119,26 +117,6 @@ type Store struct {
 	running sync.WaitGroup
 }
 
-// membership is one version of the list of nodes.
-type membership struct {
-	nodes, others []format.Node
-	digest        format.Hash
-	active        int
-	leaving       bool // this node is draining or removed
-}
-
-// need is the number of copies that make a block durable.
-func (v *membership) need() int { return max(1, min(blockrpc.Durable, v.active)) }
-
-// ranked returns the nodes that may take the block h, best first.
-func (v *membership) ranked(h format.Hash) []*format.Node {
-	return blockrpc.Rank(h, v.nodes)[:v.active]
-}
-
-func top(nodes []*format.Node) []*format.Node { return nodes[:min(len(nodes), blockrpc.Replicas)] }
-
-func (s *Store) isSelf(n *format.Node) bool { return n.ID == s.Self }
-
 // Open opens or creates the store in c.Dir. Calls that need other nodes wait
 // for the first SetMembers.
 func Open(c Config) (*Store, error) { return open(c, vfs.Default, usualTiming) }
@@ -179,9 +157,10 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 		MaximumWeight: uint64(heap.Buffer(cacheBytes, 1<<20)),
 		Weigher:       func(_ format.Hash, b []byte) uint32 { return uint32(len(b)) + 160 },
 	})
-	s.members.Store(&membership{})
+	s.members.Store(newMembership(nil, c.Self))
 	s.generation.Store(rand.Uint64())
-	s.fetcher = blockrpc.NewClient(c.Endpoint, func() []format.Node { return s.members.Load().others })
+	s.fetcher = blockrpc.NewClient(c.Endpoint, s.Members)
+	s.fetcher.Self = &s.Self
 	s.fetcher.OnBad = func(id format.NodeID, h format.Hash) {
 		s.Logger.Warn("a node sent a bad block", "node", id, "block", h)
 	}
@@ -198,40 +177,6 @@ func open(c Config, fs vfs.FS, t timing) (*Store, error) {
 	s.running.Go(s.repairLoop)
 	s.running.Go(s.scrubLoop)
 	return s, nil
-}
-
-// SetMembers tells the store who the nodes are. It waits for no other node.
-func (s *Store) SetMembers(nodes []format.Node) {
-	v := &membership{nodes: slices.Clone(nodes)}
-	v.digest = ownersDigest(nodes)
-	for _, n := range nodes {
-		if n.State == format.NodeActive {
-			v.active++
-		}
-		if n.ID == s.Self {
-			v.leaving = n.State != format.NodeActive
-		} else if n.State != format.NodeRemoved {
-			v.others = append(v.others, n)
-		}
-	}
-	if old := s.members.Load(); !slices.Equal(old.nodes, v.nodes) {
-		if old.leaving && !v.leaving {
-			s.refillAfterDraining()
-		}
-		s.members.Store(v)
-		s.watcher.upsets.Add(1)
-		s.wantRepair()
-	}
-}
-
-// ownersDigest is the same for two lists that give each block the same owners. It leaves
-// out the addresses, about which nodes can differ for good after a restore.
-func ownersDigest(nodes []format.Node) format.Hash {
-	nodes = slices.Clone(nodes)
-	for i := range nodes {
-		nodes[i].Addr = ""
-	}
-	return format.BlockHash(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &nodes, len(nodes)) })))
 }
 
 // Close stops all work and makes what was kept durable.

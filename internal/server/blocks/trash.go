@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
 
@@ -67,7 +68,7 @@ func (s *Store) putBack(b pack.Block) error {
 	if err == nil || s.ctx.Err() != nil {
 		return err
 	}
-	for _, n := range top(slices.DeleteFunc(s.members.Load().ranked(b.Hash), s.pool.Down)) {
+	for _, n := range blockrpc.Owners(slices.DeleteFunc(s.members.Load().ranked(b.Hash), s.pool.Down)) {
 		if !s.isSelf(n) {
 			err = errors.Join(err, s.holdAt(n, []pack.Block{b}))
 		}

@@ -48,7 +48,7 @@ func TestABlockThatIsUsedWhileAFullBucketIsSweptIsKept(t *testing.T) {
 }
 
 func (c *cluster) sweeperOf(h format.Hash) *testNode {
-	return c.nodes[blockrpc.Rank(format.Hash{h[0]}, *c.members.Load())[0].ID]
+	return c.nodes[c.placement.Load().Rank(format.Hash{h[0]})[0].ID]
 }
 
 // strandInTrash has a sweep of a full bucket delete a block that is then used, and returns the node that swept it.

@@ -98,6 +98,16 @@ func (s *Store) dead(n *format.Node) bool {
 	return h != nil && h.dead
 }
 
+// Silent returns the other nodes that have not answered their last ping.
+func (s *Store) Silent() (ids []format.NodeID) {
+	for _, n := range s.members.Load().others {
+		if s.silent(&n) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 func (s *Store) silent(n *format.Node) bool {
 	s.watcher.mu.Lock()
 	defer s.watcher.mu.Unlock()

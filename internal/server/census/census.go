@@ -180,7 +180,7 @@ func (c *Census) Latest() *wire.BlockCount {
 	if c.latest == nil {
 		return nil
 	}
-	return c.latest.summary()
+	return c.summarize(c.latest)
 }
 
 // Answer serves wire.CallCount. The count covers all that was committed before the request that started it.
@@ -202,7 +202,7 @@ func (c *Census) Answer(ctx context.Context, request wire.CountRequest) (*wire.C
 		case isOver && last.err != nil:
 			return nil, last.err
 		case isOver:
-			return &wire.CountAnswer{Ticket: ticket, Count: last.result.summary(), LostVersions: last.result.lostVersions}, nil
+			return &wire.CountAnswer{Ticket: ticket, Count: c.summarize(last.result), LostVersions: last.result.lostVersions}, nil
 		}
 		select {
 		case <-answered:

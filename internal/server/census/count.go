@@ -29,11 +29,14 @@ type result struct {
 	wire.BlockCount
 	lostVersions []wire.ShortHash
 	ended        time.Time
+	members      []format.Node // that it went by
+	inOneZone    uint64
 }
 
-func (r *result) summary() *wire.BlockCount {
+func (c *Census) summarize(r *result) *wire.BlockCount {
 	summary := r.BlockCount
 	summary.Age = uint32(time.Since(r.ended) / time.Second)
+	summary.Zones = c.judgeZones(r)
 	return &summary
 }
 
@@ -69,6 +72,7 @@ type tally struct {
 	mu          sync.Mutex
 	batch       []format.Hash
 	short, lost blockSet
+	inOneZone   blockSet // a part of short
 	unread      blockSet // index blocks that could not be read, so that nothing below them was counted
 	damaged     blockSet // those of them that had only bad copies
 }
@@ -99,6 +103,8 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 		}
 	}
 	r.Absent = counter.Absent()
+	r.members = counter.Members()
+	r.inOneZone = t.inOneZone.size()
 	r.ended = time.Now()
 	return r, nil
 }
@@ -122,6 +128,9 @@ func (t *tally) add(ctx context.Context, hs []format.Hash, enough int) error {
 	defer t.mu.Unlock()
 	for i := range health {
 		switch health[i] {
+		case blocks.InOneZone:
+			t.inOneZone.add(full[i])
+			t.short.add(full[i])
 		case blocks.Short:
 			t.short.add(full[i])
 		case blocks.Lost:
@@ -156,6 +165,7 @@ func (t *tally) lookAgain(ctx context.Context) error {
 	if t.short.size() <= maxStragglers {
 		again = slices.AppendSeq(again, maps.Keys(t.short.known))
 		clear(t.short.known)
+		clear(t.inOneZone.known)
 	}
 	if len(again) == 0 {
 		return nil

@@ -40,6 +40,8 @@ type Config struct {
 	// Join lists the cluster's nodes, this one among them, if it was enrolled
 	// after the genesis, or must be told where the others are now. See membership.
 	Join []format.Node
+	// FailureZone, if set, is where the operator says that the node stands. See zoneTrouble.
+	FailureZone format.FailureZone
 	// S3, if set, keeps the blocks in an object store.
 	// serve.Config says when to set it.
 	S3     *blocks.S3Config
@@ -396,7 +398,7 @@ func (n *Node) Stats() Stats {
 	case r.catchingUp.Load():
 		status.Trouble = "it is catching up with the leader's ledger"
 	case status.Ready:
-		status.Trouble = cmp.Or(status.Trouble, history.trouble())
+		status.Trouble = cmp.Or(status.Trouble, history.trouble(), n.zoneTrouble())
 	}
 	return Stats{n.self, status, b.frontend.Stats(), n.blocks.Stats(), history, b.collector.Failing.Load()}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -35,4 +36,14 @@ func (n *Node) shutOutRemoved(before []format.Node) {
 			conn.Close()
 		}
 	}
+}
+
+// zoneTrouble tells of a node that is not where the policy has it. Votes and copies
+// go by the policy, on which all nodes and clients agree.
+func (n *Node) zoneTrouble() string {
+	members, set := *n.members.Load(), n.config.FailureZone
+	if set == "" || int(n.self) >= len(members) || members[n.self].FailureZone == set {
+		return ""
+	}
+	return fmt.Sprintf("its settings put it in zone %s, but the policy does not; if they are right, an administrator runs 'forkguard node zone %s=%d'", set, set, n.self)
 }

@@ -35,14 +35,24 @@ func (v *voterSet) Code(c *codec.Coder) {
 	}
 }
 
+// foundingVoters are the first active nodes, as far as the failure zones allow.
 func foundingVoters(founders []format.Node) (v voterSet) {
+	zones := newZoneLayout(founders)
+	var candidates []format.NodeID
 	for _, n := range founders {
 		if n.State == format.NodeActive {
-			v.ids = append(v.ids, n.ID)
+			candidates = append(candidates, n.ID)
 		}
 	}
+	slices.Sort(candidates)
+	for len(v.ids) < MaxVoters {
+		id, found := zones.nextVoter(v.ids, v.ids, candidates)
+		if !found {
+			break
+		}
+		v.ids = append(v.ids, id)
+	}
 	slices.Sort(v.ids)
-	v.ids = v.ids[:min(len(v.ids), MaxVoters)]
 	return v
 }
 
@@ -186,17 +196,32 @@ func (l *Log) reconcile() {
 	if !l.caughtUp() || l.machine.applied < l.leader.from || l.transferring() || l.changePending() {
 		return
 	}
-	spare := l.promotableLearner()
-	if spare != nil && len(l.voters.ids) < MaxVoters {
-		spare.promoted = l.ticks
-		l.proposeChange(pb.ConfChangeAddNode, spare.id)
+	zones, learners := newZoneLayout(l.members), l.promotableLearners()
+	keepers := slices.DeleteFunc(slices.Clone(l.voters.ids), func(id format.NodeID) bool { return !l.active(id) || l.dead(id) })
+	if spare, found := zones.nextVoter(l.voters.ids, keepers, learners); found && len(l.voters.ids) < MaxVoters {
+		l.peers[spare].promoted = l.ticks
+		l.proposeChange(pb.ConfChangeAddNode, spare)
 		return
 	}
-	// Four voters survive no more losses than three, so a dead fourth only does harm. A dead
-	// second keeps its vote, or the log would be left on one disk.
-	dropsDead := spare != nil || len(l.voters.ids) == 4
+	isUnwanted := func(id format.NodeID) bool {
+		rest := without(l.voters.ids, id)
+		_, hasSpare := zones.nextVoter(rest, without(keepers, id), learners)
+		switch i := l.memberIndex(id); {
+		case i < 0 || l.members[i].State == format.NodeRemoved: // it may be hostile
+			return true
+		case zones.crowding(rest) > zones.crowding(l.voters.ids):
+			return false
+		case !l.active(id):
+			return true
+		case l.dead(id):
+			// Four voters survive no more losses than three, so a dead fourth only does harm. A dead
+			// second keeps its vote, or the log would be left on one disk.
+			return hasSpare || len(l.voters.ids) == 4
+		}
+		return zones.isOverLimit(keepers, id) && (hasSpare || len(keepers) > zones.seats)
+	}
 	for _, id := range l.voters.ids {
-		if id != l.cfg.Self && (!l.active(id) || dropsDead && l.dead(id)) && l.canSpare(id) && !l.awaitsSuccessor(id) {
+		if id != l.cfg.Self && isUnwanted(id) && l.canSpare(id) && !l.awaitsSuccessor(id) {
 			l.proposeChange(pb.ConfChangeRemoveNode, id)
 			return
 		}
@@ -215,8 +240,8 @@ func (l *Log) proposeChange(kind pb.ConfChangeType, id format.NodeID) {
 	l.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(id))})
 }
 
-// promotableLearner returns a learner that could vote at once, if there is one.
-func (l *Log) promotableLearner() *peer {
+// promotableLearners returns the learners that could vote at once.
+func (l *Log) promotableLearners() (ids []format.NodeID) {
 	for _, n := range l.members {
 		p := l.peers[n.ID]
 		if p == nil || p.report == nil || p.report.term != l.hard.term || n.State != format.NodeActive || l.voters.has(n.ID) {
@@ -226,10 +251,10 @@ func (l *Log) promotableLearner() *peer {
 			continue
 		}
 		if r := p.report; r.canVote && l.ticks-p.reported <= reportTicks+1 && r.applied+maxSpareLag >= l.hard.commit {
-			return p
+			ids = append(ids, n.ID)
 		}
 	}
-	return nil
+	return ids
 }
 
 // canSpare reports whether the voters without id would have a quorum at work.

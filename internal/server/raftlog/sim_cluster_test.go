@@ -34,6 +34,8 @@ type simulation struct {
 	awaited func() bool // what the script waits for, if anything
 	awaiter *task
 
+	zones string // a letter for each node's failure zone, if they have any
+
 	// These differ from one schedule to the next.
 	config   Config
 	founders int
@@ -193,6 +195,9 @@ func (s *simulation) members(count int) []format.Node {
 	members := make([]format.Node, count)
 	for i, n := range s.nodes[:count] {
 		members[i] = format.Node{ID: n.id, Key: n.key}
+		if i < len(s.zones) {
+			members[i].FailureZone = format.FailureZone(s.zones[i : i+1])
+		}
 	}
 	return members
 }

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/blockrpc"
+)
+
+func init() { registerUnder("node", newNodeZone) }
+
+func newNodeZone(a *app) *cobra.Command {
+	cmd := a.policyCommand("zone ZONE=ID,ID...", "Put nodes in zones, so that any one zone can be lost",
+		"node zone east=0,3 west=1,4 north=2,5", cobra.MinimumNArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			zones, err := parseZones(args)
+			if err != nil {
+				return err
+			}
+			if err := c.SetFailureZones(ctx, zones); err != nil {
+				return err
+			}
+			policy, err := c.Policy(ctx)
+			if err != nil {
+				return err
+			}
+			a.warnOfZones(policy.Nodes)
+			a.say("Votes and blocks now move by themselves. See 'forkguard cluster status'.")
+			return nil
+		})
+	cmd.Long = `Say which nodes may be lost together, such as those of a rack or a data centre.
+With three zones or more, a save is confirmed only once it would survive the loss
+of any one. The cluster serves while its votes and blocks move.
+
+If one active node has a zone, all need one, so the first time name them all.
+=ID,ID... takes the nodes' zones away.`
+	return cmd
+}
+
+func parseZones(args []string) (map[int]string, error) {
+	zones := map[int]string{}
+	for _, arg := range args {
+		zone, ids, found := strings.Cut(arg, "=")
+		if !found {
+			return nil, usagef("%q names no nodes: write ZONE=ID,ID..., such as east=0,3", arg)
+		}
+		for text := range strings.SplitSeq(ids, ",") {
+			id, err := parseNodeID(text)
+			if err != nil {
+				return nil, err
+			}
+			if _, named := zones[id]; named {
+				return nil, usagef("node %d is named twice", id)
+			}
+			zones[id] = zone
+		}
+	}
+	return zones, nil
+}
+
+// warnOfZones tells of zones that will not do what their administrator may expect.
+func (a *app) warnOfZones(nodes []client.Node) {
+	sizes := map[format.FailureZone]int{}
+	for _, n := range nodes {
+		if n.State == client.Active && n.FailureZone != "" {
+			sizes[format.FailureZone(n.FailureZone)]++
+		}
+	}
+	if len(sizes) > 0 && len(sizes) < format.MinFailureZones {
+		a.say("forkguard: warning: the nodes are in %s, and it takes %d to survive the loss of one", count(len(sizes), "zone"), format.MinFailureZones)
+	}
+	a.warnOfLopsidedZones(sizes)
+}
+
+func (a *app) warnOfLopsidedZones(sizes map[format.FailureZone]int) {
+	if len(sizes) == 0 {
+		return
+	}
+	zones := slices.SortedFunc(maps.Keys(sizes), func(a, b format.FailureZone) int { return cmp.Or(sizes[a]-sizes[b], cmp.Compare(a, b)) })
+	smallest, largest := zones[0], zones[len(zones)-1]
+	shares := blockrpc.Shares(sizes)
+	ratio := float64(shares[smallest]) / float64(shares[largest])
+	if ratio > 1.25 && sizes[largest] > sizes[smallest]+1 {
+		a.say("forkguard: warning: zone %s has %s and zone %s has %d, so each node of %s stores %.1f times as much; add nodes to it",
+			smallest, count(sizes[smallest], "node"), largest, sizes[largest], smallest, ratio)
+	}
+}
+
+// A zonesRow is the leader's word on whether a zone can be lost.
+type zonesRow struct {
+	Safe      bool   `json:"any_can_be_lost"`
+	InOneZone int    `json:"blocks_in_one_zone"`
+	Risk      string `json:"risk,omitempty"`
+}
+
+// describeZones is a line of cluster status.
+func describeZones(latest *countRow) string {
+	if latest == nil || latest.Zones == nil {
+		return "zones: not known to be safe until the blocks are counted"
+	}
+	return describeZoneRisk(latest.Zones.Risk)
+}
+
+func describeZoneRisk(risk string) string {
+	if risk == "" {
+		return "zones: any one can be lost"
+	}
+	return "zones: not safe from the loss of one: " + printable(risk)
+}

@@ -1,0 +1,68 @@
+package raftlog
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// mostVotesInAZone counts for itself, with none of the code under test.
+func (s *simulation) mostVotesInAZone() (most int) {
+	votes := map[byte]int{}
+	for _, id := range s.voters.ids {
+		votes[s.zones[id]]++
+		most = max(most, votes[s.zones[id]])
+	}
+	return most
+}
+
+func (s *simulation) aZoneHasAQuorum() bool { return s.mostVotesInAZone() >= s.voters.quorum() }
+
+func (s *simulation) awaitSpreadVoters(count int) {
+	isSpread := func() bool { return len(s.voters.ids) == count && count-s.mostVotesInAZone() >= s.voters.quorum() }
+	if !s.until(simPatience, isSpread) {
+		s.fail("no progress", "in zones %s the voters stay %v", s.zones, s.voters.ids)
+	}
+}
+
+// zoneLayouts have the number of voters that each allows.
+var zoneLayouts = map[string]int{"abc": 3, "aaabc": 3, "aaaaabbcc": 5, "aaaabbc": 5, "aaaaabcd": 5, "abcabcabc": 5}
+
+func TestVotesMoveOnceTheNodesHaveZones(t *testing.T) {
+	for zones, voters := range zoneLayouts {
+		simulateSeeds(t, 2, func(s *simulation) {
+			s.found(len(zones))
+			s.demandProgress(s.nodes)
+			s.zones = zones
+			for _, n := range s.up() {
+				n.process.log.SetMembers(s.members(len(zones)))
+			}
+			s.awaitSpreadVoters(voters)
+			s.demandProgress(s.nodes)
+			s.over = true
+		})
+	}
+}
+
+func TestTheLogGoesOnWithoutAZoneAndNoOtherGetsAQuorum(t *testing.T) {
+	for zones, voters := range zoneLayouts {
+		for lost := range strings.SplitSeq("ac", "") {
+			simulateSeeds(t, 1, func(s *simulation) {
+				s.config.ReplaceAfter = time.Second
+				s.zones = zones
+				s.found(len(zones))
+				s.demandProgress(s.nodes)
+				gone := s.where(func(n *simNode) bool { return zones[n.id] == lost[0] })
+				s.crash(gone...)
+				if s.until(4*time.Second, s.aZoneHasAQuorum) {
+					s.fail("one zone", "in zones %s without %s the voters are %v", zones, lost, s.voters.ids)
+				}
+				s.demandProgress(s.up())
+				s.start(gone...)
+				s.demandProgress(s.nodes)
+				s.awaitSpreadVoters(voters)
+				s.over = true
+			})
+		}
+	}
+}

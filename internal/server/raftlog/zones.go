@@ -1,0 +1,89 @@
+package raftlog
+
+import (
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A zoneLayout says how votes are to be spread over failure zones. With enough zones, each has so few that the
+// others are a quorum. So every committed entry is in two zones, and the log goes on without any one.
+//
+// No change of voters brings a zone nearer to having a quorum of its own, unless it takes the vote of a removed node.
+// So a lost zone keeps a vote rather than pass it to one of the two that are left.
+type zoneLayout struct {
+	members []format.Node
+	spreads bool // there are enough zones
+	limit   int  // of votes in one zone
+	seats   int  // how many voters that allows
+}
+
+func newZoneLayout(members []format.Node) zoneLayout {
+	sizes := format.FailureZoneSizes(members)
+	if len(sizes) < format.MinFailureZones {
+		return zoneLayout{members: members, limit: MaxVoters, seats: MaxVoters}
+	}
+	const minority = MaxVoters / 2
+	room := 0
+	for _, size := range sizes {
+		room += min(size, minority)
+	}
+	if room < MaxVoters { // of three or four voters, only one can be lost
+		return zoneLayout{members: members, spreads: true, limit: 1, seats: len(sizes)}
+	}
+	return zoneLayout{members: members, spreads: true, limit: minority, seats: MaxVoters}
+}
+
+func (z zoneLayout) zoneOf(id format.NodeID) format.FailureZone {
+	i := slices.IndexFunc(z.members, func(n format.Node) bool { return n.ID == id })
+	if i < 0 {
+		return ""
+	}
+	return z.members[i].FailureZone
+}
+
+// inZoneOf counts the voters in the zone of a node, if it has one.
+func (z zoneLayout) inZoneOf(id format.NodeID, voters []format.NodeID) (count int) {
+	zone := z.zoneOf(id)
+	for _, voter := range voters {
+		if zone != "" && z.zoneOf(voter) == zone {
+			count++
+		}
+	}
+	return count
+}
+
+func (z zoneLayout) isOverLimit(voters []format.NodeID, id format.NodeID) bool {
+	return z.inZoneOf(id, voters) > z.limit
+}
+
+// crowding is how many more votes the largest zone has than all others together, or 0.
+func (z zoneLayout) crowding(voters []format.NodeID) (most int) {
+	for _, id := range voters {
+		if z.spreads {
+			most = max(most, 2*z.inZoneOf(id, voters)-len(voters))
+		}
+	}
+	return most
+}
+
+// nextVoter picks the first of some candidates from the zone with the fewest keepers:
+// those voters that are neither dead nor leaving.
+func (z zoneLayout) nextVoter(voters, keepers, candidates []format.NodeID) (best format.NodeID, found bool) {
+	fewest := z.limit
+	for _, id := range candidates {
+		neighbours := z.inZoneOf(id, keepers)
+		if neighbours >= fewest || slices.Contains(voters, id) {
+			continue
+		}
+		if len(voters) == 0 || z.crowding(append(slices.Clip(voters), id)) <= z.crowding(voters) {
+			best = id
+			fewest = neighbours
+		}
+	}
+	return best, fewest < z.limit
+}
+
+func without(ids []format.NodeID, id format.NodeID) []format.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other format.NodeID) bool { return other == id })
+}
