@@ -31,6 +31,9 @@ type Report struct {
 	Save      Latency  `json:"save"`
 	LargeRead Transfer `json:"large_read"`
 	LargeSave Transfer `json:"large_save"`
+	// Both are nil unless only some users were far away.
+	Near *Waits `json:"near,omitempty"`
+	Far  *Waits `json:"far,omitempty"`
 
 	FirstOps        int     `json:"first_ops"`
 	FirstOpP99      float64 `json:"first_op_p99_ms"`
@@ -41,6 +44,8 @@ type Report struct {
 	ClientCPU       float64 `json:"client_cpu_us_per_op"`
 	ServerCPU       float64 `json:"server_cpu_us_per_op"`
 	MaxNodeRSS      float64 `json:"max_node_rss_mb"`
+
+	WorkPerOp Work[float64] `json:"client_work_per_op"`
 
 	LatenessP99 float64 `json:"issue_delay_p99_ms"`
 	MachineBusy float64 `json:"machine_busy"`
@@ -55,6 +60,14 @@ type Report struct {
 	Peers    []*Report `json:"peers,omitempty"`
 
 	tally *Tally // for the charts
+}
+
+// Work is what clients did, in units that a busy machine does not distort.
+type Work[N int64 | float64] struct {
+	RoundTrips N `json:"round_trips"` // without those for blocks
+	Syncs      N `json:"syncs"`
+	Signed     N `json:"signatures_made"`
+	Checked    N `json:"signatures_checked"`
 }
 
 // Counts says what became of the operations.
@@ -80,6 +93,12 @@ type Latency struct {
 	P99   float64 `json:"p99_ms"`
 	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
+}
+
+// Waits are those of some of the users.
+type Waits struct {
+	Read Latency `json:"read"`
+	Save Latency `json:"save"`
 }
 
 // A Transfer sums up the reads or writes of large files.
@@ -115,6 +134,7 @@ func Sum(tallies []*Tally) *Report {
 		LeasedShare:     per(t.LeasedReads, t.Reads),
 		ClientCPU:       per(t.ClientCPU.Microseconds(), t.Ops),
 		ServerCPU:       per(t.ServerCPU.Microseconds(), t.Ops),
+		WorkPerOp:       Work[float64]{per(t.Work.RoundTrips, t.Ops), per(t.Work.Syncs, t.Ops), per(t.Work.Signed, t.Ops), per(t.Work.Checked, t.Ops)},
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),
 		LatenessP99:     t.Lateness.ms(99),
 		MachineBusy:     per(t.MachineBusy, 1),
@@ -122,6 +142,10 @@ func Sum(tallies []*Tally) *Report {
 		ClockDrift:      per(t.ClockDrift.Microseconds(), 1000),
 
 		Faults: t.Faults, Problems: t.Problems[:min(len(t.Problems), 200)], tally: t,
+	}
+	near, far := Waits{t.Read.Near.latency(), t.Save.Near.latency()}, Waits{t.Read.Far.latency(), t.Save.Far.latency()}
+	if near != (Waits{}) && far != (Waits{}) {
+		r.Near, r.Far = &near, &far
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
 		r.Note("%s times, a %s.", formatCount(r.Kinds[kind]), kind)
