@@ -70,6 +70,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} blocks have too few copies"
+      - alert: ForkguardZoneAtRisk
+        expr: max by (job) (max_over_time(forkguard_node_zone_loss_unsafe[5m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of one zone could lose data or stop the cluster"
       - alert: ForkguardBlocksLost
         expr: max by (job) (forkguard_node_blocks_lost) > 0
         for: 5m

@@ -21,6 +21,7 @@ tests:
       - {series: 'forkguard_node_collection_failing{job="forkguard-node",instance="a"}', values: 0x29 1x90}
       - {series: 'forkguard_node_blocks_short{job="forkguard-node",instance="a"}', values: 0x29 7x90}
       - {series: 'forkguard_node_blocks_lost{job="forkguard-node",instance="a"}', values: 0x29 2x90}
+      - {series: 'forkguard_node_zone_loss_unsafe{job="forkguard-node",instance="a"}', values: 0x29 1x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 29m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -39,6 +40,7 @@ tests:
           - {labels: '{alertname="ForkguardDiskCorrupting"}', value: 1}
           - {labels: '{alertname="ForkguardNotCollecting"}', value: 1}
           - {labels: '{alertname="ForkguardBlocksAtRisk"}', value: 1}
+          - {labels: '{alertname="ForkguardZoneAtRisk"}', value: 1}
           - {labels: '{alertname="ForkguardBlocksLost"}', value: 1}
   # The leader counts for an hour, and its successor never does.
   - interval: 1m

@@ -55,7 +55,7 @@ func TestWhatOnlyACharterAllows(t *testing.T) {
 		}
 	}
 	settings := p.Settings
-	settings.Apply--
+	settings.Apply = format.ApplyCharter - 1
 	if _, err := amendedBy0(p, format.Edits{Settings: &settings}); !errors.Is(err, format.ErrCharter) {
 		t.Error("going back to a version with no charter:", err)
 	}

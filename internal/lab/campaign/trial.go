@@ -67,7 +67,7 @@ func (t *trial) run(dir string, log *history.Log, seed uint64, nodes int, faults
 		defer t.gate.Close()
 	}
 	var c cast
-	if t.cluster, c, err = found(t.ctx, cluster.Options{Dir: dir, Nodes: nodes, Binary: t.Binary, S3: store}); err != nil {
+	if t.cluster, c, err = found(t.ctx, cluster.Options{Dir: dir, Nodes: nodes, Zones: zonesFor(nodes), Binary: t.Binary, S3: store}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, dissolve(t.cluster, c)) }()

@@ -7,7 +7,7 @@ import (
 )
 
 // Archive is the service for questions that need no place in the order.
-const Archive Service = "forkguard4/archive"
+const Archive Service = "forkguard5/archive"
 
 // Its calls. Only the first is open to a key that is not enrolled, but see CallShowCharter. 14 is retired.
 const (
@@ -60,7 +60,6 @@ func (s *NodeStatus) Code(c *codec.Coder) {
 	c.Bool(&s.Refilled)
 	codec.Each(c, &s.MadeUpFor, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Option(c, &s.Blocks)
-	s.Blocks.codeZones(c)
 }
 
 // Who is what a new device needs before its first operation.

@@ -41,7 +41,6 @@ func (a *CountAnswer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Counted)
 	codec.Option(c, &a.Count)
 	codec.Each(c, &a.LostVersions, MaxLost, codec.Uint[ShortHash])
-	a.Count.codeZones(c)
 }
 
 // A ShortHash is the start of a block's name. That of its root block stands for a version of a file.
@@ -67,22 +66,16 @@ func (b *BlockCount) Code(c *codec.Coder) {
 	codec.Each(c, &b.Leaving, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Each(c, &b.Absent, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Uint(c, &b.Age)
-}
-
-// codeZones comes at the end of a message that has b, which may be nil. Without zones it adds no byte.
-func (b *BlockCount) codeZones(c *codec.Coder) {
-	if b == nil || !c.More(b.Zones != nil) {
-		return
-	}
-	if c.Reading() {
-		b.Zones = new(ZoneVerdict)
-	}
-	codec.Uint(c, &b.Zones.InOneZone)
-	c.String(&b.Zones.Risk, 1024)
+	codec.Option(c, &b.Zones)
 }
 
 // A ZoneVerdict says whether the cluster could lose any one failure zone, and neither lose data nor stop.
 type ZoneVerdict struct {
 	InOneZone uint64 // short blocks whose copies are all in one zone
 	Risk      string // why it could not, or nothing
+}
+
+func (v *ZoneVerdict) Code(c *codec.Coder) {
+	codec.Uint(c, &v.InOneZone)
+	c.String(&v.Risk, 1024)
 }

@@ -64,7 +64,7 @@ func TestACountAgreesWithTheDisksOfTheNodesThatAnswer(t *testing.T) {
 		c.stop(n)
 	}
 	for i, got := range c.health(c.nodes[0], names) {
-		if want := Health(min(len(c.holders(names[i])), 1)); got != want {
+		if want := []Health{Lost, Short}[min(len(c.holders(names[i])), 1)]; got != want {
 			t.Fatalf("a block on nodes %v counts as %v", c.holders(names[i]), got)
 		}
 	}

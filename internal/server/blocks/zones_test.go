@@ -70,11 +70,7 @@ func TestAnUpdateCannotRelyOnCopiesInOneZone(t *testing.T) {
 	c := newCluster(t, 9, threeZones)
 	blocks, names := someBlocks(5, 1000)
 	c.plantInZone("1", blocks)
-	counter, err := c.nodes[0].NewCounter(c.ctx)
-	c.must(err)
-	if health, err := counter.Count(c.ctx, names); err != nil || slices.Max(health) != InOneZone || slices.Min(health) != InOneZone {
-		t.Errorf("the count gives %v, %v", health, err)
-	}
+	c.wantHealth(c.nodes[0], names, InOneZone)
 	if lost, err := c.nodes[0].Lost(c.ctx, names); len(lost) > 0 || err != nil {
 		t.Fatalf("%d blocks are lost, %v", len(lost), err)
 	}

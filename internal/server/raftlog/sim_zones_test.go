@@ -26,7 +26,7 @@ func (s *simulation) awaitSpreadVoters(count int) {
 }
 
 // zoneLayouts have the number of voters that each allows.
-var zoneLayouts = map[string]int{"abc": 3, "aaabc": 3, "aaaaabbcc": 5, "aaaabbc": 5, "aaaaabcd": 5, "abcabcabc": 5}
+var zoneLayouts = map[string]int{"abc": 3, "aaabc": 3, "aaaabbcc": 5, "aaaabbc": 5, "aaaaabcd": 5, "abcabcab": 5}
 
 func TestVotesMoveOnceTheNodesHaveZones(t *testing.T) {
 	for zones, voters := range zoneLayouts {

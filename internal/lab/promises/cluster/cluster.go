@@ -49,6 +49,9 @@ func (c *cluster) newNode() *node {
 	n.dir = c.path("nodes", n.String())
 	n.namespace = c.network.addNode(n.id)
 	n.name = mustRun(c.program, "node", "init", n.dir, "--addr", fmt.Sprintf("%s:%d", nodeAddress(n.id), nodePort))
+	if zone := c.zoneOf(n); zone != "" {
+		n.name += "/" + zone
+	}
 	if c.profile.ownDisks {
 		n.mountOwnDisk()
 	}
@@ -98,7 +101,8 @@ func (c *cluster) mark(impaired bool, nodes ...*node) {
 		n.impaired = impaired
 	}
 	count := len(slices.DeleteFunc(c.members(), func(n *node) bool { return !n.impaired }))
-	standing := &Standing{Impaired: count, Majority: count <= c.tolerance(), Full: c.disksFull, Retention: c.profile.retention}
+	hasMajority := count <= c.tolerance() || c.onlyOneZoneIsImpaired()
+	standing := &Standing{Impaired: count, Majority: hasMajority, Full: c.disksFull, Retention: c.profile.retention}
 	c.record.finish(c.record.begin(Op{Kind: Condition, Standing: standing}), OK, nil)
 }
 

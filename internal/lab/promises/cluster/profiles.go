@@ -11,6 +11,7 @@ import (
 type profile struct {
 	nodes              int
 	minNodes, maxNodes int // for the scenarios that resize
+	zones              int // node N is in failure zone N mod zones, unless that is 0
 	scenarios          []string
 	harass             bool // whether workers are killed, paused and cut off too
 	pace               float64
@@ -47,6 +48,7 @@ var profiles = map[string]profile{
 	"slow-link":  {nodes: 3, scenarios: []string{"flood-slow-link"}, pace: 1},
 	"one-down":   {nodes: 3, scenarios: []string{"one-down"}, pace: 1},
 	"owners":     {nodes: 8, scenarios: []string{"cut-owners"}, pace: 1, once: true},
+	"zones":      {nodes: 9, zones: 3, scenarios: []string{"kill-zone", "cut-zone", "cut-zone", "destroy-zone"}, pace: 1},
 	"silent":     {nodes: 3, scenarios: []string{"add-silent"}, pace: 1, once: true},
 	"growth":     {nodes: 1, scenarios: []string{"wipe-founder"}, pace: 1},
 	"new-disks":  {nodes: 3, scenarios: []string{"replace-disks"}, pace: 0.1},
