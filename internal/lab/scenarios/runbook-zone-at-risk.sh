@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# A cluster gets zones while it serves. Then a zone is destroyed: nothing is lost, saves go on, and the zone comes back on empty disks.
+# Follows ForkguardZoneAtRisk. A cluster gets zones while it serves. Then a zone is destroyed:
+# nothing is lost, saves go on, and the zone comes back on empty disks.
 . "$(dirname "$0")/runbook.bash"
 found 0 1 2 3 4 5 6; start 0 1 2 3 4 5 6; ready 0 1 2 3 4 5 6
 for i in $(seq 20); do save before$i; done

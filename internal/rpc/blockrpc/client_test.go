@@ -35,7 +35,10 @@ func after(d time.Duration, h wire.Handler) wire.Handler {
 
 // clientOf starts a node for each handler, ranked in that order for the block.
 func clientOf(t *testing.T, handlers ...wire.Handler) (*Client, []*format.Node) {
-	nodes := numbered(len(handlers))
+	return clientOfNodes(t, numbered(len(handlers)), handlers)
+}
+
+func clientOfNodes(t *testing.T, nodes []format.Node, handlers []wire.Handler) (*Client, []*format.Node) {
 	ranked := NewPlacement(nodes).Rank(name)
 	for i, n := range ranked {
 		l, err := net.Listen("tcp", "127.0.0.1:0")

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/server/blocks/pack"
 )
@@ -132,4 +134,31 @@ func TestBlocksStayReadableWhileAClusterGetsZones(t *testing.T) {
 		return c.placed(names)
 	})
 	c.wantInTwoZones(names)
+}
+
+// A tightDisk has little room, but is not full.
+type tightDisk struct{ vfs.FS }
+
+func (tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 2 << 20, TotalBytes: 10 << 20}, nil
+}
+
+// When all nodes hand over most of their blocks at once, each needs that room for those that it is sent.
+func TestARoundOfRepairFreesRoomBeforeItHasHandedOverAll(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, func(c *cluster) { c.timing.repairGap, c.timing.ping = time.Hour, time.Hour })
+	c.newDisk = func() (vfs.FS, string) { return tightDisk{vfs.NewMem()}, "/blocks" }
+	n := c.add()
+	n.State = format.NodeDraining
+	c.announce()
+	blocks, names := someBlocks(3*repairBatch, 1000)
+	for i, b := range blocks {
+		c.must(n.disk.Put([]pack.Block{{Hash: names[i], Data: b}}))
+	}
+	before := n.Stats().Bytes
+	n.repair()
+	if s := n.Stats(); s.Blocks == 0 || s.Bytes >= before {
+		t.Errorf("after a round it has %d blocks, in %d bytes of %d", s.Blocks, s.Bytes, before)
+	}
+	c.eventually("all is handed over", func() bool { return n.repair() && c.placed(names) })
 }
