@@ -28,7 +28,7 @@ var usualTiming = timing{
 	behind: 8 * time.Second, deleteLife: 24 * time.Hour,
 }
 
-// A watcher pings the other nodes, and calls for repair when one of them dies,
+// A watcher pings the other nodes, and calls for repair when one of them falls silent, dies,
 // returns or may have lost blocks.
 type watcher struct {
 	mu     sync.Mutex
@@ -74,14 +74,15 @@ func (s *Store) ping(n *format.Node, h *health) {
 	h.pinging = false
 	if h.silent != (err != nil) || err == nil && h.generation != pong.Generation {
 		s.watcher.upsets.Add(1)
+		s.wantRepair() // which for a silent node finds the blocks that now lack a copy
 	}
 	if lookup, ok := errors.AsType[*dial.LookupError](err); ok && !h.nameless {
 		h.nameless = true
 		s.Logger.Warn("cannot reach a node", "node", n.ID, "error", lookup)
 	}
 	if err == nil {
-		if h.silent || h.generation != pong.Generation {
-			s.wantRepair()
+		if h.silent {
+			s.endRest()
 		}
 		*h = health{seen: time.Now(), generation: pong.Generation, space: space{pong.Free, pong.Full}}
 	} else if h.silent = true; !h.dead && time.Since(h.seen) > s.timing.dead {
