@@ -84,7 +84,7 @@ func (s *stage) trySubmitAlone() error {
 	return err
 }
 
-func TestANoteThatIsUnprovenOutlastsARestart(t *testing.T) {
+func TestANotesFloorOutlastsARestart(t *testing.T) {
 	s := newStage(t)
 	s.save(fx.Write("f", 1))
 	s.wantSaved(s.submit(fx.Write("g", 1)))
@@ -92,7 +92,7 @@ func TestANoteThatIsUnprovenOutlastsARestart(t *testing.T) {
 	defer fork.Close()
 	do(fork, colleague, fx.Update(team.Policy, fx.Write("f", 2)))
 	colleague.Finish()
-	if verdict, err := s.bob.Compare(s.ended(), noteOf(colleague)); verdict != verify.Unproven {
+	if verdict, err := s.bob.Compare(s.ended(), noteOf(colleague)); verdict == verify.Forked || err != nil {
 		t.Fatal(verdict, err)
 	}
 	s.restart()
@@ -121,10 +121,11 @@ func TestStructuresThatWereGivenUpStayGoneAfterARestart(t *testing.T) {
 
 func TestAForkThatOnlyTheServersProofShowsIsCalledOne(t *testing.T) {
 	s := newStage(t)
-	fork, colleague := s.Fork(1), team.Client(carol)
+	fx.Must(s.read(s.ctx, leasedStat("")))
+	s.Release(s.bob.releaser.signer()()) // so that no pin shows the two histories to be one so far
+	fork, colleague := s.Fork(s.Size()), team.Client(carol)
 	defer fork.Close()
-	fork.Order(nil, format.Hash{1})
-	fx.Must(colleague.Accept(fork.Answer(colleague, nil, fork.Size(), nil)))
+	do(fork, colleague, fx.Update(team.Policy, fx.Write("f", 1)))
 	colleague.Finish()
 	s.serve(func() {
 		if verdict, err := s.bob.Compare(s.ctx, noteOf(colleague)); verdict != verify.Forked {

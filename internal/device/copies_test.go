@@ -276,16 +276,19 @@ func TestTheJournalForgetsWhatLeavesTheTableOfCopies(t *testing.T) {
 	memory := s.bob.verifier.DurableState
 	memory.Copies = format.CopyTable{{Device: carol, Copy: format.CopyID{1}}}
 	memory.VectorCheckpoint.Vector.Add(format.DeclarationsSlot, 1)
-	fx.Must(0, s.bob.journal.write(journalEntry{Vector: &memory.VectorCheckpoint}, &memory, nil))
+	s.Order(nil)
+	memory.VectorCheckpoint.Checkpoint = s.Signed(s.Size())
+	fx.Must(0, s.bob.journal.write(journalEntry{}, &memory, nil))
 	_, onDisk, _, err := openJournal(s.bob.config.Dir)
 	if err != nil || !slices.Equal(onDisk.Copies, memory.Copies) {
 		t.Errorf("the journal gives the table %x: %v", onDisk.Copies, err)
 	}
 }
 
-// Each read is sealed, so a copy that only reads uses up counters too.
+// If each read is sealed, a copy that only reads uses up counters too.
 func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 	s := newStage(t)
+	s.bob.config.SealAlways = true
 	s.serve(func() { fx.Must(s.bob.Read(s.ctx, leasedStat("f"))) })
 	s.locked(func(d *Device) {
 		d.pipeline.yieldFor = maxYield

@@ -17,7 +17,8 @@ import (
 // a reply moves them all at once. Each part owns the rest of its state, and says what it keeps true.
 type core struct {
 	config   Config
-	ctx      context.Context // ends with Close
+	ctx      context.Context // for its own reads, which are told to nobody; ends with Close
+	telling  context.Context // the same, for results that are given out
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	instance [16]byte

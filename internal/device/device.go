@@ -132,7 +132,8 @@ func Open(c Config) (*Device, error) {
 	if d.verifier.Invited != nil {
 		d.verifier.Invited = cmp.Or(c.Invited, d.verifier.Invited) // a new invitation replaces one that was never met
 	}
-	d.ctx, d.stop = context.WithCancel(SealFirst(context.Background(), false)) // its own reads are told to nobody
+	d.telling, d.stop = context.WithCancel(context.Background())
+	d.ctx = SealFirst(d.telling, false)
 	d.timer = time.AfterFunc(time.Hour, d.onTimer)
 	d.gate.updateAged(time.Now())
 	d.reader.batcher.timer = time.AfterFunc(time.Hour, d.reader.sendReads)

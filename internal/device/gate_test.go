@@ -31,7 +31,7 @@ func TestAReaderWaitsForTheCounterThatALinkIsRehearsedFor(t *testing.T) {
 	s.bob.sealer.sealAfter = sealOverdue * 100 // so that the clock sends no seal on a slow machine
 	s.save(fx.Do(format.MakeDir, "keys"))
 	s.amend(fx.Protect("keys", 1))
-	s.answer()
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	writing := s.submit(fx.Write("keys/release", 1))
 	s.awaitRead()
 

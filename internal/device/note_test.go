@@ -56,6 +56,7 @@ func TestSealsDoNotPileUpWhileTheServersAreAway(t *testing.T) {
 		s.save(fx.Write("f", 1))
 		for range 5 {
 			s.bob.Compare(s.ended(), noteOf(s.alice))
+			s.bob.ProveNotes(s.ended())
 		}
 		if n := len(s.pending()); n != 1 {
 			t.Errorf("%d seals wait", n)

@@ -39,7 +39,7 @@ func TestANoteThatIsCutShortOrOfAnotherVersionIsRefused(t *testing.T) {
 			t.Fatalf("the first %d bytes: %v", size, err)
 		}
 	}
-	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"4", 1)); !errors.Is(err, errNoteVersion) {
+	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"9", 1)); !errors.Is(err, errNoteVersion) {
 		t.Error("a newer note:", err)
 	}
 }
