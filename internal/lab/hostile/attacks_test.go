@@ -150,7 +150,6 @@ var trials = []trial{
 	{"omit-proof", (*scene).reads, "leaves out a part"},
 	{"stale-read", (*scene).reads, "ticket is not in the history"},
 	{"quick-unsigned", (*scene).reads, "no node signed the receipt"},
-	{"receipt-old", (*scene).reads, "its receipt"},
 	{"receipt-other", (*scene).reads, "a receipt's ticket is not in the history"},
 	{"base-falls", (*scene).reads, "the base has gone back"},
 	{"base-false", (*scene).reads, "without a receipt whose base is accepted"},

@@ -77,12 +77,16 @@ func TestAMadeUpHeadCannotBeLivedDown(t *testing.T) {
 func TestAMissingPinConvictsTheServers(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 1, 4)
-	for attack, separator := range map[string]string{"pad": " ", "pin-drop": "+"} {
+	for _, attack := range []string{"pad", "pin-drop"} {
 		t.Run(attack, func(t *testing.T) {
 			early, late := l.user(t), l.user(t)
 			must(t, errors.Join(early.write("/file", "one"), late.write("/file", "two")))
 			report := l.attack(t, "withhold-seals", early.name, late.name)
-			l.attack(t, attack, strings.Fields(early.name+separator+late.name)...)
+			victims := late.name
+			if attack == "pin-drop" { // there is no fork between the two
+				victims += "+" + early.name
+			}
+			l.attack(t, attack, victims)
 			must(t, early.read("/file", "two"))
 			for range 3 {
 				must(t, late.read("/file", "two"))

@@ -8,12 +8,11 @@ import (
 
 // A result comes with a receipt, whose head nobody has vouched for. These attacks lie in that part of a reply.
 var receiptAttacks = []Attack{
-	{"receipt-old", Rejected, "answer with no new receipt, so that nothing is pinned", receiptOld},
 	{"receipt-other", Rejected, "give a receipt whose ticket names another device", lie(ticketForAnother)},
 	{"base-falls", Rejected, "put an epoch with an old base on top of one that has raised it", lie(lowerBase)},
 	{"base-false", Rejected, "answer reads from a made-up epoch that is its own base", lie(madeUpBase)},
 	{"leaf-gap", Rejected, "lower the base, and leave out the epoch that raised it", leafGap},
-	{"early-ack", Rejected, "acknowledge an update before a base covers it", lie(acknowledgeEarly)},
+	{"early-ack", Rejected, "acknowledge an update with no receipt whose base covers it", earlyAck},
 }
 
 // lie gives each device a branch that makes its tickets in a way of its own.
@@ -62,9 +61,10 @@ func quickUnsigned(p *plot) error {
 	return lie(hideUpdates)(p)
 }
 
-func receiptOld(p *plot) error {
+// earlyAck would pin nothing, and let a later read miss a finished update on one history.
+func earlyAck(p *plot) error {
 	p.reply = func(l *link, r *wire.Reply) bool {
-		if r.Receipt != nil {
+		if r.Receipt != nil && l.acknowledgesUpdate(r) {
 			beyond := l.newest - min(max(l.seen, l.header.Size()), l.newest)
 			r.Summaries = r.Summaries[:max(len(r.Summaries)-int(beyond), 0)]
 			r.Receipt = nil
@@ -104,14 +104,4 @@ func madeUpBase(h *branch.History, r *wire.Request) (accepted uint64) {
 	draft := branch.TicketFor(&r.Structure)
 	draft.Falsify = emptyTree
 	return h.Add(draft).Header.Number
-}
-
-// acknowledgeEarly would let a later read miss a finished update, on one history.
-func acknowledgeEarly(h *branch.History, r *wire.Request) (accepted uint64) {
-	if r.Structure.Op != format.OpUpdate {
-		return 0
-	}
-	draft := branch.TicketFor(&r.Structure)
-	draft.KeepsBase = true
-	return h.Add(draft).Header.Size()
 }

@@ -105,8 +105,7 @@ func TestNoNoteIsDroppedHoweverManyWait(t *testing.T) {
 	// Her note has a head and no vector, so only its floor can show the fork.
 	alice := verify.Client{Key: w.keyOf("laptop")}
 	alice.Head = fx.Must(device.ParseNote(w.noteOf("laptop"))).Head
-	alice.Finish()
-	hers := device.FormatNote(alice.Note(w.genesis.Amendment.Hash()))
+	hers := device.FormatNote(alice.HeadNote(w.genesis.Amendment.Hash()))
 	w.noteOf("bob")
 	w.noteOf("bob")
 

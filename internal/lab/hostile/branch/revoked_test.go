@@ -74,7 +74,8 @@ func bait(b *Branch, size uint64, convince func(*wire.Reply, format.Head)) func(
 			r.Vector = h.At(size).State.Vector.Delta()
 			r.FullVector = true
 			r.Epochs = h.replays(size, h.Size())
-			r.Witness = Answers(&h.Tip().State, nil)
+			r.Tally = wholeTally(h.At(size).State.Tally)
+			r.HeadRegistry = Answers(&h.Tip().State, nil).Registry
 			r.Signature = b.checkpoint(h.Size()).Signature
 			head = h.frontier(size).Head()
 		})
@@ -90,6 +91,7 @@ func (s *stage) wantTampering(name string) {
 		if !errors.Is(err, client.ErrTampering) {
 			s.t.Errorf("%s reads %q: %v", name, got, err)
 		}
+		s.t.Log("refused:", err)
 	})
 }
 
