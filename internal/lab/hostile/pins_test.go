@@ -92,7 +92,7 @@ func TestAMissingPinConvictsTheServers(t *testing.T) {
 				must(t, late.read("/file", "two"))
 				late = late.restarted() // so that it takes no lease
 			}
-			l.mustHaveStruck(t, report, early)
+			l.mustHaveStruck(t, report, late)
 			if alarm := mustBothSayForked(t, early, late); !strings.Contains(alarm.Error(), "dropped the pin") {
 				t.Errorf("the alarm is not for the pin: %v", alarm)
 			}

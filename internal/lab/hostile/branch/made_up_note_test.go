@@ -33,7 +33,7 @@ func (w *world) makeUpNote(generation uint32) *verify.Note {
 	head.Node = 1
 	head.Generation = generation
 	head.Signature = node.Sign(head.Head().Claim(fs, generation))
-	note := mallory.Note(fs)
+	note := mallory.HeadNote(fs)
 	note.Charter = w.state().Policy.DraftCharter()
 	note.Charter.Nodes = append(note.Charter.Nodes, node.Public())
 	note.Charter.Generation = generation
@@ -111,7 +111,7 @@ func TestNotesOfManyMadeUpGenerationsDoNotPreventRecovery(t *testing.T) {
 	for range 3 {
 		head.Generation++
 		head.Signature = fx.Key("node").Sign(head.Head().Claim(fs, head.Generation))
-		w.compare("bob", device.FormatNote(mallory.Note(fs)))
+		w.compare("bob", device.FormatNote(mallory.HeadNote(fs)))
 	}
 
 	w.ShowLatest = true

@@ -29,7 +29,8 @@ func TestAJumpPastAResumeHidesNoFork(t *testing.T) {
 			policy := w.state().Policy.Hash
 			vouches := []format.Vouch{w.vouch("founder", head, policy), w.vouch("dave", head, policy)}
 			reply := new(wire.Reply)
-			w.Use(func(*History) {
+			w.Use(func(h *History) {
+				reply.Tally = wholeTally(h.Tip().State.Tally)
 				w.jump(reply, &Cursor{Size: r.Structure.View.Size}, head.Size, vouches)
 				reply.Signature = w.checkpoint(head.Size).Signature
 			})
