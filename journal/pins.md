@@ -50,5 +50,6 @@ even a sealed job's fork from a colleague who only reads. So nothing ends a pin 
 - A header has up to four more hashes. A reply has 33 bytes for each epoch since the device's last, or a new tally if that is shorter.
 - A save waits for vouchers, and for one more epoch.
 - Honest notes are "unproven" once the older one's pin has ended, unless both are sealed. So a device still seals when it is asked for a note.
+  That was not enough: every command ended its pin as it exited, so with the servers down two honest notes were "unproven". In a team of up to 64 devices the last pin now stays, which costs 2 KB in all and saves the release.
 - One read by a copy of a home, on the other side, now makes a fork "unproven". It took a seal before, but every read had one.
 - A device that is killed leaves its last pins until it returns.

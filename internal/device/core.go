@@ -68,7 +68,7 @@ func newDevice(config Config) *Device {
 	c.lane = serialLane{core: c}
 	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
 	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
-	c.releaser = releaser{core: c}
+	c.releaser = releaser{core: c, smallTeam: format.SmallTeam}
 	c.holder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
 	c.leaser = leaser{core: c}
 	c.spots = spotChecker{core: c}

@@ -15,6 +15,9 @@ const releaseAfter = 300 * time.Millisecond
 type releaser struct {
 	*core
 
+	// With no more devices than this, the last pin stays. It lets a note be found consistent with no seal and no server.
+	smallTeam int
+
 	receipt uint64    // the size of the last that was noted
 	dueAt   time.Time // or zero
 	passed  uint64    // the largest view in a release on this session, or in a counted structure that is settled
@@ -40,7 +43,10 @@ func (r *releaser) noteSession() {
 }
 
 func (r *releaser) isNeeded() bool {
-	return r.enrolled && r.fatal == nil && r.verifier.HasPin() && r.verifier.Receipt.Size() > r.passed
+	if !r.enrolled || r.fatal != nil || len(r.verifier.Policy.Devices) <= r.smallTeam {
+		return false
+	}
+	return r.verifier.HasPin() && r.verifier.Receipt.Size() > r.passed
 }
 
 func (r *releaser) releaseIfDue(now time.Time) {

@@ -28,6 +28,7 @@ func pinnedStage(t *testing.T) (*stage, *wire.Conn) {
 	t.Parallel()
 	s := newStage(t)
 	s.bob.verifier.LastSignedAt = time.Now().UnixNano() // so that no seal is due
+	s.bob.releaser.smallTeam = 0
 	read := make(chan *ReadResult)
 	go func() { read <- fx.Must(s.bob.Read(s.ctx, leasedStat(""))) }()
 	conn := s.acceptSession()
@@ -72,6 +73,7 @@ func TestADeviceEndsItsPins(t *testing.T) {
 	t.Run("on a new session, if it has none", func(t *testing.T) {
 		s := newStage(t)
 		s.bob.verifier.LastSignedAt = time.Now().UnixNano()
+		s.bob.releaser.smallTeam = 0
 		fx.Must(s.read(s.ctx, leasedStat("")))
 		s.until("he had given up", func(d *Device) bool { return d.releaser.dueAt.IsZero() && !d.session.connecting })
 		conns := s.listenForSessions()

@@ -12,6 +12,10 @@ import (
 // Structure.Declares in the first structure that it signs, and in a small team in nearly all.
 // Replies show the hashes of the latest declarations, which tell apart what a counter cannot.
 
+// SmallTeam is the most devices with which honest notes are found consistent with no server. Nearly every structure is then
+// a declaration, each save brings the vector, and an idle device keeps its last pin. With more, those cost everybody too much.
+const SmallTeam = 64
+
 // DeclarationsSlot is where the vector counts the declarations of all devices.
 const DeclarationsSlot Slot = MaxProtected
 

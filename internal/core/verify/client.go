@@ -253,7 +253,7 @@ func (c *Client) SignCounted(s format.Structure) *Op {
 	s.Device, s.View = c.Device, c.Newest().Head()
 	s.Counter, s.Prev, s.Settled, s.Unvouched = c.NextCounter(), c.Last, c.Settled, s.View.Size-c.Size()
 	s.Declares = c.MustDeclare
-	if len(c.Policy.Devices) <= smallTeam {
+	if len(c.Policy.Devices) <= format.SmallTeam {
 		s.Declares = !c.Copied // see undeclared
 	}
 	c.Copied = false
@@ -280,7 +280,7 @@ func (c *Client) SignCounted(s format.Structure) *Op {
 func (c *Client) Uncount() {
 	last := len(c.Pending) - 1
 	c.MustDeclare = c.Copy == format.CopyIDOf(c.Pending[last].Hash)
-	c.Copied = len(c.Policy.Devices) <= smallTeam && !c.Pending[last].Declares
+	c.Copied = len(c.Policy.Devices) <= format.SmallTeam && !c.Pending[last].Declares
 	c.Pending = c.Pending[:last]
 }
 

@@ -34,11 +34,6 @@ func (k *check) openHead() (*state.State, error) {
 	return openState(k.parser, &proof.Witness{Registry: k.reply.HeadRegistry}, &k.Head.Header, k.Policy)
 }
 
-// smallTeam is the most devices with which nearly every structure is a declaration, so that honest
-// notes are found consistent with no server. With more, each declaration would rewrite a
-// large page of the registry, and soon be pushed out of the table.
-const smallTeam = 64
-
 // undeclared counts the structures that were no declarations. Like a counter, it never falls along
 // one history. In a small team only the first structure of a copied home raises it. So it shows the
 // fork of a copy, even if the original has since used the same counters on the other branch.
@@ -65,15 +60,16 @@ func (c *Client) tableOfNote() format.CopyTable {
 	return table
 }
 
-// holdsSeals reports whether the later note's history holds the very structures that sealed
-// the earlier note. A counter cannot show that: on another branch it may have been used by a
+// holdsSeals reports whether the later note's history holds the very structures that sealed the earlier note, and
+// so all that its author has finished. A counter cannot show that: on another branch it may have been used by a
 // copy of the home, by the same process after a rollback, or by another device with that number.
-func holdsSeals(a, b *Note) bool {
-	early, late := a, b
-	if early.VectorCheckpoint.Size() > late.VectorCheckpoint.Size() {
-		early, late = late, early
+func holdsSeals(late, early *Note) bool {
+	size := early.VectorCheckpoint.Size()
+	isAccountable := late.Sealed || late.Receipt != nil // a read from before pins may rest on a false head until it is sealed
+	if !early.Sealed || !isAccountable || size > late.VectorCheckpoint.Size() {
+		return false
 	}
-	if size := early.VectorCheckpoint.Size(); size == 1 || size == late.VectorCheckpoint.Size() {
+	if size == 1 || size == late.VectorCheckpoint.Size() {
 		return true // it stands at the genesis, or at the same head
 	}
 	isHeld := func(d format.Declaration) bool {

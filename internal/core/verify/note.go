@@ -254,7 +254,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 		return Unproven, fmt.Errorf("%w: %w", ErrBadNote, format.ErrRivalRoots)
 	}
 	// A seal was ordered only after a check that all its device had finished lies on the same history.
-	bySeals := mine.Sealed && theirs.Sealed && holdsSeals(mine, theirs)
+	bySeals := holdsSeals(mine, theirs) || holdsSeals(theirs, mine)
 	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
 	if !isLater && (bySeals || byPins) {
 		return Consistent, nil

@@ -54,7 +54,7 @@ func TestNotesOnOneHistory(t *testing.T) {
 	s.do(a, seal)
 	exchange(t, a, b, verify.Consistent)
 	s.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Consistent)
 	s.do(b, seal)
 	exchange(t, a, b, verify.Consistent)
 	if len(a.PendingNotes) != 2 || len(b.PendingNotes) != 2 {

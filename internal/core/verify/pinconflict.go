@@ -49,10 +49,7 @@ func findPinConflict(a, b *Note) *PinConflict {
 
 // holdsReceipt reports whether n's history holds all from which another note's author has given out results.
 func (n *Note) holdsReceipt(other *Note) bool {
-	if n.Window == nil {
-		return false
-	}
-	return other.Head.Size() == 1 || other.Receipt != nil && n.Window.holds(&other.Receipt.Checkpoint)
+	return n.Window != nil && other.Receipt != nil && n.Window.holds(&other.Receipt.Checkpoint)
 }
 
 // findRosterConflict returns what shows that a later generation has given one of the client's device numbers to another key, or to none.

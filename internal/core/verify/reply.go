@@ -342,7 +342,7 @@ func (k *check) checkSaves() error {
 			return k.falseState("the vector leaves out an update that its own history holds")
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
-		if hasVector && (op.Declares || len(k.Policy.Devices) > smallTeam) { // a copy seals once more, for the table to name it
+		if hasVector && (op.Declares || len(k.Policy.Devices) > format.SmallTeam) { // a copy seals once more, for the table to name it
 			k.SealedSize = max(k.SealedSize, op.View.Size)
 		}
 		if signed, dated := op.Time(); dated {
