@@ -93,7 +93,7 @@ func TestANoteOfAMadeUpGenerationDoesNotPreventRecovery(t *testing.T) {
 	head.Header.Tickets[0]++
 	head.Generation = math.MaxUint32
 	head.Signature = fx.Key("node").Sign(head.Head().Claim(fs, head.Generation))
-	if verdict, err := w.compare("bob", device.FormatNote(mallory.Note(fs))); verdict != client.Forked {
+	if verdict, err := w.compare("bob", device.FormatNote(mallory.HeadNote(fs))); verdict != client.Forked {
 		t.Fatalf("the comparison gave %v: %v", verdict, err)
 	}
 

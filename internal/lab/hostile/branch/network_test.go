@@ -124,7 +124,7 @@ func TestARevokedDeviceRaisesNoAlarmWithANodesKeyThatAResumeDropped(t *testing.T
 		thief.Head = source.Head
 		thief.Head.Header.Tickets[0]++
 		thief.Head.Signature = fx.Key("second").Sign(thief.Head.Head().Claim(source.FS, thief.Head.Generation))
-		note := thief.Note(source.FS)
+		note := thief.HeadNote(source.FS)
 		note.Charter = source.Charter
 		w.wantOnlyHead("bob", thief.Key, device.FormatNote(note))
 	}

@@ -255,7 +255,7 @@ func TestAMadeUpBranchRaisesNoAlarm(t *testing.T) {
 	mallory := verify.Client{Key: w.keyOf("mallory")}
 	mallory.Head = madeUp.checkpoint(madeUp.Size())
 	mallory.Policy = policyOf(madeUp.Branch)
-	note := device.FormatNote(mallory.Note(mallory.Policy.FS))
+	note := device.FormatNote(mallory.HeadNote(mallory.Policy.FS))
 	for _, when := range []string{"before she has worked", "after"} {
 		if verdict, err := w.compare("carol", note); !errors.Is(err, verify.ErrBadNote) || !w.goesOn("carol") {
 			t.Errorf("%s, Carol is told %v: %v", when, verdict, err)
