@@ -40,8 +40,9 @@ func TestLogNamesWhatItDidNotProve(t *testing.T) {
 	var made, removed int
 	fmt.Sscan(s.ok("echo new | alice put - /f; echo new | alice put - /g; alice log /f | cut -d' ' -f1"), &made, &removed)
 	s.exits(0, "alice log /f", fmt.Sprintf("not proved: that no file came and went here in epochs %d to %d;", removed+1, made-1))
-	s.exits(0, "alice log /g", "epochs 2 to 42")
-	s.exits(1, "alice log /never", "epochs 2 to 42", "no such file")
+	fmt.Sscan(s.ok("alice log -n 1 /g | cut -d' ' -f1"), &made)
+	s.exits(0, "alice log /g", fmt.Sprintf("epochs 2 to %d;", made-1))
+	s.exits(1, "alice log /never", fmt.Sprintf("epochs 2 to %d", made/100), "no such file")
 	s.prints("alice log --exhaustive /f 2>&1 | wc -l; alice log -n 1 /g 2>&1 | wc -l", "3\n1\n")
 }
 
