@@ -118,6 +118,7 @@ func TestASaveGetsItsReceiptThoughNoVouchComes(t *testing.T) {
 func TestNearerSessionsTakeTheSeatsOfFarVouchers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyScene(t, 30*time.Millisecond)
+		far := []format.DeviceID{0, 1, 2, 5}
 		near := []*session{c.sessions[3][0], c.sessions[4][0]}
 		for _, s := range near {
 			s.roundTrip = time.Millisecond
@@ -125,7 +126,7 @@ func TestNearerSessionsTakeTheSeatsOfFarVouchers(t *testing.T) {
 		for tick := range 3 * minActiveTime / tickEvery { // so their first terms end
 			time.Sleep(tickEvery)
 			c.preferNearer(time.Now())
-			c.read(5)
+			c.read(far[int(tick)%len(far)])
 			if tick > 1 && (!near[0].isActive() || !near[1].isActive() || lasting(c.seats, 0) > 4) {
 				t.Fatalf("at tick %d the seats are %v", tick, c.seats)
 			}
