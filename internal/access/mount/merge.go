@@ -28,10 +28,14 @@ const savesXattr = "forkguard.saves"
 type saveCounts struct {
 	Appends uint32
 	Edits   uint32 // by mounts that held a lock
+	// Rewrites are those edits that replaced the whole file. While there are none, they are not stored.
+	Rewrites uint32
 }
 
 func saveCountsOf(info *client.Info) (counts saveCounts) {
-	_, _ = binary.Decode(info.Xattrs[savesXattr], binary.BigEndian, &counts) // Most files have none.
+	stored := make([]byte, binary.Size(counts))
+	copy(stored, info.Xattrs[savesXattr])
+	_, _ = binary.Decode(stored, binary.BigEndian, &counts) // It has the right size.
 	return counts
 }
 
@@ -39,18 +43,26 @@ func saveCountsOf(info *client.Info) (counts saveCounts) {
 // counts. A rewrite is left to findFencedWrite, unless the file itself was locked, or a lock's own process has written it.
 func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, counted bool) {
 	counts := saveCountsOf(onto)
-	rewrites := d.truncated && d.cut.size == 0
 	switch {
 	case !d.positioned && len(d.written) > 0:
 		counts.Appends++
-	case d.positioned && (d.locked || len(d.holders) > 0 || underLock && !rewrites):
+	case d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()):
 		counts.Edits++
+		if d.isRewrite() {
+			counts.Rewrites++
+		}
 	default:
 		return onto.Xattrs[savesXattr], false
 	}
 	value, _ = binary.Append(nil, binary.BigEndian, counts) // It has a fixed size.
+	if counts.Rewrites == 0 {
+		value = value[:len(value)-binary.Size(counts.Rewrites)]
+	}
 	return value, true
 }
+
+// isRewrite reports whether the draft has nothing of an earlier version.
+func (d *draft) isRewrite() bool { return d.truncated && d.cut.size == 0 }
 
 // A cut is a truncation that has yet to be saved.
 type cut struct {
@@ -60,6 +72,12 @@ type cut struct {
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
+
+	serial uint64 // the last number that had been given to a handle or a lock
+	// writtenAfter is the newest version that the writes after it are known to follow.
+	writtenAfter client.Info
+	// joined is set once those include an append, or a write through a later handle.
+	joined bool
 }
 
 // A yieldedCut is one that a later save has made void, before anything was written after it.
@@ -146,11 +164,14 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		return nil
 	}
 	var reachedCut, isFenced bool
+	var laterEpoch uint64
 	err := f.client.Log(f.pathOf(n)).Each(ctx, func(v client.Version) bool {
 		if v.Info == nil || v.Info.ID != newest.ID {
 			return false
 		}
-		reachedCut = v.Epoch <= d.cut.of.Epoch || v.Info.Tree == d.cut.of.Tree
+		wasShown := v.Epoch != laterEpoch // A superseded version never was.
+		laterEpoch = v.Epoch
+		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		isFenced = !reachedCut && v.Fenced && v.Action == "write"
 		return !reachedCut && !isFenced
 	})
@@ -183,7 +204,7 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		}
 	}
 	d := n.draft
-	if err := f.catchUp(ctx, n); err != nil {
+	if err := f.tryCatchUp(ctx, n); err != nil {
 		return err
 	}
 	if d != nil && d.doomed {
@@ -235,9 +256,8 @@ func (d *draft) layOver(ctx context.Context, base *client.File, shift int64) (*d
 func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *client.File) (*draft, error) {
 	d := n.draft
 	info := newer.Info()
-	then, now := saveCountsOf(&d.cut.of), saveCountsOf(&info)
-	if !d.cut.fencedSince && now.Edits == then.Edits && now.Appends != then.Appends {
-		appended, err := newer.HasPrefix(ctx, f.client.OpenInfo(d.cut.of))
+	if !d.cut.fencedSince {
+		appended, err := f.wasOnlyAppendedTo(ctx, &d.cut.of, newer)
 		if err != nil {
 			return nil, err
 		}
@@ -247,13 +267,13 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	}
 	// Only programs that lock ranges expect their bytes to be mixed with those of others.
 	if len(d.written) > 0 && !f.isLockedInPart(n, 0) {
-		return nil, errOvertakenDraft
+		return f.orderRewrites(ctx, n, newer)
 	}
 	uncut := *d
 	uncut.truncated = false
 	uncut.atLeast = d.size
 	f.mu.Lock()
-	if counted := now != then; !d.locked || !counted {
+	if counted := saveCountsOf(&info) != saveCountsOf(&d.cut.of); !d.locked || !counted {
 		n.yielded = &yieldedCut{d.cut, d.handles, counted}
 	}
 	nothingLeft := len(d.written) == 0 && d.size <= info.Size && !d.byPath
@@ -264,6 +284,15 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	return uncut.layOver(ctx, newer, 0)
 }
 
+// wasOnlyAppendedTo reports whether counted appends lead from a version to a newer one.
+func (f *fileSystem) wasOnlyAppendedTo(ctx context.Context, old *client.Info, newer *client.File) (bool, error) {
+	then, now := saveCountsOf(old), saveCountsOf(new(newer.Info()))
+	if now.Edits != then.Edits || now.Appends == then.Appends {
+		return false, nil
+	}
+	return newer.HasPrefix(ctx, f.client.OpenInfo(*old))
+}
+
 // keepAppends returns the draft followed by what was appended since its truncation, as on a local disk.
 func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, error) {
 	rebased, err := d.layOver(ctx, newer, 0)
@@ -271,6 +300,7 @@ func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, er
 		return nil, err
 	}
 	rebased.cut.of = newer.Info()
+	rebased.cut.writtenAfter = newer.Info()
 	appended := client.Extent{Start: d.cut.of.Size, End: newer.Info().Size}
 	if err := rebased.copyFrom(ctx, newer, appended, rebased.size); err != nil {
 		rebased.discard()

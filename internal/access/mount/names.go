@@ -173,6 +173,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		n.draft.truncated = replaces
 		n.isNew = true
 		f.open(n, caller(in.Caller), in.Flags, &out.OpenOut)
+		n.draft.cut.serial = f.serial
 		f.noteAuthor(ctx, n)
 		n.introduce(&out.EntryOut)
 		return nil

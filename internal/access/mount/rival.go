@@ -38,6 +38,7 @@ func (d *draft) yieldName() {
 		d.positioned = false
 	default:
 		d.truncated = true
+		d.cut.joined = true // Nothing has noted who wrote it.
 	}
 }
 

@@ -211,11 +211,8 @@ func (n *node) dropFenced() {
 func (n *node) dropWrites() {
 	d := n.draft
 	d.doomed = true
-	if n.dropped == nil {
-		n.dropped = map[uint64]bool{}
-	}
 	for _, id := range d.handles {
-		n.dropped[id] = false
+		n.noteDropped(id)
 	}
 	if n.isNew {
 		n.refused = true
@@ -227,6 +224,14 @@ func (n *node) dropWrites() {
 	n.moveTo(d.base, nil)
 	n.info.ID = cmp.Or(n.info.ID, id) // The base may be from before a deferred creation was saved.
 	n.markPagesStale()
+}
+
+// noteDropped records that a handle has lost writes. The caller holds mu.
+func (n *node) noteDropped(handle uint64) {
+	if n.dropped == nil {
+		n.dropped = map[uint64]bool{}
+	}
+	n.dropped[handle] = false
 }
 
 // dropRefused gives up a refused draft that would undo a later change to its file.
