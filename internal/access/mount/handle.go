@@ -17,6 +17,8 @@ type handle struct {
 	opener uint32 // the thread that opened it
 	reads  bool
 	writes bool
+	// hasWritten is set once a change may have come through it.
+	hasWritten bool
 	// created is set if the file was new, and nobody else had it open.
 	created bool
 	// unconfirmed is set if it was opened from a stale view, and nothing has checked that since.

@@ -745,13 +745,13 @@ func (f *fileSystem) release(l *fileLock, ranges []client.Range) error {
 
 // unlockAtClose releases a process's fcntl locks on a file, as closing any
 // descriptor of that file does.
-func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, owner uint64) error {
+func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, in *fuse.FlushIn) error {
 	f.mu.Lock()
-	l := f.locks[lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: owner}]
+	l := f.locks[lockKey{file: n.lockedAs(), kind: client.RangeLock, owner: in.LockOwner}]
 	f.mu.Unlock()
 	err := f.unlock(ctx, l, client.WholeFile(false))
-	lost := l != nil && l.lost()
-	if errors.As(err, new(unsavedAtUnlock)) && !lost {
+	reportsLoss := l != nil && l.lost() && !f.handle(in.Fh).hasWritten
+	if errors.As(err, new(unsavedAtUnlock)) && !reportsLoss {
 		return nil // Those writes were not this descriptor's, and an error would have it repeat its own.
 	}
 	return err

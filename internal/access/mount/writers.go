@@ -91,6 +91,10 @@ func (f *fileSystem) noteAuthor(ctx context.Context, n *node) {
 		f.underLocks[n] = struct{}{}
 	}
 	for _, id := range f.handlesOf(n, by) {
+		if h, open := f.handles[id]; open {
+			h.hasWritten = true
+			f.handles[id] = h
+		}
 		d.handles = appendNew(d.handles, id)
 		d.givenUp = deleteItem(d.givenUp, id)
 		if n.dropped[id] {
