@@ -90,7 +90,7 @@ func TestALockIsNotGrantedBeforeAnInterruptedUnlockHasEnded(t *testing.T) {
 	b.check(l.inUse.Acquire(t.Context(), 1)) // as a slow save under the lock does
 	interrupted, interrupt := context.WithCancel(t.Context())
 	interrupt()
-	if err := b.fs.unlockAtClose(interrupted, b.file, 1); !errors.Is(err, context.Canceled) {
+	if err := b.fs.unlockAtClose(interrupted, b.file, &fuse.FlushIn{LockOwner: 1}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the unlock ended with %v", err)
 	}
 
