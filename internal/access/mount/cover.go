@@ -148,6 +148,7 @@ func (f *fileSystem) keepName(name alias, held, found *node, who caller, out *fu
 			"path", path.Join(name.dir.path(), name.name))
 	}
 	held.stranded = !isSibling
+	f.withholdSize(held)
 	held.introduce(out)
 	held.kernelSize.noteLookup(who.Pid, held.info.Size)
 }
