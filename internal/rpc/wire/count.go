@@ -57,6 +57,7 @@ type BlockCount struct {
 	Leaving     []format.NodeID // were draining, so their copies counted for nothing
 	Absent      []format.NodeID // did not answer
 	Age         uint32          // seconds since the count ended
+	Zones       *ZoneVerdict    // nil if the nodes have no failure zones
 }
 
 func (b *BlockCount) Code(c *codec.Coder) {
@@ -65,4 +66,16 @@ func (b *BlockCount) Code(c *codec.Coder) {
 	codec.Each(c, &b.Leaving, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Each(c, &b.Absent, format.MaxNodes, codec.Uint[format.NodeID])
 	codec.Uint(c, &b.Age)
+	codec.Option(c, &b.Zones)
+}
+
+// A ZoneVerdict says whether the cluster could lose any one failure zone, and neither lose data nor stop.
+type ZoneVerdict struct {
+	InOneZone uint64 // short blocks whose copies are all in one zone
+	Risk      string // why it could not, or nothing
+}
+
+func (v *ZoneVerdict) Code(c *codec.Coder) {
+	codec.Uint(c, &v.InOneZone)
+	c.String(&v.Risk, 1024)
 }
