@@ -9,6 +9,7 @@
 # OTHERS   how many other entries the cache holds (default 0)
 # BUSY=1   has CI add five entries a second meanwhile
 # SEAL     the reader's setting of that name, if not the default
+# RIVALS   absolute paths of other builds of the program, to time as the reader too
 # PACKAGES what go builds, from the repository's root (default std)
 #
 # It needs nginx, curl and gcc besides the tools. FORKGUARD may name the program.
@@ -117,17 +118,21 @@ serve() {
 # compare TOOL DELAY runs where that delay applies.
 compare() {
   trap 'jobs -p | xargs -r kill' EXIT
-  rm -f {nginx,dev}.times
+  local programs=("$forkguard" ${RIVALS-})
   for round in $(seq 0 "${ROUNDS:-5}"); do
-    for who in nginx dev; do
-      one_build "$1" $who.times $who
-      "all_hit_$1" || { echo "$1 missed for $who" >&2; exit 1; }
+    one_build "$1" nginx.times nginx
+    "all_hit_$1" || { echo "$1 missed with nginx" >&2; exit 1; }
+    for i in "${!programs[@]}"; do
+      forkguard=${programs[i]} one_build "$1" "$i.times" dev
+      "all_hit_$1" || { echo "$1 missed with ${programs[i]}" >&2; exit 1; }
     done
-    [ "$round" != 0 ] || rm {nginx,dev}.times # that one warmed the tool up
+    [ "$round" != 0 ] || rm ./*.times # that one warmed the tool up
   done
   stop_tool "$1"
-  echo "$1, delay $2: $(summary dev.times), nginx $(summary nginx.times):" \
-    "$(awk "BEGIN { printf \"%.2f\", $(median dev.times) / $(median nginx.times) }") times as long; load $(cut -d' ' -f1 /proc/loadavg)"
+  for i in "${!programs[@]}"; do
+    echo "$1, delay $2: ${programs[i]##*/} $(summary "$i.times"), nginx $(summary nginx.times):" \
+      "$(awk "BEGIN { printf \"%.2f\", $(median "$i.times") / $(median nginx.times) }") times as long; load $(cut -d' ' -f1 /proc/loadavg)"
+  done
 }
 
 if [ "${1-}" = --compare ]; then

@@ -75,7 +75,7 @@ func (s *Store) promise(ctx context.Context, prefix, hash string) (*client.File,
 		return nil, client.ErrNotExist
 	}
 	began := time.Now()
-	blob, err := s.client.OpenFile(ctx, name)
+	blob, err := s.index.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ type Options struct {
 	// Warn is told once of each kind of trouble.
 	Warn func(error)
 	// KeepsCopies means that the caller keeps what it gets, so the home need not keep large entries too.
+	// As it does not see an entry replaced or removed anyway, a hit may then be ten minutes old.
 	KeepsCopies bool
 }
 
@@ -54,6 +55,7 @@ type Store struct {
 	keepsCopies bool
 	breaker     *breaker
 	upkeep      upkeep
+	index       *index
 	promised    promises
 	settings    chan settings // holds them, except while somebody looks at them
 }
@@ -64,6 +66,7 @@ func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
+	s.index = &index{breaker: s.breaker, client: c, dir: s.entries, mayBeOld: o.KeepsCopies}
 	s.startUpkeep(context.WithoutCancel(ctx)) // a job that is stopped still owes its trim
 	return s
 }
@@ -72,6 +75,8 @@ func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 // this device was denied the cache from the start.
 func (s *Store) Close() error {
 	s.finishUpkeep()
+	s.breaker.stop()
+	s.index.wait()
 	return s.breaker.close()
 }
 
@@ -123,7 +128,7 @@ func (s *Store) open(ctx context.Context, name string) (*client.File, error) {
 	if info, found := s.promised.get(name); found {
 		return s.client.OpenInfo(info), nil
 	}
-	return s.client.OpenFile(ctx, name)
+	return s.index.open(ctx, name)
 }
 
 // missIfExpired is for an entry that was evicted long after it was looked up.

@@ -1,0 +1,64 @@
+package buildcache_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/access/buildcache"
+	"forkguard.dev/forkguard/internal/lab/bench"
+	"forkguard.dev/forkguard/internal/lab/fixture"
+)
+
+const indexedEntries = 1000
+
+// readAllFromAfar fills the cache with empty entries, and has Carol read each once.
+func (c cache) readAllFromAfar(keepsCopies bool) *buildcache.Store {
+	ctx := c.Context()
+	var entries []client.Change
+	for i := range indexedEntries {
+		entries = append(entries, client.Write(fmt.Sprint("/cache/cache-entries/", i), nil, client.Attr{}))
+	}
+	fixture.Must(c.Client("bob").Apply(ctx, entries...))
+	options := client.Options{Home: c.Home("carol"), NoLeases: keepsCopies, Dial: bench.Delayed(10 * time.Millisecond)}
+	carol := fixture.Must(client.Open(ctx, options))
+	store := buildcache.Open(ctx, carol, "/cache", buildcache.Options{Patience: time.Minute, Warn: func(error) {}, KeepsCopies: keepsCopies})
+	c.Cleanup(func() { c.ok(errors.Join(store.Close(), carol.Close(context.Background()))) })
+	for i := range indexedEntries - 1 {
+		c.ok(store.Get(ctx, fmt.Sprint(i), discard))
+	}
+	return store
+}
+
+func TestAListingGivesHitsButNoMisses(t *testing.T) {
+	c := newCache(t, 1, 1<<30)
+	store := c.readAllFromAfar(true)
+	fixture.Must(c.Client("bob").WriteFile(t.Context(), "/cache/cache-entries/later", nil))
+	c.ok(store.Get(t.Context(), "later", discard))
+
+	c.Stop(0)
+	defer c.Restart(0)
+	c.ok(store.Get(t.Context(), fmt.Sprint(indexedEntries-1), discard))
+}
+
+func TestHitsOverHTTPStayFreshOnceListed(t *testing.T) {
+	c := newCache(t, 1, 1<<30)
+	store := c.readAllFromAfar(false)
+	bob := c.serve("bob", time.Minute).URL
+	c.expect(200, "PUT", bob+"/0", "", []byte("new"))
+	c.expect(200, "DELETE", bob+"/1", "", nil)
+
+	var got strings.Builder
+	c.ok(store.Get(t.Context(), "0", func(buildcache.Entry) io.Writer { return &got }))
+	if got.String() != "new" {
+		t.Errorf("a replaced entry gave %q", &got)
+	}
+	if err := store.Get(t.Context(), "1", discard); !errors.Is(err, client.ErrNotExist) {
+		t.Errorf("a deleted entry gave %v", err)
+	}
+}
