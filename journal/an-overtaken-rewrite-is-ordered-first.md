@@ -36,3 +36,15 @@ An edit of a part builds on bytes that the truncation removed, so nothing can be
 
 - The first test started a shell for the other machine's save. The child closed the rewrite's descriptor, and so saved it before the race.
 - The search of the history stopped at the first version with the truncated contents. A superseded version can have those, and would hide the locked save behind it from a third machine.
+
+## What was run
+
+Three mounts rewrote one file for 20 s. Two held unrelated locks, and the third had `--writeback`. Before, 314 of 1,228 rewrites failed. Now none of 1,161 did, and 240 were superseded. No read found a mix.
+
+The recorders ran for a minute each, with faults, on a shared machine with a load of 20 to 170. They seldom make rewrites overlap.
+
+| recorder | seed | result |
+| --- | --- | --- |
+| the project's | 771301 | One violation, of another cause. A holder's `close` saved its change, but failed because the lock was then lost and a stranger's file was dropped. A descriptor that has written now hears only of its own losses (`close-fails-for-a-saved-file-under-a-lost-lock`). |
+| the project's | 771302, 771305 | All rules held. Only the second had that fix. |
+| the first, which has no excuse for a mount that has lost a lock | 771303, 771304 | 136 and 45 calls failed with `EIO`, each while its mount logged a lost lock. In the first run one program's two pushes, of 105 and 39 s, both lost their race for a branch, which broke "progress". |
