@@ -290,6 +290,7 @@ func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 	s := newStage(t)
 	s.bob.config.SealAlways = true
 	s.serve(func() { fx.Must(s.bob.Read(s.ctx, leasedStat("f"))) })
+	fx.Must(s.read(SealFirst(s.ctx, false), leasedStat("f")))
 	s.locked(func(d *Device) {
 		d.pipeline.yieldFor = maxYield
 		d.pipeline.yield()
