@@ -130,6 +130,7 @@ func TestOneNodeThatHidesAResumeFailsNoRecovery(t *testing.T) {
 	forger := verify.Client{Key: fx.Key("anybody")}
 	forger.Head = note.Head
 	forger.Head.Header.Tickets[0]++
+	forger.Window = verify.Window{Before: forger.Head.Before, Header: forger.Head.Header, Tally: note.Window.Tally}
 	key := fx.Must(node.ReadKey(filepath.Join(cluster.NodeDir(int(forger.Head.Node)), "key")))
 	forger.Head.Signature = key.Sign(forger.Head.Head().Claim(note.FS, 0))
 	if verdict, err := bob.Compare(t.Context(), device.FormatNote(forger.Note(note.FS))); verdict != client.Forked {

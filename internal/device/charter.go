@@ -79,7 +79,7 @@ func (d *Device) AmendmentsAsBearer(ctx context.Context, h *format.Charter) ([]f
 // SubmitAsBearer has the servers order a signed amendment that enrols this device, as the bearer of its charter. Only their
 // word says that they did, until a Successor works there. If they did not, the error wraps state.ErrStaleAmendment.
 func (d *Device) SubmitAsBearer(ctx context.Context, a *format.Amendment, grants []format.Grant) error {
-	genesis := format.Checkpoint{Header: state.Genesis(&state.Policy{Hash: d.config.FS})}
+	genesis := format.Checkpoint{Header: state.Genesis(&state.Policy{FS: d.config.FS})}
 	s := format.Structure{Device: a.Signer, Nonce: nonce(), View: genesis.Head(), Op: format.OpAmend, Amendment: a}
 	s.Counter = 1
 	s.Declares = true

@@ -309,7 +309,7 @@ func (d *Device) Close(ctx context.Context) error {
 			err = d.sealer.sealAll(ctx)
 		}
 		d.spots.awaitPicks(ctx)
-		d.releaser.releaseOnExit()
+		d.releaser.releaseOnExit(ctx)
 		if d.fatal == nil {
 			err = cmp.Or(err, d.journalProgress())
 		}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"context"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/verify"
@@ -89,8 +90,8 @@ func (r *releaser) signer() func() *verify.Op {
 }
 
 // releaseOnExit waits for the socket to take a release, but for no answer. The mutex is held before and after.
-func (r *releaser) releaseOnExit() {
-	if !r.isNeeded() || r.session.conn == nil {
+func (r *releaser) releaseOnExit(ctx context.Context) {
+	if !r.isNeeded() || r.session.conn == nil || ctx.Err() != nil {
 		return
 	}
 	sent := r.release()
@@ -98,6 +99,7 @@ func (r *releaser) releaseOnExit() {
 	defer r.mu.Lock()
 	select {
 	case <-sent:
+	case <-ctx.Done():
 	case <-time.After(silentFor):
 	}
 }
