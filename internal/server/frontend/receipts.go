@@ -29,7 +29,7 @@ const (
 
 // baseState is what a node knows for choosing bases.
 type baseState struct {
-	due           uint64    // the size that vouchers are to reach now
+	due           uint64    // the size that vouchers are to reach now; no later epoch has a structure
 	bystanderAt   time.Time // when a device last had a ticket and could leave replaying to others
 	policySince   uint64    // no older policy has a larger size
 	horizon       uint64

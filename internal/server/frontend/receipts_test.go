@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,27 @@ func TestNearerSessionsTakeTheSeatsOfFarVouchers(t *testing.T) {
 			if tick > 1 && (!near[0].isActive() || !near[1].isActive() || lasting(c.seats, 0) > 4) {
 				t.Fatalf("at tick %d the seats are %v", tick, c.seats)
 			}
+		}
+	})
+}
+
+// Vouchers are not sent the empty epochs at the end of the history, so nothing may wait for them to be.
+func TestNothingWaitsForVouchesThatAreNotDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		resender := c.save(3)
+		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(0, c.tip.Size())})
+		c.ReceiveVouch(VouchMsg{Vouch: c.server.Vouch(1, c.tip.Size())})
+		c.commit()
+		capped := c.read(4)
+
+		resender.saves[0].appliedAt = 0 // as in a new session
+		resender.saves[0].needsReceipt = false
+		resender.noteCounter(1, time.Now())
+		capped.reads = nil
+		capped.demandRelease(slices.Repeat([]uint64{c.tip.Size()}, format.MaxDevicePins), time.Now())
+		if !resender.replyDue() || !capped.replyDue() {
+			t.Errorf("a seal that is sent again is answered: %v; a device at the cap: %v", resender.replyDue(), capped.replyDue())
 		}
 	})
 }

@@ -192,7 +192,7 @@ func (s *session) noteCounter(counter uint32, now time.Time) {
 			break
 		}
 		if v.appliedAt == 0 {
-			v.appliedAt = s.frontend.tip.Size()
+			v.appliedAt = s.frontend.due
 			v.ordered = now
 			s.markWaiting(now)
 		}

@@ -194,7 +194,8 @@ func (f *Frontend) scheduleVouchers(now time.Time) {
 	f.lacksVouchers = len(seats) < need // so no vouch is coming
 	for s := range f.waiting {
 		s.reticket(now)
-		if s.noVouches || f.lacksVouchers && !s.isActive() {
+		noVouchIsDue := s.reach() >= f.due
+		if s.noVouches || noVouchIsDue || f.lacksVouchers && !s.isActive() {
 			s.soloTo = s.neededSize()
 		}
 		if s.replyDue() {
