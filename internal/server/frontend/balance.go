@@ -95,14 +95,16 @@ func (f *Frontend) balance(status LogStatus, now time.Time) {
 
 // measureRates sets each session's rate, and returns their sum.
 func (f *Frontend) measureRates(now time.Time) (sum int) {
-	seconds := now.Sub(f.measured).Seconds()
+	seconds, atWork := now.Sub(f.measured).Seconds(), 0
 	for _, sessions := range f.sessions {
 		for _, s := range sessions {
+			atWork += min(s.operations, 1)
 			s.rate, s.operations = int(float64(s.operations)/seconds), 0
 			sum += s.rate
 		}
 	}
 	f.measured = now
+	f.crowded = atWork >= crowdSessions
 	return sum
 }
 

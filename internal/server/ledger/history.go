@@ -48,10 +48,11 @@ func (s subtrees) trim(saved uint64) {
 }
 
 // subtree is called with l.mu held. A failure to read is in l.Err.
-func (l *Ledger) subtree(level int, index uint64) (h format.Hash) {
+func (l *Ledger) subtree(level int, index uint64) format.Hash {
 	if row := &l.subtrees[level]; index >= row.first {
 		return row.hashes[index-row.first]
 	}
+	var h format.Hash // it escapes, so it is declared only here
 	err := l.get(key(keySubtree, uint64(level), index), &h)
 	if level > 0 && level <= thinnedLevels && errors.Is(err, pebble.ErrNotFound) {
 		left, right := l.subtree(level-1, 2*index), l.subtree(level-1, 2*index+1)
