@@ -251,8 +251,8 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if (sealed.Action.Creates() || sealed.Action.HasTo()) && len(at.tags) > 0 {
 		sealed.Name = at.zone.EncryptName(at.name, at.tags[len(at.tags)-1])
 	}
-	if h.xattrs != nil {
-		sealed.Attr.Xattrs = at.zone.Encrypt(secret.Xattrs, h.xattrs)
+	if xattrs := h.xattrsUnder(chainAt(p, at.tags)); xattrs != nil {
+		sealed.Attr.Xattrs = at.zone.Encrypt(secret.Xattrs, xattrs)
 	}
 	if ref := &h.content.ref; ref.Levels > 0 {
 		sealed.Content = format.Content{Size: ref.Size, Levels: ref.Levels, Root: ref.Root}

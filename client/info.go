@@ -162,6 +162,7 @@ func (d decoder) info(name string, e *format.Entry, tree format.Hash) Info {
 	}
 	if len(e.Xattrs) > 0 && err == nil {
 		info.Xattrs, err = openXattrs(d.zone, e.Xattrs)
+		info.Xattrs = hideLastingChain(d.policy, info.Xattrs)
 	}
 	if err != nil {
 		d.client.log.Warn("part of an entry is unreadable", "name", name, "writer", info.Writer, "error", err)
@@ -222,8 +223,15 @@ func encodeXattrs(xattrs map[string][]byte) []byte {
 
 func openXattrs(zone *secret.Zone, sealed []byte) (map[string][]byte, error) {
 	plain, err := zone.Decrypt(secret.Xattrs, sealed)
+	if err != nil {
+		return nil, ErrGarbled
+	}
+	return decodeXattrs(plain)
+}
+
+func decodeXattrs(plain []byte) (map[string][]byte, error) {
 	var list []xattr
-	if err != nil || len(plain) > MaxXattrs || codec.Decode(plain, codeXattrs(&list)) != nil {
+	if len(plain) > MaxXattrs || codec.Decode(plain, codeXattrs(&list)) != nil {
 		return nil, ErrGarbled
 	}
 	xattrs := make(map[string][]byte, len(list))

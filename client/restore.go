@@ -45,15 +45,19 @@ const SpecialXattr = "forkguard.special"
 
 func withoutInode(xattrs map[string][]byte) map[string][]byte {
 	xattrs = maps.Clone(xattrs)
-	delete(xattrs, InodeXattr)
+	for _, name := range inodeXattrs {
+		delete(xattrs, name)
+	}
 	return xattrs
 }
 
 func withInodeOf(present *Info, xattrs map[string][]byte) map[string][]byte {
 	kept := map[string][]byte{}
 	maps.Copy(kept, withoutInode(xattrs))
-	if number, ok := present.Xattrs[InodeXattr]; ok {
-		kept[InodeXattr] = number
+	for _, name := range inodeXattrs {
+		if value, ok := present.Xattrs[name]; ok {
+			kept[name] = value
+		}
 	}
 	return kept
 }

@@ -64,4 +64,4 @@ So once another machine has changed an entry's owner or mode, the mount checks t
 ## Inode numbers
 
 A protected directory's files have a range of their own, because outsiders can give their entries any ID. A number that outlived the protection would have to be stored in each entry, or depend on where the file is.
-Neither was built. A node keeps the number that it has shown, so a program that has the file in use sees no change. Numbers cannot fit 32 bits either: an ID has 64, and none is free.
+The first was [built later](inode-numbers-outlast-a-protection.md). A node keeps the number that it has shown, so a program that has the file in use sees no change. Numbers cannot fit 32 bits either: an ID has 64, and none is free.

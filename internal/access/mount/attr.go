@@ -46,19 +46,21 @@ func setNumber(info *client.Info, xattr string, number uint64) {
 	info.Xattrs[xattr] = binary.BigEndian.AppendUint64(nil, number)
 }
 
-// protectedInode is set in the inode numbers of entries in protected directories, and in no others.
+// protectedInode is set in the inode numbers of entries that were made in protected directories, and in no others.
 const protectedInode = 1 << 63
 
 // inode returns an entry's number. Outsiders can give their own entries any attribute and, with the
 // servers' help, any ID. So each protected directory has a range of its own, which its chain names.
+// Its entries stay in that range when the protection ends.
 func inode(info *client.Info) uint64 {
 	number := cmp.Or(numberIn(info, inodeXattr), info.ID)
-	if info.Chain == 0 {
+	chain := cmp.Or(uint64(info.Chain), numberIn(info, client.FormerChainXattr))
+	if chain == 0 {
 		return number &^ protectedInode
 	}
 	const numberBits = 56
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, number))
-	return protectedInode | uint64(info.Chain-1)<<numberBits | binary.BigEndian.Uint64(sum[:])>>(64-numberBits)
+	return protectedInode | (chain-1)<<numberBits | binary.BigEndian.Uint64(sum[:])>>(64-numberBits)
 }
 
 var modeBits = map[uint32]fs.FileMode{

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A file's inode number must never change. An administrator removes the rule of the protected directory that it is in.
-# Open bug: expected to fail.
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice mkdir /keys && as alice rule set /keys --writers alice --protected && echo key | as alice put - /keys/f || exit 2

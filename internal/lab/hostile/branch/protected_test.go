@@ -297,6 +297,7 @@ func TestNoOutsidersFileHasAProtectedFilesInodeNumber(t *testing.T) {
 	for _, borrowed := range []uint64{id, shown} {
 		k.as("mallory", func(c *client.Client) {
 			xattrs := map[string][]byte{client.InodeXattr: binary.BigEndian.AppendUint64(nil, borrowed)}
+			xattrs[client.FormerChainXattr] = binary.BigEndian.AppendUint64(nil, 1)
 			fx.Must(c.Apply(k.ctx, client.SetAttr("/evil/release.pub", client.Attr{Xattrs: xattrs})))
 		})
 		if number("evil/release.pub") == shown {
