@@ -28,13 +28,15 @@ type Node struct {
 	Key   PublicKey
 	Addr  string // host:port
 	State NodeState
+
+	FailureZone FailureZone
 }
 
 func (n *Node) Code(c *codec.Coder) {
 	codec.Uint(c, &n.ID)
 	n.Key.Code(c)
 	c.String(&n.Addr, 300)
-	codec.Uint(c, &n.State)
+	n.codeStateAndZone(c)
 }
 
 // MaxNote is the length of the longest text that is taken for a note.
