@@ -2,7 +2,7 @@ package main
 
 import "testing"
 
-var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
+var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
 
 // Bob is on a fork whose servers never order his seals.
 func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
@@ -27,7 +27,7 @@ func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
 				s.ok(listening + "at bob.log")
 			}
 			s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
-			for _, command := range reportingCommands {
+			for _, command := range append(reportingCommands, "log /f") {
 				if out := s.exits(3, "bob --timeout 500ms "+command); out != "" {
 					t.Errorf("%s printed %q", command, out)
 				}

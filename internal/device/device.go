@@ -305,8 +305,11 @@ func (d *Device) Close(ctx context.Context) error {
 	var err error
 	if d.fatal == nil {
 		err = d.holder.releaseAll(ctx)
-		if err == nil && (d.gate.sealsFirst(ctx) || d.sealer.needsDate()) {
+		if err == nil && d.gate.sealsFirst(ctx) {
 			err = d.sealer.sealAll(ctx)
+		}
+		if err == nil {
+			err = d.windDown(ctx)
 		}
 		d.spots.awaitPicks(ctx)
 		d.releaser.releaseOnExit(ctx)
@@ -326,6 +329,27 @@ func (d *Device) Close(ctx context.Context) error {
 		d.spots.savePicks()
 	}
 	return errors.Join(err, d.journal.close())
+}
+
+// windDownFor is how long Close waits for what the next run could do as well.
+const windDownFor = 2 * time.Second
+
+// windDown seals if a date is due, and lets a node that is answering settle the updates that their callers have
+// given up on. It fails only if the servers lie, or the journal fails. The mutex is held.
+func (d *Device) windDown(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, windDownFor)
+	defer cancel()
+	var err error
+	if d.sealer.needsDate() {
+		err = d.sealer.sealAll(ctx)
+	}
+	if err == nil && d.session.isAnswering() {
+		err = d.awaitOrFail(ctx, func() bool { return len(d.pipeline.inFlight) == 0 })
+	}
+	if errors.Is(err, ErrNoAnswer) || errors.Is(err, ErrNotEnrolled) {
+		return nil
+	}
+	return err
 }
 
 // Status is how a device stands.

@@ -52,7 +52,7 @@ func (pl *pipeline) probeFor(ctx context.Context, p *PendingUpdate) error {
 		return nil
 	}
 	pl.mu.Lock()
-	answering := pl.session.conn != nil && pl.session.failures == 0
+	answering := pl.session.isAnswering()
 	pl.mu.Unlock()
 	if answering {
 		return nil
