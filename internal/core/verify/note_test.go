@@ -118,7 +118,7 @@ func TestFloorComparesVectors(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.save(a, fx.Write("f", 1))
 	exchange(t, a, b, verify.Consistent)
-	s.accept(b, s.jump(b))
+	s.accept(b, bare(s.jump(b)))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.ConsistencyProof(2, 2))) // its vector is not that new
 	undone := s.state(1)
 	undone.Vector = format.VectorOf(1)
@@ -226,9 +226,7 @@ func TestNotesOfAnEarlierGenerationAreStale(t *testing.T) {
 		t.Errorf("the device that was left behind is told %v (%v), and has %d floors", verdict, err, len(b.PendingNotes))
 	}
 	exchange(t, a, team.Client(mallory), verify.Consistent)
-	bare := left.jump(c)
-	bare.Vector = nil
-	left.reject(c, bare)
+	left.reject(c, bare(left.jump(c)))
 	earlier := c.VectorCheckpoint
 	left.accept(c, left.jump(c))
 	if !c.DropStalePendingNote() || len(c.PendingNotes) > 0 {

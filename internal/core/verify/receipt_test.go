@@ -123,9 +123,7 @@ func TestOnlyASaveThatComesWithTheVectorSeals(t *testing.T) {
 	s, a := newScene(t), team.Client(alice)
 	s.read(a, stat(""))
 	s.OrderOps(a.SignCounted(fx.Update(a.Policy, fx.Write("f", 1))))
-	bare := s.jump(a)
-	bare.Vector = nil
-	if got := s.accept(a, bare); len(got.Saves) != 1 || a.Sealed() {
+	if got := s.accept(a, bare(s.jump(a))); len(got.Saves) != 1 || a.Sealed() {
 		t.Errorf("got %+v", got)
 	}
 	s.OrderOps(a.SignCounted(seal))

@@ -18,12 +18,10 @@ func TestReplay(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.save(a, fx.Write("f", 1))
 	s.Order(nil)
-	s.accept(b, s.jump(b))
+	s.accept(b, bare(s.jump(b)))
 	s.accept(b, s.Answer(b, nil, 0, nil))
 	s.Order(nil)
-	tickets := s.replay(b)
-	tickets.Vector = nil // tickets alone need none
-	s.accept(b, tickets)
+	s.accept(b, bare(s.replay(b))) // tickets alone need no vector
 	s.OrderOps(a.SignCounted(fx.Update(a.Policy, fx.Write("f", 2))))
 	s.Order(nil)
 	vouch := s.rejectAll(b, s.replay(b), spoilers{

@@ -46,7 +46,7 @@ func TestJump(t *testing.T) {
 	by := func(devices ...format.DeviceID) func(*proof.Reply) {
 		return func(r *proof.Reply) { r.Vouches = s.vouched(4, devices...).Vouches }
 	}
-	good := s.Answer(b, s.vouched(4, mallory, oscar), 0, nil)
+	good := bare(s.Answer(b, s.vouched(4, mallory, oscar), 0, nil))
 	b.NoVouches = true
 	s.reject(b, good)
 	b.NoVouches = false

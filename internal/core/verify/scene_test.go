@@ -238,3 +238,9 @@ func record(made state.State, kind byte, a, b byte, v codec.Value) state.State {
 	made.Registry = new(merkle.Walk).Set(made.Registry, format.Tag(h[:]), leaf)
 	return made
 }
+
+// bare returns a reply as a large team gets it, with no vector.
+func bare(r *proof.Reply) *proof.Reply {
+	r.Vector = nil
+	return r
+}
