@@ -123,9 +123,13 @@ type Claim struct {
 	Digest Hash
 }
 
+const (
+	claimPrefix = "forkguard1" // keeps claims apart from TLS, which uses the same keys
+	claimBytes  = len(claimPrefix) + 1 + 2*len(Hash{})
+)
+
 func (c Claim) bytes() []byte {
-	const prefix = "forkguard1" // keeps claims apart from TLS, which uses the same keys
-	b := append(make([]byte, 0, len(prefix)+65), prefix...)
+	b := append(make([]byte, 0, claimBytes), claimPrefix...)
 	return append(append(append(b, byte(c.Domain)), c.FS[:]...), c.Digest[:]...)
 }
 
@@ -148,23 +152,6 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 func (k PublicKey) Signed(c Claim, sig Signature) bool {
 	signaturesChecked.Add(1)
 	return ed25519.VerifyWithOptions(k[:], c.bytes(), sig[:], zip215)
-}
-
-// CachingVerifier is faster than Signed for as long as the key stays the same. It is
-// not safe for concurrent use.
-type CachingVerifier struct {
-	key      PublicKey
-	expanded *ed25519.ExpandedPublicKey // nil if key is no point on the curve
-}
-
-// Signed reports whether sig is k's signature of the claim.
-func (r *CachingVerifier) Signed(k PublicKey, c Claim, sig Signature) bool {
-	if r.expanded == nil || r.key != k {
-		r.key = k
-		r.expanded, _ = ed25519.NewExpandedPublicKey(r.key[:])
-	}
-	signaturesChecked.Add(1)
-	return r.expanded != nil && ed25519.VerifyExpandedWithOptions(r.expanded, c.bytes(), sig[:], zip215)
 }
 
 // SignatureBatch checks many signatures faster than one by one.

@@ -274,7 +274,7 @@ func (k *check) vouched() bool {
 			}
 			root = line.Head().Root
 		}
-		if !device.Key.Signed(v.Claim(k.Policy.Hash, root), v.Signature) {
+		if !k.verifier.Signed(device.Key, v.Claim(k.Policy.Hash, root), v.Signature) {
 			return false
 		}
 		users[device.User] = true
