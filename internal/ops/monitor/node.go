@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/frontend"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -20,7 +21,7 @@ import (
 // Node adds a node's /metrics, /healthz, /readyz and /debug/pprof to mux.
 func Node(mux *http.ServeMux, n *node.Node, dataDir string) {
 	handle(mux, collector{"forkguard_node_", func() []metric {
-		return slices.Concat(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest()), workMetrics(n.Meters()))
+		return slices.Concat(nodeMetrics(n.Stats(), dataDir), countMetrics(n.Frontend().Census.Latest()), workMetrics())
 	}},
 		func() bool { return !n.Stats().Log.Stopped },
 		func(context.Context) error {
@@ -88,12 +89,13 @@ func nodeStages(m *frontend.Meters) stages {
 	return stages{"forkguard_node_stage_seconds", "The time of each stage of the node's work.", byLabel}
 }
 
-func workMetrics(m *frontend.Meters) []metric {
+func workMetrics() []metric {
+	made, checked := format.SignatureCounts()
 	syncs, _, _ := wal.Syncs.Read()
 	return []metric{
 		{"log_syncs_total", float64(syncs), "Syncs of the log, which are those that operations wait for."},
-		{"signatures_made_total", float64(m.Signed.Load()), "Heads signed."},
-		{"signatures_checked_total", float64(m.Checked.Load()), "Devices' signatures checked, handshakes aside."},
+		{"signatures_made_total", float64(made), "Heads signed."},
+		{"signatures_checked_total", float64(checked), "Signatures checked, handshakes aside."},
 	}
 }
 

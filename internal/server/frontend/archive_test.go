@@ -36,7 +36,7 @@ func newLibrary(t *testing.T) *library {
 		t.Fatal(err)
 	}
 	s.Restart()
-	f := &Frontend{Config: Config{Meters: new(Meters), Ledger: s.Ledger}, ctx: t.Context(), rebuilds: newRebuildQueues(), tip: s.Tip()}
+	f := &Frontend{Config: Config{Ledger: s.Ledger}, ctx: t.Context(), rebuilds: newRebuildQueues(), tip: s.Tip()}
 	f.userLimits = map[format.UserID]*userLimits{}
 	f.policyChanged()
 	t.Cleanup(f.running.Wait)

@@ -20,7 +20,7 @@ func TestEarlyVouchesCountOnceTheyAreDueIfTheyAreTrue(t *testing.T) {
 	for ahead.Size() < 6 {
 		grow(ahead)
 	}
-	f := &Frontend{Config: Config{Meters: new(Meters), Ledger: behind.Ledger}, tip: behind.Tip()}
+	f := &Frontend{Config: Config{Ledger: behind.Ledger}, tip: behind.Tip()}
 	f.vouchTable = vouchTable{latest: map[format.UserID]*latestVouch{}, vouched: &ledger.Vouched{}}
 	now := time.Now()
 	for range maxEarly / 2 {

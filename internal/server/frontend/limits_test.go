@@ -13,7 +13,6 @@ import (
 func bareFront() *Frontend {
 	f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
 	f.vouched = new(ledger.Vouched)
-	f.Meters = new(Meters)
 	return f
 }
 

@@ -1,10 +1,8 @@
 package frontend
 
 import (
-	"sync/atomic"
 	"time"
 
-	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/latency"
 )
 
@@ -14,8 +12,6 @@ type Meters struct {
 	Reply        latency.Histogram // building and signing one
 	Apply        latency.Histogram // one entry of the log
 	Checkpoint   latency.Histogram
-
-	Signed, Checked atomic.Uint64 // signatures
 }
 
 // Stages are the times that operations of one kind spend at a node. The first three add up to the last.
@@ -35,10 +31,4 @@ func (s *Stages) observe(t *stageTimes, answered time.Time) {
 	s.Order.Observe(t.ordered.Sub(t.arrived) - prepare)
 	s.Answer.Observe(answered.Sub(t.ordered))
 	s.Total.Observe(answered.Sub(t.arrived))
-}
-
-// verify checks a signature, and counts that.
-func (f *Frontend) verify(key format.PublicKey, claim format.Claim, signature format.Signature) bool {
-	f.Meters.Checked.Add(1)
-	return key.Signed(claim, signature)
 }

@@ -72,7 +72,7 @@ func (s *session) releaseNewest() error {
 	}
 	s.releases.newest = format.Release{}
 	claim := format.StructureClaim(f.Ledger.Tip().State.Policy.FS, r.Hash())
-	if r.Device != s.device || !f.Ledger.Contains(r.View) || !f.verify(s.key, claim, r.Signature) {
+	if r.Device != s.device || !f.Ledger.Contains(r.View) || !s.key.Signed(claim, r.Signature) {
 		return refusal(wire.BadRequest, "a read is not signed by this device, or was signed on another history")
 	}
 	now := time.Now()

@@ -51,7 +51,7 @@ func (s *session) handleSave(r *wire.Request, size int) error {
 	s.releases.passedAt = v.arrived // it ends pins as a release does
 	v.weight = max(ledger.Weight(structure), state.StructureSize(structure)/bytesPerWeight)
 	policy := f.Ledger.Tip().State.Policy
-	if !f.verify(s.key, format.StructureClaim(policy.FS, v.hash), structure.Signature) {
+	if !s.key.Signed(format.StructureClaim(policy.FS, v.hash), structure.Signature) {
 		return refusal(wire.BadRequest, "the structure's signature is wrong")
 	}
 	if structure.View.Size == 0 || !f.Ledger.Contains(structure.View) {

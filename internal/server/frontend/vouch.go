@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,8 +65,7 @@ const (
 func (s *session) handleVouch(body []byte) error {
 	f, tip := s.frontend, s.frontend.Ledger.Tip()
 	var v format.Vouch
-	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() ||
-		!f.verify(s.key, v.Claim(tip.State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature) {
+	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() || !f.isSignedBy(s.key, &v) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
@@ -174,9 +174,17 @@ func (f *Frontend) recordOrderedVouch(v format.Vouch, now time.Time) {
 
 // isSigned reports whether an enrolled device has vouched so for an epoch that the ledger has.
 func (f *Frontend) isSigned(v *format.Vouch) bool {
-	policy := f.Ledger.Tip().State.Policy
-	d := policy.Device(v.Device)
-	return d != nil && f.verify(d.Key, v.Claim(policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
+	d := f.Ledger.Tip().State.Policy.Device(v.Device)
+	return d != nil && f.isSignedBy(d.Key, v)
+}
+
+// vouchVerifiers keep tables for the active vouchers' keys, which sign hundreds of times a second.
+var vouchVerifiers = sync.Pool{New: func() any { return new(format.CachingVerifier) }}
+
+func (f *Frontend) isSignedBy(key format.PublicKey, v *format.Vouch) bool {
+	verifier := vouchVerifiers.Get().(*format.CachingVerifier)
+	defer vouchVerifiers.Put(verifier)
+	return verifier.Signed(key, v.Claim(f.Ledger.Tip().State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
 }
 
 // mayBeTrue is isSigned that passes a vouch which is still early. f.mu is held.
