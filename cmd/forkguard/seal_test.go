@@ -2,6 +2,7 @@ package main
 
 import "testing"
 
+// A hostile branch cannot serve a log, so that is not among these.
 var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
 
 // Bob is on a fork whose servers never order his seals.

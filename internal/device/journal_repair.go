@@ -26,9 +26,8 @@ func (d *core) journalFailed(err error) error {
 	return err
 }
 
-// repairJournal writes a new journal unless this run has a sound one. That of an
-// earlier run does not count: if its fsync failed, the next would succeed without
-// writing anything. The mutex is held.
+// repairJournal sees to it that this run has a sound journal, and writes a new one if need be.
+// The mutex is held.
 func (d *core) repairJournal() error {
 	if d.fatal != nil || d.journal.writable() {
 		return d.fatal

@@ -37,6 +37,11 @@ type replay struct {
 
 	synced   verify.Progress // of the last entry that a sync mark covers
 	unsynced []endedEntry
+
+	base   int // the size of the first record
+	marker []byte
+	// lastMark, if not 0, is where a sync mark starts that covers all before it, and has only zeros after it.
+	lastMark int
 }
 
 type endedEntry struct {
@@ -55,6 +60,8 @@ func replayJournal(data []byte, m *verify.DurableState) (r replay, err error) {
 		return r, err
 	}
 	r = replay{memory: m, version: first.Version, unsynced: []endedEntry{{&first.Progress, uint64(len(data) - len(rest))}}}
+	r.base = len(data) - len(rest)
+	r.marker = first.Marker
 	if err := r.apply(&first); err != nil {
 		return r, err
 	}
@@ -90,7 +97,14 @@ func (r *replay) applyAdditions(data []byte, fileSize int, marker []byte) error 
 			r.synced = *r.unsynced[0].progress
 			r.unsynced = r.unsynced[1:]
 		}
+		r.lastMark = 0
+		if offset := fileSize - len(data); a.Entry == nil && a.Synced == uint64(offset) {
+			r.lastMark = offset
+		}
 		data = rest
+	}
+	if len(bytes.TrimLeft(data, "\x00")) > 0 {
+		r.lastMark = 0
 	}
 	return r.judgeTail(data, uint64(fileSize-len(data)), marker)
 }

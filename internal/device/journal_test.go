@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -42,7 +43,7 @@ func signInto(t testing.TB, dir string, n, synced int, chosen []byte) (data []by
 
 func TestATornJournalKeepsEveryWholeRecord(t *testing.T) {
 	data, ends := signInto(t, t.TempDir(), 3, 3, nil)
-	for cut := ends[0]; cut <= len(data); cut++ {
+	for cut := ends[0]; cut <= len(bytes.TrimRight(data, "\x00")); cut++ {
 		want, _ := slices.BinarySearch(ends, cut+1)
 		// A power cut may also leave zeros where the rest should be.
 		for _, zeros := range []int{0, 4096} {
@@ -207,5 +208,37 @@ func TestTheEntriesAddUpToTheMemory(t *testing.T) {
 			}
 		})
 		fixture.Must(s.read(s.ctx, leasedStat("f")))
+	}
+}
+
+// After a sync that failed, the page cache shows bytes that no later sync would write.
+func TestARunGoesOnInTheLastOnesFileOnlyIfAllOfItIsOnDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		synced  int
+		tail    string
+		resumes bool
+	}{
+		"it ended well":        {3, "", true},
+		"an entry has no mark": {2, "", false},
+		"a record is torn":     {3, "torn", false},
+	} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, journalFile)
+		data, _ := signInto(t, dir, 3, c.synced, nil)
+		fixture.Must(0, os.WriteFile(path, append(data, c.tail...), 0o600))
+		before := fixture.Must(os.Stat(path))
+		j, m, unsettled, err := openJournal(dir)
+		var inFlight []*signedOp
+		for _, r := range unsettled {
+			inFlight = append(inFlight, &signedOp{request: r})
+		}
+		m.Aged = 7
+		fixture.Must(0, errors.Join(err, j.write(journalEntry{}, &m, inFlight), j.close()))
+		if resumed := os.SameFile(before, fixture.Must(os.Stat(path))); resumed != c.resumes {
+			t.Errorf("%s: resumed is %v", name, resumed)
+		}
+		if _, m, _, err = openJournal(dir); err != nil || len(m.Pending) != 3 || m.Aged != 7 {
+			t.Errorf("%s: afterwards it has %d structures, and %v", name, len(m.Pending), err)
+		}
 	}
 }
