@@ -33,7 +33,8 @@ func TestAReadIsNeverOlderThanAFloor(t *testing.T) {
 func TestANoteFromABranchThatLostIsNotConsistent(t *testing.T) {
 	s := newStage(t)
 	s.save(fx.Write("f", 1))
-	s.answer()
+	fx.Must(s.read(s.ctx, leasedStat("f")))
+	s.Release(s.bob.releaser.signer()()) // so that only the servers can settle it
 	lost, colleague := s.Fork(s.Size()), team.Client(carol)
 	defer lost.Close()
 	do(lost, colleague, fx.Update(team.Policy, fx.Write("f", 2)))
