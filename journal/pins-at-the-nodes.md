@@ -41,7 +41,7 @@ Bytes and counts can be trusted. CPU is rough, and p99s say little.
 | with pins | 93 | 145 | 339 | 391 | 75 |
 
 So under load the CPU has **not** halved, which was the aim. At 0.25, a node spends 30% in system calls and 15% in Go's scheduler, and 10% building replies.
-Checking signatures is 6%, and applying 6%. On a single node with 300 users no function of ours but those takes over 5%. What is left is the messages of each entry and each reply.
+Checking signatures is 6%, and applying 6%. What is left is the messages of each entry and each reply.
 
 **Spacing items.** At 0.15 of the peak.
 
