@@ -103,6 +103,20 @@ func BenchmarkLoneRead(b *testing.B) {
 	})
 }
 
+// BenchmarkReadAtAnOldBase is a device whose colleagues only read, so the base stays where it is.
+func BenchmarkReadAtAnOldBase(b *testing.B) {
+	w := newPeak(b)
+	w.Base = w.Size()
+	w.timeReplies(b, nil, func(c *verify.Client) (*proof.Reply, *verify.Op) {
+		for range 9 {
+			w.Order(nil)
+		}
+		read := &c.ReadSigner([16]byte{}, []format.Query{stat(w.path())})()[0]
+		w.OrderOps(read)
+		return w.Answer(c, nil, 0, map[uint64]*verify.Op{0: read}), read
+	})
+}
+
 // BenchmarkReplay is a voucher that gets some epochs at a time.
 func BenchmarkReplay(b *testing.B) {
 	for _, epochs := range []int{1, 8} {

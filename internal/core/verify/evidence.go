@@ -137,16 +137,12 @@ func (r *Replayer) Audit(epochs []proof.Epoch, rest *proof.Consistency, signed *
 	if len(epochs) == 0 || line.Head() != rest.Head() || !rest.Of(signed.Head()) {
 		return badProof("these epochs are not of the history that this device accepted")
 	}
-	for i := range epochs {
-		err := r.Replay(&epochs[i])
-		if errors.Is(err, ErrFalseEpoch) {
-			return r.accuse(err, epochs[i:], rest.After, signed)
-		}
-		if err != nil {
-			return err
-		}
+	right, err := r.replayAll(epochs)
+	r.amendments = nil // an audit has no use for them, and can be long
+	if errors.Is(err, ErrFalseEpoch) {
+		return r.accuse(err, epochs[right:], rest.After, signed)
 	}
-	return nil
+	return err
 }
 
 // accuse returns the alarm for the first of some epochs, which r found false.

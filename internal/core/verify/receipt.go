@@ -102,6 +102,9 @@ func (k *check) locate(number uint64) (h *format.Header, before func() format.Fr
 			return k.Window.frontier(number)
 		}
 		history := k.history.Clone()
+		if newest := k.Newest(); k.Size() < newest.Size() && newest.Size() <= number {
+			history = newest.FrontierIn(history.Peaks)
+		}
 		k.Window.extend(&history, number)
 		return history
 	}

@@ -28,7 +28,7 @@ type Replayer struct {
 	Tally  format.Tally
 	Async  Async
 
-	amendments []format.Amendment // that the last epoch applied
+	amendments []format.Amendment // that its epochs have applied
 }
 
 // Async starts a check that can run while its caller goes on, and returns
@@ -52,29 +52,68 @@ func (r *Replayer) needsVector(e *proof.Epoch) bool {
 
 // Replay checks the next epoch and moves past it. An error wraps ErrProof or
 // ErrFalseEpoch, and leaves r as it was.
-func (r *Replayer) Replay(e *proof.Epoch) error { return r.finish(r.begin(e)) }
+func (r *Replayer) Replay(e *proof.Epoch) error { return r.replayTogether([]proof.Epoch{*e}) }
 
-// A begunEpoch is one whose signatures are being checked.
-type begunEpoch struct {
-	*proof.Epoch
-	hashes []format.Hash
-	signed func(after *state.Policy) bool
+// replayAll moves past as many epochs as are right, and returns their number. They are
+// tried together, which costs less. Only if that fails must each be judged by itself.
+func (r *Replayer) replayAll(epochs []proof.Epoch) (right int, err error) {
+	if len(epochs) > 1 && r.replayTogether(epochs) == nil {
+		return len(epochs), nil
+	}
+	for i := range epochs {
+		if err := r.replayTogether(epochs[i : i+1]); err != nil {
+			return i, err
+		}
+	}
+	return len(epochs), nil
 }
 
-// begin does the part of a replay that needs no state, so it can run ahead of the
-// epochs before. A device that is behind then checks signatures on all its cores.
-func (r *Replayer) begin(e *proof.Epoch) begunEpoch {
-	hashes := structureHashes(e)
-	return begunEpoch{e, hashes, r.startSignatures(e, hashes)}
+// replayTogether moves past all of some epochs, or none. Their signatures, which are most of the work, are checked meanwhile.
+func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
+	hashes := make([][]format.Hash, len(epochs))
+	var signatures []signature
+	for i := range epochs {
+		e := &epochs[i]
+		hashes[i] = make([]format.Hash, len(e.Counted))
+		for j := range e.Counted {
+			s := &e.Counted[j].Structure
+			hashes[i][j] = s.Hash()
+			signatures = append(signatures, signature{s.Device, hashes[i][j], &s.Signature})
+		}
+		for j := range e.Pins.Releases {
+			release := &e.Pins.Releases[j]
+			signatures = append(signatures, signature{release.Device, release.Hash(), &release.Signature})
+		}
+	}
+	known, unknown := batchOf(signatures, r.Policy)
+	areSigned := r.Async.checkAll(known)
+	next := *r
+	if err := next.applyEach(epochs, hashes); err != nil {
+		return err
+	}
+	// A device's key never changes, but these epochs may have enrolled it.
+	if enrolled, _ := batchOf(unknown, next.Policy); !areSigned() || !enrolled.Valid() {
+		return falseEpoch("it holds a structure or a release that its device did not sign")
+	}
+	*r = next
+	return nil
 }
 
-// finish does the rest of Replay.
-func (r *Replayer) finish(begun begunEpoch) error {
-	e := begun.Epoch
+func (r *Replayer) applyEach(epochs []proof.Epoch, hashes [][]format.Hash) error {
+	for i := range epochs {
+		if err := r.apply(&epochs[i], hashes[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply is all of an epoch's replay but its signatures. hashes are those of its structures.
+func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	leaves := make([]format.Hash, len(e.Counted))
 	for i := range e.Counted {
 		n := &e.Counted[i]
-		leaves[i] = format.CountedLeaf(begun.hashes[i], n.Structure.Signature, n.Result)
+		leaves[i] = format.CountedLeaf(hashes[i], n.Structure.Signature, n.Result)
 	}
 	line := r.history()
 	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted || e.Pins.Hash() != e.Header.Releases {
@@ -94,7 +133,7 @@ func (r *Replayer) finish(begun begunEpoch) error {
 
 	walk := parser.Walk()
 	epoch := before.Begin(walk, &r.Header, line.Head)
-	err = applyAll(epoch, walk, e.Counted, begun.hashes)
+	err = applyAll(epoch, walk, e.Counted, hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())
 	}
@@ -105,15 +144,12 @@ func (r *Replayer) finish(begun begunEpoch) error {
 	if !r.needsVector(e) {
 		header.Vector = r.Header.Vector
 	}
-	if !begun.signed(epoch.Policy) {
-		return falseEpoch("it holds a structure or a release that its device did not sign")
-	}
 	if header != e.Header {
 		return falseEpoch("its structures do not lead to its results and its state")
 	}
 	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
 	r.Tally = epoch.Tally
-	r.amendments = epoch.Amendments
+	r.amendments = append(slices.Clip(r.amendments), epoch.Amendments...)
 	return nil
 }
 
@@ -134,51 +170,45 @@ func applyAll(epoch *state.EpochBuilder, walk *merkle.Walk, counted []format.Cou
 	return nil
 }
 
-// startSignatures begins to check those of an epoch, which is half the work of
-// a replay. It returns what finishes that, given the policy after the epoch: a
-// device's key never changes, but the epoch may have enrolled it.
-func (r *Replayer) startSignatures(e *proof.Epoch, hashes []format.Hash) func(*state.Policy) bool {
-	known, checks := len(r.Policy.Devices), []func() bool(nil)
-	gather := func(p *state.Policy, from, to int) (batch format.SignatureBatch) {
-		addSignatures(&batch, e, hashes, p, from, to)
-		return batch
-	}
-	for batch := range slices.Chunk(gather(r.Policy, 0, known), signaturesPerCheck) {
-		check := batch.Valid
-		if r.Async != nil {
-			check = r.Async(check)
-		}
-		checks = append(checks, check)
-	}
-	return func(after *state.Policy) bool {
-		checks = append(checks, gather(after, known, len(after.Devices)).Valid)
-		return !slices.ContainsFunc(checks, func(valid func() bool) bool { return !valid() })
-	}
+// A signature is that of a structure or a release.
+type signature struct {
+	device format.DeviceID
+	hash   format.Hash
+	bytes  *format.Signature
 }
 
-// addSignatures adds those in an epoch that are of the devices in a range. hashes are those of its structures.
-func addSignatures(batch *format.SignatureBatch, e *proof.Epoch, hashes []format.Hash, p *state.Policy, from, to int) {
-	add := func(d format.DeviceID, hash func() format.Hash, sig format.Signature) {
-		if int(d) >= from && int(d) < to {
-			batch.Add(p.Devices[d].Key, format.StructureClaim(p.FS, hash()), sig)
+// batchOf returns the signatures of a policy's devices as a batch, and the others.
+func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBatch, unknown []signature) {
+	batch = make(format.SignatureBatch, 0, len(signatures))
+	for _, s := range signatures {
+		if int(s.device) < len(p.Devices) {
+			batch.Add(p.Devices[s.device].Key, format.StructureClaim(p.FS, s.hash), *s.bytes)
+		} else {
+			unknown = append(unknown, s)
 		}
 	}
-	for i := range e.Counted {
-		s := &e.Counted[i].Structure
-		add(s.Device, func() format.Hash { return hashes[i] }, s.Signature)
-	}
-	for i := range e.Pins.Releases {
-		release := &e.Pins.Releases[i]
-		add(release.Device, release.Hash, release.Signature)
-	}
+	return batch, unknown
 }
 
-func structureHashes(e *proof.Epoch) []format.Hash {
-	hashes := make([]format.Hash, len(e.Counted))
-	for i := range e.Counted {
-		hashes[i] = e.Counted[i].Structure.Hash()
+// checkAll starts to check a batch in even parts, and returns what waits for the outcome.
+func (start Async) checkAll(batch format.SignatureBatch) func() bool {
+	if start == nil || len(batch) == 0 {
+		return batch.Valid
 	}
-	return hashes
+	var waits []func() bool
+	parts := max(len(batch)/signaturesPerCheck, 1)
+	for part := range slices.Chunk(batch, (len(batch)+parts-1)/parts) {
+		waits = append(waits, start(part.Valid))
+	}
+	return func() bool { return waitForAll(waits) }
+}
+
+func waitForAll(waits []func() bool) bool {
+	all := true
+	for _, wait := range waits {
+		all = wait() && all
+	}
+	return all
 }
 
 // checkViews makes sure that each structure and release was signed on this history. That is

@@ -299,16 +299,13 @@ func (k *check) replay(vector format.Vector) (format.Vector, error) {
 			return vector, badProof("epochs came without the vector")
 		}
 	}
-	epochs := make([]begunEpoch, len(k.reply.Epochs))
-	for i := range epochs {
-		epochs[i] = from.begin(&k.reply.Epochs[i])
+	right, err := from.replayAll(k.reply.Epochs)
+	k.out.Amendments = append(k.out.Amendments, from.amendments...)
+	if err != nil {
+		return vector, k.blame(err, from, k.reply.Epochs[right:])
 	}
-	for i, epoch := range epochs {
-		if err := from.finish(epoch); err != nil {
-			return vector, k.blame(err, from, k.reply.Epochs[i:])
-		}
-		k.out.Amendments = append(k.out.Amendments, from.amendments...)
-		k.noteEpoch(epoch.Header.Number, epoch.Counted)
+	for i := range k.reply.Epochs {
+		k.noteEpoch(k.reply.Epochs[i].Header.Number, k.reply.Epochs[i].Counted)
 	}
 	k.Policy = from.Policy
 	k.Window.moveTo(k.Head.Before, &k.Head.Header, from.Tally)

@@ -24,25 +24,5 @@ func SpotCheck(x *proof.Excerpt, from uint64, policy *state.Policy, signed *form
 	for i := range x.Epochs {
 		rest.Append(&x.Epochs[i].Header)
 	}
-
-	// One batch of signatures costs much less than one for each epoch. Only if
-	// something fails does a plain replay have to say what.
-	unsigned := start
-	unsigned.Async = skipSignatures
-	if unsigned.Audit(x.Epochs, rest, signed) == nil && allSigned(x.Epochs, unsigned.Policy) {
-		return nil
-	}
 	return start.Audit(x.Epochs, rest, signed)
-}
-
-func skipSignatures(func() bool) func() bool { return func() bool { return true } }
-
-// allSigned checks the signatures in epochs that have been applied, by the policy
-// after them. A device's key never changes.
-func allSigned(epochs []proof.Epoch, p *state.Policy) bool {
-	var batch format.SignatureBatch
-	for i := range epochs {
-		addSignatures(&batch, &epochs[i], structureHashes(&epochs[i]), p, 0, len(p.Devices))
-	}
-	return batch.Valid()
 }
