@@ -190,3 +190,26 @@ func TestReplayStopsAnEpochThatNoHonestNodeWouldMake(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Each epoch is right by the header before it, so only its own check can find the false one.
+func TestAFalseEpochIsFoundAmongThoseThatAreReplayedTogether(t *testing.T) {
+	s, a := newScene(t), team.Client(alice)
+	for i := range 20 {
+		s.save(a, fx.Write("f", uint64(i)))
+	}
+	b := team.Client(bob)
+	b.Async = inBackground
+	for first := range 20 {
+		r := s.replay(b)
+		r.Epochs[first].Header.Roster[0]++
+		r.Epochs = r.Epochs[:first+1]
+		quiet := r.Epochs[first].Header
+		quiet.Number++
+		quiet.Counted, quiet.Releases = format.Hash{}, format.Hash{}
+		r.Epochs = append(r.Epochs, proof.Epoch{Header: quiet})
+		if lie := wantAlarm(t, s.refused(b, resign(b, r))).FalseEpoch; lie.Epoch.Header.Number != uint64(first+1) {
+			t.Errorf("epoch %d is accused, and %d is false", lie.Epoch.Header.Number, first+1)
+		}
+	}
+	s.sync(b)
+}
