@@ -99,6 +99,15 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 	return nil
 }
 
+func (r *Replayer) applyEach(epochs []proof.Epoch, hashes [][]format.Hash) error {
+	for i := range epochs {
+		if err := r.apply(&epochs[i], hashes[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // apply is all of an epoch's replay but its signatures. hashes are those of its structures.
 func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	leaves := make([]format.Hash, len(e.Counted))
