@@ -44,4 +44,4 @@ If the end of a job left `seen` as it was and set a flag, a `seen` that falls wo
 
 ## Cost
 
-The searches in CI take 30 s of CPU, and the largest has 874,000 states.
+The searches in CI take 30 s of CPU, and the largest has 874,000 states. Those of `-deep` held too: the largest has 43 million, and all took 13 minutes on three cores of a busy machine.

@@ -48,6 +48,8 @@ func (b *Branch) Call(kind wire.Kind, request []byte) (codec.Value, error) {
 	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && within(b.Horizon, trace.At) && within(trace.At, trace.Head) && len(trace.Path) > 0:
 		// It says that the path has been the same since the horizon.
 		return &proof.Trace{Now: h.trail(trace.At, &trace), Then: h.trail(b.Horizon, &trace)}, nil
+	case kind == wire.CallTrace && codec.Decode(request, &trace) == nil && b.Horizon == 0 && within(trace.At, trace.Head) && len(trace.Path) > 0:
+		return h.trace(&trace), nil
 	case kind == wire.CallExcerpt && !b.WithholdExcerpts && codec.Decode(request, &pick) == nil && within(pick.From, pick.To) && within(pick.To, pick.Head):
 		if pick.From < b.Horizon {
 			return nil, wire.ErrExpired
@@ -89,6 +91,29 @@ func (h *History) OldState(size, in uint64, queries []format.Query) *proof.OldSt
 func (h *History) horizon(size, in uint64, marks proof.TimeAttestations) *proof.Horizon {
 	s := &h.At(size).State
 	return &proof.Horizon{HeaderProof: h.past(size-1, in), Attestations: marks, Vector: s.Vector.Delta(), Tally: s.Tally}
+}
+
+// trace goes back to the last epoch that changed a path or one of its ancestors.
+func (h *History) trace(t *wire.Trace) *proof.Trace {
+	versions := func(size uint64) []format.Stamp {
+		found := h.At(size).State.PathVersions(new(merkle.Walk), t.Path)
+		return append(found.Above, found.Version())
+	}
+	now, size := versions(t.At), t.At
+	for size > 0 && slices.Equal(versions(size), now) {
+		size--
+	}
+	trace := &proof.Trace{Now: h.trail(t.At, t), Then: h.trail(max(size, 1), t)}
+	if size > 0 {
+		before, e := &h.At(size).State, h.epochs[size]
+		trace.Epoch = new(h.past(size, t.Head))
+		trace.Counted = e.Counted
+		trace.Then.Witness = Witness(before, func(w *merkle.Walk) {
+			before.PathVersions(w, t.Path)
+			before.ReplayPath(w, &e.Header, e.Counted, t.Path) // the client finds any error
+		})
+	}
+	return trace
 }
 
 func (h *History) trail(size uint64, t *wire.Trace) proof.OldState {

@@ -28,11 +28,12 @@ var attacks = []string{
 	"withhold-seals+fork", "fork", "rollback", "reorder", "quick-hide", "corrupt", "drop", "freeze", "merge",
 	"stale-read", "stale-file", "fork+withhold-seals", "pad", "copy", "straddle", "replay", "fake-ack", "absent",
 	"alter-block", "alter-entry", "refuse", "void", "quick-rejoin", "quick-unsigned", "fork-node-crash",
-	"fork-client-crash", "withhold-seals+quick-hide",
+	"fork-client-crash", "withhold-seals+quick-hide", "withhold-seals+pin-drop", "withhold-seals+pad", "base-falls",
+	"base-false", "leaf-gap", "receipt-other", "early-ack", "pin-false", "seen-false", "release-forged", "release-foreign",
 }
 
 // These strike only a victim who writes.
-var attacksOnAuthors = []string{"copy", "drop", "fake-ack", "refuse", "void", "reorder", "replay", "fork-client-crash"}
+var attacksOnAuthors = []string{"copy", "drop", "fake-ack", "refuse", "void", "reorder", "replay", "fork-client-crash", "early-ack"}
 
 func witnessBoard(author string) board { return newBoard("/"+author, 2) }
 
