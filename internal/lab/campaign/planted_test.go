@@ -31,7 +31,7 @@ var bugs = []struct {
 		[]string{"err := f.disk.SyncData()", "var err error"},
 		"--faults 12 --only power-loss-all --mount", "no server has the block"},
 	{"a restarted node soon votes without hearing from enough others", "server/raftlog/rejoin.go",
-		[]string{"	switch {\n	case why != \"\" &&", "	if l.ticks-j.leaderless > graceTicks/3 { why = \"\" }\n	switch {\n	case why != \"\" &&"},
+		[]string{"	switch {\n	case why != \"\":", "	if l.ticks-j.leaderless > graceTicks/3 { why = \"\" }\n	switch {\n	case why != \"\":"},
 		"--faults 4 --only bare-majority", "false alarm"},
 	{"a read's ticket is not checked", "core/verify/reads.go",
 		[]string{"op == nil || read.Epoch >= k.Receipt.Size()", "op == nil", "h == nil || read.Ticket.Root(format.Ticket(k.Device, op.Hash)) != h.Tickets", "h == nil && false"},
