@@ -36,6 +36,8 @@ type trial struct {
 	// lasts and hides two nodes, which may hold the only copies of a new file's blocks.
 	excused bool
 	gate    *gate // nil unless the object store is to fail
+
+	isEnlarged bool
 }
 
 // runTrial inflicts the faults on a new cluster in dir, and judges the record.

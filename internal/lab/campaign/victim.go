@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -40,10 +41,24 @@ const (
 func clientKills() (kills []fault) {
 	for _, moment := range []string{uploading, signed, halfSent, sent, answered, acknowledged, sealing, releasing, replaying, vouching, anyMoment} {
 		kills = append(kills, fault{name: "client-killed-" + moment, weight: 2, strike: func(t *trial) error {
+			if moment == releasing {
+				if err := within(patience, t.enlarge); err != nil {
+					return err
+				}
+			}
 			return t.comeBack(t.runVictim(moment))
 		}})
 	}
 	return kills
+}
+
+// enlarge enrols idle devices, once. Those of a small team keep their last pins, and send no release.
+func (t *trial) enlarge(ctx context.Context) error {
+	if t.isEnlarged {
+		return nil
+	}
+	t.isEnlarged = true
+	return t.enrol(ctx, numbered("bystander", verify.SmallTeam), nil)
 }
 
 const victimName = "victim"
