@@ -60,6 +60,10 @@ The last two rows save up to 18% of the nodes' CPU, but cost latency, which come
 **Nearer vouchers.** With 100 users 30 ms away, a save's median was 110 ms. With three of them nearby, that of the others was 50 ms, and their reads took 40 ms (load average 170).
 A session's distance is the least of its handshake, and of the times from a reply to a frame that names its head.
 
+**Slow vouchers replaced each other without end.** When all clients took seconds, a new voucher was dismissed after 100 ms for being behind the others, whose own predecessors had got them there.
+Every reader can now be appointed, so there was always a successor. The first guess, that epochs had become their own bases, was wrong: there were two in 7,000.
+A voucher now gets the silence that has lately been usual. At one node of five, appointments fell from about 17 to 4 a second, and replays of each epoch from 5 to 2.3, where 0.6 would do.
+
 **Not measured alone:** a spare voucher's signature is not checked, vouches are checked with tables for their keys, and a proof's hashes no longer each escape to the heap.
 The profile gave 4% of the CPU for the first two together, and 7% of the allocations for the last.
 
@@ -71,6 +75,6 @@ and nothing for a read itself. So at the peak, with at most 770 epochs and 1,000
 
 ## Open
 
-- With too little CPU for the load tool itself, one run at 0.2 of the peak ended with timeouts, where ee36c88 finished with a median of 4 s (load average 105 for both). Two later runs finished.
-  In one, sessions were sent each epoch 20 times, where three would do. Vouchers that are late are replaced, and that may feed on itself.
+- With 1,000 homes on one disk and too little CPU, one early run at 0.2 of the peak ended with timeouts, where ee36c88 finished with a median of 4 s (load average about 105 for both).
+  Five later runs finished, with medians of 1 to 5 s. The cause of the first was not found.
 - Every checkpoint stores the whole tally. That is 25 KB or so, but 10,000 pins of killed devices would add 340 KB to each.

@@ -155,3 +155,17 @@ func TestNothingWaitsForVouchesThatAreNotDue(t *testing.T) {
 		}
 	})
 }
+
+// Each that is replaced still vouches for what it was sent, and so makes its successor look slow too.
+func TestWhileAllAreSlowANewVoucherHasTimeToAnswer(t *testing.T) {
+	f, appointed := bareFront(), time.Now()
+	f.past[0] = sizeSample{due: 30, vouched: 20}
+	isLateAfter := func(d time.Duration) bool { return f.isLate(vouchProgress{10, appointed}, appointed.Add(d)) }
+	if !isLateAfter(lateAfter) {
+		t.Error("one that is slower than the others stays")
+	}
+	f.silence = time.Second
+	if isLateAfter(f.silence/2) || !isLateAfter(2*f.silence) {
+		t.Error("it is replaced before it could answer, or never")
+	}
+}

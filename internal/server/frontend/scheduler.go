@@ -111,8 +111,9 @@ func (f *Frontend) sample(now time.Time) {
 
 // isLate reports whether a follower is not to be counted on.
 func (f *Frontend) isLate(p vouchProgress, now time.Time) bool {
-	then := f.past[0]
-	return p.reached < then.vouched || p.reached < then.due && now.Sub(p.at) > lateAfter+f.silence
+	then, silent := f.past[0], now.Sub(p.at)
+	isSlower := p.reached < then.vouched && silent >= f.silence
+	return isSlower || p.reached < then.due && silent > lateAfter+f.silence
 }
 
 // activeVoucher is a user who follows, on any node, and keeps up.
