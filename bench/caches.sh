@@ -8,6 +8,7 @@
 # ROUNDS   builds of each kind (default 5); each runs 8 jobs
 # OTHERS   how many other entries the cache holds (default 0)
 # BUSY=1   has CI add five entries a second meanwhile
+# STALE    the --stale of 'cache serve'
 # SEAL     the reader's setting of that name, if not the default
 # RIVALS   absolute paths of other builds of the program, to time as the reader too
 # PACKAGES what go builds, from the repository's root (default std)
@@ -109,7 +110,7 @@ one_build() {
 # serve USER sets cache and server.
 serve() {
   rm -f url
-  "$forkguard" --home "cluster/users/$1" cache serve /cache >url &
+  "$forkguard" --home "cluster/users/$1" cache serve /cache ${STALE:+--stale "$STALE"} >url &
   server=$!
   until [ -s url ]; do kill -0 $server; sleep 0.02; done
   cache=$(cat url)

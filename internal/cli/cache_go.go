@@ -89,7 +89,8 @@ func (a *app) serveGoBackend(cmd *cobra.Command, dir string, disk gocache.Disk) 
 	defer giveWay()
 	a.brief = true
 	a.giveWay = giveWay
-	serve := a.withCache(dir, func(_ context.Context, store *buildcache.Store) error {
+	// The local folder keeps an entry for days after it has been replaced, so a fresher lookup would gain nothing.
+	serve := a.withCache(dir, buildcache.MaxStale, func(_ context.Context, store *buildcache.Store) error {
 		var checking sync.WaitGroup
 		checking.Go(func() { store.Writable(ctx) }) // which warns if PATH is no cache
 		gocache.ServeBackend(ctx, a.stdin, a.stdout, disk, store)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ const minSecret = 16
 
 func newCacheServe(a *app) *cobra.Command {
 	var listen, secretFile string
+	var stale time.Duration
 	cmd := &cobra.Command{
 		Use:   "serve PATH",
 		Short: "Serve a build cache over HTTP, for Bazel, ccache and sccache",
@@ -31,6 +33,9 @@ programs of this account on this machine, and no web page. Others need its secre
 			if err := a.prepareCache(cmd, dir); err != nil {
 				return err
 			}
+			if stale < 0 || stale > buildcache.MaxStale {
+				return usagef("--stale must be from 0 to %v", buildcache.MaxStale)
+			}
 			if a.guest != nil && a.guest.foreign {
 				return errors.New("the process that holds this home would serve the cache, and that is in another account or container: use a home of its own")
 			}
@@ -38,13 +43,17 @@ programs of this account on this machine, and no web page. Others need its secre
 			if err != nil {
 				return err
 			}
-			return a.stayWithClient(cmd, a.withCache(dir, func(ctx context.Context, store *buildcache.Store) error {
+			return a.stayWithClient(cmd, a.withCache(dir, stale, func(ctx context.Context, store *buildcache.Store) error {
 				return a.serveHTTP(ctx, store, listen, secret)
 			}))
 		},
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `HOST:PORT` to serve on")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "admit other accounts and machines that send the secret in this `file`")
+	// --stale saves each hit its lookup, which can halve a warm build's time. It is off because an entry that was
+	// removed as bad is then still served for a while. Turn it on far from the servers, for a cache that is written all
+	// the time; a quiet one gets the same from a lease. See journal/build-caches.md.
+	cmd.Flags().DurationVar(&stale, "stale", 0, "for faster hits, let an entry be found for this long after others replace or remove it, such as 10m")
 	a.monitorFlag(cmd)
 	return cmd
 }

@@ -14,14 +14,14 @@ const (
 	// A hit that waited for its lookup pays for listing one entry for each waitPerEntry, up to maxPerHit.
 	// So a short build, or one near the servers, lists little of a large cache.
 	waitPerEntry = 50 * time.Microsecond
-	maxPerHit    = 256
+	maxPerHit    = 1024
 	// minCredit is what a listing needs to start. Entries come in pages of 4,096, so it may run into debt.
 	minCredit = 1024
 	maxDebt   = 2560
 	// maxListed entries fit in the client's memory for leases.
 	maxListed = 100_000
-	// listingLasts is for how long a listing without a lease gives hits.
-	listingLasts = 10 * time.Minute
+	// MaxStale is the most that [Options.Stale] may be. It is far less than servers keep an evicted entry.
+	MaxStale = 10 * time.Minute
 )
 
 // An index looks entries up. While builds wait for that it lists the cache in the background,
@@ -30,11 +30,11 @@ const (
 // Under a lease the client keeps the listing, and its answers stay fresh. Otherwise the
 // index keeps it, but only if its hits may be old. A miss is always fresh.
 type index struct {
-	breaker  *breaker
-	client   *client.Client
-	dir      string
-	mayBeOld bool
-	running  sync.WaitGroup
+	breaker *breaker
+	client  *client.Client
+	dir     string
+	stale   time.Duration // see Options
+	running sync.WaitGroup
 
 	mu      sync.Mutex
 	credit  int // how many more entries may be listed
@@ -44,10 +44,10 @@ type index struct {
 // A listing is one pass over the cache.
 type listing struct {
 	lease   *client.Lease
-	began   time.Time
+	ends    time.Time // if it has no lease
 	stop    func()
 	earned  chan struct{}
-	entries map[string]*client.Info // by name, if it has no lease; guarded by index.mu
+	entries map[string]*client.Info // by name, if it has no lease; nil for one that has changed; guarded by index.mu
 }
 
 func (l *listing) isCurrent() bool {
@@ -57,7 +57,7 @@ func (l *listing) isCurrent() bool {
 	if l.lease != nil {
 		return l.lease.Remaining() > 0
 	}
-	return time.Since(l.began) < listingLasts
+	return time.Now().Before(l.ends)
 }
 
 func (x *index) open(ctx context.Context, name string) (*client.File, error) {
@@ -81,8 +81,19 @@ func (x *index) listed(name string) *client.Info {
 	return x.listing.entries[path.Base(name)]
 }
 
+// forget follows a change by this store, which its next lookup must show.
+func (x *index) forget(name string) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.stale > 0 && x.listing.isCurrent() {
+		x.listing.entries[path.Base(name)] = nil
+	}
+}
+
 func (x *index) earn(waited time.Duration, lease *client.Lease) {
-	if lease == nil && !x.mayBeOld {
+	if x.stale > 0 {
+		lease = nil // any writer would end it
+	} else if lease == nil {
 		return
 	}
 	x.mu.Lock()
@@ -102,7 +113,7 @@ func (x *index) earn(waited time.Duration, lease *client.Lease) {
 	}
 	if x.credit >= minCredit && x.breaker.ctx.Err() == nil {
 		ctx, stop := context.WithCancel(x.breaker.ctx)
-		l := &listing{lease: lease, began: time.Now(), stop: stop, earned: make(chan struct{}, 1), entries: map[string]*client.Info{}}
+		l := &listing{lease: lease, ends: time.Now().Add(x.stale), stop: stop, earned: make(chan struct{}, 1), entries: map[string]*client.Info{}}
 		x.listing = l
 		x.running.Go(func() { x.list(ctx, l) })
 	}
@@ -137,7 +148,8 @@ func (x *index) add(l *listing, info *client.Info) bool {
 		return false
 	}
 	x.credit--
-	if l.lease == nil && info.Mode.IsRegular() {
+	_, changed := l.entries[info.Name]
+	if l.lease == nil && !changed && info.Mode.IsRegular() {
 		l.entries[info.Name] = info
 	}
 	return true

@@ -18,16 +18,16 @@ import (
 const indexedEntries = 1000
 
 // readAllFromAfar fills the cache with empty entries, and has Carol read each once.
-func (c cache) readAllFromAfar(keepsCopies bool) *buildcache.Store {
+func (c cache) readAllFromAfar(stale time.Duration) *buildcache.Store {
 	ctx := c.Context()
 	var entries []client.Change
 	for i := range indexedEntries {
 		entries = append(entries, client.Write(fmt.Sprint("/cache/cache-entries/", i), nil, client.Attr{}))
 	}
 	fixture.Must(c.Client("bob").Apply(ctx, entries...))
-	options := client.Options{Home: c.Home("carol"), NoLeases: keepsCopies, Dial: bench.Delayed(10 * time.Millisecond)}
+	options := client.Options{Home: c.Home("carol"), NoLeases: stale > 0, Dial: bench.Delayed(10 * time.Millisecond)}
 	carol := fixture.Must(client.Open(ctx, options))
-	store := buildcache.Open(ctx, carol, "/cache", buildcache.Options{Patience: time.Minute, Warn: func(error) {}, KeepsCopies: keepsCopies})
+	store := buildcache.Open(ctx, carol, "/cache", buildcache.Options{Patience: time.Minute, Warn: func(error) {}, Stale: stale})
 	c.Cleanup(func() { c.ok(errors.Join(store.Close(), carol.Close(context.Background()))) })
 	for i := range indexedEntries - 1 {
 		c.ok(store.Get(ctx, fmt.Sprint(i), discard))
@@ -37,9 +37,19 @@ func (c cache) readAllFromAfar(keepsCopies bool) *buildcache.Store {
 
 func TestAListingGivesHitsButNoMisses(t *testing.T) {
 	c := newCache(t, 1, 1<<30)
-	store := c.readAllFromAfar(true)
+	c.ok(c.Client("alice").SetRule(t.Context(), client.Rule{Path: "/cache", Writers: []string{"bob", "carol"}, Scratch: true}))
+	store := c.readAllFromAfar(buildcache.MaxStale)
 	fixture.Must(c.Client("bob").WriteFile(t.Context(), "/cache/cache-entries/later", nil))
 	c.ok(store.Get(t.Context(), "later", discard))
+	bob := c.serve("bob", time.Minute).URL
+	c.expect(200, "DELETE", bob+"/998", "", nil)
+	c.ok(store.Get(t.Context(), "998", discard))
+
+	// Its own changes show at once.
+	c.ok(store.Delete(t.Context(), "997"))
+	if err := store.Get(t.Context(), "997", discard); !errors.Is(err, client.ErrNotExist) {
+		t.Errorf("an entry that it deleted gave %v", err)
+	}
 
 	c.Stop(0)
 	defer c.Restart(0)
@@ -48,7 +58,7 @@ func TestAListingGivesHitsButNoMisses(t *testing.T) {
 
 func TestHitsOverHTTPStayFreshOnceListed(t *testing.T) {
 	c := newCache(t, 1, 1<<30)
-	store := c.readAllFromAfar(false)
+	store := c.readAllFromAfar(0)
 	bob := c.serve("bob", time.Minute).URL
 	c.expect(200, "PUT", bob+"/0", "", []byte("new"))
 	c.expect(200, "DELETE", bob+"/1", "", nil)

@@ -74,12 +74,12 @@ func (s *Store) promise(ctx context.Context, prefix, hash string) (*client.File,
 	if err != nil {
 		return nil, client.ErrNotExist
 	}
-	began := time.Now()
+	seen := time.Now().Add(-s.index.stale)
 	blob, err := s.index.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	s.promised.add(name, promise{blob.Info(), began})
+	s.promised.add(name, promise{blob.Info(), seen})
 	s.noteUse(name, blob.Info().AccessTime)
 	return blob, nil
 }

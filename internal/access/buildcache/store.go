@@ -44,8 +44,9 @@ type Options struct {
 	// Warn is told once of each kind of trouble.
 	Warn func(error)
 	// KeepsCopies means that the caller keeps what it gets, so the home need not keep large entries too.
-	// As it does not see an entry replaced or removed anyway, a hit may then be ten minutes old.
 	KeepsCopies bool
+	// Stale is for how long an entry may still be found after another device has replaced or removed it.
+	Stale time.Duration
 }
 
 // A Store is one cache. It is safe for concurrent use.
@@ -66,7 +67,7 @@ func Open(ctx context.Context, c *client.Client, dir string, o Options) *Store {
 	s.settings = make(chan settings, 1)
 	s.settings <- settings{}
 	s.breaker = newBreaker(ctx, o, c, s.entries)
-	s.index = &index{breaker: s.breaker, client: c, dir: s.entries, mayBeOld: o.KeepsCopies}
+	s.index = &index{breaker: s.breaker, client: c, dir: s.entries, stale: o.Stale}
 	s.startUpkeep(context.WithoutCancel(ctx)) // a job that is stopped still owes its trim
 	return s
 }
@@ -191,6 +192,7 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 }
 
 func (s *Store) save(ctx context.Context, name string, content *client.Content) error {
+	defer s.index.forget(name)
 	now := time.Now()
 	write := client.Write(name, content, client.Attr{AccessTime: &now})
 	_, err := s.client.Apply(ctx, write)
@@ -227,7 +229,8 @@ func (s *Store) Delete(ctx context.Context, key string) error {
 		if _, err := s.writableSettings(ctx); err != nil {
 			return err
 		}
-		s.promised.forget(name)
+		defer s.index.forget(name)
+		defer s.promised.forget(name)
 		_, err := s.client.Apply(ctx, client.Unlink(name))
 		return err
 	})
