@@ -73,9 +73,14 @@ func (b *breaker) do(ctx context.Context, request func(context.Context, *progres
 	}
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := &progress{breaker: b}
+	untilSilence, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	p := &progress{breaker: b, untilSilence: untilSilence}
 	p.waiting.set()
-	go p.watch(limited, cancel)
+	go p.watch(untilSilence, func() {
+		cancel()
+		giveUp()
+	})
 
 	err := request(limited, p)
 	switch {
@@ -159,6 +164,8 @@ type progress struct {
 	waiting   instant      // since when it has waited for the servers
 	paused    atomic.Int32 // it waits for the build tool, and not for the servers
 	uploading atomic.Bool
+	// untilSilence is the request's context, but outlasts its caller.
+	untilSilence context.Context
 }
 
 // report says that the servers have answered.

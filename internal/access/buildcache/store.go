@@ -183,7 +183,8 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 			return err
 		}
 		p.report()
-		err = s.save(ctx, name, content)
+		// An update that is given up stays in the journal, and the home's next user is warned of it.
+		err = s.save(p.untilSilence, name, content)
 		if err == nil {
 			s.noteGrowth(content.Size(), current.maxSize)
 		}
