@@ -76,6 +76,9 @@ func (c *Client) SetNodeState(ctx context.Context, id int, state NodeState) erro
 // active nodes must have a zone, or none may. Votes and blocks then move by themselves. For administrators.
 func (c *Client) SetFailureZones(ctx context.Context, zones map[int]string) error {
 	return c.editAsAdmin(ctx, "set", "zones", func(d *draft) error {
+		if d.Charter == nil { // and so it is under an older version of apply
+			return because(ErrInvalid, `%v: run "forkguard root init" first`, errNoCharter)
+		}
 		for id, name := range zones {
 			if id < 0 || id >= len(d.Nodes) || d.Nodes[id].State == format.NodeRemoved {
 				return because(ErrNotExist, "there is no node %d", id)

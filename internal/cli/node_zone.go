@@ -27,13 +27,8 @@ func newNodeZone(a *app) *cobra.Command {
 			if err := c.SetFailureZones(ctx, zones); err != nil {
 				return err
 			}
-			policy, err := c.Policy(ctx)
-			if err != nil {
-				return err
-			}
-			a.warnOfZones(policy.Nodes)
 			a.say("Votes and blocks now move by themselves. See 'forkguard cluster status'.")
-			return nil
+			return a.warnOfPresentZones(ctx, c)
 		})
 	cmd.Long = `Say which nodes may be lost together, such as those of a rack or a data centre.
 With three zones or more, a save is confirmed only once it would survive the loss
@@ -63,6 +58,14 @@ func parseZones(args []string) (map[int]string, error) {
 		}
 	}
 	return zones, nil
+}
+
+func (a *app) warnOfPresentZones(ctx context.Context, c *client.Client) error {
+	policy, err := c.Policy(ctx)
+	if err == nil {
+		a.warnOfZones(policy.Nodes)
+	}
+	return err
 }
 
 // warnOfZones tells of zones that will not do what their administrator may expect.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Follows ForkguardZoneAtRisk. A cluster gets zones while it serves. Then a zone is destroyed:
-# nothing is lost, saves go on, and the zone comes back on empty disks.
+# nothing is lost, saves go on, and the zone comes back on empty disks. Another is lost with its keys, and replaced.
 . "$(dirname "$0")/runbook.bash"
 found 0 1 2 3 4 5 6; start 0 1 2 3 4 5 6; ready 0 1 2 3 4 5 6
 for i in $(seq 20); do save before$i; done
@@ -23,6 +23,13 @@ await "the metrics say so" leader_has node_zone_loss_unsafe -eq 1
 
 start 0 1 2; ready 0 1 2
 await "any zone can be lost again" eval "ada cluster lost 2>&1 | grep -q '^zones: any one can be lost'"
-crash 5 6
+
+crash 5 6; rm -rf $T/n5 $T/n6
 save after
-all_is_there
+"$FG" node init $T/n7 --addr 127.0.0.1:7407 --zone d >/dev/null || exit 2
+add 7; start 7
+for n in 5 6; do ada node drain $n || bug "node $n cannot be drained"; done
+for n in 5 6; do ada node remove $n || bug "node $n cannot be removed"; done
+await "any zone can be lost, with the new one" eval "ada cluster lost 2>&1 | grep -q '^zones: any one can be lost'"
+crash 3 4
+save last; all_is_there

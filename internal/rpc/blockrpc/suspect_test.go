@@ -44,7 +44,7 @@ func TestAReaderWaitsForASilentZoneOnceAndReturnsToIt(t *testing.T) {
 	defer cancel()
 	readAll := func() {
 		for h := range blocks {
-			c.gets.mean = time.Second // so that no node is overtaken only because the machine is busy
+			c.gets = stopwatch{mean: time.Second} // so that no node is overtaken only because the machine is busy
 			if _, err := c.Get(ctx, h); err != nil {
 				t.Fatal(err)
 			}
