@@ -25,6 +25,7 @@ func TestASaveThatCanNeverApplyIsNotProposedWithoutEnd(t *testing.T) {
 
 	for i := range 30 { // one at a time, or they would share a witness
 		read := format.Structure{Device: 2, Nonce: [16]byte{byte(i)}, View: head, Queries: []format.Query{{Kind: format.List, Limit: 300}}}
+		mallory.Sign(&read) // or the node would end the session, if it took this for a release
 		must(t, "mallory asks", conn.Send(wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{ID: uint64(i)}}))
 		<-time.After(20 * time.Millisecond)
 	}

@@ -189,6 +189,7 @@ func (u *User) costlyUpdates(ctx context.Context, _ format.Node) {
 func (u *User) clog(conn *wire.Conn, times int, q format.Query) {
 	for i := range times {
 		read := format.Structure{Device: u.Device, Nonce: [16]byte{byte(i), byte(i >> 8)}, View: u.Head, Queries: []format.Query{q}}
+		u.Sign(&read)
 		conn.Send(wire.KindRequest, &wire.Request{Structure: read, ReadOptions: wire.ReadOptions{ID: uint64(i), Fetch: true}})
 	}
 }
