@@ -251,15 +251,20 @@ func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recu
 	if err != nil {
 		return err
 	}
-	info, err := tree.Stat(ctx, name)
+	file, err := tree.OpenFile(ctx, name)                                     // a small one comes with its entry
+	if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrIsDir) { // no regular file
+		var info client.Info
+		info, err = tree.Stat(ctx, name)
+		file = c.OpenInfo(info)
+	}
 	if err != nil {
 		return err
 	}
-	if info.Mode.IsDir() {
+	if file.Info().Mode.IsDir() {
 		return fmt.Errorf("%s is a directory: use get -r", name)
 	}
 	p.Advanced(0)
-	return transfer.GetFile(ctx, c, c.OpenInfo(info), name, local, options)
+	return transfer.GetFile(ctx, c, file, name, local, options)
 }
 
 func newCat(a *app) *cobra.Command {
