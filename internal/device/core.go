@@ -164,9 +164,12 @@ func (d *core) armTimer(at time.Time) {
 }
 
 func (d *core) onTimer() {
-	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	now := time.Now()
+	if !d.due.IsZero() {
+		d.session.excuse(now.Sub(d.due), now)
+	}
 	if d.due = (time.Time{}); d.fatal != nil {
 		return
 	}

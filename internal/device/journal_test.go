@@ -196,6 +196,14 @@ func TestTheEntriesAddUpToTheMemory(t *testing.T) {
 			s.answer()
 			s.save(fixture.Write("f", 2))
 			s.jump()
+		case 2: // a reply that brings a tally is written down at once
+			go s.bob.Read(s.ctx, leasedStat("f"))
+			_, read := s.awaitRead()
+			s.OrderOps(read)
+			c, reads := s.view()
+			s.NewTally = true
+			fixture.Must(0, s.send(s.Answer(c, s.Vouched(s.Size(), s.Vouch(alice, s.Size()), s.Vouch(carol, s.Size())), 0, reads)))
+			s.NewTally = false
 		}
 		s.locked(func(d *Device) {
 			fixture.Must(0, d.writeJournal(journalEntry{}))

@@ -50,6 +50,7 @@ func (s *sealer) dateLasts(intervals time.Duration) time.Duration {
 		return 0
 	}
 	interval := min(cmp.Or(s.verifier.Policy.Retention()/sealsPerRetention, maxSealInterval), maxSealInterval)
+	interval = interval / 1000 * (1000 * min(s.sealAfter, sealOverdue) / sealOverdue) // so that devices drift apart
 	return intervals*interval - s.config.Clock().Sub(time.Unix(0, s.verifier.LastSignedAt)).Abs()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 func TestADeviceIsPatientOnlyWhileItReplaysHeavyEpochs(t *testing.T) {
@@ -46,5 +47,25 @@ func TestADeviceDoesNotTryTheNodesOfOneRackInARow(t *testing.T) {
 	}
 	if unlucky > 40 {
 		t.Errorf("%d devices of %d meet four such nodes in a row", unlucky, devices)
+	}
+}
+
+func TestANodeIsNotLeftForTheDevicesOwnDelay(t *testing.T) {
+	for late, stays := range map[time.Duration]bool{time.Minute: true, 0: false} {
+		s := newStage(t)
+		go s.bob.Read(s.ctx, leasedStat(""))
+		nextRequest(s.acceptSession())
+		var conn *wire.Conn
+		s.locked(func(d *Device) {
+			conn = d.session.conn
+			d.session.lastHeard = time.Now().Add(-time.Minute)
+			d.due = time.Now().Add(-late)
+		})
+		s.bob.onTimer()
+		s.locked(func(d *Device) {
+			if (d.session.conn == conn) != stays {
+				t.Errorf("after a minute's silence, with its timer %v late, staying is %v", late, !stays)
+			}
+		})
 	}
 }

@@ -125,9 +125,22 @@ func (d *WindowDelta) Code(c *codec.Coder) {
 }
 
 // Since returns what leads to w from an earlier window of the same history, or from the zero Window.
-func (w *Window) Since(old *Window) WindowDelta {
+func (w *Window) Since(old *Window) WindowDelta { return w.SinceWith(old, TallyMove{}) }
+
+// A TallyMove is the delta by which an accepted reply has taken the tally from one size to another.
+type TallyMove struct {
+	From, To uint64
+	Delta    *format.TallyDelta
+}
+
+// SinceWith is Since that uses a known move if it fits, which spares it a comparison of the two tallies.
+func (w *Window) SinceWith(old *Window, known TallyMove) WindowDelta {
 	d := WindowDelta{summaries: w.Summaries[max(old.End(), w.Start())-w.Start():]}
-	if w.Header != old.Header {
+	switch {
+	case w.Header == old.Header:
+	case known.From == old.Start() && known.To == w.Start():
+		d.moved = &windowMove{w.Before, w.Header, *known.Delta}
+	default:
 		d.moved = &windowMove{w.Before, w.Header, w.Tally.Since(old.Tally, old.Start(), old.Start())}
 	}
 	return d
