@@ -39,15 +39,22 @@ func signed(n *verify.Note, key format.PrivateKey) *verify.Note {
 	return n
 }
 
+// noteWithoutPins is what a release from before pins would write, or a colleague who leaves them out.
+func noteWithoutPins(c *verify.Client) *verify.Note {
+	n := c.Note(fs)
+	n.Window, n.Receipt, n.Roster = nil, nil, nil
+	return signed(n, c.Key)
+}
+
 func TestNotesOnOneHistory(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	exchange(t, a, b, verify.Consistent)
 	s.save(a, fx.Write("f", 1))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Consistent)
 	s.do(a, seal)
 	exchange(t, a, b, verify.Consistent)
 	s.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Consistent)
 	s.do(b, seal)
 	exchange(t, a, b, verify.Consistent)
 	if len(a.PendingNotes) != 2 || len(b.PendingNotes) != 2 {
@@ -80,7 +87,7 @@ func TestNotesShowAFork(t *testing.T) {
 	left, right, a, b := forked(t)
 	exchange(t, a, b, verify.Forked)
 	right.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	exchange(t, a, b, verify.Forked)
 	left.do(a, seal)
 	right.do(b, seal)
 	exchange(t, a, b, verify.Forked)
@@ -93,8 +100,13 @@ func TestNotesShowAFork(t *testing.T) {
 
 func TestFloorCatchesWhatNotesCannot(t *testing.T) {
 	left, right, a, b := forked(t)
-	right.read(b, stat("f"))
-	exchange(t, a, b, verify.Unproven)
+	right.release(b)
+	right.sync(b)
+	for _, pair := range [][2]*verify.Client{{a, b}, {b, a}} {
+		if verdict := fx.Must(compare(pair[0], noteWithoutPins(pair[1]))); verdict != verify.Unproven {
+			t.Fatal(verdict)
+		}
+	}
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(2, 4)))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, left.ConsistencyProof(3, 3)))
 	wantAlarm(t, b.ConfirmPendingNote(&b.Head, right.ConsistencyProof(3, 4)))
@@ -105,11 +117,11 @@ func TestFloorCatchesWhatNotesCannot(t *testing.T) {
 func TestFloorComparesVectors(t *testing.T) {
 	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
 	s.save(a, fx.Write("f", 1))
-	exchange(t, a, b, verify.Unproven)
-	s.accept(b, s.jump(b))
+	exchange(t, a, b, verify.Consistent)
+	s.accept(b, bare(s.jump(b)))
 	wantProofError(t, b.ConfirmPendingNote(&b.Head, s.ConsistencyProof(2, 2))) // its vector is not that new
 	undone := s.state(1)
-	undone.Vector = format.Vector{1}
+	undone.Vector = format.VectorOf(1)
 	r := forge(b, undone, nil)
 	s.accept(b, r)
 	wantAlarm(t, b.ConfirmPendingNote(&b.Head, &proof.Consistency{Frontier: s.Frontier(2), After: []format.Hash{r.Steps[0].Header.Leaf()}}))
@@ -128,8 +140,14 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 		"another's name":      {verify.ErrBadNote, func(n *verify.Note) { n.Author = a.Key.Public() }},
 		"a made-up head":      {verify.ErrBadNote, func(n *verify.Note) { n.Head.Header.Files[0]++ }},
 		"a made-up standing":  {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Header.Files[0]++ }},
-		"a made-up vector":    {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Vector[0]++ }},
+		"a made-up vector":    {verify.ErrBadNote, func(n *verify.Note) { n.VectorCheckpoint.Vector.Add(0, 1) }},
 		"a vector too new":    {verify.ErrBadNote, func(n *verify.Note) { n.Head = s.Signed(2) }},
+		"a made-up pin":       {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Pins = n.Window.Tally.Pins.With(s.Head(1)) }},
+		"a made-up seen size": {verify.ErrBadNote, func(n *verify.Note) { n.Window.Tally.Seen = format.Seen{} }},
+		"a made-up window":    {verify.ErrBadNote, func(n *verify.Note) { n.Window.Header.Files[0]++ }},
+		"a made-up summary":   {verify.ErrBadNote, func(n *verify.Note) { n.Window.Summaries = []format.Summary{{}} }},
+		"another's receipt":   {verify.ErrBadNote, func(n *verify.Note) { n.Receipt.Device = bob }},
+		"a made-up roster":    {verify.ErrBadNote, func(n *verify.Note) { n.Roster = format.Roster{{}} }},
 		"an unknown node": {verify.ErrUnknownNode, func(n *verify.Note) {
 			n.Head.Node++
 			n.Head.Signature = fx.Key("new node").Sign(n.Head.Head().Claim(fs, 0))
@@ -146,14 +164,14 @@ func TestNoteCannotFrameTheServers(t *testing.T) {
 	}
 	// Nobody signs the genesis, so a note can say anything of it.
 	n := m.Note(fs)
-	n.VectorCheckpoint = verify.VectorCheckpoint{Vector: format.Vector{9}}
-	n.VectorCheckpoint.Header.Vector = n.VectorCheckpoint.Vector.Hash()
+	n.VectorCheckpoint = verify.VectorCheckpoint{Vector: format.VectorOf(9)}
+	n.VectorCheckpoint.Header.Vector = n.VectorCheckpoint.Vector.FlatHash()
 	for _, c := range []*verify.Client{a, team.Client(bob)} {
 		if _, err := compare(c, signed(n, m.Key)); err != nil {
 			t.Error(err)
 		}
 	}
-	if len(a.PendingNotes[0].VectorCheckpoint.Vector) > 0 {
+	if a.PendingNotes[0].VectorCheckpoint.Vector.Len() > 0 {
 		t.Error("a floor keeps a vector that nobody signed")
 	}
 	if err := a.ConfirmPendingNote(&a.Head, s.ConsistencyProof(3, 4)); err != nil {
@@ -204,13 +222,11 @@ func TestNotesOfAnEarlierGenerationAreStale(t *testing.T) {
 	if _, err := compare(a, b.Note(fs)); !errors.Is(err, verify.ErrStaleNote) {
 		t.Errorf("got %v", err)
 	}
-	if verdict, err := compare(b, a.Note(fs)); verdict != verify.Unproven || err != nil || len(b.PendingNotes) != 1 {
+	if verdict, err := compare(b, a.Note(fs)); verdict != verify.Forked || !errors.As(err, new(*verify.Alarm)) || len(b.PendingNotes) != 1 {
 		t.Errorf("the device that was left behind is told %v (%v), and has %d floors", verdict, err, len(b.PendingNotes))
 	}
 	exchange(t, a, team.Client(mallory), verify.Consistent)
-	bare := left.jump(c)
-	bare.Vector = nil
-	left.reject(c, bare)
+	left.reject(c, bare(left.jump(c)))
 	earlier := c.VectorCheckpoint
 	left.accept(c, left.jump(c))
 	if !c.DropStalePendingNote() || len(c.PendingNotes) > 0 {
@@ -271,7 +287,7 @@ func TestEvidenceOfNothing(t *testing.T) {
 	early := a.VectorCheckpoint
 	s.save(a, fx.Write("f", 2))
 	raised, lowered := early, a.VectorCheckpoint
-	raised.Vector, lowered.Vector = format.Vector{9}, nil
+	raised.Vector, lowered.Vector = format.VectorOf(9), format.Vector{}
 	for i, e := range []verify.Evidence{
 		{}, {HeadConflict: &verify.HeadConflict{early, a.VectorCheckpoint}}, {HeadConflict: &verify.HeadConflict{early, early}},
 		{HeadConflict: &verify.HeadConflict{raised, a.VectorCheckpoint}}, {HeadConflict: &verify.HeadConflict{early, lowered}},
