@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/client"
-	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/lab/history"
 )
 
@@ -58,7 +58,7 @@ func (t *trial) enlarge(ctx context.Context) error {
 		return nil
 	}
 	t.isEnlarged = true
-	return t.enrol(ctx, numbered("bystander", verify.SmallTeam), nil)
+	return t.enrol(ctx, numbered("bystander", format.SmallTeam), nil)
 }
 
 const victimName = "victim"
