@@ -43,6 +43,7 @@ var bugs = []struct {
 		[]string{
 			"h == nil || save.Inclusion.Root(format.CountedLeaf(op.Hash, op.Signature, save.Result)) != h.Counted", "h == nil && false",
 			"k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter", "false",
+			"save.Epoch >= k.Base()", "false",
 		},
 		"--attacks 8 --only fake-ack", "contradiction served|forks merged|not reported"},
 	{"a link is dated by the servers alone", "core/verify/chain.go",
