@@ -119,6 +119,16 @@ func TestReplayHoldsAHeaderToTheRulesOfPins(t *testing.T) {
 	s.reject(b, forge(b, s.state(1), nil, func(h *format.Header) { h.Pinning, h.Vector = false, format.Vector{}.FlatHash() }))
 }
 
+func TestAnEpochOfTheOldFormAfterPinsIsFalse(t *testing.T) {
+	s := newScene(t)
+	s.Order(nil)
+	r := verify.Replayer{Before: s.Frontier(1), Header: s.Tip().Header, Policy: team.Policy}
+	old := format.Header{Number: 2, Policy: team.Policy.Hash}
+	if err := r.Replay(&proof.Epoch{Header: old}); !errors.Is(err, verify.ErrFalseEpoch) {
+		t.Error("the replay gives", err)
+	}
+}
+
 func resume(s scene, admin *verify.Client) {
 	settings := admin.Policy.Settings
 	settings.Generation++
@@ -150,13 +160,30 @@ func TestADeviceWhoseNumberIsAnothersAfterAResumeHasItsAlarm(t *testing.T) {
 	kept, admin, other := side("kept")
 	resume(kept, admin)
 	kept.save(other, fx.Write("f", 1))
-	bare := other.Note(fs)
-	bare.Roster = nil
-	if verdict, _ := compare(lost, signed(bare, other.Key)); verdict != verify.Unproven {
+	thin := other.Note(fs)
+	thin.Roster = nil
+	if verdict, _ := compare(lost, signed(thin, other.Key)); verdict != verify.Unproven {
 		t.Fatal("without the roster, the verdict is", verdict)
 	}
 	if verdict, err := compare(lost, other.Note(fs)); verdict != verify.Forked || !errors.As(err, new(*verify.Alarm)) {
 		t.Errorf("the verdict is %v: %v", verdict, err)
+	}
+}
+
+func TestARosterRulesOutOnlyWhatItLacks(t *testing.T) {
+	enrol := func(s scene, admin *verify.Client, name string) {
+		d := format.Device{ID: format.DeviceID(len(admin.Policy.Devices)), User: 1, Name: name, Key: fx.Key(name).Public()}
+		s.amend(admin, format.Edits{Devices: []format.Device{d}})
+	}
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.read(b, stat(""))
+	resume(s, a)
+	short := a.Note(fs)
+	enrol(s, a, "new")
+	for reader, n := range map[*verify.Client]*verify.Note{a: short, b: a.Note(fs)} {
+		if _, err := compare(reader, n); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -199,6 +226,6 @@ func TestADeviceWithNoReceiptSinceTheUpgradeProvesItsForkAgainstAReader(t *testi
 	read = ask(b, stat("d"))
 	s.OrderOps(read)
 	s.NewTally = true
-	s.accept(b, s.jump(b, read))
+	s.accept(b, bare(s.jump(b, read)))
 	exchange(t, a, b, verify.Forked)
 }

@@ -113,12 +113,7 @@ func (k *check) locate(number uint64) (h *format.Header, before func() format.Fr
 // find is locate for a header whose history is at hand. That is nil for one that the window sums up.
 func (k *check) find(number uint64) (*format.Header, *format.Frontier) {
 	r := k.reply
-	switch {
-	case number == k.Head.Header.Number:
-		return &k.Head.Header, &k.Head.Before
-	case k.Receipt != nil && number == k.Receipt.Header.Number:
-		return &k.Receipt.Header, &k.Receipt.Before
-	case number == k.Window.Header.Number:
+	if number == k.Window.Header.Number {
 		return &k.Window.Header, &k.Window.Before
 	}
 	for i := range k.passed {

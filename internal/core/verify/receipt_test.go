@@ -184,6 +184,58 @@ func TestAReceiptNeverShrinks(t *testing.T) {
 	}
 }
 
+// A voucher's head is beyond all its receipts, so the window does not hold them in order.
+func TestAnOldReceiptAnswersNoNewRead(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	waiting := ask(b, stat("f"))
+	s.OrderOps(waiting)
+	s.read(b, stat("f"))
+	s.save(a, fx.Write("f", 1))
+	read := ask(b, stat("f"))
+	s.OrderOps(read)
+	s.sync(b)
+
+	kept := s.atBase(b, read)
+	kept.Receipt = nil
+	kept.Witness = fx.Must(s.OldState(3, 5, read.Queries)).Witness
+	s.reject(b, kept)
+	s.reject(b, &proof.Reply{
+		OldHeaders: []proof.HeaderProof{fx.Must(s.HeaderProof(1, 5))},
+		Receipt:    &proof.Receipt{Epoch: 1, Hash: waiting.Hash, Signature: s.Signed(2).Signature},
+		Reads:      []proof.ReadReceipt{{ID: uint64(waiting.Nonce[0]), Epoch: 1}},
+		Witness:    kept.Witness,
+	})
+}
+
+func TestABaseBehindTheHeadIsShownAndHasItsPolicy(t *testing.T) {
+	s, a, b := laggingScene(t)
+	s.Base = s.Size()
+	first, second := ask(b, stat("d/g")), ask(b, stat("d/g"))
+	s.OrderOps(first, second)
+	s.Order(nil)
+	s.accept(b, s.jump(b))
+	got := s.rejectAll(b, s.atBase(b, first), spoilers{"no base": func(r *proof.Reply) { r.Headers, r.OldHeaders = nil, r.OldHeaders[1:] }})
+	if got.At != s.Head(3) || got.Reads[0].Answers[0].Entry.Content.Size != 2 {
+		t.Errorf("got %+v", got)
+	}
+	outdated := s.atBase(b, second)
+	amendment := a.SignCounted(format.Structure{Op: format.OpAmend, Amendment: team.Amendment(a.Policy, alice, format.Edits{})})
+	if s.OrderOps(amendment).Header.Lag > 0 {
+		t.Error("an epoch with an amendment is not its own base")
+	}
+	s.sync(b)
+	outdated.OldHeaders = []proof.HeaderProof{fx.Must(s.HeaderProof(2, s.Size()))}
+	s.reject(b, outdated)
+}
+
+func TestASealCountsOnlyInAnAcceptedEpoch(t *testing.T) {
+	s, _, b := laggingScene(t)
+	op := b.SignCounted(seal)
+	r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Counted = format.CountedLeaf(op.Hash, op.Signature, format.Result{}) })
+	r.Saves = []proof.SaveReceipt{{Counter: 1, Epoch: r.Receipt.Epoch}}
+	s.reject(b, r)
+}
+
 func TestEveryLaterHeadMustExtendTheReceipts(t *testing.T) {
 	s, _, b := laggingScene(t)
 	other := s.fork(3)
