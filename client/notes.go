@@ -19,7 +19,7 @@ type Verdict = verify.Verdict
 const (
 	Consistent = verify.Consistent // both devices are on one history
 	Forked     = verify.Forked     // the servers have shown them different ones
-	Unproven   = verify.Unproven   // some operations are not sealed yet, or only a server can join the two notes
+	Unproven   = verify.Unproven   // nothing contradicts, but only a server can join the two notes
 )
 
 // SealFirst returns a context in which every read and save is sealed before it returns, even with a

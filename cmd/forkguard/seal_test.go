@@ -67,3 +67,12 @@ func TestReadsAreSyncedUnlessASettingSaysOtherwise(t *testing.T) {
 	s.ok("forkguard dev up c --nodes 1")
 	s.prints("bob settings | grep sync; bob settings sync saves; bob settings | grep sync", "sync reads\nsync saves\n")
 }
+
+// The original's saves end the copy's pins on the other side, so the copy must leave a mark of its own.
+func TestACopiedHomeThatOnlyReadsProvesItsForkInASmallTeam(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob mkdir /d; cp -a c/users/bob copy")
+	s.prints("forkguard dev attack c fork bob; echo new | alice put - /f; forkguard --home copy cat /f; forkguard dev attack c --stop >&2", "old\n")
+	s.ok("for i in $(seq 8); do bob mkdir /$i; done; alice mkdir /a; alice mkdir /b; forkguard dev down c")
+	s.prints("forkguard --home copy --timeout 100ms note >note; alice --timeout 100ms compare note || true", "forked\n")
+}

@@ -112,7 +112,14 @@ func (g *gate) mayFinish() bool {
 
 // isOpen reports whether an operation could finish without a server.
 func (g *gate) isOpen() bool {
-	return g.fatal == nil && g.mayFinish() && len(g.verifier.PendingNotes) == 0 && g.unconfirmedAged() == 0
+	needsServer := len(g.verifier.PendingNotes) > 0 || g.isUnmarkedCopy()
+	return g.fatal == nil && g.mayFinish() && !needsServer && g.unconfirmedAged() == 0
+}
+
+// isUnmarkedCopy reports whether the home has been found to be a copy, and must seal its first result. The
+// original can end its pins on another branch, but in a small team that first structure shows the fork all the same.
+func (g *gate) isUnmarkedCopy() bool {
+	return g.verifier.Copied && g.enrolled && len(g.verifier.Policy.Devices) <= format.SmallTeam
 }
 
 // markFinished writes down that a result rests on the present receipt.
@@ -130,7 +137,7 @@ func (g *gate) markFinished() error {
 // one, the acknowledgement of a seal that covers a size. The mutex is held before and after.
 func (g *gate) secure(ctx context.Context, size uint64) error {
 	switch {
-	case g.sealsFirst(ctx):
+	case g.sealsFirst(ctx), g.isUnmarkedCopy() && !isToldToNobody(ctx):
 		return g.sealer.awaitSealed(ctx, size)
 	case g.skipsDisk(ctx):
 		return nil

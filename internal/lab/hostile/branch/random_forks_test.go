@@ -105,6 +105,9 @@ func (f *forest) join(key format.PrivateKey, b *Branch) {
 func (f *forest) exchange(m *member, s *format.Structure) {
 	nodes := slices.DeleteFunc(slices.Clone(policyOf(m.on).Nodes), func(n format.Node) bool { return !policyOf(m.on).IsChartered(n.Key) })
 	signer := pick(f, []format.Node{pick(f, nodes), nodes[len(nodes)-1]})
+	if m.on.Size()-m.Size() > 250 { // the first reply may end before a later node was added
+		signer = nodes[0]
+	}
 	m.on.key = f.keys[signer.Key]
 	for _, reply := range m.on.Answer(&Cursor{Size: m.Size(), VectorSize: m.VectorCheckpoint.Size()}, &wire.Request{Structure: *s}) {
 		reply.Node = signer.ID
@@ -472,10 +475,9 @@ const (
 	forkBothCutOff = "forked, and read after a resume on each side, which says so"
 )
 
-// isMasked reports whether a member's counter can be passed on a colleague's side: it is another device's there, or made up.
+// isMasked reports whether one side's vector and tally are made up, so that neither a counter nor a pin need show the fork.
 func isMasked(m, colleague *member) bool {
-	devices := colleague.Policy.Devices
-	return colleague.on.Vouch != nil || m.on.Vouch != nil || int(m.Device) < len(devices) && devices[m.Device].Key != m.Key.Public()
+	return colleague.on.Vouch != nil || m.on.Vouch != nil
 }
 
 // judge returns the outcome of an exchange, or nothing if there is no claim about it.
