@@ -33,7 +33,7 @@ These were first argued on paper, and the model then gave a counter-example for 
 ## A limit
 
 A job's pins end with it, and the plan was that its last seal makes up for that. It does not: a colleague who only reads has an old vector, so the verdict can be "unproven". It is never "consistent".
-If the end of a job left `seen` as it was and set a flag, a `seen` that falls would show the fork. That is not modelled.
+If the end of a job left `seen` as it was and set a flag, a `seen` that falls would show the fork. [Countersigning jobs](countersigning-jobs.md) takes that up.
 
 ## Wrong guesses
 

@@ -10,7 +10,8 @@ const (
 	hiddenStaleRead violation = "notes miss a stale read"
 	hiddenHolders   violation = "notes miss two holders of a lock"
 	falseAgreement  violation = "notes are consistent across a fork"
-	sealedJobHidden violation = "notes miss the fork of a job that has sealed"
+	hiddenJobFork   violation = "notes miss the fork of a job that has succeeded"
+	leftByJob       violation = "a job leaves something in the tally"
 	lateLink        violation = "a protected update is shown late"
 	staleRead       violation = "a read is stale on one history"
 	falseAlarm      violation = "honest parties raise an alarm"
@@ -26,6 +27,7 @@ type witnesses uint16
 const (
 	caughtByRoot witnesses = 1 << iota
 	caughtByAbsence
+	caughtBySeen
 	staleReadCaught
 	holdersCaught
 	caughtAcrossResume
@@ -68,7 +70,7 @@ func (c *checker) check(s *state) (v violation) {
 		missed := s.devices[d].record.missed
 		v = cmp.Or(v, c.claim(staleRead, missed.has(d) || !c.hostile && missed != 0))
 		if !c.hostile {
-			v = cmp.Or(v, c.checkCap(s, d), c.checkReceipts(s, d))
+			v = cmp.Or(v, c.checkCap(s, d), c.checkTraces(s, d), c.checkReceipts(s, d))
 			continue
 		}
 		for o := range c.ops {
@@ -108,6 +110,9 @@ func (c *checker) checkExchange(s *state, d, o int) violation {
 	if !areApart && !isStale && !bothHold {
 		return ""
 	}
+	if c.jobs.has(d) || c.jobs.has(o) {
+		return c.checkJobExchange(s, d, o)
+	}
 	byX, byY := c.compare(s, d, o, y.ram.receipt), c.compare(s, o, d, x.ram.receipt)
 	if (byX.forced() || byX.isStale) && (byY.forced() || byY.isStale) {
 		found := byX.ofMine | byX.ofTheirs
@@ -119,13 +124,13 @@ func (c *checker) checkExchange(s *state, d, o int) violation {
 		c.witness(caughtAcrossUpgrade, x.ram.receipt == 0 && y.ram.receipt != 0)
 		return ""
 	}
-	if v := c.claim(falseAgreement, c.mayAgree(s, byX, x, y) || c.mayAgree(s, byY, y, x)); v != "" {
+	if v := c.claim(falseAgreement, c.mayAgree(s, byX, d, o) || c.mayAgree(s, byY, o, d)); v != "" {
 		return v
 	}
-	// These are the limits: a copy may have released the pin, and the end of a job does.
-	if (c.copies || c.amendment == endOfJob) && (c.key(d) == 0 || c.key(o) == 0) {
+	// This is the limit: a copy may have released the pin.
+	if c.copies && (c.key(d) == 0 || c.key(o) == 0) {
 		c.witness(unprovenFork, true)
-		return c.claim(sealedJobHidden, c.wanted != "" && isSealed(s, &s.devices[0]))
+		return ""
 	}
 	return cmp.Or(c.claim(hiddenHolders, bothHold), c.claim(hiddenFork, areApart), c.claim(hiddenStaleRead, isStale && !areApart))
 }
@@ -160,7 +165,7 @@ func (c *checker) alarmsAnyone(s *state, d int, receipt head) bool {
 			continue
 		}
 		r := c.compare(s, o, d, receipt)
-		if r.possible() {
+		if r.possible() || c.jobs.has(d) && receipt == s.devices[d].ram.receipt && c.seenMayFall(s, o, d) {
 			return true
 		}
 		c.witness(agreeByRoot, r.ofTheirs&sameRoot != 0)

@@ -70,7 +70,7 @@ func (m *stepper) sync(n *state, d int) {
 func (m *stepper) signViews(n *state, d int, view head) {
 	x := &n.devices[d]
 	for b := range n.branchCount() {
-		if m.releases && n.on(view, b) {
+		if m.releases && !(m.jobs | m.passive).has(d) && n.on(view, b) {
 			x.signed[b] = max(x.signed[b], view.size())
 		}
 	}
@@ -105,7 +105,7 @@ func (m *stepper) reply(s *state, d, b int) {
 	// A head alone matters only to what the device signs next, or to the vector that it takes.
 	needsVector := d < m.sealers && !x.seal.acknowledged || !m.hasPins(s.epoch(x.seal.vector))
 	headsMatter := m.releases || needsVector || m.chain && d == 0 && !x.saved
-	if headsMatter && (m.has(capReplies) || !m.isAtCap(s, b, d)) {
+	if headsMatter && !m.passive.has(d) && (m.has(capReplies) || !m.isAtCap(s, b, d)) {
 		for size := x.ram.newest.size() + 1; size <= h.size; size++ {
 			m.takeHead(s, d, s.at(b, size))
 		}

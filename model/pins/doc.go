@@ -9,12 +9,14 @@
 //   - if two devices gave out results on two sides of a fork, both say "forked" on one exchange of notes.
 //     Across a resume, the one in the earlier generation does;
 //   - the same goes for a read that misses finished work, and for two holders of one lock;
-//   - a copied home or a job that has ended may get "unproven" there, but never "consistent";
+//   - so it does for a job, once a person's device has countersigned its result, as one has if the job succeeded;
+//   - a copied home, or a job with no other countersigner, may get "unproven" there, but never "consistent";
 //   - an update of a protected directory is never shown late, whoever vouches.
 //
 // With honest servers:
 //   - no read misses finished work;
 //   - no note raises an alarm, however old it is, except on a device that a restore has cut off;
 //   - no colleague can make a note or evidence that convicts the nodes;
+//   - a job leaves nothing in the tally, whenever it is killed;
 //   - a device's pins stay within the cap, and one that has reached it can get below it.
 package pins

@@ -19,31 +19,40 @@ func (f findings) possible() bool { return f&(otherRoot|absent) != 0 }
 
 // judge looks for the receipt of a key on the side that has this newest head, with each tally that it could hold.
 func (c *config) judge(s *state, newest, receipt head, key int) (f findings) {
-	a := receipt.size()
-	if a == 0 || a > newest.size() || !c.hasPins(s.epoch(newest)) {
+	if !c.isJudged(s, newest, receipt) {
 		return notJudged
 	}
+	for t := range newest.size() + 1 {
+		f |= c.judgeWith(s, newest, t, receipt, key)
+	}
+	return f
+}
+
+func (c *config) isJudged(s *state, newest, receipt head) bool {
+	return receipt != 0 && receipt.size() <= newest.size() && c.hasPins(s.epoch(newest))
+}
+
+// judgeWith looks for it with the tally of size t.
+func (c *config) judgeWith(s *state, newest head, t uint8, receipt head, key int) findings {
+	a, tally := receipt.size(), &s.branches[newest.branch()].epochs[t]
 	compared := otherRoot
 	if s.isPrefix(receipt, newest) {
 		compared = sameRoot
 	}
-	for t := range newest.size() + 1 {
-		tally := &s.branches[newest.branch()].epochs[t]
-		hasRoot := a == t || a == newest.size() || a > t && c.has(everyLeaf)
-		switch {
-		case tally.madeUp && a < t && !c.has(tallyVouched):
-			f |= released
-		case tally.madeUp || !c.hasPins(tally):
-		case hasRoot || tally.pins.has(a):
-			f |= compared
-		default:
-			f |= c.judgeUnlisted(tally, t, a, key)
-			if c.hostile && !c.has(trueRoots) {
-				f |= sameRoot
-			} else if c.hostile { // they may as well have kept the pin
-				f |= compared
-			}
-		}
+	hasRoot := a == t || a == newest.size() || a > t && c.has(everyLeaf)
+	switch {
+	case tally.madeUp && a < t && !c.has(tallyVouched):
+		return released
+	case tally.madeUp || !c.hasPins(tally):
+		return 0
+	case hasRoot || tally.pins.has(a):
+		return compared
+	}
+	f := c.judgeUnlisted(tally, t, a, key)
+	if c.hostile && !c.has(trueRoots) {
+		f |= sameRoot
+	} else if c.hostile { // they may as well have kept the pin
+		f |= compared
 	}
 	return f
 }
@@ -51,7 +60,7 @@ func (c *config) judge(s *state, newest, receipt head, key int) (f findings) {
 // judgeUnlisted is for a receipt of size a that a tally of size t does not list.
 func (c *config) judgeUnlisted(tally *epoch, t, a uint8, key int) findings {
 	isExcused := !c.has(absenceCounts) || !c.has(oldSizesCount) && a+2 <= t
-	if tally.seen[key] >= a || isExcused {
+	if tally.seen[key] >= a || isExcused || c.jobs.has(key) && c.has(jobsNeverAbsent) {
 		return released
 	}
 	return absent
@@ -98,7 +107,7 @@ func (c *config) clash(s *state, mine, theirs *device) bool {
 			if x.size() > y.size() {
 				early, late = y, x
 			}
-			counterFell := i > 0 && j > 0 && s.epoch(early).seals&^s.epoch(late).seals != 0
+			counterFell := i > 0 && j > 0 && s.epoch(early).seals&^s.epoch(late).seals&^c.jobs != 0
 			pinsStopped := c.hasPins(s.epoch(early)) && !c.hasPins(s.epoch(late)) && c.has(pinsNeverStop)
 			if x.size() == y.size() && x != y || counterFell || pinsStopped {
 				return true
@@ -126,14 +135,17 @@ func rulesOut(s *state, own, other head) bool {
 }
 
 // mayAgree reports whether any tallies would make this reading "consistent".
-func (c *config) mayAgree(s *state, r reading, x, y *device) bool {
+func (c *config) mayAgree(s *state, r reading, d, o int) bool {
 	if r.isStale || r.forced() {
 		return false
 	}
 	if (r.ofMine|r.ofTheirs)&sameRoot != 0 {
 		return true
 	}
-	return isSealed(s, x) && isSealed(s, y) // and the vectors do not clash, so the later holds both seals
+	if (c.jobs.has(d) || c.jobs.has(o)) && c.has(jobsNeverSealed) {
+		return false
+	}
+	return isSealed(s, &s.devices[d]) && isSealed(s, &s.devices[o]) // and the vectors do not clash, so the later holds both seals
 }
 
 func isSealed(s *state, x *device) bool {
@@ -144,7 +156,7 @@ func isSealed(s *state, x *device) bool {
 func (c *config) convicts(s *state, receipt head, key int, tally head) bool {
 	e, a := s.epoch(tally), receipt.size()
 	switch {
-	case !c.hasPins(e):
+	case !c.hasPins(e) || c.jobs.has(key) && c.has(jobsNeverConvict):
 		return false
 	case a >= tally.size() && c.has(tallyIsLater):
 		return false

@@ -57,9 +57,32 @@ var hostileScopes = []scope{
 		witnesses: caught,
 		needs:     map[rule]violation{revokedStaySeen: hiddenFork, releaseEnrolled: hiddenFork},
 	}, {
-		name:      "a job",
-		config:    job,
-		witnesses: caught | unprovenFork,
+		name:      "a job and its countersigner",
+		config:    config{hostile: true, epochs: 3, ops: ops{1, 1, 0}, releases: true, jobs: 0b001, passive: 0b010},
+		witnesses: caughtBySeen | unprovenFork,
+		needs:     map[rule]violation{seenNeverFalls: hiddenJobFork},
+	}, {
+		name:      "a job and power cuts",
+		config:    config{hostile: true, epochs: 3, ops: ops{1, 1}, releases: true, crashes: true, jobs: 0b01},
+		witnesses: unprovenFork,
+		needs: map[rule]violation{
+			jobsHaveNoSeen: hiddenJobFork, signsReceipt: hiddenJobFork, viewOnDisk: hiddenJobFork, releaseView: hiddenJobFork,
+		},
+	}, {
+		name:      "a job and made-up epochs",
+		config:    config{hostile: true, epochs: 3, ops: ops{1, 1}, savers: 1, jobs: 0b10},
+		witnesses: unprovenFork,
+		needs:     map[rule]violation{signerVouched: hiddenJobFork},
+	}, {
+		name:      "a job that seals",
+		config:    config{hostile: true, epochs: 3, ops: ops{1, 1}, sealers: 1, jobs: 0b01},
+		witnesses: unprovenFork,
+		needs:     map[rule]violation{jobsWait: hiddenJobFork},
+	}, {
+		name:      "a job whose countersigner is copied",
+		config:    config{hostile: true, epochs: 3, ops: ops{0, 1, 1}, releases: true, copies: true, jobs: 0b010},
+		witnesses: caughtBySeen | unprovenFork,
+		needs:     map[rule]violation{seenIsNoProof: falseAgreement},
 	}, {
 		name:      "a copied home",
 		config:    config{hostile: true, epochs: 2, ops: ops{1, 1, 1}, releases: true, copies: true},
@@ -81,8 +104,6 @@ var hostileScopes = []scope{
 		needs:     map[rule]violation{sealNeedsReceipt: hiddenFork},
 	},
 }
-
-var job = config{hostile: true, epochs: 3, ops: ops{1, 1}, sealers: 1, amendment: endOfJob}
 
 var honestScopes = []scope{
 	{
@@ -120,10 +141,23 @@ var honestScopes = []scope{
 		needs: map[rule]violation{
 			pinsInBackups: falseAlarm, recoverForgets: falseAlarm, staleReceipts: framedByNote, oneGeneration: framedByProof,
 		},
+	}, {
+		name:      "a job",
+		config:    config{epochs: 3, ops: ops{2, 1}, savers: 1, releases: true, jobs: 0b01},
+		witnesses: agree,
+		needs: map[rule]violation{
+			jobsPinNothing: leftByJob, jobsHaveNoSeen: leftByJob, jobsNeverAbsent: falseAlarm, jobsNeverConvict: framedByProof,
+		},
+	}, {
+		name:      "a job and a restore",
+		config:    config{epochs: 2, ops: ops{1, 0}, releases: true, jobs: 0b01, amendment: resume},
+		witnesses: staleReceiptIgnored,
+		needs:     map[rule]violation{seenOfGeneration: falseAlarm},
 	},
-	{name: "a job", config: config{epochs: 4, ops: ops{1, 1}, sealers: 1, amendment: endOfJob}, witnesses: agree},
 	{name: "the upgrade", config: config{epochs: 3, ops: ops{1, 1}, sealers: 1, releases: true, amendment: upgrade}, witnesses: agree},
 }
+
+var twoJobs = config{hostile: true, epochs: 3, ops: ops{1, 1}, sealers: 2, jobs: 0b11}
 
 var largerScopes = []scope{
 	{name: "hostile, saves and releases", config: config{hostile: true, epochs: 3, ops: ops{1, 1}, savers: 1, releases: true}, witnesses: caught | staleReadCaught},
@@ -134,6 +168,11 @@ var largerScopes = []scope{
 	{name: "hostile, a resume", config: config{hostile: true, epochs: 3, ops: ops{2, 1}, releases: true, amendment: resume}, witnesses: caught | caughtAcrossResume},
 	{name: "hostile, the upgrade", config: config{hostile: true, epochs: 4, ops: ops{1, 1}, sealers: 1, amendment: upgrade}, witnesses: caught | caughtAcrossUpgrade},
 	{name: "hostile, two sealed homes", config: config{hostile: true, epochs: 3, ops: ops{1, 1}, sealers: 2, amendment: upgrade}, witnesses: caught | caughtAcrossUpgrade},
+	{name: "hostile, a job, saves and releases", config: config{hostile: true, epochs: 3, ops: ops{1, 1}, savers: 1, releases: true, jobs: 0b10}, witnesses: unprovenFork},
+	{name: "hostile, two jobs and a countersigner", config: config{hostile: true, epochs: 3, ops: ops{1, 1, 1}, releases: true, jobs: 0b011}, witnesses: caughtBySeen},
+	{name: "hostile, two jobs that seal", config: twoJobs, witnesses: unprovenFork},
+	{name: "hostile, a job and two countersigners", config: config{hostile: true, epochs: 3, ops: ops{1, 1, 0}, releases: true, jobs: 0b001}, witnesses: caughtBySeen},
+	{name: "honest, a job and a restore", config: config{epochs: 3, ops: ops{1, 1}, releases: true, jobs: 0b01, amendment: resume}, witnesses: agree | staleReceiptIgnored},
 	{name: "honest, a restore", config: config{epochs: 3, ops: ops{1, 1}, releases: true, amendment: resume}, witnesses: agree | staleReceiptIgnored},
 	{name: "honest, a protected directory", config: config{epochs: 5, ops: ops{1, 2}, savers: 1, chain: true}, witnesses: linkAfterMiss},
 	{name: "honest, saves", config: config{epochs: 4, ops: ops{2, 1}, pipelined: true, savers: 1, releases: true}, witnesses: agree},
@@ -147,6 +186,7 @@ func longWalks(walks int) (scopes []scope) {
 	for name, c := range map[string]config{
 		"locks and a revocation": {savers: 3, locks: true, amendment: revocation},
 		"a protected directory":  {savers: 1, chain: true},
+		"a job":                  {savers: 3, locks: true, jobs: 0b010, amendment: revocation},
 		"a resume":               {amendment: resume},
 		"the upgrade":            {sealers: 3, amendment: upgrade},
 	} {
@@ -173,12 +213,6 @@ func TestTheRulesHoldWithinLargerBounds(t *testing.T) {
 	runAll(t, append(longWalks(300_000), largerScopes...))
 }
 
-// A colleague who only reads has an old vector, which no seal can clash with.
-func TestASealDoesNotMakeUpForPinsThatEndWithAJob(t *testing.T) {
-	skipIfShort(t)
-	mustFind(t, job, sealedJobHidden)
-}
-
 // This takes four epochs, and a search of those takes minutes.
 func TestAnUpgradedHomeMustKeepTheVectorOfItsLastSeal(t *testing.T) {
 	story := []string{
@@ -203,8 +237,35 @@ func TestAnUpgradedHomeMustKeepTheVectorOfItsLastSeal(t *testing.T) {
 		"branch 1, size 4: tickets 000100, base 1",
 		"device 1 gives out saves 000 from size 1 of branch 1, with a receipt of size 4",
 	}
-	for without, want := range map[rule]violation{"": "", oldVectorKept: hiddenFork} {
-		c := config{hostile: true, epochs: 4, ops: ops{1, 1}, sealers: 1, amendment: upgrade, without: without}
+	mustNeed(t, config{hostile: true, epochs: 4, ops: ops{1, 1}, sealers: 1, amendment: upgrade}, story, oldVectorKept, hiddenFork)
+}
+
+// No vector holds a job's seal, so no vector can lack it. A search of these bounds takes two million states.
+func TestTheSealsOfTwoJobsDoNotMakeTheirNotesConsistent(t *testing.T) {
+	mustNeed(t, twoJobs, []string{
+		"device 0 begins a read",
+		"device 1 begins a read",
+		"the servers copy the history at size 0",
+		"branch 0, size 1: tickets 000101, base 0",
+		"device 0 gives out saves 000 from size 0 of branch 0, with a receipt of size 1",
+		"device 0 signs a seal",
+		"branch 0, size 2: the seal of device 0",
+		"device 0 takes size 2 of branch 0",
+		"device 0 takes the vector of its head",
+		"branch 1, size 1: tickets 000100, base 0",
+		"device 1 gives out saves 000 from size 0 of branch 1, with a receipt of size 1",
+		"device 1 signs a seal",
+		"branch 1, size 2: the seal of device 1",
+		"branch 1, size 3: tickets 000000, base 0",
+		"device 1 takes size 3 of branch 1",
+		"device 1 takes the vector of its head",
+	}, jobsNeverSealed, falseAgreement)
+}
+
+// mustNeed follows a story, which must end in the violation without the rule, and in none with it.
+func mustNeed(t *testing.T, c config, story []string, r rule, v violation) {
+	for without, want := range map[rule]violation{"": "", r: v} {
+		c.without = without
 		var s state
 		for _, step := range story {
 			if c.follow(&s, func(_ *state, words string) bool { return words == step }) == "" {

@@ -61,13 +61,27 @@ const (
 	acrossResume     rule = "a later generation's note is judged"
 )
 
+// The rules of jobs.
+const (
+	jobsPinNothing   rule = "a job's ticket pins nothing"
+	jobsHaveNoSeen   rule = "a job's number has no seen"
+	jobsWait         rule = "a job's success waits for a countersignature and not for a seal"
+	signsReceipt     rule = "a countersigner has seen the receipt and not only its base"
+	signerVouched    rule = "a countersigner is in the tally of an accepted head"
+	seenNeverFalls   rule = "a seen that falls shows a fork"
+	seenOfGeneration rule = "seen is compared within one generation"
+	seenIsNoProof    rule = "a seen that does not fall shows nothing"
+	jobsNeverSealed  rule = "a job's note is never sealed"
+	jobsNeverAbsent  rule = "a job's receipt never counts as absent"
+	jobsNeverConvict rule = "a job's receipt is no evidence of a lost pin"
+)
+
 // An amendment is the one change of the policy that a search allows, once on each branch.
 type amendment uint8
 
 const (
 	noAmendment amendment = iota
 	revocation            // of device 0, which is a person's
-	endOfJob              // device 0 is a job, whose pins end with it
 	resume                // a new generation, after a restore if the servers are honest
 	upgrade               // no change of the policy: headers get pins, and until then results wait for seals
 )
@@ -84,9 +98,11 @@ type config struct {
 	locks     bool    // each save takes the one lock, or is refused
 	chain     bool    // all work is in a protected directory, and device 0 writes
 	releases  bool
+	passive   group // these devices release nothing, and take a head only with a result
 	crashes   bool
-	copies    bool // the last device is a copy of the first one's home
-	cap       int  // of a device's pins, or 0 for none
+	copies    bool  // the last device is a copy of the first one's home
+	jobs      group // the devices that are jobs
+	cap       int   // of a device's pins, or 0 for none
 	amendment amendment
 	without   rule
 }
@@ -111,6 +127,5 @@ func (c *config) generation(e *epoch) int {
 }
 
 func (c *config) isRevoked(e *epoch, d int) bool {
-	revokes := c.amendment == revocation || c.amendment == endOfJob
-	return revokes && e.policy != 0 && c.key(d) == 0
+	return c.amendment == revocation && e.policy != 0 && c.key(d) == 0
 }

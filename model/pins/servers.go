@@ -74,7 +74,7 @@ func (m *stepper) amend(s *state, b int) {
 	e.policy = s.at(b, h.size)
 	e.base = h.size
 	switch {
-	case m.amendment == endOfJob || !m.has(revokedStaySeen):
+	case !m.has(revokedStaySeen):
 		e.seen[0] = h.size
 	case !m.has(revokedStayPins) || !m.has(pinsInBackups):
 		h.pinned[0] = 0
@@ -114,7 +114,7 @@ func (m *stepper) orderSeal(s *state, b, d int) {
 	}
 	h, e := m.openEpoch(s, b)
 	e.seals |= 1 << d
-	if m.hasPins(e) {
+	if m.hasPins(e) && m.hasSeen(d) {
 		e.seen[d] = max(e.seen[d], view.size())
 	}
 	m.closeEpoch(h)
@@ -125,8 +125,10 @@ func (m *stepper) orderRelease(s *state, b, d int) {
 	size, last := s.branches[b].size, s.branches[b].last()
 	highest := s.devices[d].signed[b]
 	switch {
-	case !m.hasPins(last):
+	case !m.hasPins(last) || !m.hasSeen(d):
 		return
+	case m.jobs.has(d): // the servers can give its number to the next job
+		highest = size
 	case !m.has(releaseView):
 		highest = min(size, max(highest, s.devices[d].signed[1-b]))
 	case !m.has(releaseSigned) || m.isRevoked(last, d): // the servers own every revoked key
@@ -207,7 +209,9 @@ func (m *stepper) giveTicket(n *state, b, d, r int) {
 	case !m.has(capRefuses) && m.isAtCap(n, b, d):
 		*pinned &= *pinned - 1
 	}
-	*pinned |= only(h.size)
+	if !m.jobs.has(d) || !m.has(jobsPinNothing) {
+		*pinned |= only(h.size)
+	}
 	x.record.receipts[b] |= only(h.size)
 }
 
