@@ -64,6 +64,17 @@ A session's distance is the least of its handshake, and of the times from a repl
 Every reader can now be appointed, so there was always a successor. The first guess, that epochs had become their own bases, was wrong: there were two in 7,000.
 A voucher now gets the silence that has lately been usual. At one node of five, appointments fell from about 17 to 4 a second, and replays of each epoch from 5 to 2.3, where 0.6 would do.
 
+**A crowd that was behind grew dearer.** On a quiet machine, 4,000 users at half the peak took 641 and 384 µs and 7 KB for an operation, with a median read of 525 ms. Epochs came at the same rate however slowly
+clients took them. The leader's pace is now 1 µs for each device at work, up to 4 ms, or an eighth of the vouchers' delay, up to 11 ms. And while vouchers are slow, a node announces one as it appoints it, or all nodes would fill the seat.
+With 3,000 users at 0.2 of the peak, and far too little CPU (load average 170 and 200):
+
+| | bytes for an operation | client | nodes | signatures checked | read, s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| neither | 10,979 | 901 | 1,046 | 4.9 | 8.2 |
+| both | 5,246 | 554 | 485 | 3.6 | 5.2 |
+
+The two were not measured apart. The price is half the pace for each ticket: about 1.4 ms more for a read with 4,000 devices at work, and twice that for a save. That is computed, not measured.
+
 **Not measured alone:** a spare voucher's signature is not checked, vouches are checked with tables for their keys, and a proof's hashes no longer each escape to the heap.
 The profile gave 4% of the CPU for the first two together, and 7% of the allocations for the last.
 

@@ -42,6 +42,7 @@ func (f *Frontend) noteBase(e *ledger.Epoch, now time.Time) {
 	if len(e.Counted)+len(e.Proposers) > 0 || e.Header.Lag == 0 || e.Size()%vouchEvery == 0 {
 		f.due = e.Size()
 	}
+	f.atWork.add(e.Pinned, now)
 	for _, v := range e.Vouches {
 		f.recordOrderedVouch(v, now)
 	}

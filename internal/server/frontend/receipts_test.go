@@ -169,3 +169,38 @@ func TestWhileAllAreSlowANewVoucherHasTimeToAnswer(t *testing.T) {
 		t.Error("it is replaced before it could answer, or never")
 	}
 }
+
+func TestEpochsAreFewerForACrowdAndWhileItIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyScene(t, 0)
+		paceWith := func(devices format.DeviceID) time.Duration {
+			for range 3 * time.Second / tickEvery {
+				time.Sleep(tickEvery)
+				for d := range devices {
+					c.atWork.add([]format.DeviceID{d}, time.Now())
+				}
+				c.sample(time.Now())
+			}
+			return c.Pace().Round(time.Millisecond)
+		}
+		c.vouched = &ledger.Vouched{Size: c.tip.Size()}
+		crowd := paceWith(2000)
+		c.save(3) // for which nobody vouches
+		if behind, few := paceWith(100), paceWith(3); crowd != 2*time.Millisecond || behind <= maxCrowdPace || few != 0 {
+			t.Errorf("the pace is %v for a crowd, %v while that is behind, and %v once it has gone", crowd, behind, few)
+		}
+	})
+}
+
+func TestWhileVouchersAreSlowASeatIsHeldBeforeItsFirstVouch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		here, there := newBusyScene(t, 0), newBusyScene(t, 0)
+		here.silence, there.silence = time.Second, time.Second
+		here.Broadcast = func(m PeerMsg) { there.ReceiveVouch(*m.Vouch) }
+		here.appoint(here.sessions[3][0], time.Now())
+		here.appoint(here.sessions[4][0], time.Now())
+		if seats := there.activeVouchers(nil, time.Now()); !isActive(seats, 3) || there.vouched.Size > 0 || len(there.Ledger.Vouches()) > 0 {
+			t.Errorf("the seats are %v, or an announcement counts as a vouch", seats)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -93,6 +94,8 @@ type voucherScheduler struct {
 
 	past    [lateAfter / tickEvery]sizeSample // at the last ticks, oldest first
 	sampled time.Time
+	pace    atomic.Int64 // see Pace
+	atWork  crowd
 }
 
 type sizeSample struct{ due, vouched uint64 }
@@ -103,6 +106,7 @@ func (f *Frontend) sample(now time.Time) {
 	}
 	copy(f.past[:], f.past[1:])
 	f.past[len(f.past)-1], f.sampled = sizeSample{f.due, f.vouched.Size}, now
+	f.adjustPace(now)
 	f.Ledger.Hold(min(f.past[0].vouched, f.tip.Header.Base())) // replies that are being built may start that far back
 	if f.vouched.Size >= f.past[0].due {
 		f.silence, f.advanced = f.silence*99/100, now
@@ -247,6 +251,12 @@ func (f *Frontend) appoint(s *session, now time.Time) {
 	s.activeUntil = now.Add(minActiveTime + rand.N(minActiveTime))
 	s.priority = s.nearness()<<nearnessShift | rand.Uint32N(1<<nearnessShift)
 	s.known = false
+	// While vouchers are slow, every node would fill this seat before the first vouch came. A vouch of
+	// size 0 is shown to no client, and holds the seat for as long as silence is allowed.
+	if f.silence >= lateAfter {
+		active := uint32(s.activeUntil.Sub(now).Milliseconds())
+		f.Broadcast(PeerMsg{Vouch: &VouchMsg{format.Vouch{Device: s.device}, active, s.priority, f.Self}})
+	}
 }
 
 // deactivate ends a lease, and tells the other nodes not to count on it.

@@ -224,6 +224,9 @@ func (r *replica) Apply(index uint64, encoded [][]byte) {
 	}
 	policy := b.ledger.Tip().Header.Policy
 	b.frontend.Applied(b.ledger.Apply(index, items))
+	if log := r.log.Load(); log != nil {
+		log.SlowPace(b.frontend.Pace())
+	}
 	if b.ledger.Tip().Header.Policy != policy {
 		r.membersChanged()
 	}

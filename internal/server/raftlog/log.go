@@ -119,6 +119,8 @@ var Services = []wire.Service{serviceControl, serviceBulk, serviceFeed, serviceR
 
 // A Log is one node's replica.
 type Log struct {
+	slowerPace atomic.Int64 // see SlowPace
+
 	cfg     Config
 	host    host
 	ctx     context.Context // ends when the log stops
