@@ -69,6 +69,9 @@ so all parties still agree. They handle no secret.
 **What bounds a lone read** is its four signatures: the receipt's, the new base's, and two vouches. They are three quarters of its check. The base's could be left unchecked until it becomes evidence, which would save about 20 µs.
 That was not built, since audits and spot checks would then have no signed head but one that nobody has vouched for.
 
+**With 4,000 users**, in one overloaded run at 0.15 of the peak on a busy machine, `Accept` was a third of the clients' CPU, and batches of signatures 14% more. Hashing summaries was 8% of the whole, and adding tallies 5%.
+A third of that hashing is done twice, when the base is behind the new head. Nothing in the core is large by itself there. What grows is how many summaries, tallies and epochs an idle device is sent.
+
 ## What it costs
 
 - The core has grown by about 1,500 lines. Quick reads and their second witness were only about 200.
