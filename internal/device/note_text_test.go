@@ -22,7 +22,7 @@ func FuzzANoteWithChosenBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte) {
 		c := team.Client(alice)
-		c.Unvouched = aheadWith(chosen)
+		c.Head = *aheadWith(chosen)
 		note := c.Note(team.Policy.FS)
 		quoted := "> " + strings.ReplaceAll(FormatNote(note), "\n", "\r\n> ")
 		got, err := ParseNote("Here is mine:\n" + quoted + "You wrote:\n" + noteOf(team.Client(carol)))
@@ -39,7 +39,7 @@ func TestANoteThatIsCutShortOrOfAnotherVersionIsRefused(t *testing.T) {
 			t.Fatalf("the first %d bytes: %v", size, err)
 		}
 	}
-	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"4", 1)); !errors.Is(err, errNoteVersion) {
+	if _, err := ParseNote(strings.Replace(text, noteBegin+noteVersion, noteBegin+"9", 1)); !errors.Is(err, errNoteVersion) {
 		t.Error("a newer note:", err)
 	}
 }

@@ -19,8 +19,8 @@ import (
 func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 	for name, spoil := range map[string]func(*Device){
 		"nothing":              func(*Device) {},
-		"a seal is overdue":    func(d *Device) { d.gate.unsealedSince = time.Now().Add(-sealOverdue) },
-		"a note is being made": func(d *Device) { d.gate.noting++ },
+		"a seal is overdue":    func(d *Device) { d.makeSealOverdue() },
+		"a note is being made": func(d *Device) { d.sealer.noting++ },
 		"a pick is overdue":    func(d *Device) { d.spots.picks = picks{new(pick)} },
 		"a note waits":         func(d *Device) { d.verifier.PendingNotes = make([]verify.Note, 1) },
 		"the journal fails":    func(d *Device) { d.journal.dir = "/dev/null/home" },
@@ -28,7 +28,7 @@ func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 		s := newStage(t)
 		calls := make(chan *readCall, 1)
 		go func() {
-			call, _ := s.bob.reader.sendAndAwaitRead(s.ctx, ReadRequest{Queries: quickStat("").Queries})
+			call, _ := s.bob.reader.sendAndAwaitRead(s.ctx, ReadRequest{Queries: leasedStat("").Queries})
 			calls <- call
 		}()
 		_, op := s.awaitRead()
@@ -43,31 +43,41 @@ func TestAReadIsReleasedOnlyIfItCouldFinish(t *testing.T) {
 
 func TestLaterOperationsDoNotPutOffASeal(t *testing.T) {
 	s := newStage(t)
-	s.Order(nil)
-	s.answer()
+	fx.Must(s.read(s.ctx, leasedStat("")))
 	s.locked(func(d *Device) {
-		d.gate.markFinished()
-		d.gate.unsealedSince = time.Now().Add(-sealOverdue)
+		d.makeSealOverdue()
+		d.verifier.FinishedSize--
 		d.gate.markFinished()
 		if d.gate.mayFinish() {
 			t.Error("the seal is no longer overdue")
 		}
 	})
+}
+
+// No pin stands for what a version from before pins has given out.
+func TestAnUpgradedHomeFinishesNothingUntilItsOldResultsAreSealed(t *testing.T) {
+	s := newStage(t)
+	s.Order(nil)
+	s.answer()
+	s.locked(func(d *Device) {
+		d.verifier.FinishedSize = s.Size()
+		d.verifier.LastSignedAt = time.Now().UnixNano()
+	})
 	s.restart()
-	if err := s.bob.gate.finish(SealFirst(s.ended(), false)); !errors.Is(err, ErrNoAnswer) {
-		t.Errorf("after a restart, with no seal: %v", err)
+	if err := s.bob.gate.finish(s.ended()); !errors.Is(err, ErrNoAnswer) {
+		t.Errorf("with no seal: %v", err)
 	}
+	s.serve(func() { fx.Must(0, s.bob.gate.finish(s.ctx)) })
 }
 
 func TestAnUnsealedReadsHeadIsWrittenDown(t *testing.T) {
 	for _, atOnce := range []bool{true, false} {
 		s := newStage(t)
-		s.bob.config.SealLater = true
-		s.bob.config.SyncReads = atOnce
-		s.bob.gate.sealAfter = time.Hour // a seal would force the journal too
-		fx.Must(s.read(s.ctx, quickStat("")))
+		s.bob.config.SyncLater = !atOnce
+		s.bob.sealer.sealAfter = time.Hour // a seal would force the journal too
+		fx.Must(s.read(s.ctx, leasedStat("")))
 		s.Order(nil)
-		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: quickStat("").Queries}))
+		r := fx.Must(s.read(s.ctx, ReadRequest{Queries: leasedStat("").Queries}))
 		synced := func(d *Device) bool {
 			d.journal.mu.Lock()
 			defer d.journal.mu.Unlock()
@@ -134,7 +144,7 @@ func TestOnlyTheBlockOfTheFileIsGivenWithARead(t *testing.T) {
 		s.save(write)
 		readings := make(chan *ReadResult, 1)
 		go func() {
-			readings <- fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: quickStat("f").Queries, Fetch: true}))
+			readings <- fx.Must(s.bob.Read(s.ctx, ReadRequest{Queries: leasedStat("f").Queries, Fetch: true}))
 		}()
 		id, op := s.awaitRead()
 		s.OrderOps(op)
@@ -168,8 +178,9 @@ func TestAReadWaitsOnlyForWhatAnEarlierRunLeft(t *testing.T) {
 // A read from the cache brings no reply, but the note must still say that it is unsealed.
 func TestFinishingAtAHeadThatIsWrittenDownAlreadyIsWrittenDown(t *testing.T) {
 	s := newStage(t)
-	s.Order(nil)
-	s.answer()
+	s.bob.sealer.noting++ // so that the read itself does not finish
+	go s.bob.reader.sendAndAwaitRead(s.ctx, lateStat())
+	s.answerFirstRequest(false)
 	s.locked(func(d *Device) {
 		fx.Must(0, errors.Join(d.journalProgress(), d.gate.markFinished()))
 		if _, onDisk, _, err := openJournal(d.config.Dir); err != nil || onDisk.FinishedSize != s.Size() {
@@ -185,7 +196,7 @@ func TestAFailureWakesNoCallerWhileItCanStillReachNewReads(t *testing.T) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		s.bob.reader.sendAndAwaitRead(s.ctx, quickStat(""))
+		s.bob.reader.sendAndAwaitRead(s.ctx, leasedStat(""))
 	}()
 	id, _ := s.awaitRead()
 	var call *readCall
@@ -209,7 +220,7 @@ func TestANewSessionIsSentEachStructureOnce(t *testing.T) {
 	const reads = 200
 	s.locked(func(d *Device) { // so that they share structures
 		for range reads {
-			go d.reader.sendAndAwaitRead(s.ctx, quickStat("a/b/c"))
+			go d.reader.sendAndAwaitRead(s.ctx, leasedStat("a/b/c"))
 		}
 		for len(d.reader.readSlots) < reads {
 			time.Sleep(time.Millisecond)

@@ -44,7 +44,7 @@ func TestExpiry(t *testing.T) {
 	s, a := aged(t)
 	head, later := a.Head.Head(), noon.Add(time.Hour)
 	expiry := func(size uint64, marks proof.TimeAttestations) *proof.Horizon {
-		return &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta()}
+		return &proof.Horizon{HeaderProof: fx.Must(s.HeaderProof(size-1, 4)), Attestations: marks, Vector: s.state(size).Vector.Delta(), Tally: s.state(size).Tally}
 	}
 	for _, marks := range []proof.TimeAttestations{s.marks(alice), s.marks(bob, oscar)} {
 		if vector, err := verify.Horizon(expiry(3, marks), head, a.Policy, later); err != nil || vector.At(alice.Slot()) != 1 {
@@ -130,16 +130,15 @@ func TestActiveDeviceSkipsNothing(t *testing.T) {
 	s.accept(a, jump)
 }
 
-// Servers may have dropped the header that a quick read long ago rested on.
+// Servers may have dropped the header of a receipt from long ago.
 func TestExpiredQuickHead(t *testing.T) {
-	s, _, b := quickScene(t)
-	read := askQuick(b, stat("d/f"))
-	s.OrderOps(read)
-	s.accept(b, s.quick(b, read))
+	s, _, b := laggingScene(t)
+	s.readAtBase(b, stat("d/f"))
 	s.Order(nil)
 	jump := s.jump(b)
-	jump.Steps[0].Header = format.Header{Number: 3}
-	s.accept(b, jump)
+	if s.accept(b, jump); len(jump.Steps)+len(jump.Headers)+len(jump.OldHeaders) != 1 {
+		t.Error("the reply needs more than the new header")
+	}
 }
 
 func TestSightingsRefuteABackdatedHorizon(t *testing.T) {

@@ -24,10 +24,11 @@ type Replayer struct {
 	Before format.Frontier // the history up to Header
 	Header format.Header   // of the last epoch accepted
 	Policy *state.Policy
-	Vector format.Vector // not needed for epochs that hold only tickets
+	Vector format.Vector // see needsVector
+	Tally  format.Tally
 	Async  Async
 
-	amendments []format.Amendment // that the last epoch applied
+	amendments []format.Amendment // that its epochs have applied
 }
 
 // Async starts a check that can run while its caller goes on, and returns
@@ -44,37 +45,78 @@ func (r *Replayer) history() format.Frontier {
 	return line
 }
 
+// needsVector reports whether the replay of an epoch takes the vector: it changes it, or may be the first to hash it in pages.
+func (r *Replayer) needsVector(e *proof.Epoch) bool {
+	return len(e.Counted) > 0 || e.Header.Pinning && !r.Header.Pinning
+}
+
 // Replay checks the next epoch and moves past it. An error wraps ErrProof or
 // ErrFalseEpoch, and leaves r as it was.
-func (r *Replayer) Replay(e *proof.Epoch) error { return r.finish(r.begin(e)) }
+func (r *Replayer) Replay(e *proof.Epoch) error { return r.replayTogether([]proof.Epoch{*e}) }
 
-// A begunEpoch is one whose signatures are being checked.
-type begunEpoch struct {
-	*proof.Epoch
-	hashes []format.Hash
-	signed func(after *state.Policy) bool
-}
-
-// begin does the part of a replay that needs no state, so it can run ahead of the
-// epochs before. A device that is behind then checks signatures on all its cores.
-func (r *Replayer) begin(e *proof.Epoch) begunEpoch {
-	hashes := make([]format.Hash, len(e.Counted))
-	for i := range e.Counted {
-		hashes[i] = e.Counted[i].Structure.Hash()
+// replayAll moves past as many epochs as are right, and returns their number. They are
+// tried together, which costs less. Only if that fails must each be judged by itself.
+func (r *Replayer) replayAll(epochs []proof.Epoch) (right int, err error) {
+	if len(epochs) > 1 && r.replayTogether(epochs) == nil {
+		return len(epochs), nil
 	}
-	return begunEpoch{e, hashes, r.startSignatures(e.Counted, hashes)}
+	for i := range epochs {
+		if err := r.replayTogether(epochs[i : i+1]); err != nil {
+			return i, err
+		}
+	}
+	return len(epochs), nil
 }
 
-// finish does the rest of Replay.
-func (r *Replayer) finish(begun begunEpoch) error {
-	e := begun.Epoch
+// replayTogether moves past all of some epochs, or none. Their signatures, which are most of the work, are checked meanwhile.
+func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
+	hashes := make([][]format.Hash, len(epochs))
+	var signatures []signature
+	for i := range epochs {
+		e := &epochs[i]
+		hashes[i] = make([]format.Hash, len(e.Counted))
+		for j := range e.Counted {
+			s := &e.Counted[j].Structure
+			hashes[i][j] = s.Hash()
+			signatures = append(signatures, signature{s.Device, hashes[i][j], &s.Signature})
+		}
+		for j := range e.Pins.Releases {
+			release := &e.Pins.Releases[j]
+			signatures = append(signatures, signature{release.Device, release.Hash(), &release.Signature})
+		}
+	}
+	known, unknown := batchOf(signatures, r.Policy)
+	areSigned := r.Async.checkAll(known)
+	next := *r
+	if err := next.applyEach(epochs, hashes); err != nil {
+		return err
+	}
+	// A device's key never changes, but these epochs may have enrolled it.
+	if enrolled, _ := batchOf(unknown, next.Policy); !areSigned() || !enrolled.Valid() {
+		return falseEpoch("it holds a structure or a release that its device did not sign")
+	}
+	*r = next
+	return nil
+}
+
+func (r *Replayer) applyEach(epochs []proof.Epoch, hashes [][]format.Hash) error {
+	for i := range epochs {
+		if err := r.apply(&epochs[i], hashes[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply is all of an epoch's replay but its signatures. hashes are those of its structures.
+func (r *Replayer) apply(e *proof.Epoch, hashes []format.Hash) error {
 	leaves := make([]format.Hash, len(e.Counted))
 	for i := range e.Counted {
 		n := &e.Counted[i]
-		leaves[i] = format.CountedLeaf(begun.hashes[i], n.Structure.Signature, n.Result)
+		leaves[i] = format.CountedLeaf(hashes[i], n.Structure.Signature, n.Result)
 	}
 	line := r.history()
-	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted {
+	if e.Header.Number != line.Size || format.NewMerkleList(leaves).Root() != e.Header.Counted || e.Pins.Hash() != e.Header.Releases {
 		return badProof("these are not the epoch's structures")
 	}
 	if err := r.checkViews(e, line); err != nil {
@@ -87,25 +129,27 @@ func (r *Replayer) finish(begun begunEpoch) error {
 		return err
 	}
 	before.Vector = r.Vector
+	before.Tally = r.Tally
 
 	walk := parser.Walk()
 	epoch := before.Begin(walk, &r.Header, line.Head)
-	err = applyAll(epoch, walk, e.Counted, begun.hashes)
+	err = applyAll(epoch, walk, e.Counted, hashes)
 	if walk.Err() != nil {
 		return badProof(walk.Err().Error())
 	}
 	if err != nil {
 		return err
 	}
-	header, _ := epoch.End(e.Header.Tickets)
-	if !begun.signed(epoch.Policy) {
-		return falseEpoch("it holds a structure that its device did not sign")
+	header, _ := epoch.EndAs(&e.Header, &e.Pins)
+	if !r.needsVector(e) {
+		header.Vector = r.Header.Vector
 	}
 	if header != e.Header {
 		return falseEpoch("its structures do not lead to its results and its state")
 	}
 	r.Before, r.Header, r.Policy, r.Vector = line, e.Header, epoch.Policy, epoch.Vector
-	r.amendments = epoch.Amendments
+	r.Tally = epoch.Tally
+	r.amendments = append(slices.Clip(r.amendments), epoch.Amendments...)
 	return nil
 }
 
@@ -126,36 +170,51 @@ func applyAll(epoch *state.EpochBuilder, walk *merkle.Walk, counted []format.Cou
 	return nil
 }
 
-// startSignatures begins to check those of an epoch, which is half the work of
-// a replay. It returns what finishes that, given the policy after the epoch: a
-// device's key never changes, but the epoch may have enrolled it.
-func (r *Replayer) startSignatures(counted []format.Counted, hashes []format.Hash) func(*state.Policy) bool {
-	known, checks := len(r.Policy.Devices), []func() bool(nil)
-	gather := func(p *state.Policy, from, to int) (batch format.SignatureBatch) {
-		for i := range counted {
-			if s := &counted[i].Structure; int(s.Device) >= from && int(s.Device) < to {
-				batch.Add(p.Devices[s.Device].Key, format.StructureClaim(p.FS, hashes[i]), s.Signature)
-			}
-		}
-		return batch
-	}
-	for batch := range slices.Chunk(gather(r.Policy, 0, known), signaturesPerCheck) {
-		check := batch.Valid
-		if r.Async != nil {
-			check = r.Async(check)
-		}
-		checks = append(checks, check)
-	}
-	return func(after *state.Policy) bool {
-		checks = append(checks, gather(after, known, len(after.Devices)).Valid)
-		return !slices.ContainsFunc(checks, func(valid func() bool) bool { return !valid() })
-	}
+// A signature is that of a structure or a release.
+type signature struct {
+	device format.DeviceID
+	hash   format.Hash
+	bytes  *format.Signature
 }
 
-// checkViews makes sure that each structure was signed on this history. That is
+// batchOf returns the signatures of a policy's devices as a batch, and the others.
+func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBatch, unknown []signature) {
+	batch = make(format.SignatureBatch, 0, len(signatures))
+	for _, s := range signatures {
+		if int(s.device) < len(p.Devices) {
+			batch.Add(p.Devices[s.device].Key, format.StructureClaim(p.FS, s.hash), *s.bytes)
+		} else {
+			unknown = append(unknown, s)
+		}
+	}
+	return batch, unknown
+}
+
+// checkAll starts to check a batch in even parts, and returns what waits for the outcome.
+func (start Async) checkAll(batch format.SignatureBatch) func() bool {
+	if start == nil || len(batch) == 0 {
+		return batch.Valid
+	}
+	var waits []func() bool
+	parts := max(len(batch)/signaturesPerCheck, 1)
+	for part := range slices.Chunk(batch, (len(batch)+parts-1)/parts) {
+		waits = append(waits, start(part.Valid))
+	}
+	return func() bool { return waitForAll(waits) }
+}
+
+func waitForAll(waits []func() bool) bool {
+	all := true
+	for _, wait := range waits {
+		all = wait() && all
+	}
+	return all
+}
+
+// checkViews makes sure that each structure and release was signed on this history. That is
 // what keeps forks from merging.
 func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
-	if len(e.Counted) == 0 {
+	if len(e.Counted)+len(e.Pins.Releases) == 0 {
 		return nil
 	}
 	var line format.Frontier
@@ -176,6 +235,11 @@ func (r *Replayer) checkViews(e *proof.Epoch, history format.Frontier) error {
 	for i := range e.Counted {
 		if s := &e.Counted[i].Structure; roots[s.View.Size] != s.View.Root {
 			return falseEpoch("it holds a structure that %s signed on another history", r.Policy.DeviceName(s.Device))
+		}
+	}
+	for i := range e.Pins.Releases {
+		if release := &e.Pins.Releases[i]; roots[release.View.Size] != release.View.Root {
+			return falseEpoch("it holds a release that %s signed on another history", r.Policy.DeviceName(release.Device))
 		}
 	}
 	return nil
