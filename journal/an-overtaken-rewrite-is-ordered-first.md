@@ -29,6 +29,7 @@ An edit of a part builds on bytes that the truncation removed, so nothing can be
 - A program can open its output, wait for a lock, and then write. It comes after the earlier holder, and ordering it first would lose an update.
   So a first write under a lock that is newer than the truncation reads the newest version. If the rewrite overwrites all of that, it replaces it, as on a disk. If not, it fails: a disk would keep the other's tail.
   An update's fences do not name their files, so a stranger's lock counts here too, but only if it was asked for and granted between the truncation and the first write.
+  That missed several cases, and [has been replaced](a-write-follows-the-last-lock.md).
 - Appends, and descriptors that were opened after the truncation, may have begun after the other save had ended. They fail as before.
 - Writes that go on after the first part was superseded fail, or they would land in the other version.
 

@@ -73,10 +73,10 @@ type cut struct {
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
 
-	serial uint64 // the last number that had been given to a handle or a lock
-	// writtenAfter is the newest version that the writes after it are known to follow.
-	writtenAfter client.Info
-	// joined is set once those include an append, or a write through a later handle.
+	serial uint64 // the last number that had been given to a handle or an acquisition
+	// The sizes of the history that the first and the last write after it follow, or 0 if nothing was acquired in between.
+	firstWriteFollows, lastWriteFollows uint64
+	// joined is set once those writes include an append, or a write through a later handle.
 	joined bool
 }
 
@@ -300,7 +300,6 @@ func (d *draft) keepAppends(ctx context.Context, newer *client.File) (*draft, er
 		return nil, err
 	}
 	rebased.cut.of = newer.Info()
-	rebased.cut.writtenAfter = newer.Info()
 	appended := client.Extent{Start: d.cut.of.Size, End: newer.Info().Size}
 	if err := rebased.copyFrom(ctx, newer, appended, rebased.size); err != nil {
 		rebased.discard()

@@ -69,6 +69,7 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		} else if err := f.makeNow(ctx, n, dir); err != nil {
 			return err
 		}
+		f.noteAcquisition()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.register(n, dir, info.Name)

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -20,14 +21,19 @@ func (f *fileSystem) orderRewrites(ctx context.Context, n *node, newer *client.F
 		return nil, errOvertakenDraft
 	}
 	info := newer.Info()
-	wroteLast := info.Tree == d.cut.writtenAfter.Tree && info.Tree != d.cut.of.Tree
-	since := &d.cut.writtenAfter
-	if wroteLast {
-		since = &d.cut.of
+	beforeFirst, firstErr := f.versionAt(ctx, n, &info, d.cut.firstWriteFollows)
+	since, lastErr := f.versionAt(ctx, n, &info, d.cut.lastWriteFollows)
+	if err := cmp.Or(firstErr, lastErr); err != nil {
+		return nil, err
 	}
-	replaced, err := f.wasReplaced(ctx, since, newer)
+	isNewer := func(v *client.Info) bool { return v.Version != d.cut.of.Version && v.Tree == info.Tree }
+	wroteLast := isNewer(&beforeFirst)
+	mayGoFirst := !wroteLast && !isNewer(&since) && !d.locked && !d.cut.joined
+	if wroteLast {
+		since = d.cut.of
+	}
+	replaced, err := f.wasReplaced(ctx, &since, newer)
 	overwritesAll := len(extentsOutside(client.Extent{End: info.Size}, d.written)) == 0
-	mayGoFirst := !wroteLast && !d.locked && !d.cut.joined
 	switch {
 	case err != nil:
 		return nil, err
@@ -85,28 +91,6 @@ func (f *fileSystem) supersede(ctx context.Context, n *node, newer *client.File)
 	attributes := d.blank(newer)
 	attributes.authorship = d.authorship
 	return attributes, nil
-}
-
-// noteRewriting comes before a write, and records what that says of the order of a rewrite. The caller holds n's lock.
-func (f *fileSystem) noteRewriting(ctx context.Context, n *node, appends bool) error {
-	by := authorOf(ctx)
-	d := n.draft
-	if d == nil || !d.isRewrite() {
-		return nil
-	}
-	d.cut.joined = d.cut.joined || appends || by.handle > d.cut.serial
-	// A program that opens its output and then waits for a lock writes after all earlier holders.
-	isLater := func(l *fileLock) bool { return l.serial > d.cut.serial }
-	if len(d.written) > 0 || !slices.ContainsFunc(by.locks, isLater) {
-		return nil
-	}
-	newest, err := f.newest(ctx, n)
-	if err == nil {
-		d.cut.writtenAfter = newest
-	} else if !isMissing(err) {
-		return err
-	}
-	return nil
 }
 
 // stopSuperseded comes before a write at an offset. If that goes on with a rewrite whose first

@@ -127,3 +127,66 @@ func TestOnlyAWholeRewriteThatNoLockOrdersIsSuperseded(t *testing.T) {
 		}
 	})
 }
+
+// Alice opens her output, and then waits for a lock, under which Bob rewrites that file.
+func TestAWriteThatALockOrdersLastIsNeverSuperseded(t *testing.T) {
+	const his, hers = "Bob's text", "Alice's longer text"
+	lockByte := func(lock *os.File, at int64) error {
+		return unix.FcntlFlock(lock.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1})
+	}
+	locks := map[string]func(lock *os.File) error{
+		"flock":          func(lock *os.File) error { return flock(lock, unix.LOCK_EX) },
+		"a second range": func(lock *os.File) error { return lockByte(lock, 1) },
+		"mkdir":          func(lock *os.File) error { return os.Mkdir(lock.Name()+".held", 0o755) },
+		"link":           func(lock *os.File) error { return os.Link(lock.Name(), lock.Name()+".held") },
+	}
+	cases := map[string]struct {
+		header, appended, want string
+		wantErr                error
+	}{
+		"all of it":           {want: hers},
+		"after a header":      {header: "#", want: his, wantErr: unix.EIO},
+		"before his next one": {appended: "+", want: his + "+", wantErr: unix.EIO},
+	}
+	for mode, options := range modes {
+		a, b := twoMounts(t, options, mount.Options{})
+		for kind, take := range locks {
+			for name, c := range cases {
+				t.Run(mode+" "+kind+" "+name, func(t *testing.T) {
+					at := "/" + kind + name
+					write(t, a+at, "old")
+					lock := open(t, a+at+".lock", os.O_RDWR|os.O_CREATE)
+					if kind == "a second range" {
+						check(t, lockByte(lock, 0))
+					}
+					check(t, fsync(a))
+					alice := open(t, a+at, os.O_WRONLY|os.O_TRUNC)
+					writeAt(t, alice, c.header, 0)
+					underOtherLock(t, b, func() { write(t, b+at, his) })
+					check(t, take(lock))
+					writeAt(t, alice, hers, int64(len(c.header)))
+					check(t, appendTo(b+at, c.appended))
+					wantErr(t, alice.Close(), c.wantErr)
+					check(t, fsync(a))
+					wantFile(t, b+at, c.want)
+				})
+			}
+		}
+	}
+}
+
+func TestALockThatIsOlderThanTheOtherRewriteFailsNothing(t *testing.T) {
+	a, b := twoMounts(t, mount.Options{}, mount.Options{})
+	write(t, a+"/old", "old")
+	write(t, a+"/linked", "old")
+	check(t, os.Link(a+"/linked", a+"/link"))
+	for _, name := range []string{"/old", "/new", "/linked"} {
+		alice := open(t, a+name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		underOtherLock(t, a, func() {})
+		writeAt(t, alice, "Alice", 0)
+		underOtherLock(t, b, func() { write(t, b+name, "Bob") })
+		check(t, os.Mkdir(a+name+".after her last write", 0o755))
+		check(t, alice.Close())
+		wantFile(t, b+name, "Bob")
+	}
+}
