@@ -18,6 +18,16 @@ func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
 	}
 }
 
+func TestANoteProvesTheForkThoughTheHostThatGaveTheAnswerIsKilled(t *testing.T) {
+	s := newShell(t)
+	s.ok("forkguard dev up c --hostile --nodes 1; echo old | alice put - /f; bob cat /f")
+	s.background("echo $$ >host.pid; exec forkguard --home c/users/bob listen 127.0.0.1:0 2>bob.log")
+	s.ok(listening + "at bob.log")
+	s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
+	s.prints("bob cat /f; kill -9 $(cat host.pid); forkguard dev down c", "old\n")
+	s.prints("bob --timeout 500ms note >note; alice --timeout 500ms compare note || true", "forked\n")
+}
+
 func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
 	for name, host := range map[string]bool{"alone": false, "through a host": true} {
 		t.Run(name, func(t *testing.T) {

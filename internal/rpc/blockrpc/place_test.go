@@ -69,19 +69,75 @@ func TestNoNodeHasMuchMoreThanItsShareOfCopiesOrOfReads(t *testing.T) {
 	}
 }
 
-func TestLittleMovesWhenANodeComesOrGoes(t *testing.T) {
-	const blocks = 2000
+// Forty nodes have room for 600 places, and there are 576. The 24 that stay empty may gather on a few nodes.
+func TestFewNodesHaveMuchLessThanTheirShare(t *testing.T) {
+	const mean = groups * Replicas / 40.0
 	for name, nodes := range fortyNodes {
-		before, moved := sampleOwners(nodes, blocks), 0
-		for gone := range nodes {
-			for i, owners := range sampleOwners(slices.Delete(slices.Clone(nodes), gone, gone+1), blocks) {
-				moved += len(slices.DeleteFunc(owners, func(id format.NodeID) bool { return slices.Contains(before[i], id) }))
-			}
+		loads := groupsOfEach(nodes)
+		slices.Sort(loads)
+		if float64(loads[0]) < 0.6*mean || float64(loads[4]) < 0.9*mean {
+			t.Errorf("%s: the nodes own %v groups", name, loads)
 		}
-		times := float64(moved) / (blocks * Replicas)
-		t.Logf("%s: %.2f times a node's share", name, times)
-		if times > 2 {
-			t.Errorf("%s: that is over twice what must move", name)
+	}
+}
+
+func TestNoNodeOfAnyClusterOwnsTwoGroupsOverItsShare(t *testing.T) {
+	for size := Replicas; size <= 100; size++ {
+		share := (groups*Replicas + size - 1) / size
+		if most := slices.Max(groupsOfEach(numbered(size))); most > share+1 {
+			t.Errorf("one of %d nodes owns %d groups, and its share is %d", size, most, share)
+		}
+	}
+}
+
+func groupsOfEach(nodes []format.Node) []int {
+	loads := make([]int, len(nodes))
+	for _, owners := range assignCopysets(nodes) {
+		for _, n := range owners {
+			loads[n.ID]++
+		}
+	}
+	return loads
+}
+
+// newOwners returns those that each group gains when one node goes. It loses them when that node comes.
+func newOwners(nodes []format.Node, gone int) [groups][]*format.Node {
+	before := assignCopysets(nodes)
+	after := assignCopysets(slices.Delete(slices.Clone(nodes), gone, gone+1))
+	for group := range after {
+		after[group] = slices.DeleteFunc(after[group], func(n *format.Node) bool {
+			return slices.Contains(before[group], &nodes[n.ID])
+		})
+	}
+	return after
+}
+
+func TestLittleMovesWhenANodeComesOrGoes(t *testing.T) {
+	const share = groups * Replicas / 40.0
+	for name, nodes := range fortyNodes {
+		var mean, worst float64
+		for gone := range nodes {
+			gained := newOwners(nodes, gone)
+			moved := float64(len(slices.Concat(gained[:]...))) / share
+			mean += moved / 40
+			worst = max(worst, moved)
+		}
+		t.Logf("%s: %.2f times a node's share, and %.2f at worst", name, mean, worst)
+		if mean > 1.75 || worst > 2.25 {
+			t.Errorf("%s: that is too much", name)
+		}
+	}
+}
+
+// So every block keeps two of its owners.
+func TestWithThreeZonesCopiesMoveOnlyInTheZoneThatChanges(t *testing.T) {
+	for _, nodes := range [][]format.Node{inZones(2, 2, 2), inZones(9, 2, 4), inZones(14, 13, 13), inZones(16, 16, 16)} {
+		for gone := range nodes {
+			for group, gained := range newOwners(nodes, gone) {
+				if len(gained) > 1 || len(gained) == 1 && gained[0].FailureZone != nodes[gone].FailureZone {
+					t.Fatalf("without node %d of %d, group %d moves to %v", gone, len(nodes), group, gained)
+				}
+			}
 		}
 	}
 }

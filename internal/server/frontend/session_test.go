@@ -35,11 +35,14 @@ func TestUnansweredReadsCannotFillANodesMemory(t *testing.T) {
 		for bob.read(list, format.Query{Kind: format.DryRun, Update: format.Update{Changes: ballast}}) == nil {
 		}
 	}()
-	for cluster.Stats(0).Frontend.Declined == 0 {
-		if held := cluster.Frontend(0).BufferedBytes(); held > 64<<20 || bob.Context().Err() != nil {
-			t.Fatalf("the node holds %d MB for one session, and has declined nothing", held>>20)
+	for looksSinceDecline := 0; looksSinceDecline < 50; time.Sleep(10 * time.Millisecond) {
+		declined := cluster.Stats(0).Frontend.Declined
+		if held := cluster.Frontend(0).BufferedBytes(); held > 64<<20 || declined == 0 && bob.Context().Err() != nil {
+			t.Fatalf("the node holds %d MB for one session, and has declined %d reads", held>>20, declined)
 		}
-		time.Sleep(10 * time.Millisecond)
+		if declined > 0 {
+			looksSinceDecline++
+		}
 	}
 }
 
