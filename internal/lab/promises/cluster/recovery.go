@@ -72,6 +72,7 @@ func (r *round) play(name string) {
 	}
 	mustRun(r.program, "dev", "up", r.cluster, "--users", strings.Join(users, ","), fmt.Sprint("--hostile=", name == "fork"))
 	check(os.Symlink("cluster/users", r.path("users")))
+	check(os.Symlink("cluster/root-key", r.path("root-key")))
 	check(r.admin("mkdir", keptDir).err())
 	r.allAtWork((*author).furnish)
 
