@@ -271,6 +271,29 @@ func TestAReceiptCannotHideAnAmendmentBeforeIt(t *testing.T) {
 	s.reject(b, s.jump(b))
 }
 
+// The device's note would have a head of one generation, and a vector of a later one.
+func TestAReceiptCannotLieBeyondAResume(t *testing.T) {
+	s, a, b := newScene(t), team.Client(alice), team.Client(bob)
+	s.read(b, stat(""))
+	settings := team.Policy.Settings
+	settings.Generation++
+	s.amend(a, format.Edits{Settings: &settings})
+	resumed := s.Tip().Header
+	receiptUnder := func(policy format.Hash) *proof.Reply {
+		r := s.madeUpReceipt(b, ask(b, stat("")), func(h *format.Header) { h.Number, h.Lag, h.Policy = 3, 1, policy })
+		r.Summaries = []format.Summary{resumed.Summary(), r.Summaries[0]}
+		r.Reads = nil
+		history := s.Frontier(3)
+		history.Append(&r.Headers[0])
+		r.Receipt.Signature = signHead(history.Head(), 0)
+		return r
+	}
+	s.reject(b, receiptUnder(resumed.Policy))
+	s.accept(b, receiptUnder(b.Policy.Hash))
+	s.reject(b, s.jump(b))
+	s.reject(b, s.replay(b))
+}
+
 func TestAReadSignsOnlyAStoredView(t *testing.T) {
 	s, _, b := laggingScene(t)
 	if ask(b, stat("")).View != s.Head(1) {
