@@ -213,6 +213,9 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		savedSince := n.info.Tree != old.Tree && n.info.Version == 0 // by a deferred change, which has no epoch
 		return n.draft == nil && n.info.Tree != newest.Tree && !n.isNewerThan(newest) && !savedSince
 	}
+	if err := f.saveLateAppends(ctx, n); err != nil {
+		return err
+	}
 	f.mu.Lock()
 	outdated := isOutdated()
 	f.mu.Unlock()
@@ -239,6 +242,22 @@ func (f *fileSystem) overtakeDescriptors(ctx context.Context, n *node, old clien
 		f.noteGrowth(n, from)
 		return nil
 	})
+}
+
+// saveLateAppends saves those that have kept n from the version which a read has just found.
+// It takes n's lock to ask, since a write may still be making its draft.
+func (f *fileSystem) saveLateAppends(ctx context.Context, n *node) error {
+	var hasAppends bool
+	err := n.with(ctx, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		hasAppends = n.appended && !n.refused
+		return nil
+	})
+	if hasAppends {
+		_ = f.flush(ctx, n) // A failure is for the writer to hear of.
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // prepareCut comes before a truncation by path, and reports whether n shows an old version. What a mapping

@@ -86,6 +86,15 @@ func TestALogThatIsOpenForAppendingGrowsForItsReader(t *testing.T) {
 
 func TestAnOpenShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) {
 	t.Parallel()
+	wantEachAppendAtOpen(t, (*os.File).Name)
+}
+
+func TestAnOpenWithNoLookupShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) {
+	t.Parallel()
+	wantEachAppendAtOpen(t, func(log *os.File) string { return fmt.Sprint("/proc/self/fd/", log.Fd()) })
+}
+
+func wantEachAppendAtOpen(t *testing.T, pathOf func(log *os.File) string) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "")
 	log := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
@@ -102,7 +111,7 @@ func TestAnOpenShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) 
 	for i := range 100 {
 		line := fmt.Sprintf("line %d;", i)
 		check(t, appendTo(b+"/log", line))
-		reader := open(t, a+"/log", os.O_RDONLY)
+		reader := open(t, pathOf(log), os.O_RDONLY)
 		info, err := reader.Stat()
 		check(t, err)
 		text := make([]byte, info.Size())
