@@ -11,6 +11,6 @@ One time in twelve, Bob's line was not there. A tester of the mount found it, wi
 
 **Cost.** A lookup of a file to which this machine is busy appending can wait for two saves in place of one.
 
-**Later: the `open` itself had the same race.** At a load of about 130 on 32 cores, that test failed 3 times in 190. An `open` reads the file for itself, and it too saved appends only before that read.
+**Later: the `open` itself had the same race.** At a load of about 130 on 32 cores, that test failed 4 times in 294. An `open` reads the file for itself, and it too saved appends only before that read.
 The lookup mostly hid this. Through `/proc/self/fd`, where there is none, 15 of 15 runs failed. Now an `open` that finds a newer version saves any appends afterwards, and takes the file's lock to see them.
-`TestAnOpenWithNoLookupShowsAnotherMachinesAppendWhileAProgramHereAppends` has that case.
+`TestAnOpenWithNoLookupShowsAnotherMachinesAppendWhileAProgramHereAppends` has that case. Afterwards the older test passed 300 times in 300.
