@@ -163,6 +163,8 @@ type Update struct {
 	// Unordered says that later updates do not depend on this one, so they need
 	// not be void if it meets a lease.
 	Unordered bool
+	// Token, if set, is all that the update holds.
+	Token *TokenChange
 }
 
 func (u *Update) Code(c *codec.Coder) {
@@ -172,5 +174,13 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Option(c, &u.Link)
 	codec.Option(c, &u.Reserve)
 	codec.Each(c, &u.Fences, MaxFences, codec.Uint)
-	c.Bool(&u.Unordered)
+	hasToken := u.Token != nil
+	c.Flags(&u.Unordered, &hasToken)
+	if !hasToken {
+		return
+	}
+	if c.Reading() {
+		u.Token = new(TokenChange)
+	}
+	u.Token.Code(c)
 }

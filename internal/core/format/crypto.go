@@ -44,8 +44,8 @@ const (
 	DomainHeader
 	DomainTicket
 	DomainPage
-	_ // 26 and 27 are set aside for tokens
-	_
+	DomainToken
+	DomainJob
 	DomainRoster
 	DomainPinChanges
 )

@@ -30,6 +30,10 @@ type Header struct {
 	Pins, Seen Hash // of the tally
 	Releases   Hash // of the epoch's PinChanges
 	Roster     Hash // of the policy's devices
+
+	// Date is that by which tokens expire, in Unix seconds, or 0 until the first is made. Polling says that users are voting on it.
+	Date    uint64
+	Polling bool
 }
 
 func (h *Header) Code(c *codec.Coder) {
@@ -40,7 +44,7 @@ func (h *Header) Code(c *codec.Coder) {
 	}
 	if h.Pinning {
 		codec.Uint(c, &h.Lag)
-		codeUnlessZero(c, [...]*Hash{&h.Counted, &h.Tickets, &h.Pins, &h.Seen, &h.Releases})
+		h.codeUnlessZero(c)
 		h.Roster.Code(c)
 	} else {
 		h.Counted.Code(c)
@@ -54,11 +58,16 @@ func (h *Header) Code(c *codec.Coder) {
 	}
 }
 
-// codeUnlessZero codes a byte with a bit for each hash that is not zeros, and then those hashes.
-func codeUnlessZero(c *codec.Coder, hashes [5]*Hash) {
+// codeUnlessZero codes a byte with a bit for each of five hashes and the calendar that is not zeros, and then those.
+func (h *Header) codeUnlessZero(c *codec.Coder) {
+	hashes := [...]*Hash{&h.Counted, &h.Tickets, &h.Pins, &h.Seen, &h.Releases}
+	const hasDate = 1 << len(hashes)
 	mask := func() (bits uint8) {
-		for i, h := range hashes {
-			if *h != (Hash{}) {
+		if h.Date != 0 {
+			bits = hasDate
+		}
+		for i, hash := range hashes {
+			if *hash != (Hash{}) {
 				bits |= 1 << i
 			}
 		}
@@ -66,10 +75,14 @@ func codeUnlessZero(c *codec.Coder, hashes [5]*Hash) {
 	}
 	present := mask()
 	codec.Uint(c, &present)
-	for i, h := range hashes {
+	for i, hash := range hashes {
 		if present>>i&1 == 1 {
-			h.Code(c)
+			hash.Code(c)
 		}
+	}
+	if present&hasDate != 0 {
+		codec.Uint(c, &h.Date)
+		c.Bool(&h.Polling)
 	}
 	if present != mask() {
 		c.Fail("bad header")

@@ -13,8 +13,11 @@ const (
 	MaxPins       = 1 << 22 // in a tally
 )
 
-// Ticket returns what an epoch holds for a device's structure.
+// Ticket returns what an epoch holds for a device's structure. That of a job pins nothing, and is the same in any slot.
 func Ticket(d DeviceID, structure Hash) Hash {
+	if d.IsJob() {
+		d = FirstJob
+	}
 	return SumOf(DomainTicket, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &d)
 		structure.Code(c)

@@ -17,6 +17,7 @@ const (
 	DryRun                      // what Update would make of the protected directory at Path
 	ChainLinks                  // the links of the protected directory at Path, from Since
 	Locks                       // the locks of one kind on the entry whose ID is Stamp
+	Tokens                      // those of User, but for the first Since
 	queryKinds
 )
 
@@ -30,6 +31,7 @@ type Query struct {
 	Update Update   // Rehearse
 	Stamp  Stamp    // Rehearse: that of the update's first change
 	Lock   HoldKind // Locks
+	User   UserID   // Tokens
 }
 
 func (q *Query) Code(c *codec.Coder) {
@@ -45,6 +47,10 @@ func (q *Query) Code(c *codec.Coder) {
 	case Locks:
 		q.Lock.Code(c)
 		codec.Uint(c, &q.Stamp)
+	case Tokens:
+		codec.Uint(c, &q.User)
+		codec.Uint(c, &q.Since)
+		codec.Uint(c, &q.Limit)
 	case DryRun:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)
@@ -68,6 +74,7 @@ const (
 // A Structure is a version structure: one operation, signed by a device
 // together with what that device had seen.
 type Structure struct {
+	Job    *Job // of a counted structure in a job's slot
 	Device DeviceID
 	Nonce  [16]byte
 	View   Head
@@ -101,10 +108,14 @@ type Structure struct {
 }
 
 func (s *Structure) body(c *codec.Coder) {
+	s.codeJob(c)
 	codec.Uint(c, &s.Device)
 	c.Fixed(s.Nonce[:])
 	s.View.Code(c)
 	codec.Uint(c, &s.Op)
+	if s.Job != nil && (!s.Device.IsJob() || s.Op == OpRead) {
+		c.Fail("a job's credential is out of place")
+	}
 	if s.Op == OpRead {
 		changes := 0
 		codec.Each(c, &s.Queries, MaxQueries, func(c *codec.Coder, q *Query) {

@@ -81,7 +81,9 @@ func (p Pins) Hash() Hash { return p.tree.hash() }
 // After returns the tally after an epoch with pins, which follows the head before.
 func (t Tally) After(before Head, counted []Counted, c *PinChanges) Tally {
 	for i := range counted {
-		t.Seen = t.Seen.Raise(counted[i].Structure.Device, counted[i].Structure.View.Size)
+		if s := &counted[i].Structure; s.Job == nil {
+			t.Seen = t.Seen.Raise(s.Device, s.View.Size)
+		}
 	}
 	for i := range c.Releases {
 		t.Seen = t.Seen.Raise(c.Releases[i].Device, c.Releases[i].View.Size)

@@ -198,6 +198,8 @@ func (p *Policy) check() error {
 	isAdmin := func(d format.Device) bool { return p.Administers(d.ID) }
 	isActive := func(n format.Node) bool { return n.State == format.NodeActive }
 	switch {
+	case p.Settings.Apply >= format.ApplyTokens && len(p.Devices) > int(format.FirstJob):
+		return errors.New("there are too many devices")
 	case p.Settings.Apply < format.ApplyFirst || p.Settings.Apply > format.ApplyVersion:
 		return fmt.Errorf("the policy asks for version %d of apply, and this program has version %d", p.Settings.Apply, format.ApplyVersion)
 	case p.Settings.Vouchers == 0 || p.Settings.Vouchers > format.MaxVouchers:

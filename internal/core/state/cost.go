@@ -39,6 +39,12 @@ func StructureSize(s *format.Structure) int {
 	if s.Renewal != nil {
 		size += len(codec.Encode(s.Renewal))
 	}
+	if s.Job != nil {
+		size += len(codec.Encode(s.Job))
+	}
+	if s.Update.Token != nil {
+		size += len(codec.Encode(s.Update.Token))
+	}
 	if s.Op == format.OpAmend {
 		size += len(codec.Encode(s.Amendment))
 	}

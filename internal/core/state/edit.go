@@ -13,6 +13,7 @@ import (
 type editor struct {
 	walk         *merkle.Walk
 	policy       *Policy
+	token        *format.TokenGrant // if the update is a job's
 	root         *merkle.Node
 	time         int64
 	stamp        format.Stamp // of the change under way
@@ -26,8 +27,8 @@ type editor struct {
 	protected *format.Rule // the protected directory that it wrote in, if any
 }
 
-func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp) (*editor, format.Result) {
-	ed := &editor{walk: w, policy: s.Policy, root: s.Files, time: u.Time}
+func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp, token *format.TokenGrant) (*editor, format.Result) {
+	ed := &editor{walk: w, policy: s.Policy, token: token, root: s.Files, time: u.Time}
 	ed.singleChange = len(u.Changes) == 1
 	ed.records.Registry = s.Registry
 	ed.limit = w.Cost() + MaxCost - changesSize(u.Changes)
@@ -107,6 +108,9 @@ func (ed *editor) find(path format.Path) (*merkle.Node, format.Status) {
 }
 
 func (ed *editor) change(c *format.Change) format.Status {
+	if ed.token != nil && !ed.token.Admits(c) {
+		return format.Denied
+	}
 	leaf, status := ed.find(c.Path)
 	if status != format.OK {
 		return status
@@ -149,7 +153,11 @@ func (ed *editor) change(c *format.Change) format.Status {
 func (ed *editor) permit(path format.Path) format.Status {
 	parent, _ := split(path)
 	rule := ed.policy.Rule(parent)
-	if !ed.policy.MayWrite(ed.stamp.Device(), rule) {
+	writer := ed.stamp.Device()
+	if ed.token != nil {
+		writer = ed.token.Maker
+	}
+	if !ed.policy.MayWrite(writer, rule) || !tokenWrites(ed.token, path, rule) {
 		return format.Denied
 	}
 	if rule.Chain == 0 {

@@ -13,7 +13,7 @@ import (
 // the result cannot be known from what that tree has.
 func (s *State) ApplyWithin(by *format.Structure, dir format.Path) (*merkle.Node, bool) {
 	var w merkle.Walk
-	ed := &editor{walk: &w, policy: s.Policy, root: s.Files, time: by.Update.Time, limit: math.MaxInt}
+	ed := &editor{walk: &w, policy: s.Policy, token: tokenOf(by), root: s.Files, time: by.Update.Time, limit: math.MaxInt}
 	for i := range by.Update.Changes {
 		c := &by.Update.Changes[i]
 		inside := c.Path.Within(dir)

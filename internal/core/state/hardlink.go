@@ -352,7 +352,7 @@ func (s *State) LinkedNames(w *merkle.Walk, by *format.Structure) []format.Path 
 	for i := 0; i < len(by.Update.Changes) && w.Cost() <= limit; i++ {
 		c := &by.Update.Changes[i]
 		if MayReachOtherNames(c) && (s.isLinked(w, c.Path) || s.isLinked(w, c.To)) {
-			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0))
+			ed, _ := s.edit(w, &by.Update, format.NewStamp(by.Device, by.Counter, 0), tokenOf(by))
 			return ed.linked
 		}
 	}

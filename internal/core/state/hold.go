@@ -245,7 +245,7 @@ func (s *State) admitAcquire(w *merkle.Walk, by *format.Structure) (hold, format
 		return h, format.Invalid
 	case !kept:
 		var status format.Status
-		if h, status = s.newHold(w, by.Device, t); status != format.OK {
+		if h, status = s.newHold(w, by, t); status != format.OK {
 			return h, status
 		}
 	}
@@ -256,8 +256,12 @@ func (s *State) admitAcquire(w *merkle.Walk, by *format.Structure) (hold, format
 	return h, format.OK
 }
 
-func (s *State) newHold(w *merkle.Walk, device format.DeviceID, t *format.Acquire) (hold, format.Status) {
+func (s *State) newHold(w *merkle.Walk, by *format.Structure, t *format.Acquire) (hold, format.Status) {
 	h := hold{kind: t.Kind, file: t.File}
+	device, token := by.Principal(), tokenOf(by)
+	if token != nil && !token.Covers(t.Path) {
+		return h, format.Denied
+	}
 	entry := format.Entry{Kind: format.Dir}
 	inside := t.Path // the directory whose rules say who may have it
 	if len(t.Path) > 0 {
@@ -274,7 +278,8 @@ func (s *State) newHold(w *merkle.Walk, device format.DeviceID, t *format.Acquir
 	if entry.Kind != format.Dir {
 		inside, _ = split(t.Path)
 	}
-	h.writable = s.Policy.MayWrite(device, s.Policy.Rule(inside))
+	rule := s.Policy.Rule(inside)
+	h.writable = s.Policy.MayWrite(device, rule) && tokenWrites(token, t.Path, rule)
 	switch {
 	case !s.Policy.mayReadInside(device, inside):
 		return h, format.Denied

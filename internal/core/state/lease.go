@@ -72,7 +72,7 @@ func (x *search) change(c *format.Change) {
 		}
 	}
 	for _, path := range [...]format.Path{c.Path, c.To} {
-		if len(path) > 0 && x.Policy.MayWrite(x.by.Device, x.Policy.Rule(path[:len(path)-1])) {
+		if len(path) > 0 && x.Policy.MayWrite(x.by.Principal(), x.Policy.Rule(path[:len(path)-1])) {
 			x.leases(format.SharedLease, path)
 			x.leases(format.ExclusiveLease, path)
 		}

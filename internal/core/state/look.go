@@ -33,14 +33,15 @@ type Answer struct {
 	AncestorHashes []format.Hash // the same for the root and each ancestor that was reached
 
 	Children []DirEntry
-	More     bool // children or links follow those given
+	More     bool // children, links or tokens follow those given
 
 	Tip         *format.PlacedLink // the last link, if the path is in a protected directory
 	Reservation format.Reservation // and who may make the next
 	Queue       format.Queue       // for that turn; only a rehearsal looks
 	Links       []format.PlacedLink
 
-	Locks []FoundLock
+	Locks  []FoundLock
+	Tokens []format.TokenGrant
 
 	DryRunResult format.Result // what the update would come to
 	DryRunHash   format.Hash   // and the directory's hash after it
@@ -63,6 +64,9 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	}
 	if q.Kind == format.Locks {
 		f.Locks = s.findLocks(w, q)
+	}
+	if q.Kind == format.Tokens {
+		f.Tokens, f.More = s.tokens(w, q)
 	}
 	dir := s.Files
 	if len(q.Path) > 0 {
@@ -98,7 +102,7 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 			f.Queue = s.Queue(w, rule)
 		}
 		var ed *editor
-		ed, f.DryRunResult = s.edit(w, &q.Update, q.Stamp)
+		ed, f.DryRunResult = s.edit(w, &q.Update, q.Stamp, nil)
 		after, _ := descend(w, ed.root, q.Path, nil)
 		f.DryRunHash = after.Hash()
 		f.Writes = ed.wrote

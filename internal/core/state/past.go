@@ -120,7 +120,7 @@ func (s *State) retrace(w *merkle.Walk, next *format.Header, counted []format.Co
 				return nil, last, err
 			}
 		}
-		ed := &editor{walk: w, policy: now.Policy, root: now.Files, time: by.Update.Time}
+		ed := &editor{walk: w, policy: now.Policy, token: tokenOf(by), root: now.Files, time: by.Update.Time}
 		ed.singleChange = len(by.Update.Changes) == 1
 		ed.records.Registry = now.Registry
 		for j := range by.Update.Changes {

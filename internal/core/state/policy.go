@@ -35,7 +35,8 @@ type Policy struct {
 	// Versions has one element for each amendment, the first included.
 	Versions []Version
 
-	ruled *ruledDir
+	ruled    *ruledDir
+	vouching int // how many users may vouch
 }
 
 // A ruledDir is a directory with a rule in it or below it.
@@ -84,6 +85,9 @@ func (p *Policy) Administers(id format.DeviceID) bool {
 
 // DeviceName returns "user/device", for people to read.
 func (p *Policy) DeviceName(id format.DeviceID) string {
+	if id.IsJob() {
+		return "a job"
+	}
 	if int(id) >= len(p.Devices) {
 		return fmt.Sprintf("device %d", id)
 	}
@@ -184,6 +188,12 @@ func (p *Policy) LinkClaim(l *format.ChainLink) format.Claim {
 }
 
 func (p *Policy) index() error {
+	p.vouching = 0
+	for user := range p.Users {
+		if p.MayVouch(format.UserID(user)) {
+			p.vouching++
+		}
+	}
 	p.ruled = &ruledDir{}
 	for i := range p.Rules {
 		r, d := &p.Rules[i], p.ruled

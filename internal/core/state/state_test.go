@@ -69,7 +69,7 @@ func (w *world) epoch(orders ...order) []format.Result {
 		e := s.Begin(walk, &w.header, noHistory)
 		out = outcome{}
 		for _, o := range orders {
-			o.Counter, o.Prev = e.Vector.At(o.Device.Slot())+1, e.Device(walk, o.Device).Last
+			o.Counter, o.Prev = e.Counter(walk, o.Device)+1, e.Device(walk, o.Device).Last
 			o.Settled = o.Counter - 1 - o.lags
 			out.Results = append(out.Results, fx.Must(e.Apply(&o.Structure, o.Hash(), o.void)))
 		}

@@ -42,6 +42,7 @@ type Evidence struct {
 	Split        *Split
 	HeadConflict *HeadConflict
 	PinConflict  *PinConflict
+	SeenConflict *SeenConflict
 	FalseEpoch   *FalseEpoch
 	// FalseState is a vouched head whose state cannot be right. A replay of
 	// its history finds the false epoch, and who vouched for it.
@@ -57,6 +58,14 @@ func (e *Evidence) Code(c *codec.Coder) {
 		e.PinConflict.Code(c)
 	}
 	codec.Option(c, &e.Split)
+	hasSeen := e.SeenConflict != nil
+	c.Mark(&hasSeen)
+	if hasSeen {
+		if c.Reading() {
+			e.SeenConflict = new(SeenConflict)
+		}
+		e.SeenConflict.Code(c)
+	}
 	codec.Option(c, &e.HeadConflict)
 	codec.Option(c, &e.FalseEpoch)
 	codec.Option(c, &e.FalseState)
@@ -71,6 +80,8 @@ func (e *Evidence) Branches() (one, other *format.Checkpoint) {
 		return &e.HeadConflict[0].Checkpoint, &e.HeadConflict[1].Checkpoint
 	case e.PinConflict != nil:
 		return &e.PinConflict.Receipt.Checkpoint, &e.PinConflict.Head
+	case e.SeenConflict != nil:
+		return &e.SeenConflict[0].Head, &e.SeenConflict[1].Head
 	}
 	return nil, nil
 }
@@ -213,6 +224,8 @@ func (e *Evidence) Check(policies func(hash format.Hash) *state.Policy, newest *
 		heads = append(heads, &e.HeadConflict[0].Checkpoint, &e.HeadConflict[1].Checkpoint)
 	case e.PinConflict != nil && e.PinConflict.holds():
 		heads = append(heads, &e.PinConflict.Receipt.Checkpoint, &e.PinConflict.Head)
+	case e.SeenConflict != nil && e.SeenConflict.holds():
+		heads = append(heads, &e.SeenConflict[0].Head, &e.SeenConflict[1].Head)
 	case e.FalseEpoch != nil && e.FalseEpoch.holds(policies(e.FalseEpoch.Base.Policy)):
 		heads = append(heads, &e.FalseEpoch.Signed)
 	case e.FalseState != nil:

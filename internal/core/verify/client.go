@@ -165,7 +165,8 @@ type Client struct {
 	DurableState
 	Device    format.DeviceID
 	Key       format.PrivateKey
-	NoVouches bool // accept only what it has replayed itself
+	Job       *format.Job // its credential, if it is one. Device is then its slot
+	NoVouches bool        // accept only what it has replayed itself
 	Async     Async
 	// Stored is the newest head that is on the device's disk, with its window. It is the view of
 	// reads. Servers can order a read as a release, and must not be able to take the device back behind it.
@@ -256,6 +257,10 @@ func (c *Client) SignCounted(s format.Structure) *Op {
 	if len(c.Policy.Devices) <= format.SmallTeam {
 		s.Declares = !c.Copied // see undeclared
 	}
+	if c.Job != nil { // it would put the job into the vector
+		s.Job = c.Job
+		s.Declares = false
+	}
 	c.Copied = false
 	s.Aged = c.Aged
 	if n := len(c.Pending); n > 0 {
@@ -280,7 +285,7 @@ func (c *Client) SignCounted(s format.Structure) *Op {
 func (c *Client) Uncount() {
 	last := len(c.Pending) - 1
 	c.MustDeclare = c.Copy == format.CopyIDOf(c.Pending[last].Hash)
-	c.Copied = len(c.Policy.Devices) <= format.SmallTeam && !c.Pending[last].Declares
+	c.Copied = c.Job == nil && len(c.Policy.Devices) <= format.SmallTeam && !c.Pending[last].Declares
 	c.Pending = c.Pending[:last]
 }
 

@@ -78,7 +78,11 @@ func holdsSeals(late, early *Note) bool {
 	return state.CountsDeclarations(late.VectorCheckpoint.Vector) && slices.ContainsFunc(early.Copies, isHeld)
 }
 
+// signedByThisDevice takes all the jobs in a slot for copies of one home.
 func (k *check) signedByThisDevice(s *format.Structure, h format.Hash) bool {
+	if k.Job != nil {
+		return s.Device == k.Device && k.Policy.Signed(s)
+	}
 	return s.Device == k.Device && k.Key.Public().Signed(format.StructureClaim(k.Policy.FS, h), s.Signature)
 }
 
@@ -88,7 +92,8 @@ func (k *check) adopt(latest *format.Structure) error {
 	if !k.signedByThisDevice(latest, h) {
 		return badProof("a structure said to be this device's is not")
 	}
-	if latest.Counter <= k.Settled || latest.Counter != k.VectorCheckpoint.Vector.At(k.Device.Slot()) {
+	fitsVector := k.Job != nil || latest.Counter == k.VectorCheckpoint.Vector.At(k.Device.Slot())
+	if latest.Counter <= k.Settled || !fitsVector {
 		return badProof("a structure said to be this device's latest is not")
 	}
 	if slices.ContainsFunc(k.Pending, func(op *Op) bool { return op.Hash == h }) {

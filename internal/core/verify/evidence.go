@@ -59,6 +59,8 @@ func (a *Alarm) Check() (*Finding, error) {
 		if x.isAbsence() {
 			f.What += ", unless the nodes dropped the first one's pin, as they would to hide that"
 		}
+	case e.SeenConflict != nil && e.SeenConflict.holds():
+		f.What = fmt.Sprintf(two, e.SeenConflict[0].Head.Size(), e.SeenConflict[1].Head.Size())
 	default:
 		f.What = fmt.Sprintf("a history was signed whose epoch %d fails its replay", e.FalseEpoch.Epoch.Header.Number)
 		f.blame(e.FalseEpoch)

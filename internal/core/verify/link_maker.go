@@ -14,7 +14,7 @@ func LinkMaker(p *state.Policy, counted []format.Counted, before, after *format.
 	for i := range counted {
 		s := &counted[i].Structure
 		carriesLink := s.Update.Link != nil && *s.Update.Link == after.ChainLink && s.Device == after.Device
-		if carriesLink && counted[i].Result.Status == format.OK && signedByWriter(p, s) {
+		if carriesLink && counted[i].Result.Status == format.OK && p.Signed(s) {
 			return counted[i : i+1]
 		}
 	}

@@ -86,7 +86,7 @@ func (n *Note) claim() format.Claim {
 // device that has never met a server has no policy.
 func (c *Client) Note(fs format.Hash) *Note {
 	n := c.headNote(fs)
-	n.Sealed = c.Sealed()
+	n.Sealed = c.Sealed() && c.Job == nil // no vector counts a job's seals
 	n.Device = c.Device
 	n.Copy = c.Copy
 	n.Copies = c.tableOfNote()
@@ -210,6 +210,9 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 	}
 	if x := findPinConflict(mine, theirs); x != nil {
 		return &Evidence{PinConflict: x}, true
+	}
+	if x := findSeenConflict(mine, theirs); x != nil {
+		return &Evidence{SeenConflict: x}, true
 	}
 	if x := cmp.Or(c.findPolicyConflict(theirs), c.findRosterConflict(theirs)); x != nil {
 		return &Evidence{HeadConflict: x}, false

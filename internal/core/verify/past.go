@@ -69,16 +69,12 @@ func Trace(t *proof.Trace, head format.Head, size uint64, policies [2]*state.Pol
 		return nil, badProof("a path's history leaves out a version")
 	}
 	for _, r := range out.Revisions {
-		if !signedByWriter(policies[1], r.By) {
+		if !policies[1].Signed(r.By) {
 			return nil, badProof("a version is not signed by its writer")
 		}
 	}
 	out.Empty = now.Child == nil && !now.Blocked
 	return out, nil
-}
-
-func signedByWriter(p *state.Policy, s *format.Structure) bool {
-	return int(s.Device) < len(p.Devices) && p.Devices[s.Device].Key.Signed(format.StructureClaim(p.FS, s.Hash()), s.Signature)
 }
 
 // listsAllCounted reports whether these are all of an epoch's counted structures.
@@ -164,7 +160,7 @@ func checkAttestations(marks proof.TimeAttestations, line format.Frontier, polic
 	structures := make([]*format.Structure, len(marks))
 	for i := range marks {
 		structures[i] = &marks[i].Structure
-		if !attestationCovers(&marks[i], line, policy) || !signedByWriter(policy, structures[i]) {
+		if !attestationCovers(&marks[i], line, policy) || !policy.Signed(structures[i]) {
 			return badProof("a mark of the horizon is not a device's word on this history")
 		}
 	}

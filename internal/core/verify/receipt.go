@@ -32,7 +32,7 @@ func (p *Progress) Base() uint64 {
 
 // HasPin reports whether the client has yet to see its receipt's pin end.
 func (c *Client) HasPin() bool {
-	return c.Receipt != nil && c.Receipt.Size() > max(c.Window.Tally.Seen.At(c.Device), c.SealedSize)
+	return c.Job == nil && c.Receipt != nil && c.Receipt.Size() > max(c.Window.Tally.Seen.At(c.Device), c.SealedSize)
 }
 
 // checkReceipt takes the reply's receipt, and checks all that lies beyond the accepted head.

@@ -14,7 +14,8 @@ import (
 // The vector is that of the last step if isCurrent is set.
 func (k *check) noteJump(vector format.Vector, isCurrent bool) {
 	filesChanged := len(k.out.Landmarks) > 0
-	if filesChanged && (!isCurrent || k.countsOthers(vector)) {
+	hasJobs := k.Head.Header.Date != 0 // which no vector counts
+	if filesChanged && (!isCurrent || hasJobs || k.countsOthers(vector)) {
 		k.OthersRenamed = k.history.Size
 	}
 }

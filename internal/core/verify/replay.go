@@ -78,11 +78,11 @@ func (r *Replayer) replayTogether(epochs []proof.Epoch) error {
 		for j := range e.Counted {
 			s := &e.Counted[j].Structure
 			hashes[i][j] = s.Hash()
-			signatures = append(signatures, signature{s.Device, hashes[i][j], &s.Signature})
+			signatures = append(signatures, signature{s.Device, s.Job, hashes[i][j], &s.Signature})
 		}
 		for j := range e.Pins.Releases {
 			release := &e.Pins.Releases[j]
-			signatures = append(signatures, signature{release.Device, release.Hash(), &release.Signature})
+			signatures = append(signatures, signature{release.Device, nil, release.Hash(), &release.Signature})
 		}
 	}
 	known, unknown := batchOf(signatures, r.Policy)
@@ -173,17 +173,21 @@ func applyAll(epoch *state.EpochBuilder, walk *merkle.Walk, counted []format.Cou
 // A signature is that of a structure or a release.
 type signature struct {
 	device format.DeviceID
+	job    *format.Job // apply checks the credential
 	hash   format.Hash
 	bytes  *format.Signature
 }
 
-// batchOf returns the signatures of a policy's devices as a batch, and the others.
+// batchOf returns the signatures of a policy's devices and of jobs as a batch, and the others.
 func batchOf(signatures []signature, p *state.Policy) (batch format.SignatureBatch, unknown []signature) {
 	batch = make(format.SignatureBatch, 0, len(signatures))
 	for _, s := range signatures {
-		if int(s.device) < len(p.Devices) {
+		switch {
+		case s.job != nil:
+			batch.Add(s.job.Key, format.StructureClaim(p.FS, s.hash), *s.bytes)
+		case int(s.device) < len(p.Devices):
 			batch.Add(p.Devices[s.device].Key, format.StructureClaim(p.FS, s.hash), *s.bytes)
-		} else {
+		default:
 			unknown = append(unknown, s)
 		}
 	}

@@ -335,7 +335,7 @@ func (k *check) checkSaves() error {
 		if !op.IsPlainSeal() && save.Epoch >= k.Base() {
 			return badProof("a save was acknowledged without a receipt whose base covers it")
 		}
-		if hasVector && k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter {
+		if hasVector && k.Job == nil && k.VectorCheckpoint.Vector.At(k.Device.Slot()) < op.Counter {
 			return k.falseState("the vector leaves out an update that its own history holds")
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash

@@ -93,12 +93,13 @@ func (w *Window) holds(p *format.Checkpoint) bool {
 }
 
 // rulesOut reports whether honest nodes cannot have given both a receipt and this window: it has another root
-// there, or none although the pin has not ended. A head with no ticket can be ruled out only in the first way.
+// there, or none although the pin has not ended. A head with no ticket, or a job's, can be ruled out only in the first way.
 func (w *Window) rulesOut(r *format.Receipt) bool {
 	if root, isKnown := w.root(r.Size()); isKnown {
 		return root != r.Head().Root
 	}
-	return r.Size() < w.Start() && w.Tally.Seen.At(r.Device) < r.Size() && r.HasTicket()
+	isPinned := !r.Device.IsJob() && w.Tally.Seen.At(r.Device) < r.Size()
+	return r.Size() < w.Start() && isPinned && r.HasTicket()
 }
 
 // A WindowDelta leads from one of a client's windows to a later one. It is for the client's own disk.

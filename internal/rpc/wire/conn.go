@@ -42,9 +42,10 @@ type Kind uint8
 // A Conn is an authenticated connection. Any number of goroutines may Send,
 // and one may Recv.
 type Conn struct {
-	Peer    format.PublicKey // proved by the handshake
-	Service Service
-	Realm   string // that of the Endpoint which dialled
+	Peer       format.PublicKey // proved by the handshake
+	Credential []byte           // that the peer has shown, if it is a job
+	Service    Service
+	Realm      string // that of the Endpoint which dialled
 	// Number is its place among those that Serve has accepted. Handlers may start in
 	// any order, but a connection dialled after another's handshake has a higher one.
 	Number uint64

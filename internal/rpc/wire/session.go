@@ -8,7 +8,7 @@ import (
 
 // Session is the service that carries a device's operations. The client sends
 // a Hello and then requests; the node sends replies whenever it has any.
-const Session Service = "forkguard6/session"
+const Session Service = "forkguard7/session"
 
 // The frames of a session.
 const (
@@ -30,6 +30,7 @@ const (
 	KindChecking // nothing, from the node: its work on an update's blocks has advanced
 	KindBusy     // Declined, from the node
 	KindRelease  // format.Structure, from the client: a read with no queries, which gets no ticket and no answer
+	KindOffer    // Offer, from the node to a job
 )
 
 // Limits of a request.
@@ -56,6 +57,9 @@ type Hello struct {
 	VectorSize uint64      // the size of history that its vector belongs to
 	TallySize  uint64      // the same for its tally. It has the summary of every epoch from there to Head
 	NoVouches  bool
+	// Slot is a job's. With KeepsSlot it has structures pending or holds there, and takes no other.
+	Slot      format.DeviceID
+	KeepsSlot bool
 }
 
 func (h *Hello) Code(c *codec.Coder) {
@@ -64,7 +68,8 @@ func (h *Hello) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Accepted)
 	codec.Uint(c, &h.VectorSize)
 	codec.Uint(c, &h.TallySize)
-	c.Bool(&h.NoVouches)
+	c.Flags(&h.NoVouches, &h.KeepsSlot)
+	codec.Uint(c, &h.Slot)
 }
 
 // A Request is a signed structure with what goes along unsigned.
@@ -97,14 +102,23 @@ type ReadOptions struct {
 	// starts with Cached.
 	Fetch  bool
 	Cached uint32
+	// Countersign, if not 0, is a size that a job waits to see countersigned. The answer comes with a tally.
+	Countersign uint64
 }
 
 func (a *ReadOptions) Code(c *codec.Coder) {
 	codec.Uint(c, &a.ID)
 	a.Part.Code(c)
 	c.Bool(&a.Late)
-	c.Bool(&a.Fetch)
+	waits := a.Countersign != 0
+	c.Flags(&a.Fetch, &waits)
 	codec.Uint(c, &a.Cached)
+	if waits {
+		codec.Uint(c, &a.Countersign)
+	}
+	if waits && a.Countersign == 0 {
+		c.Fail("nothing to countersign")
+	}
 }
 
 // Reads are several requests that share a structure.

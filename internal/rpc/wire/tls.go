@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/sys/dial"
 )
@@ -46,6 +47,12 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint for key. A nil open means dial.TCP.
 func NewEndpoint(key format.PrivateKey, open DialFunc) *Endpoint {
+	return NewJobEndpoint(key, nil, open)
+}
+
+// NewJobEndpoint is NewEndpoint for a key that a token certifies, unless job is nil. The
+// credential travels as the certificate's key identifier, so every service gets it.
+func NewJobEndpoint(key format.PrivateKey, job *format.Job, open DialFunc) *Endpoint {
 	if open == nil {
 		open = dial.TCP
 	}
@@ -53,6 +60,9 @@ func NewEndpoint(key format.PrivateKey, open DialFunc) *Endpoint {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	if job != nil {
+		template.SubjectKeyId = codec.Encode(job)
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	if err != nil {
 		panic(err)
@@ -179,6 +189,7 @@ func handshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, e
 	}
 	c := newConn(socket, stream, format.PublicKey(key), Service(state.NegotiatedProtocol))
 	c.Handshake = time.Since(began)
+	c.Credential = state.PeerCertificates[0].SubjectKeyId
 	c.Realm = state.ServerName
 	return c, nil
 }

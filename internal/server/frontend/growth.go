@@ -56,7 +56,7 @@ func (f *Frontend) noteGrowth(e *ledger.Epoch) {
 		n := &e.Counted[i]
 		if more := growth(&n.Structure); more > 0 && n.Result.Status == format.OK {
 			// Its cost tells if it wrote more than it seems to, as through hard links.
-			f.grown[e.State.Policy.Devices[n.Structure.Device].User] += max(more, e.Costs[i])
+			f.grown[e.State.Policy.UserOf(&n.Structure)] += max(more, e.Costs[i])
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (f *Frontend) chargeReplay(e *ledger.Epoch, now time.Time) {
 	f.countHeavyUsers(now)
 	slowdown := f.slowdown(now)
 	for i, bytes := range e.Bytes {
-		user := e.State.Policy.Devices[e.Counted[i].Structure.Device].User
+		user := e.State.Policy.UserOf(&e.Counted[i].Structure)
 		share := f.limitsOf(user)
 		took := replayTime(bytes, e.Costs[i])
 		f.added[user] += took

@@ -82,7 +82,7 @@ func (f *fetcher) fetchOldState(size uint64) error {
 func (b *batch) putOwed(number uint64, counted []format.Counted, vector format.Vector) {
 	for i := range counted {
 		s := &counted[i].Structure
-		if vector.At(s.Device.Slot())-s.Counter <= wire.MaxWindow {
+		if s.Job != nil || vector.At(s.Device.Slot())-s.Counter <= wire.MaxWindow {
 			b.put(key(keyUnconfirmed, uint64(stampOf(s))), integer(&number))
 		}
 	}

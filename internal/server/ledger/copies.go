@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/proof"
 )
 
@@ -17,7 +18,14 @@ func (b *replyBuilder) latest() error {
 	if err != nil {
 		return err
 	}
-	e, i, err := b.Find(b.old.Device, v.Vector.At(b.old.Device.Slot()))
+	var w merkle.Walk
+	w.Record()
+	defer w.Release()
+	counter := v.Counter(&w, b.old.Device)
+	if w.Err() != nil {
+		return w.Err()
+	}
+	e, i, err := b.Find(b.old.Device, counter)
 	if err == nil {
 		b.Latest = &e.Counted[i].Structure
 	}

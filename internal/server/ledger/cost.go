@@ -44,10 +44,10 @@ func (u *usage) add(p *state.Policy, id format.DeviceID, cost int) {
 // exhausted reports whether a structure must wait for a later entry, because its
 // user has had enough of this one. Its node then proposes it again.
 func (u *usage) exhausted(p *state.Policy, s *format.Structure) bool {
-	if u.byUser == nil || s.IsLight() || int(s.Device) >= len(p.Devices) {
+	if u.byUser == nil || s.IsLight() || int(s.Principal()) >= len(p.Devices) {
 		return false
 	}
-	return u.byUser[p.Devices[s.Device].User] > state.MaxCost
+	return u.byUser[p.UserOf(s)] > state.MaxCost
 }
 
 // divide shares out the time that the entry took, by cost.

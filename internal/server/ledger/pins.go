@@ -12,7 +12,8 @@ import (
 )
 
 // A ticket pins the head that ends with its epoch, for its device, until that device has signed a view
-// at least as large. Nothing else ends a pin. The history shows only which heads are pinned. For whom is
+// at least as large. Nothing else ends a pin. A job's ticket pins nothing.
+// The history shows only which heads are pinned. For whom is
 // known from the log's items, so it is replicated like the limits, and travels in every Target.
 //
 // A head is dropped only when its last known owner has passed it. So one whose owners are lost stays for ever,
@@ -93,7 +94,7 @@ func (o *pinOwners) advance(before *Epoch, epoch *state.EpochBuilder, ticketed [
 
 	o.size = before.Size() + 1
 	for _, device := range ticketed {
-		if sizes := o.byDevice[device]; len(sizes) == 0 || sizes[len(sizes)-1] < o.size {
+		if sizes := o.byDevice[device]; !device.IsJob() && (len(sizes) == 0 || sizes[len(sizes)-1] < o.size) {
 			o.byDevice[device] = append(sizes, o.size)
 			o.counts[o.size]++
 		}

@@ -1,0 +1,197 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
+)
+
+// A token works only while the registry holds its grant, so revoking one makes the
+// state smaller. Each user has a list of their tokens, by which they are found and counted.
+
+const (
+	// sweptAtOnce is how many expired tokens the making of a new one removes.
+	sweptAtOnce = 8
+	// lastExpiry keeps a full list within one value of a trie. It is in the year 3058.
+	lastExpiry = 1<<35 - 1
+)
+
+// A listedToken is one line of a user's list.
+type listedToken struct {
+	id      format.TokenID
+	expires uint64
+}
+
+func (t *listedToken) Code(c *codec.Coder) {
+	t.id.Code(c)
+	codec.Uint(c, &t.expires)
+}
+
+// A tokenList is in the order in which the tokens were made.
+type tokenList []listedToken
+
+func (l *tokenList) Code(c *codec.Coder) { codec.List(c, (*[]listedToken)(l), format.MaxTokens) }
+
+func (l tokenList) index(id format.TokenID) int {
+	return slices.IndexFunc(l, func(listed listedToken) bool { return listed.id == id })
+}
+
+func tokenListTag(u format.UserID) format.Tag { return recordTag('e', uint32(u), 0) }
+
+func tokenTag(u format.UserID, id format.TokenID) format.Tag {
+	return keyTag('o', codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &u)
+		id.Code(c)
+	}))
+}
+
+// tokens returns a page of a user's grants, oldest first, and whether more follow.
+func (s *State) tokens(w *merkle.Walk, q *format.Query) (page []format.TokenGrant, more bool) {
+	var list tokenList
+	s.record(w, tokenListTag(q.User), &list)
+	maxCost := w.Cost() + maxPageCost
+	for _, listed := range list[min(int(q.Since), len(list)):] {
+		if len(page) == int(q.Limit) || w.Cost() > maxCost {
+			return page, true
+		}
+		var t format.TokenGrant
+		s.record(w, tokenTag(q.User, listed.id), &t)
+		page = append(page, t)
+	}
+	return page, false
+}
+
+// The reasons why a job may not work.
+var (
+	ErrMakerRevoked  = errors.New("the device that made the token has been revoked")
+	ErrTokenRevoked  = errors.New("the token has been revoked")
+	ErrTokenExpired  = errors.New("the token has expired")
+	ErrTokenOutdated = errors.New("the token is from before an administrator ended a fork or a restore")
+	ErrUncertified   = errors.New("the job's credential is not signed by its token")
+)
+
+// CheckToken returns why a token does not work at a date, in Unix seconds, or nil.
+func (s *State) CheckToken(w *merkle.Walk, t *format.TokenGrant, date uint64) error {
+	maker := s.Policy.Device(t.Maker)
+	switch {
+	case maker == nil:
+		return ErrMakerRevoked
+	case date >= t.Expires:
+		return ErrTokenExpired
+	case t.Generation != s.Policy.Settings.Generation:
+		return ErrTokenOutdated
+	}
+	digest := t.Digest()
+	var known format.TokenGrant
+	found := s.record(w, tokenTag(maker.User, format.TokenID(digest[:])), &known)
+	isKnown := found && known.Digest() == digest && known.Signature == t.Signature
+	if !isKnown || s.Policy.Settings.Apply < format.ApplyTokens {
+		return ErrTokenRevoked
+	}
+	return nil
+}
+
+// changeTokens applies an update that makes or revokes a token.
+func (e *EpochBuilder) changeTokens(s *format.Structure) format.Status {
+	u, change := &s.Update, s.Update.Token
+	holdsMore := len(u.Changes) > 0 || u.Link != nil || u.Reserve != nil
+	if holdsMore || e.Policy.Settings.Apply < format.ApplyTokens {
+		return format.Invalid
+	}
+	if s.Job != nil {
+		return format.Denied
+	}
+	isOwn := change.User == e.Policy.UserOf(s)
+	switch {
+	case change.Create != nil && isOwn:
+		return e.createToken(s)
+	case change.Create == nil && (isOwn || e.Policy.Administers(s.Device)):
+		return e.revokeToken(change.User, change.Revoke)
+	}
+	return format.Denied
+}
+
+func (e *EpochBuilder) createToken(s *format.Structure) format.Status {
+	user, t := s.Update.Token.User, s.Update.Token.Create
+	isCurrent := t.Generation == e.Policy.Settings.Generation && t.Expires <= lastExpiry
+	if t.Maker != s.Device || !isCurrent || !e.Policy.signedByMaker(t) {
+		return format.Invalid
+	}
+	var list tokenList
+	e.record(e.walk, tokenListTag(user), &list)
+	id := t.ID()
+	if list.index(id) >= 0 {
+		return format.Exists
+	}
+	date := e.header.Date
+	if len(list) == format.MaxTokens {
+		date = max(date, seconds(s.Update.Time)) // a user's own word can end that user's tokens
+	}
+	list = e.sweep(user, list, date)
+	if len(list) == format.MaxTokens {
+		return format.TooLarge
+	}
+	list = append(list, listedToken{id, t.Expires})
+	e.setRecord(e.walk, tokenListTag(user), &list)
+	e.setRecord(e.walk, tokenTag(user, id), t)
+	e.startCalendar()
+	return format.OK
+}
+
+// sweep removes a few of a user's tokens that have expired by a date.
+func (e *EpochBuilder) sweep(user format.UserID, list tokenList, date uint64) (kept tokenList) {
+	swept := 0
+	for _, listed := range list {
+		if listed.expires > date || swept == sweptAtOnce {
+			kept = append(kept, listed)
+			continue
+		}
+		e.removeRecord(tokenTag(user, listed.id))
+		swept++
+	}
+	return kept
+}
+
+func (e *EpochBuilder) revokeToken(user format.UserID, id format.TokenID) format.Status {
+	var list tokenList
+	e.record(e.walk, tokenListTag(user), &list)
+	i := list.index(id)
+	if i < 0 {
+		return format.NotFound
+	}
+	e.removeRecord(tokenTag(user, id))
+	list = slices.Delete(list, i, i+1)
+	if len(list) == 0 {
+		e.removeRecord(tokenListTag(user))
+	} else {
+		e.setRecord(e.walk, tokenListTag(user), &list)
+	}
+	return format.OK
+}
+
+func (p *Policy) signedByMaker(t *format.TokenGrant) bool {
+	return int(t.Maker) < len(p.Devices) && p.Devices[t.Maker].Key.Signed(t.Claim(p.FS), t.Signature)
+}
+
+// tokenWrites reports whether a token, unless it is nil, allows writing at a path that a rule governs.
+// None writes in a protected directory, whose readers take nobody's word for it that a token still works.
+func tokenWrites(t *format.TokenGrant, path format.Path, r *format.Rule) bool {
+	return t == nil || !t.ReadOnly && r.Chain == 0 && t.Covers(path)
+}
+
+// TokenAdmits reports whether a job may ask a query. Besides what its token covers,
+// it has to see the way there, and the tips of protected directories.
+func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
+	switch q.Kind {
+	case format.Stat, format.ChainLinks:
+		// A removed rule counts, since the job may not have heard of that yet.
+		isProtected := func(r format.Rule) bool { return r.Chain > 0 && slices.Equal(r.Path, q.Path) }
+		return t.Reaches(q.Path) || slices.ContainsFunc(p.Rules, isProtected)
+	case format.List, format.Locks:
+		return t.Covers(q.Path)
+	}
+	return false
+}

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"errors"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+)
+
+// ErrOutsideToken refuses a job's request about what its token does not cover.
+const ErrOutsideToken = Refusal("the token does not cover that")
+
+// tokenEnds are the reasons that a node gives for not admitting a job.
+var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, state.ErrTokenOutdated, state.ErrUncertified}
+
+// WhyNotAdmitted reports whether err is a node's refusal of a device or a job. For a
+// job it also returns the node's reason, if it is a known one.
+func WhyNotAdmitted(err error) (refused bool, reason error) {
+	text, _ := errors.AsType[Refusal](err)
+	refused = text == ErrNotEnrolled
+	if refuse, ok := errors.AsType[*SessionRefusal](err); ok && refuse.Reason == NotEnrolled {
+		text = Refusal(refuse.Detail)
+		refused = true
+	}
+	for _, end := range tokenEnds {
+		if string(text) == end.Error() {
+			return true, end
+		}
+	}
+	return refused, nil
+}
+
+// Job returns the credential that the peer has shown, and whether it is well formed
+// and for the peer's key. The caller checks its signatures.
+func (c *Conn) Job() (*format.Job, bool) {
+	job := new(format.Job)
+	return job, codec.Decode(c.Credential, job) == nil && job.Key == c.Peer
+}
+
+// An Offer names a slot that a job may take, and where its counter stands.
+type Offer struct {
+	Slot    format.DeviceID
+	Counter uint32
+	Last    format.Hash
+}
+
+func (o *Offer) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Slot)
+	codec.Uint(c, &o.Counter)
+	o.Last.Code(c)
+	if !o.Slot.IsJob() {
+		c.Fail("an offer of something that is no job's slot")
+	}
+}
