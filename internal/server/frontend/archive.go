@@ -26,8 +26,8 @@ func (f *Frontend) serveArchive(conn *wire.Conn) {
 		if kind == wire.CallStatus {
 			return f.status(), nil
 		}
-		if _, enrolled := f.enrolledDevice(conn.Peer); !enrolled {
-			return nil, wire.ErrNotEnrolled
+		if err := guest.checkCall(kind, request); err != nil {
+			return nil, err
 		}
 		return f.archiveCall(guest, kind, request)
 	})
@@ -70,7 +70,7 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 	if err := slot.acquire(ctx); err != nil {
 		return nil, err
 	}
-	turn := archivePermit{frontend: f, conn: guest.conn, account: guest.Device}
+	turn := archivePermit{frontend: f, conn: guest.conn, account: guest.principal()}
 	defer turn.end()
 	pace := func() error {
 		if turn.ctx == nil {

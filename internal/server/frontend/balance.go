@@ -37,12 +37,13 @@ func (l *LoadMsg) Code(c *codec.Coder) {
 
 // PeerMsg is what nodes tell each other outside the log.
 type PeerMsg struct {
-	Vouch    *VouchMsg
-	Load     *LoadMsg
-	Yield    *YieldMsg
-	Recall   *RecallMsg
-	Lag      *Lag
-	Checking *Checking
+	Vouch       *VouchMsg
+	Load        *LoadMsg
+	Yield       *YieldMsg
+	Recall      *RecallMsg
+	Lag         *Lag
+	Checking    *Checking
+	Countersign *CountersignMsg
 	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
 	Urgent func(format.NodeID) bool
 }
@@ -54,6 +55,7 @@ func (n *PeerMsg) Code(c *codec.Coder) {
 	codec.Option(c, &n.Recall)
 	codec.Option(c, &n.Lag)
 	codec.Option(c, &n.Checking)
+	codec.Option(c, &n.Countersign)
 }
 
 type balancer struct {

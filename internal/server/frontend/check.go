@@ -85,7 +85,7 @@ func (s *session) checkFor(v *save, carried [][]byte, others []format.Hash) *blo
 		return earlier
 	}
 	c := &blockCheck{key: key, counter: v.entry.Structure.Counter, began: time.Now(), done: make(chan struct{})}
-	isNext := c.counter == f.tip.State.Vector.At(s.device.Slot())+1
+	isNext := c.counter == f.tip.Counter(s.device)+1
 	fits := s.limits.lastingChecks == 0 || s.limits.lastingChecks+v.size <= userLastingChecks
 	parent := s.ctx
 	lastingBytes := 0
@@ -146,8 +146,9 @@ func (s *session) watchCheck(c *blockCheck) {
 			return
 		case <-ticker.C:
 		}
-		tip := f.Ledger.Tip().State
-		if tip.Vector.At(s.device.Slot()) >= c.counter || tip.Policy.Device(s.device) == nil {
+		tip := f.Ledger.Tip()
+		isRevoked := s.job == nil && tip.State.Policy.Device(s.device) == nil
+		if tip.Counter(s.device) >= c.counter || isRevoked {
 			c.cancel(nil)
 			return
 		}

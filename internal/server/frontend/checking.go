@@ -35,7 +35,7 @@ func (f *Frontend) spreadChecking(update *format.Structure) {
 func (f *Frontend) HearChecking(c Checking) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.tip.State.Policy.Device(c.Device) != nil {
+	if c.Device.IsJob() || f.tip.State.Policy.Device(c.Device) != nil {
 		f.checking[c] = time.Now()
 	}
 }

@@ -50,6 +50,7 @@ type userLimits struct {
 
 	// The rest is guarded by the front's mutex.
 	conns         []*wire.Conn // the oldest first
+	jobConns      int          // which are not among those
 	bufferedBytes int
 	reads         int
 	// lastingChecks is the memory of the updates whose checks do not end with their sessions.
@@ -100,7 +101,7 @@ func (f *Frontend) limitsOf(user format.UserID) *userLimits {
 	return f.userLimits[user]
 }
 
-// Caller is an enrolled device's connection.
+// Caller is the connection of an enrolled device, or of a job.
 type Caller struct {
 	Device format.DeviceID
 	User   format.UserID
@@ -110,11 +111,19 @@ type Caller struct {
 	limits      *userLimits
 	inbound     *wire.MemoryBudget
 	stopClosing func() bool
+
+	job *format.Job
+	// The front's mutex guards these, which only a job has.
+	session   *session
+	dismissal wire.Refusal // why its token has ended
 }
 
-// Admit checks that a connection is an enrolled device's, and trusts it. Until Leave
+// Admit checks that a connection is an enrolled device's or a job's, and trusts it. Until Leave
 // is called, it is closed if the device is revoked, if the front is closed, or to make room for newer ones.
 func (f *Frontend) Admit(conn *wire.Conn) (*Caller, error) {
+	if len(conn.Credential) > 0 {
+		return f.admitJob(conn)
+	}
 	device, err := f.Enrolled(conn.Peer)
 	if err != nil {
 		return nil, err
@@ -135,10 +144,14 @@ func (f *Frontend) Admit(conn *wire.Conn) (*Caller, error) {
 		g.inbound = g.inbound.Within(f.inbound)
 	}
 	g.limits.connect(conn)
-	g.stopClosing = context.AfterFunc(f.ctx, func() { conn.Close() }) // the next front would not know of it
-	conn.Trust()
-	conn.LimitStalls(stallLimit)
+	g.trust()
 	return g, nil
+}
+
+func (g *Caller) trust() {
+	g.stopClosing = context.AfterFunc(g.front.ctx, func() { g.conn.Close() }) // the next front would not know of it
+	g.conn.Trust()
+	g.conn.LimitStalls(stallLimit)
 }
 
 // Leave ends the guest's stay.
@@ -146,6 +159,11 @@ func (g *Caller) Leave() {
 	g.stopClosing()
 	g.front.mu.Lock()
 	defer g.front.mu.Unlock()
+	if g.job != nil {
+		g.limits.jobConns--
+		delete(g.front.jobs.callers, g)
+		return
+	}
 	g.limits.conns = slices.DeleteFunc(g.limits.conns, func(c *wire.Conn) bool { return c == g.conn })
 }
 

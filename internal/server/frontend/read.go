@@ -32,6 +32,7 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 	reads, now := make([]read, len(asks)), time.Now()
 	release := structure.Release()
 	t := ticket{session: s, hash: release.Hash(), reads: reads}
+	var countersign uint64
 	policy := s.frontend.Ledger.Tip().State.Policy
 	for i := range reads {
 		r := &reads[i]
@@ -44,6 +45,10 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 		if len(r.Queries) == 0 || ledger.Cost(r.Queries) > maxReadCost {
 			return refusal(wire.BadRequest, "the read asks for nothing, or for too much")
 		}
+		if !mayAsk(policy, s.job, r.Queries) {
+			return refusal(wire.BadRequest, string(wire.ErrOutsideToken))
+		}
+		countersign = max(countersign, asks[i].Countersign)
 		r.Late = asks[i].Late || policy.NeedsLateState(r.Queries)
 		t.late = t.late || r.Late
 	}
@@ -51,6 +56,9 @@ func (s *session) handleRead(structure *format.Structure, size int, asks ...wire
 		return err
 	}
 	prefetchFrom, err := s.enqueueRead(t, asks, structure.View.Size, now)
+	if err == nil && countersign > 0 && s.job != nil {
+		s.frontend.spreadCountersign(countersign)
+	}
 	for i := range reads {
 		if asks[i].Fetch && prefetchFrom != nil {
 			s.prefetch(&reads[i], prefetchFrom)

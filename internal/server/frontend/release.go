@@ -61,13 +61,15 @@ func (s *session) handleRelease(body []byte) error {
 	if structure.View.Size >= s.releases.newest.View.Size {
 		s.releases.newest = structure.Release()
 	}
+	defer s.owesRelease.Store(false)
 	return s.releaseNewest()
 }
 
-// releaseNewest orders the newest read as a release, if it ends any pin. One that is not true would make its epoch false.
+// releaseNewest orders the newest read as a release, if it ends any pin or a job waits for it. One that is not true would make its epoch false.
 func (s *session) releaseNewest() error {
 	f, r := s.frontend, s.releases.newest
-	if countUpTo(s.pinsBeyond(0), r.View.Size) == 0 {
+	isOwed := r.View.Size > s.releases.passed && s.owesRelease.Load()
+	if countUpTo(s.pinsBeyond(0), r.View.Size) == 0 && !isOwed {
 		return nil
 	}
 	s.releases.newest = format.Release{}

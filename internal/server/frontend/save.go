@@ -124,7 +124,7 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	if v.needsReceipt && s.demandRelease(s.pinsBeyond(0), now) {
 		return false, s.declineSave(structure.Counter, tooManyPins, now)
 	}
-	counter := f.tip.State.Vector.At(s.device.Slot())
+	counter := f.tip.Counter(s.device)
 	follows := structure.Counter > 0 && structure.Counter <= counter
 	if n := len(s.saves); n > 0 {
 		follows = structure.Counter == s.saves[n-1].entry.Structure.Counter+1 && structure.Prev == s.saves[n-1].hash
@@ -208,7 +208,7 @@ func (s *session) followsALoser() bool {
 		return false
 	}
 	tip, structure := s.frontend.tip, &s.saves[next].entry.Structure
-	return structure.Counter == tip.State.Vector.At(s.device.Slot())+1 && structure.Prev != tip.Device(s.device).Last
+	return structure.Counter == tip.Counter(s.device)+1 && structure.Prev != tip.Device(s.device).Last
 }
 
 // release hands the proposer those saves that are ready, in order.

@@ -65,7 +65,7 @@ const (
 func (s *session) handleVouch(body []byte) error {
 	f, tip := s.frontend, s.frontend.Ledger.Tip()
 	var v format.Vouch
-	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() || !f.isSignedBy(s.key, &v) {
+	if codec.Decode(body, &v) != nil || v.Device != s.device && s.job == nil || v.Size > tip.Size() || !f.isSignedBy(s.key, &v) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
@@ -89,8 +89,10 @@ func (s *session) handleVouch(body []byte) error {
 	if v.Size > s.reached {
 		s.vouchProgress = vouchProgress{v.Size, now}
 	}
-	f.Broadcast(news)
-	f.recordVouch(*news.Vouch, now)
+	if s.job == nil { // a job's only says that it has caught up
+		f.Broadcast(news)
+		f.recordVouch(*news.Vouch, now)
+	}
 	f.scheduleVouchers(now)
 	f.propose(now)
 	return nil

@@ -31,6 +31,9 @@ func (f *Frontend) askToYield(device format.DeviceID) {
 // front's mutex is held.
 func (s *session) lostCounter() {
 	s.refuse(wire.NotReady, "another copy of this device has moved on: start again")
+	if s.job != nil { // it has been offered another slot
+		return
+	}
 	s.frontend.askToYield(s.device)
 	s.frontend.Broadcast(PeerMsg{Yield: &YieldMsg{s.device}})
 }

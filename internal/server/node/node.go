@@ -310,6 +310,8 @@ func (n *Node) receivePeerMsg(message []byte) {
 		n.Frontend().HearLag(*news.Lag)
 	case news.Checking != nil:
 		n.Frontend().HearChecking(*news.Checking)
+	case news.Countersign != nil:
+		n.Frontend().ReceiveCountersign(news.Countersign.Size)
 	case news.Yield != nil:
 		n.Frontend().ReceiveYield(news.Yield.Device)
 	}

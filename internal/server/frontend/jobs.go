@@ -1,0 +1,188 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+// A node admits a job for as long as its token works, and keeps its queries within the token's directories.
+
+// userJobConns is how many connections one user's jobs may have, beside those of her devices.
+const userJobConns = format.MaxJobs
+
+const errTooManyJobs = wire.Refusal("too many jobs are at work")
+
+// jobTable is what a node knows of the jobs. The front's mutex guards it.
+type jobTable struct {
+	callers   map[*Caller]struct{}
+	checkedAt uint64    // the date at which their tokens were last checked for expiry
+	slots     []slotUse // by the slot's distance from format.FirstJob
+}
+
+// calendar returns the date by which the node judges tokens: its own, or the state's if that is later.
+func (f *Frontend) calendar() uint64 {
+	if f.Clock == nil {
+		return f.tip.Header.Date
+	}
+	return max(uint64(max(f.Clock().Unix(), 0)), f.tip.Header.Date)
+}
+
+// admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
+func (f *Frontend) admitJob(conn *wire.Conn) (*Caller, error) {
+	job, ok := conn.Job()
+	if !ok || !job.IsCertified(f.Ledger.Tip().State.Policy.FS) {
+		return nil, wire.Refusal(state.ErrUncertified.Error())
+	}
+	if g, err := f.tryAdmitJob(conn, job); err == nil {
+		return g, nil
+	}
+	if !f.Log.Status().Ready || f.CatchUp() != nil {
+		return nil, errNotReady
+	}
+	return f.tryAdmitJob(conn, job)
+}
+
+func (f *Frontend) tryAdmitJob(conn *wire.Conn, job *format.Job) (*Caller, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.Closed() {
+		return nil, errNotReady
+	}
+	if err := f.tip.CheckToken(&job.Token, f.calendar()); err != nil {
+		return nil, wire.Refusal(err.Error())
+	}
+	user := f.tip.State.Policy.Devices[job.Token.Maker].User
+	g := &Caller{Device: format.FirstJob, User: user, job: job, front: f, conn: conn, limits: f.limitsOf(user)}
+	if g.limits.jobConns >= userJobConns {
+		return nil, errTooManyJobs
+	}
+	g.limits.jobConns++
+	g.inbound = g.limits.inbound.Within(f.inbound)
+	f.jobs.callers[g] = struct{}{}
+	g.trust()
+	return g, nil
+}
+
+// principal returns the device whose rights the caller has, or has some of.
+func (g *Caller) principal() format.DeviceID {
+	if g.job != nil {
+		return g.job.Token.Maker
+	}
+	return g.Device
+}
+
+// noteJobs is given each new epoch, and whether it has changed the policy.
+func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
+	mayEndTokens := amended
+	for i := range e.Counted {
+		s := &e.Counted[i].Structure
+		mayEndTokens = mayEndTokens || s.Update.Token != nil && e.Counted[i].Result.Status == format.OK
+		if s.Job != nil {
+			f.slotUse(s.Device).give(s.Job.Key, now)
+		}
+	}
+	if mayEndTokens {
+		f.dismissJobs(func(*format.TokenGrant) bool { return true })
+	}
+}
+
+// expireJobs dismisses the jobs whose tokens have run out.
+func (f *Frontend) expireJobs() {
+	date := f.calendar()
+	if date != f.jobs.checkedAt {
+		f.jobs.checkedAt = date
+		f.dismissJobs(func(t *format.TokenGrant) bool { return t.Expires <= date })
+	}
+}
+
+// dismissJobs checks the tokens that isSuspect picks, and dismisses the jobs of those that no longer work.
+func (f *Frontend) dismissJobs(isSuspect func(*format.TokenGrant) bool) {
+	verdicts := map[format.Signature]error{}
+	for g := range f.jobs.callers {
+		t := &g.job.Token
+		if !isSuspect(t) {
+			continue
+		}
+		why, isKnown := verdicts[t.Signature]
+		if !isKnown {
+			why = f.tip.CheckToken(t, f.calendar())
+			verdicts[t.Signature] = why
+		}
+		if why != nil {
+			g.dismiss(why)
+		}
+	}
+}
+
+// dismiss tells a job why it must go, and closes its connection.
+func (g *Caller) dismiss(why error) {
+	delete(g.front.jobs.callers, g)
+	g.dismissal = wire.Refusal(why.Error())
+	if g.session != nil {
+		g.session.refuse(wire.NotEnrolled, why.Error())
+	}
+	time.AfterFunc(lingerOf(g.conn), func() { g.conn.Close() })
+}
+
+// checkCall returns why the caller may not make a call to the archive, or nil.
+func (g *Caller) checkCall(kind wire.Kind, request []byte) error {
+	f := g.front
+	if g.job != nil && !g.tokenAdmitsCall(kind, request) {
+		return wire.ErrOutsideToken
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch _, enrolled := f.devices[g.conn.Peer]; {
+	case g.job == nil && !enrolled:
+		return wire.ErrNotEnrolled
+	case g.dismissal != "":
+		return g.dismissal
+	}
+	return nil
+}
+
+// mayAsk reports whether a caller, which is a device unless job is set, may ask some queries.
+func mayAsk(p *state.Policy, job *format.Job, queries []format.Query) bool {
+	return job == nil || !slices.ContainsFunc(queries, func(q format.Query) bool { return !p.TokenAdmits(&job.Token, &q) })
+}
+
+// tokenAdmitsCall lets a job look at the past of what its token covers, and verify the history.
+func (g *Caller) tokenAdmitsCall(kind wire.Kind, request []byte) bool {
+	switch kind {
+	case wire.CallWho, wire.CallPolicy, wire.CallConsistency, wire.CallProbe, wire.CallHorizon, wire.CallRecords, wire.CallExcerpt:
+		return true
+	case wire.CallOldState:
+		var look wire.OldQuery
+		_, err := wire.DecodeRequest(request, &look)
+		return err == nil && mayAsk(g.front.Ledger.Tip().State.Policy, g.job, look.Queries)
+	case wire.CallTrace:
+		var trace wire.Trace
+		return codec.Decode(request, &trace) == nil && g.job.Token.Covers(trace.Path)
+	case wire.CallCompare:
+		var compare wire.Compare
+		return codec.Decode(request, &compare) == nil && g.job.Token.Covers(compare.Dir)
+	case wire.CallFind:
+		var find wire.Find
+		return codec.Decode(request, &find) == nil && g.job.Token.Covers(find.Path)
+	}
+	return false
+}
+
+// checkCredential refuses a counted structure that has another credential than its connection, or that no job may sign.
+func (s *session) checkCredential(structure *format.Structure) error {
+	switch {
+	case s.job == nil && structure.Job == nil:
+		return nil
+	case s.job == nil, structure.Job == nil, structure.Job.Hash() != s.job.Hash():
+		return refusal(wire.BadRequest, "the structure has another credential than its connection")
+	case structure.Op == format.OpAmend, structure.Declares:
+		return refusal(wire.BadRequest, "no job may sign such a structure")
+	}
+	return nil
+}
