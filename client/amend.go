@@ -180,6 +180,9 @@ func (c *Client) amend(ctx context.Context, op, subject string, edit func(*draft
 }
 
 func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.Status, error) {
+	if c.keys.token != nil {
+		return 0, device.ErrOutsideToken
+	}
 	if _, err := c.freshPolicy(ctx); err != nil {
 		return 0, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
@@ -234,6 +235,15 @@ func (k *keyring) seal(ctx context.Context, p *state.Policy, h *Change) (format.
 	if sealed.Path = at.tags; err == nil && sealed.Action.HasTo() {
 		at, err = k.locate(ctx, p, h.to)
 		sealed.To = at.tags
+	}
+	if err != nil {
+		return sealed, err
+	}
+	if sealed.Action != format.Check && sealed.Action != format.EnsureDir {
+		err = k.token.checkWrite(p, at.tags)
+	}
+	if at.isStandIn && h.xattrs != nil {
+		err = device.ErrOutsideToken
 	}
 	if err != nil {
 		return sealed, err

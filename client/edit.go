@@ -88,6 +88,9 @@ func (c *Client) MayWrite(ctx context.Context, path string) error {
 		if !p.MayWrite(me, p.Rule(at.tags[:max(0, len(at.tags)-1)])) {
 			return ErrPermission
 		}
+		if err := c.keys.token.checkWrite(p, at.tags); err != nil {
+			return err
+		}
 		return c.keys.checkEscrows(ctx, at)
 	}
 	if err == nil && check(policy) != nil {
@@ -107,7 +110,7 @@ func (c *Client) MayWriteLinked(ctx context.Context, path string) error {
 		return fail("write", path, err)
 	}
 	forbids := func(r format.Rule) bool { return !r.Removed && !policy.MayWrite(me, &r) }
-	if !slices.ContainsFunc(policy.Rules, forbids) {
+	if !slices.ContainsFunc(policy.Rules, forbids) || c.keys.token != nil { // a job cannot rehearse
 		return nil
 	}
 	touch := SetAttr(path, Attr{})
@@ -143,7 +146,7 @@ func (c *Client) Permits(ctx context.Context, paths ...string) bool {
 	var common *format.Rule
 	for _, path := range paths {
 		at, err := c.keys.locate(ctx, policy, path)
-		if err != nil || c.keys.checkEscrows(ctx, at) != nil {
+		if err != nil || c.keys.checkEscrows(ctx, at) != nil || c.keys.token.checkWrite(policy, at.tags) != nil {
 			return false
 		}
 		if _, pinned := policy.Pinned(at.tags); pinned {

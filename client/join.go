@@ -109,6 +109,11 @@ func (i *Invite) layout(version int) codec.Func {
 // where its servers are, and how far its policy has come as far as c knows. It is
 // not secret and admits nobody, but it must reach the newcomer unchanged.
 func (c *Client) Invitation() string {
+	invite := c.invite()
+	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
+}
+
+func (c *Client) invite() Invite {
 	invite := Invite{FS: c.fs, policy: c.device.Invitation()}
 	for _, n := range c.nodes() {
 		if n.State == format.NodeActive && len(invite.nodes) < maxInvited {
@@ -116,7 +121,7 @@ func (c *Client) Invitation() string {
 		}
 	}
 	invite.charter = c.device.Charter()
-	return pasted.Word{Kind: "invitation", Version: invitationVersion, Body: codec.Encode(invite.layout(invitationVersion))}.String()
+	return invite
 }
 
 // ParseInvitation checks an invitation without acting on it. Mail may have wrapped or quoted it.
@@ -136,14 +141,18 @@ func Accept(dir, invitation string) error {
 		if pinned, _ := settings.Pinned(); pinned != (format.Hash{}) && pinned != invite.FS {
 			return because(ErrInvalid, "it is for file system %.16x, but this device belongs to %.16x", invite.FS[:], pinned[:])
 		}
-		settings.Pin(invite.FS, invite.nodes)
-		settings.Invited = codec.Encode(&invite.policy)
-		if invite.charter != nil {
-			settings.Charter = codec.Encode(invite.charter)
-		}
+		invite.pin(settings)
 		return nil
 	})
 	return fail("accept", "invitation", err)
+}
+
+func (i *Invite) pin(s *home.Settings) {
+	s.Pin(i.FS, i.nodes)
+	s.Invited = codec.Encode(&i.policy)
+	if i.charter != nil {
+		s.Charter = codec.Encode(i.charter)
+	}
 }
 
 // invited returns the version of the policy that a home's invitation named. A

@@ -22,6 +22,7 @@ type keyring struct {
 	home     home.Dir
 	device   *device.Device
 	identity secret.Identity
+	token    *token // if the device is a job
 	// fetching has room for one, or a rotation would make every call fetch.
 	fetching         chan struct{}
 	grantsPerRequest int
@@ -91,6 +92,9 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 	}
 	known := secret.Set{}
 	k.openAll(known, k.home.Grants(), now, key.Zone)
+	if k.token != nil {
+		k.openAll(known, k.token.secrets, now, key.Zone)
+	}
 	if keys, _ := reach(known, now, key); keys != nil {
 		return keys, nil
 	}
@@ -100,6 +104,12 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 	}
 	if !isReader(p, key.Zone, me) && !isReader(now, key.Zone, me) {
 		return nil, errNotReader
+	}
+	if k.token != nil && !needsZone(now, &k.token.grant, &now.Rules[key.Zone]) {
+		return nil, errNotReader
+	}
+	if k.token != nil {
+		return nil, errTokenLacksKey
 	}
 	var keys *secret.Zone
 	var broken error
@@ -227,12 +237,13 @@ func split(p string) ([]string, error) {
 
 // A place is a path as the servers know it.
 type place struct {
-	name    string // the last one, or "/"
-	tags    format.Path
-	zone    *secret.Zone   // encrypts the entry there
-	outer   []*secret.Zone // those on the way to that zone
-	depth   int            // of that zone's directory
-	private bool           // that zone or one above it is not for everyone
+	name      string // the last one, or "/"
+	tags      format.Path
+	zone      *secret.Zone   // encrypts the entry there
+	outer     []*secret.Zone // those on the way to that zone
+	depth     int            // of that zone's directory
+	private   bool           // that zone or one above it is not for everyone
+	isStandIn bool           // zone is not the true one: see zoneOnTheWay
 }
 
 // locate turns a path into tags. That takes no server, whatever its depth.
@@ -241,20 +252,27 @@ func (k *keyring) locate(ctx context.Context, p *state.Policy, path string) (pla
 	if err != nil {
 		return place{}, err
 	}
+	known, err := k.token.knownTags(names)
+	if err != nil {
+		return place{}, err
+	}
 	at := place{name: "/", tags: make(format.Path, 0, len(names))}
 	rule := p.Zone(nil)
-	at.zone, err = k.zone(ctx, p, rule)
-	for _, name := range names {
+	at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
+	for i, name := range names {
 		if inner := p.Zone(at.tags); err == nil && inner.ID != rule.ID {
 			rule, at.depth = inner, len(at.tags)
 			at.outer = append(at.outer, at.zone)
-			at.zone, err = k.zone(ctx, p, rule)
+			at.zone, at.isStandIn, err = k.zoneOnTheWay(ctx, p, rule)
 		}
 		if err != nil {
 			break
 		}
 		at.private = at.private || !rule.Readers.Everyone
 		at.name, at.tags = name, append(at.tags, at.zone.Tag(name))
+		if i < len(known) {
+			at.tags[i] = known[i]
+		}
 	}
 	return at, err
 }

@@ -37,6 +37,15 @@ func newEvent(p *state.Policy, action string, by format.DeviceID, nanos int64, e
 	return e
 }
 
+// eventBy is newEvent for an update, which names the job that signed it.
+func eventBy(p *state.Policy, action format.Action, by *format.Structure, epoch uint64) Event {
+	e := newEvent(p, actionNames[action], by.Principal(), by.Update.Time, epoch)
+	if by.Job != nil {
+		e.Device = "job " + by.Job.Name // no device's name has a space
+	}
+	return e
+}
+
 // A Version is what a path came to hold, by a change to it or to an ancestor.
 // If that change is older than the horizon, Action is empty and Epoch is the
 // horizon.
@@ -206,7 +215,7 @@ func versionsOf(now *answer, step *device.TraceStep) (versions []Version) {
 	}
 	for _, r := range slices.Backward(step.Revisions) {
 		u := &r.By.Update
-		add(newEvent(now.policy, actionNames[u.Changes[r.Change].Action], r.By.Device, u.Time, step.UnchangedSince), r.Child)
+		add(eventBy(now.policy, u.Changes[r.Change].Action, r.By, step.UnchangedSince), r.Child)
 		versions[len(versions)-1].Fenced = len(u.Fences) > 0
 	}
 	if oldest := step.Before.Child; step.Last && oldest != nil {

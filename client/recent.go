@@ -44,7 +44,7 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 				if len(changes) >= limit {
 					return errEnough
 				}
-				r := RecentChange{Event: newEvent(s.policy, actionNames[h.Action], n.Structure.Device, n.Structure.Update.Time, e.Header.Number+1)}
+				r := RecentChange{Event: eventBy(s.policy, h.Action, &n.Structure, e.Header.Number+1)}
 				if r.Path, err = s.decrypt(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.HasTo() {
 					r.To, err = s.decrypt(ctx, &h, h.To, r.Epoch)
 				}

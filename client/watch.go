@@ -253,7 +253,7 @@ func (w *Watcher) changesIn(ctx context.Context, eras []watchedEra, names *pathD
 		if !matters && !w.linkedWrites[stamp] {
 			continue
 		}
-		change := RecentChange{Event: newEvent(w.seen.policy, actionNames[h.Action], n.Structure.Device, update.Time, epoch)}
+		change := RecentChange{Event: eventBy(w.seen.policy, h.Action, &n.Structure, epoch)}
 		change.Path, err = names.decrypt(ctx, h, h.Path, epoch)
 		if err == nil && h.Action.HasTo() {
 			change.To, err = names.decrypt(ctx, h, h.To, epoch)

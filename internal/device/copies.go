@@ -28,7 +28,9 @@ func (outcomeUnknown) Error() string {
 
 // dropSuperseded ends the flights whose counters another copy has used. The mutex is held.
 func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, latest *format.Structure) {
-	if !pl.warnedOfCopy {
+	if pl.isJob() {
+		pl.job.leaveSlot(flights, a)
+	} else if !pl.warnedOfCopy {
 		pl.warnedOfCopy = true
 		pl.config.Logger.Warn("this home was restored from a backup or copied: another copy has signed later updates, and this one goes on from them")
 	}

@@ -28,7 +28,7 @@ type core struct {
 	journal     *journal
 	knownPolicy atomic.Pointer[state.Policy]
 	working     atomic.Bool     // enrolled, and not stopped
-	me          format.DeviceID // fixed before working is set
+	me          format.DeviceID // of a job, its token's maker; fixed before working is set
 	starting    semaphore
 
 	mu       sync.Mutex // guards all that follows, and the parts' fields unless they say otherwise
@@ -58,6 +58,7 @@ type core struct {
 	spots    spotChecker
 	history  history
 	evidence evidence
+	job      job
 }
 
 func newDevice(config Config) *Device {
@@ -74,6 +75,7 @@ func newDevice(config Config) *Device {
 	c.spots = spotChecker{core: c}
 	c.history = history{core: c}
 	c.evidence = evidence{core: c}
+	c.job = job{core: c}
 	return &Device{c}
 }
 

@@ -38,6 +38,7 @@ var (
 type Config struct {
 	Dir     string
 	Key     format.PrivateKey
+	Job     *format.Job // the credential of that key, if it is a job's
 	FS      format.Hash
 	Nodes   []format.Node      // to start from: the policy's take over
 	Invited *verify.Invitation // that a new device must meet, if any
@@ -100,7 +101,7 @@ func Open(c Config) (*Device, error) {
 	}
 	d := newDevice(c)
 	d.verifier = verify.Client{
-		Key: c.Key, NoVouches: c.NoVouches, Async: runInBackground,
+		Key: c.Key, Job: c.Job, NoVouches: c.NoVouches, Async: runInBackground,
 		InvitedNodes: c.Nodes, LearnedCharter: readCharter(c.Dir, c.Charter),
 	}
 	d.instance = nonce()
@@ -146,6 +147,7 @@ func Open(c Config) (*Device, error) {
 		d.sealer.unpinned = true
 		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
 	}
+	d.job.resume()
 	d.policyChanged()
 	return d, nil
 }
@@ -155,6 +157,12 @@ func (d *core) policyChanged() {
 	p, key := d.verifier.Policy, d.config.Key.Public()
 	d.knownPolicy.Store(p)
 	if p == nil || d.enrolled || d.verifier.Invited != nil {
+		return
+	}
+	if d.isJob() {
+		d.me = d.config.Job.Token.Maker
+		d.enrolled = int(d.me) < len(p.Devices)
+		d.working.Store(d.enrolled && d.fatal == nil)
 		return
 	}
 	if i := slices.IndexFunc(p.Devices, func(e format.Device) bool { return e.Key == key }); i >= 0 {
@@ -190,7 +198,7 @@ func (d *core) Policy(ctx context.Context) (*state.Policy, format.DeviceID, erro
 	}
 	for {
 		d.mu.Lock()
-		p, me, enrolled, err := d.verifier.Policy, d.verifier.Device, d.enrolled, d.fatal
+		p, me, enrolled, err := d.verifier.Policy, d.me, d.enrolled, d.fatal
 		d.mu.Unlock()
 		if err != nil || enrolled {
 			return p, me, err
@@ -223,7 +231,7 @@ func (d *core) start(ctx context.Context) error {
 		return err
 	}
 	d.mu.Lock()
-	if !d.enrolled { // a late reply may have brought the policy's word meanwhile
+	if !d.enrolled && !d.isJob() { // a late reply may have brought the policy's word meanwhile
 		d.verifier.Device = who.Device
 	}
 	if d.verifier.Policy == nil {
@@ -311,6 +319,7 @@ func (d *Device) Close(ctx context.Context) error {
 		if err == nil {
 			err = d.windDown(ctx)
 		}
+		err = cmp.Or(d.job.awaitAll(ctx), err)
 		d.spots.awaitPicks(ctx)
 		d.releaser.releaseOnExit(ctx)
 		if d.fatal == nil {
@@ -386,8 +395,11 @@ func (d *Device) Status() Status {
 		SpotChecked: d.spots.spotChecked, SpotChance: d.spots.sampler.chance,
 	}
 	if d.enrolled {
-		me := d.verifier.Policy.Devices[d.verifier.Device]
+		me := d.verifier.Policy.Devices[d.me]
 		s.User, s.Device, s.Head = d.verifier.Policy.Users[me.User].Name, me.Name, d.verifier.Head.Head()
+		if d.isJob() {
+			s.Device = "job " + d.config.Job.Name
+		}
 		s.LacksCharter = d.verifier.Invited == nil && d.verifier.Policy.Charter == nil
 	}
 	s.LeasedReads = d.leaser.leasedReads.Load()
@@ -414,6 +426,9 @@ func (d *core) CountBadAnswer() {
 
 // SaveBytes returns the bytes of updates and of their share of replies, so far.
 func (d *Device) SaveBytes() int64 { return d.pipeline.saveBytes.Load() }
+
+// Now returns the date by the device's own clock.
+func (d *Device) Now() time.Time { return d.config.Clock() }
 
 // Stats returns what the device adds its figures to.
 func (d *Device) Stats() *Stats { return d.config.Stats }

@@ -53,6 +53,11 @@ func (g *gate) finish(ctx context.Context) error {
 	defer g.config.Stats.Finish.Since(time.Now())
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.job.isOverdue() {
+		if err := g.job.awaitAll(ctx); err != nil {
+			return err
+		}
+	}
 	if err := g.awaitTerm(ctx); err != nil {
 		return err
 	}
@@ -112,14 +117,15 @@ func (g *gate) mayFinish() bool {
 
 // isOpen reports whether an operation could finish without a server.
 func (g *gate) isOpen() bool {
-	needsServer := len(g.verifier.PendingNotes) > 0 || g.isUnmarkedCopy()
+	needsServer := len(g.verifier.PendingNotes) > 0 || g.isUnmarkedCopy() || g.job.isOverdue()
 	return g.fatal == nil && g.mayFinish() && !needsServer && g.unconfirmedAged() == 0
 }
 
 // isUnmarkedCopy reports whether the home has been found to be a copy, and must seal its first result. The
 // original can end its pins on another branch, but in a small team that first structure shows the fork all the same.
 func (g *gate) isUnmarkedCopy() bool {
-	return g.verifier.Copied && g.enrolled && len(g.verifier.Policy.Devices) <= format.SmallTeam
+	isCopy := g.verifier.Copied && !g.isJob()
+	return isCopy && g.enrolled && len(g.verifier.Policy.Devices) <= format.SmallTeam
 }
 
 // markFinished writes down that a result rests on the present receipt.

@@ -38,7 +38,9 @@ type sealer struct {
 }
 
 func (s *sealer) noteUnsealed() {
-	if s.unsealedSince.IsZero() && !s.verifier.Sealed() {
+	if s.isJob() {
+		s.job.noteResult()
+	} else if s.unsealedSince.IsZero() && !s.verifier.Sealed() {
 		s.unsealedSince = time.Now()
 		s.armTimer(s.unsealedSince.Add(s.sealAfter))
 	}
@@ -122,6 +124,9 @@ func (s *sealer) sealAll(ctx context.Context) error {
 	s.noting++
 	defer s.wakeWaiters()
 	defer func() { s.noting-- }()
+	if s.isJob() {
+		return s.job.awaitCountersigned(ctx, s.verifier.FinishedSize)
+	}
 	return s.awaitSeals(ctx, func() bool { return s.verifier.Sealed() || !s.enrolled })
 }
 
@@ -130,6 +135,9 @@ func (s *sealer) sealAll(ctx context.Context) error {
 // Unlike sealAll, it holds up no other operation, and all that wait together share a
 // seal. The mutex is held before and after.
 func (s *sealer) awaitSealed(ctx context.Context, size uint64) error {
+	if s.isJob() {
+		return s.job.awaitCountersigned(ctx, size)
+	}
 	s.sealWaiters++
 	err := s.awaitSeals(ctx, func() bool { return s.verifier.SealedSize >= size || !s.enrolled })
 	s.sealWaiters--

@@ -96,7 +96,7 @@ func (sl *serialLane) attempt(p *PendingUpdate) (saved SaveResult, err error) {
 			return saved, err
 		}
 		p.draft, p.policy = draft, policy
-		if err := p.draft.check(); err != nil {
+		if err := cmp.Or(p.draft.check(), sl.job.checkDraft(policy, &p.draft)); err != nil {
 			return saved, err
 		}
 	}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/device"
+	"forkguard.dev/forkguard/internal/device/home"
+	"forkguard.dev/forkguard/internal/device/secret"
+)
+
+// ErrNotCountersigned means that a job must not report success, since its note might not prove a fork.
+var ErrNotCountersigned = device.ErrNotCountersigned
+
+var errTokenLacksKey = because(ErrPermission, "the keys of this directory have changed since the token was made: make a new token")
+
+// NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
+// It asks no server. Logs show the name that the job had then.
+//
+// A job is opened like any device. It has succeeded only once [Client.Close] has, which waits until colleagues' devices have countersigned.
+func NewJob(dir, token, name string) (string, error) {
+	t, err := parseToken(token)
+	if err != nil {
+		return "", fail("read", "token", err)
+	}
+	if !format.IsTokenName(name) {
+		return "", fail("create", "job", because(ErrInvalid, "a job's name is up to %d bytes of printable text", format.MaxTokenName))
+	}
+	dir = filepath.Join(dir, "jobs", t.grant.ID().String())
+	key := format.NewPrivateKey(secret.New())
+	identity := Request{User: "job", Device: "job", key: key.Public()}
+	settings := &home.Settings{Identity: codec.Encode(codec.Func(identity.identity)), Token: armor("token", t.Code), Job: name}
+	t.invite.pin(settings)
+	err = home.Dir(dir).Create(key, nil, settings)
+	if errors.Is(err, os.ErrExist) {
+		err = nil
+	}
+	return dir, fail("create", "job", err)
+}
+
+// credential returns the token of a job's home, and its word on the job's key. Both are nil for a device.
+func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, error) {
+	if s.Token == "" {
+		return nil, nil, nil
+	}
+	t, err := parseToken(s.Token)
+	if err != nil {
+		return nil, nil, ErrBrokenHome
+	}
+	job := &format.Job{Token: t.grant, Name: s.Job, Key: key.Public()}
+	job.Signature = t.key().Sign(job.Claim(t.invite.FS))
+	return t, job, nil
+}
+
+// knownTags returns those of the first names of a path, if it leads to one of the token's directories or through one.
+func (t *token) knownTags(names []string) (format.Path, error) {
+	if t == nil {
+		return nil, nil
+	}
+	for i, dir := range t.dirs {
+		own, _ := split(dir)
+		shared := min(len(own), len(names))
+		if slices.Equal(own[:shared], names[:shared]) {
+			return t.grant.Dirs[i][:shared], nil
+		}
+	}
+	return nil, because(ErrPermission, "permission denied: the token covers only %s", strings.Join(t.dirs, ", "))
+}
+
+// zoneOnTheWay is zone, but for a job that only passes through a zone and so lacks its keys. It then returns
+// those of the token's first directory, under which nothing there can be decrypted, and nothing may be encrypted.
+func (k *keyring) zoneOnTheWay(ctx context.Context, p *state.Policy, rule *format.Rule) (zone *secret.Zone, isStandIn bool, err error) {
+	isStandIn = k.token != nil && !needsZone(p, &k.token.grant, rule)
+	if isStandIn {
+		rule = p.Zone(k.token.grant.Dirs[0])
+	}
+	zone, err = k.zone(ctx, p, rule)
+	return zone, isStandIn, err
+}
+
+// checkWrite returns why a token, unless it is nil, does not allow a change to the entry at a path.
+func (t *token) checkWrite(p *state.Policy, path format.Path) error {
+	switch {
+	case t == nil:
+	case t.grant.ReadOnly:
+		return because(ErrPermission, "permission denied: the token is read-only")
+	case !t.grant.Covers(path) || p.Rule(path[:max(0, len(path)-1)]).Chain > 0:
+		return device.ErrOutsideToken
+	}
+	return nil
+}

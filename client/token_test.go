@@ -1,0 +1,187 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/client"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+)
+
+// startForJobs returns a cluster to which Alice and Bob are connected, and Bob's token for /build/out.
+func startForJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user, token string) {
+	cluster, alice, bob = start(t, nodes)
+	alice.apply(client.Mkdir("/build", none), client.Mkdir("/build/out", none), alice.file("/build/source", "secret"))
+	return cluster, alice, bob, bob.token(client.TokenSpec{})
+}
+
+func (u user) token(spec client.TokenSpec) string {
+	u.t.Helper()
+	spec.TTL = time.Hour
+	if spec.Dirs == nil {
+		spec.Dirs = []string{"/build/out"}
+	}
+	token, _, err := u.CreateToken(u.ctx, spec)
+	u.ok(err)
+	return token
+}
+
+func (u user) job(token string) user { return u.jobIn(u.t.TempDir(), token) }
+
+func (u user) jobIn(dir, token string) user {
+	u.t.Helper()
+	home, err := client.NewJob(dir, token, "nightly")
+	u.ok(err)
+	c, err := client.Open(u.ctx, client.Options{Home: home})
+	u.ok(err)
+	u.t.Cleanup(func() { c.Close(u.t.Context()) })
+	return user{c, u.t, u.ctx}
+}
+
+// isRefused waits until the servers refuse a job in some words.
+func (u user) isRefused(words string) {
+	u.t.Helper()
+	var err error
+	for err == nil {
+		_, err = u.Stat(u.ctx, "/build/out")
+	}
+	if !errors.Is(err, client.ErrNotEnrolled) || !strings.Contains(err.Error(), words) {
+		u.t.Fatalf("got %v, want %q", err, words)
+	}
+}
+
+func TestAJobWorksFromAnEmptyHome(t *testing.T) {
+	_, alice, bob, token := startForJobs(t, 3)
+	dir, large := t.TempDir(), noiseText(1, 5<<20)
+	for run := range 3 {
+		job := bob.jobIn(dir, token)
+		job.apply(client.EnsureDir("/build", none), job.file("/build/out/small", fmt.Sprint(run)), job.file("/build/out/large", large))
+		job.lists("/build/out", "large", "small")
+		note, _ := job.Note(job.ctx)
+		job.ok(job.Close(job.ctx))
+		alice.reads("/build/out/small", fmt.Sprint(run))
+		if verdict, err := alice.Compare(alice.ctx, note); verdict != client.Consistent {
+			t.Fatalf("%v: %v", verdict, err)
+		}
+	}
+	bob.job(token).reads("/build/out/large", large)
+}
+
+func TestAJobStaysWithinItsToken(t *testing.T) {
+	_, alice, bob, _ := startForJobs(t, 1)
+	job := alice.job(alice.token(client.TokenSpec{}))
+	_, _, err := job.ReadFile(job.ctx, "/build/source")
+	job.is(err, client.ErrPermission)
+	_, _, err = job.ReadDir(job.ctx, "/build")
+	job.is(err, client.ErrPermission)
+	job.is(job.try(client.RemoveAll("/build/out")), client.ErrPermission)
+	job.is(job.Revoke(job.ctx, "bob"), client.ErrPermission)
+	_, _, err = job.CreateToken(job.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour})
+	job.is(err, client.ErrPermission)
+
+	reader := bob.job(bob.token(client.TokenSpec{ReadOnly: true}))
+	reader.is(reader.try(client.Mkdir("/build/out/d", none)), client.ErrPermission)
+	reader.is(reader.try(client.EnsureDir("/build/out/d", none)), client.ErrPermission)
+	reader.lists("/build/out")
+	reader.ok(reader.Close(reader.ctx))
+}
+
+func TestAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
+	cluster, alice, bob, token := startForJobs(t, 1)
+	running := bob.job(token)
+	running.stat("/build/out")
+	listed, err := alice.Tokens(alice.ctx, "bob")
+	if err != nil || len(listed) != 1 || listed[0].Dirs[0] != "/build/out" {
+		t.Fatalf("%v: %v", listed, err)
+	}
+	carol := as(t, cluster, "carol")
+	carol.is(carol.RevokeToken(carol.ctx, "bob", listed[0].ID), client.ErrPermission)
+	bob.ok(bob.RevokeToken(bob.ctx, "", listed[0].ID))
+	running.isRefused("the token has been revoked")
+	bob.job(token).isRefused("the token has been revoked")
+
+	running = bob.job(bob.token(client.TokenSpec{}))
+	running.stat("/build/out")
+	cluster.SetNodeClock(0, 2*time.Hour)
+	running.isRefused("the token has expired")
+	alice.ok(alice.Revoke(alice.ctx, "bob"))
+	running.isRefused("the device that made the token has been revoked")
+
+	_, err = client.NewJob(t.TempDir(), token[:len(token)-9], "")
+	bob.is(err, client.ErrInvalid)
+}
+
+func TestAJobSucceedsOnlyOnceItIsCountersigned(t *testing.T) {
+	cluster, _, bob, token := startForJobs(t, 1)
+	unattended := bob.token(client.TokenSpec{Unattended: true})
+	cluster.CloseClient("alice")
+	for token, want := range map[string]error{token: client.ErrNotCountersigned, unattended: nil} {
+		job := bob.job(token)
+		job.apply(job.file("/build/out/f", "built"))
+		ctx, cancel := context.WithTimeout(job.ctx, time.Second)
+		job.is(job.Close(ctx), want)
+		cancel()
+	}
+}
+
+func TestManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {
+	cluster, alice, bob, token := startForJobs(t, 3)
+	before := cluster.Header(0)
+	var jobs sync.WaitGroup
+	for i := range 20 {
+		job := bob.job(token)
+		jobs.Go(func() {
+			_, err := job.WriteFile(job.ctx, fmt.Sprint("/build/out/", i), []byte("built"))
+			if i%10 > 0 {
+				err = errors.Join(err, job.Close(job.ctx))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	jobs.Wait()
+	for i := range 20 {
+		alice.reads(fmt.Sprint("/build/out/", i), "built")
+	}
+	after := cluster.Frontend(0).Ledger.Tip().State
+	if after.Policy.Hash != before.Policy || after.Vector.Len() > int(after.Policy.Devices[2].ID.Slot())+1 {
+		t.Errorf("the policy has changed, or the vector has %d slots", after.Vector.Len())
+	}
+	for device := range after.Tally.Seen.All() {
+		if device.IsJob() {
+			t.Error("a job is in the tally")
+		}
+	}
+}
+
+func TestAJobWhoseSlotWasTakenSavesOnceAndInOrder(t *testing.T) {
+	cluster, alice, bob, token := startForJobs(t, 1)
+	first := bob.job(token)
+	slot := first.apply(client.Mkdir("/build/out/a", none)).Version(0) >> 44
+	cluster.Stop(0)
+	cluster.Restart(0)
+	for isTaken := false; !isTaken; {
+		next := bob.job(token)
+		isTaken = next.apply(next.file("/build/out/next", "")).Version(0)>>44 == slot
+		time.Sleep(250 * time.Millisecond)
+	}
+	var updates []*client.Pending
+	for _, dir := range []string{"/build/out/a/b", "/build/out/a/b/c", "/build/out/a/b/c/d"} {
+		update, err := first.Submit(first.ctx, client.Mkdir(dir, none))
+		first.ok(err)
+		updates = append(updates, update)
+	}
+	for _, update := range updates {
+		saved, err := update.Wait(first.ctx)
+		if err != nil || saved.Version(0)>>44 == slot {
+			t.Fatalf("it has stayed in its slot, or failed: %v", err)
+		}
+	}
+	alice.lists("/build/out/a/b/c", "d")
+}
