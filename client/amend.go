@@ -192,6 +192,7 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 	}
 	revokes := false
 	interim := false
+	hasKeys := false
 	var later []format.Grant
 	pending, err := c.device.Submit(ctx, func(p *state.Policy) (device.Draft, error) {
 		draft, rest, err := c.prepare(ctx, p, me, func(d *draft) error {
@@ -201,6 +202,7 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		})
 		later = rest
 		revokes = err == nil && takesAccess(draft.Edits, p)
+		hasKeys = err == nil && len(draft.Edits.Keys) > 0
 		return draft, err
 	})
 	if err != nil {
@@ -219,6 +221,10 @@ func (c *Client) tryAmend(ctx context.Context, edit func(*draft) error) (format.
 		if err := c.device.OutlastKeys(ctx); err != nil {
 			return 0, fmt.Errorf("%w; %w", err, ErrMayApply)
 		}
+	}
+	isMade := err == nil && saved.Result.Status == format.OK && !interim
+	if isMade && (hasKeys || revokes) {
+		c.rekeyTokens(ctx)
 	}
 	return saved.Result.Status, err
 }

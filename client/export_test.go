@@ -358,3 +358,9 @@ func (r *Root) ReplaceFirstKeyInParts(ctx context.Context, key RootKey) error {
 		return tooLarge
 	})
 }
+
+// KeysInToken counts the secrets that a token comes with.
+func KeysInToken(text string) int {
+	t, _ := parseToken(text)
+	return len(t.secrets)
+}

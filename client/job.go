@@ -19,8 +19,6 @@ import (
 // ErrNotCountersigned means that a job must not report success, since its note might not prove a fork.
 var ErrNotCountersigned = device.ErrNotCountersigned
 
-var errTokenLacksKey = because(ErrPermission, "the keys of this directory have changed since the token was made: make a new token")
-
 // NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
 // It asks no server. Logs show the name that the job had then.
 //

@@ -105,11 +105,8 @@ func (k *keyring) find(ctx context.Context, p *state.Policy, key *format.ZoneKey
 	if !isReader(p, key.Zone, me) && !isReader(now, key.Zone, me) {
 		return nil, errNotReader
 	}
-	if k.token != nil && !needsZone(now, &k.token.grant, &now.Rules[key.Zone]) {
-		return nil, errNotReader
-	}
 	if k.token != nil {
-		return nil, errTokenLacksKey
+		return k.findForJob(ctx, known, now, key)
 	}
 	var keys *secret.Zone
 	var broken error

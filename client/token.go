@@ -114,7 +114,7 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (string, Token
 	return armor("token", t.Code), tokenInfo(c.device.KnownPolicy(), &t.grant, t.dirs), nil
 }
 
-func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.DeviceID, spec *TokenSpec) (*token, error) {
+func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.DeviceID, spec *TokenSpec) (_ *token, err error) {
 	if p.Settings.Apply < format.ApplyTokens {
 		return nil, because(ErrInvalid, "this file system is from before tokens: it gets them once it has root keys, and an administrator has changed its policy with this version")
 	}
@@ -143,40 +143,8 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 		return nil, because(ErrInvalid, "a token's paths can have %d names in all", format.MaxScopeTags)
 	}
 	t.grant.Signature = c.key.Sign(t.grant.Claim(p.FS))
-	return t, c.wrapSecrets(ctx, p, t)
-}
-
-// wrapSecrets gives a token those of each zone that it covers a part of, and that this device may read.
-func (c *Client) wrapSecrets(ctx context.Context, p *state.Policy, t *token) error {
-	holder := &format.Device{ID: t.grant.Maker, WrapKey: t.grant.WrapKey}
-	for i := range p.Rules {
-		rule := &p.Rules[i]
-		isZone := rule.Readers != nil && !rule.Removed
-		if !isZone || !needsZone(p, &t.grant, rule) || !isReader(p, rule.ID, t.grant.Maker) {
-			continue
-		}
-		zone, err := c.keys.zone(ctx, p, rule)
-		if err != nil {
-			return err
-		}
-		sets := []*secret.KeySet{zone.Newest()}
-		if !zone.LeadsToFirst() {
-			sets = append(sets, zone.First())
-		}
-		for _, keys := range sets {
-			wrapped, err := keys.Secret().Grant(keys.ID(), holder)
-			if err != nil {
-				return err
-			}
-			t.secrets = append(t.secrets, wrapped)
-		}
-	}
-	return nil
-}
-
-// needsZone reports whether a token covers anything that a zone's keys encrypt.
-func needsZone(p *state.Policy, t *format.TokenGrant, zone *format.Rule) bool {
-	return t.Covers(zone.Path) || slices.ContainsFunc(t.Dirs, func(dir format.Path) bool { return p.Zone(dir).ID == zone.ID })
+	t.secrets, err = c.keys.wrapForToken(ctx, p, &t.grant)
+	return t, err
 }
 
 func (c *Client) changeTokens(ctx context.Context, draft func(*state.Policy, format.DeviceID) (*format.TokenChange, error)) error {
@@ -230,42 +198,52 @@ func (c *Client) tokenOwner(ctx context.Context, name string) (format.UserID, er
 }
 
 // Tokens lists those of a user that still work, oldest first. An empty name stands for this device's user.
-func (c *Client) Tokens(ctx context.Context, user string) (tokens []TokenInfo, err error) {
-	query := format.Query{Kind: format.Tokens, Limit: format.MaxTokens}
-	query.User, err = c.tokenOwner(ctx, user)
-	for at, more := uint64(0), true; more && err == nil; {
-		var reading *device.ReadResult
-		reading, err = c.device.Read(ctx, device.ReadRequest{At: at, Queries: []format.Query{query}})
-		if err != nil {
-			break
+func (c *Client) Tokens(ctx context.Context, user string) ([]TokenInfo, error) {
+	owner, err := c.tokenOwner(ctx, user)
+	if err != nil {
+		return nil, fail("list", "tokens", err)
+	}
+	grants, p, err := c.workingTokens(ctx, []format.User{{ID: owner}})
+	tokens := make([]TokenInfo, len(grants))
+	for i := range grants {
+		dirs := make([]string, len(grants[i].Dirs))
+		for j := 0; err == nil && j < len(dirs); j++ {
+			dirs[j], err = c.spell(ctx, p, grants[i].Dirs[j])
 		}
-		page := &reading.Found[0]
-		tokens, err = c.appendWorking(ctx, tokens, reading.Policy, page.Tokens)
-		query.Since += uint32(len(page.Tokens))
-		at = reading.Size
-		more = page.More
+		tokens[i] = tokenInfo(p, &grants[i], dirs)
 	}
 	return tokens, fail("list", "tokens", err)
 }
 
-func (c *Client) appendWorking(ctx context.Context, tokens []TokenInfo, p *state.Policy, grants []format.TokenGrant) ([]TokenInfo, error) {
-	for i := range grants {
-		t := &grants[i]
-		isCurrent := t.Generation == p.Settings.Generation && int64(t.Expires) > c.device.Now().Unix()
-		if !isCurrent || p.Device(t.Maker) == nil {
-			continue
-		}
-		var dirs []string
-		for _, tags := range t.Dirs {
-			dir, err := c.spell(ctx, p, tags)
-			if err != nil {
-				return nil, err
-			}
-			dirs = append(dirs, dir)
-		}
-		tokens = append(tokens, tokenInfo(p, t, dirs))
+// tokensPerPage keeps a read of usersPerRead full pages within the cost that one may have.
+const tokensPerPage = 128
+
+// workingTokens returns those of some users, and the policy under which they work.
+func (c *Client) workingTokens(ctx context.Context, users []format.User) (grants []format.TokenGrant, p *state.Policy, err error) {
+	var request device.ReadRequest
+	for _, user := range users {
+		request.Queries = append(request.Queries, format.Query{Kind: format.Tokens, User: user.ID, Limit: tokensPerPage})
 	}
-	return tokens, nil
+	for len(request.Queries) > 0 {
+		reading, err := c.device.Read(ctx, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		rest := device.ReadRequest{At: reading.Size}
+		for i, query := range request.Queries {
+			page := &reading.Found[i]
+			grants = append(grants, page.Tokens...)
+			query.Since += uint32(len(page.Tokens))
+			if page.More {
+				rest.Queries = append(rest.Queries, query)
+			}
+		}
+		request = rest
+		p = reading.Policy
+	}
+	date := uint64(c.device.Now().Unix())
+	hasEnded := func(t format.TokenGrant) bool { return p.CheckToken(&t, date) != nil || !p.SignedByMaker(&t) }
+	return slices.DeleteFunc(grants, hasEnded), p, nil
 }
 
 // RevokeToken ends the token of a user that has an ID. An empty name stands for this device's user, and
@@ -275,7 +253,7 @@ func (c *Client) RevokeToken(ctx context.Context, user, id string) error {
 	if err != nil || len(raw) != len(format.TokenID{}) {
 		return fail("revoke", "token", because(ErrInvalid, "a token's ID is 16 hexadecimal digits"))
 	}
-	change := format.TokenChange{Revoke: format.TokenID(raw)}
+	change := format.TokenChange{ID: format.TokenID(raw)}
 	change.User, err = c.tokenOwner(ctx, user)
 	if err == nil {
 		err = c.changeTokens(ctx, func(*state.Policy, format.DeviceID) (*format.TokenChange, error) { return &change, nil })

@@ -91,6 +91,22 @@ func TestAJobStaysWithinItsToken(t *testing.T) {
 	reader.ok(reader.Close(reader.ctx))
 }
 
+func TestAJobHasOnlyItsZonesKeysAndGetsTheNextOnes(t *testing.T) {
+	_, alice, bob, _ := startForJobs(t, 1)
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Readers: []string{"bob", "carol"}, Writers: []string{"bob"}}))
+	token := bob.token(client.TokenSpec{})
+	if keys := client.KeysInToken(token); keys != 1 {
+		t.Fatalf("the token holds %d keys", keys)
+	}
+	running := bob.job(token)
+	running.stat("/build")
+	running.apply(client.EnsureDir("/build/out", none), running.file("/build/out/f", "before"))
+	alice.ok(alice.Revoke(alice.ctx, "carol"))
+	running.apply(running.file("/build/out/f", "after"))
+	bob.job(token).reads("/build/out/f", "after")
+	alice.lists("/build", "out", "source")
+}
+
 func TestAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
 	cluster, alice, bob, token := startForJobs(t, 1)
 	running := bob.job(token)

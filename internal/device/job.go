@@ -39,6 +39,13 @@ type job struct {
 
 func (d *core) isJob() bool { return d.config.Job != nil }
 
+// HasHadTokens reports whether any token was made up to the accepted head.
+func (d *Device) HasHadTokens() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.verifier.Head.Header.Date != 0
+}
+
 // A tokenError is the servers' refusal to admit a job.
 type tokenError struct{ reason error }
 

@@ -18,6 +18,7 @@ const (
 	ChainLinks                  // the links of the protected directory at Path, from Since
 	Locks                       // the locks of one kind on the entry whose ID is Stamp
 	Tokens                      // those of User, but for the first Since
+	TokenKeys                   // those that User's Token has been given since it was made
 	queryKinds
 )
 
@@ -31,7 +32,8 @@ type Query struct {
 	Update Update   // Rehearse
 	Stamp  Stamp    // Rehearse: that of the update's first change
 	Lock   HoldKind // Locks
-	User   UserID   // Tokens
+	User   UserID   // Tokens and TokenKeys
+	Token  TokenID  // TokenKeys
 }
 
 func (q *Query) Code(c *codec.Coder) {
@@ -51,6 +53,9 @@ func (q *Query) Code(c *codec.Coder) {
 		codec.Uint(c, &q.User)
 		codec.Uint(c, &q.Since)
 		codec.Uint(c, &q.Limit)
+	case TokenKeys:
+		codec.Uint(c, &q.User)
+		q.Token.Code(c)
 	case DryRun:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)

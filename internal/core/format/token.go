@@ -20,6 +20,7 @@ const (
 	MaxTokens    = 1024  // of one user
 	MaxScopeDirs = 16    // of one token
 	MaxScopeTags = 64    // in all of a token's paths together
+	MaxTokenKeys = 48    // that the registry keeps for one token; they must fit in one value
 	MaxTokenName = 128   // bytes in the name of a token or of a job
 )
 
@@ -180,17 +181,24 @@ func (s *Structure) Principal() DeviceID {
 	return s.Device
 }
 
-// A TokenChange makes one of a user's tokens, or revokes one.
+// WrappedKeys are zones' secrets, wrapped to a token.
+type WrappedKeys []Grant
+
+func (k *WrappedKeys) Code(c *codec.Coder) { codec.List(c, (*[]Grant)(k), MaxTokenKeys) }
+
+// A TokenChange makes one of a user's tokens, gives one new keys, or revokes one.
 type TokenChange struct {
 	User   UserID
 	Create *TokenGrant
-	Revoke TokenID // if Create is nil
+	ID     TokenID     // if Create is nil
+	Keys   WrappedKeys // replace those that the token was given before. With none, it is revoked
 }
 
 func (t *TokenChange) Code(c *codec.Coder) {
 	codec.Uint(c, &t.User)
 	codec.Option(c, &t.Create)
 	if t.Create == nil {
-		t.Revoke.Code(c)
+		t.ID.Code(c)
+		t.Keys.Code(c)
 	}
 }

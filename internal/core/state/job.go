@@ -90,7 +90,7 @@ func (p *Policy) UserOf(s *format.Structure) format.UserID { return p.Devices[s.
 func (p *Policy) Signed(s *format.Structure) bool {
 	claim := format.StructureClaim(p.FS, s.Hash())
 	if job := s.Job; job != nil {
-		return p.signedByMaker(&job.Token) && job.IsCertified(p.FS) && job.Key.Signed(claim, s.Signature)
+		return p.SignedByMaker(&job.Token) && job.IsCertified(p.FS) && job.Key.Signed(claim, s.Signature)
 	}
 	return int(s.Device) < len(p.Devices) && p.Devices[s.Device].Key.Signed(claim, s.Signature)
 }

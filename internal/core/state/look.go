@@ -40,8 +40,9 @@ type Answer struct {
 	Queue       format.Queue       // for that turn; only a rehearsal looks
 	Links       []format.PlacedLink
 
-	Locks  []FoundLock
-	Tokens []format.TokenGrant
+	Locks     []FoundLock
+	Tokens    []format.TokenGrant
+	TokenKeys format.WrappedKeys
 
 	DryRunResult format.Result // what the update would come to
 	DryRunHash   format.Hash   // and the directory's hash after it
@@ -67,6 +68,9 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	}
 	if q.Kind == format.Tokens {
 		f.Tokens, f.More = s.tokens(w, q)
+	}
+	if q.Kind == format.TokenKeys {
+		f.TokenKeys = s.tokenKeys(w, q)
 	}
 	dir := s.Files
 	if len(q.Path) > 0 {

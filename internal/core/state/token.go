@@ -48,6 +48,19 @@ func tokenTag(u format.UserID, id format.TokenID) format.Tag {
 	}))
 }
 
+func tokenKeysTag(u format.UserID, id format.TokenID) format.Tag {
+	grant := tokenTag(u, id)
+	return keyTag('o', &grant)
+}
+
+func (s *State) tokenKeys(w *merkle.Walk, q *format.Query) (keys format.WrappedKeys) {
+	s.record(w, tokenKeysTag(q.User, q.Token), &keys)
+	for i := range keys {
+		keys[i].Wrapped = slices.Clone(keys[i].Wrapped) // an answer shares no memory with the tree
+	}
+	return keys
+}
+
 // tokens returns a page of a user's grants, oldest first, and whether more follow.
 func (s *State) tokens(w *merkle.Walk, q *format.Query) (page []format.TokenGrant, more bool) {
 	var list tokenList
@@ -73,20 +86,27 @@ var (
 	ErrUncertified   = errors.New("the job's credential is not signed by its token")
 )
 
-// CheckToken returns why a token does not work at a date, in Unix seconds, or nil.
-func (s *State) CheckToken(w *merkle.Walk, t *format.TokenGrant, date uint64) error {
-	maker := s.Policy.Device(t.Maker)
+// CheckToken returns why a token cannot work under p at a date, in Unix seconds, or nil. Only the state knows whether it is revoked.
+func (p *Policy) CheckToken(t *format.TokenGrant, date uint64) error {
 	switch {
-	case maker == nil:
+	case p.Device(t.Maker) == nil:
 		return ErrMakerRevoked
 	case date >= t.Expires:
 		return ErrTokenExpired
-	case t.Generation != s.Policy.Settings.Generation:
+	case t.Generation != p.Settings.Generation:
 		return ErrTokenOutdated
+	}
+	return nil
+}
+
+// CheckToken returns why a token does not work at a date, in Unix seconds, or nil.
+func (s *State) CheckToken(w *merkle.Walk, t *format.TokenGrant, date uint64) error {
+	if err := s.Policy.CheckToken(t, date); err != nil {
+		return err
 	}
 	digest := t.Digest()
 	var known format.TokenGrant
-	found := s.record(w, tokenTag(maker.User, format.TokenID(digest[:])), &known)
+	found := s.record(w, tokenTag(s.Policy.Devices[t.Maker].User, format.TokenID(digest[:])), &known)
 	isKnown := found && known.Digest() == digest && known.Signature == t.Signature
 	if !isKnown || s.Policy.Settings.Apply < format.ApplyTokens {
 		return ErrTokenRevoked
@@ -94,7 +114,7 @@ func (s *State) CheckToken(w *merkle.Walk, t *format.TokenGrant, date uint64) er
 	return nil
 }
 
-// changeTokens applies an update that makes or revokes a token.
+// changeTokens applies an update that makes a token, gives it keys or revokes it.
 func (e *EpochBuilder) changeTokens(s *format.Structure) format.Status {
 	u, change := &s.Update, s.Update.Token
 	holdsMore := len(u.Changes) > 0 || u.Link != nil || u.Reserve != nil
@@ -105,11 +125,15 @@ func (e *EpochBuilder) changeTokens(s *format.Structure) format.Status {
 		return format.Denied
 	}
 	isOwn := change.User == e.Policy.UserOf(s)
+	isAdmin := e.Policy.Administers(s.Device)
 	switch {
 	case change.Create != nil && isOwn:
 		return e.createToken(s)
-	case change.Create == nil && (isOwn || e.Policy.Administers(s.Device)):
-		return e.revokeToken(change.User, change.Revoke)
+	case change.Create != nil:
+	case len(change.Keys) > 0 && isAdmin:
+		return e.rekeyToken(change)
+	case len(change.Keys) == 0 && (isOwn || isAdmin):
+		return e.revokeToken(change.User, change.ID)
 	}
 	return format.Denied
 }
@@ -117,7 +141,7 @@ func (e *EpochBuilder) changeTokens(s *format.Structure) format.Status {
 func (e *EpochBuilder) createToken(s *format.Structure) format.Status {
 	user, t := s.Update.Token.User, s.Update.Token.Create
 	isCurrent := t.Generation == e.Policy.Settings.Generation && t.Expires <= lastExpiry
-	if t.Maker != s.Device || !isCurrent || !e.Policy.signedByMaker(t) {
+	if t.Maker != s.Device || !isCurrent || !e.Policy.SignedByMaker(t) {
 		return format.Invalid
 	}
 	var list tokenList
@@ -149,10 +173,23 @@ func (e *EpochBuilder) sweep(user format.UserID, list tokenList, date uint64) (k
 			kept = append(kept, listed)
 			continue
 		}
-		e.removeRecord(tokenTag(user, listed.id))
+		e.removeToken(user, listed.id)
 		swept++
 	}
 	return kept
+}
+
+func (e *EpochBuilder) removeToken(user format.UserID, id format.TokenID) {
+	e.removeRecord(tokenTag(user, id))
+	e.removeRecord(tokenKeysTag(user, id))
+}
+
+func (e *EpochBuilder) rekeyToken(change *format.TokenChange) format.Status {
+	if e.walk.Get(e.Registry, tokenTag(change.User, change.ID)) == nil {
+		return format.NotFound
+	}
+	e.setRecord(e.walk, tokenKeysTag(change.User, change.ID), &change.Keys)
+	return format.OK
 }
 
 func (e *EpochBuilder) revokeToken(user format.UserID, id format.TokenID) format.Status {
@@ -162,7 +199,7 @@ func (e *EpochBuilder) revokeToken(user format.UserID, id format.TokenID) format
 	if i < 0 {
 		return format.NotFound
 	}
-	e.removeRecord(tokenTag(user, id))
+	e.removeToken(user, id)
 	list = slices.Delete(list, i, i+1)
 	if len(list) == 0 {
 		e.removeRecord(tokenListTag(user))
@@ -172,7 +209,8 @@ func (e *EpochBuilder) revokeToken(user format.UserID, id format.TokenID) format
 	return format.OK
 }
 
-func (p *Policy) signedByMaker(t *format.TokenGrant) bool {
+// SignedByMaker reports whether a grant is that of a device in the policy.
+func (p *Policy) SignedByMaker(t *format.TokenGrant) bool {
 	return int(t.Maker) < len(p.Devices) && p.Devices[t.Maker].Key.Signed(t.Claim(p.FS), t.Signature)
 }
 
@@ -190,6 +228,8 @@ func (p *Policy) TokenAdmits(t *format.TokenGrant, q *format.Query) bool {
 		// A removed rule counts, since the job may not have heard of that yet.
 		isProtected := func(r format.Rule) bool { return r.Chain > 0 && slices.Equal(r.Path, q.Path) }
 		return t.Reaches(q.Path) || slices.ContainsFunc(p.Rules, isProtected)
+	case format.TokenKeys:
+		return len(q.Path) == 0 && q.Token == t.ID()
 	case format.List, format.Locks:
 		return t.Covers(q.Path)
 	}

@@ -39,7 +39,7 @@ func (w *world) jobOf(grant format.TokenGrant) *format.Job {
 
 func (w *world) revocation(by format.DeviceID, job *format.Job) order {
 	o := w.update(by)
-	o.Update.Token = &format.TokenChange{User: 1, Revoke: job.Token.ID()}
+	o.Update.Token = &format.TokenChange{User: 1, ID: job.Token.ID()}
 	return o
 }
 
@@ -166,6 +166,24 @@ func TestATokenEndsWithItsRevocationItsMakerOrItsGeneration(t *testing.T) {
 	maker.Revoked = true
 	w.amendPresent(format.Edits{Devices: []format.Device{maker}})
 	w.wantNoPlace(state.ErrMakerRevoked, as(job, w.seal(0, 0)))
+}
+
+func TestAnAdministratorGivesATokenKeysThatEndWithIt(t *testing.T) {
+	w, job := tokenWorld(t)
+	rekey := func(by format.DeviceID) order {
+		o := w.revocation(by, job)
+		o.Update.Token.Keys = format.WrappedKeys{{Key: 1}}
+		return o
+	}
+	query := format.Query{Kind: format.TokenKeys, User: 1, Token: job.Token.ID()}
+	w.expect(format.Denied, rekey(1))
+	w.expect(format.OK, rekey(0))
+	given := w.look(query).TokenKeys
+	w.expect(format.OK, w.revocation(1, job))
+	w.expect(format.NotFound, rekey(0))
+	if left := w.look(query).TokenKeys; len(given) != 1 || len(left) != 0 {
+		t.Fatalf("it had %v, and %v are left", given, left)
+	}
 }
 
 func TestTokensExpireByTheUsersClocksAndNotByOne(t *testing.T) {
