@@ -42,6 +42,14 @@ func (a *app) homeDir() (string, error) {
 	if a.guest != nil {
 		return a.guest.home, nil
 	}
+	usual, err := a.usualHome()
+	if err != nil {
+		return "", err
+	}
+	return a.homeUnderToken(usual)
+}
+
+func (a *app) usualHome() (string, error) {
 	if home := cmp.Or(a.home, os.Getenv("FORKGUARD_HOME")); home != "" {
 		return a.local(home)
 	}

@@ -29,6 +29,8 @@ import (
 
 // An app is one run of one command.
 type app struct {
+	jobHome string // once it has been made: see homeUnderToken
+
 	args           []string
 	dir            string // the working directory, or "" if it is gone
 	stdin          io.Reader

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// The environment of a job.
+const (
+	tokenVariable = "FORKGUARD_TOKEN"
+	jobVariable   = "FORKGUARD_JOB"
+)
+
+func init() { register(groupPeople, newToken) }
+
+// homeUnderToken returns the folder to use in place of the usual home: that of a job, if a token is set.
+func (a *app) homeUnderToken(usual string) (_ string, err error) {
+	token, isSet := os.LookupEnv(tokenVariable)
+	switch {
+	case !isSet:
+		return usual, nil
+	case strings.TrimSpace(token) == "": // or a failed "token create" would leave the job with all of the device's rights
+		return "", fmt.Errorf("%s is set, but empty", tokenVariable)
+	case a.jobHome == "":
+		host, _ := os.Hostname()
+		a.jobHome, err = client.NewJob(usual, token, cmp.Or(os.Getenv(jobVariable), host))
+	}
+	return a.jobHome, err
+}
+
+func newToken(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Lend some of your rights to build jobs",
+		Long: `A token lets any number of jobs work in some directories, for a limited time, with
+no administrator. Each job needs only the token in its environment:
+
+  FORKGUARD_TOKEN   the token
+  FORKGUARD_JOB     the job's name in 'forkguard log --json'; the default is the host's`,
+	}
+	cmd.AddCommand(newTokenCreate(a), newTokenList(a), newTokenRevoke(a))
+	return cmd
+}
+
+func newTokenCreate(a *app) *cobra.Command {
+	var spec client.TokenSpec
+	var ttl string
+	cmd := &cobra.Command{
+		Use:   "create [--ttl 1h] [--read-only] PATH...",
+		Short: "Print a token for some directories",
+		Long: `Print a token for some directories. It gives no right that you lack, and ends if this
+device is revoked.
+
+Keep it secret. It holds the keys of these directories, and they also decrypt everything
+else that has the same readers. To keep a job from that, give its directory readers of
+its own. Revoking a token does not take back the keys that it holds.
+
+A job succeeds only once connected devices of as many users as must vouch have confirmed
+the history that it was shown. With --unattended it does not wait for that, and its note
+may then need a server to prove a fork.`,
+		Example:           "  FORKGUARD_TOKEN=$(forkguard token create --ttl 2h --name nightly /build/out) ./build.sh",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: a.complete(remoteArg),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			spec.TTL, err = parsePeriod(ttl)
+			if err != nil || spec.TTL <= 0 {
+				return usagef("--ttl must be a positive time, such as 90m or 7d")
+			}
+			for _, arg := range args {
+				spec.Dirs = append(spec.Dirs, remote(arg))
+			}
+			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
+				token, info, err := c.CreateToken(ctx, spec)
+				if err != nil {
+					return err
+				}
+				a.say("Token %s expires at %s.", info.ID, a.zone.Local(info.Expires).Format(time.DateTime+" MST"))
+				_, err = fmt.Fprintln(a.stdout, token)
+				return err
+			})
+		},
+	}
+	cmd.Flags().StringVar(&ttl, "ttl", "1h", "how long it works, such as 90m or 7d")
+	cmd.Flags().BoolVar(&spec.ReadOnly, "read-only", false, "let it change nothing")
+	cmd.Flags().BoolVar(&spec.Unattended, "unattended", false, "let its jobs succeed while no colleagues are connected")
+	cmd.Flags().StringVar(&spec.Name, "name", "", "what to call it in lists")
+	return cmd
+}
+
+func newTokenList(a *app) *cobra.Command {
+	var user string
+	var asJSON bool
+	cmd := a.policyCommand("list", "List your tokens that still work, oldest first", "token list --user bob", cobra.NoArgs,
+		func(ctx context.Context, c *client.Client, _ []string) error {
+			tokens, err := c.Tokens(ctx, user)
+			if err == nil && !asJSON {
+				return printTable(a.stdout, a.tokenRows(tokens))
+			}
+			for i := 0; err == nil && i < len(tokens); i++ {
+				t := &tokens[i]
+				err = json.NewEncoder(a.stdout).Encode(map[string]any{
+					"id": t.ID, "name": t.Name, "user": t.User, "device": t.Device,
+					"paths": t.Dirs, "read_only": t.ReadOnly, "unattended": t.Unattended, "expires": t.Expires.UTC(),
+				})
+			}
+			return err
+		})
+	cmd.Flags().StringVar(&user, "user", "", "list this `user`'s")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print an object on each line")
+	return cmd
+}
+
+func (a *app) tokenRows(tokens []client.TokenInfo) (rows [][]string) {
+	for _, t := range tokens {
+		rights := "read-write"
+		if t.ReadOnly {
+			rights = "read-only"
+		}
+		if t.Unattended {
+			rights += ", unattended"
+		}
+		until := "until " + a.zone.Local(t.Expires).Format(time.DateTime)
+		rows = append(rows, []string{t.ID, printable(t.User + "/" + t.Device), rights, until, printable(t.Name), printable(strings.Join(t.Dirs, " "))})
+	}
+	return rows
+}
+
+func newTokenRevoke(a *app) *cobra.Command {
+	var user string
+	cmd := a.policyCommand("revoke ID", "End a token at once", "token revoke 5f0c1d2e3a4b6978", cobra.ExactArgs(1),
+		func(ctx context.Context, c *client.Client, args []string) error {
+			return c.RevokeToken(ctx, user, args[0])
+		})
+	cmd.Flags().StringVar(&user, "user", "", "end a token of this `user`'s, as an administrator")
+	return cmd
+}
