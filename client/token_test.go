@@ -201,3 +201,26 @@ func TestAJobWhoseSlotWasTakenSavesOnceAndInOrder(t *testing.T) {
 	}
 	alice.lists("/build/out/a/b/c", "d")
 }
+
+func TestAJobsLockKeepsAnotherJobOut(t *testing.T) {
+	_, alice, bob := startAlone(t, 1)
+	alice.apply(alice.file("/f", ""))
+	token, id := bob.token(client.TokenSpec{Dirs: []string{"/"}}), alice.stat("/f").ID
+	first, second := bob.job(token), bob.job(token)
+	first.ok(first.NewLock("/f", id, client.FileLock).Lock(first.ctx, client.WholeFile(true)))
+	lock := second.NewLock("/f", id, client.FileLock)
+	second.is(lock.TryLock(second.ctx, client.WholeFile(true)), client.ErrLocked)
+	first.ok(first.Close(first.ctx))
+	second.ok(lock.Lock(second.ctx, client.WholeFile(true)))
+}
+
+func TestAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
+	_, alice, bob, token := startForJobs(t, 1)
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/build/out", Writers: []string{"bob"}, Protected: true}))
+	bob.apply(bob.file("/build/out/release", "signed"))
+	job := bob.job(token)
+	job.reads("/build/out/release", "signed")
+	job.is(job.try(job.file("/build/out/release", "forged")), client.ErrPermission)
+	job.is(job.try(client.EnsureDir("/build/out/d", none)), client.ErrPermission)
+	job.ok(job.Close(job.ctx))
+}
