@@ -1,6 +1,6 @@
 # Countersigning jobs: forks are proved, and nothing is kept for a job
 
-Date: 2027-01-08. Status: a design and a model. **None of it is built.** The product has no tokens and no jobs, and no figure below about them was measured.
+Date: 2027-01-08. Status: a design and a model, from before any code. No figure below about jobs was measured. [Building tokens](building-tokens.md) says how far the code has come.
 
 ## The problem
 
