@@ -51,7 +51,7 @@ Nothing failed in any. The pairs ran one after another, beside different work, s
 **The limit lost**, and `b179313` removes it. It saves up to 200 MB and would bring this node under 4 billion bytes, but the read p99 was 16 to 30% longer in every pair.
 Pages that are given back are soon needed again: the last pair took 1.9 million page faults against 0.5. The p99 is the number that matters most.
 
-Without the limit, [three whole hours](../docs/benchmarks.md#an-hour-with-12-million-files) had no more such steps, and held 4.02 GiB at most. They still gained 2 to 3%
+Without the limit, [three whole hours](runs-before-pins.md#an-hour-with-12-million-files) had no more such steps, and held 4.02 GiB at most. They still gained 2 to 3%
 after their first ten minutes, and we do not know on what.
 
 ## Not built

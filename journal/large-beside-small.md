@@ -45,7 +45,7 @@ with room to spare still gives one client only 350 MB/s while anybody works, and
 The rate is a policy: it is the 300 MB/s that was asked for, and a margin.
 
 On a quiet AMD host, in turn, the final code took the read p99 from 225, 64 and 74 to 20, 23 and 25, and at natural file sizes from
-86, 99 and 84 to 46, 47 and 79. That is still not the 15 of a run without large files. [What is left](../docs/benchmarks.md#what-large-files-cost) is CPU.
+86, 99 and 84 to 46, 47 and 79. That is still not the 15 of a run without large files. [What is left](runs-before-pins.md#what-large-files-cost) is CPU.
 
 ## Pages that were backed, and then taken back
 

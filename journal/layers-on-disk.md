@@ -56,7 +56,7 @@ took up to 30 s. Loading reads replaced leaves too, so it slows as a tree ages: 
     go test ./internal/server/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 0 -keep DIR     # fills it
     go test ./internal/server/ledger -run - -bench Peak -benchtime 1x -files 12000000 -seconds 1200 -extras -keep DIR
 
-On 40 machines a node then took a third less CPU than in the hour, and the p99s were less than half: see [benchmarks.md](../docs/benchmarks.md#on-separate-machines).
+On 40 machines a node then took a third less CPU than in the hour, and the p99s were less than half: see [benchmarks.md](runs-before-pins.md#on-separate-machines).
 Those were other machines on another day, and other changes came with it.
 
 ## What was tried

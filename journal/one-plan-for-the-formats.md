@@ -41,3 +41,12 @@ Archive call 17 finds a moved id, and 18 counts blocks. New files, each at versi
 Apply 4 also bounds a protected rule's lists, and lets only readers write. Domain 20 and call 14 belonged to nodes' certificates. The new fields of a header and of an update,
 for pins and tokens, are written only from apply 5 on. A token's certificate is called `TokenGrant`. The session's frame `Offer` comes after `Checking`.
 A node's zone is a list of its own in the amendment, since a `Node` has no flag to spare.
+
+**What was taken in the end.** The table was wrong to tie pins to a version of apply: a file system with no root keys stays at apply 3, and would have needed a second live path.
+So a header says its own form. Tests also demand a ledger's version and services' names for each version of apply, which the table had not allowed for.
+
+| | took |
+| --- | --- |
+| scratch rules and zones | apply 5, ledger 6, `forkguard5/*`, `forkguard-blocks/3`. A zone is behind bit 256 of a node's state, so bit 8 of `parts` and membership 4 are free |
+| pins | ledger 7, journal 7, notes 4, `forkguard6/*`, `forkguard3/notes`; domains 23 to 25, 28 (the roster) and 29 (an epoch's changes of pins); frames 13 and 14. Archive call 21 is free |
+| kept for tokens and quotas | apply 6, ledger 8, frames from 15, and their bits, domains, letters and calls above |

@@ -37,4 +37,4 @@ holder without a connection learns of a recall only when it next renews. With a 
 100 ms, and it then tries every 100 ms.
 
 **Not done.** Signing a read takes 15 µs, which is all that we have lost, and nobody checks that signature. It stays because the README says that every operation is signed.
-[docs/benchmarks.md](../docs/benchmarks.md#with-leases-and-spot-checks) has the results.
+[docs/benchmarks.md](runs-before-pins.md#with-leases-and-spot-checks) has the results.

@@ -66,6 +66,10 @@ func newDevTrace(a *app) *cobra.Command {
   vouchers the peak, while the users who vouch are killed, and later paused
   return   the peak from 5% of the users; near the end the rest return within 3 s
   solo     one user who saves and reads 1 KB files, one at a time
+  bursts   the peak's mean, with a fifth of the time five times as busy as the rest
+  chains   scripts of 420 operations, each of which waits for the one before
+  even     the peak from all users alike, so that at a small --scale most are idle
+  hot      all reads and saves go to 16 files
 
 and, for leases:
 
