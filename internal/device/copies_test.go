@@ -275,19 +275,22 @@ func TestTheJournalForgetsWhatLeavesTheTableOfCopies(t *testing.T) {
 	defer s.bob.mu.Unlock()
 	memory := s.bob.verifier.DurableState
 	memory.Copies = format.CopyTable{{Device: carol, Copy: format.CopyID{1}}}
-	memory.VectorCheckpoint.Vector = slices.Clone(memory.VectorCheckpoint.Vector)
 	memory.VectorCheckpoint.Vector.Add(format.DeclarationsSlot, 1)
-	fx.Must(0, s.bob.journal.write(journalEntry{Vector: &memory.VectorCheckpoint}, &memory, nil))
+	s.Order(nil)
+	memory.VectorCheckpoint.Checkpoint = s.Signed(s.Size())
+	fx.Must(0, s.bob.journal.write(journalEntry{}, &memory, nil))
 	_, onDisk, _, err := openJournal(s.bob.config.Dir)
 	if err != nil || !slices.Equal(onDisk.Copies, memory.Copies) {
 		t.Errorf("the journal gives the table %x: %v", onDisk.Copies, err)
 	}
 }
 
-// Each read is sealed, so a copy that only reads uses up counters too.
+// If each read is sealed, a copy that only reads uses up counters too.
 func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 	s := newStage(t)
-	s.serve(func() { fx.Must(s.bob.Read(s.ctx, quickStat("f"))) })
+	s.bob.config.SealAlways = true
+	s.serve(func() { fx.Must(s.bob.Read(s.ctx, leasedStat("f"))) })
+	fx.Must(s.read(SealFirst(s.ctx, false), leasedStat("f")))
 	s.locked(func(d *Device) {
 		d.pipeline.yieldFor = maxYield
 		d.pipeline.yield()
@@ -297,13 +300,13 @@ func TestACopyThatOnlyReadsYieldsToItsTwin(t *testing.T) {
 		if err := d.gate.markFinished(); err != nil {
 			t.Fatal(err)
 		}
-		d.gate.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
-		d.gate.sealSoon()
+		d.sealer.unsealedSince = time.Now().Add(time.Hour) // so that no seal comes due, however slow the machine
+		d.sealer.sealSoon()
 		if d.verifier.Sealed() || len(d.pipeline.inFlight) > 0 {
 			t.Error("the device seals while it yields")
 		}
-		d.gate.unsealedSince = time.Now().Add(-d.gate.sealAfter)
-		d.gate.sealSoon()
+		d.sealer.unsealedSince = time.Now().Add(-d.sealer.sealAfter)
+		d.sealer.sealSoon()
 		if len(d.pipeline.inFlight) == 0 {
 			t.Error("the device holds back a seal that is due")
 		}

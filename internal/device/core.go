@@ -17,7 +17,8 @@ import (
 // a reply moves them all at once. Each part owns the rest of its state, and says what it keeps true.
 type core struct {
 	config   Config
-	ctx      context.Context // ends with Close
+	ctx      context.Context // for its own reads, which are told to nobody; ends with Close
+	telling  context.Context // the same, for results that are given out
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	instance [16]byte
@@ -50,6 +51,8 @@ type core struct {
 	pipeline pipeline
 	lane     serialLane
 	gate     gate
+	sealer   sealer
+	releaser releaser
 	holder   holder
 	leaser   leaser
 	spots    spotChecker
@@ -64,6 +67,8 @@ func newDevice(config Config) *Device {
 	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1)}
 	c.lane = serialLane{core: c}
 	c.gate = gate{core: c, confirmingNotes: make(semaphore, 1)}
+	c.sealer = sealer{core: c, sealAfter: drawSealAfter()}
+	c.releaser = releaser{core: c, smallTeam: format.SmallTeam}
 	c.holder = holder{core: c, wakeRenewer: make(chan struct{}, 1)}
 	c.leaser = leaser{core: c}
 	c.spots = spotChecker{core: c}
@@ -90,6 +95,25 @@ func (d *core) await(ctx context.Context, done func() bool) error {
 		d.mu.Lock()
 	}
 	return d.fatal
+}
+
+// awaitOrFail is await for what the servers must bring about. It gives up when all callers are given up on.
+func (d *core) awaitOrFail(ctx context.Context, done func() bool) error {
+	failed := d.failAllCount
+	isDone := false
+	err := d.await(ctx, func() bool {
+		if d.failAllCount == failed {
+			isDone = done()
+		}
+		if !isDone && d.session.outstanding() {
+			d.session.expectReply(time.Now()) // it may be an earlier run's
+		}
+		return isDone || d.failAllCount != failed
+	})
+	if err == nil && !isDone {
+		return d.failAllErr
+	}
+	return err
 }
 
 func (d *core) wakeWaiters() {
@@ -140,9 +164,12 @@ func (d *core) armTimer(at time.Time) {
 }
 
 func (d *core) onTimer() {
-	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	now := time.Now()
+	if !d.due.IsZero() {
+		d.session.excuse(now.Sub(d.due), now)
+	}
 	if d.due = (time.Time{}); d.fatal != nil {
 		return
 	}
@@ -150,15 +177,10 @@ func (d *core) onTimer() {
 	if d.journal.failed() && d.repairJournal() != nil {
 		return
 	}
-	if !d.gate.unsealedSince.IsZero() {
-		if due := d.gate.unsealedSince.Add(d.gate.sealAfter); now.Before(due) {
-			d.armTimer(due)
-		} else {
-			d.gate.sealSoon()
-		}
-	}
+	d.sealer.sealIfDue(now)
+	d.releaser.releaseIfDue(now)
 	if !d.unsynced.IsZero() {
-		if due := d.unsynced.Add(syncEvery * 9 / 10); now.Before(due) {
+		if due := d.unsynced.Add(syncEvery); now.Before(due) {
 			d.armTimer(due)
 			return
 		}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/lab/fixture"
@@ -23,7 +25,7 @@ func signInto(t testing.TB, dir string, n, synced int, chosen []byte) (data []by
 	}
 	defer j.close()
 	c := fixture.NewTeam(0, 1).Client(1)
-	c.Unvouched = aheadWith(chosen)
+	c.Receipt = &format.Receipt{Checkpoint: *aheadWith(chosen)}
 	var inFlight []*signedOp
 	for range n {
 		r := &wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
@@ -41,13 +43,13 @@ func signInto(t testing.TB, dir string, n, synced int, chosen []byte) (data []by
 
 func TestATornJournalKeepsEveryWholeRecord(t *testing.T) {
 	data, ends := signInto(t, t.TempDir(), 3, 3, nil)
-	for cut := ends[0]; cut <= len(data); cut++ {
+	for cut := ends[0]; cut <= len(bytes.TrimRight(data, "\x00")); cut++ {
 		want, _ := slices.BinarySearch(ends, cut+1)
 		// A power cut may also leave zeros where the rest should be.
 		for _, zeros := range []int{0, 4096} {
 			torn := slices.Concat(data[:cut], make([]byte, zeros))
-			unsettled, err := replayJournal(torn, new(verify.DurableState))
-			if got := len(unsettled); err != nil || got < want || zeros == 0 && got != want {
+			found, err := replayJournal(torn, new(verify.DurableState))
+			if got := len(found.unsettled); err != nil || got < want || zeros == 0 && got != want {
 				t.Fatalf("cut at %d, then %d zeros: %d structures and %v, want %d", cut, zeros, got, err, want)
 			}
 		}
@@ -77,9 +79,9 @@ func TestAHoleInWhatWasNeverSyncedIsNoDamage(t *testing.T) {
 		holed := slices.Clone(data)
 		holed[i] ^= 0xff
 		var m verify.DurableState
-		unsettled, err := replayJournal(holed, &m)
-		if err != nil || len(unsettled) != 2 {
-			t.Fatalf("a hole at byte %d: %d structures, %v", i, len(unsettled), err)
+		found, err := replayJournal(holed, &m)
+		if err != nil || len(found.unsettled) != 2 {
+			t.Fatalf("a hole at byte %d: %d structures, %v", i, len(found.unsettled), err)
 		}
 	}
 }
@@ -117,9 +119,9 @@ func FuzzATornJournalWithChosenBytes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chosen []byte, lost uint8) {
 		data, ends := signInto(t, t.TempDir(), 3, 2, chosen)
-		unsettled, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.DurableState))
-		if err != nil || len(unsettled) != 2 {
-			t.Fatalf("%d structures, and %v", len(unsettled), err)
+		found, err := replayJournal(data[:ends[2]-1-int(lost)], new(verify.DurableState))
+		if err != nil || len(found.unsettled) != 2 {
+			t.Fatalf("%d structures, and %v", len(found.unsettled), err)
 		}
 	})
 }
@@ -131,11 +133,11 @@ func TestAJournalOfVersion1IsRead(t *testing.T) {
 		r := wire.Request{Structure: c.SignCounted(format.Structure{Op: format.OpSeal}).Structure}
 		data = appendRecord(data, &journalEntry{Version: 1, Progress: c.Progress, Signed: []wire.Request{r}})
 	}
-	if unsettled, err := replayJournal(data, new(verify.DurableState)); err != nil || len(unsettled) != 3 {
-		t.Errorf("whole: %d structures, and %v", len(unsettled), err)
+	if found, err := replayJournal(data, new(verify.DurableState)); err != nil || len(found.unsettled) != 3 {
+		t.Errorf("whole: %d structures, and %v", len(found.unsettled), err)
 	}
-	if unsettled, err := replayJournal(data[:len(data)-1], new(verify.DurableState)); err != nil || len(unsettled) != 2 {
-		t.Errorf("torn: %d structures, and %v", len(unsettled), err)
+	if found, err := replayJournal(data[:len(data)-1], new(verify.DurableState)); err != nil || len(found.unsettled) != 2 {
+		t.Errorf("torn: %d structures, and %v", len(found.unsettled), err)
 	}
 	data[len(data)/2] ^= 1
 	if _, err := replayJournal(data, new(verify.DurableState)); err == nil {
@@ -180,4 +182,71 @@ func FuzzJournal(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		replayJournal(data, new(verify.DurableState))
 	})
+}
+
+// Later entries hold only the vector's rise and the window's new part.
+func TestTheEntriesAddUpToTheMemory(t *testing.T) {
+	s := newStage(t)
+	for i := range 12 {
+		s.save(fixture.Write("f", 1))
+		switch i % 3 {
+		case 0:
+			fixture.Must(s.wait(s.submit(fixture.Write("g", 1))))
+		case 1:
+			s.answer()
+			s.save(fixture.Write("f", 2))
+			s.jump()
+		case 2: // a reply that brings a tally is written down at once
+			go s.bob.Read(s.ctx, leasedStat("f"))
+			_, read := s.awaitRead()
+			s.OrderOps(read)
+			c, reads := s.view()
+			s.NewTally = true
+			fixture.Must(0, s.send(s.Answer(c, s.Vouched(s.Size(), s.Vouch(alice, s.Size()), s.Vouch(carol, s.Size())), 0, reads)))
+			s.NewTally = false
+		}
+		s.locked(func(d *Device) {
+			fixture.Must(0, d.writeJournal(journalEntry{}))
+			_, onDisk, _, err := openJournal(d.config.Dir)
+			encode := func(m *verify.DurableState) []byte {
+				return slices.Concat(codec.Encode(&m.Progress), codec.Encode(&m.VectorCheckpoint), codec.Encode(&m.Window), codec.Encode(&m.Copies))
+			}
+			if err != nil || !slices.Equal(encode(&onDisk), encode(&d.verifier.DurableState)) {
+				t.Fatalf("in round %d the journal has another memory: %v", i, err)
+			}
+		})
+		fixture.Must(s.read(s.ctx, leasedStat("f")))
+	}
+}
+
+// After a sync that failed, the page cache shows bytes that no later sync would write.
+func TestARunGoesOnInTheLastOnesFileOnlyIfAllOfItIsOnDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		synced  int
+		tail    string
+		resumes bool
+	}{
+		"it ended well":        {3, "", true},
+		"an entry has no mark": {2, "", false},
+		"a record is torn":     {3, "torn", false},
+	} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, journalFile)
+		data, _ := signInto(t, dir, 3, c.synced, nil)
+		fixture.Must(0, os.WriteFile(path, append(data, c.tail...), 0o600))
+		before := fixture.Must(os.Stat(path))
+		j, m, unsettled, err := openJournal(dir)
+		var inFlight []*signedOp
+		for _, r := range unsettled {
+			inFlight = append(inFlight, &signedOp{request: r})
+		}
+		m.Aged = 7
+		fixture.Must(0, errors.Join(err, j.write(journalEntry{}, &m, inFlight), j.close()))
+		if resumed := os.SameFile(before, fixture.Must(os.Stat(path))); resumed != c.resumes {
+			t.Errorf("%s: resumed is %v", name, resumed)
+		}
+		if _, m, _, err = openJournal(dir); err != nil || len(m.Pending) != 3 || m.Aged != 7 {
+			t.Errorf("%s: afterwards it has %d structures, and %v", name, len(m.Pending), err)
+		}
+	}
 }

@@ -17,7 +17,7 @@ func (k *check) updateCopyTable(vector format.Vector) error {
 	if from == to {
 		return nil
 	}
-	s, err := openState(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	s, err := k.openHead()
 	if err != nil {
 		return err
 	}
@@ -29,18 +29,20 @@ func (k *check) updateCopyTable(vector format.Vector) error {
 	return nil
 }
 
-// smallTeam is the most devices with which nearly every structure is a declaration, so that honest
-// notes are found consistent with no server. With more, each declaration would rewrite a
-// large page of the registry, and soon be pushed out of the table.
-const smallTeam = 64
+// openHead returns as much of the new head's registry as the reply shows.
+func (k *check) openHead() (*state.State, error) {
+	return openState(k.parser, &proof.Witness{Registry: k.reply.HeadRegistry}, &k.Head.Header, k.Policy)
+}
 
 // undeclared counts the structures that were no declarations. Like a counter, it never falls along
 // one history. In a small team only the first structure of a copied home raises it. So it shows the
 // fork of a copy, even if the original has since used the same counters on the other branch.
 func undeclared(v format.Vector) int64 {
 	count := -int64(v.At(format.DeclarationsSlot))
-	for _, counter := range v[min(len(v), int(format.DeviceID(0).Slot())):] {
-		count += int64(counter)
+	for slot, counter := range v.All() {
+		if slot > format.DeclarationsSlot {
+			count += int64(counter)
+		}
 	}
 	return count
 }
@@ -58,15 +60,16 @@ func (c *Client) tableOfNote() format.CopyTable {
 	return table
 }
 
-// holdsSeals reports whether the later note's history holds the very structures that sealed
-// the earlier note. A counter cannot show that: on another branch it may have been used by a
+// holdsSeals reports whether the later note's history holds the very structures that sealed the earlier note, and
+// so all that its author has finished. A counter cannot show that: on another branch it may have been used by a
 // copy of the home, by the same process after a rollback, or by another device with that number.
-func holdsSeals(a, b *Note) bool {
-	early, late := a, b
-	if early.VectorCheckpoint.Size() > late.VectorCheckpoint.Size() {
-		early, late = late, early
+func holdsSeals(late, early *Note) bool {
+	size := early.VectorCheckpoint.Size()
+	isAccountable := late.Sealed || late.Receipt != nil // a read from before pins may rest on a false head until it is sealed
+	if !early.Sealed || !isAccountable || size > late.VectorCheckpoint.Size() {
+		return false
 	}
-	if size := early.VectorCheckpoint.Size(); size == 1 || size == late.VectorCheckpoint.Size() {
+	if size == 1 || size == late.VectorCheckpoint.Size() {
 		return true // it stands at the genesis, or at the same head
 	}
 	isHeld := func(d format.Declaration) bool {
@@ -91,7 +94,7 @@ func (k *check) adopt(latest *format.Structure) error {
 	if slices.ContainsFunc(k.Pending, func(op *Op) bool { return op.Hash == h }) {
 		return badProof("a pending structure was passed off as another's")
 	}
-	s, err := openState(k.parser, &k.reply.Witness, &k.Head.Header, k.Policy)
+	s, err := k.openHead()
 	if err != nil {
 		return err
 	}
@@ -122,7 +125,7 @@ func (k *check) adopt(latest *format.Structure) error {
 // historyHolds reports whether r is this device's structure, and in the history.
 func (k *check) historyHolds(r *proof.Competing) bool {
 	h := r.Structure.Hash()
-	header := k.header(r.Epoch)
+	header := k.acceptedHeader(r.Epoch)
 	if header == nil || !k.signedByThisDevice(&r.Structure, h) {
 		return false
 	}

@@ -13,7 +13,6 @@ import (
 func bareFront() *Frontend {
 	f := &Frontend{tip: &ledger.Epoch{State: &state.State{Policy: team.Policy}}, userLimits: map[format.UserID]*userLimits{}}
 	f.vouched = new(ledger.Vouched)
-	f.Meters = new(Meters)
 	return f
 }
 
@@ -70,7 +69,7 @@ func TestAUserWhoKeepsTheNodeBusyWaitsExceptToSeal(t *testing.T) {
 
 func TestASlowVoucherHoldsUpUpdatesOnlyForAMoment(t *testing.T) {
 	f, now := bareFront(), time.Now()
-	f.past[0].tip = 100
+	f.past[0].due = 100
 	f.caughtUp = now
 	slow, keepingUp := activeVoucher{user: 1, reached: 10}, activeVoucher{user: 2, reached: 100}
 	later := now.Add(2 * vouchTimeout)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -42,6 +44,7 @@ type vouchTable struct {
 	latest       map[format.UserID]*latestVouch
 	early        []VouchMsg // for epochs that this node has yet to apply, in the order of their sizes
 	vouched      *ledger.Vouched
+	vouchedSize  atomic.Uint64 // for use outside the mutex
 	waitingNodes []waitingNode // of the epochs that may not be vouched for yet, oldest first
 	voucherScheduler
 }
@@ -62,8 +65,7 @@ const (
 func (s *session) handleVouch(body []byte) error {
 	f, tip := s.frontend, s.frontend.Ledger.Tip()
 	var v format.Vouch
-	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() ||
-		!f.verify(s.key, v.Claim(tip.State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature) {
+	if codec.Decode(body, &v) != nil || v.Device != s.device || v.Size > tip.Size() || !f.isSignedBy(s.key, &v) {
 		return refusal(wire.BadRequest, "the vouch is not this device's, or not for this history")
 	}
 	now := time.Now()
@@ -72,6 +74,7 @@ func (s *session) handleVouch(body []byte) error {
 	if s.unvouched == 0 {
 		return nil // nobody asked for it, and passing it on could crowd out those that count
 	}
+	s.noteRoundTrip(v.Size, now)
 	s.restAfterReplay(now)
 	s.backlog.vouched(v.Size, now)
 	news := PeerMsg{Vouch: &VouchMsg{Vouch: v, Node: f.Self}}
@@ -136,8 +139,9 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 		return
 	}
 	defer f.running.Done()
+	isSpare := w.Size <= f.vouchedSize.Load() // no client will be shown it
 	isChecked := w.Size <= f.Ledger.Tip().Size()
-	if isChecked && !f.isSigned(&w.Vouch) {
+	if isChecked && !isSpare && !f.isSigned(&w.Vouch) {
 		return
 	}
 	now := time.Now()
@@ -148,14 +152,39 @@ func (f *Frontend) ReceiveVouch(w VouchMsg) {
 	}
 	if f.recordVouch(w, now) {
 		f.scheduleVouchers(now)
+		f.propose(now)
 	}
+}
+
+// recordOrderedVouch takes one that has come through the log, and that its proposer has checked.
+func (f *Frontend) recordOrderedVouch(v format.Vouch, now time.Time) {
+	user, counts := voucherOf(f.tip.State.Policy, v.Device)
+	old := f.latest[user]
+	if !counts || v.Size <= f.vouched.Size || old != nil && old.Size >= v.Size {
+		return
+	}
+	w := VouchMsg{Vouch: v}
+	if old != nil { // the log does not say that its device is still active
+		w.ActiveMs = uint32(max(old.activeUntil.Sub(now).Milliseconds(), 0))
+		w.Priority = old.Priority
+		w.Node = old.Node
+	}
+	f.recordVouch(w, now)
 }
 
 // isSigned reports whether an enrolled device has vouched so for an epoch that the ledger has.
 func (f *Frontend) isSigned(v *format.Vouch) bool {
-	policy := f.Ledger.Tip().State.Policy
-	d := policy.Device(v.Device)
-	return d != nil && f.verify(d.Key, v.Claim(policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
+	d := f.Ledger.Tip().State.Policy.Device(v.Device)
+	return d != nil && f.isSignedBy(d.Key, v)
+}
+
+// vouchVerifiers keep tables for the active vouchers' keys, which sign hundreds of times a second.
+var vouchVerifiers = sync.Pool{New: func() any { return new(format.CachingVerifier) }}
+
+func (f *Frontend) isSignedBy(key format.PublicKey, v *format.Vouch) bool {
+	verifier := vouchVerifiers.Get().(*format.CachingVerifier)
+	defer vouchVerifiers.Put(verifier)
+	return verifier.Signed(key, v.Claim(f.Ledger.Tip().State.Policy.HashAt(v.Size), f.Ledger.Head(v.Size).Root), v.Signature)
 }
 
 // mayBeTrue is isSigned that passes a vouch which is still early. f.mu is held.
@@ -273,5 +302,6 @@ func (f *Frontend) setVouched(vouches []format.Vouch) bool {
 		vouched.Vouches = append(vouched.Vouches, proof.VouchProof{Vouch: v, After: f.Ledger.ConsistencyPath(vouched.Size, v.Size)})
 	}
 	f.vouched = vouched
+	f.vouchedSize.Store(vouched.Size)
 	return true
 }
