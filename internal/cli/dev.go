@@ -87,13 +87,14 @@ func newDevDown(*app) *cobra.Command {
 
 func newDevFault(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "fault DIR (kill|pause|cut|wipe N|leader|any) | heal",
+		Use:   "fault DIR (kill|pause|cut|slow|wipe N|leader|any) | heal",
 		Short: "Break a node, or heal them all",
 		Long: `Break a node of the cluster in DIR, or undo every fault.
 
   kill    SIGKILL
   pause   SIGSTOP
   cut     silently hold up all its traffic, with nodes and with clients
+  slow    delay all that it sends by 40 ms, and one packet in 50 by 200 ms more
   wipe    SIGKILL, and empty its disk
   heal    restart, resume and reconnect every node, and wait until all are ready`,
 		Example: "  forkguard dev fault /tmp/fg kill leader\n  forkguard dev fault /tmp/fg heal",

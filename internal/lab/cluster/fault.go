@@ -17,7 +17,7 @@ import (
 )
 
 // Faults are the things that Fault can do to a node.
-var Faults = []string{"kill", "pause", "cut", "wipe"}
+var Faults = []string{"kill", "pause", "cut", "slow", "wipe"}
 
 // Fault does one of Faults to a node, and returns which node that was. who is
 // a number, "leader", or "any" of the nodes that have no fault yet. A node that
@@ -35,6 +35,8 @@ func (c *Cluster) Fault(ctx context.Context, op, who string) (int, error) {
 		return n, nil
 	case "cut":
 		return n, c.cut(cuts{Isolated: []int{n}})
+	case "slow":
+		return n, c.cut(cuts{Slow: []int{n}})
 	case "wipe":
 		if err := c.kill(n); err != nil {
 			return n, err
@@ -110,6 +112,7 @@ func (c *Cluster) Heal(context.Context) error {
 // cuts is what cuts.json holds. Nodes read it at the start and on cutSignal.
 type cuts struct {
 	Isolated []int    `json:"isolated"`
+	Slow     []int    `json:"slow,omitempty"`
 	Silent   [][2]int `json:"silent"` // from, to
 	// Clocks says how far nodes' calendars are ahead of the true one.
 	Clocks  map[int]time.Duration `json:"clocks,omitempty"`
@@ -134,6 +137,7 @@ func (c *Cluster) cut(more cuts) error {
 		all = c.cuts()
 	}
 	all.Isolated, all.Silent = append(all.Isolated, more.Isolated...), append(all.Silent, more.Silent...)
+	all.Slow = append(all.Slow, more.Slow...)
 	if more.Clocks != nil {
 		all.Clocks = more.Clocks
 	}
@@ -178,7 +182,7 @@ func (c *Cluster) applyCuts(n int, network *netcut.Network) {
 	all := c.cuts()
 	var now Cluster // nodes may have been added
 	c.load("cluster.json", &now.spec)
-	own := netcut.Cuts{All: slices.Contains(all.Isolated, n)}
+	own := netcut.Cuts{All: slices.Contains(all.Isolated, n), Slow: slices.Contains(all.Slow, n)}
 	for _, link := range all.Silent {
 		switch n {
 		case link[0]:

@@ -19,10 +19,12 @@ type Cuts struct {
 	// dialled, since nobody knows who is behind one that it accepted. To part
 	// two processes, tell both.
 	To, From []string
+	// Slow delays all that it sends, as a bad link would.
+	Slow bool
 }
 
 // A Network wraps the sockets of one process. While nothing is cut, it costs
-// one atomic load for each read or write.
+// an atomic load or two for each read or write.
 type Network struct{ now atomic.Pointer[period] }
 
 // A period is the time between two calls to Set.
@@ -70,6 +72,9 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if !n.pass(addr, out, ctx.Done()) || !n.pass(addr, in, ctx.Done()) {
 		return nil, ctx.Err()
 	}
+	if n.slow() {
+		time.Sleep(travelTime())
+	}
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
@@ -93,13 +98,15 @@ func (l listener) Accept() (net.Conn, error) {
 	return l.network.Wrap(socket, ""), nil
 }
 
-// A conn that is held up is released by Close, but not by a deadline.
+// A conn that is held up is released by Close, but not by a deadline. One goroutine
+// at a time may write to it.
 type conn struct {
 	net.Conn
 	network *Network
 	peer    string
 	closing sync.Once
 	closed  chan struct{}
+	late    chan packet // nil until it first writes on a slow network
 }
 
 // Wrap puts a connection to peer on the network.
@@ -118,6 +125,9 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	if !c.network.pass(c.peer, out, c.closed) {
 		return 0, net.ErrClosed
+	}
+	if c.late != nil || c.network.slow() {
+		return c.writeLate(p)
 	}
 	return c.Conn.Write(p)
 }
