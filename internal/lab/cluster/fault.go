@@ -31,7 +31,7 @@ func (c *Cluster) Fault(ctx context.Context, op, who string) (int, error) {
 	case "kill":
 		return n, c.kill(n)
 	case "pause":
-		c.signal(n, syscall.SIGSTOP)
+		c.Signal(n, syscall.SIGSTOP)
 		return n, nil
 	case "cut":
 		return n, c.cut(cuts{Isolated: []int{n}})
@@ -104,7 +104,7 @@ func (c *Cluster) Heal(context.Context) error {
 		return err
 	}
 	return each(c.withAdversary(c.all()), func(n int) error {
-		c.signal(n, syscall.SIGCONT)
+		c.Signal(n, syscall.SIGCONT)
 		return c.Start(n)
 	})
 }
@@ -166,7 +166,7 @@ func (c *Cluster) announceCuts() {
 		unread := c.NodePath(n, "cuts-unread")
 		os.WriteFile(unread, nil, 0o644)
 		defer os.Remove(unread)
-		c.signal(n, cutSignal)
+		c.Signal(n, cutSignal)
 		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 			pid := c.pid(n)
 			if _, err := os.Stat(unread); err != nil || pid == 0 || paused(pid) {

@@ -38,7 +38,8 @@ func (c *Cluster) pid(n int) int {
 	return max(int(lock.Pid), 0)
 }
 
-func (c *Cluster) signal(n int, s syscall.Signal) {
+// Signal sends s to node n, if that is running.
+func (c *Cluster) Signal(n int, s syscall.Signal) {
 	if pid := c.pid(n); pid != 0 {
 		syscall.Kill(pid, s)
 	}
@@ -121,8 +122,8 @@ func (c *Cluster) died(n int) error {
 
 // Stop asks node n to shut down, and kills it if it will not.
 func (c *Cluster) Stop(n int) error {
-	c.signal(n, syscall.SIGTERM)
-	c.signal(n, syscall.SIGCONT)
+	c.Signal(n, syscall.SIGTERM)
+	c.Signal(n, syscall.SIGCONT)
 	c.awaitExit(n, 10*time.Second)
 	if err := c.kill(n); err != nil {
 		return err
@@ -132,7 +133,7 @@ func (c *Cluster) Stop(n int) error {
 }
 
 func (c *Cluster) kill(n int) error {
-	c.signal(n, syscall.SIGKILL)
+	c.Signal(n, syscall.SIGKILL)
 	if !c.awaitExit(n, time.Minute) {
 		return fmt.Errorf("node %d (process %d) cannot be killed", n, c.pid(n))
 	}

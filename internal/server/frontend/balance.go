@@ -43,6 +43,7 @@ type PeerMsg struct {
 	Recall   *RecallMsg
 	Lag      *Lag
 	Checking *Checking
+	Latency  *LatencyMsg
 	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
 	Urgent func(format.NodeID) bool
 }
@@ -54,6 +55,7 @@ func (n *PeerMsg) Code(c *codec.Coder) {
 	codec.Option(c, &n.Recall)
 	codec.Option(c, &n.Lag)
 	codec.Option(c, &n.Checking)
+	codec.Option(c, &n.Latency)
 }
 
 type balancer struct {

@@ -14,7 +14,7 @@ import (
 )
 
 // Service is the one whose connections Serve takes.
-const Service wire.Service = "forkguard2/mesh"
+const Service wire.Service = "forkguard3/mesh"
 
 // MaxMessage is the length of the longest message. A longer one would end the link.
 const MaxMessage = 24 << 10

@@ -304,6 +304,8 @@ func (n *Node) receivePeerMsg(message []byte) {
 		n.Frontend().ReceiveVouch(*news.Vouch)
 	case news.Load != nil:
 		n.Frontend().ReceiveLoad(*news.Load)
+	case news.Latency != nil:
+		n.Frontend().ReceiveLatency(*news.Latency)
 	case news.Recall != nil:
 		n.Frontend().ReceiveRecall(news.Recall)
 	case news.Lag != nil:

@@ -49,6 +49,9 @@ type peer struct {
 	polledInTerm   uint64   // the last term in which it asked after this node had stepped down
 
 	holdUntil int // the tick until which the entries after its snapshot are kept for it
+
+	delays     recentDelays // what it would add as the leader: see delay.go
+	delayHeard time.Time
 }
 
 // A link is a connection in each direction, on which messages arrive in order
@@ -58,6 +61,8 @@ type link struct {
 	wake    signal     // nil until something is sent
 	inbound connection // under Log.mu
 	number  uint64     // of inbound
+
+	roundTrip atomic.Int64 // how long the last probe took, or 0 without a connection
 
 	mu     sync.Mutex
 	queue  []message
@@ -90,11 +95,15 @@ func (k *link) timedOut(p *probe) {
 	}
 }
 
-// confirmed gives the next probes less time, if that would have been plenty for p.
+// confirmed notes the round trip, and gives the next probes less time, if that would have been plenty for p.
 func (k *link) confirmed(p *probe, now time.Time) {
+	if p == nil {
+		return
+	}
+	k.roundTrip.Store(int64(max(now.Sub(p.sent), 1)))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if p != nil && p.size >= telltaleSize && 4*now.Sub(p.sent) < transferTime(p.size)<<k.slowness {
+	if p.size >= telltaleSize && 4*now.Sub(p.sent) < transferTime(p.size)<<k.slowness {
 		k.slowness = max(k.slowness-1, 0)
 	}
 }
@@ -227,6 +236,7 @@ func (l *Log) writeLink(ctx context.Context, k *link, conn connection) {
 	defer blocked.Stop()
 	l.host.spawn(&l.running, func() {
 		defer broken()
+		defer k.roundTrip.Store(0)
 		for _, err := receive(conn, wire.Nothing); err == nil; _, err = receive(conn, wire.Nothing) {
 			watchdog.Stop()
 			k.confirmed(probing.Swap(nil), l.host.now())
@@ -325,6 +335,8 @@ func (l *Log) handleMessage(p *peer, m message) {
 		l.receiveReport(p, m.report)
 	case m.shutdownNotice != nil:
 		l.receiveShutdownNotice(p, *m.shutdownNotice)
+	case m.delay != nil:
+		l.receiveDelay(p, m.delay)
 	case l.leading():
 		l.batch.gather(p.id, m.item)
 	}

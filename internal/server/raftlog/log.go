@@ -107,8 +107,8 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/9"
-	serviceBulk     wire.Service = "forkguard-order-bulk/4"
+	serviceControl  wire.Service = "forkguard-order-control/10"
+	serviceBulk     wire.Service = "forkguard-order-bulk/5"
 	serviceFeed     wire.Service = "forkguard-order-feed/5"
 	serviceRelay    wire.Service = "forkguard-order-relay/4"
 	serviceSnapshot wire.Service = "forkguard-order-snapshot/4"
@@ -156,10 +156,12 @@ type Log struct {
 	rejoin  rejoin
 	machine machineProgress
 	audit   audit
+	delay   delayMeter
 	feeds   map[*feed]bool // those that this node serves
 	source  *feedSource    // the feed that it follows, if any
 
-	relayIndex int // how many relays have failed it
+	relayIndex     int           // how many relays have failed it
+	relayAllowance time.Duration // how late a relay may be, beyond slowMargin
 }
 
 // Open starts the replica in cfg.Dir. It joins the others once SetMembers has
@@ -177,6 +179,7 @@ func Open(cfg Config) (*Log, error) {
 		return nil, errors.New("the log needs at least one active founder")
 	}
 	durable := cfg.Machine.Durable()
+	now := cfg.host.now()
 	l := &Log{
 		cfg:     cfg,
 		host:    cfg.host,
@@ -187,6 +190,7 @@ func Open(cfg Config) (*Log, error) {
 		rejoin:  rejoin{bootID: cfg.host.random() | 1},
 		machine: machineProgress{applied: durable, durable: durable, broken: cfg.Partial, wake: newSignal()},
 		audit:   audit{started: durable},
+		delay:   delayMeter{started: now, lastTick: now, windowBegan: now},
 	}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.status.Store(&Status{})

@@ -26,6 +26,18 @@ type message struct {
 	report          *peerReport
 	shutdownNotice  *position
 	syncedIndex     *position // a term, and the last index that the sender has acknowledged in it
+	delay           *delayReport
+}
+
+// A delayReport is what its sender would add to each entry as the leader: see delay.go.
+type delayReport struct {
+	micros    uint64
+	transfers uint8 // if not 0, the sender is handing over for that reason, and this is the count of its transferBackoff
+}
+
+func (r *delayReport) Code(c *codec.Coder) {
+	codec.Uint(c, &r.micros)
+	codec.Uint(c, &r.transfers)
 }
 
 func (m *message) Code(c *codec.Coder) {
@@ -35,13 +47,14 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Option(c, &m.report)
 	codec.Option(c, &m.shutdownNotice)
 	codec.Option(c, &m.syncedIndex)
+	codec.Option(c, &m.delay)
 }
 
 func (m *message) bulky() bool {
 	if m.raft != nil {
 		return (*pb.Message)(m.raft).GetType() == pb.MsgApp
 	}
-	return m.recoveryRequest == nil && m.report == nil && m.syncedIndex == nil
+	return m.recoveryRequest == nil && m.report == nil && m.syncedIndex == nil && m.delay == nil
 }
 
 func (m *message) size() int {

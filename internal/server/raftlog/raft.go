@@ -385,6 +385,7 @@ func (l *Log) tick() {
 	l.ticks++
 	l.timeMachine()
 	l.watchDisk()
+	l.measureDelay()
 	l.anchorIdleLog()
 	l.askForOpening()
 	if l.leading() || l.mayCampaign() && l.ticks%l.electionStretch() == 0 {

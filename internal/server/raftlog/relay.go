@@ -20,6 +20,9 @@ type relay struct {
 	cancel    context.CancelFunc
 	works     bool   // it has answered
 	wantIndex uint64 // the leader's commit index at its last heartbeat
+
+	wantedSince time.Time // when that came, unless the relay has brought it already
+	late        int       // for how many heartbeats in a row it has been over slowMargin behind
 }
 
 const (
@@ -27,6 +30,10 @@ const (
 	relayFrom = 16
 	// relayBackoffTicks is how long a learner stays with the leader after a relay failed.
 	relayBackoffTicks = int(time.Second / tickInterval)
+	// lateHeartbeats is for how many heartbeats in a row a relay may be a little late.
+	lateHeartbeats = 6
+	// relayAllowanceHeartbeats is about how long a learner remembers that one was.
+	relayAllowanceHeartbeats = 200
 )
 
 // seekRelay is called at every tick while the leader's feed is followed.
@@ -61,6 +68,13 @@ func (l *Log) receiveRelayedChunk(s *feedSource, r *relay, p feedChunk) error {
 	if err := l.takeCommitted(p.term, p.entries); err != nil {
 		return err
 	}
+	if !r.wantedSince.IsZero() && l.hard.commit >= r.wantIndex {
+		r.late++
+		if l.host.now().Sub(r.wantedSince) <= slowMargin+l.relayAllowance {
+			r.late = 0
+		}
+		r.wantedSince = time.Time{}
+	}
 	if !r.works {
 		r.works = true
 		l.send(s.leader.id, message{report: l.newReport()})
@@ -68,12 +82,25 @@ func (l *Log) receiveRelayedChunk(s *feedSource, r *relay, p feedChunk) error {
 	return nil
 }
 
-// watchRelay is called with the commit index in each of the leader's portions.
+// watchRelay is called with the commit index in each of the leader's portions. A relay that is a whole
+// heartbeat late is dropped, and so is one that is always a little late.
+// Each of the latter allows later relays more time, in case the fault is this node's.
 func (l *Log) watchRelay(s *feedSource, commit uint64) {
-	if r := s.relay; r != nil && l.hard.commit < r.wantIndex {
+	switch r := s.relay; {
+	case r == nil:
+	case l.hard.commit < r.wantIndex:
 		l.dropRelay(s, r)
-	} else if r != nil {
+	case r.late >= lateHeartbeats:
+		l.relayAllowance = 2*l.relayAllowance + slowMargin
+		l.dropRelay(s, r)
+	default:
+		l.relayAllowance -= l.relayAllowance / relayAllowanceHeartbeats
 		r.wantIndex = commit
+		if l.hard.commit < commit {
+			r.wantedSince = l.host.now()
+		} else {
+			r.late = 0
+		}
 	}
 }
 

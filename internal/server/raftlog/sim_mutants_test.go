@@ -20,6 +20,9 @@ var (
 // while the bug is switched on, and OLD is the old text.
 type edit struct{ file, old, new string }
 
+// noTransferIfSlow takes out a second rule, which also ends the term of a leader that hangs.
+var noTransferIfSlow = edit{"delay.go", "l.transferIfSlow(now)", "if !BUG { OLD }"}
+
 // oldBugs are the mistakes and the rejected rules that the journal records.
 var oldBugs = []struct {
 	name     string
@@ -114,13 +117,13 @@ var oldBugs = []struct {
 		{"members.go", "slices.Contains(l.cfg.LastVoters, n.ID)", "OLD && !BUG"},
 		{"members.go", "heardOf.has(n.ID) || pending.has(n.ID)", "(OLD) && !BUG"}}},
 	{"a leader that replays the log keeps leading", "slow-replay", []edit{
-		{"members.go", "l.lagging()", "OLD && !BUG"}}},
+		{"members.go", "l.lagging()", "OLD && !BUG"}, noTransferIfSlow}},
 	{"a node is ready at its fence, however far behind", "long-replay", []edit{
 		{"log.go", "l.rejoin.level", "(OLD || BUG)"}}},
 	{"a sole voter's old disk is believed if the others are silent", "lone-founder", []edit{
 		{"rejoin.go", "len(silent) > 0", "OLD && !BUG"}}},
 	{"a leader whose disk hangs keeps leading", "hung-leader", []edit{
-		{"raft.go", "l.watchDisk()", "if !BUG { OLD }"}}},
+		{"raft.go", "l.watchDisk()", "if !BUG { OLD }"}, noTransferIfSlow}},
 	{"a follower whose disk hangs keeps the leader in office", "hung-follower", []edit{
 		{"raft.go", "l.watchDisk()", "if !BUG { OLD }"}}},
 	{"a leader that commits nothing keeps leading", "mute-leader", []edit{
@@ -134,7 +137,7 @@ var oldBugs = []struct {
 	{"a dead voter stays beside the node that was added", "dead-voter", []edit{
 		{"members.go", "len(l.voters.ids) == 4", "OLD && !BUG"}}},
 	{"a leader whose Machine is stuck keeps leading", "stuck-machine", []edit{
-		{"members.go", "l.stuck()", "OLD && !BUG"}}},
+		{"members.go", "l.stuck()", "OLD && !BUG"}, noTransferIfSlow}},
 }
 
 // plantedBug is the index of the bug that is switched on. Only edits read it.

@@ -46,6 +46,7 @@ var profiles = map[string]profile{
 	"crowd":      {nodes: 5, scenarios: slices.Concat(crashes, []string{"calm"}), harass: true, pace: 1, crowd: 200},
 	"flood":      {nodes: 3, scenarios: []string{"flood"}, pace: 1},
 	"slow-link":  {nodes: 3, scenarios: []string{"flood-slow-link"}, pace: 1},
+	"sick":       {nodes: 5, scenarios: []string{"stutter", "stutter", "stutter-all", "overload"}, harass: true, pace: 1},
 	"one-down":   {nodes: 3, scenarios: []string{"one-down"}, pace: 1},
 	"owners":     {nodes: 8, scenarios: []string{"cut-owners"}, pace: 1, once: true},
 	"zones":      {nodes: 9, zones: 3, scenarios: []string{"kill-zone", "cut-zone", "cut-zone", "destroy-zone"}, pace: 1},

@@ -1,0 +1,154 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+)
+
+// A node on a slow machine sends its clients away. It measures how long it goes without the processor,
+// and how long its items take from proposing to applying, which covers its links, its relay and its disk.
+// It is slow if either is far worse than on the median node. So when the leader or the whole
+// cluster is slow, nobody moves. Safety depends on none of this.
+const (
+	latencyWindow = 150 * time.Millisecond
+	// A window is slow if a figure is over twice the median, plus slowMargin.
+	slowMargin = 10 * time.Millisecond
+	// A slow window adds two strikes, and any other takes one away.
+	slowStrikes = 8
+	// A node with no clients has no items to time. So it is taken to be well again after this long.
+	slowFor = 5 * time.Second
+	// evacuateAtOnce is how many clients a slow node sends away for each tickEvery that has passed.
+	evacuateAtOnce = 16
+)
+
+// A LatencyMsg is a node's mean waits in its last window.
+type LatencyMsg struct {
+	Node        format.NodeID
+	StallMicros uint32
+	ItemMicros  uint32 // 0 if it had no items
+}
+
+func (l *LatencyMsg) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Node)
+	codec.Uint(c, &l.StallMicros)
+	codec.Uint(c, &l.ItemMicros)
+}
+
+// health is how a node's waits compare with the others'. The front's mutex guards it.
+type health struct {
+	lastTick, windowBegan time.Time
+	itemTook              time.Duration // the longest of those that were ordered since the last tick
+	stalls, items         timeAverage
+
+	peers     map[format.NodeID]peerLatency
+	strikes   int
+	slowUntil time.Time
+}
+
+type peerLatency struct {
+	LatencyMsg
+	at time.Time
+}
+
+// A timeAverage weighs each wait by the time that it stands for, as a stalled node takes few samples.
+type timeAverage struct{ sum, weight float64 }
+
+func (a *timeAverage) add(wait, during time.Duration) {
+	a.sum += min(wait, time.Hour).Seconds() * during.Seconds()
+	a.weight += during.Seconds()
+}
+
+// takeMicros returns 0 only if there were no samples, and starts anew.
+func (a *timeAverage) takeMicros() (micros uint32) {
+	if a.weight > 0 {
+		micros = uint32(a.sum/a.weight*1e6) + 1
+	}
+	*a = timeAverage{}
+	return micros
+}
+
+// ReceiveLatency takes another node's.
+func (f *Frontend) ReceiveLatency(l LatencyMsg) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if int(l.Node) < len(f.tip.State.Policy.Nodes) {
+		f.health.peers[l.Node] = peerLatency{l, time.Now()}
+	}
+}
+
+// checkHealth is called at every tick.
+func (f *Frontend) checkHealth(status LogStatus, now time.Time) {
+	h := &f.health
+	if !status.Ready || h.lastTick.IsZero() {
+		*h = health{lastTick: now, windowBegan: now, peers: h.peers, strikes: h.strikes, slowUntil: h.slowUntil}
+		return
+	}
+	elapsed := max(now.Sub(h.lastTick), 0)
+	h.lastTick = now
+	h.stalls.add(max(elapsed-tickEvery, 0), elapsed)
+	if len(f.inflight) > 0 {
+		h.itemTook = max(h.itemTook, now.Sub(f.inflight[0].sent))
+	}
+	if h.itemTook > 0 {
+		h.items.add(h.itemTook, elapsed)
+		h.itemTook = 0
+	}
+	if now.Sub(h.windowBegan) >= latencyWindow {
+		f.endLatencyWindow(now)
+	}
+	if now.Before(h.slowUntil) {
+		f.evacuate(evacuateAtOnce*int(max(elapsed/tickEvery, 1)), now)
+	}
+}
+
+func (f *Frontend) endLatencyWindow(now time.Time) {
+	h := &f.health
+	h.windowBegan = now
+	own := LatencyMsg{f.Self, h.stalls.takeMicros(), h.items.takeMicros()}
+	f.Broadcast(PeerMsg{Latency: &own, Urgent: func(format.NodeID) bool { return false }})
+	var stalls, items []uint32
+	for _, p := range h.peers {
+		if now.Sub(p.at) > 3*latencyWindow {
+			continue
+		}
+		stalls = append(stalls, p.StallMicros)
+		if p.ItemMicros > 0 {
+			items = append(items, p.ItemMicros)
+		}
+	}
+	if !isFarWorse(own.StallMicros, stalls) && !isFarWorse(own.ItemMicros, items) {
+		h.strikes = max(h.strikes-1, 0)
+		return
+	}
+	h.strikes = min(h.strikes+2, slowStrikes)
+	if h.strikes < slowStrikes {
+		return
+	}
+	if now.After(h.slowUntil) {
+		f.Logger.Warn("this node is much slower than the others, so its clients are sent to them",
+			"stalls", time.Duration(own.StallMicros)*time.Microsecond, "ordering", time.Duration(own.ItemMicros)*time.Microsecond)
+	}
+	h.slowUntil = now.Add(slowFor)
+}
+
+// isFarWorse compares a figure with the median of the other nodes', if at least two have one.
+func isFarWorse(micros uint32, others []uint32) bool {
+	slices.Sort(others)
+	return len(others) >= 2 && int64(micros) > 2*int64(others[len(others)/2])+slowMargin.Microseconds()
+}
+
+// evacuate sends away even new clients and vouchers, but not one that has come back, nor one that lags.
+func (f *Frontend) evacuate(most int, now time.Time) {
+	for device, sessions := range f.sessions {
+		if most == 0 {
+			return
+		}
+		if s := sessions[len(sessions)-1]; now.Sub(f.redirectedAt[device]) > shedAgain && !s.backlog.lags(now) {
+			s.redirect(now)
+			most--
+		}
+	}
+}
