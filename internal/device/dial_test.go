@@ -17,7 +17,7 @@ import (
 func nineInThreeZones() []format.Node {
 	nodes := make([]format.Node, 9)
 	for i := range nodes {
-		nodes[i] = format.Node{ID: format.NodeID(i), FailureZone: strconv.Itoa(i % 3)}
+		nodes[i] = format.Node{ID: format.NodeID(i), FailureZone: format.FailureZone(strconv.Itoa(i % 3))}
 	}
 	return nodes
 }
