@@ -12,7 +12,7 @@ The nodes shared one core (`CORES`, `SCALES`), which other programs used too, so
 | offered a second | callers wait for | answered a second | failed | usual p99 again after | a node's memory, 690 MB at rest |
 | --- | --- | --- | --- | --- | --- |
 | 31,000 for 6 s | 30 s | about 19,000 | 0 | 5 s | 722 MB |
-| 31,000 for 6 s | 1 s | about 10,000 | 107,000 of 203,000 | 4 s | 719 MB |
+| 31,000 for 6 s | 1 s | about 9,000 | 107,000 of 203,000 | 4 s | 719 MB |
 | 63,000 for 4 s | 30 s | about 15,000 | 0 | over 10 s | 864 MB |
 | the same, with 64 reads in flight for a device and not 1,024 | 30 s | about 16,000 | 0 | over 10 s | 860 MB |
 
