@@ -62,3 +62,9 @@ After a failure a device now dials a further node every sixth of its timeout, an
 | no zones (`sicken.sh third`) | four calls failed after 30 s; the worst second's p99 was 1.08 s | 0.73 s |
 
 The four probably wanted blocks whose three owners were all cut off, which dialling does not mend. What is left is the 500 ms for which a node may be silent, and an election timeout of 350 to 700 ms.
+
+## Checking the answers
+
+The log's simulation passed 800 new seeds. The campaign passed 14 faults of `slow-link`, `starved-node` and `starved-overload`. The recorder's profile `sick` found no wrong answer with seeds 1 and 2.
+But seed 1 broke `no-crash` and `recovery`: a stuttering node logged "stopping" and exited with 0, as it does on SIGINT, SIGTERM or SIGHUP. Who sent a signal is not known.
+The shell that had started the recorder ended at about that time, and the kernel sends SIGHUP to an orphaned group with a stopped member. That does not explain why the other nodes went on.
