@@ -152,12 +152,19 @@ type staff struct {
 	own     *state.Policy
 	ownIDs  map[format.PublicKey]format.DeviceID
 	names   map[format.UserID]string
-	devices map[format.DeviceID]format.Device // that the endorsements enrol
-	isAdmin map[string]bool                   // false for one whom the reader has seen dismissed: nothing appoints him again
+	devices map[format.DeviceID]member // that the endorsements enrol
+	isAdmin map[string]bool            // false for one whom the reader has seen dismissed: nothing appoints him again
+}
+
+// A member is a device, with the name that its user had when it was enrolled.
+// A later endorsement may be of another branch, and give that user's number to somebody else.
+type member struct {
+	key  format.PublicKey
+	user string
 }
 
 func (s *Succession) staffOf(p *state.Policy) *staff {
-	t := &staff{p, map[format.PublicKey]format.DeviceID{}, map[format.UserID]string{}, map[format.DeviceID]format.Device{}, map[string]bool{}}
+	t := &staff{p, map[format.PublicKey]format.DeviceID{}, map[format.UserID]string{}, map[format.DeviceID]member{}, map[string]bool{}}
 	for _, u := range p.Users {
 		t.names[u.ID] = u.Name
 		if s.everAdmin[u.Name] {
@@ -178,16 +185,15 @@ func (t *staff) add(e *format.Edits) {
 		}
 	}
 	for _, d := range e.Devices {
-		t.devices[d.ID] = d
+		t.devices[d.ID] = member{d.Key, t.names[d.User]}
 	}
 }
 
 // inOffice goes by the reader's own policy for a key that this has.
-func (t *staff) inOffice(d *format.Device) bool {
-	id, isKnown := t.ownIDs[d.Key]
+func (t *staff) inOffice(m member) bool {
+	id, isKnown := t.ownIDs[m.key]
 	if !isKnown {
-		name, isNamed := t.names[d.User]
-		return isNamed && t.isAdmin[name]
+		return t.isAdmin[m.user]
 	}
 	user := &t.own.Users[t.own.Devices[id].User]
 	isAppointedElsewhere := !user.Admin && t.isAdmin[user.Name]
@@ -196,9 +202,8 @@ func (t *staff) inOffice(d *format.Device) bool {
 
 // signed reports whether an administrator signed an amendment, under the number that he has on either branch.
 func (t *staff) signed(a *format.Amendment) bool {
-	isSigner := func(d *format.Device) bool {
-		return d != nil && t.inOffice(d) && d.Key.Signed(a.Claim(t.own.FS), a.Signature)
-	}
+	isSigner := func(m member) bool { return t.inOffice(m) && m.key.Signed(a.Claim(t.own.FS), a.Signature) }
 	elsewhere, isEnrolled := t.devices[a.Signer]
-	return isEnrolled && isSigner(&elsewhere) || isSigner(t.own.Device(a.Signer))
+	here := t.own.Device(a.Signer)
+	return isEnrolled && isSigner(elsewhere) || here != nil && isSigner(member{key: here.Key})
 }
