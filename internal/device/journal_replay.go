@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -21,7 +22,12 @@ import (
 // servers have chosen. Each record therefore follows a marker that never leaves the device.
 const markerSize = 8
 
-var errChecksum = errors.New("a record fails its checksum")
+var (
+	errChecksum = errors.New("a record fails its checksum")
+	// errHole is no damage in a copy. A backup can read the padding, and then records that were
+	// written beyond it meanwhile. What comes before the hole is a copy of that earlier moment.
+	errHole = fmt.Errorf("%w: there are zeros in its place", errChecksum)
+)
 
 func newMarker() []byte {
 	marker := make([]byte, markerSize)
@@ -111,6 +117,10 @@ func (r *replay) applyAdditions(data []byte, fileSize int, marker []byte) error 
 
 // judgeTail fails if the bad record that tail starts with, at an offset, had been synced.
 func (r *replay) judgeTail(tail []byte, offset uint64, marker []byte) error {
+	damage := errChecksum
+	if bytes.HasPrefix(tail, padding[:markerSize]) {
+		damage = errHole
+	}
 	for {
 		_, after, found := bytes.Cut(tail, marker)
 		if !found {
@@ -123,7 +133,7 @@ func (r *replay) judgeTail(tail []byte, offset uint64, marker []byte) error {
 			continue
 		}
 		if a.Synced > offset {
-			return errChecksum
+			return damage
 		}
 	}
 }
