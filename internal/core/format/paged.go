@@ -31,6 +31,7 @@ type page[T cell] struct {
 	editor *editor // that made it, and may change it until it is shared
 	hashed sync.Once
 	sum    Hash
+	count  int // of its cells, once it is hashed
 }
 
 // An editor lets a run of changes copy each page only once. With nil, each change copies.
@@ -171,6 +172,7 @@ func (p *page[T]) hash() Hash {
 		var room [16 + len(Hash{})<<cellBits]byte
 		data := binary.LittleEndian.AppendUint64(append(room[:0], byte(DomainPage), p.level), p.start)
 		data = binary.LittleEndian.AppendUint32(data, p.used)
+		p.count = len(p.cells)
 		for i := range p.cells {
 			switch value := any(&p.cells[i]).(type) {
 			case *uint32:
@@ -185,9 +187,19 @@ func (p *page[T]) hash() Hash {
 			if child != nil {
 				sum := child.hash()
 				data = append(data, sum[:]...)
+				p.count += child.count
 			}
 		}
 		p.sum = sha256.Sum256(data)
 	})
 	return p.sum
+}
+
+// len counts the cells. They are counted as they are hashed, so that only new pages cost anything.
+func (p *page[T]) len() int {
+	if p == nil {
+		return 0
+	}
+	p.hash()
+	return p.count
 }

@@ -67,13 +67,8 @@ func (p Pins) All() iter.Seq[Head] {
 	}
 }
 
-// Len counts the heads, one by one.
-func (p Pins) Len() (n int) {
-	for range p.All() {
-		n++
-	}
-	return n
-}
+// Len returns the number of heads.
+func (p Pins) Len() int { return p.tree.len() }
 
 // Hash returns the hash that a header holds.
 func (p Pins) Hash() Hash { return p.tree.hash() }

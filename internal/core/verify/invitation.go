@@ -36,3 +36,14 @@ func (k *check) checkInvitation() error {
 	})
 	return nil
 }
+
+// checkOwnNumber refuses a receipt that is not for this very device, whose pin another device could end.
+// A newcomer has only the servers' word for its number.
+func (k *check) checkOwnNumber() error {
+	devices := k.Policy.Devices
+	isOwn := int(k.Device) < len(devices) && devices[k.Device].Key == k.Key.Public()
+	if k.reply.Receipt != nil && !isOwn {
+		return badProof("a receipt is for another device")
+	}
+	return nil
+}

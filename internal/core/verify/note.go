@@ -28,6 +28,7 @@ type Note struct {
 	Copies format.CopyTable
 
 	// Receipt is the author's largest, and Window leads to Head. Notes from before pins have neither.
+	// A window beyond maxNoteWindow is left out.
 	Receipt *format.Receipt
 	Window  *Window
 	// Roster is that of Head, once there has been a resume. It is for readers of an earlier generation.
@@ -41,25 +42,40 @@ type Note struct {
 	Endorsements Endorsements
 }
 
+// maxNoteWindow is the most bytes of a window that a note carries. Servers choose how many pins they keep, and a note that
+// nobody takes would hide their fork. Without the window, whoever has the longer history still judges the other's receipt.
+const maxNoteWindow = format.MaxNote / 8
+
+func (w *Window) fitsNote() bool {
+	return w.Tally.Pins.Len()*len(format.Hash{}) <= maxNoteWindow && len(codec.Encode(w)) <= maxNoteWindow
+}
+
+func (n *Note) omitsWindow() bool { return n.Window == nil && (n.Receipt != nil || len(n.Roster) > 0) }
+
 func (n *Note) body(c *codec.Coder) {
 	n.FS.Code(c)
 	n.Author.Code(c)
 	n.Head.Code(c)
 	n.VectorCheckpoint.Code(c)
-	hasPins := n.Window != nil
-	c.Flags(&n.Sealed, &hasPins)
+	hasWindow := n.Window != nil
+	omitsWindow := n.omitsWindow()
+	c.Flags(&n.Sealed, &hasWindow, &omitsWindow)
 	codec.Uint(c, &n.Device)
 	n.Copy.Code(c)
 	n.Copies.Code(c)
-	if !hasPins {
-		return
+	if hasWindow {
+		if c.Reading() {
+			n.Window = new(Window)
+		}
+		n.Window.Code(c)
 	}
-	if c.Reading() {
-		n.Window = new(Window)
+	if hasWindow || omitsWindow {
+		codec.Option(c, &n.Receipt)
+		n.Roster.Code(c)
 	}
-	n.Window.Code(c)
-	codec.Option(c, &n.Receipt)
-	n.Roster.Code(c)
+	if omitsWindow != n.omitsWindow() {
+		c.Fail("bad note")
+	}
 }
 
 func (n *Note) Code(c *codec.Coder) {
@@ -85,6 +101,19 @@ func (n *Note) claim() format.Claim {
 // Note returns the client's note. The caller names the file system, for a
 // device that has never met a server has no policy.
 func (c *Client) Note(fs format.Hash) *Note {
+	n := c.wholeNote(fs)
+	if n.Window != nil && !n.Window.fitsNote() {
+		n.Window = nil
+	}
+	n.Signature = c.Key.Sign(n.claim())
+	if c.Succession != nil {
+		n.Endorsements = c.Succession.endorsements
+	}
+	return n
+}
+
+// wholeNote returns the body of the client's note, with a window of any size.
+func (c *Client) wholeNote(fs format.Hash) *Note {
 	n := c.headNote(fs)
 	n.Sealed = c.Sealed()
 	n.Device = c.Device
@@ -105,10 +134,6 @@ func (c *Client) Note(fs format.Hash) *Note {
 		n.Sealed = false // the table of copies is not that vector's
 	case c.VectorCheckpoint.Header.Number > 0:
 		n.VectorCheckpoint = c.VectorCheckpoint
-	}
-	n.Signature = c.Key.Sign(n.claim())
-	if c.Succession != nil {
-		n.Endorsements = c.Succession.endorsements
 	}
 	return n
 }
@@ -169,7 +194,7 @@ func (n *Note) check(fs format.Hash) error {
 	if r := n.Receipt; r != nil && (!r.HasTicket() || r.Size() > n.Head.Size() || r.Generation > n.Head.Generation) {
 		return fmt.Errorf("%w: its receipt does not belong to its head", ErrBadNote)
 	}
-	if len(n.Roster) > 0 && (n.Window == nil || n.Roster.HashAfter(format.Hash{}) != n.Head.Header.Roster) {
+	if len(n.Roster) > 0 && (n.Head.Size() == 1 || n.Roster.HashAfter(format.Hash{}) != n.Head.Header.Roster) {
 		return fmt.Errorf("%w: its roster does not belong to its head", ErrBadNote)
 	}
 	return nil
@@ -209,7 +234,7 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 		return &Evidence{HeadConflict: x}, true
 	}
 	if x := findPinConflict(mine, theirs); x != nil {
-		return &Evidence{PinConflict: x}, true
+		return &Evidence{PinConflict: x}, x.Window.fitsNote()
 	}
 	if x := cmp.Or(c.findPolicyConflict(theirs), c.findRosterConflict(theirs)); x != nil {
 		return &Evidence{HeadConflict: x}, false
@@ -218,7 +243,7 @@ func (c *Client) findEvidence(mine, theirs *Note) (e *Evidence, isMutual bool) {
 }
 
 // Compare judges another device's note with no help from a server, and makes it a floor. Both
-// sides reach the same verdict, unless only the policy of one of them shows the fork.
+// sides reach the same verdict, unless only the policy of one of them shows the fork, or a window that its note leaves out.
 //
 // Forked comes with an *Alarm, or else with ErrCutOff. The root keys have then chosen this device's history
 // over the author's, so it is for the author alone to stop. But he cannot see that in a note, and must be told.
@@ -230,7 +255,7 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	if err != nil {
 		return Unproven, err
 	}
-	mine := c.Note(fs)
+	mine := c.wholeNote(fs)
 	conflict, isMutual := c.findEvidence(mine, theirs)
 	switch isStale := c.isStale(&theirs.Head); {
 	case isStale && conflict == nil:

@@ -112,7 +112,7 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 	if c.Receipt != nil {
 		k.passed = append(k.passed, placedHeader{c.Receipt.Before, &c.Receipt.Header})
 	}
-	for _, step := range []func() error{k.advance, k.checkInvitation, k.checkReceipt, k.checkSaves, k.checkReads} {
+	for _, step := range []func() error{k.advance, k.checkInvitation, k.checkOwnNumber, k.checkReceipt, k.checkSaves, k.checkReads} {
 		if err := step(); err != nil {
 			return Accepted{Amendments: k.out.Amendments}, err
 		}
@@ -148,6 +148,9 @@ func (k *check) advance() error {
 	}
 	if k.Window.End() < k.Size() || len(k.Window.Summaries) > proof.MaxSummaries {
 		return badProof("a head came without its tally")
+	}
+	if k.Window.Tally.Pins.Len() > format.MaxPins {
+		return badProof("the tally has more pins than a device can keep")
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
