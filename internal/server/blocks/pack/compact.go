@@ -55,7 +55,7 @@ func (s *Store) Drop(h format.Hash, unusedAfter time.Time) (dropped bool) {
 
 // Compact rewrites every pack of which a quarter or more is garbage, so at
 // most three bytes are copied for each that is freed. It calls pace with the
-// size of each block before it copies it.
+// size of each block before it copies it. A pack whose blocks do not fit on the disk is left for later.
 func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) error) error {
 	s.compacting.Lock()
 	defer s.compacting.Unlock()
@@ -83,6 +83,9 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	emptier := func(a, b *file) int { return cmp.Compare(kept[a], kept[b]) }
 	var skipped error
 	for _, f := range slices.SortedFunc(maps.Keys(kept), emptier) {
+		if !s.hasRoomToCopy(kept[f]) {
+			break
+		}
 		err := s.evacuate(ctx, f, pace)
 		if errors.Is(err, errUnreadable) {
 			skipped = err
@@ -91,6 +94,13 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 		}
 	}
 	return skipped
+}
+
+// hasRoomToCopy reports whether so many bytes fit, with a quarter more to spare. A copy that ran out of
+// room would take all that is left, and the node could then record nothing that frees more.
+func (s *Store) hasRoomToCopy(bytes uint32) bool {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	return err != nil || usage.AvailBytes >= uint64(bytes)*5/4
 }
 
 var errUnreadable = errors.New("a pack is left as it is, since the disk does not give one of its blocks")

@@ -1,0 +1,12 @@
+# Compaction filled a full disk
+
+Date: 2027-01-08. Status: current.
+
+**The problem.** `runbook-disk-full` failed in 2 of 32 runs. The first guess was that the ledger had grown with pins. A listing showed 136 KB there, and a new pack of 28 MB.
+A round of collection had fallen between the removals, so two of a pack's five files were garbage. Compaction began to copy the other 30 MB into the 28 that were free.
+The unfinished copy stayed, the ledger could write no checkpoint, and so no later round ever came. The node needed more disk, though nearly all that it held was garbage.
+
+**Options.** Deleting the unfinished copy would still fill the disk for a moment in each round, under the log. Punching holes frees without copying, but changes how a pack is read after a crash.
+Chosen: a pack is left for later unless its live blocks fit, with a quarter to spare. A pack with none always goes.
+
+**What is left.** Another program can take the room while a copy runs.
