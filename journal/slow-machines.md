@@ -52,7 +52,7 @@ Saves wait once for the 100 ms after which a voucher is replaced. A wrong turn: 
 
 ## A dead leader, and a partition
 
-With the leader killed, the longest wait was 236 ms before and 266 ms after, in runs whose quiet seconds reached 160 ms. Nothing here bears on it: voters already campaign as soon as the leader's connection closes.
+With the leader killed, the longest wait was 236 ms before, and 193, 266 and 463 ms after, against an aim of 250. Seconds with no fault reached 160 ms. Nothing here bears on it: voters already campaign as soon as the leader's connection closes.
 
 After a failure a device now dials a further node every sixth of its timeout, and other zones first (`device/dial.go`). It gives each node its turn again after a lie or a whole round of failures, or quick hostile nodes could hide an honest one.
 
