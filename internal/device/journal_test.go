@@ -250,3 +250,38 @@ func TestARunGoesOnInTheLastOnesFileOnlyIfAllOfItIsOnDisk(t *testing.T) {
 		}
 	}
 }
+
+// Before pins, a read could rest on a head that nobody had vouched for. The upgrade must not forget that head.
+func TestAnOlderJournalsUnvouchedHeadStillBindsTheServers(t *testing.T) {
+	for name, want := range map[string]error{"true": nil, "of a fork": ErrTampering} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.Order(nil)
+			s.answer()
+			fork := s.Fork(s.Size())
+			defer fork.Close()
+			s.Order(nil)
+			fork.Order(nil, format.Hash{1})
+			ahead := s.Signed(s.Size())
+			if want != nil {
+				ahead = fork.Signed(fork.Size())
+			}
+			c, _ := s.view()
+			s.bob.Close(s.ended())
+
+			entry := codec.Encode(&journalEntry{Version: 6, Progress: c.Progress, Vector: &c.VectorCheckpoint, Marker: newMarker()})
+			afterHead := 1 + len(codec.Encode(&c.Head))
+			const markAndTwoOptions = 4
+			old := slices.Concat(entry[:afterHead], []byte{1}, codec.Encode(&ahead), entry[afterHead+markAndTwoOptions:])
+			record := appendRecord(nil, codec.Func(func(c *codec.Coder) { c.Fixed(old) }))
+			fixture.Must(0, os.WriteFile(filepath.Join(s.bob.config.Dir, journalFile), record, 0o600))
+
+			s.bob = fixture.Must(Open(s.bob.config))
+			s.locked(func(d *Device) { fixture.Must(0, d.repairJournal()) })
+			s.restart() // now from version 7
+			if _, err := s.read(s.ctx, leasedStat("")); !errors.Is(err, want) {
+				t.Errorf("the first read gave %v", err)
+			}
+		})
+	}
+}
