@@ -112,7 +112,7 @@ func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
 	if isChecked {
 		return nil
 	}
-	amendments, err := k.device.LocalAmendments(ctx, p)
+	amendments, err := k.device.AmendmentsUntil(ctx, p, announces(newest.ID()))
 	if err != nil {
 		return err
 	}
@@ -131,16 +131,19 @@ func (k *keyring) checkEscrow(ctx context.Context, zone *secret.Zone) error {
 	return nil
 }
 
+func announces(id format.KeyID) func(format.Amendment) bool {
+	return func(a format.Amendment) bool {
+		return slices.ContainsFunc(a.Keys, func(key format.ZoneKey) bool { return key.ID == id })
+	}
+}
+
 // keptBack returns an error if the amendment that announced a key lacks a true escrow for a device or a root
 // key that it was owed to. The key that a zone uses now is owed to the root keys that there are now.
 //
 // Earlier versions made no escrow. Their amendments cannot follow one of this version, and
 // honest nodes take no more of them.
 func keptBack(p *state.Policy, amendments []format.Amendment, g *secret.KeySet) error {
-	announces := func(a format.Amendment) bool {
-		return slices.ContainsFunc(a.Keys, func(key format.ZoneKey) bool { return key.ID == g.ID() })
-	}
-	at := slices.IndexFunc(amendments, announces)
+	at := slices.IndexFunc(amendments, announces(g.ID()))
 	var escrow []format.Grant
 	if delivery := amendments[at].Delivery; delivery != nil {
 		escrow = delivery.Escrow

@@ -14,6 +14,15 @@ const (
 	minWindow, maxWindow = 400 * time.Microsecond, 200 * time.Millisecond
 )
 
+// Once an answer takes behindBy more than twice the fastest, the cluster is behind. New reads then wait for
+// the next answer, so that even a device that reads a few times a second sends fewer requests the slower they are.
+const (
+	behindBy = 100 * time.Millisecond
+	// farthest bounds what counts as distance, since a session may never have had a fast answer.
+	farthest = 250 * time.Millisecond
+	maxHold  = time.Second
+)
+
 // readBatcher holds the reads that wait to share a signature. It has a lock of its
 // own, since the device's is held for as long as a reply takes to verify, and a
 // thousand callers who queue for that are woken one by one.
@@ -26,8 +35,11 @@ type readBatcher struct {
 	held  time.Time // until then a busy node wants none
 	due   bool      // somebody is on the way to take them
 
-	fastest time.Duration // of this session's answers: distance is no sign of load
-	lag     time.Duration // what lag adds to the window
+	fastest      time.Duration // of this session's answers: distance is no sign of load
+	lag          time.Duration // what lag adds to the window
+	took         time.Duration // the last answer
+	unanswered   time.Time     // when the first batch since that answer was taken, or zero
+	awaitsAnswer bool          // the calls do, because the cluster is behind
 }
 
 // add reports whether the caller is to send the reads now. open counts all the
@@ -42,6 +54,12 @@ func (g *readBatcher) add(call *readCall, open int) bool {
 	wait, flying := minWindow+g.lag-time.Since(g.taken), open-len(g.calls)
 	lagging := g.lag >= minWindow
 	g.due = wait <= 0 || flying == 0 || flying < batchAbove && !lagging
+	if flying == 0 {
+		g.unanswered = time.Time{}
+	} else if slowness := g.slowness(); slowness > 2*min(cmp.Or(g.fastest, farthest), farthest)+behindBy {
+		g.due, wait = false, min(slowness, maxHold)
+		g.awaitsAnswer = true
+	}
 	if held := time.Until(g.held); held > 0 {
 		g.due, wait = false, held
 	}
@@ -51,11 +69,31 @@ func (g *readBatcher) add(call *readCall, open int) bool {
 	return g.due
 }
 
+// slowness returns how long answers seem to take now.
+func (g *readBatcher) slowness() time.Duration {
+	if g.unanswered.IsZero() {
+		return g.took
+	}
+	return max(g.took, time.Since(g.unanswered))
+}
+
+// endWaitForAnswer has the calls that waited for one sent.
+func (g *readBatcher) endWaitForAnswer(took time.Duration) {
+	g.took = took
+	g.unanswered = time.Time{}
+	if g.awaitsAnswer {
+		g.awaitsAnswer = false
+		g.timer.Reset(time.Until(g.held))
+	}
+}
+
 func (g *readBatcher) take() (calls []*readCall) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.awaitsAnswer = false
 	if calls, g.calls, g.due = g.calls, nil, false; len(calls) > 0 {
 		g.taken = time.Now()
+		g.unanswered = cmp.Or(g.unanswered, g.taken)
 	}
 	return calls
 }
@@ -68,6 +106,7 @@ func (g *readBatcher) observeLatency(took time.Duration) {
 	defer g.mu.Unlock()
 	g.fastest = min(cmp.Or(g.fastest, took), took)
 	g.lag = min(max(took/2-g.fastest, 0), 2*(g.lag+minWindow), maxWindow-minWindow)
+	g.endWaitForAnswer(took)
 }
 
 // forget is called when a session begins, as its node may be further away.
@@ -76,6 +115,7 @@ func (g *readBatcher) forget() {
 	defer g.mu.Unlock()
 	g.fastest = 0
 	g.held = time.Time{}
+	g.endWaitForAnswer(0)
 }
 
 // holdFor keeps new reads back for a time.

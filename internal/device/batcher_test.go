@@ -2,6 +2,7 @@ package device
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -33,5 +34,37 @@ func TestALoneReadNeverWaitsForCompany(t *testing.T) {
 	}
 	if g.take(); g.add(new(readCall), 2) {
 		t.Error("a second one does not wait, though answers lag")
+	}
+}
+
+func TestWhileTheClusterIsBehindReadsWaitForTheNextAnswer(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		fastest, silence time.Duration
+		waits            bool
+	}{
+		"nearby":     {2 * ms, 50 * ms, false},
+		"far away":   {200 * ms, 190 * ms, false},
+		"behind":     {2 * ms, 150 * ms, true},
+		"never fast": {3 * time.Second, 150 * ms, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := readBatcher{timer: time.NewTimer(time.Hour)}
+			g.observeLatency(c.fastest)
+			g.add(new(readCall), 1)
+			g.take()
+			time.Sleep(c.silence)
+			if waits := !g.add(new(readCall), 2); waits != c.waits {
+				t.Fatalf("%s: waiting is %v", name, waits)
+			}
+			if !c.waits {
+				return
+			}
+			answered := time.Now()
+			g.observeLatency(c.silence)
+			if sent := <-g.timer.C; sent.After(answered) {
+				t.Errorf("%s: it was sent %v after the answer", name, sent.Sub(answered))
+			}
+		})
 	}
 }

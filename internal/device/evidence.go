@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"io"
@@ -107,17 +108,27 @@ func wholeRecords(data []byte) (size int) {
 }
 
 // allAmendments returns what the file holds. After a recovery, that can include some of the history that was left.
-func (ev *evidence) allAmendments() (all []format.Amendment) {
-	data, _ := os.ReadFile(filepath.Join(ev.config.Dir, amendmentsFile))
-	for len(data) > 0 {
-		var body []byte
+func (ev *evidence) allAmendments() []format.Amendment { return slices.Collect(ev.eachAmendment) }
+
+// eachAmendment yields the same, and reads no more of the file than that takes.
+func (ev *evidence) eachAmendment(yield func(format.Amendment) bool) {
+	f, err := os.Open(filepath.Join(ev.config.Dir, amendmentsFile))
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	r := bufio.NewReader(f)
+	for body := readRecord(r); body != nil; body = readRecord(r) {
 		var some wire.Amendments
-		body, data = cutRecord(data)
-		if codec.Decode(body, &some) == nil {
-			all = append(all, some...)
+		if codec.Decode(body, &some) != nil {
+			continue
+		}
+		for _, a := range some {
+			if !yield(a) {
+				return
+			}
 		}
 	}
-	return all
 }
 
 // readAmendments returns the longest chain from the genesis on that the file holds.

@@ -1,8 +1,10 @@
 package device
 
 import (
+	"bufio"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
@@ -147,4 +149,15 @@ func cutRecord(b []byte) (body, rest []byte) {
 		return nil, nil
 	}
 	return b[8:end], b[end:]
+}
+
+// readRecord is cutRecord for a stream.
+func readRecord(r *bufio.Reader) []byte {
+	length, err := r.Peek(4)
+	if err != nil {
+		return nil
+	}
+	record, _ := io.ReadAll(io.LimitReader(r, 8+int64(binary.BigEndian.Uint32(length))))
+	body, _ := cutRecord(record)
+	return body
 }

@@ -268,3 +268,18 @@ func (d *core) LocalAmendments(ctx context.Context, p *state.Policy) ([]format.A
 	}
 	return kept[:p.Number+1], nil
 }
+
+// AmendmentsUntil is LocalAmendments that may stop at the first one of some kind. In a large team that spares it megabytes.
+func (d *Device) AmendmentsUntil(ctx context.Context, p *state.Policy, isLast func(format.Amendment) bool) ([]format.Amendment, error) {
+	var chain []format.Amendment
+	for a := range d.evidence.eachAmendment {
+		if a.Number != uint64(len(chain)) || !p.HasVersion(a.Number, a.Hash()) {
+			continue
+		}
+		chain = append(chain, a)
+		if isLast(a) {
+			return chain, nil
+		}
+	}
+	return d.Amendments(ctx, p)
+}
