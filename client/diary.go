@@ -252,9 +252,6 @@ func (d *recentWrites) close() {
 		os.Remove(d.marker)
 	}
 	d.marked = false
-	if d.saves.Close(); d.blocks != nil {
-		d.blocks.Close()
-	}
 }
 
 // replace leaves the diary with these saves and gaps alone. They come from all.

@@ -74,5 +74,4 @@ func (l repeatLog) read() (map[changeKey]step, error) {
 
 func (l repeatLog) close() {
 	l.ring.Sync()
-	l.ring.Close()
 }

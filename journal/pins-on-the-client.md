@@ -69,6 +69,19 @@ In a pair of overloaded runs that took the journal's share from 4.4 to 3.2%.
 
 A save's fourth round trip confirms its keys, and cannot go without letting a revoked reader see new files. A command whose date is due takes one more.
 
+**Overload.** A user who reads a few times a second never had enough reads in flight to share a request. Now, once an answer is 100 ms late, new reads wait for the next answer.
+And a run's first save decoded every amendment to check one escrow; it now stops at the one that announced the key. One pair of runs, with 4,000 users at 0.3 of the peak for 6 s, on a machine that was 93% busy:
+
+| | before | both changes | due to |
+| --- | ---: | ---: | --- |
+| round trips for an operation | 0.82 | 0.54 | holding reads |
+| the escrow's share of the CPU | 5.4% | 1.4% | fewer amendments |
+| client CPU, µs | 1,079 | 724 | both, and noise |
+| the run took | 33 s | 14 s | the same |
+| operations that timed out | 10,694 | 0 | the same |
+
+The record of recent saves also keeps no file open now, so an idle device holds three descriptors. With five, 4,000 of them reached the load tool's limit. That gain is the tool's.
+
 ## What was tried and left
 
 - **Releasing after 2 s of silence, not 300 ms.** With mostly idle users, signatures checked for an operation fell only from 4.5 to 4.1, since nodes order a release each second anyway. Bytes rose from 6.5 to 9.5 KB. It stays at 300 ms.
@@ -89,7 +102,6 @@ The floor is about 60 µs of a client's CPU for an operation. With 100 busy user
 | the journal, with its system calls | 12 |
 
 Users who read a few times a second share nothing, and cost 700 to 950 µs each time: every reply has four signatures, hundreds of summaries or a tally, and half of the reads are followed by a release that several devices replay.
-A run's first save also reads every amendment to check the escrow, which was 7% of a short run with 4,000 users.
 
 At a fifth of the peak and more, 4,000 users got too few cores on this machine, and operations timed out. Ever more clients were then made to replay: up to 11 signatures were checked for an operation.
 With 1,000 users at 0.3 of the peak, pins and ee36c88 both fell seconds behind. The whole peak needs a quiet machine.

@@ -5,6 +5,7 @@ package ring
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,9 +18,7 @@ type Ring struct {
 	Path      string
 	FileBytes int64
 
-	mu   sync.Mutex
-	file *os.File // opened by the first Add
-	size int64
+	mu sync.Mutex
 }
 
 func (r *Ring) older() string { return r.Path + ".older" }
@@ -28,21 +27,21 @@ func (r *Ring) older() string { return r.Path + ".older" }
 // torn one is known and those after it can be found.
 const framing = 8
 
-// Add appends a record.
-func (r *Ring) Add(record []byte) (err error) {
+// Add appends a record. It keeps no file open, since a process may have thousands of rings.
+func (r *Ring) Add(record []byte) error {
 	framed := binary.BigEndian.AppendUint32(make([]byte, 0, len(record)+framing), uint32(len(record)))
 	framed = binary.BigEndian.AppendUint32(append(framed, record...), uint32(len(record)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.file == nil {
-		if r.file, err = os.OpenFile(r.Path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
-			return err
-		}
-		r.size, _ = r.file.Seek(0, 2)
+	file, err := os.OpenFile(r.Path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
 	}
-	n, err := r.file.Write(framed)
-	if r.size += int64(n); r.size >= r.FileBytes {
-		err = errors.Join(err, r.close(), os.Rename(r.Path, r.older()))
+	_, err = file.Write(framed)
+	size, _ := file.Seek(0, io.SeekEnd)
+	err = errors.Join(err, file.Close())
+	if size >= r.FileBytes {
+		err = errors.Join(err, os.Rename(r.Path, r.older()))
 	}
 	return err
 }
@@ -87,23 +86,9 @@ func (r *Ring) Sync() error {
 	return nil
 }
 
-// Close lets go of the file, until the next Add.
-func (r *Ring) Close() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.close()
-}
-
-func (r *Ring) close() (err error) {
-	if r.file != nil {
-		err, r.file = r.file.Close(), nil
-	}
-	return err
-}
-
 // Clear forgets every record.
 func (r *Ring) Clear() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(r.close(), os.RemoveAll(r.older()), os.RemoveAll(r.Path))
+	return errors.Join(os.RemoveAll(r.older()), os.RemoveAll(r.Path))
 }

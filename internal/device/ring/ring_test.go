@@ -13,9 +13,6 @@ func TestKeepsTheNewestInOrder(t *testing.T) {
 		if err := r.Add(fmt.Appendf(nil, "%04d", i)); err != nil {
 			t.Fatal(err)
 		}
-		if i%7 == 0 {
-			r.Close()
-		}
 	}
 	all, wrapped, err := r.All()
 	if err != nil || !wrapped || len(all) != 15 || string(all[0]) != "0080" || string(all[14]) != "0094" {
@@ -27,7 +24,6 @@ func TestATornRecordHidesNoOther(t *testing.T) {
 	r := &Ring{Path: filepath.Join(t.TempDir(), "r"), FileBytes: 1 << 20}
 	r.Add([]byte("first"))
 	r.Add([]byte("torn by a crash"))
-	r.Close()
 	os.Truncate(r.Path, 22)
 	r.Add([]byte("third"))
 	if all, wrapped, err := r.All(); fmt.Sprintf("%s", all) != "[first third]" || wrapped || err != nil {
