@@ -23,6 +23,13 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [random-content-keys](random-content-keys.md): why equal files no longer look alike, and how unchanged blocks are still not sent.
 - [outdated-keys](outdated-keys.md): keeping a void update from those who could decrypt it.
 - [one-plan-for-the-formats](one-plan-for-the-formats.md): which design has which number, so that users upgrade once.
+- [pins](pins.md): every fork is proved, and no result waits for a seal.
+- [modelling-pins](modelling-pins.md): 42 rules, each shown to be needed.
+- [pins-at-the-nodes](pins-at-the-nodes.md): tickets, bases and the pace of epochs.
+- [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
+- [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
+- [countersigning-jobs](countersigning-jobs.md): how short-lived jobs can keep P5; modelled, and not built.
+- [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
 
 ## Forks and the past
 
@@ -41,6 +48,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [proving-a-log](proving-a-log.md): showing that no version was left out.
 - [expiring-history](expiring-history.md): forgetting without trusting the servers' clocks.
 - [wrong-clocks](wrong-clocks.md): expiry that no single clock can hurry.
+- [a-note-carries-its-endorsements](a-note-carries-its-endorsements.md): proving nodes and root keys that a note's reader has not seen.
 
 ## Ordering
 
@@ -52,6 +60,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [the-end-of-a-log](the-end-of-a-log.md): failed syncs, an idle log's last anchor, and a panic in Raft.
 - [simulating-the-log](simulating-the-log.md): replaying a cluster from a seed, and the five bugs that this found.
 - [pacing](pacing.md): how often to make an epoch.
+- [slow-machines](slow-machines.md): a slow node gives up the lead or its clients.
+- [overload-and-floods](overload-and-floods.md): no collapse, but two aims missed.
 
 ## Storage
 
@@ -67,6 +77,10 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [moving-blocks](moving-blocks.md): hedged reads, and one upload.
 - [uploading-small-blocks](uploading-small-blocks.md): to S3 from one owner, not three.
 - [sweeping-blocks](sweeping-blocks.md): freeing garbage without losing a block.
+- [failure-zones](failure-zones.md): surviving the loss of a zone.
+- [few-copysets](few-copysets.md): why three lost disks seldom lose anything.
+- [scratch-directories](scratch-directories.md): freeing what a cache evicts.
+- [compaction-filled-a-full-disk](compaction-filled-a-full-disk.md): beginning no copy that does not fit.
 
 ## Speed
 
@@ -78,6 +92,9 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [a-nodes-memory](a-nodes-memory.md): why it rose in steps, and why it is not given back.
 - [spreading-clients](spreading-clients.md): which node a client uses.
 - [fewer-hops](fewer-hops.md): where a request waits in a cluster.
+- [timing-pins](timing-pins.md): what pins gain, and what bounds them.
+- [runs-before-pins](runs-before-pins.md): the record of earlier benchmarks.
+- [build-caches](build-caches.md): a verified cache for build tools, and its round trips.
 
 ## The mount and the commands
 
@@ -100,6 +117,13 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [one-decoder-for-pasted-text](one-decoder-for-pasted-text.md): notes, requests and invitations in mail.
 - [sharing-a-home](sharing-a-home.md): several commands on one device.
 - [copies-of-a-home](copies-of-a-home.md): homes that are restored from a backup, or used twice.
+- [a-covered-name-keeps-its-node](a-covered-name-keeps-its-node.md): keeping a private file over a shared one.
+- [a-lookup-does-not-say-what-it-is-for](a-lookup-does-not-say-what-it-is-for.md): why `--stale` can refuse a writer.
+- [a-second-try-goes-by-its-thread](a-second-try-goes-by-its-thread.md): a rare `ESTALE`, and a fix with no clock.
+- [inode-numbers-outlast-a-protection](inode-numbers-outlast-a-protection.md): saving an entry's range of numbers with it.
+- [unsaved-appends-stay-out-of-the-page-cache](unsaved-appends-stay-out-of-the-page-cache.md): wrong lines beside an appender.
+- [an-overtaken-rewrite-is-ordered-first](an-overtaken-rewrite-is-ordered-first.md): two rewrites that both succeed.
+- [a-write-follows-the-last-lock](a-write-follows-the-last-lock.md): which rewrites must not be ordered first.
 
 ## Testing
 
@@ -117,6 +141,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [when-to-list-ahead](when-to-list-ahead.md): why leases lengthened the p99 on a tree that all read, and how much of that is left.
 - [load-open-loop](load-open-loop.md): issuing operations on time.
 - [load-checking-answers](load-checking-answers.md): checking millions of answers.
+- [lying-about-pins](lying-about-pins.md): the hostile servers and the simulator under pins.
 
 ## Reviews of the fixes
 
@@ -139,6 +164,8 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Checking the promises after the redesigns](checking-the-promises-after-the-redesigns.md)
 - [Trying to break rebuilds and catching up](trying-to-break-rebuilds-and-catching-up.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
+- [attacking-pins](attacking-pins.md): five faults that a review of pins found.
+- [checking-the-promises-with-pins](checking-the-promises-with-pins.md): three bugs of the mount, and four tests that had become weaker.
 
 ## Bugs and their fixes
 
