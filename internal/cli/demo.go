@@ -1,3 +1,5 @@
+//go:build !release
+
 package cli
 
 import (
@@ -8,7 +10,10 @@ import (
 	"forkguard.dev/forkguard/internal/lab/demo"
 )
 
-func init() { register(groupDev, newDemo) }
+func init() {
+	register(groupDev, newDemo)
+	firstStep = "To see it at work: forkguard demo"
+}
 
 func newDemo(a *app) *cobra.Command {
 	return &cobra.Command{

@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +24,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/cmdproxy"
+	"forkguard.dev/forkguard/internal/sys/release"
 )
 
 // An app is one run of one command.
@@ -81,6 +81,9 @@ var (
 	subcommands = map[string][]builder{}
 )
 
+// firstStep is where the help sends a newcomer.
+var firstStep = "To begin: forkguard help serve"
+
 // register adds top-level commands to a section of the help.
 func register(group string, b ...builder) { commands[group] = append(commands[group], b...) }
 
@@ -129,11 +132,11 @@ func (a *app) newRoot() *cobra.Command {
 		Use:   "forkguard",
 		Short: "A shared file system that catches its servers when they lie",
 		Long: `Forkguard is a shared file system that catches its servers when they lie.
-Every answer is verified before it is shown. To see it at work: forkguard demo
+Every answer is verified before it is shown. ` + firstStep + `
 
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 4 tampering or a fork, 5 unproven (compare only).`,
-		Version:       version(),
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -161,14 +164,6 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no answer from the servers,
 	}
 	requireSubcommand(root)
 	return root
-}
-
-// version is what the Go tools recorded of the source: a tag, or a commit.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
 }
 
 // requireSubcommand makes a missing or unknown subcommand wrong usage. Left to
