@@ -19,17 +19,14 @@ type Verdict = verify.Verdict
 const (
 	Consistent = verify.Consistent // both devices are on one history
 	Forked     = verify.Forked     // the servers have shown them different ones
-	Unproven   = verify.Unproven   // some operations are not sealed yet, or only a server can join the two notes
+	Unproven   = verify.Unproven   // nothing contradicts, but only a server can join the two notes
 )
 
-// SealFirst returns a context in which every read and save is sealed before it
-// returns, even with a refusal. If its answer came from a fork, the device's note
-// can then prove that with no server. That is so in any context, unless the home has
-// "settings seal auto". In this one, no read is answered from the cache under a lease.
+// SealFirst returns a context in which every read and save is sealed before it returns, even with a
+// refusal, as with "settings seal always". No read in it is answered from the cache under a lease.
 //
-// Use it for results that must be provable whatever the home's settings, as one-shot commands do. Other contexts
-// lack it so that leases can serve them. That gain is one of safety, and was not measured;
-// journal/sealing-first.md has the cost.
+// A device's note proves a fork in any context. After a seal it can also show, with no server, that there was none. That gain
+// was not measured, and costs a second round trip. See journal/pins-on-the-client.md.
 func SealFirst(ctx context.Context) context.Context { return device.SealFirst(ctx, true) }
 
 // Note returns this device's signed statement of what it has seen, as text. It
@@ -114,18 +111,19 @@ type Branch struct {
 // is no alarm, or it is not about a fork or a rollback.
 func (c *Client) Fork() []Branch {
 	status, comparisons := c.Status(), c.Comparisons()
-	var own, other *format.Checkpoint
-	switch alarm := status.Alarm; {
-	case alarm != nil && alarm.Evidence.Split != nil:
-		own, other = &alarm.Evidence.Split.Head, &alarm.Evidence.Split.From.Head
-	case alarm != nil && alarm.Evidence.HeadConflict != nil:
-		own, other = &alarm.Evidence.HeadConflict[0].Checkpoint, &alarm.Evidence.HeadConflict[1].Checkpoint
-	default:
+	if status.Alarm == nil {
 		return nil
 	}
-	// The first head is this device's, unless it is a colleague's that the
-	// servers later failed to extend.
-	if own.Head() != status.Head && slices.ContainsFunc(comparisons, func(r Comparison) bool { return r.head == own.Head() }) {
+	own, other := status.Alarm.Evidence.Branches()
+	if own == nil {
+		return nil
+	}
+	isColleagues := func(p *format.Checkpoint) bool {
+		return p.Head() != status.Head && slices.ContainsFunc(comparisons, func(r Comparison) bool { return r.head == p.Head() })
+	}
+	// The first head is this device's, unless it is a colleague's that the servers
+	// later failed to extend, or a receipt that this device's window ruled out.
+	if isColleagues(own) || status.Alarm.Evidence.PinConflict != nil && !isColleagues(other) {
 		own, other = other, own
 	}
 	var branches []Branch

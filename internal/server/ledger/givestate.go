@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
@@ -36,6 +37,18 @@ func (g *giver) vector(size uint64) error {
 		vector = v.Vector
 	}
 	return g.out.put(key(answerValue), vector.Delta())
+}
+
+func (g *giver) tally(size uint64) error {
+	var stored format.Tally
+	if g.get(key(keyTally, size), &stored) == nil {
+		return g.value(&stored)
+	}
+	v := g.view(size)
+	if v == nil {
+		return nil
+	}
+	return g.value(&v.Tally)
 }
 
 // dirs gives those that it has, as they were at a size. Most are the same at a checkpoint

@@ -3,7 +3,6 @@ package branch
 import (
 	"errors"
 	"math"
-	"slices"
 	"testing"
 
 	"forkguard.dev/forkguard/client"
@@ -45,8 +44,7 @@ func TestRecoveryTakesNoProtectedDirectoryBack(t *testing.T) {
 	lie, tip := s.state(), state.LinkTag(1, 0)
 	lie.Files = old.Files
 	lie.Registry = w.Set(lie.Registry, tip, w.Get(old.Registry, tip))
-	lie.Vector = slices.Clone(lie.Vector)
-	lie.Vector[0]--
+	lie.Vector = WithCounter(lie.Vector, 0, lie.Vector.At(0)-1)
 	s.Use(func(h *History) { h.Forge(lie) })
 	s.vouchWith("mallory", "oscar")
 	s.as("bob", func(c *client.Client) {
@@ -95,7 +93,7 @@ func TestANoteOfAMadeUpGenerationDoesNotPreventRecovery(t *testing.T) {
 	head.Header.Tickets[0]++
 	head.Generation = math.MaxUint32
 	head.Signature = fx.Key("node").Sign(head.Head().Claim(fs, head.Generation))
-	if verdict, err := w.compare("bob", device.FormatNote(mallory.Note(fs))); verdict != client.Forked {
+	if verdict, err := w.compare("bob", device.FormatNote(mallory.HeadNote(fs))); verdict != client.Forked {
 		t.Fatalf("the comparison gave %v: %v", verdict, err)
 	}
 
