@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"forkguard.dev/forkguard/client"
@@ -81,11 +83,22 @@ type nodeRow struct {
 	Trouble string `json:"trouble,omitempty"`
 }
 
-// A statusRow is a nodeRow with the node's zone and its count of the blocks, if it has those.
+// A statusRow is a nodeRow with the node's zone, count of the blocks, version and disk, if it has those.
 type statusRow struct {
 	nodeRow
 	Zone   string    `json:"zone,omitempty"`
 	Blocks *countRow `json:"blocks,omitempty"`
+
+	Version   string `json:"version,omitempty"`
+	DiskFree  uint64 `json:"disk_free_bytes"`
+	DiskTotal uint64 `json:"disk_total_bytes"` // 0 if the node has not said
+}
+
+func (r statusRow) disk() string {
+	if r.DiskTotal == 0 {
+		return "-"
+	}
+	return humanize.IBytes(r.DiskFree) + " of " + humanize.IBytes(r.DiskTotal)
 }
 
 func describeNode(s client.NodeStatus) nodeRow {
@@ -125,7 +138,7 @@ func newClusterStatus(a *app) *cobra.Command {
 				var nodes []format.Node
 				ready := false
 				for _, s := range c.Nodes(ctx) {
-					rows = append(rows, statusRow{describeNode(s), string(s.FailureZone), newCountRow(s.Blocks)})
+					rows = append(rows, statusRow{describeNode(s), string(s.FailureZone), newCountRow(s.Blocks), s.Version, s.DiskFree, s.DiskTotal})
 					nodes = append(nodes, format.Node{State: s.State, FailureZone: s.FailureZone})
 					ready = ready || s.Ready
 				}
@@ -153,9 +166,10 @@ func (a *app) printNodes(rows []statusRow, asJSON bool) error {
 		}
 		return "\t" + printable(text)
 	}
-	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS"+zoneColumn("ZONE"))
+	fmt.Fprintln(out, "NODE\tADDRESS\tSTATE\tROLE\tEPOCHS"+zoneColumn("ZONE")+"\tVERSION\tFREE DISK")
 	for _, r := range rows {
-		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d%s\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size, zoneColumn(r.Zone))
+		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%d%s\t%s\t%s\n", r.ID, printable(r.Addr), r.State, r.Role, r.Size, zoneColumn(r.Zone),
+			printable(cmp.Or(r.Version, "-")), r.disk())
 	}
 	for _, r := range rows {
 		if r.Trouble != "" {

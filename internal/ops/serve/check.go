@@ -81,6 +81,9 @@ func (c *Config) checkMembership(n *node.Config) error {
 		return badField("genesis", "%v", err, "copy there the file that 'forkguard found' wrote")
 	}
 	if codec.Decode(n.Genesis, &genesis) != nil {
+		if isEarlyGenesis(n.Genesis) {
+			return badField("genesis", "%s is from an early Forkguard (0cdb90b)", c.path(c.Genesis), "copy the files out with that program, as docs/upgrading.md says")
+		}
 		return badField("genesis", "%s is damaged", c.path(c.Genesis), "copy it again from any other node")
 	}
 	founders := genesis.Amendment.Nodes

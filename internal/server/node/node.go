@@ -29,6 +29,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/rebuild"
 	"forkguard.dev/forkguard/internal/server/supply"
 	"forkguard.dev/forkguard/internal/sys/heap"
+	"forkguard.dev/forkguard/internal/sys/release"
 )
 
 // Config describes a node.
@@ -146,7 +147,7 @@ func Start(c Config) (_ *Node, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.open = ctx
 	n.stop = stop
-	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
+	services := slices.Concat(frontend.Services, raftlog.Services, blocks.Services, []wire.Service{wire.Versions, mesh.Service, backup.Service, supply.Service, introductionService, announceService, rebuild.Service})
 	n.running.Go(func() { n.endpoint.ServeUntrusted(ctx, c.Listener, services, n.serve) })
 	n.running.Go(func() { n.watch(ctx) })
 	n.running.Go(func() { n.watchHandOver(ctx) })
@@ -263,6 +264,10 @@ func (n *Node) serve(conn *wire.Conn) {
 		n.Frontend().Serve(conn)
 	case slices.Contains(raftlog.Services, conn.Service):
 		n.replica.Load().log.Load().Serve(conn)
+	case conn.Service == wire.Versions:
+		wire.ServeOneRPC(conn, func(wire.Kind, []byte) (codec.Value, error) {
+			return &wire.Version{Release: release.Version(), Protocol: wire.Protocol()}, nil
+		})
 	case conn.Service == backup.Service:
 		if isNode {
 			n.servePeer(conn, n.sendBackup)
