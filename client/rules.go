@@ -34,6 +34,7 @@ type Rule struct {
 	Protected bool
 	// Scratch means that servers free a file's contents within hours of its being replaced or removed,
 	// whatever the retention period and the snapshots say. Such a file can be copied out, but not moved out.
+	// While a directory holds one, making it cease to be scratch fails with [ErrNotEmpty].
 	// A cache that turns over daily then takes a few hours' writes of extra disk, and not a month's. It is off
 	// because nothing there can be restored. Turn it on for what can be made again. See journal/scratch-directories.md.
 	Scratch bool
@@ -69,6 +70,11 @@ func (c *Client) ChangeRule(ctx context.Context, dir string, change func(rule *R
 		}
 		if rule.Protected && (old == nil || old.Chain == 0) {
 			if err := c.checkNames(ctx, 0, at.tags); err != nil {
+				return err
+			}
+		}
+		if !rule.Scratch {
+			if err := c.checkScratchEnds(ctx, d.before, dir, at.tags); err != nil {
 				return err
 			}
 		}
@@ -167,8 +173,11 @@ func (c *Client) RemoveRule(ctx context.Context, path string) error {
 			return because(ErrInvalid, "the root always has a rule")
 		default:
 			rule.Removed = true
+		}
+		if above := d.before.Rule(at.tags[:len(at.tags)-1]); above.Scratch {
 			return nil
 		}
+		return c.checkScratchEnds(ctx, d.before, path, at.tags)
 	})
 }
 

@@ -146,3 +146,34 @@ func TestABackupListsNoScratchFileThatItLacks(t *testing.T) {
 		t.Errorf("after the restore, reading it gave %v", err)
 	}
 }
+
+// Once its rule had gone, a scratch file could be moved anywhere, and snapshots lost its contents.
+func TestNoScratchFileOutlastsItsRule(t *testing.T) {
+	c, ctx := startWithCache(t)
+	alice, bob := c.Client("alice"), c.Client("bob")
+	fixture.Must(bob.Apply(ctx, client.Mkdir("/cache/dir", client.Attr{})))
+	fixture.Must(bob.WriteFile(ctx, "/cache/dir/entry", noise(1, 200<<10)))
+	fixture.Must(bob.WriteFile(ctx, "/lasting", noise(2, 200<<10)))
+	fixture.Must(bob.Apply(ctx, client.Rename("/lasting", "/cache/dir/lasting")))
+	setRule := func(dir string, scratch bool) error {
+		return alice.SetRule(ctx, client.Rule{Path: dir, Writers: []string{"bob"}, Scratch: scratch})
+	}
+	refused := func(what string, err error) {
+		t.Helper()
+		if !errors.Is(err, client.ErrNotEmpty) {
+			t.Fatalf("%s gave %v", what, err)
+		}
+	}
+	refused("removing the rule", alice.RemoveRule(ctx, "/cache"))
+	refused("replacing the rule", setRule("/cache", false))
+	refused("a plain rule inside", setRule("/cache/dir", false))
+
+	// Either of two scratch rules is enough for the file.
+	ok(t, setRule("/cache/dir", true))
+	ok(t, alice.RemoveRule(ctx, "/cache/dir"))
+	ok(t, setRule("/cache/dir", true))
+	ok(t, alice.RemoveRule(ctx, "/cache"))
+
+	fixture.Must(bob.Apply(ctx, client.Remove("/cache/dir/entry")))
+	ok(t, alice.RemoveRule(ctx, "/cache/dir"))
+}
