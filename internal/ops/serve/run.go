@@ -71,7 +71,7 @@ func Started(ctx context.Context, running *node.Node, config node.Config, mux *h
 	config.Logger.Info("serving", "addr", config.Listener.Addr().String())
 	select {
 	case <-ctx.Done():
-		config.Logger.Info("stopping")
+		config.Logger.Info("stopping", "cause", context.Cause(ctx))
 	case err = <-running.Failed():
 	}
 	return errors.Join(err, running.Close())
