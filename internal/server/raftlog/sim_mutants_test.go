@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,7 +22,10 @@ var (
 type edit struct{ file, old, new string }
 
 // noTransferIfSlow takes out a second rule, which also ends the term of a leader that hangs.
-var noTransferIfSlow = edit{"delay.go", "l.transferIfSlow(now)", "if !BUG { OLD }"}
+var noTransferIfSlow = edit{"delay.go", "l.transferIfSlow(now)", "if !BUG && !keepsSlowLeader { OLD }"}
+
+// keepsSlowLeader takes that rule out with no bug planted. Only the edit reads it.
+var keepsSlowLeader bool
 
 // oldBugs are the mistakes and the rejected rules that the journal records.
 var oldBugs = []struct {
@@ -220,6 +224,9 @@ func TestSimulationFindsOldBugs(t *testing.T) {
 func findOldBugs(t *testing.T) {
 	for i, bug := range oldBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			if slices.Contains(bug.edits, noTransferIfSlow) {
+				checkFirstRuleIsEnough(t, bug.scenario)
+			}
 			for seed := *simFirst; seed < *simFirst+*simMutants; seed++ {
 				plantedBug = i
 				mutated := simulate(bug.scenario, seed)
@@ -235,5 +242,16 @@ func findOldBugs(t *testing.T) {
 			}
 			t.Errorf("%d seeds did not find it", *simMutants)
 		})
+	}
+}
+
+// The second rule would hide a real fault in the first, as it hides the planted one.
+func checkFirstRuleIsEnough(t *testing.T, scenario string) {
+	keepsSlowLeader = true
+	defer func() { keepsSlowLeader = false }()
+	for seed := *simFirst; seed < *simFirst+3; seed++ {
+		if result := simulate(scenario, seed); result.kind != "" {
+			t.Errorf("seed %d fails without the bug, if no slow leader hands over: %s", seed, result.failure)
+		}
 	}
 }
