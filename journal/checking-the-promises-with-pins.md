@@ -34,5 +34,5 @@ And unless there are exactly three zones, one removal can change all three owner
 
 ## Not tried
 
-No recorder drives the build caches, or a hostile server under a mount. The profiles `power`, `silent`, `growth`, `new-disks`, `busy-disks` and `malice` were not run.
+No recorder drives the build caches, or a hostile server under a mount. The profile `power` was not run.
 Since only some sets of three nodes own blocks now, the profile `owners` may cut off three that own none, and does not say so.
