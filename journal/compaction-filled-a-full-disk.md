@@ -7,6 +7,7 @@ A round of collection had fallen between the removals, so two of a pack's five f
 The unfinished copy stayed, the ledger could write no checkpoint, and so no later round ever came. The node needed more disk, though nearly all that it held was garbage.
 
 **Options.** Deleting the unfinished copy would still fill the disk for a moment in each round, under the log. Punching holes frees without copying, but changes how a pack is read after a crash.
-Chosen: a pack is left for later unless its live blocks fit, with a quarter to spare. A pack with none always goes.
+Chosen: a pack is left for later unless its live blocks fit, and a copy that runs out of room all the same is deleted at once. A pack with no live block always goes.
+A first version wanted a quarter to spare. It passed 64 of 64 runs, but kept a tight disk from making room while blocks move.
 
-**What is left.** Another program can take the room while a copy runs.
+**What is left.** An unfinished copy stays if new blocks were written into its pack, and those do not fit elsewhere.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -62,6 +63,14 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	if s.closed {
 		return errClosed
 	}
+	err := s.compactOnce(ctx, pace)
+	if errors.Is(err, syscall.ENOSPC) { // others took the room meanwhile, and the unfinished copy is garbage
+		err = s.compactOnce(ctx, pace)
+	}
+	return err
+}
+
+func (s *Store) compactOnce(ctx context.Context, pace func(context.Context, int) error) error {
 	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
 		rows, err := s.rows(f)
@@ -96,11 +105,11 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	return skipped
 }
 
-// hasRoomToCopy reports whether so many bytes fit, with a quarter more to spare. A copy that ran out of
+// hasRoomToCopy reports whether so many bytes fit. A copy that ran out of
 // room would take all that is left, and the node could then record nothing that frees more.
 func (s *Store) hasRoomToCopy(bytes uint32) bool {
 	usage, err := s.fs.GetDiskUsage(s.dir)
-	return err != nil || usage.AvailBytes >= uint64(bytes)*5/4
+	return err != nil || usage.AvailBytes >= uint64(bytes)
 }
 
 var errUnreadable = errors.New("a pack is left as it is, since the disk does not give one of its blocks")
