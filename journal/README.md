@@ -29,6 +29,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
 - [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
 - [countersigning-jobs](countersigning-jobs.md): how short-lived jobs can keep P5; modelled, and not built.
+- [telling-versions](telling-versions.md): a service that never changes.
 - [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
 
 ## Forks and the past
