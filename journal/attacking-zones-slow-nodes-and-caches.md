@@ -15,7 +15,10 @@ A snapshot taken after that lost such a file's contents, and `restore` left the 
 | Apply demands an empty directory. | It has no race, but needs a new version of apply. A rule set on a source tree by a slip could not be undone. |
 | The administrator's client refuses while the directory holds a scratch file. | Built. It lists the directory's whole tree, unless it finds one sooner. |
 
-A file that is saved between the listing and the amendment still gets through. `TestNoScratchFileIsSavedAsItsRuleGoes` showed that in 5 of 5 runs.
+A file that is saved between the listing and the amendment still got through. `TestNoScratchFileIsSavedAsItsRuleGoes` showed that in 5 of 5 runs.
+So apply now makes the same search, in the step that changes the rule. It stores nothing new, and a rule set by a slip can still be undone.
+The price is that the search must fit in one amendment's cost, so a very large tree ceases to be scratch a subdirectory at a time.
+The client's listing stays, because only it can name the file.
 
 ## The node that stopped in the profile `sick`
 

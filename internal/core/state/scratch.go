@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 )
 
 // Servers keep no old contents of scratch files. So no writer may get such a file to a
@@ -41,4 +42,25 @@ func (ed *editor) mayBeScratch(path format.Path, e *format.Entry) bool {
 
 func (ed *editor) leavesScratch(rename *format.Change) bool {
 	return ed.ruleOf(rename.Path).Scratch && !ed.ruleOf(rename.To).Scratch
+}
+
+// checkScratchEnds refuses a policy that takes a scratch file in dir from under its scratch rule.
+// It stops at a directory that does not cease to be scratch: any below that one that does has an edited rule.
+func (e *EpochBuilder) checkScratchEnds(next *Policy, path format.Path, dir *merkle.Node, limit int) format.Status {
+	if !e.Policy.Rule(path).Scratch || next.Rule(path).Scratch {
+		return format.OK
+	}
+	status := format.OK
+	e.walk.Range(dir, nil, func(child *merkle.Node, value []byte) bool {
+		switch {
+		case e.walk.Cost() > limit:
+			status = format.TooLarge
+		case isDir(child):
+			status = e.checkScratchEnds(next, append(slices.Clip(path), child.Tag()), child.Children(), limit)
+		case decodeEntry(value).Content.Scratch:
+			status = format.NotEmpty
+		}
+		return status == format.OK
+	})
+	return status
 }

@@ -40,6 +40,9 @@ func TestOnlyARuleMakesContentsScratch(t *testing.T) {
 	w.expect(format.Invalid, setRule(rule)) // the collector would forget that some files are scratch
 	rule.Scratch = true
 	rule.Removed = true
+	w.expect(format.NotEmpty, setRule(rule))
+	w.expect(format.NotEmpty, setRule(format.Rule{ID: 2, Path: fx.Path("/cache/dir"), Writers: rule.Writers}))
+	w.expect(format.OK, w.update(1, fx.Write("/cache/dir/f", 2))) // other files may stay
 	w.expect(format.OK, setRule(rule))
 	w.expect(format.Void, late)
 }

@@ -9,12 +9,10 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/fixture"
-	"forkguard.dev/forkguard/internal/lab/openbug"
 )
 
-// The administrator's client looks for scratch files before it removes the rule, and apply does not look again.
+// The administrator's client looks for scratch files before it removes the rule, so only apply sees one that is saved meanwhile.
 func TestNoScratchFileIsSavedAsItsRuleGoes(t *testing.T) {
-	openbug.Expect(t)
 	c, ctx := startWithCache(t)
 	alice, bob := c.Client("alice"), c.Client("bob")
 	for i := range 100 {
@@ -31,8 +29,7 @@ func TestNoScratchFileIsSavedAsItsRuleGoes(t *testing.T) {
 		fixture.Must(bob.Apply(ctx, client.Write(name, content, client.Attr{})))
 		removing.Wait()
 		if refusal == nil && fixture.Must(bob.Stat(ctx, name)).Scratch {
-			openbug.Shown(t, "%s is a scratch file under no scratch rule", name)
-			return
+			t.Fatalf("%s is a scratch file under no scratch rule", name)
 		}
 	}
 }
