@@ -19,7 +19,7 @@ The recorders found no wrong answer. Reading the rules and trying their edges on
 | --- | --- | --- |
 | placement | a floor on a node's share; a bound on each change, not only the mean | It has both, by exact counts of groups. With three zones, copies must move only in the zone that changes. |
 | a busy node's memory | it stopped looking at the first decline | It looks 50 times more. |
-| a command on a fork | commands that run in a host | One does, and the host is then killed. `log` is still tried only with `seal always`. |
+| a command on a fork | commands that run in a host | One does, and the host is then killed. `log` is tried again, too. |
 | a quick read beyond a `resume` | it had no successor | `TestAReceiptCannotLieBeyondAResume`. The verifier was right. |
 
 The other replacements demand as much of the data, or more. One verdict is truly weaker with pins: a single read by a home's other copy can leave a fork "unproven". The threat model says so.

@@ -2,8 +2,7 @@ package main
 
 import "testing"
 
-// A hostile branch cannot serve a log, so that is not among these.
-var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
+var reportingCommands = []string{"cat /f", "cat /missing", "ls /", "stat /f", "log /f", "get /f got", "get -r / got", "rm /missing", "mkdir /d"}
 
 // Bob is on a fork whose servers never order his seals.
 func TestWhateverACommandReportsItsNoteProvesTheFork(t *testing.T) {
@@ -38,7 +37,7 @@ func TestWithSealAlwaysACommandReportsNothingBeforeItsSeal(t *testing.T) {
 				s.ok(listening + "at bob.log")
 			}
 			s.ok("forkguard dev attack c fork alice bob; forkguard dev attack c withhold-seals bob; echo new | alice put - /f")
-			for _, command := range append(reportingCommands, "log /f") {
+			for _, command := range reportingCommands {
 				if out := s.exits(3, "bob --timeout 500ms "+command); out != "" {
 					t.Errorf("%s printed %q", command, out)
 				}
