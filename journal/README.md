@@ -165,6 +165,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Checking the promises after the redesigns](checking-the-promises-after-the-redesigns.md)
 - [Trying to break rebuilds and catching up](trying-to-break-rebuilds-and-catching-up.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
+- [attacking-zones-slow-nodes-and-caches](attacking-zones-slow-nodes-and-caches.md): a scratch file left its rule, and what held.
 - [attacking-pins](attacking-pins.md): five faults that a review of pins found.
 - [checking-the-promises-with-pins](checking-the-promises-with-pins.md): three bugs of the mount, and four tests that had become weaker.
 
