@@ -29,6 +29,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [pins-on-the-client](pins-on-the-client.md): what a result waits for, and what bounds a client's CPU.
 - [the-parts-of-a-device](the-parts-of-a-device.md): splitting one type by job.
 - [countersigning-jobs](countersigning-jobs.md): how short-lived jobs can keep P5; modelled, and not built.
+- [telling-versions](telling-versions.md): a service that never changes.
 - [a-busy-node-declines](a-busy-node-declines.md): refusing one request, and keeping the session.
 
 ## Forks and the past
@@ -164,6 +165,7 @@ describes the day on which it was written; [docs](../docs) describes the code as
 - [Checking the promises after the redesigns](checking-the-promises-after-the-redesigns.md)
 - [Trying to break rebuilds and catching up](trying-to-break-rebuilds-and-catching-up.md)
 - [Trying to break transfers and counts](trying-to-break-transfers-and-counts.md)
+- [attacking-zones-slow-nodes-and-caches](attacking-zones-slow-nodes-and-caches.md): a scratch file left its rule, and what held.
 - [attacking-pins](attacking-pins.md): five faults that a review of pins found.
 - [checking-the-promises-with-pins](checking-the-promises-with-pins.md): three bugs of the mount, and four tests that had become weaker.
 
