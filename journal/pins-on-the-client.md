@@ -105,3 +105,9 @@ Users who read a few times a second share nothing, and cost 700 to 950 µs each 
 
 At a fifth of the peak and more, 4,000 users got too few cores on this machine, and operations timed out. Ever more clients were then made to replay: up to 11 signatures were checked for an operation.
 With 1,000 users at 0.3 of the peak, pins and ee36c88 both fell seconds behind. The whole peak needs a quiet machine.
+
+## Room for an outcome
+
+With pins, entries have other sizes, and `failed-close-lands-later` began to hang: in one run of CI, and then in 10 of 10. On a full disk the signed update fitted into the padding,
+and the record of its outcome did not. A mount rightly waits then, for ever if nobody makes room. It had only been luck that the update was the record that failed.
+Now 16 KB beyond the update are taken from the disk before it is signed, and the scenario passed 60 of 60. A reply with an amendment or a large tally can still need more.

@@ -45,6 +45,9 @@ func (d *core) prepareJournal(size int) error {
 	if err == nil {
 		err = d.journal.makeRoom(size, &d.verifier.DurableState, d.pipeline.inFlight)
 	}
+	if err == nil {
+		err = d.journal.reserveOutcome(size)
+	}
 	if err != nil {
 		return d.journalFailed(d.journal.fail(err))
 	}
