@@ -245,9 +245,18 @@ func (s *stage) send(r *proof.Reply) error {
 func (s *stage) answer() {
 	s.t.Helper()
 	c, reads := s.view()
-	if err := s.send(s.Answer(c, nil, s.Size(), reads)); err != nil {
-		s.t.Fatal(err)
+	err := s.send(s.Answer(c, nil, s.Size(), reads))
+	if err == nil {
+		return
 	}
+	_, awaited := s.view()
+	for id := range reads {
+		if awaited[id] == nil { // He dropped an abandoned read between sessions, when no real answer can come.
+			s.answer()
+			return
+		}
+	}
+	s.t.Fatal(err)
 }
 
 func (s *stage) void(op *verify.Op) {
