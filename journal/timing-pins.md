@@ -27,3 +27,13 @@ An idle device now holds three. The CPU was real, though: a large team's devices
 | nodes: system calls | 36 | 26 |
 | building replies | 12 | 13 |
 | applying | 7 | 9 |
+
+**Against 17496af, which does not keep P5**, in turn, at the peak for 10 s with `--max-gb 0.5` and the seeds 8401 to 8403. The last two commits were timed against each other
+a few minutes later, on a quieter host. Nothing failed.
+
+| code | 1,000 users: p99 of reads | of saves | 4,000 users: p99 of reads | of saves |
+| --- | --- | --- | --- | --- |
+| 17496af | 59, 34, 31 | 75, 41, 38 | 196, 126, 221 | 315, 180, 346 |
+| pins (0def61c) | 110, 71, 88 | 151, 99, 116 | 1,310, 1,250, 2,638 | 1,744, 1,408, 3,070 |
+| fewer releases, signatures and writes (3fc96e6) | 72, 41, 49 | 99, 58, 68 | 421, 266, 424 | 548, 319, 489 |
+| and half the epochs (fd8d7ff) | 32, 34, 43 | 44, 48, 62 | 339, 290, 390 | 465, 346, 433 |
