@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -45,4 +46,31 @@ func TestOnlyARuleMakesContentsScratch(t *testing.T) {
 	w.expect(format.OK, w.update(1, fx.Write("/cache/dir/f", 2))) // other files may stay
 	w.expect(format.OK, setRule(rule))
 	w.expect(format.Void, late)
+}
+
+func TestALargeTreeCeasesToBeScratchInParts(t *testing.T) {
+	team := fx.NewPresentTeam(0, 1)
+	w := &world{&state.State{Policy: team.Policy}, t, state.Genesis(team.Policy)}
+	setRule := func(r format.Rule) order {
+		r.Writers.Everyone = true
+		edits := format.Edits{Rules: []format.Rule{r}}
+		return order{Structure: format.Structure{Op: format.OpAmend, Amendment: team.Amendment(w.Policy, 0, edits)}}
+	}
+	w.expect(format.OK, w.update(1, fx.Do(format.MakeDir, "/src")))
+	for _, dir := range []string{"/src/a", "/src/b"} {
+		w.expect(format.OK, w.update(1, fx.Do(format.MakeDir, dir)))
+		for batch := range 40 {
+			var writes []format.Change
+			for i := range 1000 {
+				writes = append(writes, fx.Write(fmt.Sprintf("%s/%d-%d", dir, batch, i), 1))
+			}
+			w.expect(format.OK, w.update(1, writes...))
+		}
+	}
+	rule := format.Rule{ID: 1, Path: fx.Path("/src"), Scratch: true}
+	w.expect(format.OK, setRule(rule))
+	rule.Removed = true
+	w.expect(format.TooLarge, setRule(rule))
+	w.expect(format.OK, setRule(format.Rule{ID: 2, Path: fx.Path("/src/a")}))
+	w.expect(format.OK, setRule(rule))
 }
