@@ -28,6 +28,9 @@ var (
 )
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if kernel.Thread(h.Pid).IsProber() {
+		return f.lookupForProbe(h, name, out)
+	}
 	if f.lookupForSync(h.Pid, name, out) {
 		return fuse.OK
 	}
@@ -267,7 +270,7 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 		}
 		return nil
 	}
-	ways, err := f.waysToCovers()
+	ways, err := f.waysToCovers(nodes...)
 	if err != nil {
 		return nil, err
 	}

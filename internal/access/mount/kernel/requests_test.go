@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,7 +23,8 @@ import (
 // A recorder is a file system with a directory "d" and a file "f", which records its requests.
 type recorder struct {
 	fuse.RawFileSystem
-	conn *Conn
+	conn    *Conn
+	trusted atomic.Bool // a probe wants the kernel to keep its name
 
 	mu       sync.Mutex
 	requests []string
@@ -55,12 +58,18 @@ var (
 func (r *recorder) Lookup(_ <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r.record(h, "lookup "+name)
 	out.NodeId = recordedNodes[name]
+	if r.trusted.Load() {
+		out.SetEntryTimeout(time.Hour)
+	}
 	out.Attr = fuse.Attr{Mode: recordedModes[out.NodeId], Nlink: 1}
 	return fuse.OK
 }
 
 func (r *recorder) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r.record(&in.InHeader, "getattr")
+	if Thread(in.Pid).IsProber() && in.NodeId != fuse.FUSE_ROOT_ID {
+		return fuse.Status(unix.ESTALE)
+	}
 	out.Attr = fuse.Attr{Mode: recordedModes[in.NodeId], Nlink: 1}
 	return fuse.OK
 }
@@ -81,13 +90,22 @@ func (r *recorder) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 
 // requestsOf runs a script, in which $0 is the folder.
 func (r *recorder) requestsOf(script string) (requests []string, output string) {
+	var text []byte
+	requests = r.requestsDuring(func() { text, _ = exec.Command("sh", "-c", script, r.conn.dir).CombinedOutput() })
+	return requests, string(text)
+}
+
+// requestsDuring makes a call in a new goroutine, and so never on the prober's thread.
+func (r *recorder) requestsDuring(call func()) []string {
 	r.mu.Lock()
 	r.requests = nil
 	r.mu.Unlock()
-	text, _ := exec.Command("sh", "-c", script, r.conn.dir).CombinedOutput()
+	var calling sync.WaitGroup
+	calling.Go(call)
+	calling.Wait()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.requests, string(text)
+	return r.requests
 }
 
 func TestALookupDoesNotSayWhatItIsFor(t *testing.T) {
@@ -101,7 +119,7 @@ func TestALookupDoesNotSayWhatItIsFor(t *testing.T) {
 	}
 }
 
-func TestNothingTellsOfACoverInAnotherNamespace(t *testing.T) {
+func TestNoRequestTellsOfACoverInAnotherNamespace(t *testing.T) {
 	r := mountRecorder(t)
 	requests, output := r.requestsOf(`unshare -m sh -ec 'mount -c --bind /dev/null "$0/f"; test -c "$0/f"; echo covered
 		cat /proc/` + fmt.Sprint(os.Getpid()) + `/mountinfo' "$0"`)
