@@ -24,8 +24,8 @@ It was not timed.
 
 ## Covers in other namespaces
 
-A container's own cover is in no table that the mount may read, and mounting makes no request that a `stat` does not (`TestNothingTellsOfACoverInAnotherNamespace`, with a minimal file system).
-So the mount must answer alike with and without one. Without one, close-to-open demands a miss for a renamed directory's old name, and a second node for a file whose old version a descriptor keeps. Each detaches the cover.
+A container's own cover is in no table that the mount may read, and mounting makes no request that a `stat` does not (`TestNoRequestTellsOfACoverInAnotherNamespace`, with a minimal file system).
+So unless it [probes, which has a price](asking-the-kernel-for-a-containers-cover.md), the mount must answer alike with and without one. Without one, close-to-open demands a miss for a renamed directory's old name, and a second node for a file whose old version a descriptor keeps. Each detaches the cover.
 Linux makes no such promise on a disk either: on ext4, renaming a file over one that another namespace had covered uncovered it, and that namespace's next write went to the shared file.
 
 | way to see them | verdict |

@@ -10,7 +10,7 @@ The recorders found no wrong answer. Reading the rules and trying their edges on
 - **An `open` missed another machine's append.** [Fixed](an-open-missed-an-append-beside-a-local-appender.md). It showed as one failure of an old test on a busy machine.
 - **A container's own cover can be lost**, and its secret then goes to everybody (`container-keeps-its-own-cover`). That had been [argued to be inherent](a-covered-name-keeps-its-node.md#covers-in-other-namespaces), and is not.
   On a disk, an edit in place and a directory's rename keep the cover. The host can read it in the container's `/proc/PID/mountinfo`, and the mount already reads other programs' `status`.
-  It is inherent only for namespaces whose processes the mount cannot see. The fix needs a scan that does not slow lookups, so it is an open bug.
+  It is inherent only for namespaces whose processes the mount cannot see. The fix needs a scan that does not slow lookups, so it is an open bug. [Asking the kernel](asking-the-kernel-for-a-containers-cover.md) was tried.
 - **The profile `recovery` could not get past a `resume`**, for want of the root key. Only the recorder was at fault.
 
 ## The tests that were replaced

@@ -156,9 +156,6 @@ func (n *node) inode() uint64 {
 func fileType(info *client.Info) uint32 { return unixMode(info) & syscall.S_IFMT }
 
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if kernel.Thread(in.Pid).IsProber() {
-		return f.getAttrForProbe(in.NodeId, out)
-	}
 	return f.serve(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
 		if err := f.refresh(ctx, n); err != nil {
 			return err

@@ -60,15 +60,8 @@ type coverWays map[*node][]alias
 func (w coverWays) leadThrough(n *node, name alias) bool { return slices.Contains(w[n], name) }
 
 // waysToCovers asks the kernel, as no request says that something has been mounted.
-// It finds the covers of other namespaces only at or below the suspects.
-func (f *fileSystem) waysToCovers(suspects ...*node) (coverWays, error) {
+func (f *fileSystem) waysToCovers() (coverWays, error) {
 	paths, err := f.conn.CoveredPaths()
-	local := f.waysAlong(paths)
-	unknown := slices.DeleteFunc(slices.Clone(suspects), func(n *node) bool { return len(local[n]) > 0 })
-	return f.waysAlong(append(paths, f.coveredElsewhere(unknown)...)), err
-}
-
-func (f *fileSystem) waysAlong(paths []string) coverWays {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	ways := coverWays{}
@@ -83,7 +76,7 @@ func (f *fileSystem) waysAlong(paths []string) coverWays {
 			ways[n] = append(ways[n], name)
 		}
 	}
-	return ways
+	return ways, err
 }
 
 // heldUnder returns the node that the kernel has under a name, or nil.
@@ -101,7 +94,7 @@ func (f *fileSystem) lookupKeepingCovers(ctx context.Context, who caller, name a
 	var ways coverWays
 	var tableErr error
 	if held != nil && held != found {
-		ways, tableErr = f.waysToCovers(held)
+		ways, tableErr = f.waysToCovers()
 	}
 	hasMoved := len(ways[held]) > 0 && !ways.leadThrough(held, name) && f.infoOf(held).IsDir()
 	if tableErr == nil && !hasMoved && !ways.leadThrough(held, name) {
@@ -176,7 +169,7 @@ func (f *fileSystem) moveCovers(ctx context.Context, old alias, dir *node) error
 	case <-time.After(briefWait):
 		return syscall.EINTR // The visit may be waiting for a lock that this lookup's call has.
 	}
-	if ways, err := f.waysToCovers(dir); err != nil || ways.leadThrough(dir, old) {
+	if ways, err := f.waysToCovers(); err != nil || ways.leadThrough(dir, old) {
 		return nil
 	}
 	return f.vacate(old, dir)

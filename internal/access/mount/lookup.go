@@ -28,9 +28,6 @@ var (
 )
 
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if kernel.Thread(h.Pid).IsProber() {
-		return f.lookupForProbe(h, name, out)
-	}
 	if f.lookupForSync(h.Pid, name, out) {
 		return fuse.OK
 	}
@@ -270,7 +267,7 @@ func (f *fileSystem) findRenamedDir(ctx context.Context, found *finding) (*node,
 		}
 		return nil
 	}
-	ways, err := f.waysToCovers(nodes...)
+	ways, err := f.waysToCovers()
 	if err != nil {
 		return nil, err
 	}

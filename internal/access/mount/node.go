@@ -91,17 +91,16 @@ type node struct {
 
 // A place is what is known of where a node is.
 type place struct {
-	parent     *node
-	name       string
-	aliases    []alias          // its other names, if it is a linked file
-	children   map[string]*node // what each name was last found to be
-	movedTo    string           // where another machine has put it, until a lookup finds it there
-	seen       client.Sighting  // from where it is followed
-	fromView   bool             // its last lookup was answered by a stale view
-	knownAs    []alias          // its keys in kernelNames
-	stranded   bool             // the kernel keeps it under a name that it has lost: see cover.go
-	wasCovered bool             // in another namespace, at the last probe
-	withheld   bool             // no further lookup gets it until it has been opened: see retry.go
+	parent   *node
+	name     string
+	aliases  []alias          // its other names, if it is a linked file
+	children map[string]*node // what each name was last found to be
+	movedTo  string           // where another machine has put it, until a lookup finds it there
+	seen     client.Sighting  // from where it is followed
+	fromView bool             // its last lookup was answered by a stale view
+	knownAs  []alias          // its keys in kernelNames
+	stranded bool             // the kernel keeps it under a name that it has lost: see cover.go
+	withheld bool             // no further lookup gets it until it has been opened: see retry.go
 }
 
 // isWithin reports whether n is dir, or was last found below it. The caller holds mu.

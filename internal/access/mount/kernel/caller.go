@@ -23,16 +23,12 @@ type caller struct {
 }
 
 // ownCaller must first be called before this process mounts anything: closing a copy of a descriptor is a request too.
-var ownCaller = newCaller()
-
-func newCaller() func() (*caller, error) {
-	return sync.OnceValues(func() (*caller, error) {
-		c := &caller{calls: make(chan func())}
-		started := make(chan error)
-		go c.run(started)
-		return c, <-started
-	})
-}
+var ownCaller = sync.OnceValues(func() (*caller, error) {
+	c := &caller{calls: make(chan func())}
+	started := make(chan error)
+	go c.run(started)
+	return c, <-started
+})
 
 func (c *caller) run(started chan<- error) {
 	runtime.LockOSThread() // for good, so that no other goroutine gets this table
@@ -96,7 +92,7 @@ func (c *Conn) SyncSize(node uint64) error {
 	if c.fd == 0 {
 		return nil // Before Mount the kernel has no sizes.
 	}
-	return c.callInRoot(ownCaller, func(root int) error {
+	return c.callInRoot(func(root int) error {
 		return unix.Fchownat(root, fmt.Sprintf("%0*d", nodeNameLength, node), -1, -1, unix.AT_SYMLINK_NOFOLLOW)
 	})
 }
@@ -104,25 +100,19 @@ func (c *Conn) SyncSize(node uint64) error {
 // Visit has the kernel look up each name of a path in this file system. If one gives a directory
 // that it has under another name, it moves that, with whatever is mounted in it.
 func (c *Conn) Visit(path string) error {
-	return c.callInRoot(ownCaller, func(root int) error { return walk(root, "."+path, unix.RESOLVE_NO_XDEV) })
+	return c.callInRoot(func(root int) error {
+		how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
+		fd, err := unix.Openat2(root, "."+path, how)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	})
 }
 
-func openPath(dir int, path string, resolve uint64) (fd int, err error) {
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | resolve}
-	return unix.Openat2(dir, path, how)
-}
-
-func walk(dir int, path string, resolve uint64) error {
-	fd, err := openPath(dir, path, resolve)
-	if err != nil {
-		return err
-	}
-	return unix.Close(fd)
-}
-
-// callInRoot has a caller make a call, and gives it a descriptor of the mounted folder.
-func (c *Conn) callInRoot(by func() (*caller, error), call func(root int) error) error {
-	own, err := by()
+// callInRoot has the caller make a call, and gives it a descriptor of the mounted folder.
+func (c *Conn) callInRoot(call func(root int) error) error {
+	own, err := ownCaller()
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"bufio"
+	"cmp"
 	"os"
 	"os/exec"
 	"slices"
@@ -11,6 +12,37 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// These tests show that a cover in another namespace can be found, and why the mount does not look for one.
+// See journal/asking-the-kernel-for-a-containers-cover.md.
+
+// resolveCached is RESOLVE_CACHED, which came with Linux 5.12.
+const resolveCached = 0x20
+
+// probe reports whether "f" is covered in any namespace. A walk that may use only the kernel's cache, and
+// cross no mount, gives up at such a name. The kernel keeps the name from trust(true) to trust(false).
+func (r *recorder) probe(trust func(bool)) (covered bool, err error) {
+	err = r.conn.callInRoot(func(root int) error {
+		walk := func(resolve uint64) (err error) {
+			for range 1000 { // Any mount on this machine can make one walk give up.
+				var fd int
+				if fd, err = unix.Openat2(root, "f", &unix.OpenHow{Flags: unix.O_PATH, Resolve: resolve}); err == nil {
+					return unix.Close(fd)
+				}
+			}
+			return err
+		}
+		trust(true)
+		if err := cmp.Or(walk(0), walk(resolveCached)); err != nil {
+			return err
+		}
+		covered = walk(resolveCached|unix.RESOLVE_NO_XDEV) == unix.EAGAIN
+		trust(false)
+		_ = unix.Fstatat(root, "f", new(unix.Stat_t), 0) // It gets ESTALE, on which the kernel looks the name up again.
+		return nil
+	})
+	return covered, err
+}
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -51,7 +83,7 @@ func TestAProbeTellsACoverFromADescriptor(t *testing.T) {
 		if want {
 			r.coverElsewhere(t)
 		}
-		if got, err := r.conn.Probe("/f", r.trusted.Store); got != want || err != nil {
+		if got, err := r.probe(r.trusted.Store); got != want || err != nil {
 			t.Errorf("the probe gives %v, %v; want %v", got, err, want)
 		}
 		if requests, _ := r.requestsOf(`test -e "$0/f"`); len(requests) != 2 {
@@ -65,7 +97,7 @@ func TestAStatDuringAProbeIsLikeAnFstat(t *testing.T) {
 	r := mountRecorder(t)
 	file := r.openFile(t)
 	var ofStat []string
-	_, err := r.conn.Probe("/f", func(trusted bool) {
+	_, err := r.probe(func(trusted bool) {
 		if !trusted {
 			ofStat = r.requestsDuring(func() { os.Stat(file.Name()) })
 		}

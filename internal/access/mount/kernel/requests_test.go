@@ -67,7 +67,7 @@ func (r *recorder) Lookup(_ <-chan struct{}, h *fuse.InHeader, name string, out 
 
 func (r *recorder) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r.record(&in.InHeader, "getattr")
-	if Thread(in.Pid).IsProber() && in.NodeId != fuse.FUSE_ROOT_ID {
+	if Thread(in.Pid).IsCaller() && in.NodeId != fuse.FUSE_ROOT_ID {
 		return fuse.Status(unix.ESTALE)
 	}
 	out.Attr = fuse.Attr{Mode: recordedModes[in.NodeId], Nlink: 1}
