@@ -11,6 +11,9 @@ The recorders found no wrong answer. Reading the rules and trying their edges on
 - **A container's own cover can be lost**, and its secret then goes to everybody (`container-keeps-its-own-cover`). That had been [argued to be inherent](a-covered-name-keeps-its-node.md#covers-in-other-namespaces), and is not.
   On a disk, an edit in place and a directory's rename keep the cover. The host can read it in the container's `/proc/PID/mountinfo`, and the mount already reads other programs' `status`.
   It is inherent only for namespaces whose processes the mount cannot see. The fix needs a scan that does not slow lookups, so it is an open bug.
+- **One copy of a home saved nothing for 42.6 s**, on a lossy network and an overloaded machine, while it went on reading. Its oldest update was in a protected directory, which takes two counters, and all others stood behind that.
+  Its twin kept saving, and yields for 4 s at most (`maxYield`). Of other devices' 16 such updates in that time, 10 took longer. So the pause probably never grew long enough.
+  It was not reproduced. A pause that lasts until the other copy's update has ended would need no such limit.
 - **The profile `recovery` could not get past a `resume`**, for want of the root key. Only the recorder was at fault.
 
 ## The tests that were replaced
