@@ -44,6 +44,7 @@ type PeerMsg struct {
 	Lag         *Lag
 	Checking    *Checking
 	Countersign *CountersignMsg
+	Latency     *LatencyMsg
 	// Urgent, which is not sent, picks the nodes that are waiting for it. Nil picks all.
 	Urgent func(format.NodeID) bool
 }
@@ -56,6 +57,7 @@ func (n *PeerMsg) Code(c *codec.Coder) {
 	codec.Option(c, &n.Lag)
 	codec.Option(c, &n.Checking)
 	codec.Option(c, &n.Countersign)
+	codec.Option(c, &n.Latency)
 }
 
 type balancer struct {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -55,13 +56,21 @@ func (s *Store) Drop(h format.Hash, unusedAfter time.Time) (dropped bool) {
 
 // Compact rewrites every pack of which a quarter or more is garbage, so at
 // most three bytes are copied for each that is freed. It calls pace with the
-// size of each block before it copies it.
+// size of each block before it copies it. A pack whose blocks do not fit on the disk is left for later.
 func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) error) error {
 	s.compacting.Lock()
 	defer s.compacting.Unlock()
 	if s.closed {
 		return errClosed
 	}
+	err := s.compactOnce(ctx, pace)
+	if errors.Is(err, syscall.ENOSPC) { // others took the room meanwhile, and the unfinished copy is garbage
+		err = s.compactOnce(ctx, pace)
+	}
+	return err
+}
+
+func (s *Store) compactOnce(ctx context.Context, pace func(context.Context, int) error) error {
 	kept := map[*file]uint32{}
 	for _, f := range s.allFiles() {
 		rows, err := s.rows(f)
@@ -83,6 +92,9 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 	emptier := func(a, b *file) int { return cmp.Compare(kept[a], kept[b]) }
 	var skipped error
 	for _, f := range slices.SortedFunc(maps.Keys(kept), emptier) {
+		if !s.hasRoomToCopy(kept[f]) {
+			break
+		}
 		err := s.evacuate(ctx, f, pace)
 		if errors.Is(err, errUnreadable) {
 			skipped = err
@@ -91,6 +103,13 @@ func (s *Store) Compact(ctx context.Context, pace func(context.Context, int) err
 		}
 	}
 	return skipped
+}
+
+// hasRoomToCopy reports whether so many bytes fit. A copy that ran out of
+// room would take all that is left, and the node could then record nothing that frees more.
+func (s *Store) hasRoomToCopy(bytes uint32) bool {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	return err != nil || usage.AvailBytes >= uint64(bytes)
 }
 
 var errUnreadable = errors.New("a pack is left as it is, since the disk does not give one of its blocks")
