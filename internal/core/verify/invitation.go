@@ -38,11 +38,11 @@ func (k *check) checkInvitation() error {
 }
 
 // checkOwnNumber refuses a receipt that is not for this very device, whose pin another device could end.
-// A newcomer has only the servers' word for its number.
+// A newcomer has only the servers' word for its number. A job has no pin.
 func (k *check) checkOwnNumber() error {
 	devices := k.Policy.Devices
 	isOwn := int(k.Device) < len(devices) && devices[k.Device].Key == k.Key.Public()
-	if k.reply.Receipt != nil && !isOwn {
+	if k.reply.Receipt != nil && !isOwn && k.Job == nil {
 		return badProof("a receipt is for another device")
 	}
 	return nil
