@@ -20,7 +20,7 @@ import (
 const (
 	journalFile    = "journal"
 	policyPrefix   = "policy-"
-	journalVersion = 7 // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
+	journalVersion = 8 // earlier ones are still read: 1 had no markers and no sync marks, and entry.Code shows how the others differ
 	journalSlack   = 512 << 10
 )
 

@@ -226,7 +226,8 @@ const (
 	ApplySignedPaths   = 3 // a protected directory's link signs its path
 	ApplyCharter       = 4 // nodes, administrators and generations come from a charter
 	ApplyZones         = 5 // nodes can have zones, and rules can be scratch
-	ApplyVersion       = ApplyZones
+	ApplyTokens        = 6 // users can make tokens, and jobs work under them
+	ApplyVersion       = ApplyTokens
 )
 
 // Settings are the policy's single values.

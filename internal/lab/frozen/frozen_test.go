@@ -4,14 +4,14 @@
 // If this test fails, a format has changed. Teach the code to read the old one, and
 // freeze the new one beside it under a new name:
 //
-//	go test ./internal/lab/frozen -freeze v8
+//	go test ./internal/lab/frozen -freeze v9
 //
 // v1 and v2 are from before lapsing leases and signed grants. Only from v2 on do the
 // history, the state and a journal hold leases and locks. From v4 on, a note has a resumption
 // and an endorsement, and a journal has landmarks and an endorsement. From v5 on, links sign their
 // path, a note has its lineage, and an invitation and a newcomer's settings have an endorsement.
 // From v6 on, those and the homes have certificates, and a note lists the nodes that its author knows.
-// From v7 on, a charter replaces all of those, and the ledger is at version 5.
+// From v7 on, a charter replaces all of those, and the ledger is at version 5. From v8 on, epochs and notes have pins.
 package frozen
 
 import (
