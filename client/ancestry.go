@@ -184,7 +184,10 @@ func (a *ancestry) inherited(ctx context.Context, name string, x *CutOff) (*Info
 	// A file keeps its version when a directory above it is renamed, so those count too.
 	for at := name; at != "/"; at = path.Dir(at) {
 		info, err := a.chosen.entry(ctx, at)
-		if info == nil || !a.precedes(info.Version, x) {
+		if info == nil {
+			return nil, err
+		}
+		if isOlder, err := a.isOlder(ctx, at, info, x); !isOlder {
 			return nil, err
 		}
 	}
@@ -193,6 +196,15 @@ func (a *ancestry) inherited(ctx context.Context, name string, x *CutOff) (*Info
 		return info, nil
 	}
 	return nil, nil
+}
+
+// isOlder is precedes for the entry at a path. No vector counts a job's version, so that must be at a head which both histories hold.
+func (a *ancestry) isOlder(ctx context.Context, name string, info *Info, x *CutOff) (bool, error) {
+	if !format.Stamp(info.Version).Device().IsJob() {
+		return a.precedes(info.Version, x), nil
+	}
+	was, err := a.proved.entry(ctx, name)
+	return was != nil && was.Version == info.Version, err
 }
 
 // unchangedSinceOldest is inherited for a change that an earlier recovery has listed, whose history's vector is gone.

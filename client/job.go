@@ -16,13 +16,20 @@ import (
 	"forkguard.dev/forkguard/internal/device/secret"
 )
 
-// ErrNotCountersigned means that a job must not report success, since its note might not prove a fork.
-var ErrNotCountersigned = device.ErrNotCountersigned
+// These mean that a job must not report success: see [Client.Confirm]. Each is also an [ErrNoAnswer].
+var (
+	ErrNotCountersigned = device.ErrNotCountersigned
+	ErrNotSealed        = device.ErrNotSealed
+)
+
+// Confirm returns once a job may report that all it has done so far has succeeded: when colleagues' devices have
+// countersigned or, under an unattended token, its own seal is acknowledged. For a device it does nothing.
+func (c *Client) Confirm(ctx context.Context) error { return c.device.Confirm(ctx) }
 
 // NewJob returns the home, inside dir, of a job that works under a token, and makes it if it is not there.
 // It asks no server. Logs show the name that the job had then.
 //
-// A job is opened like any device. It has succeeded only once [Client.Close] has, which waits until colleagues' devices have countersigned.
+// A job is opened like any device. It has succeeded only once [Client.Confirm] or [Client.Close] has.
 func NewJob(dir, token, name string) (string, error) {
 	t, err := parseToken(token)
 	if err != nil {
@@ -57,6 +64,16 @@ func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, e
 	return t, job, nil
 }
 
+// start returns the head from which the jobs of a token start, unless that is nil.
+func (t *token) start() format.Checkpoint {
+	if t == nil {
+		return format.Checkpoint{}
+	}
+	return t.head
+}
+
+func (t *token) isReadOnly() bool { return t != nil && t.grant.ReadOnly }
+
 // knownTags returns those of the first names of a path, if it leads to one of the token's directories or through one.
 func (t *token) knownTags(names []string) (format.Path, error) {
 	if t == nil {
@@ -88,7 +105,7 @@ func (t *token) checkWrite(p *state.Policy, path format.Path) error {
 	switch {
 	case t == nil:
 	case t.grant.ReadOnly:
-		return because(ErrPermission, "permission denied: the token is read-only")
+		return device.ErrReadOnlyToken
 	case !t.grant.Covers(path) || p.Rule(path[:max(0, len(path)-1)]).Chain > 0:
 		return device.ErrOutsideToken
 	}

@@ -29,6 +29,9 @@ var errEnough = errors.New("enough")
 // the epoch that they go up to. To poll, pass that as the next since; 0 looks
 // some thousands of epochs back.
 func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes []RecentChange, epoch uint64, err error) {
+	if c.keys.token != nil {
+		return nil, 0, fail("read", "recent changes", device.ErrOutsideToken)
+	}
 	now, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 	if err != nil {
 		return nil, 0, fail("read", "recent changes", err)

@@ -23,10 +23,24 @@ type TokenSpec struct {
 	Dirs     []string // jobs work inside these directories, which must exist
 	ReadOnly bool
 	TTL      time.Duration
-	// Unattended lets jobs succeed while too few colleagues are connected to countersign for them; no gain in time
-	// was measured. It is off because the note of such a job may fail to prove a fork without a server. Turn it on
-	// in a team that has no devices which are always connected. See journal/countersigning-jobs.md.
-	Unattended bool
+	Confirm  Confirmation
+}
+
+// A Confirmation is what the jobs of a token wait for before they succeed. It is signed into the token, so no server can change it.
+type Confirmation uint8
+
+// The choices. See journal/two-kinds-of-token.md.
+const (
+	// ConfirmAuto is ConfirmByColleagues if the policy names enough listening devices to countersign, and otherwise ConfirmBySeal.
+	ConfirmAuto Confirmation = iota
+	// ConfirmByColleagues makes a job's note prove any fork, but fails the job while too few colleagues are connected.
+	ConfirmByColleagues
+	// ConfirmBySeal needs nobody. Such an unattended job's note may need a server to prove a fork.
+	ConfirmBySeal
+)
+
+func (c Confirmation) isUnattended(p *state.Policy) bool {
+	return c != ConfirmByColleagues
 }
 
 // TokenInfo describes a token, and holds no secret.
@@ -41,6 +55,7 @@ type TokenInfo struct {
 // A token is all that a job needs to start from an empty home.
 type token struct {
 	invite  Invite
+	head    format.Checkpoint // which its maker had accepted
 	grant   format.TokenGrant
 	seed    [32]byte       // of grant.Key
 	dirs    []string       // grant.Dirs, as names
@@ -49,6 +64,7 @@ type token struct {
 
 func (t *token) Code(c *codec.Coder) {
 	t.invite.layout(invitationVersion)(c)
+	t.head.Code(c)
 	t.grant.Code(c)
 	c.Fixed(t.seed[:])
 	codec.Each(c, &t.dirs, format.MaxScopeDirs, func(c *codec.Coder, dir *string) { c.String(dir, 256*format.MaxScopeTags) })
@@ -66,7 +82,8 @@ func parseToken(text string) (*token, error) {
 		names, err := split(dir)
 		return err == nil && len(names) == len(tags)
 	}
-	if len(t.dirs) == 0 || t.key().Public() != t.grant.Key || !slices.EqualFunc(t.dirs, t.grant.Dirs, spells) {
+	fitsGrant := t.key().Public() == t.grant.Key && t.head.Size() == t.grant.Since
+	if len(t.dirs) == 0 || !fitsGrant || !slices.EqualFunc(t.dirs, t.grant.Dirs, spells) {
 		return nil, because(ErrInvalid, "the parts of the token do not belong together")
 	}
 	return t, nil
@@ -99,6 +116,9 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (string, Token
 			return "", TokenInfo{}, err
 		}
 	}
+	if _, err := c.freshPolicy(ctx); err != nil { // or the servers could hide the listening devices without a fork
+		return "", TokenInfo{}, fail("create", "token", err)
+	}
 	var t *token
 	err := c.changeTokens(ctx, func(p *state.Policy, me format.DeviceID) (_ *format.TokenChange, err error) {
 		t, err = c.draftToken(ctx, p, me, &spec)
@@ -118,10 +138,10 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	if p.Settings.Apply < format.ApplyTokens {
 		return nil, because(ErrInvalid, "this file system is from before tokens: it gets them once it has root keys, and an administrator has changed its policy with this version")
 	}
-	t := &token{seed: secret.New()}
+	t := &token{seed: secret.New(), head: c.device.AcceptedHead()}
 	t.grant = format.TokenGrant{
 		Maker: me, Name: spec.Name, Key: t.key().Public(), WrapKey: secret.NewIdentity(t.key()).Public(),
-		ReadOnly: spec.ReadOnly, Unattended: spec.Unattended, Generation: p.Settings.Generation,
+		ReadOnly: spec.ReadOnly, Unattended: spec.Confirm.isUnattended(p), Generation: p.Settings.Generation, Since: t.head.Size(),
 		Expires: uint64(c.device.Now().Add(spec.TTL + time.Second - 1).Unix()),
 	}
 	for _, dir := range spec.Dirs {

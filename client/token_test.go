@@ -17,7 +17,7 @@ import (
 func startForJobs(t *testing.T, nodes int) (cluster *inproc.Cluster, alice, bob user, token string) {
 	cluster, alice, bob = start(t, nodes)
 	alice.apply(client.Mkdir("/build", none), client.Mkdir("/build/out", none), alice.file("/build/source", "secret"))
-	return cluster, alice, bob, bob.token(client.TokenSpec{})
+	return cluster, alice, bob, bob.token(client.TokenSpec{Confirm: client.ConfirmByColleagues})
 }
 
 func (u user) token(spec client.TokenSpec) string {
@@ -134,15 +134,29 @@ func TestAJobIsToldWhyItsTokenHasEnded(t *testing.T) {
 
 func TestAJobSucceedsOnlyOnceItIsCountersigned(t *testing.T) {
 	cluster, _, bob, token := startForJobs(t, 1)
-	unattended := bob.token(client.TokenSpec{Unattended: true})
 	cluster.CloseClient("alice")
-	for token, want := range map[string]error{token: client.ErrNotCountersigned, unattended: nil} {
-		job := bob.job(token)
-		job.apply(job.file("/build/out/f", "built"))
-		ctx, cancel := context.WithTimeout(job.ctx, time.Second)
-		job.is(job.Close(ctx), want)
-		cancel()
-	}
+	job := bob.job(token)
+	job.apply(job.file("/build/out/f", "built"))
+	ctx, cancel := context.WithTimeout(job.ctx, time.Second)
+	defer cancel()
+	job.is(job.Close(ctx), client.ErrNotCountersigned)
+}
+
+func TestAnUnattendedJobSucceedsOnlyOnceItsSealIsAcknowledged(t *testing.T) {
+	cluster, _, bob, _ := startForJobs(t, 1)
+	token := bob.token(client.TokenSpec{ReadOnly: true})
+	cluster.CloseClient("alice")
+	cluster.CloseClient("bob")
+	first, second := bob.job(token), bob.job(token)
+	first.lists("/build/out")
+	second.lists("/build/out")
+	first.ok(first.Close(first.ctx))
+	cluster.Stop(0)
+	ctx, cancel := context.WithTimeout(second.ctx, 300*time.Millisecond)
+	defer cancel()
+	second.is(second.Confirm(ctx), client.ErrNotSealed)
+	cluster.Restart(0)
+	second.ok(second.Close(second.ctx))
 }
 
 func TestManyJobsLeaveThePolicyAndTheVectorAlone(t *testing.T) {

@@ -80,7 +80,7 @@ type job func(context.Context, *client.Client) error
 // progress, and so does any use of a.stdin or a.stdout.
 func (a *app) withClient(cmd *cobra.Command, do job) error {
 	ctx := cmd.Context()
-	do = a.warningOfNoRootKeys(do)
+	do = a.confirming(a.warningOfNoRootKeys(do))
 	if a.hosted != nil {
 		return a.watch(client.SettleFirst(ctx), a.hosted, a.afterDeferred(do))
 	}
@@ -197,7 +197,7 @@ func (a *app) stayWithClient(cmd *cobra.Command, do job) error {
 	ctx := cmd.Context()
 	a.stays = true
 	if a.hosted != nil {
-		return a.monitored(ctx, a.hosted, do)
+		return a.monitored(ctx, a.hosted, a.confirming(do))
 	}
 	c, visit, err := a.await(ctx, client.Options{NoLeases: a.brief}, true) // a job that is killed must not leave a lease in the way
 	if err != nil {
@@ -217,7 +217,7 @@ func (a *app) reside(ctx context.Context, c *client.Client, do job) error {
 		a.say("forkguard: other commands on this home will have to wait: %v", err)
 		stopHosting = func() {}
 	}
-	err = a.monitored(ctx, c, a.afterDeferred(do))
+	err = a.monitored(ctx, c, a.afterDeferred(a.confirming(do)))
 	leave()
 	stopHosting()
 	return a.release(ctx, c, err)

@@ -37,6 +37,19 @@ func (a *app) homeUnderToken(usual string) (_ string, err error) {
 	return a.jobHome, err
 }
 
+// confirming keeps a command under a token from succeeding too soon, even if it is a guest, or has ended on a signal.
+func (a *app) confirming(do job) job {
+	return func(ctx context.Context, c *client.Client) error {
+		if err := do(ctx, c); err != nil {
+			return err
+		}
+		ctx, dog := newWatchdog(context.WithoutCancel(ctx), a.timeout)
+		defer dog.stop()
+		dog.follow(nil, a.awaitHome)
+		return c.Confirm(ctx)
+	}
+}
+
 func newToken(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
@@ -54,6 +67,7 @@ no administrator. Each job needs only the token in its environment:
 func newTokenCreate(a *app) *cobra.Command {
 	var spec client.TokenSpec
 	var ttl string
+	var countersigned, unattended bool
 	cmd := &cobra.Command{
 		Use:   "create [--ttl 1h] [--read-only] PATH...",
 		Short: "Print a token for some directories",
@@ -64,9 +78,9 @@ Keep it secret. It holds the keys of these directories, and they also decrypt ev
 else that has the same readers. To keep a job from that, give its directory readers of
 its own. Revoking a token does not take back the keys that it holds.
 
-A job succeeds only once connected devices of as many users as must vouch have confirmed
-the history that it was shown. With --unattended it does not wait for that, and its note
-may then need a server to prove a fork.`,
+If the team has named listening devices of as many users as must vouch, a job succeeds only
+once those have countersigned the history that it was shown. Otherwise it succeeds once its
+own seal is acknowledged, and its note may then need a server to prove a fork.`,
 		Example:           "  FORKGUARD_TOKEN=$(forkguard token create --ttl 2h --name nightly /build/out) ./build.sh",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.complete(remoteArg),
@@ -74,6 +88,14 @@ may then need a server to prove a fork.`,
 			spec.TTL, err = parsePeriod(ttl)
 			if err != nil || spec.TTL <= 0 {
 				return usagef("--ttl must be a positive time, such as 90m or 7d")
+			}
+			switch {
+			case countersigned && unattended:
+				return usagef("give --countersigned or --unattended, but not both")
+			case countersigned:
+				spec.Confirm = client.ConfirmByColleagues
+			case unattended:
+				spec.Confirm = client.ConfirmBySeal
 			}
 			for _, arg := range args {
 				spec.Dirs = append(spec.Dirs, remote(arg))
@@ -83,7 +105,7 @@ may then need a server to prove a fork.`,
 				if err != nil {
 					return err
 				}
-				a.say("Token %s expires at %s.", info.ID, a.zone.Local(info.Expires).Format(time.DateTime+" MST"))
+				a.say("Token %s is %s, and expires at %s.", info.ID, tokenKind(&info), a.zone.Local(info.Expires).Format(time.DateTime+" MST"))
 				_, err = fmt.Fprintln(a.stdout, token)
 				return err
 			})
@@ -91,7 +113,8 @@ may then need a server to prove a fork.`,
 	}
 	cmd.Flags().StringVar(&ttl, "ttl", "1h", "how long it works, such as 90m or 7d")
 	cmd.Flags().BoolVar(&spec.ReadOnly, "read-only", false, "let it change nothing")
-	cmd.Flags().BoolVar(&spec.Unattended, "unattended", false, "let its jobs succeed while no colleagues are connected")
+	cmd.Flags().BoolVar(&countersigned, "countersigned", false, "have its jobs wait for colleagues' devices, even if none are named")
+	cmd.Flags().BoolVar(&unattended, "unattended", false, "have its jobs wait for nobody, even if listening devices are named")
 	cmd.Flags().StringVar(&spec.Name, "name", "", "what to call it in lists")
 	return cmd
 }
@@ -119,15 +142,20 @@ func newTokenList(a *app) *cobra.Command {
 	return cmd
 }
 
+func tokenKind(t *client.TokenInfo) string {
+	if t.Unattended {
+		return "unattended"
+	}
+	return "countersigned"
+}
+
 func (a *app) tokenRows(tokens []client.TokenInfo) (rows [][]string) {
 	for _, t := range tokens {
 		rights := "read-write"
 		if t.ReadOnly {
 			rights = "read-only"
 		}
-		if t.Unattended {
-			rights += ", unattended"
-		}
+		rights += ", " + tokenKind(&t)
 		until := "until " + a.zone.Local(t.Expires).Format(time.DateTime)
 		rows = append(rows, []string{t.ID, printable(t.User + "/" + t.Device), rights, until, printable(t.Name), printable(strings.Join(t.Dirs, " "))})
 	}

@@ -38,7 +38,8 @@ var (
 type Config struct {
 	Dir     string
 	Key     format.PrivateKey
-	Job     *format.Job // the credential of that key, if it is a job's
+	Job     *format.Job       // the credential of that key, if it is a job's
+	JobHead format.Checkpoint // from which that job starts
 	FS      format.Hash
 	Nodes   []format.Node      // to start from: the policy's take over
 	Invited *verify.Invitation // that a new device must meet, if any
@@ -222,6 +223,9 @@ func (d *core) start(ctx context.Context) error {
 	if done {
 		return nil
 	}
+	if d.isJob() {
+		return d.job.startAtToken(ctx)
+	}
 	var memory verify.DurableState
 	who, err := callArchive(ctx, &d.history, wire.CallWho, nil, func(w *wire.Who) (err error) {
 		memory, err = verify.NewDurableState(d.config.FS, &w.Genesis)
@@ -235,12 +239,8 @@ func (d *core) start(ctx context.Context) error {
 		d.verifier.Device = who.Device
 	}
 	if d.verifier.Policy == nil {
-		memory.PendingNotes = d.verifier.PendingNotes
-		memory.MustDeclare = d.verifier.MustDeclare
 		memory.Invited = d.config.Invited
-		d.verifier.DurableState = memory
-		d.evidence.keepAmendments(who.Genesis)
-		d.policyChanged()
+		d.begin(memory, who.Genesis)
 	}
 	d.mu.Unlock()
 	if _, err := d.reader.readFresh(ctx, ReadRequest{Queries: []format.Query{{Kind: format.Stat}}}); err != nil {
@@ -252,6 +252,15 @@ func (d *core) start(ctx context.Context) error {
 		return ErrNotEnrolled
 	}
 	return nil
+}
+
+// begin gives a new device its first memory, and the amendments that lead to its policy. The mutex is held.
+func (d *core) begin(memory verify.DurableState, amendments ...format.Amendment) {
+	memory.PendingNotes = d.verifier.PendingNotes
+	memory.MustDeclare = d.verifier.MustDeclare
+	d.verifier.DurableState = memory
+	d.evidence.keepAmendments(amendments...)
+	d.policyChanged()
 }
 
 // nodes returns those to try.

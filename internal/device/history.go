@@ -121,9 +121,9 @@ func (hi *history) verifyExpired(ctx context.Context, node *wire.RPCClient, size
 	return err
 }
 
-// verifyHistoryStart checks a node's claim that it need keep nothing before a size.
+// verifyHistoryStart checks a node's claim that it need keep nothing before a size, or need show a job nothing.
 func (hi *history) verifyHistoryStart(ctx context.Context, size uint64) error {
-	if size == 1 {
+	if size == 1 || hi.isJob() && size <= hi.config.Job.Token.Since {
 		return nil
 	}
 	h, err := hi.Horizon(ctx)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/rpc/wire"
@@ -16,9 +17,25 @@ import (
 
 // The errors of jobs.
 var (
-	ErrOutsideToken     = fmt.Errorf("%w: the token does not cover that", fs.ErrPermission)
-	ErrNotCountersigned = errors.New("too few colleagues' devices have confirmed the history that this job was shown: either too few are connected, or the servers have forked it")
+	ErrOutsideToken  = fmt.Errorf("%w: the token does not cover that", fs.ErrPermission)
+	ErrReadOnlyToken = fmt.Errorf("%w: the token is read-only", fs.ErrPermission)
+	// These two mean that a job must not report success. Each is also an ErrNoAnswer.
+	ErrNotCountersigned error = unconfirmed("too few colleagues' devices have confirmed the history that this job was shown: either too few are connected, or the servers have forked it")
+	ErrNotSealed        error = unconfirmed("the servers have not acknowledged this job's last seal, so it cannot report success")
 )
+
+type unconfirmed string
+
+func (e unconfirmed) Error() string { return string(e) }
+func (unconfirmed) Unwrap() error   { return ErrNoAnswer }
+
+// errFalseOffer ends the updates that a job has signed in a slot whose counter is not what it was told.
+type errFalseOffer struct{}
+
+func (errFalseOffer) Unwrap() error { return ErrOutcomeUnknown }
+func (errFalseOffer) Error() string {
+	return "a node gave this job a false counter, so whether the update will ever be saved cannot be known"
+}
 
 const (
 	// countersignWithin is how long a job goes on while a result of its own is not countersigned.
@@ -29,12 +46,13 @@ const (
 
 // A job is a device that works under a token. It borrows a slot for its counter, and changes
 // slots only while nothing is pending. Another job in its slot is to it what a copy is to a home.
-// Where a device would seal, a job waits until colleagues have countersigned its receipt.
+// It succeeds once its results are confirmed: by colleagues' countersignatures, for which it then also
+// waits wherever a device would seal, or by a seal of its own if its token is unattended.
 type job struct {
 	*core
 
 	spare         *wire.Offer // from the present session
-	unsignedSince time.Time   // when this run's oldest result was given out that may not be countersigned, or zero
+	unsignedSince time.Time   // when this run's oldest result was given out that may not be confirmed, or zero
 }
 
 func (d *core) isJob() bool { return d.config.Job != nil }
@@ -44,6 +62,20 @@ func (d *Device) HasHadTokens() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.verifier.Head.Header.Date != 0
+}
+
+// AcceptedHead returns that of the device, with the node's signature.
+func (d *Device) AcceptedHead() format.Checkpoint {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.verifier.Head
+}
+
+// Confirm returns once a job may report that all its results so far have succeeded. A device need not wait.
+func (d *Device) Confirm(ctx context.Context) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.job.awaitAll(ctx)
 }
 
 // A tokenError is the servers' refusal to admit a job.
@@ -60,6 +92,25 @@ func notAdmitted(err error) error {
 	case refused:
 		return ErrNotEnrolled
 	}
+	return nil
+}
+
+// startAtToken is start for a job, which needs only the policy of its token's head.
+func (j *job) startAtToken(ctx context.Context) error {
+	var memory verify.DurableState
+	all, err := callArchive(ctx, &j.history, wire.CallPolicy, &wire.Range{To: j.config.Invited.Number + 1}, func(all *wire.Amendments) (err error) {
+		memory, err = verify.NewJobState(j.config.FS, &j.config.JobHead, *all)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !memory.Policy.SignedByMaker(&j.config.Job.Token) {
+		return tokenError{state.ErrUncertified}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.begin(memory, (*all)[:memory.Policy.Number+1]...)
 	return nil
 }
 
@@ -114,6 +165,21 @@ func (j *job) leaveSlot(flights []*signedOp, a *verify.Accepted) {
 	}
 }
 
+// abandonSlot is called when node after node says that what is pending does not fit the slot. It cannot be signed
+// again, since the node that made the offer may hold back the very structure that it follows.
+func (j *job) abandonSlot() {
+	if len(j.verifier.Pending) == 0 {
+		return
+	}
+	for _, f := range j.pipeline.inFlight {
+		f.update.finish(SaveResult{}, errFalseOffer{})
+	}
+	lost := verify.Accepted{CounterTaken: true, Unknown: j.verifier.Pending}
+	j.verifier.Pending = nil
+	j.verifier.TakeSlot(format.FirstJob, 0, format.Hash{})
+	j.pipeline.settle(&lost, &wire.Reply{Reply: proof.Reply{Latest: new(format.Structure)}}, 0)
+}
+
 // checkQueries refuses what a node would. It needs no mutex.
 func (j *job) checkQueries(queries []format.Query) error {
 	for i := 0; j.isJob() && i < len(queries); i++ {
@@ -130,6 +196,8 @@ func (j *job) checkDraft(p *state.Policy, t *Draft) error {
 	case !j.isJob():
 	case t.Edits != nil || t.Token != nil:
 		return ErrOutsideToken
+	case j.config.Job.Token.ReadOnly:
+		return ErrReadOnlyToken
 	case protectedBy(p, t.Changes) != nil:
 		return fmt.Errorf("%w: no token can write in a protected directory", fs.ErrPermission)
 	}
@@ -140,22 +208,26 @@ func (j *job) needsCountersignatures() bool { return j.isJob() && !j.config.Job.
 
 // noteResult is called when a result rests on a new receipt.
 func (j *job) noteResult() {
-	if j.needsCountersignatures() && j.unsignedSince.IsZero() {
+	if j.unsignedSince.IsZero() {
 		j.unsignedSince = time.Now()
 	}
 }
 
 func (j *job) isOverdue() bool {
-	return !j.unsignedSince.IsZero() && time.Since(j.unsignedSince) >= countersignWithin
+	return j.needsCountersignatures() && !j.unsignedSince.IsZero() && time.Since(j.unsignedSince) >= countersignWithin
 }
 
-// awaitAll returns once all results of this run are countersigned. The mutex is held before and after.
+// awaitAll returns once all results of this run are confirmed. The mutex is held before and after.
 func (j *job) awaitAll(ctx context.Context) error {
 	if j.unsignedSince.IsZero() {
 		return nil
 	}
 	size, began := j.verifier.FinishedSize, time.Now()
-	if err := j.awaitCountersigned(ctx, size); err != nil {
+	err := j.sealer.awaitSealed(ctx, size)
+	if errors.Is(err, ErrNoAnswer) && !j.needsCountersignatures() {
+		return ErrNotSealed
+	}
+	if err != nil {
 		return err
 	}
 	j.unsignedSince = time.Time{}
@@ -167,7 +239,7 @@ func (j *job) awaitAll(ctx context.Context) error {
 
 // awaitCountersigned returns once the tally on the disk shows that a size is countersigned. The mutex is held before and after.
 func (j *job) awaitCountersigned(ctx context.Context, size uint64) error {
-	if !j.needsCountersignatures() || !j.enrolled {
+	if !j.enrolled {
 		return j.syncJournal()
 	}
 	for pause := time.Duration(0); j.verifier.Countersigned() < size; pause = min(max(2*pause, firstCountersignPause), maxBackoff) {

@@ -124,7 +124,7 @@ func (s *sealer) sealAll(ctx context.Context) error {
 	s.noting++
 	defer s.wakeWaiters()
 	defer func() { s.noting-- }()
-	if s.isJob() {
+	if s.job.needsCountersignatures() {
 		return s.job.awaitCountersigned(ctx, s.verifier.FinishedSize)
 	}
 	return s.awaitSeals(ctx, func() bool { return s.verifier.Sealed() || !s.enrolled })
@@ -135,7 +135,7 @@ func (s *sealer) sealAll(ctx context.Context) error {
 // Unlike sealAll, it holds up no other operation, and all that wait together share a
 // seal. The mutex is held before and after.
 func (s *sealer) awaitSealed(ctx context.Context, size uint64) error {
-	if s.isJob() {
+	if s.job.needsCountersignatures() {
 		return s.job.awaitCountersigned(ctx, size)
 	}
 	s.sealWaiters++

@@ -121,6 +121,9 @@ func (sc *spotChecker) pickIsOverdue() bool {
 
 // sample is given each accepted reply, and the size of the head before it. The mutex is held.
 func (sc *spotChecker) sample(before uint64, reply *proof.Reply, accepted *verify.Accepted, now time.Time) {
+	if sc.isJob() { // no tally counts the jobs, so each of thousands would check as if it were alone
+		return
+	}
 	if sc.picksWait {
 		sc.picksWait = false
 		for _, p := range sc.picks {

@@ -57,11 +57,13 @@ type TokenGrant struct {
 	WrapKey  [32]byte  // X25519: zones' secrets are wrapped to it
 	Dirs     []Path    // its scope is what is inside these directories
 	ReadOnly bool
-	// Unattended lets its jobs succeed with no countersignature, so that their notes may fail to prove a fork.
+	// Unattended lets its jobs succeed on a seal, with no countersignature, so that their notes may need a server to prove a fork.
 	Unattended bool
 	Expires    uint64 // in Unix seconds
 	// Generation is the history's. A later one may have been chosen without the token's revocation.
 	Generation uint32
+	// Since is the size of the head from which its jobs start. Nodes show them no earlier epoch.
+	Since uint64
 
 	Signature Signature
 }
@@ -78,6 +80,7 @@ func (t *TokenGrant) body(c *codec.Coder) {
 	c.Flags(&t.ReadOnly, &t.Unattended)
 	codec.Uint(c, &t.Expires)
 	codec.Uint(c, &t.Generation)
+	codec.Uint(c, &t.Since)
 }
 
 func (t *TokenGrant) Code(c *codec.Coder) {

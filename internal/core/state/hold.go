@@ -202,6 +202,9 @@ func (e *EpochBuilder) renew(s *format.Structure, declined bool) format.Result {
 	own := e.holders(e.walk, s.Device).of(s.Incarnation)
 	own.renew(r, e.header.Number+1)
 	e.setHolder(s.Device, own)
+	if s.Job != nil && r.Acquire != nil {
+		e.breakEarlierTenants(s, budget)
+	}
 	return format.Result{Status: status}
 }
 

@@ -38,6 +38,13 @@ func (s *State) Counter(w *merkle.Walk, d format.DeviceID) uint32 {
 	return t.counter
 }
 
+// Tenant returns the hash of the credential that last signed in a slot, or zeros.
+func (s *State) Tenant(w *merkle.Walk, slot format.DeviceID) format.Hash {
+	var t tenancy
+	s.record(w, tenancyTag(slot), &t)
+	return t.job
+}
+
 // applyJob is Apply for a job's structure.
 func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (format.Result, error) {
 	if !s.Device.IsJob() || s.Op == format.OpAmend || s.Declares {
@@ -72,6 +79,21 @@ func (e *EpochBuilder) applyJob(s *format.Structure, h format.Hash, void bool) (
 	e.setRecord(e.walk, tenancyTag(s.Device), &next)
 	e.count(s, h, &record, result)
 	return result, nil
+}
+
+// breakEarlierTenants removes the holds that killed jobs have left in a job's slot, if their terms are over. Most are never in anybody's way.
+func (e *EpochBuilder) breakEarlierTenants(s *format.Structure, b budget) {
+	for _, h := range e.holders(e.walk, s.Device) {
+		if h.id == s.Incarnation || h.renewed > e.header.QuorumAged {
+			continue
+		}
+		for _, serial := range h.serials {
+			if b.spent() {
+				return
+			}
+			e.removeHold(format.HoldID{Device: s.Device, Incarnation: h.id, Serial: serial})
+		}
+	}
 }
 
 // tokenOf returns the grant that limits a structure, or nil.

@@ -150,9 +150,9 @@ func (e *EpochBuilder) createToken(s *format.Structure) format.Status {
 	if list.index(id) >= 0 {
 		return format.Exists
 	}
-	date := e.header.Date
-	if len(list) == format.MaxTokens {
-		date = max(date, seconds(s.Update.Time)) // a user's own word can end that user's tokens
+	date := seconds(s.Update.Time) // a user's own word can end that user's tokens, but either clock may be wrong
+	if len(list) < format.MaxTokens {
+		date = min(date, e.header.Date)
 	}
 	list = e.sweep(user, list, date)
 	if len(list) == format.MaxTokens {

@@ -8,6 +8,21 @@ import (
 // A job has no pins. Its note proves a fork through the seen sizes of people's devices, once those have
 // reached its receipt: they are lower in every tally of another branch. See journal/countersigning-jobs.md.
 
+// NewJobState returns the memory with which a job starts: a head that its token's maker had accepted, so that the servers
+// cannot show it an older state. The amendments go from the genesis to that head's policy, or further.
+// Its window and vector are still those of the genesis, and no reply is accepted that leaves the window there.
+func NewJobState(fs format.Hash, head *format.Checkpoint, amendments []format.Amendment) (DurableState, error) {
+	policy, err := OldPolicy(amendments, fs, head.Header.Policy)
+	if err != nil {
+		return DurableState{}, err
+	}
+	memory, err := NewDurableState(fs, &amendments[0])
+	memory.Head = *head
+	memory.Policy = policy
+	memory.OthersRenamed = head.Size()
+	return memory, err
+}
+
 // Countersigned returns the largest size of a receipt whose fork the client's note is sure to prove without a pin.
 func (c *Client) Countersigned() uint64 { return c.Policy.Countersigned(c.Window.Tally.Seen) }
 

@@ -119,7 +119,8 @@ func (c *Client) wholeNote(fs format.Hash) *Note {
 	n.Device = c.Device
 	n.Copy = c.Copy
 	n.Copies = c.tableOfNote()
-	if n.Head.Header.Pinning {
+	hasWindow := c.Window.End() >= c.Size() // a job has none before its first reply
+	if n.Head.Header.Pinning && hasWindow {
 		n.Receipt = c.Receipt
 		n.Window = &Window{Before: c.Window.Before, Header: c.Window.Header, Tally: c.Window.Tally, Summaries: c.Window.Summaries}
 		if n.Head.Generation > 0 {

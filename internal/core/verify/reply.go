@@ -128,6 +128,9 @@ func (c *Client) AcceptWith(parser *merkle.Parser, r *proof.Reply) (Accepted, er
 func (k *check) advance() error {
 	r, generation := k.reply, k.Head.Generation
 	keepsTally := r.Tally == nil && len(r.Epochs) == 0
+	if r.Tally == nil && k.Window.End() < k.Size() {
+		return badProof("a job's first reply came without a tally")
+	}
 	if keepsTally {
 		k.Window.add(r.Summaries...)
 	}
@@ -342,7 +345,8 @@ func (k *check) checkSaves() error {
 			return k.falseState("the vector leaves out an update that its own history holds")
 		}
 		k.Pending, k.Settled, k.Last = k.Pending[1:], op.Counter, op.Hash
-		if hasVector && (op.Declares || len(k.Policy.Devices) > format.SmallTeam) { // a copy seals once more, for the table to name it
+		mustDeclare := k.Job == nil && len(k.Policy.Devices) <= format.SmallTeam // a copy seals once more, for the table to name it
+		if hasVector && (op.Declares || !mustDeclare) {
 			k.SealedSize = max(k.SealedSize, op.View.Size)
 		}
 		if signed, dated := op.Time(); dated {

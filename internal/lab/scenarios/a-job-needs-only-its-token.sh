@@ -8,7 +8,7 @@ refuses() { local words=$1; shift; "$@" >$T/out 2>&1 && bug "this succeeds: $*";
 mkdir -p $T/tree/bin; echo built >$T/tree/bin/app
 as bob mkdir -p /build/out && as bob put $T/tree/bin/app /build/source || exit 2
 
-token=$(as bob token create --unattended --name ci /build/out) || bug "a user cannot make a token"
+token=$(as bob token create --name ci /build/out) || bug "a user cannot make a token"
 job put -r $T/tree /build/out/tree || bug "a job cannot save"
 job get -r /build/out/tree $T/fetched && diff -r $T/tree $T/fetched || bug "a job cannot fetch"
 [ "$(as alice cat /build/out/tree/bin/app)" = built ] || bug "a colleague lacks the job's file"
@@ -21,7 +21,7 @@ refuses "the token has been revoked" job ls /build/out
 token=${token:0:200}; refuses "cut short" job ls /build/out
 token=; refuses "is set, but empty" job ls /build/out
 
-token=$(as bob token create --read-only /build/out) || bug "a user cannot make a second token"
+token=$(as bob token create --countersigned --read-only /build/out) || bug "a user cannot make a second token"
 refuses "too few colleagues" job --timeout 2s ls /build/out
 for user in alice bob; do "$FG" --home $C/users/$user watch / >/dev/null & PIDS="$PIDS $!"; disown; done
 [ "$(job cat /build/out/tree/bin/app && echo fine)" = $'built\nfine' ] || bug "connected colleagues do not countersign"

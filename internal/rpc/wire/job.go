@@ -11,6 +11,15 @@ import (
 // ErrOutsideToken refuses a job's request about what its token does not cover.
 const ErrOutsideToken = Refusal("the token does not cover that")
 
+// WrongSlot is the detail of a node's refusal of a job's structure that no true offer can have led to.
+const WrongSlot = "the structure does not follow its slot's last"
+
+// IsWrongSlot reports whether err is that refusal.
+func IsWrongSlot(err error) bool {
+	refuse, ok := errors.AsType[*SessionRefusal](err)
+	return ok && refuse.Detail == WrongSlot
+}
+
 // tokenEnds are the reasons that a node gives for not admitting a job.
 var tokenEnds = []error{state.ErrMakerRevoked, state.ErrTokenRevoked, state.ErrTokenExpired, state.ErrTokenOutdated, state.ErrUncertified}
 

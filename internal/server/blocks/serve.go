@@ -60,11 +60,23 @@ func (s *Store) fromNode(conn *wire.Conn) bool {
 // Serve answers a node or an enrolled client until the connection ends.
 func (s *Store) Serve(conn *wire.Conn) { s.serve(conn, s.inbound, s.answer) }
 
+// A User is on whose account a connection is served.
+type User struct {
+	ID       format.UserID
+	ReadOnly bool // it may neither store blocks, nor keep them from expiring
+}
+
+// readerCalls are all that such a connection may make.
+var readerCalls = []wire.Kind{blockrpc.KindPing, blockrpc.KindBackpressure, blockrpc.KindFetch, blockrpc.KindFetchCaughtUp}
+
 // ServeUser is Serve for one of a user's devices, which share the user's limits.
-func (s *Store) ServeUser(conn *wire.Conn, user format.UserID) {
-	found, _ := s.userLimits.LoadOrStore(user, &userLimits{wire.NewMemoryBudget(userArrivalBytes), semaphore.NewWeighted(userCalls)})
+func (s *Store) ServeUser(conn *wire.Conn, user User) {
+	found, _ := s.userLimits.LoadOrStore(user.ID, &userLimits{wire.NewMemoryBudget(userArrivalBytes), semaphore.NewWeighted(userCalls)})
 	q := found.(*userLimits)
 	s.serve(conn, q.inbound.Within(s.inbound), func(kind wire.Kind, request []byte, loan *bufpool.Buffers) (codec.Value, error) {
+		if user.ReadOnly && !slices.Contains(readerCalls, kind) {
+			return nil, wire.ErrOutsideToken
+		}
 		if err := q.calls.Acquire(conn.Context(), 1); err != nil {
 			return nil, err
 		}

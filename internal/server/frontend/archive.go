@@ -78,7 +78,7 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 		}
 		return turn.pace()
 	}
-	result, err := f.dispatchCall(ledger.Archive{Ledger: f.Ledger, Pace: pace}, guest, kind, request)
+	result, err := f.dispatchCall(ledger.Archive{Ledger: f.Ledger, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
 	if turn.ctx != nil {
 		turn.releaseShared()
 		if err := slot.acquire(ctx); err != nil {
@@ -132,7 +132,7 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 		vouches := wire.Vouches(l.Vouches())
 		return &vouches, nil
 	case wire.CallFind:
-		return f.find(l, request)
+		return f.find(l, guest, request)
 	case wire.CallOldState:
 		return f.look(l, request)
 	case wire.CallTrace:

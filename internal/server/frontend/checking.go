@@ -38,6 +38,9 @@ func (f *Frontend) HearChecking(c Checking) {
 	if c.Device.IsJob() || f.tip.State.Policy.Device(c.Device) != nil {
 		f.checking[c] = time.Now()
 	}
+	if c.Device.IsJob() { // its renewals wait behind that update
+		f.slotUse(c.Device).at = time.Now()
+	}
 }
 
 // breaksHeldUpLock reports whether a take would break a lock that its holder cannot renew for now.

@@ -6,7 +6,7 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-func (f *Frontend) find(l ledger.Archive, request []byte) (codec.Value, error) {
+func (f *Frontend) find(l ledger.Archive, guest *Caller, request []byte) (codec.Value, error) {
 	var q wire.Find
 	if err := codec.Decode(request, &q); err != nil {
 		return nil, err
@@ -15,5 +15,8 @@ func (f *Frontend) find(l ledger.Archive, request []byte) (codec.Value, error) {
 		return nil, err
 	}
 	path, removedBy, err := l.Locate(ledger.Sighting{ID: q.ID, Path: q.Path, At: q.At, Linked: q.Linked})
+	if guest.job != nil && !guest.job.Token.Covers(path) {
+		return new(wire.Found), err
+	}
 	return &wire.Found{Path: path, RemovedBy: removedBy}, err
 }

@@ -11,7 +11,8 @@ import (
 	"forkguard.dev/forkguard/internal/server/ledger"
 )
 
-// A node admits a job for as long as its token works, and keeps its queries within the token's directories.
+// A node admits a job for as long as its token works, keeps its queries within the token's directories,
+// and shows it no epoch from before the token. Later ones it cannot withhold: if nobody vouches, a job must replay them.
 
 // userJobConns is how many connections one user's jobs may have, beside those of her devices.
 const userJobConns = format.MaxJobs
@@ -22,15 +23,31 @@ const errTooManyJobs = wire.Refusal("too many jobs are at work")
 type jobTable struct {
 	callers   map[*Caller]struct{}
 	checkedAt uint64    // the date at which their tokens were last checked for expiry
+	agreedAt  time.Time // when the state's date was last no later than the node's
+	startedAt time.Time
 	slots     []slotUse // by the slot's distance from format.FirstJob
 }
 
-// calendar returns the date by which the node judges tokens: its own, or the state's if that is later.
+func newJobTable(now time.Time) jobTable {
+	return jobTable{callers: map[*Caller]struct{}{}, agreedAt: now, startedAt: now}
+}
+
+// calendarGrace is how long right clocks get to set back a calendar that wrong ones have moved.
+const calendarGrace = 5 * time.Second
+
+// calendar returns the date by which the node judges tokens: its own, or the state's if that stays later.
 func (f *Frontend) calendar() uint64 {
 	if f.Clock == nil {
 		return f.tip.Header.Date
 	}
-	return max(uint64(max(f.Clock().Unix(), 0)), f.tip.Header.Date)
+	own := uint64(max(f.Clock().Unix(), 0))
+	if f.tip.Header.Date <= own {
+		f.jobs.agreedAt = time.Now()
+	}
+	if time.Since(f.jobs.agreedAt) < calendarGrace {
+		return own
+	}
+	return f.tip.Header.Date
 }
 
 // admitJob is Admit for a connection that has shown a credential. The node catches up before it refuses, since the token may be new.
@@ -77,6 +94,17 @@ func (g *Caller) principal() format.DeviceID {
 	return g.Device
 }
 
+// MayUpload is false for a job whose token is read-only.
+func (g *Caller) MayUpload() bool { return g.job == nil || !g.job.Token.ReadOnly }
+
+// firstEpoch returns the number of the first that the caller may be shown.
+func (g *Caller) firstEpoch() uint64 {
+	if g.job != nil {
+		return g.job.Token.Since
+	}
+	return 0
+}
+
 // noteJobs is given each new epoch, and whether it has changed the policy.
 func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
 	mayEndTokens := amended
@@ -84,7 +112,7 @@ func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
 		s := &e.Counted[i].Structure
 		mayEndTokens = mayEndTokens || s.Update.Token != nil && e.Counted[i].Result.Status == format.OK
 		if s.Job != nil {
-			f.slotUse(s.Device).give(s.Job.Key, now)
+			*f.slotUse(s.Device) = slotUse{s.Job.Hash(), now}
 		}
 	}
 	if mayEndTokens {
@@ -155,8 +183,11 @@ func mayAsk(p *state.Policy, job *format.Job, queries []format.Query) bool {
 // tokenAdmitsCall lets a job look at the past of what its token covers, and verify the history.
 func (g *Caller) tokenAdmitsCall(kind wire.Kind, request []byte) bool {
 	switch kind {
-	case wire.CallWho, wire.CallPolicy, wire.CallConsistency, wire.CallProbe, wire.CallHorizon, wire.CallRecords, wire.CallExcerpt:
+	case wire.CallWho, wire.CallPolicy, wire.CallConsistency, wire.CallProbe, wire.CallHorizon:
 		return true
+	case wire.CallRecords:
+		var records wire.Records
+		return codec.Decode(request, &records) == nil && records.From >= g.job.Token.Since
 	case wire.CallOldState:
 		var look wire.OldQuery
 		_, err := wire.DecodeRequest(request, &look)
@@ -183,6 +214,8 @@ func (s *session) checkCredential(structure *format.Structure) error {
 		return refusal(wire.BadRequest, "the structure has another credential than its connection")
 	case structure.Op == format.OpAmend, structure.Declares:
 		return refusal(wire.BadRequest, "no job may sign such a structure")
+	case structure.Op == format.OpUpdate && s.job.Token.ReadOnly: // apply would refuse it, but its blocks would be stored
+		return refusal(wire.BadRequest, "the token is read-only")
 	}
-	return nil
+	return s.checkSlotsPast(structure.Counter)
 }

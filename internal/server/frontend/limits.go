@@ -281,6 +281,9 @@ func (s *userLimits) charge(took time.Duration, now time.Time) {
 // mustWait reports whether the session's updates must wait, because its user has had
 // its part of the time or of the history. The front's mutex is held.
 func (s *session) mustWait() bool {
+	if s.job != nil && s.job.Token.Expires <= s.frontend.tip.Header.Date { // see calendarGrace
+		return true
+	}
 	now := time.Now()
 	return s.frontend.overRation(s.limits, s.burst(now), now) || s.limits.paidAt.Sub(now) > applyBurst
 }

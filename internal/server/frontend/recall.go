@@ -175,7 +175,8 @@ func (f *Frontend) askToConfirmTime(now time.Time) {
 	asked := map[format.UserID]bool{}
 	for _, sessions := range f.sessions {
 		s := sessions[0]
-		if s.cursor.NewestSize >= forced && !asked[s.user] && f.tip.State.Policy.MayVouch(s.user) {
+		_, counts := voucherOf(f.tip.State.Policy, s.device)
+		if s.cursor.NewestSize >= forced && !asked[s.user] && counts {
 			asked[s.user] = true
 			s.hasRecalls.Store(true) // even an empty recall asks for the time
 			s.wakeUp()

@@ -131,8 +131,14 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	} else if structure.Counter == counter+1 {
 		follows = structure.Prev == f.tip.Device(s.device).Last
 	}
+	if !follows && s.job != nil {
+		return false, refusal(wire.BadRequest, wire.WrongSlot)
+	}
 	if !follows {
 		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")
+	}
+	if structure.Counter == counter+1 && s.intrudes(now) {
+		return false, s.declineSave(structure.Counter, slotInUse, now)
 	}
 	if structure.Counter > counter && !f.spendReserve(s.user, v, now) {
 		return false, s.declineSave(structure.Counter, overAllowance, now)
@@ -227,7 +233,7 @@ func (s *session) release() {
 			continue
 		}
 		if s.mustWait() {
-			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.device, time.Now())
+			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.sealAccount(), time.Now())
 		}
 		if s.throttled {
 			return

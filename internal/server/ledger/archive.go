@@ -13,6 +13,8 @@ import (
 type Archive struct {
 	*Ledger
 	Pace Pace
+	// TracesFrom is a size before which a trace shows no epoch, as if that were the horizon.
+	TracesFrom uint64
 }
 
 // A Pace is called before each step of work on a state that is not at hand. It may

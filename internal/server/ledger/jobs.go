@@ -17,6 +17,14 @@ func (e *Epoch) Counter(d format.DeviceID) uint32 {
 	return e.State.Counter(&w, d)
 }
 
+// Tenant is State.Tenant after a recent epoch.
+func (e *Epoch) Tenant(slot format.DeviceID) format.Hash {
+	var w merkle.Walk
+	w.Record()
+	defer w.Release()
+	return e.State.Tenant(&w, slot)
+}
+
 // CheckToken returns why a token does not work after a recent epoch, or nil. The date is in Unix seconds.
 func (e *Epoch) CheckToken(t *format.TokenGrant, date uint64) error {
 	var w merkle.Walk

@@ -30,7 +30,7 @@ func (a Archive) Trace(at, head uint64, path format.Path) (*proof.Trace, error) 
 	if err != nil {
 		return nil, err
 	}
-	t, horizon := &proof.Trace{Now: *now}, a.Horizon()
+	t, horizon := &proof.Trace{Now: *now}, max(a.Horizon(), a.TracesFrom)
 	if number >= horizon {
 		e, err := a.Epoch(number)
 		past, pastErr := a.HeaderProof(number, head)

@@ -296,7 +296,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	case conn.Service != mesh.Service:
 		if guest, err := n.Frontend().Admit(conn); err == nil {
 			defer guest.Leave()
-			n.blocks.ServeUser(conn, guest.User)
+			n.blocks.ServeUser(conn, blocks.User{ID: guest.User, ReadOnly: !guest.MayUpload()})
 		}
 	}
 }
