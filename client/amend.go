@@ -89,6 +89,9 @@ func (d *draft) edits() *format.Edits {
 	if d.Charter != p.Charter {
 		e.Charter = d.Charter
 	}
+	if !slices.Equal(d.Listeners, p.Listeners) {
+		e.Listeners = &d.Listeners
+	}
 	if len(d.escrow) > 0 {
 		e.Delivery = &format.Delivery{Escrow: d.escrow}
 	}

@@ -36,6 +36,7 @@ func (c *Client) carryOver(ctx context.Context, d *draft, branch *verify.Branch,
 	o.devices()
 	o.people()
 	o.settings()
+	o.listeners()
 	o.addresses(ctx, c.endpoint)
 	if err := o.restoreRules(ctx, c, acceptLostRules); err != nil {
 		return err

@@ -19,6 +19,7 @@ type Policy struct {
 	Users        []User
 	Groups       []string
 	Nodes        []Node
+	Listeners    []Listener
 	Charter      *Charter      // nil until a file system from before root keys has had [Root.Init]
 	Retention    time.Duration // see [Retention.Period]
 }
@@ -55,6 +56,7 @@ func publicPolicy(p *state.Policy) *Policy {
 		policy.Groups = append(policy.Groups, g.Name)
 	}
 	policy.VoucherGroup = voucherGroup(p)
+	policy.Listeners = publicListeners(p)
 	for _, u := range p.Users {
 		user := User{Name: u.Name, Admin: u.Admin, Vouches: p.MayVouch(u.ID)}
 		for _, g := range u.Groups {

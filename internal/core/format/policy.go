@@ -293,13 +293,17 @@ type Edits struct {
 
 	// Charter, if not nil, replaces the policy's.
 	Charter *Charter
+
+	// Listeners, if not nil, replace the policy's.
+	Listeners *Listeners
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {
 	hasSettings := e.Settings != nil
 	hasDelivery := e.Delivery != nil
 	hasCharter := e.Charter != nil
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter)
+	hasListeners := e.Listeners != nil
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -317,6 +321,12 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Charter = new(Charter)
 		}
 		e.Charter.Code(c)
+	}
+	if hasListeners {
+		if c.Reading() {
+			e.Listeners = new(Listeners)
+		}
+		e.Listeners.Code(c)
 	}
 }
 

@@ -124,6 +124,7 @@ func (p *Policy) edit(e *format.Edits) error {
 		upsert(&p.Snapshots, e.Snapshots, "snapshot", func(_, s *format.Snapshot) (uint32, bool) {
 			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
 		}),
+		p.editListeners(e),
 	)
 }
 

@@ -29,6 +29,7 @@ type Policy struct {
 	Keys     []format.ZoneKey
 
 	Snapshots []format.Snapshot
+	Listeners format.Listeners // in no order; none is revoked
 
 	Charter *format.Charter // nil before version 4 of apply
 
@@ -62,6 +63,9 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.List(c, &p.Versions, math.MaxInt)
 	if p.Settings.Apply >= format.ApplyCharter {
 		codec.Option(c, &p.Charter)
+	}
+	if p.Settings.Apply >= format.ApplySIX {
+		p.Listeners.Code(c)
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
