@@ -29,7 +29,7 @@ func (p *Policy) editListeners(e *format.Edits) error {
 	}
 	p.Listeners = admitted
 	switch {
-	case len(admitted) > 0 && p.Settings.Apply < format.ApplySIX:
+	case len(admitted) > 0 && p.Settings.Apply < format.ApplyTokens:
 		return errors.New("no listener can be named under this version of apply")
 	case len(admitted) > format.MaxListeners:
 		return fmt.Errorf("there can be at most %d listeners", format.MaxListeners)

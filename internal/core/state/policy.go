@@ -64,7 +64,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	if p.Settings.Apply >= format.ApplyCharter {
 		codec.Option(c, &p.Charter)
 	}
-	if p.Settings.Apply >= format.ApplySIX {
+	if p.Settings.Apply >= format.ApplyTokens {
 		p.Listeners.Code(c)
 	}
 	if c.Reading() && p.index() != nil {
