@@ -40,7 +40,7 @@ const (
 )
 
 func (c Confirmation) isUnattended(p *state.Policy) bool {
-	return c != ConfirmByColleagues
+	return c == ConfirmBySeal || c == ConfirmAuto && !p.ListenersCountersign()
 }
 
 // TokenInfo describes a token, and holds no secret.

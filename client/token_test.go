@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -237,4 +238,37 @@ func TestAJobReadsAProtectedDirectoryAndCannotWriteThere(t *testing.T) {
 	job.is(job.try(job.file("/build/out/release", "forged")), client.ErrPermission)
 	job.is(job.try(client.EnsureDir("/build/out/d", none)), client.ErrPermission)
 	job.ok(job.Close(job.ctx))
+}
+
+func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	var token string
+	for i, name := range []string{"alice", "bob"} {
+		alice.ok(alice.AddListener(alice.ctx, client.Listener{User: name, Addr: closedPort(t)}))
+		text, info, err := bob.CreateToken(bob.ctx, client.TokenSpec{Dirs: []string{"/build/out"}, TTL: time.Hour})
+		if err != nil || info.Unattended != (i == 0) {
+			t.Fatalf("with %d listeners: %+v, %v", i+1, info, err)
+		}
+		token = text
+	}
+	cluster.Stop(0)
+	cluster.Restart(0)
+	job := bob.job(token)
+	job.apply(job.file("/build/out/f", "built"))
+	job.ok(job.Close(job.ctx))
+}
+
+// closedPort returns an address of the test's own at which every connection is closed.
+func closedPort(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			conn.Close()
+		}
+	}()
+	return l.Addr().String()
 }

@@ -149,7 +149,10 @@ func Open(c Config) (*Device, error) {
 		d.sealer.unsealedSince = time.Now().Add(-sealOverdue)
 	}
 	d.job.resume()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.policyChanged()
+	d.session.attendIfNamed()
 	return d, nil
 }
 

@@ -132,3 +132,14 @@ func (p *Policy) Countersigned(seen format.Seen) uint64 {
 	}
 	return sizes[len(sizes)-p.timekeepers()]
 }
+
+// ListenersCountersign reports whether the named listeners alone are enough to countersign.
+func (p *Policy) ListenersCountersign() bool {
+	users := map[format.UserID]bool{}
+	for _, l := range p.Listeners {
+		if user, counts := p.timekeeper(l.Device); counts {
+			users[user] = true
+		}
+	}
+	return len(users) >= p.timekeepers()
+}
