@@ -64,6 +64,27 @@ func credential(s *home.Settings, key format.PrivateKey) (*token, *format.Job, e
 	return t, job, nil
 }
 
+// WayThrough returns the names in a directory that lead to those of a job's token, if the
+// job can only pass through it. Otherwise, and for a device, it returns none.
+func (c *Client) WayThrough(dir string) (way []string) {
+	names, err := split(dir)
+	if err != nil || c.keys.token == nil {
+		return nil
+	}
+	for _, covered := range c.keys.token.dirs {
+		own, _ := split(covered)
+		shared := min(len(own), len(names))
+		switch {
+		case !slices.Equal(own[:shared], names[:shared]):
+		case shared == len(own):
+			return nil
+		case !slices.Contains(way, own[shared]):
+			way = append(way, own[shared])
+		}
+	}
+	return way
+}
+
 // start returns the head from which the jobs of a token start, unless that is nil.
 func (t *token) start() format.Checkpoint {
 	if t == nil {

@@ -39,6 +39,9 @@ type Recovery struct {
 // from, in [Client.Resume]. It returns nil if there is no alarm. No other call
 // may be under way, and Views, Files and Infos from before are of no more use.
 func (c *Client) Recover(ctx context.Context) (*Recovery, error) {
+	if c.keys.token != nil {
+		return nil, fail("recover", "", because(ErrPermission, "a job cannot recover: run it again under a new token"))
+	}
 	alarmed, err := c.alarmed(ctx)
 	if !alarmed {
 		return nil, fail("recover", "", err)

@@ -71,7 +71,7 @@ func (f *fileSystem) list(ctx context.Context, dir *node) ([]fuse.DirEntry, erro
 			entries = append(entries, entry(n.name, n))
 		}
 		f.mu.Unlock()
-		listed, err := f.source().list(ctx, at, func(info client.Info) bool {
+		listed, err := f.listVisible(ctx, at, func(info client.Info) bool {
 			entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: f.numberOf(&info), Mode: unixMode(&info)})
 			return true
 		})

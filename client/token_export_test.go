@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// JobParts are what a job's own program could make of its home.
+type JobParts struct {
+	Key    format.PrivateKey
+	Job    *format.Job
+	Head   format.Head // the token's
+	Policy *state.Policy
+}
+
+// JobParts returns those of a job that has worked.
+func (c *Client) JobParts() (JobParts, error) {
+	settings, err := c.keys.home.Settings()
+	if err != nil {
+		return JobParts{}, err
+	}
+	_, job, err := credential(settings, c.key)
+	return JobParts{c.key, job, c.keys.token.head.Head(), c.device.KnownPolicy()}, err
+}
+
+// DialFirstNode connects with the client's key and credential.
+func (c *Client) DialFirstNode(ctx context.Context, service wire.Service) (*wire.Conn, error) {
+	node := c.nodes()[0]
+	return c.endpoint.Dial(ctx, node.Addr, node.Key, service)
+}
