@@ -30,7 +30,7 @@ Linux makes no such promise on a disk either: on ext4, renaming a file over one 
 
 | way to see them | verdict |
 | --- | --- |
-| `NS_MNT_GET_NEXT`, `listmount` and `statmount` | written (commit f98e2bf2), and removed without ever having listed a namespace. Newer kernels allow the first only to root in the first PID namespace (`may_see_all_namespaces`), and ours refused it |
+| `NS_MNT_GET_NEXT`, `listmount` and `statmount` | written (commit f98e2bf2), and removed without ever having listed a namespace. Newer kernels allow the first only to root in the first PID namespace (`may_see_all_namespaces`), and ours refused it. [It was built later](reading-the-mount-tables-of-containers.md), so this section now holds only for other mounts than root's |
 | `/proc/PID/mountinfo` of every process | not built. The mount reads no other program's state to decide an answer. It would work for containers below the mount's PID namespace, at the price of a scan of all processes for each changed name |
 | `FUSE_NOTIFY_DELETE`, which says `EBUSY` for a mount point | it detaches the mounts before it looks |
 

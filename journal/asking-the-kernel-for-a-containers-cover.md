@@ -1,6 +1,6 @@
 # Asking the kernel for a container's cover
 
-Date: 2027-01-08. Status: built in commit 7d6b0cc7, and taken out. The bug is open.
+Date: 2027-01-08. Status: built in commit 7d6b0cc7, and taken out. The bug was later [fixed for root's mounts](reading-the-mount-tables-of-containers.md), and is open for the rest.
 
 **The problem.** A container binds a private file over a shared one. Another machine edits the shared file while it is open here, or renames its directory.
 The cover goes, and the container's next write reaches everybody (`container-keeps-its-own-cover`). The mount may read nothing from another process.

@@ -4,7 +4,10 @@ package mount_test
 
 import (
 	"os"
+	"os/exec"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +22,26 @@ func cover(t *testing.T, name string) (private string) {
 	write(t, private, "private")
 	check(t, unix.Mount(private, name, "", unix.MS_BIND, ""))
 	return private
+}
+
+// ranInOwnNamespace runs a test in a new mount namespace, where it returns false. A test that unmounts a cover needs that:
+// any namespace that another program makes meanwhile would keep a copy of the cover, and the mount would keep its name.
+func ranInOwnNamespace(t *testing.T) bool {
+	needRoot(t)
+	if os.Getenv("FORKGUARD_OWN_NAMESPACE") != "" {
+		return false
+	}
+	again := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), "FORKGUARD_OWN_NAMESPACE=1")
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+	output, err := again.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
+		t.Skipf("%s", output)
+	}
+	return true
 }
 
 // coveredTree returns two mounts. On the first, a private file covers /top/app/f.
@@ -40,6 +63,9 @@ var coverModes = map[string]mount.Options{"default": {}, "build": forBuilds, "sh
 
 func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 	t.Parallel()
+	if ranInOwnNamespace(t) {
+		return
+	}
 	scripts := map[string]string{
 		"edit":                  `printf new >top/app/f`,
 		"replace":               `printf new >g; mv g top/app/f`,
@@ -105,6 +131,9 @@ func TestACoverFollowsItsDirectory(t *testing.T) {
 // Neither directory can move, since the other's cover keeps its new name taken.
 func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
 	t.Parallel()
+	if ranInOwnNamespace(t) {
+		return
+	}
 	a, b, private := coveredTree(t, mount.Options{})
 	run(t, b, `printf shared >other/f; printf app >top/app/g; printf other >other/g`)
 	second := cover(t, a+"/other/f")
@@ -150,7 +179,9 @@ func TestACoverOutlastsALookupThatFails(t *testing.T) {
 
 func TestACoverOnABindMountOfADirectoryStays(t *testing.T) {
 	t.Parallel()
-	needRoot(t)
+	if ranInOwnNamespace(t) {
+		return
+	}
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, `mkdir 'my app'; printf shared >'my app/f'`)
 	volume := t.TempDir()

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A container binds a private file over a shared one, in its own mount namespace. Bob edits the shared file while the
 # host has it open, or renames its directory. The container's next write must stay private, as it does with ON_DISK=1.
-# Open bug: expected to fail.
 [ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@"
 . "$(dirname "$0")/lib.bash"
 if [ -n "$ON_DISK" ]; then

@@ -12,9 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// CoveredPaths returns the paths within this file system on which something is mounted in this
-// process's mount namespace, by the names that the kernel has for them.
-func (c *Conn) CoveredPaths() (paths []string, err error) {
+// A mountID names a mount within one table.
+type mountID uint64
+
+// A tableEntry is one mount in the table of a mount namespace.
+type tableEntry struct {
+	id, parent mountID
+	device     uint64
+	root       string // the path within its own file system that it shows
+	point      string // where it shows that
+}
+
+// CoveredPaths returns the paths within this file system on which something is mounted, by the names that the
+// kernel has for them. It knows this process's mount namespace, and all others if Linux lists them: see namespaces.go.
+func (c *Conn) CoveredPaths() ([]string, error) {
 	if c.fd == 0 {
 		return nil, nil // Before Mount the kernel has no names.
 	}
@@ -23,16 +34,30 @@ func (c *Conn) CoveredPaths() (paths []string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // There is no table without /proc.
 	}
-	views := map[int]*mountinfo.Info{} // A bind mount may show any part of this file system.
+	if err != nil {
+		return nil, err
+	}
+	var own []tableEntry
 	for _, m := range mounts {
-		if unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == c.device {
-			views[m.ID] = m
+		device := unix.Mkdev(uint32(m.Major), uint32(m.Minor))
+		own = append(own, tableEntry{mountID(m.ID), mountID(m.Parent), device, m.Root, m.Mountpoint})
+	}
+	elsewhere, err := c.coveredElsewhere()
+	return append(coveredIn(own, c.device), elsewhere...), err
+}
+
+// coveredIn returns the paths within a device that a table's mounts cover.
+func coveredIn(table []tableEntry, device uint64) (paths []string) {
+	views := map[mountID]tableEntry{} // A bind mount may show any part of the device.
+	for _, m := range table {
+		if m.device == device {
+			views[m.id] = m
 		}
 	}
-	for _, m := range mounts {
-		if view := views[m.Parent]; view != nil {
-			paths = append(paths, path.Join(view.Root, strings.TrimPrefix(m.Mountpoint, view.Mountpoint)))
+	for _, m := range table {
+		if view, ok := views[m.parent]; ok {
+			paths = append(paths, path.Join(view.root, strings.TrimPrefix(m.point, view.point)))
 		}
 	}
-	return paths, err
+	return paths
 }

@@ -19,14 +19,14 @@ import (
 // resolveCached is RESOLVE_CACHED, which came with Linux 5.12.
 const resolveCached = 0x20
 
-// probe reports whether "f" is covered in any namespace. A walk that may use only the kernel's cache, and
+// probe reports whether a name is covered in any namespace. A walk that may use only the kernel's cache, and
 // cross no mount, gives up at such a name. The kernel keeps the name from trust(true) to trust(false).
-func (r *recorder) probe(trust func(bool)) (covered bool, err error) {
+func (r *recorder) probe(name string, trust func(bool)) (covered bool, err error) {
 	err = r.conn.callInRoot(func(root int) error {
 		walk := func(resolve uint64) (err error) {
 			for range 1000 { // Any mount on this machine can make one walk give up.
 				var fd int
-				if fd, err = unix.Openat2(root, "f", &unix.OpenHow{Flags: unix.O_PATH, Resolve: resolve}); err == nil {
+				if fd, err = unix.Openat2(root, name, &unix.OpenHow{Flags: unix.O_PATH, Resolve: resolve}); err == nil {
 					return unix.Close(fd)
 				}
 			}
@@ -38,7 +38,7 @@ func (r *recorder) probe(trust func(bool)) (covered bool, err error) {
 		}
 		covered = walk(resolveCached|unix.RESOLVE_NO_XDEV) == unix.EAGAIN
 		trust(false)
-		_ = unix.Fstatat(root, "f", new(unix.Stat_t), 0) // It gets ESTALE, on which the kernel looks the name up again.
+		_ = unix.Fstatat(root, name, new(unix.Stat_t), 0) // It gets ESTALE, on which the kernel looks the name up again.
 		return nil
 	})
 	return covered, err
@@ -83,7 +83,7 @@ func TestAProbeTellsACoverFromADescriptor(t *testing.T) {
 		if want {
 			r.coverElsewhere(t)
 		}
-		if got, err := r.probe(r.trusted.Store); got != want || err != nil {
+		if got, err := r.probe("f", r.trusted.Store); got != want || err != nil {
 			t.Errorf("the probe gives %v, %v; want %v", got, err, want)
 		}
 		if requests, _ := r.requestsOf(`test -e "$0/f"`); len(requests) != 2 {
@@ -97,7 +97,7 @@ func TestAStatDuringAProbeIsLikeAnFstat(t *testing.T) {
 	r := mountRecorder(t)
 	file := r.openFile(t)
 	var ofStat []string
-	_, err := r.probe(func(trusted bool) {
+	_, err := r.probe("f", func(trusted bool) {
 		if !trusted {
 			ofStat = r.requestsDuring(func() { os.Stat(file.Name()) })
 		}

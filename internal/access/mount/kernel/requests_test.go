@@ -30,17 +30,23 @@ type recorder struct {
 	requests []string
 }
 
-func mountRecorder(t *testing.T) *recorder {
+func mountRecorder(t testing.TB) *recorder {
+	r := new(recorder)
+	r.mountAs(t, r)
+	return r
+}
+
+// mountAs serves fs, which is r or embeds it.
+func (r *recorder) mountAs(t testing.TB, fs fuse.RawFileSystem) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("needs root and /dev/fuse")
 	}
-	r := &recorder{RawFileSystem: fuse.NewDefaultRawFileSystem()}
-	r.conn = NewConn(r, fuse.MountOptions{Name: "recorder"})
+	r.RawFileSystem = fuse.NewDefaultRawFileSystem()
+	r.conn = NewConn(fs, fuse.MountOptions{Name: "recorder"})
 	if err := r.conn.Mount(t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { r.conn.Unmount() })
-	return r
 }
 
 // record leaves out only the request's number and its thread's.
