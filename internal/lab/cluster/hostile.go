@@ -15,6 +15,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/hostile"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/lab/netcut"
 	"forkguard.dev/forkguard/internal/ops/serve"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -82,7 +83,7 @@ func (c *Cluster) runBetrayed(ctx context.Context, n int, config node.Config, ne
 	if err != nil {
 		return err
 	}
-	door, err := listen(c.spec.Hostile.Doors[n])
+	door, err := loopback.ListenAgain(c.spec.Hostile.Doors[n])
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (c *Cluster) RunAdversary(ctx context.Context, temporary bool, started io.W
 	if err != nil {
 		return err
 	}
-	orders, err := listen(c.spec.Hostile.Orders)
+	orders, err := loopback.ListenAgain(c.spec.Hostile.Orders)
 	if err != nil {
 		return err
 	}
@@ -148,7 +149,7 @@ func (c *Cluster) loot() (config hostile.Config, err error) {
 		if stolen.Key, err = node.ReadKey(c.NodePath(n, "key")); err != nil {
 			return config, err
 		}
-		if stolen.Public, err = listen(c.Addr(n)); err != nil {
+		if stolen.Public, err = loopback.ListenAgain(c.Addr(n)); err != nil {
 			return config, err
 		}
 		config.Nodes = append(config.Nodes, stolen)

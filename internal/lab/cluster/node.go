@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/lab/netcut"
 	"forkguard.dev/forkguard/internal/ops/serve"
 	"forkguard.dev/forkguard/internal/server/node"
@@ -46,7 +47,7 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 	if err != nil {
 		return err
 	}
-	l, err := listen(c.realAddr(n))
+	l, err := loopback.ListenAgain(c.realAddr(n))
 	if err != nil {
 		return err
 	}
@@ -76,18 +77,6 @@ func (c *Cluster) claim(n int) error {
 		return fmt.Errorf("node %d is running already: %w", n, err)
 	}
 	return replaceFile(c.NodePath(n, "pid"), strconv.Itoa(os.Getpid()))
-}
-
-// listen allows a moment for a killed process to let go of the port, which it
-// does after it lets go of the lock.
-func listen(addr string) (l net.Listener, err error) {
-	for range 100 {
-		if l, err = net.Listen("tcp", addr); err == nil {
-			break
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-	return l, err
 }
 
 func (c *Cluster) serveProfiles(n int) (*http.ServeMux, error) {

@@ -235,7 +235,7 @@ func (c *Cluster) Restart(i int) {
 	c.Stop(i)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l, err := net.Listen("tcp", c.infos[i].Addr)
+	l, err := loopback.ListenAgain(c.infos[i].Addr)
 	c.must(err)
 	c.start(i, l)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,7 +58,7 @@ func (u *bucketUser) must(err error) {
 func (u *bucketUser) path(name string) string { return filepath.Join(u.dir, name) }
 
 func (u *bucketUser) start() {
-	l, err := net.Listen("tcp", u.addr)
+	l, err := loopback.ListenAgain(u.addr)
 	u.must(err)
 	u.node, err = node.Start(node.Config{
 		KeyFile: u.path("node/key"), DataDir: u.path("node/data"), Genesis: u.genesis, Listener: l,

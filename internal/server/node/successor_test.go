@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,7 +63,7 @@ func (p *pair) stop(nodes ...int) {
 
 func (p *pair) start(nodes ...int) {
 	for _, i := range nodes {
-		p.configs[i].Listener = fx.Must(net.Listen("tcp", p.configs[i].Listener.Addr().String()))
+		p.configs[i].Listener = fx.Must(loopback.ListenAgain(p.configs[i].Listener.Addr().String()))
 		p.nodes[i] = fx.Must(Start(p.configs[i]))
 	}
 }
