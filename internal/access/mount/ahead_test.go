@@ -20,8 +20,7 @@ func randomText(seed byte, size int) string {
 	return string(data)
 }
 
-// TestLargeFileIsSentEarly also changes its mind about what has been sent. It
-// runs alone: a process that another test starts would close the file, and save it.
+// TestLargeFileIsSentEarly also changes its mind about what has been sent.
 func TestLargeFileIsSentEarly(t *testing.T) {
 	const size = 10 << 20
 	cluster := startCluster(t)
@@ -57,7 +56,6 @@ func TestLargeFileIsSentEarly(t *testing.T) {
 }
 
 func TestNeighboursAreFetchedAhead(t *testing.T) {
-	t.Parallel()
 	const files, size = 20, 30 << 10
 	cluster := startCluster(t)
 	for i := range files {
@@ -82,7 +80,6 @@ func await(t *testing.T, what string, done func() bool) {
 }
 
 func TestATreeThatIsReadOftenCostsNoMessagesAndStaysFresh(t *testing.T) {
-	t.Parallel()
 	const files = 200
 	cluster := startCluster(t)
 	bob := cluster.Client("bob")

@@ -91,14 +91,12 @@ func TestAppendsFromSeveralMachinesAllArrive(t *testing.T) {
 }
 
 func TestAppendsToAFileThatBothMachinesCreate(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, "/", `exec 3>>`+a+`/log 4>>`+b+`/log; echo one >&3; echo two >&4; echo three >&3`)
 	wantFile(t, b+"/log", "one\ntwo\nthree\n")
 }
 
 func TestAppendingDoesNotMoveALargeLog(t *testing.T) {
-	t.Parallel()
 	const size = 32 << 20
 	cluster := startCluster(t)
 	a, traffic := mountMetered(t, cluster, "alice", mount.Options{})
@@ -117,7 +115,6 @@ func TestAppendingDoesNotMoveALargeLog(t *testing.T) {
 
 // The writer never closes the file, and the reader's own machine appends too.
 func TestTailFollowsAnotherMachine(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, a+"/log", "first\n")
 	local := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
@@ -139,7 +136,6 @@ func TestTailFollowsAnotherMachine(t *testing.T) {
 }
 
 func TestADescriptorFollowsOnlyAppends(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	old := randomText(1, 6<<20)
 	write(t, b+"/rewritten", old)
@@ -162,7 +158,6 @@ func TestADescriptorFollowsOnlyAppends(t *testing.T) {
 }
 
 func TestAppendsArriveOnceWhileLeadersDie(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 3)
 	roots := mountAll(t, c)
 	lines := pickSize(60, 600)
@@ -187,7 +182,6 @@ func TestAppendsArriveOnceWhileLeadersDie(t *testing.T) {
 
 // The servers may or may not have the line when its writer gives up.
 func TestAnInterruptedAppendIsNotSavedTwice(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	root := startMount(t, c.Home("alice")).dir
 	write(t, root+"/log", "")
@@ -212,7 +206,6 @@ func TestAnInterruptedAppendIsNotSavedTwice(t *testing.T) {
 
 // A reader must get the last lines of a log that is rotated before it looks again.
 func TestADescriptorFollowsALogThatWasRenamed(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "first\n")
 	reader := open(t, a+"/log", os.O_RDONLY)
@@ -226,7 +219,6 @@ func TestADescriptorFollowsALogThatWasRenamed(t *testing.T) {
 }
 
 func TestADescriptorFollowsALogThatIsTruncated(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "")
 	reader := open(t, a+"/log", os.O_RDONLY)
@@ -241,7 +233,6 @@ func TestADescriptorFollowsALogThatIsTruncated(t *testing.T) {
 	}
 }
 
-// It is not parallel: a program that another test starts would close the new file, and so save it.
 func TestAppendsToAFileThatWasCreatedWithoutOAppendKeepThoseOfAnotherMachine(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	open(t, a+"/log", os.O_WRONLY|os.O_CREATE) // as touch does

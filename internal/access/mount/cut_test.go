@@ -13,8 +13,6 @@ import (
 	"forkguard.dev/forkguard/internal/access/mount"
 )
 
-// These tests run alone, since another test's child would close their files, and so save them early.
-
 func TestACutBeforeALockIsMadeOnTheNewestVersion(t *testing.T) {
 	for mode, options := range modes {
 		a, b := twoMounts(t, options, mount.Options{})

@@ -12,7 +12,6 @@ import (
 )
 
 func TestAChangeWhoseLeaseEndsWhileItIsCheckedCanBeSavedAtOnce(t *testing.T) {
-	t.Parallel()
 	cluster, ctx := inproc.Start(t, 1, "alice", "bob"), t.Context()
 	alice := cluster.Client("alice")
 	fixture.Must(alice.Apply(ctx, client.Mkdir("/d", client.Attr{})))

@@ -12,7 +12,6 @@ import (
 )
 
 // The tests in this file check that another descriptor does not save what a failed close has left.
-// None is parallel: a program that another test starts would hold their descriptors for a moment.
 
 func TestAFailedCloseDoesNotUndoALaterSave(t *testing.T) {
 	for mode, options := range modes {

@@ -41,7 +41,6 @@ func killLeaders(t *testing.T, c *cluster.Cluster, done <-chan struct{}) {
 }
 
 func TestGitWhileLeadersDie(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 3)
 	repository := mounttest.GoRepository(t)
 	for mode, flags := range modeFlags {
@@ -64,7 +63,6 @@ func TestGitWhileLeadersDie(t *testing.T) {
 }
 
 func TestLinearizableWhileLeadersDie(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 3)
 	mounts := mountAll(t, c)
 	done := make(chan struct{})
@@ -75,7 +73,6 @@ func TestLinearizableWhileLeadersDie(t *testing.T) {
 // TestHistoryChecker replays a trace full of races through three mounts, and has
 // the load tool judge every answer and the tree that is left.
 func TestHistoryChecker(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 3)
 	lines := pickSize(600, 10_000)
 	plan, err := load.NewPlan(loadtest.Races{Lines: lines, Gap: 5 * time.Millisecond}, team.Alone(), "")
@@ -97,7 +94,6 @@ func TestHistoryChecker(t *testing.T) {
 }
 
 func TestCallsWaitForServers(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"))
 	write(t, m.dir+"/f", "text")
@@ -131,7 +127,6 @@ func TestCallsWaitForServers(t *testing.T) {
 }
 
 func TestKilledMountLosesNothingSaved(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	for mode, flags := range modeFlags {
 		m := startMount(t, c.Home("alice"), flags...)
@@ -156,7 +151,6 @@ func TestKilledMountLosesNothingSaved(t *testing.T) {
 }
 
 func TestRollbackGivesEIO(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m, data := startMount(t, c.Home("alice")), c.NodePath(0, "data")
 	restart := func(script string) {

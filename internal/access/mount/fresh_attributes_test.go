@@ -32,7 +32,6 @@ func keepStatting(t *testing.T, path string) {
 }
 
 func TestAStatShowsAnotherMachinesChmodWhileOthersStatTheFile(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/stamp", "")
 	keepStatting(t, a+"/stamp")
@@ -60,7 +59,6 @@ func TestAStatShowsAnotherMachinesChownWhileOthersStatTheFile(t *testing.T) {
 
 func TestTheFirstCallAfterAnotherMachinesChownObeysTheNewOwner(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
 	const former, present = 1000, 2000
 	a, b := twoMounts(t, mount.Options{AllowOther: true}, mount.Options{})
 	run(t, b, "mkdir -m 1777 tmp")
@@ -83,7 +81,6 @@ func TestTheFirstCallAfterAnotherMachinesChownObeysTheNewOwner(t *testing.T) {
 }
 
 func TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "")
 	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
@@ -98,7 +95,6 @@ func TestRemovingOneNameAfterAnotherMachinesLinkEndsNoWatch(t *testing.T) {
 }
 
 func TestRemovingTheLastNameAfterAnotherMachinesUnlinkEndsAWatch(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "")
 	check(t, os.Link(b+"/f", b+"/second"))

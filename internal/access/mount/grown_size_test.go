@@ -45,7 +45,6 @@ func appendedElsewhere(t *testing.T, flags int) (log *os.File, path string) {
 }
 
 func TestTheKernelKnowsTheSizeThatFstatHasShown(t *testing.T) {
-	t.Parallel()
 	log, _ := appendedElsewhere(t, os.O_RDONLY)
 	var shown unix.Stat_t
 	comesTrue(time.Minute, func() bool {
@@ -58,7 +57,6 @@ func TestTheKernelKnowsTheSizeThatFstatHasShown(t *testing.T) {
 }
 
 func TestTheKernelKnowsTheSizeOfALogWhoseLookupHasSavedAppends(t *testing.T) {
-	t.Parallel()
 	log, path := appendedElsewhere(t, os.O_WRONLY|os.O_APPEND)
 	_, err := log.WriteString("third;")
 	check(t, err)
@@ -72,7 +70,6 @@ func TestTheKernelKnowsTheSizeOfALogWhoseLookupHasSavedAppends(t *testing.T) {
 }
 
 func TestALogThatIsOpenForAppendingGrowsForItsReader(t *testing.T) {
-	t.Parallel()
 	log, _ := appendedElsewhere(t, os.O_RDWR|os.O_APPEND)
 	rest := make([]byte, len("second;"))
 	comesTrue(30*time.Second, func() bool {
@@ -85,12 +82,10 @@ func TestALogThatIsOpenForAppendingGrowsForItsReader(t *testing.T) {
 }
 
 func TestAnOpenShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) {
-	t.Parallel()
 	wantEachAppendAtOpen(t, (*os.File).Name)
 }
 
 func TestAnOpenWithNoLookupShowsAnotherMachinesAppendWhileAProgramHereAppends(t *testing.T) {
-	t.Parallel()
 	wantEachAppendAtOpen(t, func(log *os.File) string { return fmt.Sprint("/proc/self/fd/", log.Fd()) })
 }
 
@@ -125,7 +120,6 @@ func wantEachAppendAtOpen(t *testing.T, pathOf func(log *os.File) string) {
 }
 
 func TestAnOpenLogGrowsForSendfileAlone(t *testing.T) {
-	t.Parallel()
 	log, _ := appendedElsewhere(t, os.O_RDONLY)
 	if !comesTrue(time.Minute, func() bool { return sendable(t, log) > len("first;") }) {
 		t.Error("sendfile still stops at the old end")

@@ -40,7 +40,6 @@ var hotReaders = []func(file, scratch *os.File) ([]byte, error){
 }
 
 func TestAFileThatKeepsChangingAlwaysOpensWholeAndFresh(t *testing.T) {
-	t.Parallel()
 	saves := map[string]func(*client.Content) []client.Change{
 		"in place": func(c *client.Content) []client.Change {
 			return []client.Change{client.Write("/d/f", c, client.Attr{})}
@@ -58,7 +57,6 @@ func TestAFileThatKeepsChangingAlwaysOpensWholeAndFresh(t *testing.T) {
 	for how, changes := range saves {
 		for _, readers := range []int{1, 6} {
 			t.Run(fmt.Sprint(how, " ", readers), func(t *testing.T) {
-				t.Parallel()
 				cluster := startCluster(t)
 				root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
 				check(t, os.Mkdir(root+"/d", 0o755))
@@ -112,7 +110,6 @@ func readHot(name string, atLeast int64, read func(file, scratch *os.File) ([]by
 
 // No notice lowers the kernel's size, and it ignores a short read if another has come back meanwhile.
 func TestAFileThatHasShrunkIsNotPaddedWithZeros(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	small := strings.Repeat("s", 5000)
 	for i := range 20 {

@@ -14,7 +14,6 @@ import (
 // The lease comes after the mount has stopped waiting for it. A directory that is then
 // made as a lock must not guard a view from before.
 func TestAChangeUnderALateLeaseEndsTheStaleView(t *testing.T) {
-	t.Parallel()
 	cluster, ctx := inproc.Start(t, 1, "alice"), t.Context()
 	alice := cluster.Client("alice")
 	fixture.Must(alice.Apply(ctx, client.Mkdir("/locks", client.Attr{})))

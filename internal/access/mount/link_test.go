@@ -36,10 +36,8 @@ func wantOneFile(t *testing.T, root string, names ...string) {
 }
 
 func TestHardLinksOnTwoMachines(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			a, b := twoMounts(t, options, mount.Options{})
 			run(t, a, "mkdir d d/e; printf one >d/f; ln d/f d/e/g; ln -s f d/l; ln -P d/l l; mkfifo d/p; ln d/p p; sync .")
 			for _, root := range []string{a, b} {
@@ -69,7 +67,6 @@ func TestHardLinksOnTwoMachines(t *testing.T) {
 }
 
 func TestAnOpenFileIsSharedByItsNames(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	f := open(t, a+"/f", os.O_RDWR|os.O_CREATE)
 	writeTo := func(text string) {
@@ -98,7 +95,6 @@ func TestAnOpenFileIsSharedByItsNames(t *testing.T) {
 }
 
 func TestAFileThatIsSavedDuringAnUnlinkKeepsItsOtherName(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for i := range 10 {
 		other := fmt.Sprint(b, "/other", i)
@@ -120,7 +116,6 @@ func TestAFileThatIsSavedDuringAnUnlinkKeepsItsOtherName(t *testing.T) {
 }
 
 func TestLinksThatAreRefused(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	alice := cluster.Client("alice")
 	changes := []client.Change{client.Mkdir("/own", client.Attr{}), client.Write("/full", nil, client.Attr{})}
@@ -150,7 +145,6 @@ func TestLinksThatAreRefused(t *testing.T) {
 }
 
 func TestAppendsThroughDifferentNamesAllArrive(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, a, "mkdir d e; touch d/log; ln d/log e/log")
 	const lines = 15
@@ -173,7 +167,6 @@ func TestAppendsThroughDifferentNamesAllArrive(t *testing.T) {
 }
 
 func TestARestoredFileIsNoHardLinkOfTheOneThatItReplaces(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
 	run(t, root, "mkdir d; printf old >d/f; ln d/f d/g")
@@ -187,11 +180,9 @@ func TestARestoredFileIsNoHardLinkOfTheOneThatItReplaces(t *testing.T) {
 }
 
 func TestToolsKeepHardLinks(t *testing.T) {
-	t.Parallel()
 	needTools(t, "git", "rsync", "tar")
 	for _, mode := range []string{"default", "build"} {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			a, b := twoMounts(t, modes[mode], mount.Options{})
 			local := t.TempDir()
 			run(t, local, `mkdir -p src/d/e; for i in $(seq 10); do echo $i >src/f$i; ln src/f$i src/d/g$i; ln src/f$i src/d/e/h$i; done
@@ -218,7 +209,6 @@ func TestToolsKeepHardLinks(t *testing.T) {
 
 func TestAStrangerLinksOnlyWhatALocalDiskWouldAllow(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
 	var outcomes []string
 	for _, dir := range []string{publicDir(t), mountAs(t, startCluster(t), "alice", mount.Options{})} {
 		run(t, dir, "mkdir -m 777 d; touch d/closed d/open; chmod 644 d/closed; chmod 666 d/open")

@@ -61,9 +61,6 @@ func writeAt(t *testing.T, f *os.File, text string, offset int64) {
 	check(t, err)
 }
 
-// The tests that hold locks through descriptors of this process run alone. A
-// process that another test starts would share those for a moment.
-
 func TestFlockHoldsBetweenMachines(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	first := open(t, a+"/lock", os.O_RDONLY|os.O_CREATE)
@@ -330,7 +327,6 @@ func disturb(t *testing.T, c *cluster.Cluster, victim, other *inserter) {
 }
 
 func TestSQLiteLosesNoCommittedRow(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 3)
 	needTools(t, "sqlite3")
 	inserters := []*inserter{

@@ -17,7 +17,6 @@ import (
 var forBuilds = mount.Options{Stale: 10 * time.Second, Writeback: true}
 
 func TestEveryPushThatSucceedsIsOnTheBranch(t *testing.T) {
-	t.Parallel()
 	needTools(t, "git")
 	cluster := startCluster(t)
 	roots := map[string]string{"alice": mountAs(t, cluster, "alice", forBuilds)}
@@ -43,7 +42,6 @@ func TestEveryPushThatSucceedsIsOnTheBranch(t *testing.T) {
 }
 
 func TestLosingARaceForADirectoryDropsNoOtherFile(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	a := mountAs(t, cluster, "alice", forBuilds)
 	b := mountAs(t, cluster, "bob", forBuilds)

@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"log"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +24,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/isolate"
 )
 
 var modes = map[string]mount.Options{
@@ -60,8 +59,7 @@ func TestMain(m *testing.M) {
 	if text := os.Getenv("FORKGUARD_MOUNT_JOB"); text == "" {
 		// Most tests wait more than they work, so a small machine runs more than one for each core.
 		// A large one that is busy would leave so many too little CPU to keep their locks.
-		flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), 4), 8)))
-		m.Run()
+		os.Exit(isolate.Run(m, min(max(runtime.GOMAXPROCS(0), 4), 8)))
 	} else if err := runJob(context.Background(), text); err != nil {
 		log.Fatal(err)
 	}
@@ -177,7 +175,6 @@ func fsync(path string) error {
 	return f.Sync()
 }
 
-// It counts the descriptors of the whole process, so no other test may run beside it.
 func TestNoDescriptorsLeak(t *testing.T) {
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) { posixtest.FdLeak(t, mountAs(t, startCluster(t), "alice", options)) })
@@ -186,10 +183,8 @@ func TestNoDescriptorsLeak(t *testing.T) {
 
 // TestPOSIX runs go-fuse's conformance suite.
 func TestPOSIX(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			root := mountAs(t, startCluster(t), "alice", options)
 			for name, test := range posixtest.All {
 				switch name {
@@ -212,10 +207,8 @@ func TestPOSIX(t *testing.T) {
 
 // Git takes a ctime that moves by itself for an edit, and refuses to rebase.
 func TestSavingLeavesCtimeAlone(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			cluster := startCluster(t)
 			root := mountAs(t, cluster, "alice", options)
 			f, err := os.Create(filepath.Join(root, "file"))

@@ -20,7 +20,6 @@ func pin(t *testing.T, path string) string {
 }
 
 func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/conf", "first")
 	pinned := pin(t, a+"/conf")
@@ -52,7 +51,6 @@ func TestAFileThatIsReachedWithNoLookupShowsItsNewestVersion(t *testing.T) {
 	}
 }
 
-// It runs alone, since another test's child would close the file, and so save the mapping early.
 func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	size := 3 * os.Getpagesize()
@@ -75,7 +73,6 @@ func TestAnOpenWithNoLookupKeepsTheVersionThatAMappingHasWritten(t *testing.T) {
 }
 
 func TestALogThatIsReachedWithNoLookupCanBeEmptiedAfterAnothersAppend(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "first;")
 	pinned := pin(t, a+"/log")
@@ -88,7 +85,6 @@ func TestALogThatIsReachedWithNoLookupCanBeEmptiedAfterAnothersAppend(t *testing
 }
 
 func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{Stale: 10 * time.Second}, mount.Options{})
 	write(t, b+"/data", "1")
 	write(t, b+"/flag", "1")
@@ -100,7 +96,6 @@ func TestAStaleViewEndsWhenAnOpenWithNoLookupShowsALaterWrite(t *testing.T) {
 }
 
 func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "first")
 	pinned := pin(t, a+"/f")
@@ -110,7 +105,6 @@ func TestATruncationWithNoLookupWorksAfterAnotherMachinesSave(t *testing.T) {
 	wantFile(t, b+"/f", "sec")
 }
 
-// It runs alone, since another test's child would keep the descriptor open for a moment.
 func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "old old")
@@ -126,7 +120,6 @@ func TestAnOpenWithNoLookupLeavesOtherDescriptorsTheirVersion(t *testing.T) {
 }
 
 func TestALogThatIsOpenCanBeReadWithNoLookup(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "first;")
 	pinned := pin(t, a+"/log")
@@ -138,7 +131,6 @@ func TestALogThatIsOpenCanBeReadWithNoLookup(t *testing.T) {
 }
 
 // The kernel tells a watcher of no change through another inode, and detaches what is mounted on the old one.
-// It runs alone, since another test's child would keep the descriptors open for a moment.
 func TestAFileKeepsItsInodeWhenAnotherMachineEditsIt(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "first")

@@ -132,7 +132,6 @@ func TestAppendsOverwriteNothingAfterTheyHaveRacedWithATruncatingOpen(t *testing
 	}
 }
 
-// It runs alone, since another test's child would close the file, and so move its end between two calls.
 func TestAWriteWithTheFlagToAppendFollowsThoseOfAnotherMachine(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for name, appendOwn := range map[string]func(*os.File) error{

@@ -22,7 +22,6 @@ func staleAfter(t *testing.T, script string) (stale, other string) {
 }
 
 func TestAStaleMountChangesNothingThroughAnOldSymlink(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `mkdir 1 2; printf old >1/f; printf new >2/f; ln -s 1 current`)
 	wantFile(t, stale+"/current/f", "old")
 	run(t, other, `ln -sfn 2 current`)
@@ -32,7 +31,6 @@ func TestAStaleMountChangesNothingThroughAnOldSymlink(t *testing.T) {
 }
 
 func TestAStaleMountLocksNothingThroughAnOldSymlink(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `touch 1 2; ln -s 1 lock`)
 	wantFile(t, stale+"/lock", "")
 	run(t, other, `ln -sfn 2 lock`)
@@ -41,7 +39,6 @@ func TestAStaleMountLocksNothingThroughAnOldSymlink(t *testing.T) {
 }
 
 func TestAStaleMountChangesNoOpenFileByANameThatItHasLost(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `printf old >log; chmod 644 log`)
 	open(t, stale+"/log", os.O_RDONLY)
 	run(t, other, `mv log log.1; printf new >log`)
@@ -52,7 +49,6 @@ func TestAStaleMountChangesNoOpenFileByANameThatItHasLost(t *testing.T) {
 }
 
 func TestAStaleMountLocksNoFileThatItHasFoundToBeReplaced(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `printf old >lock`)
 	wantFile(t, stale+"/lock", "old")
 	run(t, other, `rm lock; printf new >lock`)
@@ -65,7 +61,6 @@ func TestAStaleMountLocksNoFileThatItHasFoundToBeReplaced(t *testing.T) {
 }
 
 func TestAWriterKeepsAnAttributeThatAStaleViewHides(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `printf text >f`)
 	wantFile(t, stale+"/f", "text")
 	check(t, syscall.Setxattr(other+"/f", "user.bob", []byte("1"), 0))
@@ -78,7 +73,6 @@ func TestAWriterKeepsAnAttributeThatAStaleViewHides(t *testing.T) {
 }
 
 func TestAFileIsCreatedThroughASymlinkThatAStaleViewShowsAsADirectory(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `mkdir dir`)
 	wantNothing(t, stale+"/dir/f")
 	run(t, other, `mv dir moved; ln -s moved dir`)
@@ -88,7 +82,6 @@ func TestAFileIsCreatedThroughASymlinkThatAStaleViewShowsAsADirectory(t *testing
 
 // The kernel does nothing for a rename between two names of one file.
 func TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget(t *testing.T) {
-	t.Parallel()
 	stale, other := staleAfter(t, `printf old >next; ln next current`)
 	wantFile(t, stale+"/next", "old")
 	run(t, other, `rm next; printf new >next`)
@@ -97,7 +90,6 @@ func TestAStaleMountRenamesAFileThatItsViewShowsAsALinkToTheTarget(t *testing.T)
 }
 
 func TestAStaleMountWritesAFileThatItsViewLacks(t *testing.T) {
-	t.Parallel()
 	openWith := func(flags int) func(string) error {
 		return func(name string) error {
 			file, err := os.OpenFile(name, flags, 0o644)
@@ -129,7 +121,6 @@ func TestAStaleMountWritesAFileThatItsViewLacks(t *testing.T) {
 
 // The kernel refuses these opens on a lookup's answer alone: see kernel.TestALookupDoesNotSayWhatItIsFor.
 func TestAWriterThatAStaleViewMisleadsChangesNothingAndGetsInOnceThatEnds(t *testing.T) {
-	t.Parallel()
 	cases := []struct {
 		before, after, file string
 		refusal             error

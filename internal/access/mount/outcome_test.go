@@ -17,7 +17,6 @@ import (
 // The tests in this file check that a call which fails has changed nothing.
 
 func TestASynchronousAppendThatFailsHasWrittenNothing(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/logs")
 	log := open(t, mountAs(t, cluster, "bob", mount.Options{})+"/logs/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC)
@@ -34,7 +33,6 @@ func TestASynchronousAppendThatFailsHasWrittenNothing(t *testing.T) {
 }
 
 func TestATruncationThatFailsDoesNotAppearLater(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/dir")
 	name := mountAs(t, cluster, "bob", mount.Options{}) + "/dir/file"
@@ -49,7 +47,6 @@ func TestATruncationThatFailsDoesNotAppearLater(t *testing.T) {
 }
 
 func TestCloseFailsOnARevokedDevice(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("bob"))
 	write(t, m.dir+"/file", "before")

@@ -12,7 +12,6 @@ import (
 )
 
 func TestAnEntryWithAnImpossibleOwnerCanBeRemoved(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	impossible := new(uint32(math.MaxUint32))
 	_, err := cluster.Client("bob").Apply(t.Context(),

@@ -18,7 +18,6 @@ import (
 
 // The kernel sends each of these calls in several requests, and does not say which is the last.
 func TestAppendsThatComeInPartsReplaceNoBytesOfAnotherMachine(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const records, size = 10, 3000
 	inOneBuffer := func(fd int) (int, error) { return unix.Write(fd, bytes.Repeat([]byte("r"), size)) }
@@ -84,7 +83,6 @@ func TestNoVersionEndsWhereAPageCutsAnAppend(t *testing.T) {
 }
 
 func TestASynchronousAppendThatTheKernelShortensIsSaved(t *testing.T) {
-	t.Parallel()
 	needTools(t, "python3")
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const limit = "resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))"
@@ -124,7 +122,6 @@ func TestASynchronousAppendOfManyBuffersCountsOnlySavedBytes(t *testing.T) {
 	}
 }
 
-// It runs alone, since another test's child would close the file, and so save it early.
 func TestNoVersionHoldsAPartOfAnAppendThatWasSubmittedAlone(t *testing.T) {
 	cluster := startCluster(t)
 	name := mountAs(t, cluster, "alice", mount.Options{}) + "/log"

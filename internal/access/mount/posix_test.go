@@ -46,11 +46,9 @@ func eachMode(t *testing.T, test func(t *testing.T, root, other string)) {
 }
 
 func eachModeWith(t *testing.T, allowOther bool, test func(t *testing.T, root, other string)) {
-	t.Parallel()
 	for mode, options := range modes {
 		options.AllowOther = allowOther
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			root, other := twoMounts(t, options, mount.Options{})
 			test(t, root, other)
 		})

@@ -91,7 +91,6 @@ func TestAgainstLocalDirectory(t *testing.T) {
 // TestDirectoryTimes checks what the random test leaves out, here and on another
 // machine: a directory keeps the mtime that it is given until a name in it changes.
 func TestDirectoryTimes(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		a, b := twoMounts(t, options, mount.Options{})
 		dir, old := a+"/d", time.Unix(1e6, 5)

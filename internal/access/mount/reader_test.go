@@ -15,7 +15,6 @@ import (
 )
 
 func TestAReaderOfALogGetsNoBytesThatMoveLater(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for name, c := range map[string]struct{ writer, reader int }{
 		"cached reader": {os.O_WRONLY | os.O_APPEND, os.O_RDWR},
@@ -49,7 +48,6 @@ func TestAReaderOfALogGetsNoBytesThatMoveLater(t *testing.T) {
 }
 
 func TestAReadThatSavesAppendsEndsAtTheNewEnd(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/log", "")
 	writer := open(t, a+"/log", os.O_WRONLY|os.O_APPEND)
@@ -72,7 +70,6 @@ func TestAReadThatSavesAppendsEndsAtTheNewEnd(t *testing.T) {
 }
 
 func TestAFollowedLogThatIsRewrittenIsReadWhole(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, a+"/log", "old")
 	log := open(t, b+"/log", os.O_RDONLY)

@@ -13,7 +13,6 @@ import (
 )
 
 func TestSettingTheSizeUnderARangeLockKeepsAnotherMachinesRange(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for name, c := range map[string]struct {
 		before, want string
@@ -50,7 +49,6 @@ func TestSettingTheSizeUnderARangeLockKeepsAnotherMachinesRange(t *testing.T) {
 }
 
 func TestWhatCameBeforeARangeLockKeepsAnotherMachinesRange(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	lock := func(t *testing.T, f *os.File) { check(t, setRange(f, unix.F_WRLCK, 0, 2)) }
 	for name, c := range map[string]struct {
@@ -76,7 +74,6 @@ func TestWhatCameBeforeARangeLockKeepsAnotherMachinesRange(t *testing.T) {
 	}
 }
 
-// It runs alone, since another test's child would close the file, and so save it early.
 func TestWhatCameBeforeAWaitForALockKeepsTheHoldersLaterWrite(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	locks := map[string]func(*os.File) error{
@@ -114,7 +111,6 @@ func TestWhatCameBeforeAWaitForALockKeepsTheHoldersLaterWrite(t *testing.T) {
 	}
 }
 
-// It runs alone, since another test's child would close the file, and so save it early.
 func TestWhatCameBeforeAFlockIsSavedByTheUnlock(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	for name, c := range map[string]struct {

@@ -9,7 +9,6 @@ import (
 )
 
 func TestARestoredDirectoryHasAnotherInodeNumberThanTheOneThatWasMovedAside(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root := mountAs(t, cluster, "alice", mount.Options{Writeback: true})
 	run(t, root, "mkdir d; sync .")

@@ -436,7 +436,6 @@ func TestSpecialFilesAndWhatIsMissing(t *testing.T) {
 }
 
 func TestADirectoryThatComesAndGoesIsNeverStale(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root, bob := mountAs(t, cluster, "alice", mount.Options{}), cluster.Client("bob")
 	var racing sync.WaitGroup

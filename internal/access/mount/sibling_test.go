@@ -32,10 +32,8 @@ func openTwoVersions(t *testing.T, o mount.Options, flags int) (first, second *o
 }
 
 func TestDescriptorsOfTwoVersionsKeepEachOthersWrites(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			first, second, stored := openTwoVersions(t, options, os.O_RDWR)
 			wantContent(t, first, "........")
 			writeAt(t, second, "BBBB", 2)
@@ -50,7 +48,6 @@ func TestDescriptorsOfTwoVersionsKeepEachOthersWrites(t *testing.T) {
 }
 
 func TestAnAppendThroughAnOlderVersionOutlivesAnEarlierTruncation(t *testing.T) {
-	t.Parallel()
 	log, rotator, stored := openTwoVersions(t, mount.Options{}, os.O_WRONLY|os.O_APPEND)
 	check(t, rotator.Truncate(0))
 	_, err := log.WriteString("line")
@@ -60,7 +57,6 @@ func TestAnAppendThroughAnOlderVersionOutlivesAnEarlierTruncation(t *testing.T) 
 	stored("line")
 }
 
-// It is not parallel: a program that another test starts would close its descriptors, and so save.
 func TestAMappingOfAnOlderVersionUndoesNoOtherDescriptorsWrite(t *testing.T) {
 	first, second, stored := openTwoVersions(t, mount.Options{}, os.O_RDWR)
 	memory, err := syscall.Mmap(int(first.Fd()), 0, 8, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
@@ -96,7 +92,6 @@ func TestAWriteThatCouldNotBeSavedUndoesNoLaterOneOfAnotherVersion(t *testing.T)
 }
 
 func TestAFileIsSharedThroughAFailedSync(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	setWriters := restrictedDir(t, cluster, "/dir")
 	name := mountAs(t, cluster, "bob", mount.Options{}) + "/dir/file"
@@ -117,7 +112,6 @@ func TestAFileIsSharedThroughAFailedSync(t *testing.T) {
 }
 
 func TestAnInodeNumberThatWasCopiedMakesNoFileAnother(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root := mountAs(t, cluster, "alice", mount.Options{})
 	write(t, root+"/original", "saved")
@@ -131,10 +125,8 @@ func TestAnInodeNumberThatWasCopiedMakesNoFileAnother(t *testing.T) {
 }
 
 func TestANewFileFollowsOnlyTheDirectoryInWhichItWasMade(t *testing.T) {
-	t.Parallel()
 	for mode, options := range modes {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			cluster := startCluster(t)
 			root := mountAs(t, cluster, "alice", options)
 			check(t, os.Mkdir(root+"/dir", 0o755))
@@ -154,7 +146,6 @@ func TestANewFileFollowsOnlyTheDirectoryInWhichItWasMade(t *testing.T) {
 }
 
 func TestAnOpenFileStaysOneWhenItsInodeNumberChanges(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	name := mountAs(t, cluster, "alice", mount.Options{}) + "/file"
 	write(t, name, "....")

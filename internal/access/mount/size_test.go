@@ -37,7 +37,6 @@ var readers = map[string]reader{
 }
 
 func TestAFileThatGrowsOrShrinksIsReadWholeOnceALockIsGranted(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	page := os.Getpagesize()
 	for name, read := range readers {
@@ -60,7 +59,6 @@ func TestAFileThatGrowsOrShrinksIsReadWholeOnceALockIsGranted(t *testing.T) {
 
 // The kernel has several reads under way by the time that it comes to the new end.
 func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const large = 6 << 20
 	text := make([]byte, large)
@@ -85,8 +83,7 @@ func TestALargeFileThatShrinksUnderALockIsNotPadded(t *testing.T) {
 	}
 }
 
-// Each write makes the kernel ignore the size in most answers that are under way. The test runs alone: another
-// test's child would close a copy of the descriptor, and so save the long version with a write from before the lock.
+// Each write makes the kernel ignore the size in most answers that are under way.
 func TestAFileThatShrinksIsNotPaddedWhileAnotherThreadWritesAcrossTheLock(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const large = 1 << 18
@@ -118,7 +115,6 @@ func TestAFileThatShrinksIsNotPaddedWhileAnotherThreadWritesAcrossTheLock(t *tes
 }
 
 func TestALockOnAFileThatHasShrunkFailsOnceTheMountIsCovered(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "the first version")
 	root := open(t, a, os.O_RDONLY)
@@ -135,7 +131,6 @@ func TestALockOnAFileThatHasShrunkFailsOnceTheMountIsCovered(t *testing.T) {
 }
 
 func TestAnAppendByFlagLeavesNoHoleInAFileThatHasShrunk(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "the first version;")
 	holder := open(t, a+"/f", os.O_RDWR)
@@ -152,7 +147,6 @@ func appendByFlag(f *os.File, text string) error {
 }
 
 func TestADescriptorIsReadToTheSizeThatWasSavedThroughAnother(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "the first version")
 	older := open(t, a+"/f", os.O_RDONLY)

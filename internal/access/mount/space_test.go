@@ -13,7 +13,6 @@ import (
 )
 
 func TestStatfsShowsTheServersDisks(t *testing.T) {
-	t.Parallel()
 	root := mountAs(t, startCluster(t), "alice", mount.Options{})
 	var shown, disk unix.Statfs_t
 	check(t, errors.Join(unix.Statfs(root, &shown), unix.Statfs(t.TempDir(), &disk)))
@@ -26,7 +25,6 @@ func TestStatfsShowsTheServersDisks(t *testing.T) {
 }
 
 func TestHolesAreNotCountedAsUsed(t *testing.T) {
-	t.Parallel()
 	const megabyte = 1 << 20
 	cluster := startCluster(t)
 	a := mountAs(t, cluster, "alice", mount.Options{})

@@ -12,7 +12,6 @@ import (
 )
 
 func TestAFIFOThatIsGivenContentsIsAFileForGood(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	root := mountAs(t, cluster, "alice", mount.Options{})
 	wantRegular := func(text string) {

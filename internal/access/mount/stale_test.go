@@ -17,7 +17,6 @@ import (
 )
 
 func TestStaleMountSeesWhatItsOwnDeviceSaves(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--stale=10s")
 	forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
@@ -33,7 +32,6 @@ func TestStaleMountSeesWhatItsOwnDeviceSaves(t *testing.T) {
 
 // A program that takes a lock file must then see what the last holder wrote.
 func TestStaleMountIsAsFreshAsItsLastUpdate(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{Stale: time.Minute}, mount.Options{})
 	wantNothing(t, a+"/data")
 	write(t, b+"/data", "one")
@@ -42,7 +40,6 @@ func TestStaleMountIsAsFreshAsItsLastUpdate(t *testing.T) {
 }
 
 func TestStaleMountSeesWhyItsUpdateWasRefused(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{Stale: time.Minute}, mount.Options{})
 	wantNothing(t, a+"/d")
 	check(t, os.Mkdir(b+"/d", 0o755))
@@ -50,7 +47,6 @@ func TestStaleMountSeesWhyItsUpdateWasRefused(t *testing.T) {
 }
 
 func TestStaleMountEditsTheNewestVersion(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	b := mountAs(t, cluster, "bob", mount.Options{})
 	write(t, b+"/f", "old")
@@ -62,7 +58,6 @@ func TestStaleMountEditsTheNewestVersion(t *testing.T) {
 }
 
 func TestNoDeadMountStaysBeneathANewOne(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--stale=10s")
 	run(t, m.dir, "ls; stat .") // The kernel may now answer for the root from its cache.
@@ -82,7 +77,6 @@ func TestNoDeadMountStaysBeneathANewOne(t *testing.T) {
 
 // The kernel repeats an open only once, however often the file is found to have changed.
 func TestStaleMountOpensAFileThatKeepsChanging(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	bob := cluster.Client("bob")
 	_, err := bob.WriteFile(t.Context(), "/f", nil)
@@ -105,7 +99,6 @@ func TestStaleMountOpensAFileThatKeepsChanging(t *testing.T) {
 }
 
 func TestSettingAnAttributeKeepsOneThatAStaleViewHides(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{Stale: 10 * time.Second}, mount.Options{})
 	write(t, b+"/f", "text")
 	wantFile(t, a+"/f", "text")
@@ -116,7 +109,6 @@ func TestSettingAnAttributeKeepsOneThatAStaleViewHides(t *testing.T) {
 }
 
 func TestStaleMountLocksAFileThatHasKeptANameUnknownToIt(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t)
 	other := mountAs(t, cluster, "bob", mount.Options{})
 	write(t, other+"/first", "")

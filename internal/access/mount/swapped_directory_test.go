@@ -52,12 +52,10 @@ func callsIn(dir, root string) map[string]func() error {
 
 // The mount is told of no O_PATH descriptor, just as of no working directory.
 func TestADirectoryFollowsARenameAndNeverReachesWhatTookItsName(t *testing.T) {
-	t.Parallel()
 	modes := map[string]mount.Options{"default": {}, "stale": {Stale: time.Minute}, "writeback": {Writeback: true}}
 	for mode, options := range modes {
 		for how, flags := range map[string]int{"open": os.O_RDONLY, "O_PATH": unix.O_PATH} {
 			t.Run(mode+" "+how, func(t *testing.T) {
-				t.Parallel()
 				old, a, b := swappedDirectory(t, options, flags)
 				// Changes by path reach the new tree. With Writeback they also get it a lease.
 				for range 10 {
@@ -84,7 +82,6 @@ func TestADirectoryFollowsARenameAndNeverReachesWhatTookItsName(t *testing.T) {
 }
 
 func TestAnOpenDirectoryShowsNoFileOfATreeThatHasTakenItsPlace(t *testing.T) {
-	t.Parallel()
 	old, _, b := swappedDirectory(t, mount.Options{}, os.O_RDONLY)
 	entries := make([]byte, 4096)
 	size, err := unix.Getdents(old, entries)
@@ -100,7 +97,6 @@ func TestAnOpenDirectoryShowsNoFileOfATreeThatHasTakenItsPlace(t *testing.T) {
 }
 
 func TestAWorkingDirectoryFollowsItsAncestorsAndEndsWithItsRemoval(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, "mkdir -p top/cwd far")
 	run(t, a+"/top/cwd", `a=`+a+` b=`+b+`
@@ -115,7 +111,6 @@ func TestAWorkingDirectoryFollowsItsAncestorsAndEndsWithItsRemoval(t *testing.T)
 
 // The kernel cannot move its own record of a directory during a rename, nor below itself.
 func TestADirectoryThatAnotherMachineHasMovedCanBeUsedAtOnce(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, a, "mkdir -p x/dir/sub y z outer/inner")
 	inner := int(open(t, a+"/outer/inner", unix.O_PATH).Fd())
@@ -137,7 +132,6 @@ func TestANewFileIsNotSavedInWhatHasReplacedItsRemovedDirectory(t *testing.T) {
 }
 
 func TestARemovalByPathReachesATreeThatHasReplacedAnOpenDirectory(t *testing.T) {
-	t.Parallel()
 	for _, options := range []mount.Options{{}, {Stale: time.Minute}} {
 		for _, name := range []string{"/f", "/sub/f"} {
 			_, a, b := swappedDirectory(t, options, os.O_RDONLY)
@@ -149,7 +143,6 @@ func TestARemovalByPathReachesATreeThatHasReplacedAnOpenDirectory(t *testing.T) 
 }
 
 func TestAWriteByPathReachesATreeThatHasReplacedAnOpenDirectory(t *testing.T) {
-	t.Parallel()
 	for _, options := range []mount.Options{{}, {Stale: time.Minute}} {
 		_, a, b := swappedDirectory(t, options, os.O_RDONLY)
 		write(t, a+"/out/sub/f", "written")
@@ -158,7 +151,6 @@ func TestAWriteByPathReachesATreeThatHasReplacedAnOpenDirectory(t *testing.T) {
 }
 
 func TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, "mkdir run && touch run/log")
 	open(t, a+"/run", os.O_RDONLY)
@@ -170,7 +162,6 @@ func TestAnOpenFileCanBeReopenedBelowAnOpenDirectoryThatHasMoved(t *testing.T) {
 
 // The kernel forgets the node under the old name while the lookup of the new one is under way.
 func TestADirectoryThatKeepsBeingRenamedIsNeverStale(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, "mkdir 0")
 	for i := range 50 {

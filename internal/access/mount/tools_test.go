@@ -115,7 +115,6 @@ func (m *mounted) stop(signal os.Signal) (log string, err error) {
 }
 
 func TestCommandsBesideTheMount(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--writeback")
 	forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
@@ -130,7 +129,6 @@ func TestCommandsBesideTheMount(t *testing.T) {
 }
 
 func TestPolicyAndThePast(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
 	run(t, "/", `echo old | `+forkguard+` put - /d/f; `+forkguard+` snapshot add then; echo new | `+forkguard+` put - /d/f
@@ -167,7 +165,6 @@ func TestMemoryWhileWalking(t *testing.T) {
 	check(t, writer.Close(t.Context()))
 	for mode, user := range map[string]string{"default": "bob", "build": "carol"} {
 		t.Run(mode, func(t *testing.T) {
-			t.Parallel()
 			m := startMount(t, c.Home(user), modeFlags[mode]...)
 			// -size makes find stat every file.
 			run(t, m.dir, `test $(ls | xargs -P 32 -n 8 sh -c 'find "$@" -type f -size 1 -printf .' - | wc -c) = 1000000`)
@@ -188,7 +185,6 @@ func TestUserWhoIsNotRoot(t *testing.T) {
 		skip.Loudly(t, "mounting as a user who is not root", "this machine keeps /dev/fuse for root")
 	}
 	needTools(t, "fusermount3", "unshare", "setpriv")
-	t.Parallel()
 	run(t, publicDir(t), `cp -r `+c.Home("alice")+` home; cp `+clustertest.Build(t)+` forkguard; mkdir mnt
 		echo theirs | ./forkguard --home `+c.Home("bob")+` put - /d/f
 		chown -R nobody home mnt
@@ -202,7 +198,6 @@ func TestUserWhoIsNotRoot(t *testing.T) {
 }
 
 func TestSecondMountGivesUp(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	startMount(t, c.Home("alice"))
 	run(t, publicDir(t), `timeout 20 `+clustertest.Build(t)+` --home `+c.Home("alice")+` --timeout 200ms mount . 2>log || test $? = 1
@@ -211,7 +206,6 @@ func TestSecondMountGivesUp(t *testing.T) {
 
 // A guest runs inside the mount's process, where one busy thread can be all there is.
 func TestMountReadsItsOwnFile(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	cmd := exec.Command(clustertest.Build(t), "mount", "--home", c.Home("alice"))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")

@@ -25,7 +25,6 @@ func protectedKeys(t *testing.T, changes ...client.Change) (admin *client.Client
 }
 
 func TestInodeNumbersOutlastAProtection(t *testing.T) {
-	t.Parallel()
 	none := client.Attr{}
 	admin, a, b := protectedKeys(t, client.Mkdir("/keys/d", none), client.Write("/keys/d/put", nil, none), client.Symlink("/keys/d/link", "put", none))
 	write(t, a+"/keys/d/written", "key")

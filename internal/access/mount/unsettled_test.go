@@ -14,7 +14,6 @@ import (
 )
 
 // The kernel asks for no size before a read that ends within the size that it has.
-// It runs alone, since another test's child would close the file, and so save it early.
 func TestAReadThatAsksForNoSizeGetsNoAppendByFlagThatMovesLater(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	page := os.Getpagesize()
@@ -78,7 +77,6 @@ func TestAWriterThatReadsItsOwnEndSavesNothingEarly(t *testing.T) {
 }
 
 func TestAMappingUndoesNoWriteThatBypassesItsPage(t *testing.T) {
-	t.Parallel()
 	needTools(t, "python3")
 	run(t, mountAs(t, startCluster(t), "alice", mount.Options{}), `python3 -c 'import mmap, os
 with open("f", "wb") as f: f.write(bytes(64))

@@ -217,7 +217,6 @@ func TestAMountThatIsStoppedNamesAFileThatItCouldNotSave(t *testing.T) {
 }
 
 func TestACommandBesideTheMountComesAfterWhatWasDeferred(t *testing.T) {
-	t.Parallel()
 	c := startProcesses(t, 1)
 	m := startMount(t, c.Home("alice"), "--writeback")
 	forkguard := clustertest.Build(t) + " --home " + c.Home("alice")
@@ -230,7 +229,6 @@ func TestACommandBesideTheMountComesAfterWhatWasDeferred(t *testing.T) {
 // Each machine works alone for a moment, so that it may get the lease, and then
 // both race for the same names.
 func TestNamesHaveOneWinnerWithWriteback(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, forBuilds, forBuilds)
 	roots := []string{a, b}
 	for round := range 12 {

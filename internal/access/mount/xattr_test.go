@@ -12,7 +12,6 @@ import (
 )
 
 func TestAnOpenFileKeepsTheExtendedAttributesThatAnotherMachineSets(t *testing.T) {
-	t.Parallel()
 	const size = 1 << 20
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	writeText := func(f *os.File) error { _, err := f.WriteString("text"); return err }
@@ -42,7 +41,6 @@ func TestAnOpenFileKeepsTheExtendedAttributesThatAnotherMachineSets(t *testing.T
 }
 
 func TestSettingAnAttributeWithNoLookupKeepsAnotherMachines(t *testing.T) {
-	t.Parallel()
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	t.Run("pinned", func(t *testing.T) {
 		write(t, a+"/pinned", "text")
