@@ -52,7 +52,6 @@ func startContainer(t *testing.T) (inside func(line string)) {
 }
 
 func TestAContainersCoverOutlastsAnotherMachinesChange(t *testing.T) {
-	t.Parallel()
 	needNamespaceList(t)
 	if ranInOwnNamespace(t) {
 		return
@@ -66,7 +65,6 @@ func TestAContainersCoverOutlastsAnotherMachinesChange(t *testing.T) {
 	}
 	for name, script := range scripts {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			a, b := twoMounts(t, mount.Options{AllowOther: true}, mount.Options{})
 			run(t, b, `mkdir -p top/app; printf shared >top/app/f`)
 			inside := startContainer(t)
@@ -87,7 +85,6 @@ func TestAContainersCoverOutlastsAnotherMachinesChange(t *testing.T) {
 }
 
 func TestTheHostNeverReadsAnOldVersionOfAFileThatAContainerCovers(t *testing.T) {
-	t.Parallel()
 	needNamespaceList(t)
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	write(t, b+"/f", "first")

@@ -31,7 +31,7 @@ func ranInOwnNamespace(t *testing.T) bool {
 	if os.Getenv("FORKGUARD_OWN_NAMESPACE") != "" {
 		return false
 	}
-	again := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	again := exec.Command(os.Args[0], "-test.v", "-test.parallel=1", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
 	again.Env = append(os.Environ(), "FORKGUARD_OWN_NAMESPACE=1")
 	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
 	output, err := again.CombinedOutput()
@@ -62,7 +62,6 @@ func wantCovered(t *testing.T, name, private string) {
 var coverModes = map[string]mount.Options{"default": {}, "build": forBuilds, "shared": {AllowOther: true}}
 
 func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
-	t.Parallel()
 	if ranInOwnNamespace(t) {
 		return
 	}
@@ -78,7 +77,6 @@ func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 	for mode, options := range coverModes {
 		for name, script := range scripts {
 			t.Run(mode+" "+name, func(t *testing.T) {
-				t.Parallel()
 				a, b, private := coveredTree(t, options)
 				check(t, unix.Unmount(a+"/top/app/f", 0))
 				reader := open(t, a+"/top/app/f", os.O_RDONLY)
@@ -98,11 +96,9 @@ func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 }
 
 func TestACoverFollowsItsDirectory(t *testing.T) {
-	t.Parallel()
 	for _, target := range []string{"/top/new", "/other/new"} {
 		for _, first := range []string{"old name", "new name", "both names", "mkdir"} {
 			t.Run(target+" "+first, func(t *testing.T) {
-				t.Parallel()
 				a, b, private := coveredTree(t, mount.Options{})
 				check(t, os.Rename(b+"/top/app", b+target))
 				switch first {
@@ -130,7 +126,6 @@ func TestACoverFollowsItsDirectory(t *testing.T) {
 
 // Neither directory can move, since the other's cover keeps its new name taken.
 func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
-	t.Parallel()
 	if ranInOwnNamespace(t) {
 		return
 	}
@@ -152,7 +147,6 @@ func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
 }
 
 func TestACoveredFileOpensByTheNameThatAnotherMachineHasGivenIt(t *testing.T) {
-	t.Parallel()
 	a, b, private := coveredTree(t, mount.Options{})
 	check(t, os.Rename(b+"/top/app/f", b+"/g"))
 	wantCovered(t, a+"/top/app/f", private)
@@ -163,7 +157,6 @@ func TestACoveredFileOpensByTheNameThatAnotherMachineHasGivenIt(t *testing.T) {
 }
 
 func TestACoverOutlastsALookupThatFails(t *testing.T) {
-	t.Parallel()
 	needRoot(t)
 	cluster := startCluster(t)
 	alice := cluster.Client("alice")
@@ -178,7 +171,6 @@ func TestACoverOutlastsALookupThatFails(t *testing.T) {
 }
 
 func TestACoverOnABindMountOfADirectoryStays(t *testing.T) {
-	t.Parallel()
 	if ranInOwnNamespace(t) {
 		return
 	}
