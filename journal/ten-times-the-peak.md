@@ -8,3 +8,22 @@ One machine of 32 cores is [84% busy at the peak](timing-pins.md), and most of t
 applying, the vouchers' replay, the pins, the vector or the log. Nor can it hold 25,000 users. Which is it, with 4,000 users and with 25,000, and at what multiple?
 
 The smallest cluster that can say: ten nodes of 8 cores, and 24 such machines for the users, who need 16 cores for each multiple.
+
+The machines were virtual (AMD EPYC, whose speed can differ twofold), and their network was tunnelled, with round trips of about 2 ms. Their hosts took away up to 3 of a node's 8 cores.
+The code was `0def61c` with [the work on CPU](doing-less.md). One run each, with 300,000 files and 8 s for each multiple. Times are milliseconds, median / p99.
+
+| users | multiple | reads | saves |
+| ---: | ---: | ---: | ---: |
+| 4,000 | 1 | 15 / 35 | 32 / 55 |
+| | 2 | 25 / 86 | 53 / 123 |
+| | 3 | 48 / 461 | 94 / 975 |
+| | 5 | 1,180 / 8,520; 180 passed their limit of 10 s | 1,892 / 9,241 |
+| 25,000 | 0.25 | 23 / 473 | 50 / 823 |
+| | 1 | 39 / 508 | 79 / 639 |
+| | 2 | 631 / 4,358 | 938 / 5,243 |
+
+Nothing was wrong or lost. The guess had been applying, and that was wrong: it took 7% of one node's CPU with 25,000 users. Three other things showed.
+
+- With CPU to spare, a read at the peak still takes seven round trips' time, and a save sixteen. Both wait for an epoch, and a crowd gets few of those.
+- With 25,000 users, 30% of that node's CPU went on what has changed in the vector. Connecting them all took 48 s.
+- Overload feeds itself. Nodes called themselves slow 56 times and sent their clients away, and the lead changed hands 9 times. In the run with 4,000 users, a quarter of that node's CPU then went on making old states.

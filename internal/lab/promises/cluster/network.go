@@ -19,12 +19,12 @@ const (
 	nodePort    = 7400
 	monitorPort = 7401
 	// The conductor and all commands call from here, and are never cut off.
-	conductorAddress = "10.77.0.1"
-	workerAddresses  = "10.77.2.0/24"
+	conductorAddress = "10.99.0.1"
+	workerAddresses  = "10.99.2.0/24"
 )
 
-func nodeAddress(id int) string  { return fmt.Sprintf("10.77.1.%d", id+1) }
-func workerAddress(i int) string { return fmt.Sprintf("10.77.2.%d", i+1) }
+func nodeAddress(id int) string  { return fmt.Sprintf("10.99.1.%d", id+1) }
+func workerAddress(i int) string { return fmt.Sprintf("10.99.2.%d", i+1) }
 
 type network struct {
 	mu    sync.Mutex
