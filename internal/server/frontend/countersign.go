@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"time"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -34,6 +35,7 @@ func (f *Frontend) ReceiveCountersign(size uint64) {
 	if size > f.tip.Size() {
 		return
 	}
+	f.jobs.workedAt = now
 	asked := f.localActive
 	if f.lacksVouchers {
 		asked = f.connectedVouchers()
@@ -47,20 +49,59 @@ func (f *Frontend) ReceiveCountersign(size uint64) {
 		s.owesRelease.Store(true)
 		s.releaseTo = max(s.releaseTo, size)
 		s.markWaiting(now)
+		f.jobs.asked[s] = struct{}{}
 	}
 	f.scheduleVouchers(now)
 }
 
-// connectedVouchers returns a session each of a few users who may vouch. They differ from call to call, in case some are asleep.
+// dropCountersignRequests stops taking a device for a waiting one if it has not answered. It would be appointed again and again.
+func (f *Frontend) dropCountersignRequests(now time.Time) {
+	for s := range f.jobs.asked {
+		if now.Sub(s.countersign.at) < maxSilence {
+			continue
+		}
+		delete(f.jobs.asked, s)
+		if s.releaseTo == s.countersign.size {
+			s.releaseTo = 0
+		}
+		if !s.awaitsAnswer() {
+			delete(f.waiting, s)
+		}
+	}
+}
+
+// appointIdleVouchers fills empty seats while jobs work. Otherwise only those who wait are appointed,
+// and jobs do not count, so each job would replay what all the earlier ones have done.
+func (f *Frontend) appointIdleVouchers(now time.Time) {
+	if now.Sub(f.jobs.workedAt) > minActiveTime || now.Sub(f.jobs.soughtAt) < lateAfter {
+		return
+	}
+	f.jobs.soughtAt = now
+	short := int(f.tip.State.Policy.Settings.Vouchers) - lasting(f.seats, 0)
+	if short <= 0 {
+		return
+	}
+	for _, s := range f.connectedVouchers() {
+		keepsSeat := slices.ContainsFunc(f.seats, func(v activeVoucher) bool { return v.user == s.user && v.lasting })
+		if short > 0 && !keepsSeat && !s.noVouches {
+			f.appoint(s, now)
+			short--
+		}
+	}
+}
+
+// connectedVouchers returns a session each of a few users who may vouch, but none that has fallen silent. They differ from call to call.
 func (f *Frontend) connectedVouchers() (found []*session) {
 	policy, users := f.tip.State.Policy, map[format.UserID]bool{}
 	for device, sessions := range f.sessions {
 		if len(found) > int(policy.Settings.Vouchers) {
 			break
 		}
-		if user, counts := voucherOf(policy, device); counts && !users[user] {
+		s := sessions[len(sessions)-1]
+		isSilent := s.unvouched > 0 && !s.isActive()
+		if user, counts := voucherOf(policy, device); counts && !users[user] && !isSilent {
 			users[user] = true
-			found = append(found, sessions[len(sessions)-1])
+			found = append(found, s)
 		}
 	}
 	return found

@@ -25,11 +25,14 @@ type jobTable struct {
 	checkedAt uint64    // the date at which their tokens were last checked for expiry
 	agreedAt  time.Time // when the state's date was last no later than the node's
 	startedAt time.Time
-	slots     []slotUse // by the slot's distance from format.FirstJob
+	workedAt  time.Time             // when a job last signed something, or asked to be countersigned
+	soughtAt  time.Time             // when idle devices were last looked for
+	asked     map[*session]struct{} // to countersign, lately
+	slots     []slotUse             // by the slot's distance from format.FirstJob
 }
 
 func newJobTable(now time.Time) jobTable {
-	return jobTable{callers: map[*Caller]struct{}{}, agreedAt: now, startedAt: now}
+	return jobTable{callers: map[*Caller]struct{}{}, asked: map[*session]struct{}{}, agreedAt: now, startedAt: now}
 }
 
 // calendarGrace is how long right clocks get to set back a calendar that wrong ones have moved.
@@ -113,6 +116,7 @@ func (f *Frontend) noteJobs(e *ledger.Epoch, amended bool, now time.Time) {
 		mayEndTokens = mayEndTokens || s.Update.Token != nil && e.Counted[i].Result.Status == format.OK
 		if s.Job != nil {
 			*f.slotUse(s.Device) = slotUse{s.Job.Hash(), now}
+			f.jobs.workedAt = now
 		}
 	}
 	if mayEndTokens {
