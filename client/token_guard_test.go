@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,4 +158,44 @@ func TestAJobCannotTakeASlotThatIsInUse(t *testing.T) {
 			j.says(said, "another job is using that slot")
 		}
 	}
+}
+
+func TestAJobGoesOnAfterAFalseOffer(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	token := bob.token(client.TokenSpec{})
+	offer, isTaken := &wire.Offer{Slot: format.FirstJob + 500, Counter: 77}, new(atomic.Bool)
+	liar := cluster.StandIn(0, func(conn *wire.Conn) {
+		var hello wire.Hello
+		if _, body, err := conn.Recv(); err == nil && codec.Decode(body, &hello) == nil {
+			isTaken.CompareAndSwap(false, hello.Slot == offer.Slot)
+			conn.Send(wire.KindOffer, offer)
+			conn.Drain(100 * time.Millisecond)
+		}
+	})
+	var isMisled atomic.Bool
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		if isMisled.Load() {
+			addr = liar
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	options := client.Options{Home: fx.Must(client.NewJob(t.TempDir(), token, "")), Dial: dial, KeysTimeout: time.Millisecond, NoLeases: true}
+	job := user{fx.Must(client.Open(bob.ctx, options)), t, bob.ctx}
+	defer job.Close(t.Context())
+	job.apply(client.Mkdir("/build/out/before", none))
+
+	isMisled.Store(true)
+	cluster.Stop(0)
+	cluster.Restart(0)
+	for !isTaken.Load() && job.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(job.ctx, 200*time.Millisecond)
+		job.Stat(ctx, "/")
+		cancel()
+	}
+	update := fx.Must(job.Submit(job.ctx, client.Mkdir("/build/out/misled", none)))
+	isMisled.Store(false)
+	_, err := update.Wait(job.ctx)
+	job.is(err, client.ErrOutcomeUnknown)
+	job.apply(client.Mkdir("/build/out/after", none))
+	alice.lists("/build/out", "after", "before")
 }

@@ -272,3 +272,38 @@ func closedPort(t *testing.T) string {
 	}()
 	return l.Addr().String()
 }
+
+func TestIdleDevicesVouchWhileOnlyJobsWork(t *testing.T) {
+	cluster, _, bob, _ := startForJobs(t, 1)
+	job := bob.job(bob.token(client.TokenSpec{}))
+	time.Sleep(6 * time.Second) // a device vouches for up to this long after work of its own
+	saved := job.apply(job.file("/build/out/f", "built"))
+	for cluster.Frontend(0).Stats().Vouched < saved.Epoch {
+		job.apply(job.file("/build/out/f", "built"))
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestJobsOutlastACalendarThatIsBrieflyWrong(t *testing.T) {
+	cluster, alice, bob, _ := startForJobs(t, 1)
+	job := bob.job(bob.token(client.TokenSpec{}))
+	job.apply(job.file("/build/out/f", "before"))
+	setCalendar := func(ahead time.Duration) {
+		cluster.SetUserClock("alice", ahead)
+		cluster.SetUserClock("bob", ahead)
+		for (time.Until(time.Unix(int64(cluster.Header(0).Date), 0)) - ahead).Abs() > time.Hour {
+			alice.apply(alice.file("/a", ""))
+			bob.apply(bob.file("/b", ""))
+		}
+	}
+	began := time.Now()
+	setCalendar(3 * time.Hour)
+	update, err := job.Submit(job.ctx, client.Mkdir("/build/out/d", none))
+	setCalendar(0)
+	if err == nil {
+		_, err = update.Wait(job.ctx)
+	}
+	if wasBrief := time.Since(began) < 4*time.Second; wasBrief {
+		job.ok(err)
+	}
+}

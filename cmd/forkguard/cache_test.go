@@ -96,9 +96,9 @@ func TestTheTenCommands(t *testing.T) {
 		script += fmt.Sprintf("{ %s; } >said%d 2>&1 || { cat said%[2]d; exit 1; }\n", command, i+1)
 	}
 	s.ok(script)
-	s.holds(s.ok("cat said4"), "(?m)^container/list$", "(?m)^unicode$")
-	s.prints("cat said6; tail -1 said7", "refused\n")
-	s.holds(s.ok("cat said8"), "ci")
+	s.holds(s.ok("cat said5"), "(?m)^container/list$", "(?m)^unicode$")
+	s.prints("cat said7; tail -1 said8", "refused\n")
+	s.holds(s.ok("cat said6"), "^[1-9][0-9]* entries")
 }
 
 // A CI machine that keeps its home has only local hits.
@@ -159,4 +159,13 @@ func TestGoCacheRefusesMalformedRequests(t *testing.T) {
 	s.exits(1, `printf '`+strings.Replace(put, "}", `,"OutputID":"AAAA"}`, 1)+`\n"AAAAAAAA"' | bob cache go /cache`, "SHA-256")
 	s.prints("bob ls /cache/cache-entries; find c/users/bob/go-cache -type f -size +0", "")
 	s.exits(1, "bob put - /cache/cache-entries/a </dev/null; alice cache create /cache --writers alice", "is not empty")
+}
+
+func TestGoCommandsShareAJob(t *testing.T) {
+	s := newCacheShell(t, "--nodes 1")
+	const together = `export FORKGUARD_TOKEN=$(bob token create %s /cache)
+for i in $(seq 12); do build empty ./p$i >out$i 2>&1 & jobs+=($!); done
+for job in ${jobs[@]}; do wait $job; done; cat out* | sort | uniq -c | tr -s ' '`
+	s.prints(goModule+goBuild+fmt.Sprintf(together, ""), " 12 1\n")
+	s.prints(goBuild+"echo 'const M = 1' >>m/p1/p.go\n"+fmt.Sprintf(together, "--read-only"), " 11 0\n 1 1\n")
 }

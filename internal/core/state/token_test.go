@@ -246,3 +246,16 @@ func TestJobsLeaveNothingButTheirSlot(t *testing.T) {
 		t.Fatalf("the header was %+v with %d records, and is %+v with %d", before, records, after, w.records())
 	}
 }
+
+func TestAJobsTakeClearsWhatKilledJobsLeftInItsSlot(t *testing.T) {
+	w, job := tokenWorld(t)
+	take := as(job, w.renewal(0, lease(7, format.SharedLease, "build/out")))
+	w.expect(format.OK, by(1, take))
+	renewed := w.size()
+	w.expect(format.OK, by(2, take))
+	w.wantClock(2, 0, 0)
+	w.expect(format.OK, w.seal(0, renewed))
+	w.expect(format.OK, w.seal(1, renewed))
+	w.expect(format.OK, by(3, take))
+	w.wantClock(2, renewed, 0)
+}

@@ -133,3 +133,24 @@ func TestAJobsVouchDoesNotCount(t *testing.T) {
 	s.reject(reader, reply)
 	s.accept(reader, s.jump(reader))
 }
+
+func TestAJobStartsFromItsTokensHead(t *testing.T) {
+	s, maker, grant := jobScene(t)
+	older := s.fork(s.Size())
+	s.save(maker, fx.Write("f", 1))
+	job := jobTeam.JobClient(grant, "job")
+	job.DurableState = fx.Must(verify.NewJobState(jobTeam.Policy.FS, &maker.Head, s.Amendments(0, 1)))
+	if verdict, err := compareJobs(maker, job); verdict == verify.Forked || err != nil {
+		t.Fatalf("before its first reply, %v: %v", verdict, err)
+	}
+	for older.Size() <= job.Size() {
+		older.read(jobTeam.Client(alice), stat("f"))
+	}
+	vouched := older.Vouched(older.Size(), older.Vouch(alice, older.Size()), older.Vouch(mallory, older.Size()))
+	older.NewTally = true
+	if _, err := job.Accept(older.Answer(job, vouched, 0, nil)); !errors.Is(err, verify.ErrProof) {
+		t.Fatalf("a history that lacks the token's head: %v", err)
+	}
+	s.NewTally = true
+	s.save(job, fx.Write("g", 1))
+}

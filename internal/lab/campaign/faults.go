@@ -60,7 +60,7 @@ var faults = slices.Concat([]fault{
 	{name: "copied-home", weight: 3, strike: (*trial).copyHome},
 	{name: "client-power-loss", weight: 3, strike: (*trial).clientPowerLoss, mounts: true},
 	{name: "client-full-disk", weight: 3, strike: (*trial).clientFullDisk, mounts: true},
-}, clockFaults, holderFaults, clientKills(), storeFaults, blockFaults, zoneFaults, slowFaults)
+}, clockFaults, holderFaults, clientKills(), storeFaults, blockFaults, zoneFaults, slowFaults, jobFaults)
 
 func one(op string) func(*trial) error {
 	return func(t *trial) error { return t.endure(t.do(op, t.target())) }

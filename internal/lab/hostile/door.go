@@ -42,10 +42,18 @@ func ServeDoor(ctx context.Context, l net.Listener, key format.PrivateKey, curre
 		}
 		if conn.Service == historyService {
 			wire.ServeRPC(conn, 1, func(_ wire.Kind, request []byte) (codec.Value, error) { return export(current(), request) })
-		} else if _, device, err := conn.Recv(); err == nil && codec.Decode(device, &conn.Peer) == nil {
+		} else if _, device, err := conn.Recv(); err == nil && codec.Decode(device, identityOf(conn)) == nil {
 			current().Serve(conn)
 		}
 	})
+}
+
+// identityOf is what a connection's handshake has shown of its peer.
+func identityOf(conn *wire.Conn) codec.Func {
+	return func(c *codec.Coder) {
+		conn.Peer.Code(c)
+		c.Bytes(&conn.Credential, wire.MaxFrame)
+	}
 }
 
 func export(f *frontend.Frontend, request []byte) (codec.Value, error) {

@@ -96,7 +96,7 @@ func freeze(p *plot) error {
 // When it next connects, or a second later, it finds the real cluster.
 func (p *plot) forkUntil(enough func(*link, *wire.Reply) bool) error {
 	p.after(enough, func(l *link) {
-		l.ended = func() { p.server.move(p, l.client.Peer, nil) }
+		l.ended = func() { p.server.move(p, l.device, nil) }
 		time.AfterFunc(time.Second, l.ended)
 	})
 	return forkDevices(p)
@@ -108,13 +108,13 @@ func (p *plot) after(answer func(*link, *wire.Reply) bool, act func(*link)) {
 	var sizes, done sync.Map
 	p.reply = func(l *link, r *wire.Reply) bool {
 		if answer(l, r) {
-			sizes.LoadOrStore(l.client.Peer, l.cursor.Newest)
+			sizes.LoadOrStore(l.device, l.cursor.Newest)
 		}
 		return true
 	}
 	p.request = func(l *link, r *wire.Request) bool {
-		if size, ok := sizes.Load(l.client.Peer); ok && r.Structure.View.Size >= size.(uint64) {
-			if _, twice := done.LoadOrStore(l.client.Peer, true); !twice {
+		if size, ok := sizes.Load(l.device); ok && r.Structure.View.Size >= size.(uint64) {
+			if _, twice := done.LoadOrStore(l.device, true); !twice {
 				act(l)
 			}
 		}
@@ -168,7 +168,7 @@ func (p *plot) forkAtAck(fork func(home *branch.Branch, l *link, r *wire.Reply) 
 			return true
 		}
 		p.strike(l)
-		p.server.move(p, l.client.Peer, fork(p.server.home(l.client.Peer), l, r))
+		p.server.move(p, l.device, fork(p.server.home(l.device), l, r))
 		return false
 	}
 	return nil
@@ -193,9 +193,9 @@ func straddle(p *plot) error {
 		twins[key].Use(func(h *branch.History) { h.Order(branch.Random()) })
 	}
 	p.after(func(_ *link, r *wire.Reply) bool { return len(r.Reads)+len(r.Saves) > 0 }, func(l *link) {
-		l.branch = twins[l.client.Peer]
+		l.branch = twins[l.device]
 		l.cursor.Newest = 0
-		p.server.reroute(p, l.client.Peer, l.branch)
+		p.server.reroute(p, l.device, l.branch)
 	})
 	return nil
 }

@@ -97,7 +97,7 @@ func staleRead(p *plot) error {
 			return true
 		}
 		reply := new(wire.Reply)
-		p.server.home(l.client.Peer).Use(func(h *branch.History) {
+		p.server.home(l.device).Use(func(h *branch.History) {
 			accepted := min(max(l.cursor.Size, l.header.Size()), h.Size())
 			old := h.OldState(h.At(accepted).Header.Base(), accepted, r.Structure.Queries)
 			reply.Reads = []proof.ReadReceipt{{ID: r.ID, Epoch: old.Header.Number}}

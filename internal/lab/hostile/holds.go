@@ -48,11 +48,11 @@ func (p *plot) forkAt(chosen func(*branch.History, *format.Structure) bool) erro
 		if r.Structure.Op == format.OpRead || !p.server.refresh() {
 			return true
 		}
-		b := p.server.home(l.client.Peer).Fork(whole)
+		b := p.server.home(l.device).Fork(whole)
 		b.Use(func(h *branch.History) { l.blocked = chosen(h, &r.Structure) })
 		if l.blocked {
 			p.strike(l)
-			p.server.move(p, l.client.Peer, b)
+			p.server.move(p, l.device, b)
 		}
 		return !l.blocked
 	}

@@ -19,6 +19,7 @@ import (
 type link struct {
 	server       *Server
 	client, real *wire.Conn
+	device       format.PublicKey // whose treatment it gets
 	target
 
 	// The rest is kept only for a victim's session. Plots run under mu.
@@ -115,7 +116,10 @@ func (l *link) fromClient(kind wire.Kind, frame codec.Value) error {
 	case kind == wire.KindHello && codec.Decode(body, &hello) == nil:
 		l.cursor = branch.CursorOf(&hello)
 		l.seen = hello.Head.Size
-		l.server.home(l.client.Peer).Use(func(h *branch.History) { l.header = h.At(min(max(hello.Accepted, 1), h.Size())).Header })
+		l.server.home(l.device).Use(func(h *branch.History) { l.header = h.At(min(max(hello.Accepted, 1), h.Size())).Header })
+		if l.branch != nil && hello.Slot.IsJob() && !hello.KeepsSlot {
+			return errors.Join(l.offerSlot(), l.greet(hello.Head))
+		}
 		if l.branch != nil {
 			return l.greet(hello.Head)
 		}

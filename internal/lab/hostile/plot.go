@@ -73,7 +73,7 @@ func (t *tally) strike(l *link) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.report.Strikes++
-	t.struck[t.users[l.client.Peer]] = true
+	t.struck[t.users[l.device]] = true
 }
 
 func (t *tally) tell(detail string, args ...any) {

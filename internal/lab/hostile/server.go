@@ -103,7 +103,7 @@ func Serve(ctx context.Context, c Config) (*Server, error) {
 // serve connects a client to the node that it asked for. Even a client on a
 // branch gets that far, so that it feels what befalls the node.
 func (s *Server) serve(n *node, conn *wire.Conn) {
-	l := &link{server: s, client: conn, asked: map[uint64]*wire.Request{}, updates: map[uint32]bool{}}
+	l := &link{server: s, client: conn, device: s.deviceOf(conn), asked: map[uint64]*wire.Request{}, updates: map[uint32]bool{}}
 	s.enter(l)
 	defer s.leave(l)
 	addr := n.Door
@@ -120,7 +120,7 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 		l.relay(l.real.Send, l.passBlock)
 	case conn.Service == backup.Service:
 		l.relay(l.real.Send, conn.Send)
-	case l.real.Send(0, &conn.Peer) != nil:
+	case l.real.Send(0, identityOf(conn)) != nil:
 	case conn.Service == wire.Session:
 		l.serveSession()
 	case l.branch != nil:
@@ -134,7 +134,7 @@ func (s *Server) serve(n *node, conn *wire.Conn) {
 func (s *Server) enter(l *link) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for l.target = s.targets[l.client.Peer]; l.held != nil; l.target = s.targets[l.client.Peer] {
+	for l.target = s.targets[l.device]; l.held != nil; l.target = s.targets[l.device] {
 		s.mu.Unlock()
 		<-l.held
 		s.mu.Lock()
@@ -159,7 +159,7 @@ func (s *Server) treat(change func(format.PublicKey, *target), devices ...format
 		s.targets[key], changed[key] = t, true
 	}
 	for l := range s.links {
-		if changed[l.client.Peer] {
+		if changed[l.device] {
 			l.client.Close()
 		}
 	}

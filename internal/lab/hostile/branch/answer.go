@@ -44,7 +44,7 @@ func (b *Branch) Answer(c *Cursor, r *wire.Request) []*wire.Reply {
 		last.Witness = Answers(&h.At(h.Tip().Header.Base()).State, s.Queries)
 		return replies
 	}
-	if s.Counter > h.Tip().State.Vector.At(s.Device.Slot()) {
+	if s.Counter > h.Tip().State.Counter(new(merkle.Walk), s.Device) {
 		h.Add(Draft{Counted: []format.Counted{{Structure: *s}}, Tickets: Random(), KeepsBase: true})
 		b.grants = append(b.grants, r.Grants...)
 	}
@@ -71,6 +71,9 @@ func (b *Branch) Release(s *format.Structure) {
 
 // releaseBy returns the release that a structure is, if it is a read that was signed on this history and says something new.
 func (h *History) releaseBy(s *format.Structure) []format.Release {
+	if s.Device.IsJob() {
+		return nil
+	}
 	if s.Op != format.OpRead || s.View.Size <= h.Tip().State.Tally.Seen.At(s.Device) || !h.Holds(s.View) {
 		return nil
 	}

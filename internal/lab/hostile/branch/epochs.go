@@ -71,7 +71,9 @@ func (h *History) Add(d Draft) *Epoch {
 	}
 	e.pins = h.settlePins(&ending, apply.Tally)
 	for _, owner := range d.Owners {
-		e.pins = append(e.pins, pin{h.Size() + 1, owner})
+		if !owner.IsJob() {
+			e.pins = append(e.pins, pin{h.Size() + 1, owner})
+		}
 	}
 	e.Header, e.list = apply.End(ending)
 	e.State = apply.State

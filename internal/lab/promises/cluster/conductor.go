@@ -41,6 +41,9 @@ func recordHonest(r *run, length time.Duration) {
 	c.found(r.profile.nodes)
 	c.hire()
 	c.furnish()
+	if r.profile.builders {
+		c.hireBuilders()
+	}
 	for _, w := range c.workers {
 		c.startWorker(w)
 	}

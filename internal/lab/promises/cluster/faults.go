@@ -59,6 +59,7 @@ var scenarios = map[string]scenario{
 	"trick":            (*conductor).trickColleague,
 	"take-over":        (*conductor).takeOverLock,
 	"late-save":        (*conductor).delaySaveUnderLease,
+	"revoke-token":     (*conductor).revokeBusyToken,
 	"revoke":           (*conductor).revokeBusyUser,
 }
 

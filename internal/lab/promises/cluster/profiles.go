@@ -20,6 +20,7 @@ type profile struct {
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
 	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
+	builders           bool          // jobs work too, under both kinds of token
 	once               bool          // no scenario is played twice
 	hostile            bool
 	recovery           bool // the scenarios are ways to cut off work
@@ -59,6 +60,7 @@ var profiles = map[string]profile{
 		harass: true, pace: 1, loopDisks: true},
 	"damage":   {nodes: 3, scenarios: []string{"damage"}, harass: true, pace: 1},
 	"commands": {nodes: 3, scenarios: []string{"put-trees", "restore", "revoke"}, harass: true, pace: 1},
+	"jobs":     {nodes: 3, scenarios: slices.Concat(everyday, []string{"rekey", "revoke-token"}), harass: true, pace: 1, builders: true},
 	"malice":   {nodes: 3, scenarios: []string{"trick"}, pace: 1},
 	"holders":  {nodes: 3, scenarios: []string{"take-over", "late-save", "late-save"}, pace: 1},
 	"recovery": {recovery: true, scenarios: []string{"fork", "restore", "two-restores"}},

@@ -26,6 +26,7 @@ const (
 	Holder   Role = "holder"   // reads under a lease, and is idle while others write
 	Crowd    Role = "crowd"    // new files in one directory
 	Flood    Role = "flood"    // the largest updates, as fast as they go
+	Builder  Role = "builder"  // one job after another, under a token
 	// These two meet hostile servers.
 	Witness        Role = "witness"
 	CommandWitness Role = "command-witness"
@@ -35,6 +36,7 @@ const (
 type Job struct {
 	Role    Role
 	Devices []Device
+	Token   string // of a builder, which has no devices
 	Address string // the IP address that it calls from, if not the default
 
 	Process uint64
@@ -69,6 +71,9 @@ func runWorker(encoded string) {
 	for i, d := range job.Devices {
 		s := &session{Device: d, job: &job, record: record, stopping: stopping}
 		devices.Go(func() { s.run(uint64(i)) })
+	}
+	for lane := uint64(0); job.Role == Builder && lane < buildLanes; lane++ {
+		devices.Go(func() { runBuilds(stopping, &job, record, lane) })
 	}
 	devices.Wait()
 }
@@ -108,7 +113,7 @@ func (s *session) open() Outcome {
 }
 
 func (s *session) close() {
-	if s.job.Role == Mixed || s.job.Role == Crowd {
+	if s.job.Role == Mixed || s.job.Role == Crowd || s.job.Role == Builder {
 		// This save settles all earlier ones whose outcome is unknown.
 		s.save(Op{What: "last save", Changes: []Change{{Action: Write, Path: s.newKeptPath(), Size: trailerSize}}})
 	}

@@ -111,7 +111,8 @@ func (c *conductor) killWorker(w *worker, length time.Duration, restore bool) {
 	c.say("kill %s", w.name)
 	c.markWorking(w, false)
 	w.process.kill()
-	if home := w.job.Devices[0].Home; restore {
+	if restore {
+		home := w.job.Devices[0].Home
 		c.say("restore the home of %s from a backup", w.name)
 		mustRun("sh", "-c", fmt.Sprintf("mv %[1]q %[1]q.next && cp -a %[1]q.backup %[1]q && rm -r %[1]q.backup && mv %[1]q.next %[1]q.backup", home))
 		if c.profile.maxNodes > 0 { // all the nodes that the backup knows may be gone

@@ -22,6 +22,8 @@ func (s *session) tasks() []task {
 	switch s.job.Role {
 	case Commands:
 		return []task{{(*thread).useCommands, 100 * ms}}
+	case Builder:
+		return buildTasks()
 	case Holder:
 		return []task{{(*thread).readBetweenBursts, 8 * ms}, {(*thread).count, time.Second}}
 	case Crowd:
