@@ -78,6 +78,7 @@ func newNodeRun(a *app) *cobra.Command {
 	flags.StringVar(&given.Monitor, "monitor", "", "the `address` for /metrics, /healthz and /readyz")
 	flags.StringVar(&given.LogFormat, "log-format", "", "text or json")
 	flags.StringVar(&given.LogLevel, "log-level", "", "debug, info, warn or error")
+	flags.StringVar(&given.WarmHistory, "warm-history", "", "how long every node keeps history, before only three do (default 5m)")
 	return cmd
 }
 

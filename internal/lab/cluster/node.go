@@ -19,6 +19,9 @@ import (
 	"forkguard.dev/forkguard/internal/server/node"
 )
 
+// warmHistoryVariable is warm_history of node.toml, for these nodes. With 1s, any campaign, load or scenario reaches cold history.
+const warmHistoryVariable = "FORKGUARD_DEV_WARM_HISTORY"
+
 // RunNode makes this process node n until ctx ends: an ordinary node, on a
 // network that can be cut. It writes a line to started once it listens.
 func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *slog.Logger) error {
@@ -58,6 +61,11 @@ func (c *Cluster) RunNode(ctx context.Context, n int, started io.Writer, log *sl
 		KeyFile: c.NodePath(n, "key"), DataDir: c.NodePath(n, "data"), Genesis: genesis, Join: join,
 		Listener: network.Listener(l), Dial: network.Dial, Logger: log, S3: c.spec.S3,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) },
+	}
+	if warm := os.Getenv(warmHistoryVariable); warm != "" {
+		if config.WarmFor, err = time.ParseDuration(warm); err != nil {
+			return fmt.Errorf("%s: %w", warmHistoryVariable, err)
+		}
 	}
 	if c.spec.Hostile != nil {
 		return c.runBetrayed(ctx, n, config, &network, mux, started)

@@ -146,14 +146,15 @@ func TestFrozenDataStaysReadable(t *testing.T) {
 				t.Cleanup(cancel)
 				dir := t.TempDir()
 				tar(t, "-xzf", archive, "--no-same-owner", "-C", dir)
-				read(t, ctx, dir, thaw(t, ctx, dir, from == "backup"))
+				n, addr := thaw(t, ctx, dir, from == "backup")
+				read(t, ctx, dir, n, addr)
 			})
 		}
 	}
 }
 
-// thaw starts the node, and returns its new address.
-func thaw(t *testing.T, ctx context.Context, dir string, restore bool) string {
+// thaw starts the node, and returns it with its new address. Its history soon becomes cold.
+func thaw(t *testing.T, ctx context.Context, dir string, restore bool) (*node.Node, string) {
 	nodeDir, genesis := filepath.Join(dir, "nodes", "0"), fx.Must(os.ReadFile(filepath.Join(dir, "genesis")))
 	data := filepath.Join(nodeDir, "data")
 	if restore {
@@ -164,13 +165,13 @@ func thaw(t *testing.T, ctx context.Context, dir string, restore bool) string {
 		ok(t, err)
 	}
 	l := fx.Must(net.Listen("tcp", "127.0.0.1:0"))
-	n, err := node.Start(node.Config{KeyFile: filepath.Join(nodeDir, "key"), DataDir: data, Genesis: genesis, Listener: l})
+	n, err := node.Start(node.Config{KeyFile: filepath.Join(nodeDir, "key"), DataDir: data, Genesis: genesis, Listener: l, WarmFor: 100 * time.Millisecond})
 	ok(t, err)
 	t.Cleanup(func() { ok(t, n.Close()) })
-	return l.Addr().String()
+	return n, l.Addr().String()
 }
 
-func read(t *testing.T, ctx context.Context, dir, addr string) {
+func read(t *testing.T, ctx context.Context, dir string, n *node.Node, addr string) {
 	var rootKeys client.RootKeys // a home remembers where its key was when it was frozen
 	if _, err := os.Stat(filepath.Join(dir, "root-key")); err == nil {
 		rootKeys.Files = []string{filepath.Join(dir, "root-key")}
@@ -201,6 +202,15 @@ func read(t *testing.T, ctx context.Context, dir, addr string) {
 	if link, err := bob.Stat(ctx, "/link"); link.Target != "plan" || len(link.Xattrs) != 1 {
 		t.Errorf("the link is %+v: %v", link, err)
 	}
+	readPast(t, ctx, alice, bob, "bob third", "alice second")
+	goOn(t, ctx, alice, bob)
+	awaitCold(t, ctx, n, alice, bob)
+	readPast(t, ctx, alice, bob, "bob under the charter", "bob third", "alice second")
+	fx.Must(alice.Auditor().Advance(ctx, func() {}))
+}
+
+// readPast reads the snapshot, and the log of /plan.
+func readPast(t *testing.T, ctx context.Context, alice, bob *client.Client, want ...string) {
 	start, err := bob.ViewSnapshot(ctx, "start")
 	ok(t, err)
 	if got, _, err := start.ReadFile(ctx, "/plan"); string(got) != "first" {
@@ -214,10 +224,20 @@ func read(t *testing.T, ctx context.Context, dir, addr string) {
 		versions = append(versions, v.User+" "+text.String())
 		return err == nil
 	}))
-	if !slices.Equal(slices.Compact(versions), []string{"bob third", "alice second"}) || log.Horizon == 0 {
+	if !slices.Equal(slices.Compact(versions), want) || log.Horizon == 0 {
 		t.Errorf("the log is %q, back to epoch %d", versions, log.Horizon)
 	}
-	goOn(t, ctx, alice, bob)
+}
+
+// awaitCold works until all history so far has left the ledger.
+func awaitCold(t *testing.T, ctx context.Context, n *node.Node, users ...*client.Client) {
+	l := n.Frontend().Ledger
+	for size := l.Tip().Size(); l.Chain().End() < size || l.PrunedTo() < size; time.Sleep(100 * time.Millisecond) {
+		for _, user := range users {
+			_, err := user.WriteFile(ctx, "/busy", nil)
+			ok(t, err)
+		}
+	}
 }
 
 // goOn takes over the lock that was left, and adds to the old history in each way that has changed since.

@@ -27,6 +27,8 @@ type Cluster struct {
 	Genesis []byte
 	// TreeMemory is that of node.Config, for the nodes that are started from now on.
 	TreeMemory int
+	// WarmFor is the same.
+	WarmFor time.Duration
 
 	t     testing.TB
 	dir   string
@@ -44,6 +46,12 @@ type Cluster struct {
 func Start(t testing.TB, nodes int, users ...string) *Cluster {
 	t.Helper()
 	return start(t, nodes, users, func(*Cluster) {})
+}
+
+// StartCooling is Start for a cluster whose history becomes cold within seconds.
+func StartCooling(t testing.TB, nodes int, users ...string) *Cluster {
+	t.Helper()
+	return start(t, nodes, users, func(c *Cluster) { c.WarmFor = 200 * time.Millisecond })
 }
 
 // start calls founded before any node runs.
@@ -96,7 +104,7 @@ func (c *Cluster) start(i int, l net.Listener) {
 	}
 	n, err := node.Start(node.Config{
 		KeyFile: filepath.Join(c.NodeDir(i), "key"), DataDir: filepath.Join(c.NodeDir(i), "data"),
-		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory,
+		Genesis: c.Genesis, Listener: l, Join: all, Clock: c.clock(i), TreeMemory: c.TreeMemory, WarmFor: c.WarmFor,
 	})
 	c.must(err)
 	c.nodes[i] = n

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -50,6 +51,8 @@ func writable(dir string) error {
 	return nil
 }
 
+const maxWarmHistory = 365 * 24 * time.Hour
+
 // check returns what a node needs, or all that is wrong. It writes nothing.
 func (c *Config) check() (n node.Config, level slog.Level, err error) {
 	n = node.Config{KeyFile: c.path("key"), DataDir: c.path(c.Data), FailureZone: format.FailureZone(c.Zone)}
@@ -67,6 +70,12 @@ func (c *Config) check() (n node.Config, level slog.Level, err error) {
 	}
 	if level.UnmarshalText([]byte(c.LogLevel)) != nil {
 		problems = append(problems, badField("log_level", "%q is unknown", c.LogLevel, "use debug, info, warn or error"))
+	}
+	if c.WarmHistory != "" {
+		n.WarmFor, err = time.ParseDuration(c.WarmHistory)
+		if err != nil || n.WarmFor < time.Second || n.WarmFor > maxWarmHistory {
+			problems = append(problems, badField("warm_history", "%q is not a time from 1s to 8760h", c.WarmHistory, "give one such as 30s, 5m or 24h"))
+		}
 	}
 	return n, level, errors.Join(problems...)
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Monitor   string `toml:"monitor"`
 	LogFormat string `toml:"log_format"`
 	LogLevel  string `toml:"log_level"`
+	// WarmHistory is how long history stays on every node, before it moves to the block store.
+	WarmHistory string `toml:"warm_history"`
 	// S3 lets the contents outgrow the nodes' disks. No gain in speed was measured: small files are slower. It is
 	// off for that reason, and because it needs a store, and there is no way back to disks. Set it if the data is
 	// mostly large files or outgrows the nodes, and somebody already runs a store. See
@@ -66,6 +68,7 @@ zone = %q
 # monitor = "127.0.0.1:7401"  # serves /metrics, /healthz and /readyz
 # log_format = "text"         # or "json"
 # log_level = "info"          # or "debug", "warn", "error"
+# warm_history = "5m"         # how long every node keeps history, before only three do
 
 # To keep blocks in an object store, the same on all nodes. The keys come from
 # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
@@ -152,6 +155,7 @@ func (c *Config) Override(given Config) {
 	c.Monitor = cmp.Or(given.Monitor, c.Monitor)
 	c.LogFormat = cmp.Or(given.LogFormat, c.LogFormat)
 	c.LogLevel = cmp.Or(given.LogLevel, c.LogLevel)
+	c.WarmHistory = cmp.Or(given.WarmHistory, c.WarmHistory)
 	if given.Join != nil {
 		c.Join = given.Join
 	}

@@ -2,8 +2,8 @@
 // nodes' disks again from that. A backup holds only what servers hold, which is
 // hashes, signatures and ciphertext.
 //
-//	ledger   the state and the history, as of one epoch
-//	blocks   one copy of every block that those refer to
+//	ledger   the state and the warm history, as of one epoch
+//	blocks   one copy of every block that those refer to, cold history included
 package backup
 
 import (
@@ -68,10 +68,10 @@ func options(dir, name string) ledger.Options {
 // call. Only new blocks are fetched, and if it fails the old backup stays good.
 // It fails unless the cluster's history goes on from the old backup's. With ErrIncomplete it has finished.
 func (j *Job) Make(ctx context.Context, nodes []format.Node) (s Summary, err error) {
-	// Each attempt keeps its blocks, so the next is shorter, and fewer scratch files are freed during it.
+	// Each attempt keeps its blocks, so the next is shorter, and less is freed during it.
 	for range scratchAttempts {
 		s, err = j.attempt(ctx, nodes)
-		if !errors.Is(err, errMayBeScratch) {
+		if !errors.Is(err, errMayBeScratch) && !errors.Is(err, errMayBeFreed) {
 			break
 		}
 	}
@@ -97,10 +97,15 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err := j.awaitLedger(ctx, endpoint, wholeFirst(ctx, client, nodes), fresh); err != nil {
 		return s, err
 	}
+	c := &copier{job: j, store: store, began: time.Now()}
+	fresh.Blocks = func(h format.Hash) ([]byte, error) { return c.coldBlock(ctx, h) }
 	l, err := ledger.Open(fresh, j.Genesis) // which checks the whole tree against its head
 	if err != nil {
 		return s, err
 	}
+	members := l.Tip().State.Policy.Nodes
+	c.source = blockrpc.NewClient(endpoint, func() []format.Node { return members })
+	defer c.source.Close()
 	if previous != nil && !l.Contains(*previous) {
 		err := fmt.Errorf("the cluster's history of %d epochs does not go on from the %d in %s, which is left as it was: "+
 			"if the cluster has lost data, restore it from there; if it was taken back on purpose, back it up to a new folder",
@@ -110,10 +115,10 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	if err := j.completeLedger(ctx, l, client, nodes); err != nil {
 		return s, errors.Join(err, l.Close())
 	}
-	members := l.Tip().State.Policy.Nodes
-	c := &copier{job: j, store: store, source: blockrpc.NewClient(endpoint, func() []format.Node { return members }), began: time.Now()}
-	defer c.source.Close()
-	err = c.copyAll(ctx, l)
+	hasCold, err := c.copyCold(ctx, l) // first, since merges soon replace some of it
+	if err == nil {
+		err = c.copyAll(ctx, l)
+	}
 	if errors.Is(err, blockrpc.ErrMissing) && l.Tip().State.Policy.HadScratch() {
 		err = fmt.Errorf("%w; %w", err, errMayBeScratch)
 	}
@@ -126,6 +131,10 @@ func (j *Job) attempt(ctx context.Context, nodes []format.Node) (s Summary, err 
 	}
 	if s.Lacks != "" { // nothing says which blocks that part needs
 		return s, fmt.Errorf("%w that no node gave: %s", ErrIncomplete, s.Lacks)
+	}
+	if !hasCold {
+		s.Lacks = coldLack
+		return s, fmt.Errorf("%w that no node gave: %w", ErrIncomplete, errMayBeFreed)
 	}
 	for info := range store.All() {
 		store.Drop(info.Hash, c.began)

@@ -52,6 +52,7 @@ func (j *Job) Restore(ctx context.Context, data string) (s Summary, err error) {
 	}
 	defer source.Close()
 	scratch := options(data, scratchLedger)
+	scratch.Blocks = coldBlocksIn(source)
 	defer os.RemoveAll(scratch.Dir)
 	l, err := j.openCopy(scratch)
 	if err != nil {

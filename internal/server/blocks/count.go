@@ -49,6 +49,19 @@ type Counter struct {
 
 // NewCounter finds out which nodes answer and have an object store, and lists this node's.
 func (s *Store) NewCounter(ctx context.Context) (*Counter, error) {
+	c, err := s.newCounter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.remote != nil && !c.members.leaving && s.checkSameStore() == nil {
+		// A listing only spares questions, so a part of one will do.
+		s.remote.Blocks(ctx, func(h format.Hash) { c.listed = append(c.listed, wire.Shorten(h)) })
+		slices.Sort(c.listed)
+	}
+	return c, ctx.Err()
+}
+
+func (s *Store) newCounter(ctx context.Context) (*Counter, error) {
 	c := &Counter{store: s, members: s.members.Load(), absent: map[format.NodeID]bool{}}
 	if c.members.active == 0 {
 		return nil, errors.New("no active node is known")
@@ -68,11 +81,6 @@ func (s *Store) NewCounter(ctx context.Context) (*Counter, error) {
 		if stores[i] != (format.Hash{}) {
 			c.withS3 = append(c.withS3, n)
 		}
-	}
-	if s.remote != nil && !c.members.leaving && s.checkSameStore() == nil {
-		// A listing only spares questions, so a part of one will do.
-		s.remote.Blocks(ctx, func(h format.Hash) { c.listed = append(c.listed, wire.Shorten(h)) })
-		slices.Sort(c.listed)
 	}
 	return c, ctx.Err()
 }

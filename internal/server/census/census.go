@@ -19,8 +19,9 @@ import (
 
 // History is the node's ledger, as far as a count needs it.
 type History interface {
-	// ServedContents visits the files of every state that clients may ask for, up to the last checkpoint.
-	ServedContents(pace func() error, visit ledger.ContentFunc) error
+	// ServedContents visits the files of every state that clients may ask for, up to the last checkpoint,
+	// and the blocks of cold history. It reads some of those with get.
+	ServedContents(get ledger.BlockFunc, pace func() error, visit ledger.ContentFunc) error
 	// AwaitCheckpoint returns once a checkpoint holds all that has been applied.
 	AwaitCheckpoint(context.Context) error
 	// Fence voids the updates whose blocks were checked under an earlier policy.

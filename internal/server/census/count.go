@@ -13,6 +13,8 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/blockrpc"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 	"forkguard.dev/forkguard/internal/server/blocks"
+	"forkguard.dev/forkguard/internal/server/cold"
+	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
 
@@ -87,7 +89,7 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 		Get:   t.readIndex,
 		Visit: func(hs []format.Hash) error { return t.add(ctx, hs, batchSize) },
 	}
-	if err := reach.Walk(ctx, c.history.ServedContents, walker.ForAll); err != nil {
+	if err := reach.Walk(ctx, c.contents(ctx, t.readIndex), walker.ForAll); err != nil {
 		return nil, err
 	}
 	if err := t.add(ctx, nil, 0); err != nil {
@@ -107,6 +109,20 @@ func (c *Census) count(ctx context.Context) (*result, error) {
 	r.inOneZone = t.inOneZone.size()
 	r.ended = time.Now()
 	return r, nil
+}
+
+// contents returns the walk over the history. It reads cold history as it does an index, which is nil if it is lost.
+func (c *Census) contents(ctx context.Context, readIndex func(context.Context, format.Hash) ([]byte, error)) func(func() error, ledger.ContentFunc) error {
+	get := func(h format.Hash) ([]byte, error) {
+		block, err := readIndex(ctx, h)
+		if block == nil && err == nil {
+			err = cold.ErrLost
+		}
+		return block, err
+	}
+	return func(pace func() error, visit ledger.ContentFunc) error {
+		return c.history.ServedContents(get, pace, visit)
+	}
 }
 
 // add gathers blocks, and counts them once there are enough.
@@ -211,7 +227,7 @@ func (c *Census) nameLost(ctx context.Context, t *tally, r *result) error {
 		return block, err
 	}
 	// Versions share index blocks, so each needs a walker of its own.
-	err := reach.Walk(ctx, c.history.ServedContents, func(root format.Hash) *reach.Walker {
+	err := reach.Walk(ctx, c.contents(ctx, readIndex), func(root format.Hash) *reach.Walker {
 		return &reach.Walker{Get: readIndex, Visit: func(hs []format.Hash) error {
 			t.counted.Add(uint64(len(hs)))
 			mu.Lock()

@@ -18,7 +18,7 @@ type scriptedHistory struct {
 	walks []func(ledger.ContentFunc)
 }
 
-func (h *scriptedHistory) ServedContents(_ func() error, visit ledger.ContentFunc) error {
+func (h *scriptedHistory) ServedContents(_ ledger.BlockFunc, _ func() error, visit ledger.ContentFunc) error {
 	h.walks[0](visit)
 	h.walks = h.walks[1:]
 	return nil

@@ -11,10 +11,10 @@ import (
 
 // ServedContents is the ledger's, and keeps rounds from pruning meanwhile. It passes over history that
 // no node has, or no node could be removed until that had expired.
-func (c *Collector) ServedContents(pace func() error, visit ledger.ContentFunc) error {
+func (c *Collector) ServedContents(get ledger.BlockFunc, pace func() error, visit ledger.ContentFunc) error {
 	c.pruning.Lock()
 	defer c.pruning.Unlock()
-	if err := c.Ledger.ServedContents(pace, visit); !errors.Is(err, ledger.ErrLost) {
+	if err := c.Ledger.ServedContentsThrough(get, pace, visit); !errors.Is(err, ledger.ErrLost) {
 		return err
 	}
 	return nil

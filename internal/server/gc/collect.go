@@ -17,6 +17,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/codec"
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/cold"
 	"forkguard.dev/forkguard/internal/server/ledger"
 	"forkguard.dev/forkguard/internal/server/reach"
 )
@@ -48,6 +49,8 @@ type Collector struct {
 	Failing atomic.Bool
 
 	last         moment      // of the last round
+	lastChain    cold.Chain  // at the last round; a reader or a backup may still be using it
+	nextPrune    time.Time   // see pruneCooled
 	scratchFrom  uint64      // scratch files are kept if a state of this size or a later one has them
 	pruning      sync.Mutex  // keeps a count's walk and Prune apart
 	fencedPolicy format.Hash // see Fence
@@ -100,6 +103,7 @@ func (c *Collector) Run(ctx context.Context) {
 		sleep(ctx, awaitEvery)
 	}
 	for ; ctx.Err() == nil; sleep(ctx, pollEvery) {
+		c.pruneCooled(ctx)
 		policy := c.Ledger.Tip().State.Policy
 		s := scheduleOf(policy)
 		now := c.Clock().Round(0)
@@ -122,6 +126,25 @@ func (c *Collector) Run(ctx context.Context) {
 			done = c.noteDone(now)
 		}
 	}
+}
+
+// pruneCooled deletes the ledger's copy of history that has become cold. That cannot wait for a round, but takes at most a tenth of the time.
+func (c *Collector) pruneCooled(ctx context.Context) {
+	began := time.Now()
+	if began.Before(c.nextPrune) || !c.Ledger.HasCooled() || !c.pruning.TryLock() {
+		return
+	}
+	_, err := c.Ledger.Prune(reach.NewPacer(ctx))
+	c.pruning.Unlock()
+	if err == nil {
+		err = c.Ledger.Compact(ctx)
+	}
+	rest := 9 * time.Since(began)
+	if err != nil && ctx.Err() == nil {
+		c.Logger.Warn("cold history stays in the ledger for now", "error", err)
+		rest = max(rest, retryAfter)
+	}
+	c.nextPrune = time.Now().Add(rest)
 }
 
 func (c *Collector) lastDone() time.Time {
@@ -163,6 +186,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 	if err != nil {
 		return err
 	}
+	chain := c.Ledger.Chain()
 	c.pruning.Lock()
 	pruned, err := c.Ledger.Prune(pace)
 	c.pruning.Unlock()
@@ -175,6 +199,7 @@ func (c *Collector) round(ctx context.Context, retention, grace time.Duration) e
 		return err
 	}
 	c.last = now
+	c.lastChain = chain
 	if err := c.Ledger.Compact(ctx); err != nil && ctx.Err() == nil {
 		c.Logger.Warn("expired history stays on the disk for now", "error", err)
 	}
@@ -192,11 +217,7 @@ func (c *Collector) nextHorizon(retention time.Duration, pace func() error) (led
 	}
 	// The votes are on the present period. Clients go by the one at the horizon,
 	// which may have been longer.
-	header, err := c.Ledger.Header(limits.Horizon - 1)
-	if err != nil {
-		return ledger.Limits{}, err
-	}
-	then, err := c.Ledger.Policy(&header)
+	then, err := c.Ledger.PolicyAt(limits.Horizon)
 	if err != nil || c.Ages.Old(max(retention, then.Retention())) < limits.Horizon {
 		return ledger.Limits{}, err
 	}

@@ -50,6 +50,9 @@ func (c *Collector) markLive(ctx context.Context, s *candidates) error {
 	}
 	walker := &reach.Walker{Get: unlessGone, Visit: s.mark}
 	kept := func(pace func() error, visit ledger.ContentFunc) error {
+		if err := c.Ledger.MergedBlocks(c.lastChain, visit); err != nil {
+			return err
+		}
 		return c.Ledger.Contents(c.scratchFrom, pace, visit)
 	}
 	err := reach.Walk(ctx, kept, walker.ForAll)

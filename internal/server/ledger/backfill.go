@@ -15,12 +15,14 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
+// In this file, the horizon is where warm history begins. What is cold counts as expired.
+
 // Backfill asks the sources once for all that is wanted, and keeps whatever they give. It runs beside everything
 // but CatchUp and itself. It calls fetched once it has stored what they gave, before the long work of replaying that.
 // What nobody gives is no error: it stays in the ledger's Lack.
 func (l *Ledger) Backfill(from Fetch, fetched func()) error {
 	f := l.newFetcher(from)
-	bases := baseSizes(l.savedHorizon())
+	bases := l.savedBases()
 	for _, size := range l.Lack().Bases {
 		if err := f.fetchOldState(size); err != nil && !errors.Is(err, errNotGiven) {
 			return err
@@ -48,7 +50,8 @@ func (f *fetcher) stillRetains(bases []uint64) bool {
 	if f.Freshen != nil && f.Freshen() != nil {
 		return false
 	}
-	return slices.Equal(bases, baseSizes(f.Horizon(), f.Tip().State.Policy))
+	limits := f.Limits()
+	return slices.Equal(bases, limits.bases(f.Tip().State.Policy))
 }
 
 // Wants reports whether Backfill has anything to do.
@@ -106,7 +109,7 @@ func (f *fetcher) indexStored(b *batch, s Span, vector format.Vector) error {
 func (f *fetcher) fetchEpochs(s Span) error {
 	head := f.Head(s.To)
 	for s.From < s.To {
-		horizon, _ := f.savedHorizon()
+		horizon := f.savedWarmFrom()
 		r, err := f.fetchRun(s, head, horizon)
 		if err == nil {
 			err = f.store(r, horizon)
@@ -205,7 +208,7 @@ func (l *Ledger) canReplay(s Span) (bool, error) {
 // it fetches the first state that a source can give, and goes on from there.
 func (f *fetcher) replayAll() error {
 	for at := uint64(0); ; {
-		horizon, _ := f.savedHorizon()
+		horizon := f.savedWarmFrom()
 		w := f.wanted.Load()
 		s, found := w.unreplayed.from(max(at, horizon))
 		if !found {
@@ -326,6 +329,9 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 	defer b.Close()
 	to := epochs[len(epochs)-1]
 	b.putPlaces(epochs, to.Size())
+	if err := b.putUndo(from, epochs); err != nil {
+		return err
+	}
 	if to.Size() < next {
 		b.putCheckpoint(to.Size(), to.State.Vector, to.State.Tally)
 		changed, err := b.putDirs(from.version, to.version, to.Size(), past.dirUsages)
@@ -346,7 +352,7 @@ func (f *fetcher) saveReplayed(past *Ledger, from *Epoch, epochs []*Epoch, next 
 func (f *fetcher) forgetExpired() error {
 	f.reshaping.Lock()
 	defer f.reshaping.Unlock()
-	horizon, _ := f.savedHorizon()
+	horizon := f.savedWarmFrom()
 	bases := f.Lack().Bases
 	w := *f.wanted.Load()
 	w.unreplayed = slices.DeleteFunc(slices.Clone(w.unreplayed), func(s Span) bool {

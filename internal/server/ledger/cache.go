@@ -7,12 +7,12 @@ import (
 	"forkguard.dev/forkguard/internal/sys/heap"
 )
 
-// sharedCache holds what was last made for some epochs from the disk. After a stall many
+// sharedCache holds what was last made from the disk, or fetched. After a stall many
 // clients want the same at once, and whoever asked first may not have stayed for it.
-type sharedCache[V any] struct {
+type sharedCache[K comparable, V any] struct {
 	mu     sync.Mutex
-	values map[uint64]*sharedValue[V]
-	order  []uint64 // of those that are finished, oldest first
+	values map[K]*sharedValue[V]
+	order  []K // of those that are finished, oldest first
 	bytes  int
 	used   time.Time
 }
@@ -24,38 +24,38 @@ type sharedValue[V any] struct {
 
 var sharedCacheBytes = heap.Buffer(64<<20, 4<<20)
 
-// get returns the value for an epoch. Callers who overlap share one call of build,
+// get returns the value for a key. Callers who overlap share one call of build,
 // which also gives its size.
-func (m *sharedCache[V]) get(number uint64, build func() (V, int, error)) (V, error) {
+func (m *sharedCache[K, V]) get(k K, build func() (V, int, error)) (V, error) {
 	m.mu.Lock()
 	if m.values == nil {
-		m.values = map[uint64]*sharedValue[V]{}
+		m.values = map[K]*sharedValue[V]{}
 	}
-	if m.values[number] == nil {
-		m.values[number] = &sharedValue[V]{get: sync.OnceValues(func() (V, error) {
+	if m.values[k] == nil {
+		m.values[k] = &sharedValue[V]{get: sync.OnceValues(func() (V, error) {
 			v, bytes, err := build()
-			m.finish(number, bytes, err)
+			m.finish(k, bytes, err)
 			return v, err
 		})}
 	}
-	entry := m.values[number]
+	entry := m.values[k]
 	m.used = time.Now()
 	m.mu.Unlock()
 	return entry.get()
 }
 
-func (m *sharedCache[V]) finish(number uint64, bytes int, err error) {
+func (m *sharedCache[K, V]) finish(k K, bytes int, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err != nil {
-		delete(m.values, number)
+		delete(m.values, k)
 		return
 	}
 	m.shrink(sharedCacheBytes)
-	m.values[number].bytes, m.bytes, m.order = bytes, m.bytes+bytes, append(m.order, number)
+	m.values[k].bytes, m.bytes, m.order = bytes, m.bytes+bytes, append(m.order, k)
 }
 
-func (m *sharedCache[V]) shrink(bytes int) {
+func (m *sharedCache[K, V]) shrink(bytes int) {
 	for ; m.bytes > bytes; m.order = m.order[1:] {
 		m.bytes -= m.values[m.order[0]].bytes
 		delete(m.values, m.order[0])
@@ -63,7 +63,7 @@ func (m *sharedCache[V]) shrink(bytes int) {
 }
 
 // age empties a memo that nobody has used for a while.
-func (m *sharedCache[V]) age() {
+func (m *sharedCache[K, V]) age() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.used) > viewLife {

@@ -66,7 +66,7 @@ func (l *Ledger) checkAhead(t *Target) error {
 }
 
 // Succeed makes a ledger in a new folder that stands where a damaged one stood. If no source can give that
-// state, it is made again from the horizon's.
+// state, it is made again from the first warm one.
 func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
 	use := func(do func(*fetcher) error) error {
 		l, err := Open(o, genesis)
@@ -85,10 +85,10 @@ func Succeed(o Options, genesis *format.Genesis, t *Target, from Fetch) error {
 		if !errors.Is(err, errNotGiven) {
 			return err
 		}
-		if t.limits.Horizon <= 1 {
+		if t.limits.warmFrom() == 1 {
 			return nil
 		}
-		return f.leap(&Target{Head: f.diskOnly().Head(t.limits.Horizon), limits: t.limits, partial: true})
+		return f.leap(&Target{Head: f.diskOnly().Head(t.limits.warmFrom()), limits: t.limits, partial: true})
 	})
 	if err != nil || arrived {
 		return err

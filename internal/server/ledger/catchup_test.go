@@ -80,6 +80,9 @@ func (a *aging) replace(meanwhile func()) {
 	fx.Must(0, a.Checkpoint(unpaced))
 	present := a.presentContents()
 	atHorizon := fx.Must(a.View(a.Horizon())).Vector.At(a.client.Device.Slot())
+	if end := a.Chain().End(); end > 0 && fx.Must(a.View(end)).Vector.At(a.client.Device.Slot()) > atHorizon {
+		atHorizon++ // a later one is owed in its place
+	}
 	epochs := map[uint32]uint64{}
 	for counter := max(atHorizon, 1); counter <= a.Tip().State.Vector.At(a.client.Device.Slot()); counter++ {
 		e, _, err := a.Find(a.client.Device, counter)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -49,14 +50,18 @@ func (l *Ledger) PresentContents(pace func() error, visit ContentFunc) error {
 	return l.visitFiles([]uint64{l.Saved()}, 0, pace, visit)
 }
 
-// Contents also visits those in every earlier state that is kept. It may not
+// Contents also visits those in every earlier state that is kept, and each block of cold history as if it were a file. It may not
 // run beside Prune. It fails with ErrWanted if the ledger cannot name them all.
 // Of the scratch files, it visits those of the states from the last checkpoint at or before scratchFrom on.
 func (l *Ledger) Contents(scratchFrom uint64, pace func() error, visit ContentFunc) error {
 	if err := l.checkNamesAllFiles(); err != nil {
 		return err
 	}
-	kept, err := l.keptRanges()
+	limits, policy := l.savedLimitsAndPolicy()
+	kept, err := l.keptRanges(limits.basesBefore(limits.servedWarmFrom(), policy))
+	if err == nil {
+		err = l.coldContents(&limits, policy, l.options.Blocks, scratchFrom, pace, visit)
+	}
 	if err != nil {
 		return err
 	}
@@ -96,6 +101,11 @@ func (l *Ledger) checkNamesAllFiles() error {
 // run beside Prune. If a part of that history is wanted, it visits the rest, and then fails with ErrWanted.
 // Scratch files count only from the last checkpoint on.
 func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
+	return l.ServedContentsThrough(l.options.Blocks, pace, visit)
+}
+
+// ServedContentsThrough is ServedContents for a caller that has its own way to read blocks.
+func (l *Ledger) ServedContentsThrough(get BlockFunc, pace func() error, visit ContentFunc) error {
 	saved := l.Saved()
 	if l.Tip().State.Policy.HadScratch() {
 		if err := l.visitFiles([]uint64{saved}, 0, pace, visit); err != nil {
@@ -103,12 +113,22 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 		}
 	}
 	incomplete := l.checkNamesAllFiles()
-	horizon := l.Horizon()
-	sizes := baseSizes(horizon, l.Tip().State.Policy)
+	limits := l.Limits()
+	if limits.chain.End() > saved {
+		limits.chain = l.savedBounds().chain
+	}
+	policy := l.Tip().State.Policy
+	horizon := limits.servedWarmFrom()
+	sizes := limits.basesBefore(horizon, policy)
 	if incomplete != nil { // the files of a lost epoch are in the states after it
 		for _, s := range l.Lack().Unreplayed {
 			sizes = append(sizes, s.To)
 		}
+	}
+	if err := l.coldContents(&limits, policy, get, saved, pace, visit); errors.Is(err, ErrWanted) {
+		incomplete = cmp.Or(incomplete, err)
+	} else if err != nil {
+		return err
 	}
 	seen := map[format.Hash]bool{}
 	for _, size := range sizes {
@@ -129,7 +149,7 @@ func (l *Ledger) ServedContents(pace func() error, visit ContentFunc) error {
 
 // viewFromDisk is View for a long walk. It does not rest on the tree in memory, which moves on, and is not cached.
 func (l *Ledger) viewFromDisk(size uint64, pace func() error) (*View, error) {
-	v, err := l.checkpointBefore(size)
+	v, err := l.storedBefore(size)
 	if err != nil {
 		return nil, err
 	}
@@ -173,11 +193,25 @@ func (l *Ledger) written(wanted func(size uint64) bool, scratchFrom uint64, pace
 			return nil
 		}
 		err := cmp.Or(codec.Decode(value, countedList(&counted)), pace())
-		for _, n := range counted {
-			for i := 0; i < len(n.Structure.Update.Changes) && err == nil && n.Result.Status == format.OK; i++ {
-				err = visit.content(&n.Structure.Update.Changes[i].Content, size > scratchFrom)
+		for n := range writtenIn(counted) {
+			if err == nil {
+				err = visit.content(n, size > scratchFrom)
 			}
 		}
 		return err
 	})
+}
+
+// writtenIn yields the contents with blocks that some structures have saved.
+func writtenIn(counted []format.Counted) iter.Seq[*format.Content] {
+	return func(yield func(*format.Content) bool) {
+		for i := range counted {
+			changes := counted[i].Structure.Update.Changes
+			for j := 0; j < len(changes) && counted[i].Result.Status == format.OK; j++ {
+				if n := &changes[j].Content; n.Levels > 0 && !yield(n) {
+					return
+				}
+			}
+		}
+	}
 }

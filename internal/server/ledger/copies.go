@@ -40,6 +40,9 @@ func (b *replyBuilder) displaced(counter uint32, e *Epoch, i int) error {
 // last structure. If it is older than the client's view, it proves that the
 // client's structure came too late. Otherwise nobody can tell any more.
 func (b *replyBuilder) pruned(counter uint32) error {
+	if b.size() < b.Chain().End() { // that structure is the last of the cold ones, so the client must first get beyond those
+		return nil
+	}
 	kept, err := b.firstUnconfirmed(b.old.Device, counter)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return b.latest()

@@ -84,7 +84,7 @@ func (a Archive) startTrail(s Sighting) (trail state.Trail, size uint64, err err
 	trail = state.Trail{s.Path}
 	horizon := a.Horizon()
 	if s.At == 0 {
-		number, err := a.epochOf(format.NewStamp(s.ID.Device(), s.ID.Counter(), 0), math.MaxInt64)
+		number, err := a.epochOf(format.NewStamp(s.ID.Device(), s.ID.Counter(), 0))
 		if errors.Is(err, pebble.ErrNotFound) || err == nil && number < horizon {
 			return trail, horizon, nil
 		}
@@ -136,6 +136,13 @@ func (l *Ledger) nextRemoval(size uint64, paths []format.Path) (*Epoch, error) {
 	}
 	if err := cmp.Or(it.Close(), l.Err()); err != nil {
 		return nil, err
+	}
+	for _, path := range paths { // second, as epochs only go from warm to cold
+		inCold, err := l.nextColdRemoval(size, path)
+		if err != nil {
+			return nil, err
+		}
+		first = min(first, cmp.Or(inCold, none))
 	}
 	if first != none {
 		return l.Epoch(first)

@@ -41,6 +41,9 @@ func (l *Ledger) diskOnly() *Ledger {
 	d := newLedger(l.options)
 	d.db = l.db
 	d.policies = l.policies
+	d.past = l.past
+	d.limits = l.savedLimits
+	d.savedLimits = l.savedLimits
 	d.amendments = slices.Clip(l.amendments)
 	d.saved = &Epoch{Header: l.saved.Header, State: &state.State{Policy: l.saved.State.Policy}}
 	d.recent = []*Epoch{d.saved}
@@ -66,7 +69,7 @@ func (l *Ledger) Give(w io.Writer, r *Request) error {
 	case pieceGrants:
 		err = g.grants(r)
 	case pieceRun:
-		err = g.run(r.span, r.head)
+		err = g.run(r.span, r.head, r.withCold)
 	case pieceCheckpoint:
 		if size, _ := g.checkpointFrom(r.span.From); size > 0 && size < r.span.To {
 			err = g.value(integer(&size))
@@ -242,11 +245,20 @@ func grantEpoch(k []byte) (number uint64, known bool) {
 
 // run looks each epoch up. That is slower than a scan, but also reaches those that lie between bad blocks or next to one.
 // It does not stop at the ledger's size, which may not be known: the taker checks every record.
-func (g *giver) run(s Span, head format.Head) error {
+func (g *giver) run(s Span, head format.Head, withCold bool) error {
 	whole := !g.of.isRemains && g.vouchesFor(head)
 	n, sent := s.From, 0
 	for n < s.To && sent < runBytes {
 		headerBytes, noHeader, err := g.record(key(keyHeader, n))
+		if withCold && err == nil && g.of.savedBounds().chain.Holds(n) {
+			size, err := g.coldEpoch(n)
+			if size == 0 || err != nil {
+				return err
+			}
+			sent += size
+			n++
+			continue
+		}
 		if errors.Is(noHeader, pebble.ErrNotFound) && err == nil {
 			n = min(g.nextHeader(n+1), s.To)
 			continue
@@ -270,6 +282,23 @@ func (g *giver) run(s Span, head format.Head) error {
 		return err
 	}
 	return g.out.put(key(answerWhole), nil)
+}
+
+// coldEpoch gives the records of one, and returns their size. That is 0 if it cannot be read.
+func (g *giver) coldEpoch(number uint64) (size int, err error) {
+	e, unread := g.of.storedEpoch(number)
+	if unread != nil {
+		return 0, nil
+	}
+	put := func(kind byte, v codec.Value) {
+		value := codec.Encode(v)
+		size += len(value)
+		err = cmp.Or(err, g.out.put(key(kind, number), value))
+	}
+	put(keyPinChanges, &e.Pins)
+	put(keyCounted, countedList(&e.Counted))
+	put(keyHeader, &e.Header)
+	return size, cmp.Or(err, g.alive())
 }
 
 // nextHeader returns the first number, of at least a given one, whose header is there or cannot be read.

@@ -126,12 +126,7 @@ func (v *View) items(d *dirRef) (items []dirItem) {
 		return nil
 	}
 	w.Range(dir, nil, func(leaf *merkle.Node, value []byte) bool {
-		record := []byte{plainRecord}
-		if leaf.IsDir() {
-			children := leaf.Children().Hash()
-			record = append([]byte{dirRecord}, children[:]...)
-		}
-		items = append(items, dirItem{leaf.Tag(), append(record, value...)})
+		items = append(items, dirItem{leaf.Tag(), recordOf(leaf, value)})
 		return true
 	})
 	if w.Err() != nil {

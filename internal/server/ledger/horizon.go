@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -24,16 +25,10 @@ const maxAttestationWeight = 16
 func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 	horizon, policy := l.Horizon(), l.Tip().State.Policy
 	old, _ := l.AgreedAge()
-	it, err := newScanIterator(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, horizon), UpperBound: key(keyCounted, max(old, horizon+1))})
-	if err != nil {
-		return Limits{}, err
-	}
 	var marks []*format.Structure
 	best := map[format.UserID]*format.Structure{}
 	// No view is later than its epoch, so earlier epochs cannot do better.
-	for it.Last(); it.Valid() && lastNumber(it.Key()) > horizon && err == nil; it.Prev() {
-		var counted []format.Counted
-		err = cmp.Or(codec.Decode(bytes.Clone(it.Value()), countedList(&counted)), pace())
+	err := l.eachCountedBackward(Span{horizon + 1, old}, pace, func(counted []format.Counted) (least uint64) {
 		for i := range counted {
 			s := &counted[i].Structure
 			if s.AcceptedSize() <= horizon || Weight(s) > maxAttestationWeight || !policy.AttestsAge(s, now) {
@@ -46,11 +41,41 @@ func (l *Ledger) FindHorizon(now time.Time, pace func() error) (Limits, error) {
 				marks, horizon = enough, enough[len(enough)-1].AcceptedSize()
 			}
 		}
-	}
-	if err = cmp.Or(it.Close(), err); err != nil || marks == nil {
+		return horizon + 1
+	})
+	if err != nil || marks == nil {
 		return Limits{}, err
 	}
 	return l.limitsAt(horizon, marks, now)
+}
+
+// eachCountedBackward visits the structures of each stored epoch in a span, the latest first, down to the
+// number that visit last returned. It passes over what is wanted or lost.
+func (l *Ledger) eachCountedBackward(s Span, pace func() error, visit func([]format.Counted) (least uint64)) error {
+	h, _ := l.coldAt(s.To)
+	warm := max(s.From, h.End())
+	it, err := newScanIterator(l.db, &pebble.IterOptions{LowerBound: key(keyCounted, warm), UpperBound: key(keyCounted, max(s.To, warm))})
+	if err != nil {
+		return err
+	}
+	for it.Last(); it.Valid() && lastNumber(it.Key()) >= s.From && err == nil; it.Prev() {
+		var counted []format.Counted
+		err = cmp.Or(codec.Decode(bytes.Clone(it.Value()), countedList(&counted)), pace())
+		s.From = visit(counted)
+	}
+	err = cmp.Or(it.Close(), err)
+	for size := min(s.To, h.End()); size > s.From && h.Holds(size-1) && err == nil; size-- {
+		var e *Epoch
+		if e, err = l.storedEpoch(size - 1); errors.Is(err, ErrLost) {
+			run, _ := h.Run(size - 1)
+			size = run.From + 1
+			err = nil
+		} else if err == nil {
+			s.From = visit(e.Counted)
+		}
+		err = cmp.Or(err, pace())
+	}
+	return err
 }
 
 // chooseMarks returns the fewest of the latest marks that are enough, latest
@@ -67,18 +92,14 @@ func chooseMarks(p *state.Policy, best map[format.UserID]*format.Structure, now 
 
 // limitsAt holds marks to the policy at their horizon, as clients will.
 func (l *Ledger) limitsAt(horizon uint64, marks []*format.Structure, now time.Time) (Limits, error) {
-	h, err := l.Header(horizon - 1)
-	if err != nil {
-		return Limits{}, err
-	}
-	policy, err := l.Policy(&h)
+	policy, err := l.PolicyAt(horizon)
 	if err != nil || !policy.ProvesExpiry(marks, now) {
 		return Limits{}, err
 	}
 	limits := Limits{Horizon: horizon}
 	for _, s := range marks {
 		mark, err := l.TimeAttestation(s, horizon)
-		if err != nil || mark.Accepted != nil && mark.Accepted.Header.Policy != h.Policy {
+		if err != nil || mark.Accepted != nil && mark.Accepted.Header.Policy != policy.Hash {
 			return Limits{}, err
 		}
 		limits.Attestations = append(limits.Attestations, mark)

@@ -23,8 +23,10 @@ const leavesPerPass = 1 << 20
 // A hugeDir is such a directory.
 type hugeDir struct {
 	*oldDirs
-	dir   format.Stamp
-	pages [][]byte // their keys, in the order of eachPage
+	dir        format.Stamp
+	checkpoint uint64
+	undo       []dirItem // page 0, which lies over the layers of that
+	pages      [][]byte  // the keys of the others, in the order of eachPage
 }
 
 // An itemPlace is an index into the pages of a hugeDir, and one into the items of that page.
@@ -45,8 +47,15 @@ func compareTags(a, b format.Tag) int { return bytes.Compare(a[:], b[:]) }
 func (o *oldDirs) openHuge(stub *merkle.Node, dir format.Stamp) error {
 	o.views.outlining.Lock()
 	defer o.views.outlining.Unlock()
-	b := &outliner{hugeDir: &hugeDir{oldDirs: o, dir: dir}, perPass: cmp.Or(o.options.leavesPerPass, leavesPerPass)}
-	outline, err := b.outline(format.Tag{}, 0)
+	var b *outliner
+	var outline *merkle.Node
+	err := o.reading(func(r *rewind) (err error) {
+		b = &outliner{hugeDir: &hugeDir{oldDirs: o, dir: dir, checkpoint: r.checkpoint}, perPass: cmp.Or(o.options.leavesPerPass, leavesPerPass)}
+		if b.undo, err = r.layer(dir); err == nil {
+			outline, err = b.outline(format.Tag{}, 0)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -125,8 +134,7 @@ func (b *outliner) pass() error {
 	var end *format.Tag // the last of the range, once there have been too many
 	var items []dirItem
 	b.pages = nil
-	err := b.eachPage(b.dir, b.size, func(_ layer, k, page []byte) (err error) {
-		items, err = appendItems(items[:0], page)
+	addPage := func(k []byte, items []dirItem) {
 		for i, next := range items {
 			if (b.passed == nil || compareTags(next.tag, *b.passed) > 0) && (end == nil || compareTags(next.tag, *end) <= 0) {
 				found = append(found, hashedItem{next.tag, leafHash(next), itemPlace{uint32(len(b.pages)), uint32(i)}})
@@ -140,6 +148,11 @@ func (b *outliner) pass() error {
 				end = new(found[len(found)-1].tag)
 			}
 		}
+	}
+	addPage(nil, b.undo)
+	err := b.eachPage(b.dir, b.checkpoint, func(_ layer, k, page []byte) (err error) {
+		items, err = appendItems(items[:0], page)
+		addPage(k, items)
 		return err
 	})
 	b.ahead = slices.Concat(b.ahead, slices.DeleteFunc(newestOfEachTag(found), hashedItem.isRemoval))
@@ -179,6 +192,10 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) error {
 			pages[at.page] = page
 		}
 		if int(at.item) >= len(pages[at.page]) || len(pages[at.page][at.item].record) == 0 {
+			if err := p.checkKept(p.checkpoint); err != nil && p.isRewound {
+				p.views.clear()
+				return err
+			}
 			return p.explain(errLayer)
 		}
 		items[i] = pages[at.page][at.item]
@@ -188,6 +205,9 @@ func (p hugePart) Open(_ *merkle.Arena, stub *merkle.Node, depth int) error {
 
 // readPage returns no items if the page is gone, as it is once its checkpoint has been pruned.
 func (d *hugeDir) readPage(number uint32) ([]dirItem, error) {
+	if number == 0 {
+		return d.undo, nil
+	}
 	if int(number) >= len(d.pages) {
 		return nil, nil
 	}

@@ -20,6 +20,8 @@ type Item struct {
 	Vouches []format.Vouch
 	Late    bool // a read waits for this epoch to be vouched for; only a hint
 
+	Cooling *Cooling
+
 	// beforePins marks an item that an earlier version wrote. Clients may have seen the header that it made of it.
 	beforePins bool
 }
@@ -55,6 +57,9 @@ func (it *Item) Code(c *codec.Coder) {
 	codec.Uint(c, &it.Base)
 	codec.List(c, &it.Vouches, format.MaxVouchers)
 	c.Bool(&it.Late)
+	if c.More(it.Cooling != nil) {
+		codec.Option(c, &it.Cooling)
+	}
 }
 
 // An Entry is a counted structure whose signature the proposer has checked.

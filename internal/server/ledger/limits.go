@@ -8,6 +8,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/proof"
 	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/cold"
 )
 
 // Limits say what may be thrown away. They go through the log, so all nodes
@@ -19,6 +20,9 @@ type Limits struct {
 	// An update is void if its blocks were checked before the history had size
 	// Fence. They may have been swept since.
 	SweepFence uint64
+
+	// chain is the history that has left the ledgers. It is coded apart, since an item only adds to it: see Cooling.
+	chain cold.Chain
 }
 
 func (m *Limits) Code(c *codec.Coder) {

@@ -10,6 +10,7 @@ import (
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/merkle"
+	"forkguard.dev/forkguard/internal/core/state"
 )
 
 // All of a directory must be read to hash its trie, and replaying two seconds
@@ -21,10 +22,11 @@ const (
 	maxListed   = 16 << 20  // bytes in the listings that it read last
 )
 
-// oldDirs is the source of directories as they were at a checkpoint.
+// oldDirs is the source of directories as they were at a size.
 type oldDirs struct {
 	*Ledger
-	size uint64
+	size      uint64
+	isRewound bool // that is no checkpoint: see rewind.go
 
 	opening  sync.Mutex
 	outlines boundedMap[*merkle.Node]
@@ -48,11 +50,37 @@ func (b *boundedMap[V]) put(dir format.Stamp, v V, weight, most int) {
 	b.held[dir] = v
 }
 
+// viewOf completes a state that has only its vector and tally.
+func (l *Ledger) viewOf(h format.Header, s *state.State, disk *oldDirs) (_ *View, err error) {
+	s.Files = merkle.Stub(h.Files, disk, uint64(rootDir))
+	s.Registry = merkle.Stub(h.Registry, disk, uint64(registryDir))
+	s.Policy, err = l.Policy(&h)
+	return &View{Header: h, State: s, disk: disk}, err
+}
+
+// reading calls use with what leads to the state.
+func (o *oldDirs) reading(use func(*rewind) error) error {
+	if o.isRewound {
+		return o.rewinding(o.size, use)
+	}
+	return use(&rewind{Ledger: o.Ledger, size: o.size, checkpoint: o.size})
+}
+
 func (o *oldDirs) items(dir format.Stamp) ([]dirItem, error) {
 	if items, ok := o.listings.held[dir]; ok {
 		return items, nil
 	}
-	s, err := o.readDirUpTo(dir, o.size, cmp.Or(o.options.hugeDirBytes, maxListed))
+	var s listing
+	err := o.reading(func(r *rewind) (err error) {
+		s, err = o.readDirUpTo(dir, r.checkpoint, cmp.Or(o.options.hugeDirBytes, maxListed))
+		if err != nil || !o.isRewound {
+			return err
+		}
+		later := s.items
+		undo, err := r.layer(dir)
+		s.merge(undo, later)
+		return err
+	})
 	if err == nil {
 		o.listings.put(dir, s.items, s.stored+8<<10, maxListed)
 	}
@@ -134,9 +162,12 @@ func (o *oldDirs) open(stub *merkle.Node, dir format.Stamp, items []dirItem, dep
 
 // explain says why a directory does not match its hash.
 func (o *oldDirs) explain(err error) error {
+	if o.isRewound {
+		return o.mismatch(err)
+	}
 	if checkpoint, _, _ := o.vectorBefore(o.size); checkpoint != o.size {
 		o.views.clear()
-		return errors.New("the checkpoint has just been pruned")
+		return errPruned
 	}
 	return o.failure.set(err)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,7 +60,7 @@ func (l *Ledger) lastChange(at uint64, path format.Path, trail state.PathVersion
 	unreplayed := l.Lack().Unreplayed // first, as the indexes may be filled meanwhile
 	isSure := trail.Child != nil
 	for _, version := range append(trail.Above, trail.Version()) {
-		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0), math.MaxInt64)
+		number, err := l.epochOf(format.NewStamp(version.Device(), version.Counter(), 0))
 		if errors.Is(err, pebble.ErrNotFound) {
 			isSure = false
 		} else if err != nil {
@@ -131,7 +130,11 @@ func (l *Ledger) lastRemoval(at uint64, path format.Path) (last uint64, err erro
 			last = max(last, lastNumber(it.Key()))
 		}
 	}
-	return last, it.Close()
+	if err := it.Close(); err != nil || last >= l.savedBounds().chain.End() {
+		return last, err
+	}
+	inCold, err := l.lastColdRemoval(at, path)
+	return max(last, inCold), err
 }
 
 // lastNumber returns the number that a key ends in.

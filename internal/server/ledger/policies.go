@@ -42,6 +42,11 @@ func (l *Ledger) Policy(h *format.Header) (*state.Policy, error) {
 	return l.policies.get(l.Amendments(0, present.Number+1), l.policyNumber(h.Policy))
 }
 
+// PolicyAt returns the policy in force at a size of the history. It needs no header.
+func (l *Ledger) PolicyAt(size uint64) (*state.Policy, error) {
+	return l.Policy(&format.Header{Policy: l.Tip().State.Policy.HashAt(size)})
+}
+
 // get returns the policy after the amendment with a number.
 func (c *policyCache) get(amendments []format.Amendment, number uint64) (p *state.Policy, err error) {
 	c.mu.Lock()

@@ -19,6 +19,8 @@ type Request struct {
 	span  Span
 	after []byte // the last grant that has come
 	dirs  []dirRef
+	// withCold asks for a run's epochs even if the ledger must fetch them from the block store.
+	withCold bool
 }
 
 type piece uint8
@@ -72,6 +74,7 @@ func (r *Request) Code(c *codec.Coder) {
 	r.span.Code(c)
 	c.Bytes(&r.after, maxKey)
 	codec.List(c, &r.dirs, maxDirsAsked)
+	c.Bool(&r.withCold)
 }
 
 // AsksForLack reports whether the request is that of Source.Lack.

@@ -26,10 +26,10 @@ type run struct {
 }
 
 // fetchRun asks for the first epochs of a span, whose hashes the ledger must have. The run may end early,
-// and lacks those that nobody gave. Those before a horizon need not all come.
+// and lacks those that nobody gave. Those before a horizon need not all come. Without one, cold epochs come too.
 func (f *fetcher) fetchRun(s Span, head format.Head, horizon uint64) (*run, error) {
 	r := &run{Span: s, epochs: map[uint64]*Epoch{}, headers: map[uint64]format.Header{}, counted: map[uint64][]format.Counted{}, pins: map[uint64]format.PinChanges{}}
-	request := &Request{piece: pieceRun, head: head, span: s}
+	request := &Request{piece: pieceRun, head: head, span: s, withCold: horizon == 0}
 	visit := func(k, value []byte) error {
 		number := numberIn(k, 0)
 		switch isAsked := (Spans{request.span}).has(number); {

@@ -35,13 +35,34 @@ func (l *Ledger) tallyAt(size uint64) (format.Tally, error) {
 	if v := l.cachedOrRecent(size); v != nil {
 		return v.Tally, nil
 	}
-	start, err := l.startFor(size)
+	return l.storedTallyAt(size)
+}
+
+// storedTallyBefore returns the last tally on disk that is of at most a size, and its size.
+func (l *Ledger) storedTallyBefore(size uint64) (format.Tally, uint64, error) {
+	if h, isCold := l.coldAt(size); isCold {
+		return coldTallyBefore(h, size)
+	}
+	start, err := l.checkpointBefore(size)
+	if h, isCold := l.coldAt(size); isCold { // as in storedBefore
+		return coldTallyBefore(h, size)
+	}
+	if err != nil {
+		return format.Tally{}, 0, err
+	}
+	return start.Tally, start.Header.Size(), nil
+}
+
+func (l *Ledger) storedTallyAt(size uint64) (format.Tally, error) {
+	tally, at, err := l.storedTallyBefore(size)
 	if err != nil {
 		return format.Tally{}, err
 	}
-	tally, at := l.tallyBefore(size)
-	if at < start.Header.Size() {
-		tally, at = start.Tally, start.Header.Size()
+	if v := l.views.nearest(size - 1); v != nil && v.Header.Size() > at {
+		tally, at = v.Tally, v.Header.Size()
+	}
+	if kept, keptAt := l.tallyBefore(size); keptAt > at {
+		tally, at = kept, keptAt
 	}
 	for ; at < size; at++ {
 		e, err := l.Epoch(at)
@@ -59,7 +80,7 @@ func (l *Ledger) tallyAt(size uint64) (format.Tally, error) {
 func (l *Ledger) tallyBefore(size uint64) (format.Tally, uint64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if e := l.inMemory(size - 1); e != nil && e.State != nil {
+	if e := l.inMemory(size - 1); e != nil && e.version != nil {
 		return e.State.Tally, size
 	}
 	size -= size % keptTallies

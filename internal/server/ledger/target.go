@@ -30,6 +30,7 @@ func (t *Target) Code(c *codec.Coder) {
 	t.owners.Code(c)
 	codec.List(c, &t.vouches, maxVouches)
 	c.Bool(&t.partial)
+	t.limits.chain.Code(c)
 }
 
 // Index returns that of the log's last entry in the checkpoint.
@@ -63,7 +64,7 @@ func readTarget(disk pebble.Reader) (*Target, error) {
 	isPartial := codec.Func(func(*codec.Coder) { t.partial = true })
 	err := cmp.Or(
 		optional(keyLimits, &t.limits), optional(keyAges, &t.ages), optional(keyOwners, &t.owners),
-		optional(keyLastEntry, &t.entry), optional(keyPartial, isPartial),
+		optional(keyLastEntry, &t.entry), optional(keyPartial, isPartial), optional(keyChain, &t.limits.chain),
 	)
 	if t.entry.index != m.Index {
 		t.entry = logPosition{index: m.Index}
@@ -75,6 +76,7 @@ func readTarget(disk pebble.Reader) (*Target, error) {
 func (b *batch) commitTarget(t *Target, fs format.Hash, bookmark uint64) error {
 	b.moveBookmark(bookmark, t.Head.Size)
 	b.put(key(keyLimits), &t.limits)
+	b.put(key(keyChain), &t.limits.chain)
 	b.put(key(keyAges), &t.ages)
 	b.put(key(keyOwners), &t.owners)
 	b.put(key(keyLastEntry), &t.entry)

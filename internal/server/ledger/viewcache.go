@@ -140,9 +140,21 @@ func (l *Ledger) startFor(size uint64) (*View, error) {
 	if start != nil && start.Header.Number == size-1 {
 		return start, nil
 	}
-	checkpoint, err := l.checkpointBefore(size)
+	checkpoint, err := l.storedBefore(size)
 	if err != nil || start == nil || start.Header.Number < checkpoint.Header.Number {
 		return checkpoint, err
 	}
 	return start, nil
+}
+
+// storedBefore returns the latest state of at most a size that needs no replay.
+func (l *Ledger) storedBefore(size uint64) (*View, error) {
+	if _, isCold := l.coldAt(size); isCold {
+		return l.rewoundView(size)
+	}
+	v, err := l.checkpointBefore(size)
+	if _, isCold := l.coldAt(size); isCold { // so that checkpoint may have been pruned just now
+		return l.rewoundView(size)
+	}
+	return v, err
 }

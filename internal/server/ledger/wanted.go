@@ -71,7 +71,7 @@ type Lack struct {
 	Epochs Spans // whose records it does not have
 	// Unreplayed are those and others, which it cannot prove until it has replayed them from a state before.
 	Unreplayed Spans
-	// Bases are the sizes of the states that it needs whole: those of snapshots before the horizon, and the horizon's.
+	// Bases are the sizes of the states that it needs whole: the first warm one, and older snapshots that are not cold.
 	Bases []uint64
 	// Owed says that it lacks expired epochs, in which a device that is away may have its last results.
 	Owed bool
@@ -90,13 +90,13 @@ func (l *Ledger) Lack() Lack {
 	if len(w.epochs)+len(w.unreplayed) == 0 {
 		return Lack{}
 	}
-	horizon, policy := l.savedHorizon()
-	expired := Span{0, horizon}
+	bases := l.savedBases()
+	expired := Span{0, bases[len(bases)-1]} // or cold
 	isHeld := func(size uint64) bool { return !w.unreplayed.passThrough(size) }
 	return Lack{
 		Epochs:     w.epochs.without(expired),
 		Unreplayed: w.unreplayed.without(expired),
-		Bases:      slices.DeleteFunc(baseSizes(horizon, policy), isHeld),
+		Bases:      slices.DeleteFunc(bases, isHeld),
 		Owed:       w.epochs.overlap(expired),
 	}
 }
@@ -127,18 +127,32 @@ func (k Lack) String() string {
 	return strings.Join(parts, "; ")
 }
 
-// savedHorizon returns the horizon and the policy of the last checkpoint. A crash cannot take those back.
-func (l *Ledger) savedHorizon() (uint64, *state.Policy) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return max(l.savedLimits.Horizon, 1), l.saved.State.Policy
+// savedBases returns the bases as of the last checkpoint. A crash cannot take those back.
+func (l *Ledger) savedBases() []uint64 {
+	limits, policy := l.savedLimitsAndPolicy()
+	return limits.bases(policy)
 }
 
-// baseSizes returns, in order, those of the states from which all that are retained follow.
-func baseSizes(horizon uint64, policy *state.Policy) []uint64 {
-	sizes := []uint64{horizon}
+func (l *Ledger) savedLimitsAndPolicy() (Limits, *state.Policy) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.savedLimits, l.saved.State.Policy
+}
+
+// savedWarmFrom returns the last of them.
+func (l *Ledger) savedWarmFrom() uint64 {
+	limits := l.savedBounds()
+	return limits.warmFrom()
+}
+
+// bases returns, in order, the sizes of the states from which all that a ledger keeps follows.
+func (m *Limits) bases(policy *state.Policy) []uint64 { return m.basesBefore(m.warmFrom(), policy) }
+
+// basesBefore returns the sizes of the snapshots before a size that are not cold, and then that size.
+func (m *Limits) basesBefore(size uint64, policy *state.Policy) []uint64 {
+	sizes := []uint64{size}
 	for _, s := range policy.Snapshots {
-		if s.Size > 0 && s.Size < horizon {
+		if s.Size > 0 && s.Size < size && !m.chain.Holds(s.Size) {
 			sizes = append(sizes, s.Size)
 		}
 	}
@@ -149,8 +163,11 @@ func baseSizes(horizon uint64, policy *state.Policy) []uint64 {
 // ReplayStart shows the first state, of at least a size and the horizon, from which no wanted run goes on.
 // It fails with ErrWanted unless what it passes over is lost.
 func (a Archive) ReplayStart(size, head uint64) (*proof.Horizon, error) {
-	size = max(size, a.Horizon())
-	for unreplayed := a.wanted.Load().unreplayed; unreplayed.has(size); {
+	size, err := a.passColdLoss(max(size, a.Horizon()))
+	if err != nil {
+		return nil, err
+	}
+	for unreplayed := a.Lack().Unreplayed; unreplayed.has(size); {
 		if !a.Sought() {
 			return nil, ErrWanted
 		}
@@ -158,4 +175,23 @@ func (a Archive) ReplayStart(size, head uint64) (*proof.Horizon, error) {
 		size = s.To
 	}
 	return a.startProof(size, head)
+}
+
+// passColdLoss returns a size if a replay can go on from it, and else the start of the first later run from which one can.
+func (a Archive) passColdLoss(size uint64) (uint64, error) {
+	for {
+		h, isCold := a.coldAt(size)
+		if !isCold {
+			return size, nil
+		}
+		_, err := a.view(size)
+		if err == nil {
+			_, err = a.Epochs(size, size+1)
+		}
+		if !errors.Is(err, ErrLost) {
+			return size, err
+		}
+		run, _ := h.Run(size)
+		size = run.To
+	}
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Logger *slog.Logger
 	// TreeMemory is how many bytes the tree may take. The default is that of heap.NodeBudget.
 	TreeMemory int
+	// WarmFor is how long history stays in every ledger, before it moves to the block store. The default is gc.DefaultWarmFor.
+	WarmFor time.Duration
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -60,7 +61,8 @@ type ledgerServices struct {
 	ledger    *ledger.Ledger
 	frontend  *frontend.Frontend
 	collector *gc.Collector
-	stop      func() // leaves the ledger open
+	running   context.Context // ends at stop
+	stop      func()          // leaves the ledger open
 	close     func() error
 	// reading is held, shared, by those who look at the ledger and whom close does not otherwise wait for.
 	reading *sync.RWMutex
@@ -101,7 +103,7 @@ func (n *Node) openReplica() (*replica, error) {
 func (r *replica) openLedger() error {
 	n := r.node
 	open := func() (*ledger.Ledger, error) {
-		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true}
+		o := ledger.Options{Dir: n.path(ledgerFolder), Logger: n.config.Logger, Closing: r.open.Done(), KnownDamaged: n.damaged.Load(), Upgrade: true, Blocks: r.coldBlock}
 		return ledger.Open(o, &n.genesis)
 	}
 	l, err := open()
@@ -145,9 +147,14 @@ func (r *replica) serve(l *ledger.Ledger) {
 		Ledger: l, Blocks: n.blocks, Propose: r.Propose, Barrier: f.Barrier, LastRoundFile: n.path("collected"), Logger: n.config.Logger,
 	}
 	collecting.Go(func() { collector.Run(ctx) })
+	cooler := &gc.Cooler{
+		Self: n.self, Ledger: l, Store: n.blocks.PutWhole, Propose: r.Propose, Barrier: f.Barrier, Logger: n.config.Logger,
+		Vouched: func() uint64 { return f.Stats().Vouched }, WarmFor: cmp.Or(n.config.WarmFor, gc.DefaultWarmFor),
+	}
+	collecting.Go(func() { cooler.Run(ctx) })
 	collecting.Go(func() { counting.Run(ctx, collector) })
 	collecting.Go(func() { r.backfill(ctx, l) })
-	s := &ledgerServices{ledger: l, frontend: f, collector: collector, reading: new(sync.RWMutex)}
+	s := &ledgerServices{ledger: l, frontend: f, collector: collector, running: ctx, reading: new(sync.RWMutex)}
 	s.stop = sync.OnceFunc(func() {
 		stop()
 		f.Close()

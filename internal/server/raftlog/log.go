@@ -107,11 +107,11 @@ type Status struct {
 }
 
 const (
-	serviceControl  wire.Service = "forkguard-order-control/10"
-	serviceBulk     wire.Service = "forkguard-order-bulk/5"
-	serviceFeed     wire.Service = "forkguard-order-feed/5"
-	serviceRelay    wire.Service = "forkguard-order-relay/4"
-	serviceSnapshot wire.Service = "forkguard-order-snapshot/4"
+	serviceControl  wire.Service = "forkguard-order-control/11"
+	serviceBulk     wire.Service = "forkguard-order-bulk/6"
+	serviceFeed     wire.Service = "forkguard-order-feed/6"
+	serviceRelay    wire.Service = "forkguard-order-relay/5"
+	serviceSnapshot wire.Service = "forkguard-order-snapshot/5"
 )
 
 // Services are those whose connections Serve takes.

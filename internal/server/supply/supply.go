@@ -18,7 +18,7 @@ import (
 
 // Service is for nodes' keys. It is sent a call, and streams one byte and then the ledger's answer.
 // That byte is 1 if the node has a further ledger.
-const Service wire.Service = "forkguard2/supply"
+const Service wire.Service = "forkguard3/supply"
 
 const (
 	firstDialTimeout = 5 * time.Second

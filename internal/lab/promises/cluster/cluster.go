@@ -111,6 +111,9 @@ func (c *cluster) start(nodes ...*node) {
 	for _, n := range nodes {
 		args := []string{"-t", n.namespace, "-n", c.program, "node", "run", n.dir,
 			"--genesis", c.path("genesis"), "--monitor", fmt.Sprintf(":%d", monitorPort)}
+		if c.profile.warmHistory > 0 {
+			args = append(args, "--warm-history", c.profile.warmHistory.String())
+		}
 		if c.profile.fullJoin {
 			n.join = c.names()
 		}

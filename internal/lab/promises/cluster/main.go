@@ -50,6 +50,7 @@ func main() {
 	length := flag.Duration("time", 2*time.Minute, "for how long new faults begin")
 	name := flag.String("profile", "five", "one of: "+strings.Join(slices.Sorted(maps.Keys(profiles)), ", "))
 	only := flag.String("only", "", "use just these `scenarios` or attacks, separated by commas")
+	warm := flag.Duration("warm", 0, "have history become cold after this long, whatever the profile says")
 	keep := flag.Bool("keep", false, "keep the run's folder even if all is well")
 	// -safety keeps a busy machine from failing a run; no gain was measured. It is off because it misses stalls,
 	// and passes calls that the search gave up on: with the search's limit set to 1, it judged 4,081 of 45,451 and
@@ -62,6 +63,9 @@ func main() {
 	if o.profile, known = profiles[*name]; !known || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
+	}
+	if *warm > 0 {
+		o.profile.warmHistory = *warm
 	}
 	if *only != "" {
 		o.profile.scenarios = strings.Split(*only, ",")

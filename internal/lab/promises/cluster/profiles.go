@@ -17,6 +17,7 @@ type profile struct {
 	pace               float64
 	crowd              int
 	retention          time.Duration // the default of 30 days, if zero
+	warmHistory        time.Duration // the default of five minutes, if zero
 	fullJoin           bool          // every node is started with the present list of nodes
 	ownDisks           bool          // each node has a file system of its own, which can be filled
 	loopDisks          bool          // each node has an ext4 of its own, which can lose power or hang
@@ -43,6 +44,8 @@ var profiles = map[string]profile{
 	"leases":      {nodes: 3, scenarios: []string{"lease-restart", "lease-restart", "idle-holder"}, harass: true, pace: 1},
 	"retention": {nodes: 5, minNodes: 4, maxNodes: 6, scenarios: slices.Concat(everyday, resizes[:3], []string{"absence", "absence"}),
 		harass: true, pace: 1, retention: 10 * time.Second},
+	"cold": {nodes: 5, minNodes: 4, maxNodes: 6, scenarios: slices.Concat(everyday, resizes[:3], []string{"absence"}),
+		harass: true, pace: 1, warmHistory: time.Second},
 	"crowd":      {nodes: 5, scenarios: slices.Concat(crashes, []string{"calm"}), harass: true, pace: 1, crowd: 200},
 	"flood":      {nodes: 3, scenarios: []string{"flood"}, pace: 1},
 	"slow-link":  {nodes: 3, scenarios: []string{"flood-slow-link"}, pace: 1},

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/cold"
+)
+
+// servedWarmFrom returns the size of the first state that is warm and has not expired.
+func (m *Limits) servedWarmFrom() uint64 { return max(m.warmFrom(), m.Horizon) }
+
+func (visit ContentFunc) block(h format.Hash) error { return visit(h, 1) }
+
+// coldContents visits the blocks of cold history, and those files of its retained states that the state at
+// servedWarmFrom may lack. If it cannot find them all, it visits the rest and fails with ErrWanted.
+func (l *Ledger) coldContents(m *Limits, p *state.Policy, get BlockFunc, scratchFrom uint64, pace func() error, visit ContentFunc) error {
+	walk := cold.Walk{History: cold.History{Chain: m.chain, Source: unpacking(get)}, Retained: m.retained(p), Block: visit.block}
+	walk.Run = func(run *cold.Stretch) error {
+		for r, err := range walk.Scan(run.Files, cold.Keys{}) {
+			var files droppedFiles
+			err = cmp.Or(err, codec.Decode(r.Value, &files))
+			for i := 0; i < len(files) && err == nil; i++ {
+				if f := &files[i]; f.epoch >= walk.Horizon {
+					err = cmp.Or(visit.content(&f.content, f.epoch >= scratchFrom), pace())
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// Other nodes may sweep by later limits meanwhile.
+	walk.Later = func() cold.Retained {
+		later := Limits{Horizon: l.Horizon(), chain: m.chain}
+		return later.retained(l.Tip().State.Policy)
+	}
+	incomplete := walk.All()
+	for i, size := range walk.Snapshots {
+		if incomplete != nil && !errors.Is(incomplete, cold.ErrLost) {
+			break
+		}
+		// What an older snapshot shares with the checkpoint, a later one does too.
+		withUnchanged := i == len(walk.Snapshots)-1
+		incomplete = cmp.Or(l.coldSnapshotContents(walk.History, size, withUnchanged, pace, visit), incomplete)
+	}
+	if errors.Is(incomplete, cold.ErrLost) {
+		return fmt.Errorf("%w: %w", ErrLost, incomplete)
+	}
+	return incomplete
+}
+
+// coldSnapshotContents visits the files of a cold state that have changed since, and perhaps the others. It leaves out scratch files.
+func (l *Ledger) coldSnapshotContents(h cold.History, size uint64, withUnchanged bool, pace func() error, visit ContentFunc) error {
+	h.Source = cached(new(sharedCache[format.Hash, []byte]), h.Source)
+	r, err := l.rewindThrough(h, size)
+	if err != nil {
+		return err
+	}
+	file := func(dir format.Stamp, record []byte) error {
+		content, err := fileIn(dir, record)
+		return cmp.Or(err, visit.content(content, false), pace())
+	}
+	if err := r.undo(cold.Keys{}, func(c cold.Change) error { return file(c.Dir, c.Before) }); err != nil || !withUnchanged {
+		return err
+	}
+	return l.eachDir(func(dir format.Stamp) error {
+		later, err := l.readDir(dir, r.checkpoint)
+		if err != nil || len(later.items) == 0 {
+			return err
+		}
+		changed, err := r.layer(dir)
+		for i := 0; i < len(later.items) && err == nil; i++ {
+			if _, isChanged := slices.BinarySearchFunc(changed, later.items[i], dirItem.compare); !isChanged {
+				err = file(dir, later.items[i].record)
+			}
+		}
+		return err
+	})
+}
+
+// ColdBlocks visits only the blocks of cold history. If it cannot find them all, it visits the rest and fails with cold.ErrLost.
+func (l *Ledger) ColdBlocks(visit ContentFunc) error {
+	limits, policy := l.savedLimitsAndPolicy()
+	walk := cold.Walk{History: cold.History{Chain: limits.chain, Source: unpacking(l.options.Blocks)}, Retained: limits.retained(policy), Block: visit.block}
+	return walk.All()
+}
+
+// MergedBlocks visits those of an earlier chain that merges may have made needless since.
+func (l *Ledger) MergedBlocks(earlier cold.Chain, visit ContentFunc) error {
+	walk := cold.Walk{History: cold.History{Chain: earlier, Source: unpacking(l.options.Blocks)}, Block: visit.block}
+	return walk.Nets()
+}

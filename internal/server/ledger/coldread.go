@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/cold"
+)
+
+// A BlockFunc returns a block of cold history, which it has checked against its name. Its error wraps
+// cold.ErrLost only if no node has that block. It is called concurrently.
+type BlockFunc func(format.Hash) ([]byte, error)
+
+// sharedPast is what a ledger shares with those that diskOnly makes of it.
+type sharedPast struct {
+	pages     sharedCache[format.Hash, []byte] // of cold history
+	migrating sync.Mutex                       // held to make an undo log by replay
+	floor     atomic.Uint64                    // Prune has deleted nothing from this checkpoint on
+}
+
+// errColdLost is ErrLost for a block.
+var errColdLost = fmt.Errorf("%w: %w", ErrLost, cold.ErrLost)
+
+func unpacking(get BlockFunc) cold.Source {
+	return func(h format.Hash) ([]byte, error) {
+		if get == nil {
+			return nil, errors.New("old history is in the block store, which is not at hand")
+		}
+		block, err := get(h)
+		if err != nil {
+			return nil, err
+		}
+		return cold.Unpack(block)
+	}
+}
+
+func cached(pages *sharedCache[format.Hash, []byte], read cold.Source) cold.Source {
+	return func(h format.Hash) ([]byte, error) {
+		return pages.get(h, func() ([]byte, int, error) {
+			page, err := read(h)
+			return page, cap(page), err
+		})
+	}
+}
+
+// savedBounds returns the limits of the last checkpoint, by which Prune goes.
+func (l *Ledger) savedBounds() Limits {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.savedLimits
+}
+
+// coldAt returns the cold history for reading the state with a size, and whether it holds that.
+func (l *Ledger) coldAt(size uint64) (cold.History, bool) {
+	chain, read := l.savedBounds().chain, cached(&l.past.pages, unpacking(l.options.Blocks))
+	return cold.History{Chain: chain, Source: func(h format.Hash) ([]byte, error) {
+		page, err := read(h)
+		if !errors.Is(err, cold.ErrLost) {
+			return page, err
+		}
+		now := l.Chain()
+		if l.retained(size) != nil || !slices.Equal(chain, now[:min(len(now), len(chain))]) { // so it may have been garbage
+			return nil, errPruned
+		}
+		return nil, errColdLost
+	}}, chain.Holds(size)
+}
+
+// coldSinceHorizon is coldAt for the states from a size on that have not expired. It also returns the first.
+func (l *Ledger) coldSinceHorizon(size uint64) (cold.History, uint64, bool) {
+	size = max(size, l.Horizon())
+	h, holds := l.coldAt(size)
+	return h, size, holds
+}
+
+// isElsewhere reports whether a read of this ledger has failed as it does for a record that is cold.
+func isElsewhere(err error) bool {
+	return errors.Is(err, pebble.ErrNotFound) || errors.Is(err, ErrWanted)
+}
+
+// coldRecord decodes the first record from a key on, in the Epochs table of the run that holds a state.
+func coldRecord(h cold.History, size uint64, from []byte, v codec.Value) (k []byte, err error) {
+	run, err := h.Run(size)
+	if err != nil {
+		return nil, err
+	}
+	r, err := h.Seek(run.Epochs, from)
+	if err == nil && (len(r.Key) != len(from) || codec.Decode(bytes.Clone(r.Value), v) != nil) {
+		err = errColdLost
+	}
+	return r.Key, err
+}
+
+// Header returns that of an epoch.
+func (l *Ledger) Header(number uint64) (format.Header, error) {
+	header, err := l.warmHeader(number)
+	if !isElsewhere(err) {
+		return header, err
+	}
+	h, isCold := l.coldAt(number + 1)
+	if !isCold {
+		return header, err
+	}
+	var e storedEpoch
+	_, err = coldRecord(h, number+1, key(coldEpoch, number), &e)
+	if err == nil && !l.isTrueHeader(&e.Header, number) {
+		err = cmp.Or(l.Err(), errColdLost)
+	}
+	return e.Header, err
+}
+
+// storedEpoch returns one that is in a checkpoint, be it warm or cold.
+func (l *Ledger) storedEpoch(number uint64) (*Epoch, error) {
+	e, err := l.readEpoch(number)
+	if !isElsewhere(err) {
+		return e, err
+	}
+	h, isCold := l.coldAt(number)
+	if !isCold {
+		return e, err
+	}
+	var stored storedEpoch
+	if _, err := coldRecord(h, number, key(coldEpoch, number), &stored); err != nil {
+		return nil, err
+	}
+	e = newEpoch(stored.Header, stored.Counted)
+	e.Pins = stored.Pins
+	if !l.isTrue(e, number) {
+		return nil, cmp.Or(l.Err(), errColdLost)
+	}
+	return e, nil
+}
+
+// coldTallyBefore returns the last stored tally of at most a size that the chain holds, and its size.
+func coldTallyBefore(h cold.History, size uint64) (tally format.Tally, at uint64, err error) {
+	k, err := coldRecord(h, size, key(coldTally, ^size), &tally)
+	return tally, ^numberIn(k, 0), err
+}
+
+// coldEpochOf is epochOf for cold history that has not expired.
+func (l *Ledger) coldEpochOf(place format.Stamp) (uint64, error) {
+	h, from, isCold := l.coldSinceHorizon(0)
+	if !isCold || place.Counter() == 0 {
+		return 0, pebble.ErrNotFound
+	}
+	isSure := false // that the counter was reached in cold history
+	c, err := h.Last(numberedKey(vectorDir, uint32(place.Device().Slot())), from, func(c cold.Change) bool {
+		before, _ := binary.Uvarint(c.Before)
+		isEarly := uint32(before) < place.Counter()
+		isSure = isSure || !isEarly
+		return isEarly
+	})
+	if err != nil || c.Epoch == 0 {
+		return 0, cmp.Or(err, pebble.ErrNotFound)
+	}
+	if isSure {
+		return c.Epoch, nil
+	}
+	e, err := l.sharedEpoch(c.Epoch)
+	if err == nil && e.indexOf(place) < 0 {
+		return 0, pebble.ErrNotFound
+	}
+	return c.Epoch, err
+}
+
+// lastColdRemoval is lastRemoval for the same.
+func (l *Ledger) lastColdRemoval(at uint64, path format.Path) (last uint64, err error) {
+	h, from, isCold := l.coldSinceHorizon(0)
+	for depth := 0; isCold && from < at && depth < len(path); depth++ {
+		c, err := h.Last(removalOf(path[:depth+1]), from, func(c cold.Change) bool { return c.Epoch < at })
+		if err != nil {
+			return 0, err
+		}
+		last = max(last, c.Epoch)
+	}
+	return last, nil
+}
+
+// nextColdRemoval returns the first such epoch after a size that removed a path or an ancestor, or 0.
+func (l *Ledger) nextColdRemoval(size uint64, path format.Path) (first uint64, err error) {
+	h, from, isCold := l.coldSinceHorizon(size)
+	for depth := 0; isCold && depth < len(path); depth++ {
+		number, err := h.First(removalOf(path[:depth+1]), from)
+		if err != nil {
+			return 0, err
+		}
+		if number > 0 {
+			first = min(number, cmp.Or(first, number))
+		}
+	}
+	return first, nil
+}

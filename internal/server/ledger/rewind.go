@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/server/cold"
+)
+
+// A rewind leads back to an old state from a later checkpoint, through the undo logs in between.
+type rewind struct {
+	*Ledger
+	size       uint64 // of the state
+	checkpoint uint64
+	log        Span          // the checkpoint's, if it is needed
+	cold       *cold.History // if it is needed
+}
+
+// rewinding calls use with the rewind to a size, and again if pruning has got in its way.
+func (l *Ledger) rewinding(size uint64, use func(*rewind) error) (err error) {
+	for range 3 {
+		var r *rewind
+		h, _ := l.coldAt(size)
+		if r, err = l.rewindThrough(h, size); err == nil {
+			err = use(r)
+			err = cmp.Or(l.checkKept(r.checkpoint), err)
+		}
+		if !errors.Is(err, errPruned) {
+			break
+		}
+	}
+	return err
+}
+
+func (l *Ledger) rewindThrough(h cold.History, size uint64) (_ *rewind, err error) {
+	r := &rewind{Ledger: l, size: size}
+	warm := size
+	if h.Holds(size) {
+		r.cold = &h
+		warm = h.End()
+	}
+	if r.checkpoint, err = l.checkpointFrom(warm); err != nil || r.checkpoint == warm {
+		return r, err
+	}
+	r.log, err = l.undoAround(warm)
+	r.checkpoint = r.log.To
+	return r, err
+}
+
+// undo visits, in order, those of some keys that may differ between the checkpoint and the state.
+func (r *rewind) undo(keys cold.Keys, visit func(cold.Change) error) error {
+	var logs []cold.Records
+	if r.log.To > 0 {
+		logs = append(logs, r.storedUndo(r.log, keys))
+	}
+	if r.cold == nil {
+		return cold.Undo(cold.Interleave(logs...), r.size, visit)
+	}
+	for i, log := range logs {
+		logs[i] = cold.Since(log, r.cold.End()) // of a key that came and went, it may have only the going
+	}
+	return cold.Undo(cold.Interleave(append(logs, r.cold.Changes(r.size, keys))...), r.size, visit)
+}
+
+// layer returns the items that make a directory at the checkpoint what it was in the state.
+func (r *rewind) layer(dir format.Stamp) (items []dirItem, err error) {
+	var buf []byte
+	err = r.undo(cold.InDir(dir), func(c cold.Change) error {
+		buf = append(withCapacity(buf, len(c.Before)), c.Before...) // or it would keep its whole page
+		items = append(items, dirItem{c.Tag, buf})
+		return nil
+	})
+	return items, err
+}
+
+func (r *rewind) vector() (format.Vector, error) {
+	_, later, err := r.vectorBefore(r.checkpoint)
+	if err != nil {
+		return later, err
+	}
+	counters := make([]uint32, later.Len())
+	for slot, counter := range later.All() {
+		counters[slot] = counter
+	}
+	err = r.undo(cold.InDir(vectorDir), func(c cold.Change) error {
+		before, _ := binary.Uvarint(c.Before)
+		if slot := binary.BigEndian.Uint32(c.Tag[:]); int(slot) < len(counters) {
+			counters[slot] = uint32(before)
+		}
+		return nil
+	})
+	return format.VectorOf(counters...), err
+}
+
+// mismatch is the error for a part of a rewound state that does not match its hash. Another node
+// may have written the undo log, so that is no proof of damage here.
+func (l *Ledger) mismatch(err error) error {
+	return cmp.Or(l.Err(), fmt.Errorf("%w: %v", ErrLost, err))
+}
+
+// rewoundView returns the state at a size, without a replay.
+func (l *Ledger) rewoundView(size uint64) (*View, error) {
+	h, err := l.Header(size - 1)
+	if err != nil {
+		return nil, err
+	}
+	s := new(state.State)
+	err = l.rewinding(size, func(r *rewind) (err error) {
+		s.Vector, err = r.vector()
+		return err
+	})
+	if err == nil {
+		s.Tally, err = l.storedTallyAt(size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !h.HasVector(s.Vector) || !h.HasTally(s.Tally) {
+		return nil, l.mismatch(errors.New("the vector or the tally does not match its header"))
+	}
+	return l.viewOf(h, s, &oldDirs{Ledger: l, size: size, isRewound: true})
+}

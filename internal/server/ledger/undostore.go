@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/server/cold"
+)
+
+// The keys of a checkpoint's undo log are keyUndo, its size, and one of these.
+const (
+	undoStart   = 0 // -> the size of the checkpoint before
+	undoPage    = 1 // the key of its last record -> a page of package cold, compressed
+	undoEmptied = 2 // directory -> epoch
+)
+
+// putUndo adds the log of epochs that are in the tries, and end in a checkpoint.
+func (b *batch) putUndo(from *Epoch, epochs []*Epoch) error {
+	if len(epochs) == 0 {
+		return nil
+	}
+	u, err := undoOfVersions(from, epochs)
+	if err == nil {
+		b.putUndoLog(u, Span{from.Size(), epochs[len(epochs)-1].Size()})
+	}
+	return err
+}
+
+func (b *batch) putUndoLog(u *undoLog, s Span) {
+	b.put(key(keyUndo, s.To, undoStart), integer(&s.From))
+	slices.SortFunc(u.records, func(a, b cold.Record) int { return bytes.Compare(a.Key, b.Key) })
+	var page []byte
+	for i, r := range u.records {
+		page = cold.AppendRecord(page, r)
+		if len(page) >= pageBytes || i == len(u.records)-1 {
+			b.buf = s2.Encode(b.buf[:cap(b.buf)], page)
+			b.Set(append(key(keyUndo, s.To, undoPage), r.Key...), b.buf, nil)
+			page = page[:0]
+		}
+	}
+	for dir, number := range u.emptied {
+		b.put(key(keyUndo, s.To, undoEmptied, uint64(dir)), integer(&number))
+	}
+}
+
+// undoAround returns the epochs of the stored log that has the one with a number. Versions of the ledger
+// before 8 wrote none, so it makes that first if need be.
+func (l *Ledger) undoAround(number uint64) (s Span, err error) {
+	if l.wanted.Load().unreplayed.has(number) {
+		return s, l.errWanted()
+	}
+	if s.To, err = l.checkpointFrom(number + 1); err != nil || s.To == 0 {
+		return s, cmp.Or(err, errors.New("that epoch is in no checkpoint yet"))
+	}
+	find := func() error {
+		err := l.get(key(keyUndo, s.To, undoStart), integer(&s.From))
+		if err == nil && s.From > number {
+			return errPruned
+		}
+		return err
+	}
+	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
+		return s, err
+	}
+	l.past.migrating.Lock()
+	defer l.past.migrating.Unlock()
+	if err := find(); !errors.Is(err, pebble.ErrNotFound) {
+		return s, err
+	}
+	if limits := l.savedBounds(); number < limits.warmFrom() {
+		return s, errPruned
+	}
+	if s.From, _, err = l.vectorBefore(number); err != nil {
+		return s, err
+	}
+	u, err := l.undoByReplay(s)
+	if err != nil {
+		return s, err
+	}
+	b := l.newBatch()
+	defer b.Close()
+	b.putUndoLog(u, s)
+	return s, b.Commit(pebble.NoSync)
+}
+
+// storedUndo yields the records of such a log that have some keys. It fails if Prune has begun to delete it.
+func (l *Ledger) storedUndo(s Span, keys cold.Keys) cold.Records {
+	return func(yield func(cold.Record, error) bool) {
+		for r, err := range cold.Interleave(l.undoPages(s, keys), l.emptiedLeaves(s, keys)) {
+			if !yield(r, err) || err != nil {
+				return
+			}
+		}
+		if err := l.checkKept(s.From); err != nil {
+			yield(cold.Record{}, err)
+		}
+	}
+}
+
+// checkKept fails if Prune may have deleted anything from a checkpoint on.
+func (l *Ledger) checkKept(checkpoint uint64) error {
+	if checkpoint < l.past.floor.Load() {
+		return errPruned
+	}
+	return nil
+}
+
+// undoPart yields what expand makes of each database record in a part of a log, from one whose key ends in from on.
+func (l *Ledger) undoPart(prefix, from []byte, expand func(rest, value []byte) (records cold.Records, isLast bool, err error)) cold.Records {
+	return func(yield func(cold.Record, error) bool) {
+		errEnd := errors.New("nothing more is needed")
+		bounds := prefixed(prefix)
+		bounds.LowerBound = slices.Concat(prefix, from)
+		isOver := false
+		err := scanWithin(l.db, bounds, func(k, value []byte) error {
+			records, isLast, err := expand(k[len(prefix):], value)
+			if err != nil {
+				return err
+			}
+			for r, err := range records {
+				if !yield(r, err) || err != nil {
+					isOver = true
+					return errEnd
+				}
+			}
+			if isLast {
+				return errEnd
+			}
+			return nil
+		})
+		if err != nil && err != errEnd && !isOver {
+			yield(cold.Record{}, err)
+		}
+	}
+}
+
+func (l *Ledger) undoPages(s Span, keys cold.Keys) cold.Records {
+	return l.undoPart(key(keyUndo, s.To, undoPage), keys.From, func(lastKey, value []byte) (cold.Records, bool, error) {
+		page, err := s2.Decode(nil, value)
+		return cold.InPage(page, keys), !keys.Has(lastKey), err
+	})
+}
+
+func (l *Ledger) emptiedLeaves(s Span, keys cold.Keys) cold.Records {
+	return l.undoPart(key(keyUndo, s.To, undoEmptied), keys.From[:min(len(keys.From), 8)], func(id, value []byte) (cold.Records, bool, error) {
+		if keys.To != nil && bytes.Compare(id, keys.To) >= 0 {
+			return cold.InPage(nil, keys), true, nil
+		}
+		c := cold.Change{Key: cold.Key{Dir: format.Stamp(binary.BigEndian.Uint64(id))}, IsGone: true}
+		before, err := l.readDir(c.Dir, s.From)
+		return func(yield func(cold.Record, error) bool) {
+			for _, item := range before.items {
+				c.Tag = item.tag
+				c.Before = item.record
+				if r := c.Record(make([]byte, 0, c.RecordBytes())); keys.Has(r.Key) && !yield(r, nil) {
+					return
+				}
+			}
+		}, false, cmp.Or(err, codec.Decode(value, integer(&c.Epoch)))
+	})
+}
