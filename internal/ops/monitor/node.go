@@ -50,6 +50,7 @@ func nodeMetrics(s node.Stats, dataDir string) []metric {
 		{"unapplied_entries", float64(order.Commit - min(order.Applied, order.Commit)), "Entries committed and not yet applied."},
 		{"epochs", float64(front.Size), "Epochs in the history."},
 		{"horizon", float64(front.Horizon), "The oldest epoch that is kept, snapshots aside."},
+		{"pruned_epochs", float64(s.History.Pruned), "Epochs that have left the ledger, since they are cold or have expired."},
 		{"unvouched_epochs", float64(front.Size - min(front.Vouched, front.Size)), "Epochs since the last fully vouched head."},
 		{"base_lag_epochs", float64(front.Size - front.Base), "Epochs since the state that reads are answered from."},
 		{"pins", float64(front.Pins), "Heads that are pinned for some device. Each costs a newcomer about 34 bytes."},

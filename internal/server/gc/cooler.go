@@ -138,7 +138,7 @@ func (c *Cooler) merge(ctx context.Context) (err error) {
 // cool stores the blocks that build writes, and puts its result through the log. It returns the link if the chain took that.
 func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Cooling, error)) (*cold.Link, error) {
 	var waiting [][]byte
-	bytes := 0
+	bytes, total := 0, 0
 	flush := func() error {
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
@@ -151,6 +151,7 @@ func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Coolin
 	cooling, err := build(cold.Sink{Put: func(block []byte) error {
 		waiting = append(waiting, block)
 		bytes += len(block)
+		total += len(block)
 		if bytes < storedAtOnce && !c.failing.Load() { // each failure leaves its blocks as garbage
 			return ctx.Err()
 		}
@@ -170,5 +171,7 @@ func (c *Cooler) cool(ctx context.Context, build func(cold.Sink) (*ledger.Coolin
 	if _, err := c.Barrier(); err != nil || !slices.Contains(c.Ledger.Chain(), cooling.Link) {
 		return nil, err
 	}
-	return &cooling.Link, nil
+	link := &cooling.Link
+	c.Logger.Info("stored cold history", "from", link.From, "to", link.To, "merges", link.Level, "bytes", total)
+	return link, nil
 }

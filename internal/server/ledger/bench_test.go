@@ -38,11 +38,12 @@ const benchDevices = 4000
 // An estate is a ledger with a tree shaped like that of dev load.
 type estate struct {
 	ledger.Archive
-	dirs  []format.Path
-	first []int // each directory's first file
-	index uint64
-	last  [benchDevices]format.Hash
-	count [benchDevices]uint32
+	blocks *blockStore
+	dirs   []format.Path
+	first  []int // each directory's first file
+	index  uint64
+	last   [benchDevices]format.Hash
+	count  [benchDevices]uint32
 }
 
 func tagOf(n int) format.Tag {
@@ -169,6 +170,8 @@ func sample(name string) float64 {
 
 func openEstate(b *testing.B) *estate {
 	s, o := new(estate), ledger.Options{Dir: cmp.Or(*benchDir, b.TempDir())}
+	s.blocks = newBlockStore()
+	o.Blocks = s.blocks.get
 	s.plan()
 	genesis, start := &fx.NewTeam(make([]format.UserID, benchDevices)...).Genesis, time.Now()
 	s.Ledger = fx.Must(ledger.Open(o, genesis))

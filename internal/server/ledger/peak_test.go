@@ -68,21 +68,27 @@ func BenchmarkPeak(b *testing.B) {
 // updates make a file, and some remove one.
 func (s *estate) peakEpoch(made *[]format.Path) (entries []ledger.Entry) {
 	for range 10 + rand.IntN(9)/7 {
-		switch n := rand.IntN(4600); {
-		case n < 1600:
+		if rand.IntN(4600) < 1600 {
 			entries = append(entries, s.entry())
-		case n < 2350:
-			path := s.some()
-			path[len(path)-1] = tagOf(rand.Int())
-			*made, entries = append(*made, path), append(entries, s.entry(write(path)))
-			*made = (*made)[max(len(*made)-50_000, 0):]
-		case n < 2550 && len(*made) > 0:
-			entries, *made = append(entries, s.entry(format.Change{Action: format.Remove, Path: (*made)[0]})), (*made)[1:]
-		default:
-			entries = append(entries, s.entry(write(s.some())))
+		} else {
+			entries = append(entries, s.peakUpdate(made))
 		}
 	}
 	return entries
+}
+
+func (s *estate) peakUpdate(made *[]format.Path) ledger.Entry {
+	path := s.some()
+	switch n := rand.IntN(3000); {
+	case n < 750:
+		path[len(path)-1] = tagOf(rand.Int())
+		*made = append((*made)[max(len(*made)-50_000, 0):], path)
+	case n < 950 && len(*made) > 0:
+		path = (*made)[0]
+		*made = (*made)[1:]
+		return s.entry(format.Change{Action: format.Remove, Path: path})
+	}
+	return s.entry(write(path))
 }
 
 func (s *estate) extras(middle uint64) {

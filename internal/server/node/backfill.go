@@ -86,6 +86,8 @@ func (r *replica) retireDamaged(l *ledger.Ledger) {
 // HistoryStats say what a node lacks of the history that is retained.
 type HistoryStats struct {
 	Lack ledger.Lack
+	// Pruned is the size up to which the ledger has been rid of cold and expired history since it was opened.
+	Pruned uint64
 	// Lost says that every other node has been asked for that in vain.
 	Lost bool
 	// LacksMemory says that it cannot replay the epochs that it has fetched.
@@ -113,7 +115,7 @@ func (s HistoryStats) trouble() string {
 
 func (r *replica) historyStats(l *ledger.Ledger) HistoryStats {
 	n := r.node
-	return HistoryStats{Lack: l.Lack(), Lost: l.Sought(), LacksMemory: r.lacksMemory.Load(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
+	return HistoryStats{Lack: l.Lack(), Pruned: l.PrunedTo(), Lost: l.Sought(), LacksMemory: r.lacksMemory.Load(), Needed: n.isLeaving() && !n.historyHandedOver.Load()}
 }
 
 func (n *Node) isLeaving() bool {

@@ -1,0 +1,96 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/server/cold"
+	"forkguard.dev/forkguard/internal/server/ledger"
+)
+
+const peakUpdates, peakEpochs = 3000, 750 // a second
+
+// BenchmarkCold plays the peak to a ledger whose history becomes cold at once, in blocks in memory. It then reads old states.
+//
+//	go test ./internal/server/ledger -run - -bench Cold -v -benchtime 1x -files 1000000 -seconds 300
+func BenchmarkCold(b *testing.B) {
+	s := openEstate(b)
+	s.coolAll()
+	var (
+		made             []format.Path
+		storing, cooling cost
+		first            = s.Tip().Size()
+		coldBefore       = s.coldBytes()
+		hashesBefore     = s.BytesOf('t')
+	)
+	for second := 2; second <= *peakSeconds; second += 2 {
+		s.playPeak(2, &made)
+		storing.add(func() { s.Checkpoint(nothing) })
+		if second%60 == 0 || second+2 > *peakSeconds {
+			cooling.add(s.coolAll)
+		}
+	}
+	seconds := float64(*peakSeconds)
+	inBlocks := float64(s.coldBytes()-coldBefore) / seconds / peakUpdates
+	inLedger := float64(s.BytesOf('t')-hashesBefore) / seconds / peakUpdates
+	b.ReportMetric(inBlocks, "cold-B/update")
+	b.ReportMetric(inLedger, "ledger-B/update")
+	b.ReportMetric(3*inBlocks+40*inLedger, "on-40-B/update")
+	b.ReportMetric(storing.cpu.Seconds()/seconds, "checkpoint-cores")
+	b.ReportMetric(cooling.cpu.Seconds()/seconds, "cool-cores")
+	for range 5 {
+		s.ForgetThePast()
+		size := first + rand.Uint64N(s.Chain().End()-first)
+		s.timed(fmt.Sprint("the state at ", size), func() { fx.Must(s.OldState(size, s.Tip().Size(), []format.Query{{Path: s.some()}})) })
+	}
+}
+
+// playPeak has a quarter of the updates make a file, and some remove one.
+func (s *estate) playPeak(seconds int, made *[]format.Path) {
+	var updates []ledger.Entry
+	for range seconds * peakEpochs {
+		for range peakUpdates / peakEpochs {
+			updates = append(updates, s.peakUpdate(made))
+		}
+		s.apply(slices.Clone(updates)...)
+		updates = updates[:0]
+	}
+}
+
+func (s *estate) coolAll() {
+	out := cold.Sink{Put: s.blocks.put}
+	order := func(g *ledger.Cooling) bool {
+		s.index++
+		s.Apply(s.index, []ledger.Item{{Cooling: g}})
+		return g != nil
+	}
+	fx.Must(0, s.Checkpoint(nothing))
+	for order(fx.Must(s.MakeRun(s.Saved(), 0, out))) {
+		for len(s.Chain().Mergeable()) > 0 {
+			order(fx.Must(s.MakeMerged(s.Chain().Mergeable()[0], out)))
+		}
+	}
+	fx.Must(0, s.Checkpoint(nothing))
+	fx.Must(s.Prune(nothing))
+}
+
+func (s *estate) coldBytes() (bytes int) {
+	fx.Must(0, s.ColdBlocks(func(h format.Hash, _ uint8) error {
+		bytes += len(s.blocks.blocks[h])
+		return nil
+	}))
+	return bytes
+}
+
+func (s *estate) timed(what string, work func()) {
+	var spent cost
+	began, reads, bytes := time.Now(), s.blocks.reads, s.blocks.readBytes
+	spent.add(work)
+	fmt.Printf("%s: %v, %v of CPU, %d blocks of %d KB\n", what, time.Since(began).Round(time.Millisecond), spent.cpu.Round(time.Millisecond),
+		s.blocks.reads-reads, (s.blocks.readBytes-bytes)>>10)
+}
