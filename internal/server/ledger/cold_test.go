@@ -309,8 +309,9 @@ func TestALedgerFollowsThroughColdHistory(t *testing.T) {
 		c.coolAll()
 	}
 	l, leapt, err := catchUp(away, &c.team.Genesis, fx.Must(c.Target()), from(c.Ledger))
+	fx.Must(0, err)
 	defer l.Close()
-	if err != nil || leapt || !maps.Equal(served(l), served(c.Ledger)) {
-		t.Errorf("it has other files, or has leapt (%v): %v", leapt, err)
+	if leapt || !maps.Equal(served(l), served(c.Ledger)) {
+		t.Errorf("it has other files, or has leapt (%v)", leapt)
 	}
 }
