@@ -57,3 +57,27 @@ func TestAReceiptForAnotherDevicesNumberIsRefused(t *testing.T) {
 	s.Ticket(op)
 	s.reject(a, s.replay(a, op))
 }
+
+// Alice has finished nothing since the fork, so Bob's history holds her receipt. Only the window that she leaves out rules out his.
+func TestANoteThatLeavesOutItsWindowIsNeverConsistent(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		left, a, b := newScene(t), team.Client(alice), team.Client(bob)
+		left.read(a, stat("f"))
+		if isSealed {
+			left.do(a, seal)
+		}
+		right := left.fork(left.Size())
+		right.read(b, stat("f"))
+		for left.Size() < right.Size() {
+			left.Order(nil)
+		}
+		left.sync(a)
+		left.accept(a, left.swollen(a, 70_000))
+		if verdict, err := compare(a, b.Note(fs)); verdict != verify.Forked {
+			t.Errorf("sealed %v: the longer side is told %v: %v", isSealed, verdict, err)
+		}
+		if verdict, err := compare(b, a.Note(fs)); verdict != verify.Unproven || len(b.PendingNotes) == 0 {
+			t.Errorf("sealed %v: the shorter side is told %v, and has %d floors: %v", isSealed, verdict, len(b.PendingNotes), err)
+		}
+	}
+}

@@ -281,7 +281,9 @@ func (c *Client) Compare(fs format.Hash, note *Note) (Verdict, error) {
 	// A seal was ordered only after a check that all its device had finished lies on the same history.
 	bySeals := holdsSeals(mine, theirs) || holdsSeals(theirs, mine)
 	byPins := mine.holdsReceipt(theirs) || theirs.holdsReceipt(mine)
-	if !isLater && (bySeals || byPins) {
+	// A window that was left out may rule out this client's receipt, and its author would then be told Forked.
+	isWhole := !note.omitsWindow()
+	if !isLater && isWhole && (bySeals || byPins) {
 		return Consistent, nil
 	}
 	return Unproven, nil
