@@ -1,6 +1,7 @@
 #!/bin/bash
 # `restore` "parts each name that it restores from any other hard links that the file has now, so nothing outside its path changes."
 # Exit 0 if that holds for --version as it does for --at. It needs FUSE, to make the links.
+[ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@" # or another script's namespace could keep the mount alive after umount
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C >/dev/null 2>&1 || exit 2
 for f in a b; do echo old | as alice put - /$f; echo new | as alice put - /$f; done

@@ -1,6 +1,7 @@
 #!/bin/bash
 # /keep and /draft are one file. Bob's cut-off work saves it, and then renames /other onto /draft, which leaves his text in /keep. Carol has
 # since saved /other. Exit 0 if Bob's text is somewhere in the tree after --save-again. It needs FUSE, to make the link.
+[ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@" # or another script's namespace could keep the mount alive after umount
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo other | as alice put - /other || exit 2

@@ -1,6 +1,7 @@
 #!/bin/bash
 # /keep and /draft are one file. Bob's cut-off work writes /draft and removes that name, which leaves his text in /keep. Carol has since
 # saved the file too. Exit 0 if Bob's text is somewhere in the tree after --save-again, or that fails. It needs FUSE, to make the link.
+[ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@" # or another script's namespace could keep the mount alive after umount
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo original | as alice put - /keep; mount_as alice; ln $T/alice/keep $T/alice/draft || exit 2; umount $T/alice

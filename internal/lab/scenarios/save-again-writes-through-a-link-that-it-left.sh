@@ -1,6 +1,7 @@
 #!/bin/bash
 # /keep and /draft are one file. Bob's cut-off work renames a directory, writes /draft, removes that name and saves a new /draft. Carol has since
 # saved in the directory, so --save-again leaves its rename and the removal. Exit 0 if both of Bob's texts are somewhere in the tree. It needs FUSE, to make the link.
+[ -n "$FG_NS" ] || FG_NS=1 exec unshare -m bash "$0" "$@" # or another script's namespace could keep the mount alive after umount
 . "$(dirname "$0")/lib.bash"
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 as alice mkdir /dir || exit 2
