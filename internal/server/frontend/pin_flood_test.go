@@ -1,0 +1,45 @@
+package frontend_test
+
+import (
+	"sync"
+	"testing"
+
+	"forkguard.dev/forkguard/internal/core/codec"
+	"forkguard.dev/forkguard/internal/core/format"
+	fx "forkguard.dev/forkguard/internal/lab/fixture"
+	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// The cap is checked when a request arrives, so many that are in flight at once must not add up to much more.
+func TestADeviceThatFloodsItsSessionsGetsFewPins(t *testing.T) {
+	const sessions, inFlight, declines = 4, 8, 500
+	cluster := inproc.Start(t, 1)
+	var floods sync.WaitGroup
+	for range sessions {
+		bob := dialRaw(t, cluster, "bob")
+		floods.Go(func() {
+			for free, declined := inFlight, 0; declined < declines; {
+				for ; free > 0; free-- {
+					bob.read(format.Query{})
+				}
+				var reply wire.Reply
+				switch kind, body, err := bob.Recv(); {
+				case err != nil:
+					t.Error(err)
+					return
+				case kind == wire.KindBusy:
+					declined++
+					free++
+				case kind == wire.KindReply && codec.Decode(body, &reply) == nil:
+					free += len(reply.Reads)
+				}
+			}
+		})
+	}
+	floods.Wait()
+	fx.Must(cluster.Client("carol").Stat(t.Context(), "/"))
+	if pins := len(cluster.Frontend(0).Ledger.PinsOf(bobsDevice)); pins < format.MaxDevicePins || pins > format.MaxDevicePins+sessions*inFlight {
+		t.Errorf("the device has %d pins", pins)
+	}
+}
