@@ -1,5 +1,7 @@
 # A write follows its mount's last lock
 
+Status: replaced. [An overtaken rewrite fails](an-overtaken-rewrite-fails.md) now.
+
 **The problem.** [An overtaken rewrite is ordered first](an-overtaken-rewrite-is-ordered-first.md), and its `close` succeeds. That loses an update if a lock had put its writes last.
 Of 18 orders of calls on two real mounts, six did so. In each, Alice opened her output with `O_TRUNC`, Bob rewrote it under a lock, and she then got that lock and wrote. No call failed, and the file kept his text.
 

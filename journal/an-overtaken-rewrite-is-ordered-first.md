@@ -1,5 +1,7 @@
 # An overtaken rewrite is ordered first
 
+Status: replaced. [An overtaken rewrite fails](an-overtaken-rewrite-fails.md) now.
+
 ## The problem
 
 [A late truncation](a-late-truncation-yields.md) must not erase what was saved under a lock, and FUSE does not say which programs work under one. So any save with a fence counted, and the later of two rewrites failed with `EIO`.

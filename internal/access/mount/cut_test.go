@@ -189,14 +189,15 @@ func TestACutErasesNothingThatIsSavedUnderALockAfterIt(t *testing.T) {
 			want         string
 			wantErr      error
 		}{
-			"rewritten":              {bob: rewrite, want: "Bob's text"},
-			"appended":               {bob: add, want: "Bob;"},
-			"patched":                {bob: patch, want: "oBd;"},
-			"both rewrite":           {bob: rewrite, alice: "Alice;", want: "Bob's text"},
-			"both rewrite, she late": {bob: rewrite, later: "Alice;", want: "Bob's text"},
-			"appended to a rewrite":  {bob: add, alice: "Alice;", want: "Alice;Bob;"},
-			"patched in a rewrite":   {bob: patch, alice: "Alice;", want: "oBd;", wantErr: unix.EIO},
-			"patched, she late":      {bob: patch, later: "Alice;", want: "oBd;", wantErr: unix.EIO},
+			"rewritten":                {bob: rewrite, want: "Bob's text"},
+			"appended":                 {bob: add, want: "Bob;"},
+			"patched":                  {bob: patch, want: "oBd;"},
+			"both rewrite":             {bob: rewrite, alice: "Alice;", want: "Bob's text", wantErr: unix.EIO},
+			"both rewrite, she late":   {bob: rewrite, later: "Alice;", want: "Bob's text", wantErr: unix.EIO},
+			"appended to a rewrite":    {bob: add, alice: "Alice;", want: "Alice;Bob;"},
+			"patched in a rewrite":     {bob: patch, alice: "Alice;", want: "oBd;", wantErr: unix.EIO},
+			"patched, she late":        {bob: patch, later: "A;", want: "oBd;", wantErr: unix.EIO},
+			"patched, all overwritten": {bob: patch, later: "Alice;", want: "Alice;"},
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
 				at := "/d/" + name

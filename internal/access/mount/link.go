@@ -151,7 +151,6 @@ func (f *fileSystem) link(ctx context.Context, n, dir *node, name string, out *f
 	if err != nil {
 		return err
 	}
-	f.noteAcquisition()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n.addName(dir, name)

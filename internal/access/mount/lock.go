@@ -273,7 +273,6 @@ func (f *fileSystem) addRange(ctx context.Context, n *node, in *fuse.LkIn, waiti
 	if err != nil {
 		return err
 	}
-	f.noteAcquisition()
 	for _, open := range append(f.openSiblings(n), n) {
 		if l.key.kind == client.RangeLock || f.isAskersDraft(open, in) {
 			f.shareDraft(ctx, open)

@@ -28,8 +28,6 @@ const savesXattr = "forkguard.saves"
 type saveCounts struct {
 	Appends uint32
 	Edits   uint32 // by mounts that held a lock
-	// Rewrites are those edits that replaced the whole file. While there are none, they are not stored.
-	Rewrites uint32
 }
 
 func saveCountsOf(info *client.Info) (counts saveCounts) {
@@ -48,16 +46,10 @@ func (d *draft) countSave(onto *client.Info, underLock bool) (value []byte, coun
 		counts.Appends++
 	case d.positioned && (d.locked || len(d.holders) > 0 || underLock && !d.isRewrite()):
 		counts.Edits++
-		if d.isRewrite() {
-			counts.Rewrites++
-		}
 	default:
 		return onto.Xattrs[savesXattr], false
 	}
 	value, _ = binary.Append(nil, binary.BigEndian, counts) // It has a fixed size.
-	if counts.Rewrites == 0 {
-		value = value[:len(value)-binary.Size(counts.Rewrites)]
-	}
 	return value, true
 }
 
@@ -72,12 +64,8 @@ type cut struct {
 	stands bool
 	// fencedSince is set once the history has shown a later write that is, or may be, under a fence.
 	fencedSince bool
-
-	serial uint64 // the last number that had been given to a handle or an acquisition
-	// The sizes of the history that the first and the last write after it follow, or 0 if nothing was acquired in between.
-	firstWriteFollows, lastWriteFollows uint64
-	// joined is set once those writes include an append, or a write through a later handle.
-	joined bool
+	// writesFollow is a size of the history that is known to be older than all writes after it.
+	writesFollow uint64
 }
 
 // A yieldedCut is one that a later save has made void, before anything was written after it.
@@ -169,7 +157,7 @@ func (f *fileSystem) findFencedWrite(ctx context.Context, n *node, newest *clien
 		if v.Info == nil || v.Info.ID != newest.ID {
 			return false
 		}
-		wasShown := v.Epoch != laterEpoch // A superseded version never was.
+		wasShown := v.Epoch != laterEpoch // One that its own epoch replaced never was.
 		laterEpoch = v.Epoch
 		reachedCut = v.Epoch <= d.cut.of.Epoch || wasShown && v.Info.Tree == d.cut.of.Tree
 		isFenced = !reachedCut && v.Fenced && v.Action == "write"
@@ -204,7 +192,7 @@ func (f *fileSystem) reconsider(ctx context.Context, n *node) error {
 		}
 	}
 	d := n.draft
-	if err := f.tryCatchUp(ctx, n); err != nil {
+	if err := f.catchUp(ctx, n); err != nil {
 		return err
 	}
 	if d != nil && d.doomed {
@@ -267,7 +255,7 @@ func (f *fileSystem) rebaseOvertakenCut(ctx context.Context, n *node, newer *cli
 	}
 	// Only programs that lock ranges expect their bytes to be mixed with those of others.
 	if len(d.written) > 0 && !f.isLockedInPart(n, 0) {
-		return f.orderRewrites(ctx, n, newer)
+		return f.rebaseRewrite(ctx, n, newer)
 	}
 	uncut := *d
 	uncut.truncated = false

@@ -69,7 +69,6 @@ func (f *fileSystem) make(ctx context.Context, dir *node, info client.Info, out 
 		} else if err := f.makeNow(ctx, n, dir); err != nil {
 			return err
 		}
-		f.noteAcquisition()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.register(n, dir, info.Name)
@@ -175,7 +174,6 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		n.draft.truncated = replaces
 		n.isNew = true
 		f.open(n, caller(in.Caller), in.Flags, &out.OpenOut)
-		n.draft.cut.serial = f.serial
 		f.noteAuthor(ctx, n)
 		n.introduce(&out.EntryOut)
 		f.kernelNames.set(alias{dir, name}, n)

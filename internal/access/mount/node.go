@@ -66,8 +66,6 @@ type node struct {
 	dropped map[uint64]bool
 	// yielded is the last truncation, if another machine has made it void.
 	yielded *yieldedCut
-	// superseded has the handles whose rewrite another machine's has followed.
-	superseded []uint64
 
 	// Of a file that is open while other machines append to it.
 	grew       bool // it has followed them

@@ -38,7 +38,6 @@ func (d *draft) yieldName() {
 		d.positioned = false
 	default:
 		d.truncated = true
-		d.cut.joined = true // Nothing has noted who wrote it.
 	}
 }
 

@@ -3,47 +3,32 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/access/mount"
 )
 
-// These tests run alone, since another test's child would close their files, and so save them early.
-
-// historyOf returns the contents that a path has had, newest first.
-func historyOf(t *testing.T, c *client.Client, path string) (texts []string) {
-	check(t, c.Log(path).Each(t.Context(), func(v client.Version) bool {
-		if v.Info != nil {
-			var text strings.Builder
-			_, err := c.OpenInfo(*v.Info).WriteTo(t.Context(), &text)
-			check(t, err)
-			texts = append(texts, text.String())
-		}
-		return true
-	}))
-	return texts
-}
-
-func TestARewriteThatALockedOneOvertakesSucceedsAndIsInTheHistory(t *testing.T) {
+// Alice opens her output, and writes once she has been told, by ssh or a marker file, that Bob has saved his.
+func TestARewriteThatWritesAfterALockedOneIsSavedOrFails(t *testing.T) {
 	for mode, options := range modes {
-		cluster := startCluster(t)
-		a, b := mountAs(t, cluster, "alice", options), mountAs(t, cluster, "bob", mount.Options{})
+		a, b := twoMounts(t, options, mount.Options{})
 		for name, c := range map[string]struct {
-			size                   int
-			isNew, linked, renamed bool
+			header                         string
+			size                           int
+			isNew, linked, renamed, marker bool
 		}{
-			"small":   {size: 1},
-			"large":   {size: 3 << 20},
-			"new":     {size: 20, isNew: true},
-			"linked":  {size: 20, linked: true},
-			"renamed": {size: 20, renamed: true},
+			"shorter":        {size: 1},
+			"longer":         {size: 20},
+			"large":          {size: 3 << 20},
+			"after a header": {size: 20, header: "#"},
+			"new":            {size: 20, isNew: true},
+			"linked":         {size: 20, linked: true},
+			"renamed":        {size: 20, renamed: true},
+			"marker":         {size: 20, marker: true},
 		} {
 			t.Run(mode+" "+name, func(t *testing.T) {
 				at, hers := "/"+name, strings.Repeat("A", c.size)
@@ -55,28 +40,32 @@ func TestARewriteThatALockedOneOvertakesSucceedsAndIsInTheHistory(t *testing.T) 
 				}
 				check(t, fsync(a))
 				alice := open(t, a+at, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-				writeAt(t, alice, hers, 0)
+				writeAt(t, alice, c.header, 0)
 				underOtherLock(t, b, func() { write(t, b+at, "Bob") })
 				if c.renamed {
 					check(t, os.Rename(b+at, b+at+".1"))
 					at += ".1"
 				}
-				his := lstat(t, b+at)
-				check(t, errors.Join(alice.Close(), fsync(a)))
-				wantFile(t, a+at, "Bob")
-				wantFile(t, b+at, "Bob")
-				if now := lstat(t, b+at); now.Mtim != his.Mtim || now.Ino != his.Ino {
-					t.Errorf("his file was %+v, and is %+v", his, now)
+				if c.marker {
+					write(t, b+"/done", "yes")
+					wantFile(t, a+"/done", "yes")
 				}
-				if !slices.Contains(historyOf(t, cluster.Client("carol"), at), hers) {
-					t.Error("her version is not in the history")
+				writeAt(t, alice, hers, int64(len(c.header)))
+				want := c.header + hers
+				mustFail := c.header != "" || len(hers) < len("Bob")
+				if err := alice.Close(); mustFail || err != nil && !c.marker {
+					wantErr(t, err, unix.EIO)
+					want = "Bob"
 				}
+				check(t, fsync(a))
+				wantFile(t, a+at, want)
+				wantFile(t, b+at, want)
 			})
 		}
 	}
 }
 
-func TestOnlyAWholeRewriteThatNoLockOrdersIsSuperseded(t *testing.T) {
+func TestAnOvertakenRewriteReplacesAllOrNothing(t *testing.T) {
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	const his = "Bob's text"
 	// overtaken returns a rewrite of Alice's, since which Bob has rewritten the file under a lock.
@@ -108,8 +97,10 @@ func TestOnlyAWholeRewriteThatNoLockOrdersIsSuperseded(t *testing.T) {
 	})
 	t.Run("its rest fails, and a new one is saved", func(t *testing.T) {
 		alice := overtaken(t, "/rest", "A")
-		check(t, alice.Sync())
-		_, err := alice.WriteAt([]byte("A"), 2)
+		childs, err := unix.Dup(int(alice.Fd()))
+		check(t, err)
+		wantErr(t, unix.Close(childs), unix.EIO) // She does not hear of that.
+		_, err = alice.WriteAt([]byte("A"), 2)
 		wantErr(t, err, unix.EIO)
 		wantErr(t, alice.Sync(), unix.EIO)
 		wantFile(t, b+"/rest", his)
@@ -118,13 +109,11 @@ func TestOnlyAWholeRewriteThatNoLockOrdersIsSuperseded(t *testing.T) {
 		check(t, alice.Close())
 		wantFile(t, b+"/rest", "anew")
 	})
-	t.Run("its mode is kept", func(t *testing.T) {
-		alice := overtaken(t, "/mode", "A")
-		check(t, errors.Join(alice.Chmod(0o600), alice.Close()))
-		wantFile(t, b+"/mode", his)
-		if mode := lstat(t, b+"/mode").Mode & 0o777; mode != 0o600 {
-			t.Errorf("the mode is %o", mode)
-		}
+	t.Run("it wrote before his save", func(t *testing.T) {
+		alice := overtaken(t, "/early", "Alice's longer text")
+		underOtherLock(t, a, func() {})
+		wantErr(t, alice.Close(), unix.EIO)
+		wantFile(t, b+"/early", his)
 	})
 }
 
@@ -172,21 +161,5 @@ func TestAWriteThatALockOrdersLastIsNeverSuperseded(t *testing.T) {
 				})
 			}
 		}
-	}
-}
-
-func TestALockThatIsOlderThanTheOtherRewriteFailsNothing(t *testing.T) {
-	a, b := twoMounts(t, mount.Options{}, mount.Options{})
-	write(t, a+"/old", "old")
-	write(t, a+"/linked", "old")
-	check(t, os.Link(a+"/linked", a+"/link"))
-	for _, name := range []string{"/old", "/new", "/linked"} {
-		alice := open(t, a+name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-		underOtherLock(t, a, func() {})
-		writeAt(t, alice, "Alice", 0)
-		underOtherLock(t, b, func() { write(t, b+name, "Bob") })
-		check(t, os.Mkdir(a+name+".after her last write", 0o755))
-		check(t, alice.Close())
-		wantFile(t, b+name, "Bob")
 	}
 }

@@ -1,0 +1,50 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// Another machine can save a file under a lock while a rewrite of it is open here. If the rewrite's writes came first, it must
+// not replace that version, and if they came last, they must not vanish. A write makes no round trip, so the mount can know
+// that it followed a save, but never that it preceded one. Where the order is not known, close fails.
+// See journal/an-overtaken-rewrite-fails.md.
+
+// noteRewriting comes before a write, and records which saves a rewrite is known to follow. The caller holds n's lock.
+func (f *fileSystem) noteRewriting(n *node, by author) {
+	switch d := n.draft; {
+	case d == nil || !d.isRewrite():
+	case by.mapped: // Its pages may have been changed long ago.
+		d.cut.writesFollow = 0
+	case len(d.written) == 0:
+		d.cut.writesFollow = f.client.Status().Head.Size
+	}
+}
+
+// rebaseRewrite is rebase for a draft with bytes of its own, whose truncation must not erase a newer version.
+// It succeeds if they were written later, and leave nothing for the truncation to erase.
+func (f *fileSystem) rebaseRewrite(ctx context.Context, n *node, newer *client.File) (*draft, error) {
+	d := n.draft
+	info := newer.Info()
+	overwritesAll := len(extentsOutside(client.Extent{End: info.Size}, d.written)) == 0
+	if !d.isRewrite() || d.lostItsLock() || !overwritesAll {
+		return nil, errOvertakenDraft
+	}
+	var wroteLast bool
+	err := f.client.Log(f.pathOf(n)).Each(ctx, func(last client.Version) bool {
+		wroteLast = last.Info != nil && last.Info.Version == info.Version && last.Epoch <= d.cut.writesFollow
+		return false
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !wroteLast {
+		return nil, errOvertakenDraft
+	}
+	d.cut.of = info
+	d.cut.fencedSince = false
+	return d.layOver(ctx, newer, 0)
+}
