@@ -35,6 +35,8 @@ func (pl *pipeline) dropSuperseded(flights []*signedOp, a *verify.Accepted, late
 	pl.adjustYield(latest)
 	pl.supersededAt.Store(pl.verifier.Size())
 	pl.leaser.counterLostAt = time.Now()
+	// The node now ends the session. On a slow link, hasty dials would use up the other copy's pause.
+	pl.session.heavyUntil = time.Now().Add(heavyFor)
 	if latest.Incarnation == pl.holder.incarnation && pl.holder.incarnation != 0 {
 		pl.holder.leaveHoldsToClone()
 	}
@@ -127,11 +129,13 @@ func (sl *serialLane) findLink(f *signedOp, rule *format.Rule) (saved SaveResult
 	return saved, sl.raiseIfAlarm(sl.verifier.CheckLinkResult(link, status, links))
 }
 
-// A copy that is asked to yield signs no new update or seal for a while. The pause
-// doubles until it is long enough for the other copy, which may be far away.
+// A copy that is asked to yield signs no new update or seal for a while. The other copy may be far
+// away, so the pause is twice as long as that has been waiting. See journal/a-pause-as-long-as-the-wait.md.
 const (
 	minYield = 40 * time.Millisecond
-	maxYield = 4 * time.Second
+	maxYield = 20 * time.Second // within a command's default timeout
+	// fairTurn is more counters than one update takes, with its moves in a queue and its announcements.
+	fairTurn = 8
 )
 
 // sharing is how a device takes turns with other copies of its home.
@@ -141,8 +145,25 @@ type sharing struct {
 	// the last pause or loss. Only then does the device yield, so that it cannot starve either.
 	served   bool
 	yielding bool
-	yielded  bool // since the last loss
 	yieldFor time.Duration
+	// These are about the pauses since the other copy last finished something.
+	firstAsked, lastPauseEnd time.Time
+	counterLeft              uint32 // the next one when the last began
+}
+
+// beginPause returns how long it is to last.
+func (s *sharing) beginPause(now time.Time, nextCounter uint32) time.Duration {
+	if now.Sub(s.lastPauseEnd) > maxYield { // the copy that asked before has given up
+		s.firstAsked = time.Time{}
+		s.yieldFor = 0
+	}
+	if s.firstAsked.IsZero() {
+		s.firstAsked = now
+	}
+	s.yieldFor = min(max(2*s.yieldFor, 2*now.Sub(s.firstAsked), minYield), maxYield)
+	s.lastPauseEnd = now.Add(s.yieldFor)
+	s.counterLeft = nextCounter
+	return s.yieldFor
 }
 
 // yield is called, with the mutex held, when a node says that another copy is waiting.
@@ -152,9 +173,7 @@ func (pl *pipeline) yield() {
 	}
 	pl.served = false
 	pl.yielding = true
-	pl.yielded = true
-	pl.yieldFor = min(max(2*pl.yieldFor, minYield), maxYield)
-	time.AfterFunc(pl.yieldFor, func() {
+	time.AfterFunc(pl.beginPause(time.Now(), pl.verifier.NextCounter()), func() {
 		pl.mu.Lock()
 		defer pl.mu.Unlock()
 		pl.yielding = false
@@ -169,10 +188,11 @@ func (pl *pipeline) yieldsToCopy() bool {
 
 // adjustYield shortens the next pause if the last let the other copy finish
 // something. An announcement is only half of an update.
-func (pl *pipeline) adjustYield(latest *format.Structure) {
-	if pl.yielded && latest.Update.Reserve == nil {
-		pl.yieldFor /= 4
+func (s *sharing) adjustYield(latest *format.Structure) {
+	hasFinished := latest.Update.Reserve == nil || latest.Counter >= s.counterLeft+fairTurn
+	if hasFinished && !s.firstAsked.IsZero() {
+		s.yieldFor /= 4
+		s.firstAsked = time.Time{}
 	}
-	pl.yielded = false
-	pl.served = false
+	s.served = false
 }
