@@ -4,7 +4,10 @@ package mount_test
 
 import (
 	"os"
+	"os/exec"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +22,26 @@ func cover(t *testing.T, name string) (private string) {
 	write(t, private, "private")
 	check(t, unix.Mount(private, name, "", unix.MS_BIND, ""))
 	return private
+}
+
+// ranInOwnNamespace runs a test in a new mount namespace, where it returns false. A test that unmounts a cover needs that:
+// any namespace that another program makes meanwhile would keep a copy of the cover, and the mount would keep its name.
+func ranInOwnNamespace(t *testing.T) bool {
+	needRoot(t)
+	if os.Getenv("FORKGUARD_OWN_NAMESPACE") != "" {
+		return false
+	}
+	again := exec.Command(os.Args[0], "-test.v", "-test.parallel=1", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), "FORKGUARD_OWN_NAMESPACE=1")
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+	output, err := again.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
+		t.Skipf("%s", output)
+	}
+	return true
 }
 
 // coveredTree returns two mounts. On the first, a private file covers /top/app/f.
@@ -39,7 +62,9 @@ func wantCovered(t *testing.T, name, private string) {
 var coverModes = map[string]mount.Options{"default": {}, "build": forBuilds, "shared": {AllowOther: true}}
 
 func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
-	t.Parallel()
+	if ranInOwnNamespace(t) {
+		return
+	}
 	scripts := map[string]string{
 		"edit":                  `printf new >top/app/f`,
 		"replace":               `printf new >g; mv g top/app/f`,
@@ -52,7 +77,6 @@ func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 	for mode, options := range coverModes {
 		for name, script := range scripts {
 			t.Run(mode+" "+name, func(t *testing.T) {
-				t.Parallel()
 				a, b, private := coveredTree(t, options)
 				check(t, unix.Unmount(a+"/top/app/f", 0))
 				reader := open(t, a+"/top/app/f", os.O_RDONLY)
@@ -72,11 +96,9 @@ func TestACoverOutlastsWhatAnotherMachineDoesToItsPath(t *testing.T) {
 }
 
 func TestACoverFollowsItsDirectory(t *testing.T) {
-	t.Parallel()
 	for _, target := range []string{"/top/new", "/other/new"} {
 		for _, first := range []string{"old name", "new name", "both names", "mkdir"} {
 			t.Run(target+" "+first, func(t *testing.T) {
-				t.Parallel()
 				a, b, private := coveredTree(t, mount.Options{})
 				check(t, os.Rename(b+"/top/app", b+target))
 				switch first {
@@ -104,7 +126,9 @@ func TestACoverFollowsItsDirectory(t *testing.T) {
 
 // Neither directory can move, since the other's cover keeps its new name taken.
 func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
-	t.Parallel()
+	if ranInOwnNamespace(t) {
+		return
+	}
 	a, b, private := coveredTree(t, mount.Options{})
 	run(t, b, `printf shared >other/f; printf app >top/app/g; printf other >other/g`)
 	second := cover(t, a+"/other/f")
@@ -123,7 +147,6 @@ func TestANameThatIsKeptForACoverLeadsToNothingElse(t *testing.T) {
 }
 
 func TestACoveredFileOpensByTheNameThatAnotherMachineHasGivenIt(t *testing.T) {
-	t.Parallel()
 	a, b, private := coveredTree(t, mount.Options{})
 	check(t, os.Rename(b+"/top/app/f", b+"/g"))
 	wantCovered(t, a+"/top/app/f", private)
@@ -134,7 +157,6 @@ func TestACoveredFileOpensByTheNameThatAnotherMachineHasGivenIt(t *testing.T) {
 }
 
 func TestACoverOutlastsALookupThatFails(t *testing.T) {
-	t.Parallel()
 	needRoot(t)
 	cluster := startCluster(t)
 	alice := cluster.Client("alice")
@@ -149,8 +171,9 @@ func TestACoverOutlastsALookupThatFails(t *testing.T) {
 }
 
 func TestACoverOnABindMountOfADirectoryStays(t *testing.T) {
-	t.Parallel()
-	needRoot(t)
+	if ranInOwnNamespace(t) {
+		return
+	}
 	a, b := twoMounts(t, mount.Options{}, mount.Options{})
 	run(t, b, `mkdir 'my app'; printf shared >'my app/f'`)
 	volume := t.TempDir()
