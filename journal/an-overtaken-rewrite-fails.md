@@ -38,3 +38,6 @@ The loser is told, and the file holds the winner's whole version. A shell's `ech
 The update with two changes, the record of acquisitions and the third count in `forkguard.saves` are gone. Values with that count still decode.
 
 `TestARewriteThatWritesAfterALockedOneIsSavedOrFails` failed before, in every mode.
+
+The project's recorder of mounts ran twice for a minute, at a load average of 60 to 150. With `registers` alone and no faults (seed 881201), every rule held.
+With `locks` and `overtaken` beside it, and faults (seed 881202), 6 of 234 writes to registers failed in this way, which breaks its rule "patience". No other rule was broken.
