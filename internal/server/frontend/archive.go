@@ -26,8 +26,8 @@ func (f *Frontend) serveArchive(conn *wire.Conn) {
 		if kind == wire.CallStatus {
 			return f.status(), nil
 		}
-		if _, enrolled := f.enrolledDevice(conn.Peer); !enrolled {
-			return nil, wire.ErrNotEnrolled
+		if err := guest.checkCall(kind, request); err != nil {
+			return nil, err
 		}
 		return f.archiveCall(guest, kind, request)
 	})
@@ -70,7 +70,7 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 	if err := slot.acquire(ctx); err != nil {
 		return nil, err
 	}
-	turn := archivePermit{frontend: f, conn: guest.conn, account: guest.Device}
+	turn := archivePermit{frontend: f, conn: guest.conn, account: guest.principal()}
 	defer turn.end()
 	pace := func() error {
 		if turn.ctx == nil {
@@ -78,7 +78,7 @@ func (f *Frontend) archiveCall(guest *Caller, kind wire.Kind, request []byte) (c
 		}
 		return turn.pace()
 	}
-	result, err := f.dispatchCall(ledger.Archive{Ledger: f.Ledger, Pace: pace}, guest, kind, request)
+	result, err := f.dispatchCall(ledger.Archive{Ledger: f.Ledger, Pace: pace, TracesFrom: guest.firstEpoch()}, guest, kind, request)
 	if turn.ctx != nil {
 		turn.releaseShared()
 		if err := slot.acquire(ctx); err != nil {
@@ -132,7 +132,7 @@ func (f *Frontend) dispatchCall(l ledger.Archive, guest *Caller, kind wire.Kind,
 		vouches := wire.Vouches(l.Vouches())
 		return &vouches, nil
 	case wire.CallFind:
-		return f.find(l, request)
+		return f.find(l, guest, request)
 	case wire.CallOldState:
 		return f.look(l, request)
 	case wire.CallTrace:

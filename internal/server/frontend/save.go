@@ -124,15 +124,21 @@ func (s *session) enqueueSave(v *save) (bool, error) {
 	if v.needsReceipt && s.demandRelease(s.pinsBeyond(0), now) {
 		return false, s.declineSave(structure.Counter, tooManyPins, now)
 	}
-	counter := f.tip.State.Vector.At(s.device.Slot())
+	counter := f.tip.Counter(s.device)
 	follows := structure.Counter > 0 && structure.Counter <= counter
 	if n := len(s.saves); n > 0 {
 		follows = structure.Counter == s.saves[n-1].entry.Structure.Counter+1 && structure.Prev == s.saves[n-1].hash
 	} else if structure.Counter == counter+1 {
 		follows = structure.Prev == f.tip.Device(s.device).Last
 	}
+	if !follows && s.job != nil {
+		return false, refusal(wire.BadRequest, wire.WrongSlot)
+	}
 	if !follows {
 		return false, refusal(wire.BadRequest, "the structure does not follow its device's last")
+	}
+	if structure.Counter == counter+1 && s.intrudes(now) {
+		return false, s.declineSave(structure.Counter, slotInUse, now)
 	}
 	if structure.Counter > counter && !f.spendReserve(s.user, v, now) {
 		return false, s.declineSave(structure.Counter, overAllowance, now)
@@ -208,7 +214,7 @@ func (s *session) followsALoser() bool {
 		return false
 	}
 	tip, structure := s.frontend.tip, &s.saves[next].entry.Structure
-	return structure.Counter == tip.State.Vector.At(s.device.Slot())+1 && structure.Prev != tip.Device(s.device).Last
+	return structure.Counter == tip.Counter(s.device)+1 && structure.Prev != tip.Device(s.device).Last
 }
 
 // release hands the proposer those saves that are ready, in order.
@@ -227,7 +233,7 @@ func (s *session) release() {
 			continue
 		}
 		if s.mustWait() {
-			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.device, time.Now())
+			s.throttled = !v.entry.Structure.IsLight() || !s.limits.takeSeal(s.sealAccount(), time.Now())
 		}
 		if s.throttled {
 			return
