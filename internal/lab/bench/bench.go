@@ -132,6 +132,7 @@ func (c Config) Run(ctx context.Context, src trace.Source) (*report.Report, erro
 	c.System = &target.Forkguard{Admin: s.admin, Homes: homes, Name: name + "-", Team: t, Dial: Delayed(c.Delay), NoLeases: c.NoLeases}
 	if s.cluster != nil {
 		c.Servers = s.cluster
+		c.NodeStages = func() report.Stages { return nodeStages(s.cluster) }
 	}
 	profiles := profiler{dir: c.Profiles, cluster: s.cluster}
 	if c.Profiles != "" {

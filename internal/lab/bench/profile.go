@@ -72,12 +72,18 @@ func (p *profiler) save(name string, write func(io.Writer) error) error {
 }
 
 func (p *profiler) fetch(w io.Writer, kind string, node int, length time.Duration) error {
-	addr, err := os.ReadFile(p.cluster.NodePath(node, "pprof"))
+	page := fmt.Sprintf("/debug/pprof/%s?seconds=%.0f", kind, max(1, length.Seconds()))
+	return fetchPage(w, p.cluster, node, page, length+30*time.Second)
+}
+
+// fetchPage copies one from the port on which a node serves its metrics and profiles.
+func fetchPage(w io.Writer, c *cluster.Cluster, node int, page string, timeout time.Duration) error {
+	addr, err := os.ReadFile(c.NodePath(node, "pprof"))
 	if err != nil {
 		return err
 	}
-	web := http.Client{Timeout: length + 30*time.Second}
-	reply, err := web.Get(fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%.0f", strings.TrimSpace(string(addr)), kind, max(1, length.Seconds())))
+	web := http.Client{Timeout: timeout}
+	reply, err := web.Get("http://" + strings.TrimSpace(string(addr)) + page)
 	if err != nil {
 		return err
 	}

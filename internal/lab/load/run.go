@@ -47,6 +47,8 @@ type Options struct {
 	Progress func(phase string, total int, done *atomic.Int64) (end func())
 	// Profile, if set, is called in the same way around the replay.
 	Profile func(length time.Duration) (end func())
+	// NodeStages, if set, returns the time that the nodes have spent so far, or nil.
+	NodeStages func() report.Stages
 
 	since func(time.Time) time.Duration // the clock, if not time.Since
 }
@@ -193,9 +195,10 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	if err := n.team.Wait(ctx); err != nil {
 		return err
 	}
+	before := usage(clients)
+	endStages := n.timeNodes()
 	p := &replay{run: n, clients: clients, zero: time.Now().Add(100 * time.Millisecond), idle: make(chan *check.Record)}
 	stopComparing := n.team.CompareClocks(ctx, p.now)
-	before := usage(clients)
 	madeBefore, checkedBefore := client.Signatures()
 	endProgress, endProfile := n.Progress("replaying", n.ops, &p.done), func() {}
 	if n.Profile != nil {
@@ -211,6 +214,7 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	faults.Wait()
 	endProgress()
 	endProfile()
+	endStages()
 	var err error
 	if len(n.tally.Faults) > 0 {
 		err = p.heal(ctx)
@@ -221,6 +225,8 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	n.tally.Overhead, n.tally.SaveOverhead = after.Overhead-before.Overhead, after.SaveOverhead-before.SaveOverhead
 	n.tally.Reads = after.Reads - before.Reads
 	n.tally.LeasedReads = after.LeasedReads - before.LeasedReads
+	n.tally.ClientStages = after.Stages
+	n.tally.ClientStages.Add(before.Stages, -1)
 	made, checked := client.Signatures()
 	n.tally.Work = report.Work[int64]{
 		RoundTrips: after.RoundTrips - before.RoundTrips, Syncs: after.Syncs - before.Syncs,
@@ -234,6 +240,21 @@ func (n *run) replay(ctx context.Context, clients []target.Client) error {
 	return cmp.Or(ctx.Err(), err, clockErr)
 }
 
+// timeNodes has the tally take the nodes' stages from now until end is called. It does
+// not if the trace has faults, since a node that is started again counts from zero.
+func (n *run) timeNodes() (end func()) {
+	if n.NodeStages == nil || len(n.faults) > 0 {
+		return func() {}
+	}
+	before := n.NodeStages()
+	return func() {
+		if after := n.NodeStages(); before != nil && after != nil {
+			after.Add(before, -1)
+			n.tally.NodeStages = after
+		}
+	}
+}
+
 func usage(clients []target.Client) (sum target.Usage) {
 	for _, c := range clients {
 		u := c.Usage()
@@ -243,6 +264,7 @@ func usage(clients []target.Client) (sum target.Usage) {
 		sum.LeasedReads += u.LeasedReads
 		sum.RoundTrips += u.RoundTrips
 		sum.Syncs += u.Syncs
+		sum.Stages.Add(u.Stages, 1)
 	}
 	return sum
 }

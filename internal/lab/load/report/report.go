@@ -45,7 +45,10 @@ type Report struct {
 	ServerCPU       float64 `json:"server_cpu_us_per_op"`
 	MaxNodeRSS      float64 `json:"max_node_rss_mb"`
 
-	WorkPerOp Work[float64] `json:"client_work_per_op"`
+	WorkPerOp    Work[float64]        `json:"client_work_per_op"`
+	ClientStages map[string]StageTime `json:"client_stages,omitempty"`
+	NodeStages   map[string]StageTime `json:"node_stages,omitempty"`
+	Timeline     Timeline             `json:"timeline"`
 
 	LatenessP99 float64 `json:"issue_delay_p99_ms"`
 	MachineBusy float64 `json:"machine_busy"`
@@ -135,6 +138,9 @@ func Sum(tallies []*Tally) *Report {
 		ClientCPU:       per(t.ClientCPU.Microseconds(), t.Ops),
 		ServerCPU:       per(t.ServerCPU.Microseconds(), t.Ops),
 		WorkPerOp:       Work[float64]{per(t.Work.RoundTrips, t.Ops), per(t.Work.Syncs, t.Ops), per(t.Work.Signed, t.Ops), per(t.Work.Checked, t.Ops)},
+		ClientStages:    t.ClientStages.times(),
+		NodeStages:      t.NodeStages.times(),
+		Timeline:        t.timeline(),
 		MaxNodeRSS:      per(t.MaxNodeRSS, 1<<20),
 		LatenessP99:     t.Lateness.ms(99),
 		MachineBusy:     per(t.MachineBusy, 1),

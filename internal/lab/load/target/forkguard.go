@@ -19,6 +19,7 @@ import (
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/device/content"
 	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/lab/load/report"
 	"forkguard.dev/forkguard/internal/lab/load/team"
 )
 
@@ -172,6 +173,11 @@ func (u *user) Usage() Usage {
 	usage.LeasedReads = int64(status.LeasedReads)
 	usage.RoundTrips = int64(u.Stats().RoundTrips.Load())
 	usage.Syncs = int64(u.Stats().Syncs.Load())
+	usage.Stages = report.Stages{}
+	for name, times := range u.Stats().Stages() {
+		count, seconds, _ := times.Read()
+		usage.Stages[name] = report.Stage{Seconds: seconds, Count: float64(count)}
+	}
 	if err := u.tampering.Load(); err != nil {
 		usage.Alarm = *err
 	}

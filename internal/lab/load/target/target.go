@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"forkguard.dev/forkguard/internal/lab/load/check"
+	"forkguard.dev/forkguard/internal/lab/load/report"
 )
 
 // A System makes clients.
@@ -83,6 +84,7 @@ type Usage struct {
 	LeasedReads  int64 // those of them that needed no server
 	RoundTrips   int64
 	Syncs        int64 // of the client's own disk
+	Stages       report.Stages
 	Alarm        error
 }
 
