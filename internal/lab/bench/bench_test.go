@@ -33,6 +33,10 @@ func TestLoad(t *testing.T) {
 			if !r.Clean() || r.Unchecked > 0 || r.Ops < 1000 || r.Inspected == 0 || r.OverheadPerOp <= 0 || r.OverheadPerSave <= 0 || r.WorkPerOp.RoundTrips <= 0 {
 				t.Fatalf("%+v\n%s", r, strings.Join(r.Problems, "\n"))
 			}
+			saves := r.Save.Count + r.LargeSave.Count
+			if r.ClientStages["save"].Count == 0 || r.ClientStages["save"].Count > saves || r.NodeStages["save_order"].Mean <= 0 {
+				t.Errorf("the stages of %d saves are %v in clients, and %v in nodes", saves, r.ClientStages, r.NodeStages)
+			}
 		})
 	}
 }
