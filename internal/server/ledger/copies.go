@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/merkle"
 	"forkguard.dev/forkguard/internal/core/proof"
 )
 
@@ -17,7 +18,14 @@ func (b *replyBuilder) latest() error {
 	if err != nil {
 		return err
 	}
-	e, i, err := b.Find(b.old.Device, v.Vector.At(b.old.Device.Slot()))
+	var w merkle.Walk
+	w.Record()
+	defer w.Release()
+	counter := v.Counter(&w, b.old.Device)
+	if w.Err() != nil {
+		return w.Err()
+	}
+	e, i, err := b.Find(b.old.Device, counter)
 	if err == nil {
 		b.Latest = &e.Counted[i].Structure
 	}
@@ -40,6 +48,9 @@ func (b *replyBuilder) displaced(counter uint32, e *Epoch, i int) error {
 // last structure. If it is older than the client's view, it proves that the
 // client's structure came too late. Otherwise nobody can tell any more.
 func (b *replyBuilder) pruned(counter uint32) error {
+	if b.size() < b.Chain().End() { // that structure is the last of the cold ones, so the client must first get beyond those
+		return nil
+	}
 	kept, err := b.firstUnconfirmed(b.old.Device, counter)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return b.latest()
