@@ -4,14 +4,14 @@ import (
 	"crypto/sha512"
 	"slices"
 
-	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
 	// A client hears from one node and a few vouchers at a time.
 	cachedKeys = 8
-	// A table takes 30 KB, and as long to make as it saves in about this many checks.
+	// A table takes 40 KB, and as long to make as it saves in about this many checks.
 	checksBeforeTable = 4
 )
 
@@ -24,7 +24,7 @@ type CachingVerifier struct {
 type cachedKey struct {
 	key    PublicKey
 	checks int
-	table  *multiples // or nil
+	table  *curve.EdwardsBasepointTable // multiples of the key, or nil
 }
 
 // Signed reports whether sig is k's signature of the claim.
@@ -56,24 +56,30 @@ func (r *CachingVerifier) use(k PublicKey) *cachedKey {
 
 // makeTable does nothing for a key that is no point on the curve.
 func (a *cachedKey) makeTable() {
-	if point, err := new(edwards25519.Point).SetBytes(a.key[:]); err == nil {
-		a.table = newMultiples(point, 4)
+	var point curve.EdwardsPoint
+	if point.UnmarshalBinary(a.key[:]) == nil {
+		a.table = curve.NewEdwardsBasepointTable(&point)
 	}
 }
 
 // solves reports whether R is the encoding of [S]B - [k]A, as in RFC 8032, section 5.1.7.
 // ZIP 215 accepts all such signatures, and some others, which honest signers never make.
 func (a *cachedKey) solves(c Claim, sig *Signature) bool {
-	var s, k edwards25519.Scalar
+	var s, k scalar.Scalar
 	if _, err := s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false
 	}
 	hashed := append(make([]byte, 0, 64+claimBytes), sig[:32]...)
 	hashed = append(hashed, a.key[:]...)
 	digest := sha512.Sum512(append(hashed, c.bytes()...))
-	if _, err := k.SetUniformBytes(digest[:]); err != nil {
+	if _, err := k.SetBytesModOrderWide(digest[:]); err != nil {
 		return false
 	}
-	r := difference(&s, &k, a.table)
-	return r.encode(new(field.Element).Invert(&r.z)) == [32]byte(sig[:32])
+	var sum, product curve.EdwardsPoint
+	sum.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s)
+	product.MulBasepoint(a.table, &k)
+	sum.Sub(&sum, &product)
+	var r curve.CompressedEdwardsY
+	r.SetEdwardsPoint(&sum)
+	return r == curve.CompressedEdwardsY(sig[:32])
 }
