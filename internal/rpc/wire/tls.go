@@ -116,7 +116,7 @@ func (e *Endpoint) DialAny(ctx context.Context, addr string, s Service) (*Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, socket, tls.Client(socket, e.config(s)))
+	return handshake(ctx, socket, newTLSStream(tls.Client, socket, e.config(s)))
 }
 
 // Serve accepts connections for the services until l is closed, and calls
@@ -148,7 +148,7 @@ func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services 
 			defer stranger.leave()
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
-			c, err := handshake(context.Background(), socket, tls.Server(stranger, config))
+			c, err := handshake(context.Background(), socket, newTLSStream(tls.Server, stranger, config))
 			if err == nil {
 				c.Number = number
 				c.untrusted = stranger
@@ -158,7 +158,7 @@ func (e *Endpoint) ServeUntrusted(ctx context.Context, l net.Listener, services 
 	}
 }
 
-func handshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, error) {
+func handshake(ctx context.Context, socket net.Conn, stream tlsStream) (*Conn, error) {
 	began := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		socket.Close()
