@@ -62,7 +62,7 @@ func (g *KeySet) Polynomial() chunker.Pol { return g.polynomial() }
 // WrapKey encrypts the key of a file's root block. It opens only beside the same
 // root, size and levels.
 func (z *Zone) WrapKey(key BlockKey, of *format.Content) []byte {
-	sealed := must(z.newest.roots().EncryptDeterministically(key[:], associatedData(of)))
+	sealed := z.newest.roots().encrypt(key[:], associatedData(of))
 	return append(z.newest.prefix(len(sealed)), sealed...)
 }
 
@@ -98,7 +98,7 @@ func (w *WrappedKey) Unwrap(of *format.Content) (BlockKey, error) {
 	if w.Generation == nil {
 		return BlockKey{}, ErrGarbled
 	}
-	key, err := w.Generation.roots().DecryptDeterministically(w.sealed[:], associatedData(of))
+	key, err := w.Generation.roots().decrypt(w.sealed[:], associatedData(of))
 	if err != nil {
 		return BlockKey{}, ErrGarbled
 	}

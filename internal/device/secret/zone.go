@@ -2,7 +2,6 @@ package secret
 
 import (
 	"bytes"
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/hmac"
@@ -42,22 +41,19 @@ type KeySet struct {
 	secret Secret
 	check  format.Hash
 	// Each is derived when it is first needed: most generations never are.
-	names, roots func() *siv.AESSIV
+	names, roots func() *sivKey
 	values       func() cipher.AEAD
 	digests      func() []byte
 	polynomial   func() chunker.Pol
 	context      []byte // the file system, the zone and the key's number
 }
 
-// sivOverhead is what AES-SIV adds to a plaintext.
-const sivOverhead = aes.BlockSize
-
 func newKeySet(fs format.Hash, key *format.ZoneKey, s Secret) *KeySet {
 	g := &KeySet{id: key.ID, secret: s, check: s.check()}
 	g.context = binary.BigEndian.AppendUint32(fs[:], uint32(key.Zone))
 	g.context = binary.BigEndian.AppendUint32(g.context, uint32(key.ID))
-	g.names = sync.OnceValue(func() *siv.AESSIV { return g.siv("names") })
-	g.roots = sync.OnceValue(func() *siv.AESSIV { return g.siv("roots") })
+	g.names = sync.OnceValue(func() *sivKey { return g.siv("names") })
+	g.roots = sync.OnceValue(func() *sivKey { return g.siv("roots") })
 	g.values = sync.OnceValue(func() cipher.AEAD { return newAEAD(g.derive("values", keySize)) })
 	g.digests = sync.OnceValue(func() []byte { return g.derive("digests", keySize) })
 	g.polynomial = sync.OnceValue(func() chunker.Pol {
@@ -73,8 +69,8 @@ func (g *KeySet) derive(purpose string, size int) []byte {
 	return must(hkdf.Expand(sha256.New, g.secret[:], infoPrefix+purpose+string(g.context), size))
 }
 
-func (g *KeySet) siv(purpose string) *siv.AESSIV {
-	return must(siv.NewAESSIV(g.derive(purpose, siv.AESSIVKeySize)))
+func (g *KeySet) siv(purpose string) *sivKey {
+	return newSIVKey(g.derive(purpose, siv.AESSIVKeySize))
 }
 
 // NewZone follows the chain back from s, the secret of the last of keys, and from any
@@ -202,7 +198,7 @@ const namePadding = 8
 func (z *Zone) EncryptName(name string, tag format.Tag) []byte {
 	padded := make([]byte, (len(name)+namePadding-1)/namePadding*namePadding)
 	copy(padded, name)
-	sealed := must(z.newest.names().EncryptDeterministically(padded, tag[:]))
+	sealed := z.newest.names().encrypt(padded, tag[:])
 	return append(z.newest.prefix(len(sealed)), sealed...)
 }
 
@@ -214,7 +210,7 @@ func (z *Zone) DecryptName(sealed []byte, tag format.Tag) (string, error) {
 	if g == nil {
 		return "", ErrGarbled
 	}
-	padded, _ := g.names().DecryptDeterministically(body, tag[:]) // if it fails, the name is empty
+	padded, _ := g.names().decrypt(body, tag[:]) // if it fails, the name is empty
 	name := string(bytes.TrimRight(padded, "\x00"))
 	// A reader of the zone can encrypt any name under any tag. A stand-in leads to
 	// the entry too, but would hide the name that also does.
