@@ -8,8 +8,13 @@ import (
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
-// releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.
-const releaseAfter = 300 * time.Millisecond
+// A release is checked by a node, by every voucher and by spot checks, so it costs more than a read. journal/doing-less.md has the numbers.
+const (
+	// releaseAfter is how long after its last receipt a device ends its pins. Until then its next request may do that for nothing.
+	releaseAfter = 300 * time.Millisecond
+	// A device whose last longer pause ended within shortPause waits that long instead. A node would leave a busy device's pins for as long.
+	shortPause = time.Second
+)
 
 // The releaser ends the device's pins, which all colleagues have to fetch, by signing a view beyond them. Like that of any
 // read, the view is a head that is on disk. No result waits for a release, and one that is lost is made up for on the next session.
@@ -19,19 +24,32 @@ type releaser struct {
 	// With no more devices than this, the last pin stays. It lets a note be found consistent with no seal and no server.
 	smallTeam int
 
-	receipt uint64    // the size of the last that was noted
-	dueAt   time.Time // or zero
-	passed  uint64    // the largest view in a release on this session, or in a counted structure that is settled
-	waiting bool      // one is due, and there is no session
+	receipt       uint64 // the size of the last that was noted
+	notedAt       time.Time
+	pausesBriefly bool      // see shortPause
+	dueAt         time.Time // or zero
+	passed        uint64    // the largest view in a release on this session, or in a counted structure that is settled
+	waiting       bool      // one is due, and there is no session
 }
 
 // noteReceipt is called after each reply.
 func (r *releaser) noteReceipt(now time.Time) {
 	if receipt := r.verifier.Receipt; receipt != nil && receipt.Size() != r.receipt {
 		r.receipt = receipt.Size()
-		r.dueAt = now.Add(releaseAfter)
+		r.dueAt = now.Add(r.waitAfterReceipt(now))
 		r.armTimer(r.dueAt)
 	}
+}
+
+func (r *releaser) waitAfterReceipt(now time.Time) time.Duration {
+	if pause := now.Sub(r.notedAt); pause > releaseAfter {
+		r.pausesBriefly = pause < shortPause
+	}
+	r.notedAt = now
+	if r.pausesBriefly {
+		return shortPause
+	}
+	return releaseAfter
 }
 
 // noteSession is called when one has begun.
@@ -53,6 +71,10 @@ func (r *releaser) isNeeded() bool {
 func (r *releaser) releaseIfDue(now time.Time) {
 	if r.dueAt.IsZero() {
 		return
+	}
+	// A device that awaits an answer is not idle. Or a cluster that is behind would be sent a release for each reply.
+	if !now.Before(r.dueAt) && r.session.outstanding() {
+		r.dueAt = now.Add(releaseAfter)
 	}
 	if now.Before(r.dueAt) {
 		r.armTimer(r.dueAt)

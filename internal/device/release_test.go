@@ -105,3 +105,36 @@ func TestAReadsViewIsOnDisk(t *testing.T) {
 	s.bob = fx.Must(Open(s.bob.config))
 	wantView("after that run was killed")
 }
+
+func TestNoReleaseWhileAnAnswerIsAwaited(t *testing.T) {
+	s, conn := pinnedStage(t)
+	go s.bob.Read(s.ctx, leasedStat(""))
+	s.awaitRead()
+	s.locked(func(d *Device) {
+		now := time.Now()
+		d.releaser.dueAt = now
+		if d.releaser.releaseIfDue(now); !d.releaser.dueAt.After(now) {
+			t.Error("the release was not put off")
+		}
+	})
+	s.answerFirstRequest(false)
+	for nextRelease(conn).View != s.Head(s.Size()) { // one may have gone before the read
+	}
+}
+
+func TestADeviceThatPausesBrieflyWaitsLongerToRelease(t *testing.T) {
+	var r releaser
+	now := time.Now()
+	for i, step := range []struct{ pause, want time.Duration }{
+		{0, releaseAfter},
+		{releaseAfter / 2, releaseAfter},
+		{2 * releaseAfter, shortPause},
+		{releaseAfter / 2, shortPause},
+		{2 * shortPause, releaseAfter},
+	} {
+		now = now.Add(step.pause)
+		if got := r.waitAfterReceipt(now); got != step.want {
+			t.Errorf("after receipt %d it waits %v, not %v", i, got, step.want)
+		}
+	}
+}
