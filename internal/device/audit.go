@@ -29,6 +29,7 @@ type Audit struct {
 
 	device   *Device
 	replayer *verify.Replayer
+	end      uint64 // the size that it is to reach; the signed head that its proofs lead to may be larger
 
 	home              string // where it notes what it has replayed
 	replayed, earlier replayed
@@ -56,7 +57,8 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 		_, err := d.Read(ctx, lateStat())
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		goal = d.verifier.Head
+		goal = *d.verifier.SignedHead()
+		a.end = d.verifier.Size()
 		return err
 	}
 	err := renew()
@@ -72,8 +74,10 @@ func (a *Audit) Advance(ctx context.Context, progress func()) error {
 		return earlier
 	case earlier.Evidence.FalseState != nil:
 		goal = *earlier.Evidence.FalseState
+		a.end = goal.Size()
 	case earlier.Evidence.FalseEpoch != nil:
 		goal = earlier.Evidence.FalseEpoch.Signed
+		a.end = goal.Size()
 	}
 	asker := d.archiveOnlyTwin()
 	defer asker.history.archive.drop(nil)
@@ -102,8 +106,8 @@ func (a *Audit) replay(ctx context.Context, asker *Device, goal *format.Checkpoi
 		err = a.skipReplayed(ctx, asker, goal.Head())
 	}
 	refusals := 0
-	for err == nil && lie == nil && a.Head.Size < goal.Head().Size {
-		end := goal.Head().Size
+	for err == nil && lie == nil && a.Head.Size < a.end {
+		end := a.end
 		_, err = callArchive(ctx, &asker.history, wire.CallEpochs, &wire.Range{From: a.Head.Size, To: end}, func(epochs *wire.Epochs) error {
 			rest, err := asker.history.consistencyProof(ctx, min(a.Head.Size+uint64(len(*epochs)), end), goal.Head())
 			if err != nil {

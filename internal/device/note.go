@@ -274,7 +274,8 @@ func (g *gate) confirmPendingNote(ctx context.Context) error {
 	if g.verifier.DropStalePendingNote() {
 		return nil
 	}
-	head := g.verifier.Head
+	head := *g.verifier.SignedHead()
+	accepted := g.verifier.Size()
 	g.mu.Unlock()
 	defer g.mu.Lock()
 	judged := func(check func() error) error {
@@ -286,7 +287,7 @@ func (g *gate) confirmPendingNote(ctx context.Context) error {
 		}
 		return g.raiseIfAlarm(err)
 	}
-	if head.Header.Number+1 >= size {
+	if accepted >= size {
 		_, err := callArchive(ctx, &g.history, wire.CallConsistency, &wire.Range{From: size, To: head.Header.Number + 1}, func(p *proof.Consistency) error {
 			return judged(func() error { return g.verifier.ConfirmPendingNote(&head, p) })
 		})

@@ -234,14 +234,14 @@ func (sc *spotChecker) advancePick(p *pick, end uint64) {
 // have expired. It returns the size that it got to.
 func (sc *spotChecker) spotCheck(ctx context.Context, p *pick, from, to uint64) (uint64, error) {
 	sc.mu.Lock()
-	head := sc.verifier.Head
+	head := *sc.verifier.SignedHead()
+	accepted := sc.verifier.Size()
 	sc.mu.Unlock()
-	size := head.Header.Number + 1
-	if to > size { // an earlier run wrote down the pick, and crashed before its head was on disk
+	if to > accepted { // an earlier run wrote down the pick, and crashed before its head was on disk
 		return 0, errors.New("the head has yet to cover the pick")
 	}
 	var alarm *verify.Alarm
-	request := &wire.Records{Range: wire.Range{From: from, To: to}, Head: size}
+	request := &wire.Records{Range: wire.Range{From: from, To: to}, Head: head.Size()}
 	x, err := callArchive(ctx, &sc.history, wire.CallExcerpt, request, func(x *proof.Excerpt) error {
 		policy, err := sc.history.policyOf(ctx, &x.Base)
 		if err != nil {

@@ -42,8 +42,9 @@ type Reply struct {
 	// Tally brings the client's tally to the last step. It must be there for Epochs, and after a gap.
 	Tally  *format.TallyDelta
 	Epochs []Epoch
-	// The node that signed the receipt, and the new head if the head moved.
-	Node      format.NodeID
+	Node   format.NodeID // that made the reply's signatures
+	// Signature is that of the accepted head after this reply, or zeros. A head needs none
+	// while a receipt extends it, unless the client has its vector.
 	Signature format.Signature
 
 	// Summaries are those that the client lacks, from its tally after this reply to its newest head after it.
@@ -80,9 +81,7 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.Option(c, &r.Tally)
 	CodeEpochs(c, &r.Epochs)
 	codec.Uint(c, &r.Node)
-	if len(r.Steps)+len(r.Epochs) > 0 {
-		r.Signature.Code(c)
-	}
+	r.codeSignature(c)
 	codec.List(c, &r.Summaries, MaxSummaries)
 	codec.List(c, &r.Headers, maxNamed)
 	codec.List(c, &r.OldHeaders, maxNamed)
@@ -95,6 +94,19 @@ func (r *Reply) Code(c *codec.Coder) {
 	}
 	c.Bytes(&r.HeadRegistry, maxWitness)
 	r.Witness.Code(c)
+}
+
+// SignsHead reports whether the reply has a Signature.
+func (r *Reply) SignsHead() bool { return r.Signature != format.Signature{} }
+
+func (r *Reply) codeSignature(c *codec.Coder) {
+	isPresent := r.SignsHead()
+	if c.Bool(&isPresent); isPresent {
+		r.Signature.Code(c)
+	}
+	if isPresent != r.SignsHead() {
+		c.Fail("a signature of zeros")
+	}
 }
 
 // A Witness shows parts of a state.

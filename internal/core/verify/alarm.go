@@ -43,7 +43,7 @@ type Evidence struct {
 	HeadConflict *HeadConflict
 	PinConflict  *PinConflict
 	FalseEpoch   *FalseEpoch
-	// FalseState is a vouched head whose state cannot be right. A replay of
+	// FalseState is a vouched head whose state cannot be right, or a receipt that extends one. A replay of
 	// its history finds the false epoch, and who vouched for it.
 	FalseState *format.Checkpoint
 }
@@ -179,7 +179,7 @@ func (f *FalseEpoch) holds(p *state.Policy) bool {
 }
 
 func (c *Client) falseState(reason string) error {
-	head := c.Head
+	head := *c.SignedHead()
 	return &Alarm{Reason: reason + ", so the servers and the users who vouched have made up a state", Evidence: Evidence{FalseState: &head}}
 }
 

@@ -42,7 +42,7 @@ func (s *VectorCheckpoint) Code(c *codec.Coder) {
 
 // Progress is the part of a client's memory that every operation changes.
 type Progress struct {
-	Head    format.Checkpoint // the newest accepted
+	Head    format.Checkpoint // the newest accepted; it may lack a signature
 	Receipt *format.Receipt   // the largest, or nil: see receipt.go
 	// OldVector is the last one of a home from before pins, until it has a receipt. A colleague
 	// who only reads has an old vector, which a newer one of this home might not contradict.

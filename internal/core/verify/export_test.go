@@ -7,3 +7,7 @@ func (n *Note) SignWith(key format.PrivateKey) {
 	n.Author = key.Public()
 	n.Signature = key.Sign(n.claim())
 }
+
+func (c *Client) FalseState(reason string) error { return c.falseState(reason) }
+
+func (c *Client) FindPolicyConflict(theirs *Note) *HeadConflict { return c.findPolicyConflict(theirs) }

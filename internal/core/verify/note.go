@@ -222,7 +222,7 @@ func (c *Client) findPolicyConflict(theirs *Note) *HeadConflict {
 	}
 	for _, other := range []*format.Checkpoint{&theirs.Head, &theirs.VectorCheckpoint.Checkpoint} {
 		if other.Header.Number > 0 && rulesOut(c.Policy, &c.Head.Header, &other.Header) {
-			return &HeadConflict{{Checkpoint: c.Head}, {Checkpoint: *other}}
+			return &HeadConflict{{Checkpoint: *c.SignedHead()}, {Checkpoint: *other}}
 		}
 	}
 	return nil

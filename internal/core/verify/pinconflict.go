@@ -63,5 +63,5 @@ func (c *Client) findRosterConflict(theirs *Note) *HeadConflict {
 	if len(own) <= len(theirs.Roster) && slices.Equal(own, theirs.Roster[:len(own)]) {
 		return nil
 	}
-	return &HeadConflict{{Checkpoint: c.Head}, {Checkpoint: theirs.Head}}
+	return &HeadConflict{{Checkpoint: *c.SignedHead()}, {Checkpoint: theirs.Head}}
 }

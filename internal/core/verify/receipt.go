@@ -9,6 +9,7 @@ import (
 //
 //   - The window runs, with no gap, from the tally of an accepted head to the newest head, which is the accepted one or
 //     the receipt's. Every later head extends that.
+//   - A node has signed the newest head. The accepted one has a good signature or none: see SignedHead.
 //   - Reads are answered from the state at the receipt's base, which the client has accepted. So they are true.
 //   - A save is acknowledged only once the receipt's base covers it, and no base falls. A read's ticket is later than any
 //     receipt that somebody had when the read began. So the read has all that had finished, or the two are on different histories.
@@ -20,6 +21,20 @@ func (p *Progress) Newest() *format.Checkpoint {
 		return &p.Receipt.Checkpoint
 	}
 	return &p.Head
+}
+
+// SignedHead returns the accepted head if it has a signature, and otherwise the receipt that extends it.
+// Both have the same policy, and whoever signed either answers for all that has been accepted. Evidence must use this.
+func (p *Progress) SignedHead() *format.Checkpoint {
+	if lacksSignature(&p.Head) {
+		return p.Newest()
+	}
+	return &p.Head
+}
+
+// lacksSignature is false for the genesis, which needs none.
+func lacksSignature(p *format.Checkpoint) bool {
+	return p.Size() > 1 && p.Signature == format.Signature{}
 }
 
 // Base returns the size of the largest state of which anything may be shown, or 0.
@@ -41,6 +56,9 @@ func (k *check) checkReceipt() error {
 		return err
 	}
 	newest := k.Newest()
+	if lacksSignature(newest) {
+		return badProof("no node signed the head")
+	}
 	if k.Window.End() != newest.Size() {
 		return badProof("the summaries do not lead from the tally to the newest head")
 	}

@@ -154,16 +154,31 @@ func (k *check) advance() error {
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
-		if !k.signedByChartered(&k.Head) {
-			return badProof("no node signed the head")
-		}
 	}
-	if k.Head.Header.HasVector(vector) {
+	hasVector := k.Head.Header.HasVector(vector)
+	if err := k.takeSignature(hasVector); err != nil {
+		return err
+	}
+	if hasVector {
 		return k.keepVector(vector)
 	}
 	// A note holds no vector of an earlier generation than its head, and without one it could not show a fork.
 	if k.VectorCheckpoint.Size() > 1 && k.Head.Generation != generation {
 		return badProof("a new generation came without the vector")
+	}
+	return nil
+}
+
+// takeSignature checks that of the head. One with a vector goes into notes, so it must have its own.
+// For any other, checkReceipt makes sure that a signed receipt extends it.
+func (k *check) takeSignature(hasVector bool) error {
+	isGiven := k.reply.SignsHead()
+	if isGiven {
+		k.Head.Node = k.reply.Node
+		k.Head.Signature = k.reply.Signature
+	}
+	if isGiven && !k.signedByChartered(&k.Head) || hasVector && lacksSignature(&k.Head) {
+		return badProof("no node signed the head")
 	}
 	return nil
 }

@@ -186,7 +186,7 @@ func (b *Branch) advance(c *Cursor, to uint64, withVector bool) (replies []*wire
 			last.HeadRegistry = Answers(&h.At(c.Size).State, nil).Registry
 			c.VectorSize = c.Size
 		}
-		if c.Size > from {
+		if c.Size > from || len(last.Vector) > 0 {
 			last.Signature = b.checkpoint(c.Size).Signature
 		}
 		replies = append(replies, last)
