@@ -248,6 +248,7 @@ func (k *check) jump() error {
 	from := k.history.Size
 	for i := range r.Steps {
 		step := &r.Steps[i]
+		k.passBase(step.Header.Number)
 		k.Window.extend(&k.history, step.Header.Number)
 		if rest, _ := k.history.Extend(step.Header.Number, step.Gap); len(rest) > 0 || !k.append(&step.Header) {
 			return badProof("the new head does not extend the old one")
@@ -272,6 +273,15 @@ func (k *check) jump() error {
 		return badProof("too few users vouch for the head")
 	}
 	return nil
+}
+
+// passBase keeps the history up to the first header that the reply names, if the summaries lead there
+// on the way to a size. That is most often the base, for which they would otherwise be hashed again.
+func (k *check) passBase(size uint64) {
+	if named := k.reply.Headers; len(named) > 0 && k.history.Size <= named[0].Number && named[0].Number < size {
+		k.Window.extend(&k.history, named[0].Number)
+		k.Window.shortcut = k.history.Clone()
+	}
 }
 
 // vouched reports whether enough distinct users vouch for the line, or for
