@@ -6,11 +6,11 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 )
 
-// Every device at work is sent a summary of every epoch, hashes it and stores it. So a crowd gets
+// Every device at work is sent a summary of every epoch, hashes it and stores it, and five nodes exchange 30 messages for it. So a crowd gets
 // fewer epochs the larger it is, and fewer still while it is behind, which shows in its vouches.
-// journal/pins-at-the-nodes.md has the numbers.
+// journal/pins-at-the-nodes.md and journal/doing-less.md have the numbers.
 const (
-	pacePerDevice = time.Microsecond
+	pacePerDevice = 2500 * time.Nanosecond
 	maxCrowdPace  = 4 * time.Millisecond
 	// An epoch may wait for this part of the time that it then takes to be vouched for.
 	vouchDelayParts = 8

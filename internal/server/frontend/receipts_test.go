@@ -184,7 +184,7 @@ func TestEpochsAreFewerForACrowdAndWhileItIsBehind(t *testing.T) {
 			return c.Pace().Round(time.Millisecond)
 		}
 		c.vouched = &ledger.Vouched{Size: c.tip.Size()}
-		crowd := paceWith(2000)
+		crowd := paceWith(800)
 		c.save(3) // for which nobody vouches
 		if behind, few := paceWith(100), paceWith(3); crowd != 2*time.Millisecond || behind <= maxCrowdPace || few != 0 {
 			t.Errorf("the pace is %v for a crowd, %v while that is behind, and %v once it has gone", crowd, behind, few)
