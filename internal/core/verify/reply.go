@@ -157,16 +157,31 @@ func (k *check) advance() error {
 	}
 	if len(r.Steps)+len(r.Epochs) > 0 {
 		k.Head.Generation = k.Policy.Settings.Generation
-		if !k.signedByChartered(&k.Head) {
-			return badProof("no node signed the head")
-		}
 	}
-	if k.Head.Header.HasVector(vector) {
+	hasVector := k.Head.Header.HasVector(vector)
+	if err := k.takeSignature(hasVector); err != nil {
+		return err
+	}
+	if hasVector {
 		return k.keepVector(vector)
 	}
 	// A note holds no vector of an earlier generation than its head, and without one it could not show a fork.
 	if k.VectorCheckpoint.Size() > 1 && k.Head.Generation != generation {
 		return badProof("a new generation came without the vector")
+	}
+	return nil
+}
+
+// takeSignature checks that of the head. One with a vector goes into notes, so it must have its own.
+// For any other, checkReceipt makes sure that a signed receipt extends it.
+func (k *check) takeSignature(hasVector bool) error {
+	isGiven := k.reply.SignsHead()
+	if isGiven {
+		k.Head.Node = k.reply.Node
+		k.Head.Signature = k.reply.Signature
+	}
+	if isGiven && !k.signedByChartered(&k.Head) || hasVector && lacksSignature(&k.Head) {
+		return badProof("no node signed the head")
 	}
 	return nil
 }
@@ -236,6 +251,7 @@ func (k *check) jump() error {
 	from := k.history.Size
 	for i := range r.Steps {
 		step := &r.Steps[i]
+		k.passBase(step.Header.Number)
 		k.Window.extend(&k.history, step.Header.Number)
 		if rest, _ := k.history.Extend(step.Header.Number, step.Gap); len(rest) > 0 || !k.append(&step.Header) {
 			return badProof("the new head does not extend the old one")
@@ -260,6 +276,15 @@ func (k *check) jump() error {
 		return badProof("too few users vouch for the head")
 	}
 	return nil
+}
+
+// passBase keeps the history up to the first header that the reply names, if the summaries lead there
+// on the way to a size. That is most often the base, for which they would otherwise be hashed again.
+func (k *check) passBase(size uint64) {
+	if named := k.reply.Headers; len(named) > 0 && k.history.Size <= named[0].Number && named[0].Number < size {
+		k.Window.extend(&k.history, named[0].Number)
+		k.Window.shortcut = k.history.Clone()
+	}
 }
 
 // vouched reports whether enough distinct users vouch for the line, or for
