@@ -138,7 +138,7 @@ func (c *Client) draftToken(ctx context.Context, p *state.Policy, me format.Devi
 	if p.Settings.Apply < format.ApplyTokens {
 		return nil, because(ErrInvalid, "this file system is from before tokens: it gets them once it has root keys, and an administrator has changed its policy with this version")
 	}
-	t := &token{seed: secret.New(), head: c.device.AcceptedHead()}
+	t := &token{seed: secret.New(), head: c.device.HeadForToken()}
 	t.grant = format.TokenGrant{
 		Maker: me, Name: spec.Name, Key: t.key().Public(), WrapKey: secret.NewIdentity(t.key()).Public(),
 		ReadOnly: spec.ReadOnly, Unattended: spec.Confirm.isUnattended(p), Generation: p.Settings.Generation, Since: t.head.Size(),

@@ -64,11 +64,12 @@ func (d *Device) HasHadTokens() bool {
 	return d.verifier.Head.Header.Date != 0
 }
 
-// AcceptedHead returns that of the device, with the node's signature.
-func (d *Device) AcceptedHead() format.Checkpoint {
+// HeadForToken returns a signed head that covers the accepted one. The device has
+// accepted it too by the time that any later update is acknowledged, such as the token's.
+func (d *Device) HeadForToken() format.Checkpoint {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.verifier.Head
+	return *d.verifier.SignedHead()
 }
 
 // Confirm returns once a job may report that all its results so far have succeeded. A device need not wait.
