@@ -2,10 +2,9 @@
 # A cluster's nodes are replaced one by one, as docs/operating.md describes, while Bob's laptop is off. "A later invitation can bring
 # new servers" (client.Accept). Exit 0 if Bob works again after `join` with a new invitation.
 . "$(dirname "$0")/lib.bash"
-port() { python3 -c 'import socket; s=socket.socket(); s.bind(("127.0.0.1",0)); print(s.getsockname()[1])'; }
 "$FG" dev up $C --nodes 1 >/dev/null 2>&1 || exit 2
 echo hello | as bob put - /f || exit 2
-name=$("$FG" node init $T/new --addr 127.0.0.1:$(port) 2>/dev/null) && as alice node add $name 2>$T/added >/dev/null || exit 2
+name=$("$FG" node init $T/new --addr 127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).250:7400 2>/dev/null) && as alice node add $name 2>$T/added >/dev/null || exit 2
 grep '^join' $T/added | cat - $T/new/node.toml >$T/toml; mv $T/toml $T/new/node.toml; cp $C/genesis $T/new/
 "$FG" node run $T/new 2>$T/new.log & PIDS=$!; disown
 as alice node remove --timeout 80s 0 || exit 2; sleep 2; "$FG" dev down $C
