@@ -29,6 +29,9 @@ var errEnough = errors.New("enough")
 // the epoch that they go up to. To poll, pass that as the next since; 0 looks
 // some thousands of epochs back.
 func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes []RecentChange, epoch uint64, err error) {
+	if c.keys.token != nil {
+		return nil, 0, fail("read", "recent changes", device.ErrOutsideToken)
+	}
 	now, err := c.device.Read(ctx, device.ReadRequest{Queries: []format.Query{{Kind: format.Stat}}})
 	if err != nil {
 		return nil, 0, fail("read", "recent changes", err)
@@ -44,7 +47,7 @@ func (c *Client) Recent(ctx context.Context, since uint64, limit int) (changes [
 				if len(changes) >= limit {
 					return errEnough
 				}
-				r := RecentChange{Event: newEvent(s.policy, actionNames[h.Action], n.Structure.Device, n.Structure.Update.Time, e.Header.Number+1)}
+				r := RecentChange{Event: eventBy(s.policy, h.Action, &n.Structure, e.Header.Number+1)}
 				if r.Path, err = s.decrypt(ctx, &h, h.Path, r.Epoch); err == nil && h.Action.HasTo() {
 					r.To, err = s.decrypt(ctx, &h, h.To, r.Epoch)
 				}

@@ -49,6 +49,8 @@ type Config struct {
 	Logger *slog.Logger
 	// TreeMemory is how many bytes the tree may take. The default is that of heap.NodeBudget.
 	TreeMemory int
+	// WarmFor is how long history stays in every ledger, before it moves to the block store. The default is gc.DefaultWarmFor.
+	WarmFor time.Duration
 	// Clock replaces time.Now as the calendar.
 	Clock func() time.Time
 
@@ -296,7 +298,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	case conn.Service != mesh.Service:
 		if guest, err := n.Frontend().Admit(conn); err == nil {
 			defer guest.Leave()
-			n.blocks.ServeUser(conn, guest.User)
+			n.blocks.ServeUser(conn, blocks.User{ID: guest.User, ReadOnly: !guest.MayUpload()})
 		}
 	}
 }
@@ -317,6 +319,8 @@ func (n *Node) receivePeerMsg(message []byte) {
 		n.Frontend().HearLag(*news.Lag)
 	case news.Checking != nil:
 		n.Frontend().HearChecking(*news.Checking)
+	case news.Countersign != nil:
+		n.Frontend().ReceiveCountersign(news.Countersign.Size)
 	case news.Yield != nil:
 		n.Frontend().ReceiveYield(news.Yield.Device)
 	}
