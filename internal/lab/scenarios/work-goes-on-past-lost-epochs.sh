@@ -2,7 +2,7 @@
 # The only node has a bad bit in its oldest epochs. It goes on, audits and backups name what is lost and fail, and such a backup can be restored.
 . "$(dirname "$0")/runbook.bash"
 found 0; start 0; ready 0
-# The epochs that save these make the largest table.
+# The epochs that save these make the first large table.
 python3 -c "
 import os
 os.mkdir('$T/links')
@@ -11,7 +11,7 @@ stop 0; start 0; ready 0
 ada put -r $T/links /links 2>/dev/null && ada rm -r /links || exit 2
 stop 0; start 0; ready 0
 save kept; stop 0
-table=$(ls -S $T/n0/data/ledger/*.sst | head -1)
+table=$(find $T/n0/data/ledger -name "*.sst" -size +100k | sort | head -1)
 printf '\xff\x00\xff' | dd of=$table bs=1 seek=50000 conv=notrunc status=none || exit 2
 start 0; ready 0
 
