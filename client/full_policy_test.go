@@ -249,9 +249,13 @@ func TestAThiefWhoHasNoRightsLeftCannotBlockNewKeysWithLargeRules(t *testing.T) 
 
 // The thief's rules are as large as can be. Their anchors are true when he is revoked, and Alice's saves make them stale afterwards.
 func TestSavesUnderARevokedThiefsLargeRulesBlockNoAmendment(t *testing.T) {
+	count := format.MaxProtected
+	if testing.Short() {
+		count = 16 // All of them take a minute of CPU under the race detector.
+	}
 	s := stealKey(t)
 	var dirs []string
-	for i := range format.MaxProtected {
+	for i := range count {
 		dir := fmt.Sprint("/protected", i)
 		s.thief.apply(client.Mkdir(dir, none))
 		s.thief.ok(s.thief.rule(dir, nil, who("bob"), true))
