@@ -32,24 +32,39 @@ func (c *conductor) hireBuilders() {
 		check(made.err())
 		w := &worker{name: kind, job: Job{Role: Builder, Token: strings.TrimSpace(made.out), Address: c.network.addWorker(len(c.workers))}}
 		c.workers = append(c.workers, w)
+		c.builders++
 		c.harassed = append(c.harassed, w, w)
 	}
 }
 
 func uncoveredBoard() board { return registerBoards[len(registerBoards)-1] }
 
-// runBuilds is one lane of a builder. Each build is a job with an empty home, and works for up to a few seconds.
-func runBuilds(stopping context.Context, job *Job, record *recorder, lane uint64) {
-	rng := rand.New(rand.NewPCG(job.Seed, job.Process<<8|lane))
-	for number := lane; stopping.Err() == nil; number += buildLanes {
-		name := fmt.Sprintf("build-%d-%d", job.Process, number)
-		empty := filepath.Join(job.Dir, "builds", name)
-		ending, cancel := context.WithTimeout(stopping, between(rng, 100*ms, pick(rng, []time.Duration{time.Second, time.Second, 15 * time.Second})))
+// runBuilder first finishes the builds that a kill has cut short, since only a job's next save settles its last.
+func runBuilder(stopping context.Context, job *Job, record *recorder) {
+	dir := filepath.Join(job.Dir, "builds-from-"+job.Address)
+	build := func(name string, number uint64, length time.Duration) {
+		ending, cancel := context.WithTimeout(stopping, length)
+		defer cancel()
+		empty := filepath.Join(dir, name)
 		s := &session{Device: Device{Name: name, Home: must(client.NewJob(empty, job.Token, name))}, job: job, record: record, stopping: ending}
 		s.run(number)
-		cancel()
-		check(os.RemoveAll(empty))
+		done := filepath.Join(dir, "done-"+name)
+		check(errors.Join(os.Rename(empty, done), os.RemoveAll(done)))
 	}
+	var lanes sync.WaitGroup
+	for _, left := range must(filepath.Glob(dir + "/build-*")) {
+		lanes.Go(func() { build(filepath.Base(left), 0, 0) })
+	}
+	for lane := range uint64(buildLanes) {
+		rng := rand.New(rand.NewPCG(job.Seed, job.Process<<8|lane))
+		lanes.Go(func() {
+			for number := lane; stopping.Err() == nil; number += buildLanes {
+				longest := pick(rng, []time.Duration{time.Second, time.Second, 15 * time.Second})
+				build(fmt.Sprintf("build-%d-%d", job.Process, number), number, between(rng, 100*ms, longest))
+			}
+		})
+	}
+	lanes.Wait()
 }
 
 func buildTasks() []task {

@@ -25,6 +25,7 @@ const (
 type conductor struct {
 	*cluster
 	workers     []*worker
+	builders    int       // how many of the last workers run jobs
 	harassed    []*worker // those that are killed, paused and cut off at random
 	busyHolder  *worker   // reads under a lease all the time
 	idleHolder  *worker   // does so between the bursts of writes
@@ -64,7 +65,9 @@ func recordHonest(r *run, length time.Duration) {
 		return
 	}
 	c.wait(3, 4)
-	c.stopWorkers(c.workers)
+	people := len(c.workers) - c.builders
+	c.stopWorkers(c.workers[people:]) // first, since jobs need people to countersign
+	c.stopWorkers(c.workers[:people])
 	c.inspect()
 }
 

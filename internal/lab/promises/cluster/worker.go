@@ -72,8 +72,8 @@ func runWorker(encoded string) {
 		s := &session{Device: d, job: &job, record: record, stopping: stopping}
 		devices.Go(func() { s.run(uint64(i)) })
 	}
-	for lane := uint64(0); job.Role == Builder && lane < buildLanes; lane++ {
-		devices.Go(func() { runBuilds(stopping, &job, record, lane) })
+	if job.Role == Builder {
+		runBuilder(stopping, &job, record)
 	}
 	devices.Wait()
 }
