@@ -61,13 +61,16 @@ const maxComparisons = 1000
 // recordComparison is for people to look at, so a failure changes no verdict.
 func (c *Client) recordComparison(text string, verdict Verdict) {
 	note, err := device.ParseNote(text)
-	if err != nil || note.Author == c.key.Public() {
-		return
+	if err == nil && note.Author != c.key.Public() {
+		c.recordVerdict(note.Author, note.Head.Head(), verdict)
 	}
+}
+
+func (c *Client) recordVerdict(author format.PublicKey, head format.Head, verdict Verdict) {
 	c.comparing.Lock()
 	defer c.comparing.Unlock()
-	older := slices.DeleteFunc(c.keys.home.Comparisons(), func(r home.Comparison) bool { return r.Author == note.Author })
-	newest := home.Comparison{Author: note.Author, Head: note.Head.Head(), Verdict: uint8(verdict), Time: time.Now().Unix()}
+	older := slices.DeleteFunc(c.keys.home.Comparisons(), func(r home.Comparison) bool { return r.Author == author })
+	newest := home.Comparison{Author: author, Head: head, Verdict: uint8(verdict), Time: time.Now().Unix()}
 	all := slices.Insert(older[:min(len(older), maxComparisons-1)], 0, newest)
 	if err := c.keys.home.SetComparisons(all); err != nil {
 		c.log.Warn("cannot record the comparison", "error", err)

@@ -57,9 +57,9 @@ type Peering struct {
 // Gossip swaps notes with other devices until ctx ends, and then closes the
 // listener. A fork raises the alarm on both devices.
 //
-// A client does not do this unasked, since it needs colleagues' addresses. Every program that runs for long
-// should: one forked device among 1,000 was noticed in 1.7 to 5.4 s (before sealing first was the default). See
-// journal/finding-forks.md.
+// A device that [Client.AddListener] has named must run this, with a Listener. It then takes datagrams on the same
+// port too. All others call those unasked, and need this only to swap notes among themselves as well. That is worth it where no
+// listener is named: one forked device among 1,000 was noticed in 1.7 to 5.4 s. See journal/finding-forks.md.
 func (c *Client) Gossip(ctx context.Context, p Peering) {
 	c.gossip().Run(ctx, p.Listener, p.Peers, cmp.Or(p.Every, 10*time.Second), func(err error) {
 		c.log.Info("cannot swap notes", "error", err)
@@ -67,7 +67,8 @@ func (c *Client) Gossip(ctx context.Context, p Peering) {
 }
 
 func (c *Client) gossip() *gossip.Gossip {
-	return &gossip.Gossip{Device: &gossiper{client: c}, Endpoint: c.endpoint, Self: c.key.Public(), Instance: c.device.Instance()}
+	g := &gossiper{client: c}
+	return &gossip.Gossip{Device: g, Placer: g, Endpoint: c.endpoint, Self: c.key.Public(), Instance: c.device.Instance()}
 }
 
 type gossiper struct {
@@ -91,15 +92,23 @@ func (g *gossiper) Enrolled(ctx context.Context, key format.PublicKey) bool {
 		p := g.client.device.KnownPolicy()
 		return p != nil && slices.ContainsFunc(p.Devices, func(d format.Device) bool { return d.Key == key && !d.Revoked })
 	}
-	if now := time.Now().Unix(); !known() && g.refreshed.Swap(now) != now {
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		// A read is a ticket in the history, which a stranger must not be able to cause.
-		if g.client.device.PolicyMayHaveChanged(ctx) {
-			g.client.freshPolicy(ctx) // if that fails, the old one decides
-		}
+	if known() {
+		return true
 	}
+	g.LearnPolicy(ctx)
 	return known()
+}
+
+func (g *gossiper) LearnPolicy(ctx context.Context) {
+	if now := time.Now().Unix(); g.refreshed.Swap(now) == now {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	// A read is a ticket in the history, which a stranger must not be able to cause.
+	if g.client.device.PolicyMayHaveChanged(ctx) {
+		g.client.freshPolicy(ctx) // if that fails, the old one decides
+	}
 }
 
 func (g *gossiper) Judge(ctx context.Context, got gossip.Received) {

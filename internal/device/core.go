@@ -27,6 +27,7 @@ type core struct {
 
 	journal     *journal
 	knownPolicy atomic.Pointer[state.Policy]
+	policyNews  chan struct{}
 	working     atomic.Bool     // enrolled, and not stopped
 	me          format.DeviceID // fixed before working is set
 	starting    semaphore
@@ -61,7 +62,7 @@ type core struct {
 }
 
 func newDevice(config Config) *Device {
-	c := &core{config: config, starting: make(semaphore, 1)}
+	c := &core{config: config, starting: make(semaphore, 1), policyNews: make(chan struct{}, 1)}
 	c.session = session{core: c}
 	c.reader = reader{core: c, reads: map[uint64]*readCall{}, readSlots: make(semaphore, wire.MaxReads/4)}
 	c.pipeline = pipeline{core: c, submitting: make(semaphore, 1)}

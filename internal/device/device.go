@@ -153,7 +153,7 @@ func Open(c Config) (*Device, error) {
 // policyChanged is called with the mutex held.
 func (d *core) policyChanged() {
 	p, key := d.verifier.Policy, d.config.Key.Public()
-	d.knownPolicy.Store(p)
+	d.publishPolicy(p)
 	if p == nil || d.enrolled || d.verifier.Invited != nil {
 		return
 	}

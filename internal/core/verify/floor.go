@@ -78,11 +78,11 @@ func (c *Client) DropStalePendingNote() bool {
 // The proof is against head, which the client has accepted.
 func (c *Client) ConfirmPendingNote(head *format.Checkpoint, p *proof.Consistency) error {
 	floor := &c.PendingNotes[0]
-	if p.Size > c.VectorCheckpoint.Size() || !p.Of(head.Head()) {
+	if p.Size > c.VectorCheckpoint.Size() {
 		return badProof("a colleague's head is not shown to be in the history")
 	}
-	if p.Head() != floor.Head.Head() {
-		return c.CheckDivergence(&floor.Head, &proof.Divergence{Head: *head, Consistency: p})
+	if err := c.ConfirmHead(head, &floor.Head, p); err != nil {
+		return err
 	}
 	if x := (&HeadConflict{floor.VectorCheckpoint, c.VectorCheckpoint}); x.holds() {
 		return forkAlarm(Evidence{HeadConflict: x})

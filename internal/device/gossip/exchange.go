@@ -134,7 +134,7 @@ func (g *Gossip) noteFor(ctx context.Context, in *message) string {
 	return g.Device.Note(ctx)
 }
 
-func receive(conn *wire.Conn, m *message) error {
+func receive(conn *wire.Conn, m codec.Value) error {
 	_, body, err := conn.Recv()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 // Package gossip lets devices swap notes with each other, so that a fork is
 // found without anyone remembering to look. No server takes part, or can forge
 // or read an exchange: each end proves its key, and only colleagues get whole notes.
+// All devices report to the policy's listeners (report.go, checker.go). Those that are given peers swap whole notes too.
 package gossip
 
 import (
@@ -43,6 +44,7 @@ type Device interface {
 // A Gossip is one device's part.
 type Gossip struct {
 	Device   Device
+	Placer   Placer // the same device, or nil if it takes no reports
 	Endpoint *wire.Endpoint
 	Self     format.PublicKey
 	// Instance tells the running device from a copy of its home, which has the same key.
@@ -144,8 +146,18 @@ func (g *Gossip) serve(ctx context.Context, l net.Listener) {
 	colleagues := make(chan struct{}, maxAnswered)
 	strangers := make(chan struct{}, maxStrangers)
 	answering := &askers{count: map[format.PublicKey]int{}}
-	g.Endpoint.ServeUntrusted(ctx, l, []wire.Service{service}, func(conn *wire.Conn) {
+	services := []wire.Service{service}
+	reports := newChecker(g.Placer)
+	if g.Placer != nil {
+		services = append(services, reportService)
+		defer reports.start(ctx, l.Addr())()
+	}
+	g.Endpoint.ServeUntrusted(ctx, l, services, func(conn *wire.Conn) {
 		defer time.AfterFunc(exchangeTimeout, func() { conn.Close() }).Stop()
+		if conn.Service == reportService {
+			reports.serve(ctx, conn)
+			return
+		}
 		slots := strangers
 		isColleague := ctx.Err() == nil && g.Device.Enrolled(ctx, conn.Peer)
 		if isColleague {

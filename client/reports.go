@@ -1,0 +1,34 @@
+package client
+
+import (
+	"context"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device/gossip"
+)
+
+// startReporting has the client look for forks with the policy's listeners, until Close.
+func (c *Client) startReporting(o Options) {
+	c.reporter = &gossip.Reporter{
+		Device: &gossiper{client: c}, Endpoint: c.endpoint, Self: c.key.Public(), SendsDatagrams: o.Dial == nil,
+		TakeTurn: c.keys.home.TakeTurnToReport, Record: c.recordVerdict,
+		Trouble: func(err error) { c.log.Info("cannot look for forks", "error", err) },
+	}
+	c.reporter.Start()
+}
+
+func (g *gossiper) Receipt() *format.Receipt                 { return g.client.device.Receipt() }
+func (g *gossiper) UnsealedNote() string                     { return g.client.device.UnsealedNote() }
+func (g *gossiper) Place(r *format.Receipt) verify.Placement { return g.client.device.Place(r) }
+func (g *gossiper) KnownPolicy() *state.Policy               { return g.client.device.KnownPolicy() }
+func (g *gossiper) PolicyNews() <-chan struct{}              { return g.client.device.PolicyNews() }
+
+func (g *gossiper) Confirm(ctx context.Context, r *format.Receipt) error {
+	return g.client.device.Confirm(ctx, r)
+}
+
+func (g *gossiper) Warn(err error) { g.client.log.Warn("cannot look for forks", "error", err) }
+
+func (g *gossiper) Refresh(ctx context.Context) error { return g.client.device.Refresh(ctx) }

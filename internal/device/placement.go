@@ -1,0 +1,107 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"forkguard.dev/forkguard/internal/core/format"
+	"forkguard.dev/forkguard/internal/core/proof"
+	"forkguard.dev/forkguard/internal/core/state"
+	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/rpc/wire"
+)
+
+// proofPatience is how long servers have to prove a receipt before it becomes a floor.
+const proofPatience = 10 * time.Second
+
+// Receipt returns the largest head from which the device may have given out a result, or nil.
+func (d *Device) Receipt() *format.Receipt {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.verifier.Receipt == nil {
+		return nil
+	}
+	return new(*d.verifier.Receipt)
+}
+
+// UnsealedNote is Note that signs no seal, and holds up no work.
+func (d *Device) UnsealedNote() string {
+	d.mu.Lock()
+	d.evidence.traceSuccession()
+	snapshot := d.verifier
+	d.mu.Unlock()
+	return FormatNote(snapshot.Note(d.config.FS))
+}
+
+// PolicyNews tells one reader that KnownPolicy has changed.
+func (d *Device) PolicyNews() <-chan struct{} { return d.policyNews }
+
+func (d *core) publishPolicy(p *state.Policy) {
+	if d.knownPolicy.Swap(p) != p {
+		select {
+		case d.policyNews <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Refresh brings the device beyond every head that honest nodes have signed so far.
+func (d *Device) Refresh(ctx context.Context) error {
+	_, err := d.Read(SealFirst(ctx, false), lateStat())
+	return err
+}
+
+// Place judges anybody's receipt. It raises the alarm at a fork, and otherwise asks no server and writes nothing.
+func (d *Device) Place(r *format.Receipt) verify.Placement {
+	d.mu.Lock()
+	snapshot := d.verifier
+	d.mu.Unlock() // a stranger must not hold up the device's work
+	placement, alarm := snapshot.Place(r)
+	if alarm != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.raiseIfAlarm(alarm)
+	}
+	return placement
+}
+
+// Confirm returns nil once a receipt is proved to be on the history. The device must have made a fresh read since it got the
+// receipt. If the servers bring no proof, the receipt becomes a floor, so their silence stops the device as it would for a note.
+func (d *Device) Confirm(ctx context.Context, r *format.Receipt) error {
+	placement := d.Place(r)
+	if placement == verify.OnHistory || placement == verify.Unpinned && d.askForProof(ctx, &r.Checkpoint) == nil {
+		return nil
+	}
+	if placement == verify.Unplaced {
+		return verify.ErrStaleNote // a resume has come between
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := errors.Join(d.fatal, ctx.Err()); err != nil {
+		return err
+	}
+	d.verifier.AddFloor(&r.Checkpoint)
+	if err := d.keepFloors(); err != nil {
+		return err
+	}
+	err := d.gate.confirmPendingNotes(ctx)
+	if err == nil && d.verifier.Head.Generation != r.Generation {
+		return verify.ErrStaleNote // its floor was dropped, not passed
+	}
+	return err
+}
+
+func (d *Device) askForProof(ctx context.Context, other *format.Checkpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	d.mu.Lock()
+	own := d.verifier.Head
+	d.mu.Unlock()
+	_, err := callArchive(ctx, &d.history, wire.CallConsistency, &wire.Range{From: other.Size(), To: own.Size()}, func(p *proof.Consistency) error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.raiseIfAlarm(d.verifier.ConfirmHead(&own, other, p))
+	})
+	return err
+}
