@@ -196,64 +196,86 @@ func (v *View) ReadFile(ctx context.Context, path string) ([]byte, Info, error) 
 }
 
 // list calls each with the entries of a directory, until it returns false.
-func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, err error) {
-	q := format.Query{Kind: format.List, Limit: format.MaxPage}
-	for a := (answer{}); ; {
-		a, err = v.nextPage(ctx, path, q, a)
-		if err == nil {
-			err = a.refusal()
-		}
-		if err == nil && a.Entry.Kind != format.Dir {
-			err = ErrNotDir
-		}
+func (v *View) list(ctx context.Context, path string, each func(Info) bool) (dir Info, _ error) {
+	for a, err := range v.pages(ctx, path) {
 		if err != nil {
 			return dir, err
 		}
-		v.client.traffic.countListing(a.Children)
 		dir = a.entry()
-		inside := a.decoder
-		if inside.zone, err = v.client.keys.zone(ctx, a.policy, a.policy.Zone(a.tags)); err != nil {
+		if goesOn, err := v.decodePage(ctx, path, a, each); !goesOn {
 			return dir, err
 		}
-		chain := a.policy.Rule(a.tags).Chain
-		zone := uint32(a.policy.Zone(a.tags).ID)
-		var entry format.Entry
-		for i := range a.Children {
-			child := &a.Children[i]
-			child.Decode(&entry)
-			name, err := inside.zone.DecryptName(entry.Name, child.Tag)
-			if err != nil && leadsToProtected(a.policy, append(slices.Clip(a.tags), child.Tag)) {
-				return dir, errHiddenProtected
+	}
+	return dir, nil
+}
+
+// pages yields those of one version of a directory, and stops after an error.
+func (v *View) pages(ctx context.Context, path string) iter.Seq2[*answer, error] {
+	return func(yield func(*answer, error) bool) {
+		q := format.Query{Kind: format.List, Limit: format.MaxPage}
+		for a := (answer{}); ; {
+			var err error
+			a, err = v.nextPage(ctx, path, q, a)
+			if err == nil {
+				err = a.refusal()
+			}
+			if err == nil && a.Entry.Kind != format.Dir {
+				err = ErrNotDir
 			}
 			if err != nil {
-				name = secret.StandIn(child.Tag)
+				yield(nil, err)
+				return
 			}
-			if err != nil && !v.standIns {
-				v.client.log.Warn("left out an entry with a false name", "directory", path, "known as", name, "device", entry.Version.Device())
-				continue
+			v.client.traffic.countListing(a.Children)
+			if !yield(&a, nil) || !a.More {
+				return
 			}
-			info := inside.info(name, &entry, child.Tree)
-			info.Chain = chain
-			info.Zone = zone
-			if info.Scratch {
-				info.scratchTags = append(slices.Clip(a.tags), child.Tag.Name())
-			}
-			if !each(info) {
-				return dir, nil
-			}
+			q.After = &a.Children[len(a.Children)-1].Tag
 		}
-		if !a.More {
-			return dir, nil
-		}
-		q.After = &a.Children[len(a.Children)-1].Tag
 	}
+}
+
+// decodePage calls each with the entries of a page, and reports whether it got to the end.
+func (v *View) decodePage(ctx context.Context, path string, a *answer, each func(Info) bool) (_ bool, err error) {
+	inside := a.decoder
+	if inside.zone, err = v.client.keys.zone(ctx, a.policy, a.policy.Zone(a.tags)); err != nil {
+		return false, err
+	}
+	chain := a.policy.Rule(a.tags).Chain
+	zone := uint32(a.policy.Zone(a.tags).ID)
+	var entry format.Entry
+	for i := range a.Children {
+		child := &a.Children[i]
+		child.Decode(&entry)
+		name, err := inside.zone.DecryptName(entry.Name, child.Tag)
+		if err != nil && leadsToProtected(a.policy, append(slices.Clip(a.tags), child.Tag)) {
+			return false, errHiddenProtected
+		}
+		if err != nil {
+			name = secret.StandIn(child.Tag)
+		}
+		if err != nil && !v.standIns {
+			v.client.log.Warn("left out an entry with a false name", "directory", path, "known as", name, "device", entry.Version.Device())
+			continue
+		}
+		info := inside.info(name, &entry, child.Tree)
+		info.Chain = chain
+		info.Zone = zone
+		if info.Scratch {
+			info.scratchTags = append(slices.Clip(a.tags), child.Tag.Name())
+		}
+		if !each(info) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // nextPage asks for the page of a listing after last, from the same version of the
 // directory. Under a lease that is most likely still the one in the cache.
 func (v *View) nextPage(ctx context.Context, path string, q format.Query, last answer) (answer, error) {
 	if last.Answer == nil {
-		return v.query(ctx, path, q, device.ReadRequest{Leased: true})
+		return v.query(ctx, path, q, device.ReadRequest{Leased: !v.unleased})
 	}
 	if last.lease != nil {
 		a, err := v.query(ctx, path, q, device.ReadRequest{Leased: true})

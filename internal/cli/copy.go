@@ -24,6 +24,7 @@ type putFlags struct {
 	version              uint64
 	swap                 bool   // version was given
 	umask                uint32 // for a stream
+	sync                 syncFlags
 }
 
 func newPut(a *app) *cobra.Command {
@@ -34,8 +35,8 @@ func newPut(a *app) *cobra.Command {
 		Long: `Save LOCAL as PATH, making missing parents, and return once it is saved. A file
 whose PATH ends in a slash goes into that directory under its own name.
 
-With -r, PATH comes to hold all that LOCAL holds. Nothing is removed, and what
-has not changed is not sent. Each file appears whole or not at all. An entry that
+With -r, PATH comes to hold all that LOCAL holds. What has not changed is not
+sent. Each file appears whole or not at all. An entry that
 cannot be saved is named, the others are saved, and the exit code is 1.
 
 A file that changes while it is read is read again, and left out if it keeps
@@ -44,14 +45,17 @@ Private keys, devices' homes and nodes' folders are never saved. Nor is a mount 
 Forkguard below LOCAL.
 
 A file keeps its mode. A new one from standard input gets 644, less your umask and
-less what a file that is redirected there lacks; where not everyone is a reader, 600.`,
+less what a file that is redirected there lacks; where not everyone is a reader, 600.` + syncHelp,
 		Example: `  forkguard put report.pdf /docs/
-  forkguard put -r ./site /www
+  forkguard put -r --delete --exclude .git ./site /www
   echo "$HOSTNAME" | forkguard put --exclusive - /locks/release`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.complete(localArg, remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			f.swap = cmd.Flags().Changed("if-version")
+			if err := f.sync.check(f.recursive && !a.isStream(args[0])); err != nil {
+				return err
+			}
 			if !a.isStream(args[0]) {
 				return a.putLocal(cmd, args[0], args[1], f)
 			}
@@ -66,6 +70,7 @@ less what a file that is redirected there lacks; where not everyone is a reader,
 	cmd.Flags().Uint64Var(&f.version, "if-version", 0, "fail unless PATH has this `version`, as stat shows it")
 	cmd.Flags().Uint32Var(&f.umask, "umask", 0, "how a guest tells its host what streamUmask found")
 	cmd.Flags().MarkHidden("umask")
+	f.sync.addTo(cmd)
 	cmd.MarkFlagsMutuallyExclusive("recursive", "exclusive", "if-version")
 	return cmd
 }
@@ -135,9 +140,12 @@ func (a *app) putLocal(cmd *cobra.Command, source, target string, f putFlags) er
 	if info.IsDir() && !f.recursive {
 		return fmt.Errorf("%s is a directory: use put -r", local)
 	}
+	if !info.IsDir() && f.sync.IsSet() {
+		return &fs.PathError{Op: "put", Path: local, Err: client.ErrNotDir}
+	}
 	return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, p *progress) error {
 		if info.IsDir() {
-			return transfer.PutTree(ctx, c, local, remote(target), transfer.Options{Observer: p})
+			return f.sync.finish(a, transfer.PutTree(ctx, c, local, remote(target), transfer.Options{Observer: p, Sync: f.sync.Sync}))
 		}
 		if namesDirectory(target) {
 			target += "/" + info.Name()
@@ -184,6 +192,7 @@ func (a *app) withTransfer(cmd *cobra.Command, do func(context.Context, *client.
 
 func newGet(a *app) *cobra.Command {
 	var recursive bool
+	var sync syncFlags
 	cmd := &cobra.Command{
 		Use:   "get [-r] PATH LOCAL",
 		Short: "Fetch a file or a tree",
@@ -201,11 +210,14 @@ below LOCAL, nor over a private key.
 
 An earlier get may have fetched a symlink that leads anywhere. So none is followed
 in the part of LOCAL that repeats the end of PATH, nor at its end without a slash.
-Nor does get or put follow one that this device has fetched.`,
+Nor does get or put follow one that this device has fetched.` + syncHelp,
 		Example:           "  forkguard get /docs/report.pdf .\n  forkguard get -r /www ./site",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.complete(remoteArg, localArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := sync.check(recursive && !a.isStream(args[1])); err != nil {
+				return err
+			}
 			if a.isStream(args[1]) {
 				if err := a.redirectOutput(args[1]); err != nil {
 					return err
@@ -217,16 +229,17 @@ Nor does get or put follow one that this device has fetched.`,
 				return err
 			}
 			return a.withTransfer(cmd, func(ctx context.Context, c *client.Client, progress *progress) error {
-				return a.get(ctx, c, args[0], local, recursive, progress)
+				return sync.finish(a, a.get(ctx, c, args[0], local, recursive, sync.Sync, progress))
 			})
 		},
 	}
 	a.atFlag(cmd)
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "fetch a directory and all below it")
+	sync.addTo(cmd)
 	return cmd
 }
 
-func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recursive bool, p *progress) error {
+func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recursive bool, sync transfer.Sync, p *progress) error {
 	dir, err := a.homeDir()
 	if err != nil {
 		return err
@@ -239,7 +252,7 @@ func (a *app) get(ctx context.Context, c *client.Client, arg, local string, recu
 	if err != nil {
 		return err
 	}
-	options := transfer.Options{Observer: p, Umask: a.umask, Home: dir, Linking: links.Add}
+	options := transfer.Options{Observer: p, Umask: a.umask, Home: dir, Linking: links.Add, Sync: sync}
 	if recursive {
 		v, name, err := a.viewOf(ctx, c, arg)
 		if err != nil {

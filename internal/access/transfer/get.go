@@ -83,12 +83,13 @@ func checkParents(name, local string) error {
 type getter struct {
 	*walk
 	*target
-	view     *client.View
+	tree     *client.Subtree
 	boundary *boundary
 	madeRoot bool // the root was not there before
 
-	mu   sync.Mutex
-	dirs []madeDir // each after its parent
+	mu     sync.Mutex
+	dirs   []madeDir // each after its parent
+	extras []localExtra
 }
 
 type madeDir struct {
@@ -98,25 +99,36 @@ type madeDir struct {
 }
 
 // GetTree copies the directory name, as the view shows it, into the local
-// directory. It removes nothing that is only there, and gives no directory that is
+// directory. It fetches no file that is the same there, and gives no directory that is
 // there already a permission that it lacked.
 func GetTree(ctx context.Context, c *client.Client, view *client.View, name, local string, options Options) error {
+	isSync := options.IsSet()
 	options = options.withDefaults()
-	info, err := view.Stat(ctx, name)
+	tree, err := view.Subtree(ctx, name)
 	if err != nil {
 		return err
 	}
+	info := tree.Top()
 	if !info.Mode.IsDir() {
+		if isSync {
+			return &fs.PathError{Op: "get", Path: name, Err: client.ErrNotDir}
+		}
 		return GetFile(ctx, c, c.OpenInfo(info), name, local, options)
 	}
-	g := &getter{target: &target{Options: options, client: c}, view: view}
+	g := &getter{target: &target{Options: options, client: c}, tree: tree}
 	if err := onDisk(options.Observer, func() error { return g.open(name, local) }); err != nil {
 		return err
 	}
-	defer g.root.Close()
+	if g.root != nil {
+		defer g.root.Close()
+	}
 	g.walk = newWalk(ctx, options.Observer)
-	g.directory(func() error { return g.getDir(name, ".", info) })
+	g.directory(func() error { return g.getDir(name, ".", &info, g.lstat(".")) })
 	g.wait()
+	if g.mayDelete(len(g.extras)) {
+		g.deleteExtras()
+		g.wait()
+	}
 	// Filling a directory changes its time, and needs the right to write to it.
 	for _, dir := range slices.Backward(g.dirs) {
 		err := onDisk(g.observer, func() error { return g.finishDir(dir) }) // even after a failure
@@ -125,7 +137,7 @@ func GetTree(ctx context.Context, c *client.Client, view *client.View, name, loc
 	return g.result()
 }
 
-// open makes the folder that a tree goes into, if it may be written.
+// open makes the folder that a tree goes into, if it may be written. A dry run has no root if there is no such folder.
 func (g *getter) open(name, local string) (err error) {
 	if err := cmp.Or(checkFolder(name, local), CheckTarget(local)); err != nil {
 		return err
@@ -133,8 +145,17 @@ func (g *getter) open(name, local string) (err error) {
 	if g.boundary, err = newBoundary(local); err != nil {
 		return err
 	}
+	if g.Delete {
+		g.boundary.savingAs(name)
+		if g.boundary.holdsOutput() {
+			return fmt.Errorf("%s is in a mount and holds %s, which would itself be deleted", local, name)
+		}
+	}
 	_, err = os.Stat(local)
 	g.madeRoot = errors.Is(err, fs.ErrNotExist)
+	if g.madeRoot && g.DryRun {
+		return nil
+	}
 	if err := os.MkdirAll(local, 0o777&^g.Umask); err != nil {
 		return err
 	}
@@ -153,41 +174,83 @@ func checkFolder(name, local string) error {
 	return checkParents(name, local)
 }
 
-func (g *getter) getDir(name, local string, info client.Info) error {
-	if name != "/" { // the root has no attributes of its own to keep
-		if err := onDisk(g.observer, func() error { return g.makeDir(local, info) }); err != nil {
+// lstat returns nil if nothing can be seen at a path.
+func (g *getter) lstat(local string) fs.FileInfo {
+	if g.root == nil {
+		return nil
+	}
+	info, _ := fromDisk(g.observer, func() (fs.FileInfo, error) { return g.root.Lstat(local) })
+	return info
+}
+
+// getDir is given what is at local now, if anything.
+func (g *getter) getDir(name, local string, info *client.Info, old fs.FileInfo) error {
+	if name != "/" && !g.DryRun { // the root has no attributes of its own to keep
+		if err := onDisk(g.observer, func() error { return g.makeDir(local, *info) }); err != nil {
 			return err
 		}
 	}
+	if local == "." && g.madeRoot {
+		old = nil
+	}
+	switch {
+	case old == nil:
+		g.Report(newChange(Create, local, info.Mode, 0))
+	case !old.IsDir():
+		g.Report(newChange(Replace, local, info.Mode, 0))
+	case name != "/" && !hasAttributes(old, narrowest(info.Mode, old.Mode()), info.ModTime):
+		g.Report(newChange(SetAttributes, local, info.Mode, 0))
+	}
+	listing, err := g.tree.List(g.ctx, name, info)
+	if err != nil {
+		return err
+	}
+	wasThere := old != nil && old.IsDir()
+	if g.Delete && wasThere {
+		g.do(func() error { return g.noteExtras(name, local, listing) })
+	}
 	siblings := &siblings{root: g.root, dir: local, observer: g.observer}
 	defer siblings.close()
-	for child, err := range g.view.List(g.ctx, name) {
-		if err := cmp.Or(err, context.Cause(g.ctx)); err != nil {
-			return err
-		}
-		g.do(func() error { return g.getEntry(name, siblings, child) })
+	for _, child := range listing.Entries {
+		g.do(func() error { return g.getEntry(name, siblings, child, wasThere) })
 	}
 	return nil
 }
 
 // getEntry decides what becomes of each entry below the top.
-func (g *getter) getEntry(dir string, siblings *siblings, info client.Info) error {
+func (g *getter) getEntry(dir string, siblings *siblings, info *client.Info, mayBeThere bool) error {
 	if err := checkName(dir, info.Name); err != nil {
 		return err
 	}
 	name := path.Join(dir, info.Name)
 	local := filepath.Join(siblings.dir, info.Name)
-	if IsSpecial(&info) {
+	if g.Exclude.Match(local, info.IsDir()) {
+		return nil
+	}
+	if IsSpecial(info) {
 		g.observer.Skipped(notPlain(name))
 		return nil
 	}
-	if err := cmp.Or(g.boundary.check(local), siblings.add(info.Name)); err != nil {
+	err := g.boundary.check(local)
+	if err == nil && !g.DryRun {
+		err = siblings.add(info.Name)
+	}
+	if err != nil {
 		return err
 	}
-	if info.Mode.IsDir() {
-		g.directory(func() error { return g.getDir(name, local, info) })
-	} else {
-		g.file(info.Size, func() error { return g.place(g.ctx, local, g.client.OpenInfo(info)) })
+	var old fs.FileInfo
+	if mayBeThere {
+		old = g.lstat(local)
+	}
+	switch {
+	case info.IsDir():
+		g.directory(func() error { return g.getDir(name, local, info, old) })
+	case old == nil || !old.IsDir():
+		g.file(info.Size, func() error { return g.getLeaf(local, info, old) })
+	case g.deletes(local, true):
+		g.addExtra(localExtra{local: local, successor: info})
+	default:
+		return &fs.PathError{Op: "write", Path: g.path(local), Err: syscall.EISDIR}
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ const mountType = "fuse.forkguard"
 type boundary struct {
 	top    string                     // the real path of the tree
 	mounts map[string]*mountinfo.Info // the uppermost at each place
-	output string                     // where a put's target shows in the tree, if it does
+	output string                     // where the saved directory shows in the tree, if it does
 }
 
 func newBoundary(local string) (*boundary, error) {
@@ -46,6 +46,12 @@ func (b *boundary) savingAs(name string) {
 		b.output, _ = filepath.Rel(path.Join(m.Root, below), name)
 	}
 }
+
+// isInOutput reports whether the tree is in a mount, and there below the directory that was given to savingAs.
+func (b *boundary) isInOutput() bool { return path.Base(b.output) == ".." }
+
+// holdsOutput is the reverse.
+func (b *boundary) holdsOutput() bool { return filepath.IsLocal(b.output) && b.output != "." }
 
 // check fails for an entry, given by its path from the top, that is not part of the tree.
 func (b *boundary) check(relative string) error {

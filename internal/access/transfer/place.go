@@ -104,6 +104,12 @@ func (t *target) ifKept(attribute, name string, err error) error {
 // whileWriting returns the mode to make an entry with. It stays if the disk allows no other.
 func whileWriting(mode fs.FileMode) fs.FileMode { return mode.Perm()&^0o022 | 0o600 }
 
+// fetchedMode returns a file's. The copy belongs to whoever fetched it, so set-id bits would lend
+// that user's rights to somebody else's program.
+func fetchedMode(saved fs.FileMode) fs.FileMode {
+	return saved & modeBits &^ (fs.ModeSetuid | fs.ModeSetgid)
+}
+
 func (t *target) write(ctx context.Context, temp, name string, f *client.File) error {
 	info := f.Info()
 	file, err := fromDisk(t.Observer, func() (*os.File, error) {
@@ -117,9 +123,7 @@ func (t *target) write(ctx context.Context, temp, name string, f *client.File) e
 	err = cmp.Or(out.err, err)
 	return onDisk(t.Observer, func() error {
 		if err == nil {
-			// The copy belongs to whoever fetched it, so set-id bits would lend
-			// that user's rights to somebody else's program.
-			err = t.ifKept("mode", name, file.Chmod(info.Mode&modeBits&^(fs.ModeSetuid|fs.ModeSetgid)))
+			err = t.ifKept("mode", name, file.Chmod(fetchedMode(info.Mode)))
 		}
 		if err == nil {
 			err = file.Sync() // or a loss of power could leave its name on an empty file

@@ -22,16 +22,22 @@ const maxBatch = 1024
 
 type putter struct {
 	*walk
+	Sync
+	tree       *client.Subtree // nil if a dry run has found none
 	client     *client.Client
 	boundary   *boundary
 	local, top string          // the tree's two paths
 	queue      chan edit       // a directory's precedes its children's
 	refused    map[string]bool // the entries that could not be made; only save uses it
+	hasSaved   bool
 
 	// Adding an entry moves its directory's time, so directories get theirs last.
 	mu    sync.Mutex
 	dirs  map[string]client.Attr
 	stale map[string]bool // the directories that need it
+
+	matched []matchedFile // see confirm
+	extras  []savedExtra
 }
 
 // An edit is the changes for one entry. Nothing is saved but through one.
@@ -39,15 +45,16 @@ type edit struct {
 	name    string
 	changes []client.Change
 	creates bool
+	report  *Change // once it is saved
 }
 
 // PutTree makes the directory name hold all that the local directory does. It
-// removes nothing, and sends nothing for entries that are already the same.
+// sends nothing for entries that are already the same.
 func PutTree(ctx context.Context, c *client.Client, local, name string, options Options) error {
-	o := options.withDefaults().Observer
+	options = options.withDefaults()
 	name = path.Clean(name)
 	var info fs.FileInfo
-	bounds, err := fromDisk(o, func() (_ *boundary, err error) {
+	bounds, err := fromDisk(options.Observer, func() (_ *boundary, err error) {
 		info, err = os.Stat(local)
 		if err := cmp.Or(err, CheckSource(local)); err != nil {
 			return nil, err
@@ -58,46 +65,120 @@ func PutTree(ctx context.Context, c *client.Client, local, name string, options 
 		return err
 	}
 	bounds.savingAs(name)
-	old, err := c.Stat(ctx, name)
-	if errors.Is(err, client.ErrNotExist) {
-		old = client.Info{Mode: fs.ModeDir}
-		err = ApplyWithParents(ctx, c, name, client.EnsureDir(name, AttrOf(info)), o)
+	p := &putter{
+		walk: newWalk(ctx, options.Observer), Sync: options.Sync, client: c, boundary: bounds, local: strings.TrimRight(local, "/"), top: name,
+		refused: map[string]bool{}, dirs: map[string]client.Attr{}, stale: map[string]bool{},
 	}
+	defer p.cancel()
+	if p.Delete && bounds.isInOutput() {
+		return fmt.Errorf("%s is a mounted part of %s, and would itself be deleted", local, name)
+	}
+	old, err := p.openTop(info)
 	if err != nil {
 		return err
 	}
-	if !old.Mode.IsDir() {
-		return &fs.PathError{Op: "put", Path: name, Err: client.ErrNotDir}
-	}
-	p := &putter{
-		walk: newWalk(ctx, o), client: c, boundary: bounds, local: strings.TrimRight(local, "/"), top: name,
-		queue: make(chan edit, maxBatch), refused: map[string]bool{},
-		dirs: map[string]client.Attr{}, stale: map[string]bool{},
-	}
-	go func() {
-		p.directory(func() error { return p.putDir(".", info, &old) })
+	p.saveAll(func() {
+		p.directory(func() error { return p.putDir(".", info, old) })
 		p.wait()
-		for dir := range p.stale {
-			if dir != name {
-				p.queue <- edit{name: dir, changes: []client.Change{client.SetAttr(dir, p.dirs[dir])}}
-			}
+		p.do(p.confirm)
+		p.wait()
+	})
+	if p.mayDelete(len(p.extras)) {
+		p.saveAll(p.deleteExtras)
+	}
+	p.saveAll(p.setTimes)
+	if p.stale[name] && !p.DryRun {
+		p.do(func() error { return p.setTop(name, info) })
+	}
+	if err := p.result(); err != nil || !p.hasSaved {
+		return err
+	}
+	return p.learn(ctx)
+}
+
+// openTop returns the directory that is put, which it makes if need be. In a dry run it may return nil.
+func (p *putter) openTop(info fs.FileInfo) (_ *client.Info, err error) {
+	p.tree, err = p.client.Subtree(p.ctx, p.top)
+	if errors.Is(err, client.ErrNotExist) {
+		if p.DryRun {
+			return nil, nil
 		}
+		if err := ApplyWithParents(p.ctx, p.client, p.top, client.EnsureDir(p.top, AttrOf(info)), p.observer); err != nil {
+			return nil, err
+		}
+		p.Report(*p.change(Create, p.top, info))
+		p.tree, err = p.client.Subtree(p.ctx, p.top)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !p.tree.Top().IsDir() {
+		return nil, &fs.PathError{Op: "put", Path: p.top, Err: client.ErrNotDir}
+	}
+	return new(p.tree.Top()), nil
+}
+
+// saveAll returns once all that produce has queued is saved or refused.
+// Whatever has gathered while one update was being saved makes up the next.
+func (p *putter) saveAll(produce func()) {
+	p.queue = make(chan edit, maxBatch)
+	go func() {
+		produce()
 		close(p.queue)
 	}()
-	// Whatever has gathered while one update was being saved makes up the next.
 	for first := range p.queue {
 		batch := []edit{first}
 		for len(batch) < maxBatch && len(p.queue) > 0 {
 			batch = append(batch, <-p.queue)
 		}
-		if p.ctx.Err() == nil {
-			p.save(batch)
+		p.save(batch)
+	}
+}
+
+func (p *putter) setTimes() {
+	for dir := range p.stale {
+		if dir != p.top {
+			p.queue <- edit{name: dir, changes: []client.Change{client.SetAttr(dir, p.dirs[dir])}}
 		}
 	}
-	if p.stale[name] && p.ctx.Err() == nil {
-		p.do(func() error { return p.setTop(name, info) })
+}
+
+// learn lists the directories that have changed, so that the next transfer need not. All is saved by now, so only a lie is a failure.
+func (p *putter) learn(ctx context.Context) error {
+	w := newWalk(ctx, quiet{p.observer})
+	var tree *client.Subtree
+	var list func(name string, dir *client.Info) error
+	list = func(name string, dir *client.Info) error {
+		listing, err := tree.List(w.ctx, name, dir)
+		for _, child := range listing.Entries {
+			below := path.Join(name, child.Name)
+			if _, wasPut := p.dirs[below]; wasPut && child.IsDir() && checkName(name, child.Name) == nil {
+				w.directory(func() error { return list(below, child) })
+			}
+		}
+		return err
 	}
-	return p.result()
+	w.do(func() (err error) {
+		if tree, err = p.client.Subtree(w.ctx, p.top); err != nil {
+			return err
+		}
+		return list(p.top, new(tree.Top()))
+	})
+	w.wait()
+	if err := w.result(); errors.Is(err, client.ErrTampering) {
+		return err
+	}
+	return nil
+}
+
+// quiet is an Observer that is told of no entry that is skipped.
+type quiet struct{ Observer }
+
+func (quiet) Skipped(error) {}
+
+func (p *putter) change(action Action, name string, info fs.FileInfo) *Change {
+	relative := strings.TrimPrefix(strings.TrimPrefix(name, p.top), "/")
+	return new(newChange(action, cmp.Or(relative, "."), info.Mode(), info.Size()))
 }
 
 // setTop sets the attributes of the directory that is put. They are under the rule of the
@@ -124,10 +205,19 @@ func (p *putter) save(batch []edit) {
 	if len(changes) == 0 || p.ctx.Err() != nil {
 		return
 	}
-	_, err := p.client.Apply(p.ctx, changes...)
+	var err error
+	if !p.DryRun {
+		_, err = p.client.Apply(p.ctx, changes...)
+		p.hasSaved = true
+	}
 	p.observer.Advanced(0)
 	switch half := len(batch) / 2; {
 	case err == nil:
+		for _, e := range batch {
+			if e.report != nil {
+				p.Report(*e.report)
+			}
+		}
 	case !concernsOneEntry(err):
 		p.fail(err)
 	case half > 0:
@@ -157,9 +247,13 @@ func (p *putter) enqueue(name string, info fs.FileInfo, old *client.Info, change
 	p.mu.Unlock()
 	changes := []client.Change{change}
 	if old != nil && (old.Mode.Type() != info.Mode().Type() || old.IsLinked() || IsSpecial(old)) {
-		changes = []client.Change{client.Unlink(name), change} // refused if old is a directory
+		changes = []client.Change{client.Unlink(name), change}
 	}
-	p.queue <- edit{name: name, changes: changes, creates: true}
+	action := Create
+	if old != nil {
+		action = Replace
+	}
+	p.queue <- edit{name: name, changes: changes, creates: true, report: p.change(action, name, info)}
 }
 
 // keep brings the attributes of an entry that is otherwise the same up to date.
@@ -172,6 +266,9 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 		return
 	}
 	if name == p.top {
+		if name != "/" {
+			p.Report(*p.change(SetAttributes, name, info))
+		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.stale[name] = true
@@ -184,7 +281,7 @@ func (p *putter) keep(name string, info fs.FileInfo, old *client.Info) {
 		p.enqueue(name, info, old, client.Recreate(name, own))
 		return
 	}
-	p.queue <- edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}}
+	p.queue <- edit{name: name, changes: []client.Change{client.SetAttr(name, AttrOf(info))}, report: p.change(SetAttributes, name, info)}
 }
 
 // paths returns the two paths of an entry, given its path from the top.
@@ -207,15 +304,15 @@ func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) err
 	p.mu.Lock()
 	p.dirs[name] = AttrOf(info)
 	p.mu.Unlock()
-	present := map[string]*client.Info{}
+	unmet := map[string]*client.Info{}
 	if old != nil && old.Mode.IsDir() {
 		p.keep(name, info, old)
-		for child, err := range p.client.List(p.ctx, name) {
-			if err != nil {
-				return err
-			}
-			present[child.Name] = &child
-			p.observer.Advanced(0)
+		listing, err := p.tree.List(p.ctx, name, old)
+		if err != nil {
+			return err
+		}
+		for _, child := range listing.Entries {
+			unmet[child.Name] = child
 		}
 	} else {
 		if err := p.client.MayWrite(p.ctx, name); err != nil {
@@ -224,7 +321,15 @@ func (p *putter) putDir(relative string, info fs.FileInfo, old *client.Info) err
 		p.enqueue(name, info, old, client.EnsureDir(name, AttrOf(info)))
 	}
 	for _, e := range entries {
-		p.do(func() error { return p.putEntry(path.Join(relative, e.Name()), present[e.Name()]) })
+		if below := path.Join(relative, e.Name()); !p.Exclude.Match(below, e.IsDir()) {
+			p.do(func() error { return p.putEntry(below, unmet[e.Name()]) })
+			delete(unmet, e.Name())
+		}
+	}
+	for _, child := range unmet {
+		if p.Delete {
+			p.do(func() error { return p.noteExtra(relative, child, false) })
+		}
 	}
 	return nil
 }
@@ -243,23 +348,36 @@ func (p *putter) putEntry(relative string, old *client.Info) error {
 	if err != nil {
 		return err
 	}
-	switch info.Mode().Type() {
-	case fs.ModeDir:
+	switch kind := info.Mode().Type(); {
+	case kind == fs.ModeDir:
 		p.directory(func() error { return p.putDir(relative, info, old) })
-	case 0:
-		p.file(info.Size(), func() error { return p.putFile(local, name, old) })
-	case fs.ModeSymlink:
-		target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
-		if err != nil {
-			return err
-		}
-		if old != nil && old.Target == target {
-			p.keep(name, info, old)
-		} else {
-			p.enqueue(name, info, old, client.Symlink(name, target, AttrOf(info)))
-		}
-	default:
+	case kind != 0 && kind != fs.ModeSymlink:
 		p.observer.Skipped(notPlain(local))
+	case old != nil && old.IsDir():
+		if !p.deletes(relative, true) {
+			return &fs.PathError{Op: "put", Path: name, Err: client.ErrIsDir}
+		}
+		return p.noteExtra(path.Dir(relative), old, true)
+	case kind == fs.ModeSymlink:
+		return p.putLink(local, name, info, old)
+	case p.Update && isFile(old) && old.ModTime.After(info.ModTime()):
+	default:
+		p.file(info.Size(), func() error { return p.putFile(local, name, old) })
+	}
+	return nil
+}
+
+func isFile(info *client.Info) bool { return info != nil && info.Mode.IsRegular() && !IsSpecial(info) }
+
+func (p *putter) putLink(local, name string, info fs.FileInfo, old *client.Info) error {
+	target, err := fromDisk(p.observer, func() (string, error) { return os.Readlink(local) })
+	if err != nil {
+		return err
+	}
+	if old != nil && old.Target == target {
+		p.keep(name, info, old)
+	} else {
+		p.enqueue(name, info, old, client.Symlink(name, target, AttrOf(info)))
 	}
 	return nil
 }
@@ -268,27 +386,77 @@ func notPlain(name string) error {
 	return fmt.Errorf("%s is not a file, a directory or a symlink", name)
 }
 
+// A matchedFile holds the bytes that are saved under its name.
+type matchedFile struct {
+	local, name string
+	info        fs.FileInfo
+	old         *client.Info
+}
+
 func (p *putter) putFile(local, name string, old *client.Info) error {
-	if old != nil && old.Mode.IsRegular() && !IsSpecial(old) {
-		var same bool
-		info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
-			same, err = p.unchanged(local, r, info, old)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		if same {
-			p.keep(name, info, old)
-			return nil
+	if !isFile(old) {
+		return p.send(local, name, old)
+	}
+	var same bool
+	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, info fs.FileInfo) (err error) {
+		same, err = p.unchanged(local, r, info, old)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !same {
+		return p.send(local, name, old)
+	}
+	p.mu.Lock()
+	p.matched = append(p.matched, matchedFile{local, name, info, old})
+	isFull := len(p.matched) == maxMatched
+	p.mu.Unlock()
+	if isFull {
+		return p.confirm()
+	}
+	return nil
+}
+
+// maxMatched bounds the memory of the files that await confirm.
+const maxMatched = 1 << 17
+
+// confirm asks about the blocks of all matched files at once. Saving it again mends a file whose blocks are lost.
+func (p *putter) confirm() error {
+	p.mu.Lock()
+	files := p.matched
+	p.matched = nil
+	p.mu.Unlock()
+	saved := make([]*client.Info, len(files))
+	for i, f := range files {
+		saved[i] = f.old
+	}
+	isLacking, err := p.client.Lacking(p.ctx, saved)
+	if err != nil {
+		return err
+	}
+	for i, f := range files {
+		if isLacking[i] {
+			p.observer.Found(f.old.Size)
+			p.do(func() error { return p.send(f.local, f.name, f.old) })
+		} else {
+			p.keep(f.name, f.info, f.old)
 		}
 	}
+	return nil
+}
+
+func (p *putter) send(local, name string, old *client.Info) error {
 	if err := p.client.MayWrite(p.ctx, name); err != nil { // or it would be uploaded for nothing
 		return err
 	}
 	var content *client.Content
 	info, err := readVersion(local, syscall.O_NOFOLLOW, p.observer, func(r io.Reader, _ fs.FileInfo) (err error) {
-		content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
+		if !p.DryRun {
+			content, err = Upload(p.ctx, p.client, name, local, r, p.observer)
+		} else if holdsKey(p.client, readSmall(local)) {
+			err = keyError(local)
+		}
 		return err
 	})
 	if err == nil {
@@ -304,16 +472,12 @@ func (p *putter) unchanged(local string, r io.Reader, info fs.FileInfo, old *cli
 	if old.Size != info.Size() {
 		return false, nil
 	}
-	saved := p.client.OpenInfo(*old)
 	// Bytes that match are a whole version, so they need no second pass.
 	in := &localReader{in: io.LimitReader(r, old.Size), observer: p.observer}
 	var head keyBuffer
-	same, err := saved.Matches(p.ctx, io.TeeReader(in, io.MultiWriter(&head, meter{p.observer})))
+	same, err := p.tree.Matches(p.ctx, old, io.TeeReader(in, io.MultiWriter(&head, meter{p.observer})))
 	if same && holdsKey(p.client, head) {
 		return false, fmt.Errorf("%w, but it has been saved before: replace that key", keyError(local))
-	}
-	if same { // saving it again mends a file whose blocks are lost
-		same, err = saved.Stored(p.ctx)
 	}
 	if !same {
 		p.observer.Found(old.Size) // it is read once more

@@ -5,6 +5,7 @@
 // keep out of (private.go, mounts.go), its files change while they are read (steady.go),
 // and it may lack modes, holes or the difference between "a" and "A" (place.go, names.go).
 // Whatever goes wrong with one entry costs only that entry (walk.go).
+// Only what differs is copied, and sync.go has the rules for that.
 package transfer
 
 import (
@@ -35,6 +36,8 @@ type Options struct {
 	Home string
 	// Linking is told of each fetched symlink, which gets its name only if that succeeds.
 	Linking func(target string, link fs.FileInfo) error
+
+	Sync
 }
 
 func (o Options) withDefaults() Options {
@@ -43,6 +46,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Linking == nil {
 		o.Linking = func(string, fs.FileInfo) error { return nil }
+	}
+	if o.Report == nil {
+		o.Report = func(Change) {}
 	}
 	return o
 }

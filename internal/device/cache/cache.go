@@ -4,6 +4,7 @@
 package cache
 
 import (
+	"path/filepath"
 	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
@@ -18,13 +19,15 @@ type Cache struct {
 	mu     sync.Mutex
 	memory lru
 	disk   *disk // nil if there is none
+	memos  *disk // the same
 }
 
-// New returns a cache that may take so many bytes of memory and of dir.
+// New returns a cache that may take so many bytes of memory and of dir, and a quarter as much of dir again for memos.
 func New(dir string, memoryBytes, diskBytes int64) *Cache {
 	c := &Cache{memory: lru{limit: memoryBytes}}
 	if diskBytes > 0 {
 		c.disk = &disk{dir: dir, space: diskspace.Of, files: lru{limit: diskBytes}}
+		c.memos = &disk{dir: filepath.Join(dir, "memos"), space: diskspace.Of, files: lru{limit: diskBytes / memoShare}}
 		c.MakeRoom(0)
 	}
 	return c
@@ -42,7 +45,8 @@ func (c *Cache) Peek(h format.Hash) []byte {
 func (c *Cache) Get(h format.Hash) []byte {
 	block := c.Peek(h)
 	if block == nil && c.disk != nil {
-		if block = c.disk.read(h); block != nil {
+		block = c.disk.read(h, func(block []byte) bool { return format.BlockHash(block) == h })
+		if block != nil {
 			c.remember(h, block)
 		}
 	}
@@ -67,7 +71,13 @@ func (c *Cache) remember(h format.Hash, block []byte) {
 
 // MakeRoom deletes blocks until the disk would still have its reserve after so many more bytes,
 // or none is left. It reports whether it deleted any.
-func (c *Cache) MakeRoom(bytes int64) bool { return c.disk != nil && c.disk.makeRoom(bytes) }
+func (c *Cache) MakeRoom(bytes int64) bool {
+	if c.disk == nil {
+		return false
+	}
+	deleted := c.disk.makeRoom(bytes)
+	return c.memos.makeRoom(bytes) || deleted
+}
 
 // Close waits for writes to the disk, and allows no more.
 func (c *Cache) Close() {

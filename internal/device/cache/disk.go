@@ -38,12 +38,12 @@ type disk struct {
 
 func (d *disk) path(h format.Hash) string { return filepath.Join(d.dir, h.String()) }
 
-func (d *disk) read(h format.Hash) []byte {
+func (d *disk) read(h format.Hash, isGood func([]byte) bool) []byte {
 	block, err := os.ReadFile(d.path(h))
 	if err != nil {
 		return nil
 	}
-	good := format.BlockHash(block) == h
+	good := isGood(block)
 	if good {
 		os.Chtimes(d.path(h), time.Time{}, time.Now()) // for the next process's scan
 	} else {
@@ -73,22 +73,26 @@ func (d *disk) enqueue(h format.Hash, block []byte) {
 }
 
 func (d *disk) drain() {
-	d.scan.Do(d.adoptFiles)
 	for more := true; more; {
 		d.mu.Lock()
 		it := d.queue[0]
 		d.queue = slices.Delete(d.queue, 0, 1)
 		d.mu.Unlock()
 
-		d.makeRoom(it.cost)
-		if d.shortfall(it.cost) <= 0 {
-			d.write(it)
-		}
+		d.store(it)
 
 		d.mu.Lock()
 		d.queued -= it.cost
 		more = d.queued > 0
 		d.mu.Unlock()
+	}
+}
+
+func (d *disk) store(it item) {
+	d.scan.Do(d.adoptFiles)
+	d.makeRoom(it.cost)
+	if d.shortfall(it.cost) <= 0 {
+		d.write(it)
 	}
 }
 
