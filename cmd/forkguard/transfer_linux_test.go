@@ -114,6 +114,14 @@ func TestGetOntoAStick(t *testing.T) {
 	s.prints("ls -A real/more | xargs; cat real/more/makefile", "makefile private sub\n"+kept)
 }
 
+func TestAGetDeletesNoFileThatAStickSpellsDifferently(t *testing.T) {
+	s := newShell(t)
+	s.oddDisk(&oddDisk{isStick: true})
+	s.ok("forkguard dev up c --nodes 1; mkdir -p src/Sub; echo upper >src/Sub/Makefile; alice put -r src /src; bob get -r /src odd/out; touch real/out/extra")
+	s.prints("bob get -r --delete /src odd/out; ls -A real/out; cat real/out/sub/makefile", "sub\nupper\n")
+	s.prints("mkdir -p posix/sub; bob get -r --delete /src posix; ls -A posix", "Sub\n")
+}
+
 func TestOurOwnWaitsAreNotBlamedOnTheServers(t *testing.T) {
 	const timeout, stall = "--timeout 4s", 6 * time.Second
 	s := newShell(t)

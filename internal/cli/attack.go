@@ -26,6 +26,7 @@ func newDevAttack(a *app) *cobra.Command {
 		names = append(names, attack.Name)
 		fmt.Fprintf(&table, "\n  %-19s %s", attack.Name, attack.About)
 	}
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "attack (DIR NAME [USER...] | DIR [--stop] | --list)",
 		Short: "Make the servers of a hostile cluster lie",
@@ -41,6 +42,10 @@ been started with --hostile. With DIR alone, show what the attacks have done.
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
+			case list && asJSON:
+				return printJSON(a.stdout, names)
+			case asJSON:
+				return usagef("--json needs --list")
 			case list:
 				_, err := fmt.Fprintln(a.stdout, strings.Join(names, "\n"))
 				return err
@@ -67,6 +72,7 @@ been started with --hostile. With DIR alone, show what the attacks have done.
 	cmd.Flags().BoolVar(&list, "list", false, "print the attacks' names")
 	cmd.Flags().BoolVar(&stop, "stop", false, "end all attacks, and put everybody back on the real history")
 	cmd.Flags().Uint64Var(&order.Seed, "seed", 0, "make random repeat its choice")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "with --list, print a JSON list")
 	return cmd
 }
 

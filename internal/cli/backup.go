@@ -86,6 +86,7 @@ func (a *app) warnOfWhatIsMissing(s backup.Summary) {
 }
 
 func newCheck(a *app) *cobra.Command {
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "check [PATH]",
 		Short: "Read and verify every block of every file",
@@ -105,19 +106,32 @@ keys to.`,
 				}
 				var unwritten error
 				printf := func(format string, args ...any) {
-					_, err := fmt.Fprintf(a.stdout, format, args...)
-					unwritten = cmp.Or(unwritten, err)
+					if !asJSON {
+						_, err := fmt.Fprintf(a.stdout, format, args...)
+						unwritten = cmp.Or(unwritten, err)
+					}
 				}
+				bad := []badFileRow{}
 				r, err := transfer.Check(ctx, c, v, top, p, func(name string, err error) {
+					bad = append(bad, badFileRow{pathInJSON(name), cause(err).Error()})
 					printf("bad: %s: %s\n", printable(name), escapeControls(cause(err).Error()))
 				})
 				printf("epoch %d: %s and %s are good, %d bad\n", v.Epoch(), count(r.Files, "file"), count(int(r.Bytes), "byte"), r.Bad)
+				if asJSON {
+					unwritten = printFields(a.stdout, true, []field{{"epoch", v.Epoch()}, {"good_files", r.Files}, {"good_bytes", r.Bytes}, {"bad", bad}})
+				}
 				return cmp.Or(err, unwritten)
 			})
 		},
 	}
 	a.atFlag(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return cmd
+}
+
+type badFileRow struct {
+	jsonPath
+	Error string `json:"error"`
 }
 
 // cause leaves out the operation and the name.

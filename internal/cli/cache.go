@@ -112,14 +112,20 @@ the servers free what is evicted within hours. For administrators.`
 }
 
 func newCacheStatus(a *app) *cobra.Command {
-	return a.policyCommand("status PATH", "Show how full a build cache is", "cache status /cache/go", cobra.ExactArgs(1),
+	var asJSON bool
+	cmd := a.policyCommand("status PATH", "Show how full a build cache is", "cache status /cache/go", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
 			usage, err := buildcache.Measure(ctx, c, remote(args[0]), a.dog.feed)
 			if err != nil {
 				return err
 			}
+			if asJSON {
+				return printFields(a.stdout, true, []field{{"entries", usage.Entries}, {"bytes", usage.Size}, {"max_bytes", usage.MaxSize}})
+			}
 			return a.printUsage(usage)
 		})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return cmd
 }
 
 func newCacheTrim(a *app) *cobra.Command {

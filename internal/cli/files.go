@@ -27,7 +27,7 @@ import (
 func init() { register(groupFiles, newLs, newStat, newMkdir, newMv, newRm) }
 
 func newLs(a *app) *cobra.Command {
-	var long bool
+	var long, asJSON bool
 	cmd := &cobra.Command{
 		Use:               "ls [PATH]",
 		Short:             "List a directory, proved complete",
@@ -38,9 +38,18 @@ func newLs(a *app) *cobra.Command {
 			arg := append(args, "/")[0]
 			a.piped = true
 			return a.withClient(cmd, func(ctx context.Context, c *client.Client) error {
-				lines, err := a.list(ctx, c, arg, long)
+				describe := shortLine
+				if asJSON {
+					describe = a.jsonLine
+				} else if long {
+					describe = a.longLine
+				}
+				lines, err := a.list(ctx, c, arg, describe)
 				if err != nil {
 					return err
+				}
+				if asJSON {
+					return printEncodedList(a.stdout, len(lines), func(i int) string { return lines[i].before })
 				}
 				out := bufio.NewWriterSize(a.stdout, 64<<10)
 				for _, line := range lines {
@@ -52,13 +61,43 @@ func newLs(a *app) *cobra.Command {
 	}
 	a.atFlag(cmd)
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "also show mode, last writer, size and time")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON list, with all that stat shows of each entry")
 	return cmd
 }
 
 // A listLine is far smaller than an Info, which matters for a million entries.
 type listLine struct{ before, name, after string }
 
-func (a *app) list(ctx context.Context, c *client.Client, arg string, long bool) (lines []listLine, err error) {
+func shortLine(info *client.Info) listLine { return listLine{name: info.Name} }
+
+func (a *app) longLine(info *client.Info) listLine {
+	before := fmt.Sprintf("%v %-10s %12d %s ", info.Mode, printable(info.Writer), info.Size, a.zone.Local(info.ModTime).Format(time.DateTime))
+	return listLine{before, info.Name, when(info.Target != "", " -> "+printable(info.Target))}
+}
+
+// jsonLine has all of the encoded entry in before.
+func (a *app) jsonLine(info *client.Info) listLine {
+	object := objectOf(append(a.entryFields(info), field{"name", info.Name}))
+	if raw := unlessUTF8(info.Name); raw != nil {
+		object["name_base64"] = raw
+	}
+	encoded, _ := json.Marshal(object) // it holds only strings and numbers
+	return listLine{before: string(encoded), name: info.Name}
+}
+
+func (a *app) entryFields(info *client.Info) []field {
+	return []field{
+		{"type", typeNames[info.Mode.Type()]},
+		{"target", info.Target},
+		{"size", info.Size},
+		{"mode", fmt.Sprintf("%04o", info.Mode.Perm())},
+		{"modified", a.zone.Local(info.ModTime).Format(time.RFC3339Nano)},
+		{"writer", info.Writer},
+		{"version", strconv.FormatUint(info.Version, 10)}, // too large for a JSON number
+	}
+}
+
+func (a *app) list(ctx context.Context, c *client.Client, arg string, describe func(*client.Info) listLine) (lines []listLine, err error) {
 	tree, name, err := a.treeOf(ctx, c, arg)
 	if err != nil {
 		return nil, err
@@ -71,14 +110,7 @@ func (a *app) list(ctx context.Context, c *client.Client, arg string, long bool)
 			return nil, err
 		}
 		a.dog.feed()
-		line := listLine{name: info.Name}
-		if long {
-			line.before = fmt.Sprintf("%v %-10s %12d %s ", info.Mode, printable(info.Writer), info.Size, a.zone.Local(info.ModTime).Format(time.DateTime))
-			if info.Target != "" {
-				line.after = " -> " + printable(info.Target)
-			}
-		}
-		lines = append(lines, line)
+		lines = append(lines, describe(&info))
 	}
 	slices.SortFunc(lines, func(x, y listLine) int { return strings.Compare(x.name, y.name) })
 	return lines, nil
@@ -126,13 +158,17 @@ type field struct {
 	value any
 }
 
+func objectOf(fields []field) map[string]any {
+	object := map[string]any{}
+	for _, f := range fields {
+		object[f.name] = f.value
+	}
+	return object
+}
+
 func printFields(w io.Writer, asJSON bool, fields []field) error {
 	if asJSON {
-		object := map[string]any{}
-		for _, f := range fields {
-			object[f.name] = f.value
-		}
-		return printJSON(w, object)
+		return printJSON(w, objectOf(fields))
 	}
 	out := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
 	for _, f := range fields {
@@ -169,16 +205,7 @@ func newStat(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printFields(a.stdout, asJSON, []field{
-					{"path", name},
-					{"type", typeNames[info.Mode.Type()]},
-					{"target", info.Target},
-					{"size", info.Size},
-					{"mode", fmt.Sprintf("%04o", info.Mode.Perm())},
-					{"modified", a.zone.Local(info.ModTime).Format(time.RFC3339Nano)},
-					{"writer", info.Writer},
-					{"version", strconv.FormatUint(info.Version, 10)}, // too large for a JSON number
-				})
+				return printFields(a.stdout, asJSON, append([]field{{"path", name}}, a.entryFields(&info)...))
 			})
 		},
 	}

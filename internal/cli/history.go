@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"iter"
 	"strconv"
@@ -120,7 +119,7 @@ func (a *app) printVersion(v client.Version, asJSON bool) error {
 		what = fmt.Sprintf("%-14s version %d", count(int(v.Info.Size), "byte"), v.Info.Version)
 	}
 	if asJSON {
-		return json.NewEncoder(a.stdout).Encode(object)
+		return printJSONLine(a.stdout, object)
 	}
 	_, err := fmt.Fprintf(a.stdout, "%-8d %s  %-10s %-8s %s\n", v.Epoch, v.Time.Format(time.DateTime), printable(v.User), action, what)
 	return err
@@ -128,6 +127,7 @@ func (a *app) printVersion(v client.Version, asJSON bool) error {
 
 func newDiff(a *app) *cobra.Command {
 	var from, to string
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "diff --from EPOCH|SNAPSHOT [--to EPOCH|SNAPSHOT] [PATH]",
 		Short: "List what differs between two moments",
@@ -143,17 +143,26 @@ device has no keys to. The cost follows what changed, not the size of the tree.`
 				if err := checkSlashes(ctx, c, args...); err != nil {
 					return err
 				}
-				return a.diff(ctx, c, from, to, remote(append(args, "/")[0]))
+				return a.diff(ctx, c, from, to, remote(append(args, "/")[0]), asJSON)
 			})
 		},
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the earlier `epoch or snapshot`")
 	cmd.Flags().StringVar(&to, "to", "", "the later `epoch or snapshot` (default: now)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
 	cmd.MarkFlagRequired("from")
 	return cmd
 }
 
-func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string) error {
+type differenceRow struct {
+	Change string `json:"change"`
+	jsonPath
+	Type string `json:"type"`
+}
+
+var signNames = map[string]string{"M": "changed", "?": "unreadable", "+": "added", "-": "removed"}
+
+func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string, asJSON bool) error {
 	before, err := view(ctx, c, from, name)
 	if err != nil {
 		return err
@@ -174,7 +183,11 @@ func (a *app) diff(ctx context.Context, c *client.Client, from, to, name string)
 		case d.After == nil:
 			sign = "-"
 		}
-		if cmp.Or(d.After, d.Before).IsDir() {
+		info := cmp.Or(d.After, d.Before)
+		if asJSON {
+			return printJSONLine(out, differenceRow{signNames[sign], pathInJSON(d.Path), typeNames[info.Mode.Type()]})
+		}
+		if info.IsDir() {
 			d.Path += "/"
 		}
 		_, err := fmt.Fprintln(out, sign, printable(d.Path))

@@ -35,10 +35,18 @@ servers' operator does not run, and open the port for both TCP and UDP.`
 	return cmd
 }
 
-func listenerRows(policy *client.Policy) [][]string {
+type listenerRow struct {
+	User   string `json:"user"`
+	Device string `json:"device"`
+	Addr   string `json:"addr"`
+}
+
+func listenerRows(policy *client.Policy) ([][]string, any) {
+	listeners := []listenerRow{}
 	rows := [][]string{{"USER", "DEVICE", "ADDRESS"}}
 	for _, l := range policy.Listeners {
 		rows = append(rows, []string{l.User, l.Device, l.Addr})
+		listeners = append(listeners, listenerRow(l))
 	}
-	return rows
+	return rows, listeners
 }

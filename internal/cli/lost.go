@@ -16,6 +16,7 @@ import (
 func init() { registerUnder("cluster", newClusterLost) }
 
 func newClusterLost(a *app) *cobra.Command {
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "lost [PATH]",
 		Short: "Count the copies of all blocks, and name the files that are lost",
@@ -42,6 +43,9 @@ For administrators.`,
 					return nil
 				}
 				err = a.eachLostFile(ctx, c, blocks, remote(append(args, "/")[0]), func(name string) error {
+					if asJSON {
+						return printJSONLine(a.stdout, pathInJSON(name))
+					}
 					_, err := fmt.Fprintln(a.stdout, printable(name))
 					return err
 				})
@@ -50,6 +54,7 @@ For administrators.`,
 		},
 	}
 	a.atFlag(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
 	return cmd
 }
 

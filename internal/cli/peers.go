@@ -65,7 +65,10 @@ func newListen(a *app) *cobra.Command {
 		Short: "Swap notes with colleagues' devices until signalled",
 		Long: `Answer 'forkguard compare HOST:PORT' from enrolled devices, and swap notes with
 those that it learns of. A mount does the same with --listen. Other commands keep
-working meanwhile. It exits with code 4 if it is stopped with an alarm standing.`,
+working meanwhile. It exits with code 4 if it is stopped with an alarm standing.
+
+Once 'forkguard listener add' has named this device, all others report to it unasked,
+over TCP and UDP on this port. Set on-alarm here, since a fork shows here first.`,
 		Example: "  forkguard listen :7070 --peer build7:7070",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -117,7 +120,8 @@ func (a *app) compareWith(cmd *cobra.Command, addr string) error {
 }
 
 func newSettings(a *app) *cobra.Command {
-	return &cobra.Command{
+	var asJSON bool
+	cmd := &cobra.Command{
 		Use:   "settings [NAME VALUE]",
 		Short: "Show or change how this device guards itself",
 		Long: `Show this device's settings, or change one. Every command that starts afterwards
@@ -162,11 +166,19 @@ obeys them. An empty VALUE clears one.
 			for _, old := range slices.Sorted(maps.Keys(s.Moved)) {
 				moves = append(moves, old+"="+s.Moved[old])
 			}
+			if asJSON {
+				return printFields(a.stdout, true, []field{
+					{"on-alarm", s.OnAlarm}, {"vouches", vouches}, {"leases", leases}, {"sync", sync}, {"seal", seal},
+					{"listen", s.Listen}, {"peers", orEmpty(s.Peers)}, {"moved", orEmpty(moves)},
+				})
+			}
 			_, err = fmt.Fprintf(a.stdout, "on-alarm %s\nvouches %s\nleases %s\nsync %s\nseal %s\nlisten %s\npeers %s\nmoved %s\n",
 				s.OnAlarm, vouches, leases, sync, seal, s.Listen, strings.Join(s.Peers, ","), strings.Join(moves, ","))
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "show them as one JSON object")
+	return cmd
 }
 
 func changeSetting(s *home.Settings, name, value string) (err error) {

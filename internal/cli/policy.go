@@ -32,14 +32,18 @@ func (a *app) policyCommand(use, short, example string, args cobra.PositionalArg
 	}
 }
 
-// listCommand prints a part of the policy as a table.
-func (a *app) listCommand(parent, short string, rows func(*client.Policy) [][]string) *cobra.Command {
-	return a.policyCommand("list", short, parent+" list", cobra.NoArgs, func(ctx context.Context, c *client.Client, _ []string) error {
+// listCommand prints a part of the policy. list returns it as a table, and as a value for --json.
+func (a *app) listCommand(parent, short string, list func(*client.Policy) ([][]string, any)) *cobra.Command {
+	return a.listerCommand(parent, short, func(ctx context.Context, c *client.Client, asJSON bool) error {
 		policy, err := c.Policy(ctx)
 		if err != nil {
 			return err
 		}
-		return printTable(a.stdout, rows(policy))
+		rows, value := list(policy)
+		if asJSON {
+			return printJSON(a.stdout, value)
+		}
+		return printTable(a.stdout, rows)
 	})
 }
 
@@ -88,15 +92,27 @@ func checkYesOrNo(cmd *cobra.Command, args []string) error {
 	return cobra.ExactArgs(2)(cmd, args)
 }
 
-func userRows(policy *client.Policy) [][]string {
+type deviceRow struct {
+	User        string   `json:"user"`
+	Device      string   `json:"device"`
+	Fingerprint string   `json:"fingerprint"`
+	Admin       bool     `json:"admin"`
+	Vouches     bool     `json:"vouches"`
+	Revoked     bool     `json:"revoked"`
+	Groups      []string `json:"groups"`
+}
+
+func userRows(policy *client.Policy) ([][]string, any) {
 	rows := [][]string{{"USER", "DEVICE", "FINGERPRINT", "STANDING", "GROUPS"}}
+	devices := []deviceRow{}
 	for _, u := range policy.Users {
 		for _, d := range u.Devices {
 			standing := strings.Trim(when(d.Administers, "admin")+when(!u.Vouches, ",no-vouch"), ",")
 			rows = append(rows, []string{u.Name, d.Name, d.Fingerprint, cmp.Or(when(d.Revoked, "revoked"), standing), strings.Join(u.Groups, ",")})
+			devices = append(devices, deviceRow{u.Name, d.Name, d.Fingerprint, d.Administers, u.Vouches && !d.Revoked, d.Revoked, orEmpty(u.Groups)})
 		}
 	}
-	return rows
+	return rows, devices
 }
 
 // appointeesFlag says what becomes of those whom a revoked or demoted key had enrolled or appointed.
@@ -187,7 +203,13 @@ func newGroup(a *app) *cobra.Command {
 	return cmd
 }
 
-func groupRows(policy *client.Policy) [][]string {
+type groupRow struct {
+	Group   string   `json:"group"`
+	Members []string `json:"members"`
+}
+
+func groupRows(policy *client.Policy) ([][]string, any) {
+	groups := []groupRow{}
 	rows := [][]string{{"GROUP", "MEMBERS"}}
 	for _, group := range policy.Groups {
 		var members []string
@@ -197,14 +219,15 @@ func groupRows(policy *client.Policy) [][]string {
 			}
 		}
 		rows = append(rows, []string{group, strings.Join(members, ",")})
+		groups = append(groups, groupRow{group, orEmpty(members)})
 	}
-	return rows
+	return rows, groups
 }
 
 func newRule(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "rule", Short: "Say who may read and write in a directory"}
 	cmd.AddCommand(
-		a.policyCommand("list", "List the directories that have rules", "rule list", cobra.NoArgs, a.listRules),
+		a.listerCommand("rule", "List the directories that have rules", a.listRules),
 		newRuleSet(a),
 		a.policyCommand("remove PATH", "Put a directory back under the rule above it", "rule remove /docs", cobra.ExactArgs(1),
 			func(ctx context.Context, c *client.Client, args []string) error {
@@ -214,10 +237,25 @@ func newRule(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) listRules(ctx context.Context, c *client.Client, _ []string) error {
+type ruleRow struct {
+	jsonPath
+	Writers   []string `json:"writers"`
+	Readers   []string `json:"readers"` // null if they are those of the directory above
+	Protected bool     `json:"protected"`
+	Scratch   bool     `json:"scratch"`
+}
+
+func (a *app) listRules(ctx context.Context, c *client.Client, asJSON bool) error {
 	rules, err := c.Rules(ctx)
 	if err != nil {
 		return err
+	}
+	if asJSON {
+		list := []ruleRow{}
+		for _, r := range rules {
+			list = append(list, ruleRow{pathInJSON(r.Path), orEmpty(r.Writers), r.Readers, r.Protected, r.Scratch})
+		}
+		return printJSON(a.stdout, list)
 	}
 	rows := [][]string{{"PATH", "WRITERS", "READERS", "PROTECTED", "SCRATCH"}}
 	anyScratch := false

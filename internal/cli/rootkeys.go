@@ -28,7 +28,7 @@ They are kept in files outside every home. Scripts give a file's passphrase in
 ` + rootPassphraseVariable + `.`,
 	}
 	cmd.AddCommand(
-		a.policyCommand("list", "List the root keys", "root list", cobra.NoArgs, a.listRootKeys),
+		a.listerCommand("root", "List the root keys", a.listRootKeys),
 		newRootInit(a), newRootSign(a), newRootClaim(a), newRootNew(a), newRootRemember(a),
 		a.putRootKeyCommand("add", "Add a root key", (*client.Root).AddKey),
 		a.putRootKeyCommand("replace", "Replace a root key that is lost or stolen", (*client.Root).ReplaceKey),
@@ -65,7 +65,7 @@ func (a *app) warningOfNoRootKeys(do job) job {
 	}
 }
 
-func (a *app) listRootKeys(ctx context.Context, c *client.Client, _ []string) error {
+func (a *app) listRootKeys(ctx context.Context, c *client.Client, asJSON bool) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
 		return err
@@ -75,8 +75,13 @@ func (a *app) listRootKeys(ctx context.Context, c *client.Client, _ []string) er
 		return errors.New("this file system has no root keys yet: an administrator must run 'forkguard root init'")
 	}
 	rows := [][]string{{"NAME", "FINGERPRINT"}}
+	var keys []map[string]string
 	for _, k := range charter.Keys {
 		rows = append(rows, []string{k.Name(), k.Fingerprint()})
+		keys = append(keys, map[string]string{"name": k.Name(), "fingerprint": k.Fingerprint()})
+	}
+	if asJSON {
+		return printFields(a.stdout, true, []field{{"keys", keys}, {"threshold", charter.Threshold}, {"fingerprint", charter.Fingerprint}})
 	}
 	if err := printTable(a.stdout, rows); err != nil {
 		return err

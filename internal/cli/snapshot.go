@@ -12,6 +12,12 @@ import (
 
 func init() { register(groupHistory, newSnapshot) }
 
+type snapshotRow struct {
+	Name  string    `json:"name"`
+	Epoch uint64    `json:"epoch"`
+	Time  time.Time `json:"time"`
+}
+
 func newSnapshot(a *app) *cobra.Command {
 	add := a.policyCommand("add NAME", "Keep the tree as it is now, or as it was; prints the epoch", "snapshot add release-1.4", cobra.ExactArgs(1),
 		func(ctx context.Context, c *client.Client, args []string) error {
@@ -28,9 +34,16 @@ func newSnapshot(a *app) *cobra.Command {
 			return err
 		})
 	a.atFlag(add)
-	list := a.policyCommand("list", "List the snapshots, oldest first", "snapshot list", cobra.NoArgs,
-		func(ctx context.Context, c *client.Client, _ []string) error {
+	list := a.listerCommand("snapshot", "List the snapshots, oldest first",
+		func(ctx context.Context, c *client.Client, asJSON bool) error {
 			snapshots, err := c.Snapshots(ctx)
+			if err == nil && asJSON {
+				rows := []snapshotRow{}
+				for _, s := range snapshots {
+					rows = append(rows, snapshotRow{s.Name, s.Epoch, a.zone.Local(s.Time)})
+				}
+				return printJSON(a.stdout, rows)
+			}
 			for i := 0; err == nil && i < len(snapshots); i++ {
 				s := &snapshots[i]
 				_, err = fmt.Fprintf(a.stdout, "%-8d %s  %s\n", s.Epoch, a.zone.Local(s.Time).Format(time.DateTime), printable(s.Name))

@@ -63,11 +63,10 @@ func (f *syncFlags) check(namesTree bool) (err error) {
 }
 
 type changeRow struct {
-	Action  transfer.Action `json:"action"`
-	Path    string          `json:"path"`
-	RawPath []byte          `json:"path_base64,omitempty"`
-	Type    string          `json:"type"`
-	Size    int64           `json:"size"`
+	Action transfer.Action `json:"action"`
+	jsonPath
+	Type string `json:"type"`
+	Size int64  `json:"size"`
 }
 
 type syncReport struct {
@@ -85,7 +84,7 @@ func (f *syncFlags) finish(a *app, result error) error {
 	if f.asJSON {
 		report := syncReport{f.DryRun, result == nil, []changeRow{}}
 		for _, c := range f.log.changes {
-			report.Changes = append(report.Changes, changeRow{c.Action, c.Path, unlessUTF8(c.Path), cmp.Or(typeNames[c.Type], "special"), c.Size})
+			report.Changes = append(report.Changes, changeRow{c.Action, pathInJSON(c.Path), cmp.Or(typeNames[c.Type], "special"), c.Size})
 		}
 		return cmp.Or(result, printJSON(a.stdout, report))
 	}

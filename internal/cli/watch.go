@@ -15,7 +15,8 @@ import (
 func init() { register(groupHistory, newWatch) }
 
 func newWatch(a *app) *cobra.Command {
-	return &cobra.Command{
+	var asJSON bool
+	cmd := &cobra.Command{
 		Use:   "watch PATH",
 		Short: "Print changes as they happen",
 		Long: `Print a line for each change at or below PATH, until signalled: its epoch, its
@@ -26,7 +27,7 @@ two paths. Each change is verified, as a read is. Other commands keep working.`,
 		ValidArgsFunction: a.complete(remoteArg),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.stayWithClient(cmd, func(ctx context.Context, c *client.Client) error {
-				err := a.printChanges(ctx, c, args[0])
+				err := a.printChanges(ctx, c, args[0], asJSON)
 				if ctx.Err() != nil {
 					return nil // A signal is the usual way to end.
 				}
@@ -34,9 +35,29 @@ two paths. Each change is verified, as a read is. Other commands keep working.`,
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON object a line")
+	return cmd
 }
 
-func (a *app) printChanges(ctx context.Context, c *client.Client, arg string) error {
+type watchRow struct {
+	Epoch  uint64    `json:"epoch"`
+	Time   time.Time `json:"time"`
+	Writer string    `json:"writer"`
+	Action string    `json:"action"`
+	jsonPath
+	To    string `json:"to,omitempty"`
+	RawTo []byte `json:"to_base64,omitempty"`
+}
+
+func (a *app) printChange(c client.RecentChange, asJSON bool) error {
+	if asJSON {
+		return printJSONLine(a.stdout, watchRow{c.Epoch, c.Time, c.User, c.Action, pathInJSON(c.Path), c.To, unlessUTF8(c.To)})
+	}
+	_, err := fmt.Fprintln(a.stdout, changeLine(c))
+	return err
+}
+
+func (a *app) printChanges(ctx context.Context, c *client.Client, arg string, asJSON bool) error {
 	path := remote(arg)
 	starting, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
@@ -55,7 +76,7 @@ func (a *app) printChanges(ctx context.Context, c *client.Client, arg string) er
 		}
 		for _, change := range changes {
 			change.Time = a.zone.Local(change.Time)
-			if _, err := fmt.Fprintln(a.stdout, changeLine(change)); err != nil {
+			if err := a.printChange(change, asJSON); err != nil {
 				return err
 			}
 		}
