@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/core/codec"
@@ -199,6 +202,46 @@ func TestAListenerHasTheServersProveAReceiptWithNoPin(t *testing.T) {
 		conn.Write(codec.Append([]byte(reportService), receipts[1]))
 		return carol.hasAlarm()
 	})
+}
+
+var reporters = flag.Int("reporters", 100, "callers of one listener, each with a receipt of its own")
+
+// The test logs how many reports a second the listener has settled.
+func TestAListenerSettlesACrowdsReceipts(t *testing.T) {
+	w := newWatchedTeam(t)
+	w.saveUnreported("carol", w.nodeAddr, 1)
+	carol, alice := w.open("carol", nil), w.open("alice", nil)
+	gossips(t, carol.Client, client.Peering{Listener: w.listener})
+	var receipts []*format.Receipt
+	for range *reporters {
+		alice.apply(client.EnsureDir("/d", none))
+		receipts = append(receipts, receiptOf(alice))
+	}
+	began, syncs := time.Now(), carol.Stats().Syncs.Load()
+	var callers errgroup.Group
+	callers.SetLimit(32)
+	var calls atomic.Int64
+	isProved := func(r *format.Receipt) bool {
+		calls.Add(1)
+		return w.report(r).placement == verify.OnHistory
+	}
+	carol.awaitReport("all are proved", func() bool {
+		for i, r := range receipts {
+			callers.Go(func() error {
+				if isProved(r) {
+					receipts[i] = nil
+				}
+				return nil
+			})
+		}
+		callers.Wait()
+		receipts = slices.DeleteFunc(receipts, func(r *format.Receipt) bool { return r == nil })
+		return len(receipts) == 0
+	})
+	t.Logf("%d receipts were proved after %v, %d calls and %d syncs", *reporters, time.Since(began), calls.Load(), carol.Stats().Syncs.Load()-syncs)
+	if s := carol.Status(); s.Alarm != nil || s.Floors > 0 {
+		t.Errorf("true receipts left a mark: %+v", s)
+	}
 }
 
 func TestAnHonestListenerFindsADeviceConsistent(t *testing.T) {

@@ -113,7 +113,7 @@ Then have colleagues compare what 'forkguard root list' prints with this command
 				if err := root.Init(ctx); err != nil {
 					return err
 				}
-				return a.listRootKeys(ctx, c, nil)
+				return a.listRootKeys(ctx, c, false)
 			})
 		},
 	}
@@ -289,7 +289,7 @@ Every directory gets a new key too.`,
 				if err := put(root, ctx, args[0], key); err != nil {
 					return err
 				}
-				return a.listRootKeys(ctx, c, nil)
+				return a.listRootKeys(ctx, c, false)
 			})
 		},
 	}

@@ -71,7 +71,7 @@ func (o outcome) expectAsPlanned(planned outcome) {
 }
 
 // writeFiles takes names and contents in turn, and gives all files and their folders one time.
-func writeFiles(t *testing.T, top string, pairs ...string) {
+func writeFiles(t testing.TB, top string, pairs ...string) {
 	for pair := range slices.Chunk(pairs, 2) {
 		local := filepath.Join(top, pair[0])
 		must(t, os.MkdirAll(filepath.Dir(local), 0o755))
