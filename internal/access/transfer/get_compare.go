@@ -58,7 +58,7 @@ func (g *getter) keepLink(local string, info *client.Info, old fs.FileInfo) (boo
 	if wasFetched && !g.DryRun {
 		return true, g.Linking(target, old) // it may have been another device that fetched it
 	}
-	return wasFetched || old.ModTime().Equal(info.ModTime), nil
+	return wasFetched, nil
 }
 
 func hasAttributes(info fs.FileInfo, mode fs.FileMode, modTime time.Time) bool {
