@@ -135,6 +135,36 @@ func TestAListenerThatIsCutOffStillBringsTwoSidesTogether(t *testing.T) {
 	}
 }
 
+// A listener follows the history by vouching, so its own receipt may be from before the fork.
+func TestAListenerWithAnAlarmPassesOnOnlyAReceiptOfItsOwnSide(t *testing.T) {
+	w := newWatchedTeam(t)
+	w.saveUnreported("carol", w.nodeAddr, 1)
+	branch := twin(t, w.Cluster)
+	lastReceipt := func(name, node string, saves int) *format.Receipt {
+		w.saveUnreported(name, node, saves)
+		u := w.open(name, nodeAt(""))
+		defer u.Close(u.ctx)
+		return receiptOf(u)
+	}
+	alices, bobs := lastReceipt("alice", w.nodeAddr, 1), lastReceipt("bob", branch, 1)
+	bobsLater := lastReceipt("bob", branch, 20)
+	w.saveUnreported("carol", w.nodeAddr, 2)
+	carol := w.open("carol", nodeAt(""))
+	gossips(t, carol.Client, client.Peering{Listener: w.listener})
+	var passedOn []format.Receipt
+	for _, r := range []*format.Receipt{alices, bobs, bobsLater} {
+		carol.awaitReport("it answers", func() bool {
+			a := w.report(r)
+			passedOn = a.passedOn
+			return a.own != nil
+		})
+	}
+	// Bob's own would stop each colleague who called.
+	if !carol.hasAlarm() || len(passedOn) != 1 || passedOn[0].Head() != alices.Head() {
+		t.Errorf("it passed on %d receipts, and should have passed on alice's alone", len(passedOn))
+	}
+}
+
 func receiptOf(u user) *format.Receipt {
 	ended, cancel := context.WithCancel(u.ctx)
 	cancel()

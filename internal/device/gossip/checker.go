@@ -41,6 +41,7 @@ type checker struct {
 	waitingSince time.Time                   // none has waited longer
 	proved       [2]map[format.Head]struct{} // the newer ones, and the older
 	latest       []format.Receipt            // of different devices, to pass on
+	largest      []format.Receipt            // the one of most epochs that is on its own history, if any
 }
 
 func newChecker(device Placer) *checker {
@@ -79,9 +80,19 @@ func (c *checker) takeDatagram(r *format.Receipt) {
 	}
 }
 
+func (c *checker) place(r *format.Receipt) verify.Placement {
+	placement := c.device.Place(r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if placement == verify.OnHistory && (c.largest == nil || r.Size() > c.largest[0].Size()) {
+		c.largest = []format.Receipt{*r}
+	}
+	return placement
+}
+
 // take places a receipt, and keeps it if that does not settle it.
 func (c *checker) take(r *format.Receipt) verify.Placement {
-	placement := c.device.Place(r)
+	placement := c.place(r)
 	if placement != verify.Ahead && placement != verify.Unpinned {
 		return placement
 	}
@@ -113,12 +124,16 @@ func (c *checker) wakeUp() {
 }
 
 func (c *checker) answerTo(r *format.Receipt) *answer {
-	a := &answer{Placement: c.take(r), Own: c.device.Receipt(), Behind: c.device.Alarmed()}
+	a := &answer{Placement: c.take(r), Own: c.device.Receipt()}
+	hasAlarm := c.device.Alarmed()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isLate := len(c.waiting) > 0 && time.Since(c.waitingSince) > behindAfter
-	a.Behind = a.Behind || isLate || len(c.waiting) == maxWaiting
-	if a.Behind {
+	a.Behind = hasAlarm || isLate || len(c.waiting) == maxWaiting
+	if hasAlarm {
+		// Its own receipt may be from before the fork. And a victim's would stop colleagues, and tell nobody anything new.
+		a.PassedOn = c.largest
+	} else if a.Behind {
 		a.PassedOn = slices.Clone(c.latest)
 	}
 	return a
@@ -172,11 +187,14 @@ func (c *checker) run(ctx context.Context) {
 			continue
 		case <-c.wake:
 		}
+		err := c.check(ctx)
 		if c.device.Alarmed() {
+			for _, r := range c.batch() {
+				c.place(r)
+			}
 			return
 		}
-		err := c.check(ctx)
-		if err != nil && ctx.Err() == nil && !c.device.Alarmed() {
+		if err != nil && ctx.Err() == nil {
 			if !hasWarned {
 				c.device.Warn(fmt.Errorf("colleagues' receipts await the servers' proof: %w", err))
 			}
@@ -198,9 +216,7 @@ func (c *checker) check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	began := time.Now()
-	c.mu.Lock()
-	batch := maps.Clone(c.waiting)
-	c.mu.Unlock()
+	batch := c.batch()
 	isAhead := func(r *format.Receipt) bool { return c.device.Place(r) == verify.Ahead }
 	if slices.ContainsFunc(slices.Collect(maps.Values(batch)), isAhead) {
 		if err := c.device.Refresh(ctx); err != nil {
@@ -221,6 +237,12 @@ func (c *checker) check(ctx context.Context) error {
 		c.waitingSince = began
 	}
 	return nil
+}
+
+func (c *checker) batch() map[format.Head]*format.Receipt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.waiting)
 }
 
 func (c *checker) settle(ctx context.Context, head format.Head, r *format.Receipt) error {

@@ -14,7 +14,8 @@ for user in alice bob; do echo $user | as $user put - /$user && as $user cat /al
 for user in alice bob watch; do alarmed $user && { echo "$user has an alarm with honest servers"; exit 1; }; done
 
 "$FG" dev attack $C ${ATTACK:-fork} bob >/dev/null 2>&1 || exit 2
-echo true | as alice put - /f; echo false | as bob put - /f; as bob cat /f
+echo true | as alice put - /f; as watch cat /f   # so that the listener has a result from its own side
+echo false | as bob put - /f; as bob cat /f
 soon alarmed watch || { echo "the listener did not notice"; cat $T/watch.log; exit 1; }
 "$FG" --home $C/users/bob watch / >/dev/null 2>&1 & PIDS="$PIDS $!"; disown
 soon alarmed bob || { echo "bob was not told"; exit 1; }
