@@ -29,7 +29,7 @@ type core struct {
 	knownPolicy atomic.Pointer[state.Policy]
 	policyNews  chan struct{}
 	working     atomic.Bool     // enrolled, and not stopped
-	me          format.DeviceID // fixed before working is set
+	me          format.DeviceID // of a job, its token's maker; fixed before working is set
 	starting    semaphore
 
 	mu       sync.Mutex // guards all that follows, and the parts' fields unless they say otherwise
@@ -59,6 +59,7 @@ type core struct {
 	spots    spotChecker
 	history  history
 	evidence evidence
+	job      job
 }
 
 func newDevice(config Config) *Device {
@@ -75,6 +76,7 @@ func newDevice(config Config) *Device {
 	c.spots = spotChecker{core: c}
 	c.history = history{core: c}
 	c.evidence = evidence{core: c}
+	c.job = job{core: c}
 	return &Device{c}
 }
 

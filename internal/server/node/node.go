@@ -296,7 +296,7 @@ func (n *Node) serve(conn *wire.Conn) {
 	case conn.Service != mesh.Service:
 		if guest, err := n.Frontend().Admit(conn); err == nil {
 			defer guest.Leave()
-			n.blocks.ServeUser(conn, guest.User)
+			n.blocks.ServeUser(conn, blocks.User{ID: guest.User, ReadOnly: !guest.MayUpload()})
 		}
 	}
 }
@@ -317,6 +317,8 @@ func (n *Node) receivePeerMsg(message []byte) {
 		n.Frontend().HearLag(*news.Lag)
 	case news.Checking != nil:
 		n.Frontend().HearChecking(*news.Checking)
+	case news.Countersign != nil:
+		n.Frontend().ReceiveCountersign(news.Countersign.Size)
 	case news.Yield != nil:
 		n.Frontend().ReceiveYield(news.Yield.Device)
 	}
