@@ -2,17 +2,21 @@ package client
 
 import (
 	"context"
+	"sync"
 
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
 	"forkguard.dev/forkguard/internal/device/gossip"
+	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 // startReporting has the client look for forks with the policy's listeners, until Close.
 func (c *Client) startReporting(o Options) {
+	// Not the client's own, which would show a job's token.
+	endpoint := sync.OnceValue(func() *wire.Endpoint { return wire.NewEndpoint(c.key, c.traffic.dialer(o.Dial)) })
 	c.reporter = &gossip.Reporter{
-		Device: &gossiper{client: c}, Endpoint: c.endpoint, Self: c.key.Public(), SendsDatagrams: o.Dial == nil,
+		Device: &gossiper{client: c}, Endpoint: endpoint, Self: c.key.Public(), SendsDatagrams: o.Dial == nil,
 		TakeTurn: c.keys.home.TakeTurnToReport, Record: c.recordVerdict,
 		Trouble: func(err error) { c.log.Info("cannot look for forks", "error", err) },
 	}
@@ -25,8 +29,8 @@ func (g *gossiper) Place(r *format.Receipt) verify.Placement { return g.client.d
 func (g *gossiper) KnownPolicy() *state.Policy               { return g.client.device.KnownPolicy() }
 func (g *gossiper) PolicyNews() <-chan struct{}              { return g.client.device.PolicyNews() }
 
-func (g *gossiper) Confirm(ctx context.Context, r *format.Receipt) error {
-	return g.client.device.Confirm(ctx, r)
+func (g *gossiper) ProveReceipt(ctx context.Context, r *format.Receipt) error {
+	return g.client.device.ProveReceipt(ctx, r)
 }
 
 func (g *gossiper) Warn(err error) { g.client.log.Warn("cannot look for forks", "error", err) }

@@ -21,12 +21,13 @@ import (
 	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/home"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
 
 const reportService = "forkguard1/reports"
 
-// A watchedTeam has one node, and carol as its listener.
+// A watchedTeam has one node, and carol as its listener, at a host of her own so that the port is hers for datagrams too.
 type watchedTeam struct {
 	*inproc.Cluster
 	t        *testing.T
@@ -36,7 +37,7 @@ type watchedTeam struct {
 
 func newWatchedTeam(t *testing.T) *watchedTeam {
 	cluster, alice, _ := start(t, 1)
-	w := &watchedTeam{cluster, t, listen(t), alice.Nodes(alice.ctx)[0].Addr}
+	w := &watchedTeam{cluster, t, must(loopback.Listen()), alice.Nodes(alice.ctx)[0].Addr}
 	alice.ok(alice.AddListener(alice.ctx, client.Listener{User: "carol", Addr: w.listener.Addr().String()}))
 	cluster.CloseClient("alice")
 	cluster.CloseClient("bob")
@@ -352,4 +353,20 @@ func TestOnlyAnAdministratorNamesListeners(t *testing.T) {
 	expect("bob")
 	alice.ok(alice.Revoke(alice.ctx, "bob"))
 	expect()
+}
+
+func TestAResumeKeepsTheListenersAndNoneOfAThiefs(t *testing.T) {
+	th := newTheft(t)
+	l := must(loopback.Listen())
+	defer l.Close()
+	name := func(by user, listener string) {
+		by.ok(by.AddListener(by.ctx, client.Listener{User: listener, Addr: l.Addr().String()}))
+	}
+	th.rollBack(func() { name(th.alice, "carol") })
+	name(th.thief, "bob")
+	name(th.thief, "dave")
+	th.alice.ok(th.alice.resume())
+	if got := must(th.alice.Policy(th.alice.ctx)).Listeners; len(got) != 1 || got[0].User != "carol" {
+		t.Errorf("the listeners are %v", got)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"forkguard.dev/forkguard/client"
 	"forkguard.dev/forkguard/internal/lab/inproc"
+	"forkguard.dev/forkguard/internal/lab/loopback"
 )
 
 // startForJobs returns a cluster to which Alice and Bob are connected, and Bob's token for /build/out.
@@ -260,7 +260,7 @@ func TestNamedListenersCountersignByDefaultAndAfterARestart(t *testing.T) {
 
 // closedPort returns an address of the test's own at which every connection is closed.
 func closedPort(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := loopback.Listen() // a host of its own, since datagrams go there too
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -66,9 +66,9 @@ func (d *Device) Place(r *format.Receipt) verify.Placement {
 	return placement
 }
 
-// Confirm returns nil once a receipt is proved to be on the history. The device must have made a fresh read since it got the
+// ProveReceipt returns nil once a receipt is proved to be on the history. The device must have made a fresh read since it got the
 // receipt. If the servers bring no proof, the receipt becomes a floor, so their silence stops the device as it would for a note.
-func (d *Device) Confirm(ctx context.Context, r *format.Receipt) error {
+func (d *Device) ProveReceipt(ctx context.Context, r *format.Receipt) error {
 	placement := d.Place(r)
 	if placement == verify.OnHistory || placement == verify.Unpinned && d.askForProof(ctx, &r.Checkpoint) == nil {
 		return nil

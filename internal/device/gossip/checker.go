@@ -246,7 +246,7 @@ func (c *checker) batch() map[format.Head]*format.Receipt {
 }
 
 func (c *checker) settle(ctx context.Context, head format.Head, r *format.Receipt) error {
-	err := c.device.Confirm(ctx, r)
+	err := c.device.ProveReceipt(ctx, r)
 	if err != nil && !errors.Is(err, verify.ErrStaleNote) {
 		return err
 	}

@@ -55,7 +55,7 @@ type Placer interface {
 	UnsealedNote() string
 	Place(*format.Receipt) verify.Placement
 	Refresh(context.Context) error
-	Confirm(context.Context, *format.Receipt) error
+	ProveReceipt(context.Context, *format.Receipt) error
 	KnownPolicy() *state.Policy
 	PolicyNews() <-chan struct{}
 	// LearnPolicy makes a read if a node says that the policy has changed, but asks at most once a second.
@@ -66,7 +66,7 @@ type Placer interface {
 // A Reporter is a device's part as a caller.
 type Reporter struct {
 	Device   Placer
-	Endpoint *wire.Endpoint
+	Endpoint func() *wire.Endpoint
 	Self     format.PublicKey
 	// SendsDatagrams lets it reach the network other than through Endpoint.
 	SendsDatagrams bool
@@ -184,7 +184,7 @@ func (r *Reporter) round(ctx context.Context, listeners []peer) {
 func (r *Reporter) call(ctx context.Context, l peer, receipt *format.Receipt) error {
 	limit, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	conn, err := r.Endpoint.Dial(limit, l.Addr, l.Key, reportService)
+	conn, err := r.Endpoint().Dial(limit, l.Addr, l.Key, reportService)
 	if err != nil {
 		return err
 	}

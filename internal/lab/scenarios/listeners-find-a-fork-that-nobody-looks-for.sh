@@ -1,6 +1,6 @@
 #!/bin/bash
 # An administrator names one listener. Hostile servers then fork bob, who only runs short commands and compares no notes.
-# Exit 0 if the listener and then bob have the alarm, and nobody had one before. Needs root (a network namespace of its own).
+# Exit 0 if the listener and then bob's mount have the alarm, and nobody had one before. Needs root (a network namespace of its own).
 # ATTACK names another kind of fork.
 [ -n "$IN_NAMESPACE" ] || IN_NAMESPACE=1 exec unshare -n "$0" "$@"
 . "$(dirname "$0")/lib.bash"
@@ -17,6 +17,6 @@ for user in alice bob watch; do alarmed $user && { echo "$user has an alarm with
 echo true | as alice put - /f; as watch cat /f   # so that the listener has a result from its own side
 echo false | as bob put - /f; as bob cat /f
 soon alarmed watch || { echo "the listener did not notice"; cat $T/watch.log; exit 1; }
-"$FG" --home $C/users/bob watch / >/dev/null 2>&1 & PIDS="$PIDS $!"; disown
+alarmed bob || { rm -f $C/users/bob/reported; mkdir $T/m; MOUNTS=$T/m; "$FG" --home $C/users/bob mount $T/m 2>/dev/null & PIDS="$PIDS $!"; disown; }
 soon alarmed bob || { echo "bob was not told"; exit 1; }
 echo "the fork was found"
