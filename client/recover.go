@@ -127,7 +127,7 @@ func (c *Client) succeed(ctx context.Context, next *Client) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.device, c.keys = d, newKeyring(c.keys.home, d, c.key)
+	c.replaceDevice(d)
 	c.keys.home.SetComparisons(nil) // they are of another generation, and only for show
 	return r, nil
 }

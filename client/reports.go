@@ -7,6 +7,7 @@ import (
 	"forkguard.dev/forkguard/internal/core/format"
 	"forkguard.dev/forkguard/internal/core/state"
 	"forkguard.dev/forkguard/internal/core/verify"
+	"forkguard.dev/forkguard/internal/device"
 	"forkguard.dev/forkguard/internal/device/gossip"
 	"forkguard.dev/forkguard/internal/rpc/wire"
 )
@@ -15,8 +16,21 @@ import (
 func (c *Client) startReporting(o Options) {
 	// Not the client's own, which would show a job's token.
 	endpoint := sync.OnceValue(func() *wire.Endpoint { return wire.NewEndpoint(c.key, c.traffic.dialer(o.Dial)) })
+	c.report(endpoint, o.Dial == nil)
+}
+
+// replaceDevice also replaces the reporter that is bound to it.
+func (c *Client) replaceDevice(d *device.Device) {
+	c.reporter.Stop()
+	c.device = d
+	c.keys = newKeyring(c.keys.home, d, c.key)
+	c.report(c.reporter.Endpoint, c.reporter.SendsDatagrams)
+}
+
+func (c *Client) report(endpoint func() *wire.Endpoint, sendsDatagrams bool) {
+	bound := &Client{key: c.key, log: c.log, device: c.device, keys: c.keys} // its goroutine may outlive Stop
 	c.reporter = &gossip.Reporter{
-		Device: &gossiper{client: c}, Endpoint: endpoint, Self: c.key.Public(), SendsDatagrams: o.Dial == nil,
+		Device: &gossiper{client: bound}, Endpoint: endpoint, Self: c.key.Public(), SendsDatagrams: sendsDatagrams,
 		TakeTurn: c.keys.home.TakeTurnToReport, Record: c.recordVerdict,
 		Trouble: func(err error) { c.log.Info("cannot look for forks", "error", err) },
 	}
