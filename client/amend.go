@@ -43,6 +43,7 @@ func newDraft(p *state.Policy) *draft {
 	d.Nodes, d.Groups, d.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
 	d.Devices, d.Rules, d.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
 	d.Snapshots = slices.Clone(p.Snapshots)
+	d.Quotas = slices.Clone(p.Quotas)
 	for _, u := range p.Users {
 		d.users[u.Name] = u.ID
 	}
@@ -81,7 +82,7 @@ func (d *draft) edits() *format.Edits {
 	e := &format.Edits{
 		Nodes: changed(p.Nodes, d.Nodes), Groups: changed(p.Groups, d.Groups), Users: changed(p.Users, d.Users),
 		Devices: changed(p.Devices, d.Devices), Rules: changed(p.Rules, d.Rules), Keys: d.Keys[len(p.Keys):],
-		Snapshots: changed(p.Snapshots, d.Snapshots),
+		Snapshots: changed(p.Snapshots, d.Snapshots), Quotas: changed(p.Quotas, d.Quotas),
 	}
 	if d.Settings != p.Settings {
 		e.Settings = &d.Settings

@@ -134,10 +134,11 @@ func (c *Client) OpenContent(info Info, n *Content) *File {
 
 // Permits reports whether the policy that this device knows would let it make any
 // change to the entries at some paths, a move between them included. It is false
-// if they are under different rules, or if one is or holds a directory with a rule.
+// if they are under different rules, or if one is or holds a directory with a rule or a quota.
+// It is also false for ten minutes after a quota has refused an update.
 func (c *Client) Permits(ctx context.Context, paths ...string) bool {
 	policy, me, err := c.device.Policy(ctx)
-	if err != nil {
+	if err != nil || c.metQuotaLately() {
 		return false
 	}
 	var common *format.Rule
@@ -146,7 +147,7 @@ func (c *Client) Permits(ctx context.Context, paths ...string) bool {
 		if err != nil || c.keys.checkEscrows(ctx, at) != nil {
 			return false
 		}
-		if _, pinned := policy.Pinned(at.tags); pinned {
+		if policy.Immovable(at.tags) {
 			return false
 		}
 		rule := policy.Rule(at.tags)

@@ -27,11 +27,15 @@ var (
 	ErrIsDir       = errors.New(format.IsDir.String())
 	ErrNotEmpty    = errors.New(format.NotEmpty.String())
 	ErrConflict    = errors.New(format.Conflict.String())  // IfVersion or IfID did not hold
-	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule, or holds one that does
+	ErrPinned      = errors.New(format.Pinned.String())    // the directory has a rule or a quota, or holds one that does
 	ErrCrossZone   = errors.New(format.CrossZone.String()) // copy and remove instead
 	ErrNameTooLong = secret.ErrLongName
 	// ErrTooManyLinks means that a file has [MaxLinks] names already.
 	ErrTooManyLinks = errors.New(format.TooManyNames.String())
+	// ErrOverQuota means that an update would take a directory or a user past a [Quota].
+	ErrOverQuota = errors.New(format.OverQuota.String())
+	// ErrPurged means that an administrator has had a version's contents erased.
+	ErrPurged = errors.New(format.Purged.String())
 	// ErrTooLarge means that an update or a read would take more work than one may.
 	// Send its changes in several updates.
 	ErrTooLarge = state.ErrTooLarge
@@ -131,7 +135,7 @@ var refusals = map[format.Status]error{
 	format.Pinned: ErrPinned, format.CrossZone: ErrCrossZone, format.StaleLink: ErrNotSaved,
 	format.Leased: errLeased, format.Locked: ErrLocked, format.Lost: ErrLockLost,
 	format.TooLarge: ErrTooLarge, format.TooDeep: because(ErrNameTooLong, "%s", format.TooDeep),
-	format.TooManyNames: ErrTooManyLinks,
+	format.TooManyNames: ErrTooManyLinks, format.OverQuota: ErrOverQuota, format.Purged: ErrPurged,
 }
 
 // kinds are tried in order, so that nothing milder hides tampering.
@@ -141,7 +145,7 @@ var kinds = []error{
 	ErrNotExist, ErrExist, ErrPermission, ErrInvalid, ErrNotDir, ErrIsDir, ErrNotEmpty,
 	ErrLocked, ErrLockLost, ErrTooManyLocks,
 	ErrConflict, ErrPinned, ErrCrossZone, ErrTooLarge, ErrNameTooLong, ErrGarbled, ErrExpired, ErrOutdated, ErrUnprotected,
-	ErrTooManyLinks, ErrUnaudited, ErrLostHistory, ErrLostRule, ErrUntraced,
+	ErrTooManyLinks, ErrUnaudited, ErrLostHistory, ErrLostRule, ErrUntraced, ErrOverQuota, ErrPurged,
 }
 
 // causes are the errors of lower layers that have a kind without being one.

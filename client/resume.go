@@ -473,6 +473,16 @@ func facts(p *state.Policy) map[string]bool {
 	for _, s := range p.Snapshots {
 		say(s.Name != "", "snapshot %s is epoch %d", s.Name, s.Size)
 	}
+	for _, q := range p.Quotas {
+		subject := fmt.Sprintf("path %.8s (%d deep)", format.SumOf(format.DomainRecord, &q.Path), len(q.Path))
+		if q.OfUser {
+			subject = p.Users[q.User].Name
+		}
+		say(q.InForce(), "%s has a quota of %d bytes and %d files (0 is no limit)", subject, q.MaxBytes, q.MaxFiles)
+	}
+	for _, block := range p.Purged {
+		say(true, "contents %.8s are purged", block)
+	}
 	for _, r := range p.Rules {
 		// A directory that was cut off has no name left to look up.
 		rule := fmt.Sprintf("rule %d (path %.8s, %d deep)", r.ID, format.SumOf(format.DomainRecord, &r.Path), len(r.Path))

@@ -131,7 +131,7 @@ var (
 	// routine errors are answers, and no trouble with the cache.
 	routine = []error{client.ErrNotExist, errReadOnly, ErrBrokenUpload, ErrWrongHash}
 	// troubles each get one warning, and all other errors share one.
-	troubles = []error{client.ErrTampering, client.ErrNoAnswer, client.ErrPermission, client.ErrNoSpace, client.ErrNotEnrolled, ErrTooLarge, errNotScratch, errNotCreated}
+	troubles = []error{client.ErrTampering, client.ErrNoAnswer, client.ErrPermission, client.ErrNoSpace, client.ErrOverQuota, client.ErrNotEnrolled, ErrTooLarge, errNotScratch, errNotCreated}
 )
 
 func (b *breaker) warnOnce(err error) {

@@ -137,7 +137,9 @@ func statusOf(r *http.Request, err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case errors.Is(err, client.ErrNoSpace):
+	case errors.Is(err, client.ErrOverQuota) && isBuildTool(r):
+		return http.StatusAccepted
+	case errors.Is(err, client.ErrNoSpace), errors.Is(err, client.ErrOverQuota):
 		return http.StatusInsufficientStorage
 	}
 	return http.StatusInternalServerError

@@ -183,8 +183,12 @@ func (s *Store) put(ctx context.Context, key string, r io.Reader, minSize int64)
 			return err
 		}
 		p.report()
+		began := time.Now()
 		// An update that is given up stays in the journal, and the home's next user is warned of it.
 		err = s.save(p.untilSilence, name, content)
+		if errors.Is(err, client.ErrOverQuota) && s.makeRoom(ctx, began, p) {
+			err = s.save(p.untilSilence, name, content)
+		}
 		if err == nil {
 			s.noteGrowth(content.Size(), current.maxSize)
 		}

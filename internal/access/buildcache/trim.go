@@ -63,7 +63,7 @@ func list(ctx context.Context, c *client.Client, entries string, progress func()
 }
 
 // Trim evicts the least recently used entries of the cache in dir, until a tenth
-// of it is free. Jobs that trim at once pick the same entries.
+// of it is free, and of the room that quotas leave it. Jobs that trim at once pick the same entries.
 func Trim(ctx context.Context, c *client.Client, dir string, progress func()) (Usage, error) {
 	entries := path.Join(dir, entriesDir)
 	usage, all, err := list(ctx, c, entries, progress)
@@ -71,8 +71,14 @@ func Trim(ctx context.Context, c *client.Client, dir string, progress func()) (U
 		return usage, err
 	}
 	slices.SortFunc(all, func(a, b listedEntry) int { return a.used.Compare(b.used) })
+	excess, err := excessOverQuotas(ctx, c, entries, all)
+	if err != nil {
+		return usage, err
+	}
 	var changes []client.Change
-	for usage.Size > usage.MaxSize-usage.MaxSize/freeFraction {
+	for len(all) > 0 && (usage.Size > usage.MaxSize-usage.MaxSize/freeFraction || max(excess.Bytes, excess.Files) > 0) {
+		excess.Bytes -= all[0].size - entryOverhead
+		excess.Files--
 		changes = append(changes, client.Unlink(entries+"/"+all[0].name))
 		usage.Size -= all[0].size
 		usage.Entries--

@@ -32,6 +32,8 @@ type upkeep struct {
 	// untilTrim counts down from 1 as entries are written. It starts at a random point,
 	// so many short jobs trim as often as one long one, and share no counter.
 	untilTrim float64
+
+	forQuota quotaTrims
 }
 
 func (s *Store) startUpkeep(ctx context.Context) {

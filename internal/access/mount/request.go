@@ -165,6 +165,7 @@ var errnos = []struct {
 	{client.ErrTooLarge, syscall.E2BIG},
 	{client.ErrNameTooLong, syscall.ENAMETOOLONG},
 	{client.ErrNoSpace, syscall.ENOSPC},
+	{client.ErrOverQuota, syscall.EDQUOT},
 	{client.ErrTooManyLocks, syscall.ENOLCK},
 	{client.ErrInvalid, syscall.EINVAL},
 	{syscall.ENOSPC, syscall.ENOSPC}, // of the local disk, under a draft

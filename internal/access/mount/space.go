@@ -21,36 +21,84 @@ import (
 // spaceInterval is how often the nodes are asked for their free space, at most.
 const spaceInterval = time.Second
 
-// A spaceCache holds what the nodes last said of their disks.
+// A spaceCache holds what the nodes last said of their disks, and the quotas of the last directory asked about.
 type spaceCache struct {
 	mu      sync.Mutex
 	space   client.Space
 	checked time.Time
+	dir     string
+	quotas  []client.Quota
+	update  uint64 // the client's last, when those were read
 }
 
 // get neither waits long nor fails, since df asks every mounted file system.
-func (s *spaceCache) get(ctx context.Context, c *client.Client) client.Space {
+func (s *spaceCache) get(ctx context.Context, c *client.Client, dir string) (client.Space, []client.Quota) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.checked) < spaceInterval {
-		return s.space
-	}
 	ctx, cancel := context.WithTimeout(ctx, briefWait)
 	defer cancel()
-	if space, err := c.Space(ctx); err == nil {
-		s.space = space
+	isDue := time.Since(s.checked) >= spaceInterval
+	mayDiffer := dir != s.dir || c.LastUpdate() != s.update
+	if dir != s.dir {
+		s.dir = dir
+		s.quotas = nil
 	}
-	s.checked = time.Now()
-	return s.space
+	if isDue || mayDiffer && c.KnowsOfQuotas() {
+		s.update = c.LastUpdate()
+		if quotas, err := c.QuotasAt(ctx, dir); err == nil {
+			s.quotas = quotas
+		}
+	}
+	if isDue {
+		if space, err := c.Space(ctx); err == nil {
+			s.space = space
+		}
+		s.checked = time.Now()
+	}
+	return s.space, s.quotas
 }
 
-// StatFs reports no count of inodes, since there is no limit on them.
-func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	space := f.space.get(f.life, f.client)
+// A capacity is what df shows of bytes or of files. A total of 0 is no limit.
+type capacity struct{ total, free, available uint64 }
+
+// within narrows c to a quota. A directory's is shown as a file system of that size. A user's only lowers what is available.
+func (c capacity) within(limit, used int64, ofUser bool) capacity {
+	if limit == 0 {
+		return c
+	}
+	room := uint64(max(limit-used, 0))
+	switch {
+	case c.total == 0:
+		return capacity{uint64(limit), room, room}
+	case ofUser:
+		return capacity{c.total, c.free, min(c.available, room)}
+	}
+	return capacity{uint64(limit), room, min(c.available, room)}
+}
+
+// StatFs reports a count of inodes only where a quota limits them.
+func (f *fileSystem) StatFs(_ <-chan struct{}, h *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	dir := "/"
+	f.mu.Lock()
+	if n := f.nodes[h.NodeId]; n != nil {
+		dir = n.path()
+	}
+	f.mu.Unlock()
+	space, quotas := f.space.get(f.life, f.client, dir)
+	size := capacity{space.Total, space.Free, space.Free}
+	var files capacity
+	for _, q := range quotas {
+		if q.Used != nil {
+			size = size.within(q.Limit.Bytes, q.Used.Bytes, q.OfUser())
+			files = files.within(q.Limit.Files, q.Used.Files, q.OfUser())
+		}
+	}
 	*out = fuse.StatfsOut{
-		Blocks:  space.Total / blockSize,
-		Bfree:   space.Free / blockSize,
-		Bavail:  space.Free / blockSize,
+		Blocks:  size.total / blockSize,
+		Bfree:   size.free / blockSize,
+		Bavail:  size.available / blockSize,
+		Files:   files.total,
+		Ffree:   files.available,
 		Bsize:   blockSize,
 		Frsize:  blockSize,
 		NameLen: client.MaxName,

@@ -104,8 +104,8 @@ const (
 	Conflict // a condition did not hold
 	Denied
 	Invalid
-	Pinned       // the directory has a rule, or one lies below it
-	CrossZone    // it spans directories with different keys or protection, or takes a hard link or a scratch file under another rule
+	Pinned       // the directory has a rule or a quota, or one lies below it
+	CrossZone    // it spans directories with different keys or protection, or takes a hard link or a scratch file under another rule, or a tree that cannot be counted under another quota
 	StaleLink    // the protected directory has changed since the link was made, or it is not that writer's turn
 	TooLarge     // it would take more work than one update may
 	TooDeep      // it would put something more than MaxDepth names from the root
@@ -113,18 +113,20 @@ const (
 	Locked       // another's hold conflicts with the one asked for
 	Lost         // a hold that it names is no longer in the state
 	TooManyNames // the file has MaxNames already
+	OverQuota    // it would take a directory or a user past a limit
+	Purged       // an administrator has had those contents erased
 	statuses
 )
 
 var statusNames = [...]string{
 	"ok", "not saved", "no such file or directory", "already exists", "not a directory",
 	"is a directory", "directory not empty", "changed meanwhile", "permission denied",
-	"invalid request", "held in place by a rule", "crosses into other keys or protection, or takes a hard link under another rule",
+	"invalid request", "held in place by a rule or a quota", "crosses into other keys or protection, or takes a hard link under another rule, or a hard link or a huge tree under another quota",
 	"the protected directory changed meanwhile",
 	"too much work for one operation: split it into smaller ones",
 	"it would make a path more than 256 names deep",
 	"another device has a lease there", "locked by another owner", "the lock or lease was lost",
-	"too many links",
+	"too many links", "quota exceeded", "an administrator has purged these contents",
 }
 
 func (s Status) String() string {

@@ -192,6 +192,9 @@ type Entry struct {
 	Subdirs, Linked uint32
 }
 
+// Creator returns the device that made the entry.
+func (e *Entry) Creator() DeviceID { return e.ID.Device() }
+
 // namesFollow is set in an encoded kind if Names is not 0, so that other entries need no room for it.
 const namesFollow Kind = 4
 

@@ -276,6 +276,9 @@ func (s *Snapshot) Code(c *codec.Coder) {
 	codec.Int(c, &s.Time)
 }
 
+// MaxPurged is how many versions of files can ever be purged.
+const MaxPurged = 1 << 18
+
 // Edits change the policy. Each element replaces the one with its ID, or is
 // added if its ID is the next one.
 type Edits struct {
@@ -294,13 +297,18 @@ type Edits struct {
 
 	// Charter, if not nil, replaces the policy's.
 	Charter *Charter
+
+	Quotas []Quota
+	// Purged are root blocks that servers must erase. They are added to the policy's.
+	Purged []Hash
 }
 
 func (e *Edits) codeOptions(c *codec.Coder) {
 	hasSettings := e.Settings != nil
 	hasDelivery := e.Delivery != nil
 	hasCharter := e.Charter != nil
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter)
+	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, new(bool), &hasSpace)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -318,6 +326,17 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Charter = new(Charter)
 		}
 		e.Charter.Code(c)
+	}
+	if hasSpace {
+		e.codeSpace(c)
+	}
+}
+
+func (e *Edits) codeSpace(c *codec.Coder) {
+	codec.List(c, &e.Quotas, MaxQuotas)
+	codec.List(c, &e.Purged, MaxPurged)
+	if len(e.Quotas) == 0 && len(e.Purged) == 0 {
+		c.Fail("an empty part of an amendment")
 	}
 }
 

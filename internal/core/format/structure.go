@@ -6,6 +6,7 @@ import "forkguard.dev/forkguard/internal/core/codec"
 const (
 	MaxQueries = 256
 	MaxPage    = 4096
+	MaxUsages  = 1024
 )
 
 // QueryKind is what a query wants to know.
@@ -17,6 +18,9 @@ const (
 	DryRun                      // what Update would make of the protected directory at Path
 	ChainLinks                  // the links of the protected directory at Path, from Since
 	Locks                       // the locks of one kind on the entry whose ID is Stamp
+	_
+	_
+	Usages // the counters of Quotas
 	queryKinds
 )
 
@@ -24,12 +28,13 @@ const (
 type Query struct {
 	Kind   QueryKind
 	Path   Path
-	After  *Tag     // List: start after this tag
-	Limit  uint16   // List and Links: at most this many, up to MaxPage
-	Since  uint32   // Links: the length of chain that the asker knows
-	Update Update   // Rehearse
-	Stamp  Stamp    // Rehearse: that of the update's first change
-	Lock   HoldKind // Locks
+	After  *Tag      // List: start after this tag
+	Limit  uint16    // List and Links: at most this many, up to MaxPage
+	Since  uint32    // Links: the length of chain that the asker knows
+	Update Update    // Rehearse
+	Stamp  Stamp     // Rehearse: that of the update's first change
+	Lock   HoldKind  // Locks
+	Quotas []QuotaID // Usages
 }
 
 func (q *Query) Code(c *codec.Coder) {
@@ -45,6 +50,8 @@ func (q *Query) Code(c *codec.Coder) {
 	case Locks:
 		q.Lock.Code(c)
 		codec.Uint(c, &q.Stamp)
+	case Usages:
+		codec.Each(c, &q.Quotas, MaxUsages, codec.Uint)
 	case DryRun:
 		q.Update.Code(c)
 		codec.Uint(c, &q.Stamp)

@@ -42,6 +42,7 @@ func (p *Policy) Amend(amendments ...format.Amendment) (*Policy, error) {
 	next.Nodes, next.Groups, next.Users = slices.Clone(p.Nodes), slices.Clone(p.Groups), slices.Clone(p.Users)
 	next.Devices, next.Rules, next.Keys = slices.Clone(p.Devices), slices.Clone(p.Rules), slices.Clone(p.Keys)
 	next.Snapshots = slices.Clone(p.Snapshots)
+	next.Quotas = slices.Clone(p.Quotas)
 	next.Versions = slices.Clone(p.Versions)
 	for i := range amendments {
 		a := &amendments[i]
@@ -124,6 +125,8 @@ func (p *Policy) edit(e *format.Edits) error {
 		upsert(&p.Snapshots, e.Snapshots, "snapshot", func(_, s *format.Snapshot) (uint32, bool) {
 			return s.ID, s.ID < format.MaxSnapshots && (s.Name == "") == (s.Size == 0)
 		}),
+		p.editQuotas(e.Quotas),
+		p.addPurged(e.Purged),
 	)
 }
 

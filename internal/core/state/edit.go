@@ -21,6 +21,7 @@ type editor struct {
 
 	records draftRegistry
 	linked  []format.Path // each name at which it rewrote a file that has or had several
+	account account
 
 	wrote     bool
 	protected *format.Rule // the protected directory that it wrote in, if any
@@ -37,11 +38,14 @@ func (s *State) edit(w *merkle.Walk, u *format.Update, first format.Stamp) (*edi
 		if !ed.overBudget() {
 			status = ed.change(&u.Changes[i])
 		}
+		if status == format.OK {
+			status = ed.chargeChange(&u.Changes[i], uint16(i))
+		}
 		if status != format.OK {
 			return ed, format.Result{Status: status, Change: uint16(i)}
 		}
 	}
-	return ed, format.Result{}
+	return ed, ed.settleCharges()
 }
 
 func (ed *editor) overBudget() bool { return ed.walk.Cost() > ed.limit }
@@ -166,6 +170,9 @@ func (ed *editor) write(c *format.Change, leaf *merkle.Node, e *format.Entry) fo
 	if c.Content.Scratch && !ed.mayBeScratch(c.Path, e) {
 		return format.Denied
 	}
+	if c.Content.Levels > 0 && ed.policy.IsPurged(c.Content.Root) {
+		return format.Purged
+	}
 	kind := format.Dir
 	switch c.Action {
 	case format.WriteFile:
@@ -231,7 +238,7 @@ func (ed *editor) rename(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 		return format.OK
 	case c.To.Within(c.Path):
 		return format.Invalid
-	case ed.policy.pinned(c.Path), ed.policy.pinned(c.To):
+	case ed.policy.Immovable(c.Path), ed.policy.Immovable(c.To):
 		return format.Pinned
 	case target == nil:
 	case leaf.IsDir() && !target.IsDir():
@@ -286,7 +293,7 @@ func (ed *editor) remove(c *format.Change, leaf *merkle.Node, e *format.Entry) f
 		return format.NotDir
 	case c.Action != format.RemoveTree && leaf.Children() != nil:
 		return format.NotEmpty
-	case ed.policy.pinned(c.Path):
+	case ed.policy.Immovable(c.Path):
 		return format.Pinned
 	}
 	release := ed.release
@@ -333,6 +340,7 @@ func (ed *editor) put(path format.Path, e *format.Entry, old *merkle.Node, newNa
 
 // place makes a placement at a path.
 func (ed *editor) place(path format.Path, p placement) {
+	ed.noteReplacement(path, p)
 	ed.root, _ = ed.set(ed.root, path, p)
 	if len(path) == 1 && p.subdirs != 0 {
 		count := counter(add(ed.records.rootSubdirs(ed.walk), p.subdirs))

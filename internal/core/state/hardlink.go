@@ -249,8 +249,9 @@ func (ed *editor) releaseOrDetach(path format.Path, leaf *merkle.Node, e *format
 		return status
 	}
 	*ed = before
-	list := ed.records.locations(ed.walk, e.ID)
-	ed.records.setLocations(ed.walk, e.ID, list.detach(ed.locate(path)))
+	others := ed.records.locations(ed.walk, e.ID).detach(ed.locate(path))
+	ed.records.setLocations(ed.walk, e.ID, others)
+	ed.account.keepsBytes = others != nil
 	return ed.countLinked(path, -1)
 }
 

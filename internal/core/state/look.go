@@ -42,6 +42,8 @@ type Answer struct {
 
 	Locks []FoundLock
 
+	Usages []format.Usage
+
 	DryRunResult format.Result // what the update would come to
 	DryRunHash   format.Hash   // and the directory's hash after it
 	Writes       bool          // whether it would write anywhere at all
@@ -63,6 +65,9 @@ func (s *State) query(w *merkle.Walk, q *format.Query, children bool) Answer {
 	}
 	if q.Kind == format.Locks {
 		f.Locks = s.findLocks(w, q)
+	}
+	if q.Kind == format.Usages {
+		f.Usages = s.usages(w, q)
 	}
 	dir := s.Files
 	if len(q.Path) > 0 {

@@ -29,13 +29,16 @@ type Policy struct {
 	Keys     []format.ZoneKey
 
 	Snapshots []format.Snapshot
+	Quotas    []format.Quota
+	Purged    []format.Hash // sorted
 
 	Charter *format.Charter // nil before version 4 of apply
 
 	// Versions has one element for each amendment, the first included.
 	Versions []Version
 
-	ruled *ruledDir
+	ruled  *ruledDir
+	quotas quotaIndex
 }
 
 // A ruledDir is a directory with a rule in it or below it.
@@ -62,6 +65,10 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.List(c, &p.Versions, math.MaxInt)
 	if p.Settings.Apply >= format.ApplyCharter {
 		codec.Option(c, &p.Charter)
+	}
+	if p.Settings.Apply >= format.ApplyTokens {
+		codec.List(c, &p.Quotas, format.MaxQuotas)
+		codec.List(c, &p.Purged, format.MaxPurged)
 	}
 	if c.Reading() && p.index() != nil {
 		c.Fail("bad rules")
@@ -150,9 +157,10 @@ func (p *Policy) Pinned(path format.Path) (onward iter.Seq[format.Tag], ok bool)
 	return maps.Keys(d.below), true
 }
 
-func (p *Policy) pinned(path format.Path) bool {
-	_, ok := p.Pinned(path)
-	return ok
+// Immovable reports whether there is a rule or a quota at or below path.
+func (p *Policy) Immovable(path format.Path) bool {
+	_, hasRule := p.Pinned(path)
+	return hasRule || p.quotas.dirs.find(path) != nil
 }
 
 // ZoneKey returns a zone's newest key.
@@ -207,5 +215,5 @@ func (p *Policy) index() error {
 	if root := p.ruled.rule; root == nil || root.ID != 0 || root.Readers == nil || root.Chain != 0 {
 		return errors.New("rule 0 must be the root's, with readers and not protected")
 	}
-	return nil
+	return p.indexQuotas()
 }

@@ -226,6 +226,10 @@ func lastingChange(before *state.Policy, e *format.Edits) string {
 		return "changed nodes"
 	case len(e.Snapshots) > 0:
 		return "changed snapshots"
+	case len(e.Quotas) > 0:
+		return "changed quotas"
+	case len(e.Purged) > 0:
+		return "purged files"
 	case slices.ContainsFunc(e.Keys, startsAfresh):
 		return "made a key that does not hold the one before"
 	case e.Settings != nil && e.Settings.Generation-before.Settings.Generation > 1:

@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"forkguard.dev/forkguard/client"
+)
+
+// uses checks that a quota has counted what is wanted, and that listing the tree gives the same.
+func (u user) uses(subject string, want client.Usage) {
+	u.t.Helper()
+	if counted, listed := u.usageOf(subject); counted != want || listed != want {
+		u.t.Fatalf("%s: the quota has %+v and the tree %+v, want %+v", subject, counted, listed, want)
+	}
+}
+
+func (u user) usageOf(subject string) (counted, listed client.Usage) {
+	u.t.Helper()
+	quotas, err := u.Quotas(u.ctx)
+	u.ok(err)
+	for _, q := range quotas {
+		if q.Subject != subject {
+			continue
+		}
+		if q.OfUser() {
+			tree, err := u.Usage(u.ctx, "/")
+			u.ok(err)
+			return *q.Used, tree.ByUser[subject]
+		}
+		tree, err := u.Usage(u.ctx, subject)
+		u.ok(err)
+		return *q.Used, tree.Usage
+	}
+	u.t.Fatalf("%s has no quota", subject)
+	return
+}
+
+func TestConcurrentWritersFillAQuotaExactly(t *testing.T) {
+	cluster, alice, bob := start(t, 3)
+	bob.apply(client.Mkdir("/q", none), bob.file("/q/old", "12345"))
+	bob.is(bob.SetQuotas(bob.ctx, client.Usage{Bytes: 1}, "/q"), client.ErrPermission)
+	alice.is(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1}, "/q/old"), client.ErrNotDir)
+	alice.is(alice.SetQuotas(alice.ctx, client.Usage{Bytes: -1}, "/q"), client.ErrInvalid)
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 505}, "/q"))
+	writers := []user{alice, bob, as(t, cluster, "carol")}
+	var saved atomic.Int64
+	var group sync.WaitGroup
+	for i := range 96 {
+		group.Go(func() {
+			u := writers[i%len(writers)]
+			if _, err := u.WriteFile(u.ctx, fmt.Sprint("/q/", i), make([]byte, 10)); err == nil {
+				saved.Add(1)
+			} else if !errors.Is(err, client.ErrOverQuota) {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	if saved.Load() != 50 {
+		t.Fatalf("%d files were saved", saved.Load())
+	}
+	bob.uses("/q", client.Usage{Bytes: 505, Files: 51})
+	bob.is(bob.try(bob.file("/q/old", "123456")), client.ErrOverQuota)
+	bob.reads("/q/old", "12345")
+
+	// The next quota takes this one's place, and with it a counter that is not zero.
+	alice.ok(alice.RemoveQuotas(alice.ctx, "/q"))
+	alice.is(alice.RemoveQuotas(alice.ctx, "/q"), client.ErrNotExist)
+	bob.apply(client.Mkdir("/r", none), client.Rename("/q/old", "/r/old"), client.RemoveAll("/q"))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Files: 1}, "/r"))
+	bob.uses("/r", client.Usage{Bytes: 5, Files: 1})
+}
+
+func TestAQuotaThatIsMadeUnderLoadCountsExactly(t *testing.T) {
+	_, alice, bob := start(t, 1)
+	bob.apply(client.Mkdir("/q", none), client.Mkdir("/q/0", none), client.Mkdir("/out", none))
+	set := make(chan error, 1)
+	for i := 1; len(set) == 0; i++ {
+		dir := fmt.Sprint("/q/", i)
+		bob.apply(client.Mkdir(dir, none), bob.file(dir+"/f", strings.Repeat("x", i)), client.Link(dir+"/f", dir+".link"),
+			bob.file("/out/f", dir), client.Rename("/out/f", dir+".moved"), client.RemoveAll(fmt.Sprint("/q/", i-1)))
+		if i == 3 {
+			go func() { set <- alice.SetQuotas(alice.ctx, client.Usage{Bytes: 1 << 40}, "/q", client.Everyone) }()
+		}
+	}
+	alice.ok(<-set)
+	for _, subject := range []string{"/q", "bob"} {
+		if counted, listed := alice.usageOf(subject); counted != listed || counted.Bytes == 0 {
+			t.Errorf("%s: the quota has %+v, and the tree %+v", subject, counted, listed)
+		}
+	}
+}
+
+func TestQuotasCountProtectedAndPrivateDirectories(t *testing.T) {
+	cluster, alice, bob := start(t, 1)
+	alice.apply(client.Mkdir("/q", none), client.Mkdir("/q/keys", none), client.Mkdir("/q/own", none))
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/q/keys", Writers: []string{"bob"}, Protected: true}))
+	alice.ok(alice.SetRule(alice.ctx, client.Rule{Path: "/q/own", Writers: []string{"bob"}, Readers: []string{"bob"}}))
+	bob.apply(client.Mkdir("/q/keys/d", none), bob.file("/q/keys/d/a", "123"))
+	bob.apply(bob.file("/q/own/a", "1234"), client.Link("/q/own/a", "/q/own/b"))
+	alice.ok(alice.SetQuotas(alice.ctx, client.Usage{Bytes: 10}, "/q", "/q/keys", "/q/own", "bob"))
+
+	bob.is(bob.try(bob.file("/q/keys/b", "1234")), client.ErrOverQuota)
+	bob.is(bob.try(bob.file("/q/own/c", "1234")), client.ErrOverQuota)
+	bob.apply(bob.file("/q/keys/b", "12"))
+	bob.apply(bob.file("/q/own/b", "12345"))
+	carol := as(t, cluster, "carol")
+	carol.uses("/q", client.Usage{Bytes: 10, Files: 7})
+	carol.uses("/q/keys", client.Usage{Bytes: 5, Files: 3})
+	carol.uses("bob", client.Usage{Bytes: 10, Files: 5})
+	tree, err := carol.Usage(carol.ctx, "/q")
+	if want := (map[string]client.Usage{"keys": {Bytes: 5, Files: 3}, "own": {Bytes: 5, Files: 2}}); !reflect.DeepEqual(tree.ByDir, want) {
+		t.Errorf("got %+v, %v", tree.ByDir, err)
+	}
+	quotas, err := bob.QuotasAt(bob.ctx, "/q/own/")
+	if err != nil || len(quotas) != 3 || quotas[0].Subject != "/q" || quotas[1].Subject != "/q/own" || quotas[2].Subject != "bob" {
+		t.Errorf("got %+v, %v", quotas, err)
+	}
+}
