@@ -298,6 +298,9 @@ type Edits struct {
 	// Charter, if not nil, replaces the policy's.
 	Charter *Charter
 
+	// Listeners, if not nil, replace the policy's.
+	Listeners *Listeners
+
 	Quotas []Quota
 	// Purged are root blocks that servers must erase. They are added to the policy's.
 	Purged []Hash
@@ -307,8 +310,9 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 	hasSettings := e.Settings != nil
 	hasDelivery := e.Delivery != nil
 	hasCharter := e.Charter != nil
+	hasListeners := e.Listeners != nil
 	hasSpace := len(e.Quotas) > 0 || len(e.Purged) > 0
-	c.Flags(&hasSettings, &hasDelivery, &hasCharter, new(bool), &hasSpace)
+	c.Flags(&hasSettings, &hasDelivery, &hasCharter, &hasListeners, &hasSpace)
 	if hasSettings {
 		if c.Reading() {
 			e.Settings = new(Settings)
@@ -326,6 +330,12 @@ func (e *Edits) codeOptions(c *codec.Coder) {
 			e.Charter = new(Charter)
 		}
 		e.Charter.Code(c)
+	}
+	if hasListeners {
+		if c.Reading() {
+			e.Listeners = new(Listeners)
+		}
+		e.Listeners.Code(c)
 	}
 	if hasSpace {
 		e.codeSpace(c)

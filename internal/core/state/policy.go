@@ -29,6 +29,7 @@ type Policy struct {
 	Keys     []format.ZoneKey
 
 	Snapshots []format.Snapshot
+	Listeners format.Listeners // in no order; none is revoked
 	Quotas    []format.Quota
 	Purged    []format.Hash // sorted
 
@@ -67,6 +68,7 @@ func (p *Policy) Code(c *codec.Coder) {
 		codec.Option(c, &p.Charter)
 	}
 	if p.Settings.Apply >= format.ApplyTokens {
+		p.Listeners.Code(c)
 		codec.List(c, &p.Quotas, format.MaxQuotas)
 		codec.List(c, &p.Purged, format.MaxPurged)
 	}
